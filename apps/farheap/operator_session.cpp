@@ -59,8 +59,7 @@ Json look_up_heap(const Access& access, const HeapName& name) {
   return call(access, "heap.show", arguments);
 }
 
-// A coordinator of release 0.3 reads only "heap".
-Json heap_by_id(const Json& id) { return {{"id", id}, {"heap", id}}; }
+Json heap_by_id(const Json& id) { return {{"id", id}}; }
 
 bool printed_as_json(const Access& access, const Json& answer) {
   if (access.json) fmt::print("{}\n", answer.dump());

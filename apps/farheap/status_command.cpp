@@ -19,6 +19,11 @@ std::string health_of(const Json& status) {
     return fmt::format("DATA LOST: {} shards have no complete copy",
                        text_of(status["lost_shards"]));
   }
+  const bool has_old_server = std::ranges::any_of(
+      status["servers"], [](const Json& server) { return server["state"] == "too old"; });
+  if (has_old_server && status["healthy"] == false) {
+    return "DEGRADED: servers of 0.3 or earlier are refused; upgrade the pool to 0.4 first";
+  }
   if (status["servers_up"] < 2) return "DEGRADED: nothing can be saved with fewer than two servers";
   if (const Json reason = status.value("standstill", Json()); !reason.is_null()) {
     return "WAITING: " + text_of(reason);
@@ -81,10 +86,15 @@ std::string describe(const Json& status) {
                        text_of(server["shards"]), text_of(server["reads_per_s"]),
                        text_of(server["writes_per_s"]), text_of(server["busy_percent"]) + "%"});
   }
-  const Table summary{
-      {"Health", health_of(status)},       {"Space", space_of(status)},
-      {"Repair", repair_of(status)},       {"Hottest", hottest_of(status["servers"])},
-      {"Heaps", text_of(status["heaps"])}, {"Leader", text_of(status["leader"])}};
+  Table summary{{"Health", health_of(status)},       {"Space", space_of(status)},
+                {"Repair", repair_of(status)},       {"Hottest", hottest_of(status["servers"])},
+                {"Heaps", text_of(status["heaps"])}, {"Leader", text_of(status["leader"])}};
+  for (const Json& old : status.value("old_owners", Json::array())) {
+    summary.push_back(
+        {"Rebuild",
+         fmt::format("{}, a program of 0.3 or earlier, has heap {} of tenant {}",
+                     text_of(old["owner"]), text_of(old["heap"]), text_of(old["tenant"]))});
+  }
   return format_table(summary) + '\n' + format_table(servers);
 }
 

@@ -103,14 +103,7 @@ void CoordinatorLink::move_on(std::string trouble) {
   ++failures_;
   moved_on_at_ = context_.now;
   if (!only_beating()) context_.record_is_stale = true;
-  std::vector<OnReply> given_up;
-  for (auto entry = pending_.begin(); entry != pending_.end();) {
-    Pending& pending = entry->second;
-    const bool ends = std::exchange(pending.sent, false) && pending.once;
-    if (ends) given_up.push_back(std::move(pending.on_reply));
-    entry = ends ? pending_.erase(entry) : std::next(entry);
-  }
-  for (const OnReply& on_reply : given_up) on_reply({.verdict = Verdict::kRetry});
+  for (auto& [id, pending] : pending_) pending.sent = false;
 }
 
 void CoordinatorLink::watch_if_needed() {
@@ -181,8 +174,7 @@ void CoordinatorLink::advance() {
     heard_at_ = context_.now;
   }
   for (auto& [id, pending] : pending_) {
-    // A coordinator that hangs up on a request would leave the `Watch` unanswered too.
-    if (pending.sent || (pending.once && watch_pending_) || !context_.due(pending.when)) continue;
+    if (pending.sent || !context_.due(pending.when)) continue;
     context_.send(link_, pending.frame);
     pending.sent = true;
     pending.when = context_.now;

@@ -38,14 +38,6 @@ class CoordinatorLink {
     pending_[last_request_].insistent = false;
   }
 
-  /// The same, and it also answers `kRetry` when the link ends. For kinds of request that an older
-  /// coordinator hangs up on: sent again on every new link, they would keep all others out.
-  template <class Request>
-  void ask_once(Request request, OnReply on_reply) {
-    ask(std::move(request), std::move(on_reply));
-    pending_[last_request_].once = true;
-  }
-
   protocol::Ownership ownership() const;
   /// The error for a request that timed out. It says why the last attempt got nowhere.
   std::exception_ptr unavailable(const std::string& what) const;
@@ -66,7 +58,6 @@ class CoordinatorLink {
     std::string frame;
     OnReply on_reply;
     bool insistent = false;
-    bool once = false;
     bool sent = false;
     Instant when;  // It was sent, or may be.
   };

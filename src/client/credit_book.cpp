@@ -247,7 +247,7 @@ void CreditBook::claim_if_needed(ServerId server, Account& account) {
     }
     if (is_member) bytes += static_cast<double>(budget.issued) * to_land;
   }
-  if (bytes < 1 || links_.is_old(server)) return;
+  if (bytes < 1) return;
   links_.request(server, protocol::ClaimCredit{static_cast<std::uint64_t>(bytes)},
                  [](const auto*) {});
   account.claiming = true;

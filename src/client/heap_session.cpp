@@ -68,7 +68,6 @@ class PostingSession final : public HeapSession {
   void drop(ContainerId container, Done saved) override {
     call(&SessionCore::drop, container, std::move(saved));
   }
-  bool can_drop() const override { return driver_->core().can_drop(); }
 
   void read(ContainerId container, std::string key, std::size_t expected_bytes,
             Reply<std::optional<std::string_view>> reply) override {
@@ -142,7 +141,8 @@ CoreOptions to_core_options(const SessionOptions& options) {
                .create = options.create,
                .take_over = options.take_over,
                .token = random_id(),
-               .label = options.is_keeper ? protocol::keepers_label(owner_label()) : owner_label()},
+               .label = options.is_keeper ? protocol::keepers_label(owner_label())
+                                          : protocol::bare_sessions_label(owner_label())},
       .timeout = options.timeout};
   for (const transport::Address& address : transport::Address::parse_list(options.pool)) {
     core.coordinators.push_back(address.text());

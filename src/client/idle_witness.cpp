@@ -34,21 +34,14 @@ void IdleWitness::follow_record() {
 void IdleWitness::advance() {
   if (untold_.empty() || !context_.due(tell_at_)) return;
   tell_at_ = Instant::max();
-  coordinator_.ask(protocol::Watch{.owner = coordinator_.ownership()},
-                   [this](const protocol::HeapReply& reply) { tell_if_offered(reply); });
-}
-
-void IdleWitness::tell_if_offered(const protocol::HeapReply& watching) {
   const auto finish = [this, told = std::ssize(untold_)](const protocol::HeapReply& reply) {
     const bool heard = reply.verdict == protocol::Verdict::kOk;
     if (heard) untold_.erase(untold_.begin(), untold_.begin() + told);
     if (untold_.empty()) context_.untold_shards.clear();
     tell_at_ = context_.now + (heard ? Duration{} : kRetellPause);
   };
-  // An older leader has no use for the word, and a later one asks for it.
-  if (watching.message != protocol::SavedNothing::kOffer) return finish(watching);
-  coordinator_.ask_once(
-      protocol::SavedNothing{.owner = coordinator_.ownership(), .shards = untold_}, finish);
+  coordinator_.ask(protocol::SavedNothing{.owner = coordinator_.ownership(), .shards = untold_},
+                   finish);
 }
 
 }  // namespace farheap::client

@@ -20,8 +20,6 @@ class IdleWitness {
   void advance();
 
  private:
-  void tell_if_offered(const protocol::HeapReply& watching);
-
   SessionContext& context_;
   CoordinatorLink& coordinator_;
   const Replicator& replicator_;

@@ -66,7 +66,7 @@ void Leveller::ask_to_set_aside() {
   }
   if (request.shards.empty() || !context_.due(set_aside_at_)) return;
   set_aside_at_ = Instant::max();
-  coordinator_.ask_once(std::move(request), [this](const protocol::HeapReply& /*reply*/) {
+  coordinator_.ask(std::move(request), [this](const protocol::HeapReply& /*reply*/) {
     set_aside_at_ = context_.now + kSetAsideRetryPause;
   });
 }

@@ -57,11 +57,6 @@ bool ServerLinks::ready(ServerId server) const {
   return peer != nullptr && peer->welcomed;
 }
 
-bool ServerLinks::is_old(ServerId server) const {
-  const Peer* peer = find(server);
-  return peer != nullptr && peer->version == protocol::kDataProtocolVersion;
-}
-
 bool ServerLinks::responsive(ServerId server) const {
   const Peer* peer = find(server);
   return peer != nullptr && peer->welcomed &&
@@ -179,7 +174,7 @@ void ServerLinks::note_bad_path(ServerId server, bool only_large) {
   if (peer.bad_path_notes < kBadPathNotesToReport || peer.path_report_pending) return;
   peer.bad_path_notes = 0;
   peer.path_report_pending = true;
-  coordinator_.ask_once(
+  coordinator_.ask(
       protocol::ReportBadPath{
           .owner = coordinator_.ownership(), .server = server, .only_large = only_large},
       [this, server](const protocol::HeapReply& /*reply*/) {
@@ -231,13 +226,6 @@ void ServerLinks::follow_record() {
                                     .address = address == nullptr ? "" : *address,
                                     .owing_since = context_.now});
   }
-  note_versions();
-}
-
-void ServerLinks::note_versions() const {
-  context_.can_drop = std::ranges::all_of(peers_, [](const auto& entry) {
-    return entry.second.version == protocol::kVersionWithDrops;
-  });
 }
 
 void ServerLinks::on_frame(LinkId link, std::string_view frame) {
@@ -275,12 +263,11 @@ void ServerLinks::time_answer(Peer& peer, const Pending& answered, std::size_t r
   if (context_.now < peer.report_slow_at || peer.slow_report_pending) return;
   peer.report_slow_at = context_.now + kReportAfter;
   peer.slow_report_pending = true;
-  coordinator_.ask_once(
-      protocol::ReportSlow{.owner = coordinator_.ownership(), .server = peer.server},
-      [this, server = peer.server](const protocol::HeapReply& /*reply*/) {
-        const auto found = peers_.find(server);
-        if (found != peers_.end()) found->second.slow_report_pending = false;
-      });
+  coordinator_.ask(protocol::ReportSlow{.owner = coordinator_.ownership(), .server = peer.server},
+                   [this, server = peer.server](const protocol::HeapReply& /*reply*/) {
+                     const auto found = peers_.find(server);
+                     if (found != peers_.end()) found->second.slow_report_pending = false;
+                   });
 }
 
 void ServerLinks::on_end(LinkId link, const LinkEnd& end) {
@@ -298,8 +285,7 @@ void ServerLinks::greet(ServerId server, Peer& peer) {
     peer.dialled_at = context_.now;
   }
   const protocol::HeapRecord& record = context_.record;
-  const protocol::Hello hello{.version = peer.version,
-                              .server = server,
+  const protocol::Hello hello{.server = server,
                               .heap = record.heap,
                               .owner_epoch = record.owner_epoch,
                               .owner_token = record.owner_token};
@@ -322,11 +308,6 @@ void ServerLinks::on_greeted(Peer& peer, const DataReply::Body& reply) {
   }
   const auto* refusal = answer_in<protocol::Refusal>(&reply);
   const DataStatus status = refusal == nullptr ? DataStatus::kBadVersion : refusal->status;
-  if (status == DataStatus::kBadVersion && peer.version != protocol::kDataProtocolVersion) {
-    peer.version = protocol::kDataProtocolVersion;
-    note_versions();
-    return;
-  }
   if (status == DataStatus::kBehind) {
     back_off(peer);
     return;

@@ -29,8 +29,6 @@ class ServerLinks {
 
   /// Requests may go only to a server that is ready: it has welcomed this owner.
   bool ready(protocol::ServerId server) const;
-  /// Whether it is of release 0.2 or earlier, and so hangs up on any later kind of request.
-  bool is_old(protocol::ServerId server) const;
   /// Ready, and not overdue with an answer. Asking wakes the session when that could change.
   bool responsive(protocol::ServerId server) const;
   /// Out of reach for long enough to be reported.
@@ -82,7 +80,6 @@ class ServerLinks {
     std::string address;
     LinkId link = 0;
     bool welcomed = false;
-    std::uint32_t version = protocol::kVersionWithDrops;
     std::vector<protocol::ChannelOffer> channels;
     std::map<std::uint64_t, Pending> pending;
     std::size_t unanswered_bytes = 0;
@@ -125,7 +122,6 @@ class ServerLinks {
   bool needs_new_link(const Peer& peer);
   void greet(protocol::ServerId server, Peer& peer);
   void on_greeted(Peer& peer, const protocol::DataReply::Body& reply);
-  void note_versions() const;
   void back_off(Peer& peer) const;
   void disconnect(Peer& peer);
   void ping(protocol::ServerId server, Peer& peer);

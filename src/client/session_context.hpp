@@ -98,8 +98,6 @@ struct SessionContext {
   std::atomic<std::uint64_t> runs_to_lost_shards{0};
   /// The epoch of `record`, once its routes are published. For any thread.
   std::atomic<protocol::Epoch> record_epoch{0};
-  /// Whether every server that has welcomed this owner can drop a container. For any thread.
-  std::atomic<bool> can_drop{true};
   bool record_is_stale = false;
   bool credit_recalled = false;
   bool routes_changed = false;

@@ -40,9 +40,8 @@ class SessionCore {
 
   // The rest is for a session that has opened.
   const protocol::HeapRecord& record() const { return context_.record; }
-  /// These six are thread-safe.
+  /// These five are thread-safe.
   protocol::Epoch record_epoch() const { return context_.record_epoch; }
-  bool can_drop() const { return context_.can_drop; }
   Purse& purse() { return credit_.purse(); }
   std::uint64_t pool_bytes() const { return credit_.pool_bytes(); }
   std::uint64_t upload_progress() const { return upload_watch_.progress(); }

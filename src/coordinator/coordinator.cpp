@@ -117,11 +117,17 @@ void Coordinator::from_node(LinkId id, Link& link, protocol::ControlMessage mess
 }
 
 void Coordinator::join(LinkId id, Link& link, const protocol::Join& join) {
+  const Server* known = roster_.find(join.server);
   if (link.server != 0 || join.server == 0 || join.capacity_bytes == 0 || join.address.empty()) {
     close(id);
     return;
   }
-  const Server* known = roster_.find(join.server);
+  if (known != nullptr && known->is_too_old) {
+    roster_.keep_watching({join.server, join.address},
+                          now_);  // Or it would be forgotten, and let in.
+    close(id);
+    return;
+  }
   const LinkId earlier = known != nullptr ? known->link : 0;
   const Server& server = roster_.join(id, join, now_);
   link.server = server.id();
@@ -147,6 +153,17 @@ void Coordinator::probe_refused(ServerId server, Instant now) {
 void Coordinator::server_ended(ServerId server, Instant now) {
   now_ = now;
   if (Server* known = roster_.find(server)) roster_.note_ended(*known, now);
+}
+
+void Coordinator::server_is_too_old(ServerId server, Instant now) {
+  now_ = now;
+  Server* known = roster_.find(server);
+  if (known == nullptr || std::exchange(known->is_too_old, true)) return;
+  actions_.events.push_back(
+      fmt::format("server {} at {} is refused: it is of release 0.3 or earlier, and its pool must "
+                  "be upgraded to 0.4 first",
+                  hex_id(server), known->about.address));
+  if (known->link != 0) close(known->link);
 }
 
 void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {

@@ -44,6 +44,8 @@ class Coordinator {
   void probe_refused(ServerId server, Instant now);
   /// There is proof that the server's process has ended.
   void server_ended(ServerId server, Instant now);
+  /// The server is of release 0.3 or earlier. From now on it is not heard, as if it were cut off.
+  void server_is_too_old(ServerId server, Instant now);
   /// Empty if the request failed or timed out. Throws `Error` if the store holds what this version
   /// cannot read.
   void store_answered(std::optional<StoreReply> reply, Instant now);

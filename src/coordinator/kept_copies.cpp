@@ -9,7 +9,6 @@
 #include "coordinator/spans.hpp"
 #include "protocol/damage_note.hpp"
 #include "protocol/idle_note.hpp"
-#include "protocol/release_note.hpp"
 #include "protocol/released_copy.hpp"
 
 namespace farheap::coordinator {
@@ -80,10 +79,7 @@ bool KeptCopies::is_listed_by(ServerId id) const {
          std::ranges::count(report->shards, index_, &protocol::ShardUsage::shard) > 0;
 }
 
-bool KeptCopies::keeps_its_copy(ServerId id) const {
-  return is_current(id) && is_listed_by(id) &&
-         report_from(id, protocol::kReleaseNoteSource) == nullptr;
-}
+bool KeptCopies::keeps_its_copy(ServerId id) const { return is_current(id) && is_listed_by(id); }
 
 bool KeptCopies::is_vouched_for(const OustedCopy& copy) const {
   return std::ranges::any_of(shard_.members, [&](const Member& member) {
@@ -148,14 +144,13 @@ void KeptCopies::hear_released(const OustedCopy& copy) {
   const Server& holder = server(copy.server);
   const auto serves = [&](const Member& one) { return one.complete() && server(one.server).up(); };
   const auto heard = [&](const Member& one) { return server(one.server).audible; };
-  const bool kept = keeps_its_copy(copy.server);
   if (holder.audible && holder.reported && !is_listed_by(copy.server)) {
     erase(copy.server);
   } else if (!is_released(copy)) {
     // An owner may have levelled the members without it. Admitted again, it would bring back the
     // unsaved writes of the owner before.
     const bool no_owner_since = copy.until >= heap_.next_epoch();
-    if (kept && (no_owner_since || is_last_resort(copy.server))) {
+    if (keeps_its_copy(copy.server) && (no_owner_since || is_last_resort(copy.server))) {
       mark(copy.server, OustedCopy::State::kAsOusted, {});
     }
   } else if (std::ranges::count_if(shard_.members, serves) < 2 || awaits_mend()) {
@@ -166,7 +161,7 @@ void KeptCopies::hear_released(const OustedCopy& copy) {
         is_current(copy.server) && pool_.now - heap_.released_at >= kReleaseEndsAfter;
     // Not in the same record as the release, which may wait for etcd while the members die.
     const bool silent = !holder.up() && heap_.seen_through >= shard_.epoch;
-    if (kept || ((overdue || silent) && !may_be_whole(copy))) erase(copy.server);
+    if ((overdue || silent) && !may_be_whole(copy)) erase(copy.server);
   }
 }
 
@@ -279,8 +274,8 @@ void KeptCopies::make_way(ServerId leaver) {
     if (copy.state != OustedCopy::State::kSetAside || !server(copy.server).audible) continue;
     const protocol::FillReport* rollback = rollback_of(copy.server);
     const bool lacks_values = rollback != nullptr && rollback->state != protocol::FillState::kDone;
-    const bool stays_recalled =
-        may_be_erased(copy) && keeps_its_copy(copy.server) && server(copy.server).takes_shards();
+    const bool stays_recalled = may_be_erased(copy) && !is_released(copy) &&
+                                keeps_its_copy(copy.server) && server(copy.server).takes_shards();
     if (lacks_values || stays_recalled) erase(copy.server);
   }
 }

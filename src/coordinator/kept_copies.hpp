@@ -41,7 +41,7 @@ class KeptCopies {
   /// Whether the server has reported since it adopted the shard's present epoch.
   bool is_current(ServerId id) const;
   bool is_listed_by(ServerId id) const;
-  /// Whether the server has its copy, and will not erase it while the record names it.
+  /// Whether the server still has its copy under the present record.
   bool keeps_its_copy(ServerId id) const;
   bool outlives(ServerId id, ServerId leaver) const;
   /// Whether a member has taken no write since the copy's span ended, as far as it has said.

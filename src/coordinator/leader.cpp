@@ -238,10 +238,6 @@ void Leader::serve(LinkId link, const std::string& tenant, const protocol::Repor
   pool_.actions.send(link, HeapReply{.request = request.request});
 }
 
-void Leader::serve(LinkId link, const std::string& tenant, const protocol::DropOusted& request) {
-  serve(link, tenant, protocol::SetAside{request.request, request.owner});
-}
-
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::SetAside& request) {
   Heap* heap = owned(link, tenant, request);
   if (heap == nullptr) return;

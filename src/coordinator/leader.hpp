@@ -55,7 +55,6 @@ class Leader {
   void serve(LinkId link, const std::string& tenant, const protocol::ReportFull& request);
   void serve(LinkId link, const std::string& tenant, const protocol::ReportSlow& request);
   void serve(LinkId link, const std::string& tenant, const protocol::ReportBadPath& request);
-  void serve(LinkId link, const std::string& tenant, const protocol::DropOusted& request);
   void serve(LinkId link, const std::string& tenant, const protocol::SetAside& request);
   void serve(LinkId link, const std::string& tenant, const protocol::SavedNothing& request);
   void serve(LinkId link, const std::string& tenant, const protocol::CloseHeap& request);

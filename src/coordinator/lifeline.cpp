@@ -15,13 +15,15 @@ constexpr int kOddSegmentBytes = 877;
 
 Lifeline::Lifeline(transport::EventLoop& loop, protocol::ServerId server,
                    const transport::Endpoint& address, const transport::Credentials& secret,
-                   std::function<bool()> is_wanted, std::function<void()> on_ended)
+                   std::function<bool()> is_wanted, std::function<void()> on_ended,
+                   std::function<void()> on_too_old)
     : loop_(loop),
       server_(server),
       address_(address),
       secret_(secret),
       is_wanted_(std::move(is_wanted)),
       on_ended_(std::move(on_ended)),
+      on_too_old_(std::move(on_too_old)),
       redial_(loop, [this] { dial(); }) {
   dial();
 }
@@ -43,9 +45,10 @@ void Lifeline::dial() {
 void Lifeline::greeted(std::string_view frame) {
   const auto reply = protocol::decode<protocol::DataReply>(frame);
   const auto* welcome = reply ? std::get_if<protocol::Welcome>(&reply->body) : nullptr;
+  if (welcome != nullptr && welcome->channels.empty()) return on_too_old_();
   const std::uint32_t segment_bytes = connection_->segment_bytes();
-  direct_ = welcome != nullptr && !welcome->channels.empty() && segment_bytes > 0 &&
-            segment_bytes <= kOddSegmentBytes && welcome->channels.front().id == segment_bytes &&
+  direct_ = welcome != nullptr && segment_bytes > 0 && segment_bytes <= kOddSegmentBytes &&
+            welcome->channels.front().id == segment_bytes &&
             welcome->channels.front().port == connection_->local_port();
 }
 

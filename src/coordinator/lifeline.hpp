@@ -19,9 +19,11 @@ namespace farheap::coordinator {
 class Lifeline {
  public:
   /// `secret` must outlive it. A broken connection is made again while `is_wanted()`.
+  /// `on_too_old` runs if the server is of release 0.3 or earlier, whose welcome is empty.
   Lifeline(transport::EventLoop& loop, protocol::ServerId server,
            const transport::Endpoint& address, const transport::Credentials& secret,
-           std::function<bool()> is_wanted, std::function<void()> on_ended);
+           std::function<bool()> is_wanted, std::function<void()> on_ended,
+           std::function<void()> on_too_old);
 
   /// Whether the server has answered, with no proxy between.
   bool is_direct() const { return direct_; }
@@ -38,6 +40,7 @@ class Lifeline {
   const transport::Credentials& secret_;
   const std::function<bool()> is_wanted_;
   const std::function<void()> on_ended_;
+  const std::function<void()> on_too_old_;
   transport::Timer redial_;
   std::unique_ptr<transport::Connection> connection_;
   bool open_ = false;

@@ -98,6 +98,12 @@ HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::Open
                    fmt::format("a heap's name must have 1 to {} bytes and no control characters",
                                protocol::kMaxNameBytes));
   }
+  if (protocol::is_of_old_program(request.label)) {
+    return refusal(
+        Verdict::kInvalid,
+        "this program was built with farheap 0.3 or earlier, which the pool no longer "
+        "serves; rebuild it with the pool's release, and its heaps will open as they are");
+  }
   if (!pool.standstill.empty()) return refusal(Verdict::kRetry, pool.standstill);
   const std::vector<Heap*> heaps = pool.catalog.named(tenant, request.name);
   if (heaps.size() > 1) {
@@ -118,7 +124,8 @@ void make_owner(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   if (deposed.size() == kDeposedOwnersKept) deposed.erase(deposed.begin());
   deposed.push_back(record.owner_token);
   record.owner_token = request.token;
-  record.owner_label = valid_name(request.label) ? request.label : "an unnamed process";
+  record.owner_label =
+      valid_name(request.label) ? request.label : protocol::keepers_label("an unnamed process");
   protocol::set_kept_since(record, kept_since);
   heap.contest = heap.refusals = {};
   heap.complaints.clear();

@@ -52,10 +52,6 @@ std::optional<ServerList> RollCall::take_servers_to_note() {
 
 void RollCall::begin_term(Pool& pool, const Stamp& stamp) {
   stored_ = stamp.roll();
-  // Only the first release stored records before a ballot, so these are no half rebuilt catalog.
-  if (stored_.generation() == 0 && pool.catalog.digest() != 0) {
-    stored_.notes[Roll::Note::kDigest] = pool.catalog.digest();
-  }
   start_ballot(pool);
 }
 
@@ -189,7 +185,6 @@ void RollCall::draw_up(Pool& pool) {
 
 void RollCall::stored(Pool& pool) {
   if (step_ == Step::kStoringBallot) {
-    // A server of the first release keeps whatever it is sent, so the ballot is the best known.
     offered_ = heard_;
     pool.term = term_;
     offered_.move_to_term(term_, stored_.generation());

@@ -74,6 +74,7 @@ struct Server {
   bool audible = false;     // Its heartbeats are on time.
   bool superseded = false;  // A later server has its address.
   bool outlived = false;    // And that one has been heard since, so its join was no late one.
+  bool is_too_old = false;  // Its release is, so its joins are refused.
   bool forgotten = false;   // An operator has given up what it holds.
   /// A lost shard's erasures have since waited for its return, and it was then forgotten again.
   bool holds_up_erasures = false;

@@ -173,6 +173,10 @@ class Service::Driver {
           [this, id = join.server] {
             machine_.server_ended(id, Clock::now());
             act_soon();
+          },
+          [this, id = join.server] {
+            machine_.server_is_too_old(id, Clock::now());
+            act_soon();
           });
     } catch (const InvalidArgument& error) {
       lifelines_.erase(join.address);

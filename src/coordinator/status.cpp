@@ -5,6 +5,7 @@
 
 #include "coordinator/pool.hpp"
 #include "coordinator/space.hpp"
+#include "protocol/owner_label.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -16,6 +17,7 @@ bool answering(const Server& server, const Pool& pool) {
 }
 
 const char* state_of(const Server& server, const Pool& pool) {
+  if (server.is_too_old && server.liveness != Liveness::kGone) return "too old";
   if (server.up()) return answering(server, pool) ? "up" : "silent";
   return server.liveness == Liveness::kDown ? "down" : "gone";
 }
@@ -42,6 +44,19 @@ ServerStatus describe(const Server& server, const Pool& pool) {
     ++(path.only_large ? status.small_datagram_heaps : status.no_datagram_heaps);
   }
   return status;
+}
+
+std::vector<OldOwner> list_old_owners(Catalog& catalog) {
+  std::vector<OldOwner> owners;
+  for (const auto& [name, id] : catalog.names()) {
+    const Heap& heap = *catalog.find(id);
+    const HeapRecord& record = heap.record;
+    if (record.owner_token != 0 && protocol::is_of_old_program(record.owner_label) &&
+        catalog.owner_is_in_sight(heap)) {
+      owners.push_back({record.tenant, record.name, record.owner_label});
+    }
+  }
+  return owners;
 }
 
 }  // namespace
@@ -74,6 +89,7 @@ PoolStatus survey_pool(Pool& pool) {
                     .used_bytes = space.used_bytes,
                     .credit_bytes = space.credit_bytes,
                     .standstill = pool.standstill};
+  status.old_owners = list_old_owners(pool.catalog);
   std::set<HeapId> troubled = pool.unsettled;
   for (const auto& [id, server] : pool.roster.servers()) {
     status.servers.push_back(describe(server, pool));

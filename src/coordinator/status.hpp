@@ -15,7 +15,7 @@ struct ServerStatus {
   std::string id;
   std::string address;
   std::string failure_domain;
-  std::string state;  // "up", "silent", "down" or "gone".
+  std::string state;  // "up", "silent", "down", "gone" or "too old".
   bool draining = false;
   bool let_go = false;   // It asked to stop, and was told that it may.
   bool avoided = false;  // It has lately been slow or flapping.
@@ -38,6 +38,13 @@ struct TenantStatus {
   std::uint64_t heaps = 0;
   std::uint64_t committed_bytes = 0;  // Over both copies, credit included.
   std::optional<std::uint64_t> quota_bytes;
+};
+
+/// A program of release 0.3 or earlier that had its heap before the pool was upgraded.
+struct OldOwner {
+  std::string tenant;
+  std::string heap;
+  std::string owner;
 };
 
 struct ShardCounts {
@@ -63,6 +70,7 @@ struct PoolStatus {
   std::string standstill;  // Why no heap opens and no shard moves, or empty.
   std::vector<ServerStatus> servers;
   std::vector<TenantStatus> tenants;
+  std::vector<OldOwner> old_owners;
 
   bool healthy() const {
     return standstill.empty() && servers_up >= 2 && shards.degraded == 0 && shards.lost == 0 &&
@@ -70,7 +78,7 @@ struct PoolStatus {
   }
 };
 
-/// Takes time in proportion to the servers and to the heaps in trouble. Leaves out the tenants.
+/// Looks at the shards only of heaps in trouble. Leaves out the tenants.
 PoolStatus survey_pool(Pool& pool);
 
 ShardCounts count_shards(Pool& pool, const Heap& heap);

@@ -84,12 +84,9 @@ struct ReportBadPath {
   FARHEAP_FIELDS(request, owner, server, only_large)
 };
 
-/// No longer sent. It is answered and changes nothing, so its sender waits for the repair.
-struct DropOusted {
-  std::uint64_t request = 0;
-  Ownership owner;
-  std::vector<ShardIndex> shards;
-  FARHEAP_FIELDS(request, owner, shards)
+/// Keeps the place of a message that no release sends any more.
+struct Retired {
+  FARHEAP_FIELDS()
 };
 
 /// The owner has read every member's tail at this shard epoch, and its rewrite of them is saved.
@@ -121,7 +118,7 @@ struct IdleEpochs {
 
 /// The leader extends the spans of ousted copies over these epochs. Repeat it until it is `kOk`.
 struct SavedNothing {
-  /// The message in the answer to a `Watch`, from a leader that takes this. Others would hang up.
+  /// The message in the answer to a `Watch`, without which an owner of 0.4 does not send this.
   static constexpr const char* kOffer = "SavedNothing";
 
   std::uint64_t request = 0;
@@ -144,8 +141,8 @@ struct ReportFull {
   ShardIndex shard = 0;
   std::uint64_t bytes = 0;
 
-  /// Asks whether the coordinator still leads. It names no server, so a leader of any release
-  /// changes nothing, and answers `kRetry` without the record.
+  /// Asks whether the coordinator still leads. It names no server, so a leader changes nothing,
+  /// and answers `kRetry` without the record.
   static ReportFull heartbeat(const Ownership& owner) { return {.owner = owner}; }
   FARHEAP_FIELDS(request, owner, server, shard, bytes)
 };

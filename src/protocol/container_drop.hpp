@@ -15,8 +15,6 @@
 
 namespace farheap::protocol {
 
-/// An owner greets with this version, and with `kDataProtocolVersion` if the server refuses it.
-inline constexpr std::uint32_t kVersionWithDrops = 2;
 /// No ID that an owner issues ends in 32 zero bits.
 inline constexpr ContainerId kDropsContainer = ContainerId{1} << 63;
 

@@ -15,8 +15,8 @@ namespace farheap::protocol {
 using ControlMessage =
     std::variant<Join, Heartbeat, WantRecord, RecordUpdate, Allowance, WantDigest, Digest, OpenHeap,
                  Watch, ReportUnreachable, ReportFull, CloseHeap, HeapReply, OwnerPing,
-                 OperatorCall, OperatorReply, Roll, DropOusted, ReportSlow, LoadReport,
-                 ReportBadPath, SetAside, SavedNothing>;
+                 OperatorCall, OperatorReply, Roll, Retired, ReportSlow, LoadReport, ReportBadPath,
+                 SetAside, SavedNothing>;
 
 /// Whether a server takes it only from the leader that it follows. A deposed leader's orders can
 /// arrive late, and the new one would not know that it must repeat its own.

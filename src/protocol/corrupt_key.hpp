@@ -13,7 +13,7 @@ namespace farheap::protocol {
 /// With `kNotServed`, refuses a scan, a count or an agent call that only another copy can answer.
 inline constexpr std::string_view kCorruptKeyReason = "a key in this copy of the shard is corrupt";
 
-/// In a pulled page, this is added to the owner epoch of a stray. Releases up to 0.3 refuse it.
+/// In a pulled page, this is added to the owner epoch of a stray.
 constexpr std::uint64_t stray_mark(std::uint32_t cell) {
   return (std::uint64_t{1} << 63) | (std::uint64_t{cell} << 32);
 }

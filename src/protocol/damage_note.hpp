@@ -1,8 +1,7 @@
 // A member's word that it holds corrupt objects which a silent ousted copy may have sound.
 //
 // It lists this among its fills, and goes on asking for them. Meanwhile the leader keeps the
-// shard's ousted copies. No server has the source that it names, so a coordinator of 0.3 ignores
-// it.
+// shard's ousted copies. No server has the source that it names.
 #pragma once
 
 #include "protocol/server_control.hpp"

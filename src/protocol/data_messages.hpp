@@ -18,7 +18,9 @@
 
 namespace farheap::protocol {
 
-inline constexpr std::uint32_t kDataProtocolVersion = 1;
+inline constexpr std::uint32_t kDataProtocolVersion = 2;
+/// Servers and coordinators of release 0.4 greet with this.
+inline constexpr std::uint32_t kOldestDataProtocolVersion = 1;
 /// A page of objects ends once it is this large, so it may exceed this by its last object.
 inline constexpr std::size_t kPageBytes = std::size_t{256} << 10;
 
@@ -41,7 +43,7 @@ enum class DataStatus : std::uint8_t {
   kDenied,       // The key does not open this heap, or allow this request.
   kBadRequest,   // Repeating it will not help: an unknown agent, say.
   kBadVersion,
-  // Only for a section, and only to an owner that has sent a note: see protocol/seen_note.hpp.
+  // Only for a section: see protocol/seen_note.hpp.
   kHeld,  // Send it again once every member has seen it.
   kKept,  // Taken. Much of what it replaced is kept until a watermark passes it.
   kLast = kKept,
@@ -274,8 +276,7 @@ struct ReadTail {
 /// neither. What an unsaved drop has erased is sent too, in each page after that drop.
 ///
 /// A fill that has missed some ends by pulling `kKeptForUndo`, whose cursor is the source's own.
-/// That lists every such older version, with the same tombstone in each page. To release 0.3 it is
-/// an empty container.
+/// That lists every such older version, with the same tombstone in each page.
 ///
 /// A fill starts by pulling `kHeldWrites` in the same way. That lists the key and version of each
 /// write that the source has held (protocol/seen_note.hpp), as a tombstone that is not to be

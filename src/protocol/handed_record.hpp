@@ -1,7 +1,7 @@
 // A server's way to give an owner the record that it has missed, so that saving needs no leader.
 //
 // Before it says "stale" or "not served", a server sends a `kStale` refusal that answers no
-// request, with the encoded record as its reason. To an owner of 0.3 that is one more "stale".
+// request, with the encoded record as its reason.
 #pragma once
 
 #include <algorithm>
@@ -10,8 +10,7 @@
 
 namespace farheap::protocol {
 
-/// Set in a record's ID by a leader that counts the record as sent to the owner. A leader of 0.3
-/// leaves it to chance, and grows no span.
+/// Set in a record's ID by a leader that counts the record as sent to the owner.
 inline constexpr RecordId kCountsAsSent = 1;
 
 /// A leader grows ousted copies' spans over the epochs that no owner can have seen. So only these

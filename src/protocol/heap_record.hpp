@@ -60,8 +60,8 @@ struct OustedCopy {
   FARHEAP_FIELDS(server, since, until, state, cutoff)
 };
 
-/// Releases before 0.3 know only a copy's server and span. So any other state follows its copy as a
-/// second entry for that server, with a `since` so late that they never use it.
+/// An entry has room only for a copy's server and span. So any other state follows its copy as a
+/// second entry for that server, with a `since` that no span has.
 struct OustedCopies : std::vector<OustedCopy> {
   using vector::vector;
 

@@ -4,7 +4,7 @@
 // asked for no tail since some shard epoch lists this among its fills. A write needs every member
 // within one shard epoch, so nothing was saved from that epoch up to the member's present one.
 //
-// No server has the source that it names, so a coordinator of 0.3 ignores it.
+// No server has the source that it names.
 #pragma once
 
 #include "protocol/server_control.hpp"

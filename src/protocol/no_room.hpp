@@ -5,7 +5,7 @@
 
 namespace farheap::protocol {
 
-/// With `kNoSpace`. To releases up to 0.3 it is like any other reason.
+/// With `kNoSpace`.
 inline constexpr std::string_view kNoRoomForAgentReason =
     "what the server holds leaves no room for a plug-in to take this object";
 

@@ -7,6 +7,7 @@ namespace farheap::protocol {
 namespace {
 
 constexpr std::string_view kKeepersSign = " +";
+constexpr std::string_view kBareSessionsSign = " -";
 
 /// What follows the sign. Nothing if the label is not a keeper's.
 std::optional<std::string_view> digits_in(std::string_view label) {
@@ -21,8 +22,21 @@ std::string keepers_label(std::string_view process) {
   return std::string(process).append(kKeepersSign);
 }
 
+std::string bare_sessions_label(std::string_view process) {
+  return std::string(process).append(kBareSessionsSign);
+}
+
+bool is_of_old_program(std::string_view label) {
+  return !digits_in(label) && !label.ends_with(kBareSessionsSign);
+}
+
+bool is_from_old_leader(const HeapRecord& record) {
+  return record.owner_label.ends_with(kKeepersSign);
+}
+
 std::string_view owner_name(const HeapRecord& record) {
   std::string_view name = record.owner_label;
+  if (name.ends_with(kBareSessionsSign)) return name.substr(0, name.rfind(kBareSessionsSign));
   if (const auto digits = digits_in(name)) name.remove_suffix(kKeepersSign.size() + digits->size());
   return name;
 }

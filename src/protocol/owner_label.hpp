@@ -1,9 +1,9 @@
-// What a heap's record says of its owners' releases. It is a suffix of the owner's label, which the
-// nodes of release 0.3 pass on unread.
+// What a heap's record says of its owners' releases. It is a suffix of the owner's label.
 //
-// A *keeper* is an owner that keeps the heap's mirrors and the copies of its journal true. Those of
-// release 0.3 do not. A keeper's label ends in " +", and the leader adds the epoch from which every
-// owner has been one. A leader of release 0.3 adds nothing, which vouches for no earlier owner.
+// A *keeper* is an owner that keeps the heap's mirrors and the copies of its journal true, as every
+// program does. Its label ends in " +", and the leader adds the epoch from which every owner has
+// been one. A bare session, which knows nothing of such records, ends its label in " -". Programs
+// of 0.3 and earlier add no sign, and their leaders no epoch. Both are refused.
 #pragma once
 
 #include <string>
@@ -14,6 +14,10 @@
 namespace farheap::protocol {
 
 std::string keepers_label(std::string_view process);
+std::string bare_sessions_label(std::string_view process);
+bool is_of_old_program(std::string_view label);
+/// Whether a leader of 0.3 or earlier has made a keeper the owner.
+bool is_from_old_leader(const HeapRecord& record);
 /// The label without that suffix.
 std::string_view owner_name(const HeapRecord& record);
 /// Every owner from this epoch on has been a keeper. It is the next epoch if the last was not.

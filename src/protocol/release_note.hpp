@@ -1,8 +1,7 @@
 // A server's word that it will erase a released copy, once the shard's members have answered it.
 //
-// It lists this among its fills. A server of 0.3 or before never does, and keeps a copy for as long
-// as the record names it. No server has the source that it names, so a coordinator of 0.3 ignores
-// it.
+// It lists this among its fills, with a source that no server has. A leader of 0.4 would
+// otherwise leave the copy out of the record at once.
 #pragma once
 
 #include "protocol/server_control.hpp"

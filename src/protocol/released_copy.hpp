@@ -5,8 +5,6 @@
 // after the order arrived, and the record names it until then or until it has missed a write. If a
 // member fails first, the leader *recalls* the copy, and its server reports a rollback if it still
 // has it.
-//
-// To release 0.3, both look like a copy that is set aside with nothing to take back.
 #pragma once
 
 #include "protocol/heap_record.hpp"

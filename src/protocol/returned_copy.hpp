@@ -3,8 +3,6 @@
 // An owner may have opened the shard without them, so they can differ in its predecessor's unsaved
 // writes, and no cutoff could take those back. Until the shard is settled, one member alone pulls
 // from them, no server joins with what it held, and a new owner reads nothing.
-//
-// To release 0.3, such a copy looks like one that has rolled back.
 #pragma once
 
 #include <algorithm>

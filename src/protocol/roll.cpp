@@ -15,12 +15,11 @@ void Roll::move_to_term(std::uint64_t new_term, std::uint64_t new_generation) {
 std::uint64_t RollKeeper::offer(const Roll& roll) {
   if (!held_) {
     held_ = roll;
-  } else if (roll.term == held_->term || roll.generation() > held_->generation() ||
-             held_->generation() == 0) {
+  } else if (roll.term == held_->term || roll.generation() > held_->generation()) {
     if (roll.number > held_->number) held_ = roll;
     held_->move_to_term(roll.term, roll.generation());
   }
-  return roll.generation() == 0 ? 0 : roll.term;
+  return roll.term;
 }
 
 }  // namespace farheap::protocol

@@ -16,7 +16,7 @@ namespace farheap::protocol {
 /// To a server: give it to the `RollKeeper`, and send what that then holds to every coordinator. It
 /// also goes on each new link, between `Join` and the heartbeat.
 struct Roll {
-  /// Keys that are not listed are ignored. The first release put heaps' IDs, which are odd, here.
+  /// Keys that are not listed are ignored.
   enum class Note : std::uint64_t {
     kGeneration = 0,  // Rises with each term.
     kWitnesses = 2,   // This and the next have a bit for each of the first 64 servers.
@@ -33,7 +33,6 @@ struct Roll {
 
   /// Zero when absent.
   std::uint64_t note(Note key) const;
-  /// Zero from a coordinator that keeps no witnesses.
   std::uint64_t generation() const { return note(Note::kGeneration); }
   /// Puts the roll, whoever made it, under a later leader.
   void move_to_term(std::uint64_t new_term, std::uint64_t new_generation);

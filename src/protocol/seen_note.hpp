@@ -4,8 +4,7 @@
 // it puts the key in its tail, and applies nothing. A member has *seen* a write that it holds or
 // has applied. Once all have, any next owner levels that key, and no copy needs the old value.
 //
-// The note is a section with no records, which to releases up to 0.3 is a bare watermark. A server
-// holds no write of an owner that has sent none.
+// The note is a section with no records.
 #pragma once
 
 #include <cstdint>

@@ -80,7 +80,7 @@ struct FillReport {
   FillState state = FillState::kRunning;
 
   /// Says that the server is reached through a proxy or a NAT, whose end looks like its own. It
-  /// names no heap, so a coordinator of 0.3 ignores it.
+  /// names no heap.
   static FillReport forwarded() { return {.state = FillState::kDone}; }
   bool operator==(const FillReport&) const = default;
   FARHEAP_FIELDS(heap, shard, since, source, state)

@@ -61,7 +61,6 @@ struct DatagramClient::Halves {
   alignas(kCacheLineBytes) Sealer sealer;
   alignas(kCacheLineBytes) Reassembler reassembler;
   bool came_in_pieces = false;
-  bool told_to_rotate = false;  // Spares the receiver a look at the sender's cache line.
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> refusals{0};
   std::size_t buffer_bytes = 0;
 };
@@ -121,10 +120,6 @@ std::size_t DatagramClient::receive(ReceiveBuffer& buffer,
                                  stride_of(received[i]), on_reply);
   }
   if (count > 0) halves_->came_in_pieces = replies < static_cast<std::size_t>(count);
-  if (!halves_->told_to_rotate && halves_->reassembler.peer_can_rotate()) {
-    halves_->told_to_rotate = true;
-    halves_->sealer.rotate_keys();
-  }
   return replies;
 }
 

@@ -118,7 +118,6 @@ struct DatagramServer::State {
     } else if (const auto message =
                    active.opener.open(header->counter, packet.subspan(kHeaderBytes))) {
       requests.push_back({*message, channel->context, path});
-      if (active.opener.peer_can_rotate()) active.sealer.rotate_keys();
       active.sealer.prefetch();
       ++counters.requests;
     } else {

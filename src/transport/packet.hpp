@@ -22,6 +22,7 @@ inline constexpr std::uint64_t kCounterLimit = std::uint64_t{1} << 48;
 
 /// A counter is a message's number in its direction, under two flags. The first says that the
 /// sender can open rotated keys, and the second that this message's own key follows its number.
+/// Both are always set, but release 0.4 sets the second only once it has seen the first.
 inline constexpr std::uint64_t kCanRotate = std::uint64_t{1} << 46;
 inline constexpr std::uint64_t kRotated = std::uint64_t{1} << 47;
 /// At most 2^32 AES blocks, which is a sixth of what TLS 1.3 allows one key.

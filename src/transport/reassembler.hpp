@@ -25,7 +25,6 @@ class Reassembler {
   /// Returns the number of messages that they completed.
   std::size_t add(std::span<char> packets, std::size_t stride, OnMessage on_message);
   void prefetch() const { opener_.prefetch(); }
-  bool peer_can_rotate() const { return opener_.peer_can_rotate(); }
 
  private:
   struct Slot {

@@ -25,8 +25,7 @@ KeyGeneration::KeyGeneration(const ChannelKeys::Key& root, std::uint64_t generat
 void Sealer::seal_as(std::uint64_t number, std::string_view message, char* train) {
   // At a million messages a second, the counter lasts for two years.
   FARHEAP_CHECK(message.size() <= kMaxReplyBytes && number < kCanRotate);
-  const std::uint64_t counter =
-      number | kCanRotate | (rotates_.load(std::memory_order_relaxed) ? kRotated : 0);
+  const std::uint64_t counter = number | kCanRotate | kRotated;
   if (key_generation(counter) != key_.number) [[unlikely]]
     key_ = KeyGeneration(root_, key_generation(counter));
   PacketHeader header{.channel = channel_,
@@ -54,7 +53,6 @@ std::optional<std::string_view> Opener::open(std::uint64_t counter, std::span<ch
                              : open_under_other_key(counter, sealed);
   if (!authentic) return std::nullopt;
   window_.accept(message_number(counter));
-  peer_can_rotate_ = (counter & kCanRotate) != 0;
   return std::string_view(sealed.data(), sealed.size() - kTagBytes);
 }
 

@@ -1,7 +1,6 @@
 // The two halves of one direction of a channel. They share no state, and neither is thread-safe.
 #pragma once
 
-#include <atomic>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -25,10 +24,6 @@ class Sealer {
   Sealer(ChannelId channel, const ChannelKeys::Key& key)
       : channel_(channel), key_(key, 0), root_(key) {}
 
-  /// Call it once the peer has shown that it can follow. Any thread may.
-  void rotate_keys() {
-    if (!rotates_.load(std::memory_order_relaxed)) rotates_.store(true, std::memory_order_relaxed);
-  }
   /// Writes the message's packets end to end: train_bytes(message.size()) in all.
   void seal(std::string_view message, char* train) { seal_as(next_number_++, message, train); }
   /// For sealers that share a key. No number may ever be used twice among them.
@@ -39,7 +34,6 @@ class Sealer {
  private:
   ChannelId channel_;
   std::uint64_t next_number_ = 0;
-  std::atomic<bool> rotates_{false};
   KeyGeneration key_;
   ChannelKeys::Key root_;
 };
@@ -51,14 +45,12 @@ class Opener {
   bool is_fresh(std::uint64_t counter) const { return window_.is_fresh(message_number(counter)); }
   /// Decrypts a message's joined fragments in place. Empty if they are altered or replayed.
   std::optional<std::string_view> open(std::uint64_t counter, std::span<char> sealed);
-  bool peer_can_rotate() const { return peer_can_rotate_; }
   void prefetch() const { key_.cipher.prefetch(); }
 
  private:
   bool open_under_other_key(std::uint64_t counter, std::span<char> sealed);
 
   KeyGeneration key_;
-  bool peer_can_rotate_ = false;
   ReplayWindow window_;
   /// The one before, for messages that were overtaken, or else one that a forger has named.
   std::optional<KeyGeneration> other_key_;

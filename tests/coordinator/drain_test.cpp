@@ -26,18 +26,6 @@ TEST_F(Drain, IsRefusedIfItWouldLeaveOneFailureDomain) {
   EXPECT_EQ(call("server.drain", {{"server", "server-1"}}).verdict, Verdict::kOk);
 }
 
-TEST_F(Drain, OfAServerThatKnowsNothingOfReleasedCopiesEnds) {
-  start(3);
-  for (ModelServer& model : servers) model.erases_released_copies = false;
-  const HeapId heap = open("a", kMiB);
-  ASSERT_EQ(insist(protocol::CloseHeap{.owner = owner(heap)}).verdict, Verdict::kOk);
-  run_for(1s);
-  ASSERT_EQ(call("server.drain", {{"server", "server-1"}}).verdict, Verdict::kOk);
-  run_for(5s);
-  EXPECT_EQ(server(1).used_bytes(sizes), 0);
-  EXPECT_TRUE(settled(heap));
-}
-
 TEST_F(Drain, TakesNothingFromAQuotaWithItsThirdCopies) {
   start(3);
   call("tenant.quota", {{"tenant", "default"}, {"bytes", 150 * kMiB}});

@@ -23,7 +23,8 @@ class LifelineTest : public ::testing::Test {
           accepted->set_handlers({.on_frame = [this](std::string_view) { greeted = true; }});
         });
     lifeline.emplace(
-        loop, 1, listener->endpoint(), secret, [] { return false; }, [this] { ended = true; });
+        loop, 1, listener->endpoint(), secret, [] { return false; }, [this] { ended = true; },
+        [this] { is_too_old = true; });
     ASSERT_TRUE(run_until([&] { return greeted; }));
   }
 
@@ -68,11 +69,13 @@ class LifelineTest : public ::testing::Test {
   std::optional<Lifeline> lifeline;
   bool greeted = false;
   bool ended = false;
+  bool is_too_old = false;
 };
 
 TEST_F(LifelineTest, AnOrderlyCloseAndAClosedPortAreProof) {
   welcome_directly();
   EXPECT_TRUE(close_connection_and_port());
+  EXPECT_FALSE(is_too_old);
 }
 
 TEST_F(LifelineTest, TheyAreNotIfTheServerSawAProxysPort) {
@@ -83,6 +86,7 @@ TEST_F(LifelineTest, TheyAreNotIfTheServerSawAProxysPort) {
 TEST_F(LifelineTest, TheyAreNotIfTheServerIsTooOldToSayWhatItSaw) {
   welcome({});
   EXPECT_FALSE(close_connection_and_port());
+  EXPECT_TRUE(is_too_old);
 }
 
 // The first connection ends at the proxy, and the second is the one that a server would see.

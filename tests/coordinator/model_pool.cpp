@@ -4,6 +4,8 @@
 
 #include "coordinator/spans.hpp"
 
+#include "protocol/owner_label.hpp"
+
 namespace farheap::coordinator {
 
 using namespace protocol;
@@ -136,7 +138,10 @@ ModelPool::Node& ModelPool::leader() {
 void ModelPool::send(const ControlMessage& request, LinkId link) {
   Coordinator& machine = *(nodes.size() == 1 ? nodes.front() : leader()).machine;
   machine.link_opened(link, link == kOperator ? "" : link == kStranger ? "stranger" : "default");
-  machine.receive(link, request, now);
+  ControlMessage labelled = request;
+  auto* open = std::get_if<OpenHeap>(&labelled);
+  if (open != nullptr && open->label.empty()) open->label = keepers_label("program");
+  machine.receive(link, std::move(labelled), now);
 }
 
 HeapReply ModelPool::ask(const ControlMessage& request, LinkId link) {

@@ -38,7 +38,7 @@ void ModelServer::adopt(const HeapRecord& record) {
   Holding& holding = holdings_[record.heap] = {};
   for (ShardIndex index = 0; index < record.shards.size(); ++index) {
     const OustedCopy* ousted = record.shards[index].find_ousted(about.server);
-    if (erases_released_copies && ousted != nullptr && may_be_erased(*ousted)) continue;
+    if (ousted != nullptr && may_be_erased(*ousted)) continue;
     if (record.shards[index].holds(about.server)) holding.shards.push_back(index);
     const Member* member = record.shards[index].find_member(about.server);
     if (member != nullptr && !member->complete() && member->source != 0) {

@@ -27,7 +27,6 @@ struct ModelServer {
   protocol::FillState fills = protocol::FillState::kDone;
   bool fills_take_space = false;  // Before they are done.
   bool has_room_for_tombstones = true;
-  bool erases_released_copies = true;  // As no server of 0.2 or 0.1 does.
   bool sees_owners = false;
   bool hears_owners = false;
   std::uint64_t credit_bytes = 0;

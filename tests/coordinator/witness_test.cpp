@@ -135,56 +135,6 @@ TEST_F(Witness, ALeaderOutlivesTheLargerOfTwoDomains) {
   EXPECT_EQ(members(heap), (std::set<ServerId>{6, 7}));
 }
 
-class PoolOfTheFirstRelease : public Witness {
- protected:
-  void SetUp() override {
-    start(3);
-    heap = open("a");
-    store.claim = "c0 3 abc 12 5";
-    noted_servers.clear();
-    for (ModelServer& model : servers) {
-      model.rolls = {};
-      model.rolls.offer({.term = ~0ULL, .number = 5, .notes = {{Roll::Note{heap}, 1}}});
-    }
-  }
-
-  HeapId heap = 0;
-};
-
-TEST_F(PoolOfTheFirstRelease, GetsWitnesses) {
-  elect_anew();
-  EXPECT_EQ(open("a"), heap);
-  EXPECT_EQ(record(heap).epoch, 2U);
-  EXPECT_EQ(witnesses().present.size(), 3U);
-}
-
-TEST_F(PoolOfTheFirstRelease, IsUpgradedThoughOneServerDies) {
-  kill(1);
-  elect_anew();
-  ASSERT_EQ(open_another().verdict, Verdict::kOk);
-  run_for(2s);
-  EXPECT_FALSE(members(heap).contains(1));
-}
-
-TEST_F(PoolOfTheFirstRelease, WaitsForOneOfTwoSilentServers) {
-  pause({1, 2});
-  elect_anew();
-  EXPECT_EQ(open_another().verdict, Verdict::kRetry);
-  elect_anew();
-  server(2).state = State::kRunning;
-  EXPECT_EQ(open_another().verdict, Verdict::kOk);
-}
-
-TEST_F(PoolOfTheFirstRelease, WaitsForOneSilentServerIfEtcdHasGoneBack) {
-  store.claim = "c0 3 abc 12 4";
-  for (ModelServer& model : servers) {
-    model.rolls.offer({.term = ~0ULL, .number = 6, .servers = record(heap).servers});
-  }
-  pause({1});
-  elect_anew();
-  EXPECT_EQ(open_another().verdict, Verdict::kRetry);
-}
-
 TEST(RollKeeper, FollowsTheLatestLeaderAndKeepsTheNewestRoll) {
   const auto roll = [](std::uint64_t term, std::uint64_t generation, std::uint64_t number) {
     return Roll{term, number, {{number, "x"}}, {{Roll::Note::kGeneration, generation}}};
@@ -197,9 +147,6 @@ TEST(RollKeeper, FollowsTheLatestLeaderAndKeepsTheNewestRoll) {
   EXPECT_FALSE(keeper.obeys(keeper.offer(roll(90, 1, 11))));
   EXPECT_TRUE(keeper.obeys(second));
   EXPECT_EQ(encode(keeper.held()), encode(std::optional(roll(80, 2, 10))));
-  // A coordinator of the first release is obeyed, but erases no evidence.
-  EXPECT_TRUE(keeper.obeys(keeper.offer({.term = 60, .number = 99})));
-  EXPECT_EQ(keeper.held().value().number, 10U);
 }
 
 }  // namespace

@@ -119,19 +119,5 @@ TEST(KnownBugOfGroupJournal, LostShardsAreLeftUnfinishedIfAPieceIsLostWithItsTwi
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finished_without({0, 1}).size(), kShards), "finished_without");
 }
 
-// The same. A shard only moved after the journal was written, and the owner of release 0.3 died
-// before it had finished the group.
-TEST(KnownBugOfGroupJournal, AMoveAndAFailedOpenOfAnEarlierReleaseLeaveAGroupUnfinished) {
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(finished_without({}, kOwner + 2, kWrittenAt + 1).size(), kShards),
-      "finished_without");
-}
-
-// The same. Such a journal has no stamp, so it is finished even if a loss hid it from a later
-// writer.
-TEST(KnownBugOfGroupJournal, AJournalOfAnEarlierReleaseUndoesThatReleasesLaterWrites) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(finishes_journal_of_earlier_release()), "finishes_journal");
-}
-
 }  // namespace
 }  // namespace farheap::runtime::group_journal

@@ -55,7 +55,7 @@ TEST_F(Bound, TablesCountAsFootprintUntilTheyAreEmpty) {
 
   std::vector<Change> erasures;
   for (std::uint64_t number = 1; number < end; ++number) erasures.push_back({"k", {}, number});
-  EXPECT_EQ(owner.write(end + 500, erasures), DataStatus::kOk);
+  EXPECT_EQ(owner.write(end + 500, erasures), DataStatus::kKept);
   owner.write(3 * end, {}, 3 * end - 1);
   EXPECT_EQ(used_bytes(1), 0U);
   EXPECT_LT(budget().held_bytes(), kMiB);
@@ -211,26 +211,24 @@ TEST_F(Bound, AFullServerOverwritesALargeObjectButDoesNotGrowIt) {
   TestOwner owner = owner_at(1);
   owner.write(1, {{"k", patterned(1, 4 * kMiB)}});
   const MemoryBudget::Charge rest = leave_room(kMiB / 2);
+  owner.write(protocol::seen_note(2), {});
   EXPECT_EQ(owner.write(2, {{"k", patterned(2, 4 * kMiB)}}), DataStatus::kOk);
   EXPECT_EQ(owner.write(3, {{"k", patterned(3, 5 * kMiB)}}), DataStatus::kNoSpace);
   EXPECT_EQ(owner.write(3, {{"other", patterned(3, kMiB)}}), DataStatus::kNoSpace);
   EXPECT_TRUE(owner.read("k") == patterned(2, 4 * kMiB));
 }
 
-// Like a program of 0.3, this owner sends no notes.
-TEST_F(Bound, KnownBugAFullServerCannotTakeBackAnOldProgramsOverwrite) {
+TEST_F(Bound, AFullServerCanTakeBackTheOverwriteOfAnOwnerThatSendsNoNotes) {
   TestOwner owner = owner_at(1);
   owner.write(1, {{"k", patterned(1, 4 * kMiB)}});
   const MemoryBudget::Charge rest = leave_room(kMiB / 2);
-  ASSERT_EQ(owner.write(2, {{"k", patterned(2, 4 * kMiB)}}, 1), DataStatus::kOk);
+  ASSERT_EQ(owner.write(2, {{"k", patterned(2, 4 * kMiB)}}, 1), DataStatus::kHeld);
   shard().ousted = {{1, 0, record.epoch + 1}};
   shard().ousted[0].state = protocol::OustedCopy::State::kSetAside;
   shard().ousted[0].cutoff = {1, 1};
   set_members({{2}, filling(3, 2)});
   publish({1});
-  const Rollback rollback = server(1).holdings.find(kHeap)->shard(0).rollback();
-  ASSERT_NE(rollback, Rollback::kNone);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rollback, Rollback::kWhole), "rollback");
+  EXPECT_EQ(server(1).holdings.find(kHeap)->shard(0).rollback(), Rollback::kWhole);
 }
 
 TEST_F(Bound, ARefusedWriteCountsAsUsedUntilItIsTakenOrItsOwnerGoes) {
@@ -240,7 +238,7 @@ TEST_F(Bound, ARefusedWriteCountsAsUsedUntilItIsTakenOrItsOwnerGoes) {
   EXPECT_EQ(owner.write(2, {{"b", patterned(2, 5 * kMiB)}}), DataStatus::kNoSpace);
   EXPECT_EQ(used_bytes(1), 2 * each);
   EXPECT_FALSE(server(1).holdings.ledger().has_room_to_repair());
-  EXPECT_EQ(owner.write(3, {{"a", std::nullopt}}), DataStatus::kOk);
+  EXPECT_EQ(owner.write(3, {{"a", std::nullopt}}), DataStatus::kKept);
   EXPECT_EQ(owner.write(2, {{"b", patterned(2, 5 * kMiB)}}), DataStatus::kOk);
   EXPECT_EQ(used_bytes(1), each);
   EXPECT_EQ(owner.write(4, {{"c", patterned(3, 5 * kMiB)}}, 3), DataStatus::kNoSpace);

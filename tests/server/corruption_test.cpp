@@ -190,7 +190,8 @@ TEST_F(Damaged, ARepairWithNoSoundCopyCarriesTheDamage) {
 class DamagedAndUnsaved : public Damaged {
  protected:
   void write_unsaved(const Change& change) {
-    ASSERT_EQ(owner_at(2).write(kKeys + 1, {change}, kKeys), DataStatus::kOk);
+    ASSERT_EQ(owner_at(2).write(kKeys + 1, {change}, kKeys),
+              change.value ? DataStatus::kOk : DataStatus::kKept);
   }
   Rollback fill_and_set_aside() {
     set_members({{2}, filling(3, 2)});

@@ -76,7 +76,7 @@ TEST_F(Credit, AnOverdrawnServerStillOverwritesAndFrees) {
   EXPECT_GT(used_bytes(1), kCapacityBytes);
   EXPECT_EQ(owner.write(number, {{"new", value}}), DataStatus::kNoSpace);
   EXPECT_EQ(owner.write(number, {{"1", value}, {"2", std::nullopt}, {"3", std::nullopt}}),
-            DataStatus::kOk);
+            DataStatus::kKept);
   EXPECT_EQ(owner.write(number + 3, {{"new", value}}), DataStatus::kOk);
 }
 

@@ -83,7 +83,7 @@ TEST_F(Drop, EmptiesOneContainerAtOnceAndReturnsItsCreditAndMemory) {
   TestOwner owner = owner_at(1);
   owner.ask(protocol::AskCredit{kMiB, kMiB});
   fill(owner);
-  EXPECT_EQ(owner.write(kObjects + 1, {drop_through(kObjects)}), DataStatus::kOk);
+  EXPECT_EQ(owner.write(kObjects + 1, {drop_through(kObjects)}), DataStatus::kKept);
   EXPECT_EQ(owner.balance.used_bytes, protocol::footprint(4, 1));
   EXPECT_EQ(owner.balance.credit_bytes, kMiB - protocol::footprint(4, 1));
   EXPECT_EQ(count(owner), 0U);

@@ -50,7 +50,7 @@ TEST_F(ReplicaTest, ChecksEveryPartOfAGreeting) {
     EXPECT_EQ(owner.status_of(protocol::Pull{kHeap}), DataStatus::kDenied);
     return status;
   };
-  EXPECT_EQ(greet_with([](auto& hello) { hello.version = protocol::kVersionWithDrops + 1; }),
+  EXPECT_EQ(greet_with([](auto& hello) { hello.version = protocol::kDataProtocolVersion + 1; }),
             DataStatus::kBadVersion);
   EXPECT_EQ(greet_with([](auto& hello) { ++hello.server; }), DataStatus::kWrongServer);
   EXPECT_EQ(greet_with([](auto& hello) { ++hello.heap; }), DataStatus::kBehind);

@@ -72,8 +72,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
         recount_(unwrap(space).unowned_handle(), checkpoint_, [this] { recount(); }),
         was_rootless_(lacks_root(space)) {
     // The rest of a clear that a crash cut short.
-    if (was_rootless_ && can_drop() && !unwrap(space).is_wholly_resident() &&
-        may_have_nodes(space)) {
+    if (was_rootless_ && !unwrap(space).is_wholly_resident() && may_have_nodes(space)) {
       unwrap(space).drop();
     }
   }
@@ -157,7 +156,6 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
 
   void clear() override {
     require_open();
-    if (!can_drop()) return empty_each_leaf();
     bool is_done = false;
     while (!is_done && !try_drop()) {
       // The root was a leaf, unless it has split since.
@@ -229,8 +227,6 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     /// A change of the number of entries starts this first. It outlasts the pin.
     std::optional<Checkpoint::Change>& count_change;
   };
-
-  bool can_drop() const { return unwrap(space()).heap().session().can_drop(); }
 
   template <class Use>
   bool find_leaf(TreePlace place, Use use) const {
@@ -347,21 +343,6 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     leaf.count_change.emplace(checkpoint_);
     leaf.pin.assign(NodeDraft{.low = leaf.node.low(), .high = leaf.node.high()}.encode(shape_));
     size_.add(-count, leaf.stamp);
-  }
-
-  // For servers of release 0.2. It goes on from where the leaf ended while it was held.
-  void empty_each_leaf() {
-    std::optional<std::string> from;
-    do {
-      const TreePlace place = from ? TreePlace::at(*from) : TreePlace{TreePlace::Kind::kFirst, {}};
-      std::optional<std::string> next;
-      change_leaf(place, [&](PinnedLeaf& leaf) {
-        next = leaf.node.high();
-        empty(leaf);
-      });
-      merge_if_small(place, /*may_wait=*/true);
-      from = std::move(next);
-    } while (from);
   }
 
   // A group still has its pins when it settles.

@@ -120,7 +120,7 @@ class Space final : public SavedContainer {
   /// The same for one that will never be used again. It may close the space, and leave the work to
   /// the servers and to eviction. The next barrier covers it.
   void clear_for_good();
-  /// As `clear`, but always with a drop, which needs `HeapSession::can_drop`.
+  /// As `clear`, but always with a drop.
   /// `first` runs just before, once no group is making its changes here.
   void drop(FunctionRef<void()> first = [] {});
   const DropGate& drop_gate() const { return drop_gate_; }

@@ -30,13 +30,12 @@ constexpr std::int64_t kFewEntries = 4096;
 
 }  // namespace
 
-// It waits neither for the pool nor for a guard, unless a server is too old to drop.
+// It waits neither for the pool nor for a guard.
 void Space::clear() {
   check_open();
   check_outside_group(Scheduler::pins());
   count_access(Scheduler::pins());
-  if (try_erase_few()) return;
-  heap_.session().can_drop() ? drop() : erase_each();
+  if (!try_erase_few()) drop();
 }
 
 bool Space::try_erase_few() {
@@ -65,14 +64,14 @@ bool Space::try_erase_few() {
 // A scan starts by saving what is dirty, which is wasted on objects that are about to go.
 void Space::clear_abandoned() {
   check_open();
-  if (heap_.session().can_drop() && !is_wholly_resident() && is_worth_a_sweep()) return drop();
+  if (!is_wholly_resident() && is_worth_a_sweep()) return drop();
   erase_unsaved();
   erase_each();
 }
 
 void Space::clear_for_good() {
   const bool is_small = is_wholly_resident() && counters_.sum(&Counters::references) <= kFewEntries;
-  if (is_small || !heap_.session().can_drop()) return clear_abandoned();
+  if (is_small) return clear_abandoned();
   close();
   drop();
 }

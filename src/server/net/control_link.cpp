@@ -72,7 +72,7 @@ void ControlLink::hand_over() {
 
 void ControlLink::follow_stop_request() {
   const Instant now = Clock::now();
-  if (!ever_joined_ || stop_->may_leave(reporter_.holds_shards())) {
+  if (!ever_joined_ || stop_->may_leave()) {
     stop_.reset();
     may_leave_.set_value();
   } else if (now - stop_logged_at_ >= kStopLogInterval) {
@@ -88,10 +88,7 @@ void ControlLink::receive(Link& link, protocol::ControlMessage message) {
     broadcast(protocol::encode_control(rolls_.held().value_or(*roll)));
   } else if (const auto* reply = std::get_if<protocol::OperatorReply>(&message)) {
     // A ping is answered at once, and none follows a request to stop.
-    if (std::exchange(link.pinged, false)) {
-      link.takes_load = link.takes_load || reply->verdict == protocol::Verdict::kOk;
-      return;
-    }
+    if (std::exchange(link.pinged, false)) return;
     if (!stop_ || !rolls_.obeys(link.term)) return;
     stop_->answered(*reply);
     follow_stop_request();
@@ -126,7 +123,7 @@ void ControlLink::join(Link& link) {
   link.connection->send(protocol::encode_control(reporter_.full_heartbeat()));
   link.term = 0;
   link.joined = ever_joined_ = true;
-  link.complained = link.pinged = link.takes_load = false;
+  link.complained = link.pinged = false;
   link.silent_beats = 0;
   ++linked_count_;
 }
@@ -146,7 +143,7 @@ void ControlLink::check_life(Link& link) {
   if (++link.silent_beats >= kHungAfterBeats) {
     lose(link, "it does not answer");
   } else if (link.silent_beats >= kPingAfterBeats) {
-    ping(link);  // Any answer will do, even that of a release that has no such call.
+    ping(link);
   }
 }
 
@@ -155,20 +152,14 @@ void ControlLink::ping(Link& link) {
   link.connection->send(protocol::encode_control(protocol::OperatorCall{"ping", "{}"}));
 }
 
-// A coordinator of release 0.2 would hang up. Only a leader that knows the report accepts a ping.
-void ControlLink::report_load(const protocol::LoadReport& load) {
-  const std::string frame = protocol::encode_control(load);
-  for (Link& link : links_) {
-    if (link.joined) link.takes_load ? link.connection->send(frame) : ping(link);
-  }
-}
-
 void ControlLink::beat() { broadcast(protocol::encode_control(reporter_.heartbeat(Clock::now()))); }
 
 void ControlLink::beat_on_time() {
   TimeSlicer give_way;
   broadcast(protocol::encode_control(reporter_.heartbeat(Clock::now(), give_way)));
-  if (const auto load = reporter_.load_report(Clock::now(), give_way)) report_load(*load);
+  if (const auto load = reporter_.load_report(Clock::now(), give_way)) {
+    broadcast(protocol::encode_control(*load));
+  }
   for (Link& link : links_) check_life(link);
   if (!stop_) return;
   broadcast(protocol::encode_control(stop_->next_call()));

@@ -48,7 +48,6 @@ class ControlLink {
     /// Counted in heartbeats, so that this process's own pauses blame nobody.
     unsigned silent_beats = 0;
     bool pinged = false;
-    bool takes_load = false;
     bool joined = false;
     bool complained = false;
   };
@@ -59,7 +58,6 @@ class ControlLink {
   void receive(Link& link, protocol::ControlMessage message);
   void check_life(Link& link);
   void ping(Link& link);
-  void report_load(const protocol::LoadReport& load);
   void beat();
   void beat_on_time();
   void follow_stop_request();

@@ -23,7 +23,6 @@ class Reporter {
   /// Covers the time since the last call. Empty if the server was about idle.
   std::optional<protocol::LoadReport> load_report(Instant now, FunctionRef<void()> between_heaps);
   /// As of the last `heartbeat()`.
-  bool holds_shards() const { return !reported_.empty(); }
 
  private:
   struct Reported {

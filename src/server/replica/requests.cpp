@@ -155,11 +155,11 @@ void Replica::resume_reads() {
 }
 
 void Replica::serve(const Call& call, const protocol::Hello& hello) {
-  if (hello.version < protocol::kDataProtocolVersion ||
-      hello.version > protocol::kVersionWithDrops) {
+  if (hello.version < protocol::kOldestDataProtocolVersion ||
+      hello.version > protocol::kDataProtocolVersion) {
     refuse(call, DataStatus::kBadVersion,
            fmt::format("the server speaks data protocol {} and its peer {}: upgrade the older one",
-                       protocol::kVersionWithDrops, hello.version));
+                       protocol::kDataProtocolVersion, hello.version));
   } else if (hello.server != holdings_.self()) {
     refuse(call, DataStatus::kWrongServer);
   } else if (call.peer.owner.heap || call.peer.is_server) {

@@ -162,7 +162,6 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
       keeps_many_tombstones && !room.for_tombstones && saved_.owner_epoch == epochs_.owner;
   Merging merging{room.undo_bytes};
   Applied& applied = merging.applied;
-  applied.owner_sends_notes = seen_by_all_.owner_epoch == epochs_.owner;
   for (const ContainerWrite& change : writes) {
     // A late repeat could bring back an object whose tombstone has been forgotten.
     if (change.write.version <= saved_) continue;
@@ -180,7 +179,7 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
       applied.status = DataStatus::kNoSpace;
       break;
     }
-    if (applied.owner_sends_notes && must_hold(change, merging)) {
+    if (must_hold(change, merging)) {
       hold_write(change);
       is_holding = true;
       continue;

@@ -39,8 +39,6 @@ struct Applied {
   protocol::DataStatus status = protocol::DataStatus::kOk;
   std::int64_t growth_bytes = 0;
   std::int64_t kept_bytes = 0;  // Out of `Room::undo_bytes`.
-  /// Whether the owner knows `kHeld` and `kKept`.
-  bool owner_sends_notes = false;
 };
 
 /// What the server can take just now.
@@ -339,7 +337,6 @@ class ShardCopy {
   bool has_owner_ = false;
   /// The writes whose keys were put in the tail before they were applied.
   std::pmr::set<protocol::Version> held_writes_;
-  /// Its owner epoch is that of the last owner that sent a note.
   protocol::Version seen_by_all_;
   /// The newest write that cannot be taken back.
   protocol::Version no_undo_through_;

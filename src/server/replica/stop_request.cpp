@@ -13,12 +13,7 @@ void StopRequest::answered(const protocol::OperatorReply& reply) {
     granted_ = true;
   } else if (reply.verdict != protocol::Verdict::kNotLeader) {
     waiting_for_ = reply.body;
-    call_is_unknown_ = reply.verdict == protocol::Verdict::kInvalid;
   }
-}
-
-bool StopRequest::may_leave(bool holds_shards) const {
-  return granted_ || (!holds_shards && call_is_unknown_);
 }
 
 }  // namespace farheap::server

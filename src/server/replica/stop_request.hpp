@@ -18,14 +18,13 @@ class StopRequest {
 
   /// Even a server that holds nothing needs a leader's word: a record that gives it a new heap's
   /// shards may have been stored, and not have reached it.
-  bool may_leave(bool holds_shards) const;
+  bool may_leave() const { return granted_; }
   /// For the log.
   const std::string& waiting_for() const { return waiting_for_; }
 
  private:
   protocol::ServerId self_;
   bool granted_ = false;
-  bool call_is_unknown_ = false;  // The leader is of a release that has no such call.
   std::string waiting_for_ = "no leading coordinator has answered";
 };
 

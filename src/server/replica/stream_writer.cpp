@@ -103,7 +103,7 @@ void StreamWriter::apply_run(const Owner& owner, const protocol::Write& write) {
                                 .write(lane_, {owner.epoch, part.shard_epoch}, part.saved,
                                        writes.subspan(first, end - first), room, part.first_number,
                                        written_.sections[section] == DataStatus::kHeld);
-    if (applied.owner_sends_notes) freed_bytes_[section] -= applied.growth_bytes;
+    freed_bytes_[section] -= applied.growth_bytes;
     growth_bytes_ += applied.growth_bytes;
     room.undo_bytes -= applied.kept_bytes;
     allowed_.undo_bytes -= applied.kept_bytes;

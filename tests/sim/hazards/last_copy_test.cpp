@@ -380,12 +380,6 @@ class LargeUnsavedWrite : public LastCopy {
 
   void overwrite(std::size_t large_values, std::optional<std::size_t> new_bytes = 10) {
     start({.shards = 1, .capacity_bytes = 64 * kMiB, .page_bytes = 65536});
-    if (is_of_release_03) {
-      crash_owner();
-      owner = &sim.start_owner({.take_over = true});
-      owner->sends_notes = false;
-      ASSERT_TRUE(eventually([&] { return owner->opened() == Outcome::kOk; }));
-    }
     std::vector<Change> shrinks;
     for (Key key = kKeys; key < kKeys + large_values; ++key) {
       ASSERT_EQ(await(owner->write({{key, 13 * kMiB}})), Outcome::kOk);
@@ -414,7 +408,6 @@ class LargeUnsavedWrite : public LastCopy {
     world.run_for(1s);
   }
 
-  bool is_of_release_03 = false;
   bool survivor_sees_it = false;
   std::size_t sleeper = 0;
   std::size_t survivor = 0;
@@ -463,16 +456,6 @@ TEST_F(LargeUnsavedWrite, ThatTheSurvivorOnlyHoldsCostsNothingAfterAMove) {
   heal();
   EXPECT_TRUE(get(kKeys + 3) == saved);
   expect_everything_back();
-}
-
-TEST_F(LargeUnsavedWrite, OfAnEarlierReleaseOnAFullServerCostsNoOtherKey) {
-  is_of_release_03 = true;
-  overwrite_and_reattach(4);
-  sim.start_server(survivor);
-  heal();
-  read_all();
-  sim.model.excuse_loss(kKeys + 3);
-  EXPECT_EQ(await(owner->read_by_stream(kKeys + 3)), Outcome::kDataLost);
 }
 
 TEST_F(LargeUnsavedWrite, ThatErasesIsTakenBackEvenByAFullServer) {

@@ -216,32 +216,6 @@ TEST_F(Hazard, ACrashPartWayThroughLevellingLeavesTheRestInTheTail) {
   EXPECT_TRUE(stored(leading, keys.back()) == stored(lagging, keys.back()));
 }
 
-TEST_F(Hazard, AttachOutlastsTheRepairUnderACoordinatorThatCannotSetACopyAside) {
-  start({});
-  sim.coordinators[0]->release = CoordinatorNode::Release::k02;
-  hold_repairs();
-  const std::size_t victim = holder(0, 0);
-  crash_owner();
-  sim.servers[victim] = nullptr;
-  world.after(2s, [&] { heal(); });
-  reopen({.timeout = 5s});
-  read_all();
-}
-
-TEST_F(Hazard, AnOwnerSendsALeaderOfTheLastReleaseNothingThatItHangsUpOn) {
-  start({.servers = 5, .shards = 1});
-  sim.coordinators[0]->release = CoordinatorNode::Release::k03;
-  hold_repairs();
-  sim.servers[holder(0, 0)]->pause();
-  world.run_for(2s);
-  // The repair changes its target, and so the owner has idle epochs to tell of.
-  sim.servers[holder(0, 0)] = nullptr;
-  world.run_for(2s);
-  heal();
-  put(0);
-  EXPECT_EQ(sim.coordinators[0]->hang_ups, 0U);
-}
-
 TEST_F(Hazard, AttachDoesNotWaitForARepairThatTheLastOwnerOutlived) {
   start({});
   hold_repairs();

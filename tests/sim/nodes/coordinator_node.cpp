@@ -9,14 +9,6 @@ constexpr Duration kStoreTimeout = 1s;
 /// No socket has this number, so what is sent on it goes nowhere.
 constexpr coordinator::LinkId kOperatorLink = 1;
 
-bool is_known_to(CoordinatorNode::Release release, const protocol::ControlMessage& message) {
-  using protocol::ControlMessage;
-  const std::size_t first_unknown = release == CoordinatorNode::Release::k02
-                                        ? ControlMessage(protocol::DropOusted{}).index()
-                                        : ControlMessage(protocol::SavedNothing{}).index();
-  return release == CoordinatorNode::Release::kThis || message.index() < first_unknown;
-}
-
 }  // namespace
 
 CoordinatorNode::CoordinatorNode(Network& network, std::string address,
@@ -47,11 +39,6 @@ void CoordinatorNode::on_accept(Socket socket, const std::string& peer_address) 
 
 void CoordinatorNode::on_frame(Socket socket, std::string_view frame) {
   protocol::ControlMessage message = protocol::decode_control(frame).value();
-  if (!is_known_to(release, message)) {
-    ++hang_ups;
-    network().close(socket);
-    return on_close(socket);
-  }
   if (const auto* join = std::get_if<protocol::Join>(&message)) joined_.insert(join->server);
   machine_.receive(socket, std::move(message), world().now());
   act();
@@ -65,9 +52,7 @@ void CoordinatorNode::on_close(Socket socket) {
 void CoordinatorNode::act() {
   coordinator::Actions actions = machine_.take_actions();
   for (const std::string& event : actions.events) world().trace("{}: {}", address(), event);
-  for (auto& [link, message] : actions.sends) {
-    auto* reply = std::get_if<protocol::HeapReply>(&message);
-    if (release != Release::kThis && reply != nullptr && reply->record) reply->message.clear();
+  for (const auto& [link, message] : actions.sends) {
     network().send(link, protocol::encode_control(message));
   }
   for (const Socket link : actions.closes) network().close(link);

@@ -29,11 +29,6 @@ class CoordinatorNode final : public Process {
   void on_frame(Socket socket, std::string_view frame) override;
   void on_close(Socket socket) override;
 
-  /// It hangs up on any kind of message that its release did not have.
-  enum class Release : std::uint8_t { k02, k03, kThis };
-  Release release = Release::kThis;
-  std::size_t hang_ups = 0;
-
  private:
   void tick();
   void act();

@@ -47,7 +47,7 @@ void ServerNode::ask_to_stop(std::function<void()> on_leave) {
 }
 
 void ServerNode::leave_if_allowed() {
-  if (!on_leave_ || !stop_->may_leave(reporter_.holds_shards())) return;
+  if (!on_leave_ || !stop_->may_leave()) return;
   world().after(0us, std::exchange(on_leave_, {}));
 }
 

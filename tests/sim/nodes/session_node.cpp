@@ -1,22 +1,9 @@
 #include "sim/nodes/session_node.hpp"
 
 #include "farheap/errors.hpp"
-#include "protocol/seen_note.hpp"
+#include "protocol/owner_label.hpp"
 
 namespace farheap::sim {
-namespace {
-
-std::string without_notes(const std::string& frame) {
-  auto request = protocol::decode<protocol::DataRequest>(frame);
-  auto* write = request ? std::get_if<protocol::Write>(&request->body) : nullptr;
-  if (write == nullptr) return frame;
-  for (protocol::WriteSection& section : write->sections) {
-    if (protocol::seen_through(section)) section.first_number = 0;
-  }
-  return protocol::encode(*request);
-}
-
-}  // namespace
 
 Outcome outcome_of(const std::exception_ptr& error) {
   if (!error) return Outcome::kOk;
@@ -48,7 +35,7 @@ SessionNode::SessionNode(Network& network, std::string address,
                                .open = {.name = options.heap,
                                         .take_over = options.take_over,
                                         .token = world().id(),
-                                        .label = this->address()},
+                                        .label = protocol::keepers_label(this->address())},
                                .timeout = options.timeout,
                                .on_low_credit = [this] { advance_soon(); }};
   client::SessionIo& io = *this;
@@ -118,7 +105,6 @@ void SessionNode::send(client::LinkId link, std::span<const transport::SharedByt
   for (const transport::SharedBytes& part : parts) frame += part.bytes;
   const auto report = control_message<protocol::ReportFull>(sockets_.at(link), frame);
   if (report && report->server == 0) heartbeat_ = report->request;
-  if (!sends_notes && sockets_.at(link) != control_socket_) frame = without_notes(frame);
   network().send(sockets_.at(link), std::move(frame));
 }
 

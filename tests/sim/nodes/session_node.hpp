@@ -47,9 +47,6 @@ class SessionNode : public Process, private client::SessionIo {
   /// Answers to heartbeats are left out.
   std::uint64_t frames_received() const { return frames_received_; }
 
-  /// False turns each note (protocol/seen_note.hpp) into a bare watermark, as release 0.3 sends.
-  bool sends_notes = true;
-
   void on_frame(Socket socket, std::string_view frame) override;
   void on_close(Socket socket) override;
 

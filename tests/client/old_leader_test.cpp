@@ -1,0 +1,43 @@
+// A program refuses a leader of release 0.3 or earlier, which adds nothing to its label.
+#include <gmock/gmock.h>
+
+#include "client/session_core.hpp"
+#include "farheap/errors.hpp"
+#include "protocol/owner_label.hpp"
+
+namespace farheap::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+class OldLeader : public ::testing::Test, protected SessionIo {
+ protected:
+  void dial(LinkId link, const std::string& /*address*/) override { links.push_back(link); }
+  void send(LinkId /*link*/, std::span<const transport::SharedBytes> /*parts*/) override {}
+  std::uint64_t received_bytes(LinkId /*link*/) const override { return 0; }
+  void hang_up(LinkId /*link*/) override {}
+  void publish(const RouteTable& /*routes*/) override {}
+  void release() override {}
+
+  std::vector<LinkId> links;
+};
+
+TEST_F(OldLeader, IsRefusedBeforeAnyServerIsGreeted) {
+  const std::string label = protocol::keepers_label("host:1");
+  std::exception_ptr error;
+  SessionCore core(*this, {{"leader"}, {.name = "a", .token = 1, .label = label}, 30s},
+                   Instant() + 1h, [&](const std::exception_ptr& failure) { error = failure; });
+  core.advance();
+  protocol::HeapRecord record{.heap = 1, .owner_epoch = 1, .owner_token = 1, .owner_label = label};
+  record.shards = {{.members = {{1}, {2}}}};
+  core.on_frame(links.at(0),
+                protocol::encode_control(protocol::HeapReply{.request = 1, .record = record}));
+  core.advance();
+  ASSERT_TRUE(error);
+  EXPECT_THAT([&] { std::rethrow_exception(error); },
+              ::testing::ThrowsMessage<InvalidArgument>(::testing::HasSubstr("upgrade the pool")));
+  EXPECT_EQ(links.size(), 1U);
+}
+
+}  // namespace
+}  // namespace farheap::client
