@@ -144,8 +144,8 @@ class Heap {
   void flush();
   /// Flushes, and gives up ownership. If the flush throws `Unavailable`, the heap stays open.
   void close();
-  /// Closes the heap, and frees it and everything in it. After `OutcomeUnknown` it is closed, and may
-  /// still exist.
+  /// Closes the heap, and frees it and everything in it. After `OutcomeUnknown` it is closed, and
+  /// may still exist.
   void destroy();
 
   const std::string& name() const;

@@ -113,7 +113,8 @@ void OpenClaims::note_holder(runtime::OpenHeap& heap) {
 }
 
 bool OpenClaims::has_holder_outside(std::uint64_t heap) const {
-  return std::ranges::any_of(holders_, [&](const Holder& holder) { return !runtime::is_same_heap(holder.heap, heap); });
+  return std::ranges::any_of(
+      holders_, [&](const Holder& holder) { return !runtime::is_same_heap(holder.heap, heap); });
 }
 
 void OpenClaims::extend_migrations_to(ObjectId id) {

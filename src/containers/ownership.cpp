@@ -31,7 +31,8 @@ using containers::OwnerMarks;
 void release_foreign(const ObjectSpace& holder, std::uint64_t heap, std::vector<Claim>& claims,
                      std::size_t first) {
   const auto foreign = std::ranges::partition(
-      std::span(claims).subspan(first), [&](const Claim& claim) { return runtime::is_same_heap(claim.id.heap, heap); });
+      std::span(claims).subspan(first),
+      [&](const Claim& claim) { return runtime::is_same_heap(claim.id.heap, heap); });
   if (foreign.empty()) return;
   OpenClaims& open = OpenClaims::find_or_add();
   open.note_holder(unwrap(holder).heap());

@@ -27,8 +27,7 @@ LocalOwners& local_owners() { return per_process<LocalOwners>(); }
 // Holds an object's count exclusively. If the object is in doubt, the count may be anything.
 class Count {
  public:
-  explicit Count(ObjectId id)
-      : id_(id), space_(objects_of(id)), pin_(space_.write(count_key(id))) {
+  explicit Count(ObjectId id) : id_(id), space_(objects_of(id)), pin_(space_.write(count_key(id))) {
     const std::uint64_t stored = pin_.exists() ? Stored<std::uint64_t>::load(pin_.view()) : 1;
     if ((stored & kNoMarkBeside) != 0 || !space_.read(old_mark_key(id))) {
       owners_ = stored & ~kNoMarkBeside;

@@ -225,7 +225,8 @@ void Heap::for_each_object(FunctionRef<void(ObjectId, std::string_view)> visit) 
   for (ObjectScan scan = objects().scan(); scan.next();) {
     // Longer keys hold the counts of shared owners.
     if (scan.key().size() != sizeof(std::uint64_t)) continue;
-    visit(opened().catalog().pointer_ids().name(Stored<std::uint64_t>::load(scan.key())), scan.value());
+    visit(opened().catalog().pointer_ids().name(Stored<std::uint64_t>::load(scan.key())),
+          scan.value());
   }
 }
 

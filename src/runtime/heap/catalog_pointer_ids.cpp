@@ -66,9 +66,9 @@ bool Catalog::is_imported() const {
 
 const PointerIds& Catalog::pointer_ids() const {
   if (!are_pointer_ids_lost()) return pointer_ids_;
-  throw DataLost(fmt::format(
-      "heap \"{}\" can name no object without the record of what its pointers hold: {}",
-      heap_.name(), *loss_of_pointer_ids_));
+  throw DataLost(
+      fmt::format("heap \"{}\" can name no object without the record of what its pointers hold: {}",
+                  heap_.name(), *loss_of_pointer_ids_));
 }
 
 void Catalog::copy_pointer_ids() {
@@ -82,8 +82,8 @@ void Catalog::save_pointer_ids() {
   const std::string record = pointer_ids().encode();
   if (are_pointer_ids_saved_) return;
   if (pointer_ids_.latest().heap != heap_.id()) {
-    throw DataLost(fmt::format("heap \"{}\" was opened without its record of the IDs in use",
-                               heap_.name()));
+    throw DataLost(
+        fmt::format("heap \"{}\" was opened without its record of the IDs in use", heap_.name()));
   }
   allow_format_5_records();
   copies_of_pointer_ids(heap_).write(record);

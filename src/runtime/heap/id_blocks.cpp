@@ -121,7 +121,8 @@ void IdBlocks::write_last(LastBlock block) const {
     record.assign(block_record(block.number));
     record.save_first();
   }
-  spare_copies(settings_).write(block_record(block.number + (block.has_lost_record ? 0 : kLeadOfCopies)));
+  spare_copies(settings_).write(
+      block_record(block.number + (block.has_lost_record ? 0 : kLeadOfCopies)));
 }
 
 }  // namespace farheap::runtime
