@@ -98,7 +98,8 @@ void OpenHeap::close(Ending ending) {
   const auto spaces = spaces_.close();
   for (const auto& space : spaces) space->close();
   wait_until([&] {
-    return ended.ready() && fetcher_.is_drained() && settler_.is_idle() && !barrier_.is_running() && catalog_.is_idle();
+    return ended.ready() && fetcher_.is_drained() && settler_.is_idle() && !barrier_.is_running() &&
+           catalog_.is_idle();
   });
   for (const auto& space : spaces) space->detach();
   spaces_.leave_runtime();

@@ -1,7 +1,8 @@
 // Prepays the tables that servers keep for each container in each shard. Thread-safe.
 //
 // The owner cannot know which tables exist, so a container's first allocation in a shard pays for
-// one. The next barrier or settling ends that, since the servers' balances then show what it really cost.
+// one. The next barrier or settling ends that, since the servers' balances then show what it really
+// cost.
 #pragma once
 
 #include <atomic>
