@@ -29,7 +29,15 @@ saved write to the same key, which would give a stale value.
 **What no fix can reach.** If the write does not follow one that was sent to the new member, it may have been saved by that member's predecessor.
 While that one is gone, the older value could be a wrong answer, so the key throws `DataLost` (`IsNotTakenBackIfItMayHaveBeenSaved`).
 
-**Still open.** Nothing is taken back if the source could not pass the older value in that page, as when the two together exceed a frame.
-A paused server that is admitted again, because its successor has died too, has been sent no write, and so still takes the corrupt one over its own value.
-It cannot tell that write from one that its successor had saved. `CorruptTailInARepair.KnownBug*` show both gaps, and are expected to fail.
-The first has two values of 33 MiB, and the key survives with two of 31 MiB.
+The same holds if the new member dies and the paused server is admitted again. That server has been sent no write, and the source knows only its
+watermark. Both hold the same bytes whether or not the dead member acknowledged the write (`IsDataLostIfTheNewMemberDies`).
+
+## When the older value comes later
+
+Nothing was taken back if the source could not pass the older value in the same page, as with two values of 33 MiB.
+
+**Fix.** The fill remembers what came corrupt in such pages. It takes that back once the source has vouched for the last page of what it keeps.
+
+**Test.** `CorruptTailInARepair.GivesWayThoughBothValuesExceedAFrame`.
+
+**Tried and failed.** Taking a write back as soon as one older value arrives was ruled out on reading. A later page may bring a newer one.

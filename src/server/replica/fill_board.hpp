@@ -47,6 +47,8 @@ struct Fill {
   bool pulled_all = false;
   /// The newest unsaved write that has come without what it replaced.
   protocol::Version without_undo;
+  /// What came corrupt in such pages. It can be taken back once the rest has been pulled.
+  std::vector<Damage> awaiting_undo;
 
   /// What the last page brought corrupt. Each is asked of the twins in turn, before the next page.
   std::deque<Damage> damage;

@@ -1,6 +1,7 @@
 #include "server/replica/filler.hpp"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 namespace farheap::server {
@@ -202,11 +203,18 @@ void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
   }
   ShardCopy& copy = fill->heap->shard(fill->shard);
   fill->damage = std::move(shortfall.damage);
+  if (shortfall.without_undo != protocol::Version{}) {
+    std::ranges::copy(fill->damage, std::back_inserter(fill->awaiting_undo));
+  }
   fill->without_undo = std::max(fill->without_undo, shortfall.without_undo);
   fill->next_container = next_hash ? next_container : protocol::kKeptForUndo;
   fill->next_hash = next_hash.value_or(0);
   if (is_kept && !has_all) copy.note_pulled_without_undo(fill->without_undo);
-  if (is_kept && (!has_all || !next_hash)) fill->without_undo = {};
+  if (is_kept && (!has_all || !next_hash)) {
+    if (has_all) merger_.take_back(fill->heap, fill->shard, fill->generation, fill->awaiting_undo);
+    fill->awaiting_undo.clear();
+    fill->without_undo = {};
+  }
   fill->pulled_all =
       fill->next_container == protocol::kKeptForUndo && fill->without_undo <= copy.progress().saved;
   choose_twins(*fill);

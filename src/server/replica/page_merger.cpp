@@ -79,11 +79,7 @@ DataStatus PageMerger::merge(const std::shared_ptr<HeapCopy>& heap, protocol::Sh
     lane_.quiesce();
     outputs_.serve_reads();
   }
-  if (without_undo == protocol::Version{}) {
-    for (const Damage& each : corrupt) {
-      book(heap, shard, copy.take_back_corrupt(lane_, generation, each));
-    }
-  }
+  if (without_undo == protocol::Version{}) take_back(heap, shard, generation, corrupt);
   if (shortfall == nullptr) return DataStatus::kOk;
   shortfall->without_undo = without_undo;
   for (const Damage& each : corrupt) {
@@ -108,6 +104,13 @@ DataStatus PageMerger::merge_kept(const Fill& fill, PageDecoder& page, bool& has
     lane_.quiesce();
   }
   return status;
+}
+
+void PageMerger::take_back(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
+                           std::uint64_t generation, std::span<const Damage> corrupt) {
+  for (const Damage& each : corrupt) {
+    book(heap, shard, heap->shard(shard).take_back_corrupt(lane_, generation, each));
+  }
 }
 
 DataStatus PageMerger::merge_held(const Fill& fill, PageDecoder& page) {

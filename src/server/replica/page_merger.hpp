@@ -31,7 +31,10 @@ class PageMerger {
                              Shortfall* shortfall = nullptr);
   /// The same for a page of `kKeptForUndo`. It sets `has_all` if the source vouches for it.
   protocol::DataStatus merge_kept(const Fill& fill, PageDecoder& page, bool& has_all);
-  /// The same for a page of `kHeldWrites`.
+  /// Takes back the unsaved writes among these. All that they replaced must have been merged.
+  void take_back(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
+                 std::uint64_t generation, std::span<const Damage> corrupt);
+  /// The same as `merge` for a page of `kHeldWrites`.
   protocol::DataStatus merge_held(const Fill& fill, PageDecoder& page);
   /// Takes what mends the fill's first damage from a twin's page of those hashes. If they go on
   /// beyond the page, it sets `next_hash`.
