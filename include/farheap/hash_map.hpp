@@ -16,7 +16,6 @@
 #include <vector>
 
 #include "farheap/detail/map_parts.hpp"
-#include "farheap/detail/steps.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 #include "farheap/guards.hpp"
 #include "farheap/key_batch.hpp"
@@ -166,20 +165,17 @@ class HashMap {
   /// Calls `change(index, V&)` for each key in order, as `update` does.
   template <class Change>
   void update_many(std::span<const K> keys, Change change) {
-    change_each(keys, [&](std::size_t i) { update(keys[i], [&](V& value) { change(i, value); }); });
+    for_each_prefetched(keys, Access::kNormal, [&](std::size_t i) {
+      update(keys[i], [&](V& value) { change(i, value); });
+    });
   }
   void put_many(std::span<const value_type> entries) {
-    detail::run_in_steps([&](auto stepped) {
-      for (const auto& [key, value] : entries) {
-        put(key, value);
-        stepped();
-      }
-    });
+    for (const auto& [key, value] : entries) put(key, value);
   }
   /// Returns how many were present.
   std::size_t erase_many(std::span<const K> keys) {
     std::size_t erased = 0;
-    change_each(keys, [&](std::size_t i) { erased += erase(keys[i]); });
+    for_each_prefetched(keys, Access::kNormal, [&](std::size_t i) { erased += erase(keys[i]); });
     return erased;
   }
 
@@ -227,15 +223,6 @@ class HashMap {
   template <class Visit>
   void for_each_prefetched(std::span<const K> keys, Access access, Visit visit) const {
     visit_in_batches(keys, access, KeyBatch::Order::kAsGiven, visit);
-  }
-  template <class Change>
-  void change_each(std::span<const K> keys, Change change) {
-    detail::run_in_steps([&](auto stepped) {
-      for_each_prefetched(keys, Access::kNormal, [&](std::size_t i) {
-        change(i);
-        stepped();
-      });
-    });
   }
 
   ObjectSpace space_;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "server/replica/table_map.hpp"
+#include "server/replica_fixture.hpp"
 #include "server/store_fixture.hpp"
 
 namespace farheap::server {
@@ -104,6 +105,55 @@ TEST_F(FlippedBitDeathTest, InAContainersNameEndsTheServerBeforeItReadsAsEmpty) 
     tables.find(kName);
   };
   EXPECT_DEATH(read(), "mark_of");
+}
+
+TEST_F(FlippedBitDeathTest, InATailEndsTheServerBeforeAKeyEscapesLevelling) {
+  const KeyLog::Entry entry{{3, 9}, 1, false, "key"};
+  for (std::size_t byte = 0; byte < entry.bytes(); ++byte) {
+    const auto read = [&] {
+      KeyLog tail(*std::pmr::new_delete_resource());
+      tail.push(entry);
+      const std::string_view key = tail.front().key;
+      const_cast<char*>(key.data() + key.size() - entry.bytes())[byte] ^=
+          static_cast<char>(1 << (byte % 8));
+      tail.read_from(0, [](const KeyLog::Entry&) { return true; });
+    };
+    EXPECT_DEATH(read(), "has_even_columns") << byte;
+  }
+}
+
+class FlippedRecordBitDeathTest : public ReplicaTest {
+ protected:
+  HeapCopy& heap() { return *server(1).holdings.find(kHeap); }
+};
+
+TEST_F(FlippedRecordBitDeathTest, InAWatermarkEndsTheServerBeforeItIgnoresAWrite) {
+  constexpr std::uint64_t kSaved = 0x1234;
+  owner_at(1).write(kSaved + 1, {}, kSaved);
+  ShardCopy& copy = heap().shard(0);
+  const auto write = [&] {
+    flip_bit_of(copy, kSaved, 20);
+    copy.write(server(1).holdings.store().lane(0), {1, shard().epoch}, {}, {}, {}, 0, false);
+  };
+  EXPECT_DEATH(write(), "seal_");
+}
+
+TEST_F(FlippedRecordBitDeathTest, InAHeapsRecordEndsTheServerBeforeItIsPassedOn) {
+  const auto pass_on = [&copy = heap()] {
+    const_cast<protocol::HeapRecord&>(*copy.record()).shards[0].members[1].server ^= 1;
+    copy.record();
+  };
+  EXPECT_DEATH(pass_on(), "record_checksum_");
+}
+
+TEST_F(FlippedRecordBitDeathTest, InASaveNoticeEndsTheServerBeforeAnOwnerSkipsLevelling) {
+  constexpr std::uint64_t kOwner = 0x4320;
+  heap().keep({.closed_by = kOwner});
+  const auto pass_on = [&copy = heap()] {
+    flip_bit_of(copy, kOwner, 0);
+    copy.save_notice();
+  };
+  EXPECT_DEATH(pass_on(), "notice_checksum_");
 }
 
 TEST_F(FlippedBit, InATablesCountIsCorrected) {

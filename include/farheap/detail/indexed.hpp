@@ -22,7 +22,6 @@
 #include "farheap/detail/chunk_scan.hpp"
 #include "farheap/detail/handle.hpp"
 #include "farheap/detail/merge_sort.hpp"
-#include "farheap/detail/steps.hpp"
 
 namespace farheap::detail {
 
@@ -199,13 +198,10 @@ class Indexed {
         sequence_->append(as_chars<T>(values));
       }
     } else {
-      run_in_steps([&](auto stepped) {
-        for (auto&& value : values) {
-          push_back(static_cast<const T&>(value));
-          pushed();
-          stepped();
-        }
-      });
+      for (auto&& value : values) {
+        push_back(static_cast<const T&>(value));
+        pushed();
+      }
     }
   }
   // It tells which objects the elements own, in whatever order.

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/fork.hpp"
-#include "farheap/detail/steps.hpp"
 #include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/scan.hpp"
@@ -19,11 +18,6 @@ runtime::OpenHeap& open_heap_of(const ObjectSpace& handle) {
 }
 
 }  // namespace
-
-void detail::throw_partly_done(const Unavailable& cause) {
-  throw OutcomeUnknown(std::string(cause.what()) +
-                       "; the call has made some of its changes, and they stay");
-}
 
 void detail::throw_empty_handle() {
   throw UsageError(

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/crc32c.hpp"
 
 namespace farheap::server {
 
@@ -17,7 +18,9 @@ HeapCopy::HeapCopy(Store& store, Ledger& ledger, const protocol::HeapRecord& fir
       store_(store),
       charge_(store.budget().charge_lasting(bare_bytes(first.shards.size()))),
       account_(ledger.open(first.tenant)),
-      record_(std::make_shared<protocol::HeapRecord>()) {
+      record_(std::make_shared<protocol::HeapRecord>()),
+      record_checksum_(crc32c(protocol::encode(*record_))),
+      notice_checksum_(crc32c(protocol::encode(save_notice_))) {
   const auto count = static_cast<std::uint32_t>(first.shards.size());
   for (protocol::ShardIndex index = 0; index < count; ++index) {
     shards_[index].emplace(store, ledger.refused_bytes(), id_, index,
@@ -35,6 +38,7 @@ std::size_t HeapCopy::bare_bytes(std::size_t shard_count) {
 
 void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self) {
   auto adopted = std::make_shared<const protocol::HeapRecord>(record);
+  const std::uint32_t checksum = crc32c(protocol::encode(record));
   // A new owner's greeting waits for this lock, and so finds every shard fenced.
   const std::lock_guard hold(lock_);
   FARHEAP_CHECK(record.heap == id_ && record.epoch > record_->epoch);
@@ -52,22 +56,26 @@ void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::S
   }
   ledger_.adjust(account_, growth_bytes);
   record_ = std::move(adopted);
+  record_checksum_ = checksum;
   reserve_for_owner();
   changed_ = true;
 }
 
 std::shared_ptr<const protocol::HeapRecord> HeapCopy::record() const {
   const std::lock_guard hold(lock_);
+  FARHEAP_CHECK(crc32c(protocol::encode(*record_)) == record_checksum_);
   return record_;
 }
 
 void HeapCopy::keep(const protocol::SaveNotice& save_notice) {
   const std::lock_guard hold(lock_);
   save_notice_ = save_notice;
+  notice_checksum_ = crc32c(protocol::encode(save_notice));
 }
 
 protocol::SaveNotice HeapCopy::save_notice() const {
   const std::lock_guard hold(lock_);
+  FARHEAP_CHECK(crc32c(protocol::encode(save_notice_)) == notice_checksum_);
   return save_notice_;
 }
 

@@ -107,6 +107,9 @@ class HeapCopy {
   mutable SpinLock lock_;
   std::shared_ptr<const protocol::HeapRecord> record_;
   protocol::SaveNotice save_notice_;
+  /// Both may be all that is left to go by, so they are checked before they are given out.
+  std::uint32_t record_checksum_;
+  std::uint32_t notice_checksum_;
   std::size_t owner_connections_ = 0;
   std::int64_t reserved_bytes_ = 0;
   protocol::Epoch deposed_epoch_ = 0;

@@ -1,7 +1,7 @@
 // A queue of the names and versions of objects, packed into a chain of chunks.
 //
 // No call copies the log, however long it grows. An entry's number never changes, so it can serve
-// as a cursor.
+// as a cursor. An entry with a flipped bit ends the server when it is read.
 #pragma once
 
 #include <algorithm>
@@ -13,6 +13,7 @@
 
 #include "protocol/data_messages.hpp"
 #include "server/store/object.hpp"
+#include "server/store/sealed_lock.hpp"
 
 namespace farheap::server {
 
@@ -43,10 +44,12 @@ class KeyLog {
     if (static_cast<std::size_t>(limit_ - end_) < bytes) add_chunk(bytes);
     char* at = protocol::store(end_, entry.version.owner_epoch);
     at = protocol::store(protocol::store(at, entry.version.number), entry.container);
-    at = protocol::store(at, static_cast<std::uint16_t>(entry.key.size()));
-    at = protocol::store(protocol::store(at, entry.erased),
-                         std::bit_cast<std::uint64_t>(entry.replaced));
-    end_ = protocol::store_bytes(protocol::store(at, entry.same_size), entry.key);
+    at = protocol::store(at, std::bit_cast<std::uint64_t>(entry.replaced));
+    at = protocol::store(
+        at, static_cast<std::uint16_t>(entry.key.size() | (entry.erased ? kErased : 0) |
+                                       (entry.same_size ? kSameSize : 0)));
+    at = protocol::store(at, column_parity({end_, at}));
+    end_ = protocol::store_bytes(protocol::store(at, column_parity(entry.key)), entry.key);
     bytes_ += bytes;
     ++pushed_;
   }
@@ -58,8 +61,9 @@ class KeyLog {
   }
 
   Entry front() const { return entry_at(start_); }
+  /// For a front that the caller has just read, and so checked.
   void pop() {
-    const std::size_t bytes = front().bytes();
+    const std::size_t bytes = kHeaderBytes + (size_and_flags_at(start_) % kSameSize);
     start_ += bytes;
     bytes_ -= bytes;
     ++popped_;
@@ -89,7 +93,12 @@ class KeyLog {
   }
 
  private:
+  // The version, the container, `replaced`, the key's size under two flags, a parity byte for all
+  // that, and one for the key.
   static constexpr std::size_t kHeaderBytes = 36;
+  static constexpr unsigned kSameSize = 1U << 14;
+  static constexpr unsigned kErased = 1U << 15;
+  static_assert(protocol::kMaxKeyBytes < kSameSize);
   static constexpr std::size_t kAheadBytes = 8 * kCacheLineBytes;
 
   struct Chunk {
@@ -101,13 +110,23 @@ class KeyLog {
     std::size_t bytes;
   };
 
+  static bool has_even_columns(const char* at, std::size_t bytes) {
+    return column_parity({at, bytes}) == 0;
+  }
+  static unsigned size_and_flags_at(const char* at) {
+    return protocol::load<std::uint16_t>(at + 32);
+  }
   static Entry entry_at(const char* at) {
+    FARHEAP_CHECK(has_even_columns(at, kHeaderBytes - 1));
+    const unsigned size_and_flags = size_and_flags_at(at);
+    const std::string_view key(at + kHeaderBytes, size_and_flags % kSameSize);
+    FARHEAP_CHECK(has_even_columns(key.data() - 1, key.size() + 1));
     return {.version = {protocol::load<std::uint64_t>(at), protocol::load<std::uint64_t>(at + 8)},
             .container = protocol::load<protocol::ContainerId>(at + 16),
-            .erased = protocol::load<bool>(at + 26),
-            .key = {at + kHeaderBytes, protocol::load<std::uint16_t>(at + 24)},
-            .replaced = std::bit_cast<Object*>(protocol::load<std::uint64_t>(at + 27)),
-            .same_size = protocol::load<bool>(at + 35)};
+            .erased = (size_and_flags & kErased) != 0,
+            .key = key,
+            .replaced = std::bit_cast<Object*>(protocol::load<std::uint64_t>(at + 24)),
+            .same_size = (size_and_flags & kSameSize) != 0};
   }
   const char* end_of(const Chunk& chunk) const { return &chunk == last_ ? end_ : chunk.end; }
   void add_chunk(std::size_t entry_bytes);

@@ -421,14 +421,15 @@ void ShardCopy::raise_watermark(Lane& lane, protocol::Version saved) {
   while (!tail_.empty() && tail_.front().version <= saved_) {
     // Fetching a few replaced objects before retiring any lets their cache misses overlap.
     absl::InlinedVector<std::pair<Object*, bool>, kRetiredTogether> replaced;
-    for (; replaced.size() < kRetiredTogether && !tail_.empty() && tail_.front().version <= saved_;
-         tail_.pop()) {
+    while (replaced.size() < kRetiredTogether && !tail_.empty()) {
       KeyLog::Entry entry = tail_.front();
+      if (entry.version > saved_) break;
       if (Object* object = std::exchange(entry.replaced, nullptr)) {
         __builtin_prefetch(object, 1);
         replaced.emplace_back(object, entry.same_size);
       }
       if (entry.erased) saved_tombstones_.push(entry);
+      tail_.pop();
     }
     for (const auto& [object, same_size] : replaced) {
       if (!kept_by_fills_.empty()) kept_by_fills_.erase(object->version());

@@ -20,6 +20,7 @@
 #include "protocol/heap_record.hpp"
 #include "server/replica/key_log.hpp"
 #include "server/replica/table_map.hpp"
+#include "server/store/sealed_lock.hpp"
 
 namespace farheap::server {
 
@@ -303,13 +304,10 @@ class ShardCopy {
   const protocol::ShardIndex index_;
   const HashRange range_;
 
-  alignas(kCacheLineBytes) SpinLock lock_;
-  bool settled_ = false;
+  alignas(kCacheLineBytes) bool settled_ = false;
   bool lost_ = false;
   bool can_save_ = false;
-  std::atomic<bool> choked_{false};
   bool in_upkeep_ = false;  // Offered or claimed.
-  std::atomic<bool> upkeep_due_{false};
   Epochs epochs_;
   std::optional<protocol::Member> member_;
   protocol::Epoch idle_since_ = 0;  // Zero if the owner has used it under the present shard epoch.
@@ -318,7 +316,6 @@ class ShardCopy {
   protocol::Version newest_sent_;
   std::uint64_t generation_ = 0;
   std::unique_ptr<TableMap> tables_;
-  std::atomic<std::uint64_t> bytes_{0};
   protocol::Version saved_;
   protocol::Version newest_;
   protocol::Version refused_;
@@ -343,7 +340,12 @@ class ShardCopy {
   /// The newest that a fill has brought unsaved, without what it replaced.
   protocol::Version pulled_unsaved_through_;
   bool restored_stand_ins_ = false;
+
+  SealedLock lock_{&heap_};
+  std::atomic<bool> choked_{false};
+  std::atomic<bool> upkeep_due_{false};
   std::atomic<Rollback> rollback_{Rollback::kNone};
+  std::atomic<std::uint64_t> bytes_{0};
 };
 
 /// The write that would store a kept object again. Its value may lie in `scratch`.

@@ -1,0 +1,24 @@
+# A flipped bit in a tail or a shard's state went unnoticed
+
+**Found by** a model's reading of the manual, which left these to the machine's RAM.
+
+**How it showed.** It was not seen in a pool. By the code, one bit on one server is enough for each of these:
+
+| Bit | Effect |
+|---|---|
+| A tail entry's key, container or version | The next owner does not level that key, so its value depends on the copy that is read. |
+| A shard's watermark | The server acknowledges writes and ignores them. |
+| A save notice | The next owner skips levelling. |
+| A heap's record | The server hands it to an owner, or to a leader that rebuilds etcd. |
+
+**Cause.** Only objects, indexes and tables had codes.
+
+**Fix.** A tail entry has a parity byte for its header and one for its key, in the room of two flags. A shard's lock takes the parity of all that
+it guards when it is released, and checks it when it is taken, so a new field is covered without any code. The record and the notice have a CRC.
+A server that finds a mismatch ends, and is replaced. No message changes.
+
+**Test.** `FlippedBitDeathTest.InATail*` and `FlippedRecordBitDeathTest.*`.
+
+**Cost.** Two passes over about 500 bytes for each run of writes to a shard, and a parity for each push and pop. It was not timed. No memory.
+
+**Tried and failed.** Nothing. Correction would spare a last copy, but a tail and a shard's state are small beside the objects, and are seldom hit.
