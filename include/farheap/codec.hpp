@@ -10,6 +10,7 @@
 #include <typeinfo>
 #include <vector>
 
+#include "farheap/detail/owning_types.hpp"
 #include "farheap/detail/shape.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/field_codec.hpp"
@@ -33,7 +34,7 @@ namespace detail {
 }
 
 template <Flat T>
-struct Stored<T> {
+struct Stored<T> : detail::ShowsOwningFields<T> {
   using In = const T&;
   using View = const T&;
 
@@ -53,7 +54,7 @@ struct Stored<T> {
 };
 
 template <Sequence T>
-struct Stored<T> {
+struct Stored<T> : detail::ShowsOwningFields<T> {
   using Element = typename T::value_type;
   using View = std::conditional_t<std::is_same_v<T, std::string>, std::string_view,
                                   std::span<const Element>>;
@@ -81,7 +82,7 @@ struct Stored<T> {
 };
 
 template <Encoded T>
-struct Stored<T> {
+struct Stored<T> : detail::ShowsOwningFields<T> {
   using In = const T&;
   using View = T;
 
@@ -119,6 +120,7 @@ std::string type_tag() {
       tag.append("[").append(Flat<T> ? std::to_string(sizeof(T)) : "parts").append("]");
     }
     if constexpr (!std::is_arithmetic_v<T>) {
+      detail::require_seen_or_vouched_for<std::remove_cv_t<T>>();
       static const std::string& layout =
           *new std::string(detail::describe(detail::maker_of<T, false>()));
       tag += layout;

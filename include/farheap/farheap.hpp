@@ -5,6 +5,7 @@
 #include "farheap/cache.hpp"
 #include "farheap/csv.hpp"
 #include "farheap/dataframe.hpp"
+#include "farheap/enum.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/group.hpp"
 #include "farheap/hash_map.hpp"

@@ -29,17 +29,31 @@
 
 #include "farheap/detail/addresses.hpp"
 #include "farheap/detail/parts.hpp"
+#include "farheap/enum.hpp"
 #include "farheap/object_id.hpp"
 #include "farheap/pin.hpp"
 
 namespace farheap {
 
 template <class T>
+class Ptr;
+template <class T>
+class UniqueField;
+template <class T>
+class SharedField;
+
+template <class T>
 struct Codec {};
 
-/// Derive a trivially copyable type's `Codec` from this to store it although it holds addresses.
-/// They are stored as numbers: keys compare by address, and a restart leaves them dangling.
+/// Derive a type's `Codec` from this to vouch for what the library cannot see in it: every later
+/// program will give its bytes the same meaning. It changes no name and no byte of a root. An
+/// address in the type is then stored as a number, which keys compare by and a restart spoils.
 struct AsBytes {};
+
+/// Vouches for a type where no `Codec` can be declared, as in a function. It allows no address.
+// NOLINTNEXTLINE(*-macro-usage)
+#define FARHEAP_AS_BYTES(...) \
+  static_assert(sizeof(::farheap::detail::Declares<__VA_ARGS__, ::farheap::AsBytes>) != 0)
 
 template <class T>
 concept HasCodec = requires(const T& value, std::string& out, std::string_view bytes) {
@@ -69,6 +83,45 @@ struct PartByPart {};
 template <class T>
 concept HasOwnCodec = HasCodec<T> && !(std::is_base_of_v<PartByPart, Codec<T>> &&
                                        requires { Codec<T>::encode(PartByPart{}); });
+
+template <class T>
+concept IsVouchedFor = std::is_base_of_v<AsBytes, Codec<T>> || std::is_same_v<NoteOn<T>, AsBytes>;
+
+/// Whether it is the standard library's or farheap's, and so never changes.
+template <class T>
+consteval bool is_library_type() {
+  const std::string_view text = spelling<T>();
+  return text.find("T = std::") != text.npos || text.find("T = farheap::") != text.npos;
+}
+
+template <class T>
+consteval bool is_opaque();
+
+/// As `std::atomic<Order>` does.
+template <class T>
+inline constexpr bool kWrapsProgramsType = false;
+template <template <class...> class Wrapper, class... Types>
+inline constexpr bool kWrapsProgramsType<Wrapper<Types...>> = (is_opaque<Types>() || ...);
+template <class T>
+inline constexpr bool kWrapsProgramsType<Ptr<T>> = false;
+template <class T>
+inline constexpr bool kWrapsProgramsType<UniqueField<T>> = false;
+template <class T>
+inline constexpr bool kWrapsProgramsType<SharedField<T>> = false;
+
+/// For a type that is not taken apart: whether the program alone knows what its bytes mean.
+template <class T>
+consteval bool is_opaque() {
+  if constexpr (std::is_class_v<T> || std::is_union_v<T> || std::is_enum_v<T>) {
+    if constexpr (!requires { requires !std::is_empty_v<T>; } || IsVouchedFor<T>) {
+      return false;
+    } else {
+      return !is_library_type<T>() || kWrapsProgramsType<T>;
+    }
+  } else {
+    return false;
+  }
+}
 
 /// A part that is stored as its own bytes. Optionals and their like never are, for that would put
 /// their unused bytes into keys.
@@ -153,6 +206,24 @@ consteval bool has_one_encoding() {
   }
 }
 
+/// No compiler finds every address in a class that cannot be taken apart.
+template <class T, bool kInFlat = false, class... Enclosing>
+consteval bool may_hide_address() {
+  if constexpr (!std::is_class_v<T> && !std::is_union_v<T> && !std::is_array_v<T>) {
+    return false;
+  } else if constexpr ((std::is_same_v<T, Enclosing> || ...) || IsVouchedFor<T> ||
+                       (HasOwnCodec<T> && !kInFlat)) {
+    return false;
+  } else if constexpr (kFormOf<T> == Form::kWhole) {
+    return sizeof(T) >= sizeof(void*) && is_opaque<T>();
+  } else {
+    return []<class... Types>(TypeList<Types...>) {
+      constexpr bool kAsBytes = kInFlat || Flat<T>;
+      return (may_hide_address<std::remove_cv_t<Types>, kAsBytes, T, Enclosing...>() || ...);
+    }(PartsOf<T>{});
+  }
+}
+
 /// False only if the type's parts show that it cannot.
 template <class T, class... Enclosing>
 consteval bool may_hold_far_pointers() {
@@ -220,7 +291,11 @@ concept Storable = detail::or_else(
 template <class T>
 concept StorableKey =
     Storable<T> &&
-    detail::or_else(detail::has_one_encoding<T>(),
-                    "this key needs a farheap::Codec: equal keys may differ in padding or floats");
+    detail::or_else(
+        detail::has_one_encoding<T>(),
+        "this key needs a farheap::Codec: equal keys may differ in padding or floats") &&
+    detail::or_else(!detail::may_hide_address<T>(),
+                    "this key needs a farheap::Codec: a class in it may hide an address. If equal "
+                    "keys have equal bytes, derive that class's Codec from farheap::AsBytes");
 
 }  // namespace farheap

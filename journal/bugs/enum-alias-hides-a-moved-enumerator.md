@@ -8,14 +8,12 @@ stored value read as `kRefunded`.
 **Cause.** C++20 has no reflection. An enumerator's name is known only from how the compiler prints a template
 argument, and that is a value: GCC 12 and Clang 19 both print `kFirstClosed` when given `kShipped`.
 
-**Fix.** None is possible. To every template, `{kNew, kPaid, kFirstClosed, kShipped = kFirstClosed}` is the
-same as `{kNew, kPaid, kFirstClosed}`, and the later version the same as that with `kShipped` appended.
-Appending is a documented, safe change, so no check can refuse one and accept the other. docs/types.md says to
-declare an alias after its enumerator.
+**Fix.** A root refuses, at compile time, an enumeration that is neither declared with `FARHEAP_ENUM` nor vouched for. The macro lists
+every name. See [seen whole, or vouched for](../seen-or-vouched-for.md).
 
-**Test.** `tests/known_bugs/enum-alias-hides-a-moved-enumerator`, which is expected to fail.
+**Test.** `Refused.PLAIN_ENUM` and its neighbours, and `LayoutTest.SeesEveryEnumeratorThatIsListed`.
 
-**Cost.** None.
+**Cost.** One line for each enumeration in a root.
 
-**Tried and failed.** Printing the alias itself with both compilers. Looking a stored name up is impossible,
-since it is known only at run time.
+**Tried and failed.** Printing the alias itself with both compilers. Looking a stored name up is impossible, since it is known only at
+run time. An earlier version of this file proved that no fix exists. The proof assumed that every program must go on compiling.

@@ -173,7 +173,20 @@ struct Holder {
   T held;
 };
 
+namespace listed {
+FARHEAP_ENUM(Aliased, int, kNew, kFirstClosed, kShipped = kFirstClosed);
+FARHEAP_ENUM(AliasMoved, int, kNew, kFirstClosed, kRefunded = kFirstClosed, kShipped);
+FARHEAP_ENUM(Status, int, kOk = 200, kGone = 404);
+FARHEAP_ENUM(StatusSwapped, int, kGone = 200, kOk = 404);
+FARHEAP_UNSCOPED_ENUM(Mask, signed char, kNone = -1, kRead = 1 << 2, kAll = Mask::kRead | 1, );
+template <class T>
+struct Outer {
+  FARHEAP_ENUM(Inner, std::uint64_t, kSize = sizeof(T), kLast = UINT64_MAX);
+};
+}  // namespace listed
+
 struct Undefined;
+FARHEAP_AS_BYTES(Undefined);
 enum class Colour : std::uint8_t { kRed };
 struct [[gnu::packed]] Packed {
   char tag;
@@ -323,6 +336,26 @@ TEST(LayoutTest, SeesEnumeratorsThatChangeTheirValues) {
   EXPECT_THAT((difference<Holder<before::Level>, Holder<after::Outer<int, ','>::Level>>()),
               EndsWith(".held was 1, and is now 0"));
   EXPECT_EQ((difference<Holder<before::Side>, Holder<after::LongerSide>>()), "none");
+}
+
+TEST(LayoutTest, SeesEveryEnumeratorThatIsListed) {
+  EXPECT_THAT((difference<listed::Aliased, listed::AliasMoved>()),
+              AllOf(HasSubstr("the enumerator kShipped of"), EndsWith("was 1, and is now 2")));
+  EXPECT_THAT((difference<listed::Status, listed::StatusSwapped>()),
+              EndsWith("was 404, and is now 200"));
+  EXPECT_THAT(type_of<listed::Mask>().layouts, EndsWith(" 1 kNone=-1,kRead=4,kAll=5\n\n"));
+  EXPECT_THAT(type_of<listed::Outer<Int>::Inner>().layouts,
+              EndsWith(" 8 kSize=4,kLast=18446744073709551615\n\n"));
+  FARHEAP_ENUM(Local, short, kComma = ',', kNext);
+  EXPECT_THAT(type_of<Local>().layouts, EndsWith(" 2 kComma=44,kNext=45\n\n"));
+}
+
+// The name and the layout are what release 0.4 stored for the plain enumeration.
+TEST(LayoutTest, AcceptsAnEnumerationThatWasStoredBeforeItWasListed) {
+  const RootType stored{
+      true, "N7farheap7runtime7layouts6listed7AliasedE[4]",
+      "enum N7farheap7runtime7layouts6listed7AliasedE 4 kNew=0,kFirstClosed=1\n\n"};
+  EXPECT_EQ(find_difference(stored, type_of<listed::Aliased>(), Renaming::kRefused), std::nullopt);
 }
 
 TEST(LayoutTest, TellsAlternativesAndElementsApartByTheirTypesNames) {

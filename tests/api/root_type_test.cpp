@@ -43,7 +43,7 @@ template <class Element>
 struct Basket {
   farheap::Ptr<std::vector<Element>> items;
 };
-enum class Colour : std::uint8_t { kRed };
+FARHEAP_ENUM(Colour, std::uint8_t, kRed);
 struct Painted {
   std::variant<int, Colour> colour;
 };

@@ -27,6 +27,15 @@ class Unlisted {
   UniqueField<Node> field_;
 };
 
+}  // namespace farheap::testing::collector
+
+template <>
+struct farheap::Codec<farheap::testing::collector::Unlisted> {
+  static constexpr bool kLeavesOwnedToCollect = true;
+};
+
+namespace farheap::testing::collector {
+
 struct Named {
   std::string name;
   UniqueField<Node> node;

@@ -29,6 +29,14 @@ struct Pair {
   SharedField<int> common;
 };
 
+}  // namespace farheap::testing::unstored_fields
+
+template <>
+struct farheap::Codec<farheap::testing::unstored_fields::Hidden> {
+  static constexpr bool kLeavesOwnedToCollect = true;
+};
+
+namespace farheap::testing::unstored_fields {
 namespace {
 
 static_assert(!detail::HoldsClaims<Hidden>);

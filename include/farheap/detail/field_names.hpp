@@ -78,10 +78,13 @@ struct FieldLocation {
   std::size_t offset;
 };
 
-/// Nothing for a bit-field, which has no address.
+/// A bit-field has no address, and so none.
+template <class T, std::size_t kIndex>
+concept FieldHasName = requires { typename Printed<field_address<T, kIndex>()>; };
+
 template <class T, std::size_t kIndex>
 std::optional<FieldLocation> locate_field() {
-  if constexpr (requires { typename Printed<field_address<T, kIndex>()>; }) {
+  if constexpr (FieldHasName<T, kIndex>) {
     constexpr FieldAddress kField = field_address<T, kIndex>();
     const auto* start = reinterpret_cast<const volatile char*>(std::addressof(specimen<T>()));
     const auto offset = static_cast<const volatile char*>(kField.address) - start;

@@ -43,7 +43,8 @@ class Owner : public Reference<Self, T> {  // NOLINT(bugprone-crtp-constructor-a
 };
 
 template <class Self, class T, Sharing kSharing>
-class OwningField : public Owner<Self, T> {  // NOLINT(bugprone-crtp-constructor-accessibility)
+// NOLINTNEXTLINE(bugprone-crtp-constructor-accessibility)
+class OwningField : public OwnerMark, public Owner<Self, T> {
  public:
   /// For the library's own use.
   AnyOwningField as_any_field() const {

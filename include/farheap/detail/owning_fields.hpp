@@ -13,6 +13,7 @@
 
 #include "farheap/codec.hpp"
 #include "farheap/detail/claims.hpp"
+#include "farheap/detail/owning_types.hpp"
 #include "farheap/detail/parts.hpp"
 
 namespace farheap::detail {
@@ -21,30 +22,6 @@ template <class T>
 concept IsOwningField = requires(const T& field) {
   { field.as_any_field() } -> std::same_as<AnyOwningField>;
 };
-
-template <class T>
-concept ListsOwned = requires(const T& value) { value.for_each_owned([](const auto&) {}); };
-
-/// `Outer` are the types that enclose `T`, which end the search in a recursive type.
-template <class T, class... Outer>
-consteval bool has_owning_fields() {
-  using Plain = std::remove_cv_t<std::remove_all_extents_t<T>>;
-  if constexpr (std::is_class_v<Plain> && !(std::is_same_v<Plain, Outer> || ...)) {
-    if constexpr (IsOwningField<Plain> || ListsOwned<Plain>) {
-      return true;
-    } else if constexpr (kFormOf<Plain> != Form::kWhole) {
-      return []<class... Types>(TypeList<Types...>) {
-        return (has_owning_fields<Types, Plain, Outer...>() || ...);
-      }(PartsOf<Plain>{});
-    } else if constexpr (std::ranges::input_range<const Plain>) {
-      return has_owning_fields<std::ranges::range_value_t<const Plain>, Plain, Outer...>();
-    }
-  }
-  return false;
-}
-
-template <class T>
-concept HoldsClaims = has_owning_fields<T>();
 
 /// Calls `visit(AnyOwningField)` for each that is not null. It may change them only if the value
 /// is not really const.

@@ -16,18 +16,10 @@
 #include "farheap/detail/bit_fields.hpp"
 #include "farheap/detail/enumerators.hpp"
 #include "farheap/detail/field_names.hpp"
+#include "farheap/detail/vouching.hpp"
 #include "farheap/storable.hpp"
 
-namespace farheap {
-
-template <class T>
-class Ptr;
-template <class T>
-class UniqueField;
-template <class T>
-class SharedField;
-
-namespace detail {
+namespace farheap::detail {
 
 /// One type. Its parts are given as functions, since a type may reach itself.
 struct Shape {
@@ -65,6 +57,8 @@ struct Shape {
   std::string details = {};
   /// One for each part of a struct that has bit-fields, if they can be seen.
   std::vector<BitRange> bit_fields = {};
+  /// All of them if the enumeration lists them, and otherwise those that the compiler prints.
+  std::vector<Enumerator> (*list_enumerators)() = nullptr;
   PrintedValues enumerators = {};
 };
 
@@ -192,12 +186,18 @@ Shape structure_of() {
     return {kind_of_number<T>(), nullptr, sizeof(T)};
   } else if constexpr (std::is_pointer_v<T> || std::is_member_pointer_v<T>) {
     return {kAddress, nullptr, sizeof(T)};
+  } else if constexpr (ListsEnumerators<T>) {
+    return {.kind = kEnum,
+            .pointer_type = type,
+            .size = sizeof(T),
+            .list_enumerators = &NoteOn<T>::farheap_enumerators};
   } else if constexpr (std::is_enum_v<T>) {
     return {.kind = kEnum,
             .pointer_type = type,
             .size = sizeof(T),
             .enumerators = print_enumerators<T>()};
   } else if constexpr (requires { typename FarTarget<T>::type; }) {
+    require_seen_or_vouched_for<std::remove_cv_t<typename FarTarget<T>::type>>();
     return {kFarPointer, type, 0, kMakers<false, typename FarTarget<T>::type>};
   } else if constexpr (kFormOf<T> == Form::kArray) {
     return {kArray, nullptr, Parts<T>::kLength, makers_of<kAsBytes>(PartsOf<T>{})};
@@ -238,5 +238,4 @@ Shape shape_of() {
   }
 }
 
-}  // namespace detail
-}  // namespace farheap
+}  // namespace farheap::detail

@@ -35,10 +35,11 @@ std::string name_of_shape(const Shape& shape) {
   return head.substr(head.rfind(':') + 1);
 }
 
+bool in_identifier(unsigned char c) {
+  return absl::ascii_isalnum(c) || c == '_' || c == '$' || c >= 0x80;
+}
+
 std::string last_identifier(std::string_view text) {
-  const auto in_identifier = [](unsigned char c) {
-    return absl::ascii_isalnum(c) || c == '_' || c == '$' || c >= 0x80;
-  };
   const auto last = std::find_if(text.rbegin(), text.rend(), in_identifier);
   const auto first = std::find_if_not(last, text.rend(), in_identifier);
   return {first.base(), last.base()};
@@ -53,6 +54,16 @@ std::string list_enumerators(detail::PrintedValues printed) {
     const std::string name =
         last_identifier(pieces[((value + 1) * pieces.size() / printed.count) - 1]);
     if (name.empty() || absl::ascii_isdigit(static_cast<unsigned char>(name.front()))) continue;
+    enumerators.push_back(fmt::format("{}={}", name, value));
+  }
+  return fmt::format("{}", fmt::join(enumerators, ","));
+}
+
+std::string list_enumerators(const std::vector<detail::Enumerator>& declared) {
+  std::vector<std::string> enumerators;
+  for (const auto& [declaration, value] : declared) {
+    const std::string_view text = declaration;
+    const std::string_view name(text.begin(), std::ranges::find_if_not(text, in_identifier));
     enumerators.push_back(fmt::format("{}={}", name, value));
   }
   return fmt::format("{}", fmt::join(enumerators, ","));
@@ -104,6 +115,8 @@ Layout::Layout(Shape::Maker root) {
     const Shape shape = makers[types_.size()]();
     Type type{shape.kind, name_of_shape(shape), shape.size, shape.details};
     if (shape.enumerators.count != 0) type.details = list_enumerators(shape.enumerators);
+    if (shape.list_enumerators != nullptr)
+      type.details = list_enumerators(shape.list_enumerators());
     for (std::size_t i = 0; i < shape.parts.size(); ++i) {
       const auto index = std::ranges::find(makers, shape.parts[i]) - makers.begin();
       Part& part = type.parts.emplace_back(Part{static_cast<std::size_t>(index)});

@@ -1,0 +1,90 @@
+// Which types hold owning fields, and which hold them where the library could not reach them.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstddef>
+#include <ranges>
+#include <type_traits>
+
+#include "farheap/storable.hpp"
+
+namespace farheap::detail {
+
+/// An owning field lists itself.
+template <class T>
+concept ListsOwned = requires(const T& value) { value.for_each_owned([](const auto&) {}); };
+
+/// `Outer` are the types that enclose `T`, which end the search in a recursive type.
+template <class T, class... Outer>
+consteval bool has_owning_fields() {
+  using Plain = std::remove_cv_t<std::remove_all_extents_t<T>>;
+  if constexpr (std::is_class_v<Plain> && !(std::is_same_v<Plain, Outer> || ...)) {
+    if constexpr (ListsOwned<Plain>) {
+      return true;
+    } else if constexpr (kFormOf<Plain> != Form::kWhole) {
+      return []<class... Types>(TypeList<Types...>) {
+        return (has_owning_fields<Types, Plain, Outer...>() || ...);
+      }(PartsOf<Plain>{});
+    } else if constexpr (std::ranges::input_range<const Plain>) {
+      return has_owning_fields<std::ranges::range_value_t<const Plain>, Plain, Outer...>();
+    }
+  }
+  return false;
+}
+
+template <class T>
+concept HoldsClaims = has_owning_fields<T>();
+
+/// A base of every owning field. Two objects of one class never share an address, so a class with
+/// one anywhere in it, private or not, cannot be laid over a row of them.
+struct OwnerMark {};
+
+/// An empty class of `kBytes`, with a mark at every `kStride`.
+template <std::size_t kStride, std::size_t kBytes, int kWhich = 0>
+struct RowOfMarks : RowOfMarks<kStride, kBytes / 2, 0>, RowOfMarks<kStride, kBytes / 2, 1> {};
+template <std::size_t kStride, int kWhich>
+struct alignas(kStride) RowOfMarks<kStride, kStride, kWhich> : OwnerMark {};
+
+/// A longer row would take the compiler too long.
+inline constexpr std::size_t kMostMarks = 4096;
+
+template <class T, std::size_t kStride = std::min(alignof(T), alignof(ObjectId))>
+struct OverMarks : RowOfMarks<kStride, std::min(std::bit_ceil(sizeof(T)), kMostMarks* kStride)> {
+  T value;
+};
+
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Winvalid-offsetof"
+template <class T>
+inline constexpr bool kHasOwnerMark = __builtin_offsetof(OverMarks<T>, value) != 0;
+#pragma GCC diagnostic pop
+
+/// Whether the type has an owning field that `for_each_owning_field` would not visit.
+template <class T, class... Outer>
+consteval bool hides_owning_field() {
+  if constexpr (!std::is_class_v<T> && !std::is_union_v<T> && !std::is_array_v<T>) {
+    return false;
+  } else if constexpr ((std::is_same_v<T, Outer> || ...) || ListsOwned<T> ||
+                       requires { requires Codec<T>::kLeavesOwnedToCollect; }) {
+    return false;
+  } else if constexpr (kFormOf<T> != Form::kWhole) {
+    return []<class... Types>(TypeList<Types...>) {
+      return (hides_owning_field<std::remove_cv_t<Types>, T, Outer...>() || ...);
+    }(PartsOf<T>{});
+  } else if constexpr (requires { requires sizeof(T) >= sizeof(ObjectId); }) {
+    return kHasOwnerMark<T> && !HoldsClaims<T>;
+  } else {
+    return false;
+  }
+}
+
+/// A base of each `Stored`.
+template <class T>
+struct ShowsOwningFields {
+  static_assert(!hides_owning_field<std::remove_cv_t<T>>(),
+                "a class in this type hides an owning field, whose object would never be freed. "
+                "List its fields with `void for_each_owned(auto visit) const { visit(field_); }`");
+};
+
+}  // namespace farheap::detail

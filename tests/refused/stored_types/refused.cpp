@@ -1,0 +1,76 @@
+// Types whose changes a root could not notice. CMakeLists.txt compiles each case by itself.
+#include <farheap/hash_map.hpp>
+#include <farheap/unique_ptr.hpp>
+
+enum class State { kNew, kFirstClosed, kShipped = kFirstClosed };
+struct Order {
+  std::optional<State> state;
+};
+struct Customer {
+  std::vector<farheap::Ptr<Order>> orders;
+};
+struct Base {
+  long id;
+};
+struct Derived : Base {
+  long count, cents;
+};
+struct Vouched : Base {
+  farheap::Ptr<Order> order;
+};
+template <>
+struct farheap::Codec<Vouched> : farheap::AsBytes {};
+
+enum class Coded { kOnly };
+template <>
+struct farheap::Codec<Coded> {
+  static void encode(const Coded& value, std::string& out);
+  static Coded decode(std::string_view bytes);
+};
+struct CopiedAsBytes {
+  Coded coded;
+};
+
+class Money {
+  long cents_ = 0, count_ = 0;
+};
+union Cell {
+  long number;
+  const char* text;
+};
+struct Flags {
+  bool urgent : 1, paid : 1;
+};
+struct Undefined;
+class Job {
+  farheap::UniqueField<int> result_;
+};
+template <>
+struct farheap::Codec<Job> : farheap::AsBytes {};
+
+template <class V>
+using MapOf = farheap::HashMap<int, V>;
+
+void use(farheap::Heap& heap) {
+#if defined(PLAIN_ENUM)
+  heap.root<State>("a");
+#elif defined(ENUM_BEHIND_POINTERS)
+  heap.root<MapOf<farheap::UniqueField<Customer>>>("a");
+#elif defined(ENUM_BEHIND_VOUCHED_CLASS)
+  heap.root<MapOf<Vouched>>("a");
+#elif defined(ENUM_WITH_UNUSED_CODEC)
+  heap.root<MapOf<CopiedAsBytes>>("a");
+#elif defined(PRIVATE_FIELDS)
+  heap.root<MapOf<Money>>("a");
+#elif defined(DERIVED_STRUCT)
+  heap.root<MapOf<std::vector<Derived>>>("a");
+#elif defined(ADDRESS_IN_UNION)
+  heap.root<MapOf<Cell>>("a");
+#elif defined(BIT_FIELDS)
+  heap.root<MapOf<Flags>>("a");
+#elif defined(INCOMPLETE_TARGET)
+  heap.root<MapOf<farheap::Ptr<Undefined>>>("a");
+#elif defined(HIDDEN_OWNER)
+  heap.temporary<MapOf<Job>>();
+#endif
+}
