@@ -94,3 +94,16 @@ notes rests in the same way. Its effect on a program's latency was not measured.
 | Whatever a crash leaves, in a program that never calls `collect` | P3 |
 | A shared object whose count a crash left high, once its last real owner goes | Bytes do not tell a field from a `Ptr`, so `collect` cannot mend counts. The next one frees it. |
 | An object that only a stale pointer reaches | The trace knows no types. |
+
+## Two caveats that stay
+
+We checked both for a silent loss or a wrong answer, and found neither.
+
+**Crashes, doubled owners and unstored values leak until `collect`.** Every object still reads as it was written, `for_each_object` lists it, and a pool that fills throws `PoolFull`.
+Each leak is the safe side of a question that the library cannot answer: a crash leaves garbage that looks like objects in hand, either of two owners
+may be the one that the program uses, and a trivially copyable value has no destructor to say that it was dropped. The first design above guessed, and lost data.
+
+**`Ptr<T>(id)` is checked only by size.** The program asserts the type, as in a cast from `void*`, and the constructor is explicit. Every `Ptr` that
+the library hands out has had its layout checked through a root. To check a cast, each object would have to carry its type: an ID has no bits to spare,
+a tag costs every object room and every hit a comparison, and no stored object has one. It would also refuse a renamed struct, and the
+`Ptr<std::byte>` that frees an object of unknown type.

@@ -147,7 +147,8 @@ int export_heap(const Access& access, const HeapName& name, const std::string& p
   catalog.finish();
   inside(heap).flush();  // It goes on for as long as the pool keeps saving.
   ExportWriter writer(file.get(), path,
-                      {heap.name(), catalog.pointer_id(), progress.total_footprint_bytes()});
+                      {heap.name(), catalog.pointer_ids().entries().front().heap,
+                       progress.total_footprint_bytes()});
   scan_pages(inside(heap), catalog.lasting_containers(), [&](ExportedPage page) {
     progress.add(page);
     writer.add(std::move(page));

@@ -18,10 +18,17 @@ class PoolFull : public Error {
   using Error::Error;
 };
 
-/// The pool did not answer before the deadline. Nothing was lost, and the call may be repeated.
+/// The pool did not answer before the deadline. Nothing was lost, and the call may be repeated,
+/// unless this is an `OutcomeUnknown`.
 class Unavailable : public Error {
  public:
   using Error::Error;
+};
+
+/// The call may have taken effect, or a part of it has. Look before you repeat it.
+class OutcomeUnknown : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
 };
 
 /// Every copy of the object is gone or corrupt.

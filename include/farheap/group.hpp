@@ -79,7 +79,8 @@ class Group {
   }
   template <Groupable T>
   bool exists(Ptr<T> pointer) {
-    return read_bytes(pointer.space(), pointer.key()).has_value();
+    return !detail::is_of_another_copy(pointer.id()) &&
+           read_bytes(pointer.space(), pointer.key()).has_value();
   }
   /// Outside the group, the object does not exist until the body has returned.
   template <Groupable T, class... Arguments>
@@ -92,7 +93,8 @@ class Group {
   /// dangling.
   template <Groupable T>
   void free(Ptr<T> pointer) {
-    if (pointer) erase_bytes(pointer.space(), pointer.key());
+    if (!pointer || detail::is_of_another_copy(pointer.id())) return;
+    erase_bytes(pointer.space(), pointer.key());
   }
 
   /// The same as the map's calls of these names.

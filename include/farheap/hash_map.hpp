@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "farheap/detail/map_parts.hpp"
+#include "farheap/detail/steps.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 #include "farheap/guards.hpp"
 #include "farheap/key_batch.hpp"
@@ -165,17 +166,20 @@ class HashMap {
   /// Calls `change(index, V&)` for each key in order, as `update` does.
   template <class Change>
   void update_many(std::span<const K> keys, Change change) {
-    for_each_prefetched(keys, Access::kNormal, [&](std::size_t i) {
-      update(keys[i], [&](V& value) { change(i, value); });
-    });
+    change_each(keys, [&](std::size_t i) { update(keys[i], [&](V& value) { change(i, value); }); });
   }
   void put_many(std::span<const value_type> entries) {
-    for (const auto& [key, value] : entries) put(key, value);
+    detail::run_in_steps([&](auto stepped) {
+      for (const auto& [key, value] : entries) {
+        put(key, value);
+        stepped();
+      }
+    });
   }
   /// Returns how many were present.
   std::size_t erase_many(std::span<const K> keys) {
     std::size_t erased = 0;
-    for_each_prefetched(keys, Access::kNormal, [&](std::size_t i) { erased += erase(keys[i]); });
+    change_each(keys, [&](std::size_t i) { erased += erase(keys[i]); });
     return erased;
   }
 
@@ -223,6 +227,15 @@ class HashMap {
   template <class Visit>
   void for_each_prefetched(std::span<const K> keys, Access access, Visit visit) const {
     visit_in_batches(keys, access, KeyBatch::Order::kAsGiven, visit);
+  }
+  template <class Change>
+  void change_each(std::span<const K> keys, Change change) {
+    detail::run_in_steps([&](auto stepped) {
+      for_each_prefetched(keys, Access::kNormal, [&](std::size_t i) {
+        change(i);
+        stepped();
+      });
+    });
   }
 
   ObjectSpace space_;

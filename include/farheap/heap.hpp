@@ -120,14 +120,14 @@ class Heap {
   /// it first waits until the frees that groups had made are finished.
   void for_each_object(FunctionRef<void(ObjectId id, std::string_view bytes)> visit);
   /// Opens a heap that is not in use, frees every object that none of its roots reaches, closes it,
-  /// and returns how many that was. It reads the whole heap. An object whose only pointer is kept
-  /// elsewhere, as in a file or another heap, is freed too, unless `keep` returns true for it or
-  /// for one that reaches it. `keep` must not change the heap.
-  static std::uint64_t collect(
-      std::string_view name, const HeapOptions& options = {},
-      FunctionRef<bool(ObjectId id, std::string_view bytes)> keep = [](ObjectId, std::string_view) {
-        return false;
-      });
+  /// and returns how many that was. It reads the whole heap. An object whose only `Ptr` is kept
+  /// elsewhere, as in a file or another heap, is freed too. Throws `UsageError` if a field in
+  /// another heap has ever owned one of the objects.
+  static std::uint64_t collect(std::string_view name, const HeapOptions& options = {});
+  using Keep = FunctionRef<bool(ObjectId id, std::string_view bytes)>;
+  /// The same, but it spares each object that `keep` returns true for, and all that those reach.
+  /// `keep` must name the objects that other heaps own, and must not change the heap.
+  static std::uint64_t collect(std::string_view name, const HeapOptions& options, Keep keep);
 
   /// Calls `body(Group&)`, and returns its result. A restart sees all or none of the writes, makes
   /// and frees that go through the group, and none without the groups that it read from. The body
@@ -144,8 +144,8 @@ class Heap {
   void flush();
   /// Flushes, and gives up ownership. If the flush throws `Unavailable`, the heap stays open.
   void close();
-  /// Closes the heap, and frees it and everything in it. After `Unavailable` it is closed, and may
-  /// still exist.
+  /// Closes the heap, and frees it and everything in it. After `OutcomeUnknown` it is closed, and
+  /// may still exist.
   void destroy();
 
   const std::string& name() const;
@@ -164,6 +164,7 @@ class Heap {
   runtime::OpenHeap& opened() const;
   runtime::OpenHeap& owned() const;
   void close_quietly() noexcept;
+  std::uint64_t collect_and_close(Keep keep);
   ObjectId make_bytes(std::string_view bytes);
   ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);
 

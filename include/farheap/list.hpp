@@ -20,6 +20,7 @@
 #include "farheap/detail/handle.hpp"
 #include "farheap/detail/linked_nodes.hpp"
 #include "farheap/detail/member_views.hpp"
+#include "farheap/detail/steps.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 
 namespace farheap {
@@ -163,11 +164,18 @@ class List {
   template <class Predicate>
   size_type remove_if(Predicate doomed) {
     size_type erased = 0;
-    nodes_->walk([&](Nodes::Id id, std::string_view seen) {
-      if (!doomed(Stored<T>::load(seen))) return true;
-      const auto unlink = [&](Nodes::Take take) { return nodes_->erase_if_equal(id, seen, take); };
-      if (detail::drop<T>(space_, unlink)) ++erased;
-      return false;
+    detail::run_in_steps([&](auto stepped) {
+      nodes_->walk([&](Nodes::Id id, std::string_view seen) {
+        if (!doomed(Stored<T>::load(seen))) return true;
+        const auto unlink = [&](Nodes::Take take) {
+          return nodes_->erase_if_equal(id, seen, take);
+        };
+        if (detail::drop<T>(space_, unlink)) {
+          ++erased;
+          stepped();
+        }
+        return false;
+      });
     });
     return erased;
   }

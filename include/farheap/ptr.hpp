@@ -20,6 +20,10 @@ namespace farheap {
 namespace detail {
 /// A borrowed handle to the heap's objects. Throws `UsageError` if it is zero or not open.
 ObjectSpace objects_of(std::uint64_t heap);
+/// The same, but it throws `NotFound` for an object of another copy.
+ObjectSpace objects_of(ObjectId id);
+/// Whether the open heap was imported, and its original made this object after the export.
+bool is_of_another_copy(ObjectId id);
 ReadPin read_object(ObjectId id, Access access);
 bool object_exists(ObjectId id);
 void prefetch_objects(FunctionRef<bool(ObjectId&)> next, Access access);
@@ -43,7 +47,7 @@ class Ptr : public Reference<Ptr<T>, T> {
   /// stored pointers to it first, or under a write guard that is still open, and no crash can leave
   /// them dangling. Freeing twice is harmless.
   void free() const {
-    if (!*this) return;
+    if (!*this || detail::is_of_another_copy(id_)) return;
     if constexpr (detail::HoldsClaims<T>) {
       detail::free_with_owned(id_, &detail::list_claims<T>);
     } else {
@@ -51,7 +55,7 @@ class Ptr : public Reference<Ptr<T>, T> {
     }
   }
 
-  ObjectSpace space() const { return detail::objects_of(id_.heap); }
+  ObjectSpace space() const { return detail::objects_of(id_); }
   std::string_view key() const { return id_.key(); }
   ReadPin pin(Access access) const { return detail::read_object(id_, access); }
 

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "farheap/detail/indexed.hpp"
+#include "farheap/detail/steps.hpp"
 
 namespace farheap {
 
@@ -147,18 +148,21 @@ class Vector : public detail::Indexed<T> {
   void update_each(ItemRange range, Change& change, Access access) {
     detail::ElementBuffer<T> buffer = detail::chunk_buffer<T>(range);
     detail::ElementBuffer<T> originals = detail::chunk_buffer<T>(range);
-    while (!range.empty()) {
-      detail::OwningChange<std::span<T>> claims(this->space());
-      const auto change_first = [&](std::uint64_t count) {
-        std::span<T> run = buffer.first(count);
-        claims.replaces(detail::as_chars<T>(run));
-        detail::change_and_adopt(claims, run, [&](std::span<T> same) { change(same); });
-      };
-      const std::uint64_t most = detail::first_chunk_part<T>(range);
-      range.begin += this->sequence().update_some(range.begin, buffer.bytes(0, most),
-                                                  originals.bytes(0, most), change_first, access);
-      claims.commit();
-    }
+    detail::run_in_steps([&](auto stepped) {
+      while (!range.empty()) {
+        detail::OwningChange<std::span<T>> claims(this->space());
+        const auto change_first = [&](std::uint64_t count) {
+          std::span<T> run = buffer.first(count);
+          claims.replaces(detail::as_chars<T>(run));
+          detail::change_and_adopt(claims, run, [&](std::span<T> same) { change(same); });
+        };
+        const std::uint64_t most = detail::first_chunk_part<T>(range);
+        range.begin += this->sequence().update_some(range.begin, buffer.bytes(0, most),
+                                                    originals.bytes(0, most), change_first, access);
+        claims.commit();
+        stepped();
+      }
+    });
   }
   // Runs `walk(visit)`, and takes it as ended if it finds that the next element has been removed.
   template <class Visit, class Walk>

@@ -17,6 +17,11 @@ reads and writes nine records, in three round trips instead of two.
 
 **Tried and failed.** Spreading the eight copies over every ninth shard. Three servers take shards in turn, so all eight lay on one pair.
 
-A heap that 0.3.0 imported, and that loses the record before a later release has opened it, cannot be helped (`KnownBugOfLostSettings.*`).
+A heap that 0.3.0 imported, and that loses the record before a later release has opened it, cannot be helped.
 The ID is then only in stored pointers, which look just like pointers into other heaps: every heap numbers its objects from the same start.
 Two heaps can thus have equal sound shards and different IDs, and a guess would read one heap's object for another's.
+
+Such a heap went on with its own ID, so its pointers threw `UsageError`, and it gave wrong names to its roots and new objects. It now throws `DataLost`
+(`LostSettings.AnImportThatHasLostEveryCopyOfItsPointersIdsSaysSo`). To tell it from a heap that was never imported, every heap has the spare
+copies. The price is paid by a heap of format 3 or 4 that was never imported, and loses that shard before 0.5.0 has opened it: nobody can tell,
+so it throws too. Taking complete mirrors as proof that 0.4.0 would have made the copies was rejected, since those were two unordered chores.

@@ -19,6 +19,10 @@ back, and the sequence opens and gives their elements. The copy stays armed, so 
 
 **Tried and failed.** Finishing the undo without the lost blocks was rejected: it would make the loss final though forgotten servers may return.
 
-**Still open.** While a block is lost, the sequence cannot be changed, because the armed copy would undo the change. Elements that vary in
-size form one stream, which is not read past the gap (`LossOfUndoBlocks.KnownBug*`). That would need a record beside each block of where its first
+**`clear()` was refused too,** so the only way on was to remove the root. It now cuts the elements off, and an undo that finds its sequence
+empty gives the copy up. The empty header is saved before the record is erased, or a restart would take scrambled elements for sound. What the elements own
+is left allocated and reported, since one that lies in two places would give up two claims (`LossOfUndoBlocks.AClear*`).
+
+**What remains.** While a block is lost, any other change throws `DataLost`, because the armed copy would undo it. Elements that vary in
+size form one stream, which is not read past the gap (`LossOfUndoBlocks.AStreamThrows*`). That would need a record beside each block of where its first
 element starts, which was not tried.

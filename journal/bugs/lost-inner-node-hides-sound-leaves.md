@@ -18,9 +18,10 @@ parent is back. An erasure in a group also threw `DataLost` if it emptied a soun
 **Cost.** The first such call reads the whole map, and about 100 B of the budget stay taken for each leaf that it finds. A put that
 changes the size of a grown leaf writes all of it, in a group.
 
-**Tried and failed.** Two gaps stay, with tests in `KnownBugOfLostRecords.*`.
+**Tried and failed.** Two gaps stay, as [typed errors](../../docs/promises.md#what-a-lost-shard-can-take-with-it) with tests in `LostRecords.*`.
 
-- Such a leaf cannot pass 64 KiB, which is 16 or 32 times its usual size, nor be found first under a write guard. The call throws `DataLost` and changes nothing.
+- Such a leaf cannot pass 64 KiB, which is 16 or 32 times its usual size, nor be found first under a write guard. The call changes nothing.
+  The first throws `DataLost`. So did the second, though its key was sound and a program might have given it up. It now throws `UsageError`, as any scan does there.
   Making its parent anew would cut off the lost leaves if their servers returned.
   Mirroring every inner node would make a `clear` and an upgrade read the whole tree.
 - A `List` cannot be followed past a lost node. The order of what lies between two lost nodes and the rest was only in their links.
@@ -29,7 +30,7 @@ Two ways to split without the parent were worked out, and not built. One leaves 
 subtree. Either needs a new format: if the parent returned, 0.3.0 would take the tree for corrupt, or merge across the unnamed leaf. Either also changes
 every descent and merge. So this gap is not shown to be beyond a fix.
 
-## Why it stays open
+## What no fix can reach
 
 For a `List`, the sound shards do not hold the answer. Let the digits be lost nodes, and `b` and `c` be inserted in the middle.
 Then `a 1 2 b 3 4 c 5 6 d` and `a 1 4 c 5 2 b 3 6 d` have the same sound nodes, links included, and the same summary.

@@ -29,10 +29,10 @@ times. Those of frames' headers and of new roots are prepaid. An opening takes o
 were lost together. Paying for no mirror: small frames then filled a pool to 160% of its limit, where it could not save
 (`FullPool.IsNotOverfilledByTheMirrorsOfFrames`).
 
-## Why it stays open
+## What no fix can reach
 
-A heap that 0.3.0 opened or imported last has no mirrors and no spare `pointer-id`. Both gaps have expected failures, in
-`KnownBugOfLostRecords.*` and `KnownBugOfLostSettings.*`. No later release can help once the shard is lost, because two heaps that need
+A heap that 0.3.0 opened or imported last has no mirrors and no spare `pointer-id`. Both gaps give `DataLost`, as
+[the promises](../../docs/promises.md#what-a-lost-shard-can-take-with-it) say. No later release can help once the shard is lost, because two heaps that need
 different answers then have the same bytes in every sound shard.
 
 | Lost record | Two such heaps |

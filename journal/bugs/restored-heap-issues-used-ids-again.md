@@ -10,9 +10,9 @@
 original reaches those only in an opening that comes over 2,000 after the export and issues over two billion IDs. Two imports of one
 export share no record, so chance keeps them apart: while both are young, a stale pointer meets one of n new objects with odds of about n in 2⁴².
 
-**Test.** `RestoredIds.APointerFromAnotherLifeOfTheHeapIsNotFound`.
+**Test.** `RestoredIds.APointerThatTheOriginalMadeLaterNamesNoObject`.
 
-**Since then.** [The leap was made smaller](often-restored-heap-frees-live-objects.md), and the odds are about n in 2³⁸.
+**Since then.** [The leap was made smaller](often-restored-heap-frees-live-objects.md), and then replaced by [a heap ID for each import](../pointer-ids.md).
 
 **Cost.** Each import uses up to a sixteenth of the blocks that are left below 2⁴⁸.
 

@@ -7,13 +7,13 @@ objects of another import about n times in 2³⁸.
 
 **Cause.** Both imports must keep the heap's ID in their pointers, and each draws its first new ID at random.
 
-**Fix.** None can be certain. Two imports may run in pools that never meet, or after the first pool has gone with its records. They
-then have the same file and nothing else in common, so any ID that one can draw, the other can too.
+**Fix.** Each import [names its new objects with its own heap ID](../pointer-ids.md). What remains is the chance that two random heap
+IDs are equal, which a pool accepts anyway.
 
-**Test.** `RestoredIds.KnownBugTwoImportsOfOneExportNeverTakeTheSameId`, which is expected to fail.
+**Test.** `RestoredIds.*`.
 
-**Cost.** None.
+**Cost.** An imported heap has format 5. A dereference makes one more comparison, and `collect` one search for each ID in the list.
 
 **Tried and failed.** Better odds need IDs from 2⁴⁸ up, which cost [tickets](spent-ticket-comes-round-again.md) their serial numbers.
-A leap that follows the clock has the same number of places to land on. A second heap ID for new objects would give 2⁶⁴, but every
-reader of pointers, release 0.3 included, takes a heap to have one.
+A leap that follows the clock has the same number of places to land on. We first called a certain fix impossible, since two imports
+have only the file in common. That held only while release 0.3, which takes a heap to have one ID, had to read the result.

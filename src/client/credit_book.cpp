@@ -230,6 +230,7 @@ void CreditBook::give_back() {
     reclaim(shard);
     set_target(shard, 0);
   }
+  if (recalled_) recalled_();
 }
 
 // Unless the pool knows where unsaved writes are going to land, it sells their room again.
@@ -324,6 +325,7 @@ void CreditBook::on_grant(ServerId server, const protocol::AskCredit& request, I
 }
 
 void CreditBook::fail_all(const std::exception_ptr& error) {
+  recalled_ = nullptr;
   for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) reclaim(shard);
   for (const Waiter& waiter : std::exchange(waiters_, {})) {
     if (waiter.done) waiter.done(error);

@@ -9,6 +9,7 @@
 #include <atomic>
 #include <cstdint>
 #include <exception>
+#include <functional>
 #include <list>
 #include <map>
 #include <memory>
@@ -37,6 +38,8 @@ class CreditBook {
   void settle(protocol::ShardIndex shard, std::uint64_t charged_bytes);
   void on_balance(protocol::ServerId server, const protocol::Balance& balance);
   void on_no_space(protocol::ServerId server, protocol::ShardIndex shard);
+  /// `recalled` runs each time that the purses have been emptied for the leader.
+  void on_recall(std::function<void()> recalled) { recalled_ = std::move(recalled); }
 
   void follow_record();
   /// `settled` says that no write is in flight, so that no overcharge is about to come back.
@@ -152,6 +155,7 @@ class CreditBook {
   ServerLinks& links_;
   CoordinatorLink& coordinator_;
   std::function<void()> on_low_;
+  std::function<void()> recalled_;
 
   std::unique_ptr<Purse> purse_;
   std::vector<Budget> budgets_;

@@ -98,6 +98,9 @@ class PostingSession final : public HeapSession {
   }
 
   void on_fenced(Done fenced) override { call(&SessionCore::on_fenced, std::move(fenced)); }
+  void on_recall(std::function<void()> recalled) override {
+    call(&SessionCore::on_recall, std::move(recalled));
+  }
 
   SessionStats stats() const override { return driver_->stats(); }
 

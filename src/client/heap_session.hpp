@@ -169,6 +169,8 @@ class HeapSession {
   /// `fenced` runs if the heap is taken over or removed, before any request fails of that and
   /// before the pool hears that this owner has let go.
   virtual void on_fenced(Done fenced) = 0;
+  /// `recalled` runs each time that the leader asks for the credit that this heap is not using.
+  virtual void on_recall(std::function<void()> recalled) = 0;
 
   virtual SessionStats stats() const = 0;
 

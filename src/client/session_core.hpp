@@ -62,6 +62,7 @@ class SessionCore {
   void count(protocol::ContainerId container, Reply<std::uint64_t> reply);
   void call_agent(AgentRequest request, const Reply<AgentPage>& reply);
   void on_fenced(Done fenced);
+  void on_recall(std::function<void()> recalled) { credit_.on_recall(std::move(recalled)); }
   void close(bool destroy, Done done);
 
  private:

@@ -13,6 +13,7 @@
 #include "containers/ownership.hpp"
 #include "containers/shared_counts.hpp"
 #include "farheap/ptr.hpp"
+#include "runtime/api/open_heaps.hpp"
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -108,16 +109,18 @@ bool OpenClaims::try_add_extra_owner(const detail::Claim& claim) noexcept try {
 
 void OpenClaims::note_holder(runtime::OpenHeap& heap) {
   if (std::ranges::find(holders_, &heap, &Holder::opening) != holders_.end()) return;
-  holders_.push_back({heap.catalog().pointer_id(), &heap});
+  holders_.push_back({heap.id(), &heap});
 }
 
 bool OpenClaims::has_holder_outside(std::uint64_t heap) const {
-  return std::ranges::any_of(holders_, [&](const Holder& holder) { return holder.heap != heap; });
+  return std::ranges::any_of(
+      holders_, [&](const Holder& holder) { return !runtime::is_same_heap(holder.heap, heap); });
 }
 
 void OpenClaims::extend_migrations_to(ObjectId id) {
   for (const Holder& holder : holders_) {
-    if (holder.heap != id.heap) OwnerMarks::of_heap(holder.heap).carried().extend_to(id.heap);
+    if (runtime::is_same_heap(holder.heap, id.heap)) continue;
+    OwnerMarks::of_heap(holder.heap).carried().extend_to(id.heap);
   }
 }
 
@@ -189,7 +192,7 @@ void OpenClaims::finish() noexcept {
 std::vector<BackgroundFlush::Result> OpenClaims::flush_holders_outside(std::uint64_t heap) {
   std::vector<BackgroundFlush::Result> flushes;
   for (const Holder& holder : holders_) {
-    if (holder.heap == heap) continue;
+    if (runtime::is_same_heap(holder.heap, heap)) continue;
     if (&heap_with_id(holder.heap) != holder.opening) throw Fenced("the heap was opened again");
     flushes.push_back(OwnerMarks::of_heap(holder.heap).background_flush().request());
   }

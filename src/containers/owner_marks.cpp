@@ -12,6 +12,7 @@
 #include "containers/at_hand.hpp"
 #include "containers/bytes_of.hpp"
 #include "farheap/ptr.hpp"
+#include "runtime/api/open_heaps.hpp"
 #include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/object_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
@@ -57,6 +58,9 @@ struct LastMarks {
 OwnerMarks& OwnerMarks::of_heap(std::uint64_t heap) {
   auto& last = per_thread<LastMarks>();
   if (last.heap != heap || !last.marks || last.marks->is_closed()) [[unlikely]] {
+    if (last.marks && !last.marks->is_closed() && runtime::is_same_heap(last.heap, heap)) {
+      return *last.marks;
+    }
     last = {heap, SharedState::of<OwnerMarks>(detail::objects_of(heap))};
   }
   return *last.marks;

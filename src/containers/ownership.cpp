@@ -15,6 +15,7 @@
 #include "containers/shared_counts.hpp"
 #include "farheap/detail/owning_writes.hpp"
 #include "farheap/ptr.hpp"
+#include "runtime/api/open_heaps.hpp"
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
 
@@ -30,7 +31,8 @@ using containers::OwnerMarks;
 void release_foreign(const ObjectSpace& holder, std::uint64_t heap, std::vector<Claim>& claims,
                      std::size_t first) {
   const auto foreign = std::ranges::partition(
-      std::span(claims).subspan(first), [&](const Claim& claim) { return claim.id.heap == heap; });
+      std::span(claims).subspan(first),
+      [&](const Claim& claim) { return runtime::is_same_heap(claim.id.heap, heap); });
   if (foreign.empty()) return;
   OpenClaims& open = OpenClaims::find_or_add();
   open.note_holder(unwrap(holder).heap());
@@ -52,7 +54,7 @@ void list_with_standard_errors(ListClaims list, std::string_view value, std::vec
 
 // Adds the claims that the object held to `held`, unless it throws.
 void free_object(ObjectId id, ListClaims list_held, std::vector<Claim>& held) {
-  const ObjectSpace objects = objects_of(id.heap);
+  const ObjectSpace objects = objects_of(id);
   if (list_held == nullptr) return objects.erase_last(id.key());
   if (!objects.read(id.key(), Access::kOnce)) return;  // Reads are what the prefetcher follows.
   unwrap(objects).wait_to_erase_last();
@@ -88,6 +90,7 @@ void end_claim(Claim& claim, std::vector<Claim>& held) {
     if (!containers::redeem_ticket(claim.id)) return;
     claim.id = without_ticket(claim.id);
   }
+  if (is_of_another_copy(claim.id)) return;
   OwnerMarks& marks = OwnerMarks::of_heap(claim.id.heap);
   if (marks.unsettled().has(claim.id.number) && try_end_after_writes(claim)) return;
   const auto free = [&] { free_object(claim.id, claim.list_held, held); };

@@ -51,7 +51,7 @@ void Remains::free_patiently() {
       skip_next();  // A leak is the safe way to fail.
       if (list_ == nullptr) continue;
       catalog.pending_frees().note_failure(
-          {catalog.pointer_id(), space.id()},
+          {space.heap().id(), space.id()},
           std::string("it is a container whose old elements cannot be read: ") +
               runtime::what_is_thrown());
     }

@@ -47,8 +47,8 @@ struct CacheSummary {
 constexpr std::size_t kShortSummaryBytes = offsetof(CacheSummary, recount);
 
 bool is_recount_of(runtime::OpenHeap& heap, const CacheSummary& summary) {
-  return heap.id() ==
-         (summary.recounted_heap != 0 ? summary.recounted_heap : heap.catalog().pointer_id());
+  return summary.recounted_heap != 0 ? summary.recounted_heap == heap.id()
+                                     : !heap.catalog().is_imported();
 }
 
 // The tickets that a crash left are unknown, so the next ones start at a random place among 2^61.
@@ -458,7 +458,7 @@ void SecondChance::take_from_totals(std::uint64_t charge, bool counted) {
 void SecondChance::note_leak() const {
   runtime::Catalog& catalog = unwrap(space_).heap().catalog();
   catalog.pending_frees().note_failure(
-      {catalog.pointer_id(), unwrap(space_).id()},
+      {unwrap(space_).heap().id(), unwrap(space_).id()},
       "it is a cache whose dropped entry cannot be read: " + runtime::what_is_thrown());
 }
 

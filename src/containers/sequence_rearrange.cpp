@@ -129,6 +129,46 @@ void ChunkedSequence::write_back_undo() {
   undo_->write_back();
 }
 
+// Without the copy, a restart that still saw the elements would take them for sound.
+void ChunkedSequence::give_up_undo() {
+  if (unwrap(space()).is_flushed()) {
+    const auto lock = lock_for_undo();
+    take_snapshot();
+    publish_snapshot();
+    ledger_->wait_for_header();
+  }
+  undo_->give_up();
+  const std::lock_guard lock(undo_gaps_mutex_);
+  undo_gaps_.clear();
+}
+
+bool ChunkedSequence::try_clear_past_lost_undo() {
+  if (!undo_pending_ || is_rearranged_by_caller()) return false;
+  require_outside_group();
+  const std::unique_lock alone = lock_if_undo_pending();
+  if (!alone) return false;
+  try {
+    finish_undo();
+    return false;
+  } catch (const DataLost&) {
+    if (!undo_->is_armed() || begin() == end()) throw;
+  }
+  for (containers::RangeLeases::Removal removal(*leases_);; removal.wait(space())) {
+    const auto lock = lock_for_undo();
+    const auto stage = lock_stage();
+    if (!removal.may_take({begin(), end()})) continue;
+    cut_back(begin());
+    break;
+  }
+  try {
+    const runtime::ErrorsUnheard by_the_caller;
+    finish_undo();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    // The next write gives the copy up.
+  }
+  return true;
+}
+
 // Makes a restart see what readers will. A copy that cannot be written back thus fails no flush.
 void ChunkedSequence::secure_undo() {
   const std::unique_lock alone = lock_if_undo_pending();
@@ -146,7 +186,7 @@ void ChunkedSequence::leave_undo_pending() {
 void ChunkedSequence::finish_undo() {
   if (!undo_) return;
   leave_undo_pending();
-  if (undo_->is_armed()) write_back_undo();
+  if (undo_->is_armed()) begin() == end() ? give_up_undo() : write_back_undo();
   elements_scrambled_ = false;
   undo_->finish();
   undo_.reset();

@@ -18,6 +18,7 @@
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/owning_writes.hpp"
 #include "runtime/errors_unheard.hpp"
+#include "runtime/heap/open_heap.hpp"
 #include "runtime/tasks/abandoned_calls.hpp"
 
 namespace farheap::detail {
@@ -154,6 +155,7 @@ bool ChunkedSequence::try_cut(std::uint64_t size, FunctionRef<void(std::uint64_t
 }
 
 bool ChunkedSequence::truncate(std::uint64_t size) {
+  if (size == 0 && try_clear_past_lost_undo()) return true;
   if (!try_cut(size, [](std::uint64_t /*first*/) {})) return false;
   trim_after_resizing();
   return true;
@@ -161,6 +163,14 @@ bool ChunkedSequence::truncate(std::uint64_t size) {
 
 bool ChunkedSequence::truncate(std::uint64_t size, const ObjectSpace& handle, ListClaims list) {
   require_open();
+  // Some of those elements are there twice, so their claims cannot be trusted.
+  if (size == 0 && try_clear_past_lost_undo()) {
+    runtime::OpenHeap& heap = unwrap(space()).heap();
+    heap.catalog().pending_frees().note_failure(
+        {heap.id(), unwrap(space()).id()},
+        "it is a sequence that was cleared after it had lost elements in a rearrangement");
+    return true;
+  }
   auto cut =
       std::make_shared<CutElements>(handle, list, of<ChunkedSequence>(handle, packing_, origin_));
   if (!try_cut(size, [&](std::uint64_t first) { cut->take(first); })) return false;

@@ -27,8 +27,7 @@ LocalOwners& local_owners() { return per_process<LocalOwners>(); }
 // Holds an object's count exclusively. If the object is in doubt, the count may be anything.
 class Count {
  public:
-  explicit Count(ObjectId id)
-      : id_(id), space_(objects_of(id.heap)), pin_(space_.write(count_key(id))) {
+  explicit Count(ObjectId id) : id_(id), space_(objects_of(id)), pin_(space_.write(count_key(id))) {
     const std::uint64_t stored = pin_.exists() ? Stored<std::uint64_t>::load(pin_.view()) : 1;
     if ((stored & kNoMarkBeside) != 0 || !space_.read(old_mark_key(id))) {
       owners_ = stored & ~kNoMarkBeside;
@@ -147,8 +146,8 @@ using containers::Count;
 using containers::local_owners;
 
 void start_count(ObjectId id) {
-  if (id.number == 0) return;
-  const ObjectSpace objects = objects_of(id.heap);
+  if (id.number == 0 || is_of_another_copy(id)) return;
+  const ObjectSpace objects = objects_of(id);
   const std::string key = containers::count_key(id);
   const std::uint64_t one = containers::kNoMarkBeside | 1;
   // A write that was undone may have shared the object already.

@@ -66,10 +66,14 @@ ReadPin read_undo_record(const ObjectSpace& space) {
 }
 
 // After a crash the copy may have the only pointer to an object, and the collector must see it.
-std::size_t cut_between_pointers(std::string_view bytes, std::size_t most, std::uint64_t heap) {
+std::size_t cut_between_pointers(std::string_view bytes, std::size_t most,
+                                 const runtime::PointerIds& ids) {
   const std::size_t from = most - std::min(most, sizeof(ObjectId) - 1);
-  const std::size_t found = bytes.substr(0, most + sizeof heap - 1).find(bytes_of(heap), from);
-  return std::min(found, most);
+  const std::string_view searched = bytes.substr(0, most + sizeof(ObjectId::heap) - 1);
+  for (const auto& entry : ids.entries()) {
+    most = std::min(most, searched.find(bytes_of(entry.heap), from));
+  }
+  return most;
 }
 
 }  // namespace
@@ -81,9 +85,9 @@ void UndoCopy::Writer::add(std::string_view part) {
 }
 
 void UndoCopy::Writer::stream(std::string_view bytes) {
-  const std::uint64_t heap = unwrap(copy_.space_).heap().catalog().pointer_id();
+  const runtime::PointerIds& ids = unwrap(copy_.space_).heap().catalog().pointer_ids();
   while (block_.size() + bytes.size() >= kMaxChunkBytes) {
-    const std::size_t fitting = cut_between_pointers(bytes, kMaxChunkBytes - block_.size(), heap);
+    const std::size_t fitting = cut_between_pointers(bytes, kMaxChunkBytes - block_.size(), ids);
     copy_.put(area_, block_.append(bytes.substr(0, fitting)));
     block_.clear();
     bytes.remove_prefix(fitting);
@@ -341,8 +345,21 @@ void UndoCopy::commit() {
   if (recorded_) {
     sequence_.save_first(record_.positions);
     save_record();
-    erase_record();
+    try {
+      erase_record();
+    } catch (const Unavailable& cause) {
+      if (!record_in_doubt_) throw;
+      throw OutcomeUnknown(std::string(cause.what()) +
+                           "; this process sees the sequence as it was, but until its next flush a "
+                           "restart may see the whole change");
+    }
   }
+  armed_ = false;
+}
+
+void UndoCopy::give_up() {
+  std::uint64_t& made = blocks_made_[record_.area];
+  made = std::max(made, streamed_ ? record_.stream_blocks : parts());
   armed_ = false;
 }
 

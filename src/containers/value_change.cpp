@@ -13,6 +13,7 @@
 #include "farheap/detail/claims.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/ptr.hpp"
+#include "runtime/api/open_heaps.hpp"
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
 
@@ -49,7 +50,10 @@ class OpenValue {
   /// Where a new field's claim came from. A copy has none.
   enum class Source : std::uint8_t { kOwn, kOtherWrite, kNone };
 
-  OpenValue() { open_.values().push_back(this); }
+  OpenValue() {
+    if (!open_.values().empty()) holder_ = open_.values().back()->holder_;
+    open_.values().push_back(this);
+  }
   OpenValue(const OpenValue&) = delete;
   OpenValue& operator=(const OpenValue&) = delete;
   ~OpenValue() {
@@ -64,7 +68,10 @@ class OpenValue {
     std::ranges::sort(old_, {}, claim_key);
     fates_.assign(old_.size(), Fate::kDropped);
   }
-  void note_holder(runtime::OpenHeap& heap) { open_.note_holder(heap); }
+  void note_holder(runtime::OpenHeap& heap) {
+    holder_ = &heap;
+    open_.note_holder(heap);
+  }
   void set_space(const runtime::Space& space) { space_ = &space; }
   void note_made_loose(ObjectId field) { made_loose_.push_back(field); }
 
@@ -90,6 +97,9 @@ class OpenValue {
   /// Call it before the value is stored with a claim that it had not.
   void prepare_to_hold(ObjectId id) {
     OwnerMarks::of_heap(id.heap).carried().note_holder(id, space_);
+    if (holder_ != nullptr && !runtime::is_same_heap(holder_->id(), id.heap)) {
+      unwrap(detail::objects_of(id.heap)).heap().catalog().collector().record_owning_heap(*holder_);
+    }
     open_.save_for_other_heaps(id);
   }
   /// For a copy. One value may be stored any number of times, so past a few they are only counted.
@@ -172,6 +182,8 @@ class OpenValue {
   }
 
   OpenClaims& open_ = OpenClaims::find_or_add();
+  /// If none is given, it is that of the change around this one.
+  const runtime::OpenHeap* holder_ = nullptr;
   /// Null if it is not known.
   const runtime::Space* space_ = nullptr;
   /// The old value's claims in order of key, and what has become of each.
@@ -210,6 +222,7 @@ bool try_carry_over(OwnerMarks& marks, ObjectId id) {
 // Finds a claim for a copy, if it is one that may be stored.
 bool try_claim_for_copy(const AnyOwningField& field) {
   const ObjectId id = field.claim.id;
+  if (is_of_another_copy(id)) return true;  // It dangles, and so owns nothing.
   OpenClaims::find_or_add().extend_migrations_to(id);
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
   const bool is_migrating = marks.carried().is_migrating();
@@ -273,7 +286,7 @@ void take_claim(const AnyOwningField& field) {
 }
 
 Succession::Succession(const ObjectSpace& objects, const ObjectSpace* successor)
-    : heap_(unwrap(objects).heap().catalog().pointer_id()),
+    : heap_(unwrap(objects).heap().id()),
       successor_(successor != nullptr ? &unwrap(*successor) : nullptr) {
   OwnerMarks::of_heap(heap_).carried().start(objects, successor_);
 }

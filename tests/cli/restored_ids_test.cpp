@@ -1,59 +1,184 @@
-// A heap that is restored from an export does not issue the IDs that were issued after the export.
-#include <gtest/gtest-spi.h>
-
+// A heap that is restored from an export keeps its pointers, and names new objects with its own ID.
+#include <algorithm>
 #include <set>
 #include <vector>
 
 #include "cli/shell.hpp"
-#include "farheap/ptr.hpp"
+#include "farheap/farheap.hpp"
 #include "runtime/heap/id_blocks.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/spare_copies.hpp"
 
-namespace farheap::testing {
+namespace farheap::testing::restored_ids {
+
+struct Link {
+  int life = 0;
+  UniqueField<Link> older;
+};
+
+struct Labelled {
+  std::string label;
+  Ptr<int> object;
+};
+
 namespace {
 
-using RestoredIds = ShellTest;
-
-TEST_F(RestoredIds, APointerFromAnotherLifeOfTheHeapIsNotFound) {
-  const cluster::ScratchFolder folder;
-  const std::string path = folder.path() / "export";
-  const Ptr<int> exported = heap().make<int>(-1);
-  close_heap();
-  ASSERT_EQ(farheap({"heap", "export", "test", path}).status, 0);
-
-  std::vector<Ptr<int>> of_other_lives;
-  for (int life = 0; life < 4; ++life) {
-    const Ptr<int> made = heap().make<int>(life);
-    EXPECT_EQ(exported.load(), -1);
-    for (const Ptr<int> stale : of_other_lives) EXPECT_THROW(stale.load(), NotFound);
-    of_other_lives.push_back(made);
+class RestoredIds : public ShellTest {
+ protected:
+  static runtime::OpenHeap& inside(const Heap& heap) { return unwrap(heap.objects()).heap(); }
+  void export_heap() {
+    close_heap();
+    std::filesystem::remove(path_);
+    ASSERT_EQ(farheap({"heap", "export", "test", path_}).status, 0);
+  }
+  /// Replaces the heap with the last export.
+  void restore() {
     close_heap();
     open_small_heap().destroy();
-    ASSERT_EQ(farheap({"heap", "import", path}).status, 0);
+    ASSERT_EQ(farheap({"heap", "import", path_}).status, 0);
   }
+  void start_next_life() {
+    export_heap();
+    restore();
+  }
+  std::set<ObjectId> objects() {
+    std::set<ObjectId> ids;
+    heap().for_each_object([&](ObjectId id, std::string_view) { ids.insert(id); });
+    return ids;
+  }
+  /// An object of each of this many lives. Each owns the one before it.
+  std::set<ObjectId> make_links_over_lives(int lives) {
+    std::set<ObjectId> made{heap().root<Link>("newest").id()};
+    for (int life = 0; life < lives; ++life) {
+      if (life != 0) start_next_life();
+      UniquePtr<Link> link = make_unique<Link>(heap(), life);
+      made.insert(link.id());
+      heap().root<Link>("newest").update([&](Link& newest) {
+        link.write()->older.reset(newest.older.exchange(nullptr));
+        newest.older.reset(std::move(link));
+      });
+    }
+    return made;
+  }
+
+ private:
+  cluster::ScratchFolder folder_;
+  std::string path_ = folder_.path() / "export";
+};
+
+TEST_F(RestoredIds, CollectFollowsThePointersOfEveryLife) {
+  const std::set<ObjectId> live = make_links_over_lives(3);
+  const ObjectId kept = heap().make<int>(0).id();
+  heap().make<int>(0);
+  start_next_life();
+  heap().make<int>(0);
+  close_heap();
+  EXPECT_EQ(Heap::collect("test", {}, [&](ObjectId id, std::string_view) { return id == kept; }),
+            2U);
+  EXPECT_EQ(Heap::collect("test"), 1U);
+  EXPECT_EQ(objects(), live);
+}
+
+TEST_F(RestoredIds, AnOwnerFreesTheObjectsOfEveryLifeAsItsOwnHeaps) {
+  make_links_over_lives(3);
+  const Ptr<Link> newest = heap().root<Link>("newest");
+  newest.store({});
+  EXPECT_EQ(objects(), std::set{newest.id()});
+}
+
+TEST_F(RestoredIds, NoBlockOfASortsCopyEndsInsideAPointerOfAnyLife) {
+  constexpr int kElementsOfEachLife = 5000;
+  const auto open = [&] { return heap().root<Vector<Labelled>>("vector"); };
+  for (int life = 0; life < 2; ++life) {
+    if (life != 0) start_next_life();
+    for (int i = 0; i < kElementsOfEachLife; ++i)
+      open().push_back({std::string(i % 3, 'x'), heap().make<int>(i)});
+  }
+  Vector<Labelled> vector = open();
+  const auto empty_and_be_replaced = [&] {
+    std::fill(vector.begin(), vector.end(), Labelled{});
+    heap().flush();
+    EXPECT_EQ(Heap::collect("test", {.take_over = true}), 0U);
+  };
+  EXPECT_THROW(vector.rearrange(empty_and_be_replaced), Fenced);
+}
+
+TEST_F(RestoredIds, APointerThatTheOriginalMadeLaterNamesNoObject) {
+  const Ptr<int> exported = heap().make<int>(-1);
+  export_heap();
+  const std::uint64_t original = exported.id().heap;
+  restore();
+  const SharedPtr<int> made = make_shared<int>(heap(), 7);
+  const Ptr<int> stale(ObjectId{original, made.id().number});
+
+  EXPECT_EQ(exported.load(), -1);
+  EXPECT_THROW(stale.load(), NotFound);
+  EXPECT_THROW(stale.store(0), NotFound);
+  EXPECT_FALSE(stale.exists());
+  stale.free();
+  heap().atomically([&](Group& group) {
+    EXPECT_FALSE(group.exists(stale));
+    group.free(stale);
+  });
+  // As when another heap drops a field that it had stored before this one was restored.
+  for (const auto sharing : {detail::Sharing::kUnique, detail::Sharing::kShared})
+    detail::give_up({stale.id(), sharing});
+  heap().flush();
+  EXPECT_EQ(made.load(), 7);
+  EXPECT_EQ(detail::count_owners(made.id()), 1U);
+}
+
+TEST_F(RestoredIds, TwoImportsOfOneExportNeverGiveOutTheSamePointer) {
+  const Ptr<int> exported = heap().make<int>(-1);
+  export_heap();
+  restore();
+  const Ptr<int> of_sibling = heap().make<int>(1);
+  restore();
+  const Ptr<int> made = heap().make<int>(2);
+  EXPECT_NE(made.id().heap, of_sibling.id().heap);
+  EXPECT_THROW(of_sibling.load(), UsageError);
+  EXPECT_EQ(exported.load(), -1);
+  close_heap();
+  heap();
+  EXPECT_EQ(made.load(), 2);
+}
+
+TEST_F(RestoredIds, AnImportOfAnEarlierReleaseTakesItsOwnIdWithItsFirstObject) {
+  constexpr std::uint64_t kOriginal = 77;
+  const auto settings = [&] { return inside(heap()).spaces().open(0, ""); };
+  const Ptr<int> old(ObjectId{kOriginal, heap().make<int>(1).id().number});
+  settings().put("pointer-id", ObjectId{0, kOriginal}.key());
+  settings().put("format", "3");
+  inside(heap()).spaces().open(runtime::SpareCopies::kContainer, "").clear();
+  close_heap();
+  EXPECT_EQ(objects(), std::set{old.id()});
+  close_heap();
+  EXPECT_EQ(settings().read("format").bytes(), "3");
+
+  const Ptr<int> made = heap().make<int>(2);
+  EXPECT_EQ(made.id().heap, inside(heap()).id());
+  EXPECT_EQ(settings().read("format").bytes(), "5");
+  start_next_life();
+  EXPECT_EQ(objects(), (std::set{old.id(), made.id()}));
+  EXPECT_EQ(old.load() + made.load(), 3);
+}
+
+TEST_F(RestoredIds, ALifeThatMakesNothingAddsNoId) {
+  heap().make<int>(0);
+  for (int life = 0; life < 3; ++life) start_next_life();
+  EXPECT_EQ(inside(heap()).catalog().pointer_ids().entries().size(), 2U);
 }
 
 TEST_F(RestoredIds, AnImportStartsAboveBlocksThatOnlyTheSpareCopiesKnowOf) {
   constexpr std::uint64_t kTakenWhileLost = 1000;
-  const cluster::ScratchFolder folder;
-  const std::string path = folder.path() / "export";
   heap().make<int>(0);
-  runtime::SpareCopies(unwrap(heap().objects()).heap(), "id-block", UINT32_MAX)
-      .write(kTakenWhileLost);
-  close_heap();
-  ASSERT_EQ(farheap({"heap", "export", "test", path}).status, 0);
-  open_small_heap().destroy();
-  ASSERT_EQ(farheap({"heap", "import", path}).status, 0);
+  runtime::SpareCopies(inside(heap()), "id-block", UINT32_MAX)
+      .write(ObjectId{0, kTakenWhileLost}.key());
+  start_next_life();
   EXPECT_GT(heap().make<int>(0).id().number >> runtime::IdBlocks::kBlockBits, kTakenWhileLost);
 }
 
-TEST_F(RestoredIds, ImportsAndOpeningsLeaveTicketsRoomForTheirSerialNumbers) {
-  Heap often_imported = open_small_heap("often imported");
-  const runtime::IdBlocks blocks(often_imported.root_space("settings", "settings"));
-  for (int import = 0; import < 1000; ++import) blocks.leap();
-  EXPECT_LT(blocks.take(0, true).end, detail::kFirstSerialBit);
-
+TEST_F(RestoredIds, OpeningsLeaveTicketsRoomForTheirSerialNumbers) {
   const std::uint64_t first = heap().make<int>(0).id().number;
   std::uint64_t last = first;
   for (int opening = 0; opening < 5; ++opening) {
@@ -62,20 +187,6 @@ TEST_F(RestoredIds, ImportsAndOpeningsLeaveTicketsRoomForTheirSerialNumbers) {
     EXPECT_GT(next, std::exchange(last, next));
   }
   EXPECT_LT(last - first, std::uint64_t{1} << 24);
-}
-
-// Expected to fail: journal/bugs/two-imports-can-share-ids.md. A new heap has 128 leaps to draw
-// from.
-TEST_F(RestoredIds, KnownBugTwoImportsOfOneExportNeverTakeTheSameId) {
-  constexpr std::size_t kImports = 129;
-  std::set<std::uint64_t> last_ids;
-  for (std::size_t import = 0; import < kImports; ++import) {
-    const runtime::IdBlocks blocks(heap().root_space(std::to_string(import), "settings"));
-    blocks.leap();
-    last_ids.insert(blocks.take(/*has_taken=*/std::uint64_t{1} << 26, /*is_imported=*/true).end -
-                    1);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last_ids.size(), kImports), "last_ids");
 }
 
 TEST_F(RestoredIds, AnOwnerThatRunsOutTakesMoreWhichTheNextDoesNotIssue) {
@@ -91,4 +202,4 @@ TEST_F(RestoredIds, AnOwnerThatRunsOutTakesMoreWhichTheNextDoesNotIssue) {
 }
 
 }  // namespace
-}  // namespace farheap::testing
+}  // namespace farheap::testing::restored_ids

@@ -189,7 +189,7 @@ TEST_F(CacheRecountTest, StartsAgainInAnImportedCopy) {
     const ObjectSpace to = inside(copy).spaces().open(id, "");
     for (ObjectScan scan = from.scan(); scan.next();) to.put(scan.key(), scan.value());
   }
-  inside(copy).catalog().adopt_pointers(inside(heap()).catalog().pointer_id());
+  inside(copy).catalog().adopt_pointers(inside(heap()).id());
   copy.close();
   const std::uint64_t size = heap().root<Blobs>("full", 2 * kFullBytes).size();
   close_heap();

@@ -1,6 +1,8 @@
 // What a crash leaves unreachable stays until `Heap::collect`, which frees that and nothing else.
+#include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <functional>
 #include <set>
 
 #include "base/pause_point.hpp"
@@ -232,6 +234,43 @@ TEST_F(CollectorTest, SparesWhatTheCallerKeepsAndWhatThatReaches) {
   EXPECT_EQ(Heap::collect("test", {}, [&](ObjectId id, std::string_view) { return id == kept; }),
             1U);
   EXPECT_EQ(tags().count(1), 500U);
+}
+
+TEST_F(CollectorTest, NeedsToBeToldWhatAnotherHeapOwnsHoweverItCameToOwnIt) {
+  using Store = std::function<void(Heap&, UniquePtr<Node>)>;
+  const std::vector<Store> stores{
+      [](Heap& to, auto node) { to.root<Owners>("map").put(0, std::move(node)); },
+      [](Heap& to, auto node) { to.root<Node>("single").write()->child.reset(std::move(node)); },
+      [](Heap& to, auto node) { to.make<Node>(0, std::move(node)); },
+      [](Heap& to, auto node) { to.root<Queue<Named>>("queue").push_back({"", std::move(node)}); },
+      [](Heap& to, auto node) { to.root<List<Named>>("list").push_back({"", std::move(node)}); },
+      [](Heap& to, auto node) {
+        to.root<Cache<int, Named>>("cache", 1 << 20).put(0, {"", std::move(node)});
+      },
+      [](Heap& to, auto node) {
+        to.root<Node>("sharer").write()->common.reset(SharedPtr<Node>(std::move(node)));
+      },
+      [&](Heap& to, auto node) {
+        auto from = heap().make<Node>(0, std::move(node)).write();
+        auto holder = to.root<Node>("swapped").write();
+        std::swap(holder->child, from->child);
+      }};
+  for (const Store& store : stores) {
+    SCOPED_TRACE(&store - stores.data());
+    Heap owner = open_small_heap("the owner");
+    UniquePtr<Node> node = make_chain(heap(), 1);
+    const ObjectId owned = node.id();
+    store(owner, std::move(node));
+    owner.close();
+    close_heap();
+
+    EXPECT_THAT([] { Heap::collect("test"); },
+                ::testing::ThrowsMessage<UsageError>(::testing::HasSubstr("the owner")));
+    Heap::collect("test", {}, [&](ObjectId id, std::string_view) { return id == owned; });
+    EXPECT_EQ(tags(), Tags{1});
+    close_heap();
+    open_small_heap().destroy();
+  }
 }
 
 TEST_F(CollectorTest, RefusesAHeapThatIsInUseOrAbsent) {

@@ -1,7 +1,6 @@
-// A rearrangement that throws has changed nothing, now or after a restart.
-#include <gtest/gtest-spi.h>
-
+// A rearrangement that throws has changed nothing, now or after a restart, unless it says so.
 #include <numeric>
+#include <ranges>
 
 #include "base/pause_point.hpp"
 #include "farheap/vector.hpp"
@@ -21,15 +20,18 @@ class FailedRearrangeTest : public SmallHeapTest {
   }
   Ints open() { return heap().root<Ints>("ints"); }
   bool is_as_it_was(const Ints& ints) const { return std::ranges::equal(ints.scan(), model_); }
-  /// Throws `Unavailable` at that point.
-  void reverse_and_fail_at(const char* point) {
-    const PauseAction fail(point, [] { throw Unavailable("planted"); });
+  void reverse_and_fail_in_last_step() {
+    const PauseAction fail("undo.erasing", [] { throw Unavailable("planted"); });
     Ints ints = open();
-    EXPECT_THROW(ints.rearrange([&] { std::ranges::reverse(ints); }), Unavailable);
+    EXPECT_THROW(ints.rearrange([&] { std::ranges::reverse(ints); }), OutcomeUnknown);
   }
   bool a_successor_sees_it_as_it_was() const {
     Heap successor = Heap::open("test", {.take_over = true});
     return is_as_it_was(successor.root<Ints>("ints"));
+  }
+  bool a_successor_sees_it_reversed() const {
+    Heap successor = Heap::open("test", {.take_over = true});
+    return std::ranges::equal(successor.root<Ints>("ints").scan(), model_ | std::views::reverse);
   }
 
  private:
@@ -37,25 +39,24 @@ class FailedRearrangeTest : public SmallHeapTest {
 };
 
 TEST_F(FailedRearrangeTest, ItIsUndoneIfItsLastStepFails) {
-  reverse_and_fail_at("undo.erasing");
+  reverse_and_fail_in_last_step();
   EXPECT_TRUE(is_as_it_was(open()));
 }
 
-// Expected to fail: journal/bugs/failed-rearrange-shows-after-crash.md.
-TEST_F(FailedRearrangeTest, KnownBugItIsUndoneIfOnlyItsLastAcknowledgementIsLost) {
-  reverse_and_fail_at("undo.erasing");
+TEST_F(FailedRearrangeTest, ItShowsWholeAfterACrashIfOnlyItsLastAcknowledgementIsLost) {
+  reverse_and_fail_in_last_step();
   open().space().count();  // The pool gets the last step.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(a_successor_sees_it_as_it_was()), "as_it_was");
+  EXPECT_TRUE(a_successor_sees_it_reversed());
 }
 
 TEST_F(FailedRearrangeTest, AFlushMakesSureOfTheUndo) {
-  reverse_and_fail_at("undo.erasing");
+  reverse_and_fail_in_last_step();
   heap().flush();
   EXPECT_TRUE(a_successor_sees_it_as_it_was());
 }
 
 TEST_F(FailedRearrangeTest, ACopyThatCannotBeWrittenBackFailsNoFlush) {
-  reverse_and_fail_at("undo.erasing");
+  reverse_and_fail_in_last_step();
   heap().root<Ints>("other").push_back(7);
   {
     const PauseAction fail("undo.written", [] { throw BudgetExceeded("planted"); });
@@ -67,7 +68,7 @@ TEST_F(FailedRearrangeTest, ACopyThatCannotBeWrittenBackFailsNoFlush) {
 }
 
 TEST_F(FailedRearrangeTest, ACrashInTheUndoOfItsLastStepLosesNothing) {
-  reverse_and_fail_at("undo.erasing");
+  reverse_and_fail_in_last_step();
   {
     const PauseAction fail("undo.written", [] { throw Unavailable("planted"); });
     EXPECT_THROW(open().at(0), Unavailable);

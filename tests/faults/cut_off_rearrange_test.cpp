@@ -1,6 +1,4 @@
 // A rearrangement whose pool fails it.
-#include <gtest/gtest-spi.h>
-
 #include <numeric>
 
 #include "base/pause_point.hpp"
@@ -214,13 +212,58 @@ TEST_F(LossOfUndoBlocks, EveryElementOfAStreamComesBackWithTheServers) {
   for (int i = 0; i < kTexts; ++i) ASSERT_EQ(texts.at(i), text(i));
 }
 
-// It shows an open bug, and is expected to fail.
-TEST_F(LossOfUndoBlocks, KnownBugAStreamIsReadPastALostBlock) {
-  const Vector<std::string> texts = crash_with_texts();
-  int read = 0;
-  for (int i = kTexts / 2; i < kTexts; ++i)
-    read += meets_loss([&] { static_cast<void>(texts.at(i)); }) ? 0 : 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(read, 0), "read");
+TEST_F(LossOfUndoBlocks, AStreamThrowsPastALostBlockAndRefusesChanges) {
+  Vector<std::string> texts = crash_with_texts();
+  for (int i = kTexts / 2; i < kTexts; ++i) EXPECT_THROW(texts.at(i), DataLost);
+  EXPECT_THROW(texts.push_back(""), DataLost);
+  EXPECT_THROW(texts.pop_back(), DataLost);
+  EXPECT_EQ(texts.size(), kTexts);
+}
+
+TEST_F(LossOfUndoBlocks, AClearGivesUpTheCopyThoughItsServersReturn) {
+  auto texts = own_heap().root<Vector<std::string>>("sequence");
+  for (int i = 0; i < kTexts; ++i) texts.push_back(text(i));
+  texts = crash_in_reversal(texts, [this] { forget_two_servers(); });
+  ASSERT_THROW(texts.pop_back(), DataLost);
+  texts.clear();
+  EXPECT_TRUE(texts.empty());
+  constexpr int kPushed = 40;
+  for (int i = 0; i < kPushed; ++i) texts.push_back("new");
+  std::vector<int> sound;
+  for (int i = 0; i < kPushed; ++i) {
+    if (!is_lost(texts.space(), number_key(i))) sound.push_back(i);
+  }
+  ASSERT_FALSE(sound.empty());
+  meets_loss([&] { own_heap().flush(); });
+
+  stage().heal();
+  wait_until_whole();
+  reopen();
+  texts = own_heap().root<Vector<std::string>>("sequence");
+  ASSERT_EQ(texts.size(), kPushed);
+  for (const int i : sound) EXPECT_EQ(texts.at(i), "new");
+}
+
+// An element that the crash left in two places must not give up two claims.
+TEST_F(LossOfUndoBlocks, AClearFreesNothingThatTheElementsOwnAndSaysSo) {
+  using Sharers = Vector<std::pair<std::string, SharedField<int>>>;
+  auto sharers = own_heap().root<Sharers>("sequence");
+  const Ptr<int> common = [&] {
+    const SharedPtr<int> owner = make_shared<int>(own_heap(), 7);
+    for (int i = 0; i < kTexts; ++i) sharers.push_back({text(i), owner});
+    return owner.get();
+  }();
+  sharers = crash_in_reversal(sharers, [this] { forget_two_servers(); });
+  sharers.clear();
+  EXPECT_TRUE(sharers.empty());
+  const auto flush = [&] {
+    while (meets_loss([&] { own_heap().flush(); })) {
+    }
+  };
+  EXPECT_THAT(flush, ::testing::ThrowsMessage<Error>(::testing::HasSubstr("could not free")));
+  stage().heal();
+  wait_until_whole();
+  EXPECT_EQ(common.load(), 7);
 }
 
 }  // namespace

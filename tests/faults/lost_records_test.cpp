@@ -1,6 +1,4 @@
 // The records that lead to a container's data outlast the shards that their keys lie in.
-#include <gtest/gtest-spi.h>
-
 #include <map>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -109,6 +107,21 @@ class LostRecords : public LostShardsTest {
     });
     EXPECT_GT(lost_records, 0);
     EXPECT_GT(lost_headers, 0);
+  }
+  /// Of a heap that has no mirrors. No vector may pass for a new one.
+  void expect_each_vector_right_or_lost() {
+    int read = 0;
+    for_each_name([&](const std::string& name) {
+      const bool is_lost_vector = meets_loss([&] {
+        const Longs vector = own_heap().root<Longs>(name);
+        ASSERT_EQ(vector.size(), 2U);
+        EXPECT_EQ(vector.at(1), std::stoi(name));
+      });
+      EXPECT_TRUE(is_lost_vector || !is_lost(roots(), name)) << name;
+      read += is_lost_vector ? 0 : 1;
+    });
+    EXPECT_GT(read, 0);
+    EXPECT_THROW(own_heap().root_names(), DataLost);
   }
   /// Its long keys give it many inner nodes.
   Tall make_tall_tree_and_lose_shards() {
@@ -542,34 +555,30 @@ TEST_F(LostRecords, ANewSharedObjectCanBeCounted) {
   }
 }
 
-// These show open bugs, and are expected to fail.
-using KnownBugOfLostRecords = LostRecords;
-
-TEST_F(KnownBugOfLostRecords, AHeapThatAnEarlierReleaseOpenedLastLosesRootsWithTheirRecords) {
+TEST_F(LostRecords, AHeapThatAnEarlierReleaseOpenedLastLosesRootsWithTheirRecords) {
   make_vectors();
   free_all_garbage();
   lose_shards_and_restart();
-  const auto open_all = [&] {
-    for_each_name([&](const auto& name) { own_heap().root<Longs>(name); });
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(open_all()), "DataLost");
+  expect_each_vector_right_or_lost();
 }
 
-TEST_F(KnownBugOfLostRecords, ALeafBelowALostInnerNodeCannotPass64KiB) {
+TEST_F(LostRecords, ALeafBelowALostInnerNodeCannotPass64KiB) {
   Tall tree = make_tall_tree_and_lose_shards();
   int refused = 0;
   for (int number = 0; number < kTallEntries; number += 10) {
     if (meets_loss([&] { static_cast<void>(tree.get(tall_key(number))); })) continue;
     const std::string largest(kMaxOrderedValueBytes, 'v');
     tree.put(tall_key(number) + "+", largest);
-    refused += meets_loss([&] { tree.put(tall_key(number), largest); });
+    const bool is_refused = meets_loss([&] { tree.put(tall_key(number), largest); });
+    refused += is_refused ? 1 : 0;
+    EXPECT_EQ(tree.get(tall_key(number)), is_refused ? tall_value(number) : largest);
     EXPECT_EQ(tree.get(tall_key(number) + "+"), largest);
     tree.erase(tall_key(number) + "+");
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+  EXPECT_GT(refused, 0);
 }
 
-TEST_F(KnownBugOfLostRecords, ALeafBelowALostInnerNodeIsNotFoundUnderAWriteGuard) {
+TEST_F(LostRecords, ALeafBelowALostInnerNodeIsNotCalledLostUnderAWriteGuard) {
   const std::vector<int> sound = readable_numbers(make_tall_tree_and_lose_shards());
   reopen();
   const auto tree = [&] { return own_heap().root<Tall>("tree"); };
@@ -578,14 +587,18 @@ TEST_F(KnownBugOfLostRecords, ALeafBelowALostInnerNodeIsNotFoundUnderAWriteGuard
   {
     const WriteGuard<int> guard = other.write();
     for (const int number : sound) {
-      refused += meets_loss([&] { static_cast<void>(tree().get(tall_key(number))); });
+      try {
+        EXPECT_EQ(tree().get(tall_key(number)), tall_value(number));
+      } catch (const UsageError&) {
+        ++refused;
+      }
     }
   }
   EXPECT_EQ(readable_numbers(tree()), sound);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+  EXPECT_GT(refused, 0);
 }
 
-TEST_F(KnownBugOfLostRecords, MirrorsThatHaveComeToShareTheirServersAreLostTogether) {
+TEST_F(LostRecords, MirrorsThatHaveComeToShareTheirServersAreLostTogether) {
   make_vectors();
   own_heap().flush();
   const std::string survivor = summary_of(2).address;
@@ -596,22 +609,19 @@ TEST_F(KnownBugOfLostRecords, MirrorsThatHaveComeToShareTheirServersAreLostToget
   mark_as_only_mirror(doomed);
   lose_shards_and_restart();
   ASSERT_TRUE(inside().lost_shards().contains(doomed));
-  const auto open_all = [&] {
-    for_each_name([&](const auto& name) { own_heap().root<Longs>(name); });
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(open_all()), "DataLost");
+  expect_each_vector_right_or_lost();
 }
 
-TEST_F(KnownBugOfLostRecords, AListEndsAtItsFirstLostNode) {
+TEST_F(LostRecords, AListEndsAtItsFirstLostNode) {
   constexpr int kElements = 300;
   for (int i = 0; i < kElements; ++i) own_heap().root<List<int>>("list").push_back(i);
   lose_shards_and_restart();
   const auto list = own_heap().root<List<int>>("list");
   int reached = 0;
-  meets_loss([&] {
-    for (auto at = list.cbegin(); at != list.cend(); ++at) ++reached;
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(reached, kElements / 2), "reached");
+  const auto walk = [&] {
+    for (const int element : list) EXPECT_EQ(element, reached++);
+  };
+  EXPECT_THROW(walk(), DataLost);
 }
 
 }  // namespace

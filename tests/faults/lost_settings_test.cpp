@@ -1,11 +1,10 @@
 // A heap's own records outlast the shards that their keys lie in.
-#include <gtest/gtest-spi.h>
-
 #include <map>
 #include <vector>
 
 #include "base/pause_point.hpp"
 #include "faults/lost_shards_test.hpp"
+#include "runtime/heap/spare_copies.hpp"
 #include "runtime/write_back/group_journal.hpp"
 
 namespace farheap::faults {
@@ -18,6 +17,13 @@ class LostSettings : public LostShardsTest {
 
   static runtime::OpenHeap& inside(const Heap& heap) { return unwrap(heap.objects()).heap(); }
   static ObjectSpace settings_of(const Heap& heap) { return inside(heap).spaces().open(0, ""); }
+
+  static void erase_spare_pointer_ids(const Heap& heap) {
+    const ObjectSpace copies = inside(heap).spaces().open(runtime::SpareCopies::kContainer, "");
+    for (ObjectScan scan = copies.scan(); scan.next();) {
+      if (scan.key().starts_with("pointer-id")) copies.erase(scan.key());
+    }
+  }
 
   Heap open_numbered(std::size_t number) {
     return Heap::open(std::to_string(number), {.take_over = true, .runtime = runtime_});
@@ -90,6 +96,7 @@ TEST_F(LostSettings, AnImportedHeapKeepsItsPointersAndIssuesNewIds) {
     // As release 0.3 left it, and then opened once.
     settings_of(heap).put("pointer-id", number_key(pointer_id));
     settings_of(heap).put("format", "3");
+    erase_spare_pointer_ids(heap);
     heap.close();
     open_numbered(number).close();
   }
@@ -317,22 +324,50 @@ TEST_F(LostSettings, AJournalUndoesNoWriteOfAnEarlierRelease) {
   EXPECT_GT(tried, 0);
 }
 
-// It shows an open bug, and is expected to fail.
-using KnownBugOfLostSettings = LostSettings;
-
-TEST_F(KnownBugOfLostSettings, AnImportOfAnEarlierReleaseLosesItsPointersWithOneRecord) {
+// Release 0.3 made no spare copies.
+TEST_F(LostSettings, AnImportThatHasLostEveryCopyOfItsPointersIdsSaysSo) {
+  std::vector<Ptr<int>> pointers;
   for (std::size_t number = 0; number < kHeaps; ++number) {
     Heap heap = open_numbered(number);
-    heap.make<int>(0);
+    pointers.emplace_back(ObjectId{number + 1, heap.make<int>(7).id().number});
     settings_of(heap).put("pointer-id", number_key(number + 1));
     settings_of(heap).put("format", "3");
+    erase_spare_pointer_ids(heap);
   }
   lose_shards();
   int without_pointers = 0;
   for (std::size_t number = 0; number < kHeaps; ++number) {
-    without_pointers += inside(open_numbered(number)).catalog().pointer_id() != number + 1 ? 1 : 0;
+    Heap heap = open_numbered(number);
+    learn_of_loss(heap);
+    const bool are_ids_lost = is_lost(settings_of(heap), "pointer-id");
+    const Ptr<int> pointer = pointers[number];
+    EXPECT_EQ(meets_loss([&] { EXPECT_EQ(pointer.load(), 7); }),
+              are_ids_lost || is_lost(heap.objects(), pointer.key()));
+    EXPECT_EQ(meets_loss([&] { heap.make<int>(0); }), are_ids_lost);
+    without_pointers += are_ids_lost ? 1 : 0;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(without_pointers, 0), "without_pointers");
+  EXPECT_GT(without_pointers, 0);
+}
+
+TEST_F(LostSettings, AHeapThatWasNeverImportedKeepsItsPointersThoughThatRecordIsLost) {
+  for (std::size_t number = 0; number < kHeaps; ++number) {
+    Heap heap = open_numbered(number);
+    heap.make<int>(0);
+    inside(heap).catalog().allow_format_3_records();
+    if (number % 2 == 0) continue;
+    // As release 0.4 left it, and then opened once.
+    erase_spare_pointer_ids(heap);
+    heap.close();
+    open_numbered(number).close();
+  }
+  lose_shards();
+  int lost_records = 0;
+  for (std::size_t number = 0; number < kHeaps; ++number) {
+    Heap heap = open_numbered(number);
+    EXPECT_EQ(heap.make<int>(1).load(), 1);
+    lost_records += is_lost(settings_of(heap), "pointer-id") ? 1 : 0;
+  }
+  EXPECT_GT(lost_records, 0);
 }
 
 }  // namespace

@@ -31,13 +31,12 @@ constexpr std::uint64_t kMarkBytes = 144;
 
 /// Exactly what the spare copies of a heap's settings take on both servers.
 std::uint64_t bytes_of_spare_settings(const Heap& opened) {
-  const auto each = [](std::string_view name) {
-    return 2 * protocol::footprint(name.size() + sizeof(std::uint64_t), sizeof(std::uint64_t));
+  const auto each = [](std::string_view name, std::size_t value_bytes) {
+    return 2 * protocol::footprint(name.size() + sizeof(std::uint64_t), value_bytes);
   };
   runtime::OpenHeap& heap = unwrap(opened.objects()).heap();
-  const bool is_imported = heap.catalog().pointer_id() != heap.id();
-  return (heap.shard_count() * each("id-block")) +
-         (is_imported ? heap.shard_count() * each("pointer-id") : 0);
+  return heap.shard_count() * (each("id-block", sizeof(std::uint64_t)) +
+                               each("pointer-id", heap.catalog().pointer_ids().encode().size()));
 }
 
 /// The same for the mirrors of its format, their marks, and their listing as garbage.

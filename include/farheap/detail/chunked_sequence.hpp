@@ -426,6 +426,9 @@ class ChunkedSequence final : public SharedState {
   bool is_restored(ItemRange positions) const;
   void resume_undo_to_read(ItemRange positions);
   void write_back_undo();
+  void give_up_undo();
+  /// False unless an undo cannot be finished, since a part of its copy is lost.
+  bool try_clear_past_lost_undo();
   void secure_undo();
   void leave_undo_pending();
   void finish_undo();

@@ -22,6 +22,7 @@
 #include "farheap/detail/chunk_scan.hpp"
 #include "farheap/detail/handle.hpp"
 #include "farheap/detail/merge_sort.hpp"
+#include "farheap/detail/steps.hpp"
 
 namespace farheap::detail {
 
@@ -198,10 +199,13 @@ class Indexed {
         sequence_->append(as_chars<T>(values));
       }
     } else {
-      for (auto&& value : values) {
-        push_back(static_cast<const T&>(value));
-        pushed();
-      }
+      run_in_steps([&](auto stepped) {
+        for (auto&& value : values) {
+          push_back(static_cast<const T&>(value));
+          pushed();
+          stepped();
+        }
+      });
     }
   }
   // It tells which objects the elements own, in whatever order.

@@ -89,13 +89,16 @@ class UndoCopy {
   void arm_as_they_stand();
   /// The area has all the elements, in any order. Only after this may the sequence change.
   void arm(Area area);
-  /// Saves the new order, and only then disarms the copy. If it throws, the copy is still armed.
+  /// Saves the new order, and only then disarms the copy. If it throws, the copy is still armed,
+  /// though after `OutcomeUnknown` a restart may not find it so.
   void commit();
   bool is_armed() const { return armed_; }
   /// Of an armed copy. Once this returns, a restart is sure to write it back.
   void secure_record();
   /// Disarms it by putting the copy in the sequence. If it throws, call it again before any use.
   void write_back();
+  /// Disarms it unread. Only for a sequence that is saved as empty.
+  void give_up();
   /// Throws `DataLost` if a block that the last `write_back` lacked is still lost.
   void check_lost_block() const;
   /// If that threw only for lost blocks, the chunks' positions that it could not restore, in order.

@@ -41,7 +41,7 @@ void save_writes_and_frees(OpenHeap& heap) {
 
 void end(std::shared_ptr<OpenHeap>& handle, OpenHeap::Ending ending) {
   const std::shared_ptr<OpenHeap> heap = std::move(handle);
-  runtime::unregister_objects(heap->catalog().pointer_id(), heap->catalog().objects());
+  runtime::unregister_objects(heap->catalog().objects());
   const absl::Cleanup unlist = [&] { runtime::unlist_open_heap(*heap); };
   heap->close(ending);
 }
@@ -50,6 +50,12 @@ void check_no_guards(const OpenHeap& heap) {
   if (heap.is_guarded_by_caller()) {
     throw UsageError("a heap cannot close while the caller holds a guard on one of its objects");
   }
+}
+
+Heap open_to_collect(std::string_view name, HeapOptions options) {
+  runtime::Barrier::check_may_flush();
+  options.create = false;
+  return Heap::open(name, options);
 }
 
 }  // namespace
@@ -82,7 +88,7 @@ Heap Heap::open(std::string_view name, const HeapOptions& options) {
   auto opened = make_shared_in_process<OpenHeap>(runtime.engine(), name, options);
   try {
     opened->catalog().start();
-    runtime::register_objects(opened->catalog().pointer_id(), opened->catalog().objects());
+    runtime::register_objects(opened->catalog().objects());
   } catch (...) {
     opened->close(OpenHeap::Ending::kKeep);
     throw;
@@ -158,7 +164,11 @@ void Heap::close() {
 
 void Heap::destroy() {
   check_no_guards(opened());
-  end(heap_, OpenHeap::Ending::kDestroy);
+  try {
+    end(heap_, OpenHeap::Ending::kDestroy);
+  } catch (const Unavailable& cause) {
+    throw OutcomeUnknown(std::string(cause.what()) + "; the heap is closed, and may still exist");
+  }
 }
 
 OpenHeap& Heap::opened() const {
@@ -215,18 +225,24 @@ void Heap::for_each_object(FunctionRef<void(ObjectId, std::string_view)> visit) 
   for (ObjectScan scan = objects().scan(); scan.next();) {
     // Longer keys hold the counts of shared owners.
     if (scan.key().size() != sizeof(std::uint64_t)) continue;
-    visit({opened().catalog().pointer_id(), Stored<std::uint64_t>::load(scan.key())}, scan.value());
+    visit(opened().catalog().pointer_ids().name(Stored<std::uint64_t>::load(scan.key())),
+          scan.value());
   }
 }
 
-std::uint64_t Heap::collect(std::string_view name, const HeapOptions& options,
-                            FunctionRef<bool(ObjectId, std::string_view)> keep) {
-  runtime::Barrier::check_may_flush();
-  HeapOptions existing = options;
-  existing.create = false;
-  Heap heap = open(name, existing);
-  const std::uint64_t freed = heap.owned().catalog().collector().collect(keep);
-  heap.close();
+std::uint64_t Heap::collect(std::string_view name, const HeapOptions& options) {
+  Heap heap = open_to_collect(name, options);
+  heap.owned().catalog().collector().check_has_no_owning_heaps();
+  return heap.collect_and_close([](ObjectId, std::string_view) { return false; });
+}
+
+std::uint64_t Heap::collect(std::string_view name, const HeapOptions& options, Keep keep) {
+  return open_to_collect(name, options).collect_and_close(keep);
+}
+
+std::uint64_t Heap::collect_and_close(Keep keep) {
+  const std::uint64_t freed = owned().catalog().collector().collect(keep);
+  close();
   return freed;
 }
 

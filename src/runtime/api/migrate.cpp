@@ -54,7 +54,7 @@ bool migrate_object(const ObjectSpace& objects, const Migration& migration,
   const Catalog::Migration step = for_catalog(heap, migration, true);
   const std::optional<std::uint64_t> old = heap.catalog().start_migration(step, initial);
   if (!old) return false;
-  const ObjectId successor = make_successor({heap.catalog().pointer_id(), *old});
+  const ObjectId successor = make_successor(heap.catalog().pointer_ids().name(*old));
   run_or_undo([&] { heap.catalog().finish_migration(step, *old, successor.number); },
               [&] { free_successor(successor); });
   return true;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/fork.hpp"
+#include "farheap/detail/steps.hpp"
 #include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/scan.hpp"
@@ -18,6 +19,11 @@ runtime::OpenHeap& open_heap_of(const ObjectSpace& handle) {
 }
 
 }  // namespace
+
+void detail::throw_partly_done(const Unavailable& cause) {
+  throw OutcomeUnknown(std::string(cause.what()) +
+                       "; the call has made some of its changes, and they stay");
+}
 
 void detail::throw_empty_handle() {
   throw UsageError(

@@ -7,6 +7,7 @@
 #include <array>
 #include <atomic>
 #include <mutex>
+#include <utility>
 #include <vector>
 
 #include "base/fork.hpp"
@@ -29,61 +30,104 @@ Registry& registry() {
   return *instance;
 }
 
+const runtime::PointerIds& ids_of(const runtime::Space& objects) {
+  return objects.heap().catalog().known_pointer_ids();
+}
+
 // Each thread remembers the heaps that it used last, until any heap opens or closes.
 struct Remembered {
   std::uint64_t heap;
   std::uint64_t generation;
+  std::uint64_t last_number;
   runtime::Space* objects;
 };
+constexpr std::size_t kRememberedHeaps = 16;
 constinit std::atomic<std::uint64_t> generation{1};
-constinit thread_local std::array<Remembered, 16> remembered{};
+constinit thread_local std::array<Remembered, kRememberedHeaps> remembered{};
+// What each of those has replaced, so that two IDs of one heap can share a place.
+constinit thread_local std::array<Remembered, kRememberedHeaps> displaced{};
 
-runtime::Space* recall(std::uint64_t heap) {
-  const Remembered& last = remembered[heap % remembered.size()];
-  const bool valid =
-      last.heap == heap && last.generation == generation.load(std::memory_order_relaxed);
-  return valid ? last.objects : nullptr;
+bool is_current(const Remembered& entry, std::uint64_t heap) {
+  return entry.heap == heap && entry.generation == generation.load(std::memory_order_relaxed);
 }
 
-[[gnu::noinline]] runtime::Space& look_up(std::uint64_t heap) {
+runtime::Space* recall(ObjectId id) {
+  const Remembered& last = remembered[id.heap % kRememberedHeaps];
+  return is_current(last, id.heap) && id.number <= last.last_number ? last.objects : nullptr;
+}
+
+// Its `objects` are null if no such heap is open.
+Remembered find_heap(std::uint64_t heap) {
+  Remembered& last = remembered[heap % kRememberedHeaps];
+  Remembered& before = displaced[heap % kRememberedHeaps];
+  if (is_current(last, heap)) return last;
+  if (!is_current(before, heap)) {
+    const NoFork no_fork;
+    const std::lock_guard lock(registry().mutex);
+    const auto found = registry().heaps.find(heap);
+    if (found == registry().heaps.end()) return {};
+    runtime::Space* const objects = found->second.back();
+    before = {heap, generation, ids_of(*objects).last_number_of(heap), objects};
+  }
+  std::swap(last, before);
+  return last;
+}
+
+[[noreturn]] void throw_no_heap(std::uint64_t heap) {
   if (heap == 0) throw UsageError("a null farheap::Ptr was dereferenced");
   const NoFork no_fork;
   const std::lock_guard lock(registry().mutex);
-  const auto found = registry().heaps.find(heap);
-  if (found == registry().heaps.end()) {
-    throw UsageError("a farheap::Ptr was used while its heap is not open in this process");
+  for (const auto& [id, openings] : registry().heaps) {
+    if (!openings.back()->heap().catalog().are_pointer_ids_lost()) continue;
+    throw DataLost(fmt::format(
+        "a farheap::Ptr leads into no open heap, unless into \"{}\", which has lost every copy of "
+        "the record that says what its pointers hold",
+        openings.back()->heap().name()));
   }
-  remembered[heap % remembered.size()] = {heap, generation, found->second.back()};
-  return *found->second.back();
+  throw UsageError(
+      "a farheap::Ptr was used while its heap is not open in this process; a restored heap knows "
+      "nothing of the objects that another restored copy has made");
+}
+
+[[gnu::noinline]] runtime::Space& look_up(ObjectId id) {
+  const Remembered found = find_heap(id.heap);
+  if (found.objects == nullptr) throw_no_heap(id.heap);
+  if (id.number > found.last_number) {
+    throw NotFound("this far object does not exist: it was made after its heap was exported");
+  }
+  return *found.objects;
 }
 
 // Apart, so that the usual case saves no registers.
 [[gnu::noinline]] ReadPin look_up_and_read(ObjectId id, Access access) {
-  return look_up(id.heap).read_numbered(id.number, access);
+  return look_up(id).read_numbered(id.number, access);
 }
 
 }  // namespace
 
-void runtime::register_objects(std::uint64_t heap, Space& objects) {
+void runtime::register_objects(Space& objects) {
   const NoFork no_fork;
   const std::lock_guard lock(registry().mutex);
-  std::vector<Space*>& openings = registry().heaps[heap];
-  for (const Space* other : openings) {
+  const auto entries = ids_of(objects).entries();
+  // Heaps that share any ID share the first.
+  for (const Space* other : registry().heaps[entries.front().heap]) {
     if (!other->is_open() || other->heap().id() == objects.heap().id()) continue;
     throw UsageError(fmt::format(
         "heap \"{}\" has the same pointers as \"{}\", since they come from one export, so a "
         "process can have only one of them open; close the other first",
         objects.heap().name(), other->heap().name()));
   }
-  openings.push_back(&objects);
+  for (const auto& entry : entries) registry().heaps[entry.heap].push_back(&objects);
   ++generation;
 }
 
-void runtime::unregister_objects(std::uint64_t heap, const Space& objects) {
+void runtime::unregister_objects(const Space& objects) {
   const NoFork no_fork;
   const std::lock_guard lock(registry().mutex);
-  std::erase(registry().heaps[heap], &objects);
-  if (registry().heaps[heap].empty()) registry().heaps.erase(heap);
+  for (const auto& entry : ids_of(objects).entries()) {
+    std::erase(registry().heaps[entry.heap], &objects);
+    if (registry().heaps[entry.heap].empty()) registry().heaps.erase(entry.heap);
+  }
   ++generation;
 }
 
@@ -96,18 +140,32 @@ std::vector<std::uint64_t> runtime::registered_heaps() {
   return heaps;
 }
 
-ObjectSpace detail::objects_of(std::uint64_t heap) {
-  runtime::Space* space = recall(heap);
-  return ObjectSpace({std::shared_ptr<void>(), space != nullptr ? space : &look_up(heap)});
+bool runtime::is_same_heap(std::uint64_t one, std::uint64_t other) {
+  if (one == other) return true;
+  const Space* const objects = find_heap(one).objects;
+  return objects != nullptr && objects == find_heap(other).objects;
 }
 
+bool detail::is_of_another_copy(ObjectId id) {
+  const Remembered found = find_heap(id.heap);
+  return found.objects != nullptr && id.number > found.last_number;
+}
+
+ObjectSpace detail::objects_of(ObjectId id) {
+  runtime::Space* space = recall(id);
+  return ObjectSpace({std::shared_ptr<void>(), space != nullptr ? space : &look_up(id)});
+}
+
+ObjectSpace detail::objects_of(std::uint64_t heap) { return objects_of(ObjectId{heap, 0}); }
+
 ReadPin detail::read_object(ObjectId id, Access access) {
-  runtime::Space* space = recall(id.heap);
+  runtime::Space* space = recall(id);
   return space != nullptr ? space->read_numbered(id.number, access) : look_up_and_read(id, access);
 }
 
 bool detail::object_exists(ObjectId id) {
-  runtime::Space& objects = unwrap(objects_of(id.heap));
+  if (is_of_another_copy(id)) return false;
+  runtime::Space& objects = unwrap(objects_of(id));
   runtime::Catalog& catalog = objects.heap().catalog();
   if (const runtime::PendingFrees& frees = catalog.pending_frees();
       frees.has_temporaries() || (frees.ended() != frees.added() &&
@@ -128,7 +186,7 @@ void detail::prefetch_objects(FunctionRef<bool(ObjectId&)> next, Access access) 
   };
   for (ObjectId id; next(id);) {
     if (id.number == 0) continue;
-    if (count == kBatch || id.heap != ids[0].heap) send();
+    if (count == kBatch || !runtime::is_same_heap(id.heap, ids[0].heap)) send();
     ids[count] = id;
     keys[count] = ids[count].key();
     ++count;

@@ -58,6 +58,27 @@ void Collector::record_program_codecs() {
   }
 }
 
+void Collector::record_owning_heap(const OpenHeap& other) {
+  const auto lock = heap_.lock_in_line(owning_heaps_mutex_);
+  if (owning_heaps_.contains(other.id())) return;
+  Space& records = heap_.space(kOwningHeapsContainer, "");
+  std::uint64_t next = other.id();
+  const ObjectId record{0, first_sound_id(records, [&] { return next++; })};
+  put_first_unpaid(records, record.key(), other.name());
+  owning_heaps_.insert(other.id());
+}
+
+void Collector::check_has_no_owning_heaps() {
+  std::set<std::string> names;
+  const ObjectSpace records = heap_.space(kOwningHeapsContainer, "").unowned_handle();
+  for (ObjectScan scan = records.scan(); scan.next();) names.emplace(scan.value());
+  if (names.empty()) return;
+  throw UsageError(fmt::format(
+      "nothing in heap \"{}\" was freed, since fields in other heaps have owned objects of it: in "
+      "\"{}\"; give collect() a `keep` that returns true for the objects that they still own",
+      heap_.name(), fmt::join(names, "\", \"")));
+}
+
 void Collector::check_sees_all_pointers() {
   std::vector<std::string> suspects = heap_.catalog().root_codecs_that_hide_pointers();
   const ObjectSpace codecs = heap_.space(kCodecsContainer, "").unowned_handle();

@@ -9,10 +9,12 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string_view>
 
 #include "base/spin_lock.hpp"
 #include "farheap/object_space.hpp"
+#include "farheap/task.hpp"
 #include "runtime/collector/collector_pass.hpp"
 
 namespace farheap::runtime {
@@ -35,6 +37,11 @@ class Collector {
 
   /// Tells later programs of this one's codecs that may hide a pointer. The records are queued.
   void record_program_codecs();
+  /// Tells later programs that a value in that heap owns an object of this one. The record is
+  /// queued.
+  void record_owning_heap(const OpenHeap& other);
+  /// Throws `UsageError` if there is such a record.
+  void check_has_no_owning_heaps();
   /// As `Heap::collect`, for a heap that the program has not used since it was opened.
   std::uint64_t collect(CollectorPass::Keep keep);
 
@@ -48,6 +55,9 @@ class Collector {
 
   OpenHeap& heap_;
   Space& notes_;
+  Mutex owning_heaps_mutex_;
+  /// Those that this opening has recorded.
+  std::set<protocol::HeapId> owning_heaps_;
 
   alignas(kCacheLineBytes) std::atomic<CollectorPass*> running_pass_{nullptr};
   /// It outlasts its run, since other threads may still be in `see`.

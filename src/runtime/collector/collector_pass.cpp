@@ -41,7 +41,7 @@ CollectorPass::CollectorPass(OpenHeap& heap, Setting setting)
     : heap_(heap),
       setting_(setting),
       objects_(heap.catalog().objects().unowned_handle()),
-      pointer_id_(heap.catalog().pointer_id()),
+      pointer_ids_(heap.catalog().pointer_ids()),
       table_(heap.engine().store().arena,
              objects_.local_budget_bytes() /
                  (setting == Setting::kAlone ? kBudgetPartsAlone : kBudgetPartsBesideProgram)) {}
@@ -55,7 +55,13 @@ void CollectorPass::see(protocol::ContainerId container, std::string_view key,
 }
 
 void CollectorPass::see_pointers(std::string_view bytes) {
-  const ObjectId own_heap{0, pointer_id_};
+  for (const PointerIds::Entry& entry : pointer_ids_.entries()) {
+    see_pointers_that_hold(entry.heap, bytes);
+  }
+}
+
+void CollectorPass::see_pointers_that_hold(std::uint64_t heap_id, std::string_view bytes) {
+  const ObjectId own_heap{0, heap_id};
   const std::string_view heap = own_heap.key();
   // A search is slow if it starts with a byte that most data is full of.
   const std::size_t skipped = std::min(heap.find_first_not_of({"\0\xFF", 2}), kIdBytes - 1);
@@ -64,7 +70,7 @@ void CollectorPass::see_pointers(std::string_view bytes) {
     if (at == std::string_view::npos) return;
     at -= skipped;
     if (at + sizeof(ObjectId) > bytes.size() || bytes.substr(at, kIdBytes) != heap) continue;
-    reach(detail::without_ticket({pointer_id_, leading_id(bytes.substr(at + kIdBytes))}).number);
+    reach(detail::without_ticket({heap_id, leading_id(bytes.substr(at + kIdBytes))}).number);
   }
 }
 
@@ -142,7 +148,7 @@ void CollectorPass::read_objects(Keep is_candidate) {
   for_each_saved(unwrap(objects_).id(), Content::kKeysAndValues, [&](const auto& object) {
     // Longer keys hold the counts of shared owners.
     if (object.key.size() != kIdBytes) return;
-    if (!is_candidate({pointer_id_, leading_id(object.key)}, object.value)) {
+    if (!is_candidate(pointer_ids_.name(leading_id(object.key)), object.value)) {
       see_pointers(object.value);
     }
   });
@@ -174,7 +180,7 @@ std::uint64_t CollectorPass::free_unreached() {
   for (std::size_t shard = 0; shard < ReachTable::kShards; ++shard) {
     follow_reached();
     table_.take_unreached(shard, [&](std::uint64_t object) {
-      take_step([&] { objects_.erase_last(ObjectId{pointer_id_, object}.key()); });
+      take_step([&] { objects_.erase_last(pointer_ids_.name(object).key()); });
       if (++freed % kObjectsPerTurn == 0) rest();
     });
   }

@@ -17,6 +17,7 @@
 #include "farheap/object_id.hpp"
 #include "farheap/object_space.hpp"
 #include "runtime/collector/reach_table.hpp"
+#include "runtime/heap/pointer_ids.hpp"
 #include "runtime/heap/saved_pages.hpp"
 
 namespace farheap::runtime {
@@ -47,6 +48,7 @@ class CollectorPass {
   using Visit = FunctionRef<void(const client::ScannedObject&)>;
 
   void see_pointers(std::string_view bytes);
+  void see_pointers_that_hold(std::uint64_t heap_id, std::string_view bytes);
   void reach(std::uint64_t object);
 
   /// Returns whether there are any.
@@ -67,7 +69,7 @@ class CollectorPass {
   OpenHeap& heap_;
   const Setting setting_;
   const ObjectSpace objects_;
-  const std::uint64_t pointer_id_;
+  const PointerIds& pointer_ids_;
   ReachTable table_;
   /// After that, a pointer to any other object need not be recorded.
   std::atomic<bool> knows_all_candidates_{false};

@@ -14,7 +14,6 @@
 #include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/object_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/spare_copies.hpp"
 #include "runtime/heap/unpaid_records.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -29,12 +28,9 @@ constexpr protocol::ContainerId kGarbage = 3;
 constexpr protocol::ContainerId kFixedContainers = 16;
 
 constexpr int kUsualFormat = 2;
-constexpr int kImportedFormat = 3;
-/// It may hold a journal of groups, which an open must finish.
+/// It may have been imported, or hold a journal of groups, which an open must finish.
 constexpr int kGroupFormat = 3;
 constexpr int kLatestFormat = 5;
-constexpr std::string_view kPointerIdKey = "pointer-id";
-constexpr std::uint32_t kEveryShard = UINT32_MAX;
 
 using Number = Stored<std::uint64_t>;
 
@@ -48,7 +44,7 @@ ObjectSpace borrowed(Space& space) { return ObjectSpace({std::shared_ptr<void>()
 
 Catalog::Catalog(OpenHeap& heap)
     : heap_(heap),
-      pointer_id_(heap.id()),
+      pointer_ids_(heap.id()),
       objects_(heap.space(kObjects, "(objects)")),
       settings_(borrowed(heap.space(kSettings, ""))),
       roots_(borrowed(heap.space(kRoots, ""))),
@@ -67,15 +63,15 @@ void Catalog::start() {
     if (format_ == 0) return;
     // Format 2 only adds to format 1, but a library that does not know the additions must keep out.
     raise_format(kUsualFormat);
-    if (format_ >= kImportedFormat) read_pointer_id();
+    if (format_ >= kGroupFormat) read_pointer_ids();
   } catch (const DataLost&) {
     format_is_lost_ = true;
-    read_pointer_id();  // What is in the other shards can still be read.
+    read_pointer_ids();  // What is in the other shards can still be read.
     return groups_.recover();
   }
   if (format_ >= kGroupFormat) {
     groups_.recover();
-    collector_.start_pass();
+    if (!are_pointer_ids_lost()) collector_.start_pass();
   }
   if (!mirrors_.are_complete() && !heap_.lost_shards().any()) {
     spawn_if_pool_saves([this] { mirror_everything(); });
@@ -89,6 +85,7 @@ void Catalog::raise_format(int format) {
   const auto lock = heap_.lock_in_line(format_mutex_);
   if (format_ >= format) return;
   if (format_is_lost_) format = kLatestFormat;
+  if (format_ < kGroupFormat && format >= kGroupFormat) copy_pointer_ids();
   put_first_unpaid(unwrap(settings_), kFormatKey, std::to_string(format));
   format_ = format;
 }
@@ -109,36 +106,6 @@ int Catalog::read_format() const {
   throw InvalidArgument(fmt::format(
       "heap \"{}\" has format {}, and this library reads up to format {}; upgrade the library",
       heap_.name(), stored.bytes(), kLatestFormat));
-}
-
-// Release 0.3 made no spare copies when it imported a heap.
-void Catalog::read_pointer_id() {
-  std::optional<std::uint64_t> stored;
-  bool is_lost = false;
-  try {
-    if (const ReadPin pin = settings_.read(kPointerIdKey)) stored = Number::load(pin.bytes());
-  } catch (const DataLost&) {
-    is_lost = true;
-  }
-  if (is_lost) stored = SpareCopies(heap_, kPointerIdKey, kEveryShard).read_largest();
-  if (!stored) return;
-  pointer_id_ = *stored;
-  spawn_if_pool_saves([this] {
-    const SpareCopies copies(heap_, kPointerIdKey, kEveryShard);
-    if (!copies.are_complete()) copies.write(pointer_id_);
-  });
-}
-
-void Catalog::adopt_pointers(std::uint64_t pointer_id) {
-  const int format = read_format();
-  if (format == 0) return;  // It has no pointers.
-  settings_.put(kPointerIdKey, bytes_of(pointer_id));
-  IdBlocks(settings_).adopt_copies();
-  heap_.space(SpareCopies::kContainer, "").clear();
-  SpareCopies(heap_, kPointerIdKey, kEveryShard).write(pointer_id);
-  IdBlocks(settings_).leap();
-  settings_.put(kFormatKey, std::to_string(std::max(format, kImportedFormat)));
-  mirror_everything();
 }
 
 std::vector<protocol::ContainerId> Catalog::lasting_containers() {
@@ -186,10 +153,13 @@ void Catalog::reserve_ids(std::uint64_t spent_end) {
   const auto lock = heap_.lock_in_line(ids_mutex_);
   if (ids_end_ != spent_end) return;
   collector_.record_program_codecs();
-  const auto [begin, end] = IdBlocks(settings_).take(ids_taken_, pointer_id_ != heap_.id());
+  save_pointer_ids();
+  const auto [begin, end] =
+      IdBlocks(settings_).take(ids_taken_, pointer_ids_.latest().first_number);
   const bool is_new_heap = begin == IdBlocks::kFirstId;
   if (is_new_heap) {
     raise_format(kUsualFormat);
+    copy_pointer_ids();
     list_mirrors_as_garbage();
   }
   heap_.save_queued();
@@ -205,7 +175,7 @@ ObjectId Catalog::new_object_id() {
   const std::uint32_t thread = Scheduler::pins().thread().thread_number();
   const auto take_run = [this] { return new_ids(IdRuns::kRunIds); };
   while (true) {
-    const ObjectId id{pointer_id_,
+    const ObjectId id{heap_.id(),
                       first_sound_id(objects_, [&] { return object_ids_.next(thread, take_run); })};
     // It may come to be shared.
     if (!heap_.lost_shards().any() || !should_avoid(objects_, count_key(id))) return id;
@@ -259,7 +229,7 @@ std::uint64_t Catalog::open_root(std::string_view name, const RootType& type,
 std::uint64_t Catalog::make_root(std::string_view name, const RootType& type,
                                  std::string_view initial, std::uint64_t version) {
   pay_for_root_mirrors(name, type);
-  const ObjectId id = type.is_object ? make_object(initial) : ObjectId{pointer_id_, new_id()};
+  const ObjectId id = type.is_object ? make_object(initial) : ObjectId{heap_.id(), new_id()};
   try {
     layouts_.write(id.number, {version, type.layouts});
     if (type.is_object) heap_.save_queued();
@@ -287,7 +257,7 @@ ObjectSpace Catalog::root_space(std::string_view name, std::string_view tag) {
 ObjectId Catalog::root_object(std::string_view name, std::string_view tag,
                               std::string_view initial) {
   const NameLock lock = lock_name(name);
-  return {pointer_id_, open_root(name, RootType::from_tag(tag, true), initial)};
+  return pointer_ids().name(open_root(name, RootType::from_tag(tag, true), initial));
 }
 
 std::vector<std::string> Catalog::root_names() {

@@ -23,6 +23,7 @@
 #include "runtime/heap/mirrors.hpp"
 #include "runtime/heap/name_locks.hpp"
 #include "runtime/heap/pending_frees.hpp"
+#include "runtime/heap/pointer_ids.hpp"
 #include "runtime/heap/recycler.hpp"
 #include "runtime/heap/unfinished_clears.hpp"
 #include "runtime/types/root_layouts.hpp"
@@ -65,10 +66,16 @@ class Catalog {
   void await_pending_frees();
   UnfinishedClears& unfinished_clears() { return unfinished_clears_; }
 
-  /// What the heap's pointers hold: its own ID, or if it was imported, what they held before.
-  std::uint64_t pointer_id() const { return pointer_id_; }
-  /// For a heap that has just been filled from an export. It takes effect at the next opening.
-  void adopt_pointers(std::uint64_t pointer_id);
+  /// Throws `DataLost` if every copy of their record is lost.
+  const PointerIds& pointer_ids() const;
+  /// The same, but then it is just the heap's own ID, which no other heap's pointer can hold.
+  const PointerIds& known_pointer_ids() const { return pointer_ids_; }
+  bool are_pointer_ids_lost() const { return loss_of_pointer_ids_.has_value(); }
+  /// True too if nobody can tell any more.
+  bool is_imported() const;
+  /// For a heap that has just been filled from an export, whose oldest pointers hold `original`. It
+  /// takes effect at the next opening.
+  void adopt_pointers(std::uint64_t original);
   /// What an export copies: every container but mirrors, temporaries, garbage and the list of
   /// those.
   std::vector<protocol::ContainerId> lasting_containers();
@@ -141,7 +148,6 @@ class Catalog {
   /// Zero if nothing has been made in the heap. Throws if the format is too new.
   int read_format() const;
   void raise_format(int format);
-  void read_pointer_id();
   std::optional<Root> find_root(std::string_view name);
   /// These two need the name's lock.
   std::uint64_t open_root(std::string_view name, const RootType& type, std::string_view initial);
@@ -179,6 +185,13 @@ class Catalog {
   /// For writes that the next owner can make as well.
   void spawn_if_pool_saves(std::function<void()> chore);
 
+  // In catalog_pointer_ids.cpp.
+  void read_pointer_ids();
+  /// For a heap that was never imported, and so has no record but the spare copies.
+  void copy_pointer_ids();
+  /// Before IDs are taken. It needs `ids_mutex_`.
+  void save_pointer_ids();
+
   // In catalog_mirrors.cpp.
   /// Needs the name's lock. Whoever may write to a root's container must have it from here.
   ObjectSpace open_container(std::string_view name, const Root& root);
@@ -189,7 +202,10 @@ class Catalog {
   void pay_for_root_mirrors(std::string_view name, const RootType& type);
 
   OpenHeap& heap_;
-  std::uint64_t pointer_id_;
+  /// These two are fixed once the heap has opened.
+  PointerIds pointer_ids_;
+  std::optional<std::string> loss_of_pointer_ids_;
+  bool are_pointer_ids_saved_ = true;  // `ids_mutex_` guards it.
   Space& objects_;
   const ObjectSpace settings_;
   const ObjectSpace roots_;

@@ -82,7 +82,7 @@ void Catalog::free_owned_or_leak(std::uint64_t id, Space& space) {
 
 void Catalog::leak_owned(std::uint64_t id, std::string_view cause) {
   pending_frees_.note_failure(
-      {pointer_id_, id},
+      {heap_.id(), id},
       std::string("it is a root or a temporary whose values could not be read: ").append(cause));
   forget_owned(id);
 }
@@ -161,7 +161,7 @@ void Catalog::finish() {
   is_finishing_ = true;
   heap_.wait_for_pool([this] { return is_idle(); });
   for (const Space* space : recycler_.take_all()) {
-    garbage_.erase(ObjectId{pointer_id_, space->id()}.key());
+    garbage_.erase(ObjectId{heap_.id(), space->id()}.key());
   }
   // With nothing to save, a flush would not notice an outage, and their objects would be left.
   if (!live_owning_temporaries().empty()) reach_pool(heap_, objects_);

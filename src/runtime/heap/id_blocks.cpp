@@ -5,7 +5,6 @@
 
 #include "base/random_id.hpp"
 #include "farheap/codec.hpp"
-#include "farheap/detail/claims.hpp"
 #include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/heap/spare_copies.hpp"
@@ -17,9 +16,6 @@ namespace {
 constexpr std::string_view kIdBlockKey = "id-block";
 // Release 0.3 takes blocks and leaves the copies as they are, so they run this far ahead.
 constexpr std::uint64_t kLeadOfCopies = 256;
-// Leaps keep below the IDs that leave a ticket no room for its serial number.
-constexpr std::uint64_t kRoomyBlocks = detail::kFirstSerialBit >> IdBlocks::kBlockBits;
-constexpr std::uint64_t kRoomPerLeap = 512;
 constexpr std::string_view kRestKey = "id-rest";
 constexpr std::uint64_t kGrowth = 64;
 
@@ -41,20 +37,32 @@ SpareCopies spare_copies(const ObjectSpace& settings, std::uint32_t most = UINT3
   return {unwrap(settings).heap(), kIdBlockKey, most};
 }
 
+std::string block_record(std::uint64_t block) {
+  return {reinterpret_cast<const char*>(&block), sizeof block};
+}
+
+// Zero if there is none.
+std::uint64_t largest_block(const std::vector<std::string>& records) {
+  std::uint64_t largest = 0;
+  for (const std::string& record : records) {
+    largest = std::max(largest, Stored<std::uint64_t>::load(record));
+  }
+  return largest;
+}
+
 }  // namespace
 
 bool IdBlocks::any_taken() const { return static_cast<bool>(settings_.read(kIdBlockKey)); }
 
-IdBlocks::Range IdBlocks::take(std::uint64_t has_taken, bool is_imported) const {
+IdBlocks::Range IdBlocks::take(std::uint64_t has_taken, std::uint64_t least) const {
   Space& settings = unwrap(settings_);
   LastBlock block = read_last();
   const std::optional<std::uint64_t> rest_begin = read_rest_of(block.number);
   std::uint64_t begin = rest_begin.value_or(0);
-  const bool is_new_block = begin == 0;
+  const bool is_new_block = begin == 0 || begin < least;
   if (is_new_block) {
-    ++block.number;
-    const bool may_be_shared = is_imported || block.has_lost_record;
-    begin = (block.number << kBlockBits) + (may_be_shared ? random_start() : 1);
+    block.number = std::max(block.number + 1, least >> kBlockBits);
+    begin = (block.number << kBlockBits) + (block.has_lost_record ? random_start() : 1);
     write_last(block);
   }
   const std::uint64_t block_end = (block.number + 1) << kBlockBits;
@@ -67,20 +75,14 @@ IdBlocks::Range IdBlocks::take(std::uint64_t has_taken, bool is_imported) const 
   return {begin, rest.first_id};
 }
 
+std::uint64_t IdBlocks::end_of_taken() const { return (read_last().number + 1) << kBlockBits; }
+
 void IdBlocks::adopt_copies() const {
   const SpareCopies copies = spare_copies(settings_);
-  const std::optional<std::uint64_t> copied = copies.read_largest_imported();
-  if (!copied) return;
-  copies.write(*copied);
+  const std::uint64_t copied = largest_block(copies.read_imported());
+  if (copied == 0) return;
+  copies.write(block_record(copied));
   write_last(read_last());
-}
-
-void IdBlocks::leap() const {
-  LastBlock block = read_last();
-  const std::uint64_t room = kRoomyBlocks - std::min(block.number, kRoomyBlocks);
-  const std::uint64_t least = std::max<std::uint64_t>(room / kRoomPerLeap, 1);
-  block.number += least + (random_id() % least);
-  write_last(block);
 }
 
 std::optional<std::uint64_t> IdBlocks::read_rest_of(std::uint64_t block) const try {
@@ -108,7 +110,7 @@ IdBlocks::LastBlock IdBlocks::read_last() const {
   }
   const bool is_new = !loss && recorded == 0;
   const std::uint64_t copied =
-      is_new ? 0 : spare_copies(settings_, kCopiesToRead).read_largest().value_or(0);
+      is_new ? 0 : largest_block(spare_copies(settings_, kCopiesToRead).read_all());
   if (loss && copied == 0) std::rethrow_exception(loss);
   return {loss || copied > recorded + kLeadOfCopies ? copied : recorded, loss != nullptr};
 }
@@ -116,10 +118,11 @@ IdBlocks::LastBlock IdBlocks::read_last() const {
 void IdBlocks::write_last(LastBlock block) const {
   if (!block.has_lost_record) {
     WritePin record = settings_.write(kIdBlockKey);
-    record.assign({reinterpret_cast<const char*>(&block.number), sizeof block.number});
+    record.assign(block_record(block.number));
     record.save_first();
   }
-  spare_copies(settings_).write(block.number + (block.has_lost_record ? 0 : kLeadOfCopies));
+  spare_copies(settings_).write(
+      block_record(block.number + (block.has_lost_record ? 0 : kLeadOfCopies)));
 }
 
 }  // namespace farheap::runtime

@@ -25,12 +25,15 @@ class IdBlocks {
     std::uint64_t end = 0;
   };
   /// Unused IDs, whose record is saved before any later write. An owner that `has_taken` many gets
-  /// more. A block that another may have used, after an import or a loss, starts at a random place.
-  Range take(std::uint64_t has_taken, bool is_imported) const;
+  /// more. None is below `least`. A block that another may have used, after a loss, starts at a
+  /// random place.
+  Range take(std::uint64_t has_taken, std::uint64_t least) const;
+  /// The start of the first block that no owner has touched.
+  std::uint64_t end_of_taken() const;
   /// For an import, before its spare copies are cleared: they may know of later blocks.
   void adopt_copies() const;
-  /// For an import: leaves the blocks that follow to the export's original and its other copies.
-  void leap() const;
+  /// For an import, once they are.
+  void renew_copies() const { write_last(read_last()); }
 
  private:
   struct LastBlock {

@@ -181,7 +181,7 @@ std::optional<std::optional<std::string>> Mirrors::recover(const Space& space,
   return std::nullopt;
 }
 
-// No batch names the payment, so the next barrier settles it.
+// No batch names the payment, so it is a deposit.
 void Mirrors::pay(Space& space, std::string_view key,
                   FunctionRef<std::size_t(std::size_t)> new_size) const {
   if (!space.source().mirrors(key)) return;
@@ -193,8 +193,7 @@ void Mirrors::pay(Space& space, std::string_view key,
   for (const std::string& mirror_key : format_.keys_of({space.id(), key})) {
     const std::uint64_t hash = space_.hash(mirror_key);
     heap_.charge(space_, hash, cost);
-    heap_.table_deposits().add(heap_.shard_of(hash), cost);
-    heap_.expect_credit_back();
+    heap_.note_deposit(heap_.shard_of(hash), cost);
   }
 }
 

@@ -27,6 +27,8 @@ using namespace std::chrono_literals;
 // Threads that wait take in their own replies. This is for prefetches that no one waits for yet.
 constexpr Duration kReadPollPeriod = 500us;
 constexpr Duration kSettlingTime = 1s;
+// Deposits are weighed against the cost of a settling each time that they have grown by this much.
+constexpr std::uint64_t kDepositStepBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -50,6 +52,9 @@ OpenHeap::OpenHeap(std::shared_ptr<Engine> engine, std::string_view name,
                      at_once ? background.wake(*this) : background.keep_awake(*this);
                    }}) {
   session_->on_fenced([this](std::exception_ptr error) { fence(std::move(error)); });
+  session_->on_recall([this] {
+    if (standing_ == Standing::kOwned) settler_.request();
+  });
 }
 
 std::shared_ptr<client::HeapSession> OpenHeap::attach(const HeapOptions& options) {
@@ -93,7 +98,8 @@ void OpenHeap::close(Ending ending) {
   const auto spaces = spaces_.close();
   for (const auto& space : spaces) space->close();
   wait_until([&] {
-    return ended.ready() && fetcher_.is_drained() && !barrier_.is_running() && catalog_.is_idle();
+    return ended.ready() && fetcher_.is_drained() && settler_.is_idle() && !barrier_.is_running() &&
+           catalog_.is_idle();
   });
   for (const auto& space : spaces) space->detach();
   spaces_.leave_runtime();
@@ -175,6 +181,7 @@ void OpenHeap::for_each_resident(FunctionRef<void(const Entry&)> visit) {
 
 Job::Progress OpenHeap::step(Instant now) {
   Progress progress = outbox_.pump(now);
+  settle_if_deposits_are_large();
   bool waiting = barrier_.tick(now);
   if (fetcher_.reader().stand_in(now)) progress = Progress::kWorked;
   if (now >= next_read_poll_) {
@@ -206,25 +213,52 @@ void OpenHeap::charge(Space& space, std::uint64_t hash, std::uint64_t bytes) {
   const protocol::ShardIndex shard = shard_of(hash);
   const std::uint64_t deposit = space.paid_tables().due(shard);
   const PacedTime paced(space);
+  const std::uint64_t settled_before = settler_.finished();
   try {
     wait_for_credit(shard, bytes + deposit);
   } catch (const PoolFull&) {
-    // Unsaved frees, and blind puts over existing objects, give credit back once they are saved.
-    if (!may_regain_credit_.exchange(false)) throw;
+    // A refusal stands only if the heap had nothing to settle all the while.
+    const std::uint64_t settling = settler_.request();
+    if (settling == settled_before) throw;
     GuardedWait guarded;
-    barrier_.flush_unguarded(kSettlingTime, [&] { return guarded.must_end(); });
+    wait({.ready = [&] { return settler_.finished() >= settling || guarded.must_end(); },
+          .deadline = Clock::now() + kSettlingTime});
     wait_for_credit(shard, bytes + deposit);
   } catch (const Fenced&) {
     check_owned();
     throw;
   }
-  if (deposit != 0) note_deposit(space, shard, deposit);
+  if (deposit != 0) note_table_paid(space, shard, deposit);
 }
 
-void OpenHeap::note_deposit(Space& space, protocol::ShardIndex shard, std::uint64_t bytes) {
+void OpenHeap::note_table_paid(Space& space, protocol::ShardIndex shard, std::uint64_t bytes) {
   space.paid_tables().add(shard);
+  note_deposit(shard, bytes);
+}
+
+void OpenHeap::note_deposit(protocol::ShardIndex shard, std::uint64_t bytes) {
   table_deposits_.add(shard, bytes);
   expect_credit_back();
+  if (table_deposits_.total_bytes() >= kDepositStepBytes) engine_->background().keep_awake(*this);
+}
+
+void OpenHeap::settle_if_deposits_are_large() {
+  const std::uint64_t bytes = table_deposits_.total_bytes();
+  if (bytes < deposits_at_last_look_) deposits_at_last_look_ = 0;
+  if (bytes < deposits_at_last_look_ + kDepositStepBytes || standing_ != Standing::kOwned) return;
+  deposits_at_last_look_ = bytes;
+  if (bytes >= flushable_bytes()) settler_.request();
+}
+
+void OpenHeap::settle_credit() {
+  const auto wait_for = [this](FunctionRef<bool()> is_done) {
+    wait_until([&] { return outbox_.has_failed() || is_done(); });
+    return !outbox_.has_failed();
+  };
+  std::vector<std::uint64_t> deposits = table_deposits_.take();
+  barrier_.queue_unguarded(wait_for);
+  const Ticket ticket = outbox_.seal();
+  if (wait_for([&] { return outbox_.is_saved(ticket); })) session_->settle(std::move(deposits));
 }
 
 void OpenHeap::wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes) {

@@ -20,6 +20,7 @@
 #include "runtime/heap/fetcher.hpp"
 #include "runtime/heap/lost_shards.hpp"
 #include "runtime/heap/owning_stores.hpp"
+#include "runtime/heap/settler.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/heap/space_table.hpp"
 #include "runtime/heap/written_shards.hpp"
@@ -76,7 +77,7 @@ class OpenHeap final : public Job,
     const protocol::ShardIndex shard = shard_of(hash);
     const std::uint64_t deposit = space.paid_tables().due(shard);
     if (!session_->try_charge(shard, bytes + deposit)) return false;
-    if (deposit != 0) note_deposit(space, shard, deposit);
+    if (deposit != 0) note_table_paid(space, shard, deposit);
     return true;
   }
   /// Waits for credit. Throws `PoolFull`.
@@ -86,9 +87,9 @@ class OpenHeap final : public Job,
   }
 
   /// Notes a change that may free space in the pool once it is saved.
-  void expect_credit_back() {
-    if (!may_regain_credit_.load(std::memory_order_relaxed)) may_regain_credit_ = true;
-  }
+  void expect_credit_back() { settler_.expect_credit_back(); }
+  /// Notes a charge that no batch will name.
+  void note_deposit(protocol::ShardIndex shard, std::uint64_t bytes);
 
   /// Takes a short piece of background work, if the pressure calls for it. True if it did.
   bool help(Instant now, Helper helper);
@@ -134,13 +135,14 @@ class OpenHeap final : public Job,
   Fetcher& fetcher() { return fetcher_; }
   Outbox& outbox() { return outbox_; }
   Barrier& barrier() { return barrier_; }
-  TableDeposits& table_deposits() { return table_deposits_; }
   Catalog& catalog() { return catalog_; }
 
  private:
   enum class Standing : std::uint8_t { kOwned, kFenced, kClosed };
 
-  void note_deposit(Space& space, protocol::ShardIndex shard, std::uint64_t bytes);
+  void note_table_paid(Space& space, protocol::ShardIndex shard, std::uint64_t bytes);
+  void settle_credit();
+  void settle_if_deposits_are_large();
   void fence(std::exception_ptr error);
   void for_each_resident(FunctionRef<void(const Entry&)> visit);
   Progress step(Instant now) override;
@@ -176,11 +178,12 @@ class OpenHeap final : public Job,
   const std::uint32_t shard_count_;
   WrittenShards written_shards_{shard_count_};
   OwningStores owning_stores_;
-  std::atomic<bool> may_regain_credit_{false};
+  Settler settler_{engine_->background(), [this] { settle_credit(); }};
   TableDeposits table_deposits_{shard_count_};
   Outbox outbox_;
   Barrier barrier_{*this, engine_->store(), this, outbox_, engine_->background(), *this};
   alignas(kCacheLineBytes) Instant next_read_poll_;
+  std::uint64_t deposits_at_last_look_ = 0;
 
   SpaceTable spaces_{*this};
   Catalog catalog_{*this};

@@ -1,8 +1,6 @@
 #include "runtime/heap/spare_copies.hpp"
 
-#include <algorithm>
-
-#include "farheap/codec.hpp"
+#include "farheap/errors.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/unpaid_records.hpp"
 #include "runtime/write_back/key_in_shard.hpp"
@@ -18,42 +16,28 @@ SpareCopies::SpareCopies(OpenHeap& heap, std::string_view name, std::uint32_t mo
   }
 }
 
-void SpareCopies::prefetch() const {
+std::vector<std::string> SpareCopies::read_all() const {
   space_.prefetch(std::vector<std::string_view>(keys_.begin(), keys_.end()), Access::kOnce);
-}
-
-std::optional<std::uint64_t> SpareCopies::read(std::string_view key) const try {
-  const ReadPin pin = space_.read(key, Access::kOnce);
-  return pin ? std::optional(Stored<std::uint64_t>::load(pin.bytes())) : std::nullopt;
-} catch (const DataLost&) {
-  return std::nullopt;
-}
-
-std::optional<std::uint64_t> SpareCopies::read_largest() const {
-  prefetch();
-  std::optional<std::uint64_t> largest;
-  for (const std::string& key : keys_) largest = std::max(largest, read(key));
-  return largest;
-}
-
-std::optional<std::uint64_t> SpareCopies::read_largest_imported() const {
-  std::optional<std::uint64_t> largest;
-  for (ObjectScan scan = space_.unowned_handle().scan(); scan.next();) {
-    if (!scan.key().starts_with(name_)) continue;
-    largest = std::max(largest, std::optional(Stored<std::uint64_t>::load(scan.value())));
-  }
-  return largest;
-}
-
-bool SpareCopies::are_complete() const {
-  prefetch();
-  return std::ranges::all_of(keys_, [this](const auto& key) { return read(key).has_value(); });
-}
-
-void SpareCopies::write(std::uint64_t value) const {
+  std::vector<std::string> copies;
   for (const std::string& key : keys_) {
-    put_first_unpaid(space_, key, {reinterpret_cast<const char*>(&value), sizeof value});
+    try {
+      if (const ReadPin pin = space_.read(key, Access::kOnce)) copies.emplace_back(pin.bytes());
+    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+    }
   }
+  return copies;
+}
+
+std::vector<std::string> SpareCopies::read_imported() const {
+  std::vector<std::string> copies;
+  for (ObjectScan scan = space_.unowned_handle().scan(); scan.next();) {
+    if (scan.key().starts_with(name_)) copies.emplace_back(scan.value());
+  }
+  return copies;
+}
+
+void SpareCopies::write(std::string_view value) const {
+  for (const std::string& key : keys_) put_first_unpaid(space_, key, value);
 }
 
 }  // namespace farheap::runtime

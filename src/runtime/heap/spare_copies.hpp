@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,19 +20,16 @@ class SpareCopies {
 
   SpareCopies(OpenHeap& heap, std::string_view name, std::uint32_t most_copies);
 
-  /// The largest of those that exist and are not lost.
-  std::optional<std::uint64_t> read_largest() const;
+  /// Those that exist and are not lost.
+  std::vector<std::string> read_all() const;
   /// The same for those that an import has brought, whose keys suit another heap.
-  std::optional<std::uint64_t> read_largest_imported() const;
+  std::vector<std::string> read_imported() const;
   /// Whether each sound shard has its copy.
-  bool are_complete() const;
+  bool are_complete() const { return read_all().size() == keys_.size(); }
   /// Saves them before any later write. It spends no credit.
-  void write(std::uint64_t value) const;
+  void write(std::string_view value) const;
 
  private:
-  void prefetch() const;
-  std::optional<std::uint64_t> read(std::string_view key) const;
-
   Space& space_;
   std::string name_;
   /// They leave out the shards that were lost when this was made.

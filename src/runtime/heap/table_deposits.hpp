@@ -1,7 +1,8 @@
 // Prepays the tables that servers keep for each container in each shard. Thread-safe.
 //
 // The owner cannot know which tables exist, so a container's first allocation in a shard pays for
-// one. The next barrier settles that, since the servers' balances then show what it really cost.
+// one. The next barrier or settling ends that, since the servers' balances then show what it really
+// cost.
 #pragma once
 
 #include <atomic>
@@ -40,19 +41,21 @@ class TableDeposits {
 
   void add(protocol::ShardIndex shard, std::uint64_t bytes) {
     bytes_[shard] += bytes;
-    any_ = true;
+    total_bytes_ += bytes;
   }
+  /// It may briefly count some that have been taken.
+  std::uint64_t total_bytes() const { return total_bytes_; }
   /// By shard. Empty if there are none.
   std::vector<std::uint64_t> take() {
     std::vector<std::uint64_t> taken;
-    if (!any_.exchange(false)) return taken;
+    if (total_bytes_.exchange(0) == 0) return taken;
     for (auto& bytes : bytes_) taken.push_back(bytes.exchange(0));
     return taken;
   }
 
  private:
   std::vector<std::atomic<std::uint64_t>> bytes_;
-  std::atomic<bool> any_{false};
+  std::atomic<std::uint64_t> total_bytes_{0};
 };
 
 }  // namespace farheap::runtime

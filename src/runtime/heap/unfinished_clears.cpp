@@ -37,7 +37,7 @@ void UnfinishedClears::add(const ObjectSpace& handle, std::function<void()> fini
     } catch (...) {
       if (!space.is_open() || catalog.is_stopped()) return;
       catalog.pending_frees().note_failure(
-          {catalog.pointer_id(), space.id()},
+          {space.heap().id(), space.id()},
           "it is a container whose cleared entries cannot be read: " + what_is_thrown());
     }
     catalog.outlast_outages(give_up);

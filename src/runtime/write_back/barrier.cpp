@@ -101,11 +101,11 @@ void Barrier::await(const Round& round) {
   if (round.error) std::rethrow_exception(round.error);
 }
 
-void Barrier::flush_unguarded(Duration patience, FunctionRef<bool()> give_up) {
+void Barrier::flush_unguarded(Duration patience) {
   const Instant deadline = Clock::now() + patience;
   const auto wait_a_while = [&](FunctionRef<bool()> is_done) {
-    wait({.ready = [&] { return is_done() || give_up(); }, .deadline = deadline});
-    return !give_up() && Clock::now() < deadline;
+    wait({.ready = is_done, .deadline = deadline});
+    return Clock::now() < deadline;
   };
   queue_unguarded(wait_a_while);
   const Ticket ticket = outbox_.seal();

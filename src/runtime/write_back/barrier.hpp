@@ -59,7 +59,7 @@ class Barrier {
   /// caller's. `wait_for` does each wait, and returns false to give up.
   void queue_unguarded(FunctionRef<bool(FunctionRef<bool()> is_done)> wait_for);
   /// Waits a while for that to be done and saved.
-  void flush_unguarded(Duration patience, FunctionRef<bool()> give_up = [] { return false; });
+  void flush_unguarded(Duration patience);
   /// After a flush has timed out: saves the objects that no guard holds, though a container's
   /// attachment may be stuck. False if it is the pool that is stuck.
   bool try_save_objects_alone();

@@ -1,0 +1,27 @@
+# Unused credit gives a false `PoolFull`
+
+**Found by** independent, model-run tests of 0.4.0, in two forms.
+
+**How it shows.** A program appends 1.6 million short rows to a frame, or makes and drops small temporaries, and does not flush. It stores 7 MiB or
+nothing, and holds 800 MiB of credit. Another heap gets `PoolFull` in a pool that is 15% full. With four threads the program itself does.
+
+**Cause.** Some credit is spent beyond what a write will take: a deposit for a container's table in each shard, a payment for the growth of a
+header's mirrors, and the whole size of a blind put over an existing object. Only a barrier gave that back, and nothing started one. A recall
+emptied only the purses. After a refusal one thread flushed and tried again, while the others threw.
+
+**Options.**
+
+| Option | Verdict |
+|---|---|
+| Keep a container's deposit across a clear, and pay for mirrors only up to a high-water mark | Two patches, each with state of its own. Blind puts would still hold a budget's worth, which is 48 GB for the customer. Not built. |
+| A barrier at each 4 MiB of deposits | A program with a large dirty set and a loop of temporaries would flush without a pause. Not built. |
+| One background *settling*, with three triggers | Chosen |
+
+**Fix.** `Settler` saves whatever no write guard holds, and then settles the deposits. It runs when the heap is refused, when the leader recalls
+credit, and when deposits have grown past both 4 MiB and the heap's dirty bytes, so that it never costs more than it regains. Every refused caller
+waits for it, and a refusal stands only if nothing was settled meanwhile.
+
+**What remains.** A temporary's dirty objects are not saved by a settling, so its blind puts over its own evicted objects count twice until they
+are evicted in turn. The local budget bounds that.
+
+**Tests.** `UnusedCredit.*`. Three failed without the fix in both of two runs. The one with four threads failed in one of the two.

@@ -1,0 +1,69 @@
+// Credit that a heap has spent beyond what it stores comes back with no flush by the program.
+#include <thread>
+#include <vector>
+
+#include "farheap/dataframe.hpp"
+#include "faults/fault_test.hpp"
+
+namespace farheap::faults {
+namespace {
+
+using Numbers = HashMap<std::uint64_t, std::uint64_t>;
+using Kibibytes = HashMap<std::uint64_t, std::string>;
+
+class UnusedCredit : public FaultTest {
+ protected:
+  /// About 30 MiB of values fit.
+  void SetUp() override { start(3, 36 * kMiB); }
+
+  static Heap open_roomy(std::string_view name) {
+    return Heap::open(name, {.runtime = Runtime({.budget_bytes = 128 * kMiB})});
+  }
+  static void put_mebibytes(Kibibytes map, std::uint64_t count) {
+    for (std::uint64_t key = 0; key < count * 1024; ++key) map.put(key, std::string(1024, 'x'));
+  }
+  static void expect_room_for_another_heap() {
+    Heap other = open_roomy("other");
+    EXPECT_NO_THROW(put_mebibytes(other.root<Kibibytes>("map"), 14));
+  }
+  static void use_temporaries(Heap& heap, int count) {
+    while (count-- > 0) {
+      auto scratch = heap.temporary<Numbers>();
+      for (std::uint64_t key = 0; key < 100; ++key) scratch.put(key, key);
+    }
+  }
+};
+
+TEST_F(UnusedCredit, OfAppendedRowsIsLeftForOtherHeaps) {
+  Heap log = open_roomy("log");
+  auto rows = log.root<DataFrame>(
+      "events", Schema{{"id", ColumnType::kInt64}, {"what", ColumnType::kString}});
+  for (std::int64_t id = 0; id < 110'000; ++id) rows.append_row({id, "click"});
+  expect_room_for_another_heap();
+}
+
+TEST_F(UnusedCredit, OfTemporariesIsLeftForOtherHeaps) {
+  Heap service = open_roomy("service");
+  use_temporaries(service, 1500);
+  expect_room_for_another_heap();
+}
+
+TEST_F(UnusedCredit, OfTemporariesRefusesNoThreadOfTheirOwnHeap) {
+  Heap service = open_roomy("service");
+  std::vector<std::jthread> threads;
+  for (int thread = 0; thread < 4; ++thread) {
+    threads.emplace_back([&] { EXPECT_NO_THROW(use_temporaries(service, 1000)); });
+  }
+}
+
+TEST_F(UnusedCredit, OfBlindOverwritesIsRecalled) {
+  Heap table = open_roomy("table");
+  put_mebibytes(table.root<Kibibytes>("map"), 12);
+  table.close();
+  table = open_roomy("table");
+  put_mebibytes(table.root<Kibibytes>("map"), 12);
+  expect_room_for_another_heap();
+}
+
+}  // namespace
+}  // namespace farheap::faults
