@@ -7,6 +7,9 @@
 //   std::string      std::string_view       std::span<char>
 //   std::vector<E>   std::span<const E>     std::span<E>
 //   any other        const T& (a copy)      none: call `update` or `store`
+//
+// What a temporary guard gives lasts without it: a copy, or a view that takes over the pin.
+// detail/temporaries.hpp says what is refused where neither will do.
 #pragma once
 
 #include <concepts>
@@ -18,6 +21,8 @@
 
 #include "farheap/codec.hpp"
 #include "farheap/detail/owning_writes.hpp"
+#include "farheap/detail/pinned_view.hpp"
+#include "farheap/detail/temporaries.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/pin.hpp"
 
@@ -38,7 +43,7 @@ class ReadGuard {
 
   /// False when the object does not exist, and `*guard` then throws `UsageError`.
   explicit operator bool() const { return static_cast<bool>(pin_); }
-  const auto& operator*() const {
+  const auto& operator*() const& {
     if (!pin_) [[unlikely]]
       detail::throw_empty_handle();
     if constexpr (Flat<T>) {
@@ -47,7 +52,35 @@ class ReadGuard {
       return *view_;  // NOLINT(bugprone-unchecked-optional-access)
     }
   }
-  const auto* operator->() const { return std::addressof(**this); }
+  auto operator*() &&
+    requires Sequence<T>
+  {
+    const View view = **this;
+    return detail::PinnedView<View, ReadPin>(view, std::move(pin_));
+  }
+  detail::ConstCopy<T> operator*() && requires(!Sequence<T>) {
+    if constexpr (Flat<T>) {
+      return **this;
+    } else {
+      return std::move(const_cast<T&>(**this));  // NOLINT(*-const-cast): it is our own copy.
+    }
+  } const auto* operator-> () const& {
+    return std::addressof(**this);
+  }
+  auto operator->() const&& FARHEAP_LIFETIME_BOUND {
+    if constexpr (Sequence<T>) {
+      return detail::ViewArrow<View>{{**this}};
+    } else {
+      return std::addressof(**this);
+    }
+  }
+  FARHEAP_NOT_ON_A_TEMPORARY const T* operator->() const&&
+    requires detail::LoopMayDangleIn<T>;
+  /// A copy of one field. That of an array is a `std::array`.
+  template <class Field, class Class>
+  auto load(Field Class::* field) const {
+    return detail::copy_field((**this).*field);
+  }
 
   void reset() { pin_.reset(); }
 
@@ -83,7 +116,7 @@ class WriteGuard {
 
   /// False when the object does not exist. `assign` then creates it.
   explicit operator bool() const { return pin_.exists(); }
-  decltype(auto) operator*() {
+  decltype(auto) operator*() & {
     pin_.keep_old_value();
     const std::span<char> bytes = pin_.bytes();
     if constexpr (Flat<T>) {
@@ -95,11 +128,26 @@ class WriteGuard {
       return std::span(reinterpret_cast<Element*>(bytes.data()), bytes.size() / sizeof(Element));
     }
   }
-  T* operator->()
+  auto operator*() && {
+    decltype(auto) value = **this;
+    if constexpr (Flat<T>) {
+      return detail::NameTheGuardForAReference(value, std::move(pin_));
+    } else {
+      return detail::PinnedView(value, std::move(pin_));
+    }
+  }
+  T* operator->() &
     requires Flat<T>
   {
     return std::addressof(**this);
   }
+  T* operator->() && FARHEAP_LIFETIME_BOUND
+        requires Flat<T>
+  {
+    return std::addressof(**this);
+  }
+  FARHEAP_NOT_ON_A_TEMPORARY T* operator->() &&
+    requires Flat<T> && detail::LoopMayDangleIn<T>;
 
   /// These invalidate what `*guard` gave. If one throws, the object keeps its old value. They may
   /// wait for the pool, with the guard held.

@@ -82,8 +82,8 @@ class List {
   using difference_type = std::int64_t;
   using iterator = Iterator<true>;
   using const_iterator = Iterator<false>;
-  using reference = const detail::ElementRef<T, Place>;
-  using const_reference = T;
+  using reference = const detail::PickedRef<T, Place>;
+  using const_reference = detail::ConstCopy<T>;
   /// `const T&`, or a view for strings and vectors.
   using Value = typename Stored<T>::In;
 
@@ -104,9 +104,9 @@ class List {
 
   /// These throw `std::out_of_range` if the list is empty.
   reference front() { return reference(begin().place_, Side::kNext); }
-  T front() const { return Place::find(*nodes_, Side::kNext); }
+  const_reference front() const { return Place::find(*nodes_, Side::kNext); }
   reference back() { return reference((--end()).place_, Side::kPrevious); }
-  T back() const { return Place::find(*nodes_, Side::kPrevious); }
+  const_reference back() const { return Place::find(*nodes_, Side::kPrevious); }
 
   iterator begin() { return ++end(); }
   iterator end() { return iterator({nodes_.get()}); }
@@ -212,7 +212,7 @@ class List<T>::Iterator {
   using value_type = T;
   using difference_type = std::int64_t;
   using pointer = detail::ElementRef<T, Place>;
-  using reference = std::conditional_t<kMutable, const pointer, T>;
+  using reference = std::conditional_t<kMutable, const pointer, const_reference>;
   using GivesTemporaries = void;
 
   Iterator() = default;
@@ -223,7 +223,13 @@ class List<T>::Iterator {
     return Iterator<false>(place_);
   }
 
-  reference operator*() const { return pointer(place_); }
+  reference operator*() const {
+    if constexpr (kMutable) {
+      return reference(place_);
+    } else {
+      return place_.load();
+    }
+  }
   pointer operator->() const { return pointer(place_); }
   Iterator& operator++() { return step(Side::kNext); }
   Iterator& operator--() { return step(Side::kPrevious); }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "farheap/detail/owning_writes.hpp"
+#include "farheap/detail/temporaries.hpp"
 
 namespace farheap {
 namespace detail {
@@ -49,8 +50,11 @@ class Owned {
   explicit operator bool() const { return has_value(); }
   bool operator==(std::nullopt_t /*none*/) const { return !has_value(); }
 
-  T* operator->() { return std::addressof(*value_); }
-  const T* operator->() const { return std::addressof(*value_); }
+  T* operator->() & { return std::addressof(*value_); }
+  const T* operator->() const& { return std::addressof(*value_); }
+  T* operator->() && { return std::addressof(*value_); }
+  FARHEAP_NOT_ON_A_TEMPORARY T* operator->() &&
+    requires detail::LoopMayDangleIn<T>;
   T& operator*() & { return *value_; }
   const T& operator*() const& { return *value_; }
   T& value() & { return value_.value(); }

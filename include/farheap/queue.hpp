@@ -29,8 +29,10 @@ class Queue : public detail::Indexed<T> {
   typename detail::Indexed<T>::reference operator[](std::uint64_t index) {
     return this->reference_from_front(index);
   }
-  T operator[](std::uint64_t index) const { return at(index); }
-  T at(std::uint64_t index) const { return this->nth(detail::End::kFront, index); }
+  detail::ConstCopy<T> operator[](std::uint64_t index) const { return at(index); }
+  detail::ConstCopy<T> at(std::uint64_t index) const {
+    return this->nth(detail::End::kFront, index);
+  }
 
   void push_front(typename Stored<T>::In value) {
     detail::add_value<T>(this->space(), value,

@@ -25,7 +25,8 @@ class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
     if (!guard) detail::throw_no_object();
     return guard;
   }
-  /// Reads, with the object pinned until the end of the full expression.
+  /// Reads, with the object pinned until the end of the full expression. Before C++23 it does not
+  /// compile if `T` may hold a range: use `load(&T::field)`, or name a guard.
   ReadGuard<T> operator->() const { return read(); }
   auto write(Access access = Access::kNormal) const {
     return WriteGuard<T>([&] { return pin_existing(access); });
@@ -35,6 +36,11 @@ class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
     const ReadPin pin = self().pin(access);
     if (!pin) detail::throw_no_object();
     return Stored<T>::load(pin.bytes());
+  }
+  /// A copy of one field.
+  template <class Field, class Class>
+  auto load(Field Class::* field, Access access = Access::kNormal) const {
+    return read(access).load(field);
   }
   template <class Value = T>
   void store(const Value& value) const {

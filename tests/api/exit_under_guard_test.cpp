@@ -90,8 +90,10 @@ const VictimRole kExiting("exiting", [](Progress& /*progress*/, std::uint64_t pl
     case ExitPlace::kReadThroughGuard:
       if (auto guard = map.find_for_write(5); *guard == 5) exit_in_success();
       return;
-    case ExitPlace::kChangedGuard:
-      return change_and_exit(*map.find_for_write(5));
+    case ExitPlace::kChangedGuard: {
+      auto guard = map.find_for_write(5);
+      return change_and_exit(*guard);
+    }
     case ExitPlace::kAssignedGuard: {
       auto guard = map.find_for_write(5);
       guard.assign(-1);

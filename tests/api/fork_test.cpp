@@ -104,7 +104,9 @@ TEST_F(ForkTest, AChildHoldsNoneOfItsParentsSocketsOrResidentObjects) {
   const std::size_t sockets_before = count_sockets();
   const Ptr<std::uint64_t> pointer = heap().make<std::uint64_t>(7U);
   pointer.evict();
-  const volatile std::uint64_t* const resident = &*pointer.read();
+  auto guard = pointer.read();
+  const volatile std::uint64_t* const resident = &*guard;
+  guard.reset();
   ASSERT_GT(count_sockets(), sockets_before);
   EXPECT_EQ(run_in_child([&] { return count_sockets() <= sockets_before && *resident == 0; }), 0);
 }

@@ -146,8 +146,8 @@ TEST_F(PtrTest, StoredPointersWorkAfterReopening) {
   close_heap();
   EXPECT_THROW(head.load(), UsageError);
   std::uint64_t expected = kLinks;
-  for (Ptr<Link> at = heap().root<Ptr<Link>>("head").load(); at; at = at->next) {
-    ASSERT_EQ(at->number, expected--);
+  for (Ptr<Link> at = heap().root<Ptr<Link>>("head").load(); at; at = at.load(&Link::next)) {
+    ASSERT_EQ(at.load(&Link::number), expected--);
   }
   EXPECT_EQ(expected, 0U);
 }
@@ -158,8 +158,8 @@ TEST_F(PtrTest, EvictSavesAndDrops) {
   person.update([](Person& value) { ++value.number; });
   person.evict();
   EXPECT_FALSE(person.is_local());
-  EXPECT_EQ(person->number, 37U);
-  EXPECT_EQ(person->name, "Ada");
+  EXPECT_EQ(person.load(&Person::number), 37U);
+  EXPECT_EQ(person.load(&Person::name), "Ada");
   EXPECT_TRUE(person.is_local());
 
   person.free();

@@ -198,7 +198,7 @@ TEST_F(RootTypeTest, StepsRunInOrderEvenWhereNoLayoutTellsThemApart) {
     const auto to_noted = [](OrderV0 old) { return Noted{old.id, old.cents, "new"}; };
     migrate_root<OrderV0, OrderV0>(heap(), name, 1, to_mills);
     migrate_root<OrderV0, Noted>(heap(), name, 2, to_noted);
-    const std::int64_t cents = heap().root<Noted>(name)->cents;
+    const std::int64_t cents = heap().root<Noted>(name).load(&Noted::cents);
     close_heap();
     return cents;
   };

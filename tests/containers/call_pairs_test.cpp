@@ -166,8 +166,8 @@ class CallPairsTest : public SmallHeapTest {
         [](Model& model) { return std::ssize(model.elements); });
     add("const front", Kind::kRead, [this] { return std::as_const(*far_).front().number; }, front);
     add("const back", Kind::kRead, [this] { return std::as_const(*far_).back().number; }, back);
-    add("front", Kind::kRead, [this] { return far_->front()->number; }, front);
-    add("back", Kind::kRead, [this] { return far_->back()->number; }, back);
+    add("front", Kind::kRead, [this] { return far_->front().load(&T::number); }, front);
+    add("back", Kind::kRead, [this] { return far_->back().load(&T::number); }, back);
     if constexpr (!kList) {
       add(
           "at", Kind::kRead, [this] { return far_->at(1).number; },
@@ -209,7 +209,7 @@ class CallPairsTest : public SmallHeapTest {
 
   void add_element_writes() {
     add(
-        "assign", Kind::kWrite, [this] { *first_ = make(105); },
+        "assign", Kind::kWrite, [this] { (*first_).store(make(105)); },
         [](Model& model) { return std::min(model.exchange(model.first, 105), kDone); });
     add(
         "update", Kind::kWrite,

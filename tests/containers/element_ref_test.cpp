@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <string>
 #include <utility>
@@ -143,15 +144,56 @@ TEST_F(ElementRefTest, AssigningOneElementToAnotherFreesNothing) {
   EXPECT_THROW(slots[1] = blank, UsageError);
   others.push_back(Slot{make_unique<std::string>(heap(), "other")});
   EXPECT_THROW(others.back() = others.front(), UsageError);
-  slots[1] = slots[1];
-  slots[0] = slots[0];
+  EXPECT_THROW(slots[1] = slots.at(0), UsageError);
+  EXPECT_THROW(slots[1] = Slot{}, UsageError);
   ASSERT_TRUE(slots.at(1).order);
   EXPECT_EQ(slots.at(1).order.load(), "order");
 
   slots.rearrange([&] { std::sort(slots.begin(), slots.end(), owners_first); });
   const Ptr<std::string> order = slots.at(0).order.get();
   EXPECT_EQ(order.load(), "order");
-  slots[0] = slots.at(1);
+  slots[0].store(slots.at(1));
+  EXPECT_FALSE(order.exists());
+}
+
+TEST_F(ElementRefTest, AnAlgorithmWithABufferFreesNoOwnerAndLosesNoElement) {
+  struct Job {
+    int number = 0;
+    UniqueField<int> payload;
+  };
+  using Jobs = Vector<Job>;
+  const auto is_odd = [](const Job& job) { return job.number % 2 != 0; };
+  const auto odd_first = [&](const Job& a, const Job& b) { return is_odd(a) && !is_odd(b); };
+  const std::vector<std::function<void(Jobs&)>> algorithms{
+      [&](Jobs& jobs) { std::stable_partition(jobs.begin(), jobs.end(), is_odd); },
+      [&](Jobs& jobs) { std::stable_sort(jobs.begin(), jobs.end(), odd_first); },
+      [&](Jobs& jobs) { std::ranges::stable_sort(jobs, odd_first); },
+      [&](Jobs& jobs) {
+        std::inplace_merge(jobs.begin(), jobs.begin() + 1, jobs.end(), odd_first);
+      }};
+  for (const auto& algorithm : algorithms) {
+    for (int owner = 0; owner < 4; ++owner) {
+      auto jobs = heap().temporary<Jobs>();
+      for (const int number : {0, 1, 3, 2}) {
+        jobs.push_back(Job{number, number == owner ? make_unique<int>(heap(), 7) : nullptr});
+      }
+      const auto expect_order = [&](const std::vector<int>& expected) {
+        EXPECT_TRUE(std::ranges::equal(jobs, expected, {}, &Job::number));
+        EXPECT_EQ((*std::ranges::find(jobs, owner, &Job::number))->payload.load(), 7);
+      };
+      EXPECT_THROW(algorithm(jobs), UsageError);
+      expect_order({0, 1, 3, 2});
+      jobs.rearrange([&] { algorithm(jobs); });
+      expect_order({1, 3, 0, 2});
+    }
+  }
+}
+
+TEST_F(ElementRefTest, ARefusedAssignmentFreesWhatItsTemporaryOwns) {
+  auto slots = holding<Vector<Slot>>({Slot{}});
+  auto owner = make_unique<std::string>(heap(), "order");
+  const Ptr<std::string> order = owner.get();
+  EXPECT_THROW(slots[0] = Slot{std::move(owner)}, UsageError);
   EXPECT_FALSE(order.exists());
 }
 

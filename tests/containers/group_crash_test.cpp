@@ -121,7 +121,7 @@ const VictimRole kStamper("stamper", [](Progress& progress, std::uint64_t round)
       for (const std::uint64_t key : {0, 1})
         group.update(accounts, key, [](Account& each) { ++each.balance; });
     });
-    accounts.find_for_write(0)->stamp = stamp;
+    if (auto account = accounts.find_for_write(0)) account->stamp = stamp;
     accounts.ref(0).evict();
     progress.flushed = stamp;
     ++progress.started;
@@ -295,8 +295,8 @@ TEST_F(GroupCrashTest, RecoveryUndoesNoLaterWriteThatWasEvicted) {
     const std::uint64_t evicted =
         victim.kill_when([&](const Progress& now) { return now.started > 3 + round; }).flushed;
     const auto accounts = heap().root<Accounts>("accounts");
-    EXPECT_GE(accounts.find(0)->stamp, evicted);
-    EXPECT_EQ(accounts.find(0)->balance, accounts.find(1)->balance);
+    EXPECT_GE(accounts.find(0).load(&Account::stamp), evicted);
+    EXPECT_EQ(accounts.find(0).load(&Account::balance), accounts.find(1).load(&Account::balance));
   }
 }
 

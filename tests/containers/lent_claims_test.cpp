@@ -275,10 +275,14 @@ struct TwoHeaps {
     nested.store(UniqueField(make_unique<Job>(index, make_job(bodies))));
   }
   std::vector<std::function<void()>> ways_to_drop() {
-    return {[this] { map.erase(1); },           [this] { map.take(1); },
-            [this] { map.put(1, Job{}); },      [this] { *map.find_for_write(1) = {}; },
-            [this] { vector.pop_back(); },      [this] { vector.clear(); },
-            [this] { list.back() = Job{}; },    [this] { cache.erase(1); },
+    return {[this] { map.erase(1); },
+            [this] { map.take(1); },
+            [this] { map.put(1, Job{}); },
+            [this] { *map.find_for_write(1) = {}; },
+            [this] { vector.pop_back(); },
+            [this] { vector.clear(); },
+            [this] { list.back().store(Job{}); },
+            [this] { cache.erase(1); },
             [this] { nested.write()->reset(); }};
   }
   bool has_none_dangling() const {

@@ -177,8 +177,8 @@ TEST_F(OrderedMapTest, HasBoundsAndEnds) {
   EXPECT_EQ(map.range().front(), std::nullopt);
   EXPECT_FALSE(map.erase(1));
   for (const int key : {30, -10, 20}) map.put(key, std::to_string(key));
-  EXPECT_EQ(map.lower_bound(20)->first, 20);
-  EXPECT_EQ(map.upper_bound(20)->first, 30);
+  EXPECT_EQ((*map.lower_bound(20)).first, 20);
+  EXPECT_EQ((*map.upper_bound(20)).first, 30);
   EXPECT_TRUE(map.upper_bound(30) == map.end());
   EXPECT_THROW(*map.upper_bound(30), UsageError);
   EXPECT_EQ(map.range().through(19).back()->second, "-10");

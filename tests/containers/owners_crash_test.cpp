@@ -55,7 +55,10 @@ void play_moves(Progress& progress, std::uint64_t round) {
     });
     if (dice.one_in(3)) return waiting.push_back(std::move(moved));
     holders.update(to, [&](Holder& holder) {
-      if (dice.one_in(2)) return swap(holder.unique, holders.find_for_write(from)->unique);
+      if (dice.one_in(2)) {
+        auto other = holders.find_for_write(from);
+        return swap(holder.unique, other->unique);
+      }
       holder.unique.reset(std::move(moved));
       if (waiting.size() < 100) return;
       holder.unique.reset();
@@ -141,7 +144,7 @@ TEST_F(OwnersCrashTest, AFieldThatACrashDoubledCannotFreeTheOthersObject) {
     for (std::uint64_t key = round % 2; key < kHolders; key += 2) {
       const Ptr<std::uint64_t> object = holders.get(key).value_or(Holder{}).unique.get();
       if (!object) continue;
-      holders.find_for_write(key)->unique.reset();
+      if (auto holder = holders.find_for_write(key)) holder->unique.reset();
       if (--fields[object.id()] != 0) ++doubled;
       if (!object.exists()) ++freed;
     }

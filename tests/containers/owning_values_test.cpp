@@ -158,8 +158,8 @@ TEST_F(OwningValuesTest, ACopyThatIsChangedAndPutBackKeepsWhatItStillNames) {
   map.ref(1).store(changed(*map.get(1)));
   map.find_for_write(2).assign(changed(*map.get(2)));
   cache.put(0, changed(*cache.get(0)));
-  vector[0] = changed(vector[0]);
-  list.front() = changed(list.front());
+  vector[0].store(changed(vector[0]));
+  list.front().store(changed(list.front()));
   vector.write(1, std::array{changed(vector[1]), vector.at(2)});
   vector.update_chunks({3, 5}, [&](std::span<Note> run) { run[1] = changed(run[1]); });
   for (const Note& each : {*map.get(0), *map.get(1), *map.get(2), *cache.get(0), vector.at(0),
@@ -209,7 +209,7 @@ TEST_F(OwningValuesTest, SequencesFreeWhatTheyDrop) {
   map.clear(), cache.clear();
   vector.pop_back();
   vector.resize(10);
-  vector[0] = Note{};
+  vector[0].store(Note{});
   vector.append(std::array{note(1), note(2)});
   while (queue.size() > 2) queue.pop_front();
   EXPECT_EQ(list.remove_if([](const Note& each) { return each.number > 2; }), kNotes - 3U);
@@ -302,7 +302,7 @@ TEST_F(OwningValuesTest, AMigrationKeepsWhatItCarriesOverAndFreesTheRest) {
   for (const auto& [key, value] : heap().root<Titles>("map")) {
     EXPECT_EQ(value.text.load(), std::to_string(key));
   }
-  EXPECT_TRUE(is_whole(heap().root<Folder>("object")->notes[0]));
+  EXPECT_TRUE(is_whole(heap().root<Folder>("object").load(&Folder::notes)[0]));
   EXPECT_EQ(objects(), 103U);
   heap().remove_root("map");
   heap().remove_root("object");
@@ -374,7 +374,7 @@ TEST_F(OwningValuesTest, AnUpdateThatThrowsFreesWhatItMade) {
 TEST_F(OwningValuesTest, ValuesChangePlacesWithNothingFreed) {
   auto [map, vector, queue, list, cache] = fill_roots();
   const auto ascending = [](const Note& a, const Note& b) { return a.number < b.number; };
-  std::swap(*map.find_for_write(1), *map.find_for_write(2));
+  swap(*map.find_for_write(1), *map.find_for_write(2));
   std::reverse(vector.begin(), vector.end());
   std::reverse(list.begin(), list.end());
   swap(vector[0], vector[0]);

@@ -143,7 +143,7 @@ TEST_F(SequenceRaceTest, AWriteThatAPopOvertakesThrows) {
     const std::uint64_t expected = reference->value.load();
     std::future<void> write;
     const PauseAction overtake("sequence.popping",
-                               [&] { write = start([&] { reference = slot(3); }); });
+                               [&] { write = start([&] { reference.store(slot(3)); }); });
     const Owned<Slot> popped = pop(far);
     EXPECT_THROW(write.get(), std::out_of_range);
     EXPECT_EQ(popped->value.load(), expected);

@@ -49,7 +49,7 @@ TEST_F(VectorTest, SortsWhenLargerThanTheBudget) {
   EXPECT_TRUE(std::ranges::equal(std::as_const(trips), model, {}, &Trip::metres, &Trip::metres));
   EXPECT_EQ(std::ranges::lower_bound(trips, 500'000U, {}, &Trip::metres) - trips.begin(),
             std::ranges::lower_bound(model, 500'000U, {}, &Trip::metres) - model.begin());
-  EXPECT_EQ(trips[77]->metres, model[77].metres);
+  EXPECT_EQ(trips[77].load(&Trip::metres), model[77].metres);
 }
 
 TEST_F(VectorTest, ItsOwnSortHandlesAnyOrderAndRepeats) {

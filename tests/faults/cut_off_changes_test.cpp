@@ -50,7 +50,7 @@ TEST_F(CutOffChange, AListIsClearedWholeAndFreedLater) {
   list.clear();
   EXPECT_EQ(list.size(), 0U);
   EXPECT_TRUE(list.begin() == list.end());
-  EXPECT_THROW(*last = Field(), NotFound);
+  EXPECT_THROW((*last).store(Field()), NotFound);
   EXPECT_THROW(list.erase(last), NotFound);
   expect_all_freed();
   EXPECT_EQ(list.space().count(), 2U);
@@ -110,7 +110,7 @@ TEST_F(CutOffPop, OfAnotherHeapsObjectHoldsUpNoWriteOfALocalElement) {
   cut_off();
   std::jthread popper([&] { EXPECT_TRUE(fields.pop_back()); });
   std::this_thread::sleep_for(200ms);
-  auto writer = std::async(std::launch::async, [&] { fields[0] = Field(); });
+  auto writer = std::async(std::launch::async, [&] { fields[0].store(Field()); });
   EXPECT_EQ(writer.wait_for(10s), std::future_status::ready);
   stage().heal();
 }

@@ -22,6 +22,26 @@ struct Owning {
   std::vector<std::unique_ptr<int>> numbers;
 };
 
+struct Point {
+  int x, y;
+};
+struct Order {
+  int id;
+  std::vector<int> items;
+};
+struct Row {
+  struct {
+    int cells[4];
+  } inner;
+};
+class Opaque {
+ public:
+  const auto& cells() const { return cells_; }
+
+ private:
+  int cells_[4];
+};
+
 void use(farheap::Heap& heap) {
 #if defined(MAP_KEY)
   heap.root<farheap::HashMap<Named, int>>("a");
@@ -65,6 +85,26 @@ void use(farheap::Heap& heap) {
   auto view = std::views::iota(0, 3) | std::views::transform([&](int i) { return numbers[i]; });
   auto largest = *view.begin();
   largest = view[1];
+#elif defined(LOOP_IN_POINTER)
+  for (int item : farheap::Ptr<Order>()->items) (void)item;
+#elif defined(LOOP_IN_FLAT_POINTER)
+  for (int cell : farheap::UniquePtr<Row>()->inner.cells) (void)cell;
+#elif defined(LOOP_IN_OPAQUE_POINTER)
+  for (int cell : farheap::Ptr<Opaque>()->cells()) (void)cell;
+#elif defined(LOOP_IN_WRITE_GUARD)
+  for (int& cell : farheap::Ptr<Row>().write()->inner.cells) cell = 0;
+#elif defined(LOOP_IN_ELEMENT)
+  for (int item : heap.temporary<farheap::Vector<Order>>()[0]->items) (void)item;
+#elif defined(LOOP_IN_DEREFERENCED_ELEMENT)
+  for (int item : (*heap.temporary<farheap::List<Order>>().front()).items) (void)item;
+#elif defined(LOOP_IN_ITERATOR)
+  for (int item : heap.temporary<farheap::List<Order>>().cbegin()->items) (void)item;
+#elif defined(LOOP_IN_MAP_ITERATOR)
+  for (int item : heap.temporary<farheap::HashMap<int, Order>>().begin()->second.items) (void)item;
+#elif defined(LOOP_IN_POPPED)
+  for (int item : farheap::Owned<Order>()->items) (void)item;
+#elif defined(REFERENCE_FROM_WRITE_GUARD)
+  auto& point = *farheap::Ptr<Point>().write();
 #elif defined(NESTED)
   heap.root<farheap::HashMap<int, std::optional<Owning>>>("a");
 #endif

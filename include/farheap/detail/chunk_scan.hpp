@@ -101,7 +101,8 @@ class ChunkScan {
         access_(access),
         buffer_(chunk_buffer<T>(positions)) {}
 
-  iterator begin() { return iterator(*this); }
+  /// The iterator points into the scan, which must therefore have a name.
+  iterator begin() & { return iterator(*this); }
   std::default_sentinel_t end() const { return {}; }
 
  private:

@@ -1,7 +1,6 @@
 // What `operator[]` and a mutable iterator give: a stand-in for `T&` that holds no pin.
 #pragma once
 
-#include <algorithm>
 #include <atomic>
 #include <compare>
 #include <concepts>
@@ -10,10 +9,10 @@
 #include <string_view>
 #include <type_traits>
 #include <utility>
-#include <vector>
 
 #include "farheap/detail/lent_copies.hpp"
 #include "farheap/detail/owning_writes.hpp"
+#include "farheap/detail/temporaries.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::detail {
@@ -48,6 +47,9 @@ concept ClassOrderedWith =
                        "at(), or std::as_const(container)")]] void
 refuse_copy() noexcept;
 
+template <class T>
+concept ArrayOrCollection = kFormOf<T> == Form::kArray || kFormOf<T> == Form::kCollection;
+
 struct ElementRefBase {};
 
 template <class U>
@@ -62,6 +64,8 @@ concept NotElementRef = !std::derived_from<U, ElementRefBase>;
 template <class T, class Place>
 class ElementRef : public ElementRefBase {
  public:
+  using Base = ElementRef;
+
   explicit ElementRef(Place place) : place_(place) {}
   /// For an element that was asked for by its distance from an end. Another thread may remove it
   /// before the caller's expression has read it, and the temporary then reads its successor there.
@@ -81,10 +85,25 @@ class ElementRef : public ElementRefBase {
     if (moved_ && !is_written_) return copy_of<T>(moved_->value);
     return asked_ ? place_.load_or_find(*asked_) : place_.load();
   }
+  /// A copy of one field. That of an array is a `std::array`.
+  template <class Field, class Class>
+  auto load(Field Class::* field) const& {
+    return copy_field(load().*field);
+  }
+  template <class Field, class Class>
+  auto load(Field Class::* field) const&& {
+    return copy_field(std::move(*this).load().*field);
+  }
+  /// It frees what the old value owned, unless the new one keeps it.
   void store(const T& value) const {
-    require_not_moved_out();
     place_.store(value);
     note_write();
+  }
+  /// If a temporary is not stored, this frees what it owns.
+  void store(T&& value) const
+    requires HoldsClaims<T>
+  {
+    store(*Expiring(value));
   }
   /// Calls `change(T&)` atomically, and returns its result. `change` must not use the container.
   template <class Change>
@@ -107,36 +126,38 @@ class ElementRef : public ElementRefBase {
   operator T() const&& { return std::move(*this).load(); }
   /// These read a copy, which lasts as long as this reference. They make projections work.
   const T& operator*() const& { return is_replaced() ? moved_->value : copies_.lend_from(place_); }
-  const T& operator*() const&& { return copies_.lend(std::move(*this).load()); }
-  const T* operator->() const& { return std::addressof(**this); }
-  const T* operator->() const&&
-#if __has_cpp_attribute(clang::lifetimebound)
-      [[clang::lifetimebound]]
-#endif
-  {
-    return std::addressof(*std::move(*this));
+  const T& operator*() const&& FARHEAP_LIFETIME_BOUND {
+    return copies_.lend(std::move(*this).load());
   }
+  /// A string or container comes by value, so that a loop keeps it.
+  ConstCopy<T> operator*() const&&
+    requires ArrayOrCollection<T>
+  {
+    return std::move(*this).load();
+  }
+  const T* operator->() const& { return std::addressof(**this); }
+  const T* operator->() const&& FARHEAP_LIFETIME_BOUND {
+    return std::addressof(copies_.lend(std::move(*this).load()));
+  }
+  FARHEAP_NOT_ON_A_TEMPORARY const T* operator->() const&&
+    requires LoopMayDangleIn<T>;
 
   // Ranges need a stand-in to be assignable when it is const.
   // NOLINTBEGIN(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
   const ElementRef& operator=(const T& value) const& {
+    require_assignable();
     store(value);
     return *this;
   }
   const ElementRef& operator=(T&& value) const&
     requires HoldsClaims<T>
   {
-    store(*Expiring(value));
-    return *this;
+    return *this = *Expiring(value);
   }
-  const ElementRef& operator=(const ElementRef& other) const& {
-    store_element(other.load());
-    return *this;
-  }
+  const ElementRef& operator=(const ElementRef& other) const& { return *this = other.load(); }
   // NOLINTNEXTLINE(*-noexcept-move-*,bugprone-exception-escape): it may fetch.
   const ElementRef& operator=(const ElementRef&& other) const& {
-    store_element(std::move(other).load());
-    return *this;
+    return *this = std::move(other).load();
   }
   // NOLINTEND(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
   // NOLINTBEGIN(performance-unnecessary-value-param): a forwarding reference takes no bit-field.
@@ -299,39 +320,16 @@ class ElementRef : public ElementRefBase {
       return update_by(std::forward<U>(operand).load(), change);
     }
   }
-  // The move took no claims, so a write would free what the moved value points to.
-  void require_not_moved_out() const {
-    if constexpr (HoldsClaims<T>) {
-      if (moved_to_ && !place_.is_rearranging()) {
-        throw UsageError(
-            "an element with owning fields cannot be moved out, as std::exchange does. Use swap");
-      }
-    }
-  }
-  // An algorithm that shifts elements holds a copy of the one that it overwrites, to store later.
-  void store_element(const T& value) const {
+  // An algorithm that assigns may hold a copy of the owner that it overwrites, to store later.
+  void require_assignable() const {
     if constexpr (HoldsClaims<T>) {
       if (!place_.is_rearranging()) {
-        require_not_moved_out();
-        place_.update([&](T& stored) {
-          if (!std::ranges::includes(sorted_owned_ids(value), sorted_owned_ids(stored))) {
-            throw UsageError(
-                "assigning one element to another would free what that owns; move elements with "
-                "swap, sort() or inside rearrange(), or overwrite one with `v[i] = v.at(j)`");
-          }
-          stored = copy_of<T>(value);
-        });
-        return note_write();
+        throw UsageError(
+            "`=` on an element with owning fields could free an object that is only being moved. "
+            "Overwrite it with store() or update(), and move elements with swap, sort() or inside "
+            "rearrange()");
       }
     }
-    store(value);
-  }
-  static std::vector<ObjectId> sorted_owned_ids(const T& value) {
-    std::vector<ObjectId> ids;
-    for_each_owning_field(value,
-                          [&](const AnyOwningField& field) { ids.push_back(field.claim.id); });
-    std::ranges::sort(ids);
-    return ids;
   }
   void note_write() const {
     if (moved_) is_written_ = true;
@@ -373,6 +371,24 @@ class ElementRef : public ElementRefBase {
   mutable std::atomic<bool> is_written_{false};
 };
 
+/// Projections need `*` on the temporary that an iterator gives. On any other it can be refused.
+template <class T, class Place>
+class GuardedRef : public ElementRef<T, Place> {
+ public:
+  using Base = ElementRef<T, Place>;
+  using Base::Base;
+  using Base::operator=;
+  GuardedRef(const Base& other) : Base(other) {}  // NOLINT(google-explicit-constructor)
+
+  const T& operator*() const& { return Base::operator*(); }
+  FARHEAP_NOT_ON_A_TEMPORARY const T& operator*() const&&;
+};
+
+/// What `[]`, `front` and `back` give.
+template <class T, class Place>
+using PickedRef = std::conditional_t<LoopMayDangleIn<T> && !ArrayOrCollection<T>,
+                                     GuardedRef<T, Place>, ElementRef<T, Place>>;
+
 }  // namespace farheap::detail
 
 // NOLINTBEGIN(cert-dcl58-cpp,*-noexcept-swap,bugprone-exception-escape)
@@ -382,7 +398,9 @@ namespace std {
 template <class Ref>
   requires is_const_v<Ref> && derived_from<Ref, farheap::detail::ElementRefBase>
 void swap(Ref& a, Ref& b) {
-  swap(a, b);  // The stand-in's own, which is no template and so is preferred.
+  const typename Ref::Base& first = a;
+  const typename Ref::Base& second = b;
+  swap(first, second);  // The stand-in's own, which is no template and so is preferred.
 }
 
 }  // namespace std

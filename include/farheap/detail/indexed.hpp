@@ -43,8 +43,8 @@ class Indexed {
   using difference_type = std::int64_t;
   using iterator = SequenceIterator<T, true>;
   using const_iterator = SequenceIterator<T, false>;
-  using reference = typename iterator::reference;
-  using const_reference = T;
+  using reference = const PickedRef<T, SequencePlace<T>>;
+  using const_reference = ConstCopy<T>;
   /// `const T&`, or a view for strings and vectors.
   using Value = typename Stored<T>::In;
 
@@ -52,15 +52,15 @@ class Indexed {
   bool empty() const { return size() == 0; }
 
   reference operator[](size_type index) { return reference(place(index)); }
-  T operator[](size_type index) const { return at(index); }
-  T at(size_type index) const { return place(index).load(); }
+  const_reference operator[](size_type index) const { return at(index); }
+  const_reference at(size_type index) const { return place(index).load(); }
   reference front() { return reference_from_front(0); }
-  T front() const { return nth(End::kFront, 0); }
+  const_reference front() const { return nth(End::kFront, 0); }
   reference back() {
     const ItemRange all = sequence_->positions();
     return reference({sequence_.get(), all.empty() ? all.end : all.end - 1}, {End::kBack, 0});
   }
-  T back() const { return nth(End::kBack, 0); }
+  const_reference back() const { return nth(End::kBack, 0); }
 
   iterator begin() { return iterator({sequence_.get(), sequence_->begin()}); }
   iterator end() { return iterator({sequence_.get(), sequence_->end()}); }

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "farheap/codec.hpp"
+#include "farheap/detail/temporaries.hpp"
 #include "farheap/key_batch.hpp"
 
 namespace farheap::detail {
@@ -105,11 +106,19 @@ class EntryIterator {
     ++*this;
   }
 
-  reference operator*() const {
+  reference operator*() const& {
     if (!entry_) throw_empty_handle();
     return *entry_;
   }
-  pointer operator->() const { return std::addressof(**this); }
+  ConstCopy<value_type> operator*() const&&
+    requires std::is_copy_constructible_v<value_type>
+  {
+    return **this;
+  }
+  pointer operator->() const& { return std::addressof(**this); }
+  pointer operator->() const&& FARHEAP_LIFETIME_BOUND { return std::addressof(**this); }
+  FARHEAP_NOT_ON_A_TEMPORARY pointer operator->() const&&
+    requires LoopMayDangleIn<value_type>;
   EntryIterator& operator++() {
     if (!cursor_) throw_empty_handle();
     if (cursor_->next()) {

@@ -112,7 +112,8 @@ class SequenceIterator {
   using iterator_category = std::random_access_iterator_tag;
   using value_type = T;
   using difference_type = std::int64_t;
-  using reference = std::conditional_t<kMutable, const ElementRef<T, SequencePlace<T>>, T>;
+  using reference =
+      std::conditional_t<kMutable, const ElementRef<T, SequencePlace<T>>, ConstCopy<T>>;
   using pointer = ElementRef<T, SequencePlace<T>>;
   using GivesTemporaries = void;
 

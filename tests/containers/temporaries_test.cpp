@@ -1,0 +1,169 @@
+// What a temporary guard, stand-in or iterator gives outlasts it, and a copy takes no assignment.
+#include <gmock/gmock.h>
+
+#include <array>
+#include <chrono>
+#include <numeric>
+#include <string>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "farheap/hash_map.hpp"
+#include "farheap/list.hpp"
+#include "farheap/ordered_map.hpp"
+#include "farheap/queue.hpp"
+#include "farheap/unique_ptr.hpp"
+#include "farheap/vector.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::testing::temporaries {
+namespace {
+
+using ::testing::Each;
+using ::testing::ElementsAre;
+
+using Numbers = std::vector<int>;
+using Cells = std::array<int, 100>;
+
+struct Order {
+  int cents = 0;
+  Numbers items;
+  int grid[2][2]{};  // NOLINT(*-avoid-c-arrays)
+};
+
+struct Plain {
+  int cents = 0;
+  Ptr<Order> order;
+  UniqueField<Order> owned;
+  std::chrono::system_clock::time_point made;
+};
+
+class TemporariesTest : public SmallHeapTest {
+ protected:
+  const Numbers sevens_ = Numbers(100, 7);
+};
+
+template <class Range>
+constexpr bool kIsKeptByALoop = !std::is_reference_v<Range>;
+
+TEST_F(TemporariesTest, ALoopOverAGuardsViewKeepsThePin) {
+  auto links = heap().temporary<HashMap<int, Numbers>>();
+  constexpr int kKeys = 100;
+  const Numbers zeroes(50'000, 0);
+  links.put(0, sevens_);
+  Numbers seen;
+  for (const int next : *links.find(0)) {
+    // Together these are more than the budget, so they take the place of all that is not pinned.
+    for (int key = 1; seen.empty() && key < kKeys; ++key) links.put(key, zeroes);
+    seen.push_back(next);
+  }
+  EXPECT_EQ(seen, sevens_);
+}
+
+TEST_F(TemporariesTest, ALoopOverAWriteGuardsValueKeepsTheGuard) {
+  const auto fill = [&](auto pointer) {
+    for (int& cell : *pointer.write()) {
+      EXPECT_THROW(heap().flush(), UsageError);
+      cell = 1;
+    }
+    ++(*pointer.write())[0];
+    pointer.evict();
+    const auto cells = pointer.load();
+    EXPECT_EQ(std::accumulate(cells.begin(), cells.end(), 0), 101);
+  };
+  fill(heap().make<Numbers>(sevens_));
+  fill(heap().make<Cells>());
+}
+
+TEST_F(TemporariesTest, AWriteGuardsValueTakesOperators) {
+  const auto count = heap().make<int>(1);
+  *count.write() = 5;
+  *count.write() *= 3;
+  EXPECT_EQ((*count.write())++, 15);
+  EXPECT_EQ(*count.read(), 16);
+}
+
+TEST_F(TemporariesTest, ADereferenceGivesAValue) {
+  const auto order = heap().make<Order>(1, sevens_);
+  const auto cells = heap().make<Cells>();
+  auto lists = heap().temporary<Vector<Numbers>>();
+  auto sorted = heap().temporary<OrderedMap<int, Numbers>>();
+  lists.push_back(sevens_);
+  sorted.put(1, sevens_);
+  EXPECT_TRUE(kIsKeptByALoop<decltype(*order.read())>);
+  EXPECT_TRUE(kIsKeptByALoop<decltype(*cells.read())>);
+  EXPECT_TRUE(kIsKeptByALoop<decltype(*lists[0])>);
+  EXPECT_TRUE(kIsKeptByALoop<decltype(*sorted.begin())>);
+  EXPECT_EQ((*order.read()).items, sevens_);
+  EXPECT_THAT(*cells.read(), Each(0));
+  EXPECT_EQ(*lists[0], sevens_);
+  EXPECT_EQ((*sorted.lower_bound(1)).second, sevens_);
+}
+
+TEST_F(TemporariesTest, ASliceOfATemporaryIsACopy) {
+  const auto text = heap().make<std::string>("far memory");
+  const auto numbers = heap().make<Numbers>(Numbers{1, 2, 3});
+  const auto word = text->substr(4);
+  const auto tail = numbers->last(2);
+  const auto head = (*numbers.read()).first(2);
+  for (char& letter : *text.write()) letter = '-';
+  for (int& number : *numbers.write()) number = 0;
+  EXPECT_EQ(word, "memory");
+  EXPECT_THAT(tail, ElementsAre(2, 3));
+  EXPECT_THAT(head, ElementsAre(1, 2));
+}
+
+TEST_F(TemporariesTest, OneCallReadsAField) {
+  const Order order{5, sevens_, {{1, 2}, {3, 4}}};
+  const auto expect_fields = [&](const auto& source) {
+    EXPECT_EQ(source.load(&Order::cents), 5);
+    EXPECT_EQ(source.load(&Order::items), sevens_);
+    EXPECT_THAT(source.load(&Order::grid), ElementsAre(ElementsAre(1, 2), ElementsAre(3, 4)));
+  };
+  auto map = heap().temporary<HashMap<int, Order>>();
+  auto list = heap().temporary<List<Order>>();
+  map.put(1, order);
+  list.push_back(order);
+  expect_fields(make_unique<Order>(heap(), order));
+  expect_fields(map.ref(1));
+  expect_fields(map.find(1));
+  expect_fields(list.front());
+}
+
+TEST_F(TemporariesTest, AnArrowWorksWhereNoPartIsARange) {
+  const auto plain = heap().make<Plain>(5);
+  auto plains = heap().temporary<Vector<Plain>>();
+  auto names = heap().temporary<List<std::string>>();
+  plains.push_back(Plain{6});
+  names.push_back("Ada");
+  plain.write()->cents += 2;
+  EXPECT_EQ(plain->cents, 7);
+  EXPECT_EQ(plains[0]->cents, 6);
+  EXPECT_EQ(plains.begin()->cents, 6);
+  EXPECT_EQ(names.front()->size(), 3U);
+  EXPECT_EQ(heap().make<Cells>()->size(), 100U);
+}
+
+template <class Container>
+void expect_constant_copies() {
+  using T = typename Container::value_type;
+  const Container* const all = nullptr;
+  EXPECT_FALSE((std::is_assignable_v<decltype(all->front()), T>));
+  EXPECT_FALSE((std::is_assignable_v<decltype(all->back()), T>));
+  EXPECT_FALSE((std::is_assignable_v<decltype(*all->begin()), T>));
+  EXPECT_FALSE((std::is_assignable_v<decltype(*all->rbegin()), T>));
+  if constexpr (requires { all->at(0); }) {
+    EXPECT_FALSE((std::is_assignable_v<decltype((*all)[0]), T>));
+    EXPECT_FALSE((std::is_assignable_v<decltype(std::declval<Container&>().at(0)), T>));
+  }
+}
+
+TEST(ConstantElement, TakesNoAssignment) {
+  expect_constant_copies<Vector<std::string>>();
+  expect_constant_copies<Queue<Cells>>();
+  expect_constant_copies<List<Order>>();
+}
+
+}  // namespace
+}  // namespace farheap::testing::temporaries
