@@ -1,10 +1,10 @@
 # The short way in, on Debian 12. CMake does the real work: see docs/install.md.
 BUILD ?= build
 CORES := $(shell nproc)
-# A test may start a whole pool of polling processes, so each one gets four cores.
-TEST_JOBS ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
+# A test keeps one core busy on average. The last eighth of the cores is for bursts.
+TEST_JOBS ?= $(shell echo $$(( $(CORES) < 3 ? 2 : $(CORES) * 7 / 8 )))
 
-.PHONY: build demo test clean
+.PHONY: build demo build-tests test quick clean
 
 # Builds the library, and the programs into build/bin/.
 build:
@@ -18,11 +18,23 @@ demo:
 	$(MAKE) --no-print-directory build
 	$(BUILD)/bin/farheap-bench demo
 
-test:
+build-tests:
 	@scripts/install-packages build run test
 	cmake -S . -B $(BUILD) -DFARHEAP_BUILD_TESTS=ON $(CMAKE_FLAGS)
 	cmake --build $(BUILD) --parallel $(CORES)
-	ctest --test-dir $(BUILD) --parallel $(TEST_JOBS) --output-on-failure --no-tests=error
+
+test: build-tests
+	ctest --test-dir $(BUILD) --parallel $(TEST_JOBS) --output-on-failure --no-tests=error $(CTEST_FLAGS)
+
+# For daily work: a unity build through ccache, and the tests that match ONLY or else all but the
+# runs of farheap-bench and farheap-chaos.
+quick:
+	@scripts/install-packages quick
+	$(MAKE) --no-print-directory test BUILD=build-quick \
+	  CMAKE_FLAGS="-G Ninja -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
+	    -DCMAKE_UNITY_BUILD=ON -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS=-O1 \
+	    -DCMAKE_COMPILE_WARNING_AS_ERROR=ON" \
+	  CTEST_FLAGS="$(if $(ONLY),-R '$(ONLY)',-E '^(Bench|Chaos)\.')"
 
 clean:
 	rm -rf $(BUILD)

@@ -31,18 +31,30 @@ function(farheap_internal target)
   target_compile_options(${target} PRIVATE -Wall -Wextra -Wno-missing-field-initializers)
   # GCC 12 sees an overlap in "text" + std::string that is not there (GCC bug 105329).
   target_compile_options(${target} PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+  if(CMAKE_UNITY_BUILD)
+    # GCC takes an included source for a header, in which a private type would be a mistake.
+    target_compile_options(${target} PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
+  endif()
   # Clang 19 warns of a deprecated call inside libstdc++ 12's std::stable_sort.
   target_compile_options(${target} PRIVATE $<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
 endfunction()
 
 # Builds the current folder's sources into one GoogleTest program. Extra arguments are linked.
+# Tests with a higher COST start sooner. It is roughly the longest one's seconds under ASan.
 function(farheap_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 given "" COST "")
+  if(NOT given_COST)
+    set(given_COST 0)
+  endif()
   find_package(GTest REQUIRED)
   include(GoogleTest)
   farheap_sources(sources ${CMAKE_CURRENT_SOURCE_DIR})
   add_executable(${name} ${sources})
   farheap_internal(${name})
+  # As one unit, the largest folder of tests would take five minutes to compile.
+  set_target_properties(${name} PROPERTIES UNITY_BUILD_MODE BATCH UNITY_BUILD_BATCH_SIZE 11)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name} PRIVATE ${ARGN} farheap GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600)
+  target_link_libraries(${name} PRIVATE ${given_UNPARSED_ARGUMENTS} farheap GTest::gmock
+                                        GTest::gtest_main)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600 COST ${given_COST})
 endfunction()

@@ -1,9 +1,11 @@
 # Each file is one program that uses only the public API. CTest runs it on a pool of its own, and
 # expects the output in its "// Prints:" line, which is a regular expression.
+add_custom_target(examples)
 file(GLOB examples CONFIGURE_DEPENDS *.cpp)
 foreach(source ${examples})
   cmake_path(GET source STEM name)
   add_executable(example-${name} ${source})
+  add_dependencies(examples example-${name})
   target_link_libraries(example-${name} PRIVATE farheap::farheap)
   target_compile_options(example-${name} PRIVATE -Wall -Wextra -Wno-missing-field-initializers)
 

@@ -21,7 +21,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 FILES_IN_A_UNIT = 20
-CONFIG = Path(__file__).resolve().parent.parent / ".clang-tidy"
+CHECKOUT = Path(__file__).resolve().parent.parent
+CONFIG = CHECKOUT / ".clang-tidy"
 
 
 @dataclass
@@ -42,6 +43,11 @@ def plan_units(build: Path, pattern: str) -> list[Unit]:
         for (_, *flags), files in targets.items()
         for first in range(0, len(files), FILES_IN_A_UNIT)
     ]
+
+
+def likely_cost(unit: Unit) -> int:
+    """A file of tests or of a program expands far more templates than one of the library."""
+    return sum(1 if Path(file).is_relative_to(CHECKOUT / "src") else 3 for file in unit.files)
 
 
 def run(*command: str) -> subprocess.CompletedProcess[str]:
@@ -68,7 +74,7 @@ def check(unit: Unit) -> bool:
 
 
 def main(build: str, pattern: str = "") -> int:
-    units = sorted(plan_units(Path(build), pattern), key=lambda unit: -len(unit.files))
+    units = sorted(plan_units(Path(build), pattern), key=likely_cost, reverse=True)
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         clean = list(pool.map(check, units))
     print(f"clang-tidy checked {sum(len(unit.files) for unit in units)} files")

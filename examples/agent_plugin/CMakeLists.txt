@@ -5,3 +5,4 @@ target_include_directories(grep-agent
 
 add_executable(example-agent-plugin search.cpp)
 target_link_libraries(example-agent-plugin PRIVATE farheap::farheap)
+add_dependencies(examples grep-agent example-agent-plugin)

@@ -1,1 +1,1 @@
-farheap_test(api_test farheap_test_support farheap_bench)
+farheap_test(api_test COST 20 farheap_test_support farheap_bench)

@@ -1,10 +1,12 @@
 farheap_test(bench_test farheap_bench)
 
 # Runs a scenario at a small size. It fails on a wrong answer or an error, and never on speed.
-# Scenarios pin themselves to the first CPUs, so they take turns.
+# Scenarios pin themselves to the first CPUs that they may use, so CTest gives each its own.
+# They start first, because later four CPUs are seldom free at once.
 function(farheap_bench_test name)
   add_test(NAME Bench.${name} COMMAND farheap-bench ${ARGN})
-  set_tests_properties(Bench.${name} PROPERTIES TIMEOUT 600 RESOURCE_LOCK first_cpus)
+  set_tests_properties(Bench.${name} PROPERTIES TIMEOUT 600 PROCESSORS 4 PROCESSOR_AFFINITY ON
+                                                COST 100)
 endfunction()
 
 set(small --cap 32MiB --data 48MiB --cores 2)

@@ -62,3 +62,6 @@ foreach(container groups tree)
                    no-journal lose-leading-copy ${container} "torn_value|lost_save|dangling_pointer")
   set_tests_properties(Chaos.Catches.no-journal.${container} PROPERTIES TIMEOUT 600)
 endforeach()
+
+get_directory_property(runs TESTS)
+set_tests_properties(${runs} PROPERTIES COST 60)

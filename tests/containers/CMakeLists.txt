@@ -1,1 +1,1 @@
-farheap_test(containers_test farheap_test_support)
+farheap_test(containers_test COST 40 farheap_test_support)

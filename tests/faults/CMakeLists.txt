@@ -1,4 +1,4 @@
-farheap_test(fault_test farheap_chaos farheap_server farheap_test_support)
+farheap_test(fault_test COST 30 farheap_chaos farheap_server farheap_test_support)
 add_dependencies(fault_test fault_test_owner)
 if(FARHEAP_SANITIZE)
   target_compile_definitions(fault_test PRIVATE FARHEAP_SANITIZED)

@@ -1,7 +1,7 @@
 find_package(nlohmann_json REQUIRED)
 find_program(FARHEAP_PYTHON python3 PATHS /usr/bin NO_DEFAULT_PATH DOC "A Python that has pandas")
 
-farheap_test(frame_test farheap_test_support farheap_bench nlohmann_json::nlohmann_json)
+farheap_test(frame_test COST 15 farheap_test_support farheap_bench nlohmann_json::nlohmann_json)
 target_include_directories(frame_test PRIVATE ${PROJECT_SOURCE_DIR}/examples)
 add_dependencies(frame_test unruly-agents agent-with-helper grep-agent example-agent-plugin)
 target_compile_definitions(
