@@ -1,8 +1,9 @@
 // Untyped guards. A pin keeps one object resident and in place.
 //
-// Like a lock, a pin is released by the thread or task that took it, and before its heap closes.
-// Any number of read pins may share an object. A write pin excludes the pins of other threads and
-// tasks, but not its holder's own read pins.
+// Like a lock, a pin is released before its heap closes. Any thread may use or release it, but its
+// holder is the thread or task that took it. Any number of read pins may share an object, and they
+// keep other holders' write pins out. A write pin excludes all pins but its holder's read pins.
+// What a read pin shows never changes: its holder's writes go to another copy.
 #pragma once
 
 #include <atomic>
@@ -79,9 +80,9 @@ class ReadPin : detail::ReadPinState {
 };
 
 /// Holds a key exclusively, whether or not its object exists. The write ends with the pin.
-/// A change of size invalidates `bytes()`. If it throws, the object keeps its old value. It
-/// throws `UsageError` if the holder also has a read pin on the object. It may wait for the pool,
-/// and others who want the key then wait too. Changing an empty pin throws `UsageError`.
+/// A change of size invalidates `bytes()`. If it throws, the object keeps its old value. It may wait
+/// for the pool, and others who want the key then wait too. Changing an empty pin throws
+/// `UsageError`, and so does an erasure while the holder has a read pin on the object.
 class WritePin : detail::WritePinState {
  public:
   WritePin() = default;
@@ -102,6 +103,7 @@ class WritePin : detail::WritePinState {
     return bytes_;
   }
   /// Call it before a change that the program may cut short with `exit`, so that it can be undone.
+  /// Throws `BudgetExceeded` if the value is unsaved and there is no room to keep it.
   void keep_old_value() {
     if (kept_ != Kept::kAll) copy_old_value();
   }
@@ -131,7 +133,6 @@ class WritePin : detail::WritePinState {
   void copy_old_value();
   void begin_change();
   void mark_changed() noexcept;
-  void check_not_revoked() const;
   void release() noexcept;
   runtime::Space& open_space() const;
 };

@@ -1,14 +1,14 @@
 #include "containers/open_claims.hpp"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
-#include <atomic>
 #include <deque>
 #include <iterator>
 #include <memory>
 #include <ranges>
 #include <utility>
 
-#include "base/per_thread.hpp"
 #include "containers/owner_marks.hpp"
 #include "containers/ownership.hpp"
 #include "containers/shared_counts.hpp"
@@ -16,30 +16,39 @@
 #include "runtime/api/open_heaps.hpp"
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
+#include "runtime/tasks/abandoned_calls.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::containers {
-namespace {
 
-using runtime::Scheduler;
+/// It lives in the pin table of a thread or task.
+struct ClaimsOfHolder {
+  explicit ClaimsOfHolder(runtime::PinTable& table) : pins(table) {}
 
-struct ClaimsOfThread {
-  ClaimsOfThread() = default;
-  ClaimsOfThread(const ClaimsOfThread&) = delete;
-  ClaimsOfThread& operator=(const ClaimsOfThread&) = delete;
-  // A guard in a static object ends after its thread's objects, and still uses its own.
-  ~ClaimsOfThread() {
-    if (std::ranges::none_of(all, &OpenClaims::is_open)) return;
-    kept = std::make_unique<std::deque<OpenClaims>>(std::move(all)).release();
-  }
+  runtime::PinTable& pins;
+  /// Whose lock the holder took last, and still has. No one else uses this.
+  ClaimsOfHolder* stands_in_for = nullptr;
 
+  Mutex mutex;
+  std::atomic<const ClaimsOfHolder*> locked_by{nullptr};
+  /// They stay in place, and keep their buffers.
   std::deque<OpenClaims> all;
-  /// So that a leak checker can reach them.
-  static constinit inline std::atomic<const void*> kept{nullptr};
+  OpenClaims* open = nullptr;
+  absl::InlinedVector<OpenClaims*, 2> due;
 };
 
-// One for each of the thread's tasks that has any. They stay in place, and keep their buffers.
-std::deque<OpenClaims>& claims_of_thread() { return per_thread<ClaimsOfThread>().all; }
+namespace {
+
+ClaimsOfHolder& claims_of_caller() {
+  runtime::PinTable& pins = runtime::Scheduler::pins();
+  if (!pins.open_claims()) pins.open_claims() = std::make_shared<ClaimsOfHolder>(pins);
+  return *static_cast<ClaimsOfHolder*>(pins.open_claims().get());
+}
+
+ClaimsOfHolder& claims_in_use() {
+  ClaimsOfHolder& own = claims_of_caller();
+  return own.stands_in_for != nullptr ? *own.stands_in_for : own;
+}
 
 runtime::OpenHeap& heap_with_id(std::uint64_t heap) {
   return unwrap(detail::objects_of(heap)).heap();
@@ -64,36 +73,55 @@ std::vector<Item> take_of_heap(std::vector<Item>& items, std::uint64_t heap) {
 
 }  // namespace
 
-OpenClaims* OpenClaims::find() {
-  auto& all = claims_of_thread();
-  const auto found = std::ranges::find(all, &Scheduler::pins(), &OpenClaims::pins_);
-  return found == all.end() ? nullptr : &*found;
+OpenClaims::Locked::Locked(ClaimsOfHolder* holder, bool adds) : holder_(holder) {
+  if (holder == nullptr) return;
+  caller_ = &claims_of_caller();
+  owns_lock_ = holder->locked_by.load(std::memory_order_relaxed) != caller_;
+  if (owns_lock_) {
+    runtime::AbandonedCalls::lock(holder->mutex).release();
+    holder->locked_by.store(caller_, std::memory_order_relaxed);
+  }
+  stood_in_for_ = std::exchange(caller_->stands_in_for, holder);
+  if (holder->open == nullptr && adds) {
+    const auto spare = std::ranges::find_if(
+        holder->all, [](const OpenClaims& each) { return each.is_spare_.load(); });
+    holder->open = spare == holder->all.end() ? &holder->all.emplace_back(*holder) : &*spare;
+    holder->open->is_spare_.store(false, std::memory_order_relaxed);
+    holder->pins.expect_actions();
+  }
+  claims_ = holder->open;
 }
 
-OpenClaims& OpenClaims::find_or_add() {
-  if (OpenClaims* open = find()) return *open;
-  auto& all = claims_of_thread();
-  const auto spare = std::ranges::find_if(
-      all, [](const OpenClaims& each) { return each.pins_ == nullptr && !each.finishing_; });
-  OpenClaims& added = spare == all.end() ? all.emplace_back() : *spare;
-  added.pins_ = &Scheduler::pins();
-  return added;
+OpenClaims::Locked::~Locked() {
+  if (holder_ == nullptr) return;
+  caller_->stands_in_for = stood_in_for_;
+  if (!owns_lock_) return;
+  const auto due = std::exchange(holder_->due, {});
+  holder_->locked_by.store(nullptr, std::memory_order_relaxed);
+  holder_->mutex.unlock();
+  for (OpenClaims* claims : due) claims->finish();
 }
+
+OpenClaims::Locked OpenClaims::find() {
+  return {runtime::Scheduler::pins().open_claims() ? &claims_in_use() : nullptr, false};
+}
+
+OpenClaims::Locked OpenClaims::find_or_add() { return {&claims_in_use(), true}; }
 
 void OpenClaims::mark(ObjectId id, Change change) {
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
   const bool is_move = change != Change::kCount;
-  if (const OpenClaims* open = find();
+  if (const Locked open = find();
       !is_move && open && open->counted_.contains({id.heap, id.number}))
     return;
   change == Change::kMoveInPlace ? open_change_in_place(marks, id.number)
                                  : marks.open_change(id.number);
   if (is_move) marks.unsettled().open_move(id.number);
-  OpenClaims& open = find_or_add();
-  open.marked_.push_back({id, is_move});
-  if (!is_move) open.counted_.insert({id.heap, id.number});
-  open.has_moves_ |= is_move;
-  open.finish_unless_open();
+  const Locked open = find_or_add();
+  open->marked_.push_back({id, is_move});
+  if (!is_move) open->counted_.insert({id.heap, id.number});
+  open->has_moves_ |= is_move;
+  open->finish_unless_open();
 }
 
 bool OpenClaims::try_add_extra_owner(const detail::Claim& claim) noexcept try {
@@ -135,8 +163,8 @@ void OpenClaims::save_to_move(ObjectId id) {
 }
 
 bool OpenClaims::defer_if_moving(const detail::Claim& claim) {
-  OpenClaims* const open = find();
-  if (open == nullptr || !open->has_moves_) return false;
+  const Locked open = find();
+  if (!open || !open->has_moves_) return false;
   open->release_later(claim);
   return true;
 }
@@ -151,9 +179,13 @@ bool OpenClaims::cancel_release(const detail::Claim& claim) {
 
 void OpenClaims::finish_unless_open() noexcept {
   if (!values_.empty() || waits_for_pins_) return;
-  if (pins_->write_pins() == 0) return finish();
+  if (holder_.pins.write_pins() == 0) {
+    holder_.due.push_back(std::exchange(holder_.open, nullptr));
+    return holder_.pins.stop_expecting_actions();
+  }
   waits_for_pins_ = true;
-  pins_->after_writes([this] {
+  holder_.pins.after_writes([this] {
+    const Locked locked(*this);
     waits_for_pins_ = false;
     finish_unless_open();
   });
@@ -162,8 +194,6 @@ void OpenClaims::finish_unless_open() noexcept {
 // The frees take write pins of their own, and so start another of these.
 void OpenClaims::finish() noexcept {
   const runtime::ErrorsUnheard by_the_caller;
-  pins_ = nullptr;
-  finishing_ = true;
   has_moves_ = false;
   counted_.clear();
   for (const detail::Claim& claim : doubled_) {
@@ -186,7 +216,7 @@ void OpenClaims::finish() noexcept {
   saved_to_move_.clear();
   doubled_.clear();
   releases_.clear();
-  finishing_ = false;
+  is_spare_.store(true, std::memory_order_release);
 }
 
 std::vector<BackgroundFlush::Result> OpenClaims::flush_holders_outside(std::uint64_t heap) {

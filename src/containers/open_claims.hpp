@@ -6,10 +6,13 @@
 //
 // A heap's barriers order only its own writes. So if a value is in another heap than its object,
 // that waits too until the value's heap has been flushed.
+//
+// Another thread may end one of the task's write guards, so all of this is used under a lock.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
 
+#include <atomic>
 #include <set>
 #include <utility>
 #include <vector>
@@ -21,6 +24,7 @@
 namespace farheap::containers {
 
 class OpenValue;
+struct ClaimsOfHolder;
 
 /// Claims with equal keys can stand in for each other. A unique field cannot take a shared claim,
 /// since its end would free the object whatever the count.
@@ -30,12 +34,38 @@ inline std::pair<ObjectId, bool> claim_key(const detail::Claim& claim) {
 
 class OpenClaims {
  public:
-  /// The caller's, or null if it has none.
-  static OpenClaims* find();
+  /// Points to a holder's open claims, if it has any, and locks them. These may nest. Meanwhile the
+  /// caller stands in for that holder, so `find` gives the same.
+  class Locked {
+   public:
+    explicit Locked(OpenClaims& claims) : Locked(&claims.holder_, false) {}
+    Locked(const Locked&) = delete;
+    Locked& operator=(const Locked&) = delete;
+    ~Locked();
+
+    explicit operator bool() const { return claims_ != nullptr; }
+    OpenClaims& operator*() const { return *claims_; }
+    OpenClaims* operator->() const { return claims_; }
+
+   private:
+    friend class OpenClaims;
+    Locked(ClaimsOfHolder* holder, bool adds);
+
+    ClaimsOfHolder* holder_;
+    ClaimsOfHolder* caller_ = nullptr;
+    ClaimsOfHolder* stood_in_for_ = nullptr;
+    OpenClaims* claims_ = nullptr;
+    bool owns_lock_ = false;
+  };
+
+  explicit OpenClaims(ClaimsOfHolder& holder) : holder_(holder) {}
+
+  /// The caller's, if it has any.
+  static Locked find();
   /// Call `finish_unless_open` after using it.
-  static OpenClaims& find_or_add();
+  static Locked find_or_add();
+  /// What is due is done when the lock is released.
   void finish_unless_open() noexcept;
-  bool is_open() const { return pins_ != nullptr; }
 
   enum class Change : std::uint8_t {
     kCount,
@@ -96,9 +126,9 @@ class OpenClaims {
   void leave_until_holders_are_saved(std::uint64_t heap) noexcept;
   std::vector<BackgroundFlush::Result> flush_holders_outside(std::uint64_t heap);
 
-  /// Null while this is spare or finishing.
-  runtime::PinTable* pins_ = nullptr;
-  bool finishing_ = false;
+  ClaimsOfHolder& holder_;
+  /// It is neither open nor finishing.
+  std::atomic<bool> is_spare_{true};
   bool waits_for_pins_ = false;
   bool has_moves_ = false;
   std::vector<OpenValue*> values_;

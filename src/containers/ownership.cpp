@@ -34,11 +34,11 @@ void release_foreign(const ObjectSpace& holder, std::uint64_t heap, std::vector<
       std::span(claims).subspan(first),
       [&](const Claim& claim) { return runtime::is_same_heap(claim.id.heap, heap); });
   if (foreign.empty()) return;
-  OpenClaims& open = OpenClaims::find_or_add();
-  open.note_holder(unwrap(holder).heap());
-  for (const Claim& claim : foreign) open.release_later(claim);
+  const auto open = OpenClaims::find_or_add();
+  open->note_holder(unwrap(holder).heap());
+  for (const Claim& claim : foreign) open->release_later(claim);
   claims.resize(claims.size() - foreign.size());
-  open.finish_unless_open();
+  open->finish_unless_open();
 }
 
 // It runs the program's `Codec`, and those who free in the background need a cause to report.
@@ -77,9 +77,9 @@ runtime::OpenHeap& heap_of(const Claim& claim) { return unwrap(objects_of(claim.
 // pointer to its object.
 bool try_end_after_writes(const Claim& claim) {
   if (runtime::Scheduler::pins().write_pins() == 0) return false;
-  OpenClaims& open = OpenClaims::find_or_add();
-  open.release_later(claim);
-  open.finish_unless_open();
+  const auto open = OpenClaims::find_or_add();
+  open->release_later(claim);
+  open->finish_unless_open();
   return true;
 }
 
@@ -265,19 +265,19 @@ void free_with_owned(ObjectId id, ListClaims list_held) {
 
 void start_move(ObjectId id) {
   OpenClaims::mark(id, OpenClaims::Change::kMove);
-  OpenClaims* const open = OpenClaims::find();
-  if (open != nullptr && open->must_save_to_move(id)) open->save_for_other_heaps(id);
+  const auto open = OpenClaims::find();
+  if (open && open->must_save_to_move(id)) open->save_for_other_heaps(id);
 }
 
 bool can_start_move_at_once(ObjectId id) {
-  const OpenClaims* const open = OpenClaims::find();
-  if (open != nullptr && open->must_save_to_move(id)) return false;
+  const auto open = OpenClaims::find();
+  if (open && open->must_save_to_move(id)) return false;
   return OwnerMarks::of_heap(id.heap).can_mark_at_once(id.number);
 }
 
 void prepare_move(ObjectId id) {
   OpenClaims::mark(id, OpenClaims::Change::kCount);
-  if (OpenClaims* open = OpenClaims::find()) open->save_to_move(id);
+  if (const auto open = OpenClaims::find()) open->save_to_move(id);
 }
 
 }  // namespace farheap::detail

@@ -1,18 +1,20 @@
 #include "containers/thread_state.hpp"
 
 #include <atomic>
-#include <memory>
 
+#include "base/per_thread.hpp"
 #include "farheap/detail/line_cache.hpp"
 
 namespace farheap {
 namespace {
 
-struct ForgetLines {
-  void operator()(detail::LineCache* lines) const {
+struct ThreadLines : detail::LineCache {
+  ThreadLines() = default;
+  ThreadLines(const ThreadLines&) = delete;
+  ThreadLines& operator=(const ThreadLines&) = delete;
+  ~ThreadLines() {
     detail::thread_lines = nullptr;
     detail::newest_line = {};
-    std::default_delete<detail::LineCache>()(lines);
   }
 };
 
@@ -22,9 +24,7 @@ thread_local constinit detail::NewestLine detail::newest_line;
 thread_local constinit detail::LineCache* detail::thread_lines = nullptr;
 
 detail::LineCache& detail::make_thread_lines() {
-  thread_lines = std::make_unique<LineCache>().release();
-  // A container used by a later destructor of this thread gets lines that are never freed.
-  thread_local const std::unique_ptr<LineCache, ForgetLines> owner(thread_lines);
+  thread_lines = &per_thread<ThreadLines>();
   return *thread_lines;
 }
 

@@ -50,17 +50,21 @@ class OpenValue {
   /// Where a new field's claim came from. A copy has none.
   enum class Source : std::uint8_t { kOwn, kOtherWrite, kNone };
 
-  OpenValue() {
+  explicit OpenValue(OpenClaims& open) : open_(open) {
     if (!open_.values().empty()) holder_ = open_.values().back()->holder_;
     open_.values().push_back(this);
   }
   OpenValue(const OpenValue&) = delete;
   OpenValue& operator=(const OpenValue&) = delete;
   ~OpenValue() {
+    const auto locked = lock();
     undo();
     std::erase(open_.values(), this);
     open_.finish_unless_open();
   }
+
+  /// Hold it around any other call.
+  OpenClaims::Locked lock() const { return OpenClaims::Locked(open_); }
 
   void replaces(std::string_view old_value, detail::ListClaims list) {
     old_.clear();
@@ -126,8 +130,8 @@ class OpenValue {
 
   /// The value that the caller is changing and that has such a claim to spare, or null.
   static OpenValue* holder_of(const Claim& claim) {
-    OpenClaims* const open = OpenClaims::find();
-    if (open == nullptr) return nullptr;
+    const auto open = OpenClaims::find();
+    if (!open) return nullptr;
     const auto values = open->values() | std::views::reverse;
     const auto holder =
         std::ranges::find_if(values, [&](OpenValue* value) { return value->undecided(claim); });
@@ -181,7 +185,7 @@ class OpenValue {
     }
   }
 
-  OpenClaims& open_ = OpenClaims::find_or_add();
+  OpenClaims& open_;
   /// If none is given, it is that of the change around this one.
   const runtime::OpenHeap* holder_ = nullptr;
   /// Null if it is not known.
@@ -223,7 +227,7 @@ bool try_carry_over(OwnerMarks& marks, ObjectId id) {
 bool try_claim_for_copy(const AnyOwningField& field) {
   const ObjectId id = field.claim.id;
   if (is_of_another_copy(id)) return true;  // It dangles, and so owns nothing.
-  OpenClaims::find_or_add().extend_migrations_to(id);
+  OpenClaims::find_or_add()->extend_migrations_to(id);
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
   const bool is_migrating = marks.carried().is_migrating();
   if (field.claim.sharing == Sharing::kUnique) return is_migrating && try_carry_over(marks, id);
@@ -239,7 +243,7 @@ void keep_for_copy(const AnyOwningField& field) {
   const ObjectId id = field.claim.id;
   if (try_claim_for_copy(field)) return;
   if (field.claim.sharing == Sharing::kShared) return add_owner(id);
-  if (!OpenClaims::find_or_add().try_add_extra_owner(field.claim)) throw_no_object();
+  if (!OpenClaims::find_or_add()->try_add_extra_owner(field.claim)) throw_no_object();
   try {
     if (read_object(id, Access::kOnce)) return;
   } catch (const Error&) {
@@ -254,7 +258,7 @@ void keep_for_copy(const AnyOwningField& field) {
 ObjectId make_loose(ObjectId id) {
   if (id.number == 0) return id;
   const ObjectId field = containers::issue_ticket(id);
-  if (OpenClaims* open = OpenClaims::find()) {
+  if (const auto open = OpenClaims::find()) {
     for (OpenValue* value : open->values()) value->note_made_loose(field);
   }
   return field;
@@ -275,6 +279,7 @@ void drop_watched_quietly(const AnyOwningField& field) noexcept {
 void take_claim(const AnyOwningField& field) {
   const ObjectId id = field.claim.id;
   if (id.number == 0 || containers::redeem_ticket(*field.content)) return;
+  const auto locked = OpenClaims::find();
   OpenValue* const holder = OpenValue::holder_of(field.claim);
   if (holder == nullptr) {
     throw UsageError(
@@ -296,8 +301,11 @@ Succession::~Succession() {
   containers::CarriedClaims::end(heap_, successor_);
 }
 
-ValueChange::ValueChange() : value_(std::make_unique<OpenValue>()) {}
-ValueChange::ValueChange(runtime::OpenHeap& holder) : ValueChange() { value_->note_holder(holder); }
+ValueChange::ValueChange() : value_(std::make_unique<OpenValue>(*OpenClaims::find_or_add())) {}
+ValueChange::ValueChange(runtime::OpenHeap& holder) : ValueChange() {
+  const auto locked = value_->lock();
+  value_->note_holder(holder);
+}
 ValueChange::ValueChange(const ObjectSpace& holder) : ValueChange(unwrap(holder).heap()) {
   value_->set_space(unwrap(holder));
 }
@@ -309,10 +317,12 @@ ValueChange& ValueChange::operator=(ValueChange&& other) noexcept = default;
 ValueChange::~ValueChange() = default;
 
 void ValueChange::replaces(std::string_view old_value, ListClaims list) {
+  const auto locked = value_->lock();
   value_->replaces(old_value, list);
 }
 
 void ValueChange::adopt(const AnyOwningField& field) {
+  const auto locked = value_->lock();
   const OpenValue::Source source = value_->adopt(field);
   if (source == OpenValue::Source::kOtherWrite) {
     OpenClaims::mark(field.claim.id, OpenClaims::Change::kMove);
@@ -330,6 +340,7 @@ void ValueChange::adopt(const AnyOwningField& field) {
 // It writes to the field only if the guard's holder has, since the object may otherwise be clean.
 void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
   const runtime::ErrorsUnheard by_the_caller;
+  const auto locked = value_->lock();
   bool is_accounted = false;
   try {
     const OpenValue::Source source = value_->adopt(field);
@@ -347,14 +358,20 @@ void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
     // The object may well be there, so the field stays.
   }
-  if (!is_accounted && !OpenClaims::find_or_add().try_add_extra_owner(field.claim)) {
+  if (!is_accounted && !OpenClaims::find_or_add()->try_add_extra_owner(field.claim)) {
     *field.content = {};
   }
   if (has_ticket(*field.content)) *field.content = field.claim.id;
 }
 
-void ValueChange::discard(const AnyOwningField& field) noexcept { value_->discard(field); }
+void ValueChange::discard(const AnyOwningField& field) noexcept {
+  const auto locked = value_->lock();
+  value_->discard(field);
+}
 
-void ValueChange::commit() noexcept { value_->commit(); }
+void ValueChange::commit() noexcept {
+  const auto locked = value_->lock();
+  value_->commit();
+}
 
 }  // namespace farheap::detail

@@ -44,9 +44,10 @@ TEST_F(GrowingValueTest, AValueCanTakeAPartOfItself) {
 TEST_F(GrowingValueTest, AnAppendThatThrowsChangesNothing) {
   const Ptr<std::string> text = heap().make<std::string>("abc");
   EXPECT_THROW(text.append(std::string(kMaxObjectBytes, 'x')), InvalidArgument);
-  EXPECT_THROW(text.append(*text.read()), UsageError);
   text.append("");
   EXPECT_EQ(text.load(), "abc");
+  text.append(*text.read());
+  EXPECT_EQ(text.load(), "abcabc");
   text.free();
   EXPECT_THROW(text.append("d"), NotFound);
 }

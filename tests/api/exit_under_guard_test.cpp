@@ -185,6 +185,31 @@ const VictimRole kExitingUnderHuge("exiting-under-huge", [](Progress&, std::uint
   exit_in_success();
 });
 
+enum class Squeeze : std::uint8_t { kFullOutbox, kGrownValue, kOtherObject };
+
+// It finishes a write of 'b', and exits under a guard that has no room to keep that.
+const VictimRole kExitingSqueezed("exiting-squeezed", [](Progress&, std::uint64_t number) {
+  const auto squeeze = static_cast<Squeeze>(number);
+  setenv("FARHEAP_FAULT_RULES", "round_trip=20ms", 1);  // NOLINT(concurrency-mt-unsafe)
+  Heap heap = Heap::open("exit", {.runtime = Runtime({.budget_bytes = 32 << 20})});
+  auto texts = heap.root<Texts>("texts");
+  if (squeeze == Squeeze::kOtherObject) {
+    texts.put(2, std::string(12 << 20, 'z'));
+    texts.ref(2).evict();
+  }
+  texts.put(1, std::string((squeeze == Squeeze::kOtherObject ? 7 : 9) << 20, 'a'));
+  (*texts.find_for_write(1))[0] = 'b';
+  auto guard = texts.find_for_write(1);
+  try {
+    if (squeeze == Squeeze::kGrownValue) guard.append("!");
+    (*guard)[0] = 'c';
+    if (squeeze == Squeeze::kOtherObject) texts.find(2);
+  } catch (const BudgetExceeded&) {
+    if (squeeze == Squeeze::kFullOutbox) throw;  // The pool is well, so that one only waits.
+  }
+  exit_in_success();
+});
+
 using ExitUnderGuardTest = PoolTest;
 
 TEST_F(ExitUnderGuardTest, UndoesAnyNumberOfChangesOfAnySize) {
@@ -202,6 +227,18 @@ TEST_F(ExitUnderGuardTest, SavesAValueThatIsTooLargeToCopyBeforeItChanges) {
   ASSERT_EQ(Victim(kExitingUnderHuge, 0).wait(), 0);
   EXPECT_TRUE(Heap::open("exit").root<Texts>("texts").get(1) ==
               std::string(kTooLargeToCopyBytes, 'a'));
+}
+
+TEST_F(ExitUnderGuardTest, GivesOutNoValueThatItCouldNotRestore) {
+  for (const Squeeze squeeze : {Squeeze::kFullOutbox, Squeeze::kGrownValue, Squeeze::kOtherObject}) {
+    SCOPED_TRACE(static_cast<int>(squeeze));
+    EXPECT_EQ(Victim(kExitingSqueezed, static_cast<std::uint64_t>(squeeze)).wait(), 0);
+    Heap heap = Heap::open("exit");
+    const std::string text = heap.root<Texts>("texts").get(1).value_or("?");
+    EXPECT_EQ(text.front(), 'b');
+    EXPECT_EQ(text.back(), 'a');
+    heap.destroy();
+  }
 }
 
 TEST_F(ExitUnderGuardTest, TheCopyOfAnOldValueGivesWayToItsHoldersOtherObjects) {

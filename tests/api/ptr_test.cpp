@@ -202,7 +202,7 @@ TEST_F(PtrTest, MisuseOfGuardsIsAnErrorAndNotAHang) {
     EXPECT_THROW(text.write(), UsageError);
   }
   const auto guard = text.read();
-  EXPECT_THROW(text.store(std::string(1000, 'x')), UsageError);
+  EXPECT_THROW(text.free(), UsageError);
   EXPECT_EQ(*guard, "text");
 }
 

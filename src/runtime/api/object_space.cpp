@@ -8,6 +8,7 @@
 #include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/scan.hpp"
+#include "runtime/heap/write_visit.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
 
 namespace farheap {
@@ -17,6 +18,15 @@ runtime::OpenHeap& open_heap_of(const ObjectSpace& handle) {
   unwrap(handle).check_open();
   return unwrap(handle).heap();
 }
+
+// One of the program's calls on a write pin.
+class PinCall : runtime::WriteVisit {
+ public:
+  explicit PinCall(detail::WritePinState& pin) : WriteVisit(pin) {
+    if (is_revoked()) [[unlikely]]
+      throw UsageError("this write guard was given up at the exit, since others needed its object");
+  }
+};
 
 }  // namespace
 
@@ -33,30 +43,24 @@ void detail::throw_empty_handle() {
 
 runtime::Space& WritePin::open_space() const {
   if (table_ == nullptr) detail::throw_empty_handle();
-  check_not_revoked();
   space_->check_open();
   return *space_;
 }
 
-void WritePin::check_not_revoked() const {
-  if (table_->is_abandoned() && !runtime::AbandonedPins::try_keep(*table_, slot_)) [[unlikely]]
-    throw UsageError("this write guard was given up at the exit, since others needed its object");
-}
-
 void WritePin::copy_old_value() {
   if (table_ == nullptr) return;
-  check_not_revoked();
+  const PinCall call(*this);
   space_->keep_old_value(*this);
 }
 
 void WritePin::keep_old_size() {
   if (table_ == nullptr || kept_ != Kept::kNothing) return;
-  check_not_revoked();
+  const PinCall call(*this);
   space_->keep_old_size(*this);
 }
 
 void WritePin::begin_change() {
-  if (table_ != nullptr) check_not_revoked();
+  const PinCall call(*this);
   mark_changed();
 }
 
@@ -65,23 +69,35 @@ void WritePin::mark_changed() noexcept {
   if (table_ != nullptr) table_->note_change(slot_);
 }
 
-void WritePin::assign(std::string_view value) { open_space().resize(*this, value.size(), value); }
+void WritePin::assign(std::string_view value) {
+  const PinCall call(*this);
+  open_space().resize(*this, value.size(), value);
+}
 
 void WritePin::resize(std::size_t size_bytes) {
+  const PinCall call(*this);
   open_space().resize(*this, size_bytes, view().substr(0, size_bytes));
 }
 
-void WritePin::erase() { open_space().erase(*this); }
+void WritePin::erase() {
+  const PinCall call(*this);
+  open_space().erase(*this);
+}
 
 void WritePin::save_first() {
+  const PinCall call(*this);
   open_space().wait_for_outbox();
   space_->save_first(*this);
 }
 
-void WritePin::erase_last() { open_space().erase_last(*this); }
+void WritePin::erase_last() {
+  const PinCall call(*this);
+  open_space().erase_last(*this);
+}
 
 void WritePin::release() noexcept {
-  if (!table_->is_abandoned() || runtime::AbandonedPins::try_keep(*table_, slot_)) [[likely]] {
+  const runtime::WriteVisit visit(*this);
+  if (!visit.is_revoked()) [[likely]] {
     space_->end_write(*this);
   } else {
     if (changed_) runtime::AbandonedPins::note_lost_write();

@@ -6,10 +6,9 @@
 
 namespace farheap::runtime {
 
-/// For a caller that has the entry locked, and can no longer fail. So it waits only while the pool
-/// keeps saving, and while nobody else wants its guard.
-inline void wait_to_copy_large(OpenHeap& heap, const Entry& entry) {
-  if (entry.value_bytes() < WriteBackRoom::Copying::kLargeBytes) return;
+/// Waits for room in the outbox, but only while the pool keeps saving, and while nobody else wants
+/// the caller's guard.
+inline void wait_while_pool_saves(OpenHeap& heap) {
   const Outbox& outbox = heap.outbox();
   GuardedWait guarded;
   const auto is_over = [&] {
@@ -19,6 +18,11 @@ inline void wait_to_copy_large(OpenHeap& heap, const Entry& entry) {
     if (wait({.ready = is_over, .deadline = Clock::now() + (heap.timeout() / 16)})) return;
     if (outbox.saved_ticket() == saved) return;
   }
+}
+
+/// For a caller that has the entry locked, and can no longer fail.
+inline void wait_to_copy_large(OpenHeap& heap, const Entry& entry) {
+  if (entry.value_bytes() >= WriteBackRoom::Copying::kLargeBytes) wait_while_pool_saves(heap);
 }
 
 }  // namespace farheap::runtime

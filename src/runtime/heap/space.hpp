@@ -76,7 +76,7 @@ class Space final : public SavedContainer {
   bool try_resize(WritePin& pin, Headroom& headroom, std::string_view prefix, bool unpaid = false);
   /// Gathers what that needs. While the pin is held, it then cannot fail.
   bool try_prepare_resize(WritePin& pin, Headroom& headroom, bool unpaid = false);
-  /// Throws `UsageError` if the object cannot change size or be erased.
+  /// Throws `UsageError` if the object cannot be erased.
   static void check_no_reader(const WritePin& pin);
   static void check_sizes(std::string_view key, std::size_t value_bytes);
   /// Queues the objects' present bytes, so that a restart sees all of them or none.
@@ -87,8 +87,9 @@ class Space final : public SavedContainer {
   void erase_last(WritePin& pin);
   void save_first(WritePin& pin);
   void end_write(WritePin& pin) noexcept;
-  /// These never wait.
+  /// It never waits.
   void keep_old_size(WritePin& pin);
+  /// With no room for a copy of an unsaved value, it sends that to the pool, or throws.
   void keep_old_value(WritePin& pin);
   /// Paces those who copy objects out themselves.
   void wait_for_outbox();
@@ -216,7 +217,7 @@ class Space final : public SavedContainer {
     bool for_write;
   };
   /// A lookup's result is a pin, or one of `PinTable`'s refusals, or this.
-  static constexpr PinTable::Pin kMissing = PinTable::kDeadlock - 1;
+  static constexpr PinTable::Pin kMissing = PinTable::kOwnWrite - 1;
   /// A read's result may also be this: a drop has erased the object. It has no entry.
   static constexpr PinTable::Pin kCleared = kMissing - 1;
   struct Pinned {
@@ -233,6 +234,8 @@ class Space final : public SavedContainer {
   Pinned wait_for_pin(PinTable& pins, const Lookup& lookup);
   /// Waits out other holders. The result is a pin, or `kMissing`, which is certain if `surely`.
   Pinned pin_resident(PinTable& pins, const Lookup& lookup, bool surely);
+  /// For a read of an entry that the caller is writing. `kBusy` if that has changed meanwhile.
+  Pinned pin_snapshot(PinTable& pins, const Lookup& lookup, Entry& written);
   Pinned pin_fetched(PinTable& pins, Lookup lookup, Access access);
   ReadPin read_named(std::string_view key, Access access);
   /// A `Key` is a number or a string view.
@@ -252,8 +255,14 @@ class Space final : public SavedContainer {
   Allocation room_for(std::string_view key, std::size_t value_bytes) const {
     return {Queue::kProbation, Urgency::kNormal, index(), key, value_bytes};
   }
-  bool try_leave_reserve(WritePin& pin);
-  bool leave_reserve(WritePin& pin);
+  /// Whether a locked entry lies in the reserve for read misses, or is shown by a read pin.
+  static bool must_move(const PinTable& pins, const Entry& entry) {
+    return entry.has(State::kBorrowed | State::kReaders | State::kBiased) &&
+           (entry.has(State::kBorrowed) || pins.has_readers_of(entry));
+  }
+  bool try_move(WritePin& pin);
+  bool move_or_let_go(WritePin& pin);
+  void copy_to(WritePin& pin, Entry& fresh);
   WritePin insert_blind(PinTable& pins, const Lookup& lookup, std::optional<std::string_view> value,
                         Queue queue);
   void move_to(WritePin& pin, Entry& fresh, std::uint64_t hash);
@@ -267,6 +276,7 @@ class Space final : public SavedContainer {
                     bool is_charged);
   void mark_dirty(const PinTable& pins, Entry& entry);
   bool try_copy_old_value(const WritePin& pin, OldValue& old);
+  void save_old_value(WritePin& pin);
   static void forget_old_value(WritePin& pin);
   bool try_restore(PinTable& pins, PinTable::Pin slot);
   void count_new_object(const PinTable& pins, const Resident& resident);

@@ -43,8 +43,8 @@ void fill_value(Entry& target, std::size_t value_bytes, std::string_view prefix)
 void Space::check_no_reader(const WritePin& pin) {
   if (pin.table_->is_reading(pin.table_->entry(pin.slot_))) {
     throw UsageError(
-        "an object cannot change size while the caller holds a read guard on it; copy the value "
-        "and release the guard first, or call update()");
+        "an object cannot be erased or freed while its thread or task holds a read guard on it; "
+        "copy the value and release the guard first");
   }
 }
 
@@ -63,8 +63,9 @@ WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> 
     WritePin pin;
     if (pinned.pin != kMissing) {
       pin = make_write_pin(pins, pinned);
+      const bool moves = value ? must_move(pins, *pinned.entry) : pins.has_readers_of(*pinned.entry);
+      if (moves && !move_or_let_go(pin)) continue;
       if (!value) return pin;
-      if (pinned.entry->has(State::kBorrowed) && !leave_reserve(pin)) continue;
     } else {
       headroom.release();
       const std::uint64_t cost = value ? protocol::footprint(key.size(), value->size()) : 0;
@@ -169,29 +170,40 @@ Entry* Space::allocate(const Allocation& wanted) {
   }
 }
 
-// Moves an entry out of the reserve for read misses, if there is room.
-bool Space::try_leave_reserve(WritePin& pin) {
-  Entry& entry = pin.table_->entry(pin.slot_);
-  if (pin.table_->is_reading(entry)) {
-    entry.change_locked(0, State::kBorrowed);
-    return true;
-  }
-  Entry* fresh = engine_.try_allocate(room_for(entry.key(), entry.value_bytes()));
-  if (fresh == nullptr) return false;
-  entry.value().copy(fresh->value_data(), entry.value_bytes());
-  move_to(pin, *fresh, hash(entry.key()));
-  return true;
+// For an entry that `must_move`, if there is room.
+bool Space::try_move(WritePin& pin) {
+  const Entry& entry = pin.table_->entry(pin.slot_);
+  const Allocation wanted = room_for(entry.key(), entry.value_bytes());
+  Entry* fresh = engine_.try_allocate(wanted);
+  // An object under a read guard is local, so its write should not wait for the pool.
+  if (fresh == nullptr && pin.table_->has_readers_of(entry)) fresh = engine_.try_overdraw(wanted);
+  if (fresh != nullptr) copy_to(pin, *fresh);
+  return fresh != nullptr;
 }
 
-// If there is no room, it releases the pin, waits until there is, and returns false. So a paced
-// writer keeps no reader waiting.
-bool Space::leave_reserve(WritePin& pin) {
-  if (try_leave_reserve(pin)) return true;
-  const std::string key(pin.table_->entry(pin.slot_).key());
-  const Allocation wanted = room_for(key, pin.bytes_.size());
+// It releases the pin while it waits for room, so a paced writer keeps no reader waiting. False if
+// it could not take the pin again.
+bool Space::move_or_let_go(WritePin& pin) {
+  if (try_move(pin)) return true;
+  PinTable& pins = *pin.table_;
+  const std::string key(pins.entry(pin.slot_).key());
+  const Allocation wanted = room_for(key, pins.entry(pin.slot_).value_bytes());
   pin.reset();
-  Store::discard(*allocate(wanted));
+  Entry& fresh = *allocate(wanted);
+  const Pinned again = try_pin_once(pins, {key, hash(key), false, true});
+  if (again.pin < kMissing) pin = make_write_pin(pins, again);
+  if (pin.is_held() && again.entry->value_bytes() == wanted.value_bytes) {
+    copy_to(pin, fresh);
+    return true;
+  }
+  Store::discard(fresh);
+  pin.reset();
   return false;
+}
+
+void Space::copy_to(WritePin& pin, Entry& fresh) {
+  pin.table_->entry(pin.slot_).value().copy(fresh.value_data(), fresh.value_bytes());
+  move_to(pin, fresh, hash(fresh.key()));
 }
 
 std::optional<WritePin> Space::write_if_local(std::string_view key, Access access) {
@@ -203,7 +215,7 @@ std::optional<WritePin> Space::write_if_local(std::string_view key, Access acces
   count_access(pins);
   counters(pins).count_write();
   WritePin pin = make_write_pin(pins, pinned);
-  if (pinned.entry->has(State::kBorrowed) && !try_leave_reserve(pin)) return std::nullopt;
+  if (must_move(pins, *pinned.entry) && !try_move(pin)) return std::nullopt;
   return pin;
 }
 
@@ -211,9 +223,9 @@ void Space::move_to(WritePin& pin, Entry& fresh, std::uint64_t hash) {
   Entry& old = pin.table_->entry(pin.slot_);
   store_.log.note_waste(old, old.bytes());
   fresh.set_space(old.space());  // A drop may have come between their allocations.
-  store_.supersede(old, fresh, hash);
+  store_.supersede(old, fresh, hash, pin.table_->has_readers_of(old));
   pin.table_->move_write(pin.slot_, fresh);
-  pin.bytes_ = {fresh.value_data(), fresh.value_bytes()};
+  pin.bytes_ = {fresh.value_data(), pin.exists_ ? fresh.value_bytes() : 0};
 }
 
 void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, bool unpaid) {
@@ -242,7 +254,6 @@ bool Space::try_prepare_resize(WritePin& pin, Headroom& headroom, bool unpaid) {
   const std::size_t value_bytes = headroom.value_bytes();
   const Entry& entry = pin.table_->entry(pin.slot_);
   check_sizes(entry.key(), value_bytes);
-  if (value_bytes != entry.value_bytes()) check_no_reader(pin);
   const bool fits = entry.bytes_with(value_bytes) <= entry.bytes();
   if (!fits && entry.has(State::kDirty) && is_awaited(entry)) wait_to_list();
   const std::uint64_t cost = unpaid ? 0 : cost_to_resize(entry, value_bytes);

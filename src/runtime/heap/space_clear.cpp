@@ -17,6 +17,7 @@
 #include "runtime/heap/resident_keys.hpp"
 #include "runtime/heap/scan.hpp"
 #include "runtime/heap/space.hpp"
+#include "runtime/memory/snapshots.hpp"
 #include "runtime/tasks/pending.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -50,7 +51,7 @@ bool Space::try_erase_few() {
     const Pinned pinned = try_pin_once(pins, {*key, hash(*key), false, true});
     if (pinned.pin >= kMissing) return false;
     locked.push_back(make_write_pin(pins, pinned));
-    if (!locked.back().exists() || pins.is_reading(*pinned.entry)) return false;
+    if (!locked.back().exists() || pins.is_read_under_lock(*pinned.entry)) return false;
   }
   const ChangeGate::Closed closed(change_gate_);
   if (resident_objects() != locked.size() || !is_wholly_resident() ||
@@ -158,7 +159,7 @@ Space::Pinned Space::pin_stale(PinTable& pins, const Lookup& lookup, Entry& entr
     return {&entry, pin};
   }
   if (!is_stale(entry)) return {&entry, pin};
-  if (pins.is_reading(entry)) {
+  if (pins.is_read_under_lock(entry)) {
     if (try_renew(pins, {&entry, lookup.hash})) return {&entry, pin};
     entry.change_locked(0, State::kWriter);
     pins.end_write(pin);
@@ -178,6 +179,7 @@ bool Space::try_renew(PinTable& pins, const Resident& stale) {
   save(*stale.entry, stale.hash, Saver::kCaller, false);  // Settles its credit, and copies nothing.
   stale.entry->change_locked(State::kAbsent, 0);
   stale.entry->set_space(index());
+  Snapshots::follow(*stale.entry, *stale.entry);
   ChangeGate::leave(lane);
   return true;
 }

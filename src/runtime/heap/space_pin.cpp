@@ -11,6 +11,7 @@
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
+#include "runtime/memory/snapshots.hpp"
 #include "runtime/tasks/abandoned_calls.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -181,11 +182,12 @@ template <class Key>
       WritePacer::spend(pinned.entry->bytes());
   }
   WritePin pin = make_write_pin(pins, pinned);
-  for (int waits = 0; pins.entry(pin.slot_).has(State::kBorrowed); ++waits) [[unlikely]] {
+  for (int waits = 0; must_move(pins, pins.entry(pin.slot_)); ++waits) [[unlikely]] {
     // There may be room for a large object, though never for a second copy to move it to.
-    if (waits >= kWaitsToLeaveReserve && pin.view().size() > store_.arena.segment_bytes()) {
+    if (waits >= kWaitsToLeaveReserve && pin.view().size() > store_.arena.segment_bytes() &&
+        !pins.has_readers_of(pins.entry(pin.slot_))) {
       pins.entry(pin.slot_).change_locked(0, State::kBorrowed);
-    } else if (!leave_reserve(pin)) {
+    } else if (!move_or_let_go(pin)) {
       pin = make_write_pin(pins, fetch());
     }
   }
@@ -214,14 +216,16 @@ std::optional<ReadPin> Space::read_if_resident(std::string_view key) {
   count_access(pins);
   counters(pins).count_write();
   WritePin pin = make_write_pin(pins, pinned);
-  if (pinned.entry->has(State::kBorrowed) && !try_leave_reserve(pin)) pin.reset();
+  if (must_move(pins, *pinned.entry) && !try_move(pin)) pin.reset();
   return pin;
 }
 
 std::optional<ReadPin> Space::try_read(std::string_view key) {
   check_open();
   PinTable& pins = Scheduler::pins();
-  const Pinned pinned = try_pin_soon(pins, {key, hash(key), true, false});
+  const Lookup lookup{key, hash(key), true, false};
+  Pinned pinned = try_pin_soon(pins, lookup);
+  if (pinned.pin == PinTable::kOwnWrite) pinned = pin_snapshot(pins, lookup, *pinned.entry);
   if (pinned.pin >= kMissing) return std::nullopt;
   count_access(pins);
   return make_read_pin(pins, pinned);
@@ -253,7 +257,7 @@ Space::Pinned Space::try_pin_once(PinTable& pins, const Lookup& lookup) {
 
 Space::Pinned Space::wait_for_pin(PinTable& pins, const Lookup& lookup) {
   Pinned pinned{};
-  const auto is_wanted = [&](const Entry& entry) { return &entry == pinned.entry; };
+  const auto is_wanted = [&](const Entry& entry) { return shows(entry, *pinned.entry); };
   // A heap that closes waits for the library's tasks, and the guard may never end.
   const auto must_end = [&] {
     return pins.guard_waits() != nullptr && heap_.is_closed() && !is_open();
@@ -285,6 +289,10 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
   while (true) {
     Pinned pinned = try_pin_soon(pins, lookup);
     if (pinned.pin == PinTable::kBusy) pinned = wait_for_pin(pins, lookup);
+    if (pinned.pin == PinTable::kOwnWrite) [[unlikely]] {
+      pinned = pin_snapshot(pins, lookup, *pinned.entry);
+      if (pinned.pin == PinTable::kBusy) continue;
+    }
     if (pinned.pin == PinTable::kDeadlock) {
       throw UsageError(
           "this guard could never be granted, because the caller already holds one on the same "
@@ -296,6 +304,34 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
       return pinned;
     }
   }
+}
+
+// The write guard may be in another thread's hands, and end or change size at any time.
+Space::Pinned Space::pin_snapshot(PinTable& pins, const Lookup& lookup, Entry& written) {
+  Pinned pinned{&written, PinTable::kBusy};
+  std::optional<std::size_t> value_bytes;
+  pins.look_at_own_write(written, [&] {
+    written.has(State::kAbsent) ? void(pinned.pin = kCleared)
+                                : void(value_bytes = written.value_bytes());
+  });
+  if (!value_bytes) return pinned;
+  Entry& copy = *allocate({Queue::kOnce, Urgency::kReadMiss, index(), lookup.key, *value_bytes});
+  store_.log.note_waste(copy, copy.bytes());
+  bool is_copied = false;
+  pins.look_at_own_write(written, [&] {
+    if (!is_entry_of(written, lookup.key) || written.has(State::kAbsent) ||
+        written.value_bytes() != value_bytes) {
+      return;
+    }
+    written.value().copy(copy.value_data(), *value_bytes);
+    copy.set_space(written.space());
+    copy.state = State::kSnapshot + 1;
+    Snapshots::add(copy, written);
+    is_copied = true;
+  });
+  if (is_copied) return {&copy, pins.adopt_read(copy)};
+  Store::discard(copy);
+  return pinned;
 }
 
 [[gnu::noinline]] Space::Pinned Space::pin_fetched(PinTable& pins, Lookup lookup, Access access) {
@@ -339,9 +375,7 @@ WritePin ObjectSpace::write(std::string_view key, Access access) const {
 }
 
 void ReadPin::release() const noexcept {
-  if (table_->is_abandoned() && !runtime::AbandonedPins::try_keep(*table_, slot_)) [[unlikely]]
-    return;
-  table_->end_read(slot_);
+  table_ == runtime::running_pins ? table_->end_read(slot_) : table_->end_read_as_visitor(slot_);
 }
 
 }  // namespace farheap

@@ -1,6 +1,10 @@
 // How a space undoes the change of a write guard that `exit` has cut short.
 #include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
 
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/heap/large_copies.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/space.hpp"
 
@@ -16,11 +20,11 @@ constexpr PinTable::Pin kMostSpareValues = 16;
 void Space::keep_old_size(WritePin& pin) {
   pin.kept_ = WritePin::Kept::kSize;
   PinTable& pins = *pin.table_;
-  if (pin.changed_ || pins.is_abandoned() || heap_.is_inherited()) return;
+  if (pin.changed_ || heap_.is_inherited()) return;
   OldValue& old = pins.make_old_value(pin.slot_);
   old.exists = pin.exists_;
   old.size_bytes = pin.bytes_.size();
-  old.try_restore = [this, &pins, slot = pin.slot_] { return try_restore(pins, slot); };
+  old.try_restore = [this](PinTable& table, PinTable::Pin slot) { return try_restore(table, slot); };
 }
 
 void Space::keep_old_value(WritePin& pin) {
@@ -29,14 +33,24 @@ void Space::keep_old_value(WritePin& pin) {
   if (pin.kept_ == WritePin::Kept::kNothing) keep_old_size(pin);
   OldValue* const old = pin.table_->old_value(pin.slot_);
   if (old != nullptr && old->exists && !try_copy_old_value(pin, *old)) {
+    if (!temporary_ && pin.table_->entry(pin.slot_).has(State::kDirty)) save_old_value(pin);
     old->clear();
-    // With no room for a copy here, the pool can keep the earlier write.
-    Entry& entry = pin.table_->entry(pin.slot_);
-    if (!pin.changed_ && !temporary_ && heap_.outbox().has_room(Saver::kCaller)) {
-      save(entry, hash(entry.key()), Saver::kCaller, true);
-    }
   }
   pin.kept_ = WritePin::Kept::kAll;
+}
+
+// With no room for a copy here, the pool can keep the earlier write, unless that has grown since.
+void Space::save_old_value(WritePin& pin) {
+  Entry& entry = pin.table_->entry(pin.slot_);
+  if (!pin.changed_) wait_while_pool_saves(heap_);
+  if (pin.changed_ || !heap_.outbox().has_room(Saver::kCaller)) {
+    heap_.check_owned();
+    throw BudgetExceeded(fmt::format(
+        "a write guard cannot give out a value of {}, because that is unsaved and there is no room "
+        "to keep a copy; nothing was changed, so release the guard and flush, or raise the budget",
+        format_bytes(entry.value_bytes())));
+  }
+  save(entry, hash(entry.key()), Saver::kCaller, true);
 }
 
 bool Space::try_copy_old_value(const WritePin& pin, OldValue& old) {
@@ -71,7 +85,7 @@ bool Space::try_restore(PinTable& pins, PinTable::Pin slot) {
     if (old.has_bytes) value.copy(entry.value_data(), value.size());
     return true;
   }
-  pins.revoke_reads([&](const Entry& read) { return &read == &entry; });
+  pins.revoke_reads([&](const Entry& read) { return shows(read, entry); });
   if (!old.exists) {
     erase(pin);
     if (!entry.has(State::kDirty))

@@ -9,6 +9,7 @@
 
 #include "base/clock.hpp"
 #include "base/fork.hpp"
+#include "base/per_thread.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -18,7 +19,8 @@ constexpr Duration kTimeForExitHandlers = std::chrono::seconds(1);
 
 struct AbandonedTables {
   struct Table {
-    PinTable* pins;
+    std::shared_ptr<PinTable> pins;
+    bool is_of_task;
     std::thread::id thread = std::this_thread::get_id();
     Instant since = Clock::now();
 
@@ -31,21 +33,37 @@ struct AbandonedTables {
   std::vector<Table> tables;
 };
 
-}  // namespace
-
-void AbandonedPins::add(PinTable& pins) {
-  pins.abandon();
+void abandon_table(std::shared_ptr<PinTable> pins, bool is_of_task) {
+  pins->abandon();
   auto& all = per_process<AbandonedTables>();
   const std::lock_guard lock(all.mutex);
-  all.tables.push_back({&pins});
+  all.tables.push_back({std::move(pins), is_of_task});
   all.any = true;
 }
 
-void AbandonedPins::add_of_task(PinTable& pins) {
-  const auto all = [](const Entry&) { return true; };
-  pins.revoke_reads(all);
-  pins.revoke_writes(all);
-  add(pins);
+void leave_own_tables() {
+  auto& all = per_process<AbandonedTables>();
+  const std::lock_guard lock(all.mutex);
+  std::erase_if(all.tables, [](const AbandonedTables::Table& table) {
+    if (!table.is_own() || table.is_of_task) return false;
+    PinTable::leave(table.pins);
+    table.pins->thread().release();
+    return true;
+  });
+  all.any = !all.tables.empty();
+}
+
+}  // namespace
+
+void AbandonedPins::add(std::shared_ptr<PinTable> pins) {
+  abandon_table(std::move(pins), false);
+  static constinit thread_local AtThreadEnd unless_at_exit(&leave_own_tables);
+  unless_at_exit.arm();
+}
+
+void AbandonedPins::add_of_task(std::shared_ptr<PinTable> pins) {
+  pins->revoke(/*reads_too=*/true, [](const Entry&) { return true; });
+  abandon_table(std::move(pins), true);
 }
 
 void AbandonedPins::revoke(Kind kind, Matches matches) {
@@ -54,8 +72,7 @@ void AbandonedPins::revoke(Kind kind, Matches matches) {
   const std::lock_guard lock(all.mutex);
   for (const AbandonedTables::Table& table : all.tables) {
     if (!table.is_own() && Clock::now() < table.since + kTimeForExitHandlers) continue;
-    if (kind == Kind::kAll) table.pins->revoke_reads(matches);
-    table.pins->revoke_writes(matches);
+    table.pins->revoke(kind == Kind::kAll, matches);
   }
 }
 
@@ -66,11 +83,6 @@ bool AbandonedPins::has_own(Matches matches) {
   return std::ranges::any_of(all.tables, [&](const AbandonedTables::Table& table) {
     return table.is_own() && table.pins->holds_any_of(matches);
   });
-}
-
-bool AbandonedPins::try_keep(PinTable& pins, PinTable::Pin pin) {
-  const std::lock_guard lock(per_process<AbandonedTables>().mutex);
-  return pins.try_keep(pin);
 }
 
 void AbandonedPins::note_lost_write() { per_process<AbandonedTables>().has_lost_write = true; }

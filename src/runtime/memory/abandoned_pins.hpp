@@ -1,4 +1,4 @@
-// The pins that a thread and its tasks still held when the thread's objects ended, as at `exit`.
+// The pins that a thread and its tasks still held when the thread called `exit`.
 //
 // Most will never be released. But one in a static object will, and it may be used until then. So a
 // thread's own pins are revoked only when they are in someone's way. Revoking a write pin restores
@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "farheap/function_ref.hpp"
 #include "runtime/memory/pin_table.hpp"
@@ -19,19 +20,17 @@ class AbandonedPins {
   using Matches = FunctionRef<bool(const Entry&)>;
   enum class Kind : std::uint8_t { kWrites, kAll };
 
-  /// The table is never destroyed after this, and takes no new pins.
-  static void add(PinTable& pins);
-  /// The same for a task's, which is revoked at once.
-  static void add_of_task(PinTable& pins);
+  /// For a thread whose objects are ending. If that turns out to be only the thread's end, its pins
+  /// are in other threads' guards, and are left to them.
+  static void add(std::shared_ptr<PinTable> pins);
+  /// For a task that will never go on. Its pins are revoked at once.
+  static void add_of_task(std::shared_ptr<PinTable> pins);
 
   /// Revokes those that this thread has left, and those that another left over a second ago.
   static void revoke(Kind kind, Matches matches);
   /// Whether this thread has left one that is still held.
   static bool has_own(Matches matches);
 
-  /// For the holder of such a pin, before it uses it: keeps it from being revoked. False if it is
-  /// too late.
-  static bool try_keep(PinTable& pins, PinTable::Pin pin);
   /// Records that a write ended after it had been undone.
   static void note_lost_write();
   static bool has_lost_write();

@@ -47,6 +47,8 @@ struct State {
   static constexpr std::uint32_t kHeld = 1U << 22;
   /// It lies in the reserve for read misses, and must move before it changes.
   static constexpr std::uint32_t kBorrowed = 1U << 23;
+  /// Out of the index, but kept for the read pins that show it. See snapshots.hpp.
+  static constexpr std::uint32_t kSnapshot = kDead | kBorrowed;
   /// Fetched and not yet used, so the next access is not a repeat.
   static constexpr std::uint32_t kFresh = 1U << 24;
   /// Accesses that eviction has not yet taken into account.
@@ -112,7 +114,7 @@ class Entry {
   }
 
   SpaceIndex space() const { return static_cast<SpaceIndex>((shape() & ~kRoomy) >> kSpaceShift); }
-  /// For an entry that is not yet in the index, or a stale one that is locked.
+  /// For an entry that is not yet in the index, a stale one that is locked, or a snapshot.
   void set_space(SpaceIndex space) {
     shape_.store(shape() ^ pack(this->space() ^ space, 0, 0), std::memory_order_release);
   }
@@ -163,6 +165,7 @@ class Entry {
   const char* start() const { return reinterpret_cast<const char*>(this); }
 
   bool has(std::uint32_t bits) const { return (state.load(std::memory_order_acquire) & bits) != 0; }
+  bool is_snapshot() const { return (state.load() & State::kSnapshot) == State::kSnapshot; }
   /// For the holder of the write lock, whose state others change only to ask for it again.
   void change_locked(std::uint32_t set, std::uint32_t clear) {
     state.store((state.load(std::memory_order_relaxed) & ~clear) | set, std::memory_order_release);

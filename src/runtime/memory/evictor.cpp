@@ -7,6 +7,8 @@
 #include <mutex>
 #include <utility>
 
+#include "runtime/memory/snapshots.hpp"
+
 namespace farheap::runtime {
 namespace {
 
@@ -50,7 +52,7 @@ char* walk(char* at, const char* end, Visit visit) {
     for (; fetched < at + kAheadBytes; fetched += kCacheLineBytes) prefetch_for_read(fetched);
     auto& entry = *reinterpret_cast<Entry*>(at);
     // The state is read first: once an entry is dead, its size is final.
-    const bool dead = entry.has(State::kDead);
+    const bool dead = is_gone(entry);
     const std::size_t bytes = entry.bytes();
     more = visit(entry, dead, bytes);
     at += bytes;
@@ -429,7 +431,7 @@ void Evictor::spend_on_deferral(std::size_t bytes) {
 
 Evictor::Fate Evictor::evict_if_cold(const Candidate& resident, Queue queue) {
   Entry& entry = *resident.entry;
-  if (entry.has(State::kDead)) return Fate::kGone;
+  if (entry.has(State::kDead)) return is_gone(entry) ? Fate::kGone : Fate::kPinned;
   // A held erasure waits for a barrier, so it moves out of the way instead of keeping its block.
   if (entry.has(State::kHeld)) return Fate::kHot;
   if (resident.rule.is_met_by(entry.state) && queue != Queue::kBorrowed) return Fate::kHot;
@@ -466,7 +468,7 @@ void Evictor::drop(const Candidate& resident, Queue queue) {
 Evictor::Fate Evictor::promote(const Candidate& resident, Queue queue,
                                std::uint32_t thread_number) {
   Entry& entry = *resident.entry;
-  if (!try_lock_unused(entry)) return entry.has(State::kDead) ? Fate::kGone : Fate::kPinned;
+  if (!try_lock_unused(entry)) return is_gone(entry) ? Fate::kGone : Fate::kPinned;
   // Saving it now, while it is in the cache, spares the barrier a search.
   EntryOwner& owner = store_.owner_of(entry);
   const bool deferred = is_deferred(resident);

@@ -13,6 +13,8 @@ struct Group {
   static constexpr std::uint32_t kRecords = 64;
 
   std::atomic<std::uint64_t> in_use{0};
+  /// Those of them whose threads have ended.
+  std::atomic<std::uint64_t> left{0};
   std::atomic<Group*> next{nullptr};
   std::array<ThreadHazards, kRecords> records;
 };
@@ -26,6 +28,17 @@ Group& group_after(Group& group) {
   return group.next.compare_exchange_strong(next, made.get()) ? *made.release() : *next;
 }
 
+void free_left_records(Group& group) {
+  for (std::uint64_t bits = group.left; bits != 0; bits &= bits - 1) {
+    const auto place = static_cast<std::size_t>(std::countr_zero(bits));
+    const std::uint64_t bit = std::uint64_t{1} << place;
+    if ((group.left.fetch_and(~bit) & bit) == 0) continue;
+    const bool has_pins = std::ranges::any_of(
+        group.records[place].slots, [](const HazardSlot& slot) { return slot != nullptr; });
+    has_pins ? group.left |= bit : group.in_use &= ~bit;
+  }
+}
+
 }  // namespace
 
 constinit std::atomic<std::uint32_t> ThreadHazards::count_{0};
@@ -35,6 +48,7 @@ ThreadHazards& ThreadHazards::acquire() {
   std::uint32_t first_number = 0;
   for (Group* group = &first_group;;
        group = &group_after(*group), first_number += Group::kRecords) {
+    free_left_records(*group);
     for (std::uint64_t bits = group->in_use; ~bits != 0;) {
       const auto place = static_cast<std::uint32_t>(std::countr_one(bits));
       if (!group->in_use.compare_exchange_weak(bits, bits | std::uint64_t{1} << place)) continue;
@@ -45,12 +59,11 @@ ThreadHazards& ThreadHazards::acquire() {
 }
 
 void ThreadHazards::release() {
-  // A guard that outlives its thread's own objects still pins through its slot.
-  if (std::ranges::any_of(slots, [](const HazardSlot& slot) { return slot != nullptr; })) return;
   Group* group = &first_group;
   for (std::uint32_t skipped = number_ / Group::kRecords; skipped != 0; --skipped)
     group = group->next;
-  group->in_use &= ~(std::uint64_t{1} << (number_ % Group::kRecords));
+  group->left |= std::uint64_t{1} << (number_ % Group::kRecords);
+  free_left_records(*group);
   --count_;
 }
 
@@ -59,13 +72,19 @@ bool ThreadHazards::any(FunctionRef<bool(const ThreadHazards&, std::uint32_t, En
     for (std::uint64_t bits = group->in_use; bits != 0; bits &= bits - 1) {
       const ThreadHazards& record =
           group->records[static_cast<std::size_t>(std::countr_zero(bits))];
-      for (std::uint32_t slot = 0; slot < kSlots; ++slot) {
+      for (std::uint32_t slot = kSlots; slot-- != 0;) {
         Entry* entry = record.slots[slot].load();
         if (entry != nullptr && matches(record, slot, entry)) return true;
       }
     }
   }
   return false;
+}
+
+bool ThreadHazards::any_pins(const Entry& entry) {
+  return any([&](const ThreadHazards&, std::uint32_t slot, Entry* held) {
+    return held == &entry && slot != kLookupSlot;
+  });
 }
 
 }  // namespace farheap::runtime

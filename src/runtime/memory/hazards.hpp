@@ -22,10 +22,12 @@ class PinTable;
 class ThreadHazards {
  public:
   static constexpr std::uint32_t kSlots = 8;
-  /// Held only for the moment of a lookup. The others hold pins.
+  /// Held only for the moment of a lookup. The others hold pins. It is searched last, so it can take
+  /// over from one of them.
   static constexpr std::uint32_t kLookupSlot = 0;
 
-  /// Records outlive their threads, and the one with the lowest number is handed on first.
+  /// Records outlive their threads, and the one with the lowest number is handed on first. One
+  /// whose thread has left pins in it waits until they have ended.
   static ThreadHazards& acquire();
   void release();
   /// Of the threads that have a record now.
@@ -33,6 +35,8 @@ class ThreadHazards {
 
   /// Whether any slot of any thread holds an entry that `matches` accepts.
   static bool any(FunctionRef<bool(const ThreadHazards&, std::uint32_t slot, Entry*)> matches);
+  /// Whether any thread may have a biased pin on the entry.
+  static bool any_pins(const Entry& entry);
 
   /// Small, and different for threads that run at the same time.
   std::uint32_t thread_number() const { return number_; }

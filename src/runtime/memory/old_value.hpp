@@ -2,12 +2,15 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
 
 namespace farheap::runtime {
+
+class PinTable;
 
 struct OldValue {
   /// Keeps `spare`'s buffer.
@@ -19,7 +22,7 @@ struct OldValue {
   std::string_view bytes() const { return {lent ? lent.get() : spare.data(), size_bytes}; }
 
   /// Empty unless this is in use. It never waits.
-  std::function<bool()> try_restore;
+  std::function<bool(PinTable&, std::uint32_t pin)> try_restore;
   bool exists = false;
   /// If not, the object has only grown, and still starts with them.
   bool has_bytes = false;

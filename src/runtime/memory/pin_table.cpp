@@ -1,11 +1,16 @@
 #include "runtime/memory/pin_table.hpp"
 
 #include <algorithm>
+#include <mutex>
 #include <utility>
+
+#include "runtime/memory/snapshots.hpp"
 
 namespace farheap::runtime {
 
 PinTable::Pin PinTable::remember(Entry& entry, bool write) {
+  if (held_.size() == held_.capacity() && holes_.empty()) [[unlikely]]
+    make_place();
   if (holes_.empty()) {
     held_.push_back({&entry, write});
     return static_cast<Pin>(held_.size()) - 1;
@@ -14,6 +19,14 @@ PinTable::Pin PinTable::remember(Entry& entry, bool write) {
   holes_.pop_back();
   held_[pin] = {&entry, write};
   return pin;
+}
+
+[[gnu::noinline]] void PinTable::make_place() {
+  const std::lock_guard lock(lock_);
+  holes_.swap(ended_by_visitors_);
+  if (!holes_.empty()) return;
+  held_.reserve(std::max<std::size_t>(4, 2 * held_.size()));
+  old_values_.resize(held_.capacity());
 }
 
 // The write that ends a bias takes a cache line from every thread. So the more threads there are,
@@ -31,10 +44,9 @@ PinTable::Pin PinTable::try_read(Entry& entry, bool counts_as_use) {
   std::uint32_t next = 0;
   do {
     if ((state & State::kDead) != 0) return kBusy;
-    if ((state & State::kWriter) != 0 && count_held(entry, true) == 0) return kBusy;
+    if ((state & State::kWriter) != 0) return is_writing(entry) ? kOwnWrite : kBusy;
     // One who holds a pin may be what the writer waits for, so it does not wait for the writer.
-    if ((state & State::kWanted) != 0 && !holds_any_of([](const Entry&) { return true; }))
-      return kBusy;
+    if ((state & State::kWanted) != 0 && !holds_any()) return kBusy;
     if ((state & State::kReaders) == State::kReaders) {
       return count_held(entry, false) == State::kReaders ? kDeadlock : kBusy;
     }
@@ -57,7 +69,7 @@ PinTable::Pin PinTable::try_write(Entry& entry, bool counts_as_use, bool insist)
     const std::uint32_t readers = state & State::kReaders;
     if (readers == 0 || readers == count_held(entry, false)) {
       if (!entry.state.compare_exchange_weak(state, state | State::kWriter)) continue;
-      if ((state & State::kBiased) == 0 || !others_hold_biased(entry)) break;
+      if ((state & (State::kReaders | State::kBiased)) == 0 || !others_read(entry, state)) break;
       entry.change_locked(0, State::kWriter);
     }
     if (!insist) return kBusy;
@@ -85,30 +97,64 @@ bool PinTable::others_hold_biased(const Entry& entry) const {
   });
 }
 
+// For a write-locked entry. The count is taken again, since a visitor may have ended one of the
+// holder's pins, and another thread taken its place.
+bool PinTable::others_read(const Entry& entry, std::uint32_t state) const {
+  const auto has_others = [this](const Entry& shown, std::uint32_t its_state) {
+    return (its_state & State::kReaders) != count_held(shown, false) ||
+           ((its_state & State::kBiased) != 0 && others_hold_biased(shown));
+  };
+  const auto snapshot_has_others = [&](const Entry& shown) {
+    return has_others(shown, shown.state);
+  };
+  return has_others(entry, state) ||
+         ((state & State::kBiased) != 0 && Snapshots::any_of(entry, snapshot_has_others));
+}
+
 std::uint32_t PinTable::count_held(const Entry& entry, bool write) const {
   return static_cast<std::uint32_t>(std::ranges::count_if(
-      held_, [&](const Held& held) { return held.entry == &entry && held.write == write; }));
+      held_, [&](const Held& held) { return held.get() == &entry && held.write == write; }));
 }
 
-bool PinTable::holds_any_of(FunctionRef<bool(const Entry&)> matches) const {
+bool PinTable::holds_any() const {
   for (std::uint32_t slot = 0; slot < ThreadHazards::kSlots; ++slot) {
-    if (const Entry* entry = biased_pin(slot); entry != nullptr && matches(*entry)) return true;
+    if (biased_pin(slot) != nullptr) return true;
   }
-  return std::ranges::any_of(
-      held_, [&](const Held& held) { return held.entry != nullptr && matches(*held.entry); });
+  return std::ranges::any_of(held_, [](const Held& held) { return held.get() != nullptr; });
 }
 
-bool PinTable::is_reading(const Entry& entry) const {
-  if (entry.has(State::kReaders) && count_held(entry, false) != 0) return true;
-  for (std::uint32_t slot = 0; entry.has(State::kBiased) && slot < ThreadHazards::kSlots; ++slot) {
+// A visitor may end a pin at any time, so each entry is protected while `matches` looks at it.
+bool PinTable::holds_any_of(Matches matches) const {
+  for (std::uint32_t slot = 0; slot < ThreadHazards::kSlots; ++slot) {
+    Entry* const entry = biased_pin(slot);
+    if (entry == nullptr) continue;
+    const HazardScope hazard(lookup_slot());
+    hazard.slot() = entry;
+    if (biased_pin(slot) == entry && matches(*entry)) return true;
+  }
+  const std::lock_guard lock(lock_);
+  return std::ranges::any_of(
+      held_, [&](const Held& held) { return held.get() != nullptr && matches(*held.get()); });
+}
+
+bool PinTable::has_biased_pin(const Entry& entry) const {
+  for (std::uint32_t slot = 0; slot < ThreadHazards::kSlots; ++slot) {
     if (biased_pin(slot) == &entry) return true;
   }
   return false;
 }
 
+bool PinTable::is_reading(const Entry& entry) const {
+  const auto is_pinned = [this](const Entry& shown) {
+    return (shown.has(State::kReaders) && count_held(shown, false) != 0) ||
+           (shown.has(State::kBiased) && has_biased_pin(shown));
+  };
+  return is_pinned(entry) || (entry.has(State::kBiased) && Snapshots::any_of(entry, is_pinned));
+}
+
 std::size_t PinTable::read_pins() const {
   std::size_t pins = std::ranges::count_if(
-      held_, [](const Held& held) { return held.entry != nullptr && !held.write; });
+      held_, [](const Held& held) { return held.get() != nullptr && !held.write; });
   for (std::uint32_t slot = 0; slot < ThreadHazards::kSlots; ++slot) {
     if (biased_pin(slot) != nullptr) ++pins;
   }
@@ -116,55 +162,14 @@ std::size_t PinTable::read_pins() const {
 }
 
 bool PinTable::try_drop_lent_values() {
+  const std::lock_guard lock(lock_);
   bool dropped = false;
-  for (OldValue& old : old_values_) {
-    if (!old.lent) continue;
-    old.clear();
+  for (Pin pin = 0; pin < held_.size(); ++pin) {
+    if (!old_values_[pin].lent || entry(pin).has(State::kDirty)) continue;
+    old_values_[pin].clear();
     dropped = true;
   }
   return dropped;
-}
-
-bool PinTable::try_undo(Pin pin) {
-  OldValue* const old = old_value(pin);
-  if (held_[pin].changed && (old == nullptr || !old->try_restore())) return false;
-  if (old != nullptr) old->clear();
-  return true;
-}
-
-void PinTable::revoke_reads(FunctionRef<bool(const Entry&)> matches) {
-  for (std::uint32_t slot = 0; slot < ThreadHazards::kSlots; ++slot) {
-    const Entry* entry = biased_pin(slot);
-    if (entry != nullptr && matches(*entry)) thread_.slots[slot] = nullptr;
-  }
-  for (Held& held : held_) {
-    if (held.fate != Fate::kOpen || held.entry == nullptr || held.write) continue;
-    if (!matches(*held.entry)) continue;
-    unshare(*std::exchange(held.entry, nullptr));
-    held.fate = Fate::kRevoked;
-  }
-}
-
-void PinTable::revoke_writes(FunctionRef<bool(const Entry&)> matches) {
-  for (Pin pin = 0; pin < held_.size(); ++pin) {
-    Held& held = held_[pin];
-    if (held.fate != Fate::kOpen || held.entry == nullptr || !held.write) continue;
-    if (!matches(*held.entry) || !try_undo(pin)) continue;
-    std::exchange(held.entry, nullptr)->state.fetch_and(~(State::kWriter | State::kUpgrading));
-    held.fate = Fate::kRevoked;
-  }
-}
-
-bool PinTable::try_keep(Pin pin) {
-  if (held_[pin].fate == Fate::kRevoked) return false;
-  held_[pin].fate = Fate::kKept;
-  return true;
-}
-
-void PinTable::run_after_writes() {
-  const auto last = std::exchange(last_after_writes_, {});  // An action may itself write.
-  for (const auto& action : std::exchange(after_writes_, {})) action();
-  for (const auto& action : last) action();
 }
 
 bool try_lock_unused(Entry& entry) {
@@ -174,13 +179,17 @@ bool try_lock_unused(Entry& entry) {
     return false;
   }
   if ((state & State::kBiased) != 0 &&
-      ThreadHazards::any([&](const ThreadHazards&, std::uint32_t slot, Entry* held) {
-        return held == &entry && slot != ThreadHazards::kLookupSlot;
-      })) {
+      (ThreadHazards::any_pins(entry) ||
+       Snapshots::any_of(entry, [](const Entry&) { return true; }))) {
     entry.change_locked(0, State::kWriter);
     return false;
   }
   return true;
+}
+
+bool shows(const Entry& pinned, const Entry& object) {
+  return &pinned == &object ||
+         Snapshots::any_of(object, [&](const Entry& snapshot) { return &snapshot == &pinned; });
 }
 
 bool try_share(Entry& entry) {

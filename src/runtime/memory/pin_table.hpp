@@ -1,16 +1,23 @@
-// The pins that one task, or one thread outside any task, holds, and the rules for taking them.
+// The pins that one task, or one thread outside any task, has taken, and the rules for taking them.
 //
 // A read pin on a biased entry is just a hazard slot, and ends when that is cleared. Any other pin
-// is a place in this table, for an entry whose state word records it. Only the holder's thread uses
-// a table, until it is abandoned.
+// is a place in this table, for an entry whose state word records it.
+//
+// A pin may be used and ended by any thread or task. All but the table's holder are *visitors*.
+// They hold the table's lock and touch only their pin's place, so the holder's usual calls need no
+// lock. A table that still has pins outlasts its holder.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
+#include <memory>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
 
+#include "base/spin_lock.hpp"
 #include "farheap/function_ref.hpp"
 #include "runtime/memory/entry.hpp"
 #include "runtime/memory/hazards.hpp"
@@ -23,13 +30,16 @@ namespace farheap::runtime {
 class GuardWaits;
 class OpenGroup;
 
-class PinTable {
+class PinTable : public std::enable_shared_from_this<PinTable> {
  public:
   using Pin = std::uint32_t;
+  using Matches = FunctionRef<bool(const Entry&)>;
   static constexpr Pin kBusy = ~Pin{0};
   /// Waiting would never end, because the caller is itself in the way.
   static constexpr Pin kDeadlock = kBusy - 1;
-  static constexpr bool is_pin(Pin pin) { return pin < kDeadlock; }
+  /// The caller is writing the entry, so its read needs a snapshot.
+  static constexpr Pin kOwnWrite = kDeadlock - 1;
+  static constexpr bool is_pin(Pin pin) { return pin < kOwnWrite; }
 
   explicit PinTable(ThreadHazards& thread) : thread_(thread) {}
 
@@ -57,29 +67,30 @@ class PinTable {
   }
   /// Pins the entry that one of the thread's slots protects.
   Pin try_read(Entry& entry, bool counts_as_use);
+  /// Records a counted read pin that the caller already has.
+  Pin adopt_read(Entry& entry) { return remember(entry, false); }
   void end_read(Pin pin) {
     entry(pin).state.fetch_sub(1, std::memory_order_release);
     forget(pin);
   }
 
   /// Locks the entry that the lookup slot protects. `insist` holds off new readers if it is busy.
+  /// If the caller `has_readers_of` it, it must move or unlock it before it waits for anything.
   Pin try_write(Entry& entry, bool counts_as_use, bool insist);
   /// Records a write lock that the caller already has.
   Pin adopt_write(Entry& entry) {
-    ++write_pins_;
+    begin_unpinned_write();
     return remember(entry, true);
   }
-  void move_write(Pin pin, Entry& entry) { held_[pin].entry = &entry; }
-  void note_change(Pin pin) { held_[pin].changed = true; }
-  /// For `revoke_writes`. The caller fills it in, and clears it before the pin ends.
-  OldValue& make_old_value(Pin pin) {
-    if (old_values_.size() <= pin) old_values_.resize(pin + 1);
-    return old_values_[pin];
-  }
-  OldValue* old_value(Pin pin) {
-    return pin < old_values_.size() && old_values_[pin].try_restore ? &old_values_[pin] : nullptr;
-  }
-  /// Gives up the old values that take room in the budget. False if there are none.
+  void move_write(Pin pin, Entry& entry) { place(pin).set(&entry); }
+  void note_change(Pin pin) { place(pin).changed = true; }
+  /// Calls `look`, if the caller is still writing this entry, with visitors held off.
+  void look_at_own_write(const Entry& entry, FunctionRef<void()> look) const;
+  /// For `revoke`. The caller fills it in, and clears it before the pin ends.
+  OldValue& make_old_value(Pin pin) { return old_values_[pin]; }
+  OldValue* old_value(Pin pin) { return old_values_[pin].try_restore ? &old_values_[pin] : nullptr; }
+  /// Gives up the old values that take room in the budget and that the pool has too. False if there
+  /// are none.
   bool try_drop_lent_values();
   /// Forgets a write lock, which the caller has released.
   void end_write(Pin pin) {
@@ -87,24 +98,37 @@ class PinTable {
     end_unpinned_write();
   }
   /// Between these two, a write to bytes that are not yet in an object counts as a write pin.
-  void begin_unpinned_write() { ++write_pins_; }
+  void begin_unpinned_write() { add_unshared(writes_begun_, 1U); }
   void end_unpinned_write() {
-    if (--write_pins_ == 0 && !after_writes_.empty()) run_after_writes();
+    add_unshared(writes_begun_, ~0U);
+    if (reasons_to_look_.load(std::memory_order_relaxed) != 0) run_due_actions();
   }
-  /// Runs `action` when the last of the present write pins ends.
-  void after_writes(std::function<void()> action) { after_writes_.push_back(std::move(action)); }
+  /// Runs `action` when the last of the present write pins ends, on the thread that ends it.
+  void after_writes(std::function<void()> action) { defer(&Actions::first, std::move(action)); }
   /// The same, but after all of those actions, whenever they were added.
-  void last_after_writes(std::function<void()> action) {
-    last_after_writes_.push_back(std::move(action));
-    after_writes([] {});
-  }
+  void last_after_writes(std::function<void()> action) { defer(&Actions::last, std::move(action)); }
+  /// Visitors may add actions only between these two. The holder calls the first.
+  void expect_actions() { ++reasons_to_look_; }
+  void stop_expecting_actions() { --reasons_to_look_; }
 
-  // For `AbandonedPins`, which has the rules and the lock.
-  void abandon() { is_abandoned_ = true; }
-  bool is_abandoned() const { return is_abandoned_; }
-  void revoke_reads(FunctionRef<bool(const Entry&)> matches);
-  void revoke_writes(FunctionRef<bool(const Entry&)> matches);
-  bool try_keep(Pin pin);
+  // For visitors.
+  void end_read_as_visitor(Pin pin);
+  /// Makes the write pin one of `visitor`'s until it is returned. Nothing if it was revoked.
+  std::optional<Pin> lend_write(Pin pin, PinTable& visitor);
+  void return_write(Pin pin, PinTable& visitor, Pin borrowed);
+  /// In place of that, once the visitor has ended the write. It takes on the actions that are due.
+  void end_lent_write(Pin pin, PinTable& visitor);
+
+  /// For a holder that ends. The table lasts until its last pin has ended too.
+  static void leave(std::shared_ptr<PinTable> table);
+  /// Whether it can pass to another task, with no need to `leave` it.
+  bool is_unused() const { return holes_.size() == held_.size() && !holds_any(); }
+
+  // For `AbandonedPins`, which has the rules.
+  void abandon();
+  void revoke(bool reads_too, Matches matches);
+  /// The same for read pins only, while `revoke` is restoring an old value.
+  void revoke_reads(Matches matches);
 
   /// The atomic group whose body is running, or null. Writes must go through it.
   OpenGroup* group() const { return group_; }
@@ -114,37 +138,71 @@ class PinTable {
   GuardWaits* guard_waits() const { return guard_waits_; }
   void set_guard_waits(GuardWaits* waits) { guard_waits_ = waits; }
 
+  /// For what the containers keep about the holder's open writes. Only the holder sets it.
+  std::shared_ptr<void>& open_claims() { return open_claims_; }
+
   Entry& entry(Pin pin) const { return *held_[pin].entry; }
-  std::uint32_t write_pins() const { return write_pins_; }
-  bool holds_any_of(FunctionRef<bool(const Entry&)> matches) const;
+  std::uint32_t write_pins() const { return writes_begun_ - writes_ended_by_visitors_; }
+  bool holds_any() const;
+  bool holds_any_of(Matches matches) const;
+  /// Whether the holder has a read pin on the entry, or on a snapshot of it.
   bool is_reading(const Entry& entry) const;
+  /// For an entry that the holder has write-locked: whether read pins show its own bytes.
+  bool has_readers_of(const Entry& entry) const {
+    return entry.has(State::kReaders) || (entry.has(State::kBiased) && has_biased_pin(entry));
+  }
+  /// The same, with its snapshots. It counts a pin that a visitor has begun to end.
+  bool is_read_under_lock(const Entry& entry) const {
+    return has_readers_of(entry) || is_reading(entry);
+  }
   bool is_writing(const Entry& entry) const { return count_held(entry, true) != 0; }
   std::size_t read_pins() const;
 
  private:
   enum class Fate : std::uint8_t { kOpen, kKept, kRevoked };
   struct Held {
-    Entry* entry;
+    Entry* get() const { return std::atomic_ref(entry).load(std::memory_order_acquire); }
+    void set(Entry* next) { std::atomic_ref(entry).store(next, std::memory_order_release); }
+
+    /// Null once the pin has ended, and while it is lent.
+    mutable Entry* entry;
     bool write;
     bool changed = false;
     /// Only in an abandoned table.
     Fate fate = Fate::kOpen;
   };
+  using ActionList = std::vector<std::function<void()>>;
+  struct Actions {
+    bool empty() const { return first.empty() && last.empty(); }
 
-  const Entry* biased_pin(std::uint32_t slot) const {
+    ActionList first;
+    ActionList last;
+  };
+
+  /// It reads nothing that the holder changes without the lock.
+  Held& place(Pin pin) { return *(held_.data() + pin); }
+  Entry* biased_pin(std::uint32_t slot) const {
     return thread_.holders[slot] == this ? thread_.slots[slot].load() : nullptr;
   }
+  bool has_biased_pin(const Entry& entry) const;
   bool others_hold_biased(const Entry& entry) const;
+  bool others_read(const Entry& entry, std::uint32_t state) const;
   std::uint32_t count_held(const Entry& entry, bool write) const;
-  bool try_undo(Pin pin);
-  void run_after_writes();
   std::uint32_t draw_streak_step();
 
+  void defer(ActionList Actions::* list, std::function<void()> action);
+  void run_due_actions();
+  /// Call these four under the lock.
+  Actions take_due_actions();
+  bool try_keep(Pin pin);
+  bool try_undo(Pin pin);
+  /// Returns the table, if that is to end once it is unlocked.
+  [[nodiscard]] std::shared_ptr<PinTable> note_ended_by_visitor(Pin pin);
+
   Pin remember(Entry& entry, bool write);
+  void make_place();
   void forget(Pin pin) {
-    held_[pin].entry = nullptr;
-    if (is_abandoned_) [[unlikely]]
-      return;  // Another thread may be looking through the table.
+    place(pin).set(nullptr);
     if (pin + 1 != held_.size()) return holes_.push_back(pin);
     held_.pop_back();
     if (holes_.size() == held_.size()) {
@@ -154,20 +212,32 @@ class PinTable {
   }
 
   ThreadHazards& thread_;
+  /// It is reallocated only under the lock, as `old_values_` is.
   std::vector<Held> held_;
   std::vector<Pin> holes_;
-  std::uint32_t write_pins_ = 0;
+  /// Less those that the holder has ended.
+  std::atomic<std::uint32_t> writes_begun_{0};
+  std::atomic<std::uint32_t> writes_ended_by_visitors_{0};
+  /// While there are any, the end of a write takes the lock to look for actions.
+  std::atomic<std::uint32_t> reasons_to_look_{0};
   std::uint32_t streak_draw_ = 0;
   OpenGroup* group_ = nullptr;
   const Entry* upgrading_ = nullptr;
-  bool is_abandoned_ = false;
   /// By pin.
   std::vector<OldValue> old_values_;
-  std::vector<std::function<void()>> after_writes_;
-  std::vector<std::function<void()>> last_after_writes_;
   Lookahead lookahead_;
   TimeInLine time_in_line_;
   GuardWaits* guard_waits_ = nullptr;
+  std::shared_ptr<void> open_claims_;
+
+  /// Guards what follows.
+  mutable SpinLock lock_;
+  bool is_abandoned_ = false;
+  Actions actions_;
+  /// They become holes when the holder runs out of places.
+  std::vector<Pin> ended_by_visitors_;
+  /// Set once the holder has left.
+  std::shared_ptr<PinTable> itself_;
 };
 
 /// Locks an entry for the runtime's own use, if no one at all holds it.
@@ -181,5 +251,7 @@ bool try_take_back(Entry& entry);
 /// For a writer that has asked for a protected entry, and will not come back.
 void stop_wanting(Entry& entry);
 inline void unshare(Entry& entry) { entry.state.fetch_sub(1, std::memory_order_release); }
+/// Whether `pinned` is `object`, or a snapshot of it. Only their addresses are used.
+bool shows(const Entry& pinned, const Entry& object);
 
 }  // namespace farheap::runtime

@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/memory/snapshots.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -19,6 +20,8 @@ Store::Store(std::size_t budget_bytes, std::function<void()> on_pressure)
       dirty(arena.whole().begin, arena.whole().bytes, arena.pages()),
       space_rows_(kMaxSpaces * sizeof(SpaceRow), Mapping::Pages::kSmall, Mapping::Use::kAddresses) {
 }
+
+Store::~Store() { Snapshots::forget_all_in(arena.whole()); }
 
 SpaceIndex Store::add_space(EntryOwner& owner, const void* group, std::uint64_t seed) {
   const std::lock_guard lock(spaces_mutex_);
@@ -50,8 +53,8 @@ Entry* Store::protect_surely(std::uint64_t hash, SpaceIndex space, std::string_v
   return index.protect(hash, space, key, hazard);
 }
 
-void Store::supersede(Entry& old, Entry& fresh, std::uint64_t hash) {
-  constexpr std::uint32_t kLeftBehind = State::kWanted | State::kUpgrading | State::kBorrowed;
+void Store::supersede(Entry& old, Entry& fresh, std::uint64_t hash, bool has_readers) {
+  constexpr std::uint32_t kLeftBehind = State::kWanted | State::kUpgrading | State::kBorrowed | State::kReaders;
   const std::uint32_t state = old.state.load(std::memory_order_relaxed);
   FARHEAP_CHECK((state & (State::kWriter | State::kDead)) == State::kWriter);
   fresh.ticket.store(old.ticket.load(std::memory_order_relaxed), std::memory_order_relaxed);
@@ -63,7 +66,10 @@ void Store::supersede(Entry& old, Entry& fresh, std::uint64_t hash) {
     if (owner_of(old).is_awaited(old)) owner_of(old).on_awaited_moved(old.key());
     dirty.clear(old);
   }
-  discard(old);
+  if ((state & State::kBiased) != 0) Snapshots::follow(old, fresh);
+  if (!has_readers) return discard(old);
+  old.state = State::kSnapshot | (state & (State::kReaders | State::kBiased));
+  Snapshots::add(old, fresh);
 }
 
 void Store::drop(Entry& entry, std::uint64_t hash, bool remembered) {

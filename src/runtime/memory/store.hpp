@@ -49,6 +49,9 @@ class Store {
  public:
   /// `on_pressure` is called whenever memory is taken.
   Store(std::size_t budget_bytes, std::function<void()> on_pressure);
+  Store(const Store&) = delete;
+  Store& operator=(const Store&) = delete;
+  ~Store();
 
   /// `group` tells whose an entry is without touching its owner. Remove a space's entries first.
   SpaceIndex add_space(EntryOwner& owner, const void* group, std::uint64_t seed);
@@ -69,8 +72,8 @@ class Store {
   Entry* protect_surely(std::uint64_t hash, SpaceIndex space, std::string_view key,
                         HazardSlot& hazard);
   /// Puts `fresh` in the place of `old`, with its state. Both are write-locked, and `fresh` stays
-  /// so.
-  void supersede(Entry& old, Entry& fresh, std::uint64_t hash);
+  /// so. If read pins show `old`, it becomes a snapshot.
+  void supersede(Entry& old, Entry& fresh, std::uint64_t hash, bool has_readers = false);
   /// Removes a write-locked entry. One that is `remembered` skips probation if it comes back soon.
   void drop(Entry& entry, std::uint64_t hash, bool remembered = false);
   /// Gives up an entry that never reached the index.

@@ -60,7 +60,7 @@ constinit thread_local PinTable* running_pins = nullptr;
 
 Scheduler& Scheduler::of_this_thread() { return per_thread<Scheduler>(); }
 
-Scheduler::Scheduler() : own_pins_(std::make_unique<PinTable>(ThreadHazards::acquire())) {
+Scheduler::Scheduler() : own_pins_(std::make_shared<PinTable>(ThreadHazards::acquire())) {
   running_pins = own_pins_.get();
 }
 
@@ -73,11 +73,12 @@ Scheduler::~Scheduler() {
   }
   for (Task* task = running_; task != nullptr; task = task->outer) task->abandon();
   running_pins = nullptr;
-  if (own_pins_->write_pins() == 0 && own_pins_->read_pins() == 0) {
-    own_pins_->thread().release();
-  } else {
-    AbandonedPins::add(*own_pins_.release());
+  if (own_pins_->write_pins() != 0 || own_pins_->holds_any()) {
+    AbandonedPins::add(std::move(own_pins_));
+    return;
   }
+  PinTable::leave(own_pins_);
+  own_pins_->thread().release();
 }
 
 void Scheduler::for_each_guarded_entry(FunctionRef<void(const Entry&)> visit) {
@@ -110,7 +111,7 @@ Scheduler::Task::Task(Scheduler& owner, std::size_t bytes)
     : scheduler(owner),
       stack_bytes(bytes),
       fiber(bytes, &Scheduler::task_main, this),
-      pins(owner.own_pins_->thread()) {
+      pins(std::make_shared<PinTable>(owner.own_pins_->thread())) {
   StackRoom::of_this_process().add_stack(bytes);
 }
 
@@ -183,12 +184,15 @@ void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {
 void Scheduler::run(Task& task) {
   load_.note_work();
   task.outer = std::exchange(running_, &task);
-  PinTable* const outer_pins = std::exchange(running_pins, &task.pins);
+  PinTable* const outer_pins = std::exchange(running_pins, task.pins.get());
   std::swap(unheard_scopes, task.unheard_scopes);
   task.fiber.resume();
   std::swap(unheard_scopes, task.unheard_scopes);
   running_ = task.outer;
   running_pins = outer_pins;
+  // Guards that the task has handed on are not those of the next one.
+  if (task.group == nullptr && !task.pins->is_unused()) [[unlikely]]
+    PinTable::leave(std::exchange(task.pins, std::make_shared<PinTable>(own_pins_->thread())));
 }
 
 bool Scheduler::wait(const Wait& wait) {

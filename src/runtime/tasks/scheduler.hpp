@@ -99,7 +99,7 @@ class Scheduler {
     Scheduler& scheduler;
     std::size_t stack_bytes;
     Fiber fiber;
-    PinTable pins;
+    std::shared_ptr<PinTable> pins;
     TaskGroup* group = nullptr;
     int unheard_scopes = 0;
     /// While it runs: the task that spawned it, if that is running too.
@@ -132,7 +132,7 @@ class Scheduler {
   void run_ready_tasks(Instant now, client::Pace pace, Round& round);
   bool wait_on_thread(const Wait& wait);
 
-  std::unique_ptr<PinTable> own_pins_;
+  std::shared_ptr<PinTable> own_pins_;
   LoadMeter load_;
   Instant next_round_in_burst_;
   Task* running_ = nullptr;

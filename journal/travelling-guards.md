@@ -1,0 +1,41 @@
+# Guards that travel
+
+**Problem.** Servers hold a guard across `co_await`, and the coroutine resumes on any thread. That
+[crashed, or changed the value](bugs/guard-across-co-await-crashes-or-changes.md). The library cannot see a coroutine move: the guard
+stays where it is in memory, and no call is made. The options below were weighed by reading. Only the chosen ones were built.
+
+## Ending on another thread
+
+| Option | Verdict |
+|---|---|
+| Lock the pin table in every call | Two more atomic operations on each counted hit. |
+| No table: only the object's state word | A thread could not tell its own guards from others'. Each `UsageError` for a self-deadlock would become a hang, and `exit` could undo nothing. |
+| A write guard moves to the table of the thread that uses it | A program that lends `*guard` to a worker and then reads the object would hang. Frees that wait for the first thread's writes would also go too early. |
+| **Visitors lock the table, and the holder does not** | Chosen. The holder locks only to grow the table, or when actions wait for its writes. The test for "is this my table" replaces the one for "is it abandoned". |
+
+A visitor borrows a write pin into its own table for one call, so the rest of the runtime is unchanged. Whoever ends the holder's last
+write runs what waited for it, so a flush on that thread covers the frees. The claims of owning fields got a lock for the same reason.
+
+`exit` and a thread's end both run `thread_local` destructors, but only at `exit` may the thread's guards be revoked. A `pthread` key's
+destructor runs only at a thread's end, and takes the table off the list.
+
+## Holding the value still
+
+| Option | Verdict |
+|---|---|
+| Throw when a thread writes under its own read guard | It breaks `p.write()->x = p->y`, which 0.4 allowed. |
+| Copy at the first change, not at the lock | Every change would need room, including a group's commit, which must not fail. |
+| Copy at the lock, and forget the reader | The read guard would stop keeping other threads' writers out, which 0.4 promised. |
+| Writers never wait for readers | The same, and a reader could follow an owning field that the writer frees. |
+| **Copy at the lock, and list the old entry as a snapshot** | Chosen. The state word has no bit left, so the new entry is marked biased, which already sends writers and eviction down a slow path. |
+
+Erasing under one's own read guard still throws. The background free of an owned object relies on that, to leave what the object
+owns in place until the guard ends.
+
+## What no design can do
+
+Two coroutines on one thread look the same as one function with two guards, which 0.4 allowed. So a read under the thread's own
+write guard sees a half-made change, as it would in a standard container. And a coroutine that has moved, and writes the object that it
+guards, looks the same as a second thread, which must wait.
+
+A thread whose `thread_local` destructors run on for over a second after farheap's is taken to be in `exit` until they end.
