@@ -41,8 +41,8 @@ class TenantAccess {
     options_ = {.pool = find_pool(access),
                 .key_file = fmt::format("/proc/self/fd/{}", key_.get()),
                 .runtime = Runtime({.budget_bytes = budget})};
-    options_.timeout =
-        std::max(options_.timeout, std::chrono::ceil<std::chrono::milliseconds>(access.timeout));
+    options_.timeout = std::max<Milliseconds>(
+        options_.timeout, std::chrono::ceil<std::chrono::milliseconds>(access.timeout));
   }
 
   Heap open(const std::string& name, bool create) {

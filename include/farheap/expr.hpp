@@ -18,6 +18,7 @@
 
 #include "farheap/batch.hpp"
 #include "farheap/detail/handle.hpp"
+#include "farheap/duration.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap {
@@ -38,6 +39,8 @@ class Expr {
   Expr(std::string_view text) : Expr(constant(std::string(text))) {}
   Expr(const std::string& text) : Expr(constant(text)) {}
   Expr(Timestamp time) : Expr(constant(time)) {}
+  template <std::convertible_to<Timestamp::duration> Unit>
+  Expr(std::chrono::sys_time<Unit> time) : Expr(detail::saturated<Timestamp>(time)) {}
   // NOLINTEND(google-explicit-constructor)
 
   Expr is_null() const;

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "farheap/detail/owning_roots.hpp"
+#include "farheap/duration.hpp"
 #include "farheap/group.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/ptr.hpp"
@@ -39,8 +40,9 @@ struct HeapOptions {
   /// Whether to fence an owner that still answers, or throw `HeapInUse`.
   bool take_over = false;
   /// How long a call waits for the pool before it throws `Unavailable`. A call that waits for
-  /// saves, such as a large flush, counts from the last one that the pool confirmed.
-  std::chrono::milliseconds timeout = std::chrono::seconds(30);
+  /// saves, such as a large flush, counts from the last one that the pool confirmed. Over a year
+  /// counts as a year.
+  Milliseconds timeout = std::chrono::seconds(30);
   std::optional<Runtime> runtime;
 };
 

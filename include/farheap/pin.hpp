@@ -80,8 +80,8 @@ class ReadPin : detail::ReadPinState {
 };
 
 /// Holds a key exclusively, whether or not its object exists. The write ends with the pin.
-/// A change of size invalidates `bytes()`. If it throws, the object keeps its old value. It may wait
-/// for the pool, and others who want the key then wait too. Changing an empty pin throws
+/// A change of size invalidates `bytes()`. If it throws, the object keeps its old value. It may
+/// wait for the pool, and others who want the key then wait too. Changing an empty pin throws
 /// `UsageError`, and so does an erasure while the holder has a read pin on the object.
 class WritePin : detail::WritePinState {
  public:

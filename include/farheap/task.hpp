@@ -11,6 +11,7 @@
 #include <exception>
 #include <functional>
 
+#include "farheap/duration.hpp"
 #include "farheap/function_ref.hpp"
 
 namespace farheap {
@@ -55,9 +56,11 @@ class TaskGroup {
 /// These work on ordinary threads too.
 void yield();
 void sleep_until(std::chrono::steady_clock::time_point time);
-inline void sleep_for(std::chrono::steady_clock::duration time) {
-  sleep_until(std::chrono::steady_clock::now() + time);
+template <class Unit>
+void sleep_until(const std::chrono::time_point<std::chrono::steady_clock, Unit>& time) {
+  sleep_until(detail::saturated<std::chrono::steady_clock::time_point>(time));
 }
+void sleep_for(Saturating<std::chrono::steady_clock::duration> time);
 /// Waits by polling. `ready` must be quick, must not throw and must not call farheap.
 void wait_until(FunctionRef<bool()> ready);
 

@@ -6,6 +6,7 @@
 
 #include "agents/query_agent.hpp"
 #include "agents/slice_agent.hpp"
+#include "base/uncancellable.hpp"
 
 namespace farheap::agents {
 namespace {
@@ -39,6 +40,7 @@ void Registry::add(std::string_view name, AgentFactory factory) {
 void Registry::load_plugin(const std::string& path) {
   // Without a slash, dlopen would search the library path instead of the working directory.
   const std::string file = path.find('/') == std::string::npos ? "./" + path : path;
+  const Uncancellable uncancellable;
   void* library = dlopen(file.c_str(), RTLD_NOW | RTLD_LOCAL);
   if (library == nullptr) {
     // NOLINTNEXTLINE(concurrency-mt-unsafe): glibc keeps this message for each thread.

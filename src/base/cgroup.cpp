@@ -5,10 +5,11 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
-#include <fstream>
 #include <sstream>
 #include <string>
 #include <vector>
+
+#include "base/plain_text.hpp"
 
 namespace farheap {
 namespace {
@@ -32,7 +33,7 @@ bool lists(const std::string& controllers, std::string_view wanted) {
 /// On a hybrid host both versions have a line, and the controller belongs to version 1.
 std::optional<Membership> read_membership(const fs::path& root, std::string_view controller) {
   std::optional<Membership> unified;
-  std::ifstream file(root / "proc/self/cgroup");
+  std::istringstream file = plain_stream(read_text(root / "proc/self/cgroup"));
   for (std::string line; std::getline(file, line);) {
     const Fields fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
     if (fields.size() != 3) continue;
@@ -57,7 +58,7 @@ std::uint64_t read_limit(KernelFiles& files, const fs::path& path) {
 std::optional<std::uint64_t> read_stat(KernelFiles& files, const fs::path& group,
                                        const Fields& names) {
   std::optional<std::uint64_t> sum;
-  std::istringstream file(files.read(group / "memory.stat").value_or(""));
+  std::istringstream file = plain_stream(files.read(group / "memory.stat").value_or(""));
   std::string name;
   for (std::uint64_t bytes = 0; file >> name >> bytes;) {
     if (std::ranges::find(names, name) != names.end()) sum = sum.value_or(0) + bytes;
@@ -74,7 +75,7 @@ struct Group {
 std::optional<Group> find_group(const fs::path& root, std::string_view controller) {
   const auto member = read_membership(root, controller);
   if (!member) return std::nullopt;
-  std::ifstream file(root / "proc/self/mountinfo");
+  std::istringstream file = plain_stream(read_text(root / "proc/self/mountinfo"));
   for (std::string line; std::getline(file, line);) {
     // ID PARENT DEVICE ROOT MOUNT-POINT OPTIONS [TAG...] - TYPE SOURCE SUPER-OPTIONS
     const Fields fields = absl::StrSplit(line, ' ');
@@ -98,10 +99,10 @@ std::optional<double> read_quota(int version, const fs::path& group) {
   double quota = 0;
   double period = 0;
   if (version == 2) {
-    std::ifstream(group / "cpu.max") >> quota >> period;
+    plain_stream(read_text(group / "cpu.max")) >> quota >> period;
   } else {
-    std::ifstream(group / "cpu.cfs_quota_us") >> quota;
-    std::ifstream(group / "cpu.cfs_period_us") >> period;
+    plain_stream(read_text(group / "cpu.cfs_quota_us")) >> quota;
+    plain_stream(read_text(group / "cpu.cfs_period_us")) >> period;
   }
   return quota > 0 && period > 0 ? std::optional(quota / period) : std::nullopt;
 }

@@ -10,6 +10,7 @@
 #include <unordered_set>
 
 #include "base/check.hpp"
+#include "base/uncancellable.hpp"
 
 namespace farheap {
 namespace {
@@ -21,6 +22,7 @@ constinit std::unordered_set<int>* closed_on_fork = nullptr;
 [[gnu::constructor(101)]] void close_descriptors_in_children() {
   closed_on_fork = new std::unordered_set<int>;
   const auto in_child = [] {
+    const Uncancellable uncancellable;
     for (const int fd : *closed_on_fork) ::close(fd);
     closed_on_fork->clear();
   };
@@ -30,6 +32,7 @@ constinit std::unordered_set<int>* closed_on_fork = nullptr;
 }  // namespace
 
 FileDescriptor FileDescriptor::close_on_fork(FunctionRef<int()> open) {
+  const Uncancellable uncancellable;
   const NoFork no_fork;
   FileDescriptor descriptor(open());
   if (!descriptor) return descriptor;
@@ -40,6 +43,7 @@ FileDescriptor FileDescriptor::close_on_fork(FunctionRef<int()> open) {
 }
 
 void FileDescriptor::reset(int fd) {
+  const Uncancellable uncancellable;
   if (*this && closes_on_fork_) {
     const NoFork no_fork;
     const std::lock_guard lock(closed_on_fork_mutex);

@@ -4,6 +4,7 @@
 #include <absl/time/time.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cmath>
@@ -58,11 +59,11 @@ Duration parse_duration(std::string_view text) {
   constexpr absl::Duration kLongest = absl::Hours(24 * 365 * 10);
   absl::Duration parsed;
   if (!absl::ParseDuration(std::string(text), &parsed) || parsed < absl::ZeroDuration() ||
-      parsed > kLongest) {
+      text.ends_with("inf")) {
     throw InvalidArgument(
         fmt::format("\"{}\" is not a duration: write it like 10us, 250ms or 5s", text));
   }
-  return absl::ToChronoNanoseconds(parsed);
+  return absl::ToChronoNanoseconds(std::min(parsed, kLongest));
 }
 
 std::string format_duration(Duration duration) {

@@ -18,7 +18,8 @@ std::uint64_t parse_bytes(std::string_view text);
 /// Rounds for reading: "48 GiB", "1.5 MiB", "17 B".
 std::string format_bytes(std::uint64_t bytes);
 
-/// Takes ns, us, ms, s, m and h, also combined as in "1m30s". Throws InvalidArgument.
+/// Takes ns, us, ms, s, m and h, also combined as in "1m30s". Over ten years counts as ten.
+/// Throws InvalidArgument.
 Duration parse_duration(std::string_view text);
 /// Rounds for reading: "10us", "1.5s", "2m5s".
 std::string format_duration(Duration duration);

@@ -111,8 +111,7 @@ OpenClaims::Locked OpenClaims::find_or_add() { return {&claims_in_use(), true}; 
 void OpenClaims::mark(ObjectId id, Change change) {
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
   const bool is_move = change != Change::kCount;
-  if (const Locked open = find();
-      !is_move && open && open->counted_.contains({id.heap, id.number}))
+  if (const Locked open = find(); !is_move && open && open->counted_.contains({id.heap, id.number}))
     return;
   change == Change::kMoveInPlace ? open_change_in_place(marks, id.number)
                                  : marks.open_change(id.number);

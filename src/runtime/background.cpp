@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/fork.hpp"
+#include "base/uncancellable.hpp"
 #include "runtime/errors_unheard.hpp"
 #include "runtime/tasks/pending.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -46,6 +47,7 @@ Background::Background() {
 }
 
 void Background::stop() {
+  const Uncancellable uncancellable;
   stopping_ = true;
   loop_.wake();
   if (thread_.joinable()) thread_.join();

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 #include <sstream>
 
 #include "base/cgroup.hpp"
+#include "base/plain_text.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "server/store/memory_plan.hpp"
@@ -21,11 +21,11 @@ constexpr std::uint64_t kLeftFreeDivisor = 16;
 
 MachineMemory MachineMemory::read(const std::filesystem::path& root) {
   MachineMemory memory{.limited_by = "the machine's RAM"};
-  std::ifstream info(root / "proc/meminfo");
+  std::istringstream info = plain_stream(read_text(root / "proc/meminfo"));
   for (std::string line; std::getline(info, line);) {
     std::string name;
     std::uint64_t kib = 0;
-    std::istringstream(line) >> name >> kib;
+    plain_stream(line) >> name >> kib;
     if (name == "MemTotal:") memory.limit_bytes = kib * kKiB;
     if (name == "MemAvailable:") memory.free_bytes = kib * kKiB;
   }

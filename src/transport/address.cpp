@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "base/fork.hpp"
+#include "base/uncancellable.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::transport {
@@ -75,6 +76,7 @@ std::vector<Address> Address::parse_list(std::string_view text) {
       return addresses;
     }
     if (done == std::ssize(lookups)) refuse_address(text, lookups.front().error());
+    const Uncancellable uncancellable;
     std::this_thread::sleep_for(Lookup::kPollPeriod);
   }
 }

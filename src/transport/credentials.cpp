@@ -15,6 +15,7 @@
 #include "base/file_descriptor.hpp"
 #include "base/random_id.hpp"
 #include "base/system_error.hpp"
+#include "base/uncancellable.hpp"
 #include "transport/openssl.hpp"
 
 namespace farheap::transport {
@@ -73,6 +74,7 @@ Credentials Credentials::parse(std::string_view text) {
 }
 
 Credentials Credentials::load(const std::filesystem::path& path) {
+  const Uncancellable uncancellable;
   const std::string failure = "cannot read the key file " + path.string();
   std::array<char, kMaxFileBytes> text{};
   const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "re"), std::fclose);
@@ -102,6 +104,7 @@ std::string Credentials::to_text() const {
 }
 
 void Credentials::save(const std::filesystem::path& path) const {
+  const Uncancellable uncancellable;
   const std::string failure = "cannot create the key file " + path.string();
   const std::string text = to_text();
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));

@@ -9,6 +9,7 @@
 
 #include "base/check.hpp"
 #include "base/system_error.hpp"
+#include "base/uncancellable.hpp"
 #include "base/units.hpp"
 #include "transport/reassembler.hpp"
 #include "transport/socket.hpp"
@@ -70,6 +71,7 @@ DatagramClient::DatagramClient(const Endpoint& server, const ChannelKeys& keys)
 
 DatagramClient::DatagramClient(std::shared_ptr<Channel> channel)
     : channel_(std::move(channel)), socket_(open_socket(channel_->server, SOCK_DGRAM)) {
+  const Uncancellable uncancellable;
   const Endpoint& server = channel_->server;
   if (!socket_ || connect(socket_.get(), server.address(), server.address_length()) != 0) {
     const int error = errno;
@@ -92,6 +94,7 @@ bool DatagramClient::send(std::string_view request) {
   halves_->sealer.seal_as(channel_->requests.fetch_add(1, std::memory_order_relaxed), request,
                           packet.data());
   halves_->reassembler.prefetch();
+  const Uncancellable uncancellable;
   if (::send(socket_.get(), packet.data(), train_bytes(request.size()), 0) >= 0) return true;
   halves_->note_error();
   return false;
@@ -111,6 +114,7 @@ std::size_t DatagramClient::receive(ReceiveBuffer& buffer,
                            .msg_control = &controls[i],
                            .msg_controllen = sizeof(Control)};
   }
+  const Uncancellable uncancellable;
   const int count = recvmmsg(socket_.get(), received.data(), most, 0, nullptr);
   if (count < 0) halves_->note_error();
   std::size_t replies = 0;

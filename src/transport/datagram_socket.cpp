@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/system_error.hpp"
+#include "base/uncancellable.hpp"
 #include "transport/packet.hpp"
 #include "transport/socket.hpp"
 
@@ -63,6 +64,7 @@ void DatagramSocket::prepare_to_receive(std::size_t index) {
 
 std::size_t DatagramSocket::receive(std::size_t most) {
   for (std::size_t i = 0; i < received_count_; ++i) prepare_to_receive(i);
+  const Uncancellable uncancellable;
   received_count_ = std::max(recvmmsg(socket_.get(), received_.data(), most, 0, nullptr), 0);
   return received_count_;
 }
@@ -115,6 +117,7 @@ msghdr DatagramSocket::address_train(PacketQueue::Entry& train, Envelope& envelo
 
 /// For a route that cannot segment: one with a smaller MTU, IPsec, or no checksum offload.
 bool DatagramSocket::send_one_by_one(PacketQueue::Entry& train) const {
+  const Uncancellable uncancellable;
   Envelope envelope;
   msghdr message = address_train(train, envelope);
   message.msg_controllen -= CMSG_SPACE(sizeof(std::uint16_t));
@@ -126,6 +129,7 @@ bool DatagramSocket::send_one_by_one(PacketQueue::Entry& train) const {
 }
 
 std::size_t DatagramSocket::send(std::span<PacketQueue::Entry> trains) {
+  const Uncancellable uncancellable;
   std::array<Envelope, kBatch> envelopes;
   std::array<mmsghdr, kBatch> messages;
   for (std::size_t i = 0; i < trains.size(); ++i)

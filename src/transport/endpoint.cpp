@@ -10,6 +10,7 @@
 #include <cstring>
 #include <memory>
 
+#include "base/uncancellable.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::transport {
@@ -19,6 +20,7 @@ namespace {
 int look_up_host(const std::string& host, int flags, Endpoint& result) {
   const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
+  const Uncancellable uncancellable;
   if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &found)) return error;
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
   // IPv4 first, so that "localhost" finds a server with the default address.
@@ -108,6 +110,7 @@ bool Endpoint::is_wildcard() const {
 
 std::string Endpoint::host() const {
   std::array<char, NI_MAXHOST> text{};
+  const Uncancellable uncancellable;
   getnameinfo(address(), address_length(), text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
   return text.data();
 }

@@ -9,6 +9,7 @@
 
 #include "base/check.hpp"
 #include "base/system_error.hpp"
+#include "base/uncancellable.hpp"
 
 namespace farheap::transport {
 namespace {
@@ -17,6 +18,7 @@ constexpr std::size_t kEventsPerTurn = 16;
 
 int wait_for_events(int epoll, std::span<epoll_event> events, Duration timeout) {
   const auto capacity = static_cast<int>(events.size());
+  const Uncancellable uncancellable;
   if (timeout <= Duration::zero()) return epoll_wait(epoll, events.data(), capacity, 0);
   const auto seconds = std::chrono::floor<std::chrono::seconds>(timeout);
   const timespec limit{seconds.count(), std::chrono::nanoseconds(timeout - seconds).count()};
@@ -80,7 +82,9 @@ void EventLoop::post(std::function<void()> task) {
 }
 
 void EventLoop::wake() {
-  if (state_.exchange(State::kWoken) == State::kAsleep) eventfd_write(wake_event_.get(), 1);
+  if (state_.exchange(State::kWoken) != State::kAsleep) return;
+  const Uncancellable uncancellable;
+  eventfd_write(wake_event_.get(), 1);
 }
 
 bool EventLoop::run_watchers(Duration timeout) {

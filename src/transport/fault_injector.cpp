@@ -5,11 +5,10 @@
 
 #include <csignal>
 #include <cstdlib>
-#include <fstream>
-#include <sstream>
 #include <thread>
 
 #include "base/fork.hpp"
+#include "base/plain_text.hpp"
 #include "farheap/errors.hpp"
 #include "transport/credentials.hpp"
 #include "transport/fault_rules.hpp"
@@ -19,12 +18,6 @@ namespace {
 
 constexpr auto kFilePollInterval = std::chrono::milliseconds(20);
 constexpr std::size_t kMaxHeldSockets = 256;
-
-std::string read_text(const std::filesystem::path& path) {
-  std::ostringstream text;
-  text << std::ifstream(path).rdbuf();
-  return text.str();
-}
 
 std::string choose_process_name() {
   const char* given = std::getenv("FARHEAP_NAME");

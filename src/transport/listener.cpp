@@ -5,6 +5,7 @@
 #include <list>
 
 #include "base/system_error.hpp"
+#include "base/uncancellable.hpp"
 #include "transport/socket.hpp"
 #include "transport/stream.hpp"
 
@@ -66,6 +67,7 @@ class Listener::Acceptor {
       sockaddr_in6 storage{};
       auto* peer = reinterpret_cast<sockaddr*>(&storage);
       socklen_t length = sizeof storage;
+      const Uncancellable uncancellable;
       FileDescriptor socket(accept4(socket_.get(), peer, &length, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!socket) {
         // Out of descriptors or memory, the socket stays readable, and retrying would spin.

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/system_error.hpp"
+#include "base/uncancellable.hpp"
 #include "transport/socket.hpp"
 
 namespace farheap::transport {
@@ -39,6 +40,7 @@ Stream::Stream(EventLoop& loop, const Endpoint& peer, TlsSession::Role role,
       deadline_timer_(loop, [this] { check_deadlines(); }) {}
 
 void Stream::connect() {
+  const Uncancellable uncancellable;
   FileDescriptor socket = open_socket(peer_, SOCK_STREAM);
   if (socket && options_.segment_bytes != 0) {
     set_option(socket, IPPROTO_TCP, TCP_MAXSEG, options_.segment_bytes);

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "base/uncancellable.hpp"
 #include "base/units.hpp"
 #include "transport/socket.hpp"
 
@@ -65,6 +66,7 @@ Wire::~Wire() {
 
 std::string_view Wire::receive(std::span<char> buffer) {
   if (ending_) return {};
+  const Uncancellable uncancellable;
   const ssize_t count = recv(socket_.get(), buffer.data(), buffer.size(), 0);
   if (count > 0) {
     bytes_received_ += count;
@@ -88,6 +90,7 @@ std::string_view Wire::read(std::span<char> buffer) {
 }
 
 std::size_t Wire::send(std::string_view bytes) {
+  const Uncancellable uncancellable;
   const ssize_t count = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (count < 0 && !is_transient(errno)) {
     // Reading reports the end, after whatever the peer said last.

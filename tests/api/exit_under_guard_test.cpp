@@ -230,7 +230,8 @@ TEST_F(ExitUnderGuardTest, SavesAValueThatIsTooLargeToCopyBeforeItChanges) {
 }
 
 TEST_F(ExitUnderGuardTest, GivesOutNoValueThatItCouldNotRestore) {
-  for (const Squeeze squeeze : {Squeeze::kFullOutbox, Squeeze::kGrownValue, Squeeze::kOtherObject}) {
+  for (const Squeeze squeeze :
+       {Squeeze::kFullOutbox, Squeeze::kGrownValue, Squeeze::kOtherObject}) {
     SCOPED_TRACE(static_cast<int>(squeeze));
     EXPECT_EQ(Victim(kExitingSqueezed, static_cast<std::uint64_t>(squeeze)).wait(), 0);
     Heap heap = Heap::open("exit");

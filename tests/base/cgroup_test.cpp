@@ -50,6 +50,19 @@ TEST_F(CgroupTest, TheTightestCpuQuotaOfVersion2Counts) {
   EXPECT_EQ(cpu_quota(root), 0.5);
 }
 
+// Such a locale joins "250000 100000" into one number.
+TEST_F(CgroupTest, NumbersAreReadAlikeInALocaleThatGroupsDigitsWithSpaces) {
+  struct Spaced : std::numpunct<char> {
+    char do_thousands_sep() const override { return ' '; }
+    std::string do_grouping() const override { return "\3"; }
+  };
+  enter_version_2();
+  write("cg/a/cpu.max", "250000 100000");
+  const std::locale before = std::locale::global(std::locale(std::locale::classic(), new Spaced));
+  EXPECT_EQ(cpu_quota(root), 2.5);
+  std::locale::global(before);
+}
+
 TEST_F(CgroupTest, AVersion1CpuQuotaIsFoundAmongOtherControllers) {
   write("proc/self/cgroup", "3:cpuset:/\n2:cpu,cpuacct:/job\n0::/");
   write("proc/self/mountinfo",

@@ -35,6 +35,7 @@ TEST(UnitsTest, PrintsSizes) {
 TEST(UnitsTest, ParsesAndPrintsDurations) {
   EXPECT_EQ(parse_duration("10us"), 10us);
   EXPECT_EQ(parse_duration("1m30.5s"), 90500ms);
+  EXPECT_EQ(parse_duration("9999999999999999h"), 24h * 3650);
   for (const char* text : {"", "10", "-1s", "inf", "5 parsecs"}) {
     EXPECT_THROW(parse_duration(text), InvalidArgument) << text;
   }

@@ -105,6 +105,26 @@ TEST_F(Fencing, ReachesAnOldOwnerThatHearsOnlyTheServers) {
   EXPECT_THROW(table().map().get(0), Fenced);
 }
 
+TEST_F(Fencing, AnOwnerThatIsCutOffSeesOnlyItsOwnWritesAndSavesNone) {
+  start(2);
+  open({.timeout = 1s});
+  table().write(kKeys, 1);
+  table().push_out({0, 1});
+  network().partition(kMe, "*");
+  OtherOwner other(pool(), "client-other", 30s, /*take_over=*/true);
+  other.run({"write 0 2000 2", "flush"});
+  table().write({1, 2}, 3);
+  EXPECT_EQ(table().read({0, 3}), (std::vector<Version>{kUnreachable, 3, 1}));
+  EXPECT_THROW(heap().flush(), Unavailable);
+
+  stage().heal();
+  EXPECT_THROW(insist([&] { heap().flush(); }), Fenced);
+  EXPECT_THROW(table().map().get(2), Fenced);
+  other.kill();
+  Heap next = open_heap();
+  EXPECT_EQ(Table(next).tally(kKeys), all(kKeys, 2));
+}
+
 TEST_F(Fencing, AQuietOwnerLosesNothing) {
   start(2);
   OtherOwner other(pool());

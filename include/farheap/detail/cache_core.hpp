@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "farheap/detail/claims.hpp"
+#include "farheap/duration.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
 
@@ -18,7 +19,7 @@ namespace farheap {
 inline constexpr std::uint64_t kCacheEntryOverheadBytes = 80;
 
 /// How long a cache entry lasts from when it is stored. Without a value, it never expires.
-using TimeToLive = std::optional<std::chrono::milliseconds>;
+using TimeToLive = std::optional<Milliseconds>;
 
 namespace detail {
 

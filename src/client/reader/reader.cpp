@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/file_descriptor.hpp"
+#include "base/random_id.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::client {
@@ -43,7 +44,7 @@ float random_fraction_at(Instant now, std::uint64_t salt) {
 
 }  // namespace
 
-Reader::Reader(ReadSink& sink) : sink_(sink), steering_salt_(std::random_device()()) {
+Reader::Reader(ReadSink& sink) : sink_(sink), steering_salt_(random_id()) {
   make_room_for_descriptors();
 }
 

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/uncancellable.hpp"
 #include "farheap/task.hpp"
 
 namespace farheap::frame {
@@ -109,7 +110,10 @@ class OrderedRun {
 
 }  // namespace
 
-void run_stream(unsigned threads, FunctionRef<WorkItem()> next) { OrderedRun(threads, next).run(); }
+void run_stream(unsigned threads, FunctionRef<WorkItem()> next) {
+  const Uncancellable uncancellable;
+  OrderedRun(threads, next).run();
+}
 
 void run_ordered(std::uint64_t items, unsigned threads,
                  FunctionRef<Delivery(unsigned, std::uint64_t)> work) {

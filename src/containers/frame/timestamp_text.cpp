@@ -9,6 +9,8 @@
 #include <iterator>
 #include <utility>
 
+#include "base/plain_text.hpp"
+
 namespace farheap::frame {
 namespace {
 
@@ -142,6 +144,7 @@ std::optional<Timestamp> parse_with_month_name(std::string_view text) {
 
 /// What `format_timestamp` gives for a year outside 0 to 9999.
 std::optional<Timestamp> parse_distant_timestamp(std::string_view text) {
+  const PlainLocale locale;
   absl::Time time;
   if (!absl::ParseTime("%Y-%m-%d %H:%M:%E*S", {text.data(), text.size()}, &time, nullptr)) {
     return std::nullopt;

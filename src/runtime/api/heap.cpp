@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/fork.hpp"
+#include "base/uncancellable.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/api/open_heaps.hpp"
 #include "runtime/api/process_heaps.hpp"
@@ -84,6 +85,7 @@ const std::shared_ptr<runtime::Engine>& Runtime::engine() const {
 std::size_t Runtime::budget_bytes() const { return engine()->store().arena.limit_bytes(); }
 
 Heap Heap::open(std::string_view name, const HeapOptions& options) {
+  const Uncancellable uncancellable;
   const Runtime runtime = options.runtime ? *options.runtime : Runtime::process_default();
   auto opened = make_shared_in_process<OpenHeap>(runtime.engine(), name, options);
   try {

@@ -7,12 +7,13 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
-#include <fstream>
 #include <string>
 #include <system_error>
 #include <thread>
 
 #include "base/check.hpp"
+#include "base/plain_text.hpp"
+#include "base/uncancellable.hpp"
 #include "runtime/api/last_thread.hpp"
 #include "runtime/background.hpp"
 
@@ -25,24 +26,26 @@ constinit pthread_key_t first_thread_key{};
 bool is_only_the_watcher_left() {
   constexpr int kFirstAndWatcher = 2;
   const Background::Census before = Background::census();
-  std::ifstream status("/proc/self/status");
+  std::istringstream status = plain_stream(read_text("/proc/self/status"));
   bool has_first_ended = false;
   int threads = 0;
   for (std::string line; std::getline(status, line);) {
     if (line.starts_with("State:\tZ")) has_first_ended = true;
-    if (line.starts_with("Threads:\t")) threads = std::stoi(line.substr(line.find('\t')));
+    if (line.starts_with("Threads:\t")) plain_stream(line.substr(line.find('\t'))) >> threads;
   }
   return has_first_ended && Background::census() == before &&
          threads == kFirstAndWatcher + before.running();
 }
 
 void exit_after_others(sigset_t programs_mask) {
+  const Uncancellable uncancellable;
   while (!is_only_the_watcher_left()) std::this_thread::sleep_for(std::chrono::milliseconds(50));
   pthread_sigmask(SIG_SETMASK, &programs_mask, nullptr);
   std::exit(EXIT_SUCCESS);  // NOLINT(concurrency-mt-unsafe)
 }
 
 void on_first_thread_ended(void* /*value*/) {
+  const Uncancellable uncancellable;
   if (access("/proc/self/status", R_OK) != 0) return;
   sigset_t all;
   sigset_t programs_mask;

@@ -13,6 +13,7 @@
 
 #include "base/check.hpp"
 #include "base/fork.hpp"
+#include "base/uncancellable.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/api/last_thread.hpp"
 #include "runtime/errors_unheard.hpp"
@@ -65,6 +66,7 @@ void save_pending_frees(OpenHeap& heap) noexcept try {
 
 // A process that is failing anyway ends as after a crash, and does not wait for the pool.
 void settle_at_exit(int status, void* /*argument*/) {
+  const Uncancellable uncancellable;
   const bool succeeds = (status & 0xFF) == EXIT_SUCCESS;
   // Other threads may still be using these, so they are neither closed nor released.
   static auto* const heaps = new OpenHeaps(copy_of_open_heaps());
@@ -98,6 +100,7 @@ bool has_unfinished_write(OpenHeap& heap) {
 }
 
 void report_loss(const OpenHeap& heap, const char* cause) {
+  const Uncancellable uncancellable;
   std::fprintf(stderr,
                "farheap: writes to heap \"%s\" since its last flush may be lost, because %s. Call "
                "close() to handle this; without that, the process cannot exit with status 0.\n",

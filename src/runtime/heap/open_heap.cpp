@@ -36,7 +36,7 @@ OpenHeap::OpenHeap(std::shared_ptr<Engine> engine, std::string_view name,
                    const HeapOptions& options)
     : engine_(std::move(engine)),
       name_(name),
-      timeout_(std::min<std::chrono::milliseconds>(options.timeout, std::chrono::years(1))),
+      timeout_(std::clamp<std::chrono::milliseconds>(options.timeout, 0ms, std::chrono::years(1))),
       fetcher_(*this, *engine_),
       session_(attach(options)),
       id_(session_->heap_id()),

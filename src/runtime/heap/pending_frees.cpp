@@ -8,6 +8,7 @@
 #include <iterator>
 #include <utility>
 
+#include "base/uncancellable.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/errors_unheard.hpp"
 #include "runtime/heap/open_heap.hpp"
@@ -102,6 +103,7 @@ void PendingFrees::report_failures(std::string_view heap_name) {
       heap_name, std::exchange(failures_, 0), first_failure_);
   lock.unlock();
   if (!ErrorsUnheard::on_this_thread()) throw Error(message);
+  const Uncancellable uncancellable;
   std::fprintf(stderr, "farheap: %s\n", message.c_str());
 }
 

@@ -148,7 +148,8 @@ void Space::evict(std::string_view key) {
     if (pinned.pin == kMissing) break;
     Entry& entry = *pinned.entry;
     WritePin pin = make_write_pin(pins, pinned);
-    if (pins.is_read_under_lock(entry)) throw UsageError("evict() needs the caller's own guard released");
+    if (pins.is_read_under_lock(entry))
+      throw UsageError("evict() needs the caller's own guard released");
     const bool held = entry.has(State::kHeld);
     if (!held && !entry.has(State::kDirty) && is_saved({&entry, lookup.hash})) {
       store_.log.note_waste(entry, entry.bytes());

@@ -63,7 +63,8 @@ WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> 
     WritePin pin;
     if (pinned.pin != kMissing) {
       pin = make_write_pin(pins, pinned);
-      const bool moves = value ? must_move(pins, *pinned.entry) : pins.has_readers_of(*pinned.entry);
+      const bool moves =
+          value ? must_move(pins, *pinned.entry) : pins.has_readers_of(*pinned.entry);
       if (moves && !move_or_let_go(pin)) continue;
       if (!value) return pin;
     } else {

@@ -24,7 +24,9 @@ void Space::keep_old_size(WritePin& pin) {
   OldValue& old = pins.make_old_value(pin.slot_);
   old.exists = pin.exists_;
   old.size_bytes = pin.bytes_.size();
-  old.try_restore = [this](PinTable& table, PinTable::Pin slot) { return try_restore(table, slot); };
+  old.try_restore = [this](PinTable& table, PinTable::Pin slot) {
+    return try_restore(table, slot);
+  };
 }
 
 void Space::keep_old_value(WritePin& pin) {

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/uncancellable.hpp"
 #include "base/units.hpp"
 #include "runtime/memory/arena.hpp"
 
@@ -32,6 +33,7 @@ class GrowthBrake {
     using namespace std::chrono_literals;
     const auto is_ahead = [this] { return arena_.committed_bytes() >= pause_at_bytes_; };
     if (!is_ahead()) return;
+    const Uncancellable uncancellable;
     for (const Instant end = Clock::now() + 20ms; is_ahead() && Clock::now() < end;) {
       std::this_thread::sleep_for(20us);
     }

@@ -22,8 +22,8 @@ class PinTable;
 class ThreadHazards {
  public:
   static constexpr std::uint32_t kSlots = 8;
-  /// Held only for the moment of a lookup. The others hold pins. It is searched last, so it can take
-  /// over from one of them.
+  /// Held only for the moment of a lookup. The others hold pins. It is searched last, so it can
+  /// take over from one of them.
   static constexpr std::uint32_t kLookupSlot = 0;
 
   /// Records outlive their threads, and the one with the lowest number is handed on first. One

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdlib>
-#include <sstream>
 
+#include "base/plain_text.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 
@@ -72,8 +72,7 @@ std::size_t MemoryLimit::anonymous_bytes() {
   std::size_t mapped = 0;
   std::size_t resident = 0;
   std::size_t from_files = 0;
-  std::istringstream(files_.read("/proc/self/statm").value_or("")) >> mapped >> resident >>
-      from_files;
+  plain_stream(files_.read("/proc/self/statm").value_or("")) >> mapped >> resident >> from_files;
   return (resident - from_files) * page_bytes();
 }
 

@@ -88,7 +88,9 @@ class PinTable : public std::enable_shared_from_this<PinTable> {
   void look_at_own_write(const Entry& entry, FunctionRef<void()> look) const;
   /// For `revoke`. The caller fills it in, and clears it before the pin ends.
   OldValue& make_old_value(Pin pin) { return old_values_[pin]; }
-  OldValue* old_value(Pin pin) { return old_values_[pin].try_restore ? &old_values_[pin] : nullptr; }
+  OldValue* old_value(Pin pin) {
+    return old_values_[pin].try_restore ? &old_values_[pin] : nullptr;
+  }
   /// Gives up the old values that take room in the budget and that the pool has too. False if there
   /// are none.
   bool try_drop_lent_values();

@@ -3,6 +3,8 @@
 #include <chrono>
 #include <cstddef>
 
+#include "base/uncancellable.hpp"
+
 namespace farheap::runtime {
 namespace {
 
@@ -13,6 +15,7 @@ constexpr std::size_t kPrefaulterStackBytes = std::size_t{256} << 10;
 }  // namespace
 
 Prefaulter::~Prefaulter() {
+  const Uncancellable uncancellable;
   {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;

@@ -54,7 +54,8 @@ Entry* Store::protect_surely(std::uint64_t hash, SpaceIndex space, std::string_v
 }
 
 void Store::supersede(Entry& old, Entry& fresh, std::uint64_t hash, bool has_readers) {
-  constexpr std::uint32_t kLeftBehind = State::kWanted | State::kUpgrading | State::kBorrowed | State::kReaders;
+  constexpr std::uint32_t kLeftBehind =
+      State::kWanted | State::kUpgrading | State::kBorrowed | State::kReaders;
   const std::uint32_t state = old.state.load(std::memory_order_relaxed);
   FARHEAP_CHECK((state & (State::kWriter | State::kDead)) == State::kWriter);
   fresh.ticket.store(old.ticket.load(std::memory_order_relaxed), std::memory_order_relaxed);

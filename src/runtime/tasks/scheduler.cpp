@@ -12,6 +12,7 @@
 
 #include "base/fork.hpp"
 #include "base/per_thread.hpp"
+#include "base/uncancellable.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
@@ -50,6 +51,7 @@ void back_off(Duration idle, bool replies_due, bool shares_core, Duration until_
   } else {
     // Thousands of threads that woke every 2 ms would starve what they are waiting for.
     const Duration longest = replies_due ? 2ms : std::clamp<Duration>(idle / 32, 2ms, 50ms);
+    const Uncancellable uncancellable;
     std::this_thread::sleep_for(std::min({idle / 8, longest, until_deadline - 60us}));
   }
 }
@@ -162,6 +164,7 @@ void Scheduler::wait_for_stack() {
 }
 
 void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {
+  const Uncancellable uncancellable;
   std::unique_ptr<Task> task;
   if (!idle_.empty()) {
     task = std::move(idle_.back());
@@ -221,6 +224,7 @@ bool Scheduler::poll() {
     return true;
   }
   if (waiting_.empty()) return false;
+  const Uncancellable uncancellable;
   const Instant now = Clock::now();
   const Round round = run_round(now, nullptr);
   round.help_if_idle(now);
@@ -233,6 +237,7 @@ client::Pace Scheduler::pace(Instant now) const {
 }
 
 bool Scheduler::wait_on_thread(const Wait& wait) {
+  const Uncancellable uncancellable;
   const ProcessMark process;
   std::optional<CoreWaiter> waiter;
   std::optional<WatchBoard::Notice> notice;

@@ -1,5 +1,6 @@
 #include "farheap/task.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "runtime/tasks/scheduler.hpp"
@@ -35,6 +36,11 @@ void yield() { Scheduler::of_this_thread().yield(); }
 
 void sleep_until(std::chrono::steady_clock::time_point time) {
   runtime::wait({.ready = [] { return false; }, .deadline = time});
+}
+
+void sleep_for(Saturating<Duration> time) {
+  const Instant now = Clock::now();
+  sleep_until(now + std::min<Duration>(time, Instant::max() - now));
 }
 
 void wait_until(FunctionRef<bool()> ready) { runtime::wait({ready}); }

@@ -13,6 +13,7 @@
 #include <new>
 
 #include "agents/registry.hpp"
+#include "base/plain_text.hpp"
 #include "server/plugins/plugin_channel.hpp"
 #include "server/plugins/plugins.hpp"
 #include "server/store/memory_budget.hpp"
@@ -28,7 +29,7 @@ class GrowthLimit {
     ::getrlimit(RLIMIT_DATA, &usual_);
     // A sanitizer cannot outlive a failed allocation.
 #if !defined(ABSL_HAVE_ADDRESS_SANITIZER) && !defined(ABSL_HAVE_THREAD_SANITIZER)
-    std::ifstream sizes("/proc/self/statm");
+    std::istringstream sizes = plain_stream(read_text("/proc/self/statm"));
     std::array<rlim_t, 6> pages{};  // The last is of the data.
     for (rlim_t& each : pages) sizes >> each;
     const rlim_t most = (pages.back() * ::getpagesize()) + bytes;
@@ -103,7 +104,7 @@ void serve_plugins(const std::vector<std::string>& libraries) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);  // A plug-in that hangs would never see the socket close.
   prctl(PR_SET_NAME, "farheap-plugins");
   // If memory runs out, the kernel ends this process and not the server, however large that is.
-  std::ofstream("/proc/self/oom_score_adj") << 1000;
+  std::ofstream("/proc/self/oom_score_adj") << "1000";
   tune_allocator();
   Instance instance(libraries);
   const PluginAnswer loaded;

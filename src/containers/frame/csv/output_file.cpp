@@ -16,6 +16,7 @@
 
 #include "base/file_descriptor.hpp"
 #include "base/random_id.hpp"
+#include "base/uncancellable.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::frame {
@@ -68,6 +69,7 @@ std::optional<int> shared_descriptor(const fs::path& target) {
 }  // namespace
 
 void write_whole_file(const fs::path& path, FunctionRef<void(std::ostream&)> fill) {
+  const Uncancellable uncancellable;
   const auto require = [&](bool done) {
     if (done) return;
     const std::error_code cause(errno, std::generic_category());
@@ -78,6 +80,7 @@ void write_whole_file(const fs::path& path, FunctionRef<void(std::ostream&)> fil
     __gnu_cxx::stdio_filebuf<char> buffer(::fcntl(*shared, F_DUPFD_CLOEXEC, 0), std::ios::out);
     require(buffer.is_open());
     std::ostream output(&buffer);
+    output.imbue(std::locale::classic());
     fill(output);
     return require(output.flush().good());
   }
@@ -86,6 +89,7 @@ void write_whole_file(const fs::path& path, FunctionRef<void(std::ostream&)> fil
       file ? file->parent_path() / fmt::format(".farheap-{:x}.csv", random_id()) : path;
   std::ofstream output(draft, std::ios::binary);
   require(output.good());
+  output.imbue(std::locale::classic());
   std::error_code ignored;
   const absl::Cleanup discard = [&] {
     if (file) fs::remove(draft, ignored);

@@ -13,6 +13,7 @@
 #include <fstream>
 #include <system_error>
 
+#include "base/uncancellable.hpp"
 #include "containers/frame/appender.hpp"
 #include "containers/frame/csv/block_parser.hpp"
 #include "containers/frame/csv/csv_source.hpp"
@@ -260,16 +261,20 @@ class Loader {
 }  // namespace frame
 
 CsvSummary read_csv(DataFrame& frame, std::istream& input, const CsvReadOptions& options) {
+  const Uncancellable uncancellable;
   frame::check_options(options);
   return frame::Loader(frame, input, std::nullopt, options).run();
 }
 
 CsvSummary read_csv(DataFrame& frame, const std::filesystem::path& file,
                     const CsvReadOptions& options) {
+  const Uncancellable uncancellable;
   frame::check_options(options);
   std::error_code no_size;
   const std::uintmax_t bytes = std::filesystem::file_size(file, no_size);
-  std::ifstream input(file, std::ios::binary);
+  std::ifstream input;
+  input.imbue(std::locale::classic());
+  input.open(file, std::ios::binary);
   if (!input || no_size == std::errc::is_a_directory) {
     const std::error_code cause = input ? no_size : std::error_code(errno, std::generic_category());
     throw InvalidArgument(fmt::format("cannot read {:?}: {}", file.string(), cause.message()));

@@ -8,6 +8,8 @@
 #include <cstdint>
 #include <utility>
 
+#include "base/plain_text.hpp"
+#include "base/uncancellable.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::frame {
@@ -18,10 +20,16 @@ constexpr std::size_t kCheckBytes = 256;
 /// Room for all that one byte gives, with any letters that were held back.
 constexpr std::size_t kSpareBytes = 64;
 
+// With no name, iconv takes the locale's encoding.
+iconv_t open_converter(const std::string& encoding) {
+  const Uncancellable uncancellable;
+  const PlainLocale locale;
+  return iconv_open("UTF-8", encoding.c_str());
+}
+
 }  // namespace
 
-Converter::Converter(const std::string& encoding)
-    : converter_(iconv_open("UTF-8", encoding.c_str())) {
+Converter::Converter(const std::string& encoding) : converter_(open_converter(encoding)) {
   if (reinterpret_cast<std::intptr_t>(converter_) == -1) {
     throw InvalidArgument(fmt::format("the encoding {:?} is unknown; see `iconv -l`", encoding));
   }

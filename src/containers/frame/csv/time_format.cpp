@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/plain_text.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::frame {
@@ -45,6 +46,7 @@ std::string exact_format(std::string_view format, std::string_view zone, std::st
 }
 
 std::optional<absl::Time> parse_as(const std::string& format, std::string_view text) {
+  const PlainLocale locale;
   absl::Time time;
   if (!absl::ParseTime(format, {text.data(), text.size()}, &time, nullptr) ||
       time == absl::InfiniteFuture() || time == absl::InfinitePast()) {

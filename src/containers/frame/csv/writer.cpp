@@ -8,6 +8,7 @@
 #include <array>
 #include <ostream>
 
+#include "base/uncancellable.hpp"
 #include "containers/frame/csv/cells.hpp"
 #include "containers/frame/csv/nulls.hpp"
 #include "containers/frame/csv/output_file.hpp"
@@ -154,6 +155,7 @@ void put_text(std::ostream& output, std::string_view text, bool flush) {
 
 std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
                         const CsvWriteOptions& options) {
+  const Uncancellable uncancellable;
   if (frame::kDelimiters.find(options.delimiter) == std::string_view::npos) {
     throw InvalidArgument("the option `delimiter` must be a comma, a semicolon, a tab or '|'");
   }
