@@ -1,6 +1,7 @@
 // A heap that is restored from an export keeps its pointers, and names new objects with its own ID.
 #include <algorithm>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "cli/shell.hpp"
@@ -176,6 +177,28 @@ TEST_F(RestoredIds, AnImportStartsAboveBlocksThatOnlyTheSpareCopiesKnowOf) {
       .write(ObjectId{0, kTakenWhileLost}.key());
   start_next_life();
   EXPECT_GT(heap().make<int>(0).id().number >> runtime::IdBlocks::kBlockBits, kTakenWhileLost);
+}
+
+TEST_F(RestoredIds, AnExportWhoseSettingsWereLostGoesByTheirSpareCopies) {
+  const Ptr<int> first = heap().make<int>(1);
+  start_next_life();
+  const Ptr<int> second = heap().make<int>(2);
+  close_heap();
+  Heap copy = open_small_heap("copy");
+  const std::vector<protocol::ContainerId> lasting = inside(heap()).catalog().lasting_containers();
+  for (const protocol::ContainerId id : std::span(lasting).subspan(1)) {  // All but the settings.
+    const ObjectSpace to = inside(copy).spaces().open(id, "");
+    for (ObjectScan scan = inside(heap()).spaces().open(id, "").scan(); scan.next();)
+      to.put(scan.key(), scan.value());
+  }
+  inside(copy).catalog().adopt_pointers(first.id().heap);
+  copy.close();
+  close_heap();
+
+  copy = open_small_heap("copy");
+  EXPECT_GT(copy.make<int>(3).id().number, second.id().number);
+  EXPECT_EQ(first.load(), 1);
+  EXPECT_EQ(second.load(), 2);
 }
 
 TEST_F(RestoredIds, OpeningsLeaveTicketsRoomForTheirSerialNumbers) {

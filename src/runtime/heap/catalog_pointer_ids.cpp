@@ -94,6 +94,8 @@ void Catalog::save_pointer_ids() {
 }
 
 void Catalog::adopt_pointers(std::uint64_t original) {
+  const IdBlocks blocks(settings_);
+  blocks.adopt_copies();
   if (read_format() == 0) return;  // It has no pointers.
   std::string record = PointerIds(original).encode();
   if (const ReadPin inherited = settings_.read(kPointerIdKey)) record = inherited.bytes();
@@ -102,8 +104,6 @@ void Catalog::adopt_pointers(std::uint64_t original) {
   }
   allow_format_5_records();
   settings_.put(kPointerIdKey, record);
-  const IdBlocks blocks(settings_);
-  blocks.adopt_copies();
   heap_.space(SpareCopies::kContainer, "").clear();
   blocks.renew_copies();
   copies_of_pointer_ids(heap_).write(record);

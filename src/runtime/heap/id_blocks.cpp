@@ -82,7 +82,7 @@ void IdBlocks::adopt_copies() const {
   const std::uint64_t copied = largest_block(copies.read_imported());
   if (copied == 0) return;
   copies.write(block_record(copied));
-  write_last(read_last());
+  write_last(any_taken() ? read_last() : LastBlock{copied});
 }
 
 std::optional<std::uint64_t> IdBlocks::read_rest_of(std::uint64_t block) const try {

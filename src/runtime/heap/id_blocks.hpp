@@ -30,7 +30,8 @@ class IdBlocks {
   Range take(std::uint64_t has_taken, std::uint64_t least) const;
   /// The start of the first block that no owner has touched.
   std::uint64_t end_of_taken() const;
-  /// For an import, before its spare copies are cleared: they may know of later blocks.
+  /// For an import, before its spare copies are cleared: they may know of later blocks, and the
+  /// export may lack the record itself.
   void adopt_copies() const;
   /// For an import, once they are.
   void renew_copies() const { write_last(read_last()); }
