@@ -1,7 +1,5 @@
 #include "containers/open_claims.hpp"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <deque>
 #include <iterator>
@@ -34,7 +32,8 @@ struct ClaimsOfHolder {
   /// They stay in place, and keep their buffers.
   std::deque<OpenClaims> all;
   OpenClaims* open = nullptr;
-  absl::InlinedVector<OpenClaims*, 2> due;
+  /// The first of those that finish once the lock is released.
+  OpenClaims* due = nullptr;
 };
 
 namespace {
@@ -96,10 +95,13 @@ OpenClaims::Locked::~Locked() {
   if (holder_ == nullptr) return;
   caller_->stands_in_for = stood_in_for_;
   if (!owns_lock_) return;
-  const auto due = std::exchange(holder_->due, {});
+  OpenClaims* due = std::exchange(holder_->due, nullptr);
   holder_->locked_by.store(nullptr, std::memory_order_relaxed);
   holder_->mutex.unlock();
-  for (OpenClaims* claims : due) claims->finish();
+  while (due != nullptr) {
+    OpenClaims* const next = due->next_due_;
+    std::exchange(due, next)->finish();
+  }
 }
 
 OpenClaims::Locked OpenClaims::find() {
@@ -179,7 +181,8 @@ bool OpenClaims::cancel_release(const detail::Claim& claim) {
 void OpenClaims::finish_unless_open() noexcept {
   if (!values_.empty() || waits_for_pins_) return;
   if (holder_.pins.write_pins() == 0) {
-    holder_.due.push_back(std::exchange(holder_.open, nullptr));
+    holder_.open = nullptr;
+    next_due_ = std::exchange(holder_.due, this);
     return holder_.pins.stop_expecting_actions();
   }
   waits_for_pins_ = true;

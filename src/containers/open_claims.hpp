@@ -129,6 +129,7 @@ class OpenClaims {
   ClaimsOfHolder& holder_;
   /// It is neither open nor finishing.
   std::atomic<bool> is_spare_{true};
+  OpenClaims* next_due_ = nullptr;
   bool waits_for_pins_ = false;
   bool has_moves_ = false;
   std::vector<OpenValue*> values_;
