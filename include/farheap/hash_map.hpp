@@ -17,6 +17,7 @@
 
 #include "farheap/detail/map_parts.hpp"
 #include "farheap/detail/steps.hpp"
+#include "farheap/detail/stray_keys.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 #include "farheap/guards.hpp"
 #include "farheap/key_batch.hpp"
@@ -40,6 +41,7 @@ class HashMap {
   explicit HashMap(ObjectSpace space) : space_(std::move(space)) {
     static_assert(StorableKey<K>, "a key needs a Codec unless equal keys have equal bytes");
     static_assert(!detail::HoldsClaims<K>, "a key cannot own an object; use a Ptr");
+    detail::respell_stray_keys<K>(space_);
   }
   static void drop_values(const ObjectSpace& space)
     requires detail::HoldsClaims<V>

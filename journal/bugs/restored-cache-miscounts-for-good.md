@@ -16,7 +16,18 @@ heap's ID (src/protocol/object.hpp:24), which an import changes.
 
 **Test.** `CacheRecountTest.StartsAgainInAnImportedCopy`.
 
-**Cost.** An imported cache repeats the part of the recount that was done. One whose recount 0.3.0 has already ended in
-an imported heap keeps its wrong totals, and must be imported again.
+**Cost.** An imported cache repeats the part of the recount that was done.
+
+## A recount that 0.3.0 had already ended
+
+Its wrong totals looked like any exact summary. The real 0.3.0 counted 301 entries of 300, and so did 0.4.0 after it.
+
+**Fix.** Every summary now ends in a word that says whose recount is under way, or that none is. One without it is trusted only in a heap that
+was never imported. Totals below zero are not taken as a guess of the size.
+
+**Test.** `OldData.ACacheThatAnImportMiscountedIsCountedAgain`, on an export that 0.3.0 wrote.
+
+**Cost.** An imported cache of an earlier release is counted once, in the course of its use, and forgets its order of eviction. So is any
+cache each time that 0.4 opens it after this release. A summary takes 32 B more.
 
 **Tried and failed.** Nothing.

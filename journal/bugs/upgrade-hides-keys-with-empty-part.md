@@ -13,7 +13,20 @@ zero. Equal keys still have equal bytes, and those that 0.3.0 stored alike by ru
 
 **Test.** `StorableTest.AnEmptyPartTakesTheByteOfANumberThatSharesItsAddress`.
 
-**Cost.** Keys whose stray byte was steady only by luck come out of a loop, but not a lookup. The changelog has the
-step.
+## Keys whose stray bytes were steady only by luck
 
-**Tried and failed.** Nothing.
+They came out of a loop, but not a lookup. So did those with unnamed bit-fields, which GCC allows.
+
+**Fix.** A root `HashMap` whose key type has such a part reads its keys when it is first opened. It moves each entry to the bytes that a lookup
+uses, and a record says that this is done. An `OrderedMap` compares decoded keys, and to a `Cache` such a key is a miss.
+
+**Test.** `OldData.Keys*`, on an export that the real 0.3.0 wrote.
+
+**Cost.** One pass over the keys of such a map, and one read at each later opening. Other key types pay nothing.
+
+**Tried and failed.** All of these were ruled out on reading.
+
+- Looking for other spellings at each miss: twelve unnamed bits give 4,096.
+- Keeping one of two entries that 0.3.0 stored for one key. An export has no versions, so nothing says which is newer. Both stay, as they did in
+  0.3.0: a lookup finds one, and a loop both.
+- Doing it in `heap upgrade`, which does not know the key's type.

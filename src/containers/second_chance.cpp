@@ -39,16 +39,19 @@ struct CacheSummary {
   std::uint64_t used_bytes = 0;
   std::uint64_t last_ticket = 0;
   EvictionLog::Summary log;
-  /// The rest is stored only while there is a recount.
+  /// Earlier releases stored the rest only while there was a recount.
   CacheRecount::Progress recount;
   /// Its place is a hash, which means nothing in an imported copy. Release 0.3 did not store this.
   protocol::HeapId recounted_heap = 0;
 };
 constexpr std::size_t kShortSummaryBytes = offsetof(CacheSummary, recount);
+/// No heap has an even ID, so release 0.4 takes this for another heap's recount, and counts afresh.
+constexpr protocol::HeapId kNoRecount = 2;
 
-bool is_recount_of(runtime::OpenHeap& heap, const CacheSummary& summary) {
-  return summary.recounted_heap != 0 ? summary.recounted_heap == heap.id()
-                                     : !heap.catalog().is_imported();
+// Release 0.3 went on with the original's recount in an imported copy, and saved the wrong totals.
+bool can_be_trusted(const CacheSummary& summary, runtime::OpenHeap& heap) {
+  if (summary.recounted_heap == 0) return !heap.catalog().is_imported();
+  return summary.recounted_heap == kNoRecount || summary.recounted_heap == heap.id();
 }
 
 // The tickets that a crash left are unknown, so the next ones start at a random place among 2^61.
@@ -78,7 +81,7 @@ void fill_entry(WritePin& entry, const SecondChance::Value& value, bool added) {
 SecondChance::SecondChance(const ObjectSpace& space, detail::ListClaims list_claims)
     : space_(space),
       list_claims_(list_claims),
-      checkpoint_(space, kShortSummaryBytes, runtime::is_any_write),
+      checkpoint_(space, sizeof(CacheSummary), runtime::is_any_write),
       recount_(space, last_ticket_),
       relisting_(space, last_ticket_),
       shards_with_unread_(unwrap(space).heap().shard_count()),
@@ -91,31 +94,35 @@ void SecondChance::recover() {
 void SecondChance::restore(Checkpoint::State state, std::string_view bytes) {
   CacheSummary summary;
   bytes.copy(reinterpret_cast<char*>(&summary), sizeof summary);
-  const bool has_recount = bytes.size() > kShortSummaryBytes;
-  if (state != Checkpoint::State::kExact ||
-      (has_recount && !is_recount_of(unwrap(space_).heap(), summary))) {
+  if (state != Checkpoint::State::kExact || !can_be_trusted(summary, unwrap(space_).heap())) {
     log_.start_empty();
     if (state == Checkpoint::State::kNew) return;
     last_ticket_ = unused_ticket();
-    return recount_.start({0, last_ticket_, summary.used_bytes + summary.recount.uncounted_bytes});
+    // Wrong totals may have gone below zero.
+    const auto guess = static_cast<std::int64_t>(summary.used_bytes + summary.recount.uncounted_bytes);
+    return recount_.start({0, last_ticket_, static_cast<std::uint64_t>(std::max<std::int64_t>(guess, 0))});
   }
   log_.restore(summary.log);
   entries_ = summary.entries;
   used_bytes_ = summary.used_bytes;
   last_ticket_ = summary.last_ticket;
-  if (has_recount) recount_.start(summary.recount);
+  if (bytes.size() > kShortSummaryBytes && summary.recounted_heap != kNoRecount) {
+    recount_.start(summary.recount);
+  }
 }
 
 void SecondChance::before_flush() {
   record_uses();
   checkpoint_.save([&] {
     const std::optional<EvictionLog::Summary> line = has_met_loss() ? std::nullopt : log_.save();
-    if (!line) return std::string(kShortSummaryBytes, '\0');  // The next owner counts again.
+    if (!line) return std::string(sizeof(CacheSummary), '\0');  // The next owner counts again.
     runtime::OpenHeap& heap = unwrap(space_).heap();
-    const CacheSummary summary{entries_, used_bytes_,         last_ticket_,
-                               *line,    recount_.progress(), heap.id()};
-    if (!recount_.is_running()) return std::string(bytes_of(summary).substr(0, kShortSummaryBytes));
-    heap.catalog().allow_format_3_records();
+    CacheSummary summary{entries_, used_bytes_, last_ticket_, *line, {}, kNoRecount};
+    if (recount_.is_running()) {
+      summary.recount = recount_.progress();
+      summary.recounted_heap = heap.id();
+      heap.catalog().allow_format_3_records();
+    }
     return std::string(bytes_of(summary));
   });
 }

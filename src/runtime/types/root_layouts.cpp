@@ -6,6 +6,7 @@
 #include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/errors_unheard.hpp"
+#include "runtime/heap/lost_keys.hpp"
 #include "runtime/heap/mirrors.hpp"
 #include "runtime/heap/unpaid_records.hpp"
 
@@ -16,6 +17,10 @@ using StoredLayouts = FieldCodec<RootLayouts::Record>;
 
 std::string layout_key(std::uint64_t root) {
   return std::string("layout").append(reinterpret_cast<const char*>(&root), sizeof root);
+}
+
+std::string respelt_key(std::uint64_t root) {
+  return std::string("respelt").append(reinterpret_cast<const char*>(&root), sizeof root);
 }
 
 std::string encode_layouts(const RootLayouts::Record& record) {
@@ -92,10 +97,22 @@ std::vector<std::string> RootLayouts::codecs_that_hide_pointers(std::uint64_t ro
   return types;
 }
 
+bool RootLayouts::are_keys_respelt(std::uint64_t root) const try {
+  return static_cast<bool>(settings_.read(respelt_key(root), Access::kOnce));
+} catch (const DataLost&) {
+  return false;
+}
+
+void RootLayouts::note_keys_respelt(std::uint64_t root) const {
+  const std::string key = respelt_key(root);
+  if (!is_in_lost_shard(unwrap(settings_), key)) put_first_unpaid(unwrap(settings_), key);
+}
+
 void RootLayouts::erase(std::uint64_t root) const {
   try {
     const ErrorsUnheard by_the_caller;
     settings_.erase_last(layout_key(root));
+    settings_.erase_last(respelt_key(root));
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     // IDs are never used again, so the record only takes up space.
   }
