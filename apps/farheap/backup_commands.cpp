@@ -1,7 +1,5 @@
 // `farheap heap export` and `farheap heap import`. Both own the heap while they run.
 #include <fmt/core.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <deque>
@@ -11,51 +9,20 @@
 
 #include "backup_files.hpp"
 #include "base/cpus.hpp"
-#include "base/file_descriptor.hpp"
-#include "base/system_error.hpp"
 #include "copy_progress.hpp"
 #include "export_file.hpp"
 #include "farheap/heap.hpp"
 #include "operator_session.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/tasks/pending.hpp"
+#include "tenant_access.hpp"
 
 namespace farheap::cli {
 namespace {
 
 constexpr std::size_t kPagesInFlight = 8;
-/// Room for the largest object beside its copies on their way out. Nothing is read twice.
-constexpr std::size_t kCopyBudgetBytes = 384 * kMiB;
 constexpr std::size_t kMostImportThreads = 4;
 
-/// Opens heaps as one tenant, with a key that is never in a file system.
-class TenantAccess {
- public:
-  TenantAccess(const Access& access, const std::string& tenant)
-      : key_(memfd_create("tenant-key", MFD_CLOEXEC)) {
-    const std::string text = load_secret(access).for_tenant(tenant).to_text();
-    if (!key_ || write(key_.get(), text.data(), text.size()) != std::ssize(text)) {
-      throw_errno("cannot hold the tenant's key");
-    }
-    const std::size_t budget = std::min(Runtime(RuntimeOptions{}).budget_bytes(), kCopyBudgetBytes);
-    options_ = {.pool = find_pool(access),
-                .key_file = fmt::format("/proc/self/fd/{}", key_.get()),
-                .runtime = Runtime({.budget_bytes = budget})};
-    options_.timeout = std::max<Milliseconds>(
-        options_.timeout, std::chrono::ceil<std::chrono::milliseconds>(access.timeout));
-  }
-
-  Heap open(const std::string& name, bool create) {
-    options_.create = create;
-    return Heap::open(name, options_);
-  }
-
- private:
-  FileDescriptor key_;
-  HeapOptions options_;
-};
-
-runtime::OpenHeap& inside(const Heap& heap) { return unwrap(heap.objects()).heap(); }
 Json id_of(const Heap& heap) { return fmt::format("{:016x}", inside(heap).id()); }
 
 /// Visits every page of these containers, straight from the servers.

@@ -56,6 +56,8 @@ int verify_heap(const Access& access, const HeapName& name);
 int export_heap(const Access& access, const HeapName& name, const std::string& path);
 /// An empty name means the one in the file.
 int import_heap(const Access& access, const HeapName& wanted, const std::string& path);
+/// Every heap of the pool, unless one is named.
+int upgrade_heaps(const Access& access, const std::optional<HeapName>& only);
 
 int drain_server(const Access& access, const DrainOptions& options);
 int forget_server(const Access& access, const std::string& server);

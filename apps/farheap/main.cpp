@@ -269,6 +269,17 @@ class Program {
     importer.add_option("file", file_, "- is standard input")->required();
     importer.add_option("heap", heap_.heap, "Its name (default: the one that it had)");
     importer.add_option("--tenant", heap_.tenant, "Whose heap it is to be");
+    add_heap_upgrade(parent);
+  }
+
+  void add_heap_upgrade(CLI::App& parent) {
+    CLI::App& upgrade = operator_command(parent, "upgrade", "Bring heaps that are not in use up to this release",
+        [this] { return upgrade_heaps(access_, all_ ? std::nullopt : std::optional(heap_)); });
+    CLI::Option_group& which = *upgrade.add_option_group("Which");
+    which.add_option("heap", heap_.heap, "Its name or ID");
+    CLI::Option* all = which.add_flag("--all", all_, "Every heap of every tenant");
+    which.require_option(1);
+    upgrade.add_option("--tenant", heap_.tenant, "Whose heap it is")->excludes(all);
   }
 
   void add_verify() {
@@ -313,6 +324,7 @@ class Program {
   cluster::ClusterOptions cluster_;
   Access access_;
   HeapName heap_;
+  bool all_ = false;
   DrainOptions drain_;
   std::string settings_file_;
   std::string tenant_;

@@ -11,6 +11,7 @@
 
 #include "farheap/errors.hpp"
 #include "runtime/heap/catalog.hpp"
+#include "runtime/heap/id_blocks.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/unpaid_records.hpp"
 
@@ -90,6 +91,17 @@ void Catalog::list_mirrors_as_garbage() {
 void Catalog::pay_for_root_mirrors(std::string_view name, const RootType& type) {
   const std::size_t bytes = name.size() + type.name.size() + type.layouts.size() + kRootMirrorBytes;
   mirrors_.pay(unwrap(roots_), name, [&](std::size_t /*old_bytes*/) { return bytes; });
+}
+
+// The chores that `start` spawns tell nobody of a failure, so what they left is done here.
+void Catalog::make_missing_copies() {
+  finish();
+  if (format_ == 0 && !format_is_lost_) return;
+  if (heap_.lost_shards().any()) throw DataLost("a shard of the heap is lost");
+  if (!heap_.lost_shards().can_others_save()) throw Unavailable("a server of the heap does not answer");
+  if (!mirrors_.are_complete()) mirror_everything();
+  const auto lock = heap_.lock_in_line(ids_mutex_);
+  if (const IdBlocks blocks(settings_); blocks.any_taken()) blocks.renew_copies();
 }
 
 // What the program writes meanwhile has mirrors anyway. A full pool ends it, until the next

@@ -1,0 +1,30 @@
+// For the commands that open a heap.
+#pragma once
+
+#include <string>
+
+#include "base/file_descriptor.hpp"
+#include "farheap/heap.hpp"
+#include "operator_session.hpp"
+#include "runtime/heap/open_heap.hpp"
+
+namespace farheap::cli {
+
+/// Opens heaps as one tenant, with a key that is never in a file system.
+class TenantAccess {
+ public:
+  TenantAccess(const Access& access, const std::string& tenant);
+
+  Heap open(const std::string& name, bool create) {
+    options_.create = create;
+    return Heap::open(name, options_);
+  }
+
+ private:
+  FileDescriptor key_;
+  HeapOptions options_;
+};
+
+inline runtime::OpenHeap& inside(const Heap& heap) { return unwrap(heap.objects()).heap(); }
+
+}  // namespace farheap::cli

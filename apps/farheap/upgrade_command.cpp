@@ -1,0 +1,50 @@
+// `farheap heap upgrade`: gives heaps that earlier releases left what an opening by this one adds.
+#include <fmt/core.h>
+
+#include <map>
+#include <optional>
+
+#include "coordinator/imports.hpp"
+#include "tenant_access.hpp"
+
+namespace farheap::cli {
+namespace {
+
+// The opening finishes the heap's journal.
+void upgrade_heap(TenantAccess& tenant, const Json& about) {
+  // An open would take the heap from an owner that is only paused.
+  if (!about["owner"].is_null() && about["owner_connected"] == true) {
+    throw HeapInUse(fmt::format("it is open in {}", text_of(about["owner"])));
+  }
+  Heap heap = tenant.open(get_name(about, "name"), /*create=*/false);
+  inside(heap).catalog().make_missing_copies();
+  heap.close();
+}
+
+}  // namespace
+
+int upgrade_heaps(const Access& access, const std::optional<HeapName>& only) {
+  const Json heaps = only ? Json::array({look_up_heap(access, *only)}) : call(access, "heap.list");
+  std::map<std::string, TenantAccess> tenants;
+  Json results = Json::array();
+  int status = kExitOk;
+  for (const Json& heap : heaps) {
+    if (coordinator::is_unfinished_name(get_name(heap, "name"))) continue;
+    const std::string tenant = heap["tenant"];
+    Json error;
+    try {
+      upgrade_heap(tenants.try_emplace(tenant, access, tenant).first->second, heap);
+    } catch (const Error& failure) {
+      error = failure.what();
+      status = kExitDegraded;
+    }
+    results.push_back({{"tenant", tenant}, {"name", heap["name"]}, {"id", heap["id"]}, {"error", error}});
+    if (access.json) continue;
+    fmt::print("Heap {} of tenant {} {}.\n", text_of(heap["name"]), text_of(heap["tenant"]),
+               error.is_null() ? "is up to date" : "is not upgraded: " + text_of(error));
+  }
+  if (access.json) fmt::print("{}\n", results.dump(-1, ' ', false, Json::error_handler_t::replace));
+  return status;
+}
+
+}  // namespace farheap::cli
