@@ -18,3 +18,5 @@ be used again by the same rule.
 **Cost.** 29 bytes in a heartbeat for each released copy.
 
 **Tried and failed.** Nothing.
+
+**Since 0.5** that release is [refused](../old-releases.md), and the code and tests for it are gone.

@@ -6,6 +6,6 @@
 
 **Cause.** An export opens the heap, and every open raises the format.
 
-**Fix.** None yet. [The upgrade steps](../../docs/operations.md#upgrading) say to rebuild such programs first.
+**Fix.** Such a program is now [refused](../old-releases.md) by any pool, export or no export, and told to rebuild.
 
-**Test.** `tests/known_bugs/export-locks-out-programs-of-0.1`, which is expected to fail. It is skipped without `FIRST_SOURCE`.
+**Test.** `Ownerships.AProgramOfAnOldReleaseIsRefusedAndChangesNothing`, and `tests/upgrade/in-two-steps`.

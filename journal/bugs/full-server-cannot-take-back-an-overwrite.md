@@ -23,7 +23,7 @@ them looks each key up twice. A program or server of 0.3 behaves as before: it c
 be overwritten again: all three programs of `ServerBound.AFullServerOverwritesAndReadsLargeObjectsForSeveralPrograms` timed out
 with their writes unsaved.
 
-## Why it stays open
+## Programs of 0.3 and earlier
 
-Only for a program of 0.3 or older, as `Bound.KnownBugAFullServerCannotTakeBackAnOldProgramsOverwrite` shows. Such a program never says what the other
-members have seen, and refusing its overwrite failed as above. Not tried: the members could ask each other, at the cost of a link between each pair.
+Such a program never says what the other members have seen, so its overwrites were not held. It is now [refused](../old-releases.md), and a server holds the
+overwrites of any owner (`Bound.AFullServerCanTakeBackTheOverwriteOfAnOwnerThatSendsNoNotes`).

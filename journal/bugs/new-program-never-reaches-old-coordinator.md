@@ -16,3 +16,5 @@ request that an older coordinator may hang up on is sent while a `Watch` is unan
 **Cost.** One more round trip before an owner tells of idle epochs.
 
 **Tried and failed.** Nothing.
+
+**Since 0.5** that release is [refused](../old-releases.md), and the code and tests for it are gone.

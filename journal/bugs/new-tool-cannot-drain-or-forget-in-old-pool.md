@@ -15,3 +15,5 @@ upgrade steps say that the coordinators go first.
 
 **Tried and failed.** A fallback to the old calls would have kept code only for old coordinators, with the bug that it
 replaced.
+
+**Since 0.5** that release is [refused](../old-releases.md), and the code and tests for it are gone.

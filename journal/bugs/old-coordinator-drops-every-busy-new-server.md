@@ -19,3 +19,5 @@ later does. Programs are still upgraded last, so their newer reports meet no suc
 are upgraded.
 
 **Tried and failed.** Nothing.
+
+**Since 0.5** that release is [refused](../old-releases.md), and the code and tests for it are gone.

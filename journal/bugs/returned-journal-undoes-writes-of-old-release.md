@@ -20,7 +20,7 @@ none, and are finished as before.
 **Tried and failed.** Voiding the journal after any owner of 0.3.0 was rejected. Two crashes in a row would then tear a group in a pool that had
 never had a fault. Stamping with the epoch at the owner's opening let any move in a program's whole life void its journals.
 
-**Still open.** Both have tests in `KnownBugOfGroupJournal.*`.
+**Two gaps stayed** for as long as 0.3.0 could run. It is now [refused](../old-releases.md), so neither can arise. A journal that it left is finished as before.
 
 - A move or repair looks like a loss. If one came after the journal was written, and the next open also ends before it has finished
   the group, the group stays torn. That open must be of 0.3.0, or under a coordinator of 0.3.0, which vouches for no earlier owner.

@@ -15,3 +15,5 @@ stores their digest with its own ballot. It still hears every holder but one, an
 **Cost.** None.
 
 **Tried and failed.** Telling 0.1 by a roll that has a number and no digest. A pool of 0.1 has no roll in its first half second.
+
+**Since 0.5** that release is [refused](../old-releases.md), and the code and tests for it are gone.
