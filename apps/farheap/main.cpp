@@ -273,7 +273,8 @@ class Program {
   }
 
   void add_heap_upgrade(CLI::App& parent) {
-    CLI::App& upgrade = operator_command(parent, "upgrade", "Bring heaps that are not in use up to this release",
+    CLI::App& upgrade = operator_command(
+        parent, "upgrade", "Bring heaps that are not in use up to this release",
         [this] { return upgrade_heaps(access_, all_ ? std::nullopt : std::optional(heap_)); });
     CLI::Option_group& which = *upgrade.add_option_group("Which");
     which.add_option("heap", heap_.heap, "Its name or ID");

@@ -18,17 +18,17 @@ constexpr std::size_t kCopyBudgetBytes = 384 * kMiB;
 }  // namespace
 
 TenantAccess::TenantAccess(const Access& access, const std::string& tenant)
-      : key_(memfd_create("tenant-key", MFD_CLOEXEC)) {
-    const std::string text = load_secret(access).for_tenant(tenant).to_text();
-    if (!key_ || write(key_.get(), text.data(), text.size()) != std::ssize(text)) {
-      throw_errno("cannot hold the tenant's key");
-    }
-    const std::size_t budget = std::min(Runtime(RuntimeOptions{}).budget_bytes(), kCopyBudgetBytes);
-    options_ = {.pool = find_pool(access),
-                .key_file = fmt::format("/proc/self/fd/{}", key_.get()),
-                .runtime = Runtime({.budget_bytes = budget})};
-    options_.timeout =
-        std::max<Milliseconds>(options_.timeout, std::chrono::ceil<std::chrono::milliseconds>(access.timeout));
+    : key_(memfd_create("tenant-key", MFD_CLOEXEC)) {
+  const std::string text = load_secret(access).for_tenant(tenant).to_text();
+  if (!key_ || write(key_.get(), text.data(), text.size()) != std::ssize(text)) {
+    throw_errno("cannot hold the tenant's key");
   }
+  const std::size_t budget = std::min(Runtime(RuntimeOptions{}).budget_bytes(), kCopyBudgetBytes);
+  options_ = {.pool = find_pool(access),
+              .key_file = fmt::format("/proc/self/fd/{}", key_.get()),
+              .runtime = Runtime({.budget_bytes = budget})};
+  options_.timeout = std::max<Milliseconds>(
+      options_.timeout, std::chrono::ceil<std::chrono::milliseconds>(access.timeout));
+}
 
 }  // namespace farheap::cli

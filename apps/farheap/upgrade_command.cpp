@@ -38,7 +38,8 @@ int upgrade_heaps(const Access& access, const std::optional<HeapName>& only) {
       error = failure.what();
       status = kExitDegraded;
     }
-    results.push_back({{"tenant", tenant}, {"name", heap["name"]}, {"id", heap["id"]}, {"error", error}});
+    results.push_back(
+        {{"tenant", tenant}, {"name", heap["name"]}, {"id", heap["id"]}, {"error", error}});
     if (access.json) continue;
     fmt::print("Heap {} of tenant {} {}.\n", text_of(heap["name"]), text_of(heap["tenant"]),
                error.is_null() ? "is up to date" : "is not upgraded: " + text_of(error));

@@ -99,8 +99,10 @@ void SecondChance::restore(Checkpoint::State state, std::string_view bytes) {
     if (state == Checkpoint::State::kNew) return;
     last_ticket_ = unused_ticket();
     // Wrong totals may have gone below zero.
-    const auto guess = static_cast<std::int64_t>(summary.used_bytes + summary.recount.uncounted_bytes);
-    return recount_.start({0, last_ticket_, static_cast<std::uint64_t>(std::max<std::int64_t>(guess, 0))});
+    const auto guess =
+        static_cast<std::int64_t>(summary.used_bytes + summary.recount.uncounted_bytes);
+    return recount_.start(
+        {0, last_ticket_, static_cast<std::uint64_t>(std::max<std::int64_t>(guess, 0))});
   }
   log_.restore(summary.log);
   entries_ = summary.entries;

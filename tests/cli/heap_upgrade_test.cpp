@@ -26,7 +26,8 @@ class HeapUpgrade : public ShellTest {
   bool has_mirrors(const std::string& name) {
     const Heap opened = open_small_heap(name);
     const client::Succession owners = inside(opened).session().succession();
-    return owners.kept_since < owners.own_epoch && inside(opened).catalog().mirrors().are_complete();
+    return owners.kept_since < owners.own_epoch &&
+           inside(opened).catalog().mirrors().are_complete();
   }
 };
 

@@ -1,5 +1,6 @@
 // Releases up to 0.3 stored a key's empty parts and unnamed bit-fields as they lay in memory. A
-// lookup now spells such a key in one way, so a map moves its entries there when it is first opened.
+// lookup now spells such a key in one way, so a map moves its entries there when it is first
+// opened.
 #pragma once
 
 #include <string>

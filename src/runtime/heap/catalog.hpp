@@ -51,7 +51,8 @@ class Catalog {
   Collector& collector() { return collector_; }
   /// Waits for the temporaries that are being freed, and forgets the empty ones.
   void finish();
-  /// The same, and then makes the mirrors and spare copies that earlier releases did not, or throws.
+  /// The same, and then makes the mirrors and spare copies that earlier releases did not, or
+  /// throws.
   void make_missing_copies();
   /// Frees what the temporaries that are still in use own, and saves that. It empties them, so the
   /// heap must close next, whatever happens.

@@ -111,8 +111,8 @@ void RootLayouts::note_keys_respelt(std::uint64_t root) const {
 void RootLayouts::erase(std::uint64_t root) const {
   try {
     const ErrorsUnheard by_the_caller;
-    settings_.erase_last(layout_key(root));
     settings_.erase_last(respelt_key(root));
+    settings_.erase_last(layout_key(root));
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     // IDs are never used again, so the record only takes up space.
   }

@@ -39,14 +39,14 @@ class RootLayouts {
   void write(std::uint64_t root, const Record& record) const;
   /// As `Space::rewrite`.
   void rewrite(std::uint64_t root) const;
+  /// Whether some owner has done what farheap/detail/stray_keys.hpp describes. No, if that is lost.
+  bool are_keys_respelt(std::uint64_t root) const;
+  void note_keys_respelt(std::uint64_t root) const;
   /// Whether its values have owning fields, as far as the record shows.
   bool has_owners(std::uint64_t root) const;
   /// The mangled names of the types in it whose codecs may hide a far pointer.
   std::vector<std::string> codecs_that_hide_pointers(std::uint64_t root,
                                                      const RootType& stored) const;
-  /// Whether some owner has done what farheap/detail/stray_keys.hpp describes. No, if that is lost.
-  bool are_keys_respelt(std::uint64_t root) const;
-  void note_keys_respelt(std::uint64_t root) const;
   /// It throws no `Error`.
   void erase(std::uint64_t root) const;
 
