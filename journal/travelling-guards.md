@@ -32,6 +32,23 @@ destructor runs only at a thread's end, and takes the table off the list.
 Erasing under one's own read guard still throws. The background free of an owned object relies on that, to leave what the object
 owns in place until the guard ends.
 
+## Cost
+
+Nanoseconds for each local call on a `HashMap<long, long>`, with GCC 12 at `-O3`. Each is the best of three alternating runs on one core of a
+busy machine, where the worst runs were up to 80% slower.
+
+| Call | 0.4.0 | With this |
+|---|---|---|
+| `get`, biased | 13.8 | 14.0 |
+| `get`, counted | 29.5 | 28.4 |
+| `put` | 89 | 82 |
+| `update` | 44 | 46 |
+| A write guard | 58 | 47 |
+| A write guard under a read guard | 86 | 179 |
+
+**What went wrong.** The search for a free hazard slot used a relaxed load, which was sound while only the slot's own thread emptied it.
+ThreadSanitizer found that in a random mix of guards that ended on other threads.
+
 ## What no design can do
 
 Two coroutines on one thread look the same as one function with two guards, which 0.4 allowed. So a read under the thread's own

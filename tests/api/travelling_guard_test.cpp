@@ -180,12 +180,12 @@ TEST_F(TravellingGuardTest, WhatWaitedForAWriteGuardHappensWhereItEnds) {
   const auto holder = heap().make<int>(1);
   const auto freed = heap().make<int>(2);
   heap().flush();
-  auto guard = holder.write();
-  freed.free();
-  on_another_thread([&] {
-    guard.reset();
-    heap().flush();
+  auto guard = on_another_thread([&] {
+    auto taken = holder.write();
+    freed.free();
+    return taken;
   });
+  guard.reset();
   close_heap();
   heap();
   EXPECT_FALSE(freed.exists());
@@ -217,6 +217,13 @@ TEST_F(TravellingGuardTest, GuardsEndOnOneThreadWhileAnotherTakesMore) {
   int whole = 0;
   for (const auto& [key, text] : texts) whole += static_cast<int>(text.size() == 105);
   EXPECT_EQ(whole, kRounds - kReadKeys);
+}
+
+TEST_F(TravellingGuardTest, OnlyItsHolderTakesAnObjectOutOfAField) {
+  const auto box = heap().make<Box>(Box{make_unique<int>(heap(), 1)});
+  auto guard = box.write();
+  on_another_thread([&] { EXPECT_THROW((void)guard->content.exchange(nullptr), UsageError); });
+  EXPECT_EQ(guard->content.exchange(nullptr).load(), 1);
 }
 
 TEST_F(TravellingGuardTest, OwningFieldsAreSettledWhereTheGuardEnds) {

@@ -47,10 +47,10 @@ class PinTable : public std::enable_shared_from_this<PinTable> {
   Lookahead& lookahead() { return lookahead_; }
   TimeInLine& time_in_line() { return time_in_line_; }
   HazardSlot& lookup_slot() const { return thread_.slots[ThreadHazards::kLookupSlot]; }
-  /// An empty hazard slot that can become a pin, or null.
+  /// An empty hazard slot that can become a pin, or null. Another thread may have emptied it.
   HazardSlot* free_slot() const {
     for (HazardSlot& slot : std::span(thread_.slots).subspan<ThreadHazards::kLookupSlot + 1>()) {
-      if (slot.load(std::memory_order_relaxed) == nullptr) [[likely]]
+      if (slot.load(std::memory_order_acquire) == nullptr) [[likely]]
         return &slot;
     }
     return nullptr;
