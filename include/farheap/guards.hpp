@@ -52,21 +52,19 @@ class ReadGuard {
       return *view_;  // NOLINT(bugprone-unchecked-optional-access)
     }
   }
-  auto operator*() &&
-    requires Sequence<T>
-  {
-    const View view = **this;
-    return detail::PinnedView<View, ReadPin>(view, std::move(pin_));
-  }
-  detail::ConstCopy<T> operator*() && requires(!Sequence<T>) {
-    if constexpr (Flat<T>) {
-      return **this;
+  decltype(auto) operator*() && {
+    const View& value = **this;
+    if constexpr (Sequence<T>) {
+      return detail::PinnedView(value, std::move(pin_));
+    } else if constexpr (!Flat<T>) {
+      return static_cast<detail::ConstCopy<T>>(std::move(*view_));
+    } else if constexpr (sizeof(T) > detail::kMaxCopiedBytes) {
+      return detail::NameTheGuardForAReference(value, std::move(pin_));
     } else {
-      return std::move(const_cast<T&>(**this));  // NOLINT(*-const-cast): it is our own copy.
+      return static_cast<detail::ConstCopy<T>>(value);
     }
-  } const auto* operator-> () const& {
-    return std::addressof(**this);
   }
+  const auto* operator->() const& { return std::addressof(**this); }
   auto operator->() const&& FARHEAP_LIFETIME_BOUND {
     if constexpr (Sequence<T>) {
       return detail::ViewArrow<View>{{**this}};

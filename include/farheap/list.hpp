@@ -6,6 +6,7 @@
 // faster.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <iterator>
 #include <memory>
@@ -17,9 +18,9 @@
 
 #include "farheap/codec.hpp"
 #include "farheap/detail/element_ref.hpp"
+#include "farheap/detail/element_results.hpp"
 #include "farheap/detail/handle.hpp"
 #include "farheap/detail/linked_nodes.hpp"
-#include "farheap/detail/member_views.hpp"
 #include "farheap/detail/steps.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 
@@ -32,11 +33,15 @@ class List {
 
   struct Place {
     using FromEnd = Side;
+    using Removed = NotFound;
+    static constexpr std::size_t kCachedBytes = 0;
 
     Nodes* nodes = nullptr;
     Nodes::Id id = Nodes::kEnd;
     Access access = Access::kNormal;
 
+    detail::ElementName name() const { return {nodes, id}; }
+    void before_writing() const { nodes->before_writing({id, id + 1}); }
     void read(Nodes::Take take) const { nodes->read(id, access, take); }
     T load() const {
       return detail::load<T>([&](Nodes::Take take) { read(take); });
@@ -56,16 +61,20 @@ class List {
         update([&](T& stored) { stored = detail::copy_of<T>(value); });
       } else {
         std::string scratch;
+        before_writing();
         nodes->write(id, Stored<T>::bytes(value, scratch));
       }
     }
     void update(FunctionRef<void(T&)> change) const {
+      before_writing();
       detail::rewrite<T>(space(), change, [&](auto rewrite) { nodes->update(id, rewrite); });
     }
     const ObjectSpace& space() const { return nodes->node_space(); }
     bool is_rearranging() const { return false; }
     bool is_rearranged_with(const Place& /*other*/) const { return false; }
     void swap_with(const Place& other, Nodes::Take moving) const {
+      before_writing();
+      other.before_writing();
       nodes->swap_values(id, *other.nodes, other.id, moving);
     }
     bool is_local() const { return nodes->is_local(id); }
@@ -180,7 +189,10 @@ class List {
     return erased;
   }
   /// Erases every element at one instant, or throws and erases none.
-  void clear() { nodes_->clear(space_, detail::claims_lister<T>()); }
+  void clear() {
+    nodes_->before_writing({0, UINT64_MAX});
+    nodes_->clear(space_, detail::claims_lister<T>());
+  }
 
   const ObjectSpace& space() const { return space_; }
 

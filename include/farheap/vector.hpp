@@ -56,6 +56,7 @@ class Vector : public detail::Indexed<T> {
   void write(std::uint64_t first, std::span<const T> values, Access access = Access::kNormal)
     requires detail::Packed<T>
   {
+    this->sequence().before_writing({first, first + values.size()});
     if constexpr (detail::HoldsClaims<T>) {
       if (!this->sequence().is_rearranged_by_caller()) return write_owners(first, values, access);
     }
@@ -155,6 +156,7 @@ class Vector : public detail::Indexed<T> {
           std::span<T> run = buffer.first(count);
           claims.replaces(detail::as_chars<T>(run));
           detail::change_and_adopt(claims, run, [&](std::span<T> same) { change(same); });
+          this->sequence().before_writing({range.begin, range.begin + count});
         };
         const std::uint64_t most = detail::first_chunk_part<T>(range);
         range.begin += this->sequence().update_some(range.begin, buffer.bytes(0, most),

@@ -6,19 +6,18 @@
 
 **Cause.** `->` gives a copy that the stand-in owns. C++20 ends the temporary stand-in before the loop's first turn.
 
-**Fix.** None. [The docs](../../docs/containers.md) say to name the stand-in first: `auto&& order = orders[0]`. Clang 19 warns of the loop,
-since `->` is marked `lifetimebound`. GCC 12 does not.
+The same went for `order->items` on a `Ptr`, for a temporary guard, map iterator or `Owned`, and for `*map.find(key)`, whose loop read other objects' bytes.
 
-**Test.** `tests/known_bugs/loop-over-member-of-element-reads-freed-memory`, which is expected to fail.
+**Fix.** `*` on a temporary gives a value, or a view that owns the pin. `->` does not compile where a member could be a range, and
+`load(&T::field)` reads one field. [The design](../temporaries.md) has the options, and what C++ leaves open.
+
+**Test.** `Refused.LOOP_IN_*`, `Refused.REFERENCE_FROM_WRITE_GUARD` and `TemporariesTest.*`.
+
+**Cost.** Before C++23, `orders[i]->id` is refused too, if an order has a string or an array.
 
 **Tried and failed.**
 
-| Attempt | The loop | Why it was undone |
+| Attempt | The loop | What was wrong |
 |---|---|---|
-| Delete `->` on a temporary stand-in, unless the element is flat | Does not compile | Nor does `orders[i]->id`, which 0.3.0's docs show, for any element with a string. |
+| Delete `->` on a temporary stand-in, unless the element is flat | Does not compile | It missed flat types with arrays. It was undone when every program of 0.3.0 still had to compile. |
 | Keep each copy until the same call site runs again in the same frame | Reads every item | 500 tasks that each read `docs[0]->id` once, from an element of 500 KB, kept 240 MiB outside the budget. Today they keep none. |
-
-## Why it stays open
-
-`int id = orders[0]->id` and the loop make the same calls: `[]`, `->` and the stand-in's destructor. The library is not told which
-member is taken, or when the loop ends. So it must refuse both, free the copy under both, or keep it for both with no bound.

@@ -11,6 +11,6 @@ here it looks like a container.
 
 **Test.** `ElementRefTest.AViewOfAMemberGivesValues`.
 
-**Cost.** The member is copied. A lambda that returns a reference into its argument still dangles, as it does over any range of values.
+**Cost.** The member is copied. [Other functions](function-of-element-returns-dangling-reference.md) came later.
 
 **Tried and failed.** Refusing `*` on a temporary stand-in would also refuse `std::ranges::sort(orders, {}, &Order::name)`, which is sound.

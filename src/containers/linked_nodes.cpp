@@ -412,6 +412,7 @@ class Ring final : public LinkedNodes, public SharedState {
     const std::string_view value = node.view().substr(sizeof(Links));
     if (expected && value != *expected) return std::nullopt;
     take(value);
+    before_removing({static_cast<LinkedNodes*>(this), id}, value);
     node.erase_last();
     change_links(before).next = links.next;
     change_links(after.exists() ? after : before).previous = links.previous;

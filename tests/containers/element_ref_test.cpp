@@ -104,9 +104,6 @@ TEST_F(ElementRefTest, AnExchangeGivesTheOldValue) {
   const auto old = std::exchange(numbers[0], 4);
   EXPECT_EQ(old.load(), 3);
   EXPECT_EQ(numbers.at(0), 4);
-  const std::optional<Vector<std::int64_t>::reference> kept(numbers[0]);
-  numbers[0] = 5;
-  EXPECT_EQ(kept->load(), 5);
 }
 
 TEST_F(ElementRefTest, AQualifiedSwapMovesWhatElementsOwn) {
@@ -227,6 +224,41 @@ TEST_F(ElementRefTest, WhatAnArrowGaveOutlastsTheNextArrow) {
   add_up(holding<List<Order>>({{"first", {1, 2, 3, 4}}}));
 }
 
+const std::string& name_of(const Order& order) { return order.name; }
+
+TEST_F(ElementRefTest, AViewCopiesWhatItsFunctionRefersTo) {
+  const std::string name(40, 'a');
+  const auto expect_name = [&](auto&& orders, auto function) {
+    auto names = std::forward<decltype(orders)>(orders) | std::views::transform(function);
+    ASSERT_FALSE(std::is_reference_v<decltype(*names.begin())>);
+    EXPECT_EQ(std::ranges::count(names, name), 1);
+  };
+  const auto lambda = [](const Order& order) -> const auto& { return order.name; };
+  auto orders = holding<Vector<Order>>({{name, {}, 2}, {"", {}, 1}});
+  expect_name(orders, lambda);
+  expect_name(orders, name_of);
+  expect_name(orders, std::mem_fn(&Order::name));
+  expect_name(std::as_const(orders), [](auto&& order) -> auto&& { return order.name; });
+  expect_name(orders.scan(), lambda);
+  expect_name(holding<List<Order>>({{name, {}}}) | std::views::reverse, lambda);
+}
+
+TEST_F(ElementRefTest, AViewLeavesOtherResultsAlone) {
+  auto indexes = holding({1, 0});
+  std::vector<std::string> words{"far", "near"};
+  const auto word = [&](std::int64_t i) -> std::string& { return words[i]; };
+  const auto view = [&](std::int64_t i) { return std::string_view(words[i]); };
+  for (std::string& each : indexes | std::views::transform(word)) each += '!';
+  EXPECT_EQ((indexes | std::views::transform(view)).front(), "near!");
+  for (auto&& index : indexes | std::views::transform(std::identity())) index += 1;
+  EXPECT_THAT(values_of(indexes), ElementsAre(2, 1));
+
+  auto orders = holding<Vector<Order>>({{"b", {}, 1}, {"a", {}, 1}});
+  std::ranges::sort(orders, {},
+                    [](const Order& order) { return std::tuple(order.total, order.name); });
+  EXPECT_EQ(orders.at(0).name, "a");
+}
+
 TEST_F(ElementRefTest, AViewOfAMemberGivesValues) {
   const std::string name(40, 'a');
   const auto expect_name = [&](auto&& orders) {
@@ -243,6 +275,8 @@ TEST_F(ElementRefTest, AViewOfAMemberGivesValues) {
   expect_name(holding<List<Order>>({{name, {}}}) | std::views::reverse);
   std::ranges::sort(orders, {}, &Order::total);
   EXPECT_EQ(orders.at(1).name, name);
+  std::swap(orders[0], orders[1]);
+  EXPECT_EQ(orders.at(0).name, name);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Calls on a vector, a queue or a list that meet another thread's.
 #include <future>
 #include <numeric>
+#include <thread>
 
 #include "base/pause_point.hpp"
 #include "farheap/list.hpp"
@@ -287,7 +288,7 @@ TEST_F(SequenceRaceTest, AStandInThatIsKeptNeverGivesAnotherElement) {
   auto queue = heap().temporary<Queue<std::string>>();
   queue.append({"first", "second"});
   const auto first = queue.front();
-  queue.pop_front();
+  std::thread([&] { queue.pop_front(); }).join();
   EXPECT_THROW(first.load(), std::out_of_range);
 }
 
@@ -297,7 +298,7 @@ void expect_reads_find_the_successor(Far far) {
   for (const char* word : {"a", "b", "c"}) far.push_back(word);
   [&](typename Far::reference&& front) {
     const auto temporary = [&]() -> auto&& { return std::move(front); };
-    far.pop_front();
+    std::thread([&] { far.pop_front(); }).join();
     const auto last = far.back();
     EXPECT_TRUE(temporary() == "b" && "a" != temporary());
     EXPECT_TRUE(temporary() > "a" && "c" > temporary());

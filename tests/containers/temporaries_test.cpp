@@ -13,6 +13,7 @@
 #include "farheap/list.hpp"
 #include "farheap/ordered_map.hpp"
 #include "farheap/queue.hpp"
+#include "farheap/task.hpp"
 #include "farheap/unique_ptr.hpp"
 #include "farheap/vector.hpp"
 #include "support/small_heap.hpp"
@@ -101,6 +102,19 @@ TEST_F(TemporariesTest, ADereferenceGivesAValue) {
   EXPECT_EQ((*sorted.lower_bound(1)).second, sevens_);
 }
 
+TEST_F(TemporariesTest, ALargeValueIsReadWithNoCopyOnATasksStack) {
+  using Large = std::array<int, 200'000>;
+  const auto large = heap().make<Large>();
+  (*large.write())[5] = 7;
+  TaskGroup tasks;
+  tasks.spawn([&] {
+    int sum = (*large.read())[5];
+    for (const int cell : *large.read()) sum += cell;
+    EXPECT_EQ(sum, 14);
+  });
+  tasks.wait();
+}
+
 TEST_F(TemporariesTest, ASliceOfATemporaryIsACopy) {
   const auto text = heap().make<std::string>("far memory");
   const auto numbers = heap().make<Numbers>(Numbers{1, 2, 3});
@@ -144,6 +158,18 @@ TEST_F(TemporariesTest, AnArrowWorksWhereNoPartIsARange) {
   EXPECT_EQ(names.front()->size(), 3U);
   EXPECT_EQ(heap().make<Cells>()->size(), 100U);
 }
+
+#if __cpp_range_based_for >= 202211L
+TEST_F(TemporariesTest, AnArrowWorksOnAnyTypeWhereLoopsKeepTemporaries) {
+  auto orders = heap().temporary<Vector<Order>>();
+  orders.push_back(Order{1, sevens_});
+  const auto order = heap().make<Order>(1, sevens_);
+  int sum = 0;
+  for (const int item : orders[0]->items) sum += item;
+  for (const int item : order->items) sum += item;
+  EXPECT_EQ(sum, 1400);
+}
+#endif
 
 template <class Container>
 void expect_constant_copies() {

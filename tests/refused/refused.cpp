@@ -105,6 +105,23 @@ void use(farheap::Heap& heap) {
   for (int item : farheap::Owned<Order>()->items) (void)item;
 #elif defined(REFERENCE_FROM_WRITE_GUARD)
   auto& point = *farheap::Ptr<Point>().write();
+#elif defined(VIEW_OF_SPANS)
+  const auto orders = heap.temporary<farheap::Vector<Order>>();
+  auto view = orders | std::views::transform([](const Order& o) { return std::span(o.items); });
+#elif defined(VIEW_OF_VIEWS)
+  auto orders = heap.temporary<farheap::List<Order>>();
+  auto view =
+      orders | std::views::transform([](const Order& o) { return o.items | std::views::take(1); });
+#elif defined(TIED_PROJECTION)
+  auto points = heap.temporary<farheap::Vector<Point>>();
+  std::ranges::sort(points, {}, [](const Point& p) { return std::tie(p.x, p.y); });
+#elif defined(REFERENCE_PROJECTION)
+  auto points = heap.temporary<farheap::Vector<Point>>();
+  std::ranges::max_element(points, {}, [](const Point& p) -> const int& { return p.x; });
+#elif defined(TRANSFORMED_REFERENCE)
+  auto points = heap.temporary<farheap::Vector<Point>>();
+  int xs[9];
+  std::ranges::transform(points, xs, [](const Point& p) -> const int& { return p.x; });
 #elif defined(NESTED)
   heap.root<farheap::HashMap<int, std::optional<Owning>>>("a");
 #endif

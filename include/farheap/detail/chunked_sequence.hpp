@@ -33,6 +33,7 @@
 #include <vector>
 
 #include "farheap/detail/claims.hpp"
+#include "farheap/detail/element_watch.hpp"
 #include "farheap/detail/line_cache.hpp"
 #include "farheap/detail/outside_group.hpp"
 #include "farheap/detail/shared_state.hpp"
@@ -125,6 +126,10 @@ class ChunkedSequence final : public SharedState {
     return positions().size();
   }
 
+  /// Rises when the line's stored elements may have changed.
+  std::atomic<std::uint64_t>& version(std::uint64_t line) const {
+    return versions_[line % kVersions];
+  }
   /// Whether `newest_line` is a current copy of the element's line.
   template <Packing kPacking>
   [[gnu::always_inline]] bool is_in_newest_line(std::uint64_t position) const {
@@ -187,6 +192,7 @@ class ChunkedSequence final : public SharedState {
         position < stored_end() ? cached<kPacking>(position) : staged(position, kPacking);
     if (bytes == nullptr) return false;
     std::memcpy(element, bytes, kPacking.element_bytes);
+    before_removing({this, position}, {bytes, kPacking.element_bytes});
     remove(side, position);
     return true;
   }
@@ -218,6 +224,12 @@ class ChunkedSequence final : public SharedState {
   void read(std::uint64_t position, Access access, Take take);
   /// Reads the element that is `index` from that end at one instant.
   void read_nth(End side, std::uint64_t index, Take take);
+  /// Lets stand-ins keep their values. Call it, with nothing held, before any change but a pop.
+  void before_writing(ItemRange positions) {
+    detail::before_writing(this, positions, [this](std::uint64_t position, Take take) {
+      read(position, Access::kNormal, take);
+    });
+  }
   void write(std::uint64_t position, std::string_view element);
   /// `change` runs under the chunk's write pin, and returns the new bytes.
   void update(std::uint64_t position, FunctionRef<std::string_view(std::string_view)> change);
@@ -308,9 +320,6 @@ class ChunkedSequence final : public SharedState {
            (!elements_scrambled_ || is_restored({position, position + 1}));
   }
   std::uint64_t stored_end() const { return stored_end_.load(std::memory_order_acquire); }
-  std::atomic<std::uint64_t>& version(std::uint64_t line) const {
-    return versions_[line % kVersions];
-  }
   bool holds(const LineCache::Tag& tag, std::uint64_t line, std::uint64_t version) const {
     return tag.name == line + id_ && tag.version == version;
   }

@@ -2,14 +2,17 @@
 #pragma once
 
 #include <atomic>
-#include <compare>
+#include <bit>
 #include <concepts>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <string_view>
 #include <type_traits>
 #include <utility>
 
+#include "farheap/detail/element_comparisons.hpp"
+#include "farheap/detail/first_value.hpp"
 #include "farheap/detail/lent_copies.hpp"
 #include "farheap/detail/owning_writes.hpp"
 #include "farheap/detail/temporaries.hpp"
@@ -17,75 +20,67 @@
 
 namespace farheap::detail {
 
-/// `a <=> b`, or the same from `<` for a type that has only that.
-template <class A, class B>
-  requires requires(const A& a, const B& b) { a < b&& b < a; }
-auto three_way(const A& a, const B& b) {
-  if constexpr (std::three_way_comparable_with<A, B>) {
-    return a <=> b;
-  } else if (a < b) {
-    return std::weak_ordering::less;
-  } else {
-    return b < a ? std::weak_ordering::greater : std::weak_ordering::equivalent;
-  }
-}
-
-template <class T>
-concept ClassWithEquality = std::is_class_v<T> && std::equality_comparable<T>;
-template <class T, class U>
-concept ClassEquatableWith = std::is_class_v<T> && requires(const T& a, const U& b) { a == b; };
-template <class T, class U>
-concept ClassOrderedWith =
-    std::is_class_v<T> && requires(const T& a, const U& b) { three_way(a, b); };
-
 /// It has no definition. A `static_assert` would also stop `std::ranges::for_each`, whose
 /// constraints try a generic lambda with a copy that it is never given.
-[[noreturn, gnu::error("`auto x = v[i]` or `auto x = *it` is no copy, nor is an element that is "
-                       "passed to a template "
-                       "by value: changing x would change the element. To write, use `auto&& x`. "
-                       "To read, use `T x`, "
-                       "at(), or std::as_const(container)")]] void
+[[noreturn,
+  gnu::error("`auto x = v[i]` or `auto x = *it` is no copy that you can change, nor is an "
+             "element that is passed to a template by value. To write the element, use "
+             "`auto&& x`. For a copy, use `T x`, at(), or std::as_const(container)")]] void
 refuse_copy() noexcept;
 
 template <class T>
 concept ArrayOrCollection = kFormOf<T> == Form::kArray || kFormOf<T> == Form::kCollection;
 
-struct ElementRefBase {};
-
-template <class U>
-concept NotElementRef = !std::derived_from<U, ElementRefBase>;
-
 /// Converts to `T`, and takes assignments, each of which is atomic. It lasts while a handle to its
 /// container does. `Place` names the element, and does the work.
 ///
-/// Containers and iterators give it as a constant. So a variable that is not constant was declared
-/// with `auto` or passed by value, by code that takes it for a value of its own. An operator that
-/// would change the element through such a one does not compile.
+/// Containers and iterators give it as a constant. So one that is not constant was declared with
+/// `auto` or passed by value, by code that takes it for a value of its own. It gives the value that
+/// the element had then, and an operator that would change the element does not compile.
+///
+/// A constant one may be `const auto x` or `auto&& x`. Once its thread has changed the element by
+/// another path, those would read differently, so it throws.
 template <class T, class Place>
 class ElementRef : public ElementRefBase {
  public:
-  using Base = ElementRef;
+  using Element = T;
 
-  explicit ElementRef(Place place) : place_(place) {}
+  [[gnu::always_inline]] explicit ElementRef(Place place) : place_(place), first_(place) {}
   /// For an element that was asked for by its distance from an end. Another thread may remove it
   /// before the caller's expression has read it, and the temporary then reads its successor there.
-  ElementRef(Place place, typename Place::FromEnd asked) : place_(place), asked_(asked) {}
-  ElementRef(const ElementRef& other) : place_(other.place_), moved_(other.if_replaced()) {}
-  /// `auto kept = std::move(*it)` means to keep the value, so `std::move(kept)` gives that later.
-  // NOLINTNEXTLINE(*-noexcept-move-*,bugprone-exception-escape): it may fetch.
-  ElementRef(const ElementRef&& other) : place_(other.place_), moved_(other.if_replaced()) {
-    if (moved_) return;
-    std::shared_ptr<Moved>& link = other.moved_to_;
-    link = moved_ = std::make_shared<Moved>(std::move(other).load());
+  ElementRef(Place place, typename Place::FromEnd asked)
+      : place_(place), first_(place), asked_(asked) {}
+  // NOLINTBEGIN(*-noexcept-move-*,bugprone-exception-escape,*-copy-constructor-init)
+  ElementRef(ElementRef& other) : ElementRef(other, other.copy_reads_first_value()) {}
+  ElementRef(ElementRef&& other) : ElementRef(other) {}
+  ElementRef(const ElementRef& other) : ElementRef(other, other.reads_first_value()) {}
+  ElementRef(const ElementRef&& other) : ElementRef(other) {
+    other.is_moved_out_ = is_source_replaced_ = std::make_shared<std::atomic<bool>>(false);
   }
-  ~ElementRef() = default;
+  // NOLINTEND(*-noexcept-move-*,bugprone-exception-escape,*-copy-constructor-init)
+  [[gnu::always_inline, gnu::flatten]] ~ElementRef() = default;
 
-  T load() const& { return is_replaced() ? copy_of<T>(moved_->value) : place_.load(); }
-  T load() const&& {
-    if (moved_ && !is_written_) return copy_of<T>(moved_->value);
-    return asked_ ? place_.load_or_find(*asked_) : place_.load();
+  [[gnu::always_inline]] T load() & {
+    return copy_reads_first_value() ? load_first_value() : place_.load();
+  }
+  T load() && { return load(); }
+  [[gnu::always_inline]] T load() const& {
+    return reads_first_value() ? load_first_value() : place_.load();
+  }
+  [[gnu::always_inline]] T load() const&& {
+    if constexpr (Place::kCachedBytes != 0) {
+      if (first_.is_current_copy()) [[likely]] {
+        return std::bit_cast<T>(first_.copy());
+      }
+    }
+    if (reads_first_value()) return load_first_value();
+    return asked_ ? Place(place_).load_or_find(*asked_) : place_.load();
   }
   /// A copy of one field. That of an array is a `std::array`.
+  template <class Field, class Class>
+  auto load(Field Class::* field) & {
+    return copy_field(load().*field);
+  }
   template <class Field, class Class>
   auto load(Field Class::* field) const& {
     return copy_field(load().*field);
@@ -96,8 +91,8 @@ class ElementRef : public ElementRefBase {
   }
   /// It frees what the old value owned, unless the new one keeps it.
   void store(const T& value) const {
-    place_.store(value);
     note_write();
+    place_.store(value);
   }
   /// If a temporary is not stored, this frees what it owns.
   void store(T&& value) const
@@ -122,10 +117,13 @@ class ElementRef : public ElementRefBase {
   void evict() const { place_.evict(); }
   void prefetch() const { place_.prefetch(); }
 
-  operator T() const& { return load(); }
-  operator T() const&& { return std::move(*this).load(); }
+  [[gnu::always_inline]] operator T() & { return load(); }
+  operator T() && { return load(); }
+  [[gnu::always_inline]] operator T() const& { return load(); }
+  [[gnu::always_inline]] operator T() const&& { return std::move(*this).load(); }
   /// These read a copy, which lasts as long as this reference. They make projections work.
-  const T& operator*() const& { return is_replaced() ? moved_->value : copies_.lend_from(place_); }
+  const T& operator*() & { return lend(copy_reads_first_value()); }
+  const T& operator*() const& { return lend(reads_first_value()); }
   const T& operator*() const&& FARHEAP_LIFETIME_BOUND {
     return copies_.lend(std::move(*this).load());
   }
@@ -135,6 +133,7 @@ class ElementRef : public ElementRefBase {
   {
     return std::move(*this).load();
   }
+  const T* operator->() & { return std::addressof(**this); }
   const T* operator->() const& { return std::addressof(**this); }
   const T* operator->() const&& FARHEAP_LIFETIME_BOUND {
     return std::addressof(copies_.lend(std::move(*this).load()));
@@ -158,6 +157,12 @@ class ElementRef : public ElementRefBase {
   // NOLINTNEXTLINE(*-noexcept-move-*,bugprone-exception-escape): it may fetch.
   const ElementRef& operator=(const ElementRef&& other) const& {
     return *this = std::move(other).load();
+  }
+  template <class Copy>
+    requires std::derived_from<std::remove_reference_t<Copy>, ElementRef> &&
+             (!std::is_const_v<std::remove_reference_t<Copy>>)
+  const ElementRef& operator=(Copy&& other) const& {  // NOLINT(*-missing-std-forward)
+    return *this = other.load();
   }
   // NOLINTEND(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-self-assignment,cert-oop54-cpp)
   // NOLINTBEGIN(performance-unnecessary-value-param): a forwarding reference takes no bit-field.
@@ -230,12 +235,15 @@ class ElementRef : public ElementRefBase {
   // Each swap is atomic, and changes nothing if it throws.
   // NOLINTBEGIN(*-noexcept-swap,bugprone-exception-escape): a swap may fetch.
   friend void swap(const ElementRef& a, const ElementRef& b) {
+    a.note_write();
+    b.note_write();
     if constexpr (HoldsClaims<T>) {
       if (!a.place_.is_rearranged_with(b.place_)) return a.swap_owners(b);
     }
     a.place_.swap_with(b.place_, [](std::string_view /*value*/) {});
   }
   friend void swap(T& a, const ElementRef& b) {
+    b.note_write();
     if constexpr (HoldsClaims<T>) {
       if (b.place_.is_rearranging()) {
         T value = b.load();
@@ -249,68 +257,39 @@ class ElementRef : public ElementRefBase {
   friend void swap(const ElementRef& a, T& b) { swap(b, a); }
   // NOLINTEND(*-noexcept-swap,bugprone-exception-escape)
 
-  // Numbers and enumerations compare through the conversion instead. A temporary has overloads of
-  // its own, since it reads differently, and the compiler supplies the other order of operands.
-  friend bool operator==(const ElementRef& a, const ElementRef& b)
-    requires ClassWithEquality<T>
-  {
-    return a.load() == b.load();
-  }
-  friend bool operator==(const ElementRef&& a, const ElementRef& b)
-    requires ClassWithEquality<T>
-  {
-    return std::move(a).load() == b.load();
-  }
-  friend bool operator==(const ElementRef&& a, const ElementRef&& b)
-    requires ClassWithEquality<T>
-  {
-    return std::move(a).load() == std::move(b).load();
-  }
-  template <NotElementRef U>
-    requires ClassEquatableWith<T, U>
-  friend bool operator==(const ElementRef& a, const U& b) {
-    return a.load() == b;
-  }
-  template <NotElementRef U>
-    requires ClassEquatableWith<T, U>
-  friend bool operator==(const ElementRef&& a, const U& b) {
-    return std::move(a).load() == b;
-  }
-  friend auto operator<=>(const ElementRef& a, const ElementRef& b)
-    requires ClassOrderedWith<T, T>
-  {
-    return three_way(a.load(), b.load());
-  }
-  friend auto operator<=>(const ElementRef&& a, const ElementRef& b)
-    requires ClassOrderedWith<T, T>
-  {
-    return three_way(std::move(a).load(), b.load());
-  }
-  friend auto operator<=>(const ElementRef&& a, const ElementRef&& b)
-    requires ClassOrderedWith<T, T>
-  {
-    return three_way(std::move(a).load(), std::move(b).load());
-  }
-  template <NotElementRef U>
-    requires ClassOrderedWith<T, U>
-  friend auto operator<=>(const ElementRef& a, const U& b) {
-    return three_way(a.load(), b);
-  }
-  template <NotElementRef U>
-    requires ClassOrderedWith<T, U>
-  friend auto operator<=>(const ElementRef&& a, const U& b) {
-    return three_way(std::move(a).load(), b);
-  }
-
  private:
-  struct Moved {
-    explicit Moved(T moved) : value(std::move(moved)) {}
+  enum class Use : std::uint8_t { kUnknown, kValue, kReference };
 
-    const T value;
-    /// Its source has been written since, as by `std::exchange`, so only this is the old value.
-    std::atomic<bool> is_replaced{false};
-  };
+  ElementRef(const ElementRef& other, bool is_value)
+      : place_(other.place_),
+        first_(is_value ? other.first_ : FirstValue<T, Place>(place_)),
+        use_(is_value ? Use::kValue : Use::kUnknown) {}
 
+  // A call that writes through it shows that it is meant as a reference.
+  bool copy_reads_first_value() const {
+    return use_.load(std::memory_order_relaxed) != Use::kReference;
+  }
+  [[gnu::always_inline]] bool reads_first_value() const {
+    const Use use = use_.load(std::memory_order_relaxed);
+    if (use != Use::kUnknown) return use == Use::kValue;
+    if (is_source_replaced_ && *is_source_replaced_) return true;
+    return first_.has_thread_written() && first_.reader(place_).is_removed_or_refuse_change();
+  }
+  [[gnu::always_inline]] T load_first_value() const {
+    if constexpr (Place::kCachedBytes != 0) {
+      if (first_.is_copy()) return std::bit_cast<T>(first_.copy());
+    }
+    return first_.reader(place_).load();
+  }
+  const T& lend(bool first_value) const {
+    if constexpr (Flat<T>) {
+      return copies_.lend(first_value ? load_first_value() : place_.load());
+    } else {
+      return copies_.lend_from([&](TakeBytes take) {
+        first_value ? first_.reader(place_).read(take) : place_.read(take);
+      });
+    }
+  }
   // The operand keeps its own type, as it would beside a `T&`. An element is read beforehand.
   template <class U, class Change>
   T update_by(U&& operand, Change change) const {
@@ -332,11 +311,10 @@ class ElementRef : public ElementRefBase {
     }
   }
   void note_write() const {
-    if (moved_) is_written_ = true;
-    if (moved_to_) moved_to_->is_replaced = true;
+    use_.store(Use::kReference, std::memory_order_relaxed);
+    first_.give_up();
+    if (is_moved_out_) *is_moved_out_ = true;
   }
-  bool is_replaced() const { return moved_ && !is_written_ && moved_->is_replaced; }
-  std::shared_ptr<Moved> if_replaced() const { return is_replaced() ? moved_ : nullptr; }
   // Returns the old value, with its claims.
   T exchange(const T& value) const {
     [[maybe_unused]] const OwningChange<T> keeps_moves_open;
@@ -363,23 +341,34 @@ class ElementRef : public ElementRefBase {
   }
 
   Place place_;
+  FirstValue<T, Place> first_;
   std::optional<typename Place::FromEnd> asked_;
   mutable LentCopies<T> copies_;
-  /// The value that was moved here, which counts until a write through this stand-in.
-  std::shared_ptr<Moved> moved_;
-  mutable std::shared_ptr<Moved> moved_to_;
-  mutable std::atomic<bool> is_written_{false};
+  mutable std::atomic<Use> use_{Use::kUnknown};
+  /// One flag that a move's two ends share. It is set when the source is then written, as by
+  /// `std::exchange`, which shows that the move was meant to keep the value.
+  std::shared_ptr<std::atomic<bool>> is_source_replaced_;
+  mutable std::shared_ptr<std::atomic<bool>> is_moved_out_;
 };
 
 /// Projections need `*` on the temporary that an iterator gives. On any other it can be refused.
 template <class T, class Place>
 class GuardedRef : public ElementRef<T, Place> {
- public:
   using Base = ElementRef<T, Place>;
+
+ public:
   using Base::Base;
   using Base::operator=;
-  GuardedRef(const Base& other) : Base(other) {}  // NOLINT(google-explicit-constructor)
+  // NOLINTBEGIN(*-noexcept-move-*,bugprone-exception-escape,*-copy-constructor-init,*-explicit-constructor)
+  GuardedRef(GuardedRef&) = default;
+  GuardedRef(GuardedRef&&) = default;
+  GuardedRef(const GuardedRef&) = default;
+  GuardedRef(const Base& other) : Base(other) {}
+  GuardedRef(const GuardedRef&& other) : Base(std::move(other)) {}
+  // NOLINTEND(*-noexcept-move-*,bugprone-exception-escape,*-copy-constructor-init,*-explicit-constructor)
+  ~GuardedRef() = default;
 
+  const T& operator*() & { return Base::operator*(); }
   const T& operator*() const& { return Base::operator*(); }
   FARHEAP_NOT_ON_A_TEMPORARY const T& operator*() const&&;
 };
@@ -395,12 +384,15 @@ using PickedRef = std::conditional_t<LoopMayDangleIn<T> && !ArrayOrCollection<T>
 namespace std {
 
 /// A constant stand-in binds to the `T&` of the general `std::swap`, which would make three moves.
-template <class Ref>
-  requires is_const_v<Ref> && derived_from<Ref, farheap::detail::ElementRefBase>
-void swap(Ref& a, Ref& b) {
-  const typename Ref::Base& first = a;
-  const typename Ref::Base& second = b;
-  swap(first, second);  // The stand-in's own, which is no template and so is preferred.
+template <class T, class Place>
+void swap(const farheap::detail::ElementRef<T, Place>& a,
+          const farheap::detail::ElementRef<T, Place>& b) {
+  swap(a, b);  // The stand-in's own, which is no template and so is preferred.
+}
+template <class T, class Place>
+void swap(const farheap::detail::GuardedRef<T, Place>& a,
+          const farheap::detail::GuardedRef<T, Place>& b) {
+  swap(static_cast<const farheap::detail::ElementRef<T, Place>&>(a), b);
 }
 
 }  // namespace std

@@ -51,7 +51,7 @@ class Indexed {
   size_type size() const { return sequence_->size(); }
   bool empty() const { return size() == 0; }
 
-  reference operator[](size_type index) { return reference(place(index)); }
+  [[gnu::always_inline]] reference operator[](size_type index) { return reference(place(index)); }
   const_reference operator[](size_type index) const { return at(index); }
   const_reference at(size_type index) const { return place(index).load(); }
   reference front() { return reference_from_front(0); }
@@ -133,6 +133,7 @@ class Indexed {
   /// when it returns.
   template <class Compare = std::less<>>
   void sort(Compare less = {}) {
+    sequence_->before_writing(sequence_->positions());
     sequence_->rearrange(
         [&](UndoCopy& copy) { MergeSort<T, Compare>(copy, space_, std::move(less)).sort(); });
   }
@@ -163,6 +164,8 @@ class Indexed {
   ChunkedSequence& sequence() const { return *sequence_; }
   /// False if there was nothing to remove.
   bool truncate(size_type new_size) {
+    const ItemRange all = sequence_->positions();
+    if (new_size < all.size()) sequence_->before_writing({all.begin + new_size, all.end});
     if constexpr (HoldsClaims<T>) {
       using Part = std::conditional_t<Packed<T>, std::span<T>, T>;
       return sequence_->truncate(new_size, space_, &list_claims<Part>);

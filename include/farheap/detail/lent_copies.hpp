@@ -61,10 +61,11 @@ template <class T>
 class LentCopies {
  public:
   const T& lend(T value) { return copies_.emplace_front(std::move(value)).value; }
-  template <class Place>
-  const T& lend_from(const Place& place) {
+  /// `read(take)` passes the value's bytes to `take`.
+  template <class Read>
+  const T& lend_from(const Read& read) {
     bool has_changed = false;
-    place.read([&](std::string_view bytes) {
+    read([&](std::string_view bytes) {
       if (!copies_.empty() && copies_.front().bytes == bytes) return;
       has_changed = !copies_.empty() && copies_.front().bytes.has_value();
       copies_.emplace_front(Stored<T>::load(bytes)).bytes = std::string(bytes);
@@ -95,10 +96,6 @@ template <Flat T>
 class LentCopies<T> {
  public:
   const T& lend(const T& value) { return copy_.emplace(value); }
-  template <class Place>
-  const T& lend_from(const Place& place) {
-    return lend(place.load());
-  }
 
  private:
   std::optional<T> copy_;

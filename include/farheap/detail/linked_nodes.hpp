@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "farheap/detail/claims.hpp"
+#include "farheap/detail/element_watch.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
 
@@ -26,6 +27,12 @@ class LinkedNodes {
   LinkedNodes(const LinkedNodes&) = delete;
   LinkedNodes& operator=(const LinkedNodes&) = delete;
   virtual ~LinkedNodes() = default;
+
+  /// Lets stand-ins keep their values. Call it before any change but an erasure of one node.
+  void before_writing(ItemRange ids) const {
+    detail::before_writing(this, ids,
+                           [this](Id id, Take take) { read(id, Access::kNormal, take); });
+  }
 
   virtual const ObjectSpace& node_space() const = 0;
   virtual std::uint64_t size() const = 0;

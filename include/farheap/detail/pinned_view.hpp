@@ -77,15 +77,18 @@ class PinnedView : public CopyingSlices<View> {
   Pin pin_;
 };
 
-/// For `*` on a flat value's write guard. It has taken over the pin, and is changed like a `T&`.
-/// But it is none, since `auto& x = *p.write()` would write after the guard's end. The compiler's
-/// errors show its name.
+/// A copy of a larger value would take too much of a task's stack.
+inline constexpr std::size_t kMaxCopiedBytes = 16 << 10;
+
+/// For `*` on a flat value that is to be written, or is too large to copy. It has taken over the
+/// pin, and is changed like a `T&`. But it is none, since `auto& x = *p.write()` would write after
+/// the guard's end. The compiler's errors show its name.
 template <class T, class Pin>
 class NameTheGuardForAReference {
  public:
   NameTheGuardForAReference(T& value, Pin pin) : value_(value), pin_(std::move(pin)) {}
 
-  operator T() const { return value_; }  // NOLINT(google-explicit-constructor)
+  operator std::remove_const_t<T>() const { return value_; }  // NOLINT(google-explicit-constructor)
   // NOLINTNEXTLINE(misc-unconventional-assign-operator,*-c-copy-assignment-signature)
   void operator=(const T& value) && { value_ = value; }
   T operator+=(auto x) && { return value_ += x; }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <bit>
 #include <compare>
 #include <cstddef>
@@ -15,7 +16,7 @@
 #include "farheap/codec.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/element_ref.hpp"
-#include "farheap/detail/member_views.hpp"
+#include "farheap/detail/element_results.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 
 namespace farheap::detail {
@@ -34,27 +35,35 @@ struct SequencePlace {
     std::uint64_t index;
   };
 
+  using Removed = std::out_of_range;
+  static constexpr std::size_t kCachedBytes = kPackingOf<T>.line_shift == 0 ? 0 : sizeof(T);
+
   ChunkedSequence* sequence = nullptr;
   std::uint64_t position = 0;
   Access access = Access::kNormal;
 
-  [[gnu::always_inline]] T load() const {
-    if constexpr (Packed<T>) {
-      std::array<char, sizeof(T)> bytes;
-      if (sequence->is_in_newest_line<kPackingOf<T>>(position)) [[likely]] {
-        std::memcpy(bytes.data(), newest_line.bytes + kPackingOf<T>.line_offset(position),
-                    sizeof(T));
-        return std::bit_cast<T>(bytes);
-      }
-      const char* const cached = sequence->cached<kPackingOf<T>>(position);
-      if (cached == nullptr) [[unlikely]] {
-        return load_slowly(sequence, position, access);
-      }
-      std::memcpy(bytes.data(), cached, sizeof(T));
-      return std::bit_cast<T>(bytes);
-    } else {
-      return load_slowly(sequence, position, access);
+  ElementName name() const { return {sequence, position}; }
+  const std::atomic<std::uint64_t>& version() const {
+    return sequence->version(position >> kPackingOf<T>.line_shift);
+  }
+  /// Copies the element if this thread's line cache has it, and returns whether it did.
+  [[gnu::always_inline]] bool try_copy_cached(std::array<char, kCachedBytes>& bytes) const {
+    if (sequence->is_in_newest_line<kPackingOf<T>>(position)) [[likely]] {
+      std::memcpy(bytes.data(), newest_line.bytes + kPackingOf<T>.line_offset(position), sizeof(T));
+      return true;
     }
+    const char* const cached = sequence->cached<kPackingOf<T>>(position);
+    if (cached == nullptr) [[unlikely]]
+      return false;
+    std::memcpy(bytes.data(), cached, sizeof(T));
+    return true;
+  }
+  [[gnu::always_inline]] T load() const {
+    if constexpr (kCachedBytes != 0) {
+      std::array<char, sizeof(T)> bytes;
+      if (try_copy_cached(bytes)) return std::bit_cast<T>(bytes);
+    }
+    return load_slowly(sequence, position, access);
   }
   void read(ChunkedSequence::Take take) const { sequence->read(position, access, take); }
   /// The element that is there at one instant, however other threads move the ends.
@@ -80,9 +89,11 @@ struct SequencePlace {
       if (!is_rearranging()) return update([&](T& stored) { stored = copy_of<T>(value); });
     }
     std::string scratch;
+    before_writing();
     sequence->write(position, Stored<T>::bytes(value, scratch));
   }
   void update(FunctionRef<void(T&)> change) const {
+    before_writing();
     rewrite<T>(space(), change, [&](auto new_bytes) { sequence->update(position, new_bytes); });
   }
   const ObjectSpace& space() const { return sequence->space(); }
@@ -92,12 +103,15 @@ struct SequencePlace {
     return sequence == other.sequence && is_rearranging();
   }
   void swap_with(const SequencePlace& other, ChunkedSequence::Take moving) const {
+    before_writing();
+    other.before_writing();
     ChunkedSequence::swap_elements({sequence, position}, {other.sequence, other.position}, moving);
   }
   bool is_local() const { return sequence->is_local(position); }
   void evict() const { sequence->evict(position); }
   void prefetch() const { sequence->prefetch(position, access); }
 
+  void before_writing() const { sequence->before_writing({position, position + 1}); }
   // It takes no `this`, so that a loop can keep its iterator in registers.
   [[gnu::noinline]] static T load_slowly(ChunkedSequence* from, std::uint64_t at, Access how) {
     return detail::load<T>([&](ChunkedSequence::Take take) { from->read(at, how, take); });
@@ -125,7 +139,7 @@ class SequenceIterator {
     return SequenceIterator<T, false>(place_);
   }
 
-  reference operator*() const {
+  [[gnu::always_inline]] reference operator*() const {
     if constexpr (kMutable) {
       return reference(place_);
     } else {

@@ -1,0 +1,46 @@
+# What a temporary may give out
+
+## The problem
+
+Before C++23, `for (x : order->items)` ends the guard or stand-in behind `->` before the loop's first turn. `order->cents` makes the same calls, and
+the library is not told which member is taken, or when the loop ends. So `->` must be refused for both, or keep its copy with no bound, which
+[was tried](bugs/loop-over-member-of-element-reads-freed-memory.md).
+
+## The choice
+
+| Expression | Now | Why |
+|---|---|---|
+| `->`, where no part can be a range | As before | No loop can use it. |
+| `->`, otherwise | Refused, unless loops keep temporaries | |
+| `*` on a read guard or a map's iterator | A constant value | A loop keeps a prvalue, and so keeps `(*guard).items`. |
+| `*` on a guard of a string or vector | A view that owns the pin | It copies nothing. |
+| `*` on a write guard, or a flat value of over 16 KiB | An object that owns the pin, and takes operators | `auto& x = *p.write()` wrote to unpinned memory. A copy of a large value would overflow a task's stack. |
+| `*orders[i]` | By value for a container, and refused for a struct with a range | See below. |
+
+All 140 programs that testers had written against 0.4.0 and earlier still compile, as do the examples, but for the forms that show these bugs.
+Two assign to an owner, and need `store`. In the tests, about two dozen lines changed, most for a struct with an array of padding.
+
+## What failed, or was rejected
+
+- **A `static_assert` in a helper** gave the advice once for each file, and hid the other sites. The `unavailable` attribute gives it at each.
+- **`*` by value on every stand-in.** `std::invoke(&Order::name, *it)` is `(*standin).*member`, and would return a reference into a local. An overload cannot tell
+  that xvalue from the prvalue in `(*orders[i]).items`. So `[]`, `front` and `back` give a derived type that refuses `*`, and iterators keep it for projections.
+- **A pointer to `const volatile T`** would let scalars through and stop `begin()`. It would also stop every copy of a class member, with an error that cannot carry advice, and it misses plain arrays.
+- **An iterator that keeps its copy**, for `it->name`. A reference from it would end at the next step, which forward iterators forbid.
+- **A stand-in that derives from `T`** makes all of this right, but must fetch when it is made, so `v[i].prefetch()` and a blind write would wait.
+
+## What stays
+
+A reference or view that a program binds to a temporary makes the same calls as a use within the expression: `const auto& c = p->cents` against `f(p->cents)`,
+and `string_view s = names.at(i)` against `f(names.at(i))`. Refusing those would refuse `->` and every copy. `for (x : (**it).items)` stays too, since projections need that `*`.
+Clang warns of the first and the last through `lifetimebound`.
+
+## A crash in a standard algorithm
+
+The manual warned that a crash in `std::sort`, outside `rearrange`, can leave one element twice and another gone. That is within the promises.
+A flush promises that each position has its flushed value or one written there since, and the program did write over the element that is gone. Until it
+writes it elsewhere, that element exists only in the algorithm's local variable, and a flush by another thread at that instant has to save the vector without it.
+
+The library sees the same calls from `std::sort` as from a loop of assignments, and is not told when either ends. Undoing all element writes since the last flush
+would not help for that reason, and would break the promise that an evicted write is saved. Overloads in `std` would miss ranges and the program's own loops. `rearrange` is
+the call that says where such a series ends.

@@ -1,0 +1,173 @@
+// `auto x = v[i]` keeps the element's value, as it does for a standard container.
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <functional>
+#include <span>
+#include <string>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "farheap/list.hpp"
+#include "farheap/queue.hpp"
+#include "farheap/task.hpp"
+#include "farheap/vector.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::testing::named_elements {
+namespace {
+
+struct Order {
+  std::string name;
+};
+
+class NamedElementTest : public SmallHeapTest {
+ protected:
+  template <class Container>
+  Container holding(std::initializer_list<typename Container::value_type> values) {
+    auto container = heap().temporary<Container>();
+    for (const auto& value : values) container.push_back(value);
+    return container;
+  }
+  /// Gives `check` the numbers from 9 on: newly pushed, remote, and in this thread's line cache.
+  void in_each_state(const std::function<void(Vector<int>&)>& check) {
+    for (const int state : {0, 1, 2}) {
+      SCOPED_TRACE(state);
+      auto numbers = holding<Vector<int>>({9, 8, 7});
+      if (state > 0) numbers[0].evict();
+      for (int i = 0; state == 2 && i < 9; ++i) numbers.at(i % 3);
+      check(numbers);
+    }
+  }
+};
+
+TEST_F(NamedElementTest, ASwapThroughAutoLosesNothing) {
+  const auto swap_ends = [](auto values) {
+    const std::vector expected{std::as_const(values).back(), std::as_const(values).front()};
+    auto first = values.front();
+    values.front() = values.back();
+    values.back() = first;
+    EXPECT_TRUE(std::ranges::equal(values, expected));
+  };
+  swap_ends(holding<Vector<int>>({1, 2}));
+  swap_ends(holding<Queue<std::string>>({"a", "b"}));
+  swap_ends(holding<List<int>>({1, 2}));
+}
+
+TEST_F(NamedElementTest, AutoKeepsItsValueThroughAnyChange) {
+  using Numbers = Vector<int>;
+  const std::vector<std::function<void(Numbers&)>> changes{
+      [](Numbers& v) { v[0] = 0; },
+      [](Numbers& v) { ++*v.begin(); },
+      [](Numbers& v) { swap(v[2], v[0]); },
+      [](Numbers& v) { v.sort(); },
+      [](Numbers& v) { v.rearrange([&] { std::ranges::reverse(v); }); },
+      [](Numbers& v) { v.write(0, std::vector{1, 2}); },
+      [](Numbers& v) { v.update_chunks([](std::span<int> run) { run[0] = 0; }); },
+      [](Numbers& v) { v.clear(), v.resize(3); },
+      [](Numbers& v) { v.pop_back(), v.pop_back(), v.pop_back(), v.push_back(0); },
+      [](Numbers& v) { std::thread([&] { v[0] = 0; }).join(); }};
+  for (const auto& change : changes) {
+    SCOPED_TRACE(&change - changes.data());
+    in_each_state([&](Numbers& numbers) {
+      auto first = numbers[0];
+      auto both = std::make_pair(numbers[0], numbers[1]);
+      const auto captured = [first] { return first + 0; };
+      change(numbers);
+      EXPECT_EQ(first + 0, 9);
+      EXPECT_EQ(both.first + 0, 9);
+      EXPECT_EQ(captured(), 9);
+    });
+  }
+}
+
+TEST_F(NamedElementTest, AutoKeepsAClassForEachWayOfReading) {
+  auto orders = holding<Vector<Order>>({{"old"}});
+  auto names = holding<List<std::string>>({"old", "last"});
+  auto order = orders[0];
+  auto name = names.front();
+  auto last = names.back();
+  auto copy = order;
+  orders[0] = Order{"new"};
+  names.pop_front();
+  names.clear();
+  EXPECT_EQ(order->name, "old");
+  EXPECT_EQ((*copy).name, "old");
+  EXPECT_EQ(order.load(&Order::name), "old");
+  EXPECT_TRUE(name == "old" && "old" == name && last < name);
+}
+
+TEST_F(NamedElementTest, AConstantOneThrowsOnceItsElementHasChanged) {
+  in_each_state([](Vector<int>& numbers) {
+    const auto old = numbers[0];
+    auto&& reference = numbers[0];
+    auto&& neighbour = numbers[1];
+    numbers[0] = 0;
+    EXPECT_THROW(old.load(), UsageError);
+    EXPECT_THROW(numbers[2] = reference, UsageError);
+    EXPECT_THROW(numbers[2] += reference, UsageError);
+    for (int i = 0; i < 100; ++i) ++numbers[2];
+    EXPECT_THROW(old.load(), UsageError);
+    EXPECT_EQ(neighbour.load(), 8);
+  });
+}
+
+TEST_F(NamedElementTest, OneThatIsWrittenThroughFollowsItsElement) {
+  in_each_state([](Vector<int>& numbers) {
+    auto&& total = numbers[0];
+    total += 1;
+    EXPECT_EQ(total.load(), 10);
+    numbers[0] = 3;
+    EXPECT_EQ(total.load(), 3);
+  });
+}
+
+TEST_F(NamedElementTest, AConstantOneOutlastsItsElementsPop) {
+  auto jobs = holding<Queue<std::string>>({"first", "second"});
+  const auto job = jobs.front();
+  jobs.pop_front();
+  EXPECT_EQ(job, "first");
+}
+
+TEST_F(NamedElementTest, NamingOneFetchesNothing) {
+  auto names = holding<Vector<std::string>>({"far"});
+  names[0].evict();
+  auto name = names[0];
+  EXPECT_FALSE(name.is_local());
+}
+
+TEST_F(NamedElementTest, AnotherWritersChangeNeverMakesAReadThrow) {
+  in_each_state([](Vector<int>& numbers) {
+    const auto& seen = numbers[0];
+    numbers[1] = 0;
+    std::thread([&] { numbers[0] = 1; }).join();
+    EXPECT_EQ(seen.load(), 1);
+    TaskGroup tasks;
+    tasks.spawn([&] {
+      for (int i = 0; i < 100; ++i) ++numbers[0];
+    });
+    tasks.wait();
+    EXPECT_EQ(seen.load(), 101);
+  });
+}
+
+TEST_F(NamedElementTest, AutoNeverGoesBackOrChangesBesideWriters) {
+  auto counts = holding<Vector<int>>({0});
+  const auto count = [&] {
+    for (int i = 0; i < 5000; ++i) {
+      const int written = ++counts[0];
+      auto seen = counts[0];
+      const int first = seen;
+      ASSERT_GE(first, written);
+      ++counts[0];
+      ASSERT_EQ(seen + 0, first);
+    }
+  };
+  const std::jthread second(count);
+  const std::jthread third(count);
+  count();
+}
+
+}  // namespace
+}  // namespace farheap::testing::named_elements
