@@ -22,14 +22,11 @@ which stalled groups of 4 MB in a full pool of 32 MiB servers. So a batch now en
 **Tried and failed.** Sending the shares with the journal, to save the round trip, was rejected. A crash could then leave all the sound shares
 and no whole journal, and two forgotten servers would return without their part.
 
-## Why it stays open
+## Lost shards that come back
 
-The sound shards are always whole. The gap is in lost shards that come back: three or more servers were forgotten, a piece was lost
-with its twin, and the next owner has written or is still running. Their part of the group may be missing (`KnownBugOfGroupJournal.*`).
-
-That owner can write to a lost shard, but the values were only on the forgotten servers. It cannot leave their shares in force
-either, since those would undo its own later writes there. So it would have to refuse to open until they return, which they may never do, or
-every pair of servers would need the whole journal, which sends a group up to 17 times.
+If a piece was lost with its twin, forgotten servers could still return without their part of the group. The next owner cannot write it,
+since the values were only on those servers. It cannot leave their shares in force either, since those would undo its own later writes.
+So [the heap does not open](../groups-in-doubt.md) until they return or an operator gives them up (`GroupInDoubt.*`).
 
 The copies also need up to 24 MiB of the repair headroom, where 0.3.0 needed 16. A full pool of smaller servers stalls on the largest groups
 (`FullPool.KnownBugTakesTheLargestGroupsOnTheSmallestServers`). Leaving the copies out there would bring the loss back.

@@ -31,6 +31,8 @@ struct ShardRoute {
   std::uint32_t count = 0;
   std::array<std::uint32_t, 2> servers{};  // Indices into `ReadRoutes::servers`, preferred first.
   bool lost = false;
+  /// It is lost, or has just been found again, and is not lost for good.
+  bool may_return = false;
   /// Whether it has two members or more, and all have greeted the owner.
   bool can_save = false;
 

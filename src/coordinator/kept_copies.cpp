@@ -256,7 +256,7 @@ void KeptCopies::give_up_for_good() {
       fmt::format("lost shard {} of heap {} has no room for more erasures, so its old copies are "
                   "given up for good",
                   index_, hex_id(heap_.id())));
-  shard_.ousted.clear();
+  give_up_old_copies(shard_);
 }
 
 // Servers that die together are not missed together.

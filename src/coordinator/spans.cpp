@@ -119,6 +119,11 @@ void put_eldest_first(Shard& shard) {
   }
 }
 
+void give_up_old_copies(Shard& shard) {
+  shard.ousted.clear();
+  for (Member& member : shard.members) member.source = 0;
+}
+
 void mark_returned_copies(Shard& shard) {
   for (OustedCopy& copy : shard.ousted) {
     if (copy.state == OustedCopy::State::kSetAside) continue;

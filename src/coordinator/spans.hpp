@@ -59,6 +59,9 @@ void oust(protocol::Shard& shard, protocol::ServerId server, protocol::ServerId 
 /// For a shard that has just been lost. From then on `oust` keeps its members in order of arrival.
 void put_eldest_first(protocol::Shard& shard);
 
+/// For a lost shard, which then stays lost whatever returns.
+void give_up_old_copies(protocol::Shard& shard);
+
 /// For a shard that is no longer lost. protocol/returned_copy.hpp says what follows.
 void mark_returned_copies(protocol::Shard& shard);
 

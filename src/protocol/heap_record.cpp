@@ -76,6 +76,11 @@ bool Shard::may_hold_unsaved(const OustedCopy& copy, Epoch saved_below_epoch) co
          find_member(copy.server) == nullptr;
 }
 
+bool Shard::has_earliest_writes() const {
+  return std::ranges::any_of(members, &Member::complete) ||
+         std::ranges::count(ousted, Epoch{0}, &OustedCopy::since) > 0;
+}
+
 bool Shard::pulls_from_ousted() const {
   return std::ranges::any_of(members, [&](const Member& member) {
     const Member* source = find_member(member.source);

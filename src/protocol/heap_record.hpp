@@ -92,6 +92,8 @@ struct Shard {
   /// Whether the copy may hold a write that levelling the members would not cover, given that all
   /// that was sent below that epoch is saved.
   bool may_hold_unsaved(const OustedCopy& copy, Epoch saved_below_epoch) const;
+  /// Whether some copy goes back to the shard's start. A lost shard with none is lost for good.
+  bool has_earliest_writes() const;
   /// Whether some member's source is an ousted copy.
   bool pulls_from_ousted() const;
   /// No member is filling and no copy is ousted, so saved tombstones may go.

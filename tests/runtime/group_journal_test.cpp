@@ -1,7 +1,6 @@
 // What a restart makes of a journal when some shards are lost.
 #include "runtime/write_back/group_journal.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -25,12 +24,19 @@ protocol::ShardIndex shard_of_key(const std::string& key) {
 
 using Shards = std::set<protocol::ShardIndex>;
 
-/// The shards that a restart writes to. Owners after `kOwner` are keepers from `kept_since` on.
-Shards finished_without(const Shards& lost, std::uint64_t kept_since = 1,
-                        std::uint64_t last_move = kWrittenAt) {
+struct Restart {
+  Shards finished;
+  Shards in_doubt;
+};
+
+/// After a group that writes to the first `written` shards. Owners after `kOwner` are keepers from
+/// `kept_since` on.
+Restart restart_without(const Shards& lost, std::uint32_t written = kShards,
+                        std::uint64_t kept_since = 1, std::uint64_t last_move = kWrittenAt) {
   client::WriteBatch copies(kHeap, kShards);
   for (int number = 0; number < kKeys; ++number) {
     const std::string key = std::to_string(number);
+    if (shard_of_key(key) >= written) continue;
     copies.put(shard_of_key(key), 1, key, std::string(20'000, 'v'), 0);
   }
   const std::vector<client::RecordRun> runs = copies.take_runs();
@@ -54,12 +60,21 @@ Shards finished_without(const Shards& lost, std::uint64_t kept_since = 1,
     const auto found = pieces.find(key);
     return found == pieces.end() ? std::nullopt : std::optional(found->second);
   };
-  client::WriteBatch redone =
-      journal.redo({read_piece, [&](protocol::ShardIndex shard) { return lost.contains(shard); },
-                    [&](std::uint64_t owner) { return owner + 1 >= kept_since; }, last_move});
-  Shards finished;
-  for (const client::RecordRun& run : redone.take_runs()) finished.insert(run.shard);
-  return finished;
+  const auto is_lost = [&](protocol::ShardIndex shard) { return lost.contains(shard); };
+  const auto is_kept_after = [&](std::uint64_t owner) { return owner + 1 >= kept_since; };
+  const GroupJournal::Remains remains{read_piece, is_lost, is_kept_after, last_move};
+  Restart restart;
+  for (const client::RecordRun& run : journal.redo(remains).take_runs()) {
+    restart.finished.insert(run.shard);
+  }
+  for (const auto shard : journal.shards_in_doubt(remains)) restart.in_doubt.insert(shard);
+  return restart;
+}
+
+/// The shards that a restart writes to.
+Shards finished_without(const Shards& lost, std::uint64_t kept_since = 1,
+                        std::uint64_t last_move = kWrittenAt) {
+  return restart_without(lost, kShards, kept_since, last_move).finished;
 }
 
 TEST(GroupJournalTest, EitherTwinOfEachPieceWillDo) {
@@ -113,10 +128,15 @@ TEST(GroupJournalTest, AHeapOnOnePairOfServersSpendsNoRoomOnShares) {
   EXPECT_TRUE(journal.write_shares(copies.take_runs()).empty());
 }
 
-// It shows an open bug, and is expected to fail. What is not written to a lost shard now is
-// missing if that shard returns.
-TEST(KnownBugOfGroupJournal, LostShardsAreLeftUnfinishedIfAPieceIsLostWithItsTwin) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finished_without({0, 1}).size(), kShards), "finished_without");
+TEST(GroupJournalTest, LostShardsAreInDoubtOnlyIfAPieceIsLostWithItsTwin) {
+  EXPECT_EQ(restart_without({0, 1}).in_doubt, (Shards{0, 1}));
+  EXPECT_EQ(restart_without({0, 2}).in_doubt, Shards{});
+  EXPECT_EQ(restart_without({2, 3}, /*written=*/2).in_doubt, Shards{});
+}
+
+TEST(GroupJournalTest, AGroupThatLiesWhollyInLostShardsIsInDoubt) {
+  EXPECT_EQ(restart_without({0, 1}, /*written=*/2).in_doubt, (Shards{0, 1}));
+  EXPECT_EQ(restart_without({0, 1, 2, 3}).in_doubt.size(), kShards);
 }
 
 }  // namespace

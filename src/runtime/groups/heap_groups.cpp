@@ -1,9 +1,13 @@
 #include "runtime/groups/heap_groups.hpp"
 
+#include <fmt/core.h>
+
+#include <algorithm>
 #include <mutex>
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/pause_point.hpp"
 #include "runtime/heap/open_heap.hpp"
@@ -18,6 +22,16 @@ std::optional<std::uint64_t> count_pieces(const ObjectSpace& pieces) try {
   return pieces.count();
 } catch (const DataLost&) {
   return std::nullopt;
+}
+
+// They would come back without their part of the group, and this owner's writes void the journal.
+void refuse_if_any_may_return(const OpenHeap& heap, const std::vector<protocol::ShardIndex>& shards) {
+  const auto may_return = [&](auto shard) { return heap.lost_shards().may_return(shard); };
+  if (std::ranges::none_of(shards, may_return)) return;
+  throw DataLost(fmt::format(
+      "heap \"{0}\" has lost shards that may hold part of an unfinished group; bring their servers "
+      "back, or give those shards up for good with `farheap heap accept-loss {0}`",
+      heap.name()));
 }
 
 }  // namespace
@@ -46,9 +60,11 @@ void HeapGroups::redo_journal() {
   };
   const GroupJournal journal(heap_.id(), heap_.shard_count(), 0);
   const client::Succession succession = heap_.session().succession();
-  client::WriteBatch writes = journal.redo(
-      {read_piece, [&](protocol::ShardIndex shard) { return lost.contains(shard); },
-       [&](std::uint64_t owner) { return succession.is_kept_after(owner); }, succession.last_move});
+  const auto is_lost = [&](protocol::ShardIndex shard) { return lost.contains(shard); };
+  const auto is_kept_after = [&](std::uint64_t owner) { return succession.is_kept_after(owner); };
+  const GroupJournal::Remains remains{read_piece, is_lost, is_kept_after, succession.last_move};
+  client::WriteBatch writes = journal.redo(remains);
+  if (!lost.empty()) refuse_if_any_may_return(heap_, journal.shards_in_doubt(remains));
   if (!writes.empty()) {
     const Pending<> saved;
     writes.is_meant_for_lost_shards = true;  // They are an earlier owner's writes.

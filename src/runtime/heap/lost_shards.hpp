@@ -24,10 +24,12 @@ class LostShards {
   void follow(const client::ReadRoutes& routes) {
     if (lost_.empty()) {
       lost_ = std::vector<std::atomic<bool>>(routes.shards.size());
+      may_return_ = std::vector<std::atomic<bool>>(routes.shards.size());
       holders_ = std::vector<Holders>(routes.shards.size());
     }
     std::size_t count = 0;
     for (std::size_t shard = 0; shard < lost_.size(); ++shard) {
+      may_return_[shard] = routes.shards[shard].may_return;
       if (!lost_[shard].exchange(routes.shards[shard].lost) && lost_[shard]) ++losses_;
       const client::ShardRoute& route = routes.shards[shard];
       count += route.lost ? 1 : 0;
@@ -48,6 +50,8 @@ class LostShards {
   /// How often a shard has become lost.
   std::uint64_t losses() const { return losses_; }
   bool contains(protocol::ShardIndex shard) const { return lost_[shard]; }
+  /// For a shard that has been found lost: whether that may not be for good.
+  bool may_return(protocol::ShardIndex shard) const { return may_return_[shard]; }
   /// Whether a new object's key can be chosen so that it lies in a sound shard, and has to be.
   bool leave_a_choice() const { return any() && count_ < lost_.size(); }
   /// The next shard with the most servers that this one lacks, unless none has any.
@@ -103,6 +107,7 @@ class LostShards {
 
   std::vector<Holders> holders_;
   std::vector<std::atomic<bool>> lost_;
+  std::vector<std::atomic<bool>> may_return_;
   std::atomic<std::size_t> count_{0};
   std::atomic<std::uint64_t> losses_{0};
   std::atomic<bool> can_others_save_{false};

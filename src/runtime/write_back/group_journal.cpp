@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
@@ -162,11 +163,19 @@ client::WriteBatch GroupJournal::write_shares(std::span<const client::RecordRun>
     shares[run.shard].push_back(&run);
     shard_bits[run.shard / 8] = static_cast<char>(shard_bits[run.shard / 8] | 1 << run.shard % 8);
   }
+  // All that the batch writes to may be lost with the journal, and come back.
+  for (protocol::ShardIndex shard = 0; shard < shard_count_ && !runs.empty(); ++shard) {
+    shares.try_emplace(shard);
+  }
+  while (first_share_keys_.size() < shares.size()) {
+    first_share_keys_.push_back(share_key(0, first_share_keys_.size()));
+  }
   client::WriteBatch batch(heap_, shard_count_);
   batch.is_meant_for_lost_shards = true;
   for (const auto& [shard, share] : shares) {
     cut_into_pieces(serial(), shard_bits, share, [&](std::uint64_t index, std::string_view piece) {
-      batch.put(shard, kContainer, written_keys_.emplace_back(share_key(index, shard)), piece, 0);
+      written_keys_.push_back(index == 0 ? first_share_keys_[shard] : share_key(index, shard));
+      batch.put(shard, kContainer, written_keys_.back(), piece, 0);
     });
   }
   last_keys_ = 0;
@@ -231,7 +240,7 @@ std::optional<std::string> GroupJournal::read_share(const Remains& remains,
 }
 
 // If a sound shard lacks its share, either no copy was sent or all were saved.
-std::optional<std::string> GroupJournal::read_shares(const Remains& remains) const {
+GroupJournal::Shares GroupJournal::read_shares(const Remains& remains) const {
   const std::size_t bits_bytes = shard_bits_bytes(shard_count_);
   std::optional<std::string> any;
   for (protocol::ShardIndex shard = 0; shard < shard_count_ && !any; ++shard) {
@@ -241,22 +250,33 @@ std::optional<std::string> GroupJournal::read_shares(const Remains& remains) con
       any.reset();
     }
   }
-  if (!any) return std::nullopt;
-  std::string records;
+  if (!any) return {};
+  Shares shares;
   for (protocol::ShardIndex shard = 0; shard < shard_count_; ++shard) {
     if (((*any)[kPieceHeaderBytes + (shard / 8)] >> shard % 8 & 1) == 0) continue;
     const std::optional<std::string> share = read_share(remains, shard, serial_in(*any));
-    if (!share && !remains.is_lost(shard)) return std::nullopt;
-    if (share) records.append(*share, bits_bytes);
+    if (!share && !remains.is_lost(shard)) return {};
+    if (share) {
+      shares.records.append(*share, bits_bytes);
+    } else {
+      shares.lost.push_back(shard);
+    }
   }
-  return records;
+  return shares;
+}
+
+std::vector<protocol::ShardIndex> GroupJournal::shards_in_doubt(const Remains& remains) const {
+  if (read_journal(remains)) return {};
+  std::vector<protocol::ShardIndex> all(shard_count_);
+  std::iota(all.begin(), all.end(), 0);
+  // With no sound shard, nothing can show that no batch was under way.
+  return std::ranges::all_of(all, remains.is_lost) ? all : read_shares(remains).lost;
 }
 
 client::WriteBatch GroupJournal::redo(const Remains& remains) const {
   client::WriteBatch batch(heap_, shard_count_);
   std::optional<std::string> found = read_journal(remains);
-  if (!found) found = read_shares(remains);
-  const std::string records = std::move(found).value_or("");
+  const std::string records = found ? std::move(*found) : read_shares(remains).records;
   for (std::string_view rest = records; !rest.empty();) {
     protocol::WriteRecord record;
     if (!record.decode_from(rest))

@@ -8,8 +8,8 @@
 // A piece whose own key lies in a lost shard takes a detour to a sound one. A lost shard may come
 // back, so an owner that could not look in one must `cancel_all` before it saves anything.
 //
-// Once that is saved, each shard that the batch writes to gets its *share*: its own copies, and the
-// list of those shards. So however many are lost, the rest can be finished. An owner of release 0.3
+// Once that is saved, every shard gets its *share*: its own copies, if any, and the list of shards
+// that have some. So however many are lost, the rest can be finished, and show what cannot. An owner of release 0.3
 // sees and cancels only the pieces' own keys, so nothing else counts once it has opened the heap.
 // Nor do those, if a shard may have been lost since they were written, and hidden them from it.
 #pragma once
@@ -75,8 +75,15 @@ class GroupJournal {
   /// The writes that the stored journal holds, or else its shares in the sound shards. Empty unless
   /// all of either is there.
   client::WriteBatch redo(const Remains& remains) const;
+  /// The lost shards whose copies that leaves out, though some of them may have been saved.
+  std::vector<protocol::ShardIndex> shards_in_doubt(const Remains& remains) const;
 
  private:
+  struct Shares {
+    std::string records;
+    std::vector<protocol::ShardIndex> lost;
+  };
+
   protocol::ShardIndex shard_of(protocol::ContainerId container, std::string_view key) const;
   bool avoids(protocol::ShardIndex shard) const;
   /// Step 0 is the piece's own key, and each further one lies in the next shard.
@@ -86,7 +93,7 @@ class GroupJournal {
   std::optional<std::string> read_journal(const Remains& remains) const;
   std::optional<std::string> read_share(const Remains& remains, protocol::ShardIndex shard,
                                         std::string_view serial) const;
-  std::optional<std::string> read_shares(const Remains& remains) const;
+  Shares read_shares(const Remains& remains) const;
 
   protocol::HeapId heap_;
   std::uint32_t shard_count_;
@@ -94,6 +101,7 @@ class GroupJournal {
   std::function<std::uint64_t()> record_epoch_;
   std::uint32_t journals_ = 0;
   Detours detours_;
+  std::vector<std::string> first_share_keys_;  // By shard. Each takes a search.
   std::vector<std::string> written_keys_;
   /// How many of those are the last journal's.
   std::size_t last_keys_ = 0;
