@@ -53,6 +53,8 @@ Servers and coordinators keep nothing on disk, so in both the evidence is destro
 exist. No rule can tell the two histories apart. A pool could refuse in both, but then it would never
 start, or recover from a power cut, without an operator, whose `server forget` gives the same answer.
 
+A note on each coordinator's disk and [`farheap pool init`](first-starts.md) have since closed the second case, and most of the first.
+
 ## What the simulator found on the way
 
 With restores allowed at any moment, 29 of the first 4,000 seeds failed. Most were the pool rightly waiting for

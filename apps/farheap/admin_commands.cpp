@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/units.hpp"
+#include "coordinator/first_start_mark.hpp"
 #include "farheap/errors.hpp"
 #include "operator_session.hpp"
 
@@ -21,6 +22,13 @@ Json id_of_server(const Access& access, const std::string& name) {
 }
 
 }  // namespace
+
+int init_pool(const Access& access) {
+  const Json answer = call(access, "pool.init");
+  coordinator::FirstStartMark(access.secret_file, load_secret(access)).spend();
+  return conclude(access, answer,
+                  fmt::format("The pool is ready, and has {} heaps.", text_of(answer["heaps"])));
+}
 
 int drain_server(const Access& access, const DrainOptions& options) {
   const Json id = id_of_server(access, options.server);
@@ -44,7 +52,9 @@ int forget_server(const Access& access, const std::string& server) {
 }
 
 int new_secret(const std::string& file) {
-  transport::Credentials::generate_pool_secret().save(file);
+  const auto secret = transport::Credentials::generate_pool_secret();
+  secret.save(file);
+  coordinator::FirstStartMark(file, secret).write();
   fmt::print("Wrote {}. Give it to servers, coordinators and operators only.\n", file);
   return kExitOk;
 }

@@ -47,11 +47,13 @@ int run_coordinator(const coordinator::ServiceOptions& options);
 int cluster_up(const cluster::ClusterOptions& options, bool foreground);
 int cluster_down(const std::filesystem::path& folder);
 
+int init_pool(const Access& access);
 int show_status(const Access& access, bool watch);
 
 int list_heaps(const Access& access, const std::string& tenant);
 int show_heap(const Access& access, const HeapName& name);
 int remove_heap(const Access& access, const HeapName& name, bool force);
+int accept_loss(const Access& access, const HeapName& name);
 int verify_heap(const Access& access, const HeapName& name);
 int export_heap(const Access& access, const HeapName& name, const std::string& path);
 /// An empty name means the one in the file.

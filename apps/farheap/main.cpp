@@ -64,6 +64,9 @@ class Program {
     add_server();
     add_plugin_process();
     add_coordinator();
+    operator_command(group("pool", "Start a new pool"), "init",
+                     "Declare that no server out of reach holds a heap",
+                     [this] { return init_pool(access_); });
     add_status();
     add_heap(group("heap", "List, inspect, remove, export or import heaps"));
     add_verify();
@@ -258,6 +261,8 @@ class Program {
                                         [this] { return remove_heap(access_, heap_, force_); });
     add_heap_name(remove);
     remove.add_flag("--force", force_, "Even if it is in use: its owner is fenced");
+    add_heap_name(operator_command(parent, "accept-loss", "Give up a heap's lost shards for good",
+                                   [this] { return accept_loss(access_, heap_); }));
 
     CLI::App& exporter =
         operator_command(parent, "export", "Write a heap that is not in use to a file",

@@ -14,6 +14,7 @@ drop first in each page, so that no puller ever reads them.
 
 **Cost.** While a drop is unsaved, a repair copies what it erased.
 
-**Left.** Nothing since [a later fix](repair-ends-without-what-a-rollback-needs.md).
+**Left.** Nothing since [a later fix](repair-ends-without-what-a-rollback-needs.md). The promises of 0.4.0 still listed the case by mistake. A copy
+cannot take back only a drop that it met after a newer write to the container, and an owner sends such a write only once the drop is saved.
 
 **Tried and failed.** Nothing.

@@ -7,11 +7,12 @@ is silent, and two new ones join. An open makes a second heap under a name that 
 
 **Cause.** Nothing that the leader can read or hear has ever known of the old pool.
 
-**Fix.** None is possible while a pool can start without an operator. The leader's inputs are those of a first start,
-message for message, so it must act alike in both. When the old servers are heard, their heaps are recovered, and an open
-of a doubled name is refused until one is removed.
+**Fix.** Such a leader waits for `farheap pool init`. A secret that has just been made stands for that command once.
+[The journal](../first-starts.md) has the design.
 
-**Test.** `LostStore.KnownBugWithTheCoordinatorsDisksItPassesForANewPool`, which is expected to fail.
+**Test.** `LostStore.WithTheCoordinatorsDisksMakesNoSecondHeapOfAName`, `FirstStart.*` and `FirstStartMarkTest.*`.
 
-**Tried and failed.** A required `init` command was ruled out on reading: pools that are set up as 0.3.0 documents
+**Cost.** One command when a pool is first deployed on several machines.
+
+**Tried and failed.** At first a required command was ruled out, since pools that are set up as 0.3.0 documents
 would no longer start.

@@ -8,19 +8,18 @@ empty. When the paused server woke, the heap was back: programs read removed dat
 **Cause.** Only etcd and the servers that saw a removal remembered it. The roll's digest leaves out removed heaps, so the rebuilt catalog
 looked whole, and the leader adopts any heap that it lacks.
 
-**Fix.** A coordinator that leads again, and finds that etcd has gone back, stores the removals of its last term again, as it does quotas and drains.
+**Fix.** Each roll lists the heaps that silent servers may hold, and which of them have been removed (`src/coordinator/stray_copies.hpp`). Restarted
+servers get the roll, so any leader finds the list, and removes such a heap again when it is offered.
 
-**Test.** `MissedRemoval.IsStoredAgainByTheLeader`.
+**Test.** `MissedRemoval.*` and `LostStore.ARemovalStandsUnderAStandbyThatNeverHeardTheSleeper`.
 
-**Cost.** After etcd is lost, up to 10,000 more records are written before the pool goes on.
+**Cost.** About 18 bytes in each roll for each heap of a silent server, until it reports or another server has its address. The list ends at 10,000.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** 0.4.0 had a leader store its last term's removals again. With three coordinators, an independent, model-run test saw a
+standby win the empty etcd in three runs of three, so that seldom helped, and it is gone.
 
-## Why it stays open
-
-If the leader restarts too, or another coordinator takes over, no node remembers the removal. With three coordinators and none stopped,
-an independent, model-run test saw a standby win the empty etcd in three runs of three, so the fix seldom helps a pool that has standbys.
-`MissedRemoval.KnownBugIsUndoneIfTheLeaderIsLostWithEtcd` is expected to fail.
+Listing a heap only at its removal is not enough: by then the record no longer names the sleeper, and a coordinator that has restarted has never heard of it.
+Listing the last 10,000 removals would send 160 KB to each witness in every transaction.
 
 A leader whose catalog matches the roll could take any unknown heap for a removed one. That was not tried, since a wrong guess erases a
-live heap: one whose servers were forgotten, or one that belongs to a pool whose [empty etcd passed for new](empty-etcd-without-disks-passes-for-new.md).
+live heap, such as one whose servers were forgotten.

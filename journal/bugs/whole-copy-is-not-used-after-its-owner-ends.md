@@ -17,10 +17,10 @@ the shard's epoch, which makes that word final, and stores the longer span.
 
 **Tried and failed.** Nothing.
 
-## Why it stays open
+## Why the rest is `DataLost`
 
 If the owner and both members end before that word is stored, which takes under a second with a leader at work, the shard is lost and
-the copy only stays on record. `LastCopy.KnownBugIsNotUsedIfTheOwnerDiesWithBothMembers` is expected to fail. It takes a paused server,
+the copy only stays on record. `LastCopy.IsNotTrustedIfTheOwnerDiesWithBothMembers` asserts that a read throws `DataLost`. It takes a paused server,
 two dead ones and a dead owner, and P1 promises to outlast one server.
 
 No protocol can close it, given three things that the pool promises:
@@ -36,7 +36,7 @@ writes nothing. No message leaves the three in either run, so every survivor see
 By 1 it cannot use the old copy in A, and so it cannot in B, where that copy is whole.
 `LastCopy.IsNotUsedAfterAWriteThatOnlyTheDeadKnewOf` is run A, with spare servers that are cut off too.
 
-The proof does not say that every instance is beyond help. The known-bug test has five servers, a live leader and deaths that are proved at
+The proof does not say that every instance is beyond help. The first test has five servers, a live leader and deaths that are proved at
 once, and either of two new protocols would save it. Neither was tried, since both put a new wait into the path of saving:
 
 | Protocol | It helps when | Cost |

@@ -156,7 +156,8 @@ void SessionDriver::publish(const RouteTable& table) {
   for (std::size_t shard = 0; shard < routes.shards.size(); ++shard) {
     const protocol::Shard& recorded = core_->record().shards[shard];
     routes.shards[shard].lost = recorded.lost;
-    routes.shards[shard].may_return = recorded.lost ? recorded.has_earliest_writes() : protocol::has_returned_copies(recorded);
+    routes.shards[shard].may_return =
+        recorded.lost ? recorded.has_earliest_writes() : protocol::has_returned_copies(recorded);
     routes.holders.push_back(protocol::readable_members(recorded));
   }
   for (const RouteTable::Server& server : table.servers) {

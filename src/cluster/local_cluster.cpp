@@ -161,8 +161,9 @@ LocalCluster::LocalCluster(ClusterOptions options)
   while (shape.uneven_servers.empty() && count(NodeKind::kServer) < shape.servers) add_server();
 
   const auto ready = [&](const ClusterStatus& now) {
-    return now.servers_up == count(NodeKind::kServer) &&
-           Json::parse(now.json).value("standstill", Json()).is_null();
+    const Json pool = Json::parse(now.json);
+    if (pool.value("awaits_init", false)) call("pool.init", "{}", 1s);
+    return now.servers_up == count(NodeKind::kServer) && pool.value("standstill", Json()).is_null();
   };
   const Instant deadline = Clock::now() + kStartTimeout;
   for (;;) {

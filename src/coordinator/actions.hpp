@@ -56,6 +56,8 @@ struct Actions {
   /// The servers that may hold heaps, when they have changed. For the next start's
   /// `recall_servers`.
   std::optional<std::vector<protocol::ServerAddress>> servers_to_note;
+  /// The pool waits for `init_pool`, and for nothing else.
+  bool awaits_init = false;
   /// Lines for the operator's log.
   std::vector<std::string> events;
 

@@ -35,13 +35,6 @@ void for_each_holder(const Shard& shard, Visit visit) {
   for (const protocol::OustedCopy& copy : shard.ousted) visit(copy.server);
 }
 
-/// Whether some copy goes back to the shard's start. No change may drop the last that does, unless
-/// it gives up a lost shard for good.
-bool has_earliest_writes(const Shard& shard) {
-  return std::ranges::any_of(shard.members, &Member::complete) ||
-         std::ranges::count(shard.ousted, Epoch{0}, &protocol::OustedCopy::since) > 0;
-}
-
 bool same_members(const Shard& one, const Shard& other) {
   return std::ranges::is_permutation(one.members, other.members, {}, &Member::server,
                                      &Member::server);
@@ -151,7 +144,7 @@ void Catalog::set_shard(Heap& heap, ShardIndex index, Shard shard) {
   HeapRecord& record = edit(heap);
   Shard& current = record.shards[index];
   FARHEAP_CHECK(shard.members.size() >= 2);
-  FARHEAP_CHECK(has_earliest_writes(shard) || !has_earliest_writes(current) ||
+  FARHEAP_CHECK(shard.has_earliest_writes() || !current.has_earliest_writes() ||
                 (current.lost && shard.ousted.empty()));
   // A new owner that has read the members' tails must learn if an ousted copy adds to them.
   if (!same_members(shard, current) || shard.pulls_from_ousted() != current.pulls_from_ousted()) {
@@ -180,13 +173,13 @@ Heap& Catalog::adopt(HeapRecord record, Instant now) {
   return heap;
 }
 
-std::vector<HeapRecord> Catalog::removals() const {
-  std::vector<HeapRecord> records;
-  for (const HeapId id : removed_) {
-    const std::optional<HeapRecord>& published = heaps_.at(id).published;
-    if (published && published->removed) records.push_back(*published);
+std::vector<const Heap*> Catalog::unpublished_removals() const {
+  std::vector<const Heap*> heaps;
+  for (const auto& [id, record] : sealed_) {
+    const auto found = heaps_.find(id);
+    if (record.removed && found != heaps_.end()) heaps.push_back(&found->second);
   }
-  return records;
+  return heaps;
 }
 
 Heap& Catalog::install(HeapRecord record, Instant now) {

@@ -117,8 +117,8 @@ class Catalog {
   void remove(Heap& heap);
   /// Stores a record as it is, in place of any other for its heap.
   Heap& adopt(HeapRecord record, Instant now);
-  /// The published records of removed heaps, oldest first.
-  std::vector<HeapRecord> removals() const;
+  /// The heaps whose removal has been taken in a batch, and is not yet published.
+  std::vector<const Heap*> unpublished_removals() const;
 
   const std::map<std::string, std::uint64_t>& quotas() const { return quotas_; }
   void set_quota(const std::string& tenant, std::optional<std::uint64_t> bytes);

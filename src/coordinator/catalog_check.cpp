@@ -21,8 +21,22 @@ bool accounted_for(const CatalogCheck& check, const Server& server) {
          });
 }
 
+bool most_witnesses_follow(const CatalogCheck& check) {
+  std::set<ServerId> followers;
+  for (const auto& [id, server] : check.pool.roster.servers()) {
+    if (server.shown_roll.term == check.term) followers.insert(id);
+  }
+  return Witnesses::of(check.newest()).most_are(followers);
+}
+
 ServerList possible_holders(const CatalogCheck& check) {
   ServerList holders = check.newest().servers;
+  // Later rolls may have died with the witnesses, and have listed servers that this one lacks.
+  if (!most_witnesses_follow(check)) {
+    for (const protocol::ServerAddress& named : check.noted) {
+      if (!lists(holders, named.server)) holders.push_back(named);
+    }
+  }
   // An old etcd names servers that gave up their shards long ago.
   if (check.etcd_went_back()) return holders;
   for (const auto& [id, server] : check.pool.roster.servers()) {
@@ -98,6 +112,22 @@ std::optional<std::string> CatalogCheck::reason_to_wait(bool thorough) const {
   if (!thorough || !pool.catalog.all_taken()) return pool.standstill;
   const ServerList unheard = unheard_holders(*this);
   return unheard.empty() ? std::nullopt : std::optional(describe_wait(cause, unheard));
+}
+
+bool CatalogCheck::looks_new() const {
+  return Witnesses::of(newest()).present.empty() && noted.empty() && pool.catalog.digest() == 0;
+}
+
+std::optional<std::string> CatalogCheck::reason_for_init() const {
+  if (looks_new()) {
+    return "etcd is empty, and no server that is heard has been in a pool; if this pool is new, "
+           "run "
+           "`farheap pool init`, and otherwise let its earlier servers reach the coordinators";
+  }
+  if (has_own_note || most_witnesses_follow(*this)) return std::nullopt;
+  return "half of the servers that could vouch for etcd are gone, and this coordinator has no note "
+         "of the others; let every server that still runs reach it, and then run `farheap pool "
+         "init`";
 }
 
 void keep_watching(Pool& pool, const ServerList& servers) {

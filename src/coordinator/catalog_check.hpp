@@ -3,6 +3,7 @@
 // The witnesses show which roll is the newest. If etcd has that one, it lacks nothing that was ever
 // acted on. If not, the catalog is rebuilt from the servers until it matches that roll. Should it
 // never match, or too many witnesses have died to tell, all that may hold records must be heard.
+// If nothing says who those are, as with an empty etcd, it takes an operator's word.
 #pragma once
 
 #include <cstdint>
@@ -20,6 +21,7 @@ struct CatalogCheck {
   const protocol::Roll& stored;  // In etcd, with the witnesses alone.
   const protocol::Roll& heard;   // The newest that a server has shown.
   const ServerList& noted;       // On the newest roll that this coordinator ever saw.
+  bool has_own_note;             // That list has been up to date at some time.
 
   bool etcd_went_back() const { return heard.number > stored.number; }
   const protocol::Roll& newest() const { return etcd_went_back() ? heard : stored; }
@@ -29,6 +31,10 @@ struct CatalogCheck {
   /// Why the catalog cannot be trusted yet, if it cannot. Hearing every server is slow, so without
   /// `thorough` the reason may be only that this has yet to be done.
   std::optional<std::string> reason_to_wait(bool thorough) const;
+  /// Whether nothing shows that the pool has ever had a server.
+  bool looks_new() const;
+  /// Once there is no reason to wait: why the servers may not be all that the pool has, if so.
+  std::optional<std::string> reason_for_init() const;
 };
 
 /// Keeps servers on the roster and under watch, so that they are found dead or can be forgotten.

@@ -184,8 +184,7 @@ void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {
       roll_call_.stored(leader_->pool());
       break;
     case Election::Outcome::kDeposed:
-      last_term_ = {leader_->pool().catalog.settings(), roll_call_.stored_roll(),
-                    leader_->pool().catalog.removals()};
+      last_term_ = {leader_->pool().catalog.settings(), roll_call_.stored_roll()};
       leader_.reset();
       actions_.events.emplace_back("no longer leading: the claim in etcd has changed");
       // Closing their links sends clients and operators to look for the new leader.
@@ -205,13 +204,12 @@ void Coordinator::restore_last_term() {
       std::pair(last->roll.generation(), last->roll.number)) {
     return;
   }
-  Catalog& catalog = leader_->pool().catalog;
-  catalog.restore(last->settings);
-  for (const HeapRecord& removal : last->removals) {
-    const Heap* known = catalog.find(removal.heap);
-    if (known == nullptr || !known->record.removed) catalog.adopt(removal, now_);
-  }
+  leader_->pool().catalog.restore(last->settings);
   leader_->review_servers();
+}
+
+void Coordinator::init_pool() {
+  if (leader_) leader_->pool().init();
 }
 
 void Coordinator::tick(Instant now) {

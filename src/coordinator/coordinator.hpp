@@ -49,6 +49,8 @@ class Coordinator {
   /// Empty if the request failed or timed out. Throws `Error` if the store holds what this version
   /// cannot read.
   void store_answered(std::optional<StoreReply> reply, Instant now);
+  /// The same as `farheap pool init`. It does nothing unless the leader awaits that.
+  void init_pool();
   /// Call it every `kTickInterval`.
   void tick(Instant now);
 
@@ -68,7 +70,6 @@ class Coordinator {
   struct LastTerm {
     Settings settings;
     protocol::Roll roll;
-    std::vector<HeapRecord> removals;
   };
 
   /// Stores again what etcd has lost of the last term, and servers may not know.

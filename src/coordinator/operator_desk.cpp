@@ -12,6 +12,7 @@
 #include "coordinator/operator_json.hpp"
 #include "coordinator/ownership.hpp"
 #include "coordinator/space.hpp"
+#include "coordinator/spans.hpp"
 #include "farheap/errors.hpp"
 #include "protocol/owner_label.hpp"
 
@@ -47,12 +48,16 @@ class OperatorDesk::Call {
       answer(Json::object());
     } else if (command == "status") {
       answer(status_json(survey_pool(pool_), leader));
+    } else if (command == "pool.init") {
+      init_pool();
     } else if (command == "heap.list") {
       list_heaps();
     } else if (command == "heap.show") {
       show_heap();
     } else if (command == "heap.remove") {
       remove_heap();
+    } else if (command == "heap.accept_loss") {
+      accept_loss();
     } else if (command == "heap.start_import") {
       start_import();
     } else if (command == "heap.finish_import") {
@@ -135,6 +140,12 @@ class OperatorDesk::Call {
     throw Refusal(Verdict::kNotFound, fmt::format("the pool has no server '{}'", name));
   }
 
+  void init_pool() {
+    pool_.init();
+    wait_for(pool_.standstill);
+    answer({{"heaps", pool_.catalog.names().size()}});
+  }
+
   void list_heaps() {
     const std::string tenant = arguments_.value("tenant", "");
     Json heaps = Json::array();
@@ -185,6 +196,28 @@ class OperatorDesk::Call {
     pool_.catalog.remove(heap);
     desk_.allowances_.note_removal();
     answer_when_stored(body);
+  }
+
+  void accept_loss() {
+    Heap& heap = find_heap();
+    wait_for(reason_to_doubt(pool_, heap));
+    // Servers that have just come back may make some shards whole.
+    desk_.repairer_.review(heap.id());
+    desk_.repairer_.run();
+    for (const protocol::Shard& shard : heap.record.shards) {
+      if (shard.lost && std::ranges::any_of(shard.members, &protocol::Member::complete)) {
+        wait_for("a lost shard has yet to get two new members; add a server if none is spare");
+      }
+    }
+    for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+      protocol::Shard shard = heap.record.shards[index];
+      if (!shard.lost || !shard.has_earliest_writes()) continue;
+      give_up_old_copies(shard);
+      pool_.catalog.set_shard(heap, index, std::move(shard));
+      pool_.actions.events.push_back(fmt::format(
+          "an operator has given up lost shard {} of heap {} for good", index, hex_id(heap.id())));
+    }
+    answer_when_stored(heap_json(pool_, heap));
   }
 
   void check_name_is_free(const std::string& tenant, const std::string& name) {

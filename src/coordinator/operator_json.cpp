@@ -48,6 +48,7 @@ Json status_json(const PoolStatus& status, const std::string& leader) {
   return {{"healthy", status.healthy()},
           {"leader", leader},
           {"standstill", status.standstill.empty() ? Json() : Json(status.standstill)},
+          {"awaits_init", status.awaits_init},
           {"heaps", status.heaps},
           {"servers_up", status.servers_up},
           {"capacity_bytes", status.capacity_bytes},

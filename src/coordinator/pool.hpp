@@ -11,6 +11,7 @@
 #include "coordinator/catalog.hpp"
 #include "coordinator/policy.hpp"
 #include "coordinator/roster.hpp"
+#include "coordinator/stray_copies.hpp"
 
 namespace farheap::coordinator {
 
@@ -35,6 +36,10 @@ struct Pool {
   std::string standstill;
   /// Whether this leader has found that its catalog lacks no record.
   bool catalog_checked = false;
+  /// Whether only an operator can say that no silent server holds a heap, and whether one has.
+  bool awaits_init = false;
+  bool has_init = false;
+  StrayCopies strays;
   /// Whether the servers that are up and staying lie in more than one failure domain.
   bool spans_domains = false;
   /// When a failed or draining member last had to stay, because no server would take its place.
@@ -46,6 +51,8 @@ struct Pool {
 
   /// The last answer of `two_copies_bytes()`, and when it was worked out.
   std::pair<std::uint64_t, Instant> two_copies;
+
+  void init() { has_init = std::exchange(awaits_init, false) || has_init; }
 
   /// Whether two copies of a shard should not be on these servers.
   bool too_close(const Server& one, const Server& other) const {

@@ -55,6 +55,12 @@ HeapRecord join_histories(Pool& pool, const HeapRecord& ours, const HeapRecord& 
   return joined;
 }
 
+void remove_again(Pool& pool, Heap& heap) {
+  pool.actions.events.push_back(fmt::format(
+      "heap {} had been removed before etcd went back, and is removed again", hex_id(heap.id())));
+  pool.catalog.remove(heap);
+}
+
 }  // namespace
 
 void reconcile(Pool& pool, const Server& server, HeapId heap) {
@@ -87,6 +93,11 @@ Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered) {
       offered = join_histories(pool, known->record, offered);
     }
   }
+  if (!offered.removed && pool.strays.was_removed(offered.heap)) {
+    Heap& heap = pool.catalog.adopt(std::move(offered), pool.now);
+    remove_again(pool, heap);
+    return &heap;
+  }
   pool.actions.events.push_back(
       fmt::format("etcd is behind server {}: rebuilt the record of heap {} at epoch {}",
                   server.about.address, hex_id(offered.heap), offered.epoch));
@@ -97,7 +108,7 @@ bool remove_disowned_heaps(Pool& pool, const protocol::Roll& newest) {
   std::vector<Heap*> unheld;
   std::uint64_t digest = pool.catalog.digest();
   for (const auto& [name, id] : pool.catalog.names()) {
-    if (is_held(pool.roster, id)) continue;
+    if (is_held(pool.roster, id) && !pool.strays.was_removed(id)) continue;
     unheld.push_back(pool.catalog.find(id));
     digest ^= unheld.back()->in_digest;
   }
@@ -110,11 +121,10 @@ bool remove_disowned_heaps(Pool& pool, const protocol::Roll& newest) {
   });
   const auto is_listed = [&](const auto& named) { return lists(newest.servers, named.server); };
   for (Heap* heap : unheld) {
-    if (!matches && (!all_heard || std::ranges::any_of(heap->record.servers, is_listed))) continue;
-    pool.actions.events.push_back(
-        fmt::format("heap {} had been removed before etcd went back, and is removed again",
-                    hex_id(heap->id())));
-    pool.catalog.remove(*heap);
+    if (matches || pool.strays.was_removed(heap->id()) ||
+        (all_heard && std::ranges::none_of(heap->record.servers, is_listed))) {
+      remove_again(pool, *heap);
+    }
   }
   return matches;
 }

@@ -42,12 +42,33 @@ void list_holders(Roster& roster, Roll& roll) {
 
 }  // namespace
 
+void RollCall::recall(ServerList servers) {
+  noted_ = std::move(servers);
+  has_own_note_ = !noted_.empty();
+}
+
 std::optional<ServerList> RollCall::take_servers_to_note() {
-  if (!std::exchange(note_due_, false)) return std::nullopt;
-  ServerList servers = heard_.servers;
+  return std::exchange(note_due_, false) ? std::optional(noted_) : std::nullopt;
+}
+
+void RollCall::note_servers(const Server& shown_by, const Roll& roll) {
+  // Its own leader has sent it since this coordinator last heard from the server.
+  const bool is_fresh = roll.term == shown_by.shown_roll.term &&
+                        roll.number > shown_by.shown_roll.number &&
+                        roll.number >> kGenerationShift == roll.generation();
+  if (!has_own_note_) heard_from_.insert(shown_by.id());
+  if (roll.number < heard_.number) return;
+  const bool had_own_note = has_own_note_;
+  has_own_note_ = has_own_note_ || is_fresh || Witnesses::of(roll).most_are(heard_from_);
+  if (!has_had_heaps(roll)) return;
+  ServerList servers = roll.servers;
+  // A roll that a server has brought along may be older than the note, so it takes nobody off it.
+  for (const protocol::ServerAddress& named : noted_) {
+    if (!is_fresh && !lists(servers, named.server)) servers.push_back(named);
+  }
   std::ranges::sort(servers, {}, &protocol::ServerAddress::server);
-  if (servers == noted_) return std::nullopt;
-  return noted_ = std::move(servers);
+  note_due_ = note_due_ || (has_own_note_ && (!had_own_note || servers != noted_));
+  noted_ = std::move(servers);
 }
 
 void RollCall::begin_term(Pool& pool, const Stamp& stamp) {
@@ -62,11 +83,12 @@ void RollCall::start_ballot(Pool& pool) {
   offered_ = {};
   step_ = Step::kBallotDue;
   step_since_ = pool.now;
-  pool.catalog_checked = false;
+  pool.catalog_checked = pool.awaits_init = pool.has_init = false;
   pool.standstill = "a new leader is checking etcd against the servers";
 }
 
 void RollCall::remember(Server& server, Roll roll, Instant now, Pool* pool) {
+  note_servers(server, roll);
   server.shown_roll = {roll.term, roll.number,
                        roll.term == server.shown_roll.term ? server.shown_roll.term_since : now};
   highest_generation_ = std::max(highest_generation_, latest_generation_in(roll));
@@ -74,7 +96,6 @@ void RollCall::remember(Server& server, Roll roll, Instant now, Pool* pool) {
   const bool outranked = roll.term != term_ && latest_generation_in(roll) >= stored_.generation();
   const bool news = roll.number > heard_.number;
   if (news) heard_ = std::move(roll);
-  note_due_ = note_due_ || (news && has_had_heaps(heard_));
   if (pool == nullptr) return;
   const bool overlooked = news && step_ > Step::kCheckingCatalog && heard_.number > stored_.number;
   if (outranked || overlooked) start_ballot(*pool);
@@ -91,6 +112,7 @@ void RollCall::tick(Pool& pool) {
   }
   if (step_ == Step::kCheckingCatalog) {
     check_catalog(pool, true);
+    pool.actions.awaits_init = step_ == Step::kCheckingCatalog && pool.awaits_init;
   } else if (step_ == Step::kWitnessing && pool.now - step_since_ >= kWitnessesLateAfter) {
     const ServerList silent = awaited(pool);
     if (silent.empty()) return;
@@ -103,6 +125,7 @@ void RollCall::tick(Pool& pool) {
 void RollCall::choose(Pool& pool) {
   ServerList chosen = choose_witnesses(pool.roster, witnesses_.present, term_);
   if (chosen.empty() || chosen == witnesses_.present) return;
+  if (pool.awaits_init) return start_ballot(pool);
   witnesses_.former = std::exchange(witnesses_.present, std::move(chosen));
   witnesses_change_ = true;
 }
@@ -110,9 +133,18 @@ void RollCall::choose(Pool& pool) {
 void RollCall::check_catalog(Pool& pool, bool thorough) {
   if (auto reason = catalog_check(pool).reason_to_wait(thorough)) {
     pool.standstill = std::move(*reason);
+    pool.awaits_init = pool.awaits_init && !thorough;
+    return;
+  }
+  const std::optional<std::string> doubt = catalog_check(pool).reason_for_init();
+  pool.awaits_init = doubt && !pool.has_init;
+  // Once it has witnesses a pool no longer looks new. Until a server joins, it can have no heap.
+  if (pool.awaits_init && (pool.roster.audible_count() > 0 || !catalog_check(pool).looks_new())) {
+    pool.standstill = *doubt;
     return;
   }
   step_ = Step::kFirstRollDue;
+  pool.strays.learn_from(heard_, pool.now);
   if (!catalog_check(pool).etcd_went_back()) return;
   const bool whole = catalog_check(pool).catalog_matches() ||
                      remove_disowned_heaps(pool, catalog_check(pool).newest());
@@ -156,6 +188,8 @@ std::optional<Stamp> RollCall::stamp(Pool& pool, bool has_writes) {
     step_ = Step::kStoringBallot;
   } else if (step_ == Step::kFirstRollDue && pool.catalog.all_taken()) {
     witnesses_ = Witnesses::of(catalog_check(pool).newest());
+    // An init is in etcd, as those witnesses, before anyone is told that it has worked.
+    if (pool.has_init && witnesses_.present.empty()) choose(pool);
     draw_up(pool);
   } else if (step_ == Step::kIdle && (has_writes || witnesses_change_)) {
     draw_up(pool);
@@ -194,6 +228,8 @@ void RollCall::stored(Pool& pool) {
     offered_ = stored_;
     list_holders(pool.roster, offered_);
     pool.catalog.settings().attach_to(offered_);
+    pool.strays.update(pool.roster, pool.catalog, pool.now);
+    pool.strays.attach_to(offered_);
     step_ = Step::kWitnessing;
   } else {
     return;

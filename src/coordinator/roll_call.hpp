@@ -11,6 +11,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 
 #include "coordinator/catalog_check.hpp"
 #include "coordinator/election.hpp"
@@ -19,7 +20,7 @@ namespace farheap::coordinator {
 
 class RollCall {
  public:
-  void recall(ServerList servers) { noted_ = std::move(servers); }
+  void recall(ServerList servers);
   /// The servers on the newest roll, if they have changed since the last call.
   std::optional<ServerList> take_servers_to_note();
 
@@ -56,7 +57,10 @@ class RollCall {
 
   void start_ballot(Pool& pool);
   void check_catalog(Pool& pool, bool thorough);
-  CatalogCheck catalog_check(Pool& pool) const { return {pool, term_, stored_, heard_, noted_}; }
+  CatalogCheck catalog_check(Pool& pool) const {
+    return {pool, term_, stored_, heard_, noted_, has_own_note_};
+  }
+  void note_servers(const Server& shown_by, const protocol::Roll& roll);
   void choose(Pool& pool);
   void draw_up(Pool& pool);
   /// The witnesses to wait for, or none once the roll has enough.
@@ -64,6 +68,9 @@ class RollCall {
 
   // These outlive terms.
   ServerList noted_;
+  /// Whether that list has been up to date, and is not just what some server has slept on.
+  bool has_own_note_ = false;
+  std::set<ServerId> heard_from_;  // Until then.
   bool note_due_ = false;
   protocol::Roll heard_;
   std::uint64_t highest_generation_ = 0;

@@ -11,6 +11,7 @@
 
 #include "base/random_id.hpp"
 #include "coordinator/coordinator.hpp"
+#include "coordinator/first_start_mark.hpp"
 #include "coordinator/lifeline.hpp"
 #include "coordinator/metrics.hpp"
 #include "coordinator/port_probe.hpp"
@@ -64,6 +65,7 @@ class Service::Driver {
         memo_(options.state_dir.empty() ? std::filesystem::path(options.secret_file).parent_path()
                                         : std::filesystem::path(options.state_dir),
               secret_, options.etcd.prefix, options.listen),
+        first_start_(options.secret_file, secret_),
         listener_(loop_, Endpoint::parse(options.listen), secret_,
                   [this](std::unique_ptr<Connection> connection) { accept(std::move(connection)); },
                   {.stream = {.max_frame_bytes = kMaxMessageBytes},
@@ -142,6 +144,7 @@ class Service::Driver {
     if (actions.servers_to_note) {
       disk_loop_.post([this, servers = std::move(*actions.servers_to_note)] { note(servers); });
     }
+    if (actions.awaits_init && first_start_.spend()) machine_.init_pool();
     if (actions.store) {
       store_loop_.post([this, request = std::move(*actions.store)] { ask_store(request); });
     }
@@ -186,6 +189,7 @@ class Service::Driver {
 
   /// Runs on the disk's thread.
   void note(const ServerList& servers) const {
+    first_start_.spend();  // The pool has had a heap.
     try {
       memo_.save(servers);
     } catch (const Error& error) {
@@ -224,6 +228,7 @@ class Service::Driver {
   Throttle store_log_;
   const transport::Credentials secret_;
   const ServerMemo memo_;
+  const FirstStartMark first_start_;
   transport::Listener listener_;
   Coordinator machine_;
   std::map<LinkId, std::unique_ptr<Connection>> links_;

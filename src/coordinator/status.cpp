@@ -90,6 +90,7 @@ PoolStatus survey_pool(Pool& pool) {
                     .credit_bytes = space.credit_bytes,
                     .standstill = pool.standstill};
   status.old_owners = list_old_owners(pool.catalog);
+  status.awaits_init = pool.awaits_init;
   std::set<HeapId> troubled = pool.unsettled;
   for (const auto& [id, server] : pool.roster.servers()) {
     status.servers.push_back(describe(server, pool));

@@ -68,6 +68,7 @@ struct PoolStatus {
   std::uint64_t transfer_bytes_left = 0;
   double transfer_bytes_per_s = 0;
   std::string standstill;  // Why no heap opens and no shard moves, or empty.
+  bool awaits_init = false;
   std::vector<ServerStatus> servers;
   std::vector<TenantStatus> tenants;
   std::vector<OldOwner> old_owners;

@@ -66,6 +66,14 @@ protocol::Roll Witnesses::roll() const {
   return roll;
 }
 
+bool Witnesses::most_are(const std::set<ServerId>& servers) const {
+  const auto most = [&](const ServerList& group) {
+    const auto is_among = [&](const auto& named) { return servers.contains(named.server); };
+    return 2 * std::ranges::count_if(group, is_among) > std::ssize(group);
+  };
+  return most(present) && (former.empty() || most(former));
+}
+
 ServerList choose_witnesses(Roster& roster, const ServerList& present, std::uint64_t term) {
   std::vector<Candidate> chosen;
   std::map<std::string, std::size_t> in_domain;

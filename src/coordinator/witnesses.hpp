@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "coordinator/roster.hpp"
@@ -24,6 +25,8 @@ struct Witnesses {
   static Witnesses of(const protocol::Roll& roll);
   /// A roll that lists these servers alone.
   protocol::Roll roll() const;
+  /// Whether there are any, and more than half of each group are among these.
+  bool most_are(const std::set<ServerId>& servers) const;
 };
 
 /// What the witnesses should become. `present` ones stay while they are up and not about to end,

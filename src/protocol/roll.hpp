@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "protocol/heap_record.hpp"
@@ -21,10 +23,17 @@ struct Roll {
     kGeneration = 0,  // Rises with each term.
     kWitnesses = 2,   // This and the next have a bit for each of the first 64 servers.
     kFormerWitnesses = 4,
-    kDigest = 6,          // Of the records that etcd held at this number.
-    kSettingsBytes = 8,   // The size of the encoded quotas and drains.
-    kSettings = 1 << 16,  // Their first eight bytes. The even keys that follow have the rest.
+    kDigest = 6,  // Of the records that etcd held at this number.
   };
+
+  /// Bytes that are spread over notes: one has their size, and the even keys from `first` on have
+  /// eight of them each.
+  struct Attachment {
+    std::uint64_t size_key = 0;
+    std::uint64_t first = 0;
+  };
+  static constexpr Attachment kSettings{8, std::uint64_t{1} << 16};
+  static constexpr Attachment kStrayCopies{10, std::uint64_t{1} << 32};
 
   std::uint64_t term = 0;              // Random for each leader.
   std::uint64_t number = 0;            // etcd has held this number, which only rises.
@@ -33,6 +42,9 @@ struct Roll {
 
   /// Zero when absent.
   std::uint64_t note(Note key) const;
+  /// Empty when absent.
+  std::string attached(Attachment place) const;
+  void attach(Attachment place, std::string_view bytes);
   std::uint64_t generation() const { return note(Note::kGeneration); }
   /// Puts the roll, whoever made it, under a later leader.
   void move_to_term(std::uint64_t new_term, std::uint64_t new_generation);

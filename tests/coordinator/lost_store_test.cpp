@@ -1,6 +1,5 @@
 // What a leader makes of an etcd that has come back old or empty, beyond the records of live heaps.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <filesystem>
 #include <fstream>
@@ -49,16 +48,92 @@ TEST_F(LostStore, AmongNewServersMakesNoSecondHeapOfAName) {
   EXPECT_EQ(open("a"), heap);
 }
 
-// Expected to fail: journal/bugs/empty-etcd-without-disks-passes-for-new.md.
-TEST_F(LostStore, KnownBugWithTheCoordinatorsDisksItPassesForANewPool) {
+TEST_F(LostStore, WithTheCoordinatorsDisksMakesNoSecondHeapOfAName) {
   const HeapId heap = rebuild_among_strangers();
   noted_servers.clear();
   store = {};
   restart_coordinator(0);
   run_for(5s);
   const protocol::HeapReply reply = insist(OpenHeap{.name = "a", .token = 9});
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_FALSE(reply.record && reply.record->heap != heap) << "a second heap", "a second heap");
+  ASSERT_EQ(reply.verdict, Verdict::kRetry);
+  EXPECT_THAT(reply.message, ::testing::HasSubstr("farheap pool init"));
+  for (ModelServer& model : servers) model.state = ModelServer::State::kRunning;
+  EXPECT_EQ(open("a"), heap);
+}
+
+TEST_F(LostStore, ANewPoolNeedsOneInitThoughItsServersComeLateAndItsLeaderRestarts) {
+  is_first_start = false;
+  start(0);
+  run_for(1s);
+  add_server();
+  add_server();
+  ASSERT_EQ(insist(OpenHeap{.name = "a", .token = 9}).verdict, Verdict::kRetry);
+  while (call("pool.init", {}).verdict == Verdict::kRetry) run_for(kTickInterval);
+  restart_coordinator(0);
+  run_for(1s);
+  EXPECT_EQ(insist(OpenHeap{.name = "a", .token = 9}).verdict, Verdict::kOk);
+}
+
+TEST_F(LostStore, AnInitGivesUpNoServerThatIsAwaited) {
+  rebuild_among_strangers();
+  EXPECT_EQ(call("pool.init", {}).verdict, Verdict::kRetry);
+  EXPECT_EQ(insist(OpenHeap{.name = "a", .token = 9}).verdict, Verdict::kRetry);
+}
+
+class DeadWitnesses : public LostStore {
+ protected:
+  /// The one witness left has the heap as etcd's backup does. Its present servers are silent.
+  void SetUp() override {
+    start(2);
+    heap = open("a", kMiB);
+    run_for(1s);
+    const testing::MemoryStore backup = store;
+    server(1).state = ModelServer::State::kPaused;
+    add_server();
+    add_server();
+    run_for(10s);
+    restart(2);
+    run_for(10s);
+    ASSERT_EQ(insist(OpenHeap{.name = "a", .take_over = true, .token = 8}).verdict, Verdict::kOk);
+    last_owner = record(heap).owner_epoch;
+    for (ModelServer& model : servers) {
+      if (model.state == ModelServer::State::kRunning) model.state = ModelServer::State::kPaused;
+    }
+    restart(5);
+    server(1).state = ModelServer::State::kRunning;
+    store = backup;
+  }
+
+  void expect_to_wait_for(const char* reason) {
+    for (int life = 0; life < 2; ++life) {
+      restart_coordinator(0);
+      run_for(1s);
+      const auto reply = insist(OpenHeap{.name = "a", .take_over = true, .token = 9});
+      ASSERT_EQ(reply.verdict, Verdict::kRetry);
+      EXPECT_THAT(reply.message, ::testing::HasSubstr(reason));
+    }
+  }
+
+  void expect_the_latest_heap() {
+    for (const ServerId id : {3, 4}) server(id).state = ModelServer::State::kRunning;
+    run_for(5s);
+    EXPECT_EQ(record(heap).owner_epoch, last_owner);
+    EXPECT_EQ(open("a"), heap);
+  }
+
+  HeapId heap = 0;
+  protocol::Epoch last_owner = 0;
+};
+
+TEST_F(DeadWitnesses, AnOldEtcdWaitsForTheServersThatTheLeaderHasNoted) {
+  expect_to_wait_for("server-3");
+  expect_the_latest_heap();
+}
+
+TEST_F(DeadWitnesses, AnOldEtcdWaitsForAnOperatorIfTheLeaderHasNoNote) {
+  noted_servers.clear();
+  expect_to_wait_for("farheap pool init");
+  expect_the_latest_heap();
 }
 
 TEST_F(LostStore, IsANewPoolOnceTheOldServersHaveRestartedOrBeenForgotten) {
@@ -114,12 +189,51 @@ TEST_F(MissedRemoval, IsStoredAgainByTheLeader) {
   EXPECT_TRUE(stays_removed());
 }
 
-// Expected to fail: journal/bugs/removed-heap-returns-from-a-paused-server.md.
-TEST_F(MissedRemoval, KnownBugIsUndoneIfTheLeaderIsLostWithEtcd) {
+TEST_F(MissedRemoval, StandsThoughTheLeaderIsLostWithEtcd) {
   store = {};
   restart_coordinator(0);
-  const bool removed = stays_removed();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(removed), "removed");
+  EXPECT_TRUE(stays_removed());
+}
+
+TEST_F(MissedRemoval, StandsThoughTheSleeperIsHeardFirst) {
+  store = {};
+  restart_coordinator(0);
+  server(1).state = ModelServer::State::kRunning;
+  nodes[0].cut_off = {4, 5};
+  run_for(2s);
+  nodes[0].cut_off.clear();
+  EXPECT_TRUE(stays_removed());
+}
+
+TEST_F(MissedRemoval, LeavesTheRollOnceTheSleeperHasHeardOfIt) {
+  const auto strays = [&] {
+    return server(4).rolls.held()->attached(protocol::Roll::kStrayCopies);
+  };
+  EXPECT_NE(strays(), "");
+  ASSERT_TRUE(stays_removed());
+  open("b");
+  EXPECT_EQ(strays(), "");
+}
+
+TEST_F(LostStore, ARemovalStandsUnderAStandbyThatNeverHeardTheSleeper) {
+  start(3, 2);
+  const HeapId heap = open("a", kMiB);
+  server(1).state = ModelServer::State::kPaused;
+  run_for(10s);
+  for (const std::size_t index : {0, 1}) restart_coordinator(index);
+  run_for(5s);
+  ASSERT_EQ(ask(CloseHeap{.owner = owner(heap), .destroy = true}).verdict, Verdict::kOk);
+  for (const ServerId id : {2, 3}) {
+    restart(id);
+    run_for(2s);
+  }
+  leader().paused = true;
+  store = {};
+  run_for(5s);
+  server(1).state = ModelServer::State::kRunning;
+  run_for(5s);
+  EXPECT_TRUE(record(heap).removed);
+  EXPECT_EQ(server(1).used_bytes(sizes), 0);
 }
 
 TEST_F(LostStore, DoesNotTakeAHeapOnForgottenServersForARemovedOne) {
@@ -205,6 +319,8 @@ TEST_F(LostStore, KeepsItsHeapsThoughAQuotaWasSetWhileItPassedForANewPool) {
   for (int life = 0; life < 3; ++life) {
     restart_coordinator(0);
     run_for(2s);
+    call("pool.init", {});
+    run_for(1s);
     call("tenant.quota", {{"tenant", "default"}, {"bytes", (500 + life) * kMiB}});
   }
   EXPECT_LT(server(3).rolls.held().value().number, server(1).rolls.held().value().number);

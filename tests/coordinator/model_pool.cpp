@@ -77,6 +77,7 @@ void ModelPool::settle(Node& node) {
     std::ranges::move(actions.sends, std::back_inserter(node.undelivered));
     if (actions.store) node.request = std::move(actions.store);
     if (actions.servers_to_note) noted_servers[node.index] = std::move(*actions.servers_to_note);
+    if (actions.awaits_init && std::exchange(is_first_start, false)) node.machine->init_pool();
     busy = false;
     for (const ServerAddress& probed : actions.probes) {
       const auto listens = [&](const ModelServer& model) {

@@ -77,6 +77,7 @@ class ModelPool : public ::testing::Test {
   std::size_t transactions_with_writes = 0;
   std::size_t messages_to_servers = 0;
   bool lose_store_replies = false;
+  bool is_first_start = true;  // Until a leader has asked for `pool init`, which it then gets.
   std::deque<ModelServer> servers;
   std::deque<Node> nodes;
   std::map<std::size_t, ServerList> noted_servers;  // On each coordinator's disk.

@@ -85,9 +85,9 @@ TEST_F(GroupInDoubt, KeepsTheHeapClosedUntilItsServersReturn) {
 TEST_F(GroupInDoubt, OnceTheLossIsAcceptedTheHeapOpensAndNothingReturns) {
   forget_most_servers();
   expect_no_opening();
-  const testing::Outcome accepted = testing::run(
-      testing::farheap_with({"heap", "accept-loss", "heap", "--pool", pool().pool(),
-                             "--secret-file", pool().secret_file()}));
+  const testing::Outcome accepted =
+      testing::run(testing::farheap_with({"heap", "accept-loss", "heap", "--pool", pool().pool(),
+                                          "--secret-file", pool().secret_file()}));
   ASSERT_EQ(accepted.status, 0) << accepted.output;
   const std::uint64_t lost = count_lost_keys(open_next());
   EXPECT_GT(lost, 0);

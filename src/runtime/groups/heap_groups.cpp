@@ -25,7 +25,8 @@ std::optional<std::uint64_t> count_pieces(const ObjectSpace& pieces) try {
 }
 
 // They would come back without their part of the group, and this owner's writes void the journal.
-void refuse_if_any_may_return(const OpenHeap& heap, const std::vector<protocol::ShardIndex>& shards) {
+void refuse_if_any_may_return(const OpenHeap& heap,
+                              const std::vector<protocol::ShardIndex>& shards) {
   const auto may_return = [&](auto shard) { return heap.lost_shards().may_return(shard); };
   if (std::ranges::none_of(shards, may_return)) return;
   throw DataLost(fmt::format(

@@ -9,9 +9,10 @@
 // back, so an owner that could not look in one must `cancel_all` before it saves anything.
 //
 // Once that is saved, every shard gets its *share*: its own copies, if any, and the list of shards
-// that have some. So however many are lost, the rest can be finished, and show what cannot. An owner of release 0.3
-// sees and cancels only the pieces' own keys, so nothing else counts once it has opened the heap.
-// Nor do those, if a shard may have been lost since they were written, and hidden them from it.
+// that have some. So however many are lost, the rest can be finished, and show what cannot. An
+// owner of release 0.3 sees and cancels only the pieces' own keys, so nothing else counts once it
+// has opened the heap. Nor do those, if a shard may have been lost since they were written, and
+// hidden them from it.
 #pragma once
 
 #include <cstdint>
