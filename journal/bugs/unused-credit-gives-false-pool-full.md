@@ -21,7 +21,11 @@ emptied only the purses. After a refusal one thread flushed and tried again, whi
 credit, and when deposits have grown past both 4 MiB and the heap's dirty bytes, so that it never costs more than it regains. Every refused caller
 waits for it, and a refusal stands only if nothing was settled meanwhile.
 
-**What remains.** A temporary's dirty objects are not saved by a settling, so its blind puts over its own evicted objects count twice until they
+**What an independent, model-run test found.** A settling waited for its barrier, and so for any `update` of a sequence's last chunk: the credit stayed out
+for as long as that ran. And no barrier saves a temporary, so the room of what one had erased stayed taken until the erasures were evicted. A settling now
+ends with a pass of its own, beside the barrier, which needs no container's lock and takes those erasures along. Adding them to every barrier would have slowed `flush`.
+
+**What remains.** A temporary's dirty values are not saved by a settling, so its blind puts over its own evicted objects count twice until they
 are evicted in turn. The local budget bounds that.
 
-**Tests.** `UnusedCredit.*`. Three failed without the fix in both of two runs. The one with four threads failed in one of the two.
+**Tests.** `UnusedCredit.*`. Five failed without their fixes. The one with four threads failed in one of two runs.

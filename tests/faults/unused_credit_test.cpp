@@ -1,4 +1,6 @@
 // Credit that a heap has spent beyond what it stores comes back with no flush by the program.
+#include <latch>
+#include <ranges>
 #include <thread>
 #include <vector>
 
@@ -62,6 +64,38 @@ TEST_F(UnusedCredit, OfBlindOverwritesIsRecalled) {
   table.close();
   table = open_roomy("table");
   put_mebibytes(table.root<Kibibytes>("map"), 12);
+  expect_room_for_another_heap();
+}
+
+TEST_F(UnusedCredit, IsRecalledWhileAnUpdateHoldsUpFlushes) {
+  Heap table = open_roomy("table");
+  put_mebibytes(table.root<Kibibytes>("map"), 12);
+  table.close();
+  table = open_roomy("table");
+  auto ints = table.root<Vector<int>>("ints");
+  ints.push_back(0);
+  std::latch updating(1);
+  std::latch done(1);
+  const std::jthread updater([&] {
+    ints[0].update([&](int&) {
+      updating.count_down();
+      done.wait();
+    });
+  });
+  updating.wait();
+  put_mebibytes(table.root<Kibibytes>("map"), 12);
+  expect_room_for_another_heap();
+  done.count_down();
+}
+
+TEST_F(UnusedCredit, OfWhatATemporaryHasErasedIsRecalled) {
+  Heap service = open_roomy("service");
+  auto scratch = service.temporary<Kibibytes>();
+  constexpr std::uint64_t kMebibytes = 22;
+  put_mebibytes(scratch, kMebibytes);
+  const auto keys = std::views::iota(std::uint64_t{0}, kMebibytes * 1024);
+  for (const std::uint64_t key : keys) scratch.space().evict(ObjectId{0, key}.key());
+  for (const std::uint64_t key : keys) scratch.erase(key);
   expect_room_for_another_heap();
 }
 

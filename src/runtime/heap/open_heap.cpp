@@ -256,7 +256,7 @@ void OpenHeap::settle_credit() {
     return !outbox_.has_failed();
   };
   std::vector<std::uint64_t> deposits = table_deposits_.take();
-  barrier_.queue_unguarded(wait_for);
+  barrier_.queue_to_regain_credit(wait_for);
   const Ticket ticket = outbox_.seal();
   if (wait_for([&] { return outbox_.is_saved(ticket); })) session_->settle(std::move(deposits));
 }

@@ -126,6 +126,15 @@ void Barrier::queue_unguarded(FunctionRef<bool(FunctionRef<bool()>)> wait_for) {
   }
 }
 
+void Barrier::queue_to_regain_credit(FunctionRef<bool(FunctionRef<bool()>)> wait_for) try {
+  const std::shared_ptr<Round> round = request();
+  if (wait_for([&] { return round->done || waiting_for_guard_ || guard_waits_.is_held_up(); })) {
+    save_objects_aside(DirtyPass::Extra::kErasures);
+  }
+} catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+  // The pool is out of reach, and the round goes on.
+}
+
 void Barrier::run_rounds() {
   PinTable& pins = Scheduler::pins();
   task_pins_ = &pins;
@@ -136,7 +145,7 @@ void Barrier::run_rounds() {
     std::vector<std::shared_ptr<SavedContainer>> unused;
     {
       const std::lock_guard lock(lock_);
-      unused.swap(kept_);
+      if (passes_aside_ == 0) unused.swap(kept_);
       running_ = !rounds_.empty();
       if (rounds_.empty()) {
         task_pins_ = nullptr;
@@ -209,16 +218,29 @@ void Barrier::save_unguarded(ObjectList& unsaved) {
 
 bool Barrier::try_save_objects_alone() try {
   if (!guard_waits_.is_held_up() && !outbox_.is_saved(outbox_.seal())) return false;
-  ObjectList unsaved(listed_);
-  save_unguarded_objects(unsaved);
+  save_objects_aside(DirtyPass::Extra::kNothing);
   wait_until_saved();
   return true;
 } catch (const Error&) {
   return false;
 }
 
-void Barrier::save_unguarded_objects(ObjectList& unsaved) {
-  pass_over_dirty(nullptr, unsaved);
+void Barrier::save_objects_aside(DirtyPass::Extra extra) {
+  {
+    const std::lock_guard lock(lock_);
+    ++passes_aside_;
+  }
+  const absl::Cleanup end = [this] {
+    std::vector<std::shared_ptr<SavedContainer>> unused;
+    const std::lock_guard lock(lock_);
+    if (--passes_aside_ == 0 && !running_) unused.swap(kept_);
+  };
+  ObjectList unsaved(listed_);
+  save_unguarded_objects(unsaved, extra);
+}
+
+void Barrier::save_unguarded_objects(ObjectList& unsaved, DirtyPass::Extra extra) {
+  pass_over_dirty(nullptr, unsaved, extra);
   while (!unsaved.empty()) {
     wait_for_room();
     try_save_listed(unsaved.pop(), State::kDirty);
@@ -234,12 +256,12 @@ void Barrier::release(std::deque<ObjectList>& erasures) {
   wait_until_saved();
 }
 
-void Barrier::pass_over_dirty(const SavedContainer* only, ObjectList& unsaved) {
+void Barrier::pass_over_dirty(const SavedContainer* only, ObjectList& unsaved, DirtyPass::Extra extra) {
   ObjectList later(listed_);
   {
     std::unique_lock alone(pass_mutex_, std::defer_lock);
     wait_for([&] { return alone || alone.try_lock(); });
-    pass_.start(only);
+    pass_.start(only, extra);
     const absl::Cleanup finish = [&] {
       pass_.finish(later);
       const std::lock_guard lock(lock_);
@@ -403,7 +425,7 @@ void Barrier::wait_until_saved() {
 
 void Barrier::keep_through_round(std::shared_ptr<SavedContainer> container) {
   const std::lock_guard lock(lock_);
-  if (running_) kept_.push_back(std::move(container));
+  if (running_ || passes_aside_ != 0) kept_.push_back(std::move(container));
 }
 
 // The pass has already dealt with an object that is reported after it has ended.

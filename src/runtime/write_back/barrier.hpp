@@ -60,6 +60,9 @@ class Barrier {
   void queue_unguarded(FunctionRef<bool(FunctionRef<bool()> is_done)> wait_for);
   /// Waits a while for that to be done and saved.
   void flush_unguarded(Duration patience);
+  /// Like `queue_unguarded`, but no `update` holds it up either, and it includes the erasures from
+  /// temporaries. For a task of the library's.
+  void queue_to_regain_credit(FunctionRef<bool(FunctionRef<bool()> is_done)> wait_for);
   /// After a flush has timed out: saves the objects that no guard holds, though a container's
   /// attachment may be stuck. False if it is the pool that is stuck.
   bool try_save_objects_alone();
@@ -116,7 +119,7 @@ class Barrier {
   void save_heap(ObjectList& unsaved);
   void release(std::deque<ObjectList>& erasures);
   /// It lists in `unsaved` those that have moved, or are being written.
-  void pass_over_dirty(const SavedContainer* only, ObjectList& unsaved);
+  void pass_over_dirty(const SavedContainer* only, ObjectList& unsaved, DirtyPass::Extra extra = {});
   void save_some_moved(ObjectList& later);
   void warm(const ObjectList& list) const;
   /// It moves those of `released_last_` to `put_off`, if that is given.
@@ -126,7 +129,9 @@ class Barrier {
   void wait_for_guard(FunctionRef<bool()> try_save);
   std::shared_ptr<Round> take_round_that_may_pass();
   void save_unguarded(ObjectList& unsaved);
-  void save_unguarded_objects(ObjectList& unsaved);
+  void save_unguarded_objects(ObjectList& unsaved, DirtyPass::Extra extra = {});
+  /// The same in the caller's task, beside any round.
+  void save_objects_aside(DirtyPass::Extra extra);
   /// Call it while handling `Unavailable`.
   [[noreturn]] void rethrow_after_guard_wait();
   void wait_for_room();
@@ -161,6 +166,7 @@ class Barrier {
   std::deque<std::shared_ptr<Round>> rounds_;
   ObjectList moved_{listed_};
   std::vector<std::shared_ptr<SavedContainer>> kept_;
+  std::size_t passes_aside_ = 0;
 };
 
 }  // namespace farheap::runtime

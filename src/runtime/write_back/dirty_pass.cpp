@@ -17,8 +17,9 @@ constexpr std::size_t kEntriesToHelpWith = 2 * DirtyWalk::kFew;
 
 }  // namespace
 
-void DirtyPass::start(const SavedContainer* only) {
+void DirtyPass::start(const SavedContainer* only, Extra extra) {
   only_ = only;
+  extra_ = extra;
   stage_ = Stage::kStarting;
   auto [segments, large_blocks] = store_.arena.used_ranges();
   const std::size_t cards = (segments.bytes / DirtyMap::kCardBytes / kSegmentStripes) + 1;
@@ -132,7 +133,9 @@ void DirtyPass::save_few(Stripe& stripe, bool goes_on) {
   const DirtyWalk::Shared shared = stripe.walk.share_few(
       store_, Scheduler::pins().lookup_slot(), goes_on,
       [&](const Entry& entry, const DirtyWalk::Shared& /*taken*/) {
-        const bool wanted = store_.group_of(entry) == group_ && wants(*container_of(entry));
+        const bool wanted = store_.group_of(entry) == group_ &&
+                            (wants(*container_of(entry)) ||
+                             (extra_ == Extra::kErasures && entry.has(State::kAbsent)));
         return wanted ? DirtyWalk::Choice::kTake : DirtyWalk::Choice::kSkip;
       },
       [&](const Entry& entry) {

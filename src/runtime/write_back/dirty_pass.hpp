@@ -26,8 +26,10 @@ class DirtyPass {
   DirtyPass(Store& store, const void* group, const Outbox& outbox)
       : store_(store), group_(group), outbox_(outbox) {}
 
+  /// What it also saves of the containers that it is not for, where no guard is in the way.
+  enum class Extra : std::uint8_t { kNothing, kErasures };
   /// For one container, or with null for all that are flushed.
-  void start(const SavedContainer* only);
+  void start(const SavedContainer* only, Extra extra);
   /// Compares its progress with its schedule.
   void revise_pressure(Instant now);
   /// Saves about this many entries, if the outbox has room and others have left any.
@@ -68,6 +70,7 @@ class DirtyPass {
 
   Store& store_;
   const void* const group_;
+  std::atomic<Extra> extra_{Extra::kNothing};
   const Outbox& outbox_;
   std::atomic<Stage> stage_{Stage::kOff};
   std::atomic<const SavedContainer*> only_{nullptr};
