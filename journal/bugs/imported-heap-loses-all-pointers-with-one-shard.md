@@ -25,3 +25,7 @@ Such a heap went on with its own ID, so its pointers threw `UsageError`, and it 
 (`LostSettings.AnImportThatHasLostEveryCopyOfItsPointersIdsSaysSo`). To tell it from a heap that was never imported, every heap has the spare
 copies. The price is paid by a heap of format 3 or 4 that was never imported, and loses that shard before 0.5.0 has opened it: nobody can tell,
 so it throws too. Taking complete mirrors as proof that 0.4.0 would have made the copies was rejected, since those were two unordered chores.
+
+An independent, model-run test found that such a heap could not make a container either, not even the temporary of a query, though 0.4.0 could and no pointer
+names one. Now it can (`LostSettings.AHeapWithoutItsPointersIds*`). Naming single-object roots with the heap's own ID was built too, and dropped: in an import,
+a stored pointer to the root would then compare unequal to it, with no error.

@@ -349,6 +349,30 @@ TEST_F(LostSettings, AnImportThatHasLostEveryCopyOfItsPointersIdsSaysSo) {
   EXPECT_GT(without_pointers, 0);
 }
 
+// Release 0.4 made spare copies only for imports, so nothing shows that this heap is not one.
+TEST_F(LostSettings, AHeapWithoutItsPointersIdsKeepsItsOwnPointersAndMakesContainers) {
+  std::vector<Ptr<int>> roots;
+  for (std::size_t number = 0; number < kHeaps; ++number) {
+    Heap heap = open_numbered(number);
+    roots.emplace_back(heap.root<int>("object")).store(7);
+    inside(heap).catalog().allow_format_3_records();
+    erase_spare_pointer_ids(heap);
+  }
+  lose_shards();
+  int without_ids = 0;
+  for (std::size_t number = 0; number < kHeaps; ++number) {
+    Heap heap = open_numbered(number);
+    learn_of_loss(heap);
+    if (!is_lost(settings_of(heap), "pointer-id")) continue;
+    ++without_ids;
+    EXPECT_THROW(heap.root<int>("object"), DataLost);
+    EXPECT_EQ(meets_loss([&] { EXPECT_EQ(roots[number].load(), 7); }),
+              is_lost(heap.objects(), roots[number].key()));
+    EXPECT_TRUE(heap.temporary<Vector<int>>().empty());
+  }
+  EXPECT_GT(without_ids, 0);
+}
+
 TEST_F(LostSettings, AHeapThatWasNeverImportedKeepsItsPointersThoughThatRecordIsLost) {
   for (std::size_t number = 0; number < kHeaps; ++number) {
     Heap heap = open_numbered(number);

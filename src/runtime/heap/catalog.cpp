@@ -172,6 +172,7 @@ void Catalog::reserve_ids(std::uint64_t spent_end) {
 
 ObjectId Catalog::new_object_id() {
   objects_.check_open();
+  static_cast<void>(pointer_ids());  // The list must come to hold the object's heap ID.
   const std::uint32_t thread = Scheduler::pins().thread().thread_number();
   const auto take_run = [this] { return new_ids(IdRuns::kRunIds); };
   while (true) {

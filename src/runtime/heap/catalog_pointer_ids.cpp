@@ -79,8 +79,8 @@ void Catalog::copy_pointer_ids() {
 
 // The copies come first, so that a record which has the heap's own ID vouches for them.
 void Catalog::save_pointer_ids() {
-  const std::string record = pointer_ids().encode();
   if (are_pointer_ids_saved_) return;
+  const std::string record = pointer_ids().encode();
   if (pointer_ids_.latest().heap != heap_.id()) {
     throw DataLost(
         fmt::format("heap \"{}\" was opened without its record of the IDs in use", heap_.name()));
