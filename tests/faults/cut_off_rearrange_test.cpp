@@ -244,6 +244,28 @@ TEST_F(LossOfUndoBlocks, AClearGivesUpTheCopyThoughItsServersReturn) {
   for (const int i : sound) EXPECT_EQ(texts.at(i), "new");
 }
 
+TEST_F(LossOfUndoBlocks, AClearOfPackedElementsGivesUpTheCopyToo) {
+  constexpr int kInChunk = Ints::kChunkElements;
+  auto ints = own_heap().root<Ints>("sequence");
+  for (int i = 0; i < 120 * kInChunk; ++i) ints.push_back(i);
+  ints = crash_in_reversal(ints, [this] { forget_two_servers(); });
+  ASSERT_THROW(ints.pop_back(), DataLost);
+  ints.clear();
+  EXPECT_TRUE(ints.empty());
+  meets_loss([&] { own_heap().flush(); });
+  reopen();
+  ints = own_heap().root<Ints>("sequence");
+  EXPECT_TRUE(ints.empty());
+
+  stage().heal();
+  wait_until_whole();
+  const std::vector<int> model(40 * kInChunk, -1);
+  ints.append(model);
+  close_own_heap();
+  reopen();
+  EXPECT_TRUE(std::ranges::equal(own_heap().root<Ints>("sequence").scan(), model));
+}
+
 // An element that the crash left in two places must not give up two claims.
 TEST_F(LossOfUndoBlocks, AClearFreesNothingThatTheElementsOwnAndSaysSo) {
   using Sharers = Vector<std::pair<std::string, SharedField<int>>>;

@@ -50,6 +50,43 @@ TEST_F(CutOffCall, ABatchSaysWhetherItHadBegun) {
   stage().heal();
 }
 
+TEST_F(CutOffCall, SoDoesABatchOfErasures) {
+  auto map = heap().root<HashMap<int, int>>("map");
+  constexpr int kLocal = 1;
+  constexpr int kRemote = 2;
+  std::string scratch;
+  for (const int key : {kLocal, kRemote}) map.put(key, 0);
+  map.space().evict(Stored<int>::bytes(kRemote, scratch));
+  pause_servers();
+  const auto erase = [&](std::array<int, 2> keys) {
+    return told_by([&] { map.erase_many(keys); });
+  };
+  EXPECT_EQ(erase({kRemote, kLocal}), Told::kUnavailable);
+  EXPECT_TRUE(map.contains(kLocal));
+  EXPECT_EQ(erase({kLocal, kRemote}), Told::kOutcomeUnknown);
+  EXPECT_FALSE(map.contains(kLocal));
+  stage().heal();
+  insist([&] { EXPECT_TRUE(map.contains(kRemote)); });
+}
+
+TEST_F(CutOffCall, SoDoesABatchOfPuts) {
+  using Texts = HashMap<int, std::string>;
+  auto map = heap().root<Texts>("map");
+  map.put(1, "old");
+  const Texts::value_type local{1, "new"};
+  const Texts::value_type beyond_credit{2, std::string(kMiB, 'x')};
+  pause_servers();
+  const auto put = [&](std::array<Texts::value_type, 2> entries) {
+    return told_by([&] { map.put_many(entries); });
+  };
+  EXPECT_EQ(put({beyond_credit, local}), Told::kUnavailable);
+  EXPECT_EQ(map.get(1), "old");
+  EXPECT_EQ(put({local, beyond_credit}), Told::kOutcomeUnknown);
+  EXPECT_EQ(map.get(1), "new");
+  stage().heal();
+  insist([&] { EXPECT_FALSE(map.contains(2)); });
+}
+
 // The program's own step stands for a far read that it makes.
 TEST_F(CutOffCall, EveryLoopOfChangesDoes) {
   int steps_left = 0;

@@ -256,7 +256,8 @@ void Barrier::release(std::deque<ObjectList>& erasures) {
   wait_until_saved();
 }
 
-void Barrier::pass_over_dirty(const SavedContainer* only, ObjectList& unsaved, DirtyPass::Extra extra) {
+void Barrier::pass_over_dirty(const SavedContainer* only, ObjectList& unsaved,
+                              DirtyPass::Extra extra) {
   ObjectList later(listed_);
   {
     std::unique_lock alone(pass_mutex_, std::defer_lock);

@@ -119,7 +119,8 @@ class Barrier {
   void save_heap(ObjectList& unsaved);
   void release(std::deque<ObjectList>& erasures);
   /// It lists in `unsaved` those that have moved, or are being written.
-  void pass_over_dirty(const SavedContainer* only, ObjectList& unsaved, DirtyPass::Extra extra = {});
+  void pass_over_dirty(const SavedContainer* only, ObjectList& unsaved,
+                       DirtyPass::Extra extra = {});
   void save_some_moved(ObjectList& later);
   void warm(const ObjectList& list) const;
   /// It moves those of `released_last_` to `put_off`, if that is given.
