@@ -15,11 +15,11 @@ namespace fs = std::filesystem;
 
 class FirstStartMarkTest : public ::testing::Test {
  protected:
-  FirstStartMarkTest() {
+  void SetUp() override {
     fs::create_directory(folder);
     mark.write();
   }
-  ~FirstStartMarkTest() override { fs::remove_all(folder); }
+  void TearDown() override { fs::remove_all(folder); }
 
   const fs::path folder = fs::temp_directory_path() / hex_id(random_id());
   const fs::path file = folder / "secret.first-start";
