@@ -21,7 +21,9 @@
 #include "farheap/detail/cache_core.hpp"
 #include "farheap/detail/cache_replacement.hpp"
 #include "farheap/detail/handle.hpp"
+#include "farheap/detail/key_checks.hpp"
 #include "farheap/detail/map_parts.hpp"
+#include "farheap/detail/stray_keys.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 
 namespace farheap {
@@ -47,6 +49,13 @@ class Cache {
     requires detail::HoldsClaims<V>
   {
     Cache(space, UINT64_MAX).core_->drop_all();
+  }
+  static void check_stored([[maybe_unused]] const ObjectSpace& space) {
+    if constexpr (detail::program_decides_bytes<K>()) {
+      // Such keys may differ through no change of the program's.
+      if (detail::may_have_stray_bytes<K>()) return;
+      detail::check_cache_keys(space, &detail::keeps_bytes<K>);
+    }
   }
   static std::string type_tag() {
     return "Cache<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";

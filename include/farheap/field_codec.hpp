@@ -217,6 +217,7 @@ class PartReader {
       for (std::size_t i = 0; i < count; ++i) values.push_back(take<Element>());
     } else {
       for (std::size_t i = 0; i < count; ++i) values.insert(values.end(), take<Element>());
+      check(values.size() == count);  // A new comparison may take two of a set's keys for one.
     }
     return values;
   }

@@ -15,6 +15,7 @@
 #include <utility>
 #include <vector>
 
+#include "farheap/detail/key_checks.hpp"
 #include "farheap/detail/map_parts.hpp"
 #include "farheap/detail/steps.hpp"
 #include "farheap/detail/stray_keys.hpp"
@@ -47,6 +48,12 @@ class HashMap {
     requires detail::HoldsClaims<V>
   {
     detail::erase_each_owner(space, &detail::list_claims<V>);
+  }
+  static void check_stored([[maybe_unused]] const ObjectSpace& space) {
+    if constexpr (detail::program_decides_bytes<K>()) {
+      detail::respell_stray_keys<K>(space);
+      detail::check_map_keys(space, &detail::keeps_bytes<K>);
+    }
   }
   static std::string type_tag() {
     return "HashMap<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";

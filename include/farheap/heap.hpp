@@ -76,8 +76,9 @@ class Heap {
   C root(std::string_view name, Arguments&&... arguments) {
     if constexpr (detail::OwningContainer<C>)
       (void)&detail::kListedRootType<&C::type_tag, &open_owner<C>>;
-    return C(detail::for_container<C>(root_space(name, C::type_tag())),
-             std::forward<Arguments>(arguments)...);
+    ObjectSpace space = detail::for_container<C>(root_space(name, C::type_tag()));
+    if constexpr (requires { C::check_stored(space); }) C::check_stored(space);
+    return C(std::move(space), std::forward<Arguments>(arguments)...);
   }
   /// The named single object, value-initialised on first use.
   template <class T>

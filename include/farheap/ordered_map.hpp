@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "farheap/detail/handle.hpp"
+#include "farheap/detail/key_checks.hpp"
 #include "farheap/detail/map_parts.hpp"
 #include "farheap/detail/tree.hpp"
 #include "farheap/detail/typed_bytes.hpp"
@@ -38,9 +39,7 @@ class OrderedMap {
   class Range;
 
   /// Get one from `Heap::root` or `Heap::temporary`.
-  explicit OrderedMap(ObjectSpace space)
-      : space_(std::move(space)),
-        tree_(detail::Tree::open(space_, {&is_less, kWidth<K>, kWidth<V>})) {
+  explicit OrderedMap(ObjectSpace space) : space_(std::move(space)), tree_(open_tree(space_)) {
     static_assert(Groupable<K> && Groupable<V>, "an OrderedMap cannot own objects; use a Ptr");
     static_assert(!Flat<V> || sizeof(V) <= kMaxOrderedValueBytes, "too large a value; use a Ptr");
   }
@@ -145,6 +144,12 @@ class OrderedMap {
     } else {
       return Stored<K>::load(a) < Stored<K>::load(b);
     }
+  }
+
+  static auto open_tree(const ObjectSpace& space) {
+    const detail::TreeShape shape{&is_less, kWidth<K>, kWidth<V>};
+    if constexpr (detail::program_decides_order<K>()) detail::check_tree_order(space, shape);
+    return detail::Tree::open(space, shape);
   }
 
   void rewrite(Key key, FunctionRef<void(V&)> change) {

@@ -104,6 +104,7 @@ class Catalog {
   ObjectSpace root_space(std::string_view name, std::string_view tag);
   ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);
   std::vector<std::string> root_names();
+  const KeyStamps& key_stamps() const { return layouts_.key_stamps(); }
   /// Empty if there is no such root.
   std::string type_name_of(std::string_view root);
   enum class OwnedObjects : bool { kLeave, kFree };

@@ -113,6 +113,7 @@ void RootLayouts::erase(std::uint64_t root) const {
     const ErrorsUnheard by_the_caller;
     settings_.erase_last(respelt_key(root));
     settings_.erase_last(layout_key(root));
+    key_stamps_.erase(root);
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     // IDs are never used again, so the record only takes up space.
   }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "farheap/object_space.hpp"
+#include "runtime/types/key_stamps.hpp"
 #include "runtime/types/root_type.hpp"
 
 namespace farheap::runtime {
@@ -32,7 +33,7 @@ class RootLayouts {
   };
 
   RootLayouts(ObjectSpace settings, const Mirrors& mirrors)
-      : settings_(std::move(settings)), mirrors_(mirrors) {}
+      : settings_(std::move(settings)), mirrors_(mirrors), key_stamps_(settings_) {}
 
   /// Each takes the ID of the root's container or object.
   Record read(std::uint64_t root) const;
@@ -47,7 +48,8 @@ class RootLayouts {
   /// The mangled names of the types in it whose codecs may hide a far pointer.
   std::vector<std::string> codecs_that_hide_pointers(std::uint64_t root,
                                                      const RootType& stored) const;
-  /// It throws no `Error`.
+  const KeyStamps& key_stamps() const { return key_stamps_; }
+  /// With its key stamp. It throws no `Error`.
   void erase(std::uint64_t root) const;
 
   /// Says why the root cannot be opened as `wanted`. If it can, that layout is remembered.
@@ -58,6 +60,7 @@ class RootLayouts {
  private:
   const ObjectSpace settings_;
   const Mirrors& mirrors_;
+  const KeyStamps key_stamps_;
 };
 
 }  // namespace farheap::runtime

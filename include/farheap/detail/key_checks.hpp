@@ -1,0 +1,77 @@
+// A stored map is found by its keys' order or bytes. Where the program's own code decides those, a
+// new build might not find what an old one stored, so it checks every key once.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <type_traits>
+
+#include "farheap/detail/map_parts.hpp"
+#include "farheap/detail/tree.hpp"
+#include "farheap/object_space.hpp"
+
+namespace farheap::detail {
+
+template <class T>
+concept IsStableKey = requires { requires Codec<T>::kIsStableKey; };
+
+template <class T>
+concept HasOwnComparison =
+    requires { typename T::key_compare; } &&
+    !std::is_same_v<typename T::key_compare, std::less<>> &&
+    !std::is_same_v<typename T::key_compare, std::less<typename T::key_type>>;
+
+/// Whether `<` on it runs code of the program's.
+template <class T>
+consteval bool program_decides_order() {
+  if constexpr (std::is_arithmetic_v<T> || std::is_same_v<T, ObjectId> || IsStableKey<T>) {
+    return false;
+  } else if constexpr (HasOwnCodec<T> || HasOwnComparison<T> || kFormOf<T> == Form::kStruct) {
+    return !std::is_empty_v<T>;
+  } else if constexpr (std::is_enum_v<T>) {
+    return requires(T a) { operator<(a, a); } || requires(T a) { operator<=>(a, a); };
+  } else if constexpr (kFormOf<T> == Form::kWhole) {
+    return !is_library_type<T>() || kWrapsProgramsType<T>;
+  } else {
+    return []<class... Types>(TypeList<Types...>) {
+      return (program_decides_order<std::remove_cv_t<Types>>() || ...);
+    }(PartsOf<T>{});
+  }
+}
+
+/// Whether its bytes come from a codec of the program's, or from the order of a set or a map.
+template <class T, class... Enclosing>
+consteval bool program_decides_bytes() {
+  if constexpr ((std::is_same_v<T, Enclosing> || ...) || IsStableKey<T> || CopiedWhole<T>) {
+    return false;
+  } else if constexpr (HasOwnCodec<T> || HasOwnComparison<T>) {
+    return true;
+  } else if constexpr (requires {
+                         typename T::key_compare;
+                         requires program_decides_order<typename T::key_type>();
+                       }) {
+    return true;
+  } else {
+    return []<class... Types>(TypeList<Types...>) {
+      return (program_decides_bytes<std::remove_cv_t<Types>, T, Enclosing...>() || ...);
+    }(PartsOf<T>{});
+  }
+}
+
+/// Whether the program would give this stored key the same bytes.
+using KeepsBytes = bool (*)(std::string_view key);
+
+template <class K>
+bool keeps_bytes(std::string_view key) {
+  std::string scratch;
+  return bytes_of_key<K>(Stored<K>::load(key), scratch) == key;
+}
+
+/// Each throws `TypeMismatch` if this program would miss a key. They read every sound key, unless
+/// this build of the program was the last to open the container.
+void check_tree_order(const ObjectSpace& space, const TreeShape& shape);
+void check_map_keys(const ObjectSpace& space, KeepsBytes keeps);
+void check_cache_keys(const ObjectSpace& space, KeepsBytes keeps);
+
+}  // namespace farheap::detail

@@ -1,0 +1,32 @@
+// Which build of a program has last checked a container's keys, and so has made all of them since.
+// Thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <set>
+#include <utility>
+
+#include "farheap/function_ref.hpp"
+#include "farheap/object_space.hpp"
+
+namespace farheap::runtime {
+
+class KeyStamps {
+ public:
+  enum class Build : bool { kSame, kAnother };
+
+  explicit KeyStamps(ObjectSpace settings) : settings_(std::move(settings)) {}
+
+  /// Calls `check`, unless that has passed since the heap was opened. If it throws `DataLost`, it
+  /// passes, and the next owner checks again.
+  void check_once(std::uint64_t container, FunctionRef<void(Build)> check) const;
+  void erase(std::uint64_t container) const;
+
+ private:
+  const ObjectSpace settings_;
+  mutable std::mutex mutex_;
+  mutable std::set<std::uint64_t> checked_;
+};
+
+}  // namespace farheap::runtime
