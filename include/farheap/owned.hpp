@@ -2,7 +2,7 @@
 #pragma once
 
 #include <algorithm>
-#include <iterator>
+#include <memory>
 #include <optional>
 #include <type_traits>
 #include <utility>
@@ -13,32 +13,32 @@
 
 namespace farheap {
 namespace detail {
-/// The value's tickets have just been issued, so they are surely its own.
+/// The caller has the claims of the value's fields, which have no tickets yet.
 struct JustTaken {};
 }  // namespace detail
 
 /// It has the calls of `std::optional`. Those that move the value out also hand over what it owns,
-/// which the caller must then store or reset. It must go before its heap closes.
+/// which the caller must then store, or give to another `Owned`. It must go before its heap closes.
 template <class T>
 class Owned {
  public:
   Owned() = default;
-  explicit Owned(std::optional<T> value) : value_(std::move(value)) {}
-  /// For the library's own use.
-  Owned(std::optional<T> value, detail::JustTaken /*tag*/) : value_(std::move(value)) {
-    detail::for_each_owning_field(value_, [this](const detail::AnyOwningField& field) {
-      if (!detail::has_ticket(*field.content)) return;
-      watched_.push_back({*field.content});
-      detail::watch_ticket(*field.content);
+  /// Takes over what the value's unstored fields own.
+  explicit Owned(std::optional<T> value) : Owned(boxed(std::move(value))) {
+    for_each_field([this](const detail::AnyOwningField& field) {
+      if (detail::has_ticket(*field.content)) watched_.push_back(detail::watch(field));
     });
-    std::ranges::sort(watched_);
   }
-  Owned(Owned&& other) noexcept
-      : value_(std::exchange(other.value_, std::nullopt)),
-        watched_(std::exchange(other.watched_, {})) {}
+  /// For the library's own use.
+  Owned(std::optional<T> value, detail::JustTaken /*tag*/) : Owned(boxed(std::move(value))) {
+    for_each_field([this](const detail::AnyOwningField& field) {
+      watched_.push_back(detail::make_watched(field));
+    });
+  }
+  Owned(Owned&& other) noexcept = default;
   Owned& operator=(Owned&& other) noexcept {
     Owned old(std::move(other));
-    old.value_ = std::exchange(value_, std::move(old.value_));
+    old.value_.swap(value_);
     old.watched_.swap(watched_);
     return *this;
   }
@@ -46,19 +46,19 @@ class Owned {
   Owned& operator=(const Owned&) = delete;
   ~Owned() { reset(); }
 
-  bool has_value() const { return value_.has_value(); }
+  bool has_value() const { return value_ != nullptr; }
   explicit operator bool() const { return has_value(); }
   bool operator==(std::nullopt_t /*none*/) const { return !has_value(); }
 
-  T* operator->() & { return std::addressof(*value_); }
-  const T* operator->() const& { return std::addressof(*value_); }
-  T* operator->() && { return std::addressof(*value_); }
+  T* operator->() & { return value_.get(); }
+  const T* operator->() const& { return value_.get(); }
+  T* operator->() && { return value_.get(); }
   FARHEAP_NOT_ON_A_TEMPORARY T* operator->() &&
     requires detail::LoopMayDangleIn<T>;
   T& operator*() & { return *value_; }
   const T& operator*() const& { return *value_; }
-  T& value() & { return value_.value(); }
-  const T& value() const& { return value_.value(); }
+  T& value() & { return existing(); }
+  const T& value() const& { return existing(); }
 
   T operator*() && { return *release(); }
   T value() && { return release().value(); }
@@ -66,36 +66,55 @@ class Owned {
   operator std::optional<T>() && { return release(); }  // NOLINT(google-explicit-constructor)
 
   void reset() noexcept {
-    detail::for_each_owning_field(value_, [this](const detail::AnyOwningField& field) {
-      try_take_watched(*field.content) ? detail::drop_watched_quietly(field)
-                                       : detail::drop_if_loose_quietly(field);
-    });
-    release();
+    end_watches(
+        [](detail::WatchedField watched, const detail::AnyOwningField& field) {
+          return detail::try_drop_watched(watched, field.claim);
+        },
+        &detail::drop_if_loose_quietly);
+    value_.reset();
   }
 
  private:
-  struct Watched {
-    ObjectId ticket;
-    bool is_dropped = false;
+  explicit Owned(std::unique_ptr<T> value) : value_(std::move(value)) {}
+  static std::unique_ptr<T> boxed(std::optional<T> value) {
+    return value ? std::make_unique<T>(std::move(*value)) : nullptr;
+  }
 
-    friend auto operator<=>(const Watched&, const Watched&) = default;
-  };
-
-  bool try_take_watched(ObjectId ticket) {
-    const auto after = std::ranges::upper_bound(watched_, Watched{ticket});
-    if (after == watched_.begin() || std::prev(after)->ticket != ticket) return false;
-    return std::prev(after)->is_dropped = true;
+  T& existing() const {
+    if (!value_) throw std::bad_optional_access();
+    return *value_;
+  }
+  void for_each_field(const auto& visit) const {
+    if (value_) detail::for_each_owning_field(*value_, visit);
   }
   std::optional<T> release() {
-    for (const auto& [ticket, is_dropped] : std::exchange(watched_, {})) {
-      if (!is_dropped) detail::stop_watching_ticket(ticket);
-    }
-    return std::exchange(value_, std::nullopt);
+    end_watches(&detail::try_hand_over, [](const detail::AnyOwningField&) {});
+    const std::unique_ptr<T> value = std::move(value_);
+    return value ? std::optional<T>(std::in_place, std::move(*value)) : std::nullopt;
   }
 
-  std::optional<T> value_;
-  /// The tickets that the value came with, in order. Its fields may have changed since.
-  std::vector<Watched> watched_;
+  // Fields may have moved, come and gone, so each is matched by its ticket.
+  void end_watches(auto try_end, auto visit_added) noexcept {
+    constexpr auto kTicket = &detail::WatchedField::ticket;
+    std::ranges::sort(watched_, {}, kTicket);
+    for_each_field([&](const detail::AnyOwningField& field) {
+      const auto same = std::ranges::equal_range(watched_, *field.content, {}, kTicket);
+      if (same.empty()) return visit_added(field);
+      for (detail::WatchedField& watched : same) {
+        const ObjectId* const place = std::exchange(watched.place, nullptr);
+        if (place != nullptr && try_end({watched.ticket, place}, field)) return;
+      }
+    });
+    for (const detail::WatchedField& watched : watched_) {
+      if (watched.place != nullptr) detail::stop_watching(watched);
+    }
+    watched_.clear();
+  }
+
+  /// It stays in one place, by which `reset()` on one of its fields is told from that on a copy.
+  std::unique_ptr<T> value_;
+  /// The fields that the value came with.
+  std::vector<detail::WatchedField> watched_;
 };
 
 /// What a container returns when it removes a value and hands it over.

@@ -101,7 +101,8 @@ class SharedField : public detail::OwningField<SharedField<T>, T, detail::Sharin
 
   /// Becomes an owner of the new object, and stops being one of the old, when and if a
   /// `UniqueField` would free it.
-  void reset(SharedPtr<T> owner = nullptr) { this->replace_with(std::move(owner)); }
+  void reset(SharedPtr<T>&& owner = nullptr) { this->replace_with(std::move(owner)); }
+  void reset(const SharedPtr<T>& owner) { this->replace_with(owner); }
   /// A new owner of the object. From a copy whose object has been freed, it throws `NotFound`.
   SharedPtr<T> share() const {
     if (*this) detail::add_local_owner(this->id());

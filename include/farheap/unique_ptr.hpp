@@ -67,8 +67,9 @@ class UniqueField : public detail::OwningField<UniqueField<T>, T, detail::Sharin
   UniqueField(UniquePtr<T> owner) { this->hold(owner.release()); }
 
   /// Takes the new object. If this field owned the old one, that is freed when the caller's writes
-  /// end, unless an `update` that made this call throws.
-  void reset(UniquePtr<T> owner = nullptr) { this->replace_with(std::move(owner)); }
+  /// end, unless an `update` that made this call throws. Throws `UsageError` for an unstored field
+  /// that neither an `Owned` came with nor the caller's open write made: it may be a stale copy.
+  void reset(UniquePtr<T>&& owner = nullptr) { this->replace_with(std::move(owner)); }
   /// Takes the new object, and hands over the old one, which may go straight into another field.
   /// Throws `UsageError` if this field is a copy.
   [[nodiscard]] UniquePtr<T> exchange(UniquePtr<T> owner) {

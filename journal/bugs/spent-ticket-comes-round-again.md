@@ -14,34 +14,29 @@ get 9 bits of serial number, and those below 2⁵⁶ get 4, for the copies that 
 
 **Test.** `SpentTicketsTest.*`.
 
-**Cost.** A pop of a value with owning fields allocates a list, and takes a spin lock twice more for each field. With some 16,000
-unstored values on one shared object at once, its count can stay too high, so that only `Heap::collect` frees it.
+**Cost.** A pop of a value with owning fields allocates a list, and takes a spin lock twice more for each field.
 
-**Still open.** `reset()` on a plain copy with a spent ticket, or storing that again, takes the claim of a later holder of the same
-ticket. `SpentTicketsTest.KnownBugResettingACopyFreesNothingWhenTheSerialNumbersWrap` shows it, and is expected to fail.
+## The plain copy
 
-**Tried and failed.** A field is 16 trivially copyable bytes, so the library never learns when a copy has gone, and some ticket must
-be used twice. The bytes that name the heap cannot hold more of it, since a class that the library cannot see into is stored with its
-tickets, and other processes must read those. Never freeing an object whose serial numbers have wrapped needs a counter for each
-object, and would leak whatever goes round a queue for long.
+That left `reset()` on a plain copy with a spent ticket, which took the claim of a later holder of the same ticket.
 
-## Why no fix exists
+More bits cannot help. A field is 16 trivially copyable bytes, so the library never learns when a copy has gone, and a value that goes round a queue must
+repeat some ticket. The spent copy and the live one then have the same bytes, and `reset()` cannot free for one and not for the other.
+Never freeing an object whose serial numbers have wrapped would leak whatever goes round a queue for long.
 
-0.3.0 documents four things, and a fix would have to keep them all:
+**Fix.** `reset()` frees only where more than the bytes shows that the field is the holder:
 
-1. A field is 16 trivially copyable bytes.
-2. `reset()` frees the object of a field that has been popped and not stored.
-3. `reset()` on any other copy frees nothing.
-4. A queue can pop and push one value any number of times.
+| The field | `reset()` |
+|---|---|
+| Lies where an `Owned` watches it. The `Owned` keeps its value in one place for this. | Frees |
+| Got its ticket in the caller's open write, and no `Owned` watches that | Frees |
+| Has a ticket that is no longer good | Clears the copy |
+| Any other with a ticket | Throws `UsageError` |
 
-Take a program that passes one value round a queue n times, and copies the popped field into `seen[i]` each time. It does not store
-the last. Let n be one more than the number of byte patterns that can name the object. It need keep only the copies, so it can stop at
-the first pop whose bytes equal an earlier one's, and there must be such a pop. Call the two copies `spent` and `live`.
+Throwing for every ticket was simpler, but it refused `popped->field.reset()`, and a struct that a loop fills and stores again.
+An `Owned` that the program makes from a value now watches its tickets too, since it is the way to free an unstored value.
 
-By 1, the program can put either in a variable `x` without running any of the library's code. It then calls `x.reset()`. The two runs
-have made the same calls, and `x` has the same address and bytes, so the library does the same in both. By 2 it must free the object in
-one, and by 3 it must not in the other. By 4 it cannot have refused a pop. The test asserts that the two copies have the same bytes.
+**Test.** `SpentTicketsTest.*`.
 
-That holds for any encoding, so more bits could only make n large. They cannot make it much larger than it is. A popped field may be
-put in a class that the library cannot see into, and is then stored with its ticket. A program of 0.3.0 that shares the heap must
-still find the object, and it masks only the top 16 bits of the number. That leaves 16,385 patterns with a ticket for each object, of which 16,384 are used.
+**What stays misuse.** Storing or exchanging a copy whose ticket is spent throws, except once in 16,384 times while the same object is held unstored.
+The same holds for resetting it inside a write that has itself moved that object.

@@ -1,6 +1,7 @@
 #include "containers/loose_claims.hpp"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <array>
@@ -32,13 +33,20 @@ constexpr std::size_t kMostTickets = 3 * kTicketsToSpill;
 // The tickets of a few closed heaps are kept, since those may be opened again.
 constexpr std::size_t kClosedHeapsKept = 4;
 
-// Only an object with very many watchers comes to have a watched ticket issued again.
-constexpr int kTriesForUnwatchedTicket = 8;
+// Only an object with thousands of watchers comes to have a watched ticket issued again.
+constexpr std::uint64_t kTriesForUnusedTicket = 32;
+// Tickets are watched in runs, so the next try is far off. A prime leads to each number in time.
+constexpr std::uint64_t kSerialsBetweenTries = 5059;
+
+enum class Serials : std::uint8_t { kAny, kEven, kOdd };
 
 // Claims are alike, so it does not matter which of the watchers has lost its own.
 struct Watch {
-  std::uint64_t watchers = 0;
-  std::uint64_t redeemed = 0;
+  absl::InlinedVector<const ObjectId*, 1> places;
+  /// They are in no other table.
+  std::uint64_t claims = 0;
+  /// Redemptions of the ticket that took none of those.
+  std::uint64_t redeemed_by_others = 0;
 };
 
 struct HeapTickets {
@@ -62,32 +70,50 @@ struct alignas(kCacheLineBytes) TicketShard {
     const auto found = watches.find({field.heap, field.number});
     return found == watches.end() ? nullptr : &found->second;
   }
-  void note_redeemed(ObjectId field) {
-    if (Watch* const watch = watch_of(field)) ++watch->redeemed;
+  void note_redeemed_by_other(ObjectId field) {
+    if (Watch* const watch = watch_of(field)) ++watch->redeemed_by_others;
   }
-  void stop_watching(ObjectId field) {
-    Watch* const watch = watch_of(field);  // The child of a fork has none of its parent's.
-    if (watch != nullptr && --watch->watchers == 0) watches.erase({field.heap, field.number});
+  void start_watch(detail::WatchedField watched, bool has_claim) {
+    Watch& watch = watches[{watched.ticket.heap, watched.ticket.number}];
+    watch.places.push_back(watched.place);
+    watch.claims += has_claim ? 1 : 0;
   }
-  ObjectId next_ticket(ObjectId id) {
+  ObjectId next_ticket(ObjectId id, Serials serials) {
     const auto bits = std::ranges::find_if(
         detail::kSerialBits, [&](const auto& each) { return id.number < each.first; });
-    if (bits != detail::kSerialBits.end())
-      id.number |= bits->flag | (next_serial++ * bits->first % bits->flag);
-    return {id.heap, id.number | kLooseBit};
+    if (bits == detail::kSerialBits.end()) return {id.heap, id.number | kLooseBit};
+    const std::uint64_t first = next_serial++;
+    for (std::uint64_t tries = 0;;) {
+      std::uint64_t serial = first + (tries * kSerialsBetweenTries);
+      if (serials != Serials::kAny) serial = (2 * serial) + (serials == Serials::kOdd ? 1 : 0);
+      const ObjectId ticket{
+          id.heap, id.number | kLooseBit | bits->flag | (serial * bits->first % bits->flag)};
+      const bool is_used = watch_of(ticket) != nullptr ||
+                           (serials == Serials::kOdd && look_up(ticket) == Redemption::kGood);
+      if (!is_used || ++tries == kTriesForUnusedTicket) return ticket;
+    }
   }
-  Redemption redeem(ObjectId field) {
+  // Among the claims that no one watches.
+  Redemption look_up(ObjectId field) const {
     const auto of_heap = heaps.find(field.heap);
     if (of_heap == heaps.end()) return Redemption::kVoid;
-    HeapTickets& tickets = of_heap->second;
-    const auto found = tickets.claims.find(field.number);
-    if (found == tickets.claims.end()) {
-      return detail::without_ticket(field).number <= tickets.highest_spilled
-                 ? Redemption::kMaybeSpilled
-                 : Redemption::kVoid;
+    const HeapTickets& tickets = of_heap->second;
+    if (tickets.claims.contains(field.number)) return Redemption::kGood;
+    return detail::without_ticket(field).number <= tickets.highest_spilled
+               ? Redemption::kMaybeSpilled
+               : Redemption::kVoid;
+  }
+  Redemption redeem(ObjectId field) {
+    if (Watch* const watch = watch_of(field); watch != nullptr && watch->claims != 0) {
+      --watch->claims;
+      return Redemption::kGood;
     }
-    if (--found->second == 0) tickets.claims.erase(found);
-    return Redemption::kGood;
+    const Redemption redemption = look_up(field);
+    if (redemption != Redemption::kGood) return redemption;
+    auto& claims = heaps[field.heap].claims;
+    if (const auto found = claims.find(field.number); --found->second == 0) claims.erase(found);
+    note_redeemed_by_other(field);
+    return redemption;
   }
 };
 
@@ -160,83 +186,129 @@ void start_spill(TicketShard& shard, std::uint64_t heap, std::shared_ptr<void> t
   // They stay good where they are, until the next try.
 }
 
-}  // namespace
-
-ObjectId issue_ticket(ObjectId object) {
-  TicketShard& shard = tickets_of(object);
-  std::unique_lock lock(shard.lock);
-  ObjectId id = shard.next_ticket(object);
-  for (int tries = 1; tries < kTriesForUnwatchedTicket && shard.watch_of(id) != nullptr; ++tries) {
-    id = shard.next_ticket(object);
-  }
-  HeapTickets& tickets = shard.heaps[id.heap];
-  ++tickets.claims[id.number];
+void add_claim(TicketShard& shard, std::unique_lock<SpinLock> lock, ObjectId field) {
+  HeapTickets& tickets = shard.heaps[field.heap];
+  ++tickets.claims[field.number];
   if (const std::size_t held = tickets.claims.size(); held % kTicketsToSpill == 0) [[unlikely]] {
     std::shared_ptr<void> token;
     if (held < kMostTickets) {
-      if (!tickets.spilling.expired()) return id;
+      if (!tickets.spilling.expired()) return;
       tickets.spilling = token = std::make_shared<bool>();
     }
     lock.unlock();
-    start_spill(shard, id.heap, std::move(token));
+    start_spill(shard, field.heap, std::move(token));
   } else if (shard.heaps.size() > shard.most_heaps) [[unlikely]] {
     lock.unlock();
     forget_closed_heaps(shard);
   }
-  return id;
+}
+
+SpilledTickets::Page page_of(ObjectId field) {
+  return OwnerMarks::of_heap(field.heap)
+      .spilled_tickets()
+      .page(SpilledTickets::page_number(field.number));
+}
+
+Redemption look_up_locally(ObjectId field) {
+  TicketShard& shard = tickets_of(field);
+  const std::lock_guard lock(shard.lock);
+  const Watch* const watch = shard.watch_of(field);
+  return watch != nullptr && watch->claims != 0 ? Redemption::kGood : shard.look_up(field);
+}
+
+}  // namespace
+
+ObjectId issue_ticket(ObjectId id, detail::Sharing sharing) {
+  TicketShard& shard = tickets_of(id);
+  std::unique_lock lock(shard.lock);
+  const bool is_unique = sharing == detail::Sharing::kUnique;
+  const ObjectId field = shard.next_ticket(id, is_unique ? Serials::kAny : Serials::kEven);
+  add_claim(shard, std::move(lock), field);
+  return field;
+}
+
+detail::WatchedField issue_watched_ticket(const detail::AnyOwningField& field) {
+  TicketShard& shard = tickets_of(field.claim.id);
+  const std::lock_guard lock(shard.lock);
+  const bool is_unique = field.claim.sharing == detail::Sharing::kUnique;
+  const detail::WatchedField watched{
+      shard.next_ticket(field.claim.id, is_unique ? Serials::kAny : Serials::kOdd), field.content};
+  shard.start_watch(watched, /*has_claim=*/true);
+  return watched;
 }
 
 Redemption redeem_ticket_locally(ObjectId field) {
   if (!detail::has_ticket(field)) return Redemption::kVoid;
   TicketShard& shard = tickets_of(field);
   const std::lock_guard lock(shard.lock);
-  const Redemption redemption = shard.redeem(field);
-  if (redemption == Redemption::kGood) shard.note_redeemed(field);
-  return redemption;
-}
-
-Redemption redeem_watched_ticket_locally(ObjectId field) {
-  TicketShard& shard = tickets_of(field);
-  const std::lock_guard lock(shard.lock);
-  Watch* const watch = shard.watch_of(field);
-  const bool is_spent = watch != nullptr && watch->redeemed != 0;
-  if (is_spent) --watch->redeemed;
-  shard.stop_watching(field);
-  return is_spent ? Redemption::kVoid : shard.redeem(field);
+  return shard.redeem(field);
 }
 
 bool redeem_ticket(ObjectId field) {
   const Redemption local = redeem_ticket_locally(field);
   if (local != Redemption::kMaybeSpilled) return local == Redemption::kGood;
-  SpilledTickets::Page page = OwnerMarks::of_heap(field.heap)
-                                  .spilled_tickets()
-                                  .page(SpilledTickets::page_number(field.number));
+  SpilledTickets::Page page = page_of(field);
   // A spill that failed meanwhile has put it back.
   if (!page.try_take(field.number)) return redeem_ticket_locally(field) == Redemption::kGood;
   TicketShard& shard = tickets_of(field);
   const std::lock_guard lock(shard.lock);
-  shard.note_redeemed(field);
+  shard.note_redeemed_by_other(field);
   return true;
+}
+
+bool is_good_ticket(ObjectId field) {
+  const Redemption local = look_up_locally(field);
+  if (local != Redemption::kMaybeSpilled) return local == Redemption::kGood;
+  const SpilledTickets::Page page = page_of(field);
+  return page.has(field.number) || look_up_locally(field) == Redemption::kGood;
 }
 
 void restore_ticket(ObjectId field) {
   TicketShard& shard = tickets_of(field);
   const std::lock_guard lock(shard.lock);
+  Watch* const watch = shard.watch_of(field);
+  if (watch != nullptr && watch->redeemed_by_others != 0) {
+    --watch->redeemed_by_others;
+  } else if (watch != nullptr && watch->claims < watch->places.size()) {
+    ++watch->claims;
+    return;
+  }
   ++shard.heaps[field.heap].claims[field.number];
-  if (Watch* const watch = shard.watch_of(field); watch != nullptr && watch->redeemed != 0)
-    --watch->redeemed;
+}
+
+void add_claim_to_ticket(ObjectId field) {
+  TicketShard& shard = tickets_of(field);
+  add_claim(shard, std::unique_lock(shard.lock), field);
+}
+
+void start_watch(detail::WatchedField watched, bool has_claim) {
+  TicketShard& shard = tickets_of(watched.ticket);
+  const std::lock_guard lock(shard.lock);
+  shard.start_watch(watched, has_claim);
+}
+
+std::optional<bool> end_watch(detail::WatchedField watched, InDoubt in_doubt) {
+  TicketShard& shard = tickets_of(watched.ticket);
+  const std::lock_guard lock(shard.lock);
+  Watch* const watch = shard.watch_of(watched.ticket);
+  if (watch == nullptr) return std::nullopt;  // The child of a fork has none of its parent's.
+  auto* const place = std::ranges::find(watch->places, watched.place);
+  if (place == watch->places.end()) return std::nullopt;
+  watch->places.erase(place);
+  const bool gets_claim =
+      watch->claims > (in_doubt == InDoubt::kTakeClaim ? 0 : watch->places.size());
+  if (gets_claim) --watch->claims;
+  if (watch->places.empty()) shard.watches.erase({watched.ticket.heap, watched.ticket.number});
+  return gets_claim;
+}
+
+Watcher watcher_of(detail::WatchedField field) {
+  TicketShard& shard = tickets_of(field.ticket);
+  const std::lock_guard lock(shard.lock);
+  const Watch* const watch = shard.watch_of(field.ticket);
+  if (watch == nullptr) return Watcher::kNone;
+  return std::ranges::count(watch->places, field.place) != 0 ? Watcher::kThisField
+                                                             : Watcher::kAnotherField;
 }
 
 }  // namespace farheap::containers
-
-void farheap::detail::watch_ticket(ObjectId field) {
-  auto& shard = containers::tickets_of(field);
-  const std::lock_guard lock(shard.lock);
-  ++shard.watches[{field.heap, field.number}].watchers;
-}
-
-void farheap::detail::stop_watching_ticket(ObjectId field) noexcept {
-  auto& shard = containers::tickets_of(field);
-  const std::lock_guard lock(shard.lock);
-  shard.stop_watching(field);
-}

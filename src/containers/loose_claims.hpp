@@ -1,10 +1,16 @@
 // The claims of local fields that are yet to be stored, by ticket. There is one table for the
 // process, since such a field may pass between threads. It holds a bounded number for each heap,
 // and the rest go to that heap's `SpilledTickets`. Thread-safe.
+//
+// A shared object can have more claims than there are serial numbers, so some must share a ticket.
+// Those that an `Owned` watches have odd serial numbers and the others even ones, and so no store
+// of another field is taken for that of the `Owned`.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
+#include "farheap/detail/claims.hpp"
 #include "farheap/object_id.hpp"
 
 namespace farheap::containers {
@@ -12,15 +18,28 @@ namespace farheap::containers {
 enum class Redemption : std::uint8_t { kGood, kVoid, kMaybeSpilled };
 
 /// Returns the ID with a new ticket.
-ObjectId issue_ticket(ObjectId id);
+ObjectId issue_ticket(ObjectId id, detail::Sharing sharing);
+/// The same, for a field of an `Owned`.
+detail::WatchedField issue_watched_ticket(const detail::AnyOwningField& field);
 /// Whether the field's ticket was good. It no longer is. A spilled one may need the pool.
 bool redeem_ticket(ObjectId field);
 /// The same, but it looks only in the table.
 Redemption redeem_ticket_locally(ObjectId field);
-/// The same for a watcher, who stops watching. It is void if the ticket has been redeemed
-/// meanwhile.
-Redemption redeem_watched_ticket_locally(ObjectId field);
+/// Whether `redeem_ticket` would succeed.
+bool is_good_ticket(ObjectId field);
 /// Makes a redeemed ticket good again.
 void restore_ticket(ObjectId field);
+/// Makes it good for one more claim, which no one watches.
+void add_claim_to_ticket(ObjectId field);
+
+enum class Watcher : std::uint8_t { kNone, kThisField, kAnotherField };
+/// Where watchers share a ticket and one has redeemed it, nothing says which.
+enum class InDoubt : bool { kTakeNone, kTakeClaim };
+
+/// The caller brings a claim for the ticket, unless that is spent.
+void start_watch(detail::WatchedField watched, bool has_claim);
+/// Whether the caller gets a claim back. Nothing if the field was not watched.
+std::optional<bool> end_watch(detail::WatchedField watched, InDoubt in_doubt);
+Watcher watcher_of(detail::WatchedField field);
 
 }  // namespace farheap::containers

@@ -38,6 +38,11 @@ void SpilledTickets::Page::add(std::span<const Count> counts) {
   store(all);
 }
 
+bool SpilledTickets::Page::has(std::uint64_t ticket) const {
+  return std::ranges::any_of(
+      counts(), [&](const Count& count) { return count.ticket == ticket && count.claims != 0; });
+}
+
 // The page keeps its size, so this needs no room in the pool.
 bool SpilledTickets::Page::try_take(std::uint64_t ticket) {
   std::vector<Count> all = counts();

@@ -1,7 +1,7 @@
 // The tickets of one heap that have stayed unredeemed for long, in a temporary far container.
 //
-// Most are those of fields that were stored inside a class that the library cannot see into, and
-// will never be redeemed. Nothing tells them from those of a program that holds many new values.
+// Some are those of fields that were stored inside a class that hides them, and will never be
+// redeemed. Nothing tells them from those of a program that holds many new values.
 // Tickets that were issued together share a page. Thread-safe.
 #pragma once
 
@@ -34,6 +34,7 @@ class SpilledTickets {
     explicit Page(WritePin pin) : pin_(std::move(pin)) {}
     /// If it throws, it has added none.
     void add(std::span<const Count> counts);
+    bool has(std::uint64_t ticket) const;
     bool try_take(std::uint64_t ticket);
 
    private:

@@ -29,9 +29,8 @@ constexpr std::size_t kMostListedCopies = 1024;
 
 // For a claim that is about to end, where nothing may wait. If the ticket may have been spilled,
 // the claim carries it, and ending the claim redeems it. False if the ticket is void.
-bool redeem_or_keep_ticket(ObjectId field, Claim& claim,
-                           Redemption (*redeem)(ObjectId) = &redeem_ticket_locally) {
-  const Redemption redemption = redeem(field);
+bool redeem_or_keep_ticket(ObjectId field, Claim& claim) {
+  const Redemption redemption = redeem_ticket_locally(field);
   if (redemption == Redemption::kMaybeSpilled) claim.id = field;
   return redemption != Redemption::kVoid;
 }
@@ -78,6 +77,11 @@ class OpenValue {
   }
   void set_space(const runtime::Space& space) { space_ = &space; }
   void note_made_loose(ObjectId field) { made_loose_.push_back(field); }
+  bool was_made_here(ObjectId field) {
+    if (sorted_ != made_loose_.size()) std::ranges::sort(made_loose_);
+    sorted_ = made_loose_.size();
+    return std::ranges::binary_search(made_loose_, field);
+  }
 
   Source adopt(const AnyOwningField& field) {
     const Claim& claim = field.claim;
@@ -166,11 +170,6 @@ class OpenValue {
     return found == last ? nullptr : &*found;
   }
 
-  bool was_made_here(ObjectId field) {
-    if (sorted_ != made_loose_.size()) std::ranges::sort(made_loose_);
-    sorted_ = made_loose_.size();
-    return std::ranges::binary_search(made_loose_, field);
-  }
   void undo() {
     for (const auto& [id, repeats] : repeats_) drop_owners_later(repeats.claim, repeats.count);
     for (const auto& [claim, ticket] : gained_) {
@@ -253,14 +252,24 @@ void keep_for_copy(const AnyOwningField& field) {
   throw_no_object();
 }
 
-}  // namespace
-
-ObjectId make_loose(ObjectId id) {
-  if (id.number == 0) return id;
-  const ObjectId field = containers::issue_ticket(id);
+void note_made_loose(ObjectId field) {
   if (const auto open = OpenClaims::find()) {
     for (OpenValue* value : open->values()) value->note_made_loose(field);
   }
+}
+
+bool was_made_in_open_write(ObjectId field) {
+  const auto open = OpenClaims::find();
+  return open && std::ranges::any_of(open->values(),
+                                     [&](OpenValue* value) { return value->was_made_here(field); });
+}
+
+}  // namespace
+
+ObjectId make_loose(ObjectId id, Sharing sharing) {
+  if (id.number == 0) return id;
+  const ObjectId field = containers::issue_ticket(id, sharing);
+  note_made_loose(field);
   return field;
 }
 
@@ -269,11 +278,53 @@ void drop_if_loose_quietly(const AnyOwningField& field) noexcept {
   if (containers::redeem_or_keep_ticket(*field.content, claim)) give_up_quietly(claim);
 }
 
-void drop_watched_quietly(const AnyOwningField& field) noexcept {
-  Claim claim = field.claim;
-  if (containers::redeem_or_keep_ticket(*field.content, claim,
-                                        &containers::redeem_watched_ticket_locally))
-    give_up_quietly(claim);
+WatchedField make_watched(const AnyOwningField& field) {
+  const WatchedField watched = containers::issue_watched_ticket(field);
+  *field.content = watched.ticket;
+  note_made_loose(watched.ticket);
+  return watched;
+}
+
+WatchedField watch(const AnyOwningField& field) {
+  const bool has_claim = containers::redeem_ticket(*field.content);
+  if (has_claim && field.claim.sharing != Sharing::kUnique) return make_watched(field);
+  const WatchedField watched{*field.content, field.content};
+  containers::start_watch(watched, has_claim);
+  return watched;
+}
+
+bool try_drop_watched(WatchedField watched, const Claim& claim) noexcept {
+  const auto has_claim = containers::end_watch(watched, containers::InDoubt::kTakeNone);
+  if (has_claim == true) give_up_quietly(claim);
+  return has_claim.has_value();
+}
+
+bool try_hand_over(WatchedField watched, const AnyOwningField& field) noexcept {
+  const auto has_claim = containers::end_watch(watched, containers::InDoubt::kTakeClaim);
+  if (has_claim != true) return has_claim.has_value();
+  if (field.claim.sharing == Sharing::kUnique) {
+    containers::add_claim_to_ticket(watched.ticket);
+  } else {
+    *field.content = make_loose(field.claim.id, field.claim.sharing);
+  }
+  return true;
+}
+
+void stop_watching(WatchedField watched) noexcept {
+  if (containers::end_watch(watched, containers::InDoubt::kTakeClaim) == true)
+    containers::add_claim_to_ticket(watched.ticket);
+}
+
+bool has_claim_to_reset(const AnyOwningField& field) {
+  const ObjectId ticket = *field.content;
+  if (!has_ticket(ticket)) return false;
+  const containers::Watcher watcher = containers::watcher_of({ticket, field.content});
+  if (watcher == containers::Watcher::kThisField) return true;
+  if (watcher == containers::Watcher::kNone && was_made_in_open_write(ticket)) return true;
+  if (!containers::is_good_ticket(ticket)) return false;
+  throw UsageError(
+      "reset() cannot tell this unstored field from a copy of it; give an unstored value to a "
+      "farheap::Owned, which frees what it owns, or clear a copy with `field = {}`");
 }
 
 void take_claim(const AnyOwningField& field) {

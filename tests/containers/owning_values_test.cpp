@@ -131,7 +131,7 @@ TEST_F(OwningValuesTest, ACopyOwnsNothing) {
     Note fresh = note(2);
     EXPECT_THROW(swap(fresh.text, copy.text), UsageError);
     EXPECT_TRUE(is_whole(fresh));
-    fresh.text.reset(), fresh.style.reset();
+    Owned<Note>(fresh).reset();
     EXPECT_THROW(map.put(2, copy), UsageError);
     EXPECT_THROW(heap().make<Note>(copy), UsageError);
     copy.text.reset(), copy.style.reset();

@@ -1,9 +1,7 @@
 // A field that has been stored leaves copies behind, whose tickets must not pass for later ones.
-#include <gtest/gtest-spi.h>
-
 #include "containers/bytes_of.hpp"
 #include "farheap/queue.hpp"
-#include "farheap/unique_ptr.hpp"
+#include "farheap/shared_ptr.hpp"
 #include "runtime/heap/id_blocks.hpp"
 #include "runtime/heap/open_heap.hpp"
 #include "support/small_heap.hpp"
@@ -74,16 +72,105 @@ TEST_F(SpentTicketsTest, ResettingACopyFreesNothingInAHeapWithLargeIds) {
   }
 }
 
-// Expected to fail: journal/bugs/spent-ticket-comes-round-again.md.
-TEST_F(SpentTicketsTest, KnownBugResettingACopyFreesNothingWhenTheSerialNumbersWrap) {
+TEST_F(SpentTicketsTest, ResettingACopyFreesNothingWhenTheSerialNumbersWrap) {
   Queue<Field> queue = queue_after_openings(1);
   Field spent = *queue.pop_front();
   queue.push_back(spent);
-  const Field live = pop_again(queue, kSerialNumbers);
+  Field live = pop_again(queue, kSerialNumbers);
   ASSERT_EQ(containers::bytes_of(spent), containers::bytes_of(live));
-  spent.reset();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(live.exists()), "live.exists()");
+  EXPECT_THROW(spent.reset(), UsageError);
+  EXPECT_TRUE(live.exists());
+
+  Owned<Field> owner(live);
+  UniquePtr<int> refused = make_unique<int>(heap(), 2);
+  EXPECT_THROW(spent.reset(std::move(refused)), UsageError);
+  EXPECT_TRUE(refused.exists());  // NOLINT(bugprone-use-after-move)
+  EXPECT_TRUE(live.exists());
+  owner->reset();
+  EXPECT_FALSE(live.exists());
 }
+
+TEST_F(SpentTicketsTest, AValueThatIsGivenToAnOwnedAndStoredFreesNothingWhenTheyWrap) {
+  Queue<Field> queue = queue_after_openings(1);
+  Owned<Field> spent(*queue.pop_front());
+  queue.push_back(*spent);
+  const Field live = pop_again(queue, kSerialNumbers);
+  spent.reset();
+  EXPECT_TRUE(live.exists());
+}
+
+TEST_F(SpentTicketsTest, AFieldThatHasBeenStoredCanBeResetAndUsedAgain) {
+  auto queue = heap().root<Queue<Field>>("queue");
+  Field reused;
+  for (int i = 0; i < 3; ++i) {
+    reused.reset(make_unique<int>(heap(), i));
+    queue.push_back(reused);
+  }
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(queue.at(i).load(), i);
+}
+
+TEST_F(SpentTicketsTest, AFieldThatAnOpenWriteMadeCanBeResetThere) {
+  const Ptr<Field> holder = heap().root<Field>("holder");
+  Ptr<int> first;
+  holder.update([&](Field& field) {
+    field.reset(make_unique<int>(heap(), 1));
+    first = field.get();
+    field.reset(make_unique<int>(heap(), 2));
+  });
+  EXPECT_FALSE(first.exists());
+  EXPECT_EQ(holder.load().load(), 2);
+}
+
+// The parameter is how many pops are held: a few, or more than there are serial numbers.
+class HeldPopsTest : public SmallHeapTest, public ::testing::WithParamInterface<int> {
+ protected:
+  using Share = SharedField<int>;
+
+  void SetUp() override {
+    SmallHeapTest::SetUp();
+    queue_ = heap().root<Queue<Share>>("queue");
+    shared_ = make_shared<int>(heap(), 7);
+    push(GetParam());
+    while (auto popped = queue_->pop_front()) held_.push_back(std::move(popped));
+  }
+  void TearDown() override {
+    held_.clear();
+    shared_.reset();
+    queue_.reset();
+    SmallHeapTest::TearDown();
+  }
+  void push(int count) {
+    for (int i = 0; i < count; ++i) queue_->push_back(Share(shared_));
+  }
+  void expect_no_owner_left() {
+    held_.clear();
+    queue_->clear();
+    EXPECT_EQ(shared_.owners(), 1);
+  }
+
+  std::optional<Queue<Share>> queue_;
+  SharedPtr<int> shared_;
+  std::vector<Owned<Share>> held_;
+};
+
+TEST_P(HeldPopsTest, GiveUpTheirSharesWhateverIsStoredMeanwhile) {
+  push(kSerialNumbers + 100);
+  expect_no_owner_left();
+}
+
+TEST_P(HeldPopsTest, GiveUpTheirSharesIfOthersAreStoredResetOrHandedOver) {
+  std::vector<Share> handed_over;
+  for (std::size_t i = 0; i + 3 < held_.size(); i += 4) {
+    queue_->push_back(*held_[i]);
+    held_[i + 1]->reset();
+    handed_over.push_back(*std::move(held_[i + 2]));
+  }
+  for (int i = 0; i < kSerialNumbers; ++i) queue_->push_back(*queue_->pop_front());
+  for (const Share& share : handed_over) queue_->push_back(share);
+  expect_no_owner_left();
+}
+
+INSTANTIATE_TEST_SUITE_P(FewAndMany, HeldPopsTest, ::testing::Values(64, kSerialNumbers + 1001));
 
 }  // namespace
 }  // namespace farheap::testing::spent_tickets

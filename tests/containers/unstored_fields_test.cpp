@@ -115,7 +115,11 @@ TEST_F(UnstoredFieldsTest, ManyThatAreHeldAtOnceAreEachStoredOrFreedOnce) {
   on_threads(2, [&](unsigned thread) {
     for (int i = static_cast<int>(thread); i < kPairs; i += 2) {
       if (i % 3 == 0) map.put(i, held[i]);
-      if (i % 3 == 1) held[i].own.reset(), held[i].common.reset();
+      if (i % 3 == 1) {
+        EXPECT_THROW(held[i].own.reset(), UsageError);
+        Owned<Pair> owner(held[i]);
+        owner->own.reset(), owner->common.reset();
+      }
       if (i % 3 == 2) Owned<Pair>(held[i]).reset();
     }
   });

@@ -193,11 +193,11 @@ TEST_F(PausedOwners, AResetThatFailsLosesNoOwner) {
     return chain;
   };
   UniquePtr<Link> pointer = remote_chain();
-  UniqueField<Link> field = remote_chain();
+  Owned<UniqueField<Link>> field(remote_chain());
 
   pause_the_pool();
   EXPECT_THROW(pointer.reset(), Unavailable);
-  EXPECT_NO_THROW(field.reset());
+  EXPECT_NO_THROW(field->reset());
   resume_the_pool();
   insist([&] { pointer.reset(); });
   insist([&] { heap().flush(); });

@@ -61,7 +61,7 @@ class PileSubject final : public Subject {
       stack_.size() > height ? stack_.pop_back().value_or(nullptr).free()
                              : stack_.push_back(make());
     } else if (field_list_.size() > height) {
-      field_list_.pop_front().value_or(Field()).reset();
+      if (Owned<Field> popped = field_list_.pop_front()) popped->reset();
     } else if (field_stack_.size() > height) {
       field_list_.push_back(field_stack_.pop_back().value_or(Field()));
     } else if (field_queue_.size() > height) {

@@ -5,7 +5,7 @@
 // - a `UniquePtr`, or a family of `SharedPtr`s;
 // - a stored value. Each write compares the old value's fields with the new one's (`ValueChange`);
 // - a local field that is yet to be stored. It is *loose*: the field carries a ticket, which the
-//   first store or `reset()` of any of its copies redeems.
+//   first store of any of its copies redeems.
 // Any other field is a copy, and owns nothing.
 #pragma once
 
@@ -86,15 +86,29 @@ void give_up_quietly(std::span<const Claim> claims) noexcept;
 void free_with_owned(ObjectId id, ListClaims list_held);
 
 /// Turns the caller's claim into a loose one, and returns the content of a field that carries it.
-ObjectId make_loose(ObjectId id);
+ObjectId make_loose(ObjectId id, Sharing sharing);
 /// Ends the field's claim if that is loose. A stored field's ends when its write does.
 void drop_if_loose_quietly(const AnyOwningField& field) noexcept;
-/// An `Owned` watches its fields' tickets. Serial numbers wrap, so once one has been redeemed, it
-/// could otherwise take a later claim with the same ticket for its own.
-void watch_ticket(ObjectId field);
-void stop_watching_ticket(ObjectId field) noexcept;
-/// Stops watching, and ends the claim unless its ticket has been redeemed meanwhile.
-void drop_watched_quietly(const AnyOwningField& field) noexcept;
+
+/// Serial numbers wrap, so a ticket's bytes alone cannot tell its holder from a copy that was spent
+/// long ago. An `Owned` therefore watches its tickets, each with the place of its field.
+struct WatchedField {
+  ObjectId ticket;
+  const ObjectId* place = nullptr;
+};
+/// Gives the field a watched ticket for the caller's claim.
+WatchedField make_watched(const AnyOwningField& field);
+/// Watches a field that has a ticket, and may give it another.
+WatchedField watch(const AnyOwningField& field);
+/// Stops watching, and ends the claim unless it has been stored. False if it was not watched.
+bool try_drop_watched(WatchedField watched, const Claim& claim) noexcept;
+/// The same, but the claim stays with the field, which may get another ticket.
+bool try_hand_over(WatchedField watched, const AnyOwningField& field) noexcept;
+/// For a field that has left its `Owned`. Its ticket stays good.
+void stop_watching(WatchedField watched) noexcept;
+
+/// Whether the field surely has a loose claim. Throws `UsageError` if it may have another's.
+bool has_claim_to_reset(const AnyOwningField& field);
 /// Takes the claim of a loose field, or of one in a value that the caller is writing. Throws
 /// `UsageError` for a copy.
 void take_claim(const AnyOwningField& field);

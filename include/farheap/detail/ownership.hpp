@@ -54,9 +54,15 @@ class OwningField : public OwnerMark, public Owner<Self, T> {
 
  protected:
   /// Takes over the caller's claim.
-  void hold(Ptr<T> claimed) { this->content() = make_loose(claimed.id()); }
-  void replace_with(Self fresh) {
-    drop_if_loose_quietly(std::exchange(static_cast<Self&>(*this), fresh).as_any_field());
+  void hold(Ptr<T> claimed) { this->content() = make_loose(claimed.id(), kSharing); }
+  /// If it refuses, the caller still has the owner.
+  template <class NewOwner>
+  void replace_with(NewOwner&& owner) {
+    const bool has_claim = has_claim_to_reset(as_any_field());
+    const Self old = std::exchange(static_cast<Self&>(*this), Self(std::forward<NewOwner>(owner)));
+    const AnyOwningField field = old.as_any_field();
+    if (has_claim && !try_drop_watched({*field.content, &this->content()}, field.claim))
+      drop_if_loose_quietly(field);
   }
   /// Leaves the field null, and the caller with its claim.
   Ptr<T> take() {

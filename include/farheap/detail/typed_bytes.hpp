@@ -28,8 +28,6 @@ Taken<T> try_take([[maybe_unused]] const ObjectSpace& holder, Lend lend) {
     const ValueChange keeps_moves_open(holder);
     std::optional<T> value;
     start_moves(value, lend);
-    for_each_owning_field(
-        value, [](const AnyOwningField& field) { *field.content = make_loose(field.claim.id); });
     return Owned<T>(std::move(value), JustTaken());
   } else {
     return try_load<T>(lend);

@@ -1,6 +1,7 @@
 // Ptr, UniquePtr and SharedPtr, beside the standard smart pointers.
 #include <memory>
 
+#include "farheap/owned.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/unique_ptr.hpp"
 #include "scenarios/features/sheet.hpp"
@@ -90,14 +91,14 @@ void time_shared(Sheet& sheet, const Text& value) {
       "copy", [&](std::size_t i) { sheet.expect(static_cast<bool>(SharedPtr(far[i]))); },
       copy_near);
   sheet.once(
-      "set and reset a field", [&](std::size_t i) { SharedField<Text>(far[i]).reset(); },
+      "set and reset a field", [&](std::size_t i) { Owned<SharedField<Text>>(far[i]).reset(); },
       copy_near);
   std::vector<SharedField<Text>> fields(far.begin(), far.end());
   sheet.heap().flush();
   sheet.once(
       "share a field", [&](std::size_t i) { sheet.expect(static_cast<bool>(fields[i].share())); },
       copy_near);
-  for (SharedField<Text>& field : fields) field.reset();
+  for (const SharedField<Text>& field : fields) Owned<SharedField<Text>>(field).reset();
   sheet.heap().flush();
   time_owners(sheet, far, near);
 }
