@@ -59,16 +59,13 @@ IdBlocks::Range IdBlocks::take(std::uint64_t has_taken, std::uint64_t least) con
   LastBlock block = read_last();
   const std::optional<std::uint64_t> rest_begin = read_rest_of(block.number);
   std::uint64_t begin = rest_begin.value_or(0);
-  const bool is_new_block = begin == 0 || begin < least;
-  if (is_new_block) {
+  if (begin == 0 || begin < least) {
     block.number = std::max(block.number + 1, least >> kBlockBits);
     begin = (block.number << kBlockBits) + (block.has_lost_record ? random_start() : 1);
     write_last(block);
   }
   const std::uint64_t block_end = (block.number + 1) << kBlockBits;
   if (!rest_begin) return {begin, block_end};
-  // Until the block is known to be taken, an earlier release could issue the rest of it.
-  if (is_new_block) settings.heap().save_queued();
   const std::uint64_t last = (begin + (kGrowth * has_taken)) | (kFewestIds - 1);
   const Rest rest{settings.heap().id(), std::min(last + 1, block_end)};
   put_first_unpaid(settings, kRestKey, {reinterpret_cast<const char*>(&rest), sizeof rest});
