@@ -11,7 +11,7 @@ no message changes, and each refusal rests on something that 0.4 already sends.
 |---|---|---|
 | Program | Its label has no ` +` | A new protocol version would refuse 0.4 too. |
 | Leader | It adds no epoch to that label | The same. It has made the program the owner by then, which harms no data. |
-| Server | Its welcome on the coordinator's lifeline is empty | `Join`, the heartbeats and the greeting's version are the same in 0.3 and 0.4. A server of 0.4 pings its coordinators, but only when they are silent or it is busy. |
+| Server | On the coordinator's lifeline, its welcome is empty or it refuses the version | `Join`, the heartbeats and the greeting's version are the same in 0.3 and 0.4. A server of 0.4 pings its coordinators, but only when they are silent or it is busy. |
 
 **Options that lost.**
 
@@ -21,7 +21,9 @@ no message changes, and each refusal rests on something that 0.4 already sends.
   for a round trip, and never refused by a coordinator that cannot reach it.
 - Treating a refused server as dead would give up its copies. It counts as cut off, so going back to coordinators of 0.4 loses nothing.
 
-**A wrong guess.** The label was thought to tell all sessions of this release from old ones. A bare session, such as the benchmark's, keeps no
+**Wrong guesses.** Every old server was thought to send an empty welcome. The real 0.1 and 0.2 refuse the greeting instead, and were let in.
+
+The label was thought to tell all sessions of this release from old ones. A bare session, such as the benchmark's, keeps no
 mirrors and so had no sign. It now ends its label in ` -`, and still voids the mirrors. Tests use that to leave a heap as 0.3 would.
 
 **What stays for 0.4.** The note on a released copy, the offer of `SavedNothing`, version 1 in a server's greeting, and the flag for rotated keys.

@@ -11,6 +11,14 @@ constexpr Duration kLifelineRedialPause = std::chrono::seconds(1);
 /// No link has this size, and every link can carry it.
 constexpr int kOddSegmentBytes = 877;
 
+// Releases up to 0.2 refuse the greeting's version, and 0.3 does not say what it saw.
+bool is_from_old_server(const protocol::DataReply::Body& answer) {
+  if (const auto* welcome = std::get_if<protocol::Welcome>(&answer))
+    return welcome->channels.empty();
+  const auto* refusal = std::get_if<protocol::Refusal>(&answer);
+  return refusal != nullptr && refusal->status == protocol::DataStatus::kBadVersion;
+}
+
 }  // namespace
 
 Lifeline::Lifeline(transport::EventLoop& loop, protocol::ServerId server,
@@ -45,7 +53,7 @@ void Lifeline::dial() {
 void Lifeline::greeted(std::string_view frame) {
   const auto reply = protocol::decode<protocol::DataReply>(frame);
   const auto* welcome = reply ? std::get_if<protocol::Welcome>(&reply->body) : nullptr;
-  if (welcome != nullptr && welcome->channels.empty()) return on_too_old_();
+  if (reply && is_from_old_server(reply->body)) return on_too_old_();
   const std::uint32_t segment_bytes = connection_->segment_bytes();
   direct_ = welcome != nullptr && segment_bytes > 0 && segment_bytes <= kOddSegmentBytes &&
             welcome->channels.front().id == segment_bytes &&

@@ -19,7 +19,7 @@ namespace farheap::coordinator {
 class Lifeline {
  public:
   /// `secret` must outlive it. A broken connection is made again while `is_wanted()`.
-  /// `on_too_old` runs if the server is of release 0.3 or earlier, whose welcome is empty.
+  /// `on_too_old` runs if the server is of release 0.3 or earlier.
   Lifeline(transport::EventLoop& loop, protocol::ServerId server,
            const transport::Endpoint& address, const transport::Credentials& secret,
            std::function<bool()> is_wanted, std::function<void()> on_ended,

@@ -89,6 +89,12 @@ TEST_F(LifelineTest, TheyAreNotIfTheServerIsTooOldToSayWhatItSaw) {
   EXPECT_TRUE(is_too_old);
 }
 
+TEST_F(LifelineTest, AServerThatRefusesTheGreetingsVersionIsTooOld) {
+  accepted->send(protocol::encode(
+      protocol::DataReply{0, protocol::Refusal{protocol::DataStatus::kBadVersion}}));
+  EXPECT_TRUE(run_until([&] { return is_too_old; }));
+}
+
 // The first connection ends at the proxy, and the second is the one that a server would see.
 TEST_F(LifelineTest, TheyAreNotIfAProxyHasKeptThePort) {
   const auto onward = transport::Connection::connect(loop, listener->endpoint(), secret, {});
