@@ -1,8 +1,8 @@
 # The short way in, on Debian 12. CMake does the real work: see docs/install.md.
 BUILD ?= build
 CORES := $(shell nproc)
-# A test keeps one core busy on average. The last eighth of the cores is for bursts.
-TEST_JOBS ?= $(shell echo $$(( $(CORES) < 3 ? 2 : $(CORES) * 7 / 8 )))
+# A test keeps one core busy on average. The last quarter of the cores is for bursts.
+TEST_JOBS ?= $(shell echo $$(( $(CORES) < 3 ? 2 : $(CORES) * 3 / 4 )))
 
 .PHONY: build demo build-tests test quick clean
 

@@ -1,12 +1,22 @@
 farheap_test(bench_test farheap_bench)
 
+# Scenarios pin themselves to the first CPUs that they may use. So the CPUs are cut into shares of
+# five or more, and the scenarios of one share take turns.
+include(ProcessorCount)
+ProcessorCount(cpus)
+math(EXPR shares "${cpus} / 5")
+if(shares EQUAL 0)
+  set(shares 1)
+endif()
+
 # Runs a scenario at a small size. It fails on a wrong answer or an error, and never on speed.
-# Scenarios pin themselves to the first CPUs that they may use, so CTest gives each its own.
-# They start first, because later four CPUs are seldom free at once.
 function(farheap_bench_test name)
-  add_test(NAME Bench.${name} COMMAND farheap-bench ${ARGN})
-  set_tests_properties(Bench.${name} PROPERTIES TIMEOUT 600 PROCESSORS 4 PROCESSOR_AFFINITY ON
-                                                COST 100)
+  get_directory_property(earlier TESTS)
+  list(LENGTH earlier index)
+  math(EXPR share "${index} % ${shares}")
+  add_test(NAME Bench.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/on_share_of_cpus.py ${share}
+                                      ${shares} $<TARGET_FILE:farheap-bench> ${ARGN})
+  set_tests_properties(Bench.${name} PROPERTIES TIMEOUT 600 RESOURCE_LOCK cpus_${share} COST 100)
 endfunction()
 
 set(small --cap 32MiB --data 48MiB --cores 2)
