@@ -1,4 +1,6 @@
-# Fitting every check on two cores
+# The time that builds and checks take
+
+## Joining files
 
 CI builds the project five times and runs clang-tidy over it, and should finish in 90 minutes on a
 machine with two cores. The figures here are CPU time on a shared virtual machine (AMD EPYC) that was
@@ -24,4 +26,49 @@ keeps rebuilds short and still catches a missing include.
 One file must stay out of the units. Tests plant bugs by linking their own `safety_rules.cpp` ahead of
 the library's, which works only while that is an object file by itself.
 
-The whole of `.ci/run` has not been timed on two cores. Adding up its stages suggests 70 to 90 minutes.
+## From 51 minutes to under 20
+
+By 0.4.0, CI took 51 minutes on 32 cores. Its stages ran in turn, and its 2,218 tests ran three times, eight at once. The figures
+below are single runs on that machine while other work kept it full. The tests ran seven at once on eight cores, in random order.
+
+| Compiling | CPU minutes |
+|---|---|
+| GCC 12, file by file | 59 |
+| clang-tidy | 52, of which 9 is the trial parse that finds clashing names |
+| ASan and UBSan | 32, or 35 with tests in units of 11 files |
+| TSan | 19 |
+| GCC 16, unoptimized: C++20 file by file, and C++23 in units | 13 and 4 |
+| Fuzzers, built and run | 9 and 3 |
+
+| Tests | Their times, added up | CPU | The 41 benchmark tests | The longest |
+|---|---|---|---|---|
+| GCC 12 | 2,497 s | 1,732 s | 188 s | 32 s |
+| ASan | 3,949 s | 3,812 s | 314 s | 57 s |
+| TSan | 7,240 s | 7,713 s | 903 s | 140 s |
+
+That is about 440 CPU minutes, so 32 cores need 14. A test keeps one core busy on average, and each had been given four.
+
+**Chosen:** compile everything first, then run the three passes in turn with three jobs for four cores, the longest tests first.
+Replaying the measured times in that order gives 370, 185 and 110 s for the passes, and compiling needs about 390 s.
+The whole gain is from scheduling. With eight jobs, the passes would take 29 minutes.
+
+| Option | Verdict |
+|---|---|
+| Compile at idle priority beside the tests | About 2.5 minutes faster by arithmetic. Not chosen: a poller that yields gives its core to a compiler for a whole slice. |
+| Seven jobs for eight cores | 80 s faster in the replay. Not chosen: one test in 6,654 failed at that load (below). |
+| One CTest over all three builds | It would save only the passes' tails, about 20 s each, and each name would appear three times. |
+| Every build at once, each with a job for each core | Not tried: about 200 compilers at once, and the longest units would get a sixth of a core. |
+| `PROCESSORS 4` and `PROCESSOR_AFFINITY` for benchmark tests | Built first, and replaced. They use 1.4 cores and held four slots, which would have cost 2.6 minutes. A plain `ctest` also confined each to one core. |
+| One lock for all benchmark tests, as before | Under TSan their chain alone is over twice as long as the pass. They now have a lock for each five cores. |
+| Larger units for clang-tidy, or no trial parse | At most 20 s of the run. Its longest unit takes three minutes, so the order mattered more. |
+| Joining files in the GCC build | It would save about a minute, but that build is the only check for missing includes in tests and programs. |
+| ccache in CI | A fresh machine has nothing in it, and no two builds share flags. |
+
+As one unit, `tests/containers` took 316 s to compile under ASan, which alone would have been most of the first phase. In units of 11 files,
+the longest takes about 150 s.
+
+The test that failed was `ServerBound.ManySmallMapsAreRefusedWhenThePoolIsFullAndAllThatWereTakenAreSaved`, under TSan. On
+loaded cores, 3 of 28 more runs got `PoolFull` at about 1,810 maps instead of 2,530. In the one that was examined, the heap itself held
+11.9 MB of credit in a pool that could take 31.5 MB, and 8.7 MB of it on one server, while six shards were moving.
+
+Two cores need about four hours for the whole of `.ci/run`, by the same sums.
