@@ -3,6 +3,7 @@ BUILD ?= build
 CORES := $(shell nproc)
 # A test keeps one core busy on average. The last quarter of the cores is for bursts.
 TEST_JOBS ?= $(shell echo $$(( $(CORES) < 3 ? 2 : $(CORES) * 3 / 4 )))
+CTEST = ctest --parallel $(TEST_JOBS) --output-on-failure --no-tests=error
 
 .PHONY: build demo build-tests test quick clean
 
@@ -24,17 +25,17 @@ build-tests:
 	cmake --build $(BUILD) --parallel $(CORES)
 
 test: build-tests
-	ctest --test-dir $(BUILD) --parallel $(TEST_JOBS) --output-on-failure --no-tests=error $(CTEST_FLAGS)
+	$(CTEST) --test-dir $(BUILD)
 
 # For daily work: a unity build through ccache, and the tests that match ONLY or else all but the
 # runs of farheap-bench and farheap-chaos.
 quick:
 	@scripts/install-packages quick
-	$(MAKE) --no-print-directory test BUILD=build-quick \
+	$(MAKE) --no-print-directory build-tests BUILD=build-quick \
 	  CMAKE_FLAGS="-G Ninja -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
 	    -DCMAKE_UNITY_BUILD=ON -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS=-O1 \
-	    -DCMAKE_COMPILE_WARNING_AS_ERROR=ON" \
-	  CTEST_FLAGS="$(if $(ONLY),-R '$(ONLY)',-E '^(Bench|Chaos)\.')"
+	    -DCMAKE_COMPILE_WARNING_AS_ERROR=ON"
+	$(CTEST) --test-dir build-quick $(if $(value ONLY),-R '$(value ONLY)',-E '^(Bench|Chaos)\.')
 
 clean:
 	rm -rf $(BUILD)

@@ -19,7 +19,7 @@ def main(share: int, shares: int, command: list[str]) -> None:
         os.sched_setaffinity(0, cpus[share * each:(share + 1) * each])
     for ignored_by_python in signal.SIGPIPE, signal.SIGXFSZ:
         signal.signal(ignored_by_python, signal.SIG_DFL)
-    os.execv(command[0], command)
+    os.execvp(command[0], command)
 
 
 if __name__ == "__main__":
