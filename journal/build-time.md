@@ -70,5 +70,6 @@ the longest takes about 150 s.
 The test that failed was `ServerBound.ManySmallMapsAreRefusedWhenThePoolIsFullAndAllThatWereTakenAreSaved`, under TSan. On
 loaded cores, 3 of 28 more runs got `PoolFull` at about 1,810 maps instead of 2,530. In the one that was examined, the heap itself held
 11.9 MB of credit in a pool that could take 31.5 MB, and 8.7 MB of it on one server, while six shards were moving.
+On later code, which settles unused credit without a flush, 30 runs of 30 passed. That this change is why was not shown.
 
 Two cores need about four hours for the whole of `.ci/run`, by the same sums.

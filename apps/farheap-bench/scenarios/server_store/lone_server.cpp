@@ -59,7 +59,10 @@ void LoneServer::apply() {
   while (tidy()) serve_reads();
   time_ += Clock::now() - start;
 
-  if (std::ranges::count(written.sections, protocol::DataStatus::kOk) != kShards) {
+  const auto is_taken = [](protocol::DataStatus status) {
+    return status == protocol::DataStatus::kOk || status == protocol::DataStatus::kKept;
+  };
+  if (std::ranges::count_if(written.sections, is_taken) != kShards) {
     throw Error("the store refused a write");
   }
   for (Stream& stream : streams_) {
