@@ -8,7 +8,9 @@
 #include <array>
 #include <atomic>
 #include <functional>
+#include <type_traits>
 
+#include "base/pause_point.hpp"
 #include "containers/cache_entry.hpp"
 #include "containers/flights.hpp"
 #include "containers/pending_puts.hpp"
@@ -125,6 +127,7 @@ class OpenCache final : public CacheCore,
   void erase_expired() override { settled().erase_expired(); }
   void clear(const ObjectSpace& handle) override {
     cut_off();
+    pause_point("cache.cut_off");
     const auto finish_later = [&] {
       unfinished_clears().add(handle, [self = shared_from_this()] { self->finish_clear(); }, [] {});
     };
@@ -144,14 +147,18 @@ class OpenCache final : public CacheCore,
   }
 
   bool empty() override {
-    recovered();
-    await_clear();
-    pending_.settle_cleared();
-    // In this order, because a put is counted before it stops being pending.
-    return pending_.empty() && entries_.empty();
+    return between_clears([this] {
+      pending_.settle_cleared();
+      // In this order, because a put is counted before it stops being pending.
+      return pending_.empty() && entries_.empty();
+    });
   }
-  std::uint64_t size() override { return settled().size(); }
-  std::uint64_t used_bytes() override { return settled().used_bytes(); }
+  std::uint64_t size() override {
+    return between_clears([this] { return settled().size(); });
+  }
+  std::uint64_t used_bytes() override {
+    return between_clears([this] { return settled().used_bytes(); });
+  }
   std::uint64_t capacity_bytes() const override { return entries_.capacity_bytes(); }
 
  private:
@@ -167,6 +174,19 @@ class OpenCache final : public CacheCore,
     await_clear();
     pending_.settle_all();
     return entries_;
+  }
+  // The totals count a cleared entry until it is swept, so their reader helps a running clear.
+  template <class Read>
+  std::invoke_result_t<Read> between_clears(Read read) {
+    recovered();
+    for (;; yield()) {
+      const std::uint64_t clears = clears_cut_off_;
+      if (clears_begun_ != clears) continue;
+      await_clear();
+      if (clears_swept_ < clears) finish_clear();
+      const auto total = read();
+      if (clears_begun_ == clears) return total;
+    }
   }
 
   runtime::UnfinishedClears& unfinished_clears() const {
@@ -188,9 +208,11 @@ class OpenCache final : public CacheCore,
     require_outside_group();
     recovered();
     // None of these waits, so what is stored while the rest runs is kept.
+    ++clears_begun_;
     flights_.supersede_all();
     pending_.clear_all();
     entries_.cut_off();
+    ++clears_cut_off_;
   }
   void drop_cut_off() {
     recovered();
@@ -199,6 +221,7 @@ class OpenCache final : public CacheCore,
   }
   // A clear is a write to every shard, as a map's is, so it is a flush that reports a loss.
   void finish_clear() {
+    const std::uint64_t clears = clears_cut_off_;
     try {
       drop_cut_off();
     } catch (const DataLost&) {
@@ -210,6 +233,7 @@ class OpenCache final : public CacheCore,
       throw Unavailable(error.what());  // Guards end, as an outage does.
     }
     note_all_written();
+    clears_swept_ = clears;
   }
   void note_all_written() const {
     if (!unwrap(space()).is_flushed()) return;
@@ -320,6 +344,9 @@ class OpenCache final : public CacheCore,
   containers::Flights flights_;
   mutable PendingPuts pending_;
   std::atomic<bool> clear_met_loss_{false};
+  std::atomic<std::uint64_t> clears_begun_{0};
+  std::atomic<std::uint64_t> clears_cut_off_{0};
+  std::atomic<std::uint64_t> clears_swept_{0};
 };
 
 }  // namespace

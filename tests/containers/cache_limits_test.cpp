@@ -66,6 +66,19 @@ TEST_F(CacheLimitsTest, ClearKeepsWhatIsStoredWhileItAppliesWaitingPuts) {
   EXPECT_EQ(cache.size(), 1);
 }
 
+TEST_F(CacheLimitsTest, TheTotalsLeaveOutWhatARunningClearHasDropped) {
+  auto cache = filled(2U << 20);
+  PauseGate cut_off("cache.cut_off");
+  const std::jthread clearer([&] { cache.clear(); });
+  cut_off.wait_until_reached();
+  EXPECT_FALSE(cache.get(0));
+  EXPECT_TRUE(cache.empty());
+  cache.put(0, "later");
+  EXPECT_EQ(cache.size(), 1);
+  EXPECT_EQ(cache.used_bytes(), sizeof(int) + 5 + kCacheEntryOverheadBytes);
+  cut_off.release();
+}
+
 TEST_F(CacheLimitsTest, AClearThatIsCutOffLeavesNoTraceOfThePutsThatWaited) {
   auto cache = filled(2U << 20);
   int key = kEntries;
