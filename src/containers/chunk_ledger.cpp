@@ -29,6 +29,7 @@ ChunkLedger::ChunkLedger(ObjectSpace space, detail::Packing packing, std::uint64
   had_header_ = static_cast<bool>(header);
   if (had_header_) published_ = Stored<ItemRange>::load(header.bytes());
   if (!published_.empty()) held_ = chunks_of(published_);
+  furthest_end_ = published_.end;
 }
 
 void ChunkLedger::finish_opening() const {
@@ -98,7 +99,14 @@ void ChunkLedger::trim(ItemRange positions) {
   write_header(published_.empty() ? published_ : overlap(published_, positions), positions);
 }
 
+void ChunkLedger::hide(ItemRange positions, ItemRange spare) {
+  if (furthest_end_ <= spare.begin || !unwrap(space_).is_flushed()) return;
+  publish(overlap(published_, positions), {positions.begin, spare.end});
+  wait_for_header();
+}
+
 void ChunkLedger::write_header(ItemRange header, ItemRange positions) {
+  furthest_end_ = std::max(furthest_end_, header.end);
   if (header != published_) space_.put(kHeaderKey, bytes_of(header));
   const ItemRange covered = chunks_of(std::exchange(published_, header));
   free_all_but(chunks_of(positions), covered);
@@ -141,6 +149,7 @@ void ChunkLedger::free_all_but(ItemRange chunks, ItemRange covered) {
 
 void ChunkLedger::wait_for_header() {
   space_.evict(kHeaderKey);
+  furthest_end_ = published_.end;
   erased_below_ = false;
   erased_above_ = false;
 }

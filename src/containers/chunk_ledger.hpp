@@ -34,6 +34,8 @@ class ChunkLedger {
   /// Frees the dead chunks. It publishes removals only, so it sends no new element to the pool.
   void trim(ItemRange positions);
   void wait_for_header();
+  /// Returns once no restart can see `spare`, which lie just beyond the end.
+  void hide(ItemRange positions, ItemRange spare);
   /// These two save the positions' chunks before any later write, the second leaving out those in
   /// `saved`. Unlike the rest, they are thread-safe.
   void save_first(ItemRange positions) const;
@@ -50,6 +52,8 @@ class ChunkLedger {
   ItemRange published_;
   ItemRange held_;
   bool had_header_ = false;
+  /// Of all the headers that the pool may have.
+  std::uint64_t furthest_end_ = 0;
   // Whether a header in the pool may still cover an erased chunk on that side.
   bool erased_below_ = false;
   bool erased_above_ = false;

@@ -107,6 +107,8 @@ void ChunkedSequence::grow(std::uint64_t size, FunctionRef<std::string_view(std:
     drain();
     stage_limit_ = 0;
     added = {end(), begin() + size};
+    // If a later chunk is refused, a header from before a cut must not show the earlier ones.
+    if (added.size() > packing_.rest_of_chunk(added.begin)) ledger_->hide({begin(), end()}, added);
     kept_end_ = added.end;
   }
   std::exception_ptr error;  // A task must not yield while an exception is in flight.

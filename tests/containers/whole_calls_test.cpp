@@ -53,6 +53,20 @@ TEST_F(WholeCallsTest, AFlushDuringGrowthSavesNoPartAndFreesNone) {
   EXPECT_EQ(count_of(2), (4 * kChunk) - 5);
 }
 
+TEST_F(WholeCallsTest, ARestartSeesNothingOfFailedGrowthOverAnUnflushedCut) {
+  ints().resize(2 * kChunk, 1);
+  heap().flush();
+  ints().resize(5);
+  {
+    const PauseAction fail("sequence.growing", fail_at_visit(2));
+    EXPECT_THROW(ints().resize(3 * kChunk, 2), Unavailable);
+  }
+  ints()[0].evict();
+  Heap next = Heap::open("test", {.take_over = true});
+  EXPECT_THROW(close_heap(), Fenced);
+  EXPECT_EQ(std::ranges::count(next.root<Ints>("ints").scan(), 2), 0);
+}
+
 TEST_F(WholeCallsTest, APushAndAPopWaitForGrowth) {
   Ints shared = ints();
   shared.append({1, 1});
