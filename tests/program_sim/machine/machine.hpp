@@ -1,0 +1,43 @@
+// The computer that the program runs on, and the pool that it can reach. A process has one.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "program_sim/machine/host.hpp"
+#include "program_sim/machine/threads.hpp"
+#include "sim/simulation.hpp"
+
+namespace farheap::sim {
+
+class Machine {
+ public:
+  explicit Machine(std::uint64_t seed);
+  static Machine& get() { return *instance; }
+
+  /// Runs `program` as a new process would, until it returns or `crash` is called. Only the first
+  /// thread may call this.
+  void run_program(std::function<void()> program);
+  /// `kill -9`, for the world's events.
+  void crash();
+  /// Null unless a program is running.
+  Host* host() { return host_.get(); }
+
+  /// What `pthread_atfork` was given for the child.
+  static void add_child_handler(void (*handler)());
+
+  Simulation pool;
+  World& world = pool.world;
+  const std::size_t cores;
+  Threads threads;
+
+ private:
+  static inline Machine* instance = nullptr;
+
+  std::unique_ptr<Host> host_;
+  std::size_t programs_started_ = 0;
+};
+
+}  // namespace farheap::sim

@@ -1,0 +1,114 @@
+#include "program_sim/mix/mix.hpp"
+
+#include <fmt/ranges.h>
+
+#include <stdexcept>
+#include <utility>
+
+namespace farheap::sim {
+
+std::map<std::string, Mix::Maker>& Mix::makers() {
+  static std::map<std::string, Maker> all;
+  return all;
+}
+
+Mix::Mix(const MixSetting& setting, State initial)
+    : model_(setting.model),
+      heap_(setting.heap),
+      name_(setting.name),
+      history_(model_.histories.try_emplace(name_, std::move(initial)).first->second) {
+  add_lone_step(1, [this] { check_all(); });
+}
+
+bool Mix::try_check_restart(bool may_skip) {
+  const States allowed = history_.since_saved();
+  // To read it all makes it resident, and calls must also meet a container that is not.
+  if (may_skip && allowed.size() == 1) {
+    history_.reset(*allowed.begin());
+    return true;
+  }
+  State seen;
+  if (!attempt("read after a restart", [&] { seen = read_all(); })) return false;
+  model_.world().trace("{} restarts with {}", name_, seen);
+  if (!may_survive(seen)) {
+    for (const State& state : allowed) model_.world().trace("  since its save, it held {}", state);
+    model_.fail(fmt::format("{} cannot restart with {}", name_, seen));
+  }
+  history_.reset(std::move(seen));
+  return true;
+}
+
+void Mix::check_all() {
+  State seen;
+  if (!attempt("read all", [&] { seen = read_all(); })) return;
+  if (!history_.narrow([&](const State& state) { return fits(seen, state); })) {
+    model_.fail(fmt::format("{} holds {}, and not {}", name_, seen, likely_state()));
+  }
+}
+
+void Mix::add_step(std::uint64_t weight, std::function<void()> step) {
+  if (!steps_.empty() && one_in(4)) return;
+  steps_.insert(steps_.end(), weight * (one_in(4) ? 4 : 1), step);
+}
+
+void Mix::add_lone_step(std::uint64_t weight, std::function<void()> step) {
+  add_step(weight, [this, step = std::move(step)] {
+    is_reserved_ = true;
+    ProgramModel::await([this] { return steps_running_ == 1; });
+    step();
+    is_reserved_ = false;
+  });
+}
+
+void Mix::step() {
+  ProgramModel::await([this] { return !is_reserved_ && !history_.is_crowded(); });
+  ++steps_running_;
+  model_.world().pick(steps_)();
+  --steps_running_;
+}
+
+bool Mix::call(const std::string& what, Effect effect, FunctionRef<Answer()> make, Timing timing) {
+  const Moment call = history_.begin(std::move(effect));
+  if (timing == Timing::kBeforeAnyWait) {
+    // Far more than interruptions add up to, and less than an outage.
+    const Duration soon = 5ms + (20 * Machine::get().threads.longest_stall());
+    Machine::get().host()->after(soon, [&history = history_, call] { history.note_applied(call); });
+  }
+  model_.world().trace("#{} on thread {}: {} {}", call, Threads::self()->number, name_, what);
+  Answer answer = kOutOfRange;
+  const bool has_returned = attempt(fmt::format("#{} {}", call, what), [&] {
+    try {
+      Machine::get().threads.note_call();
+      answer = make();
+    } catch (const std::out_of_range&) {  // NOLINT(bugprone-empty-catch): that is the answer.
+    }
+  });
+  if (!has_returned && timing == Timing::kPerhapsIfItThrows) {
+    return history_.end_in_doubt(call), false;
+  }
+  if (!has_returned || answer == kNotMade) {
+    require(history_.cancel(call), fmt::format("#{} {} threw, but had an effect", call, what));
+    return false;
+  }
+  model_.world().trace("#{} gave {}", call, answer);
+  if (answer == kInDoubt) return history_.end_in_doubt(call), true;
+  std::set<Answer> allowed;
+  if (!history_.end(call, answer == kUnchecked ? std::nullopt : std::optional(answer), allowed)) {
+    model_.fail(fmt::format("{} #{} {} gave {}, and not {}", name_, call, what, answer, allowed));
+  }
+  return true;
+}
+
+bool Mix::attempt(const std::string& what, FunctionRef<void()> make) {
+  return model_.attempt(fmt::format("{} {}", name_, what), make);
+}
+
+void Mix::require(bool holds, std::string_view what) {
+  if (!holds) model_.fail(fmt::format("{}: {}", name_, what));
+}
+
+void Mix::linger() {
+  if (one_in(2)) ProgramModel::rest(std::chrono::microseconds(below(one_in(4) ? 10'000 : 200)));
+}
+
+}  // namespace farheap::sim

@@ -1,0 +1,147 @@
+#include "program_sim/run/program.hpp"
+
+#include <thread>
+#include <utility>
+
+#include "farheap/hash_map.hpp"
+#include "farheap/task.hpp"
+
+namespace farheap::sim {
+namespace {
+
+using Ballast = HashMap<std::uint64_t, std::string>;
+constexpr std::size_t kBallastBytes = 30'000;
+
+}  // namespace
+
+Program::Program(const Plan& plan, ProgramModel& model, Faults& faults)
+    : plan_(plan), model_(model), faults_(faults) {}
+
+void Program::persist(const std::string& what, FunctionRef<void()> calls) {
+  bool is_done = false;
+  const auto unless_in_use = [&] {
+    try {
+      calls();
+      is_done = true;
+    } catch (const HeapInUse&) {  // NOLINT(bugprone-empty-catch)
+      // The last run's packets can come late, and then it seems to answer.
+    }
+  };
+  while (!model_.attempt(what, unless_in_use) || !is_done) ProgramModel::rest(50ms);
+}
+
+void Program::open(bool reads_all) {
+  persist("open", [&] { heap_ = Heap::open("heap", options_); });
+  world_.trace("the heap is open");
+  for (const std::string& name : plan_.mixes) {
+    persist("open " + name,
+            [&] { mixes_.push_back(Mix::makers().at(name)({model_, *heap_, name})); });
+    while (!mixes_.back()->try_check_restart(!reads_all && world_.one_in(2)))
+      ProgramModel::rest(50ms);
+  }
+}
+
+void Program::close() {
+  mixes_.clear();
+  const Moment began = next_moment();
+  persist("close", [&] { heap_->close(); });
+  model_.note_saved(began);
+  world_.trace("the heap is closed");
+}
+
+void Program::work(std::uint64_t steps, std::optional<std::uint64_t> crash_at_step) {
+  const InLibrary as_model(false);
+  options_.runtime = Runtime({.budget_bytes = plan_.budget_bytes});
+  steps_left_ = steps;
+  crash_at_step_ = crash_at_step;
+  if (crash_at_step && world_.one_in(6)) faults_.crash_soon();  // It may be finishing a recovery.
+  open(/*reads_all=*/false);
+  if (plan_.fills_pool && world_.one_in(2)) fill_or_empty_pool();
+  std::vector<std::thread> threads(1 + world_.below(4));
+  for (std::thread& thread : threads) thread = std::thread([this] { work_on_thread(); });
+  for (std::thread& thread : threads) thread.join();
+  close();
+}
+
+void Program::audit() {
+  const InLibrary as_model(false);
+  options_.runtime = Runtime({.budget_bytes = plan_.budget_bytes});
+  open(/*reads_all=*/true);
+  close();
+  std::uint64_t freed = 0;
+  persist("collect", [&] { freed = Heap::collect("heap", options_); });
+  if (freed != 0 && !model_.may_have_leaked)
+    model_.fail(fmt::format("{} objects had leaked", freed));
+  open(/*reads_all=*/true);
+  close();
+}
+
+void Program::work_on_thread() {
+  if (world_.one_in(2)) return take_steps();
+  TaskGroup tasks;
+  for (std::uint64_t count = 1 + world_.below(3); count != 0; --count) {
+    tasks.spawn([this] { take_steps(); });
+  }
+  tasks.wait();
+}
+
+void Program::take_steps() {
+  const InLibrary as_model(false);
+  while (steps_left_ != 0) {
+    if (--steps_left_ == crash_at_step_) crash();
+    if (chance(plan_.fault_odds)) faults_.strike_soon();
+    if (chance(plan_.flush_odds)) {
+      flush();
+    } else if (chance(plan_.pressure_odds) && !std::exchange(is_pressing_, true)) {
+      plan_.fills_pool ? fill_or_empty_pool() : press_on_budget();
+      is_pressing_ = false;
+    } else {
+      world_.pick(mixes_)->step();
+    }
+    if (longest_rest_ != 0us) ProgramModel::rest(world_.up_to(longest_rest_));
+  }
+}
+
+void Program::flush() {
+  const Moment began = next_moment();
+  world_.trace("#{} flush", began);
+  if (!model_.attempt("flush", [&] { heap_->flush(); })) return;
+  world_.trace("#{} has flushed", began);
+  model_.note_saved(began);
+}
+
+// What a flush saves beside a call that is half done must hold by itself.
+void Program::crash() {
+  if (world_.one_in(2)) return faults_.crash_soon();
+  faults_.freeze_thread_soon();
+  steps_left_ = 1 + world_.below(16);
+  const Instant enough = world_.now() + 5ms;
+  ProgramModel::await([&] { return steps_left_ == 0 || world_.now() > enough; });
+  flush();
+  faults_.crash_after(world_.one_in(2) ? 0us : world_.up_to(2ms));
+}
+
+// More than the budget goes through a temporary, so the evictor runs.
+void Program::press_on_budget() {
+  world_.trace("a temporary fills the budget");
+  model_.attempt("filling the budget", [&] {
+    auto ballast = heap_->temporary<Ballast>();
+    const std::string value(kBallastBytes, 'b');
+    for (std::uint64_t key = 0; key * kBallastBytes < plan_.budget_bytes; ++key) {
+      ballast.put(key, value);
+    }
+    if (ballast.get(0) != value) model_.fail("a temporary lost a value");
+  });
+}
+
+void Program::fill_or_empty_pool() {
+  const bool empties = world_.one_in(3);
+  model_.attempt("filling the pool", [&] {
+    auto ballast = heap_->root<Ballast>("ballast");
+    if (empties) return ballast.clear();
+    const std::string value(kBallastBytes / 4, 'b');
+    for (;;) ballast.put(model_.new_tag(), value);
+  });
+}
+
+}  // namespace farheap::sim

@@ -1,0 +1,60 @@
+// One run of the simulated program: it opens the heap, checks what the last run left, and works.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "farheap/heap.hpp"
+#include "program_sim/mix/mix.hpp"
+#include "program_sim/run/faults.hpp"
+
+namespace farheap::sim {
+
+/// What a seed has chosen for all of its runs. Odds are for each step, and zero means never.
+struct Plan {
+  HeapOptions options;
+  std::size_t budget_bytes = 0;
+  std::vector<std::string> mixes;
+  std::uint64_t flush_odds = 0;
+  std::uint64_t fault_odds = 0;
+  std::uint64_t pressure_odds = 0;
+  bool fills_pool = false;
+};
+
+class Program {
+ public:
+  Program(const Plan& plan, ProgramModel& model, Faults& faults);
+
+  /// Takes that many steps on several threads and tasks, and closes the heap, unless it crashes.
+  void work(std::uint64_t steps, std::optional<std::uint64_t> crash_at_step);
+  /// Collects the heap, and then reads all of it.
+  void audit();
+
+ private:
+  void persist(const std::string& what, FunctionRef<void()> calls);
+  void open(bool reads_all);
+  void close();
+  void work_on_thread();
+  void take_steps();
+  bool chance(std::uint64_t odds) { return odds != 0 && world_.one_in(odds); }
+  void flush();
+  void crash();
+  void press_on_budget();
+  void fill_or_empty_pool();
+
+  const Plan& plan_;
+  ProgramModel& model_;
+  World& world_ = model_.world();
+  Faults& faults_;
+  HeapOptions options_ = plan_.options;
+  std::optional<Heap> heap_;
+  std::vector<std::unique_ptr<Mix>> mixes_;
+  std::uint64_t steps_left_ = 0;
+  std::optional<std::uint64_t> crash_at_step_;
+  Duration longest_rest_ = world_.pick<Duration>({0us, 0us, 100us, 2ms});
+  bool is_pressing_ = false;
+};
+
+}  // namespace farheap::sim

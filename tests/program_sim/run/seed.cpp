@@ -1,0 +1,101 @@
+#include "program_sim/run/seed.hpp"
+
+#include <fmt/ranges.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <ranges>
+
+#include "base/pause_point.hpp"
+#include "program_sim/run/program.hpp"
+#include "sim/nodes/names.hpp"
+
+namespace farheap::sim {
+namespace {
+
+constexpr Duration kLongestRun = 180s;
+
+Plan choose_plan(World& world) {
+  Plan plan{.options = {.pool = coordinator_address(0),
+                        .timeout = world.pick<std::chrono::milliseconds>({300ms, 1s})},
+            .budget_bytes = 8 * kMiB,
+            .flush_odds = world.pick<std::uint64_t>({10, 40, 200}),
+            .fault_odds = world.pick<std::uint64_t>({0, 0, 60, 200}),
+            .pressure_odds = world.pick<std::uint64_t>({0, 0, 150}),
+            .fills_pool = world.one_in(8)};
+  if (plan.fills_pool) plan.pressure_odds = 50;
+  if (plan.fault_odds == 0) plan.options.timeout = 30s;
+  const auto names = std::views::keys(Mix::makers());
+  const std::vector<std::string> all(names.begin(), names.end());
+  std::set<std::string> chosen;
+  for (int left = world.pick<int>({1, 1, 2, 4}); left != 0; --left) chosen.insert(world.pick(all));
+  plan.mixes.assign(chosen.begin(), chosen.end());
+  return plan;
+}
+
+void start_pool(Simulation& pool, const Plan& plan) {
+  World& world = pool.world;
+  pool.network.set_weather({.latency = world.pick<Duration>({20us, 100us, 1ms}),
+                            .spike = world.pick<Duration>({0ms, 10ms}),
+                            .datagram_mishap_percent = world.pick<std::uint64_t>({0, 0, 5})});
+  pool.start({.servers = plan.fills_pool ? 2 : 2 + world.below(3),
+              .shards = 1 + static_cast<std::uint32_t>(world.below(8)),
+              .capacity_bytes = plan.fills_pool ? 4 * kMiB : 256 * kMiB,
+              .page_bytes = world.pick<std::size_t>({1024, 65536})});
+  world.run_for(3s);
+}
+
+void run_programs(Machine& machine) {
+  const InLibrary as_model(false);
+  World& world = machine.world;
+  ProgramModel model(world);
+  const Plan plan = choose_plan(world);
+  world.trace("mixes {}", plan.mixes);
+  {
+    const Shield in_pool;
+    start_pool(machine.pool, plan);
+  }
+  model.may_be_unavailable = plan.fault_odds != 0;
+  model.may_be_full = plan.fills_pool;
+  Faults faults(machine, plan.options.timeout);
+
+  std::size_t runs_ended = 0;
+  const auto run = [&](const std::function<void(Program&)>& body) {
+    world.trace("the program starts");
+    world.after(kLongestRun, [&, before = runs_ended] {
+      if (runs_ended == before) model.fail("the program hangs");
+    });
+    machine.run_program([&] {
+      Program program(plan, model, faults);
+      body(program);
+    });
+    ++runs_ended;
+    if (!world.violations().empty()) model.fail("in the pool: " + world.violations().front());
+  };
+
+  const bool has_short_runs = world.one_in(2);
+  for (std::uint64_t runs = 1 + world.below(has_short_runs ? 12 : 4); runs != 0; --runs) {
+    const std::uint64_t steps = 20 + world.below(has_short_runs ? 60 : 300);
+    std::optional<std::uint64_t> crash_at_step;
+    if (!world.one_in(4)) crash_at_step = world.below(steps / 2);
+    model.may_have_leaked |= crash_at_step.has_value();
+    run([&](Program& program) { program.work(steps, crash_at_step); });
+  }
+  while (!faults.are_over()) machine.threads.sleep(100ms);
+  run([](Program& program) { program.audit(); });
+  world.trace("the messages' fingerprint is {:x}", world.fingerprint());
+}
+
+}  // namespace
+
+void run_seed_and_exit(std::uint64_t seed) {
+  const PauseAction so_that_pause_points_call("any", [] {});
+  Machine machine(seed);
+  machine.threads.run([&] {
+    run_programs(machine);
+    std::fflush(stdout);
+    std::_Exit(EXIT_SUCCESS);
+  });
+}
+
+}  // namespace farheap::sim

@@ -1,0 +1,11 @@
+// One seed: a pool, and several runs of a program on one heap.
+#pragma once
+
+#include <cstdint>
+
+namespace farheap::sim {
+
+/// Prints the history, and ends the process with status 0 if it broke no promise.
+[[noreturn]] void run_seed_and_exit(std::uint64_t seed);
+
+}  // namespace farheap::sim
