@@ -107,12 +107,17 @@ class Vector : public detail::Indexed<T> {
  private:
   // Returns whether it stored the value.
   bool resize_with(std::uint64_t size, const T& value) {
-    if (this->truncate(size)) return false;
     bool has_grown = false;
+    // Others may add elements between these two.
+    while (!this->truncate(size) && !try_grow(size, value, has_grown)) {
+    }
+    return has_grown;
+  }
+  bool try_grow(std::uint64_t size, const T& value, bool& has_grown) {
     detail::OwningChange<T> claims(this->space());
     std::string run;
     std::string scratch;
-    this->sequence().grow(size, [&](std::uint64_t count) -> std::string_view {
+    const auto next = [&](std::uint64_t count) -> std::string_view {
       has_grown = true;
       if constexpr (detail::HoldsClaims<T>) {
         for (run.clear(); count != 0; --count) {
@@ -127,9 +132,10 @@ class Vector : public detail::Indexed<T> {
         while (run.size() < count * element.size()) run.append(element);
         return {run.data(), count * element.size()};
       }
-    });
+    };
+    if (!this->sequence().try_grow(size, next)) return false;
     claims.commit();
-    return has_grown;
+    return true;
   }
   // Each chunk is a value of its own, so that a claim which moves between two is marked.
   void write_owners(std::uint64_t first, std::span<const T> values, Access access) {

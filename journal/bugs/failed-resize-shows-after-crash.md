@@ -8,11 +8,11 @@ restart had the flushed size, and in it the value that the failed call had been 
 **Cause.** Growth fills chunks beyond the end, where it took them to be out of sight. But the header in the pool still had the old end,
 and any dirty chunk may be saved at any moment.
 
-**Fix.** Growth over more than one chunk first saves a header without those positions, if any header that the pool may have covers them.
+**Fix.** A `resize` or `append` over more than one chunk first saves a header without those positions, if any header that the pool may have covers them.
 
-**Test.** `WholeCallsTest.ARestartSeesNothingOfFailedGrowthOverAnUnflushedCut`.
+**Test.** `WholeCallsTest.ARestartSeesNothingOfFailedGrowthOverAnUnflushedCut` and `…OfAFailedAppend…`.
 
-**Cost.** Such a `resize` waits for one save, if the vector has shrunk since its last flush.
+**Cost.** Such a call waits for one save, if the vector has shrunk since its last flush.
 
 **Tried and failed.** Nothing. To order the header before the chunks, without a wait, was rejected: it could then overtake the chunks that
 an earlier header is waiting for.

@@ -99,9 +99,10 @@ void ChunkLedger::trim(ItemRange positions) {
   write_header(published_.empty() ? published_ : overlap(published_, positions), positions);
 }
 
-void ChunkLedger::hide(ItemRange positions, ItemRange spare) {
-  if (furthest_end_ <= spare.begin || !unwrap(space_).is_flushed()) return;
-  publish(overlap(published_, positions), {positions.begin, spare.end});
+void ChunkLedger::prepare_to_add(ItemRange positions, std::uint64_t count) {
+  if (count <= packing_.rest_of_chunk(positions.end) || furthest_end_ <= positions.end) return;
+  if (!unwrap(space_).is_flushed()) return;
+  publish(overlap(published_, positions), {positions.begin, positions.end + count});
   wait_for_header();
 }
 

@@ -34,8 +34,9 @@ class ChunkLedger {
   /// Frees the dead chunks. It publishes removals only, so it sends no new element to the pool.
   void trim(ItemRange positions);
   void wait_for_header();
-  /// Returns once no restart can see `spare`, which lie just beyond the end.
-  void hide(ItemRange positions, ItemRange spare);
+  /// If that many more elements take several chunks, a later one may be refused. So it first makes
+  /// sure that no header from before a cut shows the earlier ones.
+  void prepare_to_add(ItemRange positions, std::uint64_t count);
   /// These two save the positions' chunks before any later write, the second leaving out those in
   /// `saved`. Unlike the rest, they are thread-safe.
   void save_first(ItemRange positions) const;

@@ -261,7 +261,10 @@ void ChunkedSequence::append(std::string_view elements) {
 void ChunkedSequence::append_covered(containers::Deposit& deposit, std::string_view elements) {
   drain();
   std::uint64_t position = end();
+  if (packing_.packed())
+    ledger_->prepare_to_add({begin(), position}, packing_.count(elements.size()));
   do {
+    pause_point("sequence.appending");
     deposit.release(packing_.chunk_of(position));
     const std::uint64_t placed = place(position, elements);
     position += placed;

@@ -98,17 +98,18 @@ std::unique_lock<Mutex> ChunkedSequence::lock_after_resizing() {
   }
 }
 
-void ChunkedSequence::grow(std::uint64_t size, FunctionRef<std::string_view(std::uint64_t)> next) {
+bool ChunkedSequence::try_grow(std::uint64_t size,
+                               FunctionRef<std::string_view(std::uint64_t)> next) {
   require_outside_group();
+  pause_point("sequence.about_to_grow");
   ItemRange added;
   {
     const auto lock = lock_to_move_ends();
-    if (size <= end() - begin()) return;
+    if (size <= end() - begin()) return size == end() - begin();
     drain();
     stage_limit_ = 0;
     added = {end(), begin() + size};
-    // If a later chunk is refused, a header from before a cut must not show the earlier ones.
-    if (added.size() > packing_.rest_of_chunk(added.begin)) ledger_->hide({begin(), end()}, added);
+    ledger_->prepare_to_add({begin(), end()}, added.size());
     kept_end_ = added.end;
   }
   std::exception_ptr error;  // A task must not yield while an exception is in flight.
@@ -125,7 +126,7 @@ void ChunkedSequence::grow(std::uint64_t size, FunctionRef<std::string_view(std:
     const auto stage = lock_stage();
     end_.store(added.end, std::memory_order_release);
     stored_end_.store(added.end, std::memory_order_release);
-    return;
+    return true;
   } catch (...) {
     error = std::current_exception();
   }

@@ -39,6 +39,18 @@ class WholeCallsTest : public SmallHeapTest {
     while (fields.size() < count) fields.emplace_back(make_unique<int>(heap(), value));
     return fields;
   }
+  /// `add_twos` fails at its second chunk.
+  void expect_no_trace_after_restart(const char* pause_point, FunctionRef<void()> add_twos) {
+    ints().resize(2 * kChunk, 1);
+    heap().flush();
+    ints().resize(5);
+    const PauseAction fail(pause_point, fail_at_visit(2));
+    EXPECT_THROW(add_twos(), Unavailable);
+    ints()[0].evict();
+    Heap next = Heap::open("test", {.take_over = true});
+    EXPECT_THROW(close_heap(), Fenced);
+    EXPECT_EQ(std::ranges::count(next.root<Ints>("ints").scan(), 2), 0);
+  }
 };
 
 TEST_F(WholeCallsTest, AFlushDuringGrowthSavesNoPartAndFreesNone) {
@@ -54,17 +66,24 @@ TEST_F(WholeCallsTest, AFlushDuringGrowthSavesNoPartAndFreesNone) {
 }
 
 TEST_F(WholeCallsTest, ARestartSeesNothingOfFailedGrowthOverAnUnflushedCut) {
-  ints().resize(2 * kChunk, 1);
-  heap().flush();
-  ints().resize(5);
-  {
-    const PauseAction fail("sequence.growing", fail_at_visit(2));
-    EXPECT_THROW(ints().resize(3 * kChunk, 2), Unavailable);
-  }
-  ints()[0].evict();
-  Heap next = Heap::open("test", {.take_over = true});
-  EXPECT_THROW(close_heap(), Fenced);
-  EXPECT_EQ(std::ranges::count(next.root<Ints>("ints").scan(), 2), 0);
+  expect_no_trace_after_restart("sequence.growing", [&] { ints().resize(3 * kChunk, 2); });
+}
+
+TEST_F(WholeCallsTest, ARestartSeesNothingOfAFailedAppendOverAnUnflushedCut) {
+  expect_no_trace_after_restart("sequence.appending",
+                                [&] { ints().append(std::vector(3 * kChunk, 2)); });
+}
+
+TEST_F(WholeCallsTest, GrowthThatAnAppendOvertakesStillEndsAtItsSize) {
+  Ints shared = ints();
+  PauseGate gate("sequence.about_to_grow");
+  std::jthread resizer([&] { shared.resize(3, 2); });
+  gate.wait_until_reached();
+  shared.append({1, 1, 1, 1, 1});
+  gate.release();
+  resizer.join();
+  EXPECT_EQ(shared.size(), 3U);
+  EXPECT_EQ(count_of(1), 3U);
 }
 
 TEST_F(WholeCallsTest, APushAndAPopWaitForGrowth) {

@@ -269,7 +269,8 @@ class ChunkedSequence final : public SharedState {
   /// finish ending them, and keeps `handle` meanwhile.
   bool truncate(std::uint64_t size, const ObjectSpace& handle, ListClaims list);
   /// Adds elements until there are `size`. `next(count)` gives that many, at most a chunk's.
-  void grow(std::uint64_t size, FunctionRef<std::string_view(std::uint64_t)> next);
+  /// False if there are more already.
+  bool try_grow(std::uint64_t size, FunctionRef<std::string_view(std::uint64_t)> next);
 
   /// Runs `change`, which fills the copy and arms it before it writes an element.
   void rearrange(FunctionRef<void(UndoCopy&)> change) { rearrange(std::nullopt, change); }
