@@ -1,6 +1,7 @@
 // What a temporary guard, stand-in or iterator gives outlasts it, and a copy takes no assignment.
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <numeric>
@@ -50,13 +51,11 @@ constexpr bool kIsKeptByALoop = !std::is_reference_v<Range>;
 
 TEST_F(TemporariesTest, ALoopOverAGuardsViewKeepsThePin) {
   auto links = heap().temporary<HashMap<int, Numbers>>();
-  constexpr int kKeys = 100;
-  const Numbers zeroes(50'000, 0);
   links.put(0, sevens_);
   Numbers seen;
   for (const int next : *links.find(0)) {
-    // Together these are more than the budget, so they take the place of all that is not pinned.
-    for (int key = 1; seen.empty() && key < kKeys; ++key) links.put(key, zeroes);
+    auto writing = links.find_for_write(0);
+    std::ranges::fill(*writing, 0);
     seen.push_back(next);
   }
   EXPECT_EQ(seen, sevens_);
