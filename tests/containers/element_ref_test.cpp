@@ -253,6 +253,15 @@ TEST_F(ElementRefTest, AViewLeavesOtherResultsAlone) {
   for (auto&& index : indexes | std::views::transform(std::identity())) index += 1;
   EXPECT_THAT(values_of(indexes), ElementsAre(2, 1));
 
+  struct Node {
+    std::vector<Node> children;
+  };
+  auto nodes = holding<Vector<Node>>({Node{}});
+  const auto label = [&](const Node& node) -> const std::string& {
+    return words[node.children.size()];
+  };
+  EXPECT_EQ(&(nodes | std::views::transform(label)).front(), words.data());
+
   auto orders = holding<Vector<Order>>({{"b", {}, 1}, {"a", {}, 1}});
   std::ranges::sort(orders, {},
                     [](const Order& order) { return std::tuple(order.total, order.name); });
@@ -277,6 +286,8 @@ TEST_F(ElementRefTest, AViewOfAMemberGivesValues) {
   EXPECT_EQ(orders.at(1).name, name);
   std::swap(orders[0], orders[1]);
   EXPECT_EQ(orders.at(0).name, name);
+  std::ranges::swap(orders.front(), orders.back());
+  EXPECT_EQ(orders.at(1).name, name);
 }
 
 }  // namespace

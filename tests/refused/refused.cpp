@@ -76,6 +76,10 @@ void use(farheap::Heap& heap) {
   auto numbers = heap.temporary<farheap::Queue<int>>();
   auto held = numbers[0];
   swap(held, numbers[1]);
+#elif defined(QUALIFIED_SWAP_OF_COPY)
+  auto orders = heap.temporary<farheap::Vector<Order>>();
+  auto held = orders[0];
+  std::swap(held, orders[1]);
 #elif defined(ACCUMULATED_INTO)
   auto numbers = heap.temporary<farheap::Vector<int>>();
   std::accumulate(numbers.begin() + 1, numbers.end(), numbers[0]);

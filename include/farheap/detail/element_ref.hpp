@@ -43,6 +43,7 @@ concept ArrayOrCollection = kFormOf<T> == Form::kArray || kFormOf<T> == Form::kC
 template <class T, class Place>
 class ElementRef : public ElementRefBase {
  public:
+  using Base = ElementRef;
   using Element = T;
 
   [[gnu::always_inline]] explicit ElementRef(Place place) : place_(place), first_(place) {}
@@ -50,14 +51,14 @@ class ElementRef : public ElementRefBase {
   /// before the caller's expression has read it, and the temporary then reads its successor there.
   ElementRef(Place place, typename Place::FromEnd asked)
       : place_(place), first_(place), asked_(asked) {}
-  // NOLINTBEGIN(*-noexcept-move-*,bugprone-exception-escape,*-copy-constructor-init)
+  // NOLINTBEGIN(*-noexcept-move-*,*-exception-escape,*-constructor-init)
   ElementRef(ElementRef& other) : ElementRef(other, other.copy_reads_first_value()) {}
   ElementRef(ElementRef&& other) : ElementRef(other) {}
   ElementRef(const ElementRef& other) : ElementRef(other, other.reads_first_value()) {}
   ElementRef(const ElementRef&& other) : ElementRef(other) {
     other.is_moved_out_ = is_source_replaced_ = std::make_shared<std::atomic<bool>>(false);
   }
-  // NOLINTEND(*-noexcept-move-*,bugprone-exception-escape,*-copy-constructor-init)
+  // NOLINTEND(*-noexcept-move-*,*-exception-escape,*-constructor-init)
   [[gnu::always_inline, gnu::flatten]] ~ElementRef() = default;
 
   [[gnu::always_inline]] T load() & {
@@ -196,7 +197,7 @@ class ElementRef : public ElementRefBase {
     return update([](T& value) { return value--; });
   }
 
-  // NOLINTBEGIN(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-missing-std-forward,*-noexcept-swap)
+  // NOLINTBEGIN(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-missing-std-forward)
   template <class U = T>
   [[gnu::always_inline]] void operator=(U&& /*value*/) & {
     refuse_copy();
@@ -221,16 +222,7 @@ class ElementRef : public ElementRefBase {
   [[gnu::always_inline]] T operator--() & { refuse_copy(); }
   [[gnu::always_inline]] T operator++(int) & { refuse_copy(); }
   [[gnu::always_inline]] T operator--(int) & { refuse_copy(); }
-  [[gnu::always_inline]] friend void swap(ElementRef& /*a*/, ElementRef& /*b*/) { refuse_copy(); }
-  template <class U>
-  [[gnu::always_inline]] friend void swap(ElementRef& /*a*/, U&& /*b*/) {
-    refuse_copy();
-  }
-  template <class U>
-  [[gnu::always_inline]] friend void swap(U&& /*a*/, ElementRef& /*b*/) {
-    refuse_copy();
-  }
-  // NOLINTEND(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-missing-std-forward,*-noexcept-swap)
+  // NOLINTEND(misc-unconventional-assign-operator,*-c-copy-assignment-signature,*-missing-std-forward)
 
   // Each swap is atomic, and changes nothing if it throws.
   // NOLINTBEGIN(*-noexcept-swap,bugprone-exception-escape): a swap may fetch.
@@ -354,18 +346,17 @@ class ElementRef : public ElementRefBase {
 /// Projections need `*` on the temporary that an iterator gives. On any other it can be refused.
 template <class T, class Place>
 class GuardedRef : public ElementRef<T, Place> {
-  using Base = ElementRef<T, Place>;
-
  public:
+  using Base = ElementRef<T, Place>;
   using Base::Base;
   using Base::operator=;
-  // NOLINTBEGIN(*-noexcept-move-*,bugprone-exception-escape,*-copy-constructor-init,*-explicit-constructor)
+  // NOLINTBEGIN(*-noexcept-move-*,*-exception-escape,*-constructor-init,*-explicit-constructor)
   GuardedRef(GuardedRef&) = default;
   GuardedRef(GuardedRef&&) = default;
   GuardedRef(const GuardedRef&) = default;
   GuardedRef(const Base& other) : Base(other) {}
   GuardedRef(const GuardedRef&& other) : Base(std::move(other)) {}
-  // NOLINTEND(*-noexcept-move-*,bugprone-exception-escape,*-copy-constructor-init,*-explicit-constructor)
+  // NOLINTEND(*-noexcept-move-*,*-exception-escape,*-constructor-init,*-explicit-constructor)
   ~GuardedRef() = default;
 
   const T& operator*() & { return Base::operator*(); }
@@ -378,22 +369,28 @@ template <class T, class Place>
 using PickedRef = std::conditional_t<LoopMayDangleIn<T> && !ArrayOrCollection<T>,
                                      GuardedRef<T, Place>, ElementRef<T, Place>>;
 
+template <class U>
+concept NamedCopy =
+    !NotElementRef<std::remove_cvref_t<U>> && !std::is_const_v<std::remove_reference_t<U>>;
+
+// NOLINTBEGIN(cert-dcl58-cpp,*-noexcept-swap,bugprone-exception-escape,*-missing-std-forward)
+/// A constant stand-in binds to the `T&` of the general `std::swap`, which would make three moves.
+template <std::derived_from<ElementRefBase> Ref>
+void swap(const Ref& a, const Ref& b) {
+  const typename Ref::Base& first = a;
+  const typename Ref::Base& second = b;
+  swap(first, second);  // The stand-in's own, which is no template and so is preferred.
+}
+
+template <class A, class B>
+  requires NamedCopy<A> || NamedCopy<B>
+[[gnu::always_inline]] inline void swap(A&& /*a*/, B&& /*b*/) {
+  refuse_copy();
+}
+
 }  // namespace farheap::detail
 
-// NOLINTBEGIN(cert-dcl58-cpp,*-noexcept-swap,bugprone-exception-escape)
 namespace std {
-
-/// A constant stand-in binds to the `T&` of the general `std::swap`, which would make three moves.
-template <class T, class Place>
-void swap(const farheap::detail::ElementRef<T, Place>& a,
-          const farheap::detail::ElementRef<T, Place>& b) {
-  swap(a, b);  // The stand-in's own, which is no template and so is preferred.
+using farheap::detail::swap;
 }
-template <class T, class Place>
-void swap(const farheap::detail::GuardedRef<T, Place>& a,
-          const farheap::detail::GuardedRef<T, Place>& b) {
-  swap(static_cast<const farheap::detail::ElementRef<T, Place>&>(a), b);
-}
-
-}  // namespace std
-// NOLINTEND(cert-dcl58-cpp,*-noexcept-swap,bugprone-exception-escape)
+// NOLINTEND(cert-dcl58-cpp,*-noexcept-swap,bugprone-exception-escape,*-missing-std-forward)

@@ -19,13 +19,16 @@
 namespace farheap::detail {
 
 /// Whether a value of type `T` may have a `Part` in it. Any bytes may be viewed as characters.
-template <class T, class Part>
+/// `Outer` has the types that it lies within, which end the search in a recursive one.
+template <class T, class Part, class... Outer>
 consteval bool may_contain() {
   if constexpr (std::is_same_v<T, Part> || std::is_base_of_v<Part, T>) {
     return true;
+  } else if constexpr ((std::is_same_v<T, Outer> || ...)) {
+    return false;
   } else if constexpr (kFormOf<T> != Form::kWhole) {
     return []<class... Each>(TypeList<Each...>) {
-      return (may_contain<std::remove_cv_t<Each>, Part>() || ...);
+      return (may_contain<std::remove_cv_t<Each>, Part, T, Outer...>() || ...);
     }(PartsOf<T>{});
   } else if constexpr (std::is_scalar_v<T>) {
     return sizeof(T) == 1 && sizeof(Part) == 1 && !std::is_same_v<T, bool> && !std::is_enum_v<T>;
@@ -38,6 +41,7 @@ consteval bool may_contain() {
 template <class Result, class T>
 consteval bool may_refer_into() {
   using Plain = std::remove_cvref_t<Result>;
+  // NOLINTBEGIN(bugprone-branch-clone): the order of the tests matters.
   if constexpr (std::is_reference_v<Result>) {
     if constexpr (std::is_object_v<Plain> && (std::is_const_v<std::remove_reference_t<Result>> ||
                                               std::is_rvalue_reference_v<Result>)) {
@@ -68,6 +72,7 @@ consteval bool may_refer_into() {
   } else {
     return false;
   }
+  // NOLINTEND(bugprone-branch-clone)
 }
 
 /// Whether it is a sequence, or a view over one.
