@@ -48,8 +48,9 @@ union CastProbe {
 };
 
 template <class T>
-concept CastsFromBytes =
-    requires { typename std::bool_constant<(static_cast<void>(CastProbe<T>()), true)>; };
+concept CastsFromBytes = std::is_trivially_copyable_v<T> && requires {
+  typename std::bool_constant<(static_cast<void>(CastProbe<T>()), true)>;
+};
 #endif
 
 /// A larger cast would pass the compiler's limits on constant evaluation.
