@@ -85,6 +85,9 @@ concept HasOwnCodec = HasCodec<T> && !(std::is_base_of_v<PartByPart, Codec<T>> &
                                        requires { Codec<T>::encode(PartByPart{}); });
 
 template <class T>
+concept MayHaveParts = std::is_class_v<T> || std::is_union_v<T> || std::is_array_v<T>;
+
+template <class T>
 concept IsVouchedFor = std::is_base_of_v<AsBytes, Codec<T>> || std::is_same_v<NoteOn<T>, AsBytes>;
 
 /// Whether it is the standard library's or farheap's, and so never changes.
@@ -209,17 +212,15 @@ consteval bool has_one_encoding() {
 /// No compiler finds every address in a class that cannot be taken apart.
 template <class T, bool kInFlat = false, class... Enclosing>
 consteval bool may_hide_address() {
-  if constexpr (!std::is_class_v<T> && !std::is_union_v<T> && !std::is_array_v<T>) {
-    return false;
-  } else if constexpr ((std::is_same_v<T, Enclosing> || ...) || IsVouchedFor<T> ||
-                       (HasOwnCodec<T> && !kInFlat)) {
+  if constexpr (!MayHaveParts<T> || (std::is_same_v<T, Enclosing> || ...) || IsVouchedFor<T> ||
+                (HasOwnCodec<T> && !kInFlat)) {
     return false;
   } else if constexpr (kFormOf<T> == Form::kWhole) {
     return sizeof(T) >= sizeof(void*) && is_opaque<T>();
   } else {
     return []<class... Types>(TypeList<Types...>) {
-      constexpr bool kAsBytes = kInFlat || Flat<T>;
-      return (may_hide_address<std::remove_cv_t<Types>, kAsBytes, T, Enclosing...>() || ...);
+      return (may_hide_address<std::remove_cv_t<Types>, (kInFlat || Flat<T>), T, Enclosing...>() ||
+              ...);
     }(PartsOf<T>{});
   }
 }

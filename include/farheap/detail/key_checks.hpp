@@ -45,9 +45,7 @@ template <class T, class... Enclosing>
 consteval bool program_decides_bytes() {
   if constexpr ((std::is_same_v<T, Enclosing> || ...) || IsStableKey<T> || CopiedWhole<T>) {
     return false;
-  } else if constexpr (HasOwnCodec<T> || HasOwnComparison<T>) {
-    return true;
-  } else if constexpr (requires {
+  } else if constexpr (HasOwnCodec<T> || HasOwnComparison<T> || requires {
                          typename T::key_compare;
                          requires program_decides_order<typename T::key_type>();
                        }) {

@@ -60,23 +60,23 @@ template <class T>
 inline constexpr bool kHasOwnerMark = __builtin_offsetof(OverMarks<T>, value) != 0;
 #pragma GCC diagnostic pop
 
+template <class T>
+concept LeavesOwnedToCollect = requires { requires Codec<T>::kLeavesOwnedToCollect; };
+
 /// Whether the type has an owning field that `for_each_owning_field` would not visit.
 template <class T, class... Outer>
 consteval bool hides_owning_field() {
-  if constexpr (!std::is_class_v<T> && !std::is_union_v<T> && !std::is_array_v<T>) {
-    return false;
-  } else if constexpr ((std::is_same_v<T, Outer> || ...) || ListsOwned<T> ||
-                       requires { requires Codec<T>::kLeavesOwnedToCollect; }) {
-    return false;
-  } else if constexpr (kFormOf<T> != Form::kWhole) {
-    return []<class... Types>(TypeList<Types...>) {
-      return (hides_owning_field<std::remove_cv_t<Types>, T, Outer...>() || ...);
-    }(PartsOf<T>{});
-  } else if constexpr (requires { requires sizeof(T) >= sizeof(ObjectId); }) {
-    return kHasOwnerMark<T> && !HoldsClaims<T>;
-  } else {
-    return false;
+  if constexpr (MayHaveParts<T> && !(std::is_same_v<T, Outer> || ...) && !ListsOwned<T> &&
+                !LeavesOwnedToCollect<T>) {
+    if constexpr (kFormOf<T> != Form::kWhole) {
+      return []<class... Types>(TypeList<Types...>) {
+        return (hides_owning_field<std::remove_cv_t<Types>, T, Outer...>() || ...);
+      }(PartsOf<T>{});
+    } else if constexpr (requires { requires sizeof(T) >= sizeof(ObjectId); }) {
+      return kHasOwnerMark<T> && !HoldsClaims<T>;
+    }
   }
+  return false;
 }
 
 /// A base of each `Stored`.

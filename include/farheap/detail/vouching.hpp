@@ -15,10 +15,8 @@ namespace farheap::detail {
 /// beside a `volatile` one, or beside a bit-field in a packed struct, and both must refuse alike.
 template <class T, class... Fields>
 consteval bool has_nameless_fields(TypeList<Fields...> /*fields*/) {
-  if constexpr (sizeof...(Fields) < 2) {
-    return false;
-  } else if constexpr ((std::is_volatile_v<Fields> || ...)) {
-    return true;
+  if constexpr (sizeof...(Fields) < 2 || (std::is_volatile_v<Fields> || ...)) {
+    return sizeof...(Fields) > 1;
   } else if constexpr (kHasBitFields<T>) {
     return ((alignof(Fields) > alignof(T)) || ...) ||
            []<std::size_t... kIndex>(std::index_sequence<kIndex...>) {
@@ -41,7 +39,7 @@ void require_seen_or_vouched_for() {
                   "change to it. Include its definition where root() is compiled, or vouch for it "
                   "with `template <> struct farheap::Codec<T> : farheap::AsBytes {};`");
   } else if constexpr (HasOwnCodec<T> && !kInFlat) {
-    return;  // A codec reads what it once wrote.
+    // A codec reads what it once wrote.
   } else if constexpr (std::is_enum_v<T>) {
     static_assert(is_library_type<T>(),
                   "a root could not notice new values in this enumeration. Declare it with "
