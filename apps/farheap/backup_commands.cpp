@@ -13,8 +13,9 @@
 #include "export_file.hpp"
 #include "farheap/heap.hpp"
 #include "operator_session.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/tasks/pending.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/pending.hpp"
 #include "tenant_access.hpp"
 
 namespace farheap::cli {
@@ -72,7 +73,7 @@ void put_pages(ExportReader& reader, runtime::OpenHeap& heap, CopyProgress& prog
   const auto work = [&] {
     try {
       for (std::string buffer; const std::optional<ExportedPage> page = next_page(buffer);) {
-        const ObjectSpace container = heap.spaces().open(page->container, "");
+        const ObjectSpace container = heap.open_space(page->container, "");
         for (const auto& [key, value] : page->objects)
           container.put(key, value, farheap::Access::kOnce);
       }

@@ -6,7 +6,7 @@
 #include "base/file_descriptor.hpp"
 #include "farheap/heap.hpp"
 #include "operator_session.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::cli {
 

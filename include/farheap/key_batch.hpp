@@ -26,7 +26,7 @@ class KeyBatch {
   void visit(Order order, FunctionRef<void(std::size_t)> visit) const;
 
  private:
-  friend class runtime::Space;
+  friend class runtime::CoreSpace;
   struct Place {
     const std::atomic<std::uint64_t>* slot;
     std::uint64_t content;
@@ -38,7 +38,7 @@ class KeyBatch {
   /// Those of the candidates that were found in the same slot as this key. Each is a bit.
   std::uint64_t same_as(std::size_t index, std::uint64_t candidates) const;
 
-  runtime::Space* space_ = nullptr;
+  runtime::CoreSpace* space_ = nullptr;
   std::size_t count_ = 0;
   std::uint64_t remote_ = 0;
   /// Other threads are using these. Loading one ahead would take it from its holder.

@@ -18,6 +18,7 @@ namespace farheap {
 namespace runtime {
 class Entry;
 class PinTable;
+class CoreSpace;
 class Space;
 }  // namespace runtime
 
@@ -42,7 +43,7 @@ struct WritePinState {
 
   /// Null in an empty pin.
   runtime::PinTable* table_ = nullptr;
-  runtime::Space* space_ = nullptr;
+  runtime::CoreSpace* space_ = nullptr;
   std::span<char> bytes_;
   std::uint32_t slot_ = 0;
   bool changed_ = false;
@@ -75,7 +76,7 @@ class ReadPin : detail::ReadPinState {
   }
 
  private:
-  friend class runtime::Space;
+  friend class runtime::CoreSpace;
   void release() const noexcept;
 };
 
@@ -128,13 +129,13 @@ class WritePin : detail::WritePinState {
   }
 
  private:
-  friend class runtime::Space;
-  friend runtime::Space& unwrap(const WritePin& held) { return *held.space_; }
+  friend class runtime::CoreSpace;
+  friend runtime::Space& unwrap(const WritePin& held);
   void copy_old_value();
   void begin_change();
   void mark_changed() noexcept;
   void release() noexcept;
-  runtime::Space& open_space() const;
+  runtime::CoreSpace& open_space() const;
 };
 
 }  // namespace farheap

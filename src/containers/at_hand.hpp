@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "containers/bytes_of.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::containers {
 
@@ -16,7 +16,7 @@ inline bool is_resident(runtime::Space& space, std::string_view key) {
 }
 
 inline bool can_erase_at_once(runtime::Space& space, std::string_view key) {
-  return !space.is_pool_behind() || is_resident(space, key);
+  return !space.heap().is_pool_behind() || is_resident(space, key);
 }
 
 /// Takes a container's lock, but waits without it for the numbered object that the caller will

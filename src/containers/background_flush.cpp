@@ -3,7 +3,8 @@
 #include <utility>
 
 #include "farheap/errors.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::containers {
 
@@ -33,7 +34,7 @@ std::shared_ptr<std::atomic<BackgroundFlush::Outcome>> BackgroundFlush::take_nex
 BackgroundFlush::Outcome BackgroundFlush::flush() {
   for (; !heap_.catalog().is_stopped(); yield()) {
     try {
-      heap_.barrier().flush();
+      heap_.save_all();
       return Outcome::kSaved;
     } catch (const Unavailable&) {  // NOLINT(bugprone-empty-catch)
     } catch (const std::exception&) {

@@ -18,10 +18,12 @@
 #include "farheap/detail/outside_group.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/heap/lost_keys.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/oversize_object.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/catalog/lost_keys.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/headroom.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/oversize_object.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -239,21 +241,21 @@ class OpenCache final : public CacheCore,
     if (!unwrap(space()).is_flushed()) return;
     runtime::OpenHeap& heap = unwrap(space()).heap();
     for (protocol::ShardIndex shard = 0; shard < heap.shard_count(); ++shard) {
-      heap.written_shards().note(shard);
+      heap.note_written(shard);
     }
   }
   // An entry's record looks the same if the cache has only marked or dropped it.
   void note_written(std::string_view key) const {
     runtime::Space& objects = unwrap(space());
     if (!objects.is_flushed()) return;
-    objects.heap().written_shards().note(objects.heap().shard_of(objects.hash(key)));
+    objects.heap().note_written(objects.heap().shard_of(objects.hash(key)));
   }
 
   // Readies the cache for a store of this entry, or throws.
   void admit(std::string_view user_key, std::string_view key, std::string_view value) {
     recovered().require_fit(key, sizeof(EntryHeader) + value.size());
     if (!EntryKey::is_long(key)) return;
-    runtime::Space::check_sizes(user_key, 0);
+    runtime::check_sizes(user_key, 0);
     unwrap(space()).heap().catalog().allow_format_4_records();
   }
 

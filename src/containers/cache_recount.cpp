@@ -7,8 +7,8 @@
 
 #include "containers/cache_entry.hpp"
 #include "containers/deadlines.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/oversize_object.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/oversize_object.hpp"
 
 namespace farheap::containers {
 namespace {

@@ -17,7 +17,7 @@
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/task.hpp"
-#include "runtime/heap/key_walk.hpp"
+#include "runtime/catalog/key_walk.hpp"
 
 namespace farheap::containers {
 

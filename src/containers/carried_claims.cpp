@@ -6,7 +6,8 @@
 #include "containers/owner_marks.hpp"
 #include "farheap/codec.hpp"
 #include "farheap/ptr.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::containers {
 namespace {

@@ -7,9 +7,9 @@
 
 #include "containers/deadlines.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/heap/lost_keys.hpp"
-#include "runtime/heap/space.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/catalog/lost_keys.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -46,7 +46,7 @@ Checkpoint::Change::Change(Checkpoint& checkpoint) : checkpoint_(checkpoint) {
 Checkpoint::Checkpoint(ObjectSpace space, std::size_t summary_bytes,
                        runtime::IsOwnWrite is_own_write)
     : space_(std::move(space)), summary_bytes_(summary_bytes) {
-  unwrap(space_).source().tell_own_writes_by(is_own_write);
+  unwrap(space_).tell_own_writes_by(is_own_write);
 }
 
 // Frees must work in a full pool, and must not wait for one that is down.

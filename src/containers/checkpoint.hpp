@@ -16,7 +16,7 @@
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/task.hpp"
-#include "runtime/write_back/own_writes.hpp"
+#include "runtime/interface/own_writes.hpp"
 
 namespace farheap::containers {
 

@@ -6,7 +6,7 @@
 #include "containers/bytes_of.hpp"
 #include "containers/strays.hpp"
 #include "farheap/codec.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::containers {
 namespace {

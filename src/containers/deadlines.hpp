@@ -8,7 +8,7 @@
 
 #include "farheap/object_space.hpp"
 #include "farheap/task.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::containers {
 

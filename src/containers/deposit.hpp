@@ -13,7 +13,7 @@
 #include "base/pause_point.hpp"
 #include "containers/bytes_of.hpp"
 #include "farheap/prefetcher.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::containers {
 
@@ -36,7 +36,7 @@ class Deposit {
       paid_ = {numbers.begin, numbers.begin};
       cost_ = cost;
     }
-    while (paid_.end < wanted_.end && space_.heap().try_charge(space_, hash_of(paid_.end), cost_)) {
+    while (paid_.end < wanted_.end && space_.try_charge(hash_of(paid_.end), cost_)) {
       ++paid_.end;
     }
     return paid_.end >= wanted_.end;
@@ -44,13 +44,13 @@ class Deposit {
   /// Throws `PoolFull`.
   void wait() {
     for (; paid_.end < wanted_.end; ++paid_.end) {
-      space_.heap().charge(space_, hash_of(paid_.end), cost_);
+      space_.charge(hash_of(paid_.end), cost_);
     }
   }
   /// Puts the credit for objects up to this one where a put will find it.
   void release(std::uint64_t last_number) {
     for (; !paid_.empty() && paid_.begin <= last_number; ++paid_.begin) {
-      space_.heap().refund(hash_of(paid_.begin), cost_);
+      space_.refund(hash_of(paid_.begin), cost_);
     }
   }
 

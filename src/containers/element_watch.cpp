@@ -18,7 +18,7 @@
 #include "base/spin_lock.hpp"
 #include "farheap/detail/line_cache.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/tasks/scheduler.hpp"
+#include "runtime/interface/caller.hpp"
 
 namespace farheap::detail {
 
@@ -42,12 +42,12 @@ class LatestWrites {
  public:
   static LatestWrites& of_caller() {
     struct OfThread {
-      absl::node_hash_map<const runtime::PinTable*, LatestWrites> by_task;
-      const runtime::PinTable* last_task = nullptr;
+      absl::node_hash_map<const runtime::Caller*, LatestWrites> by_task;
+      const runtime::Caller* last_task = nullptr;
       LatestWrites* last = nullptr;
     };
     OfThread& all = per_thread<OfThread>();
-    const runtime::PinTable* const task = &runtime::Scheduler::pins();
+    const runtime::Caller* const task = &runtime::Caller::current();
     if (task != all.last_task) {
       all.last = &all.by_task[task];
       all.last_task = task;

@@ -9,8 +9,8 @@
 #include "containers/bytes_of.hpp"
 #include "containers/deadlines.hpp"
 #include "farheap/codec.hpp"
-#include "runtime/heap/lost_keys.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/catalog/lost_keys.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
 
 namespace farheap::containers {
 namespace {

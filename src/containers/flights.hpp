@@ -14,7 +14,7 @@
 #include "farheap/errors.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/task.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
 
 namespace farheap::containers {
 

@@ -9,7 +9,8 @@
 #include "containers/cache_entry.hpp"
 #include "containers/tree/node.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::containers {
 namespace {

@@ -41,7 +41,8 @@
 #include "farheap/detail/outside_group.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/guards.hpp"
-#include "runtime/heap/lost_keys.hpp"
+#include "runtime/catalog/lost_keys.hpp"
+#include "runtime/interface/headroom.hpp"
 #include "runtime/prefetch/thread_prefetcher.hpp"
 
 namespace farheap::detail {

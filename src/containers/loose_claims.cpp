@@ -18,8 +18,9 @@
 #include "farheap/detail/claims.hpp"
 #include "farheap/ptr.hpp"
 #include "runtime/api/open_heaps.hpp"
-#include "runtime/errors_unheard.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/errors_unheard.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::containers {
 namespace {

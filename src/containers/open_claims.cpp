@@ -12,18 +12,19 @@
 #include "containers/shared_counts.hpp"
 #include "farheap/ptr.hpp"
 #include "runtime/api/open_heaps.hpp"
-#include "runtime/errors_unheard.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
-#include "runtime/tasks/scheduler.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/caller.hpp"
+#include "runtime/interface/errors_unheard.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::containers {
 
 /// It lives in the pin table of a thread or task.
 struct ClaimsOfHolder {
-  explicit ClaimsOfHolder(runtime::PinTable& table) : pins(table) {}
+  explicit ClaimsOfHolder(runtime::Caller& table) : caller(table) {}
 
-  runtime::PinTable& pins;
+  runtime::Caller& caller;
   /// Whose lock the holder took last, and still has. No one else uses this.
   ClaimsOfHolder* stands_in_for = nullptr;
 
@@ -39,9 +40,9 @@ struct ClaimsOfHolder {
 namespace {
 
 ClaimsOfHolder& claims_of_caller() {
-  runtime::PinTable& pins = runtime::Scheduler::pins();
-  if (!pins.open_claims()) pins.open_claims() = std::make_shared<ClaimsOfHolder>(pins);
-  return *static_cast<ClaimsOfHolder*>(pins.open_claims().get());
+  runtime::Caller& caller = runtime::Caller::current();
+  if (!caller.open_claims()) caller.open_claims() = std::make_shared<ClaimsOfHolder>(caller);
+  return *static_cast<ClaimsOfHolder*>(caller.open_claims().get());
 }
 
 ClaimsOfHolder& claims_in_use() {
@@ -86,7 +87,7 @@ OpenClaims::Locked::Locked(ClaimsOfHolder* holder, bool adds) : holder_(holder) 
         holder->all, [](const OpenClaims& each) { return each.is_spare_.load(); });
     holder->open = spare == holder->all.end() ? &holder->all.emplace_back(*holder) : &*spare;
     holder->open->is_spare_.store(false, std::memory_order_relaxed);
-    holder->pins.expect_actions();
+    holder->caller.expect_actions();
   }
   claims_ = holder->open;
 }
@@ -105,7 +106,7 @@ OpenClaims::Locked::~Locked() {
 }
 
 OpenClaims::Locked OpenClaims::find() {
-  return {runtime::Scheduler::pins().open_claims() ? &claims_in_use() : nullptr, false};
+  return {runtime::Caller::current().open_claims() ? &claims_in_use() : nullptr, false};
 }
 
 OpenClaims::Locked OpenClaims::find_or_add() { return {&claims_in_use(), true}; }
@@ -180,13 +181,13 @@ bool OpenClaims::cancel_release(const detail::Claim& claim) {
 
 void OpenClaims::finish_unless_open() noexcept {
   if (!values_.empty() || waits_for_pins_) return;
-  if (holder_.pins.write_pins() == 0) {
+  if (holder_.caller.write_pins() == 0) {
     holder_.open = nullptr;
     next_due_ = std::exchange(holder_.due, this);
-    return holder_.pins.stop_expecting_actions();
+    return holder_.caller.stop_expecting_actions();
   }
   waits_for_pins_ = true;
-  holder_.pins.after_writes([this] {
+  holder_.caller.after_writes([this] {
     const Locked locked(*this);
     waits_for_pins_ = false;
     finish_unless_open();

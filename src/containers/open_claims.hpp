@@ -19,7 +19,7 @@
 
 #include "containers/background_flush.hpp"
 #include "farheap/detail/claims.hpp"
-#include "runtime/memory/pin_table.hpp"
+#include "runtime/interface/caller.hpp"
 
 namespace farheap::containers {
 

@@ -13,12 +13,13 @@
 #include "containers/bytes_of.hpp"
 #include "farheap/ptr.hpp"
 #include "runtime/api/open_heaps.hpp"
-#include "runtime/heap/lost_keys.hpp"
-#include "runtime/heap/object_keys.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/saved_pages.hpp"
-#include "runtime/heap/unpaid_records.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/catalog/lost_keys.hpp"
+#include "runtime/catalog/saved_pages.hpp"
+#include "runtime/catalog/unpaid_records.hpp"
+#include "runtime/formats/object_keys.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -85,7 +86,7 @@ void OwnerMarks::revise_charge() {
   const std::size_t listed = marked_ / kMarksPerCharge * kMarksPerCharge * kBytesPerListedMark;
   const auto due = static_cast<std::int64_t>(is_closed() ? 0 : listed + in_doubt_.used_bytes());
   if (charged_bytes_ == due) return;
-  unwrap(marks_).heap().engine().store().arena.charge(due - charged_bytes_.exchange(due));
+  unwrap(marks_).heap().budget().charge(due - charged_bytes_.exchange(due));
 }
 
 bool OwnerMarks::is_own(std::uint64_t object) const {
@@ -155,8 +156,8 @@ bool OwnerMarks::can_mark_at_once(std::uint64_t object) {
   runtime::Space& space = unwrap(marks_);
   const std::uint64_t hash = space.hash(bytes_of(Key{object, period_}));
   constexpr std::uint64_t kCost = protocol::footprint(sizeof(Key), 0);
-  if (space.is_pool_behind() || !space.heap().try_charge(space, hash, kCost)) return false;
-  space.heap().refund(hash, kCost);
+  if (space.heap().is_pool_behind() || !space.try_charge(hash, kCost)) return false;
+  space.refund(hash, kCost);
   return true;
 }
 
@@ -269,7 +270,7 @@ void OwnerMarks::hasten_barrier() {
       pool_was_full() ? kMostUnpaidMarks : marks_.local_budget_bytes() / kBudgetBytesPerMark;
   if (marked_ < most) return;
   if (!barrier_requested_ && !barrier_requested_.exchange(true)) {
-    unwrap(marks_).start_flush();
+    unwrap(marks_).heap().start_flush();
   }
   if (marked_ < 2 * most) return;
   const Instant deadline = Clock::now() + kLongestPause;

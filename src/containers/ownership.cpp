@@ -16,8 +16,10 @@
 #include "farheap/detail/owning_writes.hpp"
 #include "farheap/ptr.hpp"
 #include "runtime/api/open_heaps.hpp"
-#include "runtime/errors_unheard.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/caller.hpp"
+#include "runtime/interface/errors_unheard.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -76,7 +78,7 @@ runtime::OpenHeap& heap_of(const Claim& claim) { return unwrap(objects_of(claim.
 // False if the caller has no write open. A free must not be saved before the write that removes a
 // pointer to its object.
 bool try_end_after_writes(const Claim& claim) {
-  if (runtime::Scheduler::pins().write_pins() == 0) return false;
+  if (runtime::Caller::current().write_pins() == 0) return false;
   const auto open = OpenClaims::find_or_add();
   open->release_later(claim);
   open->finish_unless_open();
@@ -125,8 +127,7 @@ bool try_hand_over(const Claim& claim) {
   if (OwnerMarks::of_heap(claim.id.heap).carried().is_migrating()) return false;
   if (try_end_after_writes(claim)) return true;
   runtime::OpenHeap& heap = heap_of(claim);
-  return heap.catalog().pending_frees().try_add(claim, heap.engine().store().arena,
-                                                &end_claims_patiently);
+  return heap.catalog().pending_frees().try_add(claim, heap.budget(), &end_claims_patiently);
 }
 
 // Starts fetching what ending these claims will read.
@@ -284,6 +285,6 @@ void prepare_move(ObjectId id) {
 
 void farheap::containers::end_claims_after(runtime::OpenHeap& heap,
                                            runtime::PendingFrees::AwaitClaims await) {
-  heap.catalog().pending_frees().add_awaited(std::move(await), heap.engine().store().arena,
+  heap.catalog().pending_frees().add_awaited(std::move(await), heap.budget(),
                                              &detail::end_claims_patiently);
 }

@@ -1,7 +1,7 @@
 // The freeing of what has lost its last owner. farheap/detail/claims.hpp has the other calls.
 #pragma once
 
-#include "runtime/heap/pending_frees.hpp"
+#include "runtime/catalog/pending_frees.hpp"
 
 namespace farheap::runtime {
 class OpenHeap;

@@ -6,8 +6,9 @@
 #include <vector>
 
 #include "base/pause_point.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -63,7 +64,7 @@ OwningStore::OwningStore(const WritePin& holder) : holder_(&unwrap(holder)) {}
 void OwningStore::begin() {
   if (holder_ == nullptr || begun_) return;
   holder_->check_open();  // In the child of a fork, the lock may be held for ever.
-  runtime::OwningStores& stores = holder_->heap().owning_stores();
+  runtime::OwningStores& stores = holder_->heap().catalog().owning_stores();
   const protocol::ContainerId container = holder_->id();
   if (!stores.try_begin(container)) throw UsageError("this container has been removed");
   const auto end = [&stores, container] { stores.end(container); };
@@ -84,7 +85,7 @@ void erase_each_owner(const ObjectSpace& space, ListClaims list) {
 
 void clear_owners(const ObjectSpace& space, ListClaims list) {
   // The guard would stop it half way, and then hold up the task that the caller must wait for.
-  if (unwrap(space).heap().is_guarded_by_caller(&unwrap(space))) {
+  if (unwrap(space).heap().is_guarded_by_caller(unwrap(space))) {
     throw UsageError(
         "a map whose values have owning fields cannot be cleared while the caller holds a guard on "
         "one of its entries; release the guard first");

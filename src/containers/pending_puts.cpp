@@ -7,9 +7,10 @@
 #include "base/pause_point.hpp"
 #include "containers/cache_entry.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
-#include "runtime/tasks/scheduler.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/caller.hpp"
+#include "runtime/interface/headroom.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -46,14 +47,14 @@ bool PendingPuts::try_add(std::string_view key, std::string_view value, std::int
   next.put.used = next.handed_over = false;
   next.hash = space_.hash(key);
   const std::uint64_t cost = protocol::footprint(key.size(), sizeof(EntryHeader) + value.size());
-  if (!space_.heap().try_charge(space_, next.hash, cost)) return false;
+  if (!space_.try_charge(next.hash, cost)) return false;
   next.credit_bytes = cost;
   bytes_ += bytes;
   ++listed(next.hash);
   // From here a call on the key waits for the lock, and only after this can the put be applied.
   added();
   ++added_;
-  space_.heap().barrier().note_plain_write();
+  space_.heap().note_plain_write();
   lock.unlock();
   if (added_ - looked_up_ >= std::min(kLookupBatch, kMostBytes / 4 / bytes)) {
     std::unique_lock applying(apply_mutex_, std::defer_lock);
@@ -109,7 +110,7 @@ void PendingPuts::apply_before(std::uint64_t number) {
   runtime::OpenHeap& heap = space_.heap();
   runtime::Patience patience = heap.patience(Clock::now());
   for (std::uint64_t seen = applied_; !ready();) {
-    if (runtime::wait({.ready = ready, .deadline = patience.next_look()})) break;
+    if (runtime::wait_no_later_than(patience.next_look(), ready)) break;
     patience.look(Clock::now());
     if (std::exchange(seen, applied_) != applied_) patience.note_progress();
     if (patience.is_spent()) heap.throw_unavailable();
@@ -146,7 +147,7 @@ void PendingPuts::apply_first() {
 }
 
 void PendingPuts::refund(Slot& slot) {
-  space_.heap().refund(slot.hash, std::exchange(slot.credit_bytes, 0));
+  space_.refund(slot.hash, std::exchange(slot.credit_bytes, 0));
 }
 
 void PendingPuts::abandon() {

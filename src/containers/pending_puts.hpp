@@ -17,7 +17,7 @@
 
 #include "farheap/function_ref.hpp"
 #include "farheap/task.hpp"
-#include "runtime/heap/headroom.hpp"
+#include "runtime/interface/headroom.hpp"
 
 namespace farheap::containers {
 

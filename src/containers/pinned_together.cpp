@@ -5,8 +5,8 @@
 #include <string>
 
 #include "containers/bytes_of.hpp"
-#include "runtime/heap/headroom.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/interface/headroom.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::containers {
 namespace {

@@ -7,7 +7,7 @@
 #include "base/pause_point.hpp"
 #include "containers/deadlines.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/tasks/scheduler.hpp"
+#include "runtime/interface/caller.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -15,7 +15,7 @@ namespace {
 // Far longer than a loop over one chunk takes, even if its thread loses its core.
 constexpr Duration kWaitBeforeRevoking = std::chrono::milliseconds(250);
 
-const void* this_caller() { return &runtime::Scheduler::pins(); }
+const void* this_caller() { return &runtime::Caller::current(); }
 
 bool excludes(RangeLeases::Kind kind, RangeLeases::Intent intent) {
   using enum RangeLeases::Kind;
@@ -51,7 +51,7 @@ void RangeLeases::wait(ItemRange positions, Intent intent, const ObjectSpace& sp
   const auto ended = [&] { return !is_held(other.serial); };
   if (other.kind == Kind::kRun) return wait_with_deadline(space, ended);
   if (other.kind != Kind::kRearrangement) {
-    if (runtime::wait({.ready = ended, .deadline = Clock::now() + kWaitBeforeRevoking})) return;
+    if (runtime::wait_no_later_than(Clock::now() + kWaitBeforeRevoking, ended)) return;
     return remove_if([&](const Held& held) { return held.serial == other.serial; });
   }
   try {

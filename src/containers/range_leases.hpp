@@ -15,7 +15,7 @@
 #include "base/spin_lock.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/prefetcher.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
 
 namespace farheap::containers {
 

@@ -6,8 +6,9 @@
 
 #include "base/pause_point.hpp"
 #include "farheap/detail/owning_writes.hpp"
-#include "runtime/errors_unheard.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/errors_unheard.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::containers {
 

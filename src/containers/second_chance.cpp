@@ -16,13 +16,15 @@
 #include "containers/bytes_of.hpp"
 #include "containers/deadlines.hpp"
 #include "farheap/detail/owning_writes.hpp"
-#include "runtime/errors_unheard.hpp"
-#include "runtime/heap/lost_keys.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/space.hpp"
-#include "runtime/oversize_object.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
-#include "runtime/tasks/scheduler.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/catalog/lost_keys.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/caller.hpp"
+#include "runtime/interface/errors_unheard.hpp"
+#include "runtime/interface/headroom.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/oversize_object.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -276,9 +278,9 @@ bool SecondChance::try_overwrite(WritePin& entry, const Value& value) const {
 void SecondChance::store(std::string_view key, runtime::Headroom& headroom, const Store& store) {
   const std::uint64_t charge = entry_charge(key, headroom.value_bytes());
   const Checkpoint::Change change(checkpoint_);
-  runtime::Space::check_sizes(key, headroom.value_bytes());
+  runtime::check_sizes(key, headroom.value_bytes());
   // That needs a barrier, which may be what is applying an accepted store.
-  if (!store.accepted && runtime::Scheduler::pins().write_pins() == 0) start_relisting();
+  if (!store.accepted && runtime::Caller::current().write_pins() == 0) start_relisting();
   for (bool tidied = false, has_dropped = false;;) {
     require_fit(key, headroom.value_bytes());
     WritePin entry = space_.write(key);
@@ -350,11 +352,12 @@ bool SecondChance::claim(std::uint64_t bytes) {
 // room is only tried, since the entries to be dropped need some too.
 void SecondChance::secure_room(runtime::Headroom& headroom) const {
   const std::size_t bytes = headroom.value_bytes();
-  if (!headroom.try_gather(protocol::footprint(headroom.key().size(), bytes), false))
+  if (!unwrap(space_).try_gather(headroom, protocol::footprint(headroom.key().size(), bytes),
+                                 false))
     headroom.wait();
   if (bytes <= kMaxChunkBytes) return;
   runtime::Headroom trial(unwrap(space_), headroom.key(), bytes);
-  if (!trial.try_gather(0, /*needs_entry=*/true)) trial.wait();
+  if (!unwrap(space_).try_gather(trial, 0, /*needs_entry=*/true)) trial.wait();
 }
 
 void SecondChance::drop_until_room_for(std::uint64_t bytes) {

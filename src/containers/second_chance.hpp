@@ -22,7 +22,7 @@
 #include "containers/eviction_log.hpp"
 #include "containers/unrecorded_uses.hpp"
 #include "farheap/detail/cache_core.hpp"
-#include "runtime/heap/headroom.hpp"
+#include "runtime/interface/headroom.hpp"
 
 namespace farheap::containers {
 

@@ -12,9 +12,10 @@
 #include "containers/range_leases.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/space.hpp"
-#include "runtime/tasks/scheduler.hpp"
+#include "runtime/interface/caller.hpp"
+#include "runtime/interface/headroom.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -36,11 +37,11 @@ void leave_gap_for_flush(const ObjectSpace& space, const std::atomic<bool>& flus
                          bool awaits_lock) {
   constexpr Duration kGap = std::chrono::milliseconds(2);
   thread_local Instant next_gap;
-  if (!awaits_lock && !unwrap(space).heap().barrier().guard_waits().is_held_up()) return;
+  if (!awaits_lock && !unwrap(space).heap().is_flush_held_up_by_guard()) return;
   const Instant now = Clock::now();
   if (now < next_gap) return;
   next_gap = now + 10 * kGap;
-  runtime::wait({.ready = [&] { return !flush_runs; }, .deadline = now + kGap});
+  runtime::wait_no_later_than(now + kGap, [&] { return !flush_runs; });
 }
 
 }  // namespace
@@ -64,7 +65,7 @@ class ChunkedSequence::WritableRun {
     if (!stage_) return;
     sequence_.stage_writer_.store(nullptr, std::memory_order_relaxed);
     stage_.unlock();
-    runtime::Scheduler::pins().end_unpinned_write();
+    runtime::Caller::current().end_unpinned_write();
   }
 
   std::string_view view() const {
@@ -112,8 +113,8 @@ class ChunkedSequence::WritableRun {
   void use_stage() {
     offset_ = (wanted_.begin - sequence_.stored_end()) * sequence_.packing_.element_bytes;
     bytes_ = bytes_before(sequence_.end());
-    sequence_.stage_writer_.store(&runtime::Scheduler::pins(), std::memory_order_relaxed);
-    runtime::Scheduler::pins().begin_unpinned_write();
+    sequence_.stage_writer_.store(&runtime::Caller::current(), std::memory_order_relaxed);
+    runtime::Caller::current().begin_unpinned_write();
   }
 
   ChunkedSequence& sequence_;

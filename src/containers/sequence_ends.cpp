@@ -20,8 +20,8 @@
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/undo_copy.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -43,7 +43,7 @@ ChunkedSequence::ChunkedSequence(const ObjectSpace& space, Packing packing, std:
   for (std::atomic<std::uint64_t>& version : versions_)
     version.store(id_, std::memory_order_relaxed);
   // Only dead chunks are erased, and the longer keys are those of undo copies.
-  unwrap(space).source().tell_own_writes_by([](const protocol::WriteRecord& record) {
+  unwrap(space).tell_own_writes_by([](const protocol::WriteRecord& record) {
     return record.erased || record.key.size() > sizeof(std::uint64_t);
   });
 }
@@ -120,7 +120,7 @@ ItemRange ChunkedSequence::take_snapshot() {
 }
 
 void ChunkedSequence::note_removal() {
-  unwrap(space()).heap().barrier().note_plain_write();
+  unwrap(space()).heap().note_plain_write();
   has_noted_removal_ = true;
 }
 

@@ -12,10 +12,10 @@
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/guards.hpp"
-#include "runtime/guard_waits.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/caller.hpp"
+#include "runtime/interface/guard_waits.hpp"
 #include "runtime/prefetch/thread_prefetcher.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
-#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -64,11 +64,11 @@ void ChunkedSequence::require_elements_slowly(ItemRange positions) {
 }
 
 std::unique_lock<Mutex> ChunkedSequence::lock_stage() {
-  const runtime::PinTable& pins = runtime::Scheduler::pins();
-  if (stage_writer_.load(std::memory_order_relaxed) == &pins) {
+  const runtime::Caller& caller = runtime::Caller::current();
+  if (stage_writer_.load(std::memory_order_relaxed) == &caller) {
     throw UsageError("the callback of an element's update() must not use its own container");
   }
-  const runtime::GuardWaits::Wait shown(pins.guard_waits());
+  const runtime::GuardWaits::Wait shown(caller.guard_waits());
   shown.note_still_held();
   return runtime::AbandonedCalls::lock(stage_mutex_);
 }

@@ -12,15 +12,15 @@
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/undo_copy.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/errors_unheard.hpp"
-#include "runtime/heap/space.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
-#include "runtime/tasks/scheduler.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/caller.hpp"
+#include "runtime/interface/errors_unheard.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::detail {
 
 bool ChunkedSequence::is_rearranged_by_caller() const {
-  return rearranger_ == &runtime::Scheduler::pins();
+  return rearranger_ == &runtime::Caller::current();
 }
 
 void ChunkedSequence::rearrange(std::optional<ItemRange> part,
@@ -33,7 +33,7 @@ void ChunkedSequence::rearrange(std::optional<ItemRange> part,
   const auto alone = containers::lock_with_deadline(space(), rearranging_mutex_);
   constexpr ItemRange kEverything{0, UINT64_MAX};
   const RangeLeases::Lease lease(*leases_, kEverything, RangeLeases::Kind::kRearrangement);
-  rearranger_ = &runtime::Scheduler::pins();
+  rearranger_ = &runtime::Caller::current();
   const absl::Cleanup leave = [this] { rearranger_ = nullptr; };
   const auto undo_later = [this] {
     if (undo_) leave_undo_pending();

@@ -17,9 +17,10 @@
 #include "containers/remains.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/owning_writes.hpp"
-#include "runtime/errors_unheard.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/errors_unheard.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::detail {
 

@@ -7,7 +7,7 @@
 #include "base/pause_point.hpp"
 #include "containers/pinned_together.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
 
 namespace farheap::detail {
 

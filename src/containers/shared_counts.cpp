@@ -9,7 +9,8 @@
 #include "containers/ownership.hpp"
 #include "farheap/detail/claims.hpp"
 #include "farheap/ptr.hpp"
-#include "runtime/errors_unheard.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/errors_unheard.hpp"
 
 namespace farheap::containers {
 namespace {

@@ -10,7 +10,7 @@
 #include "farheap/detail/claims.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/object_id.hpp"
-#include "runtime/heap/object_keys.hpp"
+#include "runtime/formats/object_keys.hpp"
 
 namespace farheap::containers {
 

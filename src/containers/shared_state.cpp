@@ -3,9 +3,10 @@
 #include <utility>
 
 #include "farheap/errors.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/space.hpp"
-#include "runtime/memory/state_room.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/space.hpp"
+#include "runtime/interface/state_room.hpp"
 
 namespace farheap::detail {
 namespace {

@@ -6,7 +6,7 @@
 #include "containers/bytes_of.hpp"
 #include "farheap/codec.hpp"
 #include "farheap/detail/claims.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
 
 namespace farheap::containers {
 

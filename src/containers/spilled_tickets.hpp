@@ -14,7 +14,7 @@
 
 #include "farheap/object_space.hpp"
 #include "farheap/task.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::containers {
 

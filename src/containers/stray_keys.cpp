@@ -3,9 +3,10 @@
 #include <atomic>
 
 #include "farheap/detail/shared_state.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/unpaid_records.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/catalog/unpaid_records.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::containers {
 namespace {

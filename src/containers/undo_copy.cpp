@@ -11,9 +11,10 @@
 #include "containers/bytes_of.hpp"
 #include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/heap/lost_keys.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/write_back/key_in_shard.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/catalog/lost_keys.hpp"
+#include "runtime/formats/key_in_shard.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::detail {
 namespace {

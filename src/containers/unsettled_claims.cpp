@@ -1,5 +1,5 @@
 #include "containers/unsettled_claims.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
 
 #include <algorithm>
 #include <mutex>

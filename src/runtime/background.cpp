@@ -10,8 +10,8 @@
 
 #include "base/fork.hpp"
 #include "base/uncancellable.hpp"
-#include "runtime/errors_unheard.hpp"
-#include "runtime/tasks/pending.hpp"
+#include "runtime/interface/errors_unheard.hpp"
+#include "runtime/interface/pending.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {

@@ -21,10 +21,10 @@
 
 namespace farheap::runtime {
 
-class Space;
+class CoreSpace;
 
 struct alignas(kCacheLineBytes) Fetch : client::Read {
-  Space* space = nullptr;
+  CoreSpace* space = nullptr;
   /// A larger value is not worth a stream.
   std::size_t most_bytes = 0;
   Queue queue = Queue::kProbation;

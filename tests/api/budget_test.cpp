@@ -15,7 +15,7 @@
 #include "farheap/farheap.hpp"
 #include "harness/memory_cap.hpp"
 #include "harness/sanitizers.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/core_heap.hpp"
 #include "support/pool_test.hpp"
 #include "support/small_heap.hpp"
 #include "support/victim.hpp"
@@ -189,7 +189,7 @@ TEST_F(BudgetTest, ADefaultBudgetTakesLittleMemoryBetweenTwoLooksAtItsLimit) {
   });
   Heap heap = Heap::open("growing", {.runtime = Runtime(RuntimeOptions{})});
   Blobs blobs = heap.root<Blobs>("blobs");
-  arena = &unwrap(heap.objects()).heap().engine().store().arena;
+  arena = &runtime::core_of(heap.objects()).heap().engine().store().arena;
   at_last_look = arena.load()->committed_bytes();
   const std::string value(100 * kKiB, 'x');
   for (std::uint64_t key = 0; key < 1000; ++key) {

@@ -5,7 +5,7 @@
 
 #include <filesystem>
 
-#include "runtime/heap/space.hpp"
+#include "runtime/heap/core_heap.hpp"
 #include "support/one_of_each.hpp"
 #include "support/small_heap.hpp"
 
@@ -132,7 +132,7 @@ TEST_F(ForkTest, AnInheritedWriteGuardOnALargeValueSavesNothing) {
   const Ptr<std::string> text = heap().make<std::string>("");
   text.store(pattern(1, 8000));
   WriteGuard<std::string> writer = text.write();
-  const runtime::Space& objects = unwrap(heap().objects());
+  const runtime::CoreSpace& objects = runtime::core_of(heap().objects());
   EXPECT_EQ(run_in_child([&] {
               const std::uint64_t before = objects.stats().write_backs;
               return (*writer).size() == 8000 && objects.stats().write_backs == before;

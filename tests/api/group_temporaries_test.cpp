@@ -1,7 +1,8 @@
 // Temporaries that begin or end in a group's body.
 #include "farheap/hash_map.hpp"
 #include "farheap/ordered_map.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/open_heap.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::group_temporaries {

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "farheap/hash_map.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/interface/open_heap.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {

@@ -5,8 +5,8 @@
 #include <sstream>
 
 #include "farheap/farheap.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/space.hpp"
 #include "support/small_heap.hpp"
 #include "support/victim.hpp"
 

@@ -3,7 +3,7 @@
 
 #include "base/pause_point.hpp"
 #include "farheap/hash_map.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/core_heap.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {
@@ -139,7 +139,7 @@ TEST_F(OrderingTest, AnOrdinaryWriteThatIsSavedFirstStillFollowsWhatItRefersTo) 
   heap().flush();
   std::vector<runtime::Ticket> saved_at_send;
   const PauseAction note("outbox.send", [&] {
-    saved_at_send.push_back(unwrap(space).heap().outbox().saved_ticket());
+    saved_at_send.push_back(runtime::core_of(space).heap().outbox().saved_ticket());
   });
   // On the background thread, so that nothing is sent between these.
   const PauseAction write("flush.started", [&] {

@@ -1,8 +1,8 @@
 // A flush waits for the objects of ended temporaries, so giving those up takes the least work.
-#include "runtime/heap/recycler.hpp"
+#include "runtime/catalog/recycler.hpp"
 
 #include "farheap/hash_map.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/core_heap.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::recycling {
@@ -16,7 +16,7 @@ TEST_F(RecyclerTest, AllGiveUpTheirObjectsBeforeAnyIsEmptied) {
   runtime::Recycler recycler(
       [&](std::function<void()> work) { workers.push_back(std::move(work)); },
       [&](runtime::Space&) { steps += 'd'; }, [&](runtime::Space&) { steps += 'e'; });
-  runtime::Space& any = unwrap(heap().objects());
+  runtime::CoreSpace& any = runtime::core_of(heap().objects());
   for (const bool owns_objects : {false, true, true}) recycler.add(any, owns_objects);
   for (const auto& work : workers) work();
   EXPECT_EQ(steps, "ddeee");
@@ -28,7 +28,7 @@ TEST_F(RecyclerTest, TheSearchForOwnersSkipsJustTheShardsThatWereNeverUsed) {
     auto map = heap().temporary<HashMap<int, int>>();
     for (int key = 0; key < keys; ++key) map.put(key, key);
     map.ref(0).evict();
-    runtime::Space& space = unwrap(map.space());
+    runtime::CoreSpace& space = runtime::core_of(map.space());
     space.scan_only_used_shards(true);
     std::uint32_t asked = 0;
     for (protocol::ShardIndex shard = 0; shard < space.heap().shard_count(); ++shard) {

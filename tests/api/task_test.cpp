@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "farheap/hash_map.hpp"
-#include "runtime/errors_unheard.hpp"
+#include "runtime/interface/errors_unheard.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {

@@ -4,7 +4,7 @@
 
 #include "base/units.hpp"
 #include "farheap/hash_map.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/core_heap.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {
@@ -23,7 +23,7 @@ class WriteBackTest : public PoolTest {
     for (std::uint64_t key = first; key < first + count; ++key) map.put(key, pattern(key, bytes));
   }
   static std::uint64_t write_backs_of(const Map& map) {
-    return unwrap(map.space()).stats().write_backs;
+    return runtime::core_of(map.space()).stats().write_backs;
   }
 };
 

@@ -1,20 +1,23 @@
 // `farheap heap upgrade`.
 #include "cli/shell.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/tasks/pending.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/interface/pending.hpp"
 
 namespace farheap::testing {
 namespace {
 
 class HeapUpgrade : public ShellTest {
  protected:
-  static runtime::OpenHeap& inside(const Heap& heap) { return unwrap(heap.objects()).heap(); }
+  static runtime::CoreHeap& inside(const Heap& heap) {
+    return runtime::core_of(heap.objects()).heap();
+  }
 
   /// An owner that keeps no mirrors voids them, as a program of 0.3 did.
   void leave_as_old_release(const std::string& name) {
     open_small_heap(name).root<Map>("map").put(1, "one");
     const runtime::Pending<std::shared_ptr<client::HeapSession>> opened;
-    client::HeapSession::open(inside(heap()).engine().background().loop(),
+    client::HeapSession::open(runtime::core_of(inside(heap())).engine().background().loop(),
                               {.pool = pool().pool(), .heap_name = name}, opened.callback());
     const std::shared_ptr<client::HeapSession> session = opened.take();
     const runtime::Pending<> closed;

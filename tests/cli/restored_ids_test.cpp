@@ -6,9 +6,10 @@
 
 #include "cli/shell.hpp"
 #include "farheap/farheap.hpp"
-#include "runtime/heap/id_blocks.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/spare_copies.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/catalog/id_blocks.hpp"
+#include "runtime/catalog/spare_copies.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::testing::restored_ids {
 
@@ -146,11 +147,11 @@ TEST_F(RestoredIds, TwoImportsOfOneExportNeverGiveOutTheSamePointer) {
 
 TEST_F(RestoredIds, AnImportOfAnEarlierReleaseTakesItsOwnIdWithItsFirstObject) {
   constexpr std::uint64_t kOriginal = 77;
-  const auto settings = [&] { return inside(heap()).spaces().open(0, ""); };
+  const auto settings = [&] { return inside(heap()).open_space(0, ""); };
   const Ptr<int> old(ObjectId{kOriginal, heap().make<int>(1).id().number});
   settings().put("pointer-id", ObjectId{0, kOriginal}.key());
   settings().put("format", "3");
-  inside(heap()).spaces().open(runtime::SpareCopies::kContainer, "").clear();
+  inside(heap()).open_space(runtime::SpareCopies::kContainer, "").clear();
   close_heap();
   EXPECT_EQ(objects(), std::set{old.id()});
   close_heap();
@@ -187,8 +188,8 @@ TEST_F(RestoredIds, AnExportWhoseSettingsWereLostGoesByTheirSpareCopies) {
   Heap copy = open_small_heap("copy");
   const std::vector<protocol::ContainerId> lasting = inside(heap()).catalog().lasting_containers();
   for (const protocol::ContainerId id : std::span(lasting).subspan(1)) {  // All but the settings.
-    const ObjectSpace to = inside(copy).spaces().open(id, "");
-    for (ObjectScan scan = inside(heap()).spaces().open(id, "").scan(); scan.next();)
+    const ObjectSpace to = inside(copy).open_space(id, "");
+    for (ObjectScan scan = inside(heap()).open_space(id, "").scan(); scan.next();)
       to.put(scan.key(), scan.value());
   }
   inside(copy).catalog().adopt_pointers(first.id().heap);

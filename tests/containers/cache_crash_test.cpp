@@ -4,7 +4,8 @@
 #include "containers/cache_entry.hpp"
 #include "containers/crash_test.hpp"
 #include "farheap/cache.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::testing::cache_crash {
 namespace {
@@ -178,15 +179,15 @@ TEST_F(CacheRecountTest, EndsExactBesideOtherThreadsAndAcrossReopening) {
 
 TEST_F(CacheRecountTest, SavingItsProgressRaisesTheFormat) {
   close_halfway();
-  EXPECT_EQ(inside(heap()).spaces().open(0, "").read("format").bytes(), "3");
+  EXPECT_EQ(inside(heap()).open_space(0, "").read("format").bytes(), "3");
 }
 
 TEST_F(CacheRecountTest, StartsAgainInAnImportedCopy) {
   close_halfway();
   Heap copy = open_small_heap("copy");
   for (const protocol::ContainerId id : inside(heap()).catalog().lasting_containers()) {
-    const ObjectSpace from = inside(heap()).spaces().open(id, "");
-    const ObjectSpace to = inside(copy).spaces().open(id, "");
+    const ObjectSpace from = inside(heap()).open_space(id, "");
+    const ObjectSpace to = inside(copy).open_space(id, "");
     for (ObjectScan scan = from.scan(); scan.next();) to.put(scan.key(), scan.value());
   }
   inside(copy).catalog().adopt_pointers(inside(heap()).id());

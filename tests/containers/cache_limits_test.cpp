@@ -4,7 +4,7 @@
 
 #include "base/pause_point.hpp"
 #include "farheap/cache.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/interface/open_heap.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {
@@ -122,7 +122,7 @@ TEST_F(CacheLimitsTest, KeysMayBeAsLongAsAnyOthers) {
   close_heap();
   for (std::size_t i = 0; i < keys.size(); ++i) EXPECT_EQ(open().get(keys[i]), i + 1);
   EXPECT_EQ(open().used_bytes(), used_bytes);
-  EXPECT_EQ(unwrap(heap().objects()).heap().spaces().open(0, "").read("format").bytes(), "4");
+  EXPECT_EQ(unwrap(heap().objects()).heap().open_space(0, "").read("format").bytes(), "4");
   open().clear();
   EXPECT_EQ(open().used_bytes(), 0);
   EXPECT_FALSE(open().contains(keys.back()));

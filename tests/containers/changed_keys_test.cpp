@@ -3,7 +3,7 @@
 
 #include "containers/bytes_of.hpp"
 #include "farheap/farheap.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/interface/open_heap.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::changed_keys {

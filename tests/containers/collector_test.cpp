@@ -8,8 +8,8 @@
 #include "base/pause_point.hpp"
 #include "containers/crash_test.hpp"
 #include "farheap/farheap.hpp"
-#include "runtime/heap/object_keys.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/formats/object_keys.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::testing::collector {
 
@@ -186,7 +186,7 @@ class CollectorTest : public CrashTest {
     return Heap::collect("test", {.runtime = Runtime({.budget_bytes = budget_bytes})});
   }
   ObjectSpace container(protocol::ContainerId id) {
-    return unwrap(heap().objects()).heap().spaces().open(id, "");
+    return unwrap(heap().objects()).heap().open_space(id, "");
   }
 };
 

@@ -8,7 +8,7 @@
 #include "farheap/ordered_map.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/interface/open_heap.hpp"
 #include "support/small_heap.hpp"
 #include "support/victim.hpp"
 
@@ -53,7 +53,7 @@ TEST_F(ContainersInFullPoolTest, ARootWhoseRemovalACrashCutShortIsFreed) {
       victim.kill_when([](const Progress& now) { return now.flushed != 0; }).started;
   EXPECT_TRUE(heap().root_names().empty());
   close_heap();
-  EXPECT_EQ(unwrap(heap().objects()).heap().spaces().open(id, "").count(), 0U);
+  EXPECT_EQ(unwrap(heap().objects()).heap().open_space(id, "").count(), 0U);
 }
 
 // Like a list of owners that finds no room for its first record.

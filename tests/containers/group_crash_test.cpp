@@ -9,9 +9,10 @@
 #include "farheap/ordered_map.hpp"
 #include "farheap/queue.hpp"
 #include "farheap/vector.hpp"
-#include "runtime/heap/object_keys.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/write_back/group_journal.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/formats/group_journal.hpp"
+#include "runtime/formats/object_keys.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::testing::group_crash {
 namespace {
@@ -82,9 +83,8 @@ std::uint64_t check_accounts(Heap& heap) {
   unwrap(heap.objects()).heap().catalog().collector().await_pass();
   const std::uint64_t objects = check_balances(heap);
   EXPECT_EQ(heap.objects().count(), objects) << "a receipt has leaked";
-  EXPECT_EQ(
-      unwrap(heap.objects()).heap().spaces().open(runtime::GroupJournal::kContainer, "").count(),
-      0);
+  EXPECT_EQ(unwrap(heap.objects()).heap().open_space(runtime::GroupJournal::kContainer, "").count(),
+            0);
   return heap.root<std::uint64_t>("count").load();
 }
 
@@ -243,7 +243,7 @@ TEST_F(GroupCrashTest, AFreeThatWaitedForPlainWritesIsFinishedAfterACrash) {
   EXPECT_EQ(objects(), 2);
   EXPECT_EQ(Holders(heap()).single.load(), nullptr);
   const auto notes = [&] {
-    return unwrap(heap().objects()).heap().spaces().open(runtime::kNotesContainer, "").count();
+    return unwrap(heap().objects()).heap().open_space(runtime::kNotesContainer, "").count();
   };
   EXPECT_EQ(notes(), 0U);
 
@@ -302,7 +302,7 @@ TEST_F(GroupCrashTest, RecoveryUndoesNoLaterWriteThatWasEvicted) {
 
 TEST_F(GroupCrashTest, OnlyAHeapThatHasUsedAGroupKeepsOlderLibrariesOut) {
   const auto format = [&] {
-    return std::string(unwrap(heap().objects()).heap().spaces().open(0, "").read("format").bytes());
+    return std::string(unwrap(heap().objects()).heap().open_space(0, "").read("format").bytes());
   };
   const auto number = heap().root<int>("number");
   heap().atomically([&](Group& group) { group.load(number); });

@@ -1,6 +1,7 @@
 // A heap's format is saved, and covers every record in the heap.
 #include "farheap/vector.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/open_heap.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::heap_format {
@@ -9,7 +10,7 @@ namespace {
 class HeapFormatTest : public SmallHeapTest {
  protected:
   runtime::OpenHeap& inside() { return unwrap(heap().objects()).heap(); }
-  ObjectSpace settings() { return inside().spaces().open(0, ""); }
+  ObjectSpace settings() { return inside().open_space(0, ""); }
   std::string format() { return std::string(settings().read("format").bytes()); }
 };
 

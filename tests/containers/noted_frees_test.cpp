@@ -8,8 +8,8 @@
 #include "base/pause_point.hpp"
 #include "containers/crash_test.hpp"
 #include "farheap/farheap.hpp"
-#include "runtime/heap/object_keys.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/formats/object_keys.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::testing::noted_frees {
 
@@ -123,7 +123,7 @@ class NotedFreesTest : public CrashTest {
     return found;
   }
   std::uint64_t notes() {
-    return unwrap(heap().objects()).heap().spaces().open(runtime::kNotesContainer, "").count();
+    return unwrap(heap().objects()).heap().open_space(runtime::kNotesContainer, "").count();
   }
 };
 

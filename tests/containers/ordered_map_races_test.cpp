@@ -9,8 +9,9 @@
 #include "containers/bytes_of.hpp"
 #include "containers/tree/node.hpp"
 #include "farheap/ordered_map.hpp"
+#include "runtime/catalog/catalog.hpp"
 #include "runtime/groups/open_group.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/core_heap.hpp"
 #include "support/small_heap.hpp"
 #include "support/victim.hpp"
 
@@ -46,7 +47,8 @@ TEST_F(OrderedMapRaceTest, ALookupThatARemovalOvertakesReportsNoLoss) {
   for (ObjectScan scan = map.space().scan(/*keys_only=*/true); scan.next();) {
     if (scan.key() != containers::bytes_of(containers::kRootNode)) map.space().erase(scan.key());
   }
-  const PauseAction removal("tree.descending_again", [&] { unwrap(map.space()).detach(); });
+  const PauseAction removal("tree.descending_again",
+                            [&] { runtime::core_of(map.space()).detach(); });
   EXPECT_THROW(map.get(1), UsageError);
 }
 
@@ -56,7 +58,7 @@ TEST_F(OrderedMapRaceTest, ASplitThatARemovalOvertakesThrows) {
   const PauseAction removal("tree.finding_parent", [&] {
     if (std::exchange(is_removed, true)) return;
     std::async(std::launch::async, [&] {
-      unwrap(map.space()).detach();
+      runtime::core_of(map.space()).detach();
       map.space().erase(containers::bytes_of(containers::kRootNode));
     }).get();
   });
@@ -78,7 +80,7 @@ TEST_F(OrderedMapRaceTest, AMergeThatARemovalOvertakesThrows) {
   bool is_removed = false;
   const PauseAction removal("tree.finding_parent", [&] {
     std::async(std::launch::async, [&] {
-      unwrap(map.space()).detach();
+      runtime::core_of(map.space()).detach();
       map.space().erase(parent.value(1));
     }).get();
     is_removed = true;
@@ -220,7 +222,7 @@ const VictimRole kClearer("ordered-map-clearer", [](Progress& progress, std::uin
   Numbers map = filled(heap);
   heap.flush();
   const PauseAction stop("tree.root_erased", [&] {
-    std::jthread([&] { unwrap(map.space()).heap().save_queued(); }).join();
+    std::jthread([&] { runtime::core_of(map.space()).heap().save_queued(); }).join();
     progress.flushed = 1;
     while (true) pause();
   });
@@ -231,7 +233,7 @@ const VictimRole kClearer("ordered-map-clearer", [](Progress& progress, std::uin
 TEST_F(OrderedMapRaceTest, AClearGoesInALaterBatchThanTheGroupsBeforeIt) {
   Numbers map = filled(heap());
   const Ptr<int> other = heap().make<int>(0);
-  runtime::OpenHeap& open = unwrap(map.space()).heap();
+  runtime::CoreHeap& open = runtime::core_of(map.space()).heap();
   open.catalog().allow_format_4_records();
   heap().flush();
   PauseGate closes_no_batch("outbox.send");

@@ -4,8 +4,8 @@
 #include <string>
 
 #include "farheap/farheap.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/space.hpp"
 #include "support/small_heap.hpp"
 
 // The name is part of the stored records below.

@@ -4,8 +4,8 @@
 #include <future>
 
 #include "base/pause_point.hpp"
-#include "runtime/heap/object_keys.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/formats/object_keys.hpp"
+#include "runtime/interface/open_heap.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::owner_marks {

@@ -2,8 +2,8 @@
 #include "containers/bytes_of.hpp"
 #include "farheap/queue.hpp"
 #include "farheap/shared_ptr.hpp"
-#include "runtime/heap/id_blocks.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/id_blocks.hpp"
+#include "runtime/interface/open_heap.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::spent_tickets {

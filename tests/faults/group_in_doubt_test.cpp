@@ -25,7 +25,7 @@ class GroupInDoubt : public FaultTest {
     crashed_->atomically([&, texts = Texts(space)](Group& group) mutable {
       for (std::uint64_t key = 0; key < kEntries; ++key) group.put(texts, key, value_);
     });
-    unwrap(space).start_flush();
+    unwrap(space).heap().start_flush();
     ASSERT_TRUE(eventually([&] { return journaled_->reached(); }));
     hold_repairs();
   }
@@ -59,7 +59,7 @@ class GroupInDoubt : public FaultTest {
 
   /// Expects the others to have the group's value.
   std::uint64_t count_lost_keys(const Heap& heap) {
-    const Texts texts(unwrap(heap.objects()).heap().spaces().open(container_, "texts"));
+    const Texts texts(unwrap(heap.objects()).heap().open_space(container_, "texts"));
     std::uint64_t lost = 0;
     for (std::uint64_t key = 0; key < kEntries; ++key) {
       lost += meets_loss([&] { EXPECT_TRUE(texts.get(key) == value_) << key; }) ? 1 : 0;

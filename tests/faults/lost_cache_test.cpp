@@ -38,7 +38,7 @@ class LostCache : public LostShardsTest {
   }
   void restart() {
     reopen();
-    space_ = unwrap(own_heap().objects()).heap().spaces().open(id_, "cache");
+    space_ = unwrap(own_heap().objects()).heap().open_space(id_, "cache");
   }
   TextCache cache() { return {space_, kCapacityEntries * kEntryBytes}; }
   const ObjectSpace& objects() const { return space_; }

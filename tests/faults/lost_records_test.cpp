@@ -46,9 +46,9 @@ std::string tag_of_changed_orders() {
 class LostRecords : public LostShardsTest {
  protected:
   runtime::OpenHeap& inside() { return unwrap(own_heap().objects()).heap(); }
-  ObjectSpace settings() { return inside().spaces().open(0, ""); }
-  ObjectSpace roots() { return inside().spaces().open(2, ""); }
-  ObjectSpace mirrors() { return inside().spaces().open(MirrorFormat::kContainer, ""); }
+  ObjectSpace settings() { return inside().open_space(0, ""); }
+  ObjectSpace roots() { return inside().open_space(2, ""); }
+  ObjectSpace mirrors() { return inside().open_space(MirrorFormat::kContainer, ""); }
   static std::string layout_key(const ObjectSpace& root) {
     return "layout" + number_key(unwrap(root).id());
   }
@@ -86,9 +86,9 @@ class LostRecords : public LostShardsTest {
   /// As release 0.3 does when it opens a heap.
   void free_all_garbage() {
     own_heap().flush();
-    const ObjectSpace garbage = inside().spaces().open(3, "");
+    const ObjectSpace garbage = inside().open_space(3, "");
     for (ObjectScan scan = garbage.scan(); scan.next();) {
-      inside().spaces().open(Stored<std::uint64_t>::load(scan.key()), "").clear();
+      inside().open_space(Stored<std::uint64_t>::load(scan.key()), "").clear();
       garbage.erase(scan.key());
     }
     own_heap().flush();

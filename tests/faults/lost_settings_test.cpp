@@ -4,8 +4,9 @@
 
 #include "base/pause_point.hpp"
 #include "faults/lost_shards_test.hpp"
-#include "runtime/heap/spare_copies.hpp"
-#include "runtime/write_back/group_journal.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/catalog/spare_copies.hpp"
+#include "runtime/formats/group_journal.hpp"
 
 namespace farheap::faults {
 namespace {
@@ -16,10 +17,10 @@ class LostSettings : public LostShardsTest {
   static constexpr std::size_t kHeaps = 36;
 
   static runtime::OpenHeap& inside(const Heap& heap) { return unwrap(heap.objects()).heap(); }
-  static ObjectSpace settings_of(const Heap& heap) { return inside(heap).spaces().open(0, ""); }
+  static ObjectSpace settings_of(const Heap& heap) { return inside(heap).open_space(0, ""); }
 
   static void erase_spare_pointer_ids(const Heap& heap) {
-    const ObjectSpace copies = inside(heap).spaces().open(runtime::SpareCopies::kContainer, "");
+    const ObjectSpace copies = inside(heap).open_space(runtime::SpareCopies::kContainer, "");
     for (ObjectScan scan = copies.scan(); scan.next();) {
       if (scan.key().starts_with("pointer-id")) copies.erase(scan.key());
     }
@@ -31,7 +32,7 @@ class LostSettings : public LostShardsTest {
 
   static constexpr protocol::ContainerId kValues = 100;
   static constexpr std::uint64_t kValueKeys = 8;
-  static ObjectSpace values_of(const Heap& heap) { return inside(heap).spaces().open(kValues, ""); }
+  static ObjectSpace values_of(const Heap& heap) { return inside(heap).open_space(kValues, ""); }
 
   static protocol::ShardIndex shard_of_value(const Heap& heap, std::uint64_t key) {
     return inside(heap).shard_of(unwrap(values_of(heap)).hash(number_key(key)));
@@ -150,11 +151,11 @@ TEST_F(LostSettings, TheJournalOfGroupsKeepsOutOfLostShards) {
     heap.atomically([&](Group& group) {
       for (const std::uint64_t key : sound) group.put(texts, key, value);
     });
-    unwrap(space).start_flush();
+    unwrap(space).heap().start_flush();
     journaled.wait_until_reached();
     next = open_heap({.take_over = true}, "0");
   }
-  const Texts recovered(inside(*next).spaces().open(id, "texts"));
+  const Texts recovered(inside(*next).open_space(id, "texts"));
   for (const std::uint64_t key : sound) ASSERT_EQ(recovered.get(key), value);
 }
 
@@ -204,12 +205,12 @@ TEST_F(LostSettings, AGroupThatFollowsARepairIsFinishedAfterAFailedOpenOfAnEarli
 
   const PauseGate journaled("groups.journaled");
   heap.atomically([&](Group& group) { group.put(texts, 0, "second"); });
-  unwrap(space).start_flush();
+  unwrap(space).heap().start_flush();
   ASSERT_TRUE(eventually([&] { return journaled.reached(); }));
   write_as_earlier_release(
       "0", [&](client::WriteBatch& batch) { batch.erase(other_shard, kValues, number_key(0)); });
   Heap next = open_heap({.take_over = true}, "0");
-  EXPECT_EQ(Texts(inside(next).spaces().open(unwrap(space).id(), "texts")).get(0), "second");
+  EXPECT_EQ(Texts(inside(next).open_space(unwrap(space).id(), "texts")).get(0), "second");
 }
 
 TEST_F(LostSettings, AGroupIsFinishedThoughAShardWithItsJournalIsLostAfterTheCrash) {
@@ -223,12 +224,12 @@ TEST_F(LostSettings, AGroupIsFinishedThoughAShardWithItsJournalIsLostAfterTheCra
   heap.atomically([&](Group& group) {
     for (std::uint64_t key = 0; key < kEntries; ++key) group.put(texts, key, value);
   });
-  unwrap(space).start_flush();
+  unwrap(space).heap().start_flush();
   ASSERT_TRUE(eventually([&] { return journaled.reached(); }));
   lose_shards();
 
   Heap next = open_heap({.take_over = true}, "0");
-  const ObjectSpace recovered = inside(next).spaces().open(unwrap(space).id(), "texts");
+  const ObjectSpace recovered = inside(next).open_space(unwrap(space).id(), "texts");
   for (std::uint64_t key = 0; key < kEntries; ++key) {
     if (is_lost(recovered, number_key(key))) continue;
     ASSERT_TRUE(Texts(recovered).get(key) == value) << key;
@@ -264,7 +265,7 @@ TEST_F(LostSettings, AJournalThatComesBackUndoesNoLaterWrite) {
     Heap heap = open_numbered(number);
     learn_of_loss(heap);
     const bool is_out_of_sight =
-        is_lost(inside(heap).spaces().open(runtime::GroupJournal::kContainer, ""), number_key(0));
+        is_lost(inside(heap).open_space(runtime::GroupJournal::kContainer, ""), number_key(0));
     if (!is_out_of_sight)
       meets_loss([&] { heap.flush(); });  // Some of the group's own keys are lost.
     for (std::uint64_t key = 0; key < kValueKeys && number % 2 == 0; ++key) {
@@ -303,8 +304,7 @@ TEST_F(LostSettings, AJournalUndoesNoWriteOfAnEarlierRelease) {
   for (std::size_t number = 0; number < kHeaps; ++number) {
     const Heap& crashed = heaps[number];
     learn_of_loss(crashed);
-    if (!is_lost(inside(crashed).spaces().open(runtime::GroupJournal::kContainer, ""),
-                 number_key(0)))
+    if (!is_lost(inside(crashed).open_space(runtime::GroupJournal::kContainer, ""), number_key(0)))
       continue;
     std::map<std::string, protocol::ShardIndex> sound;
     for (std::uint64_t key = 0; key < kValueKeys; ++key) {

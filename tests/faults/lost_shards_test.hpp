@@ -5,8 +5,9 @@
 #include <string>
 
 #include "faults/fault_test.hpp"
-#include "runtime/heap/lost_keys.hpp"
-#include "runtime/tasks/pending.hpp"
+#include "runtime/catalog/lost_keys.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/interface/pending.hpp"
 
 namespace farheap::faults {
 
@@ -19,7 +20,7 @@ inline bool meets_loss(FunctionRef<void()> call) try {
 }
 
 inline bool is_lost(const ObjectSpace& space, std::string_view key) {
-  return runtime::is_in_lost_shard(unwrap(space), key);
+  return runtime::is_in_lost_shard(runtime::core_of(space), key);
 }
 
 inline std::string number_key(std::uint64_t number) {
@@ -77,7 +78,7 @@ class LostShardsTest : public FaultTest {
     pool().wait_until([](const cluster::ClusterStatus& status) { return status.lost_shards != 0; });
   }
   static void learn_of_loss(const Heap& open) {
-    runtime::OpenHeap& heap = unwrap(open.objects()).heap();
+    runtime::CoreHeap& heap = runtime::core_of(open.objects()).heap();
     for (protocol::ShardIndex shard = 0; shard < heap.shard_count(); ++shard) {
       const runtime::Pending<client::ScanPage> page;
       heap.session().scan({.shard = shard, .keys_only = true}, page.callback());
@@ -89,9 +90,9 @@ class LostShardsTest : public FaultTest {
   void write_as_earlier_release(const std::string& name,
                                 FunctionRef<void(client::WriteBatch&)> write) {
     const runtime::Pending<std::shared_ptr<client::HeapSession>> opened;
-    client::HeapSession::open(unwrap(own_heap().objects()).heap().engine().background().loop(),
-                              {.pool = pool().pool(), .heap_name = name, .take_over = true},
-                              opened.callback());
+    client::HeapSession::open(
+        runtime::core_of(own_heap().objects()).heap().engine().background().loop(),
+        {.pool = pool().pool(), .heap_name = name, .take_over = true}, opened.callback());
     const std::shared_ptr<client::HeapSession> session = opened.take();
     client::WriteBatch batch(session->heap_id(), session->shard_count());
     write(batch);

@@ -9,7 +9,7 @@
 #include "containers/bytes_of.hpp"
 #include "containers/cache_entry.hpp"
 #include "faults/fault_test.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/core_heap.hpp"
 
 namespace farheap::faults::paused_containers {
 namespace {
@@ -36,7 +36,7 @@ class PausedPool : public FaultTest {
     for (std::uint32_t key = 0; key < 10; ++key) cache().put(key, "old");
     open({.timeout = kShortDeadline});
     const ObjectSpace space = heap().root_space("cache", Texts::type_tag());
-    runtime::Space& objects = unwrap(space);
+    runtime::CoreSpace& objects = runtime::core_of(space);
     for (std::uint32_t key = 0; key < 10; ++key) {
       const std::uint64_t hash = objects.hash(containers::EntryKey(containers::bytes_of(key)));
       objects.heap().charge(objects, hash, kKiB);

@@ -5,8 +5,9 @@
 #include "farheap/queue.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "faults/fault_test.hpp"
-#include "runtime/heap/object_keys.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/formats/object_keys.hpp"
+#include "runtime/heap/core_heap.hpp"
 #include "support/victim.hpp"
 
 namespace farheap::faults::paused_owners {
@@ -46,7 +47,7 @@ class PausedOwners : public FaultTest {
     for (const std::size_t index : {0, 1}) stage().resume(server(index));
   }
   void use_up_credit() {
-    runtime::Space& space = unwrap(heap().objects());
+    runtime::CoreSpace& space = runtime::core_of(heap().objects());
     for (int key = 0; key < 5000; ++key) {
       for (std::uint64_t bytes = kMiB; bytes != 0; bytes /= 2) {
         while (space.heap().try_charge(space, space.hash(std::to_string(key)), bytes)) {
@@ -175,7 +176,8 @@ TEST_F(PausedOwners, ASwapBetweenGuardsIsMarkedWithoutThePool) {
   open({.timeout = kShortDeadline});
   auto holders = heap().root<Holders>("holders");
   ASSERT_TRUE(holders.contains(1) && holders.contains(2));
-  const runtime::Space& marks = unwrap(heap().objects()).heap().space(runtime::kMarksContainer, "");
+  const runtime::CoreSpace& marks = runtime::core_of(
+      runtime::core_of(heap().objects()).heap().space(runtime::kMarksContainer, ""));
   const auto marks_made = [&] { return marks.stats().write_backs; };
 
   pause_the_pool();
@@ -211,7 +213,8 @@ TEST_F(PausedOwners, AFlushWaitsForAFreeThatFoundNoRoomInLineAndTimedOut) {
   for (UniquePtr<Link>& owner : owners) owner = make_unique<Link>(heap());
   insist([&] { heap().flush(); });
   for (const UniquePtr<Link>& owner : owners) owner.evict();
-  const runtime::PendingFrees& frees = unwrap(heap().objects()).heap().catalog().pending_frees();
+  const runtime::PendingFrees& frees =
+      runtime::core_of(heap().objects()).heap().catalog().pending_frees();
 
   pause_the_pool();
   for (Duration took{}; took < kShortDeadline / 2;) {

@@ -21,7 +21,7 @@ class ReturnedShards : public LostShardsTest {
     own_heap().flush();
     forget_two_servers();
     reopen();
-    return unwrap(own_heap().objects()).heap().spaces().open(id, "container");
+    return unwrap(own_heap().objects()).heap().open_space(id, "container");
   }
   void bring_back() {
     stage().heal();

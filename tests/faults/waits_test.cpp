@@ -7,7 +7,8 @@
 #include "farheap/ordered_map.hpp"
 #include "faults/fault_test.hpp"
 #include "faults/other_owner.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/heap/core_heap.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::faults::waits {
@@ -99,7 +100,7 @@ TEST_F(Waits, AFlushThatWaitsForFreesSendsItsWritesAllTheSame) {
   open({.timeout = 1s});
   Counts counts = heap().root<Counts>("counts");
   counts.put(1, 1);
-  runtime::Space& space = unwrap(counts.space());
+  runtime::CoreSpace& space = runtime::core_of(counts.space());
   runtime::PendingFrees& frees = space.heap().catalog().pending_frees();
   frees.add_temporary(space);
   EXPECT_THROW(heap().flush(), Unavailable);
@@ -191,7 +192,7 @@ TEST_F(Waits, WritesAreSavedAroundAGuardThatAnEarlierFlushWaitsFor) {
   std::async(std::launch::async, [&] { EXPECT_THROW(heap().flush(), Unavailable); }).get();
   later.put(1, 4);
   pushed.push_back(5);
-  unwrap(later.space()).heap().barrier().flush_unguarded(60s);
+  runtime::core_of(later.space()).heap().barrier().flush_unguarded(60s);
 
   Heap next = open_heap({.take_over = true});
   EXPECT_EQ(next.root<Counts>("later").get(1), 4);
@@ -232,7 +233,7 @@ TEST_P(BesideOtherSaves, AWaitForAnUpdateEndsAtTheTimeout) {
   });
   entered.wait();
   if (GetParam() == "free") {
-    runtime::OpenHeap& open = unwrap(busy.space()).heap();
+    runtime::CoreHeap& open = runtime::core_of(busy.space()).heap();
     open.catalog().pending_frees().add_awaited(
         [object] {
           object.update([](int& /*value*/) {});

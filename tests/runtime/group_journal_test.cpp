@@ -1,5 +1,5 @@
 // What a restart makes of a journal when some shards are lost.
-#include "runtime/write_back/group_journal.hpp"
+#include "runtime/formats/group_journal.hpp"
 
 #include <gtest/gtest.h>
 

@@ -12,7 +12,8 @@
 #include "cluster/scratch.hpp"
 #include "farheap/errors.hpp"
 #include "faults/scenarios.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/open_heap.hpp"
 #include "workload/value.hpp"
 
 namespace farheap::chaos {

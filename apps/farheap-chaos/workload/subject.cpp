@@ -5,8 +5,8 @@
 
 #include "farheap/detail/map_parts.hpp"
 #include "farheap/task.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/space.hpp"
 #include "workload/value.hpp"
 
 namespace farheap::chaos {

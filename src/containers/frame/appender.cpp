@@ -6,8 +6,9 @@
 
 #include "containers/frame/row_scan.hpp"
 #include "farheap/codec.hpp"
-#include "runtime/heap/lost_keys.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/catalog/lost_keys.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
 
 namespace farheap::frame {
 namespace {
@@ -47,7 +48,7 @@ constexpr std::size_t kMaxHeaderBytes = 2 * kMaxChunkBytes;
 constexpr std::size_t kMaxTailAppendRows = 256;
 
 std::shared_ptr<AppendState> state_of(const ObjectSpace& space) {
-  unwrap(space).source().tell_own_writes_by([](const protocol::WriteRecord& record) {
+  unwrap(space).tell_own_writes_by([](const protocol::WriteRecord& record) {
     return record.erased || record.key == kReservationKey;
   });
   return std::static_pointer_cast<AppendState>(

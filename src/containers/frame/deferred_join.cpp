@@ -4,7 +4,7 @@
 #include <mutex>
 #include <utility>
 
-#include "runtime/heap/space.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::frame {
 namespace {

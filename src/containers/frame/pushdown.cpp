@@ -7,7 +7,7 @@
 #include "agents/registry.hpp"
 #include "agents/row_group.hpp"
 #include "base/pause_point.hpp"
-#include "runtime/heap/agent_calls.hpp"
+#include "runtime/catalog/agent_calls.hpp"
 
 namespace farheap::frame {
 namespace {

@@ -5,7 +5,7 @@
 #include "agents/slice_agent.hpp"
 #include "containers/frame/job.hpp"
 #include "containers/frame/table.hpp"
-#include "runtime/heap/agent_calls.hpp"
+#include "runtime/catalog/agent_calls.hpp"
 
 namespace farheap {
 namespace {

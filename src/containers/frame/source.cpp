@@ -7,7 +7,7 @@
 #include "agents/column_codec.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::frame {
 namespace {

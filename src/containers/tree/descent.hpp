@@ -8,7 +8,7 @@
 #include "containers/bytes_of.hpp"
 #include "containers/tree/node.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::containers {
 

@@ -8,7 +8,7 @@
 
 #include "base/spin_lock.hpp"
 #include "farheap/function_ref.hpp"
-#include "runtime/heap/drop_gate.hpp"
+#include "runtime/interface/drop_gate.hpp"
 
 namespace farheap::containers {
 

@@ -4,7 +4,7 @@
 
 #include "base/units.hpp"
 #include "containers/deadlines.hpp"
-#include "runtime/tasks/scheduler.hpp"
+#include "runtime/interface/caller.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -18,7 +18,7 @@ std::optional<NodeId> LeafFinder::find_orphan(TreePlace place, NodeId lost_node)
   const std::uint64_t losses = unwrap(space_).heap().lost_shards().losses();
   if (losses != losses_ || !searched_.contains(lost_node)) {
     // A scan saves the map first, which a caller with a write guard cannot wait for.
-    if (runtime::Scheduler::pins().write_pins() != 0) {
+    if (runtime::Caller::current().write_pins() != 0) {
       throw UsageError(
           "an ordered map has lost an inner node, and cannot search for what lay below it while "
           "the caller holds a write guard; make the call without one");

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "containers/tree/descent.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::containers {
 namespace {

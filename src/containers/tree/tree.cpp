@@ -23,9 +23,10 @@
 #include "containers/tree/leaf_walk.hpp"
 #include "containers/tree/tree_editor.hpp"
 #include "farheap/detail/shared_state.hpp"
-#include "runtime/errors_unheard.hpp"
+#include "runtime/catalog/catalog.hpp"
 #include "runtime/groups/open_group.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/interface/errors_unheard.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -40,7 +41,7 @@ struct TreeSummary {
 };
 
 void check_entry(NodeEntry entry) {
-  runtime::Space::check_sizes(entry.key, 0);
+  runtime::check_sizes(entry.key, 0);
   if (entry.value.size() <= kMaxOrderedValueBytes) return;
   throw InvalidArgument(fmt::format(
       "a value of {} bytes is over an ordered map's limit of {}; store a Ptr to it instead",
@@ -93,8 +94,8 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     if (!recount_.is_complete()) {
       throw DataLost("an ordered map cannot be counted, since a part is lost");
     }
-    const std::int64_t size =
-        unwrap(space()).change_gate().read_between_changes([this] { return size_.get(); });
+    std::int64_t size = 0;
+    unwrap(space()).read_between_changes([&] { size = size_.get(); });
     return static_cast<std::uint64_t>(std::max<std::int64_t>(size, 0));
   }
 
@@ -327,7 +328,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     checkpoint_.drop_with([&] {
       nodes.drop([&] {
         root.erase();
-        nodes.heap().outbox().seal();  // Or it would overtake the journal of earlier groups.
+        nodes.heap().end_batch();  // Or it would overtake the journal of earlier groups.
         nodes.save_first(root);
         pause_point("tree.root_erased");
       });

@@ -2,8 +2,8 @@
 
 #include "base/pause_point.hpp"
 #include "containers/tree/descent.hpp"
+#include "runtime/catalog/lost_keys.hpp"
 #include "runtime/groups/open_group.hpp"
-#include "runtime/heap/lost_keys.hpp"
 
 namespace farheap::containers {
 namespace {

@@ -1,17 +1,16 @@
 #include "farheap/group.hpp"
 
 #include "farheap/detail/outside_group.hpp"
+#include "runtime/catalog/catalog.hpp"
 #include "runtime/groups/open_group.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/tasks/scheduler.hpp"
+#include "runtime/interface/caller.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap {
 
 constinit std::atomic<bool> detail::any_group_has_run{false};
 
-void detail::require_outside_group_slowly() {
-  if (runtime::Scheduler::pins().group() != nullptr) runtime::OpenGroup::throw_plain_write();
-}
+void detail::require_outside_group_slowly() { runtime::Caller::current().check_outside_group(); }
 
 void detail::run_group(runtime::OpenHeap& heap, FunctionRef<void(Group&)> body) {
   if (!any_group_has_run.load(std::memory_order_relaxed)) any_group_has_run = true;

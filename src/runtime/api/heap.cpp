@@ -11,13 +11,16 @@
 #include "farheap/errors.hpp"
 #include "runtime/api/open_heaps.hpp"
 #include "runtime/api/process_heaps.hpp"
-#include "runtime/errors_unheard.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/interface/errors_unheard.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap {
 namespace {
 
+using runtime::core_of;
+using runtime::CoreHeap;
 using runtime::OpenHeap;
 
 struct DefaultRuntime {
@@ -29,7 +32,7 @@ struct DefaultRuntime {
 void await_frees(OpenHeap& heap, FunctionRef<void()> await) try {
   await();
 } catch (const Unavailable&) {
-  heap.barrier().flush_unguarded(Duration::zero());
+  heap.start_flush();
   throw;
 }
 
@@ -40,11 +43,11 @@ void save_writes_and_frees(OpenHeap& heap) {
   heap.flush();
 }
 
-void end(std::shared_ptr<OpenHeap>& handle, OpenHeap::Ending ending) {
+void end(std::shared_ptr<OpenHeap>& handle, CoreHeap::Ending ending) {
   const std::shared_ptr<OpenHeap> heap = std::move(handle);
   runtime::unregister_objects(heap->catalog().objects());
-  const absl::Cleanup unlist = [&] { runtime::unlist_open_heap(*heap); };
-  heap->close(ending);
+  const absl::Cleanup unlist = [&] { runtime::unlist_open_heap(core_of(*heap)); };
+  core_of(*heap).close(ending);
 }
 
 void check_no_guards(const OpenHeap& heap) {
@@ -54,7 +57,7 @@ void check_no_guards(const OpenHeap& heap) {
 }
 
 Heap open_to_collect(std::string_view name, HeapOptions options) {
-  runtime::Barrier::check_may_flush();
+  runtime::Caller::current().check_may_flush();
   options.create = false;
   return Heap::open(name, options);
 }
@@ -87,12 +90,13 @@ std::size_t Runtime::budget_bytes() const { return engine()->store().arena.limit
 Heap Heap::open(std::string_view name, const HeapOptions& options) {
   const Uncancellable uncancellable;
   const Runtime runtime = options.runtime ? *options.runtime : Runtime::process_default();
-  auto opened = make_shared_in_process<OpenHeap>(runtime.engine(), name, options);
+  auto opened =
+      make_shared_in_process<CoreHeap>(runtime.engine(), name, options, &runtime::Catalog::make);
   try {
     opened->catalog().start();
     runtime::register_objects(opened->catalog().objects());
   } catch (...) {
-    opened->close(OpenHeap::Ending::kKeep);
+    opened->close(CoreHeap::Ending::kKeep);
     throw;
   }
   runtime::list_open_heap(opened);
@@ -114,32 +118,32 @@ Heap& Heap::operator=(Heap&& other) noexcept {
 Heap::~Heap() { close_quietly(); }
 
 void Heap::close_quietly() noexcept {
-  if (heap_ && heap_->is_inherited()) heap_.reset();
+  if (heap_ && core_of(*heap_).is_inherited()) heap_.reset();
   if (!heap_) return;
   runtime::PinTable& pins = runtime::Scheduler::pins();
   const bool guarded = heap_->is_guarded_by_caller();
   const bool writing = pins.write_pins() != 0;
   // During `exit`. The guard may be a static one that ends later, so the last flush decides.
   const bool was_guarded = runtime::AbandonedPins::has_own(
-      [&](const runtime::Entry& entry) { return heap_->contains(entry); });
+      [&](const runtime::Entry& entry) { return core_of(*heap_).contains(entry); });
   const auto finish = [&] {
     const runtime::ErrorsUnheard by_the_caller;
     try {
       // A flush would wait for the caller's own write guard.
-      if (was_guarded || (guarded && writing)) return runtime::flush_unguarded(*heap_);
+      if (was_guarded || (guarded && writing)) return runtime::flush_unguarded(core_of(*heap_));
       if (guarded) return save_writes_and_frees(owned());
-      if (runtime::flush_or_report(*heap_)) close();
+      if (runtime::flush_or_report(core_of(*heap_))) close();
     } catch (...) {  // NOLINT(bugprone-empty-catch)
       // Either all writes are saved and only tidying up has failed, or another flush will follow.
     }
-    if (heap_ && !guarded && !was_guarded) end(heap_, OpenHeap::Ending::kKeep);
+    if (heap_ && !guarded && !was_guarded) end(heap_, CoreHeap::Ending::kKeep);
   };
   // A task holds none of the caller's write guards, which may well be on another heap.
   writing ? TaskGroup().spawn(finish) : finish();
   if (!guarded && !was_guarded) return;
   // A read guard that outlives its heap still points into it, so the heap stays open until the
   // exit.
-  if (was_guarded) heap_->leave_to_exit();
+  if (was_guarded) core_of(*heap_).leave_to_exit();
   if (!writing || was_guarded) return heap_.reset();
   pins.last_after_writes([heap = std::move(heap_)] { const Heap closing(heap); });
 }
@@ -147,27 +151,27 @@ void Heap::close_quietly() noexcept {
 void Heap::close() {
   if (!heap_) return;
   check_no_guards(opened());
-  runtime::Barrier::check_may_flush();
+  runtime::Caller::current().check_may_flush();
   try {
     await_frees(owned(), [&] { owned().catalog().finish(); });
     save_writes_and_frees(owned());
   } catch (const Fenced&) {
-    end(heap_, OpenHeap::Ending::kKeep);
+    end(heap_, CoreHeap::Ending::kKeep);
     throw;
   } catch (const Error&) {
-    heap_->note_failed_close();
+    core_of(*heap_).note_failed_close();
     throw;
   }
   const std::shared_ptr<OpenHeap> closed = heap_;
   closed->catalog().end_live_temporaries();
-  end(heap_, OpenHeap::Ending::kKeep);
+  end(heap_, CoreHeap::Ending::kKeep);
   closed->catalog().pending_frees().report_failures(closed->name());
 }
 
 void Heap::destroy() {
   check_no_guards(opened());
   try {
-    end(heap_, OpenHeap::Ending::kDestroy);
+    end(heap_, CoreHeap::Ending::kDestroy);
   } catch (const Unavailable& cause) {
     throw OutcomeUnknown(std::string(cause.what()) + "; the heap is closed, and may still exist");
   }
@@ -175,7 +179,7 @@ void Heap::destroy() {
 
 OpenHeap& Heap::opened() const {
   if (!heap_) throw UsageError("this heap has been closed, destroyed or moved from");
-  heap_->check_own_process();
+  core_of(*heap_).check_own_process();
   return *heap_;
 }
 
@@ -250,8 +254,8 @@ std::uint64_t Heap::collect_and_close(Keep keep) {
 
 const std::string& Heap::name() const { return opened().name(); }
 
-HeapStats Heap::stats() const { return opened().stats(); }
+HeapStats Heap::stats() const { return core_of(opened()).stats(); }
 
-Residency Heap::residency() const { return opened().residency(); }
+Residency Heap::residency() const { return core_of(opened()).residency(); }
 
 }  // namespace farheap

@@ -2,8 +2,9 @@
 
 #include <exception>
 
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::detail {
 namespace {

@@ -4,7 +4,8 @@
 #include <vector>
 
 #include "farheap/ptr.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/open_heap.hpp"
 #include "runtime/types/root_type.hpp"
 
 namespace farheap::detail {

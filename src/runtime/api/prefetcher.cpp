@@ -8,7 +8,7 @@
 #include <span>
 #include <string_view>
 
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/core_heap.hpp"
 
 namespace farheap {
 namespace {
@@ -48,7 +48,7 @@ PrefetchPlan Prefetcher::visit(std::uint64_t item, ItemRange items, const Object
   return visit(item, items, [&] {
     const std::size_t budget = space.local_budget_bytes();  // Throws if the heap has closed.
     return Conditions{std::chrono::steady_clock::now(),
-                      unwrap(space).heap().fetcher().reader().round_trip(), budget};
+                      runtime::core_of(space).heap().fetcher().reader().round_trip(), budget};
   });
 }
 

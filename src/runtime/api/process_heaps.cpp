@@ -16,15 +16,16 @@
 #include "base/uncancellable.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/api/last_thread.hpp"
-#include "runtime/errors_unheard.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/interface/errors_unheard.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
 namespace {
 
-using OpenHeaps = std::vector<std::shared_ptr<OpenHeap>>;
+using OpenHeaps = std::vector<std::shared_ptr<CoreHeap>>;
 
 // Both are used under a `NoFork`.
 constinit std::mutex open_heaps_mutex;
@@ -54,7 +55,7 @@ void disown_parents_heaps() {
   Scheduler::disown_tasks_in_child();
 }
 
-void save_pending_frees(OpenHeap& heap) noexcept try {
+void save_pending_frees(CoreHeap& heap) noexcept try {
   const ErrorsUnheard by_the_program;
   PendingFrees& frees = heap.catalog().pending_frees();
   heap.catalog().await_pending_frees();
@@ -93,13 +94,13 @@ void settle_at_exit(int status, void* /*argument*/) {
   exit_with_last_thread();
 }
 
-bool has_unfinished_write(OpenHeap& heap) {
+bool has_unfinished_write(CoreHeap& heap) {
   return AbandonedPins::has_own([&](const Entry& entry) {
     return heap.contains(entry) && entry.has(State::kWriter) && entry.has(State::kDirty);
   });
 }
 
-void report_loss(const OpenHeap& heap, const char* cause) {
+void report_loss(const CoreHeap& heap, const char* cause) {
   const Uncancellable uncancellable;
   std::fprintf(stderr,
                "farheap: writes to heap \"%s\" since its last flush may be lost, because %s. Call "
@@ -109,7 +110,7 @@ void report_loss(const OpenHeap& heap, const char* cause) {
 }
 
 // A guard that holds up a clear need not hold up the other writes.
-void await_clears(OpenHeap& heap) try {
+void await_clears(CoreHeap& heap) try {
   heap.catalog().unfinished_clears().await_all();
 } catch (const Unavailable&) {
   if (heap.catalog().unfinished_clears().is_held_up()) heap.flush();
@@ -118,7 +119,7 @@ void await_clears(OpenHeap& heap) try {
 
 }  // namespace
 
-void list_open_heap(std::shared_ptr<OpenHeap> heap) {
+void list_open_heap(std::shared_ptr<CoreHeap> heap) {
   const NoFork no_fork;
   const std::lock_guard lock(open_heaps_mutex);
   for (const auto& earlier : *open_heaps) {
@@ -127,21 +128,21 @@ void list_open_heap(std::shared_ptr<OpenHeap> heap) {
   open_heaps->push_back(std::move(heap));
 }
 
-void unlist_open_heap(const OpenHeap& heap) {
+void unlist_open_heap(const CoreHeap& heap) {
   const NoFork no_fork;
   const std::lock_guard lock(open_heaps_mutex);
   std::erase_if(*open_heaps, [&](const auto& listed) { return listed.get() == &heap; });
 }
 
-void flush_unguarded(OpenHeap& heap) {
+void flush_unguarded(CoreHeap& heap) {
   heap.barrier().queue_unguarded([&](FunctionRef<bool()> is_done) {
-    heap.wait_for_task(is_done, {&heap.barrier().guard_waits()});
+    heap.wait_for_task(is_done);
     return true;
   });
   heap.save_queued();
 }
 
-bool flush_or_report(OpenHeap& heap) noexcept {
+bool flush_or_report(CoreHeap& heap) noexcept {
   const ErrorsUnheard by_the_program;
   const bool heard = heap.has_told_of_loss();
   try {

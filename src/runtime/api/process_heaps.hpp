@@ -8,16 +8,16 @@
 
 namespace farheap::runtime {
 
-class OpenHeap;
+class CoreHeap;
 
 /// The list keeps the heap alive, whatever becomes of its handles.
-void list_open_heap(std::shared_ptr<OpenHeap> heap);
-void unlist_open_heap(const OpenHeap& heap);
+void list_open_heap(std::shared_ptr<CoreHeap> heap);
+void unlist_open_heap(const CoreHeap& heap);
 
 /// Flushes a heap for the last time, where no caller could catch an exception. If that loses writes
 /// that the program has not heard of, it says so on standard error, and fails the process's exit.
-bool flush_or_report(OpenHeap& heap) noexcept;
+bool flush_or_report(CoreHeap& heap) noexcept;
 /// Saves all that no write guard holds, for as long as the pool keeps saving.
-void flush_unguarded(OpenHeap& heap);
+void flush_unguarded(CoreHeap& heap);
 
 }  // namespace farheap::runtime

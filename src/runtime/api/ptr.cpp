@@ -13,7 +13,8 @@
 #include "base/fork.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/api/open_heaps.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/open_heap.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap {

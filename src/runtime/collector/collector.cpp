@@ -9,10 +9,12 @@
 #include <vector>
 
 #include "farheap/errors.hpp"
-#include "runtime/heap/lost_keys.hpp"
-#include "runtime/heap/object_keys.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/unpaid_records.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/catalog/lost_keys.hpp"
+#include "runtime/catalog/unpaid_records.hpp"
+#include "runtime/formats/object_keys.hpp"
+#include "runtime/interface/headroom.hpp"
+#include "runtime/interface/open_heap.hpp"
 #include "runtime/types/program_codecs.hpp"
 
 namespace farheap::runtime {
@@ -24,7 +26,7 @@ constexpr std::uint32_t kMostUnpaidNotes = 512;
 }  // namespace
 
 Collector::Collector(OpenHeap& heap) : heap_(heap), notes_(heap.space(kNotesContainer, "")) {
-  heap.barrier().release_after_others(notes_);
+  heap.erase_after_others(notes_);
 }
 
 void Collector::start_pass() {

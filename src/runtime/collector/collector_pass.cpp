@@ -11,8 +11,9 @@
 #include "base/pause_point.hpp"
 #include "farheap/detail/claims.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/heap/object_keys.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/formats/object_keys.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -42,7 +43,7 @@ CollectorPass::CollectorPass(OpenHeap& heap, Setting setting)
       setting_(setting),
       objects_(heap.catalog().objects().unowned_handle()),
       pointer_ids_(heap.catalog().pointer_ids()),
-      table_(heap.engine().store().arena,
+      table_(heap.budget(),
              objects_.local_budget_bytes() /
                  (setting == Setting::kAlone ? kBudgetPartsAlone : kBudgetPartsBesideProgram)) {}
 

@@ -16,9 +16,9 @@
 #include "base/clock.hpp"
 #include "farheap/object_id.hpp"
 #include "farheap/object_space.hpp"
+#include "runtime/catalog/pointer_ids.hpp"
+#include "runtime/catalog/saved_pages.hpp"
 #include "runtime/collector/reach_table.hpp"
-#include "runtime/heap/pointer_ids.hpp"
-#include "runtime/heap/saved_pages.hpp"
 
 namespace farheap::runtime {
 

@@ -13,7 +13,7 @@ constexpr std::size_t kMostSlotsPerWord = 2;
 
 }  // namespace
 
-ReachTable::ReachTable(Arena& arena, std::size_t most_bytes) : arena_(arena) {
+ReachTable::ReachTable(Budget& budget, std::size_t most_bytes) : budget_(budget) {
   for (Shard& shard : shards_) {
     shard.most_words = most_bytes / kShards / kBytesPerSlot / kMostSlotsPerWord;
   }
@@ -37,7 +37,7 @@ ReachTable::Word* ReachTable::find_word(Shard& shard, std::uint64_t object, bool
   Word& added = shard.words[object / kIdsPerWord];
   const auto bytes = static_cast<std::int64_t>(shard.words.capacity() * kBytesPerSlot);
   if (bytes != shard.charged_bytes)
-    arena_.charge(bytes - std::exchange(shard.charged_bytes, bytes));
+    budget_.charge(bytes - std::exchange(shard.charged_bytes, bytes));
   return &added;
 }
 
@@ -115,7 +115,7 @@ void ReachTable::close() {
     shard.most_words = 0;
     shard.words = decltype(shard.words)();
     shard.to_follow = std::vector<std::uint64_t>();
-    arena_.charge(-std::exchange(shard.charged_bytes, 0));
+    budget_.charge(-std::exchange(shard.charged_bytes, 0));
   }
 }
 

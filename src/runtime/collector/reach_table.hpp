@@ -15,7 +15,7 @@
 
 #include "base/spin_lock.hpp"
 #include "farheap/function_ref.hpp"
-#include "runtime/memory/arena.hpp"
+#include "runtime/interface/budget.hpp"
 
 namespace farheap::runtime {
 
@@ -23,7 +23,7 @@ class ReachTable {
  public:
   static constexpr std::size_t kShards = 16;
 
-  ReachTable(Arena& arena, std::size_t most_bytes);
+  ReachTable(Budget& budget, std::size_t most_bytes);
 
   /// `may_become_candidate` is false if the object is one already or never will be.
   void reach(std::uint64_t object, bool may_become_candidate);
@@ -68,7 +68,7 @@ class ReachTable {
   /// Needs the shard's lock.
   Word* find_word(Shard& shard, std::uint64_t object, bool may_add);
 
-  Arena& arena_;
+  Budget& budget_;
   std::atomic<bool> has_overflowed_{false};
   std::array<Shard, kShards> shards_;
 };

@@ -7,8 +7,10 @@
 #include "base/check.hpp"
 #include "base/pause_point.hpp"
 #include "protocol/safety_rules.hpp"
+#include "runtime/catalog/catalog.hpp"
 #include "runtime/groups/open_group.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/interface/headroom.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -22,7 +24,7 @@ bool changes_size(const Member& member) {
 
 bool OpenGroup::try_admit() {
   is_admitted_ =
-      is_admitted_ || !heap_.catalog().groups().is_started() || heap_.outbox().has_room_for_group();
+      is_admitted_ || !heap_.catalog().groups().is_started() || heap_.has_room_for_group();
   return is_admitted_;
 }
 
@@ -31,11 +33,8 @@ void OpenGroup::commit() {
   if (!heap_.catalog().groups().is_started()) [[unlikely]]
     wait_unpinned([this] { heap_.catalog().groups().start(); });
   // Once admitted, always admitted, or a group that waits could be overtaken for ever.
-  if (!std::exchange(is_admitted_, true) && !heap_.outbox().has_room_for_group()) [[unlikely]] {
-    wait_unpinned([this] {
-      const PacedTime paced(*members_.begin()->space);
-      heap_.wait_for_pool([this] { return heap_.outbox().has_room_for_group(); }, &heap_.engine());
-    });
+  if (!std::exchange(is_admitted_, true) && !heap_.has_room_for_group()) [[unlikely]] {
+    wait_unpinned([this] { members_.begin()->space->wait_for_group_room(); });
   }
   const bool holds_frees = must_hold_frees();
   Headrooms headrooms;
@@ -52,17 +51,17 @@ void OpenGroup::commit() {
 void OpenGroup::enter_gates() {
   for (std::size_t entered = 0; entered < used_spaces_.size();) {
     Space& space = *used_spaces_[entered].space;
-    if (space.change_gate().try_enter(space.counters(pins_))) {
+    if (space.try_begin_changes()) {
       ++entered;
       continue;
     }
     leave_gates(std::exchange(entered, 0));
-    wait_until([&] { return space.change_gate().is_open(); });
+    space.wait_to_begin_changes();
   }
 }
 
 void OpenGroup::leave_gates(std::size_t count) {
-  for (std::size_t i = 0; i < count; ++i) ChangeGate::leave(used_spaces_[i].space->counters(pins_));
+  for (std::size_t i = 0; i < count; ++i) used_spaces_[i].space->end_changes();
 }
 
 bool OpenGroup::is_free(const Member& member) const {
@@ -72,7 +71,7 @@ bool OpenGroup::is_free(const Member& member) const {
 
 bool OpenGroup::must_hold_frees() {
   return std::ranges::any_of(members_, [this](const Member& member) { return is_free(member); }) &&
-         (is_under_write_guard_ || heap_.barrier().plain_writes().any_unsaved());
+         (is_under_write_guard_ || heap_.has_unsaved_plain_writes());
 }
 
 void OpenGroup::list_held_frees() {
@@ -85,12 +84,12 @@ void OpenGroup::list_held_frees() {
 
 // The barrier takes these for the group's own, and not for plain writes.
 void OpenGroup::hold_frees() {
-  pins_.set_group(this);
+  caller_.set_group(this);
   for (HeldFree& free : held_frees_) {
     free.object->space->erase_last(free.object->pin);
     if (free.note) unwrap(*free.note).erase_last(*free.note);
   }
-  pins_.set_group(nullptr);
+  caller_.set_group(nullptr);
 }
 
 // On return every changed member is pinned, and each that changes size has a headroom, in order.
@@ -100,7 +99,7 @@ void OpenGroup::gather_headroom(Headrooms& headrooms) {
     for (Member& member : members_) {
       member.space->check_open();
       if (member.change == Member::Change::kErase && member.pin.is_held()) {
-        Space::check_no_reader(member.pin);
+        member.space->check_no_reader(member.pin);
       }
       if (member.change != Member::Change::kPut) continue;
       if (!member.pin.is_held()) {
@@ -150,7 +149,7 @@ void OpenGroup::apply(Headrooms& headrooms) {
       changed.push_back(&*note);
     }
   }
-  if (protocol::needs_journal(changed.size())) Space::save_together(changed);
+  if (protocol::needs_journal(changed.size())) heap_.save_together(changed);
   if (has_held_frees()) hold_frees();
 }
 

@@ -10,9 +10,10 @@
 #include <vector>
 
 #include "base/pause_point.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/tasks/pending.hpp"
-#include "runtime/write_back/group_journal.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/formats/group_journal.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/pending.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -47,7 +48,7 @@ void HeapGroups::recover() {
 // The writes go straight to the pool, and spend no credit, because their first owner paid for them.
 // A crash at any step leaves the journal whole, or else no longer needed.
 void HeapGroups::redo_journal() {
-  const ObjectSpace pieces = heap_.spaces().open(GroupJournal::kContainer, "");
+  const ObjectSpace pieces = heap_.open_space(GroupJournal::kContainer, "");
   const std::optional<std::uint64_t> count = count_pieces(pieces);
   if (count == 0) return;
   std::set<protocol::ShardIndex> lost;
@@ -75,14 +76,14 @@ void HeapGroups::redo_journal() {
     pause_point("groups.redone");
   }
   // Until this owner saves something, a journal that comes back is still right to finish.
-  heap_.outbox().precede_all_with(journal.cancel_all());
+  heap_.precede_all_with(journal.cancel_all());
   if (!count || !lost.empty()) return;
   try {
     pieces.clear();
   } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
     // The pieces that are left can never again make a whole journal.
   }
-  heap_.barrier().flush();
+  heap_.save_all();
 }
 
 void HeapGroups::start() {
@@ -94,10 +95,8 @@ void HeapGroups::start() {
                     auto shard) { return lost.leave_a_choice() && lost.contains(shard); },
       .twin_of = [&lost = heap_.lost_shards()](auto shard) { return lost.furthest_from(shard); }};
   const client::HeapSession& session = heap_.session();
-  heap_.outbox().allow_groups(
-      heap_.engine().store().arena,
-      GroupJournal(heap_.id(), heap_.shard_count(), session.succession().own_epoch, detours,
-                   [&session] { return session.record_epoch(); }));
+  heap_.allow_groups(GroupJournal(heap_.id(), heap_.shard_count(), session.succession().own_epoch,
+                                  detours, [&session] { return session.record_epoch(); }));
   started_.store(true, std::memory_order_release);
 }
 

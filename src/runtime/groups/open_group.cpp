@@ -10,9 +10,11 @@
 #include "base/pause_point.hpp"
 #include "base/units.hpp"
 #include "protocol/write_record.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
-#include "runtime/write_back/group_room.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/formats/group_journal.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/caller.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -34,19 +36,19 @@ constexpr Duration kPlainReadPatience = std::chrono::microseconds(200);
 
 OpenGroup::OpenGroup(OpenHeap& heap)
     : heap_(heap),
-      pins_(Scheduler::pins()),
+      caller_(Caller::current()),
       seniority_(heap.catalog().groups().seniority(), std::defer_lock) {
-  if (pins_.group() != nullptr) {
+  if (caller_.group() != nullptr) {
     throw UsageError("groups do not nest; pass the Group that is open to the code that needs one");
   }
-  is_under_write_guard_ = pins_.write_pins() != 0;
-  pins_.begin_unpinned_write();
+  is_under_write_guard_ = caller_.write_pins() != 0;
+  caller_.begin_unpinned_write();
 }
 
 OpenGroup::~OpenGroup() {
   for (Space* space : kept_spaces_) space->count_references(-1);
   if (seniority_) seniority_.unlock();
-  pins_.end_unpinned_write();
+  caller_.end_unpinned_write();
 }
 
 void OpenGroup::run(FunctionRef<void()> body) {
@@ -67,11 +69,11 @@ bool OpenGroup::try_once(FunctionRef<void()> body) {
   bool committed = false;
   const absl::Cleanup finish = [&] { settle(committed); };
   try {
-    pins_.set_group(this);
+    caller_.set_group(this);
     is_in_body_ = true;
     body();
     is_in_body_ = false;
-    pins_.set_group(nullptr);
+    caller_.set_group(nullptr);
     if (is_overtaken_) return false;
     if (failure_) std::rethrow_exception(failure_);
     if (has_changes_) commit();
@@ -84,7 +86,7 @@ bool OpenGroup::try_once(FunctionRef<void()> body) {
 
 void OpenGroup::settle(bool committed) {
   is_in_body_ = false;
-  pins_.set_group(nullptr);
+  caller_.set_group(nullptr);
   run_actions(committed);
   for (Member& member : members_) member.pin.reset();
   for (HeldFree& free : held_frees_) free.note.reset();
@@ -102,25 +104,18 @@ void OpenGroup::restart() {
   throw Overtaken{};  // NOLINT(*-exception-baseclass)
 }
 
-void OpenGroup::throw_plain_write() {
-  throw UsageError(
-      "the body of atomically() can write only through its Group, and only to objects, hash maps "
-      "and ordered maps; make other changes before or after it");
-}
-
 // The holder may be a group whose body is reading one of this group's objects in the same way.
 void OpenGroup::wait_for_holder(FunctionRef<bool()> ready) {
   const auto is_pinned = [](const Member& member) { return member.pin.is_held(); };
   const bool gives_way =
       !seniority_ && (std::ranges::any_of(members_, is_pinned) || body_holds_pins());
-  if (!wait({.ready = ready,
-             .deadline = gives_way ? Clock::now() + kPlainReadPatience : Instant::max()})) {
+  if (!wait_no_later_than(gives_way ? Clock::now() + kPlainReadPatience : Instant::max(), ready)) {
     restart();
   }
 }
 
 bool OpenGroup::body_holds_pins() const {
-  return is_in_body_ && pins_.read_pins() > outer_read_pins_;
+  return is_in_body_ && caller_.read_pins() > outer_read_pins_;
 }
 
 // Unwinding the body is the only way to release its guards.
@@ -132,8 +127,8 @@ void OpenGroup::give_way_if_body_holds_pins() {
 
 void OpenGroup::step_out(FunctionRef<void()> step) {
   wait_unpinned([&] {
-    pins_.end_unpinned_write();
-    const absl::Cleanup resume = [this] { pins_.begin_unpinned_write(); };
+    caller_.end_unpinned_write();
+    const absl::Cleanup resume = [this] { caller_.begin_unpinned_write(); };
     step();
   });
 }
@@ -156,7 +151,7 @@ void OpenGroup::check_usable(const Space& space) {
     throw Overtaken{};  // NOLINT(*-exception-baseclass)
   if (&space.heap() != &heap_) [[unlikely]]
     throw UsageError("a group can use only the objects of its own heap");
-  if (&pins_ != running_pins && &pins_ != &Scheduler::pins()) [[unlikely]]
+  if (&caller_ != &Caller::current()) [[unlikely]]
     throw UsageError("a group can be used only by the thread or task that runs its body");
   if (lacks_pins_) [[unlikely]]
     pin_all();  // The body has caught the error of a wait.
@@ -165,7 +160,7 @@ void OpenGroup::check_usable(const Space& space) {
 Member& OpenGroup::try_member(Space& space, std::string_view key) {
   check_usable(space);
   if (Member* known = members_.find(space, key)) return *known;
-  Space::check_sizes(key, 0);
+  check_sizes(key, 0);
   note_use_of(space);
   WritePin pin = space.try_write(key);
   Member& added = members_.add(space, key);
@@ -210,7 +205,7 @@ void OpenGroup::put(Space& space, std::string_view key, std::string_view value, 
 void OpenGroup::create(Space& space, std::string_view key, std::string_view value, bool unpaid) {
   check_usable(space);
   space.check_open();
-  Space::check_sizes(key, value.size());
+  check_sizes(key, value.size());
   note_use_of(space).spends_credit |= !unpaid;
   Member& added = members_.add(space, key);
   added.is_new = true;
@@ -279,12 +274,12 @@ void OpenGroup::count_change(Member& member, std::size_t value_bytes) {
   const std::size_t bytes = protocol::WriteRecord::kHeaderBytes + member.key.size() + value_bytes;
   const std::size_t total = changed_bytes_ + bytes - member.counted_bytes;
   const std::size_t most =
-      std::min(GroupRoom::kMostJournalBytes, heap_.engine().store().arena.limit_bytes() / 8);
+      std::min(GroupJournal::kMostJournalBytes, heap_.budget().limit_bytes() / 8);
   if (total > most && total > changed_bytes_) [[unlikely]] {
     throw InvalidArgument(fmt::format(
         "a group may write {} at most, which is the lesser of {} and an eighth of the budget; "
         "split it up",
-        format_bytes(most), format_bytes(GroupRoom::kMostJournalBytes)));
+        format_bytes(most), format_bytes(GroupJournal::kMostJournalBytes)));
   }
   changed_bytes_ = total;
   member.counted_bytes = bytes;
@@ -328,9 +323,7 @@ void OpenGroup::release_all() {
 
 bool OpenGroup::let_go_if_miss_is_slow(Space& space, std::string_view key) {
   if (space.is_local(key)) return false;
-  std::optional<Patience> patience;
-  heap_.fetcher().await(space, key, space.hash(key), Access::kNormal, patience,
-                        Clock::now() + kLongestHeldMiss);
+  space.await_local(key, Clock::now() + kLongestHeldMiss);
   if (space.is_local(key)) return false;
   release_all();
   return true;

@@ -31,29 +31,29 @@
 #include "farheap/object_id.hpp"
 #include "farheap/task.hpp"
 #include "runtime/groups/members.hpp"
-#include "runtime/heap/headroom.hpp"
-#include "runtime/memory/pin_table.hpp"
+#include "runtime/interface/caller.hpp"
+#include "runtime/interface/headroom.hpp"
 
 namespace farheap::runtime {
 
 class Catalog;
 class OpenHeap;
 
-class OpenGroup {
+class OpenGroup final : public GroupHooks {
  public:
   /// While this lasts, the library's own code may write as it does outside a group.
   class OutsideBody {
    public:
-    explicit OutsideBody(OpenGroup& group) : pins_(group.pins_), before_(pins_.group()) {
-      pins_.set_group(nullptr);
+    explicit OutsideBody(OpenGroup& group) : caller_(group.caller_), before_(caller_.group()) {
+      caller_.set_group(nullptr);
     }
     OutsideBody(const OutsideBody&) = delete;
     OutsideBody& operator=(const OutsideBody&) = delete;
-    ~OutsideBody() { pins_.set_group(before_); }
+    ~OutsideBody() { caller_.set_group(before_); }
 
    private:
-    PinTable& pins_;
-    OpenGroup* before_;
+    Caller& caller_;
+    GroupHooks* before_;
   };
 
   explicit OpenGroup(OpenHeap& heap);
@@ -79,15 +79,12 @@ class OpenGroup {
   /// If true, the commit will not wait for earlier groups to be saved.
   bool try_admit();
 
-  [[noreturn]] static void throw_plain_write();
-  /// For a read that the body makes past the group. It may start the body again.
-  void wait_for_holder(FunctionRef<bool()> ready);
-  /// For a read in the body that must save writes first. It runs as if no group were open.
-  void step_out(FunctionRef<void()> step);
+  void wait_for_holder(FunctionRef<bool()> ready) override;
+  void step_out(FunctionRef<void()> step) override;
   /// For a call that threw halfway: the group throws this, even if the body catches it.
   void fail(std::exception_ptr error) { failure_ = std::move(error); }
   /// `action` runs once, when the group has made its changes or has dropped them. It must not throw
-  /// or wait. After changes, it runs inside their `ChangeGate`s. It is destroyed after the pins.
+  /// or wait. After changes, it runs before `Space::end_changes`. It is destroyed after the pins.
   void when_settled(std::function<void(bool committed)> action) {
     when_settled_.push_back(std::move(action));
   }
@@ -144,7 +141,7 @@ class OpenGroup {
   void hold_frees();
 
   OpenHeap& heap_;
-  PinTable& pins_;
+  Caller& caller_;
   /// The body may end the last of the program's handles, and the group's changes come later.
   std::vector<std::shared_ptr<Space>> temporaries_;
   Members members_;
@@ -160,7 +157,7 @@ class OpenGroup {
   bool is_under_write_guard_ = false;
   bool is_in_body_ = false;
   /// Those of the guards that the caller holds around the group.
-  const std::size_t outer_read_pins_ = pins_.read_pins();
+  const std::size_t outer_read_pins_ = caller_.read_pins();
   int restarts_ = 0;
   std::exception_ptr failure_;
   std::unique_lock<Mutex> seniority_;

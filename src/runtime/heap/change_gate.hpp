@@ -11,7 +11,7 @@
 
 #include "farheap/task.hpp"
 #include "runtime/heap/counters.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
 
 namespace farheap::runtime {
 

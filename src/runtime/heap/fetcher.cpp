@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/pause_point.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/heap/core_space.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -16,7 +16,7 @@ constexpr Duration kWaitForWholeBatch = std::chrono::microseconds(150);
 
 }  // namespace
 
-Fetcher::Fetcher(OpenHeap& heap, Engine& engine)
+Fetcher::Fetcher(CoreHeap& heap, Engine& engine)
     : heap_(heap), engine_(engine), store_(engine.store()) {
   for (client::LaneIndex lane = 0; lane < client::kLanes; ++lane) {
     lane_pollers_[lane].fetcher = this;
@@ -24,7 +24,7 @@ Fetcher::Fetcher(OpenHeap& heap, Engine& engine)
   }
 }
 
-bool Fetcher::start_and_send(Space& space, std::span<const Wanted> objects, Access access,
+bool Fetcher::start_and_send(CoreSpace& space, std::span<const Wanted> objects, Access access,
                              Instant now) {
   PinTable& pins = Scheduler::pins();
   pins.lookahead().clear();
@@ -39,7 +39,7 @@ bool Fetcher::start_and_send(Space& space, std::span<const Wanted> objects, Acce
   return all_started;
 }
 
-void Fetcher::prefetch(Space& space, std::span<const Wanted> objects, Access access) {
+void Fetcher::prefetch(CoreSpace& space, std::span<const Wanted> objects, Access access) {
   const Instant now = Clock::now();
   if (!objects.empty()) note_miss(space, objects.front().hash, now);
   start_and_send(space, objects, access, now);
@@ -47,7 +47,7 @@ void Fetcher::prefetch(Space& space, std::span<const Wanted> objects, Access acc
   heap_.help(now, Helper::kBusy);
 }
 
-void Fetcher::note_miss(Space& space, std::uint64_t hash, Instant now) {
+void Fetcher::note_miss(CoreSpace& space, std::uint64_t hash, Instant now) {
   if (!reader_.note_miss(hash, now)) return;
   PinTable& pins = Scheduler::pins();
   engine_.fetches().expect_take(pins.thread().thread_number());
@@ -55,7 +55,7 @@ void Fetcher::note_miss(Space& space, std::uint64_t hash, Instant now) {
   prefetch_for_write(&space.counters(pins));
 }
 
-void Fetcher::await(Space& space, std::string_view key, std::uint64_t hash, Access access,
+void Fetcher::await(CoreSpace& space, std::string_view key, std::uint64_t hash, Access access,
                     std::optional<Patience>& patience, Instant latest) {
   const Instant now = Clock::now();
   if (!patience) {
@@ -135,7 +135,8 @@ void Fetcher::warm(const Lookahead::Fetching& arrival) const {
   store_.dirty.prefetch(*whereabouts.entry);
 }
 
-Index::Slot* Fetcher::find(const Index::Locked& home, const Space& space, std::string_view key) {
+Index::Slot* Fetcher::find(const Index::Locked& home, const CoreSpace& space,
+                           std::string_view key) {
   return home.find([&](std::uint64_t content) {
     if (!Index::is_fetch(content)) return space.is_entry_of(*store_.index.entry_of(content), key);
     const Fetch& fetch = engine_.fetches().at(Index::fetch_of(content));
@@ -143,7 +144,7 @@ Index::Slot* Fetcher::find(const Index::Locked& home, const Space& space, std::s
   });
 }
 
-Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access,
+Fetcher::Start Fetcher::start(CoreSpace& space, const Wanted& object, Access access,
                               client::LaneIndex lane, Instant now) {
   PinTable& pins = Scheduler::pins();
   Fetch* fetch = engine_.fetches().try_take(pins.thread().thread_number(), reserve_);
@@ -184,7 +185,7 @@ Fetcher::Start Fetcher::start(Space& space, const Wanted& object, Access access,
   return Start::kStarted;
 }
 
-bool Fetcher::insert_over_fetch(const Space& space, Entry& entry, std::uint64_t hash) {
+bool Fetcher::insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint64_t hash) {
   const std::uint64_t content = store_.index.content_of(entry, hash);
   engine_.grow_index_if_crowded();
   for (;; engine_.grow_index(true)) {
@@ -238,13 +239,13 @@ Fetcher::Arrival Fetcher::put_in_index(Fetch& fetch, Entry& entry, bool exists,
                                        std::string_view value, Instant now) {
   Counters& counters = fetch.space->counters(Scheduler::pins());
   add_unshared(counters.miss_ns, (now - fetch.started).count());
-  heap_.catalog().collector().see(fetch.container, fetch.key, value);
+  heap_.hooks().see(fetch.container, fetch.key, value);
   value.copy(entry.value_data(), value.size());
   const Arrival arrival{&fetch, entry.whereabouts()};
   Index::Locked home(store_.index, fetch.hash);
   const std::uint32_t number = engine_.fetches().number_of(fetch);
   Index::Slot* slot = home.find_content(Index::content_of_fetch(number, fetch.hash));
-  const Space& space = *fetch.space;
+  const CoreSpace& space = *fetch.space;
   if (slot != nullptr &&
       !(space.admits(entry) && space.drop_gate().admits_fetch_from(fetch.started))) [[unlikely]] {
     home.erase(*std::exchange(slot, nullptr));

@@ -20,7 +20,7 @@
 
 namespace farheap::runtime {
 
-class OpenHeap;
+class CoreHeap;
 
 class Fetcher final : private client::ReadSink, private ReplySource {
  public:
@@ -30,7 +30,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     std::size_t most_bytes = kMaxObjectBytes;
   };
 
-  Fetcher(OpenHeap& heap, Engine& engine);
+  Fetcher(CoreHeap& heap, Engine& engine);
 
   /// A hint that `prefetch` is about to be given this object.
   void expect_start(std::uint64_t hash) const {
@@ -38,17 +38,17 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     reader_.expect(hash, Scheduler::pins().thread().thread_number());
   }
   /// Skips what it cannot start at once.
-  void prefetch(Space& space, std::span<const Wanted> objects, Access access);
+  void prefetch(CoreSpace& space, std::span<const Wanted> objects, Access access);
   /// Returns when it is worth looking for the object again, or throws why it cannot be had.
   /// `patience` starts empty, and lasts for one access.
-  void await(Space& space, std::string_view key, std::uint64_t hash, Access access,
+  void await(CoreSpace& space, std::string_view key, std::uint64_t hash, Access access,
              std::optional<Patience>& patience, Instant latest = Instant::max());
   /// Waits a little for what the caller's last prefetch started, and loads it into this core's
   /// cache.
   void await_prefetched();
   /// Indexes a new entry, and cancels any fetch of it. False if its key has an entry already, or
   /// the space does not admit it.
-  bool insert_over_fetch(const Space& space, Entry& entry, std::uint64_t hash);
+  bool insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint64_t hash);
   /// Where an object that is becoming resident should go.
   Queue queue_for(std::uint64_t hash, Access access);
 
@@ -105,14 +105,15 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     return {reader_.poll(now, pace)};
   }
   /// Stops at the first that finds no fetch free, and then returns false.
-  bool start_and_send(Space& space, std::span<const Wanted> objects, Access access, Instant now);
-  void note_miss(Space& space, std::uint64_t hash, Instant now);
-  Start start(Space& space, const Wanted& object, Access access, client::LaneIndex lane,
+  bool start_and_send(CoreSpace& space, std::span<const Wanted> objects, Access access,
+                      Instant now);
+  void note_miss(CoreSpace& space, std::uint64_t hash, Instant now);
+  Start start(CoreSpace& space, const Wanted& object, Access access, client::LaneIndex lane,
               Instant now);
   void wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant deadline);
   void wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant now, Instant deadline);
   void warm(const Lookahead::Fetching& arrival) const;
-  Index::Slot* find(const Index::Locked& home, const Space& space, std::string_view key);
+  Index::Slot* find(const Index::Locked& home, const CoreSpace& space, std::string_view key);
   Allocation allocation_for(const Fetch& fetch, std::size_t value_bytes);
   void install(Fetch& fetch, Entry& entry, bool exists, std::string_view value, Instant now);
   Arrival put_in_index(Fetch& fetch, Entry& entry, bool exists, std::string_view value,
@@ -143,7 +144,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   void corrupt(protocol::ServerId server, const client::Read& read) override;
   void silent(protocol::ServerId server, client::PathFault fault) override;
 
-  OpenHeap& heap_;
+  CoreHeap& heap_;
   Engine& engine_;
   Store& store_;
   const FetchPool::Reserve reserve_{engine_.fetches()};

@@ -3,8 +3,8 @@
 #include <utility>
 
 #include "base/units.hpp"
+#include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/fetcher.hpp"
-#include "runtime/heap/open_heap.hpp"
 
 namespace farheap::runtime {
 namespace {

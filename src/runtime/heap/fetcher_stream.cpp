@@ -3,8 +3,8 @@
 
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/fetcher.hpp"
-#include "runtime/heap/open_heap.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -81,7 +81,7 @@ void Fetcher::read_stream(const StreamRead& read) {
 void Fetcher::read_mirrors(const StreamRead& read, std::exception_ptr loss) {
   std::optional<std::optional<std::string>> record;
   try {
-    record = heap_.catalog().mirrors().recover(*read.fetch->space, read.fetch->key);
+    record = heap_.hooks().recover(*read.fetch->space, read.fetch->key);
   } catch (const Error&) {
     loss = std::current_exception();
   }

@@ -8,13 +8,13 @@
 
 namespace farheap::runtime {
 
-class Space;
+class CoreSpace;
 
 struct FoundKey {
   static constinit thread_local FoundKey of_this_thread;
 
   /// Null if there is none.
-  const Space* space;
+  const CoreSpace* space;
   const Index::Slot* slot;
   std::uint64_t content;
 };

@@ -1,43 +1,71 @@
-#include "runtime/heap/headroom.hpp"
+// How a space gathers the credit and the entry of a `Headroom`.
+#include "runtime/interface/headroom.hpp"
 
 #include "base/pause_point.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/heap/core_space.hpp"
 
 namespace farheap::runtime {
+namespace {
 
-bool Headroom::try_gather(std::uint64_t credit_bytes, bool needs_entry) {
-  needed_credit_bytes_ = credit_bytes;
-  needs_entry_ = needs_entry;
-  if (credit_bytes > credit_bytes_) {
+Allocation allocation_for(Headroom& headroom, SpaceIndex space) {
+  const std::size_t key_bytes = headroom.key().size();
+  const std::size_t bytes = headroom.room().is_roomy
+                                ? Entry::roomy_bytes_for(key_bytes, headroom.value_bytes()) -
+                                      Entry::value_offset(key_bytes)
+                                : headroom.value_bytes();
+  return {headroom.access() == Access::kOnce ? Queue::kOnce : Queue::kProbation, Urgency::kNormal,
+          space, headroom.key(), bytes};
+}
+
+}  // namespace
+
+bool CoreSpace::try_gather(Headroom& headroom, std::uint64_t credit_bytes, bool needs_entry) {
+  Headroom::Room& room = headroom.room();
+  room.needed_credit_bytes = credit_bytes;
+  room.is_needed = needs_entry;
+  if (credit_bytes > headroom.credit_bytes()) {
     pause_point("credit.needed");
-    if (!space_.heap().try_charge(space_, space_.hash(key_), credit_bytes - credit_bytes_))
-      return false;
-    credit_bytes_ = credit_bytes;
+    const std::uint64_t lacking = credit_bytes - headroom.credit_bytes();
+    if (!try_charge(hash(headroom.key()), lacking)) return false;
+    headroom.add_credit(lacking);
   }
-  if (!needs_entry || entry_ != nullptr) return true;
-  entry_ = space_.heap().engine().try_allocate(allocation());
-  return entry_ != nullptr;
+  if (!needs_entry || room.entry != nullptr) return true;
+  room.entry = engine_.try_allocate(allocation_for(headroom, index()));
+  return room.entry != nullptr;
 }
 
-void Headroom::wait() {
-  if (needed_credit_bytes_ > credit_bytes_) {
-    space_.heap().charge(space_, space_.hash(key_), needed_credit_bytes_ - credit_bytes_);
-    credit_bytes_ = needed_credit_bytes_;
+void CoreSpace::gather(Headroom& headroom) {
+  Headroom::Room& room = headroom.room();
+  if (room.needed_credit_bytes > headroom.credit_bytes()) {
+    const std::uint64_t lacking = room.needed_credit_bytes - headroom.credit_bytes();
+    charge(hash(headroom.key()), lacking);
+    headroom.add_credit(lacking);
   }
-  if (needs_entry_ && entry_ == nullptr) entry_ = space_.allocate(allocation());
+  if (room.is_needed && room.entry == nullptr) {
+    room.entry = allocate(allocation_for(headroom, index()));
+  }
 }
 
-Allocation Headroom::allocation() const {
-  const std::size_t bytes =
-      roomy_ ? Entry::roomy_bytes_for(key_.size(), value_bytes_) - Entry::value_offset(key_.size())
-             : value_bytes_;
-  return {queue_, Urgency::kNormal, space_.index(), key_, bytes};
+Entry& CoreSpace::take_entry(Headroom& headroom) {
+  Headroom::Room& room = headroom.room();
+  if (room.is_roomy) room.entry->make_roomy(headroom.value_bytes());
+  return *std::exchange(room.entry, nullptr);
 }
 
-void Headroom::give_back() {
-  if (credit_bytes_ != 0) space_.heap().refund(space_.hash(key_), take_credit());
-  if (entry_ != nullptr) Store::discard(take_entry());
+void CoreSpace::give_back(Headroom& headroom) {
+  if (headroom.credit_bytes() != 0) refund(hash(headroom.key()), headroom.take_credit());
+  if (headroom.room().entry != nullptr) Store::discard(take_entry(headroom));
 }
+
+bool CoreSpace::try_charge(std::uint64_t hash, std::uint64_t bytes) {
+  return heap_.try_charge(*this, hash, bytes);
+}
+
+void CoreSpace::charge(std::uint64_t hash, std::uint64_t bytes) {
+  heap_.charge(*this, hash, bytes);
+}
+
+void CoreSpace::refund(std::uint64_t hash, std::uint64_t bytes) { heap_.refund(hash, bytes); }
 
 }  // namespace farheap::runtime

@@ -8,9 +8,9 @@
 
 #include "farheap/errors.hpp"
 #include "runtime/heap/contended_keys.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/heap/core_space.hpp"
 #include "runtime/heap/found_key.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/space.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap {
@@ -34,8 +34,8 @@ std::size_t take_lowest(std::uint64_t& bits) {
 
 }  // namespace
 
-std::uint64_t runtime::Space::prefetch(std::span<const std::string_view> keys, Access access,
-                                       std::size_t most_bytes) {
+std::uint64_t runtime::CoreSpace::prefetch(std::span<const std::string_view> keys, Access access,
+                                           std::size_t most_bytes) {
   check_open();
   std::uint64_t first_remote = 0;
   for (std::size_t at = 0; at < keys.size(); at += KeyBatch::kMostKeys) {
@@ -50,7 +50,7 @@ std::uint64_t runtime::Space::prefetch(std::span<const std::string_view> keys, A
 
 void KeyBatch::look_up(const ObjectSpace& space, std::span<const std::string_view> keys,
                        Access access) {
-  space_ = &unwrap(space);
+  space_ = &runtime::core_of(space);
   space_->check_open();
   if (keys.size() > kMostKeys) throw InvalidArgument("a KeyBatch holds at most 64 keys");
   space_->watch().stop(keys.size());

@@ -1,14 +1,14 @@
 // Callers that copy large objects out take turns, or their copies could outgrow the budget.
 #pragma once
 
+#include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/guarded_wait.hpp"
-#include "runtime/heap/open_heap.hpp"
 
 namespace farheap::runtime {
 
 /// Waits for room in the outbox, but only while the pool keeps saving, and while nobody else wants
 /// the caller's guard.
-inline void wait_while_pool_saves(OpenHeap& heap) {
+inline void wait_while_pool_saves(CoreHeap& heap) {
   const Outbox& outbox = heap.outbox();
   GuardedWait guarded;
   const auto is_over = [&] {
@@ -21,7 +21,7 @@ inline void wait_while_pool_saves(OpenHeap& heap) {
 }
 
 /// For a caller that has the entry locked, and can no longer fail.
-inline void wait_to_copy_large(OpenHeap& heap, const Entry& entry) {
+inline void wait_to_copy_large(CoreHeap& heap, const Entry& entry) {
   if (entry.value_bytes() >= WriteBackRoom::Copying::kLargeBytes) wait_while_pool_saves(heap);
 }
 

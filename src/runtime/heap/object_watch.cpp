@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/per_thread.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/heap/core_space.hpp"
 #include "runtime/prefetch/neighbourhoods.hpp"
 #include "runtime/prefetch/thread_prefetcher.hpp"
 
@@ -24,7 +24,7 @@ constexpr std::size_t kLargestNeighbourBytes = 2048;
 constinit thread_local bool just_missed = false;
 constinit thread_local std::size_t misses_to_ignore = 0;
 
-PrefetchPlan plan_after(Space& objects, std::uint64_t number, Prefetcher& prefetcher) {
+PrefetchPlan plan_after(CoreSpace& objects, std::uint64_t number, Prefetcher& prefetcher) {
   const PrefetchPlan stream =
       prefetcher.visit(number, kAllNumbers, ObjectSpace({std::shared_ptr<void>(), &objects}));
   const bool stray_miss = std::exchange(just_missed, false) && !stream.streaming &&
@@ -54,7 +54,7 @@ void ObjectWatch::stop(std::size_t objects) const {
   misses_to_ignore = objects;
 }
 
-void ObjectWatch::follow(Space& objects, std::string_view key, std::size_t value_bytes,
+void ObjectWatch::follow(CoreSpace& objects, std::string_view key, std::size_t value_bytes,
                          Access access) {
   --accesses_left;
   if (key.size() != sizeof(std::uint64_t)) return;
@@ -64,7 +64,7 @@ void ObjectWatch::follow(Space& objects, std::string_view key, std::size_t value
   prefetcher.saw_chunk_bytes(value_bytes);
   PrefetchPlan plan = plan_after(objects, number, prefetcher);
   if (plan.count == 0) return;
-  const std::uint64_t unmade = objects.heap().catalog().object_ids().first_unused_near(number);
+  const std::uint64_t unmade = objects.heap().hooks().first_unused_id_near(number);
   while (plan.count != 0 && plan.stride > 0 && plan.chunk(plan.count - 1) >= unmade) --plan.count;
   const std::size_t most_bytes = kMostTimesUsualSize * prefetcher.chunk_bytes();
   plan.for_each_batch([&](std::span<const std::string_view> keys) {

@@ -12,7 +12,7 @@
 
 namespace farheap::runtime {
 
-class Space;
+class CoreSpace;
 
 class ObjectWatch {
  public:
@@ -25,7 +25,8 @@ class ObjectWatch {
   /// For a caller that does its own placing of this many objects. As many misses start no watch.
   void stop(std::size_t objects = 1) const;
   /// Call it after each access while the watch is on.
-  static void follow(Space& objects, std::string_view key, std::size_t value_bytes, Access access);
+  static void follow(CoreSpace& objects, std::string_view key, std::size_t value_bytes,
+                     Access access);
 
  private:
   static constinit thread_local std::uint32_t accesses_left;

@@ -4,11 +4,11 @@
 #include <functional>
 #include <utility>
 
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/core_heap.hpp"
 
 namespace farheap::runtime {
 
-ResidentKeys::ResidentKeys(Space& space)
+ResidentKeys::ResidentKeys(CoreSpace& space)
     : space_(space), index_(space.heap().engine().store().index), hashes_(space.roster().hashes()) {
   if (!hashes_) return;
   std::ranges::sort(*hashes_, std::greater(), [this](std::uint64_t hash) {

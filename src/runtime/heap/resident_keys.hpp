@@ -12,11 +12,11 @@
 
 namespace farheap::runtime {
 
-class Space;
+class CoreSpace;
 
 class ResidentKeys {
  public:
-  explicit ResidentKeys(Space& space);
+  explicit ResidentKeys(CoreSpace& space);
 
   /// Null at the end. A key lasts until the first call after the next `advance`.
   const std::string* current();
@@ -30,7 +30,7 @@ class ResidentKeys {
   bool collect_next();
   void collect(const Entry& entry);
 
-  Space& space_;
+  CoreSpace& space_;
   Index& index_;
   /// If the container has a roster: its hashes that are yet to come, the last partition's first.
   std::optional<HashRoster::Hashes> hashes_;

@@ -4,7 +4,7 @@
 #include <array>
 #include <utility>
 
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/core_heap.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -23,7 +23,7 @@ constexpr int kObjectsPerHabit = 512;
 
 }  // namespace
 
-Scan::Scan(Space& space, bool keys_only, std::shared_ptr<void> keep_alive)
+Scan::Scan(CoreSpace& space, bool keys_only, std::shared_ptr<void> keep_alive)
     : space_(space),
       keys_only_(keys_only),
       keep_alive_(std::move(keep_alive)),
@@ -89,9 +89,8 @@ bool Scan::turn_page() {
     ask(asked.request);  // So that the caller can go on once the pool is back.
     throw;
   }
-  if (Collector& collector = space_.heap().catalog().collector(); collector.is_passing()) {
-    for (const auto& [key, value] : page_.objects) collector.see(space_.id(), key, value);
-  }
+  CatalogHooks& hooks = space_.heap().hooks();
+  for (const auto& [key, value] : page_.objects) hooks.see(space_.id(), key, value);
   position_ = prefetched_ = 0;
   page_version_ = asked.request.keys_only ? std::nullopt : asked.version;
   if (page_.next_hash) {

@@ -16,16 +16,16 @@
 
 #include "client/heap_session.hpp"
 #include "runtime/heap/resident_keys.hpp"
-#include "runtime/tasks/pending.hpp"
+#include "runtime/interface/pending.hpp"
 
 namespace farheap::runtime {
 
-class Space;
+class CoreSpace;
 
 class Scan {
  public:
   /// `keep_alive` is whatever the space's life depends on.
-  Scan(Space& space, bool keys_only, std::shared_ptr<void> keep_alive = nullptr);
+  Scan(CoreSpace& space, bool keys_only, std::shared_ptr<void> keep_alive = nullptr);
 
   bool next();
   std::string_view key() const { return key_; }
@@ -48,7 +48,7 @@ class Scan {
   void note_callers_use();
   std::uint64_t misses() const;
 
-  Space& space_;
+  CoreSpace& space_;
   const bool keys_only_;
   std::shared_ptr<void> keep_alive_;
   ResidentKeys resident_keys_;

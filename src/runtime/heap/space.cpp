@@ -1,5 +1,5 @@
 // How a space saves its objects, and its bookkeeping.
-#include "runtime/heap/space.hpp"
+#include "runtime/heap/core_space.hpp"
 
 #include <absl/container/inlined_vector.h>
 #include <fmt/core.h>
@@ -11,30 +11,27 @@
 #include "base/pause_point.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/groups/open_group.hpp"
+#include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/guarded_wait.hpp"
 #include "runtime/heap/large_copies.hpp"
-#include "runtime/heap/open_heap.hpp"
 #include "runtime/heap/scan.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
-#include "runtime/tasks/pending.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/pending.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
 
-Space::Space(OpenHeap& heap, protocol::ContainerId id, std::string name, bool temporary)
-    : seed_(protocol::container_seed(heap.id(), id)),
+CoreSpace::CoreSpace(CoreHeap& heap, protocol::ContainerId id, std::string name, bool temporary)
+    : Space(heap, id, protocol::container_seed(heap.id(), id), temporary),
       engine_(heap.engine()),
       store_(heap.engine().store()),
       index_(store_.add_space(*this, &heap, seed_)),
-      temporary_(temporary),
       heap_(heap),
-      id_(id),
       paid_tables_(heap.shard_count()),
       source_{.container = id, .index = &index_},
       name_(std::move(name)) {}
 
-void Space::save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty) {
+void CoreSpace::save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty) {
   if (only_if_dirty && !entry.has(State::kDirty)) return;
   Outbox::Copy copy{{&entry, hash}, &source_};
   const WriteBackRoom::Copying copying(engine_.write_back(), saver,
@@ -43,9 +40,9 @@ void Space::save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dir
   count_copies({&copy, 1});
 }
 
-void Space::save(std::span<const Resident> dirty, Saver saver) {
+void CoreSpace::save(std::span<const Resident> dirty, Saver saver) {
   const auto owner_of = [this](const Resident& each) {
-    return &static_cast<Space&>(store_.owner_of(*each.entry));  // NOLINT(*-downcast)
+    return &static_cast<CoreSpace&>(store_.owner_of(*each.entry));  // NOLINT(*-downcast)
   };
   absl::InlinedVector<Outbox::Copy, 32> copies;
   for (const Resident& each : dirty) copies.push_back({each, &owner_of(each)->source_});
@@ -57,7 +54,7 @@ void Space::save(std::span<const Resident> dirty, Saver saver) {
   }
 }
 
-void Space::count_copies(std::span<const Outbox::Copy> copies) {
+void CoreSpace::count_copies(std::span<const Outbox::Copy> copies) {
   std::uint64_t copied = 0;
   std::size_t cleaned_bytes = 0;
   for (const Outbox::Copy& copy : copies) {
@@ -70,7 +67,7 @@ void Space::count_copies(std::span<const Outbox::Copy> copies) {
   if (cleaned_bytes != 0) count_dirty(pins, -static_cast<std::int64_t>(cleaned_bytes));
 }
 
-bool Space::try_save(std::span<const Resident> dirty, bool admitted) {
+bool CoreSpace::try_save(std::span<const Resident> dirty, bool admitted) {
   std::unique_lock turn(engine_.write_back().large_eviction_turn(), std::defer_lock);
   if (WriteBackRoom::Copying::large_bytes(dirty) != 0) {
     if (!turn.try_lock()) return false;
@@ -83,35 +80,35 @@ bool Space::try_save(std::span<const Resident> dirty, bool admitted) {
 }
 
 // A mirror may have to stand in as soon as the entry has gone.
-bool Space::is_saved(const Resident& resident) const {
+bool CoreSpace::is_saved(const Resident& resident) const {
   if (source_.mirrors(resident.entry->key()))
     return heap_.outbox().is_saved(resident.entry->ticket);
   return heap_.outbox().is_saved(resident.entry->ticket, resident.hash);
 }
 
-bool Space::is_stalled(std::uint64_t hash) const { return heap_.outbox().is_stalled(hash); }
+bool CoreSpace::is_stalled(std::uint64_t hash) const { return heap_.outbox().is_stalled(hash); }
 
 // A ticket that is saved is closed, so any later copy changes the last ticket.
-std::optional<std::uint64_t> Space::saved_version() const {
+std::optional<std::uint64_t> CoreSpace::saved_version() const {
   const Ticket ticket = source_.last_ticket;
   if (!heap_.outbox().is_saved(ticket)) return std::nullopt;
   return ticket;
 }
 
-bool Space::is_awaited(const Entry& entry) const {
+bool CoreSpace::is_awaited(const Entry& entry) const {
   return heap_.barrier().pass().awaits(entry, *this);
 }
 
-void Space::on_awaited_moved(std::string_view key) { heap_.barrier().save_by_key(*this, key); }
+void CoreSpace::on_awaited_moved(std::string_view key) { heap_.barrier().save_by_key(*this, key); }
 
-void Space::wait_for_outbox() {
+void CoreSpace::wait_for_outbox() {
   if (heap_.outbox().has_room(Saver::kCaller)) return;
   const PacedTime paced(*this);
   GuardedWait guarded;
   heap_.wait_for_pool([&] { return heap_.outbox().has_room(Saver::kCaller) || guarded.must_end(); },
                       &engine_);
   if (!guarded.must_end()) return;
-  guarded.resume_later([heap = heap_.shared_from_this()] {
+  guarded.resume_later([heap = heap_.shared()] {
     wait(
         {.ready =
              [&] { return heap->outbox().has_room(Saver::kCaller) || heap->outbox().has_failed(); },
@@ -119,25 +116,19 @@ void Space::wait_for_outbox() {
   });
 }
 
-bool Space::is_pool_behind() const {
-  return !heap_.outbox().has_room(Saver::kEviction) || !heap_.outbox().has_room(Saver::kCaller);
-}
-
-void Space::start_flush() { heap_.barrier().flush_unguarded({}); }
-
-void Space::wait_to_erase_last() {
+void CoreSpace::wait_to_erase_last() {
   if (Scheduler::pins().write_pins() == 0) wait_to_list();
 }
 
 // Only briefly, since the barrier may be waiting for something that the caller holds.
-void Space::wait_to_list() {
+void CoreSpace::wait_to_list() {
   const auto has_room = [this] { return heap_.barrier().has_room_to_list(); };
   if (has_room()) return;
   const PacedTime paced(*this);
   wait({.ready = has_room, .deadline = Clock::now() + std::chrono::milliseconds(1)});
 }
 
-void Space::evict(std::string_view key) {
+void CoreSpace::evict(std::string_view key) {
   check_open();
   watch_.stop();
   PinTable& pins = Scheduler::pins();
@@ -171,19 +162,19 @@ void Space::evict(std::string_view key) {
   if (drop_gate_.unsaved_drops() != 0) heap_.save_queued();
 }
 
-void Space::rewrite(std::string_view key) {
+void CoreSpace::rewrite(std::string_view key) {
   wait_for_outbox();
   WritePin pin = write(key, Access::kNormal);
   pin.mark_changed();
   save_first(pin);
 }
 
-void Space::save_all() {
+void CoreSpace::save_all() {
   check_open();
-  if (OpenGroup* group = Scheduler::pins().group()) return group->step_out([this] { save_all(); });
+  if (GroupHooks* group = Scheduler::pins().group()) return group->step_out([this] { save_all(); });
   if (writes_ == Writes::kSaved) return;
   // Before the lock, whose holder may be behind a flush that is waiting for the caller's guard.
-  Barrier::check_may_flush();
+  Scheduler::pins().check_may_flush();
   const auto lock = heap_.lock_in_line(save_all_mutex_);
   if (writes_ == Writes::kSaved) return;
   writes_.exchange(Writes::kSaving);
@@ -201,13 +192,13 @@ void Space::save_all() {
   writes_.compare_exchange_strong(covered, Writes::kSaved);
 }
 
-void Space::note_barrier_began() {
+void CoreSpace::note_barrier_began() {
   Writes unsaved = Writes::kUnsaved;
   if (is_flushed()) writes_.compare_exchange_strong(unsaved, Writes::kInBarrier);
 }
 
 // An erasure that is still held came too late for that barrier.
-void Space::note_barrier_ended() {
+void CoreSpace::note_barrier_ended() {
   Writes covered = Writes::kInBarrier;
   if (writes_ == covered && !has_held_erasures()) {
     writes_.compare_exchange_strong(covered, Writes::kSaved);
@@ -215,28 +206,28 @@ void Space::note_barrier_ended() {
 }
 
 // Releases are read first, so none is seen without its hold.
-bool Space::has_held_erasures() const {
+bool CoreSpace::has_held_erasures() const {
   const std::uint64_t released = counters_.sum(&Counters::erasures_released);
   return counters_.sum(&Counters::erasures_held) != released;
 }
 
-void Space::on_erasure_released() {
+void CoreSpace::on_erasure_released() {
   ++counters(Scheduler::pins()).erasures_released;
   count_references(-1);
 }
 
-void Space::note_empty() {
+void CoreSpace::note_empty() {
   store_.evicted.start(store_.record_of(index()));
   roster_.start();
   paid_tables_.clear();
 }
 
-void Space::count_references(std::int64_t change) {
+void CoreSpace::count_references(std::int64_t change) {
   counters(Scheduler::pins()).references += change;
 }
 
 // Only a stale entry leaves with credit or changes of its own.
-void Space::on_leaving(const Resident& resident) {
+void CoreSpace::on_leaving(const Resident& resident) {
   const Entry& entry = *resident.entry;
   const PinTable& pins = Scheduler::pins();
   heap_.refund(resident.hash, charged_bytes(entry));
@@ -248,15 +239,15 @@ void Space::on_leaving(const Resident& resident) {
   roster_.stop();
 }
 
-bool Space::is_idle() {
+bool CoreSpace::is_idle() {
   return attachment() == nullptr && counters_.sum(&Counters::references) == 0;
 }
 
-std::optional<std::uint64_t> Space::resident_objects() const {
+std::optional<std::uint64_t> CoreSpace::resident_objects() const {
   return counters_.resident_objects(index());
 }
 
-std::uint64_t Space::count() {
+std::uint64_t CoreSpace::count() {
   while (true) {
     check_open();
     const std::uint64_t stamp = drop_gate_.stamp();
@@ -273,7 +264,7 @@ std::uint64_t Space::count() {
 }
 
 // A count between groups holds up all saving, so it is tried only once every shard has answered.
-std::uint64_t Space::count_in_pool() {
+std::uint64_t CoreSpace::count_in_pool() {
   save_all();
   const std::uint64_t steps = heap_.outbox().group_steps();
   const Pending<std::uint64_t> unguarded;
@@ -293,13 +284,13 @@ std::uint64_t Space::count_in_pool() {
   return count.take();
 }
 
-bool Space::is_empty() {
+bool CoreSpace::is_empty() {
   check_open();
   const SpaceIndex counted = index();
   return !(counters_.has_resident_objects(counted) && index() == counted) && count() == 0;
 }
 
-std::shared_ptr<SpaceAttachment> Space::attachment(
+std::shared_ptr<SpaceAttachment> CoreSpace::attachment(
     FunctionRef<std::shared_ptr<SpaceAttachment>()> make) {
   check_open();
   const auto making = heap_.lock_in_line(making_attachment_mutex_);
@@ -310,36 +301,36 @@ std::shared_ptr<SpaceAttachment> Space::attachment(
   return attachment_ = made;
 }
 
-std::shared_ptr<SpaceAttachment> Space::attachment() {
+std::shared_ptr<SpaceAttachment> CoreSpace::attachment() {
   const std::lock_guard lock(attachment_lock_);
   return attachment_;
 }
 
-void Space::detach() {
+void CoreSpace::detach() {
   std::shared_ptr<SpaceAttachment> last;
   const std::lock_guard lock(attachment_lock_);
   last.swap(attachment_);
 }
 
-void Space::close() {
+void CoreSpace::close() {
   closed_ = true;
   store_.evicted.stop(store_.record_of(index()));
   roster_.stop();
   dirty_keys_.give_up();
 }
 
-void Space::refuse_calls() {
+void CoreSpace::refuse_calls() {
   closed_ = true;
   const std::lock_guard lock(attachment_lock_);
   if (attachment_) attachment_->refuse_calls();
 }
 
-void Space::refuse_calls_in_child() {
+void CoreSpace::refuse_calls_in_child() {
   closed_ = true;
   if (attachment_) attachment_->refuse_calls();
 }
 
-ContainerStats Space::stats() const {
+ContainerStats CoreSpace::stats() const {
   ContainerStats stats{.name = name_, .write_backs = counters_.sum(&Counters::write_backs)};
   stats.accesses = counters_.sum(&Counters::accesses);
   stats.misses = counters_.sum(&Counters::misses);
@@ -349,28 +340,11 @@ ContainerStats Space::stats() const {
   return stats;
 }
 
-std::uint64_t Space::dirty_bytes() const {
+std::uint64_t CoreSpace::dirty_bytes() const {
   return static_cast<std::uint64_t>(
       std::max<std::int64_t>(counters_.sum(&Counters::dirty_bytes), 0));
 }
 
-void Space::check_sizes(std::string_view key, std::size_t value_bytes) {
-  if (key.size() > kMaxKeyBytes) {
-    throw InvalidArgument(
-        fmt::format("a key of {} bytes is over the limit of {}", key.size(), kMaxKeyBytes));
-  }
-  if (value_bytes > kMaxObjectBytes) {
-    throw InvalidArgument(fmt::format("an object of {} bytes is over the limit of {}; split it up",
-                                      value_bytes, format_bytes(kMaxObjectBytes)));
-  }
-}
-
-void Space::throw_closed() const {
-  heap_.check_owned();
-  throw UsageError(fmt::format("\"{}\" is used after it was removed or its heap \"{}\" was closed",
-                               name_, heap_.name()));
-}
-
-PacedTime::PacedTime(Space& space) : counters_(space.counters(Scheduler::pins())) {}
+PacedTime::PacedTime(CoreSpace& space) : counters_(space.counters(Scheduler::pins())) {}
 
 }  // namespace farheap::runtime

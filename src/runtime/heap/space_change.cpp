@@ -8,10 +8,10 @@
 
 #include "base/pause_point.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/heap/core_space.hpp"
 #include "runtime/heap/guarded_wait.hpp"
 #include "runtime/heap/large_copies.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/space.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -40,7 +40,7 @@ void fill_value(Entry& target, std::size_t value_bytes, std::string_view prefix)
 
 }  // namespace
 
-void Space::check_no_reader(const WritePin& pin) {
+void CoreSpace::check_no_reader(const WritePin& pin) const {
   if (pin.table_->is_reading(pin.table_->entry(pin.slot_))) {
     throw UsageError(
         "an object cannot be erased or freed while its thread or task holds a read guard on it; "
@@ -48,17 +48,17 @@ void Space::check_no_reader(const WritePin& pin) {
   }
 }
 
-WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> value,
-                          Access access) {
+WritePin CoreSpace::overwrite(std::string_view key, std::optional<std::string_view> value,
+                              Access access) {
   check_open();
   check_sizes(key, value ? value->size() : 0);
   PinTable& pins = Scheduler::pins();
-  check_outside_group(pins);
+  pins.check_outside_group();
   count_access(pins);
   const Lookup lookup{key, hash(key), access == Access::kNormal && value.has_value(), true};
-  const Queue queue = access == Access::kOnce ? Queue::kOnce : Queue::kProbation;
+
   bool is_lost = false;
-  for (Headroom headroom(*this, key, value ? value->size() : 0, queue);;) {
+  for (Headroom headroom(*this, key, value ? value->size() : 0, access);;) {
     const Pinned pinned = pin_resident(pins, lookup, false);
     WritePin pin;
     if (pinned.pin != kMissing) {
@@ -92,7 +92,7 @@ WritePin Space::overwrite(std::string_view key, std::optional<std::string_view> 
   }
 }
 
-bool Space::assign_if(bool exists, std::string_view key, std::string_view value) {
+bool CoreSpace::assign_if(bool exists, std::string_view key, std::string_view value) {
   for (Headroom headroom(*this, key, value.size());; headroom.wait()) {
     WritePin pin = write(key, Access::kNormal);
     if (pin.exists_ != exists) return false;
@@ -100,8 +100,8 @@ bool Space::assign_if(bool exists, std::string_view key, std::string_view value)
   }
 }
 
-WritePin Space::create(std::string_view key, std::string_view value) {
-  check_outside_group(Scheduler::pins());
+WritePin CoreSpace::create(std::string_view key, std::string_view value) {
+  Scheduler::pins().check_outside_group();
   check_sizes(key, value.size());
   count_access(Scheduler::pins());
   const Lookup lookup{key, hash(key), false, true};
@@ -115,8 +115,8 @@ WritePin Space::create(std::string_view key, std::string_view value) {
 }
 
 // Returns an empty pin if another thread made the object resident first, or dropped the container.
-WritePin Space::insert_blind(PinTable& pins, const Lookup& lookup,
-                             std::optional<std::string_view> value, Queue queue) {
+WritePin CoreSpace::insert_blind(PinTable& pins, const Lookup& lookup,
+                                 std::optional<std::string_view> value, Queue queue) {
   check_open();
   if (value && engine_.paces_writes()) pace(Entry::bytes_for(lookup.key.size(), value->size()));
   Entry& entry = *allocate({queue, value ? Urgency::kNormal : Urgency::kErase, index(), lookup.key,
@@ -135,14 +135,14 @@ WritePin Space::insert_blind(PinTable& pins, const Lookup& lookup,
   return pin;
 }
 
-void Space::pace(std::size_t new_bytes) {
+void CoreSpace::pace(std::size_t new_bytes) {
   WritePacer::spend(new_bytes);
   if (!WritePacer::is_in_debt() || Scheduler::pins().write_pins() != 0) return;
   const PacedTime paced(*this);
   engine_.wait_for_pacer();
 }
 
-Entry* Space::allocate(const Allocation& wanted) {
+Entry* CoreSpace::allocate(const Allocation& wanted) {
   if (Entry* entry = engine_.try_allocate(wanted)) return entry;
   pause_point("room.needed");
   const PacedTime paced(*this);
@@ -161,7 +161,7 @@ Entry* Space::allocate(const Allocation& wanted) {
     }
     if (outbox.has_failed()) std::rethrow_exception(outbox.failure());
     if (Entry* entry = engine_.try_overdraw(wanted)) {
-      guarded.resume_later([heap = heap_.shared_from_this()] {
+      guarded.resume_later([heap = heap_.shared()] {
         wait({.ready = [&] { return !heap->engine().is_overdrawn(); },
               .deadline = Clock::now() + heap->timeout()});
       });
@@ -172,7 +172,7 @@ Entry* Space::allocate(const Allocation& wanted) {
 }
 
 // For an entry that `must_move`, if there is room.
-bool Space::try_move(WritePin& pin) {
+bool CoreSpace::try_move(WritePin& pin) {
   const Entry& entry = pin.table_->entry(pin.slot_);
   const Allocation wanted = room_for(entry.key(), entry.value_bytes());
   Entry* fresh = engine_.try_allocate(wanted);
@@ -184,7 +184,7 @@ bool Space::try_move(WritePin& pin) {
 
 // It releases the pin while it waits for room, so a paced writer keeps no reader waiting. False if
 // it could not take the pin again.
-bool Space::move_or_let_go(WritePin& pin) {
+bool CoreSpace::move_or_let_go(WritePin& pin) {
   if (try_move(pin)) return true;
   PinTable& pins = *pin.table_;
   const std::string key(pins.entry(pin.slot_).key());
@@ -202,12 +202,12 @@ bool Space::move_or_let_go(WritePin& pin) {
   return false;
 }
 
-void Space::copy_to(WritePin& pin, Entry& fresh) {
+void CoreSpace::copy_to(WritePin& pin, Entry& fresh) {
   pin.table_->entry(pin.slot_).value().copy(fresh.value_data(), fresh.value_bytes());
   move_to(pin, fresh, hash(fresh.key()));
 }
 
-std::optional<WritePin> Space::write_if_local(std::string_view key, Access access) {
+std::optional<WritePin> CoreSpace::write_if_local(std::string_view key, Access access) {
   check_open();
   PinTable& pins = Scheduler::pins();
   if (pins.group() != nullptr) return std::nullopt;
@@ -220,7 +220,7 @@ std::optional<WritePin> Space::write_if_local(std::string_view key, Access acces
   return pin;
 }
 
-void Space::move_to(WritePin& pin, Entry& fresh, std::uint64_t hash) {
+void CoreSpace::move_to(WritePin& pin, Entry& fresh, std::uint64_t hash) {
   Entry& old = pin.table_->entry(pin.slot_);
   store_.log.note_waste(old, old.bytes());
   fresh.set_space(old.space());  // A drop may have come between their allocations.
@@ -229,7 +229,8 @@ void Space::move_to(WritePin& pin, Entry& fresh, std::uint64_t hash) {
   pin.bytes_ = {fresh.value_data(), pin.exists_ ? fresh.value_bytes() : 0};
 }
 
-void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, bool unpaid) {
+void CoreSpace::resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix,
+                       bool unpaid) {
   if (pin.table_ == nullptr) throw UsageError("an empty write guard cannot change an object");
   Headroom headroom(*this, pin.table_->entry(pin.slot_).key(), value_bytes);
   while (!try_resize(pin, headroom, prefix, unpaid)) wait_under_pin(pin, headroom);
@@ -237,7 +238,7 @@ void Space::resize(WritePin& pin, std::size_t value_bytes, std::string_view pref
 
 // The pin goes on excluding the program's other pins. But unless the value is half written, a
 // barrier or eviction may save it meanwhile, which uses up the credit that it had.
-void Space::wait_under_pin(WritePin& pin, Headroom& headroom) {
+void CoreSpace::wait_under_pin(WritePin& pin, Headroom& headroom) {
   if (pin.changed_) return headroom.wait();
   Entry& entry = pin.table_->entry(pin.slot_);
   lend_to_savers(entry);
@@ -251,18 +252,22 @@ void Space::wait_under_pin(WritePin& pin, Headroom& headroom) {
   if (error) std::rethrow_exception(error);
 }
 
-bool Space::try_prepare_resize(WritePin& pin, Headroom& headroom, bool unpaid) {
+bool CoreSpace::try_prepare_resize(WritePin& pin, Headroom& headroom, bool unpaid) {
   const std::size_t value_bytes = headroom.value_bytes();
   const Entry& entry = pin.table_->entry(pin.slot_);
   check_sizes(entry.key(), value_bytes);
   const bool fits = entry.bytes_with(value_bytes) <= entry.bytes();
   if (!fits && entry.has(State::kDirty) && is_awaited(entry)) wait_to_list();
   const std::uint64_t cost = unpaid ? 0 : cost_to_resize(entry, value_bytes);
-  if (!fits && looks_like_append(entry, value_bytes, store_.arena)) headroom.leave_room_to_grow();
-  return headroom.try_gather(cost - std::min(cost, charged_bytes(entry)), !fits);
+  if (!fits && headroom.room().entry == nullptr &&
+      looks_like_append(entry, value_bytes, store_.arena)) {
+    headroom.room().is_roomy = true;
+  }
+  return try_gather(headroom, cost - std::min(cost, charged_bytes(entry)), !fits);
 }
 
-bool Space::try_resize(WritePin& pin, Headroom& headroom, std::string_view prefix, bool unpaid) {
+bool CoreSpace::try_resize(WritePin& pin, Headroom& headroom, std::string_view prefix,
+                           bool unpaid) {
   const std::size_t value_bytes = headroom.value_bytes();
   Entry& entry = pin.table_->entry(pin.slot_);
   if (pin.exists_ && value_bytes == entry.value_bytes()) {
@@ -274,12 +279,12 @@ bool Space::try_resize(WritePin& pin, Headroom& headroom, std::string_view prefi
   const bool fits = entry.bytes_with(value_bytes) <= entry.bytes();
   const std::uint64_t cost = unpaid ? 0 : cost_to_resize(entry, value_bytes);
   heap_.refund(hash(entry.key()), charged_bytes(entry) + headroom.take_credit() - cost);
-  apply_resize(pin, value_bytes, prefix, fits ? nullptr : &headroom.take_entry(), cost != 0);
+  apply_resize(pin, value_bytes, prefix, fits ? nullptr : &take_entry(headroom), cost != 0);
   return true;
 }
 
-void Space::apply_resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix,
-                         Entry* fresh, bool is_charged) {
+void CoreSpace::apply_resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix,
+                             Entry* fresh, bool is_charged) {
   Entry* entry = &pin.table_->entry(pin.slot_);
   const std::uint64_t hash = this->hash(entry->key());
   const auto old_bytes = static_cast<std::int64_t>(entry->value_bytes());
@@ -303,14 +308,14 @@ void Space::apply_resize(WritePin& pin, std::size_t value_bytes, std::string_vie
   pin.mark_changed();
 }
 
-void Space::cancel_hold(Entry& entry) {
+void CoreSpace::cancel_hold(Entry& entry) {
   if (!entry.has(State::kHeld)) return;
   entry.ticket = heap_.outbox().open_ticket();  // No older than the ticket that the hold displaced.
   entry.change_locked(0, State::kHeld);
 }
 
 // It needs no room and no credit, so it works when both have run out.
-void Space::erase(WritePin& pin) {
+void CoreSpace::erase(WritePin& pin) {
   if (!pin.exists_) return;
   Entry& entry = pin.table_->entry(pin.slot_);
   check_no_reader(pin);
@@ -328,7 +333,7 @@ void Space::erase(WritePin& pin) {
   pin.mark_changed();
 }
 
-void Space::erase_last(WritePin& pin) {
+void CoreSpace::erase_last(WritePin& pin) {
   if (temporary_) return erase(pin);
   if (!pin.exists_ && !pin.changed_) return;
   Entry& entry = pin.table_->entry(pin.slot_);
@@ -346,7 +351,7 @@ void Space::erase_last(WritePin& pin) {
   entry.change_locked(State::kHeld, 0);
 }
 
-void Space::save_first(WritePin& pin) {
+void CoreSpace::save_first(WritePin& pin) {
   Entry& entry = pin.table_->entry(pin.slot_);
   Outbox::Copy copy{{&entry, hash(entry.key())}, &source_};
   const bool unsaved = pin.changed_ || entry.has(State::kDirty) || !is_saved(copy);
@@ -361,7 +366,7 @@ void Space::save_first(WritePin& pin) {
   mark_unsaved();
 }
 
-void Space::mark_dirty(const PinTable& pins, Entry& entry) {
+void CoreSpace::mark_dirty(const PinTable& pins, Entry& entry) {
   // In this order, whoever clears the mark starts a barrier that waits for this entry.
   entry.change_locked(State::kDirty, 0);
   store_.dirty.set(entry);
@@ -372,7 +377,7 @@ void Space::mark_dirty(const PinTable& pins, Entry& entry) {
   count_dirty(pins, static_cast<std::int64_t>(entry.key().size() + entry.value_bytes()));
 }
 
-void Space::end_write(WritePin& pin) noexcept {
+void CoreSpace::end_write(WritePin& pin) noexcept {
   if (pin.kept_ != WritePin::Kept::kNothing) forget_old_value(pin);
   PinTable& pins = *std::exchange(pin.table_, nullptr);
   Entry& entry = pins.entry(pin.slot_);
@@ -384,19 +389,19 @@ void Space::end_write(WritePin& pin) noexcept {
 }
 
 // The barrier that asks has waited for room.
-[[gnu::noinline]] void Space::save_if_requested(Entry& entry) {
+[[gnu::noinline]] void CoreSpace::save_if_requested(Entry& entry) {
   const std::string_view key = entry.key();
   if (heap_.is_inherited() || !entry.has(State::kDirty) || !save_requests().asks_for(key)) return;
   save(entry, hash(key), Saver::kBarrier, true);
   save_requests().note_saved(key, [&] { return !is_stale(entry); });
 }
 
-void Space::count_new_object(const PinTable& pins, const Resident& resident) {
+void CoreSpace::count_new_object(const PinTable& pins, const Resident& resident) {
   count_resident(counters(pins), *resident.entry);
   roster_.add(resident.hash);
 }
 
-void Space::count_dirty(const PinTable& pins, std::int64_t bytes) {
+void CoreSpace::count_dirty(const PinTable& pins, std::int64_t bytes) {
   counters(pins).dirty_bytes.fetch_add(bytes, std::memory_order_relaxed);
 }
 

@@ -13,12 +13,12 @@
 #include <string>
 #include <vector>
 
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/heap/core_space.hpp"
 #include "runtime/heap/resident_keys.hpp"
 #include "runtime/heap/scan.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/interface/pending.hpp"
 #include "runtime/memory/snapshots.hpp"
-#include "runtime/tasks/pending.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -32,14 +32,14 @@ constexpr std::int64_t kFewEntries = 4096;
 }  // namespace
 
 // It waits neither for the pool nor for a guard.
-void Space::clear() {
+void CoreSpace::clear() {
   check_open();
-  check_outside_group(Scheduler::pins());
+  Scheduler::pins().check_outside_group();
   count_access(Scheduler::pins());
   if (!try_erase_few()) drop();
 }
 
-bool Space::try_erase_few() {
+bool CoreSpace::try_erase_few() {
   if (!is_wholly_resident() || !roster_.is_recording() ||
       resident_objects().value_or(kFewEntries) >= kFewEntries) {
     return false;
@@ -63,21 +63,21 @@ bool Space::try_erase_few() {
 }
 
 // A scan starts by saving what is dirty, which is wasted on objects that are about to go.
-void Space::clear_abandoned() {
+void CoreSpace::clear_abandoned() {
   check_open();
   if (!is_wholly_resident() && is_worth_a_sweep()) return drop();
   erase_unsaved();
   erase_each();
 }
 
-void Space::clear_for_good() {
+void CoreSpace::clear_for_good() {
   const bool is_small = is_wholly_resident() && counters_.sum(&Counters::references) <= kFewEntries;
   if (is_small) return clear_abandoned();
   close();
   drop();
 }
 
-bool Space::is_worth_a_sweep() {
+bool CoreSpace::is_worth_a_sweep() {
   const auto entries = static_cast<std::uint64_t>(counters_.sum(&Counters::references));
   const std::uint64_t enough = store_.index.slots() / kSlotsPerErasure;
   if (entries >= enough) return true;
@@ -86,21 +86,21 @@ bool Space::is_worth_a_sweep() {
   return entries + saved_objects.take() >= enough;
 }
 
-void Space::note_shard_of(const Entry& entry) const {
+void CoreSpace::note_shard_of(const Entry& entry) const {
   const std::uint64_t used = used_shards_.load(std::memory_order_relaxed);
   if (static_cast<std::uint32_t>(std::countr_one(used)) >= std::min(heap_.shard_count(), 64U))
     return;
   used_shards_ |= std::uint64_t{1} << (heap_.shard_of(hash(entry.key())) % 64);
 }
 
-void Space::erase_each() {
+void CoreSpace::erase_each() {
   for (Scan scan(*this, true); scan.next();) {
     WritePin pin = overwrite(scan.key(), std::nullopt, Access::kOnce);
     pin.erase();
   }
 }
 
-void Space::erase_unsaved() {
+void CoreSpace::erase_unsaved() {
   constexpr std::size_t kDirtyBytesPerSlotWorthSearching = 2;
   if (stats().dirty_bytes < store_.index.slots() * kDirtyBytesPerSlotWorthSearching) return;
   std::vector<std::string> keys;
@@ -116,7 +116,7 @@ void Space::erase_unsaved() {
 
 // The space is wholly resident afterwards, so no read goes to the pool until an object has left.
 // That takes a saved copy, and the outbox sends none until the drop is saved.
-void Space::drop(FunctionRef<void()> first) {
+void CoreSpace::drop(FunctionRef<void()> first) {
   const ChangeGate::Closed closed(change_gate_);
   first();
   const SpaceIndex fresh = store_.add_space(*this, &heap_, seed_);
@@ -151,7 +151,8 @@ void Space::drop(FunctionRef<void()> first) {
 }
 
 // A stale entry proves that its key is absent, since no other can have taken the slot.
-Space::Pinned Space::pin_stale(PinTable& pins, const Lookup& lookup, Entry& entry, bool insist) {
+CoreSpace::Pinned CoreSpace::pin_stale(PinTable& pins, const Lookup& lookup, Entry& entry,
+                                       bool insist) {
   if (!lookup.for_write) return {nullptr, kCleared};
   const PinTable::Pin pin = pins.try_write(entry, false, insist);
   if (!PinTable::is_pin(pin)) {
@@ -173,7 +174,7 @@ Space::Pinned Space::pin_stale(PinTable& pins, const Lookup& lookup, Entry& entr
 
 // The caller's read guard keeps the entry in its place. So it becomes the key's absent entry, with
 // its bytes left for the guard. The gate keeps the index from changing meanwhile.
-bool Space::try_renew(PinTable& pins, const Resident& stale) {
+bool CoreSpace::try_renew(PinTable& pins, const Resident& stale) {
   Counters& lane = counters(pins);
   if (!change_gate_.try_enter(lane)) return false;
   save(*stale.entry, stale.hash, Saver::kCaller, false);  // Settles its credit, and copies nothing.

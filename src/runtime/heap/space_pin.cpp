@@ -4,15 +4,14 @@
 
 #include "base/pause_point.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/groups/open_group.hpp"
-#include "runtime/guard_waits.hpp"
 #include "runtime/heap/contended_keys.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/heap/core_space.hpp"
 #include "runtime/heap/found_key.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/space.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/guard_waits.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
 #include "runtime/memory/snapshots.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -34,8 +33,9 @@ std::string_view key_bytes(const std::uint64_t& number) {
 
 }  // namespace
 
-[[gnu::always_inline]] inline Space::Pinned Space::try_pin(PinTable& pins, const Lookup& lookup,
-                                                           bool insist) {
+[[gnu::always_inline]] inline CoreSpace::Pinned CoreSpace::try_pin(PinTable& pins,
+                                                                   const Lookup& lookup,
+                                                                   bool insist) {
   const HazardScope hazard(pins.lookup_slot());
   Entry* entry = store_.index.protect_if(
       lookup.hash, hazard.slot(), [&](const Entry& any) { return is_entry_of(any, lookup.key); });
@@ -48,7 +48,7 @@ std::string_view key_bytes(const std::uint64_t& number) {
   return {entry, pin};
 }
 
-[[gnu::always_inline]] inline ReadPin Space::make_read_pin(PinTable& pins, Pinned pinned) {
+[[gnu::always_inline]] inline ReadPin CoreSpace::make_read_pin(PinTable& pins, Pinned pinned) {
   ReadPin pin;
   if (pinned.pin == kCleared) [[unlikely]]
     return pin;
@@ -64,9 +64,9 @@ std::string_view key_bytes(const std::uint64_t& number) {
   return pin;
 }
 
-[[gnu::always_inline]] inline ReadPin Space::make_biased_pin(const Entry& entry,
-                                                             std::size_t key_bytes,
-                                                             HazardSlot& hazard) {
+[[gnu::always_inline]] inline ReadPin CoreSpace::make_biased_pin(const Entry& entry,
+                                                                 std::size_t key_bytes,
+                                                                 HazardSlot& hazard) {
   ReadPin pin;
   pin.data_ = entry.start() + Entry::value_offset(key_bytes);
   pin.hazard_ = &hazard;
@@ -74,7 +74,7 @@ std::string_view key_bytes(const std::uint64_t& number) {
   return pin;
 }
 
-WritePin Space::make_write_pin(PinTable& pins, Pinned pinned) {
+WritePin CoreSpace::make_write_pin(PinTable& pins, Pinned pinned) {
   WritePin pin;
   pin.table_ = &pins;
   pin.space_ = this;
@@ -85,8 +85,9 @@ WritePin Space::make_write_pin(PinTable& pins, Pinned pinned) {
 }
 
 template <class Key>
-[[gnu::always_inline]] static inline Entry* protect_likely(const Space& space, const Index& index,
-                                                           const Key& key, HazardSlot& hazard) {
+[[gnu::always_inline]] static inline Entry* protect_likely(const CoreSpace& space,
+                                                           const Index& index, const Key& key,
+                                                           HazardSlot& hazard) {
   if (FoundKey& found = FoundKey::of_this_thread; found.space == &space) {
     found.space = nullptr;
     if (Entry* entry = index.protect_again(*found.slot, found.content, hazard)) return entry;
@@ -95,7 +96,7 @@ template <class Key>
 }
 
 // The usual case of a write. Any other comes back as busy.
-[[gnu::always_inline]] static inline PinTable::Pin try_write_likely(const Space& space,
+[[gnu::always_inline]] static inline PinTable::Pin try_write_likely(const CoreSpace& space,
                                                                     const Index& index,
                                                                     PinTable& pins,
                                                                     std::string_view key,
@@ -110,8 +111,8 @@ template <class Key>
 
 // The usual cases of a read, with nothing that has to be kept across a call.
 template <class Key>
-[[gnu::always_inline]] inline ReadPin Space::read_any(Key key, Access access) {
-  PinTable* pins = running_pins;
+[[gnu::always_inline]] inline ReadPin CoreSpace::read_any(Key key, Access access) {
+  auto* pins = static_cast<PinTable*>(running_caller);
   if (pins == nullptr || !is_open() || watch_.is_on()) [[unlikely]]
     return read_surely(key, access);
   HazardSlot* hazard = pins->free_slot();
@@ -131,8 +132,8 @@ template <class Key>
 }
 
 template <class Key>
-[[gnu::noinline]] ReadPin Space::read_counted(Key key, Access access, Entry& entry,
-                                              HazardSlot& hazard) {
+[[gnu::noinline]] ReadPin CoreSpace::read_counted(Key key, Access access, Entry& entry,
+                                                  HazardSlot& hazard) {
   PinTable& pins = Scheduler::pins();
   const PinTable::Pin pin = pins.try_read(entry, access == Access::kNormal);
   hazard.store(nullptr, std::memory_order_release);
@@ -143,7 +144,7 @@ template <class Key>
 }
 
 template <class Key>
-[[gnu::noinline]] ReadPin Space::read_surely(Key key, Access access) {
+[[gnu::noinline]] ReadPin CoreSpace::read_surely(Key key, Access access) {
   check_open();
   PinTable& pins = Scheduler::pins();
   count_access(pins);
@@ -153,19 +154,20 @@ template <class Key>
   return pin;
 }
 
-[[gnu::noinline]] ReadPin Space::read_named(std::string_view key, Access access) {
+[[gnu::noinline]] ReadPin CoreSpace::read_named(std::string_view key, Access access) {
   return read_any(key, access);
 }
 
 // Most keys are 8 bytes. With that known, hashing and comparing come to a few instructions.
-[[gnu::flatten, gnu::noinline]] ReadPin Space::read_numbered(std::uint64_t number, Access access) {
+[[gnu::flatten, gnu::noinline]] ReadPin CoreSpace::read_numbered(std::uint64_t number,
+                                                                 Access access) {
   return read_any(number, access);
 }
 
-[[gnu::flatten]] WritePin Space::write(std::string_view key, Access access) {
+[[gnu::flatten]] WritePin CoreSpace::write(std::string_view key, Access access) {
   check_open();
   PinTable& pins = Scheduler::pins();
-  check_outside_group(pins);
+  pins.check_outside_group();
   count_access(pins);
   counters(pins).count_write();
   const auto fetch = [&] {
@@ -196,7 +198,7 @@ template <class Key>
   return pin;
 }
 
-std::optional<ReadPin> Space::read_if_resident(std::string_view key) {
+std::optional<ReadPin> CoreSpace::read_if_resident(std::string_view key) {
   check_open();
   PinTable& pins = Scheduler::pins();
   const Pinned pinned = pin_resident(pins, {key, hash(key), false, false}, true);
@@ -205,7 +207,7 @@ std::optional<ReadPin> Space::read_if_resident(std::string_view key) {
   return drop_gate_.unsaved_drops() != 0 ? std::optional(ReadPin()) : std::nullopt;
 }
 
-[[gnu::flatten]] WritePin Space::try_write(std::string_view key) {
+[[gnu::flatten]] WritePin CoreSpace::try_write(std::string_view key) {
   check_open();
   PinTable& pins = Scheduler::pins();
   Pinned pinned{};
@@ -220,7 +222,7 @@ std::optional<ReadPin> Space::read_if_resident(std::string_view key) {
   return pin;
 }
 
-std::optional<ReadPin> Space::try_read(std::string_view key) {
+std::optional<ReadPin> CoreSpace::try_read(std::string_view key) {
   check_open();
   PinTable& pins = Scheduler::pins();
   const Lookup lookup{key, hash(key), true, false};
@@ -231,17 +233,17 @@ std::optional<ReadPin> Space::try_read(std::string_view key) {
   return make_read_pin(pins, pinned);
 }
 
-[[gnu::always_inline]] inline Space::Pinned Space::try_pin_soon(PinTable& pins,
-                                                                const Lookup& lookup) {
+[[gnu::always_inline]] inline CoreSpace::Pinned CoreSpace::try_pin_soon(PinTable& pins,
+                                                                        const Lookup& lookup) {
   Pinned pinned = try_pin(pins, lookup, false);
   return pinned.pin == PinTable::kBusy ? spin_for_pin(pins, lookup) : pinned;
 }
 
-Space::Pinned Space::try_pin_once(PinTable& pins, const Lookup& lookup) {
+CoreSpace::Pinned CoreSpace::try_pin_once(PinTable& pins, const Lookup& lookup) {
   return try_pin(pins, lookup, false);
 }
 
-[[gnu::noinline]] Space::Pinned Space::spin_for_pin(PinTable& pins, const Lookup& lookup) {
+[[gnu::noinline]] CoreSpace::Pinned CoreSpace::spin_for_pin(PinTable& pins, const Lookup& lookup) {
   ContendedKeys::of_this_thread.add(lookup.hash);
   const bool is_brief = pins.group() != nullptr || Scheduler::of_this_thread().has_other_tasks();
   Pinned pinned{nullptr, PinTable::kBusy};
@@ -255,7 +257,7 @@ Space::Pinned Space::try_pin_once(PinTable& pins, const Lookup& lookup) {
   return pinned;
 }
 
-Space::Pinned Space::wait_for_pin(PinTable& pins, const Lookup& lookup) {
+CoreSpace::Pinned CoreSpace::wait_for_pin(PinTable& pins, const Lookup& lookup) {
   Pinned pinned{};
   const auto is_wanted = [&](const Entry& entry) { return shows(entry, *pinned.entry); };
   // A heap that closes waits for the library's tasks, and the guard may never end.
@@ -285,7 +287,7 @@ Space::Pinned Space::wait_for_pin(PinTable& pins, const Lookup& lookup) {
   return pinned;
 }
 
-Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool surely) {
+CoreSpace::Pinned CoreSpace::pin_resident(PinTable& pins, const Lookup& lookup, bool surely) {
   while (true) {
     Pinned pinned = try_pin_soon(pins, lookup);
     if (pinned.pin == PinTable::kBusy) pinned = wait_for_pin(pins, lookup);
@@ -307,7 +309,7 @@ Space::Pinned Space::pin_resident(PinTable& pins, const Lookup& lookup, bool sur
 }
 
 // The write guard may be in another thread's hands, and end or change size at any time.
-Space::Pinned Space::pin_snapshot(PinTable& pins, const Lookup& lookup, Entry& written) {
+CoreSpace::Pinned CoreSpace::pin_snapshot(PinTable& pins, const Lookup& lookup, Entry& written) {
   Pinned pinned{&written, PinTable::kBusy};
   std::optional<std::size_t> value_bytes;
   pins.look_at_own_write(written, [&] {
@@ -334,7 +336,8 @@ Space::Pinned Space::pin_snapshot(PinTable& pins, const Lookup& lookup, Entry& w
   return pinned;
 }
 
-[[gnu::noinline]] Space::Pinned Space::pin_fetched(PinTable& pins, Lookup lookup, Access access) {
+[[gnu::noinline]] CoreSpace::Pinned CoreSpace::pin_fetched(PinTable& pins, Lookup lookup,
+                                                           Access access) {
   check_sizes(lookup.key, 0);
   std::optional<Patience> patience;
   while (true) {
@@ -353,7 +356,7 @@ Space::Pinned Space::pin_snapshot(PinTable& pins, const Lookup& lookup, Entry& w
   }
 }
 
-bool Space::is_local(std::string_view key) {
+bool CoreSpace::is_local(std::string_view key) {
   check_open();
   watch_.stop();
   const HazardScope hazard(Scheduler::pins().lookup_slot());
@@ -367,15 +370,15 @@ bool Space::is_local(std::string_view key) {
 namespace farheap {
 
 ReadPin ObjectSpace::read(std::string_view key, Access access) const {
-  return unwrap(*this).read(key, access);
+  return runtime::core_of(*this).read(key, access);
 }
 
 WritePin ObjectSpace::write(std::string_view key, Access access) const {
-  return unwrap(*this).write(key, access);
+  return runtime::core_of(*this).write(key, access);
 }
 
 void ReadPin::release() const noexcept {
-  table_ == runtime::running_pins ? table_->end_read(slot_) : table_->end_read_as_visitor(slot_);
+  table_ == runtime::running_caller ? table_->end_read(slot_) : table_->end_read_as_visitor(slot_);
 }
 
 }  // namespace farheap

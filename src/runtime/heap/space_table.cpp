@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/fork.hpp"
-#include "runtime/heap/object_keys.hpp"
-#include "runtime/heap/open_heap.hpp"
+#include "runtime/formats/object_keys.hpp"
+#include "runtime/heap/core_heap.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -15,24 +15,25 @@ namespace {
 constexpr std::size_t kUnusedToKeep = 256;
 constexpr int kLooksAtOnce = 8;
 // With its name, its row here and in the store, and the allocator's own bytes.
-constexpr std::int64_t kBytesPerSpace = sizeof(Space) + 320;
+constexpr std::int64_t kBytesPerSpace = sizeof(CoreSpace) + 320;
 
 }  // namespace
 
 ObjectSpace SpaceTable::open(protocol::ContainerId id, std::string_view name) {
   retire_idle();
-  return ObjectSpace({&hold(id, name, false), [heap = heap_.shared_from_this()](Space* space) {
+  return ObjectSpace({&hold(id, name, false), [heap = heap_.shared()](CoreSpace* space) {
                         heap->spaces().release(space->id());
                       }});
 }
 
-Space& SpaceTable::hold(protocol::ContainerId id, std::string_view name, bool temporary) {
+CoreSpace& SpaceTable::hold(protocol::ContainerId id, std::string_view name, bool temporary) {
   const NoFork no_fork;
   const std::lock_guard lock(mutex_);
   auto row = rows_.find(id);
   if (row == rows_.end()) {
-    row = rows_.emplace(id, Row{std::make_shared<Space>(heap_, id, std::string(name), temporary)})
-              .first;
+    row =
+        rows_.emplace(id, Row{std::make_shared<CoreSpace>(heap_, id, std::string(name), temporary)})
+            .first;
     if (temporary || is_bookkeeping(id))
       row->second.space->source().tell_own_writes_by(is_any_write);
     heap_.engine().store().arena.charge(kBytesPerSpace);

@@ -11,20 +11,20 @@
 #include <string_view>
 #include <vector>
 
-#include "runtime/heap/space.hpp"
+#include "runtime/heap/core_space.hpp"
 
 namespace farheap::runtime {
 
 class SpaceTable {
  public:
-  using Spaces = std::vector<std::shared_ptr<Space>>;
+  using Spaces = std::vector<std::shared_ptr<CoreSpace>>;
 
-  explicit SpaceTable(OpenHeap& heap) : heap_(heap) {}
+  explicit SpaceTable(CoreHeap& heap) : heap_(heap) {}
 
   /// A handle that keeps the container known, and the heap alive.
   ObjectSpace open(protocol::ContainerId id, std::string_view name);
   /// The container stays known for as long as the heap is open.
-  Space& hold(protocol::ContainerId id, std::string_view name, bool temporary);
+  CoreSpace& hold(protocol::ContainerId id, std::string_view name, bool temporary);
   /// `forgotten` gets the totals of those that are no longer known.
   Spaces all(ContainerStats* forgotten = nullptr) const;
   /// Looks at a few containers that have no handle, and forgets those that are idle.
@@ -40,14 +40,14 @@ class SpaceTable {
 
  private:
   struct Row {
-    std::shared_ptr<Space> space;
+    std::shared_ptr<CoreSpace> space;
     std::size_t handles = 0;
     bool is_listed = false;
   };
 
   void release(protocol::ContainerId id);
 
-  OpenHeap& heap_;
+  CoreHeap& heap_;
   mutable std::mutex mutex_;
   /// The child of a fork goes through these, so they change only under a `NoFork`.
   absl::flat_hash_map<protocol::ContainerId, Row> rows_;

@@ -4,9 +4,9 @@
 
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/heap/core_space.hpp"
 #include "runtime/heap/large_copies.hpp"
-#include "runtime/heap/open_heap.hpp"
-#include "runtime/heap/space.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -17,7 +17,7 @@ constexpr PinTable::Pin kMostSpareValues = 16;
 
 }  // namespace
 
-void Space::keep_old_size(WritePin& pin) {
+void CoreSpace::keep_old_size(WritePin& pin) {
   pin.kept_ = WritePin::Kept::kSize;
   PinTable& pins = *pin.table_;
   if (pin.changed_ || heap_.is_inherited()) return;
@@ -29,7 +29,7 @@ void Space::keep_old_size(WritePin& pin) {
   };
 }
 
-void Space::keep_old_value(WritePin& pin) {
+void CoreSpace::keep_old_value(WritePin& pin) {
   // The child of a fork saves nothing, and its parent's threads may have left any lock held.
   if (heap_.is_inherited()) return;
   if (pin.kept_ == WritePin::Kept::kNothing) keep_old_size(pin);
@@ -42,7 +42,7 @@ void Space::keep_old_value(WritePin& pin) {
 }
 
 // With no room for a copy here, the pool can keep the earlier write, unless that has grown since.
-void Space::save_old_value(WritePin& pin) {
+void CoreSpace::save_old_value(WritePin& pin) {
   Entry& entry = pin.table_->entry(pin.slot_);
   if (!pin.changed_) wait_while_pool_saves(heap_);
   if (pin.changed_ || !heap_.outbox().has_room(Saver::kCaller)) {
@@ -55,7 +55,7 @@ void Space::save_old_value(WritePin& pin) {
   save(entry, hash(entry.key()), Saver::kCaller, true);
 }
 
-bool Space::try_copy_old_value(const WritePin& pin, OldValue& old) {
+bool CoreSpace::try_copy_old_value(const WritePin& pin, OldValue& old) {
   const std::string_view value = pin.view().substr(0, old.size_bytes);
   if (value.size() != old.size_bytes) return false;
   if (value.size() <= kMostSpareValueBytes && pin.slot_ < kMostSpareValues) {
@@ -68,14 +68,14 @@ bool Space::try_copy_old_value(const WritePin& pin, OldValue& old) {
   return old.has_bytes = true;
 }
 
-void Space::forget_old_value(WritePin& pin) {
+void CoreSpace::forget_old_value(WritePin& pin) {
   if (pin.kept_ == WritePin::Kept::kNothing) return;
   pin.kept_ = WritePin::Kept::kNothing;
   if (OldValue* old = pin.table_->old_value(pin.slot_)) old->clear();
 }
 
 // It cannot wait, so it takes what room and credit it needs, whether or not they are to be had.
-bool Space::try_restore(PinTable& pins, PinTable::Pin slot) {
+bool CoreSpace::try_restore(PinTable& pins, PinTable::Pin slot) {
   if (heap_.is_inherited()) return false;
   const OldValue& old = *pins.old_value(slot);
   Entry& entry = pins.entry(slot);

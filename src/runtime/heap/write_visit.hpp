@@ -10,7 +10,7 @@ namespace farheap::runtime {
 class WriteVisit {
  public:
   explicit WriteVisit(detail::WritePinState& pin) : pin_(pin) {
-    if (pin.table_ != running_pins) [[unlikely]]
+    if (pin.table_ != running_caller) [[unlikely]]
       begin();
   }
   WriteVisit(const WriteVisit&) = delete;

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "protocol/object.hpp"
-#include "runtime/heap/lost_shards.hpp"
+#include "runtime/interface/lost_shards.hpp"
 
 namespace farheap::runtime {
 

@@ -16,12 +16,13 @@
 #include "base/mapping.hpp"
 #include "base/spin_lock.hpp"
 #include "farheap/function_ref.hpp"
+#include "runtime/interface/budget.hpp"
 #include "runtime/memory/block.hpp"
 #include "runtime/memory/segment_pool.hpp"
 
 namespace farheap::runtime {
 
-class Arena {
+class Arena final : public Budget {
  public:
   /// The limit may move, but never above this first value.
   explicit Arena(std::size_t limit_bytes);
@@ -42,7 +43,7 @@ class Arena {
   void give_back(Block block);
 
   /// Counts memory that lies elsewhere. It never fails: eviction makes up for any excess.
-  void charge(std::int64_t bytes);
+  void charge(std::int64_t bytes) override;
   /// For a moment, what is committed may stay above it by `grace_bytes` and a huge page.
   void set_limit(std::size_t bytes, std::size_t grace_bytes);
   /// Whether few spare segments are ready, and the budget has room for more.
@@ -60,7 +61,7 @@ class Arena {
 
   /// What could be taken without evicting. It is negative when the budget is overdrawn.
   std::int64_t room() const { return room_.load(std::memory_order_relaxed); }
-  std::size_t limit_bytes() const { return static_cast<std::size_t>(limit_.load()); }
+  std::size_t limit_bytes() const override { return static_cast<std::size_t>(limit_.load()); }
   std::size_t committed_bytes() const { return static_cast<std::size_t>(committed_.load()); }
 
  private:

@@ -19,18 +19,16 @@
 
 #include "base/spin_lock.hpp"
 #include "farheap/function_ref.hpp"
+#include "runtime/interface/caller.hpp"
+#include "runtime/interface/patience.hpp"
 #include "runtime/memory/entry.hpp"
 #include "runtime/memory/hazards.hpp"
 #include "runtime/memory/lookahead.hpp"
 #include "runtime/memory/old_value.hpp"
-#include "runtime/memory/patience.hpp"
 
 namespace farheap::runtime {
 
-class GuardWaits;
-class OpenGroup;
-
-class PinTable : public std::enable_shared_from_this<PinTable> {
+class PinTable final : public Caller, public std::enable_shared_from_this<PinTable> {
  public:
   using Pin = std::uint32_t;
   using Matches = FunctionRef<bool(const Entry&)>;
@@ -44,6 +42,7 @@ class PinTable : public std::enable_shared_from_this<PinTable> {
   explicit PinTable(ThreadHazards& thread) : thread_(thread) {}
 
   ThreadHazards& thread() const { return thread_; }
+  std::uint32_t thread_number() const override { return thread_.thread_number(); }
   Lookahead& lookahead() { return lookahead_; }
   TimeInLine& time_in_line() { return time_in_line_; }
   HazardSlot& lookup_slot() const { return thread_.slots[ThreadHazards::kLookupSlot]; }
@@ -99,19 +98,11 @@ class PinTable : public std::enable_shared_from_this<PinTable> {
     forget(pin);
     end_unpinned_write();
   }
-  /// Between these two, a write to bytes that are not yet in an object counts as a write pin.
-  void begin_unpinned_write() { add_unshared(writes_begun_, 1U); }
-  void end_unpinned_write() {
-    add_unshared(writes_begun_, ~0U);
-    if (reasons_to_look_.load(std::memory_order_relaxed) != 0) run_due_actions();
+  void after_writes(std::function<void()> action) override {
+    defer(&Actions::first, std::move(action));
   }
-  /// Runs `action` when the last of the present write pins ends, on the thread that ends it.
-  void after_writes(std::function<void()> action) { defer(&Actions::first, std::move(action)); }
-  /// The same, but after all of those actions, whenever they were added.
+  /// As `after_writes`, but after all of those actions, whenever they were added.
   void last_after_writes(std::function<void()> action) { defer(&Actions::last, std::move(action)); }
-  /// Visitors may add actions only between these two. The holder calls the first.
-  void expect_actions() { ++reasons_to_look_; }
-  void stop_expecting_actions() { --reasons_to_look_; }
 
   // For visitors.
   void end_read_as_visitor(Pin pin);
@@ -132,19 +123,7 @@ class PinTable : public std::enable_shared_from_this<PinTable> {
   /// The same for read pins only, while `revoke` is restoring an old value.
   void revoke_reads(Matches matches);
 
-  /// The atomic group whose body is running, or null. Writes must go through it.
-  OpenGroup* group() const { return group_; }
-  void set_group(OpenGroup* group) { group_ = group; }
-
-  /// Where a task that callers wait for shows its waits for guards. Null for any other.
-  GuardWaits* guard_waits() const { return guard_waits_; }
-  void set_guard_waits(GuardWaits* waits) { guard_waits_ = waits; }
-
-  /// For what the containers keep about the holder's open writes. Only the holder sets it.
-  std::shared_ptr<void>& open_claims() { return open_claims_; }
-
   Entry& entry(Pin pin) const { return *held_[pin].entry; }
-  std::uint32_t write_pins() const { return writes_begun_ - writes_ended_by_visitors_; }
   bool holds_any() const;
   bool holds_any_of(Matches matches) const;
   /// Whether the holder has a read pin on the entry, or on a snapshot of it.
@@ -158,7 +137,7 @@ class PinTable : public std::enable_shared_from_this<PinTable> {
     return has_readers_of(entry) || is_reading(entry);
   }
   bool is_writing(const Entry& entry) const { return count_held(entry, true) != 0; }
-  std::size_t read_pins() const;
+  std::size_t read_pins() const override;
 
  private:
   enum class Fate : std::uint8_t { kOpen, kKept, kRevoked };
@@ -193,7 +172,7 @@ class PinTable : public std::enable_shared_from_this<PinTable> {
   std::uint32_t draw_streak_step();
 
   void defer(ActionList Actions::* list, std::function<void()> action);
-  void run_due_actions();
+  void run_due_actions() override;
   /// Call these four under the lock.
   Actions take_due_actions();
   bool try_keep(Pin pin);
@@ -217,20 +196,12 @@ class PinTable : public std::enable_shared_from_this<PinTable> {
   /// It is reallocated only under the lock, as `old_values_` is.
   std::vector<Held> held_;
   std::vector<Pin> holes_;
-  /// Less those that the holder has ended.
-  std::atomic<std::uint32_t> writes_begun_{0};
-  std::atomic<std::uint32_t> writes_ended_by_visitors_{0};
-  /// While there are any, the end of a write takes the lock to look for actions.
-  std::atomic<std::uint32_t> reasons_to_look_{0};
   std::uint32_t streak_draw_ = 0;
-  OpenGroup* group_ = nullptr;
   const Entry* upgrading_ = nullptr;
   /// By pin.
   std::vector<OldValue> old_values_;
   Lookahead lookahead_;
   TimeInLine time_in_line_;
-  GuardWaits* guard_waits_ = nullptr;
-  std::shared_ptr<void> open_claims_;
 
   /// Guards what follows.
   mutable SpinLock lock_;

@@ -15,11 +15,11 @@
 #include "base/uncancellable.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/unheard_scopes.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
 #include "runtime/tasks/core_waiter.hpp"
 #include "runtime/tasks/stack_room.hpp"
-#include "runtime/tasks/unheard_scopes.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -58,12 +58,16 @@ void back_off(Duration idle, bool replies_due, bool shares_core, Duration until_
 
 }  // namespace
 
-constinit thread_local PinTable* running_pins = nullptr;
+Caller& Caller::of_new_thread() { return *Scheduler::of_this_thread().own_pins_; }
+
+bool wait_no_later_than(Instant deadline, FunctionRef<bool()> ready) {
+  return wait({.ready = ready, .deadline = deadline});
+}
 
 Scheduler& Scheduler::of_this_thread() { return per_thread<Scheduler>(); }
 
 Scheduler::Scheduler() : own_pins_(std::make_shared<PinTable>(ThreadHazards::acquire())) {
-  running_pins = own_pins_.get();
+  running_caller = own_pins_.get();
 }
 
 Scheduler::~Scheduler() {
@@ -74,7 +78,7 @@ Scheduler::~Scheduler() {
     if (left != nullptr && left->suspended) left->abandon();
   }
   for (Task* task = running_; task != nullptr; task = task->outer) task->abandon();
-  running_pins = nullptr;
+  running_caller = nullptr;
   if (own_pins_->write_pins() != 0 || own_pins_->holds_any()) {
     AbandonedPins::add(std::move(own_pins_));
     return;
@@ -84,8 +88,8 @@ Scheduler::~Scheduler() {
 }
 
 void Scheduler::for_each_guarded_entry(FunctionRef<void(const Entry&)> visit) {
-  if (running_pins == nullptr) return;
-  for (const PinTable* table : {running_pins, of_this_thread().own_pins_.get()}) {
+  if (running_caller == nullptr) return;
+  for (const PinTable* table : {&pins(), of_this_thread().own_pins_.get()}) {
     table->holds_any_of([&](const Entry& entry) {
       visit(entry);
       return false;
@@ -95,7 +99,7 @@ void Scheduler::for_each_guarded_entry(FunctionRef<void(const Entry&)> visit) {
 
 // They stay in the list, because a round may be going through it.
 void Scheduler::disown_tasks_in_child() {
-  if (running_pins == nullptr) return;
+  if (running_caller == nullptr) return;
   AbandonedCalls::forget_all();
   static constexpr auto kNever = [] { return false; };
   static const Wait kForever{kNever};
@@ -187,12 +191,12 @@ void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {
 void Scheduler::run(Task& task) {
   load_.note_work();
   task.outer = std::exchange(running_, &task);
-  PinTable* const outer_pins = std::exchange(running_pins, task.pins.get());
+  Caller* const outer_pins = std::exchange(running_caller, task.pins.get());
   std::swap(unheard_scopes, task.unheard_scopes);
   task.fiber.resume();
   std::swap(unheard_scopes, task.unheard_scopes);
   running_ = task.outer;
-  running_pins = outer_pins;
+  running_caller = outer_pins;
   // Guards that the task has handed on are not those of the next one.
   if (task.group == nullptr && !task.pins->is_unused()) [[unlikely]]
     PinTable::leave(std::exchange(task.pins, std::make_shared<PinTable>(own_pins_->thread())));

@@ -45,16 +45,10 @@ struct Wait {
   WatchBoard* board = nullptr;
 };
 
-/// The pins of the running task, or of the thread outside any task.
-extern constinit thread_local PinTable* running_pins;
-
 class Scheduler {
  public:
   static Scheduler& of_this_thread();
-  static PinTable& pins() {
-    PinTable* table = running_pins;
-    return table != nullptr ? *table : *of_this_thread().own_pins_;
-  }
+  static PinTable& pins() { return static_cast<PinTable&>(Caller::current()); }
 
   /// Visits what the running task, and the thread outside any task, have pinned.
   static void for_each_guarded_entry(FunctionRef<void(const Entry&)> visit);
@@ -79,6 +73,8 @@ class Scheduler {
   bool has_other_tasks() const { return waiting_.size() > 1; }
 
  private:
+  friend class Caller;
+
   struct Task {
     Task(Scheduler& owner, std::size_t bytes);
     Task(const Task&) = delete;

@@ -57,22 +57,14 @@ void Barrier::enqueue_locked(std::shared_ptr<Round> round) {
   if (!running_.exchange(true)) background_.spawn([this] { run_rounds(); });
 }
 
-void Barrier::check_may_flush() {
-  if (Scheduler::pins().write_pins() != 0) {
-    throw UsageError(
-        "a flush cannot start while the caller holds a write guard, and neither can size(), "
-        "iteration or remove_root(), which flush; release the guard first");
-  }
-}
-
 void Barrier::flush() {
   host_.wait_for_barrier([] { return true; }, guard_waits_);
-  check_may_flush();
+  Scheduler::pins().check_may_flush();
   await(*request());
 }
 
 void Barrier::flush_container(SavedContainer& container, std::optional<std::string> keys) {
-  check_may_flush();
+  Scheduler::pins().check_may_flush();
   const auto round = std::make_shared<Round>(listed_);
   if (keys) {
     for (std::string_view left = *keys; !left.empty();) {

@@ -18,7 +18,7 @@
 #include "base/clock.hpp"
 #include "base/fork.hpp"
 #include "runtime/background.hpp"
-#include "runtime/guard_waits.hpp"
+#include "runtime/interface/guard_waits.hpp"
 #include "runtime/memory/pin_table.hpp"
 #include "runtime/write_back/dirty_pass.hpp"
 #include "runtime/write_back/held_erasures.hpp"
@@ -67,8 +67,6 @@ class Barrier {
   /// attachment may be stuck. False if it is the pool that is stuck.
   bool try_save_objects_alone();
   [[noreturn]] static void throw_held_up_by_guard();
-  /// Throws `UsageError` if the caller holds a write guard.
-  static void check_may_flush();
 
   /// Lists an erasure, once the caller's write pins have ended. Returns its serial number.
   std::uint32_t hold_erasure(SavedContainer& container, std::string_view key, PinTable& pins);

@@ -9,15 +9,13 @@
 
 #include "base/spin_lock.hpp"
 #include "base/units.hpp"
+#include "runtime/formats/group_journal.hpp"
 #include "runtime/memory/arena.hpp"
 
 namespace farheap::runtime {
 
 class GroupRoom {
  public:
-  /// A journal is not prepaid, so it must fit the repair headroom of the smallest pool.
-  static constexpr std::size_t kMostJournalBytes = 4 * kMiB;
-
   explicit GroupRoom(Arena& arena)
       : arena_(arena),
         limit_bytes_(std::clamp<std::size_t>(arena.limit_bytes() / 32, 512 * kKiB, 16 * kMiB)) {}
@@ -30,12 +28,12 @@ class GroupRoom {
   bool take(std::size_t bytes) {
     const std::size_t before = held_bytes_.fetch_add(bytes);
     charge_budget(before, before + bytes);
-    return (open_bytes_ += bytes) >= std::min(limit_bytes_ / 2, kMostJournalBytes);
+    return (open_bytes_ += bytes) >= std::min(limit_bytes_ / 2, GroupJournal::kMostJournalBytes);
   }
   /// Whether a group with this many new bytes should start the next batch.
   bool would_overfill(std::size_t bytes) const {
     const std::size_t open = open_bytes_.load(std::memory_order_relaxed);
-    return open != 0 && open + bytes > kMostJournalBytes;
+    return open != 0 && open + bytes > GroupJournal::kMostJournalBytes;
   }
   bool has_open_copies() const { return open_bytes_.load(std::memory_order_relaxed) != 0; }
   void start_batch() { open_bytes_ = 0; }

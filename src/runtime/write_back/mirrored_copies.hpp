@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "base/spin_lock.hpp"
-#include "runtime/write_back/mirror_format.hpp"
+#include "runtime/formats/mirror_format.hpp"
 #include "runtime/write_back/shard_lane.hpp"
 
 namespace farheap::runtime {

@@ -29,13 +29,13 @@
 #include "client/heap_session.hpp"
 #include "client/write_batch.hpp"
 #include "runtime/background.hpp"
+#include "runtime/formats/group_journal.hpp"
+#include "runtime/formats/mirrored_keys.hpp"
+#include "runtime/interface/own_writes.hpp"
 #include "runtime/memory/store.hpp"
 #include "runtime/memory/write_back_room.hpp"
-#include "runtime/write_back/group_journal.hpp"
 #include "runtime/write_back/group_room.hpp"
 #include "runtime/write_back/mirrored_copies.hpp"
-#include "runtime/write_back/mirrored_keys.hpp"
-#include "runtime/write_back/own_writes.hpp"
 #include "runtime/write_back/shard_lane.hpp"
 
 namespace farheap::runtime {

@@ -12,7 +12,7 @@
 
 #include "base/spin_lock.hpp"
 #include "farheap/function_ref.hpp"
-#include "runtime/tasks/abandoned_calls.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
 
 namespace farheap::runtime {
 

@@ -1,0 +1,104 @@
+// How a root gets a successor of another type.
+//
+// Both containers are marked as garbage under the root's name, which spares whichever of them has
+// that name. So one write decides which survives a crash, and the next owner frees the other.
+#include <fmt/core.h>
+
+#include "base/pause_point.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/caller.hpp"
+#include "runtime/interface/errors_unheard.hpp"
+#include "runtime/interface/open_heap.hpp"
+
+namespace farheap::runtime {
+
+std::optional<std::uint64_t> Catalog::start_migration(const Migration& migration,
+                                                      std::string_view initial) {
+  if (migration.version == 0) throw InvalidArgument("a root's first migration is to version 1");
+  Caller::current().check_may_flush();
+  const NameLock lock = lock_name(migration.name);
+  const std::optional<Root> root = find_root(migration.name);
+  if (!root) {
+    make_root(migration.name, migration.to, initial, migration.version);
+    return std::nullopt;
+  }
+  RootLayouts::Record record = layouts_.read(root->id);
+  if (record.version >= migration.version) return std::nullopt;
+  const auto difference = record.find_difference(root->type, migration.from, Renaming::kAllowed);
+  if (!difference) {
+    if (root->type.is_object) return root->id;
+    const ObjectSpace container = open_container(migration.name, *root);
+    return heap_.space(root->id, migration.name).id();  // Held, for the caller to find it so.
+  }
+  if (record.find_difference(root->type, migration.to, Renaming::kAllowed)) {
+    throw TypeMismatch(fmt::format(
+        "root \"{}\" of heap \"{}\" does not have the old type of its migration to version {}: {}",
+        migration.name, heap_.name(), migration.version, *difference));
+  }
+  record.version = migration.version;  // It was made with the new type.
+  layouts_.write(root->id, record);
+  return std::nullopt;
+}
+
+void Catalog::remember_version(std::string_view name, const Root& root) try {
+  RootLayouts::Record record = layouts_.read(root.id);
+  if (record.version == 0) return;
+  const std::lock_guard lock(mutex_);
+  removed_versions_.insert_or_assign(std::string(name), Reached{root.type, std::move(record)});
+} catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
+  // The root must still be removable.
+}
+
+std::uint64_t Catalog::first_version(std::string_view name, const RootType& type) {
+  const std::lock_guard lock(mutex_);
+  const auto found = removed_versions_.find(name);
+  if (found == removed_versions_.end()) return 0;
+  const auto& [old_type, layouts] = found->second;
+  return layouts.find_difference(old_type, type, Renaming::kRefused) ? 0 : layouts.version;
+}
+
+Space& Catalog::make_successor(const Migration& migration) {
+  const std::uint64_t id = new_id();
+  mark_as_garbage(id, migration.name);
+  Space& space = heap_.space(id, migration.name);
+  start_container(space, migration.to);
+  return space;
+}
+
+void Catalog::finish_migration(const Migration& migration, std::uint64_t old,
+                               std::uint64_t successor) {
+  const std::string_view name = migration.name;
+  pause_point("migrate.filled");
+  layouts_.write(successor, {migration.version, migration.to.layouts});
+  heap_.save_all();
+  pause_point("migrate.saved");
+  if (heap_.losses() != migration.losses) {
+    throw DataLost(fmt::format(
+        "root \"{}\" was not migrated, since a part of its successor may lie in a shard that has "
+        "lost every copy",
+        name));
+  }
+
+  const NameLock lock = lock_name(name);
+  const std::optional<Root> root = find_root(name);
+  if (!root || root->id != old) {
+    throw UsageError(
+        fmt::format("root \"{}\" was removed or replaced while it was migrated", name));
+  }
+  // No write to the successor may be saved while a restart would still find the old root.
+  const auto rename = [&] { roots_.put_first(name, encode_root(successor, migration.to)); };
+  root->type.is_object ? rename() : remove_container(name, heap_.space(old, name), rename);
+  try {
+    const ErrorsUnheard by_the_caller;
+    if (!root->type.is_object) return unmark(successor);
+    heap_.save_queued();
+    free_owned_or_leak(old, objects_);
+    heap_.handle(objects_).erase_last(ObjectId{heap_.id(), old}.key());
+    layouts_.erase(old);
+  } catch (...) {  // NOLINT(bugprone-empty-catch)
+    // The migration is done. What is left only takes up space.
+  }
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,134 @@
+#include "runtime/catalog/root_layouts.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "farheap/codec.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/catalog/lost_keys.hpp"
+#include "runtime/catalog/mirrors.hpp"
+#include "runtime/catalog/unpaid_records.hpp"
+#include "runtime/interface/errors_unheard.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+using StoredLayouts = FieldCodec<RootLayouts::Record>;
+
+std::string layout_key(std::uint64_t root) {
+  return std::string("layout").append(reinterpret_cast<const char*>(&root), sizeof root);
+}
+
+std::string respelt_key(std::uint64_t root) {
+  return std::string("respelt").append(reinterpret_cast<const char*>(&root), sizeof root);
+}
+
+std::string encode_layouts(const RootLayouts::Record& record) {
+  std::string bytes;
+  StoredLayouts::encode(record, bytes);
+  return bytes;
+}
+
+}  // namespace
+
+std::vector<std::string> RootLayouts::Record::views() const {
+  if (first.empty()) return {};
+  std::vector<std::string> views{first};
+  const std::size_t layouts_in_view = split_layouts(first).size();
+  std::size_t count = 0;
+  for (const std::string& layout : split_layouts(later)) {
+    if (count++ % layouts_in_view == 0) views.emplace_back();
+    views.back().append(layout).append("\n\n");
+  }
+  return views;
+}
+
+std::optional<std::string> RootLayouts::Record::find_difference(RootType stored,
+                                                                const RootType& wanted,
+                                                                Renaming renaming) const {
+  const std::vector<std::string> known = views();
+  // A view that has been admitted stays so.
+  if (known.empty() || std::ranges::count(known, wanted.layouts) != 0) {
+    return runtime::find_difference(stored, wanted, renaming);
+  }
+  for (const std::string& view : known) {
+    stored.layouts = view;
+    if (auto found = runtime::find_difference(stored, wanted, renaming)) return found;
+  }
+  return std::nullopt;
+}
+
+RootLayouts::Record RootLayouts::read(std::uint64_t root) const {
+  const ReadPin pin = mirrors_.read(unwrap(settings_), layout_key(root));
+  return pin ? StoredLayouts::decode(pin.bytes()) : Record{};
+}
+
+void RootLayouts::write(std::uint64_t root, const Record& record) const {
+  if (record.version == 0 && record.first.empty()) return;
+  settings_.put_first(layout_key(root), encode_layouts(record));
+}
+
+void RootLayouts::rewrite(std::uint64_t root) const { unwrap(settings_).rewrite(layout_key(root)); }
+
+bool RootLayouts::has_owners(std::uint64_t root) const {
+  Record record;
+  try {
+    record = read(root);
+  } catch (const DataLost&) {
+    return false;  // The root must still be removable.
+  }
+  return std::ranges::any_of(split_layouts(record.first), [](const std::string& text) {
+    return Layout(text).has_owning_fields();
+  });
+}
+
+std::vector<std::string> RootLayouts::codecs_that_hide_pointers(std::uint64_t root,
+                                                                const RootType& stored) const {
+  const Record record = read(root);
+  if (record.first.empty()) return stored.types_with_codecs();
+  std::map<std::string, bool> hides_pointers;
+  for (const std::string& text : split_layouts(record.first + record.later)) {
+    Layout(text).judge_codecs(hides_pointers);
+  }
+  std::vector<std::string> types;
+  for (const auto& [type, hides] : hides_pointers) {
+    if (hides) types.push_back(type);
+  }
+  return types;
+}
+
+bool RootLayouts::are_keys_respelt(std::uint64_t root) const try {
+  return static_cast<bool>(settings_.read(respelt_key(root), Access::kOnce));
+} catch (const DataLost&) {
+  return false;
+}
+
+void RootLayouts::note_keys_respelt(std::uint64_t root) const {
+  const std::string key = respelt_key(root);
+  if (!is_in_lost_shard(unwrap(settings_), key)) put_first_unpaid(unwrap(settings_), key);
+}
+
+void RootLayouts::erase(std::uint64_t root) const {
+  try {
+    const ErrorsUnheard by_the_caller;
+    settings_.erase_last(respelt_key(root));
+    settings_.erase_last(layout_key(root));
+    key_stamps_.erase(root);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    // IDs are never used again, so the record only takes up space.
+  }
+}
+
+std::optional<std::string> RootLayouts::admit(std::uint64_t root, const RootType& stored,
+                                              const RootType& wanted) const {
+  if (wanted.layouts.empty()) return find_difference(stored, wanted, Renaming::kRefused);
+  Record record = read(root);
+  if (auto found = record.find_difference(stored, wanted, Renaming::kRefused)) return found;
+  if (std::ranges::count(record.views(), wanted.layouts) != 0) return std::nullopt;
+  (record.first.empty() ? record.first : record.later) += wanted.layouts;
+  // A full pool must still be read, and its values can still be overwritten under this layout.
+  put_first_unpaid(unwrap(settings_), layout_key(root), encode_layouts(record));
+  return std::nullopt;
+}
+
+}  // namespace farheap::runtime

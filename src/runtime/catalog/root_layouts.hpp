@@ -1,0 +1,66 @@
+// The layouts that a heap's roots were stored with, and how far each root has been migrated.
+//
+// They are records of their own, so a heap from a library that kept none needs no conversion.
+// Calls for one root must take turns.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "farheap/object_space.hpp"
+#include "runtime/catalog/key_stamps.hpp"
+#include "runtime/types/root_type.hpp"
+
+namespace farheap::runtime {
+
+class Mirrors;
+
+class RootLayouts {
+ public:
+  struct Record {
+    std::uint64_t version = 0;
+    /// Programs that agree may still see different parts of a type, so every view is kept: the
+    /// first, and the others one after another. Each is empty until there is one.
+    std::string first;
+    std::string later;
+
+    std::vector<std::string> views() const;
+    /// Compares `wanted` with `stored` under each view.
+    std::optional<std::string> find_difference(RootType stored, const RootType& wanted,
+                                               Renaming renaming) const;
+  };
+
+  RootLayouts(ObjectSpace settings, const Mirrors& mirrors)
+      : settings_(std::move(settings)), mirrors_(mirrors), key_stamps_(settings_) {}
+
+  /// Each takes the ID of the root's container or object.
+  Record read(std::uint64_t root) const;
+  void write(std::uint64_t root, const Record& record) const;
+  /// As `Space::rewrite`.
+  void rewrite(std::uint64_t root) const;
+  /// Whether some owner has done what farheap/detail/stray_keys.hpp describes. No, if that is lost.
+  bool are_keys_respelt(std::uint64_t root) const;
+  void note_keys_respelt(std::uint64_t root) const;
+  /// Whether its values have owning fields, as far as the record shows.
+  bool has_owners(std::uint64_t root) const;
+  /// The mangled names of the types in it whose codecs may hide a far pointer.
+  std::vector<std::string> codecs_that_hide_pointers(std::uint64_t root,
+                                                     const RootType& stored) const;
+  const KeyStamps& key_stamps() const { return key_stamps_; }
+  /// With its key stamp. It throws no `Error`.
+  void erase(std::uint64_t root) const;
+
+  /// Says why the root cannot be opened as `wanted`. If it can, that layout is remembered.
+  /// Throws `DataLost` if that takes a record which is lost with all its mirrors.
+  std::optional<std::string> admit(std::uint64_t root, const RootType& stored,
+                                   const RootType& wanted) const;
+
+ private:
+  const ObjectSpace settings_;
+  const Mirrors& mirrors_;
+  const KeyStamps key_stamps_;
+};
+
+}  // namespace farheap::runtime

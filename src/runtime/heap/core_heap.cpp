@@ -1,0 +1,452 @@
+#include "runtime/heap/core_heap.hpp"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <chrono>
+#include <cstdlib>
+#include <utility>
+
+#include "base/pause_point.hpp"
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/heap/guarded_wait.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/errors_unheard.hpp"
+#include "runtime/interface/pending.hpp"
+#include "runtime/tasks/scheduler.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Threads that wait take in their own replies. This is for prefetches that no one waits for yet.
+constexpr Duration kReadPollPeriod = 500us;
+constexpr Duration kSettlingTime = 1s;
+// Deposits are weighed against the cost of a settling each time that they have grown by this much.
+constexpr std::uint64_t kDepositStepBytes = 4 * kMiB;
+
+}  // namespace
+
+CoreHeap::CoreHeap(std::shared_ptr<Engine> engine, std::string_view name,
+                   const HeapOptions& options, CatalogHooks::Make make_catalog)
+    : engine_(std::move(engine)),
+      name_(name),
+      timeout_(std::clamp<std::chrono::milliseconds>(options.timeout, 0ms, std::chrono::years(1))),
+      fetcher_(*this, *engine_),
+      session_(attach(options)),
+      id_(session_->heap_id()),
+      shard_count_(session_->shard_count()),
+      outbox_(shard_count_, engine_->store().dirty, engine_->write_back(),
+              {.write =
+                   [this](client::WriteBatch batch, client::Done saved) {
+                     session_->write(std::move(batch), std::move(saved));
+                   },
+               .wake =
+                   [this](bool at_once) {
+                     Background& background = engine_->background();
+                     at_once ? background.wake(*this) : background.keep_awake(*this);
+                   }}),
+      catalog_(make_catalog(*this)) {
+  session_->on_fenced([this](std::exception_ptr error) { fence(std::move(error)); });
+  session_->on_recall([this] {
+    if (standing_ == Standing::kOwned) settler_.request();
+  });
+}
+
+std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options) {
+  if (timeout_ <= Duration::zero()) throw InvalidArgument("HeapOptions::timeout must be positive");
+  const char* from_environment = std::getenv("FARHEAP_POOL");  // NOLINT(concurrency-mt-unsafe)
+  if (options.pool.empty() && from_environment == nullptr) {
+    throw InvalidArgument(
+        "no pool is named: set FARHEAP_POOL or HeapOptions::pool to the coordinators' addresses, "
+        "which `farheap cluster up` prints");
+  }
+  const Pending<std::shared_ptr<client::HeapSession>> opened;
+  client::HeapSession::open(engine_->background().loop(),
+                            {.pool = options.pool.empty() ? from_environment : options.pool,
+                             .key_file = options.key_file,
+                             .heap_name = name_,
+                             .create = options.create,
+                             .take_over = options.take_over,
+                             .is_keeper = true,
+                             .timeout = timeout_,
+                             .on_routes =
+                                 [this](const client::ReadRoutes& routes) {
+                                   lost_shards_.follow(routes);
+                                   fetcher_.set_routes(routes);
+                                 }},
+                            opened.callback());
+  return opened.take();
+}
+
+void CoreHeap::close(Ending ending) {
+  revoke_abandoned(AbandonedPins::Kind::kAll);
+  Background& background = engine_->background();
+  const Pending<> ended;
+  background.call([&] {
+    standing_ = Standing::kClosed;
+    outbox_.fail(std::make_exception_ptr(UsageError(fmt::format("heap \"{}\" is closed", name_))));
+    fetcher_.stop();
+    ending == Ending::kDestroy ? session_->destroy(ended.callback())
+                               : session_->close(ended.callback());
+  });
+  catalog_->stop();
+  const auto spaces = spaces_.close();
+  for (const auto& space : spaces) space->close();
+  wait_until([&] {
+    return ended.ready() && fetcher_.is_drained() && settler_.is_idle() && !barrier_.is_running() &&
+           catalog_->is_idle();
+  });
+  for (const auto& space : spaces) space->detach();
+  spaces_.leave_runtime();
+  background.call([&] {
+    outbox_.seal();
+    outbox_.pump(Clock::now());
+    barrier_.tick(Clock::now());
+    background.retire(*this);
+    session_.reset();
+  });
+  background.call([] {});  // Anything posted meanwhile still names this heap.
+  if (ending == Ending::kDestroy) ended.take();
+}
+
+// The new owner's open waits for this.
+void CoreHeap::fence(std::exception_ptr error) {
+  if (is_closed()) return;
+  pause_point("heap.fenced");
+  outbox_.fail(std::move(error));
+  standing_ = Standing::kFenced;
+  catalog_->stop();
+  spaces_.refuse_calls();
+}
+
+void CoreHeap::disown_in_child() {
+  catalog_->stop();
+  spaces_.refuse_calls_in_child();
+}
+
+void CoreHeap::check_own_process() const {
+  if (!is_inherited()) return;
+  throw Forked(fmt::format(
+      "heap \"{}\" was opened before fork(), and still belongs to the parent; a child can use only "
+      "the heaps that it opens itself",
+      name_));
+}
+
+void CoreHeap::check_owned() {
+  check_own_process();
+  if (standing_ != Standing::kFenced) return;
+  if (!ErrorsUnheard::on_this_thread()) told_fenced_ = true;
+  std::rethrow_exception(outbox_.failure());
+}
+
+bool CoreHeap::has_told_of_loss() {
+  return told_fenced_ ||
+         (accesses_at_failed_close_ && accesses_at_failed_close_ == stats().total.accesses);
+}
+
+bool CoreHeap::was_fenced_with_unsaved_writes() {
+  wait_until([this] { return !barrier_.is_running(); });
+  bool unsaved = std::ranges::any_of(spaces_.all(), [](const auto& space) {
+    return space->is_flushed() && space->drop_gate().unsaved_drops() != 0;
+  });
+  for_each_resident([&](const Entry& entry) {
+    const auto& owner =
+        static_cast<CoreSpace&>(engine_->store().owner_of(entry));  // NOLINT(*-downcast)
+    unsaved = unsaved || (owner.is_flushed() && (entry.has(State::kDirty | State::kHeld) ||
+                                                 !outbox_.is_saved(entry.ticket)));
+  });
+  try {
+    flush_attachments();
+  } catch (const Error&) {
+    unsaved = true;  // One of them had something to write.
+  }
+  return unsaved;
+}
+
+void CoreHeap::for_each_resident(FunctionRef<void(const Entry&)> visit) {
+  Store& store = engine_->store();
+  for (std::size_t partition = 0; partition < store.index.partitions(); ++partition) {
+    store.index.for_each(partition, [&](const Entry& entry) {
+      if (store.group_of(entry) != this) return;
+      const auto& owner = static_cast<CoreSpace&>(store.owner_of(entry));  // NOLINT(*-downcast)
+      if (!owner.is_stale(entry)) visit(entry);
+    });
+  }
+}
+
+Job::Progress CoreHeap::step(Instant now) {
+  Progress progress = outbox_.pump(now);
+  settle_if_deposits_are_large();
+  bool waiting = barrier_.tick(now);
+  if (fetcher_.reader().stand_in(now)) progress = Progress::kWorked;
+  if (now >= next_read_poll_) {
+    if (fetcher_.poll_neglected(now, now - kReadPollPeriod / 2)) progress = Progress::kWorked;
+    next_read_poll_ = now + kReadPollPeriod;
+    waiting = waiting || fetcher_.has_work();
+  }
+  return std::max(progress, waiting ? Progress::kWaiting : Progress::kIdle);
+}
+
+bool CoreHeap::contains(const Entry& entry) const {
+  const Store& store = engine_->store();
+  return store.arena.whole().contains(&entry) && store.group_of(entry) == this;
+}
+
+bool CoreHeap::holds_guard(const Space* only) const {
+  return Scheduler::pins().holds_any_of([&](const Entry& entry) {
+    return contains(entry) && (only == nullptr || &engine_->store().owner_of(entry) ==
+                                                      static_cast<const CoreSpace*>(only));
+  });
+}
+
+void CoreHeap::revoke_abandoned(AbandonedPins::Kind kind) const {
+  AbandonedPins::revoke(kind, [this](const Entry& entry) { return contains(entry); });
+}
+
+void CoreHeap::charge(CoreSpace& space, std::uint64_t hash, std::uint64_t bytes) {
+  pause_point("credit.needed");
+  if (try_charge(space, hash, bytes)) return;
+  const protocol::ShardIndex shard = shard_of(hash);
+  const std::uint64_t deposit = space.paid_tables().due(shard);
+  const PacedTime paced(space);
+  const std::uint64_t settled_before = settler_.finished();
+  try {
+    wait_for_credit(shard, bytes + deposit);
+  } catch (const PoolFull&) {
+    // A refusal stands only if the heap had nothing to settle all the while.
+    const std::uint64_t settling = settler_.request();
+    if (settling == settled_before) throw;
+    GuardedWait guarded;
+    wait({.ready = [&] { return settler_.finished() >= settling || guarded.must_end(); },
+          .deadline = Clock::now() + kSettlingTime});
+    wait_for_credit(shard, bytes + deposit);
+  } catch (const Fenced&) {
+    check_owned();
+    throw;
+  }
+  if (deposit != 0) note_table_paid(space, shard, deposit);
+}
+
+void CoreHeap::note_table_paid(CoreSpace& space, protocol::ShardIndex shard, std::uint64_t bytes) {
+  space.paid_tables().add(shard);
+  note_deposit(shard, bytes);
+}
+
+void CoreHeap::note_deposit(protocol::ShardIndex shard, std::uint64_t bytes) {
+  table_deposits_.add(shard, bytes);
+  expect_credit_back();
+  if (table_deposits_.total_bytes() >= kDepositStepBytes) engine_->background().keep_awake(*this);
+}
+
+void CoreHeap::settle_if_deposits_are_large() {
+  const std::uint64_t bytes = table_deposits_.total_bytes();
+  if (bytes < deposits_at_last_look_) deposits_at_last_look_ = 0;
+  if (bytes < deposits_at_last_look_ + kDepositStepBytes || standing_ != Standing::kOwned) return;
+  deposits_at_last_look_ = bytes;
+  if (bytes >= flushable_bytes()) settler_.request();
+}
+
+void CoreHeap::settle_credit() {
+  const auto wait_for = [this](FunctionRef<bool()> is_done) {
+    wait_until([&] { return outbox_.has_failed() || is_done(); });
+    return !outbox_.has_failed();
+  };
+  std::vector<std::uint64_t> deposits = table_deposits_.take();
+  barrier_.queue_to_regain_credit(wait_for);
+  const Ticket ticket = outbox_.seal();
+  if (wait_for([&] { return outbox_.is_saved(ticket); })) session_->settle(std::move(deposits));
+}
+
+void CoreHeap::wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes) {
+  const Pending<> granted;
+  session_->charge(shard, bytes, granted.callback(), &granted);
+  GuardedWait guarded;
+  wait_until([&] { return granted.ready() || guarded.must_end(); });
+  if (granted.ready()) return static_cast<void>(granted.take());
+  session_->overdraw(&granted);
+  granted.take();
+  guarded.resume_later([heap = shared(), session = session_, shard] {
+    const Pending<> covered;
+    session->charge(shard, 1, [&, done = covered.callback()](std::exception_ptr error) {
+      if (!error) session->refund(shard, 1);
+      done(std::move(error));
+    });
+    wait_until([&] { return covered.ready(); });
+  });
+}
+
+bool CoreHeap::help(Instant now, Helper helper) {
+  DirtyPass& pass = barrier_.pass();
+  const Pressure flush_pressure = pass.pressure();
+  return engine_->help(now, helper, flush_pressure) ||
+         (calls_for(flush_pressure, helper) && pass.help());
+}
+
+void CoreHeap::wait_for_barrier(FunctionRef<bool()> is_done, const GuardWaits& guard_waits) {
+  check_owned();
+  const auto revoke_and_look = [&] {
+    revoke_abandoned(AbandonedPins::Kind::kWrites);
+    return is_done();
+  };
+  wait_watching(revoke_and_look, {&guard_waits});
+  check_owned();
+}
+
+void CoreHeap::flush_attachments() {
+  for (const auto& space : spaces_.all()) {
+    const auto attachment = space->is_flushed() ? space->attachment() : nullptr;
+    try {
+      if (attachment) attachment->before_flush();
+    } catch (const DataLost&) {
+      note_lost_write();
+    }
+  }
+}
+
+void CoreHeap::around_saving(FunctionRef<void()> save) {
+  const absl::Cleanup settle = [this, deposits = table_deposits_.take()] {
+    if (!deposits.empty()) session_->settle(deposits);
+  };
+  for (const auto& space : spaces_.all()) space->note_barrier_began();
+  written_shards_.begin_barrier();
+  save();
+  if (written_shards_.end_barrier(lost_shards_)) note_lost_write();
+  for (const auto& space : spaces_.all()) space->note_barrier_ended();
+}
+
+std::uint64_t CoreHeap::flushable_bytes() {
+  std::uint64_t bytes = 0;
+  for (const auto& space : spaces_.all()) {
+    if (space->is_flushed()) bytes += space->dirty_bytes();
+  }
+  return bytes;
+}
+
+void CoreHeap::wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog) {
+  if (!ready()) wait_patiently(ready, backlog);
+}
+
+void CoreHeap::wait_for_task(FunctionRef<bool()> is_done, const GuardWaits* its_waits) {
+  its_waits != nullptr ? wait_watching(is_done, {&barrier_.guard_waits(), its_waits})
+                       : wait_watching(is_done, {&barrier_.guard_waits()});
+}
+
+void CoreHeap::wait_watching(FunctionRef<bool()> is_done,
+                             std::initializer_list<const GuardWaits*> guard_waits) {
+  if (is_done()) return;
+  absl::InlinedVector<GuardWaits::Watch, 2> watches;
+  for (const GuardWaits* waits : guard_waits) watches.emplace_back(*waits, timeout_);
+  bool done = false;
+  wait_patiently(
+      [&] {
+        done = done || is_done();
+        return done || std::ranges::any_of(watches, &GuardWaits::Watch::is_overdue);
+      },
+      nullptr);
+  if (!done) Barrier::throw_held_up_by_guard();
+}
+
+std::unique_lock<Mutex> CoreHeap::lock_in_line(Mutex& mutex) {
+  std::unique_lock lock(mutex, std::defer_lock);
+  if (AbandonedCalls::try_lock(lock)) return lock;
+  const Duration waited = wait_patiently([&] { return AbandonedCalls::try_lock(lock); }, nullptr);
+  Scheduler::pins().time_in_line() = {waited, Clock::now()};
+  return lock;
+}
+
+Patience CoreHeap::patience(Instant now) const {
+  return {timeout_, now, std::exchange(Scheduler::pins().time_in_line(), {})};
+}
+
+std::uint64_t CoreHeap::saving_progress() const {
+  return outbox_.saved_ticket() + (outbox_.has_failed() ? 0 : session_->stats().upload_progress);
+}
+
+Duration CoreHeap::wait_patiently(FunctionRef<bool()> ready, Backlog* backlog) {
+  for (Patience left = patience(Clock::now());;) {
+    const std::uint64_t progress = saving_progress();
+    bool done = false;
+    wait({.ready = [&] { return (done = ready()) || outbox_.has_failed(); },
+          .deadline = left.next_look(),
+          .backlog = backlog});
+    left.look(Clock::now());
+    if (saving_progress() != progress) left.note_progress();
+    if (done) return left.waited();
+    check_owned();
+    if (outbox_.has_failed()) std::rethrow_exception(outbox_.failure());
+    if (left.is_spent()) throw_unavailable();
+  }
+}
+
+void CoreHeap::flush() {
+  const std::uint64_t told = told_losses_;
+  barrier_.flush();
+  const std::uint64_t losses = lost_writes();
+  if (losses == told) return;
+  if (!ErrorsUnheard::on_this_thread()) told_losses_ = losses;
+  throw DataLost(
+      fmt::format("some writes to heap \"{}\" went to a shard that has lost every copy, and cannot "
+                  "be read; all "
+                  "other writes are saved",
+                  name_));
+}
+
+void CoreHeap::allow_mirrors(const MirrorFormat& format, std::function<bool()> mirrors_serve) {
+  outbox_.allow_mirrors(format,
+                        {.is_lost = [this](auto shard) { return lost_shards_.contains(shard); },
+                         .mirrors_serve = std::move(mirrors_serve)});
+}
+
+void CoreHeap::save_queued() {
+  const Ticket ticket = outbox_.seal();
+  wait_for_pool([&] { return outbox_.is_saved(ticket); });
+}
+
+void CoreHeap::save_queued(std::uint64_t hash) {
+  const Ticket ticket = outbox_.seal();
+  wait_for_pool([&] { return outbox_.is_saved(ticket, hash); });
+}
+
+HeapStats CoreHeap::stats() {
+  HeapStats stats;
+  const auto spaces = spaces_.all(&stats.total);
+  absl::flat_hash_map<std::string, std::size_t> places;
+  for (const auto& space : spaces) {
+    const ContainerStats one = space->stats();
+    stats.total += one;
+    if (one.name.empty()) continue;  // The catalog's own.
+    const auto [place, is_new] = places.emplace(one.name, stats.containers.size());
+    if (is_new) stats.containers.push_back({.name = one.name});
+    stats.containers[place->second] += one;
+  }
+  stats.budget_bytes = engine_->store().arena.limit_bytes();
+  stats.committed_bytes = engine_->store().arena.committed_bytes();
+  const client::LinkStats datagrams = fetcher_.reader().stats();
+  const client::SessionStats streams = session_->stats();
+  stats.datagrams_sent = datagrams.requests;
+  stats.datagrams_received = datagrams.replies;
+  stats.hedged_reads = datagrams.hedged_reads;
+  stats.stream_sends = streams.sends;
+  stats.bytes_sent = datagrams.bytes_sent + streams.bytes_sent;
+  stats.bytes_received = datagrams.bytes_received + streams.bytes_received;
+  stats.pool_bytes = streams.pool_bytes;
+  return stats;
+}
+
+Residency CoreHeap::residency() {
+  Residency residency;
+  for_each_resident([&](const Entry& entry) {
+    if (entry.has(State::kAbsent)) return;
+    ++residency.objects;
+    residency.value_bytes += entry.value_bytes();
+  });
+  return residency;
+}
+
+}  // namespace farheap::runtime

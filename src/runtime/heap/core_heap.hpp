@@ -1,0 +1,215 @@
+// The core's `OpenHeap`: its session, its containers, and the parts that move its objects.
+//
+// Work on the background thread refers to it by plain pointer, and `close` waits for all of that to
+// end.
+#pragma once
+
+#include <atomic>
+#include <initializer_list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/fork.hpp"
+#include "client/heap_session.hpp"
+#include "farheap/heap.hpp"
+#include "runtime/engine.hpp"
+#include "runtime/heap/core_space.hpp"
+#include "runtime/heap/fetcher.hpp"
+#include "runtime/heap/settler.hpp"
+#include "runtime/heap/space_table.hpp"
+#include "runtime/heap/written_shards.hpp"
+#include "runtime/interface/lost_shards.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/memory/abandoned_pins.hpp"
+#include "runtime/write_back/barrier.hpp"
+#include "runtime/write_back/outbox.hpp"
+
+namespace farheap::runtime {
+
+class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barrier::Host {
+ public:
+  enum class Ending : std::uint8_t { kKeep, kDestroy };
+
+  CoreHeap(std::shared_ptr<Engine> engine, std::string_view name, const HeapOptions& options,
+           CatalogHooks::Make make_catalog);
+  /// Ends the session, without a flush. Throws only if the heap could not be destroyed.
+  void close(Ending ending);
+
+  // As `OpenHeap`.
+  const std::string& name() const override { return name_; }
+  protocol::HeapId id() const override { return id_; }
+  std::uint32_t shard_count() const override { return shard_count_; }
+  const LostShards& lost_shards() const override { return lost_shards_; }
+  client::HeapSession& session() const override { return *session_; }
+  Budget& budget() const override { return engine_->store().arena; }
+  void check_owned() override;
+  bool is_closed() const override { return standing_ == Standing::kClosed; }
+  ObjectSpace open_space(protocol::ContainerId id, std::string_view name) override {
+    return spaces_.open(id, name);
+  }
+  Space& space(protocol::ContainerId id, std::string_view name) override {
+    return spaces_.hold(id, name, false);
+  }
+  Space& temporary_space(protocol::ContainerId id) override {
+    return spaces_.hold(id, "(temporary)", true);
+  }
+  void for_each_space(FunctionRef<void(Space&)> visit) const override {
+    for (const auto& space : spaces_.all()) visit(*space);
+  }
+  bool is_guarded_by_caller() const override { return holds_guard(nullptr); }
+  bool is_guarded_by_caller(const Space& only) const override { return holds_guard(&only); }
+  void save_all() override { barrier_.flush(); }
+  void flush() override;
+  void start_flush() override { barrier_.flush_unguarded({}); }
+  void save_queued() override;
+  void end_batch() override { outbox_.seal(); }
+  void precede_all_with(client::WriteBatch writes) override {
+    outbox_.precede_all_with(std::move(writes));
+  }
+  void erase_after_others(Space& space) override { barrier_.release_after_others(core_of(space)); }
+  bool is_pool_behind() const override {
+    return !outbox_.has_room(Saver::kEviction) || !outbox_.has_room(Saver::kCaller);
+  }
+  void allow_mirrors(const MirrorFormat& format, std::function<bool()> mirrors_serve) override;
+  void note_deposit(protocol::ShardIndex shard, std::uint64_t bytes) override;
+  void allow_groups(const GroupJournal& journal) override {
+    outbox_.allow_groups(engine_->store().arena, journal);
+  }
+  bool has_room_for_group() const override { return outbox_.has_room_for_group(); }
+  void save_together(std::span<WritePin* const> pins) override { CoreSpace::save_together(pins); }
+  void note_plain_write() override { barrier_.note_plain_write(); }
+  bool has_unsaved_plain_writes() override { return barrier_.plain_writes().any_unsaved(); }
+  void note_lost_write() override { ++lost_writes_; }
+  void note_written(protocol::ShardIndex shard) override { written_shards_.note(shard); }
+  std::uint64_t losses() const override { return lost_writes() + lost_shards_.losses(); }
+  void spawn(std::function<void()> chore) override {
+    engine_->background().spawn(std::move(chore));
+  }
+  void wait_for_pool(FunctionRef<bool()> ready) override { wait_for_pool(ready, nullptr); }
+  void wait_for_task(FunctionRef<bool()> is_done, const GuardWaits* its_waits = nullptr) override;
+  [[nodiscard]] std::unique_lock<Mutex> lock_in_line(Mutex& mutex) override;
+  Patience patience(Instant now) const override;
+  bool is_flush_held_up_by_guard() const override { return barrier_.guard_waits().is_held_up(); }
+  CatalogHooks& hooks() const override { return *catalog_; }
+  Duration timeout() const override { return timeout_; }
+
+  // For the rest of the core, and the public `Heap`.
+  /// Makes every call throw `Forked`. The child must not close the heap.
+  void disown_in_child();
+  bool is_inherited() const { return process_.is_inherited(); }
+  /// Throws `Forked`.
+  void check_own_process() const;
+
+  /// `Heap::close` has thrown, and left writes unsaved.
+  void note_failed_close() { accesses_at_failed_close_ = stats().total.accesses; }
+  /// A program that takes a heap over from itself needs no telling.
+  void note_deposed_by_own_process() { told_fenced_ = true; }
+  /// Whether the program has been thrown `Fenced`, or has not used the heap since a failed close.
+  bool has_told_of_loss();
+  bool was_fenced_with_unsaved_writes();
+
+  SpaceTable& spaces() { return spaces_; }
+  std::shared_ptr<CoreHeap> shared() { return {shared_from_this(), this}; }
+  /// Its `Heap` has ended, under a guard that `exit` had abandoned.
+  void leave_to_exit() { is_left_to_exit_ = true; }
+  bool is_left_to_exit() const { return is_left_to_exit_; }
+  /// Safe for an entry of a runtime that has ended.
+  bool contains(const Entry& entry) const;
+  void revoke_abandoned(AbandonedPins::Kind kind) const;
+
+  bool try_charge(CoreSpace& space, std::uint64_t hash, std::uint64_t bytes) {
+    const protocol::ShardIndex shard = shard_of(hash);
+    const std::uint64_t deposit = space.paid_tables().due(shard);
+    if (!session_->try_charge(shard, bytes + deposit)) return false;
+    if (deposit != 0) note_table_paid(space, shard, deposit);
+    return true;
+  }
+  /// Waits for credit. Throws `PoolFull`.
+  void charge(CoreSpace& space, std::uint64_t hash, std::uint64_t bytes);
+  void refund(std::uint64_t hash, std::uint64_t bytes) {
+    if (bytes != 0) session_->refund(shard_of(hash), bytes);
+  }
+
+  /// Notes a change that may free space in the pool once it is saved.
+  void expect_credit_back() { settler_.expect_credit_back(); }
+
+  /// Takes a short piece of background work, if the pressure calls for it. True if it did.
+  bool help(Instant now, Helper helper);
+  /// The caller helps with `backlog` meanwhile.
+  void wait_for_pool(FunctionRef<bool()> ready, Backlog* backlog);
+  /// Those, and the runs of writes that have gone to lost shards.
+  std::uint64_t lost_writes() const { return session_->stats().runs_to_lost_shards + lost_writes_; }
+  /// The same for what is there for one key's shard.
+  void save_queued(std::uint64_t hash);
+
+  HeapStats stats();
+  Residency residency();
+
+  protocol::ShardIndex shard_of(std::uint64_t hash) const {
+    return protocol::shard_of(hash, shard_count_);
+  }
+  Engine& engine() const { return *engine_; }
+  Fetcher& fetcher() { return fetcher_; }
+  Outbox& outbox() { return outbox_; }
+  Barrier& barrier() { return barrier_; }
+
+ private:
+  enum class Standing : std::uint8_t { kOwned, kFenced, kClosed };
+
+  void note_table_paid(CoreSpace& space, protocol::ShardIndex shard, std::uint64_t bytes);
+  void settle_credit();
+  void settle_if_deposits_are_large();
+  void fence(std::exception_ptr error);
+  void for_each_resident(FunctionRef<void(const Entry&)> visit);
+  Progress step(Instant now) override;
+  bool holds_guard(const Space* only) const;
+  void wait_watching(FunctionRef<bool()> is_done,
+                     std::initializer_list<const GuardWaits*> guard_waits);
+  bool use_idle_time(Instant now) override { return fetcher_.reader().help(now); }
+  bool use_spare_time(Instant now) override { return help(now, Helper::kIdle); }
+  void wait_for_barrier(FunctionRef<bool()> is_done, const GuardWaits& guard_waits) override;
+  void flush_attachments() override;
+  void around_saving(FunctionRef<void()> save) override;
+  std::uint64_t flushable_bytes() override;
+  std::shared_ptr<void> keep_alive() override { return shared_from_this(); }
+  std::shared_ptr<client::HeapSession> attach(const HeapOptions& options);
+  /// It changes while the pool is taking or saving writes.
+  std::uint64_t saving_progress() const;
+  /// Returns how long the pool had saved nothing by then.
+  Duration wait_patiently(FunctionRef<bool()> ready, Backlog* backlog);
+  void wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes);
+
+  const ProcessMark process_;
+  std::atomic<Standing> standing_{Standing::kOwned};
+  std::atomic<bool> is_left_to_exit_{false};
+  std::atomic<bool> told_fenced_{false};
+  std::atomic<std::uint64_t> lost_writes_{0};
+  std::atomic<std::uint64_t> told_losses_{0};
+  std::optional<std::uint64_t> accesses_at_failed_close_;
+
+  const std::shared_ptr<Engine> engine_;
+  const std::string name_;
+  const Duration timeout_;
+  Fetcher fetcher_;
+  LostShards lost_shards_;
+  std::shared_ptr<client::HeapSession> session_;
+  const protocol::HeapId id_;
+  const std::uint32_t shard_count_;
+  WrittenShards written_shards_{shard_count_};
+
+  Settler settler_{engine_->background(), [this] { settle_credit(); }};
+  TableDeposits table_deposits_{shard_count_};
+  Outbox outbox_;
+  Barrier barrier_{*this, engine_->store(), this, outbox_, engine_->background(), *this};
+  alignas(kCacheLineBytes) Instant next_read_poll_;
+  std::uint64_t deposits_at_last_look_ = 0;
+
+  SpaceTable spaces_{*this};
+  const std::unique_ptr<CatalogHooks> catalog_;
+};
+
+inline CoreHeap& core_of(OpenHeap& heap) { return static_cast<CoreHeap&>(heap); }
+
+}  // namespace farheap::runtime

@@ -1,0 +1,340 @@
+// The core's `Space`: one container's objects within a runtime.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "farheap/codec.hpp"
+#include "farheap/object_space.hpp"
+#include "farheap/stats.hpp"
+#include "farheap/task.hpp"
+#include "runtime/engine.hpp"
+#include "runtime/heap/change_gate.hpp"
+#include "runtime/heap/counters.hpp"
+#include "runtime/heap/hash_roster.hpp"
+#include "runtime/heap/object_watch.hpp"
+#include "runtime/heap/table_deposits.hpp"
+#include "runtime/interface/drop_gate.hpp"
+#include "runtime/interface/headroom.hpp"
+#include "runtime/interface/space.hpp"
+#include "runtime/memory/pin_table.hpp"
+#include "runtime/write_back/dirty_keys.hpp"
+#include "runtime/write_back/outbox.hpp"
+#include "runtime/write_back/saved_container.hpp"
+
+namespace farheap::runtime {
+
+class CoreHeap;
+
+class CoreSpace final : public Space, public SavedContainer {
+ public:
+  CoreSpace(CoreHeap& heap, protocol::ContainerId id, std::string name, bool temporary);
+
+  // As `Space`.
+  ReadPin read(std::string_view key, Access access) override {
+    if (key.size() != sizeof(std::uint64_t)) return read_named(key, access);
+    return read_numbered(Stored<std::uint64_t>::load(key), access);
+  }
+  ReadPin read_numbered(std::uint64_t number, Access access) override;
+  std::optional<ReadPin> read_if_resident(std::string_view key) override;
+  std::optional<ReadPin> try_read(std::string_view key) override;
+  bool is_local(std::string_view key) override;
+  std::uint64_t prefetch(std::span<const std::string_view> keys, Access access,
+                         std::size_t most_bytes = kMaxObjectBytes) override;
+  void await_local(std::string_view key, Instant deadline) override;
+  bool is_wholly_resident() const override {
+    return EvictedKeys::has_none_left(store_.record_of(index()));
+  }
+  WritePin write(std::string_view key, Access access) override;
+  std::optional<WritePin> write_if_local(std::string_view key,
+                                         Access access = Access::kNormal) override;
+  WritePin try_write(std::string_view key) override;
+  WritePin overwrite(std::string_view key, std::optional<std::string_view> value,
+                     Access access) override;
+  WritePin create(std::string_view key, std::string_view value) override;
+  void expect_create(std::string_view key) const override {
+    store_.index.prefetch_change(hash(key));
+  }
+  void resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix,
+              bool unpaid = false) override;
+  bool try_resize(WritePin& pin, Headroom& headroom, std::string_view prefix,
+                  bool unpaid = false) override;
+  bool try_prepare_resize(WritePin& pin, Headroom& headroom, bool unpaid = false) override;
+  void check_no_reader(const WritePin& pin) const override;
+  void erase(WritePin& pin) override;
+  void erase_last(WritePin& pin) override;
+  void drop(FunctionRef<void()> first = [] {}) override;
+  const DropGate& drop_gate() const override { return drop_gate_; }
+  void clear_abandoned() override;
+  void clear_for_good() override;
+  void scan_only_used_shards(bool only) override { scans_only_used_shards_ = only; }
+  void save_first(WritePin& pin) override;
+  void rewrite(std::string_view key) override;
+  void save_all() override;
+  bool try_begin_changes() override;
+  void end_changes() override;
+  void wait_to_begin_changes() override;
+  void read_between_changes(FunctionRef<void()> read) override {
+    change_gate_.read_between_changes([&] {
+      read();
+      return true;
+    });
+  }
+  const MirroredKeys* set_mirrored(const MirroredKeys* keys) override {
+    return source_.mirrored.exchange(keys);
+  }
+  const MirroredKeys* mirrored() const override {
+    return source_.mirrored.load(std::memory_order_acquire);
+  }
+  void tell_own_writes_by(IsOwnWrite test) override { source_.tell_own_writes_by(test); }
+  bool try_charge(std::uint64_t hash, std::uint64_t bytes) override;
+  void charge(std::uint64_t hash, std::uint64_t bytes) override;
+  void refund(std::uint64_t hash, std::uint64_t bytes) override;
+  void wait_for_outbox() override;
+  void wait_to_erase_last() override;
+  void wait_for_group_room() override;
+  bool try_gather(Headroom& headroom, std::uint64_t credit_bytes, bool needs_entry) override;
+  void gather(Headroom& headroom) override;
+  void give_back(Headroom& headroom) override;
+  void note_empty() override;
+  void note_keys_are_ids() override { watch_.enable(); }
+  void count_references(std::int64_t change) override;
+  std::shared_ptr<SpaceAttachment> attachment(
+      FunctionRef<std::shared_ptr<SpaceAttachment>()> make) override;
+  std::shared_ptr<SpaceAttachment> attachment() override;
+  void detach() override;
+  std::shared_ptr<Space> temporary_handle() override {
+    if (!temporary_) return nullptr;
+    const std::lock_guard lock(attachment_lock_);
+    return temporary_handle_.lock();
+  }
+  void note_temporary_handle(const std::shared_ptr<Space>& handle) override {
+    const std::lock_guard lock(attachment_lock_);
+    temporary_handle_ = handle;
+    used_shards_ = 0;
+  }
+  void close() override;
+  std::string_view name() const override { return name_; }
+
+  // For the rest of the core.
+  ObjectWatch& watch() { return watch_; }
+
+  /// Sets the value only if whether the object exists is as `exists` says, and returns whether it
+  /// did.
+  bool assign_if(bool exists, std::string_view key, std::string_view value);
+  /// Queues the objects' present bytes, so that a restart sees all of them or none.
+  static void save_together(std::span<WritePin* const> pins);
+  /// Waits for room.
+  Entry* allocate(const Allocation& wanted);
+  void end_write(WritePin& pin) noexcept;
+  /// It never waits.
+  void keep_old_size(WritePin& pin);
+  /// With no room for a copy of an unsaved value, it sends that to the pool, or throws.
+  void keep_old_value(WritePin& pin);
+
+  void evict(std::string_view key);
+  void mark_unsaved() override {
+    if (writes_.load() != Writes::kUnsaved) writes_.store(Writes::kUnsaved);
+  }
+  /// Around a barrier of the whole heap, which leaves `save_all` nothing to do.
+  void note_barrier_began();
+  void note_barrier_ended();
+  std::uint64_t count();
+  bool is_empty();
+  /// Erases every key at one instant. A guard keeps its object until it ends, for its holder alone.
+  void clear();
+  /// Whether this is the key's entry, or a stale one that it had before a drop.
+  bool is_entry_of(const Entry& entry, std::string_view key) const {
+    return entry.key() == key && &store_.owner_of(entry) == this;
+  }
+  bool is_stale(const Entry& entry) const { return entry.space() != index_.load(); }
+  /// Whether a new entry may take its slot. Ask with that locked.
+  bool admits(const Entry& entry) const { return !is_stale(entry) && !closed_.load(); }
+  /// For an entry that has begun to exist, while it or its slot is locked.
+  void count_resident(Counters& lane, const Entry& entry) const {
+    lane.objects_added.add_one(entry.space(), index_);
+    if (temporary_) note_shard_of(entry);
+  }
+  bool may_skip_in_scan(protocol::ShardIndex shard) const {
+    return scans_only_used_shards_ && ((used_shards_ >> (shard % 64)) & 1) == 0;
+  }
+  HashRoster& roster() { return roster_; }
+  void on_erasure_released() override;
+  /// Whether it could be forgotten, if it has no handle.
+  bool is_idle();
+
+  void save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty) override;
+  void save(std::span<const Resident> dirty, Saver saver) override;
+  bool try_save(std::span<const Resident> dirty, bool admitted) override;
+  bool is_saved(const Resident& resident) const override;
+  bool is_stalled(std::uint64_t hash) const override;
+  void on_leaving(const Resident& resident) override;
+  void on_dropped() override { count_references(-1); }
+  bool is_awaited(const Entry& entry) const override;
+  void on_awaited_moved(std::string_view key) override;
+  bool is_flushed() const override { return Space::is_flushed(); }
+  /// Differs from an earlier `saved_version` once an entry has been copied out.
+  std::uint64_t version() const { return source_.last_ticket.load(); }
+  /// The version, if every copy so far is saved.
+  std::optional<std::uint64_t> saved_version() const;
+
+  /// As `close`, with the heap's own error, while other threads may be in calls.
+  void refuse_calls();
+  /// The same in the child of a fork, where a lock may belong to a thread that is gone.
+  void refuse_calls_in_child();
+
+  CoreHeap& heap() const { return heap_; }
+  Outbox::Source& source() { return source_; }
+  const Outbox::Source& source() const { return source_; }
+  PaidTables& paid_tables() { return paid_tables_; }
+  SpaceIndex index() const override { return index_.load(std::memory_order_acquire); }
+  std::uint64_t hash(std::string_view key) const override { return Space::hash(key); }
+  Counters& counters(const PinTable& pins) { return counters_.of(pins.thread().thread_number()); }
+  void count_access(const PinTable& pins) { counters_.count_access(pins.thread().thread_number()); }
+  ContainerStats stats() const;
+  std::uint64_t dirty_bytes() const;
+
+ private:
+  struct Lookup {
+    std::string_view key;
+    std::uint64_t hash;
+    bool counts_as_use;
+    bool for_write;
+  };
+  /// A lookup's result is a pin, or one of `PinTable`'s refusals, or this.
+  static constexpr PinTable::Pin kMissing = PinTable::kOwnWrite - 1;
+  /// A read's result may also be this: a drop has erased the object. It has no entry.
+  static constexpr PinTable::Pin kCleared = kMissing - 1;
+  struct Pinned {
+    Entry* entry;
+    PinTable::Pin pin;
+  };
+
+  Pinned try_pin(PinTable& pins, const Lookup& lookup, bool insist);
+  /// The same, out of line and without insisting.
+  Pinned try_pin_once(PinTable& pins, const Lookup& lookup);
+  /// The same, after spinning briefly if another holds it.
+  Pinned try_pin_soon(PinTable& pins, const Lookup& lookup);
+  Pinned spin_for_pin(PinTable& pins, const Lookup& lookup);
+  Pinned wait_for_pin(PinTable& pins, const Lookup& lookup);
+  /// Waits out other holders. The result is a pin, or `kMissing`, which is certain if `surely`.
+  Pinned pin_resident(PinTable& pins, const Lookup& lookup, bool surely);
+  /// For a read of an entry that the caller is writing. `kBusy` if that has changed meanwhile.
+  Pinned pin_snapshot(PinTable& pins, const Lookup& lookup, Entry& written);
+  Pinned pin_fetched(PinTable& pins, Lookup lookup, Access access);
+  ReadPin read_named(std::string_view key, Access access);
+  /// A `Key` is a number or a string view.
+  template <class Key>
+  ReadPin read_any(Key key, Access access);
+  template <class Key>
+  ReadPin read_counted(Key key, Access access, Entry& entry, HazardSlot& hazard);
+  template <class Key>
+  ReadPin read_surely(Key key, Access access);
+  static ReadPin make_biased_pin(const Entry& entry, std::size_t key_bytes, HazardSlot& hazard);
+  static ReadPin make_read_pin(PinTable& pins, Pinned pinned);
+  WritePin make_write_pin(PinTable& pins, Pinned pinned);
+
+  /// Waits for the pacer to allow these bytes, and those that the thread has already dirtied.
+  void pace(std::size_t new_bytes);
+  static void wait_under_pin(WritePin& pin, Headroom& headroom);
+  Allocation room_for(std::string_view key, std::size_t value_bytes) const {
+    return {Queue::kProbation, Urgency::kNormal, index(), key, value_bytes};
+  }
+  /// Whether a locked entry lies in the reserve for read misses, or is shown by a read pin.
+  static bool must_move(const PinTable& pins, const Entry& entry) {
+    return entry.has(State::kBorrowed | State::kReaders | State::kBiased) &&
+           (entry.has(State::kBorrowed) || pins.has_readers_of(entry));
+  }
+  bool try_move(WritePin& pin);
+  bool move_or_let_go(WritePin& pin);
+  void copy_to(WritePin& pin, Entry& fresh);
+  WritePin insert_blind(PinTable& pins, const Lookup& lookup, std::optional<std::string_view> value,
+                        Queue queue);
+  void move_to(WritePin& pin, Entry& fresh, std::uint64_t hash);
+  bool has_held_erasures() const;
+  /// Waits briefly if a barrier's lists are long.
+  void wait_to_list();
+  void cancel_hold(Entry& entry);
+  void save_if_requested(Entry& entry);
+  /// `fresh` is null if the new size fits in place.
+  void apply_resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, Entry* fresh,
+                    bool is_charged);
+  void mark_dirty(const PinTable& pins, Entry& entry);
+  bool try_copy_old_value(const WritePin& pin, OldValue& old);
+  void save_old_value(WritePin& pin);
+  static void forget_old_value(WritePin& pin);
+  bool try_restore(PinTable& pins, PinTable::Pin slot);
+  void count_new_object(const PinTable& pins, const Resident& resident);
+  /// Nothing if the number keeps changing.
+  std::optional<std::uint64_t> resident_objects() const;
+  std::uint64_t count_in_pool();
+  void count_copies(std::span<const Outbox::Copy> copies);
+  void count_dirty(const PinTable& pins, std::int64_t bytes);
+
+  // In headroom.cpp.
+  /// It is write-locked, and not yet in the index.
+  static Entry& take_entry(Headroom& headroom);
+
+  // In space_clear.cpp.
+  bool try_erase_few();
+  bool is_worth_a_sweep();
+  void note_shard_of(const Entry& entry) const;
+  void erase_each();
+  void erase_unsaved();
+  /// For a protected entry that the caller is not writing. A write removes it, if it can.
+  Pinned pin_stale(PinTable& pins, const Lookup& lookup, Entry& entry, bool insist);
+  bool try_renew(PinTable& pins, const Resident& stale);
+
+  // Read on every access.
+
+  Engine& engine_;
+  Store& store_;
+  std::atomic<SpaceIndex> index_;
+
+  enum class Writes : std::uint8_t { kSaved, kUnsaved, kInBarrier, kSaving };
+  std::atomic<Writes> writes_{Writes::kSaved};
+
+  ObjectWatch watch_;
+  CoreHeap& heap_;
+
+  DropGate drop_gate_;
+  PaidTables paid_tables_;
+  DirtyKeys dirty_keys_{store_.arena};
+  SpaceCounters counters_{store_.arena};
+  ChangeGate change_gate_{counters_};
+
+  alignas(kCacheLineBytes) Outbox::Source source_;
+  Mutex save_all_mutex_;
+  Mutex making_attachment_mutex_;
+  SpinLock attachment_lock_;
+  std::shared_ptr<SpaceAttachment> attachment_;
+  std::weak_ptr<Space> temporary_handle_;
+  /// A temporary's objects have been in no shards but those with these numbers, modulo 64.
+  mutable std::atomic<std::uint64_t> used_shards_{0};
+  std::atomic<bool> scans_only_used_shards_{false};
+  const std::string name_;
+  HashRoster roster_{store_};
+};
+
+/// Adds its lifetime to the time that a container's callers were paced.
+class PacedTime {
+ public:
+  explicit PacedTime(CoreSpace& space);
+  PacedTime(const PacedTime&) = delete;
+  PacedTime& operator=(const PacedTime&) = delete;
+  ~PacedTime() { counters_.paced_ns += (Clock::now() - start_).count(); }
+
+ private:
+  Counters& counters_;
+  Instant start_ = Clock::now();
+};
+
+inline CoreSpace& core_of(Space& space) { return static_cast<CoreSpace&>(space); }
+inline CoreSpace& core_of(const ObjectSpace& handle) { return core_of(unwrap(handle)); }
+
+}  // namespace farheap::runtime

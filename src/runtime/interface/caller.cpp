@@ -1,0 +1,22 @@
+#include "runtime/interface/caller.hpp"
+
+#include "farheap/errors.hpp"
+
+namespace farheap::runtime {
+
+constinit thread_local Caller* running_caller = nullptr;
+
+void Caller::check_may_flush() const {
+  if (write_pins() == 0) return;
+  throw UsageError(
+      "a flush cannot start while the caller holds a write guard, and neither can size(), "
+      "iteration or remove_root(), which flush; release the guard first");
+}
+
+void Caller::throw_inside_group() {
+  throw UsageError(
+      "the body of atomically() can write only through its Group, and only to objects, hash maps "
+      "and ordered maps; make other changes before or after it");
+}
+
+}  // namespace farheap::runtime

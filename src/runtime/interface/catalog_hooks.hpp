@@ -1,0 +1,38 @@
+// All that the core asks of the layers above it. A heap's catalog answers. Thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "protocol/object.hpp"
+
+namespace farheap::runtime {
+
+class OpenHeap;
+class Space;
+
+class CatalogHooks {
+ public:
+  /// Runs last in the making of a heap.
+  using Make = std::unique_ptr<CatalogHooks> (*)(OpenHeap& heap);
+
+  virtual ~CatalogHooks() = default;
+
+  /// The heap is closing, fenced or inherited, so start nothing more. It must take no lock.
+  virtual void stop() = 0;
+  /// Closing waits for this.
+  virtual bool is_idle() const = 0;
+  /// Must be shown every object that comes from the pool, before the program is.
+  virtual void see(protocol::ContainerId container, std::string_view key,
+                   std::string_view value) = 0;
+  /// What the mirrors say of a record whose shard is lost. Nothing if they cannot tell.
+  virtual std::optional<std::optional<std::string>> recover(const Space& space,
+                                                            std::string_view key) const = 0;
+  /// The first ID near this one that is known to have no object yet, and so is not worth a fetch.
+  virtual std::uint64_t first_unused_id_near(std::uint64_t number) const = 0;
+};
+
+}  // namespace farheap::runtime

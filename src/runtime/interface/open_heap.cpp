@@ -1,0 +1,17 @@
+#include "runtime/interface/open_heap.hpp"
+
+#include <fmt/core.h>
+
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
+
+namespace farheap::runtime {
+
+void OpenHeap::throw_unavailable() const {
+  throw Unavailable(fmt::format(
+      "heap \"{}\" has waited {} for the pool; nothing was lost, so check `farheap status` and try "
+      "again",
+      name(), format_duration(timeout())));
+}
+
+}  // namespace farheap::runtime
