@@ -6,10 +6,13 @@
 
 **Cause.** B kept no record of owners elsewhere. The manual said to use `keep`, but nothing enforced that.
 
-**Fix.** Every claim enters a stored value at one place. If the value is in another heap, the object's heap there records that heap's name, in the round trip
+**Fix.** A store gives a value its claims at one place. If the value is in another heap, the object's heap there records that heap's name, in the round trip
 that such a store already waits for. `collect` without `keep` then throws `UsageError`, and names it.
 
 **Test.** `CollectorTest.NeedsToBeToldWhatAnotherHeapOwnsHoweverItCameToOwnIt`. It showed that the first fix missed a `Cache`, whose stores did not say which heap they went to.
+
+An independent, model-run test then found a second way in: a swap of two sequences' or lists' elements moves bytes, and adopts nothing. `collect` freed what such a swap
+had taken to another heap. The swap now makes the record too, before it takes its locks.
 
 **Cost.** One small record for each owning heap. It is never erased, so `keep` is needed for good.
 

@@ -106,10 +106,12 @@ class OpenValue {
   /// Call it before the value is stored with a claim that it had not.
   void prepare_to_hold(ObjectId id) {
     OwnerMarks::of_heap(id.heap).carried().note_holder(id, space_);
-    if (holder_ != nullptr && !runtime::is_same_heap(holder_->id(), id.heap)) {
-      unwrap(detail::objects_of(id.heap)).heap().catalog().collector().record_owning_heap(*holder_);
-    }
+    record_holder_of(id);
     open_.save_for_other_heaps(id);
+  }
+  void record_holder_of(ObjectId id) const {
+    if (holder_ == nullptr || runtime::is_same_heap(holder_->id(), id.heap)) return;
+    unwrap(detail::objects_of(id.heap)).heap().catalog().collector().record_owning_heap(*holder_);
   }
   /// For a copy. One value may be stored any number of times, so past a few they are only counted.
   void note_gain(const Claim& claim) {
@@ -367,6 +369,8 @@ ValueChange::ValueChange(const WritePin& holder) : ValueChange(unwrap(holder).he
 ValueChange::ValueChange(ValueChange&& other) noexcept = default;
 ValueChange& ValueChange::operator=(ValueChange&& other) noexcept = default;
 ValueChange::~ValueChange() = default;
+
+void ValueChange::record_holder_of(ObjectId id) const { value_->record_holder_of(id); }
 
 void ValueChange::replaces(std::string_view old_value, ListClaims list) {
   const auto locked = value_->lock();

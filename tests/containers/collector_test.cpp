@@ -58,6 +58,16 @@ UniquePtr<Node> make_chain(Heap& heap, int tag, int length = 1) {
   return top;
 }
 
+/// Moves the value between two heaps by a swap of elements.
+template <class Sequence, class Value>
+void swap_into(Heap& to, Heap& from, Value value) {
+  auto source = from.root<Sequence>("source");
+  auto target = to.root<Sequence>(Sequence::type_tag());
+  source.push_back(std::move(value));
+  target.push_back({});
+  std::ranges::iter_swap(source.begin(), target.begin());
+}
+
 [[noreturn]] void flush_and_await_death(Heap& heap, Progress& progress) {
   heap.flush();
   progress.flushed = 1;
@@ -254,7 +264,10 @@ TEST_F(CollectorTest, NeedsToBeToldWhatAnotherHeapOwnsHoweverItCameToOwnIt) {
         auto from = heap().make<Node>(0, std::move(node)).write();
         auto holder = to.root<Node>("swapped").write();
         std::swap(holder->child, from->child);
-      }};
+      },
+      [&](Heap& to, auto node) { swap_into<Vector<Node>>(to, heap(), Node{0, std::move(node)}); },
+      [&](Heap& to, auto node) { swap_into<Queue<Named>>(to, heap(), Named{"", std::move(node)}); },
+      [&](Heap& to, auto node) { swap_into<List<Named>>(to, heap(), Named{"", std::move(node)}); }};
   for (const Store& store : stores) {
     SCOPED_TRACE(&store - stores.data());
     Heap owner = open_small_heap("the owner");
@@ -264,6 +277,7 @@ TEST_F(CollectorTest, NeedsToBeToldWhatAnotherHeapOwnsHoweverItCameToOwnIt) {
     owner.close();
     close_heap();
 
+    EXPECT_NO_THROW(Heap::collect("the owner"));
     EXPECT_THAT([] { Heap::collect("test"); },
                 ::testing::ThrowsMessage<UsageError>(::testing::HasSubstr("the owner")));
     Heap::collect("test", {}, [&](ObjectId id, std::string_view) { return id == owned; });

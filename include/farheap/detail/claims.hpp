@@ -147,6 +147,10 @@ class ValueChange {
   ValueChange& operator=(const ValueChange&) = delete;
   ~ValueChange();
 
+  /// For a claim that the value may get without `adopt`. If the object is in another heap, that one
+  /// learns of it. Only the first such object waits for the pool.
+  void record_holder_of(ObjectId id) const;
+
   /// Notes the value that is there now. Call it under that value's write pin.
   void replaces(std::string_view old_value, ListClaims list);
   /// Finds the claim for a field of the new value, and clears its ticket. Throws `UsageError` if

@@ -326,10 +326,10 @@ class ElementRef : public ElementRefBase {
     if (place_.is_rearranging() || other.place_.is_rearranging()) {
       throw UsageError("rearrange() may only move elements within their own container");
     }
-    const ValueChange keeps_moves_open(place_.space());
-    const ValueChange in_both_places(other.place_.space());
+    const ValueChange here(place_.space());
+    const ValueChange there(other.place_.space());
     std::optional<T> moved;
-    start_moves(moved, [&](auto moving) { place_.swap_with(other.place_, moving); });
+    start_moves(moved, [&](auto moving) { place_.swap_with(other.place_, moving); }, {&here, &there});
   }
 
   Place place_;

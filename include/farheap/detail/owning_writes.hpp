@@ -3,6 +3,7 @@
 
 #include <exception>
 #include <memory>
+#include <initializer_list>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -152,9 +153,13 @@ const ObjectSpace& once_cleared(const ObjectSpace& space) {
 /// Calls `lend(take)`, and starts to move the claims of each value whose bytes that passes to
 /// `take`. The last is left in `value`. `lend` holds what others may want to read, so it is left,
 /// and called again, for a wait for the pool, unless it keeps finding other values. The caller has
-/// a `ValueChange` open.
+/// a `ValueChange` open. `receivers` are those of the values that the claims go straight into.
 template <class T, class Lend>
-void start_moves(std::optional<T>& value, Lend lend) {
+void start_moves(std::optional<T>& value, Lend lend,
+                 std::initializer_list<const ValueChange*> receivers = {}) {
+  const auto announce = [&](ObjectId id) {
+    for (const ValueChange* receiver : receivers) receiver->record_holder_of(id);
+  };
   struct MustWait : std::exception {};
   constexpr int kMostRestarts = 4;
   for (int restarts = 0;; ++restarts) {
@@ -164,12 +169,16 @@ void start_moves(std::optional<T>& value, Lend lend) {
             value.emplace(Stored<T>::load(bytes)), [&](const AnyOwningField& field) {
               if (restarts < kMostRestarts && !can_start_move_at_once(field.claim.id))
                 throw MustWait();
+              announce(field.claim.id);
               start_move(field.claim.id);
             });
       });
     } catch (const MustWait&) {  // NOLINT(bugprone-empty-catch): the wait follows.
     }
-    for_each_owning_field(value, [](const AnyOwningField& field) { prepare_move(field.claim.id); });
+    for_each_owning_field(value, [&](const AnyOwningField& field) {
+      announce(field.claim.id);
+      prepare_move(field.claim.id);
+    });
     value.reset();
   }
 }

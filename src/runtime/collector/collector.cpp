@@ -67,6 +67,7 @@ void Collector::record_owning_heap(const OpenHeap& other) {
   std::uint64_t next = other.id();
   const ObjectId record{0, first_sound_id(records, [&] { return next++; })};
   put_first_unpaid(records, record.key(), other.name());
+  heap_.save_queued();
   owning_heaps_.insert(other.id());
 }
 

@@ -37,8 +37,8 @@ class Collector {
 
   /// Tells later programs of this one's codecs that may hide a pointer. The records are queued.
   void record_program_codecs();
-  /// Tells later programs that a value in that heap owns an object of this one. The record is
-  /// queued.
+  /// Tells later programs that a value in that heap owns an object of this one. The first call for
+  /// each heap waits until that is saved.
   void record_owning_heap(const OpenHeap& other);
   /// Throws `UsageError` if there is such a record.
   void check_has_no_owning_heaps();
