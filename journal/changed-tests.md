@@ -97,3 +97,20 @@ failure. The checks of a stand-in's cost, of format 3 and of the merge's missing
 | `KnownBugOfLostRecords.ALeafBelow...` | It expects the refusal at 64 KiB, in place of 5,000 B. | The bug is narrower. It now reads the value back too. |
 | The successors of the known-bug cases for a hung owner, a quota, the upgrade from 0.1 and a slow link | They use model servers or mock I/O. | **Narrower.** They run no real programs, and `HungOwner` does not check that a repair ends. The removed cases held when run. |
 | The successors of those for `resize` and `sort` under a cap | They read `mallinfo2`, in place of a memory cap. | **Narrower.** They check nothing under the sanitizers. |
+
+## The changes after `3dd9ab7`
+
+An independent, model-run review read and ran those for pointer IDs and for losses beyond two copies. None was eased to hide a failure.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `KnownBugOfLostRecords.AHeapThat...` and `.Mirrors...` | Each vector must be right or throw `DataLost`. | Stricter. That some vector is lost was only implied, and is asserted again. |
+| The two `KnownBugOfLostRecords.ALeafBelow...`, and `.AListEnds...` | They assert the typed error, and every value that is read. | Stricter. |
+| `KnownBugOfLostSettings.*` | Pointers and `make` throw exactly where the record is lost. | Stricter. |
+| `LostSettings.AnImportedHeapKeeps...` | It erases the spare copies, which every heap now has. | As strict: that restores its old starting point. |
+| `LossOfUndoBlocks.KnownBug...` | Every read past the block must throw, and so must changes. | Stricter. `clear` had no test with packed elements, and has one now. |
+| `FailedRearrangeTest.KnownBug...` | The error must be `OutcomeUnknown`, and a successor must see the whole change. | Stricter. |
+| `RestoredIds.KnownBug...` | Two real imports, in place of 129 leaps. | Stricter. |
+| `RestoredIds.APointerFromAnotherLife...` | One forged pointer and one sibling, in place of four real lives. A sibling's pointer throws `UsageError`, by design. | **Narrower.** `NoLifeFindsWhatAnotherMadeAfterTheExport` restores the lives. |
+| `RestoredIds.ImportsAndOpenings...` | The half about imports went with the leap. | **A check was lost,** since an import still takes a block. `ImportsLeaveTicketsRoom...` restores it. |
+| The chaos check of an empty heap | It allows every heap the spare copies of `pointer-id`. | As strict: that is their exact size. An import that has made nothing would be allowed 16 B too much for each. |

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/pause_point.hpp"
 #include "cli/shell.hpp"
 #include "farheap/farheap.hpp"
 #include "runtime/catalog/catalog.hpp"
@@ -130,6 +131,94 @@ TEST_F(RestoredIds, APointerThatTheOriginalMadeLaterNamesNoObject) {
   EXPECT_EQ(detail::count_owners(made.id()), 1U);
 }
 
+TEST_F(RestoredIds, NoLifeFindsWhatAnotherMadeAfterTheExport) {
+  const Ptr<int> exported = heap().make<int>(-1);
+  export_heap();
+  const Ptr<int> of_original = heap().make<int>(0);
+  std::vector<Ptr<int>> of_siblings;
+  for (int life = 1; life < 4; ++life) {
+    restore();
+    const Ptr<int> made = heap().make<int>(life);
+    EXPECT_EQ(exported.load(), -1);
+    EXPECT_THROW(of_original.load(), NotFound);
+    for (const Ptr<int> stale : of_siblings) EXPECT_THROW(stale.load(), UsageError);
+    of_siblings.push_back(made);
+  }
+}
+
+// The fields are the original's at first, and then another import's.
+TEST_F(RestoredIds, AnotherHeapGetsRidOfFieldsThatARestoreHasLeftDangling) {
+  Heap other = open_small_heap("other");
+  auto fields = other.root<Queue<UniqueField<int>>>("fields");
+  heap().make<int>(0);
+  export_heap();
+  for (const bool is_of_original : {true, false}) {
+    for (int i = 0; i < 3; ++i) fields.push_back(make_unique<int>(heap(), i));
+    other.flush();
+    restore();
+    const Ptr<int> live = heap().make<int>(7);
+
+    if (!is_of_original) {
+      EXPECT_THROW(fields.pop_front(), UsageError);
+      fields[0].store({});
+    }
+    fields.pop_front();
+    EXPECT_EQ(fields.size(), 2U);
+    fields.clear();
+    other.flush();
+    heap().flush();
+    EXPECT_EQ(live.load(), 7);
+  }
+}
+
+TEST_F(RestoredIds, AMigrationCarriesOverTheObjectsOfEveryLife) {
+  using Old = Vector<UniqueField<int>>;
+  using Fresh = HashMap<int, UniqueField<int>>;
+  std::set<ObjectId> kept;
+  for (int life = 0; life < 2; ++life) {
+    for (int i = 0; i < 2; ++i) heap().root<Old>("root").push_back(make_unique<int>(heap(), i));
+    kept.insert(heap().root<Old>("root").at((2 * life) + 1).get().id());
+    if (life == 0) start_next_life();
+  }
+  migrate_root<Old, Fresh>(heap(), "root", 1, [](Old& old, Fresh& fresh) {
+    for (const int i : {1, 3}) fresh.put(i, old.at(i));
+  });
+  close_heap();
+  EXPECT_EQ(objects(), kept);
+  heap().root<Fresh>("root").clear();
+  close_heap();
+  EXPECT_EQ(objects(), std::set<ObjectId>{});
+}
+
+// Each round fences the owner one send later.
+TEST_F(RestoredIds, AnImportOutlastsACrashAtEachStepOfItsFirstObject) {
+  const ObjectId exported = heap().make<int>(-1).id();
+  export_heap();
+  bool has_crashed = true;
+  for (int sends = 0; has_crashed; ++sends) {
+    restore();
+    Heap doomed = open_small_heap();
+    try {
+      std::atomic<int> left = sends;
+      runtime::Outbox& outbox = inside(doomed).outbox();
+      const PauseAction crash("outbox.send", [&] {
+        if (left-- == 0) outbox.fail(std::make_exception_ptr(Fenced("planted")));
+      });
+      doomed.make<int>(0);
+      doomed.flush();
+      has_crashed = false;
+    } catch (const Fenced&) {  // NOLINT(bugprone-empty-catch)
+    }
+    Heap next = Heap::open("test", {.take_over = true});
+    const Ptr<int> made = next.make<int>(1);
+    next.close();
+    EXPECT_THROW(doomed.close(), Fenced);
+    const std::set<ObjectId> all = objects();
+    EXPECT_TRUE(all.contains(exported) && all.contains(made.id())) << sends;
+    EXPECT_EQ(made.load(), 1);
+  }
+}
+
 TEST_F(RestoredIds, TwoImportsOfOneExportNeverGiveOutTheSamePointer) {
   const Ptr<int> exported = heap().make<int>(-1);
   export_heap();
@@ -200,6 +289,17 @@ TEST_F(RestoredIds, AnExportWhoseSettingsWereLostGoesByTheirSpareCopies) {
   EXPECT_GT(copy.make<int>(3).id().number, second.id().number);
   EXPECT_EQ(first.load(), 1);
   EXPECT_EQ(second.load(), 2);
+}
+
+TEST_F(RestoredIds, ImportsLeaveTicketsRoomForTheirSerialNumbers) {
+  constexpr std::uint64_t kImports = 4;
+  const std::uint64_t first = heap().make<int>(0).id().number;
+  std::uint64_t last = first;
+  for (std::uint64_t import = 0; import < kImports; ++import) {
+    start_next_life();
+    last = heap().make<int>(0).id().number;
+  }
+  EXPECT_LT(first + ((last - first) / kImports * 60'000), detail::kFirstSerialBit);
 }
 
 TEST_F(RestoredIds, OpeningsLeaveTicketsRoomForTheirSerialNumbers) {

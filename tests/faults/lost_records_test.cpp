@@ -121,6 +121,7 @@ class LostRecords : public LostShardsTest {
       read += is_lost_vector ? 0 : 1;
     });
     EXPECT_GT(read, 0);
+    EXPECT_LT(read, kContainers);
     EXPECT_THROW(own_heap().root_names(), DataLost);
   }
   /// Its long keys give it many inner nodes.

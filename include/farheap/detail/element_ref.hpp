@@ -329,7 +329,8 @@ class ElementRef : public ElementRefBase {
     const ValueChange here(place_.space());
     const ValueChange there(other.place_.space());
     std::optional<T> moved;
-    start_moves(moved, [&](auto moving) { place_.swap_with(other.place_, moving); }, {&here, &there});
+    start_moves(moved, [&](auto moving) { place_.swap_with(other.place_, moving); },
+                {&here, &there});
   }
 
   Place place_;

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <exception>
-#include <memory>
 #include <initializer_list>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
