@@ -11,6 +11,7 @@
 
 #include "base/pause_point.hpp"
 #include "containers/bytes_of.hpp"
+#include "containers/chunk_ledger.hpp"
 #include "containers/deadlines.hpp"
 #include "containers/deposit.hpp"
 #include "containers/range_leases.hpp"

@@ -2,6 +2,7 @@
 
 #include <chrono>
 
+#include "farheap/task.hpp"
 #include "runtime/interface/caller.hpp"
 
 namespace farheap::runtime {
