@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "coordinator/imports.hpp"
+#include "runtime/catalog/catalog.hpp"
 #include "tenant_access.hpp"
 
 namespace farheap::cli {

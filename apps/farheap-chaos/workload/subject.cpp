@@ -61,7 +61,9 @@ std::uint32_t shard_holding(const ObjectSpace& space, std::string_view key) {
 
 Token follow(Key key, Ptr<std::string> pointer) {
   try {
-    return pointer ? token_of(key, *pointer.read()) : kAbsent;
+    if (!pointer) return kAbsent;
+    const auto guard = pointer.read();
+    return token_of(key, *guard);
   } catch (const NotFound&) {
     return kDangling;
   }
