@@ -73,3 +73,5 @@ loaded cores, 3 of 28 more runs got `PoolFull` at about 1,810 maps instead of 2,
 On later code, which settles unused credit without a flush, 30 runs of 30 passed. That this change is why was not shown.
 
 Two cores need about four hours for the whole of `.ci/run`, by the same sums.
+
+For daily work, `make quick` builds in 21 CPU minutes from nothing. Its 2,290 tests took 372 s on eight busy cores, so about 100 s on 32.
