@@ -10,6 +10,7 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/catalog/id_blocks.hpp"
 #include "runtime/catalog/spare_copies.hpp"
+#include "runtime/heap/core_heap.hpp"
 #include "runtime/interface/open_heap.hpp"
 
 namespace farheap::testing::restored_ids {
@@ -200,7 +201,7 @@ TEST_F(RestoredIds, AnImportOutlastsACrashAtEachStepOfItsFirstObject) {
     Heap doomed = open_small_heap();
     try {
       std::atomic<int> left = sends;
-      runtime::Outbox& outbox = inside(doomed).outbox();
+      runtime::Outbox& outbox = runtime::core_of(doomed.objects()).heap().outbox();
       const PauseAction crash("outbox.send", [&] {
         if (left-- == 0) outbox.fail(std::make_exception_ptr(Fenced("planted")));
       });
