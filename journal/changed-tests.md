@@ -114,3 +114,14 @@ An independent, model-run review read and ran those for pointer IDs and for loss
 | `RestoredIds.APointerFromAnotherLife...` | One forged pointer and one sibling, in place of four real lives. A sibling's pointer throws `UsageError`, by design. | **Narrower.** `NoLifeFindsWhatAnotherMadeAfterTheExport` restores the lives. |
 | `RestoredIds.ImportsAndOpenings...` | The half about imports went with the leap. | **A check was lost,** since an import still takes a block. `ImportsLeaveTicketsRoom...` restores it. |
 | The chaos check of an empty heap | It allows every heap the spare copies of `pointer-id`. | As strict: that is their exact size. An import that has made nothing would be allowed 16 B too much for each. |
+
+## The changes for guards that travel
+
+An independent, model-run review read and ran these.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `PtrTest.MisuseOfGuardsIsAnErrorAndNotAHang` | Under a read guard, `free()` must throw, where a longer `store()` had to. That now works by design. | As strict about misuse, but nothing checked the store. It now must work and leave the guard's value alone, and the refused free must leave the object. |
+| `GrowingValueTest.AnAppendThatThrowsChangesNothing` | An append of the value's own guard must work, where it had to throw. | It had lost its case of a `UsageError`. Restored, with an append under a write guard. |
+| `TravellingGuardTest.OnlyItsHolderTakesAnObjectOutOfAField` | New. | It fails if `take_claim` accepts a field that no open write holds. |
+| `Fencing.AnOwnerThatIsCutOffSeesOnlyItsOwnWritesAndSavesNone` | New. | It fails if a fenced heap does not record that it is fenced. |

@@ -20,4 +20,7 @@ work, and could be paused again between the check and the use.
 
 A program that must know that it is still the owner before it acts writes something and flushes.
 
+An independent, model-run review agreed. The order holds for calls on the heap alone: a program that hears of the new owner's write by
+another route can still read its own older value.
+
 **Test.** `Fencing.AnOwnerThatIsCutOffSeesOnlyItsOwnWritesAndSavesNone`.

@@ -53,6 +53,5 @@ ThreadSanitizer found that in a random mix of guards that ended on other threads
 
 Two coroutines on one thread look the same as one function with two guards, which 0.4 allowed. So a read under the thread's own
 write guard sees a half-made change, as it would in a standard container. And a coroutine that has moved, and writes the object that it
-guards, looks the same as a second thread, which must wait.
-
-A thread whose `thread_local` destructors run on for over a second after farheap's is taken to be in `exit` until they end.
+guards, looks the same as a second thread, which must wait. So [that wait has a timeout](bugs/write-waits-for-ever-for-its-own-guard.md).
+[What stays open](bugs/guards-away-from-their-holder.md) has the same cause.

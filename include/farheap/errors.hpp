@@ -18,8 +18,8 @@ class PoolFull : public Error {
   using Error::Error;
 };
 
-/// The pool did not answer before the deadline. Nothing was lost, and the call may be repeated,
-/// unless this is an `OutcomeUnknown`.
+/// The pool did not answer, or a guard did not end, before the deadline. Nothing was lost, and the
+/// call may be repeated, unless this is an `OutcomeUnknown`.
 class Unavailable : public Error {
  public:
   using Error::Error;

@@ -46,7 +46,15 @@ TEST_F(GrowingValueTest, AnAppendThatThrowsChangesNothing) {
   EXPECT_THROW(text.append(std::string(kMaxObjectBytes, 'x')), InvalidArgument);
   text.append("");
   EXPECT_EQ(text.load(), "abc");
-  text.append(*text.read());
+  {
+    const auto writing = text.write();
+    EXPECT_THROW(text.append("d"), UsageError);
+  }
+  {
+    const auto reading = text.read();
+    text.append(*reading);
+    EXPECT_EQ(*reading, "abc");
+  }
   EXPECT_EQ(text.load(), "abcabc");
   text.free();
   EXPECT_THROW(text.append("d"), NotFound);

@@ -36,6 +36,18 @@ TEST_F(DurationTest, TheLatestTimeIsAfterEveryRow) {
   EXPECT_EQ(frame.filter(col("time") < Expr(sys_seconds::max())).size(), 1);
 }
 
+// An overflow is no constant expression.
+template <int Years>
+constexpr bool kFitsATimestamp = requires {
+  typename std::bool_constant<Timestamp(sys_days(days(365LL * Years))) != Timestamp()>;
+};
+
+TEST(KnownBugOfTimestamps, ADistantTimeOverflowsBeforeFarheapSeesIt) {
+  EXPECT_TRUE((std::is_convertible_v<sys_days, Cell>));
+  EXPECT_TRUE(kFitsATimestamp<290'000>);
+  EXPECT_FALSE(kFitsATimestamp<300'000>);
+}
+
 // It exits with the number of sleepers that have woken.
 const VictimRole kSleeping("sleeping-for-ever", [](Progress&, std::uint64_t) {
   TaskGroup tasks;

@@ -126,7 +126,8 @@ TEST_F(PtrTest, FollowsAModel) {
         dice.one_in(10) ? pointer.evict() : pointer.prefetch();
         break;
       default:
-        EXPECT_TRUE(*pointer.read() == value);
+        const auto guard = pointer.read();
+        EXPECT_TRUE(*guard == value);
     }
   }
   std::map<ObjectId, std::string> expected;
@@ -203,6 +204,9 @@ TEST_F(PtrTest, MisuseOfGuardsIsAnErrorAndNotAHang) {
   }
   const auto guard = text.read();
   EXPECT_THROW(text.free(), UsageError);
+  EXPECT_EQ(text.load(), "text");
+  text.store(std::string(1000, 'x'));
+  EXPECT_EQ(text.load(), std::string(1000, 'x'));
   EXPECT_EQ(*guard, "text");
 }
 

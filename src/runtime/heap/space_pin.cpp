@@ -1,8 +1,11 @@
 // How a space finds and pins its objects.
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "base/pause_point.hpp"
+#include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/contended_keys.hpp"
 #include "runtime/heap/core_heap.hpp"
@@ -16,6 +19,9 @@
 
 namespace farheap::runtime {
 namespace {
+
+// A short timeout is meant for the pool, and not for the program's own guards.
+constexpr Duration kLeastPatienceForGuard = std::chrono::seconds(5);
 
 // Most guards end within a microsecond, which is less than it costs to switch away and come back.
 // Each look takes a cache line from the holder, so they are few, and grow rarer.
@@ -264,9 +270,13 @@ CoreSpace::Pinned CoreSpace::wait_for_pin(PinTable& pins, const Lookup& lookup) 
   const auto must_end = [&] {
     return pins.guard_waits() != nullptr && heap_.is_closed() && !is_open();
   };
+  // The guard may have come to this very thread, with a coroutine. Whoever waits for one of the
+  // library's tasks keeps the time for it.
+  Patience patience(std::max(heap_.timeout(), kLeastPatienceForGuard), Clock::now());
   const auto ready = [&] {
     pinned = try_pin(pins, lookup, true);
-    if (pinned.pin != PinTable::kBusy || must_end()) return true;
+    if (pins.guard_waits() == nullptr) patience.look(Clock::now());
+    if (pinned.pin != PinTable::kBusy || must_end() || patience.is_spent()) return true;
     AbandonedPins::revoke(AbandonedPins::Kind::kAll, is_wanted);
     if (AbandonedPins::has_own(is_wanted)) pinned.pin = PinTable::kDeadlock;
     return pinned.pin != PinTable::kBusy;
@@ -280,11 +290,14 @@ CoreSpace::Pinned CoreSpace::wait_for_pin(PinTable& pins, const Lookup& lookup) 
   const GuardWaits::Wait shown(pins.guard_waits());
   shown.note_still_held();
   pins.group() != nullptr ? pins.group()->wait_for_holder(ready) : void(wait({ready}));
-  if (pinned.pin == PinTable::kBusy && must_end()) {
-    withdraw();
-    check_open();
-  }
-  return pinned;
+  if (pinned.pin != PinTable::kBusy) return pinned;
+  withdraw();
+  check_open();
+  if (!patience.is_spent()) return pinned;
+  throw Unavailable(fmt::format(
+      "a guard or an update has kept this object for {}; if a coroutine has brought that guard to "
+      "this thread, release it first",
+      format_duration(patience.waited())));
 }
 
 CoreSpace::Pinned CoreSpace::pin_resident(PinTable& pins, const Lookup& lookup, bool surely) {

@@ -7,6 +7,7 @@
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/heap/large_copies.hpp"
+#include "runtime/memory/snapshots.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -83,31 +84,41 @@ bool CoreSpace::try_restore(PinTable& pins, PinTable::Pin slot) {
   const absl::Cleanup leave_locked = [&] { pin.table_ = nullptr; };
   const std::string_view value = old.has_bytes ? old.bytes() : pin.view().substr(0, old.size_bytes);
   if (value.size() != old.size_bytes) return false;
-  if (old.exists == pin.exists_ && value.size() == pin.view().size()) {
+  // Another thread may still be writing through what the guard gave it, so that memory is left.
+  const bool is_given_out = pin.exists_ && (old.has_bytes || !old.exists);
+  Entry* fresh = nullptr;
+  const auto allocate = [&](Urgency urgency) {
+    return store_.log.try_allocate(Queue::kProbation, urgency, pins.thread_number(), index(),
+                                   entry.key(), value.size());
+  };
+  if (entry.bytes_with(value.size()) > entry.bytes()) {
+    fresh = allocate(Urgency::kOverdraft);
+    if (fresh == nullptr) return false;
+  } else if (is_given_out) {
+    fresh = allocate(Urgency::kLateReadMiss);
+    if (fresh == nullptr) fresh = engine_.try_overdraw(room_for(entry.key(), value.size()));
+  }
+  if (fresh == nullptr && old.exists == pin.exists_ && value.size() == pin.view().size()) {
     if (old.has_bytes) value.copy(entry.value_data(), value.size());
     return true;
   }
-  pins.revoke_reads([&](const Entry& read) { return shows(read, entry); });
-  if (!old.exists) {
-    erase(pin);
-    if (!entry.has(State::kDirty))
-      mark_dirty(pins, entry);  // It may have cancelled a held erasure.
-    return true;
-  }
-  Entry* fresh = nullptr;
-  if (entry.bytes_with(value.size()) > entry.bytes()) {
-    fresh =
-        store_.log.try_allocate(Queue::kProbation, Urgency::kOverdraft,
-                                pins.thread().thread_number(), index(), entry.key(), value.size());
-    if (fresh == nullptr) return false;
-  }
+  if (fresh == nullptr) pins.revoke_reads([&](const Entry& read) { return shows(read, entry); });
   const std::uint64_t hash = this->hash(entry.key());
   heap_.refund(hash, charged_bytes(entry));
   entry.change_locked(0, State::kCharged);
   const bool is_charged =
-      entry.has(State::kDirty) &&
+      old.exists && entry.has(State::kDirty) &&
       heap_.try_charge(*this, hash, protocol::footprint(entry.key().size(), value.size()));
+  // It stays for good, as a snapshot of nothing but itself with one reader.
+  if (fresh != nullptr) ++entry.state;
   apply_resize(pin, value.size(), value, fresh, is_charged);
+  if (fresh != nullptr) Snapshots::follow(*fresh, entry);
+  if (!old.exists) {
+    erase(pin);
+    Entry& erased = pins.entry(slot);
+    // It may have cancelled a held erasure.
+    if (!erased.has(State::kDirty)) mark_dirty(pins, erased);
+  }
   return true;
 }
 

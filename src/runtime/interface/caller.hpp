@@ -39,6 +39,7 @@ class Caller {
   }
   Caller(const Caller&) = delete;
   Caller& operator=(const Caller&) = delete;
+  virtual ~Caller() = default;
 
   /// Small, and differs among live threads.
   virtual std::uint32_t thread_number() const = 0;
@@ -76,7 +77,6 @@ class Caller {
 
  protected:
   Caller() = default;
-  ~Caller() = default;
 
   /// Less those that it has ended itself.
   std::atomic<std::uint32_t> writes_begun_{0};

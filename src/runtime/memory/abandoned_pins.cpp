@@ -1,9 +1,13 @@
 #include "runtime/memory/abandoned_pins.hpp"
 
+#include <cxxabi.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -21,8 +25,9 @@ struct AbandonedTables {
   struct Table {
     std::shared_ptr<PinTable> pins;
     bool is_of_task;
+    /// Since when its thread is known to be in `exit`.
+    std::optional<Instant> since;
     std::thread::id thread = std::this_thread::get_id();
-    Instant since = Clock::now();
 
     bool is_own() const { return thread == std::this_thread::get_id(); }
   };
@@ -37,8 +42,22 @@ void abandon_table(std::shared_ptr<PinTable> pins, bool is_of_task) {
   pins->abandon();
   auto& all = per_process<AbandonedTables>();
   const std::lock_guard lock(all.mutex);
-  all.tables.push_back({std::move(pins), is_of_task});
+  // The first thread's objects end only at the exit.
+  const bool is_for_good = is_of_task || gettid() == getpid();
+  all.tables.push_back(
+      {std::move(pins), is_of_task, is_for_good ? std::optional(Clock::now()) : std::nullopt});
   all.any = true;
+}
+
+// Names this thread's exit handler, so that it can be removed.
+constinit thread_local char exit_handler_tag = 0;
+
+void note_exit(void* /*argument*/) {
+  auto& all = per_process<AbandonedTables>();
+  const std::lock_guard lock(all.mutex);
+  for (AbandonedTables::Table& table : all.tables) {
+    if (table.is_own() && !table.since) table.since = Clock::now();
+  }
 }
 
 void leave_own_tables() {
@@ -53,11 +72,18 @@ void leave_own_tables() {
   all.any = !all.tables.empty();
 }
 
+void end_thread() {
+  leave_own_tables();
+  abi::__cxa_finalize(&exit_handler_tag);
+}
+
 }  // namespace
 
 void AbandonedPins::add(std::shared_ptr<PinTable> pins) {
   abandon_table(std::move(pins), false);
-  static constinit thread_local AtThreadEnd unless_at_exit(&leave_own_tables);
+  // Which of the two runs tells `exit` from a thread's end. The newest exit handler runs first.
+  abi::__cxa_atexit(&note_exit, nullptr, &exit_handler_tag);
+  static constinit thread_local AtThreadEnd unless_at_exit(&end_thread);
   unless_at_exit.arm();
 }
 
@@ -71,7 +97,8 @@ void AbandonedPins::revoke(Kind kind, Matches matches) {
   if (!all.any) return;
   const std::lock_guard lock(all.mutex);
   for (const AbandonedTables::Table& table : all.tables) {
-    if (!table.is_own() && Clock::now() < table.since + kTimeForExitHandlers) continue;
+    if (!table.since) continue;
+    if (!table.is_own() && Clock::now() < *table.since + kTimeForExitHandlers) continue;
     table.pins->revoke(kind == Kind::kAll, matches);
   }
 }

@@ -20,8 +20,8 @@ class AbandonedPins {
   using Matches = FunctionRef<bool(const Entry&)>;
   enum class Kind : std::uint8_t { kWrites, kAll };
 
-  /// For a thread whose objects are ending. If that turns out to be only the thread's end, its pins
-  /// are in other threads' guards, and are left to them.
+  /// For a thread whose objects are ending. Nothing is revoked until that is known to be `exit`. If
+  /// it is only the thread's end, its pins are in other threads' guards, and are left to them.
   static void add(std::shared_ptr<PinTable> pins);
   /// For a task that will never go on. Its pins are revoked at once.
   static void add_of_task(std::shared_ptr<PinTable> pins);
