@@ -11,6 +11,6 @@ the tenant then had 80 MiB.
 
 **Test.** `Spaces.AQuotaCountsTheCopiesOnAServerThatANewLeaderHasYetToHear`.
 
-**Cost.** None. A shard [still counts for nothing](quota-leaves-out-a-shard-on-two-silent-servers.md) while both of its servers are silent.
+**Cost.** None. A shard whose servers are both silent needed [its own fix](quota-leaves-out-a-shard-on-two-silent-servers.md).
 
 **Tried and failed.** Nothing.

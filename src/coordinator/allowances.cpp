@@ -125,6 +125,7 @@ void Allowances::divide_pool() {
 void Allowances::divide_quotas() {
   const auto& quotas = pool_.catalog.quotas();
   std::erase_if(tenant_rations_, [&](const auto& entry) { return !quotas.contains(entry.first); });
+  tenants_most_spare_bytes_.clear();
   std::map<std::string_view, PendingBytes> pending;
   std::map<std::string_view, std::map<ServerId, std::uint64_t>> releases;
   for (const HeapId id : pool_.unsettled) {
@@ -136,6 +137,7 @@ void Allowances::divide_quotas() {
   }
   for (const auto& [tenant, quota] : quotas) {
     std::vector<Ration::Demand> demands;
+    std::uint64_t committed = 0;
     std::uint64_t dropped = 0;
     for (const auto& [id, account] : accounts_) {
       const auto found = account.tenants.find(tenant);
@@ -143,12 +145,15 @@ void Allowances::divide_quotas() {
       // A limit that covered a copy which has gone since the last report would sell its room.
       const std::uint64_t released = pool_.now < account.dropping_until ? releases[tenant][id] : 0;
       const std::uint64_t kept = excess(found->second.committed_bytes, released);
+      committed += found->second.committed_bytes;
       dropped += found->second.committed_bytes - kept;
       demands.push_back({id, kept, quota});
     }
     const std::uint64_t most = quota + std::min(pending[tenant].outgoing, UINT64_MAX - quota);
     tenant_rations_[tenant].divide(excess(most, pending[tenant].incoming + dropped), demands,
                                    pool_.now);
+    tenants_most_spare_bytes_[tenant] =
+        excess(most, pending[tenant].incoming - pending[tenant].guessed + committed);
   }
 }
 
@@ -209,6 +214,7 @@ Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std:
     if (exhausted(ration.spare_bytes(), quota->second)) {
       const Usage usage = usage_of(tenant);
       if (worth_recalling(usage.credit_bytes, quota->second)) recall_.from_tenant(tenant);
+      if (!exhausted(tenants_most_spare_bytes_[tenant], quota->second)) return {.uncounted = true};
       return {fmt::format("tenant '{}' has used {} of its quota of {} bytes, counting both copies; "
                           "free some objects, or raise the quota",
                           tenant, usage.committed_bytes, quota->second),

@@ -75,6 +75,7 @@ class Allowances {
   Space space_;  // As of the last round.
   /// What would be spare if the shards of unknown size were empty.
   std::uint64_t most_spare_bytes_ = 0;
+  std::map<std::string, std::uint64_t> tenants_most_spare_bytes_;
   /// Copies that still count as used, because the order to drop them is waiting for etcd.
   std::uint64_t undropped_bytes_ = 0;
   bool moving_ = false;  // Some credit is then held on three members, and will come back by itself.

@@ -63,31 +63,134 @@ struct Estimate {
   std::uint64_t guessed = 0;
 };
 
+std::uint64_t largest_capacity(Roster& roster) {
+  std::uint64_t largest = 0;
+  for (const auto& [id, server] : roster.servers()) {
+    if (server.up()) largest = std::max(largest, server.about.capacity_bytes);
+  }
+  return largest;
+}
+
+/// Whether any server with the shard's earliest writes passes the test. Those are its complete
+/// members or, if it has none, the ousted copies that were complete.
+template <class Test>
+bool any_origin(Pool& pool, const protocol::Shard& shard, const Test& test) {
+  if (std::ranges::any_of(shard.members, &protocol::Member::complete)) {
+    return std::ranges::any_of(shard.members, [&](const protocol::Member& member) {
+      return member.complete() && test(pool.roster.at(member.server));
+    });
+  }
+  return std::ranges::any_of(shard.ousted, [&](const protocol::OustedCopy& copy) {
+    return copy.since == 0 && test(pool.roster.at(copy.server));
+  });
+}
+
+bool size_is_known(Pool& pool, const Heap& heap, ShardIndex index) {
+  return any_origin(pool, heap.record.shards[index],
+                    [&](const Server& server) { return server.report_on(heap.id()) != nullptr; });
+}
+
+/// A new leader may have heard from no holder of a shard, and then goes by the heap's others, which
+/// are about as large.
+std::optional<std::uint64_t> largest_known_shard(Pool& pool, const Heap& heap) {
+  std::optional<std::uint64_t> largest;
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    if (size_is_known(pool, heap, index)) {
+      largest = std::max(largest.value_or(0), pool.shard_bytes(heap, index));
+    }
+  }
+  return largest;
+}
+
 /// The shards of which the server is still a member, and the credit that will be claimed on its
-/// replacements. A new leader may have heard from no holder of a shard, and then goes by the heap's
-/// others, which are about as large. If it has heard of none, it guesses `most_bytes`.
+/// replacements. If the size of none of the heap's shards is known, it guesses `most_bytes`.
 Estimate bytes_to_replace(Pool& pool, const Heap& heap, const Server& server,
                           std::uint64_t most_bytes) {
-  const auto reported = [&](const protocol::Member& member) {
-    return member.complete() && pool.roster.at(member.server).report_on(heap.id()) != nullptr;
-  };
-  std::optional<std::uint64_t> largest;
   std::uint64_t bytes = 0;
-  std::uint64_t members = 0;
   std::uint64_t unknown = 0;
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     const protocol::Shard& shard = heap.record.shards[index];
-    const bool known = std::ranges::any_of(shard.members, reported);
-    const std::uint64_t size = known ? pool.shard_bytes(heap, index) : 0;
-    if (known) largest = std::max(largest.value_or(0), size);
     if (shard.lost || shard.find_member(server.id()) == nullptr) continue;
-    ++members;
-    bytes += size;
-    unknown += known ? 0 : 1;
+    if (size_is_known(pool, heap, index)) {
+      bytes += pool.shard_bytes(heap, index);
+    } else {
+      ++unknown;
+    }
   }
-  if (members > 0 && !largest) return {.guessed = most_bytes};
+  const std::optional<std::uint64_t> guess = unknown > 0 ? largest_known_shard(pool, heap) : 0;
+  if (!guess) return {.guessed = most_bytes};
   return {.known = bytes + credit_on(server, heap) + uncovered_bytes(pool, heap, server),
-          .guessed = unknown * largest.value_or(0)};
+          .guessed = unknown * *guess};
+}
+
+/// Sizes the shards of one heap that lie only on silent servers. These may return with them, even
+/// to a shard that is called lost, and that comes on top of whatever has been written since.
+class SilentShards {
+ public:
+  SilentShards(Pool& pool, const Heap& heap) : pool_(pool), heap_(heap) {}
+
+  /// One copy's last known size, or a guess. Zero for any other shard.
+  Estimate size_of(ShardIndex index) {
+    const protocol::Shard& shard = heap_.record.shards[index];
+    const auto was_heard = [&](const Server& server) {
+      return server.reported || server.report_on(heap_.id()) != nullptr;
+    };
+    if (any_origin(pool_, shard, [&](const Server& one) { return one.up() && was_heard(one); }) ||
+        !any_origin(pool_, shard, [](const Server& one) { return !one.given_up(); })) {
+      return {};
+    }
+    if (!any_origin(pool_, shard, was_heard)) return {.guessed = guess()};
+    std::uint64_t bytes = 0;
+    for (const auto& named : heap_.record.servers) {
+      const Server& server = pool_.roster.at(named.server);
+      if (!server.up()) bytes = std::max(bytes, server.bytes_in(heap_.id(), index));
+    }
+    return {.known = bytes};
+  }
+
+ private:
+  /// With no other shard to go by, the heap is taken to fill its silent servers.
+  std::uint64_t guess() {
+    if (!guess_) guess_ = largest_known_shard(pool_, heap_);
+    if (guess_) return *guess_;
+    const auto silent = std::ranges::count_if(heap_.record.servers, [&](const auto& named) {
+      const Server& server = pool_.roster.at(named.server);
+      return !server.up() || !server.reported;
+    });
+    return guess_.emplace(largest_capacity(pool_.roster) * std::max<std::uint64_t>(silent, 2) /
+                          (2 * heap_.record.shards.size()));
+  }
+
+  Pool& pool_;
+  const Heap& heap_;
+  std::optional<std::uint64_t> guess_;
+};
+
+/// What such shards will take beyond what is counted for their repair.
+Estimate bytes_to_return(Pool& pool) {
+  Estimate sum;
+  for (const HeapId id : pool.unsettled) {
+    const Heap* heap = pool.catalog.find(id);
+    if (heap == nullptr) continue;
+    SilentShards silent(pool, *heap);
+    for (ShardIndex index = 0; index < heap->record.shards.size(); ++index) {
+      const protocol::Shard& shard = heap->record.shards[index];
+      const Estimate size = silent.size_of(index);
+      if (size.known + size.guessed == 0) continue;
+      std::uint64_t takers = 0;
+      std::uint64_t written_since = 0;
+      for (const protocol::Member& member : shard.members) {
+        const Server& server = pool.roster.at(member.server);
+        if (!server.up()) continue;
+        ++takers;
+        written_since = std::max(written_since, server.bytes_in(id, index));
+      }
+      // A repair expects the larger of the two parts, and none is expected of a lost shard.
+      sum.known += 2 * (shard.lost ? size.known : std::min(size.known, written_since));
+      sum.guessed += (shard.lost ? 2 : takers) * size.guessed;
+    }
+  }
+  return sum;
 }
 
 }  // namespace
@@ -146,6 +249,7 @@ void add_pending(Pool& pool, const Heap& heap, PendingBytes& pending) {
     return member.complete() && server.up() && server.reported &&
            !heap.had_trouble_with(member.server, kComplaintsFreshFor, pool.now);
   };
+  SilentShards silent(pool, heap);
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     const protocol::Shard& shard = heap.record.shards[index];
     const auto whole_copies = std::ranges::count_if(shard.members, is_whole);
@@ -162,6 +266,9 @@ void add_pending(Pool& pool, const Heap& heap, PendingBytes& pending) {
     }
     pending.outgoing += excess(total, 2 * largest);
     if (whole_copies < 2 && !shard.lost) pending.incoming += excess(2 * largest, total);
+    const Estimate size = silent.size_of(index);
+    pending.incoming += 2 * (size.known + size.guessed);
+    pending.guessed += 2 * size.guessed;
   }
 }
 
@@ -185,11 +292,14 @@ bool is_overrun_by_overhead(Roster& roster) {
 
 PendingBytes measure_pending(Pool& pool) {
   const std::vector<const Server*> counted = counted_servers(pool.roster);
-  std::uint64_t largest_capacity = 0;
-  for (const Server* server : counted) {
-    largest_capacity = std::max(largest_capacity, server->about.capacity_bytes);
-  }
-  PendingBytes pending{.incoming = uncovered_bytes(pool, counted)};
+  const std::uint64_t capacity = largest_capacity(pool.roster);
+  const Estimate returning = bytes_to_return(pool);
+  // However many heaps are guessed at, they fit on the silent servers.
+  const std::uint64_t silent = pool.roster.servers().size() - counted.size();
+  const std::uint64_t guessed =
+      std::min(returning.guessed, capacity * std::max<std::uint64_t>(silent, 2));
+  PendingBytes pending{.incoming = uncovered_bytes(pool, counted) + returning.known + guessed,
+                       .guessed = guessed};
   for (const auto& [id, server] : pool.roster.servers()) {
     if (std::ranges::binary_search(counted, id, {}, &Server::id)) {
       pending.incoming += server.assigned.incoming_bytes;
@@ -198,13 +308,12 @@ PendingBytes measure_pending(Pool& pool) {
     }
     Estimate sum;
     for (const auto& [heap, copies] : server.assigned.copies_by_heap) {
-      const Estimate one =
-          bytes_to_replace(pool, *pool.catalog.find(heap), server, largest_capacity);
+      const Estimate one = bytes_to_replace(pool, *pool.catalog.find(heap), server, capacity);
       sum.known += one.known;
       sum.guessed += one.guessed;
     }
     const std::uint64_t bytes =
-        std::min(sum.known + sum.guessed, std::max(largest_capacity, server.about.capacity_bytes));
+        std::min(sum.known + sum.guessed, std::max(capacity, server.about.capacity_bytes));
     pending.incoming += bytes;
     pending.guessed += excess(bytes, sum.known);
   }

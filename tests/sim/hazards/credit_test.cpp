@@ -125,28 +125,117 @@ TEST_F(Credit, RoomThatANewLeaderCannotCountIsWaitedForAndNotCalledFull) {
   EXPECT_EQ(await(write), Outcome::kOk);
 }
 
-// Expected to fail: journal/bugs/quota-leaves-out-a-shard-on-two-silent-servers.md.
-TEST_F(Credit, KnownBugAQuotaLeavesOutAShardWhoseServersAreBothSilent) {
+enum class Silence : std::uint8_t {
+  kPause,
+  kFirewall,  // The shard is then called lost.
+};
+
+/// Every copy of some shard falls silent. The flag restarts the leader, which so forgets its size.
+class SilentShard : public Credit, public ::testing::WithParamInterface<std::tuple<Silence, bool>> {
+ protected:
+  static bool leader_is_new() { return std::get<bool>(GetParam()); }
+
+  void silence(std::size_t server) {
+    if (std::get<Silence>(GetParam()) == Silence::kPause) {
+      sim.servers[server]->pause();
+    } else {
+      sim.network.reject(server_address(server));
+    }
+    silent.push_back(server);
+  }
+
+  void let_the_leader_judge() {
+    world.run_for(10s);
+    if (!leader_is_new()) return;
+    sim.start_coordinator(0);
+    world.run_for(10s);
+  }
+
+  void wake() {
+    for (const std::size_t server : silent) {
+      if (std::get<Silence>(GetParam()) == Silence::kPause) {
+        sim.servers[server]->resume();
+      } else {
+        sim.network.end_rejection(server_address(server));
+      }
+    }
+    world.run_for(10s);
+  }
+
+  void fill_over_half_of_three_servers() {
+    start({.servers = 3, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB},
+          {.timeout = 5s});
+    ASSERT_EQ(fill(sim.limit_bytes() * 3 / 10), Outcome::kOk);
+    bytes_before = sim.heap_bytes();
+    world.run_for(1s);
+  }
+
+  void buy_all_and_expect_the_limit() {
+    for (Ticket write; !write || write->paid; ++next) {
+      write = owner->write({{next, kValueBytes}});
+      eventually([&] { return write->paid || write->outcome != Outcome::kPending; });
+    }
+    wake();
+    EXPECT_TRUE(sim.healthy());
+    EXPECT_LE(sim.heap_bytes(), sim.limit_bytes());
+    EXPECT_GT(sim.heap_bytes(), bytes_before * 21 / 20) << "the other room was not for sale";
+    EXPECT_EQ(fill(), Outcome::kPoolFull);
+    EXPECT_GT(sim.heap_bytes(), sim.limit_bytes() * 9 / 10);
+  }
+
+  std::vector<std::size_t> silent;
+  std::uint64_t bytes_before = 0;
+};
+
+TEST_P(SilentShard, OnAMemberCountsTowardThePoolsLimit) {
+  fill_over_half_of_three_servers();
+  sim.start_server(2);
+  silence(1);
+  let_the_leader_judge();
+  buy_all_and_expect_the_limit();
+}
+
+TEST_P(SilentShard, OnAnOustedCopyCountsTowardThePoolsLimit) {
+  fill_over_half_of_three_servers();
+  hold_repairs();
+  silence(1);
+  world.run_for(10s);
+  sim.start_server(2);
+  for (std::size_t from = 0; from < 3; ++from) {
+    for (std::size_t to = 0; to < 3; ++to) {
+      sim.network.unblock(server_address(from), server_address(to));
+    }
+  }
+  let_the_leader_judge();
+  buy_all_and_expect_the_limit();
+}
+
+TEST_P(SilentShard, CountsTowardItsQuota) {
   constexpr std::uint64_t kQuotaBytes = 8 * kMiB;
-  start({.servers = 6, .shards = 1});
+  start({.servers = 6, .shards = 1}, {.timeout = 5s});
   set_quota(kQuotaBytes);
   Owner& other = sim.start_owner({.heap = "other"});
   ASSERT_TRUE(eventually([&] { return other.opened() == Outcome::kOk; }));
   // The model knows of one heap, so this key is kept apart from its own.
   ASSERT_EQ(await(other.write({{1'000'000, 2 * kMiB}})), Outcome::kOk);
-  ASSERT_EQ(fill(), Outcome::kPoolFull);
-  ASSERT_LE(sim.balance().used_bytes, kQuotaBytes);
+  world.run_for(1s);
   for (const protocol::Member& member : other.record().shards[0].members) {
     ASSERT_EQ(owner->record().shards[0].find_member(member.server), nullptr);
-    sim.servers[sim.index_of(member.server)]->pause();
+    silence(sim.index_of(member.server));
   }
-  world.run_for(10s);
-  fill();
-  for (const auto& server : sim.servers) server->resume();
-  world.run_for(5s);
+  let_the_leader_judge();
+  // Room that is held back on a guess is no reason to say that the quota is used up.
+  EXPECT_EQ(fill(), leader_is_new() ? Outcome::kUnavailable : Outcome::kPoolFull);
+  wake();
   ASSERT_TRUE(sim.healthy());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(sim.balance().used_bytes, kQuotaBytes * 5 / 4), "used_bytes");
+  EXPECT_LE(sim.balance().used_bytes, kQuotaBytes);
+  EXPECT_EQ(fill(), Outcome::kPoolFull);
+  EXPECT_GT(sim.balance().used_bytes, kQuotaBytes * 9 / 10);
 }
+
+INSTANTIATE_TEST_SUITE_P(Silences, SilentShard,
+                         ::testing::Combine(::testing::Values(Silence::kPause, Silence::kFirewall),
+                                            ::testing::Bool()));
 
 TEST_F(Credit, AllowancesThatRunOutWhileNoLeaderActsAreNoFullPool) {
   start({.servers = 4, .shards = 1, .capacity_bytes = 4 * kMiB}, {.timeout = 5s});
