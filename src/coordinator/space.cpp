@@ -123,8 +123,8 @@ Estimate bytes_to_replace(Pool& pool, const Heap& heap, const Server& server,
           .guessed = unknown * *guess};
 }
 
-/// Sizes the shards of one heap that lie only on silent servers. These may return with them, even
-/// to a shard that is called lost, and that comes on top of whatever has been written since.
+/// Sizes the shards of one heap that lie only on silent servers. What those return with comes on
+/// top of whatever has been written since.
 class SilentShards {
  public:
   SilentShards(Pool& pool, const Heap& heap) : pool_(pool), heap_(heap) {}
@@ -135,10 +135,8 @@ class SilentShards {
     const auto was_heard = [&](const Server& server) {
       return server.reported || server.report_on(heap_.id()) != nullptr;
     };
-    if (any_origin(pool_, shard, [&](const Server& one) { return one.up() && was_heard(one); }) ||
-        !any_origin(pool_, shard, [](const Server& one) { return !one.given_up(); })) {
-      return {};
-    }
+    const auto is_heard = [&](const Server& server) { return server.up() && was_heard(server); };
+    if (shard.lost || any_origin(pool_, shard, is_heard)) return {};
     if (!any_origin(pool_, shard, was_heard)) return {.guessed = guess()};
     std::uint64_t bytes = 0;
     for (const auto& named : heap_.record.servers) {
@@ -185,9 +183,9 @@ Estimate bytes_to_return(Pool& pool) {
         ++takers;
         written_since = std::max(written_since, server.bytes_in(id, index));
       }
-      // A repair expects the larger of the two parts, and none is expected of a lost shard.
-      sum.known += 2 * (shard.lost ? size.known : std::min(size.known, written_since));
-      sum.guessed += (shard.lost ? 2 : takers) * size.guessed;
+      // A repair expects only the larger of the two parts.
+      sum.known += 2 * std::min(size.known, written_since);
+      sum.guessed += takers * size.guessed;
     }
   }
   return sum;

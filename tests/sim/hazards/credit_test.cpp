@@ -125,10 +125,7 @@ TEST_F(Credit, RoomThatANewLeaderCannotCountIsWaitedForAndNotCalledFull) {
   EXPECT_EQ(await(write), Outcome::kOk);
 }
 
-enum class Silence : std::uint8_t {
-  kPause,
-  kFirewall,  // The shard is then called lost.
-};
+enum class Silence : std::uint8_t { kPause, kFirewall };
 
 /// Every copy of some shard falls silent. The flag restarts the leader, which so forgets its size.
 class SilentShard : public Credit, public ::testing::WithParamInterface<std::tuple<Silence, bool>> {
@@ -236,6 +233,24 @@ TEST_P(SilentShard, CountsTowardItsQuota) {
 INSTANTIATE_TEST_SUITE_P(Silences, SilentShard,
                          ::testing::Combine(::testing::Values(Silence::kPause, Silence::kFirewall),
                                             ::testing::Bool()));
+
+TEST_F(Credit, ALostShardTakesNoRoomUnderANewLeader) {
+  constexpr std::uint64_t kQuotaBytes = 8 * kMiB;
+  start({.servers = 6, .shards = 1}, {.timeout = 5s});
+  set_quota(kQuotaBytes);
+  Owner& other = sim.start_owner({.heap = "other"});
+  ASSERT_TRUE(eventually([&] { return other.opened() == Outcome::kOk; }));
+  ASSERT_EQ(await(other.write({{1'000'000, 2 * kMiB}})), Outcome::kOk);
+  for (const protocol::Member& member : other.record().shards[0].members) {
+    sim.servers[sim.index_of(member.server)] = nullptr;
+  }
+  ASSERT_TRUE(eventually([&] { return other.record().shards[0].lost; }));
+  // It has no proof that the servers have died.
+  sim.start_coordinator(0);
+  world.run_for(10s);
+  EXPECT_EQ(fill(), Outcome::kPoolFull);
+  EXPECT_GT(sim.balance().used_bytes, kQuotaBytes * 9 / 10);
+}
 
 TEST_F(Credit, AllowancesThatRunOutWhileNoLeaderActsAreNoFullPool) {
   start({.servers = 4, .shards = 1, .capacity_bytes = 4 * kMiB}, {.timeout = 5s});
