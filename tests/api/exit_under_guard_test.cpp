@@ -14,6 +14,7 @@
 
 #include "farheap/farheap.hpp"
 #include "support/pool_test.hpp"
+#include "support/small_heap.hpp"
 #include "support/victim.hpp"
 
 #ifdef ABSL_HAVE_ADDRESS_SANITIZER
@@ -210,6 +211,16 @@ const VictimRole kExitingSqueezed("exiting-squeezed", [](Progress&, std::uint64_
   exit_in_success();
 });
 
+// It exits with 0 if every thread got its guards.
+const VictimRole kSharingHuge("sharing-huge", [](Progress&, std::uint64_t) {
+  setenv("FARHEAP_FAULT_RULES", "round_trip=20ms", 1);  // NOLINT(concurrency-mt-unsafe)
+  Heap heap = Heap::open("exit", {.runtime = Runtime({.budget_bytes = 32 << 20})});
+  auto texts = heap.root<Texts>("texts");
+  texts.put(1, std::string(9 << 20, 'a'));
+  on_threads(4, [&](unsigned) { ++(*texts.find_for_write(1))[0]; });
+  exit_in_success();
+});
+
 using ExitUnderGuardTest = PoolTest;
 
 TEST_F(ExitUnderGuardTest, UndoesAnyNumberOfChangesOfAnySize) {
@@ -240,6 +251,11 @@ TEST_F(ExitUnderGuardTest, GivesOutNoValueThatItCouldNotRestore) {
     EXPECT_EQ(text.back(), 'a');
     heap.destroy();
   }
+}
+
+TEST_F(ExitUnderGuardTest, AGuardThatOthersWantStillWaitsForASoundPoolToKeepItsValue) {
+  ASSERT_EQ(Victim(kSharingHuge, 0).wait(), 0);
+  EXPECT_EQ(Heap::open("exit").root<Texts>("texts").get(1).value_or("?").front(), 'e');
 }
 
 TEST_F(ExitUnderGuardTest, TheCopyOfAnOldValueGivesWayToItsHoldersOtherObjects) {

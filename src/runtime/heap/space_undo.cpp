@@ -45,8 +45,7 @@ void CoreSpace::keep_old_value(WritePin& pin) {
 // With no room for a copy here, the pool can keep the earlier write, unless that has grown since.
 void CoreSpace::save_old_value(WritePin& pin) {
   Entry& entry = pin.table_->entry(pin.slot_);
-  if (!pin.changed_) wait_while_pool_saves(heap_);
-  if (pin.changed_ || !heap_.outbox().has_room(Saver::kCaller)) {
+  if (pin.changed_ || !wait_while_pool_saves(heap_, [] { return false; })) {
     heap_.check_owned();
     throw BudgetExceeded(fmt::format(
         "a write guard cannot give out a value of {}, because that is unsaved and there is no room "
