@@ -21,4 +21,7 @@ A server that finds a mismatch ends, and is replaced. No message changes.
 
 **Cost.** Two passes over about 500 bytes for each run of writes to a shard, and a parity for each push and pop. It was not timed. No memory.
 
-**Tried and failed.** Nothing. Correction would spare a last copy, but a tail and a shard's state are small beside the objects, and are seldom hit.
+**Tried and failed.** At first a key was also checked when its saved entry left the tail. Corrupt keys on two servers then ended both, and lost
+everything where 0.4 lost nothing (`CorruptKeys.*` failed in 11 runs of 12). Only a tombstone's key is used after that, so no other is checked.
+
+Correction would spare a last copy, but a tail and a shard's state are small beside the objects, and are seldom hit.

@@ -122,6 +122,17 @@ TEST_F(FlippedBitDeathTest, InATailEndsTheServerBeforeAKeyEscapesLevelling) {
   }
 }
 
+TEST_F(FlippedBitDeathTest, InASavedKeyEndsTheServerOnlyIfItNamesATombstone) {
+  const auto retire = [](bool erased) {
+    KeyLog tail(*std::pmr::new_delete_resource());
+    tail.push({{3, 9}, 1, erased, "key"});
+    *const_cast<char*>(tail.front().key.data()) ^= 1;
+    return tail.front().version.number;
+  };
+  EXPECT_EQ(retire(false), 9U);
+  EXPECT_DEATH(retire(true), "has_even_columns");
+}
+
 class FlippedRecordBitDeathTest : public ReplicaTest {
  protected:
   HeapCopy& heap() { return *server(1).holdings.find(kHeap); }

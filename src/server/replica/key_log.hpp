@@ -1,7 +1,7 @@
 // A queue of the names and versions of objects, packed into a chain of chunks.
 //
 // No call copies the log, however long it grows. An entry's number never changes, so it can serve
-// as a cursor. An entry with a flipped bit ends the server when it is read.
+// as a cursor. A flipped bit ends the server before it is acted on.
 #pragma once
 
 #include <algorithm>
@@ -60,7 +60,12 @@ class KeyLog {
     prefetch_bytes(end_, std::min<std::size_t>(limit_ - end_, kAheadBytes));
   }
 
-  Entry front() const { return entry_at(start_); }
+  /// For an entry that is saved. Only a tombstone's key is then of any use, so no other is checked.
+  Entry front() const {
+    const Entry entry = entry_at(start_);
+    if (entry.erased) check_key(entry);
+    return entry;
+  }
   /// For a front that the caller has just read, and so checked.
   void pop() {
     const std::size_t bytes = kHeaderBytes + (size_and_flags_at(start_) % kSameSize);
@@ -84,6 +89,7 @@ class KeyLog {
       std::uint64_t number = chunk == first_ ? popped_ : chunk->first_number;
       for (const char* at = chunk == first_ ? start_ : chunk->entries(); at != end_of(*chunk);) {
         const Entry entry = entry_at(at);
+        check_key(entry);
         if (number >= first && !take(entry)) return number;
         at += entry.bytes();
         ++number;
@@ -113,6 +119,9 @@ class KeyLog {
   static bool has_even_columns(const char* at, std::size_t bytes) {
     return column_parity({at, bytes}) == 0;
   }
+  static void check_key(const Entry& entry) {
+    FARHEAP_CHECK(has_even_columns(entry.key.data() - 1, entry.key.size() + 1));
+  }
   static unsigned size_and_flags_at(const char* at) {
     return protocol::load<std::uint16_t>(at + 32);
   }
@@ -120,7 +129,6 @@ class KeyLog {
     FARHEAP_CHECK(has_even_columns(at, kHeaderBytes - 1));
     const unsigned size_and_flags = size_and_flags_at(at);
     const std::string_view key(at + kHeaderBytes, size_and_flags % kSameSize);
-    FARHEAP_CHECK(has_even_columns(key.data() - 1, key.size() + 1));
     return {.version = {protocol::load<std::uint64_t>(at), protocol::load<std::uint64_t>(at + 8)},
             .container = protocol::load<protocol::ContainerId>(at + 16),
             .erased = (size_and_flags & kErased) != 0,
