@@ -52,6 +52,14 @@ TEST_F(HeapUpgrade, GivesEachClosedHeapItsMirrorsAndLeavesThoseInUseAlone) {
   EXPECT_EQ(open_small_heap("old").root<Map>("map").get(1), "one");
 }
 
+TEST_F(HeapUpgrade, WaitsForAServerThatIsSlowToGreet) {
+  open_small_heap("one").root<Map>("map").put(1, "one");
+  pool().pause(NodeKind::kServer, 0);
+  const Outcome upgrade = farheap({"heap", "upgrade", "one"});
+  pool().resume(NodeKind::kServer, 0);
+  EXPECT_EQ(upgrade.status, 0) << upgrade.output;
+}
+
 TEST_F(HeapUpgrade, TakesOneHeapOrAll) {
   open_small_heap("one");
   EXPECT_THAT(farheap({"heap", "upgrade", "one"}).output, HasSubstr("is up to date"));

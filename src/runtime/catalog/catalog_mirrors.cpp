@@ -98,8 +98,7 @@ void Catalog::make_missing_copies() {
   finish();
   if (format_ == 0 && !format_is_lost_) return;
   if (heap_.lost_shards().any()) throw DataLost("a shard of the heap is lost");
-  if (!heap_.lost_shards().can_others_save())
-    throw Unavailable("a server of the heap does not answer");
+  heap_.wait_for_pool([this] { return heap_.lost_shards().can_others_save(); });
   if (!mirrors_.are_complete()) mirror_everything();
   const auto lock = heap_.lock_in_line(ids_mutex_);
   if (const IdBlocks blocks(settings_); blocks.any_taken()) blocks.renew_copies();
