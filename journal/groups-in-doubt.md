@@ -17,10 +17,12 @@ The values are beyond reach, so the open must throw. The question was how it kno
 | The same, and every other shard gets an empty share | Chosen. The format is unchanged, and 0.4 reads it. |
 
 So an open throws only if no whole journal is found, the shares show a batch with copies in a lost shard, and that shard is not lost for good.
-If every shard is lost, nothing can show that no batch was under way, and it throws too. A batch that 0.4 wrote has no empty shares.
+If every shard is lost, nothing can show that no batch was under way, so [the heap opens only to be destroyed](bugs/wholly-lost-heap-cannot-be-destroyed.md). A batch that 0.4 wrote has no empty shares.
 
 Each batch of groups now writes and erases a record of 24 bytes in each of the 64 shards that it did not touch, in round trips that it made anyway.
-That cost has not been measured.
+On four servers that shared three busy cores, a group of two small puts and its flush took a median of 0.68 to 0.86 ms, against 0.44 to 0.72 on 0.4
+(four runs of 600 each). That is an upper bound, since this build had `-O1` and that of 0.4 was a release. Two plain puts and a flush took 0.06 to 0.17 ms on both.
+A group now also waits for every shard, so one silent server holds up each group until it is replaced.
 
 ## Giving up
 

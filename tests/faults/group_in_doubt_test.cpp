@@ -1,4 +1,5 @@
 // An owner crashes while it saves a group, and so many servers go that its journal is not whole.
+#include <future>
 #include <vector>
 
 #include "base/pause_point.hpp"
@@ -35,16 +36,19 @@ class GroupInDoubt : public FaultTest {
     FaultTest::TearDown();
   }
 
-  void forget_most_servers() {
+  void forget_most_servers() { forget_servers(kForgotten); }
+
+  void forget_servers(std::size_t count) {
     std::vector<std::string> addresses;
-    for (std::size_t index = 0; index < kForgotten; ++index) {
+    for (std::size_t index = 0; index < count; ++index) {
       addresses.push_back(summary_of(index).address);
     }
-    for (std::size_t index = 0; index < kForgotten; ++index) stage().pause(server(index));
-    wait_for_servers(kServers - kForgotten);
+    for (std::size_t index = 0; index < count; ++index) stage().pause(server(index));
+    wait_for_servers(kServers - count);
     for (const std::string& address : addresses) {
       pool().call("server.forget", R"({"server": ")" + address + R"("})");
     }
+    for (std::size_t up = kServers - count; up < 2; ++up) pool().add_server();
     pool().wait_until([](const cluster::ClusterStatus& status) { return status.lost_shards != 0; });
   }
 
@@ -80,6 +84,37 @@ TEST_F(GroupInDoubt, KeepsTheHeapClosedUntilItsServersReturn) {
   stage().heal();
   wait_until_whole();
   EXPECT_EQ(count_lost_keys(open_next()), 0);
+}
+
+TEST_F(GroupInDoubt, IsFinishedIfItsServersReturnDuringTheOpening) {
+  forget_most_servers();
+  PauseGate read("groups.journal_read");
+  auto opening = std::async(std::launch::async, [&] { return open_next(); });
+  read.wait_until_reached();
+  stage().heal();
+  wait_until_whole();
+  read.release();
+  EXPECT_EQ(count_lost_keys(opening.get()), 0);
+}
+
+TEST_F(GroupInDoubt, LeavesAHeapWithNoSoundShardUnusableUntilItIsOpenedAgain) {
+  forget_servers(kServers);
+  Heap unusable = open_next();
+  EXPECT_THROW(unusable.root_names(), DataLost);
+  stage().heal();
+  wait_until_whole();
+  EXPECT_THROW(unusable.objects(), DataLost);
+  unusable.close();
+  EXPECT_EQ(count_lost_keys(open_next()), 0);
+}
+
+TEST_F(GroupInDoubt, DoesNotKeepAProgramFromDestroyingAHeapWithNoSoundShard) {
+  forget_servers(kServers);
+  ::testing::internal::CaptureStderr();
+  open_next();
+  EXPECT_EQ(::testing::internal::GetCapturedStderr(), "");
+  open_next().destroy();
+  EXPECT_THAT(open_next().root_names(), ::testing::IsEmpty());
 }
 
 TEST_F(GroupInDoubt, OnceTheLossIsAcceptedTheHeapOpensAndNothingReturns) {

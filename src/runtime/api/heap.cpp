@@ -151,6 +151,7 @@ void Heap::close_quietly() noexcept {
 void Heap::close() {
   if (!heap_) return;
   check_no_guards(opened());
+  if (core_of(*heap_).is_unusable()) return end(heap_, CoreHeap::Ending::kKeep);
   runtime::Caller::current().check_may_flush();
   try {
     await_frees(owned(), [&] { owned().catalog().finish(); });

@@ -7,7 +7,7 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <vector>
+#include <utility>
 
 #include "base/pause_point.hpp"
 #include "runtime/catalog/catalog.hpp"
@@ -25,11 +25,56 @@ std::optional<std::uint64_t> count_pieces(const ObjectSpace& pieces) try {
   return std::nullopt;
 }
 
-// They would come back without their part of the group, and this owner's writes void the journal.
-void refuse_if_any_may_return(const OpenHeap& heap,
-                              const std::vector<protocol::ShardIndex>& shards) {
+/// What the last owner's journal calls for.
+struct Leftovers {
+  client::WriteBatch writes;
+  /// Whether lost shards could come back without their part of a group.
+  bool is_in_doubt = false;
+  std::size_t lost_shards = 0;
+};
+
+Leftovers read_leftovers(const OpenHeap& heap, const ObjectSpace& pieces,
+                         const GroupJournal& journal) {
+  std::set<protocol::ShardIndex> lost;
+  const auto read_piece = [&](std::string_view key) -> std::optional<std::string> {
+    try {
+      if (const ReadPin pin = pieces.read(key, Access::kOnce)) return std::string(pin.bytes());
+    } catch (const DataLost&) {
+      lost.insert(heap.shard_of(unwrap(pieces).hash(key)));
+    }
+    return std::nullopt;
+  };
+  const client::Succession succession = heap.session().succession();
+  const auto is_lost = [&](protocol::ShardIndex shard) { return lost.contains(shard); };
+  const auto is_kept_after = [&](std::uint64_t owner) { return succession.is_kept_after(owner); };
+  const GroupJournal::Remains remains{read_piece, is_lost, is_kept_after, succession.last_move};
+  client::WriteBatch writes = journal.redo(remains);
+  pause_point("groups.journal_read");
+  if (lost.empty()) return {std::move(writes)};
   const auto may_return = [&](auto shard) { return heap.lost_shards().may_return(shard); };
-  if (std::ranges::none_of(shards, may_return)) return;
+  return {std::move(writes), std::ranges::any_of(journal.shards_in_doubt(remains), may_return),
+          lost.size()};
+}
+
+// Reads from before and after a shard's return would not add up.
+Leftovers read_steady_leftovers(const OpenHeap& heap, const ObjectSpace& pieces,
+                                const GroupJournal& journal) {
+  for (;;) {
+    const std::uint64_t changes = heap.lost_shards().changes();
+    Leftovers found = read_leftovers(heap, pieces, journal);
+    if (heap.lost_shards().changes() == changes) return found;
+  }
+}
+
+// This owner's writes would void the journal. A heap with no sound shard has nothing to offer
+// anyway, so it opens, and its program can destroy it and start again.
+void refuse_use(OpenHeap& heap, bool is_all_lost) {
+  if (is_all_lost) {
+    return heap.make_unusable(std::make_exception_ptr(DataLost(
+        fmt::format("every copy of the data in heap \"{}\" is gone; destroy it, or open it again "
+                    "once its servers are back",
+                    heap.name()))));
+  }
   throw DataLost(fmt::format(
       "heap \"{0}\" has lost shards that may hold part of an unfinished group; bring their servers "
       "back, or give those shards up for good with `farheap heap accept-loss {0}`",
@@ -51,22 +96,9 @@ void HeapGroups::redo_journal() {
   const ObjectSpace pieces = heap_.open_space(GroupJournal::kContainer, "");
   const std::optional<std::uint64_t> count = count_pieces(pieces);
   if (count == 0) return;
-  std::set<protocol::ShardIndex> lost;
-  const auto read_piece = [&](std::string_view key) -> std::optional<std::string> {
-    try {
-      if (const ReadPin pin = pieces.read(key, Access::kOnce)) return std::string(pin.bytes());
-    } catch (const DataLost&) {
-      lost.insert(heap_.shard_of(unwrap(pieces).hash(key)));
-    }
-    return std::nullopt;
-  };
   const GroupJournal journal(heap_.id(), heap_.shard_count(), 0);
-  const client::Succession succession = heap_.session().succession();
-  const auto is_lost = [&](protocol::ShardIndex shard) { return lost.contains(shard); };
-  const auto is_kept_after = [&](std::uint64_t owner) { return succession.is_kept_after(owner); };
-  const GroupJournal::Remains remains{read_piece, is_lost, is_kept_after, succession.last_move};
-  client::WriteBatch writes = journal.redo(remains);
-  if (!lost.empty()) refuse_if_any_may_return(heap_, journal.shards_in_doubt(remains));
+  auto [writes, is_in_doubt, lost_shards] = read_steady_leftovers(heap_, pieces, journal);
+  if (is_in_doubt) return refuse_use(heap_, lost_shards == heap_.shard_count());
   if (!writes.empty()) {
     const Pending<> saved;
     writes.is_meant_for_lost_shards = true;  // They are an earlier owner's writes.
@@ -77,7 +109,7 @@ void HeapGroups::redo_journal() {
   }
   // Until this owner saves something, a journal that comes back is still right to finish.
   heap_.precede_all_with(journal.cancel_all());
-  if (!count || !lost.empty()) return;
+  if (!count || lost_shards != 0) return;
   try {
     pieces.clear();
   } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)

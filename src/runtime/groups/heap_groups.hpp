@@ -14,7 +14,8 @@ class HeapGroups {
   explicit HeapGroups(OpenHeap& heap) : heap_(heap) {}
 
   /// Finishes or discards the last owner's journal. Nothing else may have read the heap's objects.
-  /// Throws `DataLost` if lost shards could come back with a group torn.
+  /// Throws `DataLost` if lost shards could come back with a group torn. If every shard is
+  /// lost, it makes the heap unusable instead.
   void recover();
   bool is_started() const { return started_.load(std::memory_order_acquire); }
   /// Readies the heap for this owner's first group.

@@ -125,6 +125,12 @@ void CoreHeap::fence(std::exception_ptr error) {
   spaces_.refuse_calls();
 }
 
+void CoreHeap::make_unusable(std::exception_ptr error) {
+  is_unusable_ = true;
+  told_fenced_ = true;  // It has no write to lose.
+  engine_->background().call([&] { fence(std::move(error)); });
+}
+
 void CoreHeap::disown_in_child() {
   catalog_->stop();
   spaces_.refuse_calls_in_child();

@@ -45,6 +45,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   client::HeapSession& session() const override { return *session_; }
   Budget& budget() const override { return engine_->store().arena; }
   void check_owned() override;
+  void make_unusable(std::exception_ptr error) override;
   bool is_closed() const override { return standing_ == Standing::kClosed; }
   ObjectSpace open_space(protocol::ContainerId id, std::string_view name) override {
     return spaces_.open(id, name);
@@ -106,6 +107,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   void note_failed_close() { accesses_at_failed_close_ = stats().total.accesses; }
   /// A program that takes a heap over from itself needs no telling.
   void note_deposed_by_own_process() { told_fenced_ = true; }
+  bool is_unusable() const { return is_unusable_; }
   /// Whether the program has been thrown `Fenced`, or has not used the heap since a failed close.
   bool has_told_of_loss();
   bool was_fenced_with_unsaved_writes();
@@ -183,6 +185,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
 
   const ProcessMark process_;
   std::atomic<Standing> standing_{Standing::kOwned};
+  bool is_unusable_ = false;
   std::atomic<bool> is_left_to_exit_{false};
   std::atomic<bool> told_fenced_{false};
   std::atomic<std::uint64_t> lost_writes_{0};

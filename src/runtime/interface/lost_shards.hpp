@@ -29,9 +29,10 @@ class LostShards {
     }
     std::size_t count = 0;
     for (std::size_t shard = 0; shard < lost_.size(); ++shard) {
-      may_return_[shard] = routes.shards[shard].may_return;
-      if (!lost_[shard].exchange(routes.shards[shard].lost) && lost_[shard]) ++losses_;
       const client::ShardRoute& route = routes.shards[shard];
+      if (lost_[shard] != route.lost || may_return_[shard] != route.may_return) ++changes_;
+      may_return_[shard] = route.may_return;
+      if (!lost_[shard].exchange(route.lost) && route.lost) ++losses_;
       count += route.lost ? 1 : 0;
       const std::vector<protocol::ServerId>& holders = routes.holders[shard];
       for (std::size_t copy = 0; copy < holders_[shard].size(); ++copy) {
@@ -49,6 +50,8 @@ class LostShards {
   bool can_others_save() const { return can_others_save_; }
   /// How often a shard has become lost.
   std::uint64_t losses() const { return losses_; }
+  /// It rises just before `contains` or `may_return` changes.
+  std::uint64_t changes() const { return changes_; }
   bool contains(protocol::ShardIndex shard) const { return lost_[shard]; }
   /// For a shard that has been found lost: whether that may not be for good.
   bool may_return(protocol::ShardIndex shard) const { return may_return_[shard]; }
@@ -110,6 +113,7 @@ class LostShards {
   std::vector<std::atomic<bool>> may_return_;
   std::atomic<std::size_t> count_{0};
   std::atomic<std::uint64_t> losses_{0};
+  std::atomic<std::uint64_t> changes_{0};
   std::atomic<bool> can_others_save_{false};
 };
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <exception>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -49,8 +50,10 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap> {
   virtual Budget& budget() const = 0;
   /// catalog/catalog.hpp defines it.
   inline Catalog& catalog() const;
-  /// Throws `Forked` or `Fenced`.
+  /// Throws `Forked`, `Fenced` or what `make_unusable` was given.
   virtual void check_owned() = 0;
+  /// While the heap opens. It can then only be closed or destroyed, and other calls throw `error`.
+  virtual void make_unusable(std::exception_ptr error) = 0;
   virtual bool is_closed() const = 0;
 
   // Containers.
