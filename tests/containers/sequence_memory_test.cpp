@@ -90,8 +90,7 @@ TEST_F(SequenceMemoryTest, AResizeThatThrowsLeavesASharedObjectItsOldOwners) {
   }
   EXPECT_TRUE(cells.empty());
   EXPECT_EQ(style.owners(), 3U);
-  cell.style.reset();
-  cell.font.reset();
+  Owned<Cell>(cell).reset();
   EXPECT_EQ(style.owners(), 1U);
   const Ptr<int> object = style.get();
   style.reset();

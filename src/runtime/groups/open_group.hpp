@@ -59,7 +59,7 @@ class OpenGroup final : public GroupHooks {
   explicit OpenGroup(OpenHeap& heap);
   OpenGroup(const OpenGroup&) = delete;
   OpenGroup& operator=(const OpenGroup&) = delete;
-  ~OpenGroup();
+  ~OpenGroup() override;
 
   void run(FunctionRef<void()> body);
   bool has_held_frees() const { return !held_frees_.empty(); }

@@ -19,13 +19,12 @@ class GuardWaits;
 /// What the core asks of an atomic group whose body is running.
 class GroupHooks {
  public:
+  virtual ~GroupHooks() = default;
+
   /// For a read that the body makes past the group. It may start the body again.
   virtual void wait_for_holder(FunctionRef<bool()> ready) = 0;
   /// For a read in the body that must save writes first. It runs as if no group were open.
   virtual void step_out(FunctionRef<void()> step) = 0;
-
- protected:
-  ~GroupHooks() = default;
 };
 
 /// Null until the thread has made its first call.
