@@ -125,3 +125,14 @@ An independent, model-run review read and ran these.
 | `GrowingValueTest.AnAppendThatThrowsChangesNothing` | An append of the value's own guard must work, where it had to throw. | It had lost its case of a `UsageError`. Restored, with an append under a write guard. |
 | `TravellingGuardTest.OnlyItsHolderTakesAnObjectOutOfAField` | New. | It fails if `take_claim` accepts a field that no open write holds. |
 | `Fencing.AnOwnerThatIsCutOffSeesOnlyItsOwnWritesAndSavesNone` | New. | It fails if a fenced heap does not record that it is fenced. |
+
+## The changes for temporaries and named elements
+
+An independent, model-run review read and ran these.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `SequenceRaceTest.AStandInThatIsKept...` and `.AFrontThatIsCompared...` | Another thread makes the pop, and is joined. | As strict about the race that they name: the assertions are the same, and each fails if named and temporary stand-ins trade their ways of reading. After its own thread's pop a stand-in now gives the popped element, by design, which `AConstantOneOutlastsItsElementsPop` checks. |
+| `SequenceRaceTest.AWriteThatAPopOvertakesThrows` | `store` in place of `=`. | As strict. It is the call that `=` made. |
+| `ElementRefTest.AnExchangeGivesTheOldValue` | It no longer reads a constant stand-in after its own thread's write. | That throws now, by design, which `AConstantOneThrowsOnceItsElementHasChanged` checks. |
+| The new `Refused.*` | Each was compiled against 0.4.0. | All compile there, and so would fail, but `QUALIFIED_SWAP_OF_COPY`. 0.4.0 refused that too, with no advice. |

@@ -24,7 +24,7 @@ A record for each thread would make `v[i] + v[j]` throw when another task wrote 
 
 ## The limit
 
-If another thread changes the element, `const auto before = v[0]` gives the new value. Throwing there would make `for (const auto& x : v)` throw beside a writer,
+If another thread changes the element, `const auto before = v[0]` [gives the new value](bugs/constant-copy-shows-another-threads-write.md). Throwing there would make `for (const auto& x : v)` throw beside a writer,
 which the containers promise to allow, and the old value would be wrong for a reference that is read after a join.
 
 ## The cost

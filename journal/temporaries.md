@@ -29,9 +29,15 @@ Two assign to an owner, and need `store`. In the tests, about two dozen lines ch
 - **An iterator that keeps its copy**, for `it->name`. A reference from it would end at the next step, which forward iterators forbid.
 - **A stand-in that derives from `T`** makes all of this right, but must fetch when it is made, so `v[i].prefetch()` and a blind write would wait.
 
+## The view of a temporary guard
+
+That view first derived from `string_view` or `span`, so `string_view s = *map.find(k)` copied the base and [left the pin behind](bugs/view-leaves-its-guard-behind.md).
+A copy of a base cannot be refused, so it now wraps the view, and converts only as an lvalue. That also refuses `f(*map.find(k))`, which is safe but makes the same calls.
+It took three edits in the benchmarks, and none in the examples. A function that takes `const auto&` needs none.
+
 ## What stays
 
-A reference or view that a program binds to a temporary makes the same calls as a use within the expression: `const auto& c = p->cents` against `f(p->cents)`,
+These are [open](bugs/reference-outlasts-a-temporary.md). A reference or view that a program binds to a temporary makes the same calls as a use within the expression: `const auto& c = p->cents` against `f(p->cents)`,
 and `string_view s = names.at(i)` against `f(names.at(i))`. Refusing those would refuse `->` and every copy. `for (x : (**it).items)` stays too, since projections need that `*`.
 Clang warns of the first and the last through `lifetimebound`.
 

@@ -206,9 +206,13 @@ void before_writing(const void* container, ItemRange positions, ReadElement read
     }
   }
   const std::vector<WatchHandle> owners(watches.begin(), watches.end());
+  std::exception_ptr outage;  // The caller waits for one timeout, and not for one each.
   for (ElementWatch* watch : watches) {
     try {
-      watch->keep(read);
+      outage ? watch->finish({}, outage) : watch->keep(read);
+    } catch (const Unavailable&) {
+      outage = std::current_exception();
+      watch->finish({}, outage);
     } catch (const std::exception&) {
       watch->finish({}, std::current_exception());
     }

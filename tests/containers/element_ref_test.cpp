@@ -238,9 +238,17 @@ TEST_F(ElementRefTest, AViewCopiesWhatItsFunctionRefersTo) {
   expect_name(orders, lambda);
   expect_name(orders, name_of);
   expect_name(orders, std::mem_fn(&Order::name));
+  const auto second = [](int, const Order& order) -> const auto& { return order.name; };
+  expect_name(orders, std::bind_front(second, 0));
+  expect_name(orders, std::ref(lambda));
+  expect_name(orders, [](const auto& order) -> const auto& { return name_of(order); });
+  expect_name(orders, [](const auto& order) -> const auto& { return order->name; });
   expect_name(std::as_const(orders), [](auto&& order) -> auto&& { return order.name; });
   expect_name(orders.scan(), lambda);
   expect_name(holding<List<Order>>({{name, {}}}) | std::views::reverse, lambda);
+  const std::string other;
+  expect_name(holding<Vector<std::string>>({"a", "b"}),
+              [&](const auto& word) -> const std::string& { return word == "a" ? name : other; });
 }
 
 TEST_F(ElementRefTest, AViewLeavesOtherResultsAlone) {

@@ -4,8 +4,10 @@
 #include <algorithm>
 #include <functional>
 #include <span>
+#include <stdexcept>
 #include <string>
 #include <thread>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -96,6 +98,44 @@ TEST_F(NamedElementTest, AutoKeepsAClassForEachWayOfReading) {
   EXPECT_EQ((*copy).name, "old");
   EXPECT_EQ(order.load(&Order::name), "old");
   EXPECT_TRUE(name == "old" && "old" == name && last < name);
+}
+
+TEST_F(NamedElementTest, AutoKeepsItsValueWhenARearrangeIsUndone) {
+  auto names = holding<Vector<std::string>>({"first", "last"});
+  std::vector<std::remove_const_t<Vector<std::string>::reference>> named;
+  const auto change = [&] {
+    swap(names[0], names[1]);
+    named.push_back(names[0]);
+    throw std::runtime_error("undo");
+  };
+  EXPECT_THROW(names.rearrange(change), std::runtime_error);
+  EXPECT_EQ(names.at(0), "first");
+  EXPECT_EQ(named[0].load(), "last");
+}
+
+TEST(ElementWatch, AWriterMeetsAnOutageOnceHoweverManyElementsAreNamed) {
+  const int container = 0;
+  const detail::WatchHandle first(detail::start_watch({&container, 0}));
+  const detail::WatchHandle second(detail::start_watch({&container, 1}));
+  int reads = 0;
+  const auto fail = [&](std::uint64_t, detail::TakeBytes) {
+    ++reads;
+    throw Unavailable("no server answers");
+  };
+  detail::before_writing(&container, {0, 2}, fail);
+  EXPECT_THROW(detail::first_bytes(*first.get(), fail), Unavailable);
+  EXPECT_THROW(detail::first_bytes(*second.get(), fail), Unavailable);
+  EXPECT_EQ(reads, 1);
+}
+
+// A copy would keep the 9.
+TEST_F(NamedElementTest, KnownBugACopyThatIsReadAsAConstantShowsAnotherThreadsWrite) {
+  auto numbers = holding<Vector<int>>({9});
+  const auto constant = numbers[0];
+  auto copy = numbers[0];
+  std::thread([&] { numbers[0] = 1; }).join();
+  EXPECT_EQ(constant.load(), 1);
+  EXPECT_EQ(std::as_const(copy).load(), 1);
 }
 
 TEST_F(NamedElementTest, AConstantOneThrowsOnceItsElementHasChanged) {

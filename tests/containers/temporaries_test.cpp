@@ -5,6 +5,8 @@
 #include <array>
 #include <chrono>
 #include <numeric>
+#include <span>
+#include <sstream>
 #include <string>
 #include <type_traits>
 #include <utility>
@@ -125,6 +127,26 @@ TEST_F(TemporariesTest, ASliceOfATemporaryIsACopy) {
   EXPECT_EQ(word, "memory");
   EXPECT_THAT(tail, ElementsAre(2, 3));
   EXPECT_THAT(head, ElementsAre(1, 2));
+}
+
+TEST_F(TemporariesTest, AGuardsViewReadsLikeTextAndConvertsOnceItIsNamed) {
+  const auto text = heap().make<std::string>("far");
+  const auto numbers = heap().make<Numbers>(sevens_);
+  std::ostringstream out;
+  out << *text.read();
+  EXPECT_EQ(out.str(), "far");
+  EXPECT_EQ(std::string(*text.read()), "far");
+  EXPECT_TRUE(*text.read() == "far" && out.str() == *text.read() && "near" > *text.read());
+  EXPECT_TRUE(*text.read() == *text.read() && (*text.read()).starts_with("fa"));
+
+  const auto named_text = *text.read();
+  const auto named_numbers = *numbers.read();
+  const std::string_view letters = named_text;
+  const std::span<const int> span = named_numbers;
+  text.store("hot");
+  numbers.store(Numbers(100));
+  EXPECT_EQ(letters, "far");
+  EXPECT_TRUE(std::ranges::equal(span, sevens_));
 }
 
 TEST_F(TemporariesTest, OneCallReadsAField) {

@@ -1,6 +1,7 @@
 // Code that must not compile. CMakeLists.txt compiles each by itself.
 #include <algorithm>
 #include <farheap/farheap.hpp>
+#include <functional>
 #include <memory>
 #include <numeric>
 #include <ranges>
@@ -109,6 +110,28 @@ void use(farheap::Heap& heap) {
   for (int item : farheap::Owned<Order>()->items) (void)item;
 #elif defined(REFERENCE_FROM_WRITE_GUARD)
   auto& point = *farheap::Ptr<Point>().write();
+#elif defined(STRING_VIEW_FROM_GUARD)
+  std::string_view name = *heap.temporary<farheap::HashMap<int, std::string>>().find(1);
+#elif defined(SPAN_FROM_GUARD)
+  std::span<const int> items = *farheap::Ptr<std::vector<int>>().read();
+#elif defined(SPAN_FROM_WRITE_GUARD)
+  std::span<int> items = *farheap::Ptr<std::vector<int>>().write();
+#elif defined(CONSTANT_SPAN_FROM_WRITE_GUARD)
+  std::span<const int> items = *farheap::Ptr<std::vector<int>>().write();
+#elif defined(VIEW_OF_STRUCTS)
+  auto names = heap.temporary<farheap::Vector<std::string>>();
+  auto view = names | std::views::transform([](const std::string& name) { return Named{name}; });
+#elif defined(VIEW_OF_ITERATORS)
+  auto orders = heap.temporary<farheap::Vector<Order>>();
+  auto view = orders | std::views::transform([](const Order& o) { return o.items.begin(); });
+#elif defined(BOUND_PROJECTION)
+  auto points = heap.temporary<farheap::Vector<Point>>();
+  const auto axis = [](bool is_x, const Point& p) -> const int& { return is_x ? p.x : p.y; };
+  std::ranges::sort(points, {}, std::bind_front(axis, true));
+#elif defined(WRAPPED_PROJECTION)
+  auto points = heap.temporary<farheap::Vector<Point>>();
+  const auto x_of = [](const Point& p) -> const int& { return p.x; };
+  std::ranges::sort(points, {}, std::ref(x_of));
 #elif defined(VIEW_OF_SPANS)
   const auto orders = heap.temporary<farheap::Vector<Order>>();
   auto view = orders | std::views::transform([](const Order& o) { return std::span(o.items); });

@@ -7,9 +7,10 @@
 #include <concepts>
 #include <cstddef>
 #include <functional>
-#include <optional>
+#include <iterator>
+#include <memory>
 #include <ranges>
-#include <tuple>
+#include <string_view>
 #include <type_traits>
 #include <utility>
 
@@ -37,8 +38,8 @@ consteval bool may_contain() {
   }
 }
 
-/// Whether a `Result` may refer into a constant `T`, or to its stand-in.
-template <class Result, class T>
+/// Whether a `Result` may refer into a constant `T`, or to its stand-in. `Outer` is as above.
+template <class Result, class T, class... Outer>
 consteval bool may_refer_into() {
   using Plain = std::remove_cvref_t<Result>;
   // NOLINTBEGIN(bugprone-branch-clone): the order of the tests matters.
@@ -49,7 +50,7 @@ consteval bool may_refer_into() {
     } else {
       return false;
     }
-  } else if constexpr (std::is_scalar_v<T>) {
+  } else if constexpr (std::is_scalar_v<T> || (std::is_same_v<Plain, Outer> || ...)) {
     return false;
   } else if constexpr (std::is_pointer_v<Plain>) {
     return may_refer_into<std::add_lvalue_reference_t<std::remove_pointer_t<Plain>>, T>();
@@ -61,16 +62,12 @@ consteval bool may_refer_into() {
     return !std::is_rvalue_reference_v<Base> && may_refer_into<Base, T>();  // Or the view owns it.
   } else if constexpr (std::ranges::borrowed_range<Plain>) {
     return may_refer_into<std::ranges::range_reference_t<Plain>, T>();
-  } else if constexpr (requires { std::tuple_size<Plain>::value; } && !Iterable<Plain>) {
-    return []<std::size_t... kAt>(std::index_sequence<kAt...>) {
-      return (may_refer_into<std::tuple_element_t<kAt, Plain>, T>() || ...);
-    }(std::make_index_sequence<std::tuple_size_v<Plain>>{});
-  } else if constexpr (requires {
-                         requires std::same_as<Plain, std::optional<typename Plain::value_type>>;
-                       }) {
-    return may_refer_into<typename Plain::value_type, T>();
+  } else if constexpr (std::input_iterator<Plain>) {
+    return may_refer_into<std::iter_reference_t<Plain>, T>();
   } else {
-    return false;
+    return []<class... Part>(TypeList<Part...>) {
+      return (may_refer_into<Part, T, Plain, Outer...>() || ...);
+    }(PartsOf<Plain>{});
   }
   // NOLINTEND(bugprone-branch-clone)
 }
@@ -105,6 +102,31 @@ concept MayDangleOver =
     !std::is_reference_v<std::ranges::range_reference_t<View>> && is_over_sequence<View>() &&
     may_refer_into<ResultOver<View, Function>, std::ranges::range_value_t<View>>();
 
+/// Reads like a stand-in, but converts to a reference that lasts as long as it does. A stand-in's
+/// own conversion would end inside a function that passes it on, as `std::bind_front`'s does.
+template <class T>
+struct LoadedElement : ElementRefBase {
+  using Element = T;
+
+  operator const T&() const { return value; }  // NOLINT(google-explicit-constructor)
+  const T& operator*() const { return value; }
+  const T* operator->() const { return std::addressof(value); }
+  T load() const { return value; }
+  auto load(auto field) const { return copy_field(value.*field); }
+
+  T value;
+};
+
+template <class Ref>
+using LoadedFrom = LoadedElement<typename std::remove_cvref_t<Ref>::Element>;
+
+/// One that returns the stand-in needs it, since it may be written through.
+template <class Function, class Ref>
+concept ReadsLoadedElement =
+    !NotElementRef<std::remove_cvref_t<Ref>> &&
+    NotElementRef<std::remove_cvref_t<typename CallResult<Function, Ref>::type>> &&
+    std::invocable<Function&, const LoadedFrom<Ref>&>;
+
 template <class Function>
 struct CopyOfResult {
   using CopiesItsResult = void;
@@ -113,6 +135,9 @@ struct CopyOfResult {
   decltype(auto) operator()(Element&& element) const {
     if constexpr (std::is_member_pointer_v<Function>) {
       return copy(std::invoke(function, std::forward<Element>(element)));
+    } else if constexpr (ReadsLoadedElement<Function, Element>) {
+      const LoadedFrom<Element> loaded{{}, std::forward<Element>(element).load()};
+      return copy(function(loaded));
     } else {
       // With no std::invoke, a stand-in's conversion lasts until the result is copied.
       return copy(function(std::forward<Element>(element)));
@@ -140,13 +165,23 @@ class CopyingView : public std::ranges::transform_view<View, CopyOfResult<Functi
                                                                   {std::move(function)}) {}
 };
 
-/// A function that is no template gets a conversion of the stand-in, which ends inside
-/// `std::invoke`.
+/// Whether it takes a conversion of a stand-in: it is no template, or it binds what may be none.
+template <class Function>
+consteval bool converts_its_argument() {
+  if constexpr (!std::is_same_v<std::unwrap_reference_t<Function>, Function>) {
+    return converts_its_argument<std::remove_cvref_t<std::unwrap_reference_t<Function>>>();
+  } else {
+    return std::is_function_v<std::remove_pointer_t<Function>> || requires {
+      &Function::operator();
+    } || spelling<Function>().find("T = std::_Bind") != std::string_view::npos;
+  }
+}
+
+/// That conversion ends inside `std::invoke`.
 template <class Function, class Ref>
 concept DanglesInInvoke =
     !NotElementRef<std::remove_cvref_t<Ref>> &&
-    (std::is_function_v<std::remove_pointer_t<std::remove_cvref_t<Function>>> ||
-     requires { &std::remove_cvref_t<Function>::operator(); }) &&
+    converts_its_argument<std::remove_cvref_t<Function>>() &&
     std::invocable<Function, const typename std::remove_cvref_t<Ref>::Element&> &&
     may_refer_into<typename CallResult<Function, Ref>::type,
                    typename std::remove_cvref_t<Ref>::Element>();

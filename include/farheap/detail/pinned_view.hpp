@@ -3,6 +3,7 @@
 
 #include <concepts>
 #include <cstddef>
+#include <iosfwd>
 #include <span>
 #include <string>
 #include <string_view>
@@ -10,6 +11,10 @@
 #include <type_traits>
 #include <utility>
 #include <vector>
+#include <version>
+#ifdef __cpp_lib_format
+#include <format>
+#endif
 
 #include "farheap/detail/temporaries.hpp"
 
@@ -60,22 +65,98 @@ struct ViewArrow {
   CopyingSlices<View> view;
 };
 
-/// For `*`: a view that has taken over its guard's pin.
-template <class View, class Pin>
-class PinnedView : public CopyingSlices<View> {
- public:
-  PinnedView(View view, Pin pin) : CopyingSlices<View>{view}, pin_(std::move(pin)) {}
+#define FARHEAP_VIEW_OUTLASTS_ITS_GUARD                                          \
+  __attribute__((                                                                \
+      unavailable("this view could outlast the temporary guard. Name it first: " \
+                  "`auto text = *map.find(key)`. Or take a copy with load() or get()")))
 
-  decltype(auto) operator[](std::size_t index) const& { return View::operator[](index); }
-  decltype(auto) front() const& { return View::front(); }
-  decltype(auto) back() const& { return View::back(); }
-  decltype(auto) operator[](std::size_t index) && { return element_of_temporary((*this)[index]); }
-  decltype(auto) front() && { return element_of_temporary(View::front()); }
-  decltype(auto) back() && { return element_of_temporary(View::back()); }
+#define FARHEAP_FORWARD_TO_VIEW(name)                                                          \
+  template <class Slices = CopyingSlices<View>, class... Arguments>                            \
+  auto name(Arguments&&... arguments) const                                                    \
+      -> decltype(std::declval<const Slices&>().name(std::forward<Arguments>(arguments)...)) { \
+    return view_.name(std::forward<Arguments>(arguments)...);                                  \
+  }
+
+/// For `*`: a view that has taken over its guard's pin. It does not derive from `View`, since
+/// `std::string_view text = *p.read()` would then leave the pin behind.
+template <class View, class Pin>
+class PinnedView {
+  using Element = std::remove_reference_t<decltype(*std::declval<View>().data())>;
+  static constexpr bool kIsText = std::is_same_v<View, std::string_view>;
+
+ public:
+  using value_type = typename View::value_type;
+  using size_type = std::size_t;
+  using iterator = typename View::iterator;
+  using const_iterator = iterator;
+
+  PinnedView(View view, Pin pin) : view_{view}, pin_(std::move(pin)) {}
+
+  // NOLINTBEGIN(google-explicit-constructor)
+  operator View() const& { return view_; }
+  FARHEAP_VIEW_OUTLASTS_ITS_GUARD operator View() const&&;
+  /// It is not constant, so that it is preferred to a span's own constructor from any range.
+  FARHEAP_VIEW_OUTLASTS_ITS_GUARD operator std::span<const Element>() &&;
+  // NOLINTEND(google-explicit-constructor)
+
+  iterator begin() const { return view_.begin(); }
+  iterator end() const { return view_.end(); }
+  auto rbegin() const { return view_.rbegin(); }
+  auto rend() const { return view_.rend(); }
+  Element* data() const { return view_.data(); }
+  size_type size() const { return view_.size(); }
+  bool empty() const { return view_.empty(); }
+  Element& operator[](size_type index) const& { return view_[index]; }
+  Element& front() const& { return view_.front(); }
+  Element& back() const& { return view_.back(); }
+  decltype(auto) operator[](size_type index) && { return element_of_temporary(view_[index]); }
+  decltype(auto) front() && { return element_of_temporary(view_.front()); }
+  decltype(auto) back() && { return element_of_temporary(view_.back()); }
+
+  FARHEAP_FORWARD_TO_VIEW(at)
+  FARHEAP_FORWARD_TO_VIEW(cbegin)
+  FARHEAP_FORWARD_TO_VIEW(cend)
+  FARHEAP_FORWARD_TO_VIEW(compare)
+  FARHEAP_FORWARD_TO_VIEW(contains)
+  FARHEAP_FORWARD_TO_VIEW(copy)
+  FARHEAP_FORWARD_TO_VIEW(ends_with)
+  FARHEAP_FORWARD_TO_VIEW(find)
+  FARHEAP_FORWARD_TO_VIEW(find_first_not_of)
+  FARHEAP_FORWARD_TO_VIEW(find_first_of)
+  FARHEAP_FORWARD_TO_VIEW(find_last_not_of)
+  FARHEAP_FORWARD_TO_VIEW(find_last_of)
+  FARHEAP_FORWARD_TO_VIEW(first)
+  FARHEAP_FORWARD_TO_VIEW(last)
+  FARHEAP_FORWARD_TO_VIEW(length)
+  FARHEAP_FORWARD_TO_VIEW(rfind)
+  FARHEAP_FORWARD_TO_VIEW(size_bytes)
+  FARHEAP_FORWARD_TO_VIEW(starts_with)
+  FARHEAP_FORWARD_TO_VIEW(subspan)
+  FARHEAP_FORWARD_TO_VIEW(substr)
+
+  template <class Text>
+    requires kIsText && std::convertible_to<const Text&, View>
+  bool operator==(const Text& other) const {
+    return View(view_) == View(other);
+  }
+  template <class Text>
+    requires kIsText && std::convertible_to<const Text&, View>
+  auto operator<=>(const Text& other) const {
+    return View(view_) <=> View(other);
+  }
+  template <class Traits>
+    requires kIsText
+  friend auto& operator<<(std::basic_ostream<char, Traits>& out, const PinnedView& text) {
+    return out << View(text);
+  }
 
  private:
+  CopyingSlices<View> view_;
   Pin pin_;
 };
+
+#undef FARHEAP_FORWARD_TO_VIEW
+#undef FARHEAP_VIEW_OUTLASTS_ITS_GUARD
 
 /// A copy of a larger value would take too much of a task's stack.
 inline constexpr std::size_t kMaxCopiedBytes = 16 << 10;
@@ -130,3 +211,10 @@ class NameTheGuardForAReference {
 };
 
 }  // namespace farheap::detail
+
+#ifdef __cpp_lib_format
+/// It would otherwise be printed as a list of characters.
+template <class Pin>
+struct std::formatter<farheap::detail::PinnedView<std::string_view, Pin>>
+    : std::formatter<std::string_view> {};
+#endif

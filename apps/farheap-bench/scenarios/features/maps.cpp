@@ -130,7 +130,7 @@ class MapRows {
   }
   std::span<const Key> present() const { return std::span(keys_).first(count_); }
   const Key& absent(std::size_t i) const { return keys_[count_ + i]; }
-  void is_value(std::string_view text) {
+  void is_value(const auto& text) {
     sheet_.expect(text.size() == value_.size() && text.front() == value_.front());
   }
   void iterate(const auto& map) {

@@ -14,7 +14,7 @@ using Text = std::string;
 void time_plain(Sheet& sheet, const Text& value) {
   std::vector<Ptr<Text>> far(sheet.subject().objects);
   std::vector<std::unique_ptr<Text>> near(far.size());
-  const auto is_value = [&](std::string_view text) {
+  const auto is_value = [&](const auto& text) {
     sheet.expect(text.size() == value.size() && text.front() == value.front());
   };
   const auto touch = [](Text& text) { ++text.back(); };

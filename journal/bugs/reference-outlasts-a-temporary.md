@@ -1,0 +1,21 @@
+# A reference outlasts a temporary
+
+**Found by** the model that refused [loops over temporaries](../temporaries.md), and shown by an independent, model-run test.
+
+**How it showed.** Each of these compiles, and read freed or stale memory:
+
+- `const auto& cents = p->cents`
+- `std::string_view name = names.at(0)`
+- `for (int item : (**it).items)`
+- the projection `[](const auto& order) -> std::string_view { return name_of(order); }`, whose conversion to `Order` ends inside it
+
+By reading, so does a class with a private view that `views::transform` returns.
+
+**Cause.** The guard, copy or stand-in ends with the expression. A standard container or pointer gives a reference that lasts.
+
+**Fix.** None. Take a value.
+
+**Test.** `tests/known_bugs/reference-outlasts-a-temporary`, which is expected to fail.
+
+**Rejected.** Each makes the same calls as a safe use. To refuse them is to refuse every `->`, a `std::string` from `at()`, `&Order::name` as a projection,
+every generic projection that returns a reference, and every class with private fields as a view's result. To keep the copies would take memory with no bound.
