@@ -10,7 +10,7 @@
 
 Three or four deaths could still take a piece with its twin. So once the journal is saved, each shard also gets its own share of it, with
 the list of shards that get one. If every sound shard on that list has its share, they are all finished. If one lacks it, no copy was sent.
-A heap whose shards all lie on the same servers has no shares.
+A heap whose shards all lie on the same servers has only [empty shares](group-from-two-servers-torn-after-they-spread.md).
 
 **Test.** `LostSettings.AGroupIsFinishedThoughAShardWithItsJournalIsLostAfterTheCrash`, `GroupJournalTest.*` and
 `OutboxGroupsTest.AGroupIsWholeInTheSoundShardsWhicheverAreLost`.

@@ -32,7 +32,9 @@ struct Restart {
 /// After a group that writes to the first `written` shards. Owners after `kOwner` are keepers from
 /// `kept_since` on.
 Restart restart_without(const Shards& lost, std::uint32_t written = kShards,
-                        std::uint64_t kept_since = 1, std::uint64_t last_move = kWrittenAt) {
+                        std::uint64_t kept_since = 1, std::uint64_t last_move = kWrittenAt,
+                        const GroupJournal::Detours& detours = {
+                            .twin_of = [](auto shard) { return shard ^ 1U; }}) {
   client::WriteBatch copies(kHeap, kShards);
   for (int number = 0; number < kKeys; ++number) {
     const std::string key = std::to_string(number);
@@ -40,8 +42,7 @@ Restart restart_without(const Shards& lost, std::uint32_t written = kShards,
     copies.put(shard_of_key(key), 1, key, std::string(20'000, 'v'), 0);
   }
   const std::vector<client::RecordRun> runs = copies.take_runs();
-  GroupJournal journal(kHeap, kShards, kOwner, {.twin_of = [](auto shard) { return shard ^ 1U; }},
-                       [] { return kWrittenAt; });
+  GroupJournal journal(kHeap, kShards, kOwner, detours, [] { return kWrittenAt; });
   std::map<std::string, std::string, std::less<>> pieces;
   const auto store = [&](client::WriteBatch batch) {
     for (const client::RecordRun& run : batch.take_runs()) {
@@ -123,9 +124,20 @@ TEST(GroupJournalTest, AJournalOfAnEarlierReleaseIsFinished) {
 
 TEST(GroupJournalTest, AHeapOnOnePairOfServersSpendsNoRoomOnShares) {
   client::WriteBatch copies(kHeap, kShards);
-  copies.put(0, 1, "key", "value", 0);
+  copies.put(0, 1, "key", std::string(1000, 'v'), 0);
   GroupJournal journal(kHeap, kShards, kOwner, {.twin_of = [](auto) { return std::nullopt; }});
-  EXPECT_TRUE(journal.write_shares(copies.take_runs()).empty());
+  for (const client::RecordRun& run : journal.write_shares(copies.take_runs()).take_runs()) {
+    EXPECT_LT(run.bytes, 100U);
+  }
+}
+
+// The shards may have spread over more servers since the crash.
+TEST(GroupJournalTest, AGroupFromOnePairOfServersIsInDoubtIfAPieceIsLostAlone) {
+  const GroupJournal::Detours one_pair{.twin_of = [](auto) { return std::nullopt; }};
+  const Restart restart = restart_without({1}, kShards, 1, kWrittenAt, one_pair);
+  EXPECT_EQ(restart.finished, Shards{});
+  EXPECT_EQ(restart.in_doubt, Shards{1});
+  EXPECT_EQ(restart_without({}, kShards, 1, kWrittenAt, one_pair).in_doubt, Shards{});
 }
 
 TEST(GroupJournalTest, LostShardsAreInDoubtOnlyIfAPieceIsLostWithItsTwin) {

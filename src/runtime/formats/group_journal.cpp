@@ -153,7 +153,8 @@ client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) 
 
 client::WriteBatch GroupJournal::write_shares(std::span<const client::RecordRun> runs) {
   std::map<protocol::ShardIndex, RunList> shares;
-  // If every shard is on the same servers, none is lost alone.
+  // If every shard is on the same servers, none is lost alone unless it moves first. Empty shares
+  // are enough to show that.
   const auto has_others = [this](const auto& run) {
     return detours_.twin_of(run.shard).has_value();
   };
@@ -164,9 +165,7 @@ client::WriteBatch GroupJournal::write_shares(std::span<const client::RecordRun>
     shard_bits[run.shard / 8] = static_cast<char>(shard_bits[run.shard / 8] | 1 << run.shard % 8);
   }
   // All that the batch writes to may be lost with the journal, and come back.
-  for (protocol::ShardIndex shard = 0; shard < shard_count_ && !runs.empty(); ++shard) {
-    shares.try_emplace(shard);
-  }
+  for (protocol::ShardIndex shard = 0; shard < shard_count_; ++shard) shares.try_emplace(shard);
   while (first_share_keys_.size() < shares.size()) {
     first_share_keys_.push_back(share_key(0, first_share_keys_.size()));
   }
@@ -251,8 +250,10 @@ GroupJournal::Shares GroupJournal::read_shares(const Remains& remains) const {
     }
   }
   if (!any) return {};
+  const bool lists_none = any->find_first_not_of('\0', kPieceHeaderBytes) == std::string::npos;
   Shares shares;
   for (protocol::ShardIndex shard = 0; shard < shard_count_; ++shard) {
+    if (lists_none && remains.is_lost(shard)) shares.lost.push_back(shard);
     if (((*any)[kPieceHeaderBytes + (shard / 8)] >> shard % 8 & 1) == 0) continue;
     const std::optional<std::string> share = read_share(remains, shard, serial_in(*any));
     if (!share && !remains.is_lost(shard)) return {};
