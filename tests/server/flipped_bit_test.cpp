@@ -198,7 +198,7 @@ class FlippedIndexBit : public FlippedBit {
     ASSERT_EQ(objects.size(), model_.size());
   }
 
-  Index index_{0, stored_.store.pages().base()};
+  Index index_{0, stored_.store.pages()};
 };
 
 TEST_F(FlippedIndexBit, InAnEntryIsCorrected) {

@@ -29,8 +29,9 @@ inline std::size_t resident_bytes(char* start, std::size_t bytes) {
 
 class TestTable {
  public:
-  explicit TestTable(std::size_t lanes = 1, HashRange range = {})
-      : store({.capacity_bytes = std::uint64_t{1} << 30, .lanes = lanes}),
+  explicit TestTable(std::size_t lanes = 1, HashRange range = {},
+                     std::uint64_t capacity_bytes = std::uint64_t{1} << 30)
+      : store({.capacity_bytes = capacity_bytes, .lanes = lanes}),
         table(Table::make(store, 7, range)) {
     lane().enter();
   }

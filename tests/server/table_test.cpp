@@ -1,4 +1,5 @@
 // The table against a std::map, and under concurrent readers.
+#include <absl/base/config.h>
 #include <gtest/gtest.h>
 
 #include <atomic>
@@ -7,6 +8,8 @@
 #include <set>
 #include <thread>
 
+#include "farheap/errors.hpp"
+#include "server/store/memory_plan.hpp"
 #include "server/store_fixture.hpp"
 
 namespace farheap::server {
@@ -71,6 +74,57 @@ TEST_P(TableModel, AgreesWithAMapThroughGrowthShrinkingAndCompaction) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ShardCounts, TableModel, testing::Values(1, 3, 64));
+
+class LargeStore : public testing::TestWithParam<std::uint64_t> {};
+
+// Small pages start in the middle of the addresses, and huge ones at the bottom.
+TEST_P(LargeStore, FindsObjectsTerabytesApartAsItsIndexGrowsAndShrinks) {
+#if defined(ABSL_HAVE_ADDRESS_SANITIZER) || defined(ABSL_HAVE_THREAD_SANITIZER)
+  GTEST_SKIP() << "a sanitizer leaves too few addresses";
+#endif
+  TestTable stored(1, {}, GetParam());
+  Model model;
+  for (int i = 0; i < 70'000; ++i) {
+    const std::string key = std::to_string(i);
+    if (i == 30'000) {
+      ASSERT_TRUE(stored.store.pages().add_huge_page());
+    }
+    stored.put(key, model[key] = patterned(i, i % 100));
+    if (i == 2 || i == 1000) {
+      ASSERT_TRUE(scan_all(*stored.table) == model);
+    }
+  }
+  std::set<const char*> places;
+  for (const auto& [key, value] : model) {
+    ASSERT_EQ(stored.get(key), value);
+    places.insert(stored.table->find(stored.table->hash_of(key), key)->key().data());
+  }
+  EXPECT_GE(*places.rbegin() - *places.begin(), static_cast<std::ptrdiff_t>(GetParam()));
+  ASSERT_TRUE(scan_all(*stored.table) == model);
+
+  for (int i = 0; i < 70'000; ++i) {
+    if (i % 50 == 0) continue;
+    stored.erase(std::to_string(i));
+    model.erase(std::to_string(i));
+  }
+  stored.settle();
+  EXPECT_GT(stored.lane().moved_bytes(), 0U);
+  EXPECT_TRUE(scan_all(*stored.table) == model);
+}
+
+INSTANTIATE_TEST_SUITE_P(Capacities, LargeStore,
+                         testing::Values(6'700'000'000'000, 16'000'000'000'000, kMaxCapacityBytes));
+
+TEST(LargestStore, IsTheDefaultOnALargerMachineAndMoreIsRefused) {
+  EXPECT_EQ(capacity_within(2 * kMaxCapacityBytes, 4), kMaxCapacityBytes);
+  EXPECT_THROW(Store({.capacity_bytes = kMaxCapacityBytes + 1}), InvalidArgument);
+}
+
+TEST(EntryFormat, ReachesTheLastSlotAndLeavesSmallerStoresTheirWholeTags) {
+  EXPECT_EQ(EntryFormat(8'790'000'000'000).implied_bits(), 0);
+  EXPECT_EQ(EntryFormat(std::uint64_t{1} << 43).implied_bits(), 1);
+  EXPECT_EQ(EntryFormat(32'002'000'000'000).implied_bits(), 2);
+}
 
 TEST(Table, KeepsTheNewestVersionWhateverTheOrder) {
   TestTable stored;

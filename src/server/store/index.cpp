@@ -29,8 +29,9 @@ std::optional<std::uint64_t> after_span(std::uint64_t position, int depth) {
   return last != UINT64_MAX ? std::optional(last + 1) : std::nullopt;
 }
 
-void put(Leaf& leaf, std::size_t capacity, std::uint64_t word, Leaf::Counts& counts) {
-  std::size_t at = Leaf::home(Leaf::tag_of(word), capacity);
+void put(Leaf& leaf, std::size_t capacity, std::uint32_t tag, std::uint64_t word,
+         Leaf::Counts& counts) {
+  std::size_t at = Leaf::home(tag, capacity);
   while (leaf.read(leaf.entries()[at], capacity) > Leaf::kRemoved) {
     if (++at == capacity) at = 0;
   }
@@ -49,8 +50,11 @@ struct Index::Path {
   std::uint64_t node() const { return node_link->load(); }
 };
 
-Index::Index(TableId table, char* base)
-    : root_(make_link(&first_node_, 0, kNodeMark)), base_(base), table_(table) {}
+Index::Index(TableId table, const PagePool& pages)
+    : root_(make_link(&first_node_, 0, kNodeMark)),
+      base_(pages.base()),
+      table_(table),
+      format_(pages.reserved_bytes()) {}
 
 // NOLINTNEXTLINE(misc-no-recursion): six levels at most.
 void Index::free_node(std::pmr::memory_resource& memory, std::uint64_t node) {
@@ -63,14 +67,16 @@ void Index::free_node(std::pmr::memory_resource& memory, std::uint64_t node) {
 
 std::optional<std::uint64_t> Index::list(std::uint64_t position, Objects& objects) const {
   const Place place = place_of(position);
-  for (const std::uint64_t word : words_of(place)) objects.push_back(Leaf::object_of(word, base_));
+  for (const std::uint64_t word : words_of(place))
+    objects.push_back(format_.object_of(word, base_));
   return after_span(position, place.depth);
 }
 
 Index::Placed Index::placed(std::uint64_t word, std::uint64_t position, int level_start) const {
-  const std::uint64_t tag_bits = std::uint64_t{Leaf::tag_of(word)} << Leaf::kOffsetBits;
-  return {Leaf::object_of(word, base_),
-          (position & ~span_mask(level_start)) | (tag_bits >> level_start)};
+  const std::uint64_t tag_bits = std::uint64_t{format_.tag_of(word)} << Leaf::kOffsetBits;
+  return {
+      format_.object_of(word, base_),
+      (position & ~span_mask(level_start + format_.implied_bits())) | (tag_bits >> level_start)};
 }
 
 std::optional<std::uint64_t> Index::list_part(std::uint64_t position,
@@ -83,7 +89,7 @@ std::optional<std::uint64_t> Index::list_part(std::uint64_t position,
   // A tag starts with the position's bits from its level on.
   const int other_bits = Leaf::kTagBits - (depth - level_start);
   for (const std::uint64_t word : words_of(place)) {
-    if ((Leaf::tag_of(word) ^ place.tag) >> other_bits != 0) continue;
+    if ((format_.tag_of(word) ^ place.tag) >> other_bits != 0) continue;
     objects.push_back(placed(word, position, level_start));
   }
   return after_span(position, depth);
@@ -95,7 +101,8 @@ std::optional<Index::Place> Index::make_room(Lane& lane, std::uint64_t position,
     const Place place = place_of(position);
     const auto [occupied, live] = place.leaf != nullptr ? place.leaf->counts() : Leaf::Counts{};
     if (occupied < limit_of(place.capacity)) return place;
-    if (live >= kSplitAt) {
+    // A place too wide to imply the first bits of its tags never gets a leaf.
+    if (live >= kSplitAt || place.depth < format_.implied_bits()) {
       if (place.depth == kMaxDepth) return std::nullopt;
       split(lane, position, position_of);
     } else {
@@ -109,7 +116,7 @@ void Index::insert(const Place& place, const Object* object) {
   Leaf::Counts counts = place.leaf->counts();
   // A vacant entry must be left to end probes.
   FARHEAP_CHECK(counts.occupied + 1U < place.capacity);
-  put(*place.leaf, place.capacity, Leaf::entry(place.tag, object, base_), counts);
+  put(*place.leaf, place.capacity, place.tag, format_.entry(place.tag, object, base_), counts);
   place.leaf->set_counts(counts);
 }
 
@@ -131,26 +138,35 @@ void Index::rebuild(Lane& lane, std::uint64_t position, std::size_t room) {
   if (path.place.leaf != nullptr) lane.retire(path.place.leaf);
 }
 
-void Index::split(Lane& lane, std::uint64_t position, PositionOf position_of) {
-  Path path = path_to(position);
+// A new level takes its tags from further along the position, which only the keys can give.
+void Index::add_level(Lane& lane, const Path& path, std::uint64_t position,
+                      PositionOf position_of) {
   const int depth = path.place.depth;
-  Words words = words_of(path.place);
-  const int bits = depth - path.level_start;
-
-  if (bits == kLevelBits) {
-    // A new level takes its tags from further along the position, which only the keys can give.
-    for (const std::uint64_t word : words) __builtin_prefetch(Leaf::object_of(word, base_));
-    for (std::uint64_t& word : words) {
-      const Placed old = placed(word, position, path.level_start);
-      word = Leaf::entry(tag_at(position_of(old) << depth), old.object, base_);
-    }
-    const Cell* node = new (lane.metadata().allocate(sizeof(Cell)))
-        Cell(build_leaf(lane, words, 0, position, depth));
-    cell_in(path.node(), position << path.level_start).store(make_link(node, 0, kNodeMark));
-    last_level_start_ = std::max(last_level_start_.load(), depth);
-    lane.retire(path.place.leaf);
-    return;
+  const int bits = format_.implied_bits();
+  const Words words = words_of(path.place);
+  for (const std::uint64_t word : words) __builtin_prefetch(format_.object_of(word, base_));
+  absl::InlinedVector<Words, 1> parts(std::size_t{1} << bits);
+  for (const std::uint64_t word : words) {
+    const Placed old = placed(word, position, path.level_start);
+    const std::uint64_t rest = position_of(old) << depth;
+    parts[rest >> 1 >> (63 - bits)].push_back(
+        format_.entry(format_.tag_at(rest), old.object, base_));
   }
+  auto* node = static_cast<Cell*>(lane.metadata().allocate(sizeof(Cell) << bits));
+  std::uint64_t first = position & ~span_mask(depth);
+  for (std::size_t i = 0; i < parts.size(); ++i, first += span_mask(depth + bits) + 1) {
+    std::construct_at(node + i, build_leaf(lane, parts[i], 0, first, depth + bits));
+  }
+  cell_in(path.node(), position << path.level_start).store(make_link(node, bits, kNodeMark));
+  if (depth > last_level_start_) last_level_start_ = static_cast<std::uint8_t>(depth);
+  lane.retire(path.place.leaf);
+}
+
+void Index::split(Lane& lane, std::uint64_t position, PositionOf position_of) {
+  const Path path = path_to(position);
+  const int depth = path.place.depth;
+  const int bits = depth - path.level_start;
+  if (bits == kLevelBits) return add_level(lane, path, position, position_of);
 
   if (bits == bits_of(path.node())) {
     Cell* narrow = target_of<Cell>(path.node());
@@ -167,8 +183,9 @@ void Index::split(Lane& lane, std::uint64_t position, PositionOf position_of) {
 
   Words lower;
   Words upper;
-  for (const std::uint64_t word : words) {
-    (((word >> (63 - bits)) & 1) == 0 ? lower : upper).push_back(word);
+  for (const std::uint64_t word : words_of(path.place)) {
+    const std::uint32_t next_bit = (format_.tag_of(word) >> (Leaf::kTagBits - 1 - bits)) & 1;
+    (next_bit == 0 ? lower : upper).push_back(word);
   }
   const std::uint64_t first = position & ~span_mask(depth);
   const std::uint64_t middle = first + span_mask(depth + 1) + 1;
@@ -176,7 +193,7 @@ void Index::split(Lane& lane, std::uint64_t position, PositionOf position_of) {
   const std::uint64_t upper_link = build_leaf(lane, upper, 0, middle, depth + 1);
   publish(path, first, lower_link);
   publish(path, middle, upper_link);
-  lane.retire(path.place.leaf);
+  if (path.place.leaf != nullptr) lane.retire(path.place.leaf);
 }
 
 Index::Path Index::path_to(std::uint64_t position) {
@@ -209,7 +226,7 @@ std::uint64_t Index::build_leaf(Lane& lane, const Words& words, std::size_t room
   leaf->sum.store(0, std::memory_order_relaxed);
   std::uninitialized_value_construct_n(leaf->entries(), capacity);
   Leaf::Counts counts;
-  for (const std::uint64_t word : words) put(*leaf, capacity, word, counts);
+  for (const std::uint64_t word : words) put(*leaf, capacity, format_.tag_of(word), word, counts);
   leaf->set_counts(counts);
   return make_link(leaf, depth, bytes / kCacheLineBytes);
 }

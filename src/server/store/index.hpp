@@ -39,7 +39,7 @@ class Index {
     Leaf::Entry* home() const { return leaf->entries() + Leaf::home(tag, capacity); }
   };
 
-  Index(TableId table, char* base);
+  Index(TableId table, const PagePool& pages);
   ~Index() = default;
   Index(const Index&) = delete;
   Index& operator=(const Index&) = delete;
@@ -48,6 +48,7 @@ class Index {
   void free_nodes(std::pmr::memory_resource& memory) { free_node(memory, root_.load()); }
 
   const char* base() const { return base_; }
+  EntryFormat format() const { return format_; }
 
   Place place_of(std::uint64_t position) const {
     int level_start = 0;
@@ -77,8 +78,8 @@ class Index {
     for (Leaf::Entry* entry = place.home();;) {
       const std::uint64_t word = place.leaf->read(*entry, place.capacity);
       if (word == Leaf::kVacant) return nullptr;
-      if (Leaf::tag_of(word) == place.tag && word != Leaf::kRemoved &&
-          accept(Leaf::object_of(word, base_))) {
+      if (format_.tag_of(word) == place.tag && word != Leaf::kRemoved &&
+          accept(format_.object_of(word, base_))) {
         return entry;
       }
       if (++entry == end) entry = place.leaf->entries();
@@ -96,7 +97,7 @@ class Index {
   std::optional<Place> make_room(Lane& lane, std::uint64_t position, PositionOf position_of);
   void insert(const Place& place, const Object* object);
   void replace(const Place& place, Leaf::Entry& entry, const Object* object) {
-    place.leaf->write(entry, place.capacity, Leaf::entry(place.tag, object, base_));
+    place.leaf->write(entry, place.capacity, format_.entry(place.tag, object, base_));
   }
   void remove(Lane& lane, std::uint64_t position, Leaf::Entry& entry);
   /// Moves the leaf that covers `position` to a new slot, of the right size for its objects.
@@ -129,9 +130,8 @@ class Index {
   static Cell& cell_in(std::uint64_t node, std::uint64_t rest) {
     return target_of<Cell>(node)[(rest >> (64 - kLevelBits)) >> (kLevelBits - bits_of(node))];
   }
-  static std::uint32_t tag_at(std::uint64_t rest) { return rest >> Leaf::kOffsetBits; }
-  static Place place_in(std::uint64_t link, std::uint64_t rest) {
-    return {target_of<Leaf>(link), tag_at(rest), capacity_of(link),
+  Place place_in(std::uint64_t link, std::uint64_t rest) const {
+    return {target_of<Leaf>(link), format_.tag_at(rest), capacity_of(link),
             static_cast<std::uint16_t>(bits_of(link))};
   }
 
@@ -151,12 +151,14 @@ class Index {
   std::uint64_t build_leaf(Lane& lane, const Words& words, std::size_t room, std::uint64_t position,
                            int depth) const;
   void split(Lane& lane, std::uint64_t position, PositionOf position_of);
+  void add_level(Lane& lane, const Path& path, std::uint64_t position, PositionOf position_of);
 
   Cell root_;
   Cell first_node_;  // While there is one leaf, finding it takes no other cache line.
   char* base_;
   TableId table_;
-  std::atomic<int> last_level_start_{0};
+  std::atomic<std::uint8_t> last_level_start_{0};
+  EntryFormat format_;
 };
 
 }  // namespace farheap::server

@@ -5,9 +5,14 @@
 //
 // An entry has room for just one more bit, its parity. That shows when a bit has flipped, and the
 // leaf's sum shows which.
+//
+// A store of over 8 TiB of addresses needs longer offsets. Its leaves cover at most a half, a
+// quarter or an eighth of their node, so the first bits of a tag are implied, and are left out.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
+#include <bit>
 #include <cstdint>
 
 #include "server/store/object.hpp"
@@ -19,7 +24,6 @@ struct Leaf : Slot {
 
   static constexpr int kTagBits = 24;
   static constexpr int kOffsetBits = 64 - kTagBits;
-  static constexpr std::uint64_t kAddressableBytes = kSlotAlignment << (kOffsetBits - 1);
   static constexpr std::uint64_t kVacant = 0;
   static constexpr std::uint64_t kRemoved = 3;
   static constexpr std::size_t kMaxEntries = 253;
@@ -55,19 +59,6 @@ struct Leaf : Slot {
   /// Ends the process if the leaf is beyond that, as failing memory with ECC would.
   [[gnu::cold]] std::uint64_t mend(Entry& entry, std::size_t capacity);
 
-  /// Offsets start at 2, clear of the two special entries.
-  static std::uint64_t entry(std::uint32_t tag, const Object* object, const char* base) {
-    const auto offset = static_cast<std::uint64_t>(reinterpret_cast<const char*>(object) - base);
-    const std::uint64_t word =
-        (std::uint64_t{tag} << kOffsetBits) | (((offset / kSlotAlignment) + 2) << 1);
-    return word | (has_odd_parity(word) ? 1 : 0);
-  }
-  static std::uint32_t tag_of(std::uint64_t entry) { return entry >> kOffsetBits; }
-  static Object* object_of(std::uint64_t entry, char* base) {
-    const std::uint64_t offset = ((entry & ((std::uint64_t{1} << kOffsetBits) - 1)) >> 1) - 2;
-    return reinterpret_cast<Object*>(base + (offset * kSlotAlignment));
-  }
-
   /// Scattered, not in hash order: repair inserts in that order, and would pile up at one place.
   static std::size_t home(std::uint32_t tag, std::size_t capacity) {
     return (std::uint64_t{tag * 0x9E3779B1U} * capacity) >> 32;
@@ -75,5 +66,39 @@ struct Leaf : Slot {
 };
 
 static_assert(sizeof(Leaf) + (Leaf::kMaxEntries * sizeof(Leaf::Entry)) == kMaxSharedSlotBytes);
+
+/// How one store's entries divide their bits between the tag and the offset.
+class EntryFormat {
+ public:
+  explicit constexpr EntryFormat(std::uint64_t addressed_bytes)
+      : tag_shift_(std::max<int>(
+            Leaf::kOffsetBits,
+            static_cast<int>(std::bit_width((addressed_bytes / kSlotAlignment) + kFirstOffset)) +
+                1)) {}
+
+  /// How many of a tag's first bits are left out.
+  constexpr int implied_bits() const { return tag_shift_ - Leaf::kOffsetBits; }
+
+  /// `rest` is the position, from its leaf's level on.
+  std::uint32_t tag_at(std::uint64_t rest) const { return rest << implied_bits() >> tag_shift_; }
+  std::uint32_t tag_of(std::uint64_t entry) const { return entry >> tag_shift_; }
+
+  std::uint64_t entry(std::uint32_t tag, const Object* object, const char* base) const {
+    const auto offset = static_cast<std::uint64_t>(reinterpret_cast<const char*>(object) - base);
+    const std::uint64_t word =
+        (std::uint64_t{tag} << tag_shift_) | (((offset / kSlotAlignment) + kFirstOffset) << 1);
+    return word | (has_odd_parity(word) ? 1 : 0);
+  }
+  Object* object_of(std::uint64_t entry, char* base) const {
+    const std::uint64_t offset =
+        ((entry & ((std::uint64_t{1} << tag_shift_) - 1)) >> 1) - kFirstOffset;
+    return reinterpret_cast<Object*>(base + (offset * kSlotAlignment));
+  }
+
+ private:
+  static constexpr std::uint64_t kFirstOffset = 2;  // Clear of the two special entries.
+
+  std::uint8_t tag_shift_;
+};
 
 }  // namespace farheap::server

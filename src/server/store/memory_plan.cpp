@@ -43,7 +43,7 @@ std::uint64_t capacity_within(std::uint64_t memory_bytes, std::size_t workers) {
   const std::uint64_t rest = beyond(memory_bytes, MemoryPlan::of(0, workers).bound_bytes);
   const std::uint64_t margin =
       (beyond(rest, kCapacityInLeastMargin) + kMarginDivisor) / (kMarginDivisor + 1);
-  return (rest - margin) / kMiB * kMiB;
+  return std::min((rest - margin) / kMiB * kMiB, kMaxCapacityBytes);
 }
 
 }  // namespace farheap::server

@@ -6,6 +6,9 @@
 
 namespace farheap::server {
 
+/// The store reserves twice its capacity, in one range of a process's 128 TiB of addresses.
+inline constexpr std::uint64_t kMaxCapacityBytes = std::uint64_t{16} << 40;
+
 struct MemoryPlan {
   static MemoryPlan of(std::uint64_t capacity_bytes, std::size_t workers);
 

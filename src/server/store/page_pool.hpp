@@ -76,6 +76,7 @@ class PagePool {
   bool release_spare();
 
   char* base() const { return memory_.data(); }
+  std::uint64_t reserved_bytes() const { return memory_.size(); }
   char* bytes_of(const Page& page) const { return base() + ((&page - pages_) * kPageBytes); }
   Page& page_of(const void* slot) const {
     return pages_[static_cast<std::size_t>(static_cast<const char*>(slot) - base()) / kPageBytes];

@@ -6,7 +6,7 @@
 
 #include "base/check.hpp"
 #include "farheap/errors.hpp"
-#include "server/store/leaf.hpp"
+#include "server/store/memory_plan.hpp"
 
 namespace farheap::server {
 namespace {
@@ -17,7 +17,6 @@ constexpr std::size_t kBytesPerId = 16;
 // tombstones pile up, or old versions wait for a lane that has lost its core.
 std::uint64_t address_space_for(std::uint64_t capacity_bytes) {
   constexpr std::uint64_t kMarginBytes = std::uint64_t{1} << 30;
-  constexpr std::uint64_t kMaxCapacityBytes = (Leaf::kAddressableBytes / 2) - kMarginBytes;
   if (capacity_bytes > kMaxCapacityBytes) {
     throw InvalidArgument(
         fmt::format("a capacity of {} bytes is over the limit of {}: run several "

@@ -25,7 +25,7 @@ Table::Table(Store& store, std::uint64_t seed, HashRange range)
     : range_(range),
       stretch_(range.stretch()),
       id_(store.new_table_id()),
-      index_(id_, store.pages().base()),
+      index_(id_, store.pages()),
       seed_(seed),
       store_(store) {
   parity_ = parity() ? 1 : 0;  // NOLINT(*-prefer-member-initializer): it needs the later members.

@@ -158,6 +158,7 @@ class Table {
   /// Of all that leads from a key to its object, beside the index.
   bool parity() const {
     return has_odd_parity(range_.first ^ range_.last ^ stretch_ ^ seed_ ^
+                          std::bit_cast<std::uint8_t>(index_.format()) ^
                           std::bit_cast<std::uintptr_t>(index_.base()));
   }
   /// If not, no key may be taken for absent. The server ends, and is replaced.
