@@ -302,6 +302,32 @@ TEST_F(OrderedMapTest, ScansAndLookupsMissNothingWhileOthersSplitAndMerge) {
   EXPECT_EQ(listed(map).size(), map.size());
 }
 
+TEST_F(OrderedMapTest, LeavesWhoseValuesShrinkAreMerged) {
+  constexpr int kJobs = 400;
+  for (const std::size_t input_bytes : {3000, 6000}) {
+    for (const bool in_group : {false, true}) {
+      auto jobs = heap().root<OrderedMap<int, std::string>>(std::to_string(input_bytes + in_group));
+      const std::uint64_t before = heap().stats().pool_bytes;
+      for (int id = 0; id < kJobs + 10; ++id) {
+        if (id < kJobs) jobs.put(id, pattern(id, input_bytes));
+        if (id < 10) continue;
+        const std::string result = std::to_string(id - 10);
+        if (in_group) {
+          heap().atomically([&](Group& group) { group.put(jobs, id - 10, result); });
+        } else {
+          jobs.put(id - 10, result);
+        }
+      }
+      heap().flush();
+      // A leaf for each job would take 4 KiB.
+      EXPECT_LT(heap().stats().pool_bytes, before + (kJobs * 1000)) << input_bytes << in_group;
+      int id = 0;
+      for (const auto& [key, result] : jobs) ASSERT_EQ(result, std::to_string(id++));
+      EXPECT_EQ(id, kJobs);
+    }
+  }
+}
+
 TEST_F(OrderedMapTest, UpdatesThatSplitLeavesLoseNothing) {
   auto map = heap().root<OrderedMap<int, std::string>>("map");
   on_threads(4, [&](unsigned) {

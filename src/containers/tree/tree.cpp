@@ -283,7 +283,11 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
         outcome.still_to_put = edit.value;
         outcome.old_value = slot.value.value_or("");
       } else if (slot.value) {
+        const std::size_t bytes_before = node.entry_bytes();
+        const bool shrinks = entry.value.size() < slot.value->size();
         node.put(leaf.pin.bytes(), slot, entry);
+        outcome.has_become_small =
+            shrinks && TreeEditor::has_become_small(Node(leaf.pin.view(), shape_), bytes_before);
       } else {
         leaf.count_change.emplace(checkpoint_);
         node.put(leaf.pin.bytes(), slot, entry);
@@ -303,7 +307,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     });
   }
 
-  // The erasure that led here has been made, so its caller is told of no failure.
+  // The change that led here has been made, so its caller is told of no failure.
   void merge_if_small(TreePlace place, bool may_wait) {
     try {
       const runtime::ErrorsUnheard by_the_caller;

@@ -81,9 +81,15 @@ bool TreeEditor::put(NodeEntry entry) {
     return false;
   }
   const Node::Slot slot = leaf->node.find(entry.key);
+  const std::size_t bytes_before = leaf->node.entry_bytes();
+  const bool shrinks = slot.value && entry.value.size() < slot.value->size();
   if (leaf->node.has_room_for(slot, entry)) {
     const std::span<char> page = *group_.change_bytes(space_, bytes_of(leaf->id));
-    Node({page.data(), page.size()}, shape_).put(page, slot, entry);
+    const std::string_view bytes(page.data(), page.size());
+    Node(bytes, shape_).put(page, slot, entry);
+    if (shrinks && has_become_small(Node(bytes, shape_), bytes_before)) {
+      merge_if_small(TreePlace::at(entry.key), 0);
+    }
     return slot.value.has_value();
   }
   NodeDraft draft = NodeDraft::of(Node(keep(leaf->node.bytes()), shape_));
@@ -96,6 +102,7 @@ bool TreeEditor::put(NodeEntry entry) {
     draft.entries.insert(entry_at(draft, slot.index), entry);
   }
   leaf->is_orphan ? store_orphan(leaf->id, draft) : store(leaf->id, draft, growth);
+  if (shrinks) merge_if_small(TreePlace::at(entry.key), 0);
   return slot.value.has_value();
 }
 

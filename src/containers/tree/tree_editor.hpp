@@ -29,7 +29,7 @@ class TreeEditor {
   /// credit, so that a full pool can be emptied.
   void merge_if_small(TreePlace place, unsigned level);
 
-  /// Whether an erasure that left this node has made it worth a `merge_if_small`.
+  /// Whether a change that left this node has made it worth a `merge_if_small`.
   static bool has_become_small(const Node& node, std::size_t entry_bytes_before);
 
  private:
