@@ -14,8 +14,14 @@ install(FILES cmake/farheap-config.cmake cmake/dependencies.cmake
 # Paths are relative to the file itself, so the prefix may be chosen at install time, or moved.
 file(RELATIVE_PATH includes_from_pkgconfig ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig
      ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+if(FARHEAP_SANITIZE) # A program cannot link this library without the same sanitizers.
+  set(sanitize_flag -fsanitize=${FARHEAP_SANITIZE})
+  target_compile_options(farheap INTERFACE $<INSTALL_INTERFACE:${sanitize_flag}>)
+  target_link_options(farheap INTERFACE $<INSTALL_INTERFACE:${sanitize_flag}>)
+endif()
 configure_file(cmake/farheap.pc.in farheap.pc @ONLY)
 install(FILES ${PROJECT_BINARY_DIR}/farheap.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+install(FILES packaging/tsan-suppressions DESTINATION ${CMAKE_INSTALL_DATADIR}/farheap)
 install(FILES LICENSE CHANGELOG.md TYPE DOC)
 
 if(NOT FARHEAP_BUILD_APPS)

@@ -1,16 +1,11 @@
 #include "runtime/fetch_pool.hpp"
 
-#include <absl/base/config.h>
-
 #include <algorithm>
 #include <bit>
 #include <memory>
 
+#include "base/address_sanitizer.hpp"
 #include "base/units.hpp"
-
-#ifdef ABSL_HAVE_ADDRESS_SANITIZER
-#include <sanitizer/lsan_interface.h>
-#endif
 
 namespace farheap::runtime {
 namespace {
@@ -29,16 +24,12 @@ FetchPool::FetchPool(Arena& arena, std::size_t budget_bytes)
               Mapping::Pages::kSmall, Mapping::Use::kAddresses),
       arena_(arena) {
   add(common_count_);
-#ifdef ABSL_HAVE_ADDRESS_SANITIZER
   // Or the fetches' keys would look leaked, in a program that exits with a heap open.
-  __lsan_register_root_region(memory_.data(), memory_.size());
-#endif
+  if (has_address_sanitizer()) __lsan_register_root_region(memory_.data(), memory_.size());
 }
 
 FetchPool::~FetchPool() {
-#ifdef ABSL_HAVE_ADDRESS_SANITIZER
-  __lsan_unregister_root_region(memory_.data(), memory_.size());
-#endif
+  if (has_address_sanitizer()) __lsan_unregister_root_region(memory_.data(), memory_.size());
   std::destroy_n(&at(0), count_.load());
 }
 

@@ -8,16 +8,11 @@
 #include <memory>
 #include <utility>
 
+#include "base/address_sanitizer.hpp"
 #include "base/system_error.hpp"
 #include "base/units.hpp"
 #include "runtime/tasks/leak_roots.hpp"
 
-#ifdef ABSL_HAVE_ADDRESS_SANITIZER
-#include <sanitizer/asan_interface.h>
-#define FARHEAP_ASAN(...) __VA_ARGS__
-#else
-#define FARHEAP_ASAN(...)
-#endif
 #ifdef ABSL_HAVE_THREAD_SANITIZER
 #include <sanitizer/tsan_interface.h>
 #define FARHEAP_TSAN(...) __VA_ARGS__
@@ -33,6 +28,16 @@ constexpr std::size_t kLeastStackBytes = 64 * kKiB;
 constexpr std::size_t kMostStackBytes = 1024 * kGiB;
 // A function with a large local array steps over a single page, into another task's stack.
 constexpr std::size_t kGuardBytes = 256 * kKiB;
+
+[[gnu::no_sanitize_address]] void start_switch(void** fake_stack, const void* to,
+                                               std::size_t bytes) {
+  if (has_address_sanitizer()) __sanitizer_start_switch_fiber(fake_stack, to, bytes);
+}
+
+[[gnu::no_sanitize_address]] void finish_switch(void* fake_stack, const void** from,
+                                                std::size_t* bytes) {
+  if (has_address_sanitizer()) __sanitizer_finish_switch_fiber(fake_stack, from, bytes);
+}
 
 /// A stack allocator that lends the fiber's own mapping.
 struct LentStack {
@@ -61,14 +66,14 @@ Fiber::Fiber(std::size_t stack_bytes, Main main, void* argument)
   // Boost goes onto the stack and back here, and tells the sanitizers nothing.
   FARHEAP_TSAN(void* const tsan_outside = __tsan_get_current_fiber();
                __tsan_switch_to_fiber(tsan_inside_ = __tsan_create_fiber(0), 0);)
-  FARHEAP_ASAN(void* fake_stack = nullptr;
-               __sanitizer_start_switch_fiber(&fake_stack, stack_.data(), stack_.size());)
+  void* fake_stack = nullptr;
+  start_switch(&fake_stack, stack_.data(), stack_.size());
   inside_ =
       boost::context::fiber(std::allocator_arg, LentStack{&stack_},
                             [this](boost::context::fiber&& from) { return run(std::move(from)); });
-  FARHEAP_ASAN(__sanitizer_finish_switch_fiber(nullptr, &outside_stack_, &outside_stack_bytes_);
-               __sanitizer_start_switch_fiber(nullptr, outside_stack_, outside_stack_bytes_);
-               __sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr);)
+  finish_switch(nullptr, &outside_stack_, &outside_stack_bytes_);
+  start_switch(nullptr, outside_stack_, outside_stack_bytes_);
+  finish_switch(fake_stack, nullptr, nullptr);
   FARHEAP_TSAN(__tsan_switch_to_fiber(tsan_outside, 0);)
 }
 
@@ -77,37 +82,37 @@ Fiber::~Fiber() {
   main_ = nullptr;
   resume();
   FARHEAP_TSAN(__tsan_destroy_fiber(tsan_inside_);)
-  FARHEAP_ASAN(__asan_unpoison_memory_region(stack_.data(), stack_.size());)
+  if (has_address_sanitizer()) __asan_unpoison_memory_region(stack_.data(), stack_.size());
 }
 
 void Fiber::resume() {
   swap_exceptions();
-  FARHEAP_ASAN(void* fake_stack = nullptr;
-               __sanitizer_start_switch_fiber(&fake_stack, stack_.data(), stack_.size());)
+  void* fake_stack = nullptr;
+  start_switch(&fake_stack, stack_.data(), stack_.size());
   FARHEAP_TSAN(void* const tsan_outside = __tsan_get_current_fiber();
                __tsan_switch_to_fiber(tsan_inside_, 0);)
   inside_ = std::move(inside_).resume();
   FARHEAP_TSAN(__tsan_switch_to_fiber(tsan_outside, 0);)
-  FARHEAP_ASAN(__sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr);)
+  finish_switch(fake_stack, nullptr, nullptr);
   swap_exceptions();
 }
 
 void Fiber::suspend() {
-  FARHEAP_ASAN(void* fake_stack = nullptr;
-               __sanitizer_start_switch_fiber(&fake_stack, outside_stack_, outside_stack_bytes_);)
+  void* fake_stack = nullptr;
+  start_switch(&fake_stack, outside_stack_, outside_stack_bytes_);
   outside_ = std::move(outside_).resume();
-  FARHEAP_ASAN(__sanitizer_finish_switch_fiber(fake_stack, &outside_stack_, &outside_stack_bytes_);)
+  finish_switch(fake_stack, &outside_stack_, &outside_stack_bytes_);
 }
 
 // A frame that outlives the last switch cannot be on AddressSanitizer's stack, which ends there.
 [[gnu::no_sanitize_address]] boost::context::fiber Fiber::run(boost::context::fiber&& outside) {
-  FARHEAP_ASAN(__sanitizer_finish_switch_fiber(nullptr, &outside_stack_, &outside_stack_bytes_);)
+  finish_switch(nullptr, &outside_stack_, &outside_stack_bytes_);
   outside_ = std::move(outside);
-  FARHEAP_ASAN(char* const top = stack_.data() + stack_.size() - kLeastStackBytes;
-               add_leak_roots(top, kLeastStackBytes);)
+  char* const top = stack_.data() + stack_.size() - kLeastStackBytes;
+  add_leak_roots(top, kLeastStackBytes);
   for (; main_ != nullptr; suspend()) main_(argument_);
-  FARHEAP_ASAN(remove_leak_roots(top);)
-  FARHEAP_ASAN(__sanitizer_start_switch_fiber(nullptr, outside_stack_, outside_stack_bytes_);)
+  remove_leak_roots(top);
+  start_switch(nullptr, outside_stack_, outside_stack_bytes_);
   return std::move(outside_);
 }
 

@@ -44,8 +44,8 @@ class Fiber {
 
   // What the sanitizers need in order to follow a switch.
   [[maybe_unused]] void* tsan_inside_ = nullptr;
-  [[maybe_unused]] const void* outside_stack_ = nullptr;
-  [[maybe_unused]] std::size_t outside_stack_bytes_ = 0;
+  const void* outside_stack_ = nullptr;
+  std::size_t outside_stack_bytes_ = 0;
 };
 
 }  // namespace farheap::runtime

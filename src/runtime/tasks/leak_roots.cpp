@@ -1,14 +1,9 @@
 #include "runtime/tasks/leak_roots.hpp"
 
-#include <absl/base/config.h>
-
-#ifdef ABSL_HAVE_ADDRESS_SANITIZER
-#include <sanitizer/asan_interface.h>
-#include <sanitizer/lsan_interface.h>
-
 #include <map>
 #include <mutex>
 
+#include "base/address_sanitizer.hpp"
 #include "base/fork.hpp"
 
 namespace farheap::runtime {
@@ -38,6 +33,7 @@ struct FiberStacks {
 
 // This runs after the exit handlers, which may start a flush, and before the leak check.
 [[gnu::destructor]] void register_all_roots() {
+  if (!has_address_sanitizer()) return;
   auto& stacks = per_process<FiberStacks>();
   const std::lock_guard lock(stacks.mutex);
   for (const auto& [address, stack] : stacks.by_address) register_roots(stack);
@@ -46,16 +42,17 @@ struct FiberStacks {
 }  // namespace
 
 void add_leak_roots(const char* stack, std::size_t bytes) {
+  if (!has_address_sanitizer()) return;
   auto& stacks = per_process<FiberStacks>();
   const std::lock_guard lock(stacks.mutex);
   stacks.by_address[stack] = {stack, bytes, __asan_get_current_fake_stack()};
 }
 
 void remove_leak_roots(const char* stack) {
+  if (!has_address_sanitizer()) return;
   auto& stacks = per_process<FiberStacks>();
   const std::lock_guard lock(stacks.mutex);
   stacks.by_address.erase(stack);
 }
 
 }  // namespace farheap::runtime
-#endif

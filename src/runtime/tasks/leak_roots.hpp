@@ -1,7 +1,7 @@
 // Shows LeakSanitizer the locals of tasks that are suspended when the process exits.
 //
 // It looks only at the stacks of threads, and would report what such a task owns as leaked.
-// These exist only in a build with AddressSanitizer.
+// These do nothing unless the program has AddressSanitizer.
 #pragma once
 
 #include <cstddef>
