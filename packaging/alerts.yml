@@ -61,6 +61,21 @@ groups:
         annotations:
           summary: "Server {{ $labels.server }} has stopped without being drained."
 
+      # The leader forgets a dead server after ten minutes. Prometheus's list of targets does not.
+      - alert: FarheapNodeUnreachable
+        expr: up == 0 and on (job) (farheap_coordinator_leading or farheap_server_workers)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} does not answer Prometheus."
+
+      - alert: FarheapNoStandby
+        expr: sum(farheap_coordinator_etcd_reachable) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Only one coordinator can lead, so nothing would take over from it.
+
       - alert: FarheapPoolNearlyFull
         expr: >-
           (farheap_pool_used_bytes + farheap_pool_credit_bytes)

@@ -104,6 +104,13 @@ void check_options(const EtcdOptions& options) {
   }
 }
 
+std::string refusal(long status, const std::string& answer) {
+  const char* hint = status == 404 ? " (if etcd has a --config-file, it needs "
+                                     "'enable-grpc-gateway: true' there)"
+                                   : "";
+  return fmt::format("HTTP {}: {:.200}{}", status, absl::CHexEscape(answer), hint);
+}
+
 std::size_t append_to(char* bytes, std::size_t /*one*/, std::size_t count, void* text) {
   static_cast<std::string*>(text)->append(bytes, count);
   return count;
@@ -185,10 +192,8 @@ std::string EtcdClient::post(const std::string& path, const std::string& body) {
   }
   ++failures_;
   endpoint_ = (endpoint_ + 1) % options_.endpoints.size();
-  throw Unavailable(fmt::format(
-      "etcd at {}: {}", endpoint,
-      result != CURLE_OK ? error.data()
-                         : fmt::format("HTTP {}: {:.200}", status, absl::CHexEscape(answer))));
+  throw Unavailable(fmt::format("etcd at {}: {}", endpoint,
+                                result != CURLE_OK ? error.data() : refusal(status, answer)));
 }
 
 }  // namespace farheap::coordinator

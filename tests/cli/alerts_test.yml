@@ -6,6 +6,10 @@ tests:
     input_series:
       - {series: farheap_coordinator_leading, values: 1x20}
       - {series: farheap_coordinator_etcd_reachable, values: 1x20}
+      - {series: 'farheap_coordinator_etcd_reachable{instance="standby"}', values: 1x20}
+      - {series: 'farheap_server_workers{job="pool"}', values: 1x20}
+      - {series: 'up{job="pool", instance="a"}', values: 1x11 0x2 1x6}
+      - {series: 'up{job="another system"}', values: 0x20}
       - {series: farheap_pool_servers_up, values: 3x20}
       - {series: farheap_pool_lost_shards, values: 0x20}
       - {series: farheap_pool_degraded_shards, values: 0x20}
@@ -40,3 +44,19 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 15m
         exp_samples: [{labels: '{}', value: 13}]
+
+  - name: a dead server that the leader has forgotten, and a dead standby
+    interval: 1m
+    input_series:
+      - {series: 'farheap_coordinator_leading{job="pool"}', values: 1x60}
+      - {series: 'farheap_coordinator_etcd_reachable{job="pool"}', values: 1x60}
+      - {series: 'farheap_pool_server_up{server="a", id="1"}', values: 1 0x10 stale}
+      - {series: 'up{job="pool", instance="leader"}', values: 1x60}
+      - {series: 'up{job="pool", instance="a"}', values: 1 0x59}
+      - {series: 'up{job="pool", instance="standby"}', values: 1 0x59}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples:
+          - {labels: '{alertname="FarheapNodeUnreachable"}', value: 2}
+          - {labels: '{alertname="FarheapNoStandby"}', value: 1}

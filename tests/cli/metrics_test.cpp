@@ -18,6 +18,14 @@ TEST(Alerts, PromtoolAcceptsTheRulesAndTheyFireWhenTheyShould) {
   EXPECT_EQ(tested.status, 0) << tested.output;
 }
 
+TEST(Units, KeepRestartingANodeThatCannotStartYet) {
+  for (const std::string role : {"server", "coordinator"}) {
+    const std::string unit =
+        contents_of(FARHEAP_SOURCE_DIR "/packaging/farheap-" + role + ".service");
+    EXPECT_LT(unit.find("\nStartLimitIntervalSec=0\n"), unit.find("[Service]")) << role;
+  }
+}
+
 class Metrics : public ShellTest {
  protected:
   cluster::ClusterOptions pool_options() const override { return {.metrics = true}; }
@@ -33,6 +41,19 @@ class Metrics : public ShellTest {
 
   const cluster::ReservedPort port;
 };
+
+// The address is from the range for documentation, so no HTTP library can listen there.
+TEST_F(Metrics, AnIpv6AddressThatCannotBeServedIsRefusedWithAHint) {
+  for (Words node : {Words{"server", "--coordinators", pool().pool(), "--capacity", "16MiB"},
+                     Words{"coordinator", "--etcd", "http://" + pool().address(NodeKind::kEtcd, 0),
+                           "--etcd-prefix", "/other/"}}) {
+    node.insert(node.end(), {"--listen", port.address(), "--secret-file", pool().secret_file(),
+                             "--metrics-listen", "[2001:db8::1]:9400"});
+    const Outcome outcome = farheap(node);
+    EXPECT_NE(outcome.status, 0);
+    EXPECT_THAT(outcome.output, HasSubstr("without IPv6, so try an IPv4 address"));
+  }
+}
 
 TEST_F(Metrics, PrometheusScrapesEverySeriesThatTheAlertsUse) {
   const std::filesystem::path& folder = pool().folder();

@@ -1,6 +1,7 @@
 // The etcd client against a real etcd, over TLS, beside the in-memory store that stands in for it.
 #include "coordinator/etcd_client.hpp"
 
+#include <fstream>
 #include <random>
 #include <thread>
 
@@ -105,6 +106,33 @@ TEST_F(Etcd, TakesAnEndpointThatEndsInASlash) {
   slashed.endpoints.front() += "/";
   EtcdClient client(slashed);
   EXPECT_EQ(apply(client, {.new_claim = "mine"}).claim, "mine");
+}
+
+TEST(EtcdWithoutItsGateway, IsToldWhichSettingItLacks) {
+  const cluster::ScratchFolder folder;
+  const cluster::ReservedPort port;
+  const cluster::ReservedPort peer_port;
+  const std::string url = "http://" + port.address();
+  std::ofstream(folder.path() / "etcd.yml")
+      << "enable-grpc-gateway: false\ndata-dir: " << folder.path() / "data"
+      << "\nlisten-client-urls: " << url << "\nadvertise-client-urls: " << url
+      << "\nlisten-peer-urls: http://" << peer_port.address()
+      << "\nheartbeat-interval: 20\nelection-timeout: 100\n";
+  const cluster::ChildProcess etcd(
+      {{"etcd", "--config-file", folder.path() / "etcd.yml"}, {}, folder.path() / "log"});
+  EtcdClient client({.endpoints = {url}});
+  std::string error;
+  for (const Instant end = Clock::now() + std::chrono::seconds(60);
+       error.find("HTTP") == std::string::npos && Clock::now() < end;) {
+    try {
+      client.apply({});
+      FAIL() << "the gateway answered";
+    } catch (const Unavailable& refused) {
+      error = refused.what();
+      std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    }
+  }
+  EXPECT_NE(error.find("enable-grpc-gateway: true"), std::string::npos) << error;
 }
 
 TEST(EtcdOptions, ThatCannotWorkAreRefusedAtTheStart) {
