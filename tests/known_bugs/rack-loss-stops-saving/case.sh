@@ -9,7 +9,7 @@ make_keys; start_etcd; start_coordinator
 for i in {0..11}; do
   farheap server --listen 127.0.0.1:$((7500 + i)) --coordinators "$FARHEAP_POOL" --secret-file secret \
     --failure-domain rack$((i % 4)) --capacity 32MiB 2>>servers.log &
-  server_at[i]=$!
+  server_at["$i"]=$!
 done
 wait_for 30 servers_up 12 || unclear "the pool did not start"
 for h in {0..5}; do saver "h$h" "$(triggered && echo 87000 || echo 43000)" || unclear "the load failed"; done
