@@ -8,7 +8,11 @@
 lapsed while the owner was cut off, and was sold again, or that was spent on one member while the other was out of reach.
 
 **Fix**, in part. While a member is out of reach and no leader has answered a report of that, the owner holds that member's share of the credit
-on the other. That leaves about one seed in 600.
+on the other. That left about one seed in 600.
+
+The leader also counts the claim that a replacement will get, until the replacement has its order. While etcd was out, it sold that room to the other
+member (seed 5228, and `DirtyCredit.CountsForANewMemberWhoseOrderWaitsForEtcd`, which ended 7% over). With that and
+[silent shards counted](silent-shards-room-is-sold-again.md), 4 of the first 6,000 seeds pass the limit, by under 5 KB, and none the tolerance. Before, 4 passed the tolerance.
 
 **Test.** `Credit.ForAMemberThatIsOutOfReachIsHeldOnTheOtherWhileNoLeaderCountsIt`. `DirtyCredit.KnownBugIsSoldAgainWhileItsOwnerIsCutOff` is
 expected to fail, and the random simulation allows a 64th of a server.

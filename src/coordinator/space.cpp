@@ -58,6 +58,28 @@ std::uint64_t uncovered_bytes(Pool& pool, const std::vector<const Server*>& coun
   return bytes;
 }
 
+/// The credit that owners will claim on replacements which have yet to get their orders. That can
+/// take as long as etcd is out, and the owners go on buying from the other members meanwhile.
+std::uint64_t unclaimed_bytes(Pool& pool) {
+  std::uint64_t bytes = 0;
+  for (const HeapId id : pool.unsettled) {
+    const Heap* heap = pool.catalog.find(id);
+    if (heap == nullptr) continue;
+    for (const protocol::Shard& shard : heap->record.shards) {
+      if (shard.members.size() != 2) continue;
+      for (std::size_t place = 0; place < 2; ++place) {
+        const protocol::Member& member = shard.members[place];
+        if (member.complete()) continue;
+        const Server& server = pool.roster.at(member.server);
+        const protocol::HeapReport* report = server.report_on(id);
+        if (!server.audible || (report != nullptr && report->epoch >= member.since)) continue;
+        bytes += pool.roster.at(shard.members[1 - place].server).credit_per_shard(id);
+      }
+    }
+  }
+  return bytes;
+}
+
 struct Estimate {
   std::uint64_t known = 0;
   std::uint64_t guessed = 0;
@@ -296,8 +318,8 @@ PendingBytes measure_pending(Pool& pool) {
   const std::uint64_t silent = pool.roster.servers().size() - counted.size();
   const std::uint64_t guessed =
       std::min(returning.guessed, capacity * std::max<std::uint64_t>(silent, 2));
-  PendingBytes pending{.incoming = uncovered_bytes(pool, counted) + returning.known + guessed,
-                       .guessed = guessed};
+  const std::uint64_t credit = uncovered_bytes(pool, counted) + unclaimed_bytes(pool);
+  PendingBytes pending{.incoming = credit + returning.known + guessed, .guessed = guessed};
   for (const auto& [id, server] : pool.roster.servers()) {
     if (std::ranges::binary_search(counted, id, {}, &Server::id)) {
       pending.incoming += server.assigned.incoming_bytes;

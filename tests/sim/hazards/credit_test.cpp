@@ -359,6 +359,20 @@ TEST_F(DirtyCredit, FollowsAShardThatIsRepaired) {
   flush_and_expect_the_limit(flush_at);
 }
 
+TEST_F(DirtyCredit, CountsForANewMemberWhoseOrderWaitsForEtcd) {
+  start({.servers = 2, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB},
+        {.timeout = 5s});
+  ASSERT_EQ(fill(sim.limit_bytes() * 4 / 10), Outcome::kOk);
+  sim.servers[1] = nullptr;
+  world.run_for(2s);
+  sim.network.block(kEtcdAddress, coordinator_address(0));
+  sim.start_server(1);
+  const Instant flush_at = world.now() + 20s;
+  fill_without_writing(flush_at);
+  heal();
+  flush_and_expect_the_limit(flush_at);
+}
+
 TEST_F(Credit, AFullPoolKeepsItsLimitThoughOustedCopiesAreDropped) {
   start({.servers = 4, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
   ASSERT_EQ(fill(), Outcome::kPoolFull);
