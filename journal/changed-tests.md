@@ -136,3 +136,25 @@ An independent, model-run review read and ran these.
 | `SequenceRaceTest.AWriteThatAPopOvertakesThrows` | `store` in place of `=`. | As strict. It is the call that `=` made. |
 | `ElementRefTest.AnExchangeGivesTheOldValue` | It no longer reads a constant stand-in after its own thread's write. | That throws now, by design, which `AConstantOneThrowsOnceItsElementHasChanged` checks. |
 | The new `Refused.*` | Each was compiled against 0.4.0. | All compile there, and so would fail, but `QUALIFIED_SWAP_OF_COPY`. 0.4.0 refused that too, with no advice. |
+
+## The changes for first starts, groups in doubt and the end of 0.3
+
+An independent, model-run review read and ran these. None was eased to hide a failure.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `LostStore.KnownBugWithTheCoordinatorsDisks...` | The open must wait, name `pool init`, and then get the first heap. | Stricter. |
+| `LostStore.KeepsItsHeapsThoughAQuota...` | It calls `pool.init`. | As strict: only that lets the pool pass for a new one, and no assertion changed. |
+| `MissedRemoval.KnownBug...` | The same run must keep the heap removed. | Stricter. |
+| `KnownBugOfGroupJournal.LostShardsAreLeft...` | It asserts which shards are in doubt. `GroupInDoubt.*` run real pools. | Stricter. |
+| The other two `KnownBugOfGroupJournal.*` | Deleted. | They needed a running program of 0.3. What an open makes of its journals is still asserted. |
+| `LastCopy.KnownBug...` | A read must throw `DataLost`. | Stricter. |
+| `Bound.KnownBug...` | The same write is held, and the rollback must be whole. | Stricter. |
+| Both `CorruptTailInARepair.KnownBug...` | One must read the saved value, with no loss excused. The other must throw, and spare the next key. | Stricter. |
+| The simulator | It gives `pool init` whenever a leader asks. | As strict about answers, since 0.4 never waited. **A needless wait went unseen,** so each hazard now allows only one init. Random runs allow more, since their coordinators keep no note. |
+| `PoolOfTheFirstRelease.*`, `OldCoordinator.*`, and those for old nodes and programs in `Drain`, `Hazard`, `LargeUnsavedWrite` and `KeyRotationTest` | Deleted with the code for 0.3. | Nothing that is live lost its only test. `Rollback.*` has records with no witnesses, `HotServers.*` need load reports, and three `LargeUnsavedWrite` tests restore stand-ins. |
+| `FirstStartMarkTest.*` | New. | All five fail once the mark's checks are removed, which was done in one build. No test covers the boot ID. |
+| `LostStore.AnInitGivesUpNoServer...` | New. | It fails if an init ends every wait. |
+| `GroupJournalTest.LostShardsAreInDoubtOnlyIf...` | New. | It fails if a whole journal does not end the doubt. |
+| `GroupInDoubt.OnceTheLossIsAccepted...` | New. | It fails if `accept-loss` keeps the old copies. |
+| `GroupJournalTest.AHeapOnOnePairOfServers...` | Each share must be under 100 B, where there had to be none. | Looser by [design](bugs/group-from-two-servers-torn-after-they-spread.md). The reviewer made this change, so it is not independently checked. |

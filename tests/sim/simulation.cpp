@@ -113,6 +113,7 @@ void Simulation::start_coordinator(std::size_t index) {
   coordinators[index] = std::make_unique<CoordinatorNode>(
       network, coordinator_addresses_[index], policy,
       [this](const coordinator::StoreRequest& request) { return apply(request); });
+  coordinators[index]->on_init = [this] { ++inits; };
 }
 
 Owner& Simulation::start_owner(const OpenOptions& options) {

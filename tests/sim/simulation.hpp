@@ -76,6 +76,8 @@ class Simulation {
   Model model{world};
   CopyWatch copies{world, [this](protocol::ServerId id) { return find_server(id) != nullptr; }};
   testing::MemoryStore etcd;
+  /// How often a leader has needed `pool init`.
+  std::size_t inits = 0;
   std::vector<std::unique_ptr<CoordinatorNode>> coordinators;
   std::vector<std::unique_ptr<ServerNode>> servers;
   std::vector<std::unique_ptr<Owner>> owners;

@@ -40,7 +40,10 @@ class Hazard : public ::testing::Test {
   void hold_repairs();
   void heal() { sim.network.unblock_all(); }
 
-  void TearDown() override { EXPECT_THAT(world.violations(), ::testing::IsEmpty()); }
+  void TearDown() override {
+    EXPECT_THAT(world.violations(), ::testing::IsEmpty());
+    EXPECT_LE(sim.inits, 1U) << "the pool needed an operator after its first start";
+  }
 
   Simulation sim{1};
   World& world = sim.world;

@@ -57,7 +57,10 @@ void CoordinatorNode::act() {
   }
   for (const Socket link : actions.closes) network().close(link);
   for (const protocol::ServerAddress& server : actions.probes) probe(server);
-  if (actions.awaits_init) machine_.init_pool();  // As an operator would.
+  if (actions.awaits_init) {
+    on_init();
+    machine_.init_pool();
+  }
   if (actions.store) ask_store(std::move(*actions.store));
 }
 

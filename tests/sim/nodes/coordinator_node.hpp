@@ -29,6 +29,9 @@ class CoordinatorNode final : public Process {
   void on_frame(Socket socket, std::string_view frame) override;
   void on_close(Socket socket) override;
 
+  /// Runs whenever it asks for `pool init`, which it gets at once.
+  std::function<void()> on_init = [] {};
+
  private:
   void tick();
   void act();
