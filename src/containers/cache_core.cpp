@@ -212,8 +212,7 @@ class OpenCache final : public CacheCore,
     // None of these waits, so what is stored while the rest runs is kept.
     ++clears_begun_;
     flights_.supersede_all();
-    pending_.clear_all();
-    entries_.cut_off();
+    pending_.clear_all([this] { entries_.cut_off(); });
     ++clears_cut_off_;
   }
   void drop_cut_off() {

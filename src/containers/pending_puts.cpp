@@ -118,12 +118,13 @@ void PendingPuts::apply_before(std::uint64_t number) {
   while (applied_ < number) apply_first();
 }
 
-void PendingPuts::clear_all() {
+void PendingPuts::clear_all(FunctionRef<void()> cut_off) {
   const std::lock_guard lock(add_mutex_);
   for (std::uint64_t number = applied_; number < added_; ++number) {
     if (!slot(number).handed_over) slot(number).put.expires_ms = EntryHeader::kCleared;
   }
   cleared_ = added_.load();
+  cut_off();
 }
 
 void PendingPuts::apply_first() {

@@ -55,7 +55,8 @@ class PendingPuts {
   }
   void settle_all() { apply_before(added_); }
   /// Turns every put that has not been handed over into an erasure, until it is overwritten.
-  void clear_all();
+  /// `cut_off` runs at the same instant, and must not wait.
+  void clear_all(FunctionRef<void()> cut_off);
   void settle_cleared() {
     if (applied_ < cleared_) apply_before(cleared_);
   }

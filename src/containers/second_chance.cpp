@@ -476,6 +476,7 @@ void SecondChance::note_leak() const {
 
 // Whoever sweeps next drops the older entries, so none can slip past by going to the back.
 void SecondChance::cut_off() {
+  pause_point("cache.cutting_off");
   const std::uint64_t newest = last_ticket_;
   for (std::uint64_t first = first_ticket_since_clear_; first <= newest;) {
     if (first_ticket_since_clear_.compare_exchange_weak(first, newest + 1)) break;

@@ -1,4 +1,5 @@
 // What a cache keeps when a store is refused or a clear is under way, and the keys that it takes.
+#include <future>
 #include <thread>
 #include <vector>
 
@@ -64,6 +65,27 @@ TEST_F(CacheLimitsTest, ClearKeepsWhatIsStoredWhileItAppliesWaitingPuts) {
   clearer.join();
   EXPECT_EQ(cache.get(0), pattern(7, 1000));
   EXPECT_EQ(cache.size(), 1);
+}
+
+TEST_F(CacheLimitsTest, ClearDropsNoPutThatFollowsOneThatItKeeps) {
+  filled(2U << 20);
+  close_heap();
+  auto cache = heap().root<Texts>("cache", 2U << 20);
+  for (int key = 1; key < kEntries / 2; ++key) cache.put(key, "earlier");  // For credit at hand.
+  heap().flush();
+  ASSERT_TRUE(cache.get(0));
+
+  std::future<void> puts;
+  const PauseAction put_twice("cache.cutting_off", [&] {
+    puts = std::async(std::launch::async, [&] {
+      cache.put(kEntries - 1, "waits for its lookup");
+      cache.put(0, pattern(7, 1000));
+    });
+    puts.wait_for(std::chrono::milliseconds(200));  // They may rightly be waiting for the clear.
+  });
+  cache.clear();
+  puts.get();
+  EXPECT_EQ(cache.contains(kEntries - 1), cache.contains(0));
 }
 
 TEST_F(CacheLimitsTest, TheTotalsLeaveOutWhatARunningClearHasDropped) {
