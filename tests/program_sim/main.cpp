@@ -18,6 +18,7 @@
 #include "base/check.hpp"
 #include "base/cpus.hpp"
 #include "base/file_descriptor.hpp"
+#include "program_sim/mix/mix.hpp"
 #include "program_sim/run/seed.hpp"
 
 namespace {
@@ -30,13 +31,13 @@ struct Result {
   std::string failure;  // Empty if it passed.
 };
 
-[[noreturn]] void run_here(const char* seed) {
+[[noreturn]] void run_here(const char* seed, const char* mix) {
   // It always traces, since to do so moves addresses, and with them the order of hash tables.
   setenv("FARHEAP_SIM_TRACE", "1", 1);  // NOLINT(concurrency-mt-unsafe)
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   farheap::pin_thread({sched_getcpu()});  // Threads take turns fastest on one core.
   alarm(kStuckAfterSeconds);
-  farheap::sim::run_seed_and_exit(std::strtoull(seed, nullptr, 10));
+  farheap::sim::run_seed_and_exit(std::strtoull(seed, nullptr, 10), mix);
 }
 
 std::string describe_failure(const std::string& history, int status) {
@@ -50,15 +51,16 @@ std::string describe_failure(const std::string& history, int status) {
   return fmt::format("it ended with wait status {}", status);
 }
 
-Result run_in_child(std::uint64_t seed) {
+Result run_in_child(std::uint64_t seed, const std::string& mix) {
   const farheap::FileDescriptor output(memfd_create("history", MFD_CLOEXEC));
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   for (const int to : {STDOUT_FILENO, STDERR_FILENO}) {
     posix_spawn_file_actions_adddup2(&actions, output.get(), to);
   }
-  std::array<std::string, 3> words{"/proc/self/exe", kAsChild, std::to_string(seed)};
-  std::array<char*, 4> arguments{words[0].data(), words[1].data(), words[2].data()};
+  std::array<std::string, 4> words{"/proc/self/exe", kAsChild, std::to_string(seed), mix};
+  std::array<char*, 5> arguments{words[0].data(), words[1].data(), words[2].data(),
+                                 words[3].data()};
   pid_t child = 0;
   FARHEAP_CHECK(posix_spawn(&child, arguments[0], &actions, nullptr, arguments.data(), environ) ==
                 0);
@@ -77,17 +79,20 @@ Result run_in_child(std::uint64_t seed) {
 
 // NOLINTNEXTLINE(bugprone-exception-escape): an exception is a failed run, with its own message.
 int main(int argc, char** argv) {
-  if (argc == 3 && std::strcmp(argv[1], kAsChild) == 0) run_here(argv[2]);
+  if (argc == 4 && std::strcmp(argv[1], kAsChild) == 0) run_here(argv[2], argv[3]);
 
   std::uint64_t first = 1;
   std::uint64_t count = 1;
   std::uint64_t most_failures = 10;
+  std::string mix;
   bool traces = false;
   bool twice = false;
   CLI::App app("Runs farheap's runtime and containers over a simulated pool.");
   app.add_option("--seed", first, "The first seed")->capture_default_str();
   app.add_option("--seeds", count, "How many to run")->capture_default_str();
   app.add_option("--most-failures", most_failures, "Stop after this many")->capture_default_str();
+  app.add_option("--mix", mix, "Use only this container")
+      ->check(CLI::IsMember(&farheap::sim::Mix::makers()));
   app.add_flag("--trace", traces, "Print each call, answer and fault");
   app.add_flag("--twice", twice, "Run each seed again, and fail it if its history differs");
   CLI11_PARSE(app, argc, argv);
@@ -98,14 +103,14 @@ int main(int argc, char** argv) {
   std::uint64_t seed = first;
   std::uint64_t failures = 0;
   for (; seed - first < count && failures < most_failures; ++seed) {
-    Result result = run_in_child(seed);
+    Result result = run_in_child(seed, mix);
     if (traces) fmt::print("{}", result.history);
-    if (twice && run_in_child(seed).history != result.history)
+    if (twice && run_in_child(seed, mix).history != result.history)
       result.failure = "it does not replay";
     if (result.failure.empty()) continue;
     ++failures;
-    fmt::print("seed {0}: {1}\n  replay: farheap-program-sim --trace --seed {0}\n", seed,
-               result.failure);
+    fmt::print("seed {0}: {1}\n  replay: farheap-program-sim --trace --seed {0}{2}\n", seed,
+               result.failure, mix.empty() ? "" : " --mix " + mix);
     std::fflush(stdout);
   }
   fmt::print("{{\"seeds\": {}, \"failed_seeds\": {}}}\n", seed - first, failures);

@@ -21,7 +21,7 @@ namespace {
 
 constexpr greg_t kTrapFlag = 0x100;
 constexpr unsigned char kBreakpoint = 0xCC;
-constexpr std::size_t kMostSteps = 2500;
+constexpr std::size_t kMostSteps = 2000;
 
 struct Instruction {
   unsigned char* address;
@@ -53,14 +53,36 @@ bool is_own_code(const unsigned char* address) {
   return address >= __executable_start && address < etext;
 }
 
+// A guess, from how the usual loads, stores and comparisons are encoded. It leaves out the stack.
+bool may_touch_shared_memory(const unsigned char* code) {
+  if (*code == 0xF0) return true;  // `lock`
+  const bool has_rex = (*code & 0xF0) == 0x40;
+  const bool has_high_base = has_rex && (*code & 1) != 0;
+  if (has_rex) ++code;
+  if (code[0] == 0x0F && code[1] == 0xB6) {  // `movzx`
+    ++code;
+  } else if ((*code < 0x80 || *code > 0x8B) && *code != 0xC6 && *code != 0xC7 &&
+             (*code & 0xC4) != 0) {
+    return false;
+  }
+  const bool is_register = code[1] >= 0xC0;
+  const bool is_on_stack = (code[1] & 7) == 4 && (code[2] & 7) == 4 && !has_high_base;
+  return !is_register && !is_on_stack;
+}
+
 void on_step(void* context) {
+  static constinit bool follows_access = false;
   if (!is_interruptible() || steps_taken == kMostSteps) {
+    follows_access = false;
     registers_in(context)[REG_EFL] &= ~kTrapFlag;
     return;
   }
   ++steps_taken;
   unsigned char* const next = next_instruction(context);
-  if (is_own_code(next) && find_learnt(next) == nullptr) learnt[learnt_count++] = {next, *next};
+  if (follows_access && is_own_code(next) && find_learnt(next) == nullptr) {
+    learnt[learnt_count++] = {next, *next};
+  }
+  follows_access = may_touch_shared_memory(next);
 }
 
 void on_trap(int /*signal*/, siginfo_t* info, void* context) {
@@ -103,6 +125,13 @@ void enable_breakpoints() {
   asm volatile("pushfq; orq %0, (%%rsp); popfq" : : "i"(kTrapFlag) : "cc", "memory");
 }
 
+void forget_instructions() {
+  for (; learnt_count != 0; --learnt_count) {
+    *learnt[learnt_count - 1].address = learnt[learnt_count - 1].first_byte;
+  }
+  steps_taken = 0;
+}
+
 void set_breakpoint(std::uint64_t random) {
   if (learnt_count != 0) *learnt[(random >> 1) % learnt_count].address = kBreakpoint;
 }
@@ -114,6 +143,7 @@ void set_breakpoint(std::uint64_t random) {
 
 void farheap::sim::enable_breakpoints() {}
 void farheap::sim::learn_from_next_instructions() {}
+void farheap::sim::forget_instructions() {}
 void farheap::sim::set_breakpoint(std::uint64_t /*random*/) {}
 
 #endif

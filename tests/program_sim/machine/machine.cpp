@@ -17,8 +17,7 @@ Machine::Machine(std::uint64_t seed)
     : pool(seed),
       cores(world.pick<std::size_t>({1, 2, 8})),
       threads(world, {.one_in = world.pick<std::uint64_t>({8, 30, 100, 1000}),
-                      .longest_stall = world.pick<Duration>({200us, 2ms, 10ms}),
-                      .breakpoints_per_call = world.pick<int>({0, 2, 8})}) {
+                      .longest_stall = world.pick<Duration>({200us, 2ms, 10ms})}) {
   instance = this;
 }
 

@@ -20,8 +20,7 @@ std::optional<std::string> KernelFiles::read(const std::filesystem::path& /*path
 std::size_t usable_cpu_count() { return sim::Machine::get().cores; }
 
 void PauseAction::run(std::string_view /*name*/) {
-  constexpr std::uint64_t kWeight = 8;
-  if (sim::Threads::self() != nullptr) sim::Machine::get().threads.maybe_interrupt(kWeight);
+  if (sim::Threads::self() != nullptr) sim::Machine::get().threads.pass_pause_point();
 }
 
 namespace transport {

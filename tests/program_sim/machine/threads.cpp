@@ -15,6 +15,8 @@ extern "C" int __real_pthread_create(pthread_t*, const pthread_attr_t*, void* (*
 namespace farheap::sim {
 namespace {
 
+constexpr const char* kCallsOfOthers = "calls";
+
 void take(sem_t& semaphore) {
   while (sem_wait(&semaphore) != 0) {
   }
@@ -82,7 +84,9 @@ void Threads::kill_others() {
     thread->has_ended = thread != &all_.front();
   }
   std::erase_if(ready_, [](const Thread* thread) { return thread->has_ended; });
-  points_left_ = 0;
+  at_point(0, nullptr);
+  has_called_ = false;
+  forget_instructions();
 }
 
 Instant Threads::read_clock() {
@@ -102,41 +106,73 @@ void Threads::maybe_interrupt(std::uint64_t weight) {
   {
     const Shield shield;
     ++points_;
-    if (points_left_ != 0 && --points_left_ == 0) std::exchange(point_event_, nullptr)();
+    if (points_ == event_point_) std::exchange(point_event_, nullptr)();
     if (self()->has_ended) pass_turn();
     if (world_.below(interruptions_.one_in) < weight) interrupt_now();
-    learns = interruptions_.breakpoints_per_call != 0 && has_called_ && world_.one_in(40);
+    learns = breakpoints_per_call_ != 0 && has_called_ && world_.one_in(30);
   }
   if (learns) learn_from_next_instructions();
 }
 
 void Threads::interrupt_now() {
-  if (world_.one_in(2)) {
+  if (world_.one_in(3)) {
     ready_.push_back(self());
     pass_turn();
+  } else if (world_.one_in(2)) {
+    stall();
   } else {
     sleep(world_.up_to(world_.one_in(16) ? interruptions_.longest_stall : 50us));
   }
 }
 
 void Threads::note_call() {
-  if (interruptions_.breakpoints_per_call == 0) return;
+  bool learns = false;
   {
     const Shield shield;
     has_called_ = true;
-    for (int set = 0; set < interruptions_.breakpoints_per_call; ++set) set_breakpoint(world_.id());
+    for (int set = 0; set < breakpoints_per_call_; ++set) set_breakpoint(world_.id());
+    learns = breakpoints_per_call_ != 0 && world_.one_in(8);
+    end_some_stalls();
   }
-  learn_from_next_instructions();
+  if (learns) learn_from_next_instructions();
 }
 
+void Threads::end_some_stalls() {
+  const std::size_t ready_before = ready_.size();
+  for (Thread* thread : living_) {
+    if (thread->awaited == kCallsOfOthers && world_.one_in(4)) make_ready(*thread);
+  }
+  if (ready_.size() == ready_before) return;
+  ready_.push_back(self());
+  pass_turn();
+}
+
+// Calls on local objects take next to no time, so to sleep would be to miss hundreds of them.
 void Threads::stall() {
   const Shield shield;
-  sleep(world_.up_to(world_.one_in(4) ? interruptions_.longest_stall : 200us));
+  wait(kCallsOfOthers,
+       world_.now() + world_.up_to(world_.one_in(8) ? interruptions_.longest_stall : 300us));
 }
 
 void Threads::at_point(std::uint64_t count, std::function<void()> event) {
-  points_left_ = count;
+  event_point_ = points_ + count;
+  pause_points_left_ = 0;
   point_event_ = std::move(event);
+}
+
+void Threads::at_pause_point(std::uint64_t count, std::function<void()> event) {
+  at_point(0, std::move(event));
+  pause_points_left_ = count;
+}
+
+void Threads::pass_pause_point() {
+  constexpr std::uint64_t kWeight = 8;
+  {
+    const Shield shield;
+    if (pause_points_left_ == 1) event_point_ = points_ + 1;
+    if (pause_points_left_ != 0) --pause_points_left_;
+  }
+  maybe_interrupt(kWeight);
 }
 
 void Threads::wait(const void* object, Instant deadline) {

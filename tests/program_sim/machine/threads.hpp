@@ -39,13 +39,16 @@ struct Thread {
 struct Interruptions {
   std::uint64_t one_in = 100;
   Duration longest_stall = 1ms;
-  int breakpoints_per_call = 0;
 };
 
 class Threads {
  public:
   Threads(World& world, Interruptions interruptions);
 
+  void use_breakpoints(int per_call) {
+    breakpoints_per_call_ = per_call;
+    interruptions_.one_in *= 10;  // Or others would seldom end a call during a stall.
+  }
   Duration longest_stall() const { return interruptions_.longest_stall; }
   /// Null on a thread that is not simulated.
   static Thread* self() { return running_here; }
@@ -69,6 +72,10 @@ class Threads {
   /// Runs `event` at the interruption point that many from now.
   void at_point(std::uint64_t count, std::function<void()> event);
 
+  /// The same, but it counts only the library's own pause points.
+  void at_pause_point(std::uint64_t count, std::function<void()> event);
+  void pass_pause_point();
+
   /// Waits until `wake(object)`, or the deadline.
   void wait(const void* object, Instant deadline = Instant::max());
   void wake(const void* object);
@@ -80,6 +87,7 @@ class Threads {
   void make_ready(Thread& thread);
   void pass_turn();
   void interrupt_now();
+  void end_some_stalls();
 
   static inline constinit thread_local Thread* running_here = nullptr;
 
@@ -90,9 +98,11 @@ class Threads {
   std::deque<Thread> all_;
   std::vector<Thread*> living_;
   std::vector<Thread*> ready_;
+  int breakpoints_per_call_ = 0;
   bool has_called_ = false;  // Or all learning would be spent on the first opening.
   std::uint64_t points_ = 0;
-  std::uint64_t points_left_ = 0;
+  std::uint64_t event_point_ = 0;
+  std::uint64_t pause_points_left_ = 0;
   std::function<void()> point_event_;
 };
 

@@ -19,7 +19,7 @@ class GroupsMix final : public Mix {
         pointers_(heap().root<HashMap<Slot, Ptr<std::string>>>(setting.name + "/pointers")) {
     add_step(8, [this] { write_several(); });
     add_step(8, [this] { exchange(below(kSlots)); });
-    add_step(1, [this] { abandon(below(kSlots), new_tag()); });
+    add_step(1, [this] { write_and_throw(below(kSlots), new_tag()); });
     add_step(4, [this] { read_plainly(below(kSlots)); });
     add_step(3, [this] { count(one_in(2) ? kHashed : kOrdered); });
     add_step(4, [this] { attempt("evict", [&] { evict(below(kSlots)); }); });
@@ -94,16 +94,12 @@ class GroupsMix final : public Mix {
       });
     });
   }
-  void abandon(Slot slot, Tag tag) {
-    struct GivenUp {};
-    attempt("a group that throws", [&] {
-      try {
-        heap().atomically([&](Group& group) {
-          set(group, slot, tag);
-          throw GivenUp{};
-        });
-      } catch (const GivenUp&) {  // NOLINT(bugprone-empty-catch)
-      }
+  void write_and_throw(Slot slot, Tag tag) {
+    abandon(fmt::format("write {}={}, and throw", slot, tag), [&] {
+      heap().atomically([&](Group& group) {
+        set(group, slot, tag);
+        throw GivenUp{};
+      });
     });
   }
   void read_plainly(Slot slot) {

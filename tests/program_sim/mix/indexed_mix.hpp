@@ -20,7 +20,8 @@ class IndexedMix : public SequenceMix<Sequence> {
     this->add_step(5, [this] { evict(any_index()); });
     this->add_lone_step(1, [this] { sort(); });
     this->add_lone_step(1, [this] { reverse(); });
-    if constexpr (std::is_same_v<T, Block>) this->add_step(2, [this] { append(below(40)); });
+    if constexpr (std::is_same_v<T, Block>)
+      this->add_step(2, [this] { append(below(this->longest())); });
   }
 
   /// Each end is where it has been since the save, and each position has what it has had.
@@ -62,7 +63,7 @@ class IndexedMix : public SequenceMix<Sequence> {
         });
   }
   void append(std::size_t count) {
-    if (size_of(likely_state()) >= Base::kLongest) return;
+    if (size_of(likely_state()) >= this->longest()) return;
     State tags;
     std::vector<T> values;
     while (tags.size() < count) values.push_back(value_of<T>(tags.emplace_back(new_tag())));

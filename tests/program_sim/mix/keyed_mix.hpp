@@ -17,7 +17,7 @@ class KeyedMix : public Mix {
 
   std::size_t keys() const { return keys_; }
   /// A few keys are far busier than the rest.
-  Key any_key() { return below(one_in(2) ? 2 : keys_); }
+  Key any_key() { return below(one_in(is_narrow() ? 8 : 2) ? keys_ : 2); }
 
   static Effect reads(Key key);
   static Effect looks_for(Key key);

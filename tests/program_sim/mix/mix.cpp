@@ -12,11 +12,12 @@ std::map<std::string, Mix::Maker>& Mix::makers() {
   return all;
 }
 
-Mix::Mix(const MixSetting& setting, State initial)
+Mix::Mix(const MixSetting& setting, const State& initial)
     : model_(setting.model),
       heap_(setting.heap),
       name_(setting.name),
-      history_(model_.histories.try_emplace(name_, std::move(initial)).first->second) {
+      is_narrow_(setting.is_narrow),
+      history_(model_.histories.try_emplace(name_, initial).first->second) {
   add_lone_step(1, [this] { check_all(); });
 }
 
@@ -34,7 +35,7 @@ bool Mix::try_check_restart(bool may_skip) {
     for (const State& state : allowed) model_.world().trace("  since its save, it held {}", state);
     model_.fail(fmt::format("{} cannot restart with {}", name_, seen));
   }
-  history_.reset(std::move(seen));
+  history_.reset(seen);
   return true;
 }
 
@@ -47,8 +48,10 @@ void Mix::check_all() {
 }
 
 void Mix::add_step(std::uint64_t weight, std::function<void()> step) {
-  if (!steps_.empty() && one_in(4)) return;
-  steps_.insert(steps_.end(), weight * (one_in(4) ? 4 : 1), step);
+  constexpr std::uint64_t kSureWeight = 10;
+  if (steps_.empty()) return steps_.push_back(std::move(step));
+  if (is_narrow_ ? below(kSureWeight) > weight : one_in(4)) return;
+  steps_.insert(steps_.end(), is_narrow_ ? 10 + weight : weight * (one_in(4) ? 4 : 1), step);
 }
 
 void Mix::add_lone_step(std::uint64_t weight, std::function<void()> step) {
@@ -103,11 +106,25 @@ bool Mix::attempt(const std::string& what, FunctionRef<void()> make) {
   return model_.attempt(fmt::format("{} {}", name_, what), make);
 }
 
+void Mix::abandon(const std::string& what, FunctionRef<void()> make) {
+  call(
+      what, [](State&) { return kDone; },
+      [&] {
+        try {
+          make();
+        } catch (const GivenUp&) {
+          return kDone;
+        }
+        return kTorn;
+      });
+}
+
 void Mix::require(bool holds, std::string_view what) {
   if (!holds) model_.fail(fmt::format("{}: {}", name_, what));
 }
 
 void Mix::linger() {
+  if (std::exchange(model_.next_linger_is_long, false)) return ProgramModel::rest(100ms);
   if (one_in(2)) ProgramModel::rest(std::chrono::microseconds(below(one_in(4) ? 10'000 : 200)));
 }
 

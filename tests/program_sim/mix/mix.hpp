@@ -20,6 +20,7 @@ struct MixSetting {
   ProgramModel& model;
   Heap& heap;
   std::string name;  // Also that of its root.
+  bool is_narrow = false;
 };
 
 class Mix {
@@ -50,7 +51,7 @@ class Mix {
   /// When a call has its effect. The first two have none if they throw.
   enum class Timing : std::uint8_t { kAnyInstant, kBeforeAnyWait, kPerhapsIfItThrows };
 
-  Mix(const MixSetting& setting, State initial);
+  Mix(const MixSetting& setting, const State& initial);
 
   /// Reads the whole container, while nothing else uses it.
   virtual State read_all() = 0;
@@ -69,6 +70,9 @@ class Mix {
             Timing timing = Timing::kAnyInstant);
   /// For calls that the model need not know of.
   bool attempt(const std::string& what, FunctionRef<void()> make);
+  /// For a call whose callback throws `GivenUp`, and which must then change nothing.
+  struct GivenUp {};
+  void abandon(const std::string& what, FunctionRef<void()> make);
   void require(bool holds, std::string_view what);
   /// Lets others run, as the program's own work would.
   void linger();
@@ -81,6 +85,8 @@ class Mix {
   Tag new_tag() { return model_.new_tag(); }
   /// One of the states that it may be in.
   State likely_state() { return *history_.since(next_moment()).begin(); }
+  /// Whether to keep to a few elements, so that calls collide.
+  bool is_narrow() const { return is_narrow_; }
   ProgramModel& model() { return model_; }
   History& history() { return history_; }
   Heap& heap() { return heap_; }
@@ -91,6 +97,7 @@ class Mix {
   ProgramModel& model_;
   Heap& heap_;
   std::string name_;
+  bool is_narrow_;
   History& history_;
   std::vector<std::function<void()>> steps_;
   std::size_t steps_running_ = 0;

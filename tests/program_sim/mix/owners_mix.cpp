@@ -30,6 +30,7 @@ class OwnersMix final : public KeyedMix {
     add_step(3, [this] { move_to_queue(any_key()); });
     add_step(3, [this] { move_from_queue(any_key()); });
     add_step(3, [this] { hand_over_in_update(any_key()); });
+    add_step(2, [this] { hand_over_in_failing_update(any_key()); });
     add_step(3, [this] { attempt("pop", [&] { (void)queue_.pop_back(); }); });
     add_step(1, [this] { attempt("clear the queue", [&] { queue_.clear(); }); });
     add_lone_step(1, [this] { call("clear", clears, [&] { return map_.clear(), kDone; }); });
@@ -94,11 +95,22 @@ class OwnersMix final : public KeyedMix {
     attempt("drop a unique owner", [&] { moving = nullptr; });
   }
   // Others may pop the object and drop it while the update is still open.
+  void hand_over(Holder& holder) {
+    const Tag tag = std::exchange(holder.unique_tag, kAbsent);
+    queue_.push_back(Holder{new_tag(), tag, kAbsent, holder.unique.exchange(nullptr), {}});
+    linger();
+  }
   void hand_over_in_update(Key from) {
-    update("queue the unique object of", from, [&](Holder& holder) {
-      const Tag tag = std::exchange(holder.unique_tag, kAbsent);
-      queue_.push_back(Holder{new_tag(), tag, kAbsent, holder.unique.exchange(nullptr), {}});
-      linger();
+    update("queue the unique object of", from, [&](Holder& holder) { hand_over(holder); });
+  }
+  // The object then has two owners, and may be left for `Heap::collect`.
+  void hand_over_in_failing_update(Key from) {
+    model().may_have_leaked = true;
+    abandon(fmt::format("queue the unique object of {}, and throw", from), [&] {
+      map_.update(from, [&](Holder& holder) {
+        hand_over(holder);
+        throw GivenUp{};
+      });
     });
   }
   void share(Key from) {

@@ -14,13 +14,12 @@ class SequenceMix : public Mix {
  protected:
   using T = typename Sequence::value_type;
   static constexpr Tag kOrigin = 500'000;
-  static constexpr std::size_t kLongest = 60;
   static constexpr bool kHasFront = requires(Sequence sequence) { sequence.pop_front(); };
 
   explicit SequenceMix(const MixSetting& setting)
       : Mix(setting, {kOrigin}), sequence_(heap().template root<Sequence>(setting.name)) {
     add_step(10,
-             [this] { size_of(likely_state()) < kLongest ? push_back(new_tag()) : pop_back(); });
+             [this] { size_of(likely_state()) < longest() ? push_back(new_tag()) : pop_any(); });
     add_step(5, [this] { pop_back(); });
     add_step(3, [this] { call("size", size_of, [&] { return sequence_.size(); }); });
     add_step(2, [this] { check_empty(); });
@@ -30,13 +29,14 @@ class SequenceMix : public Mix {
       call("clear", resizes(0, kAbsent), [&] { return sequence_.clear(), kDone; });
     });
     if constexpr (kHasFront) {
-      add_step(
-          5, [this] { size_of(likely_state()) < kLongest ? push_front(new_tag()) : pop_front(); });
+      add_step(5,
+               [this] { size_of(likely_state()) < longest() ? push_front(new_tag()) : pop_any(); });
       add_step(6, [this] { pop_front(); });
     }
   }
 
   Sequence& sequence() { return sequence_; }
+  std::size_t longest() const { return is_narrow() ? 3 : 60; }
   static Answer size_of(const State& state) { return state.size() - 1; }
   /// Often near an end, where pushes and pops are, and now and then beyond it.
   std::uint64_t any_index() {
@@ -112,6 +112,12 @@ class SequenceMix : public Mix {
     };
     call(fmt::format("push_front {}", tag), effect,
          [&] { return sequence_.push_front(value_of<T>(tag)), kDone; });
+  }
+  void pop_any() {
+    if constexpr (kHasFront) {
+      if (one_in(2)) return pop_front();
+    }
+    pop_back();
   }
   void pop_back() {
     const auto effect = [](State& state) {

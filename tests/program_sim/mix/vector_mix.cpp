@@ -15,7 +15,7 @@ class VectorMix final : public IndexedMix<Vector<T>> {
     this->add_step(4, [this] { set(any_index(), new_tag()); });
     this->add_step(4, [this] { update(any_index(), new_tag()); });
     this->add_step(2, [this] { swap_with_any(any_index()); });
-    this->add_step(2, [this] { resize(below(Base::kLongest), new_tag()); });
+    this->add_step(2, [this] { resize(below(this->longest()), new_tag()); });
     if constexpr (std::is_same_v<T, Block>) {
       this->add_lone_step(2, [this] { write_run(any_index(), new_tag()); });
     }

@@ -10,12 +10,12 @@ Moment next_moment() {
   return ++last;
 }
 
-void History::reset(State state) {
+void History::reset(const State& state) {
   running_.clear();
   ends_.clear();
   pasts_.clear();
   unseen_.clear();
-  orders_ = {{{std::move(state), {}}, {}}};
+  orders_ = {{{state, {}}, {}}};
 }
 
 Moment History::begin(Effect effect) {

@@ -29,9 +29,9 @@ Moment next_moment();
 
 class History {
  public:
-  explicit History(State initial) { reset(std::move(initial)); }
+  explicit History(const State& initial) { reset(initial); }
   /// Starts again from a state that is saved.
-  void reset(State state);
+  void reset(const State& state);
 
   /// The result names the call.
   Moment begin(Effect effect);

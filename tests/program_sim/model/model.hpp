@@ -37,6 +37,8 @@ class ProgramModel {
   std::map<std::string, History> histories;
   std::set<std::uint64_t> object_numbers;
 
+  /// For the program's own work under a guard, which then outlasts a flush.
+  bool next_linger_is_long = false;
   bool may_be_unavailable = false;
   bool may_be_full = false;
   /// Only a crash or a failed call excuses an object that nothing reaches.

@@ -37,10 +37,12 @@ void Faults::crash_soon() {
 void Faults::crash_after(Duration delay) { world_.after(delay, crash()); }
 
 void Faults::freeze_thread_soon() {
-  machine_.threads.at_point(1 + world_.below(60), [this] {
+  const auto freeze = [this] {
     world_.trace("FAULT: thread {} freezes", Threads::self()->number);
     machine_.threads.sleep(100ms);
-  });
+  };
+  if (world_.one_in(2)) return machine_.threads.at_point(1 + world_.below(60), freeze);
+  machine_.threads.at_pause_point(1 + world_.below(4), freeze);
 }
 
 void Faults::undo_after(Duration length, std::function<void()> undo) {

@@ -35,7 +35,7 @@ void Program::open(bool reads_all) {
   world_.trace("the heap is open");
   for (const std::string& name : plan_.mixes) {
     persist("open " + name,
-            [&] { mixes_.push_back(Mix::makers().at(name)({model_, *heap_, name})); });
+            [&] { mixes_.push_back(Mix::makers().at(name)({model_, *heap_, name, plan_.races})); });
     while (!mixes_.back()->try_check_restart(!reads_all && world_.one_in(2)))
       ProgramModel::rest(50ms);
   }
@@ -57,7 +57,7 @@ void Program::work(std::uint64_t steps, std::optional<std::uint64_t> crash_at_st
   if (crash_at_step && world_.one_in(6)) faults_.crash_soon();  // It may be finishing a recovery.
   open(/*reads_all=*/false);
   if (plan_.fills_pool && world_.one_in(2)) fill_or_empty_pool();
-  std::vector<std::thread> threads(1 + world_.below(4));
+  std::vector<std::thread> threads(plan_.races ? 2 + world_.below(2) : 1 + world_.below(4));
   for (std::thread& thread : threads) thread = std::thread([this] { work_on_thread(); });
   for (std::thread& thread : threads) thread.join();
   close();
@@ -77,7 +77,7 @@ void Program::audit() {
 }
 
 void Program::work_on_thread() {
-  if (world_.one_in(2)) return take_steps();
+  if (plan_.races || world_.one_in(2)) return take_steps();
   TaskGroup tasks;
   for (std::uint64_t count = 1 + world_.below(3); count != 0; --count) {
     tasks.spawn([this] { take_steps(); });
@@ -99,6 +99,7 @@ void Program::take_steps() {
       world_.pick(mixes_)->step();
     }
     if (longest_rest_ != 0us) ProgramModel::rest(world_.up_to(longest_rest_));
+    ProgramModel::await([this] { return !is_quiet_; });
   }
 }
 
@@ -113,9 +114,16 @@ void Program::flush() {
 // What a flush saves beside a call that is half done must hold by itself.
 void Program::crash() {
   if (world_.one_in(2)) return faults_.crash_soon();
-  faults_.freeze_thread_soon();
-  steps_left_ = 1 + world_.below(16);
-  const Instant enough = world_.now() + 5ms;
+  is_quiet_ = true;
+  if (world_.one_in(2)) flush();
+  is_quiet_ = false;
+  if (world_.one_in(4)) {
+    model_.next_linger_is_long = true;
+  } else {
+    faults_.freeze_thread_soon();
+  }
+  steps_left_ = 1 + world_.below(24);
+  const Instant enough = world_.now() + 20ms;
   ProgramModel::await([&] { return steps_left_ == 0 || world_.now() > enough; });
   flush();
   faults_.crash_after(world_.one_in(2) ? 0us : world_.up_to(2ms));

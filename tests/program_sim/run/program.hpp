@@ -21,6 +21,8 @@ struct Plan {
   std::uint64_t fault_odds = 0;
   std::uint64_t pressure_odds = 0;
   bool fills_pool = false;
+  /// Several threads make a few kinds of call on a few elements, and do not rest.
+  bool races = false;
 };
 
 class Program {
@@ -53,8 +55,9 @@ class Program {
   std::vector<std::unique_ptr<Mix>> mixes_;
   std::uint64_t steps_left_ = 0;
   std::optional<std::uint64_t> crash_at_step_;
-  Duration longest_rest_ = world_.pick<Duration>({0us, 0us, 100us, 2ms});
+  Duration longest_rest_ = plan_.races ? 0us : world_.pick<Duration>({0us, 0us, 100us, 2ms});
   bool is_pressing_ = false;
+  bool is_quiet_ = false;  // No step starts meanwhile.
 };
 
 }  // namespace farheap::sim

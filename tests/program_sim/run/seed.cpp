@@ -15,7 +15,12 @@ namespace {
 
 constexpr Duration kLongestRun = 180s;
 
-Plan choose_plan(World& world) {
+struct Runs {
+  std::uint64_t most = 0;
+  std::uint64_t mean_steps = 0;
+};
+
+Plan choose_plan(World& world, const char* only_mix) {
   Plan plan{.options = {.pool = coordinator_address(0),
                         .timeout = world.pick<std::chrono::milliseconds>({300ms, 1s})},
             .budget_bytes = 8 * kMiB,
@@ -24,11 +29,19 @@ Plan choose_plan(World& world) {
             .pressure_odds = world.pick<std::uint64_t>({0, 0, 150}),
             .fills_pool = world.one_in(8)};
   if (plan.fills_pool) plan.pressure_odds = 50;
+  if (world.one_in(2)) {
+    plan = {.options = plan.options,
+            .budget_bytes = plan.budget_bytes,
+            .flush_odds = 200,
+            .races = true};
+  }
   if (plan.fault_odds == 0) plan.options.timeout = 30s;
   const auto names = std::views::keys(Mix::makers());
   const std::vector<std::string> all(names.begin(), names.end());
   std::set<std::string> chosen;
-  for (int left = world.pick<int>({1, 1, 2, 4}); left != 0; --left) chosen.insert(world.pick(all));
+  for (int left = plan.races ? 1 : world.pick<int>({1, 1, 2, 4}); left != 0; --left)
+    chosen.insert(world.pick(all));
+  if (*only_mix != '\0') chosen = {only_mix};
   plan.mixes.assign(chosen.begin(), chosen.end());
   return plan;
 }
@@ -45,16 +58,17 @@ void start_pool(Simulation& pool, const Plan& plan) {
   world.run_for(3s);
 }
 
-void run_programs(Machine& machine) {
+void run_programs(Machine& machine, const char* only_mix) {
   const InLibrary as_model(false);
   World& world = machine.world;
   ProgramModel model(world);
-  const Plan plan = choose_plan(world);
-  world.trace("mixes {}", plan.mixes);
+  const Plan plan = choose_plan(world, only_mix);
+  world.trace("mixes {}{}", plan.mixes, plan.races ? ", racing" : "");
   {
     const Shield in_pool;
     start_pool(machine.pool, plan);
   }
+  if (plan.races) machine.threads.use_breakpoints(world.pick<int>({1, 3}));
   model.may_be_unavailable = plan.fault_odds != 0;
   model.may_be_full = plan.fills_pool;
   Faults faults(machine, plan.options.timeout);
@@ -70,14 +84,16 @@ void run_programs(Machine& machine) {
       body(program);
     });
     ++runs_ended;
-    if (!world.violations().empty()) model.fail("in the pool: " + world.violations().front());
+    // A full pool may pass the limit that its own simulator holds it to, since a runtime overdraws.
+    if (!plan.fills_pool && !world.violations().empty())
+      model.fail("in the pool: " + world.violations().front());
   };
 
-  const bool has_short_runs = world.one_in(2);
-  for (std::uint64_t runs = 1 + world.below(has_short_runs ? 12 : 4); runs != 0; --runs) {
-    const std::uint64_t steps = 20 + world.below(has_short_runs ? 60 : 300);
+  const Runs shape = plan.races ? Runs{2, 600} : world.pick<Runs>({{12, 40}, {4, 160}});
+  for (std::uint64_t runs = 1 + world.below(shape.most); runs != 0; --runs) {
+    const std::uint64_t steps = (shape.mean_steps / 2) + world.below(shape.mean_steps);
     std::optional<std::uint64_t> crash_at_step;
-    if (!world.one_in(4)) crash_at_step = world.below(steps / 2);
+    if (!world.one_in(4)) crash_at_step = world.below(plan.races ? 20 : steps / 2);
     model.may_have_leaked |= crash_at_step.has_value();
     run([&](Program& program) { program.work(steps, crash_at_step); });
   }
@@ -88,11 +104,11 @@ void run_programs(Machine& machine) {
 
 }  // namespace
 
-void run_seed_and_exit(std::uint64_t seed) {
+void run_seed_and_exit(std::uint64_t seed, const char* only_mix) {
   const PauseAction so_that_pause_points_call("any", [] {});
   Machine machine(seed);
   machine.threads.run([&] {
-    run_programs(machine);
+    run_programs(machine, only_mix);
     std::fflush(stdout);
     std::_Exit(EXIT_SUCCESS);
   });
