@@ -43,6 +43,8 @@ class FrameMix final : public Mix {
     return seen;
   }
   void append(Tag tag) {
+    constexpr std::size_t kMostAppends = 80;  // Each read takes them all.
+    if (likely_state().size() >= kMostAppends) return;
     Batch rows(schema());
     for (std::uint64_t row = 0; row < rows_of(tag); ++row) {
       rows.push_back({static_cast<std::int64_t>(tag), text_at(tag, row)});
