@@ -36,13 +36,22 @@ class List {
     using Removed = NotFound;
     static constexpr std::size_t kCachedBytes = 0;
 
-    Nodes* nodes = nullptr;
+    Place() = default;
+    explicit Place(Nodes& in, Nodes::Id at = Nodes::kEnd, Access how = Access::kNormal)
+        : unchecked(&in), lifeline(in.node_lifeline()), id(at), access(how) {}
+
+    Nodes* unchecked = nullptr;
+    detail::Lifeline lifeline;
     Nodes::Id id = Nodes::kEnd;
     Access access = Access::kNormal;
 
-    detail::ElementName name() const { return {nodes, id}; }
-    void before_writing() const { nodes->before_writing({id, id + 1}); }
-    void read(Nodes::Take take) const { nodes->read(id, access, take); }
+    Nodes& nodes() const {
+      lifeline.require();
+      return *unchecked;
+    }
+    detail::ElementName name() const { return {lifeline.life(), id}; }
+    void before_writing() const { nodes().before_writing({id, id + 1}); }
+    void read(Nodes::Take take) const { nodes().read(id, access, take); }
     T load() const {
       return detail::load<T>([&](Nodes::Take take) { read(take); });
     }
@@ -54,7 +63,7 @@ class List {
         return load();
       } catch (const NotFound&) {  // NOLINT(bugprone-empty-catch): it has been erased.
       }
-      return find(*nodes, side);
+      return find(nodes(), side);
     }
     void store(const T& value) const {
       if constexpr (detail::HoldsClaims<T>) {
@@ -62,24 +71,24 @@ class List {
       } else {
         std::string scratch;
         before_writing();
-        nodes->write(id, Stored<T>::bytes(value, scratch));
+        nodes().write(id, Stored<T>::bytes(value, scratch));
       }
     }
     void update(FunctionRef<void(T&)> change) const {
       before_writing();
-      detail::rewrite<T>(space(), change, [&](auto rewrite) { nodes->update(id, rewrite); });
+      detail::rewrite<T>(space(), change, [&](auto rewrite) { nodes().update(id, rewrite); });
     }
-    const ObjectSpace& space() const { return nodes->node_space(); }
+    const ObjectSpace& space() const { return nodes().node_space(); }
     bool is_rearranging() const { return false; }
     bool is_rearranged_with(const Place& /*other*/) const { return false; }
     void swap_with(const Place& other, Nodes::Take moving) const {
       before_writing();
       other.before_writing();
-      nodes->swap_values(id, *other.nodes, other.id, moving);
+      nodes().swap_values(id, other.nodes(), other.id, moving);
     }
-    bool is_local() const { return nodes->is_local(id); }
-    void evict() const { nodes->evict(id); }
-    void prefetch() const { nodes->prefetch(id, access); }
+    bool is_local() const { return nodes().is_local(id); }
+    void evict() const { nodes().evict(id); }
+    void prefetch() const { nodes().prefetch(id, access); }
   };
 
   template <bool kMutable>
@@ -118,18 +127,18 @@ class List {
   const_reference back() const { return Place::find(*nodes_, Side::kPrevious); }
 
   iterator begin() { return ++end(); }
-  iterator end() { return iterator({nodes_.get()}); }
+  iterator end() { return iterator(Place(*nodes_)); }
   const_iterator begin() const { return cbegin(); }
   const_iterator end() const { return cend(); }
   const_iterator cbegin() const { return ++cend(); }
-  const_iterator cend() const { return const_iterator({nodes_.get()}); }
+  const_iterator cend() const { return const_iterator(Place(*nodes_)); }
   auto rbegin() { return std::reverse_iterator(end()); }
   auto rend() { return std::reverse_iterator(begin()); }
   auto rbegin() const { return std::reverse_iterator(end()); }
   auto rend() const { return std::reverse_iterator(begin()); }
   /// The elements as a non-temporal range, which leaves what is resident alone.
   auto scan() const {
-    const const_iterator last({nodes_.get(), Nodes::kEnd, Access::kOnce});
+    const const_iterator last(Place(*nodes_, Nodes::kEnd, Access::kOnce));
     return std::ranges::subrange(std::next(last), last);
   }
 
@@ -163,7 +172,7 @@ class List {
   /// Returns the position that followed.
   iterator erase(const_iterator at) {
     const auto unlink = [&](Nodes::Take take) { return nodes_->erase(id_of(at), take); };
-    return iterator({nodes_.get(), detail::drop<T>(space_, unlink)});
+    return iterator(Place(*nodes_, detail::drop<T>(space_, unlink)));
   }
   /// Each removes an element and returns it, or returns nothing if there is none.
   Taken<T> pop_front() { return pop(Side::kNext); }
@@ -198,11 +207,12 @@ class List {
 
  private:
   Nodes::Id id_of(const_iterator at) const {
-    if (at.place_.nodes != nodes_.get()) throw UsageError("the iterator belongs to another list");
+    if (&at.place_.nodes() != nodes_.get())
+      throw UsageError("the iterator belongs to another list");
     return at.place_.id;
   }
   iterator add(Nodes::Id id, Side side, Value value) {
-    Place added{nodes_.get()};
+    Place added(*nodes_);
     detail::add_value<T>(
         space_, value, [&](std::string_view bytes) { added.id = nodes_->insert(id, side, bytes); });
     return iterator(added);
@@ -255,7 +265,7 @@ class List<T>::Iterator {
   friend class List;
 
   Iterator& step(Side side) {
-    place_.id = place_.nodes->neighbour(place_.id, side, place_.access);
+    place_.id = place_.nodes().neighbour(place_.id, side, place_.access);
     return *this;
   }
 

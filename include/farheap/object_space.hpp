@@ -131,6 +131,8 @@ class SpaceAttachment {
   virtual void before_flush() {}
   /// Runs before the container's root is removed. If it throws, the root stays.
   virtual void before_removal() {}
+  /// A temporary has lost its last handle, and the background is about to empty it.
+  virtual void after_last_handle() noexcept {}
   /// The heap has been taken over, or this is the child of a `fork()`: stop answering from local
   /// state. It may run during any other call, and must take no lock.
   virtual void refuse_calls() noexcept {}

@@ -27,7 +27,7 @@ thread_local constinit std::uint64_t element_writes = 0;
 namespace {
 
 struct ElementWrite {
-  const void* container = nullptr;
+  std::uint64_t container = 0;
   ItemRange positions;
   /// The thread's `element_writes` just after it.
   std::uint64_t at = 0;
@@ -85,9 +85,8 @@ struct alignas(kCacheLineBytes) WatchShard {
   boost::intrusive::list<WatchHook> waiting;
 };
 
-WatchShard& shard_of_run(const void* container, std::uint64_t run) {
-  const auto first =
-      LineCache::scatter(reinterpret_cast<std::uintptr_t>(container), kWatchShardBits);
+WatchShard& shard_of_run(std::uint64_t container, std::uint64_t run) {
+  const auto first = LineCache::scatter(container, kWatchShardBits);
   return per_process<std::array<WatchShard, kWatchShards>>()[(first + run) % kWatchShards];
 }
 
@@ -185,7 +184,7 @@ void stop_unless_shared(ElementWatch& watch) {
   if (!watch.is_shared()) watch.stop();
 }
 
-void before_writing(const void* container, ItemRange positions, ReadElement read) {
+void before_writing(std::uint64_t container, ItemRange positions, ReadElement read) {
   if (positions.empty()) return;
   const ElementWrite write{container, positions, ++element_writes};
   LatestWrites::of_caller().add(write);

@@ -153,6 +153,7 @@ class Ring final : public LinkedNodes, public SharedState {
   }
 
   const ObjectSpace& node_space() const override { return space(); }
+  Lifeline node_lifeline() const override { return lifeline(); }
   std::uint64_t size() const override {
     require_open();
     require_whole();
@@ -413,7 +414,7 @@ class Ring final : public LinkedNodes, public SharedState {
     const std::string_view value = node.view().substr(sizeof(Links));
     if (expected && value != *expected) return std::nullopt;
     take(value);
-    before_removing({static_cast<LinkedNodes*>(this), id}, value);
+    before_removing({lifeline().life(), id}, value);
     node.erase_last();
     change_links(before).next = links.next;
     change_links(after.exists() ? after : before).previous = links.previous;

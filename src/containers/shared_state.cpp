@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "containers/life_cells.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/interface/open_heap.hpp"
@@ -19,12 +20,14 @@ class Attachment : public SpaceAttachment {
     room_.take(bytes_);
   }
   ~Attachment() override {
+    state_->end_life();
     state_->close();
     room_.give_back(bytes_);
   }
 
   void before_flush() override { state_->before_flush(); }
   void refuse_calls() noexcept override { state_->refuse_calls(); }
+  void after_last_handle() noexcept override { state_->end_life(); }
   const std::shared_ptr<SharedState>& state() const { return state_; }
 
  private:
@@ -45,14 +48,21 @@ void require_room_for_state(runtime::Space& space, std::size_t bytes) {
 
 }  // namespace
 
-SharedState::SharedState(const ObjectSpace& space) : space_(unwrap(space).unowned_handle()) {}
+SharedState::SharedState(const ObjectSpace& space)
+    : space_(unwrap(space).unowned_handle()), life_(containers::take_life_cell()) {}
+
+SharedState::~SharedState() { containers::give_back(life_); }
+
+void SharedState::end_life() noexcept { containers::end_life(life_); }
 
 std::shared_ptr<SharedState> SharedState::attach(const ObjectSpace& space, std::size_t bytes,
                                                  FunctionRef<std::shared_ptr<SharedState>()> make) {
   const std::shared_ptr<SpaceAttachment> attachment =
       unwrap(space).attachment([&]() -> std::shared_ptr<SpaceAttachment> {
         require_room_for_state(unwrap(space), bytes);
-        return std::make_shared<Attachment>(make(), bytes);
+        std::shared_ptr<SharedState> state = make();
+        containers::note_state(state->life_, state);
+        return std::make_shared<Attachment>(std::move(state), bytes);
       });
   return dynamic_cast<const Attachment&>(*attachment).state();
 }

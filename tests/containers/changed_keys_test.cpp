@@ -163,6 +163,33 @@ TEST_F(ChangedKeysTest, SoIsACache) {
   EXPECT_EQ(heap().root<Cached>("map", kCapacityBytes).size(), 0);
 }
 
+TEST_F(ChangedKeysTest, ANewBuildChecksUnderAWriteGuardOnAnotherRoot) {
+  fill<Hashed>();
+  const auto open_under_guard = [&] {
+    auto counts = heap().root<HashMap<int, int>>("counts");
+    counts.put(1, 1);
+    const auto guard = counts.find_for_write(1);
+    return heap().root<Hashed>("map");
+  };
+  restart_as_another_build(Change::kNone);
+  EXPECT_EQ(open_under_guard().get({kOddKey}), kOddKey);
+  restart_as_another_build(Change::kOneKey);
+  EXPECT_THROW(open_under_guard(), TypeMismatch);
+}
+
+// A standard map with a hash to match would find the entry.
+TEST_F(ChangedKeysTest, KnownBugAMapIgnoresItsKeysOwnEquality) {
+  struct Login {
+    int user;
+    int visits;
+    bool operator==(const Login& other) const { return user == other.user; }
+  };
+  auto map = heap().temporary<HashMap<Login, int>>();
+  map.put({1, 0}, 7);
+  ASSERT_TRUE((Login{1, 0} == Login{1, 1}));
+  EXPECT_FALSE(map.contains({1, 1}));
+}
+
 TEST(ChangedSetTest, AStoredSetLosesNoKeyToACoarserComparison) {
   std::string bytes;
   Stored<std::set<int>>::bytes({1, 2, 30}, bytes);

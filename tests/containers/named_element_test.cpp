@@ -114,15 +114,15 @@ TEST_F(NamedElementTest, AutoKeepsItsValueWhenARearrangeIsUndone) {
 }
 
 TEST(ElementWatch, AWriterMeetsAnOutageOnceHoweverManyElementsAreNamed) {
-  const int container = 0;
-  const detail::WatchHandle first(detail::start_watch({&container, 0}));
-  const detail::WatchHandle second(detail::start_watch({&container, 1}));
+  const std::uint64_t container = 0;
+  const detail::WatchHandle first(detail::start_watch({container, 0}));
+  const detail::WatchHandle second(detail::start_watch({container, 1}));
   int reads = 0;
   const auto fail = [&](std::uint64_t, detail::TakeBytes) {
     ++reads;
     throw Unavailable("no server answers");
   };
-  detail::before_writing(&container, {0, 2}, fail);
+  detail::before_writing(container, {0, 2}, fail);
   EXPECT_THROW(detail::first_bytes(*first.get(), fail), Unavailable);
   EXPECT_THROW(detail::first_bytes(*second.get(), fail), Unavailable);
   EXPECT_EQ(reads, 1);

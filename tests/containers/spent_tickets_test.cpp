@@ -99,6 +99,17 @@ TEST_F(SpentTicketsTest, AValueThatIsGivenToAnOwnedAndStoredFreesNothingWhenThey
   EXPECT_TRUE(live.exists());
 }
 
+// The object should stay, since `live` owns it.
+TEST_F(SpentTicketsTest, KnownBugAFieldThatAnOwnedGainedAndStoredFreesItsObjectWhenTheyWrap) {
+  Queue<Field> queue = queue_after_openings(1);
+  Owned<Field> spent{Field()};
+  *spent = *queue.pop_front();
+  queue.push_back(*spent);
+  const Field live = pop_again(queue, kSerialNumbers);
+  spent.reset();
+  EXPECT_FALSE(live.exists());
+}
+
 TEST_F(SpentTicketsTest, AFieldThatHasBeenStoredCanBeResetAndUsedAgain) {
   auto queue = heap().root<Queue<Field>>("queue");
   Field reused;

@@ -24,6 +24,19 @@ class Hidden {
   UniqueField<int> field_;
 };
 
+class HiddenInVector {
+ public:
+  explicit HiddenInVector(UniquePtr<int> owned) { fields_.emplace_back(std::move(owned)); }
+  int load() const { return fields_.at(0).load(); }
+
+ private:
+  friend Codec<HiddenInVector>;
+  using Fields = std::vector<UniqueField<int>>;
+  explicit HiddenInVector(Fields fields) : fields_(std::move(fields)) {}
+
+  Fields fields_;
+};
+
 struct Pair {
   UniqueField<int> own;
   SharedField<int> common;
@@ -34,6 +47,17 @@ struct Pair {
 template <>
 struct farheap::Codec<farheap::testing::unstored_fields::Hidden> {
   static constexpr bool kLeavesOwnedToCollect = true;
+};
+
+template <>
+struct farheap::Codec<farheap::testing::unstored_fields::HiddenInVector> {
+  using Value = testing::unstored_fields::HiddenInVector;
+
+  static void encode(const Value& value, std::string& out) {
+    std::string scratch;
+    out += Stored<Value::Fields>::bytes(value.fields_, scratch);
+  }
+  static Value decode(std::string_view bytes) { return Value(Stored<Value::Fields>::load(bytes)); }
 };
 
 namespace farheap::testing::unstored_fields {
@@ -103,6 +127,20 @@ TEST_F(UnstoredFieldsTest, AResizeFreesATemporaryThatItDoesNotStore) {
   fields.resize(1, named);
   fields.resize(2, named);
   EXPECT_EQ(objects(), 2U);
+}
+
+// The type should not compile, or the erasure should free the object.
+TEST_F(UnstoredFieldsTest, KnownBugOneInAPrivateVectorIsFreedOnlyByCollect) {
+  using Map = HashMap<int, HiddenInVector>;
+  for (const int key : {1, 2}) {
+    heap().root<Map>("map").put(key, HiddenInVector(make_unique<int>(heap(), key)));
+  }
+  heap().root<Map>("map").erase(1);
+  heap().flush();
+  EXPECT_EQ(objects(), 2U);
+  close_heap();
+  EXPECT_EQ(Heap::collect("test"), 1U);
+  EXPECT_EQ(heap().root<Map>("map").get(2).value().load(), 2);
 }
 
 TEST_F(UnstoredFieldsTest, ManyThatAreHeldAtOnceAreEachStoredOrFreedOnce) {

@@ -9,8 +9,10 @@
 #include <iterator>
 #include <memory>
 #include <span>
+#include <utility>
 #include <vector>
 
+#include "farheap/detail/handle.hpp"
 #include "farheap/detail/sequence_iterator.hpp"
 
 namespace farheap::detail {
@@ -94,8 +96,9 @@ class ChunkScan {
     mutable Line line_;
   };
 
-  ChunkScan(ChunkedSequence& sequence, ItemRange positions, Access access)
-      : sequence_(&sequence),
+  ChunkScan(ObjectSpace space, Handle<ChunkedSequence> sequence, ItemRange positions, Access access)
+      : space_(std::move(space)),
+        sequence_(std::move(sequence)),
         buffered_{positions.begin, positions.begin},
         end_(positions.end),
         access_(access),
@@ -148,7 +151,9 @@ class ChunkScan {
     return go_to(position);
   }
 
-  ChunkedSequence* sequence_;
+  /// The scan is a handle, so it may outlast the others.
+  ObjectSpace space_;
+  Handle<ChunkedSequence> sequence_;
   ItemRange buffered_;
   std::uint64_t end_;
   Access access_;

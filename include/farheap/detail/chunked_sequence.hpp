@@ -192,7 +192,7 @@ class ChunkedSequence final : public SharedState {
         position < stored_end() ? cached<kPacking>(position) : staged(position, kPacking);
     if (bytes == nullptr) return false;
     std::memcpy(element, bytes, kPacking.element_bytes);
-    before_removing({this, position}, {bytes, kPacking.element_bytes});
+    before_removing({lifeline().life(), position}, {bytes, kPacking.element_bytes});
     remove(side, position);
     return true;
   }
@@ -226,7 +226,7 @@ class ChunkedSequence final : public SharedState {
   void read_nth(End side, std::uint64_t index, Take take);
   /// Lets stand-ins keep their values. Call it, with nothing held, before any change but a pop.
   void before_writing(ItemRange positions) {
-    detail::before_writing(this, positions, [this](std::uint64_t position, Take take) {
+    detail::before_writing(lifeline().life(), positions, [this](std::uint64_t position, Take take) {
       read(position, Access::kNormal, take);
     });
   }

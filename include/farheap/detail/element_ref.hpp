@@ -31,8 +31,8 @@ refuse_copy() noexcept;
 template <class T>
 concept ArrayOrCollection = kFormOf<T> == Form::kArray || kFormOf<T> == Form::kCollection;
 
-/// Converts to `T`, and takes assignments, each of which is atomic. It lasts while a handle to its
-/// container does. `Place` names the element, and does the work.
+/// Converts to `T`, and takes assignments, each of which is atomic. Once its container has ended, a
+/// call that needs that throws `UsageError`. `Place` names the element, and does the work.
 ///
 /// Containers and iterators give it as a constant. So one that is not constant was declared with
 /// `auto` or passed by value, by code that takes it for a value of its own. It gives the value that
@@ -70,7 +70,7 @@ class ElementRef : public ElementRefBase {
   }
   [[gnu::always_inline]] T load() const&& {
     if constexpr (Place::kCachedBytes != 0) {
-      if (first_.is_current_copy()) [[likely]] {
+      if (first_.is_current_copy(place_)) [[likely]] {
         return std::bit_cast<T>(first_.copy());
       }
     }

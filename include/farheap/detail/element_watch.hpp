@@ -14,7 +14,8 @@
 namespace farheap::detail {
 
 struct ElementName {
-  const void* container;
+  /// The number of its life. An address could pass to another container.
+  std::uint64_t container;
   std::uint64_t position;
 };
 
@@ -56,7 +57,7 @@ std::string_view first_bytes(ElementWatch& watch, ReadElement read);
 void stop_unless_shared(ElementWatch& watch);
 
 /// If `read` fails, the write may go on, and those watches throw its error instead.
-void before_writing(const void* container, ItemRange positions, ReadElement read);
+void before_writing(std::uint64_t container, ItemRange positions, ReadElement read);
 /// The same for a caller that holds the element.
 void before_removing(ElementName element, std::string_view bytes);
 

@@ -24,7 +24,10 @@ class FirstValue {
   struct Reader {
     void read(TakeBytes take) const {
       if (watch == nullptr) return take({copy.data(), copy.size()});
-      take(first_bytes(*watch, [&](std::uint64_t /*position*/, TakeBytes to) { place.read(to); }));
+      take(first_bytes(*watch, [&](std::uint64_t /*position*/, TakeBytes to) {
+        const auto held = place.lifeline.hold();  // A copy may be read while its container ends.
+        place.read(to);
+      }));
     }
     [[gnu::noinline]] T load() const {
       return detail::load<T>([&](TakeBytes take) { read(take); });
@@ -66,8 +69,9 @@ class FirstValue {
   [[gnu::always_inline]] ~FirstValue() = default;
 
   /// Whether `copy()` is the first value, and the present one too.
-  bool is_current_copy() const {
-    return watch_.get() == nullptr && version_->load(std::memory_order_acquire) == copied_at_;
+  bool is_current_copy(const Place& place) const {
+    return watch_.get() == nullptr && !place.lifeline.is_cut() &&
+           version_->load(std::memory_order_acquire) == copied_at_;
   }
   const Copy& copy() const { return copy_; }
   bool is_copy() const { return watch_.get() == nullptr; }

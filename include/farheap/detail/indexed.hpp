@@ -77,7 +77,7 @@ class Indexed {
   auto scan() const {
     const ItemRange all = sequence_->positions();
     if constexpr (Packed<T>) {
-      return ChunkScan<T>(*sequence_, all, Access::kOnce);
+      return ChunkScan<T>(space_, sequence_, all, Access::kOnce);
     } else {
       return std::ranges::subrange(const_iterator({sequence_.get(), all.begin, Access::kOnce}),
                                    const_iterator({sequence_.get(), all.end, Access::kOnce}));

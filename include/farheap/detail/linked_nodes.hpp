@@ -7,6 +7,7 @@
 
 #include "farheap/detail/claims.hpp"
 #include "farheap/detail/element_watch.hpp"
+#include "farheap/detail/lifeline.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
 
@@ -30,11 +31,12 @@ class LinkedNodes {
 
   /// Lets stand-ins keep their values. Call it before any change but an erasure of one node.
   void before_writing(ItemRange ids) const {
-    detail::before_writing(this, ids,
+    detail::before_writing(node_lifeline().life(), ids,
                            [this](Id id, Take take) { read(id, Access::kNormal, take); });
   }
 
   virtual const ObjectSpace& node_space() const = 0;
+  virtual Lifeline node_lifeline() const = 0;
   virtual std::uint64_t size() const = 0;
   virtual Id neighbour(Id id, Side side, Access access) const = 0;
   virtual void read(Id id, Access access, Take take) const = 0;

@@ -38,34 +38,45 @@ struct SequencePlace {
   using Removed = std::out_of_range;
   static constexpr std::size_t kCachedBytes = kPackingOf<T>.line_shift == 0 ? 0 : sizeof(T);
 
-  ChunkedSequence* sequence = nullptr;
+  SequencePlace() = default;
+  SequencePlace(ChunkedSequence* in, std::uint64_t at, Access how = Access::kNormal)
+      : unchecked(in), lifeline(in->lifeline()), position(at), access(how) {}
+
+  ChunkedSequence* unchecked = nullptr;
+  Lifeline lifeline;
   std::uint64_t position = 0;
   Access access = Access::kNormal;
 
-  ElementName name() const { return {sequence, position}; }
-  const std::atomic<std::uint64_t>& version() const {
-    return sequence->version(position >> kPackingOf<T>.line_shift);
+  [[gnu::always_inline]] ChunkedSequence& sequence() const {
+    lifeline.require();
+    return *unchecked;
   }
-  /// Copies the element if this thread's line cache has it, and returns whether it did.
+  ElementName name() const { return {lifeline.life(), position}; }
+  const std::atomic<std::uint64_t>& version() const {
+    return sequence().version(position >> kPackingOf<T>.line_shift);
+  }
+  /// Copies the element if this thread's line cache has it, and returns whether it did. The caller
+  /// has checked the lifeline.
   [[gnu::always_inline]] bool try_copy_cached(std::array<char, kCachedBytes>& bytes) const {
-    if (sequence->is_in_newest_line<kPackingOf<T>>(position)) [[likely]] {
+    if (unchecked->is_in_newest_line<kPackingOf<T>>(position)) [[likely]] {
       std::memcpy(bytes.data(), newest_line.bytes + kPackingOf<T>.line_offset(position), sizeof(T));
       return true;
     }
-    const char* const cached = sequence->cached<kPackingOf<T>>(position);
+    const char* const cached = unchecked->cached<kPackingOf<T>>(position);
     if (cached == nullptr) [[unlikely]]
       return false;
     std::memcpy(bytes.data(), cached, sizeof(T));
     return true;
   }
   [[gnu::always_inline]] T load() const {
+    lifeline.require();
     if constexpr (kCachedBytes != 0) {
       std::array<char, sizeof(T)> bytes;
       if (try_copy_cached(bytes)) return std::bit_cast<T>(bytes);
     }
-    return load_slowly(sequence, position, access);
+    return load_slowly(unchecked, position, access);
   }
-  void read(ChunkedSequence::Take take) const { sequence->read(position, access, take); }
+  void read(ChunkedSequence::Take take) const { sequence().read(position, access, take); }
   /// The element that is there at one instant, however other threads move the ends.
   static T find(ChunkedSequence& in, FromEnd asked) {
     if constexpr (Packed<T>) {
@@ -82,7 +93,7 @@ struct SequencePlace {
       return load();
     } catch (const std::out_of_range&) {  // NOLINT(bugprone-empty-catch): it has been removed.
     }
-    return find(*sequence, asked);
+    return find(sequence(), asked);
   }
   void store(const T& value) const {
     if constexpr (HoldsClaims<T>) {
@@ -90,28 +101,29 @@ struct SequencePlace {
     }
     std::string scratch;
     before_writing();
-    sequence->write(position, Stored<T>::bytes(value, scratch));
+    sequence().write(position, Stored<T>::bytes(value, scratch));
   }
   void update(FunctionRef<void(T&)> change) const {
     before_writing();
-    rewrite<T>(space(), change, [&](auto new_bytes) { sequence->update(position, new_bytes); });
+    rewrite<T>(space(), change, [&](auto new_bytes) { sequence().update(position, new_bytes); });
   }
-  const ObjectSpace& space() const { return sequence->space(); }
+  const ObjectSpace& space() const { return sequence().space(); }
   /// Elements then move as copies, and their claims stay with the sequence.
-  bool is_rearranging() const { return sequence->is_rearranged_by_caller(); }
+  bool is_rearranging() const { return sequence().is_rearranged_by_caller(); }
   bool is_rearranged_with(const SequencePlace& other) const {
-    return sequence == other.sequence && is_rearranging();
+    return unchecked == other.unchecked && !other.lifeline.is_cut() && is_rearranging();
   }
   void swap_with(const SequencePlace& other, ChunkedSequence::Take moving) const {
     before_writing();
     other.before_writing();
-    ChunkedSequence::swap_elements({sequence, position}, {other.sequence, other.position}, moving);
+    ChunkedSequence::swap_elements({&sequence(), position}, {&other.sequence(), other.position},
+                                   moving);
   }
-  bool is_local() const { return sequence->is_local(position); }
-  void evict() const { sequence->evict(position); }
-  void prefetch() const { sequence->prefetch(position, access); }
+  bool is_local() const { return sequence().is_local(position); }
+  void evict() const { sequence().evict(position); }
+  void prefetch() const { sequence().prefetch(position, access); }
 
-  void before_writing() const { sequence->before_writing({position, position + 1}); }
+  void before_writing() const { sequence().before_writing({position, position + 1}); }
   // It takes no `this`, so that a loop can keep its iterator in registers.
   [[gnu::noinline]] static T load_slowly(ChunkedSequence* from, std::uint64_t at, Access how) {
     return detail::load<T>([&](ChunkedSequence::Take take) { from->read(at, how, take); });

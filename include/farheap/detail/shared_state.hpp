@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <memory>
 
+#include "farheap/detail/lifeline.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
 
@@ -16,7 +17,7 @@ class SharedState {
   explicit SharedState(const ObjectSpace& space);
   SharedState(const SharedState&) = delete;
   SharedState& operator=(const SharedState&) = delete;
-  virtual ~SharedState() = default;
+  virtual ~SharedState();
 
   /// The space's state, which the first call constructs from `space` and `arguments`.
   template <class State, class... Arguments>
@@ -34,6 +35,9 @@ class SharedState {
   virtual void close() { refuse_calls(); }
   bool is_closed() const { return closed_.load(std::memory_order_relaxed); }
   const ObjectSpace& space() const { return space_; }
+  Lifeline lifeline() const { return Lifeline(life_); }
+  /// Cuts the lifelines that have been made so far.
+  void end_life() noexcept;
 
  protected:
   void require_open() const {
@@ -48,6 +52,7 @@ class SharedState {
   [[noreturn]] void throw_closed() const;
 
   ObjectSpace space_;
+  LifeCell& life_;
   std::atomic<bool> closed_{false};
 };
 

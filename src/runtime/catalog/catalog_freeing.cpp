@@ -115,6 +115,7 @@ ObjectSpace Catalog::make_temporary() {
 
 void Catalog::recycle(Space& temporary) {
   if (stopped_) return;
+  if (const auto attachment = temporary.attachment()) attachment->after_last_handle();
   const bool owns_objects = owned_freer(temporary.id()) != nullptr;
   if (owns_objects) pending_frees_.add_temporary(temporary);
   recycler_.add(temporary, owns_objects);

@@ -1,0 +1,41 @@
+// Tells an iterator or a stand-in, which holds no handle, whether its container is still there.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+
+namespace farheap::detail {
+
+/// The number of a container's present life. A cell is used again, but is never freed, and no two
+/// lives in a process have the same number.
+struct LifeCell {
+  std::atomic<std::uint64_t> life{0};
+};
+
+[[noreturn]] void throw_ended_container();
+std::shared_ptr<void> hold_container(LifeCell& cell, std::uint64_t life);
+
+/// It is cut when the container is removed, its heap closes, or a temporary loses its last handle.
+class Lifeline {
+ public:
+  Lifeline() = default;
+  explicit Lifeline(LifeCell& cell)
+      : cell_(&cell), life_(cell.life.load(std::memory_order_relaxed)) {}
+
+  std::uint64_t life() const { return life_; }
+  bool is_cut() const { return cell_->life.load(std::memory_order_relaxed) != life_; }
+  /// These throw `UsageError` if it is cut. The second keeps the container's memory while its
+  /// result lasts, whatever other threads do.
+  void require() const {
+    if (is_cut()) [[unlikely]]
+      throw_ended_container();
+  }
+  std::shared_ptr<void> hold() const { return hold_container(*cell_, life_); }
+
+ private:
+  LifeCell* cell_ = nullptr;
+  std::uint64_t life_ = 0;
+};
+
+}  // namespace farheap::detail
