@@ -158,3 +158,12 @@ An independent, model-run review read and ran these. None was eased to hide a fa
 | `GroupJournalTest.LostShardsAreInDoubtOnlyIf...` | New. | It fails if a whole journal does not end the doubt. |
 | `GroupInDoubt.OnceTheLossIsAccepted...` | New. | It fails if `accept-loss` keeps the old copies. |
 | `GroupJournalTest.AHeapOnOnePairOfServers...` | Each share must be under 100 B, where there had to be none. | Looser by [design](bugs/group-from-two-servers-torn-after-they-spread.md). The reviewer made this change, so it is not independently checked. |
+
+## The changes for `reset()` on unstored fields
+
+An independent, model-run review compared these with 0.4.0. `reset()` on a plain unstored field now throws, by design, so each holds its field in an `Owned`.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `PausedOwners.AResetThatFailsLosesNoOwner` | The field lies in an `Owned`. | As strict. The pause, the deadline and the assertions are the same, and the `Owned` outlasts the count of objects, so its end cannot make up for the `reset()`. |
+| The chaos workload's `pile_subject.cpp` | It resets the popped field inside its `Owned`. | As strict about leaks and early frees: the steps are the same, a `reset()` that cleared the field and freed nothing would still leak, and the moves between piles still hand claims over. The `Owned`'s end would hide a `reset()` that did nothing at all, which the test above catches. |

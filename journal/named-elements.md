@@ -27,6 +27,21 @@ A record for each thread would make `v[i] + v[j]` throw when another task wrote 
 If another thread changes the element, `const auto before = v[0]` [gives the new value](bugs/constant-copy-shows-another-threads-write.md). Throwing there would make `for (const auto& x : v)` throw beside a writer,
 which the containers promise to allow, and the old value would be wrong for a reference that is read after a join.
 
+No rule separates these. In each of the three programs below, another thread writes the element after the stand-in is made and before it is read.
+
+| Program | The right answer |
+|---|---|
+| `const auto x = v[0]; writer.join(); use(x);` | The old value |
+| `const auto& x = v[0]; writer.join(); use(x);` | The new value |
+| `f(v[0])`, where `f` takes `const auto&`, beside a writer that nobody joins | Either value, and no exception |
+
+The first copy is elided, so each makes one constructor call, at an address in the caller's frame, and one read of a constant lvalue. The join is a call to the system, or a load of the
+program's own atomic, and the library sees neither. So all three must get one answer. The old value is wrong for the second, the new one for the first, and an exception for the third,
+which is the form of every `EXPECT_EQ(v[i], 3)` and every generic lambda. To refuse that read at compile time refuses all three. An `auto x` that is passed as `const auto&` makes the same two calls.
+
+Only a read of an rvalue, as in `v[i] == 3`, can be told apart. The library could also see its own `join` of a task, and throw after that. This was not built: it would turn the second program's right answer into an
+exception, and leave the first wrong for threads, futures and atomics.
+
 ## The cost
 
 Nanoseconds of CPU for an element of a resident `Vector<long>`, the best of 21 passes on a busy machine, from a loop that was not kept. The loop had GCC 12 `-O2`, and the library Clang `-O1`.

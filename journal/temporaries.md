@@ -41,6 +41,18 @@ These are [open](bugs/reference-outlasts-a-temporary.md). A reference or view th
 and `string_view s = names.at(i)` against `f(names.at(i))`. Refusing those would refuse `->` and every copy. `for (x : (**it).items)` stays too, since projections need that `*`.
 Clang warns of the first and the last through `lifetimebound`.
 
+The proof is the same for each. The library runs code only up to the temporary's destructor, and until then the unsafe form and its safe twin select the same overloads with the same arguments.
+Afterwards the program has a plain pointer, whose use runs no code of the library's. So a form can be refused only with its twin, and made right only by keeping every copy for ever.
+
+| Unsafe | Its safe twin | What a refusal would take |
+|---|---|---|
+| `const auto& c = p->cents` | `f(p->cents)` | Every `->` |
+| `string_view s = names.at(i)` | `f(names.at(i))` | A `std::string` from `at()`. The conversion is `std::string`'s own. A class derived from it could refuse that, but not `const std::string&` on the way, and it would break `std::max(names.at(0), text)`. |
+| `for (x : (**it).items)` | `std::invoke(&Order::items, *it)` | Projections by member |
+| `span<const E> s(*p.read())` | `f(span<const E>(*p.read()))` | A contiguous view. The span's constructor from any range is an exact match, and reads the view as an lvalue. |
+
+That constructor does ask `enable_borrowed_range` only of an rvalue, so an assertion there could refuse the last form. But the return types of `ranges::copy(*p.read(), out)` and `ranges::sort(*p.write())` ask too.
+
 ## A crash in a standard algorithm
 
 The manual warned that a crash in `std::sort`, outside `rearrange`, can leave one element twice and another gone. That is within the promises.

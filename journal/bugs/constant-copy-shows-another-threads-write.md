@@ -12,3 +12,4 @@
 **Test.** `NamedElementTest.KnownBugACopyThatIsReadAsAConstantShowsAnotherThreadsWrite`.
 
 **Rejected.** The library cannot see the join. To throw for any other thread's write would make `for (const auto& x : v)` throw beside a writer.
+[No rule separates the two](../named-elements.md#the-limit).

@@ -6,6 +6,7 @@
 
 - `const auto& cents = p->cents`
 - `std::string_view name = names.at(0)`
+- `std::span<const int> seen(*p.read())`
 - `for (int item : (**it).items)`
 - the projection `[](const auto& order) -> std::string_view { return name_of(order); }`, whose conversion to `Order` ends inside it
 
@@ -19,3 +20,4 @@ By reading, so does a class with a private view that `views::transform` returns.
 
 **Rejected.** Each makes the same calls as a safe use. To refuse them is to refuse every `->`, a `std::string` from `at()`, `&Order::name` as a projection,
 every generic projection that returns a reference, and every class with private fields as a view's result. To keep the copies would take memory with no bound.
+[The proof](../temporaries.md#what-stays) has each form's twin.

@@ -52,6 +52,7 @@ struct farheap::Codec<farheap::testing::unstored_fields::Hidden> {
 template <>
 struct farheap::Codec<farheap::testing::unstored_fields::HiddenInVector> {
   using Value = testing::unstored_fields::HiddenInVector;
+  static constexpr bool kShowsPointers = true;
 
   static void encode(const Value& value, std::string& out) {
     std::string scratch;
