@@ -110,6 +110,7 @@ class WriteGuard {
   template <std::invocable TakePin>
   explicit WriteGuard(const TakePin& take_pin) : pin_(take_pin()) {
     if (pin_.exists()) Stored<T>::check(pin_.view());
+    pin_.become_guard();
   }
 
   /// False when the object does not exist. `assign` then creates it.

@@ -48,6 +48,7 @@ struct WritePinState {
   std::uint32_t slot_ = 0;
   bool changed_ = false;
   bool exists_ = false;
+  bool is_guard_ = false;
   Kept kept_ = Kept::kNothing;
 };
 
@@ -110,6 +111,9 @@ class WritePin : detail::WritePinState {
   }
   /// The same, without a copy, for a change that only adds to the value's end.
   void keep_old_size();
+  /// Lets an `exit` on any thread save the object's earlier write while this is held. Each of the
+  /// two calls above does so too.
+  void become_guard() noexcept;
 
   /// Each creates the object if it does not exist. `resize` keeps the prefix and zeroes the rest.
   void assign(std::string_view value);

@@ -34,6 +34,15 @@ class NoFork {
   NoFork& operator=(const NoFork&) = delete;
   ~NoFork();
 
+  /// Each runs while no `NoFork` exists, and no other thread is forking.
+  struct Hooks {
+    void (*before)() = [] {};
+    void (*in_parent)() = [] {};
+    void (*in_child)() = [] {};
+  };
+  /// For the start of the process.
+  static void set_hooks(Hooks hooks);
+
  private:
   [[gnu::constructor(101)]] static void watch_forks();
 };

@@ -62,6 +62,14 @@ Heap open_to_collect(std::string_view name, HeapOptions options) {
   return Heap::open(name, options);
 }
 
+// Another holder's guard may have come to a thread that is in `exit`, and then never ends.
+bool stays_under_write_guard(const CoreHeap& heap) {
+  if (!heap.has_write_guard()) return false;
+  return runtime::AbandonedPins::is_exiting() ||
+         !runtime::wait_no_later_than(Clock::now() + heap.timeout(),
+                                      [&] { return !heap.has_write_guard(); });
+}
+
 }  // namespace
 
 Runtime::Runtime(RuntimeOptions options)
@@ -124,8 +132,10 @@ void Heap::close_quietly() noexcept {
   const bool guarded = heap_->is_guarded_by_caller();
   const bool writing = pins.write_pins() != 0;
   // During `exit`. The guard may be a static one that ends later, so the last flush decides.
-  const bool was_guarded = runtime::AbandonedPins::has_own(
-      [&](const runtime::Entry& entry) { return core_of(*heap_).contains(entry); });
+  const bool was_guarded = runtime::AbandonedPins::has_own([&](const runtime::Entry& entry) {
+                             return core_of(*heap_).contains(entry);
+                           }) ||
+                           (!guarded && stays_under_write_guard(core_of(*heap_)));
   const auto finish = [&] {
     const runtime::ErrorsUnheard by_the_caller;
     try {

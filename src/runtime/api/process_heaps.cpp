@@ -1,10 +1,11 @@
 #include "runtime/api/process_heaps.hpp"
 
-#include <pthread.h>
+#include <absl/cleanup/cleanup.h>
 #include <sys/mman.h>
 #include <sysexits.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdio>
 #include <cstdlib>
@@ -38,17 +39,44 @@ OpenHeaps copy_of_open_heaps() {
   return *open_heaps;
 }
 
-// A child gets none of the runtime's memory, except for what the forking thread's guards point to.
-void advise_guarded_pages(int advice) {
-  Scheduler::for_each_guarded_entry([advice](const Entry& entry) {
-    const auto page_bytes = static_cast<std::uintptr_t>(sysconf(_SC_PAGESIZE));
-    const auto begin = reinterpret_cast<std::uintptr_t>(entry.start());
-    madvise(reinterpret_cast<void*>(begin - (begin % page_bytes)),
-            (begin % page_bytes) + entry.bytes(), advice);
+const Arena& arena_of(const CoreHeap& heap) { return heap.engine().store().arena; }
+
+void keep_on_fork(const Entry& entry, const Block& around) {
+  const auto page_bytes = static_cast<std::uintptr_t>(sysconf(_SC_PAGESIZE));
+  const auto begin = reinterpret_cast<std::uintptr_t>(entry.start());
+  const std::size_t bytes =
+      std::min(entry.bytes_if_there(), static_cast<std::size_t>(around.end() - entry.start()));
+  // Each range takes one of the process's mappings, and those can run out.
+  if (madvise(reinterpret_cast<void*>(begin - (begin % page_bytes)), (begin % page_bytes) + bytes,
+              MADV_KEEPONFORK) != 0) {
+    madvise(around.begin, around.bytes, MADV_KEEPONFORK);
+  }
+}
+
+// A child gets none of the runtime's memory, except for what guards point to. The forking thread
+// may have been given any of them.
+void keep_guarded_pages() {
+  std::vector<Block> ranges;
+  for (const auto& heap : *open_heaps) {
+    for (const Block& range : arena_of(*heap).used_ranges()) ranges.push_back(range);
+  }
+  PinTable::before_fork([&](const Entry* entry) {
+    const auto range =
+        std::ranges::find_if(ranges, [&](const Block& each) { return each.contains(entry); });
+    if (range != ranges.end()) keep_on_fork(*entry, *range);
   });
 }
 
+void stop_keeping_pages() {
+  PinTable::after_fork_in_parent();
+  for (const auto& heap : *open_heaps) {
+    const Block whole = arena_of(*heap).whole();
+    madvise(whole.begin, whole.bytes, MADV_WIPEONFORK);
+  }
+}
+
 void disown_parents_heaps() {
+  PinTable::after_fork_in_child();
   for (const auto& heap : *open_heaps) heap->disown_in_child();
   open_heaps->clear();
   lost_writes_unheard = false;
@@ -68,6 +96,7 @@ void save_pending_frees(CoreHeap& heap) noexcept try {
 // A process that is failing anyway ends as after a crash, and does not wait for the pool.
 void settle_at_exit(int status, void* /*argument*/) {
   const Uncancellable uncancellable;
+  AbandonedPins::note_exit();
   const bool succeeds = (status & 0xFF) == EXIT_SUCCESS;
   // Other threads may still be using these, so they are neither closed nor released.
   static auto* const heaps = new OpenHeaps(copy_of_open_heaps());
@@ -87,9 +116,11 @@ void settle_at_exit(int status, void* /*argument*/) {
 // Before the program's static objects are made, so that the exit handler runs after they have gone.
 [[gnu::constructor(101)]] void watch_forks_and_exit() {
   open_heaps = new OpenHeaps;
-  FARHEAP_CHECK(pthread_atfork([] { advise_guarded_pages(MADV_KEEPONFORK); },
-                               [] { advise_guarded_pages(MADV_WIPEONFORK); },
-                               disown_parents_heaps) == 0);
+  NoFork::set_hooks({keep_guarded_pages, stop_keeping_pages, disown_parents_heaps});
+  if (gettid() == getpid()) {
+    // Only `exit` ends the first thread's objects, and it does so before the static ones.
+    thread_local const absl::Cleanup at_exit = [] { AbandonedPins::note_exit(); };
+  }
   FARHEAP_CHECK(on_exit(settle_at_exit, nullptr) == 0);
   exit_with_last_thread();
 }

@@ -213,6 +213,22 @@ bool CoreHeap::holds_guard(const Space* only) const {
 
 void CoreHeap::revoke_abandoned(AbandonedPins::Kind kind) const {
   AbandonedPins::revoke(kind, [this](const Entry& entry) { return contains(entry); });
+  if (!AbandonedPins::is_exiting() || is_inherited() || outbox_.has_failed()) return;
+  Store& store = engine_->store();
+  PinTable::look_at_guards(store.arena.whole(), [&](PinTable& pins, PinTable::Pin pin) {
+    const Entry& entry = pins.entry(pin);
+    if (!contains(entry)) return;
+    // NOLINTNEXTLINE(*-downcast)
+    static_cast<CoreSpace&>(store.owner_of(entry)).save_earlier_write(pins, pin);
+  });
+}
+
+bool CoreHeap::has_write_guard() const {
+  bool found = false;
+  PinTable::look_at_guards(engine_->store().arena.whole(), [&](PinTable& pins, PinTable::Pin pin) {
+    found = found || contains(pins.entry(pin));
+  });
+  return found;
 }
 
 void CoreHeap::charge(CoreSpace& space, std::uint64_t hash, std::uint64_t bytes) {

@@ -119,7 +119,10 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   bool is_left_to_exit() const { return is_left_to_exit_; }
   /// Safe for an entry of a runtime that has ended.
   bool contains(const Entry& entry) const;
+  /// During `exit`, it also queues what each write guard that remains was taken on.
   void revoke_abandoned(AbandonedPins::Kind kind) const;
+  /// Whether any thread or task has a write guard on it, and is not in a call on that.
+  bool has_write_guard() const;
 
   bool try_charge(CoreSpace& space, std::uint64_t hash, std::uint64_t bytes) {
     const protocol::ShardIndex shard = shard_of(hash);

@@ -136,6 +136,8 @@ class CoreSpace final : public Space, public SavedContainer {
   void keep_old_size(WritePin& pin);
   /// With no room for a copy of an unsaved value, it sends that to the pool, or throws.
   void keep_old_value(WritePin& pin);
+  /// For a write guard at rest: queues what its object was before it. The guard goes on.
+  void save_earlier_write(PinTable& pins, PinTable::Pin slot);
 
   void evict(std::string_view key);
   void mark_unsaved() override {

@@ -1,4 +1,4 @@
-// How a space undoes the change of a write guard that `exit` has cut short.
+// How a space undoes, or saves past, the change of a write guard that `exit` has cut short.
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
@@ -74,6 +74,25 @@ void CoreSpace::forget_old_value(WritePin& pin) {
   if (OldValue* old = pin.table_->old_value(pin.slot_)) old->clear();
 }
 
+void CoreSpace::save_earlier_write(PinTable& pins, PinTable::Pin slot) {
+  Entry& entry = pins.entry(slot);
+  const std::string_view key = entry.key();
+  // A barrier asks for a clean object too, if it has an erasure of it to release.
+  if (temporary_ || !(entry.has(State::kDirty) || save_requests().asks_for(key))) return;
+  Outbox::Copy copy{{&entry, hash(key)}, &source_};
+  if (pins.is_changed(slot)) {
+    const OldValue* const old = pins.old_value(slot);
+    if (old == nullptr) return;
+    const std::string_view value =
+        old->has_bytes ? old->bytes() : entry.value().substr(0, old->size_bytes);
+    if (value.size() != old->size_bytes) return;
+    copy.earlier = {old->exists, value};
+  }
+  heap_.outbox().save({&copy, 1}, Saver::kBarrier, false);
+  count_copies({&copy, 1});
+  save_requests().note_saved(key, [&] { return !is_stale(entry); });
+}
+
 // It cannot wait, so it takes what room and credit it needs, whether or not they are to be had.
 bool CoreSpace::try_restore(PinTable& pins, PinTable::Pin slot) {
   if (heap_.is_inherited()) return false;
@@ -96,9 +115,8 @@ bool CoreSpace::try_restore(PinTable& pins, PinTable::Pin slot) {
   } else if (is_given_out) {
     fresh = allocate(Urgency::kLateReadMiss);
     if (fresh == nullptr) fresh = engine_.try_overdraw(room_for(entry.key(), value.size()));
-  }
-  if (fresh == nullptr && old.exists == pin.exists_ && value.size() == pin.view().size()) {
-    if (old.has_bytes) value.copy(entry.value_data(), value.size());
+    if (fresh == nullptr) return false;
+  } else if (old.exists == pin.exists_ && value.size() == pin.view().size()) {
     return true;
   }
   if (fresh == nullptr) pins.revoke_reads([&](const Entry& read) { return shows(read, entry); });

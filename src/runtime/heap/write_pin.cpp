@@ -27,15 +27,22 @@ runtime::CoreSpace& WritePin::open_space() const {
   return *space_;
 }
 
+void WritePin::become_guard() noexcept {
+  const runtime::WriteVisit visit(*this);
+  is_guard_ = true;
+}
+
 void WritePin::copy_old_value() {
   if (table_ == nullptr) return;
   const PinCall call(*this);
+  is_guard_ = true;
   space_->keep_old_value(*this);
 }
 
 void WritePin::keep_old_size() {
   if (table_ == nullptr || kept_ != Kept::kNothing) return;
   const PinCall call(*this);
+  is_guard_ = true;
   space_->keep_old_size(*this);
 }
 

@@ -20,7 +20,7 @@ void WriteVisit::end() {
   if (pin_.table_ == nullptr) {
     home_->end_lent_write(home_slot_, own);
   } else {
-    home_->return_write(home_slot_, own, std::exchange(pin_.slot_, home_slot_));
+    home_->return_write(home_slot_, own, std::exchange(pin_.slot_, home_slot_), pin_.is_guard_);
     pin_.table_ = home_;
   }
   own.end_unpinned_write();

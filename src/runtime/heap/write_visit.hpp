@@ -10,20 +10,27 @@ namespace farheap::runtime {
 class WriteVisit {
  public:
   explicit WriteVisit(detail::WritePinState& pin) : pin_(pin) {
-    if (pin.table_ != running_caller) [[unlikely]]
+    if (pin.table_ != running_caller) [[unlikely]] {
       begin();
+    } else if (is_held_guard()) {
+      pin.table_->begin_call(pin.slot_);
+    }
   }
   WriteVisit(const WriteVisit&) = delete;
   WriteVisit& operator=(const WriteVisit&) = delete;
   ~WriteVisit() {
-    if (home_ != nullptr) [[unlikely]]
+    if (home_ != nullptr) [[unlikely]] {
       end();
+    } else if (is_held_guard() && !is_revoked_) {
+      pin_.table_->end_call(pin_.slot_);
+    }
   }
 
   /// The pin was given up at the exit, and must not be used.
   bool is_revoked() const { return is_revoked_; }
 
  private:
+  bool is_held_guard() const { return pin_.is_guard_ && pin_.table_ != nullptr; }
   void begin();
   void end();
 

@@ -33,6 +33,7 @@ struct AbandonedTables {
   };
 
   std::atomic<bool> any{false};
+  std::atomic<bool> is_exiting{false};
   std::atomic<bool> has_lost_write{false};
   std::mutex mutex;
   std::vector<Table> tables;
@@ -42,7 +43,7 @@ void abandon_table(std::shared_ptr<PinTable> pins, bool is_of_task) {
   pins->abandon();
   auto& all = per_process<AbandonedTables>();
   const std::lock_guard lock(all.mutex);
-  // The first thread's objects end only at the exit.
+  // The first thread's objects end only at the exit, or just before it leaves its tables.
   const bool is_for_good = is_of_task || gettid() == getpid();
   all.tables.push_back(
       {std::move(pins), is_of_task, is_for_good ? std::optional(Clock::now()) : std::nullopt});
@@ -51,14 +52,6 @@ void abandon_table(std::shared_ptr<PinTable> pins, bool is_of_task) {
 
 // Names this thread's exit handler, so that it can be removed.
 constinit thread_local char exit_handler_tag = 0;
-
-void note_exit(void* /*argument*/) {
-  auto& all = per_process<AbandonedTables>();
-  const std::lock_guard lock(all.mutex);
-  for (AbandonedTables::Table& table : all.tables) {
-    if (table.is_own() && !table.since) table.since = Clock::now();
-  }
-}
 
 void leave_own_tables() {
   auto& all = per_process<AbandonedTables>();
@@ -82,7 +75,7 @@ void end_thread() {
 void AbandonedPins::add(std::shared_ptr<PinTable> pins) {
   abandon_table(std::move(pins), false);
   // Which of the two runs tells `exit` from a thread's end. The newest exit handler runs first.
-  abi::__cxa_atexit(&note_exit, nullptr, &exit_handler_tag);
+  abi::__cxa_atexit([](void*) { note_exit(); }, nullptr, &exit_handler_tag);
   static constinit thread_local AtThreadEnd unless_at_exit(&end_thread);
   unless_at_exit.arm();
 }
@@ -111,6 +104,17 @@ bool AbandonedPins::has_own(Matches matches) {
     return table.is_own() && table.pins->holds_any_of(matches);
   });
 }
+
+void AbandonedPins::note_exit() {
+  auto& all = per_process<AbandonedTables>();
+  all.is_exiting = true;
+  const std::lock_guard lock(all.mutex);
+  for (AbandonedTables::Table& table : all.tables) {
+    if (table.is_own() && !table.since) table.since = Clock::now();
+  }
+}
+
+bool AbandonedPins::is_exiting() { return per_process<AbandonedTables>().is_exiting; }
 
 void AbandonedPins::note_lost_write() { per_process<AbandonedTables>().has_lost_write = true; }
 

@@ -31,6 +31,10 @@ class AbandonedPins {
   /// Whether this thread has left one that is still held.
   static bool has_own(Matches matches);
 
+  /// For the thread that is in `exit`.
+  static void note_exit();
+  static bool is_exiting();
+
   /// Records that a write ended after it had been undone.
   static void note_lost_write();
   static bool has_lost_write();

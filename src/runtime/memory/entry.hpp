@@ -136,10 +136,10 @@ class Entry {
   }
 
   /// The distance to the next entry.
-  std::size_t bytes() const {
-    const std::uint64_t shape = shape_.load(std::memory_order_acquire);
-    const std::size_t length = shape & kValueMask;
-    return shape >> kSpaceShift == 0 ? length : extent(shape, length);
+  std::size_t bytes() const { return bytes_of(shape_.load(std::memory_order_acquire)); }
+  /// The same if it is still there, and otherwise any number. Its memory must be readable.
+  [[gnu::noinline]] __attribute__((no_sanitize("thread"))) std::size_t bytes_if_there() const {
+    return bytes_of(*reinterpret_cast<const volatile std::uint64_t*>(&shape_));
   }
   /// What `bytes()` would be with a value of this size.
   std::size_t bytes_with(std::size_t value_bytes) const { return extent(shape(), value_bytes); }
@@ -188,6 +188,11 @@ class Entry {
   static constexpr std::uint64_t kKeyMask = (std::uint64_t{1} << (kSpaceShift - kKeyShift)) - 1;
 
   Entry(std::uint64_t shape, std::uint32_t initial) : shape_(shape), state(initial) {}
+
+  static std::size_t bytes_of(std::uint64_t shape) {
+    const std::size_t length = shape & kValueMask;
+    return shape >> kSpaceShift == 0 ? length : extent(shape, length);
+  }
   static constexpr std::uint64_t pack(SpaceIndex space, std::size_t key, std::size_t value) {
     return std::uint64_t{space} << kSpaceShift | key << kKeyShift | value;
   }

@@ -9,15 +9,20 @@
 namespace farheap::runtime {
 
 PinTable::Pin PinTable::remember(Entry& entry, bool write) {
-  if (held_.size() == held_.capacity() && holes_.empty()) [[unlikely]]
+  if (used_ == places_.size() && holes_.empty()) [[unlikely]]
     make_place();
+  Pin pin = used_;
   if (holes_.empty()) {
-    held_.push_back({&entry, write});
-    return static_cast<Pin>(held_.size()) - 1;
+    ++used_;
+  } else {
+    pin = holes_.back();
+    holes_.pop_back();
   }
-  const Pin pin = holes_.back();
-  holes_.pop_back();
-  held_[pin] = {&entry, write};
+  Held& held = place(pin);
+  held.write = write;
+  held.changed = false;
+  held.fate = Fate::kOpen;
+  held.set(&entry);
   return pin;
 }
 
@@ -25,8 +30,8 @@ PinTable::Pin PinTable::remember(Entry& entry, bool write) {
   const std::lock_guard lock(lock_);
   holes_.swap(ended_by_visitors_);
   if (!holes_.empty()) return;
-  held_.reserve(std::max<std::size_t>(4, 2 * held_.size()));
-  old_values_.resize(held_.capacity());
+  places_.resize(std::max<std::size_t>(4, 2 * places_.size()));
+  old_values_.resize(places_.size());
 }
 
 // The write that ends a bias takes a cache line from every thread. So the more threads there are,
@@ -113,14 +118,14 @@ bool PinTable::others_read(const Entry& entry, std::uint32_t state) const {
 
 std::uint32_t PinTable::count_held(const Entry& entry, bool write) const {
   return static_cast<std::uint32_t>(std::ranges::count_if(
-      held_, [&](const Held& held) { return held.get() == &entry && held.write == write; }));
+      held(), [&](const Held& held) { return held.get() == &entry && held.write == write; }));
 }
 
 bool PinTable::holds_any() const {
   for (std::uint32_t slot = 0; slot < ThreadHazards::kSlots; ++slot) {
     if (biased_pin(slot) != nullptr) return true;
   }
-  return std::ranges::any_of(held_, [](const Held& held) { return held.get() != nullptr; });
+  return std::ranges::any_of(held(), [](const Held& held) { return held.get() != nullptr; });
 }
 
 // A visitor may end a pin at any time, so each entry is protected while `matches` looks at it.
@@ -134,7 +139,7 @@ bool PinTable::holds_any_of(Matches matches) const {
   }
   const std::lock_guard lock(lock_);
   return std::ranges::any_of(
-      held_, [&](const Held& held) { return held.get() != nullptr && matches(*held.get()); });
+      held(), [&](const Held& held) { return held.get() != nullptr && matches(*held.get()); });
 }
 
 bool PinTable::has_biased_pin(const Entry& entry) const {
@@ -154,7 +159,7 @@ bool PinTable::is_reading(const Entry& entry) const {
 
 std::size_t PinTable::read_pins() const {
   std::size_t pins = std::ranges::count_if(
-      held_, [](const Held& held) { return held.get() != nullptr && !held.write; });
+      held(), [](const Held& held) { return held.get() != nullptr && !held.write; });
   for (std::uint32_t slot = 0; slot < ThreadHazards::kSlots; ++slot) {
     if (biased_pin(slot) != nullptr) ++pins;
   }
@@ -164,7 +169,7 @@ std::size_t PinTable::read_pins() const {
 bool PinTable::try_drop_lent_values() {
   const std::lock_guard lock(lock_);
   bool dropped = false;
-  for (Pin pin = 0; pin < held_.size(); ++pin) {
+  for (Pin pin = 0; pin < used_; ++pin) {
     if (!old_values_[pin].lent || entry(pin).has(State::kDirty)) continue;
     old_values_[pin].clear();
     dropped = true;

@@ -6,6 +6,8 @@
 // A pin may be used and ended by any thread or task. All but the table's holder are *visitors*.
 // They hold the table's lock and touch only their pin's place, so the holder's usual calls need no
 // lock. A table that still has pins outlasts its holder.
+//
+// `fork` and `exit` cannot tell which thread has a guard now, so they go through every table.
 #pragma once
 
 #include <atomic>
@@ -21,6 +23,7 @@
 #include "farheap/function_ref.hpp"
 #include "runtime/interface/caller.hpp"
 #include "runtime/interface/patience.hpp"
+#include "runtime/memory/block.hpp"
 #include "runtime/memory/entry.hpp"
 #include "runtime/memory/hazards.hpp"
 #include "runtime/memory/lookahead.hpp"
@@ -39,7 +42,8 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   static constexpr Pin kOwnWrite = kDeadlock - 1;
   static constexpr bool is_pin(Pin pin) { return pin < kOwnWrite; }
 
-  explicit PinTable(ThreadHazards& thread) : thread_(thread) {}
+  static std::shared_ptr<PinTable> make(ThreadHazards& thread);
+  ~PinTable() override;
 
   ThreadHazards& thread() const { return thread_; }
   std::uint32_t thread_number() const override { return thread_.thread_number(); }
@@ -83,6 +87,16 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   }
   void move_write(Pin pin, Entry& entry) { place(pin).set(&entry); }
   void note_change(Pin pin) { place(pin).changed = true; }
+  bool is_changed(Pin pin) { return place(pin).changed; }
+  /// The holder's calls on a write guard lie between these. Outside them the guard is *at rest*:
+  /// the program may be writing its value, but nothing else about it changes.
+  void begin_call(Pin pin) {
+    place(pin).set_at_rest(false);
+    std::atomic_signal_fence(std::memory_order_seq_cst);  // An onlooker makes it a real one.
+    if (onlookers_.load(std::memory_order_acquire) != 0) [[unlikely]]
+      wait_for_onlooker();
+  }
+  void end_call(Pin pin) { place(pin).set_at_rest(true); }
   /// Calls `look`, if the caller is still writing this entry, with visitors held off.
   void look_at_own_write(const Entry& entry, FunctionRef<void()> look) const;
   /// For `revoke`. The caller fills it in, and clears it before the pin ends.
@@ -108,14 +122,23 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   void end_read_as_visitor(Pin pin);
   /// Makes the write pin one of `visitor`'s until it is returned. Nothing if it was revoked.
   std::optional<Pin> lend_write(Pin pin, PinTable& visitor);
-  void return_write(Pin pin, PinTable& visitor, Pin borrowed);
+  void return_write(Pin pin, PinTable& visitor, Pin borrowed, bool is_guard);
   /// In place of that, once the visitor has ended the write. It takes on the actions that are due.
   void end_lent_write(Pin pin, PinTable& visitor);
 
   /// For a holder that ends. The table lasts until its last pin has ended too.
   static void leave(std::shared_ptr<PinTable> table);
   /// Whether it can pass to another task, with no need to `leave` it.
-  bool is_unused() const { return holes_.size() == held_.size() && !holds_any(); }
+  bool is_unused() const { return holes_.size() == used_ && !holds_any(); }
+
+  /// Calls `look` for each write guard in `memory` that is at rest, whoever its holder is. Calls on
+  /// the guard wait meanwhile. It does nothing if the kernel refuses `membarrier`.
+  static void look_at_guards(const Block& memory, FunctionRef<void(PinTable&, Pin)> look);
+  /// Holds off all visitors until the fork is over, and shows the address of every pinned entry. A
+  /// pin may end meanwhile, and its memory be used again.
+  static void before_fork(FunctionRef<void(const Entry*)> show);
+  static void after_fork_in_parent();
+  static void after_fork_in_child();
 
   // For `AbandonedPins`, which has the rules.
   void abandon();
@@ -123,7 +146,7 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   /// The same for read pins only, while `revoke` is restoring an old value.
   void revoke_reads(Matches matches);
 
-  Entry& entry(Pin pin) const { return *held_[pin].entry; }
+  Entry& entry(Pin pin) const { return *places_[pin].entry; }
   bool holds_any() const;
   bool holds_any_of(Matches matches) const;
   /// Whether the holder has a read pin on the entry, or on a snapshot of it.
@@ -144,10 +167,13 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   struct Held {
     Entry* get() const { return std::atomic_ref(entry).load(std::memory_order_acquire); }
     void set(Entry* next) { std::atomic_ref(entry).store(next, std::memory_order_release); }
+    bool is_at_rest() const { return std::atomic_ref(at_rest).load(std::memory_order_acquire); }
+    void set_at_rest(bool next) { std::atomic_ref(at_rest).store(next, std::memory_order_release); }
 
     /// Null once the pin has ended, and while it is lent.
-    mutable Entry* entry;
-    bool write;
+    mutable Entry* entry = nullptr;
+    mutable bool at_rest = false;
+    bool write = false;
     bool changed = false;
     /// Only in an abandoned table.
     Fate fate = Fate::kOpen;
@@ -160,8 +186,14 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
     ActionList last;
   };
 
-  /// It reads nothing that the holder changes without the lock.
-  Held& place(Pin pin) { return *(held_.data() + pin); }
+  PinTable(ThreadHazards& thread, std::uint64_t serial) : thread_(thread), serial_(serial) {}
+  void add_to_list();
+  static std::vector<std::shared_ptr<PinTable>> all();
+  void wait_for_onlooker() const;
+
+  Held& place(Pin pin) { return places_[pin]; }
+  /// For the holder.
+  std::span<const Held> held() const { return {places_.data(), used_}; }
   Entry* biased_pin(std::uint32_t slot) const {
     return thread_.holders[slot] == this ? thread_.slots[slot].load() : nullptr;
   }
@@ -184,17 +216,21 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   void make_place();
   void forget(Pin pin) {
     place(pin).set(nullptr);
-    if (pin + 1 != held_.size()) return holes_.push_back(pin);
-    held_.pop_back();
-    if (holes_.size() == held_.size()) {
-      held_.clear();
+    if (pin + 1 != used_) return holes_.push_back(pin);
+    if (holes_.size() == --used_) {
+      used_ = 0;
       holes_.clear();
     }
   }
 
+  /// How many threads are in `look_at_guards`.
+  alignas(kCacheLineBytes) static std::atomic<std::uint32_t> onlookers_;
+
   ThreadHazards& thread_;
-  /// It is reallocated only under the lock, as `old_values_` is.
-  std::vector<Held> held_;
+  /// It is resized only under the lock, as `old_values_` is.
+  std::vector<Held> places_;
+  /// No later place is in use.
+  Pin used_ = 0;
   std::vector<Pin> holes_;
   std::uint32_t streak_draw_ = 0;
   const Entry* upgrading_ = nullptr;
@@ -202,6 +238,8 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   std::vector<OldValue> old_values_;
   Lookahead lookahead_;
   TimeInLine time_in_line_;
+  const std::uint64_t serial_;
+  bool is_holder_in_parent_ = false;
 
   /// Guards what follows.
   mutable SpinLock lock_;

@@ -26,19 +26,22 @@ void unshare_when_unlocked(Entry& entry) {
 void PinTable::end_read_as_visitor(Pin pin) {
   std::shared_ptr<PinTable> last;
   Entry* entry = nullptr;
+  const bool is_holder_in_parent = is_holder_in_parent_;
   {
     const std::lock_guard lock(lock_);
     if (!try_keep(pin)) return;
     entry = place(pin).get();
     last = note_ended_by_visitor(pin);
   }
-  unshare_when_unlocked(*entry);
+  // In the child of a fork, the holder would never unlock it.
+  if (!is_holder_in_parent) unshare_when_unlocked(*entry);
 }
 
 std::optional<PinTable::Pin> PinTable::lend_write(Pin pin, PinTable& visitor) {
   std::unique_lock lock(lock_);
   if (!try_keep(pin)) return std::nullopt;
   Entry& entry = *place(pin).get();
+  place(pin).set_at_rest(false);
   place(pin).set(nullptr);
   const bool changed = place(pin).changed;
   OldValue old = std::exchange(old_values_[pin], {});
@@ -50,12 +53,13 @@ std::optional<PinTable::Pin> PinTable::lend_write(Pin pin, PinTable& visitor) {
   return borrowed;
 }
 
-void PinTable::return_write(Pin pin, PinTable& visitor, Pin borrowed) {
+void PinTable::return_write(Pin pin, PinTable& visitor, Pin borrowed, bool is_guard) {
   {
     const std::lock_guard lock(lock_);
     old_values_[pin] = std::exchange(visitor.old_values_[borrowed], {});
     place(pin).changed = visitor.place(borrowed).changed;
     place(pin).set(&visitor.entry(borrowed));
+    place(pin).set_at_rest(is_guard);
   }
   visitor.end_write(borrowed);
 }
@@ -77,7 +81,7 @@ void PinTable::end_lent_write(Pin pin, PinTable& visitor) {
 std::shared_ptr<PinTable> PinTable::note_ended_by_visitor(Pin pin) {
   place(pin).set(nullptr);
   ended_by_visitors_.push_back(pin);
-  if (!itself_ || holes_.size() + ended_by_visitors_.size() != held_.size()) return nullptr;
+  if (!itself_ || holes_.size() + ended_by_visitors_.size() != used_) return nullptr;
   return std::move(itself_);
 }
 
@@ -86,7 +90,7 @@ void PinTable::leave(std::shared_ptr<PinTable> table) {
   std::ranges::replace(pins.thread_.holders, &pins, nullptr);
   const std::lock_guard lock(pins.lock_);
   pins.is_abandoned_ = false;
-  if (pins.holes_.size() + pins.ended_by_visitors_.size() != pins.held_.size()) {
+  if (pins.holes_.size() + pins.ended_by_visitors_.size() != pins.used_) {
     pins.itself_ = std::move(table);
   }
 }
@@ -134,7 +138,7 @@ bool PinTable::try_keep(Pin pin) {
 
 bool PinTable::try_undo(Pin pin) {
   OldValue* const old = old_value(pin);
-  if (held_[pin].changed && (old == nullptr || !old->try_restore(*this, pin))) return false;
+  if (place(pin).changed && (old == nullptr || !old->try_restore(*this, pin))) return false;
   if (old != nullptr) old->clear();
   return true;
 }
@@ -144,7 +148,7 @@ void PinTable::revoke_reads(Matches matches) {
     const Entry* entry = biased_pin(slot);
     if (entry != nullptr && matches(*entry)) thread_.slots[slot] = nullptr;
   }
-  for (Held& held : held_) {
+  for (Held& held : std::span(places_).first(used_)) {
     Entry* const entry = held.get();
     if (held.fate != Fate::kOpen || entry == nullptr || held.write || !matches(*entry)) continue;
     held.set(nullptr);
@@ -156,11 +160,12 @@ void PinTable::revoke_reads(Matches matches) {
 void PinTable::revoke(bool reads_too, Matches matches) {
   const std::lock_guard lock(lock_);
   if (reads_too) revoke_reads(matches);
-  for (Pin pin = 0; pin < held_.size(); ++pin) {
-    Held& held = held_[pin];
+  for (Pin pin = 0; pin < used_; ++pin) {
+    Held& held = place(pin);
     if (held.fate != Fate::kOpen || held.get() == nullptr || !held.write) continue;
     if (!matches(entry(pin)) || !try_undo(pin)) continue;
     entry(pin).state.fetch_and(~(State::kWriter | State::kUpgrading));
+    held.set_at_rest(false);
     held.set(nullptr);
     held.fate = Fate::kRevoked;
   }

@@ -66,7 +66,7 @@ bool wait_no_later_than(Instant deadline, FunctionRef<bool()> ready) {
 
 Scheduler& Scheduler::of_this_thread() { return per_thread<Scheduler>(); }
 
-Scheduler::Scheduler() : own_pins_(std::make_shared<PinTable>(ThreadHazards::acquire())) {
+Scheduler::Scheduler() : own_pins_(PinTable::make(ThreadHazards::acquire())) {
   running_caller = own_pins_.get();
 }
 
@@ -85,16 +85,6 @@ Scheduler::~Scheduler() {
   }
   PinTable::leave(own_pins_);
   own_pins_->thread().release();
-}
-
-void Scheduler::for_each_guarded_entry(FunctionRef<void(const Entry&)> visit) {
-  if (running_caller == nullptr) return;
-  for (const PinTable* table : {&pins(), of_this_thread().own_pins_.get()}) {
-    table->holds_any_of([&](const Entry& entry) {
-      visit(entry);
-      return false;
-    });
-  }
 }
 
 // They stay in the list, because a round may be going through it.
@@ -117,7 +107,7 @@ Scheduler::Task::Task(Scheduler& owner, std::size_t bytes)
     : scheduler(owner),
       stack_bytes(bytes),
       fiber(bytes, &Scheduler::task_main, this),
-      pins(std::make_shared<PinTable>(owner.own_pins_->thread())) {
+      pins(PinTable::make(owner.own_pins_->thread())) {
   StackRoom::of_this_process().add_stack(bytes);
 }
 
@@ -199,7 +189,7 @@ void Scheduler::run(Task& task) {
   running_caller = outer_pins;
   // Guards that the task has handed on are not those of the next one.
   if (task.group == nullptr && !task.pins->is_unused()) [[unlikely]]
-    PinTable::leave(std::exchange(task.pins, std::make_shared<PinTable>(own_pins_->thread())));
+    PinTable::leave(std::exchange(task.pins, PinTable::make(own_pins_->thread())));
 }
 
 bool Scheduler::wait(const Wait& wait) {

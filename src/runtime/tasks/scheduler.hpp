@@ -50,8 +50,6 @@ class Scheduler {
   static Scheduler& of_this_thread();
   static PinTable& pins() { return static_cast<PinTable&>(Caller::current()); }
 
-  /// Visits what the running task, and the thread outside any task, have pinned.
-  static void for_each_guarded_entry(FunctionRef<void(const Entry&)> visit);
   /// In the child of a fork: the tasks that were waiting never go on, and count as having thrown
   /// `Forked`.
   static void disown_tasks_in_child();

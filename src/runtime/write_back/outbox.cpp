@@ -56,7 +56,7 @@ bool Outbox::has_room(Saver saver) const {
 void Outbox::save(std::span<Copy> copies, Saver saver, bool only_if_dirty) {
   for (const Copy& copy : copies) lanes_[shard_of(copy.hash)].prefetch(Order::kOrdinary);
   for (Copy& copy : copies) {
-    copy.checksum = protocol::object_checksum(copy.hash, copy.entry->value());
+    copy.checksum = protocol::object_checksum(copy.hash, copy.content().value);
     lanes_[shard_of(copy.hash)].prefetch_room(Order::kOrdinary, copy.entry->bytes());
   }
   WriteBackRoom::Bytes counted{};
@@ -143,12 +143,13 @@ void Outbox::send_between_groups(SendDrop send) {
 void Outbox::write_record(ShardLane& lane, const Copy& copy, Saver saver, Order order,
                           Ticket ticket, WriteBackRoom::Bytes& counted) {
   const Entry& entry = *copy.entry;
-  const bool is_erased = entry.has(State::kAbsent);
+  const Copy::Content content = copy.content();
+  const bool is_erased = !content.exists;
   const protocol::WriteRecord record{.container = copy.source->container,
                                      .checksum = is_erased ? 0 : copy.checksum,
                                      .erased = is_erased,
                                      .key = entry.key(),
-                                     .value = is_erased ? std::string_view() : entry.value()};
+                                     .value = is_erased ? std::string_view() : content.value};
   if (copy.source->mirrors(record.key)) [[unlikely]] {
     const std::optional value = is_erased ? std::nullopt : std::optional(record.value);
     return write_mirrored({{record.container, record.key, value},

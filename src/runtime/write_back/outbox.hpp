@@ -81,11 +81,21 @@ class Outbox {
 
   /// A pinned entry to copy, and what became of it.
   struct Copy : Resident {
+    struct Content {
+      bool exists;
+      std::string_view value;
+    };
+    Content content() const {
+      return earlier ? *earlier : Content{!entry->has(State::kAbsent), entry->value()};
+    }
+
     Source* source;
     bool was_copied = false;
     bool was_dirty = false;
     std::uint32_t checksum = 0;
     std::uint64_t unspent_credit_bytes = 0;  // Of a copy that was discarded.
+    /// For `save`: what to copy in place of an entry that a guard is changing.
+    std::optional<Content> earlier = std::nullopt;
   };
   /// As `HeapSession::drop`, for one container.
   using SendDrop = std::function<void(client::Done)>;
