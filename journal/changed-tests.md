@@ -167,3 +167,11 @@ An independent, model-run review compared these with 0.4.0. `reset()` on a plain
 | --- | --- | --- |
 | `PausedOwners.AResetThatFailsLosesNoOwner` | The field lies in an `Owned`. | As strict. The pause, the deadline and the assertions are the same, and the `Owned` outlasts the count of objects, so its end cannot make up for the `reset()`. |
 | The chaos workload's `pile_subject.cpp` | It resets the popped field inside its `Owned`. | As strict about leaks and early frees: the steps are the same, a `reset()` that cleared the field and freed nothing would still leak, and the moves between piles still hand claims over. The `Owned`'s end would hide a `reset()` that did nothing at all, which the test above catches. |
+
+## The change that counts silent shards
+
+An independent, model-run review read and ran this.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `Credit.KnownBugAQuotaLeavesOutAShard...` | It became `SilentShard.CountsTowardItsQuota`, which fills the quota during the silence and not before. | Stricter in its bound (the quota, not 5/4 of it), and it adds a firewall and a new leader. But it lost the case of a quota that is full when the silence begins, so `.CountsTowardAQuotaThatWasFullAlready` restores that order with the new bound. Without the fix, both end with 12.8 MB of 8.4 MB in all four variants. |

@@ -10,7 +10,9 @@ shard held. When they wake, the tenant is over its quota.
 
 **Fix.** Such a shard counts at its last known size, or at a guess, [as it does for the pool](silent-shards-room-is-sold-again.md).
 
-**Test.** `SilentShard.CountsTowardItsQuota`. Without the fix, a tenant with a quota of 8.4 MB ends with 12.8 MB.
+**Test.** `SilentShard.CountsTowardItsQuota` and `.CountsTowardAQuotaThatWasFullAlready`. Without the fix, a tenant with a quota of 8.4 MB ends with 12.8 MB.
 
 **Cost.** If a new leader has heard of none of a heap's shards, it guesses whole servers. A tenant with a smaller quota then cannot grow, and gets
-`Unavailable`, until those servers return, are proved dead or are forgotten.
+`Unavailable`, until those servers return, are proved dead or are forgotten. 0.4.0 let it grow.
+`Credit.KnownBugATinyHeapOnSilentServersStopsItsTenantUnderANewLeader` is expected to fail. That leader cannot tell a heap of 100 B from
+one that fills the quota, so a cure needs sizes that outlast it. With the default of 64 shards, it takes a heap that lies on two servers, or the silence of nearly all that it has.

@@ -18,11 +18,11 @@ its members hold, until those servers are proved dead or forgotten. A leader tha
 
 **Test.** `SilentShard.*`, under a pause and a firewall, with the same leader and a new one. Without the fix the pool ends up to 26% over its limit.
 
-**Cost.** What a member had copied before its source fell silent counts twice. A guess is the heap's largest known shard, so it usually holds back too much,
-and an allocation that lacks only that room waits.
+**Cost.** What a member had copied before its source fell silent counts twice. A guess is the heap's largest known shard, up to twice their mean, so it usually holds back too much.
+An allocation that lacks only that room [waits](silent-shard-is-counted-too-large.md).
 
 **Tried and failed.** Counting lost shards too. A new leader has no proof of old deaths, so it held room for them for good
-(`Credit.ALostShardTakesNoRoomUnderANewLeader`). A forgotten server that returns after all can therefore take the pool past its limit.
+(`Credit.ALostShardTakesNoRoomUnderANewLeader`). A forgotten server that returns after all can therefore [take the pool past its limit](forgotten-server-returns-to-a-full-pool.md).
 
 **Not built.** Sizes in etcd would spare a new leader the guess. They would cost a write whenever a heap grows, and be stale after
 a restore of etcd, which came just before the overrun in each of the three seeds that failed.

@@ -112,16 +112,22 @@ bool size_is_known(Pool& pool, const Heap& heap, ShardIndex index) {
                     [&](const Server& server) { return server.report_on(heap.id()) != nullptr; });
 }
 
-/// A new leader may have heard from no holder of a shard, and then goes by the heap's others, which
-/// are about as large.
-std::optional<std::uint64_t> largest_known_shard(Pool& pool, const Heap& heap) {
-  std::optional<std::uint64_t> largest;
+/// A new leader may have heard from no holder of a shard, and then goes by the largest of the
+/// heap's others. One that is over twice their mean holds a large value, and says little of the
+/// rest.
+std::optional<std::uint64_t> likely_shard_bytes(Pool& pool, const Heap& heap) {
+  std::uint64_t largest = 0;
+  std::uint64_t total = 0;
+  std::uint64_t count = 0;
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
-    if (size_is_known(pool, heap, index)) {
-      largest = std::max(largest.value_or(0), pool.shard_bytes(heap, index));
-    }
+    if (!size_is_known(pool, heap, index)) continue;
+    const std::uint64_t bytes = pool.shard_bytes(heap, index);
+    largest = std::max(largest, bytes);
+    total += bytes;
+    ++count;
   }
-  return largest;
+  if (count == 0) return std::nullopt;
+  return std::min(largest, 2 * total / count);
 }
 
 /// The shards of which the server is still a member, and the credit that will be claimed on its
@@ -139,7 +145,7 @@ Estimate bytes_to_replace(Pool& pool, const Heap& heap, const Server& server,
       ++unknown;
     }
   }
-  const std::optional<std::uint64_t> guess = unknown > 0 ? largest_known_shard(pool, heap) : 0;
+  const std::optional<std::uint64_t> guess = unknown > 0 ? likely_shard_bytes(pool, heap) : 0;
   if (!guess) return {.guessed = most_bytes};
   return {.known = bytes + credit_on(server, heap) + uncovered_bytes(pool, heap, server),
           .guessed = unknown * *guess};
@@ -171,7 +177,7 @@ class SilentShards {
  private:
   /// With no other shard to go by, the heap is taken to fill its silent servers.
   std::uint64_t guess() {
-    if (!guess_) guess_ = largest_known_shard(pool_, heap_);
+    if (!guess_) guess_ = likely_shard_bytes(pool_, heap_);
     if (guess_) return *guess_;
     const auto silent = std::ranges::count_if(heap_.record.servers, [&](const auto& named) {
       const Server& server = pool_.roster.at(named.server);
@@ -288,7 +294,8 @@ void add_pending(Pool& pool, const Heap& heap, PendingBytes& pending) {
     if (whole_copies < 2 && !shard.lost) pending.incoming += excess(2 * largest, total);
     const Estimate size = silent.size_of(index);
     pending.incoming += 2 * (size.known + size.guessed);
-    pending.guessed += 2 * size.guessed;
+    // What the members hold may all have been copied from the silent server.
+    pending.guessed += 2 * (size.guessed + std::min(size.known, largest));
   }
 }
 
@@ -319,7 +326,9 @@ PendingBytes measure_pending(Pool& pool) {
   const std::uint64_t guessed =
       std::min(returning.guessed, capacity * std::max<std::uint64_t>(silent, 2));
   const std::uint64_t credit = uncovered_bytes(pool, counted) + unclaimed_bytes(pool);
-  PendingBytes pending{.incoming = credit + returning.known + guessed, .guessed = guessed};
+  // Even a known size may come on top of nothing, if the members had copied what they hold.
+  PendingBytes pending{.incoming = credit + returning.known + guessed,
+                       .guessed = returning.known + guessed};
   for (const auto& [id, server] : pool.roster.servers()) {
     if (std::ranges::binary_search(counted, id, {}, &Server::id)) {
       pending.incoming += server.assigned.incoming_bytes;

@@ -37,7 +37,7 @@ bool is_overrun_by_overhead(Roster& roster);
 struct PendingBytes {
   std::uint64_t incoming = 0;  // Includes repairs that have yet to start.
   std::uint64_t outgoing = 0;
-  std::uint64_t guessed = 0;  // The part of `incoming` that is for shards of unknown size.
+  std::uint64_t guessed = 0;  // The part of `incoming` that may never come.
 };
 
 PendingBytes measure_pending(Pool& pool);

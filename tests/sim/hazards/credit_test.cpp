@@ -1,6 +1,9 @@
 // Prepaid space, and pools that run out of it. Hazard 14.
 #include <gtest/gtest-spi.h>
 
+#include <map>
+#include <set>
+
 #include "base/units.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
@@ -10,6 +13,8 @@ namespace {
 class Credit : public Hazard {
  protected:
   static constexpr std::size_t kValueBytes = 8000;
+  /// The model knows of one heap, so another's keys are kept apart from its own.
+  static constexpr Key kOtherKeys = 1'000'000;
 
   /// Writes new keys until that fails, or `limit_bytes` are in. Returns the last outcome.
   Outcome fill(std::uint64_t limit_bytes = kGiB) {
@@ -24,6 +29,15 @@ class Credit : public Hazard {
   void set_quota(std::uint64_t bytes, std::size_t coordinator = 0) {
     sim.coordinators[coordinator]->call(
         "tenant.quota", fmt::format(R"({{"tenant": "{}", "bytes": {}}})", kTenant, bytes));
+  }
+
+  Owner& start_other_heap(Key values, std::size_t value_bytes) {
+    Owner& other = sim.start_owner({.heap = "other"});
+    EXPECT_TRUE(eventually([&] { return other.opened() == Outcome::kOk; }));
+    for (Key key = 0; key < values; ++key) {
+      EXPECT_EQ(await(other.write({{kOtherKeys + key, value_bytes}})), Outcome::kOk);
+    }
+    return other;
   }
 
   Key next = kKeys;
@@ -211,10 +225,7 @@ TEST_P(SilentShard, CountsTowardItsQuota) {
   constexpr std::uint64_t kQuotaBytes = 8 * kMiB;
   start({.servers = 6, .shards = 1}, {.timeout = 5s});
   set_quota(kQuotaBytes);
-  Owner& other = sim.start_owner({.heap = "other"});
-  ASSERT_TRUE(eventually([&] { return other.opened() == Outcome::kOk; }));
-  // The model knows of one heap, so this key is kept apart from its own.
-  ASSERT_EQ(await(other.write({{1'000'000, 2 * kMiB}})), Outcome::kOk);
+  Owner& other = start_other_heap(1, 2 * kMiB);
   world.run_for(1s);
   for (const protocol::Member& member : other.record().shards[0].members) {
     ASSERT_EQ(owner->record().shards[0].find_member(member.server), nullptr);
@@ -230,6 +241,24 @@ TEST_P(SilentShard, CountsTowardItsQuota) {
   EXPECT_GT(sim.balance().used_bytes, kQuotaBytes * 9 / 10);
 }
 
+TEST_P(SilentShard, CountsTowardAQuotaThatWasFullAlready) {
+  constexpr std::uint64_t kQuotaBytes = 8 * kMiB;
+  start({.servers = 6, .shards = 1}, {.timeout = 5s});
+  set_quota(kQuotaBytes);
+  Owner& other = start_other_heap(1, 2 * kMiB);
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  ASSERT_LE(sim.balance().used_bytes, kQuotaBytes);
+  for (const protocol::Member& member : other.record().shards[0].members) {
+    ASSERT_EQ(owner->record().shards[0].find_member(member.server), nullptr);
+    silence(sim.index_of(member.server));
+  }
+  let_the_leader_judge();
+  fill();
+  wake();
+  ASSERT_TRUE(sim.healthy());
+  EXPECT_LE(sim.balance().used_bytes, kQuotaBytes);
+}
+
 INSTANTIATE_TEST_SUITE_P(Silences, SilentShard,
                          ::testing::Combine(::testing::Values(Silence::kPause, Silence::kFirewall),
                                             ::testing::Bool()));
@@ -238,9 +267,7 @@ TEST_F(Credit, ALostShardTakesNoRoomUnderANewLeader) {
   constexpr std::uint64_t kQuotaBytes = 8 * kMiB;
   start({.servers = 6, .shards = 1}, {.timeout = 5s});
   set_quota(kQuotaBytes);
-  Owner& other = sim.start_owner({.heap = "other"});
-  ASSERT_TRUE(eventually([&] { return other.opened() == Outcome::kOk; }));
-  ASSERT_EQ(await(other.write({{1'000'000, 2 * kMiB}})), Outcome::kOk);
+  Owner& other = start_other_heap(1, 2 * kMiB);
   for (const protocol::Member& member : other.record().shards[0].members) {
     sim.servers[sim.index_of(member.server)] = nullptr;
   }
@@ -250,6 +277,110 @@ TEST_F(Credit, ALostShardTakesNoRoomUnderANewLeader) {
   world.run_for(10s);
   EXPECT_EQ(fill(), Outcome::kPoolFull);
   EXPECT_GT(sim.balance().used_bytes, kQuotaBytes * 9 / 10);
+}
+
+/// The other heap's repair has copied most of its only shard when the source falls silent.
+class PausedRepair : public Credit {
+ protected:
+  static constexpr Key kValues = 250;
+
+  void pause_a_repair() {
+    Owner& other = start_other_heap(kValues, kValueBytes);
+    const std::vector<protocol::Member> members = other.record().shards[0].members;
+    for (const protocol::Member& member : members) {
+      ASSERT_EQ(owner->record().shards[0].find_member(member.server), nullptr);
+    }
+    world.run_for(1s);
+    sim.start_server(sim.index_of(members[0].server));
+    const auto has_most = [&](const auto& server) {
+      return server->id() != members[1].server &&
+             server->shard_bytes(other.record().heap, 0) > kValues * kValueBytes * 8 / 10;
+    };
+    ASSERT_TRUE(eventually([&] { return std::ranges::any_of(sim.servers, has_most); }));
+    source = sim.find_server(members[1].server);
+    source->pause();
+    world.run_for(10s);
+  }
+
+  void expect_a_wait_and_then_room(std::uint64_t bytes) {
+    EXPECT_NE(fill(bytes), Outcome::kPoolFull);
+    source->resume();
+    world.run_for(10s);
+    EXPECT_EQ(fill(bytes - std::min(bytes, (next - kKeys) * kValueBytes)), Outcome::kOk);
+  }
+
+  ServerNode* source = nullptr;
+};
+
+TEST_F(PausedRepair, DoesNotMakeAQuotaFull) {
+  start({.servers = 6, .shards = 1}, {.timeout = 5s});
+  set_quota(8 * kMiB);
+  pause_a_repair();
+  expect_a_wait_and_then_room(kMiB);
+}
+
+TEST_F(PausedRepair, DoesNotMakeThePoolFull) {
+  start({.servers = 4, .shards = 1, .capacity_bytes = 4 * kMiB}, {.timeout = 5s});
+  pause_a_repair();
+  expect_a_wait_and_then_room(kMiB);
+}
+
+TEST_F(Credit, OneLargeValueIsNotTakenToLieInEachSilentShard) {
+  start({.servers = 5, .shards = 64}, {.timeout = 5s});
+  set_quota(16 * kMiB);
+  Owner& other = start_other_heap(1, 3 * kMiB);
+  // The pair of servers with the most shards, of those that lack the large value.
+  std::map<std::set<protocol::ServerId>, int> pairs;
+  const auto pair_of = [](const protocol::Shard& shard) {
+    return std::set{shard.members[0].server, shard.members[1].server};
+  };
+  for (const protocol::Shard& shard : other.record().shards) ++pairs[pair_of(shard)];
+  pairs.erase(pair_of(other.record().shards[other.shard_of(kOtherKeys)]));
+  const auto& [pair, shards] =
+      *std::ranges::max_element(pairs, {}, [](const auto& entry) { return entry.second; });
+  ASSERT_GE(shards, 3);
+  for (const protocol::ServerId server : pair) sim.find_server(server)->pause();
+  world.run_for(10s);
+  sim.start_coordinator(0);
+  world.run_for(10s);
+
+  Owner& late = sim.start_owner({.heap = "late", .timeout = 5s});
+  ASSERT_TRUE(eventually([&] { return late.opened() == Outcome::kOk; }));
+  EXPECT_EQ(await(late.write({{2 * kOtherKeys, kMiB}})), Outcome::kOk);
+}
+
+// Expected to fail: journal/bugs/quota-leaves-out-a-shard-on-two-silent-servers.md.
+TEST_F(Credit, KnownBugATinyHeapOnSilentServersStopsItsTenantUnderANewLeader) {
+  start({.servers = 6, .shards = 1}, {.timeout = 5s});
+  set_quota(64 * kMiB);
+  for (const protocol::Member& member : start_other_heap(1, 100).record().shards[0].members) {
+    ASSERT_EQ(owner->record().shards[0].find_member(member.server), nullptr);
+    sim.find_server(member.server)->pause();
+  }
+  world.run_for(10s);
+  sim.start_coordinator(0);
+  world.run_for(10s);
+  const Outcome outcome = fill(4 * kMiB);
+  ASSERT_NE(outcome, Outcome::kPoolFull);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kOk), "outcome");
+}
+
+// Expected to fail: journal/bugs/forgotten-server-returns-to-a-full-pool.md.
+TEST_F(Credit, KnownBugForgottenServersThatReturnTakeThePoolPastItsLimit) {
+  start({.servers = 4, .shards = 1, .capacity_bytes = 4 * kMiB}, {.timeout = 5s});
+  const std::vector<protocol::Member> members =
+      start_other_heap(400, kValueBytes).record().shards[0].members;
+  for (const protocol::Member& member : members) {
+    ASSERT_EQ(owner->record().shards[0].find_member(member.server), nullptr);
+    sim.find_server(member.server)->pause();
+  }
+  world.run_for(10s);
+  for (const protocol::Member& member : members) sim.forget(member.server);
+  world.run_for(5s);
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  for (const protocol::Member& member : members) sim.find_server(member.server)->resume();
+  world.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(sim.balance().used_bytes, sim.limit_bytes()), "limit_bytes");
 }
 
 TEST_F(Credit, AllowancesThatRunOutWhileNoLeaderActsAreNoFullPool) {
