@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdlib>
+#include <numeric>
 #include <utility>
 
 #include "base/pause_point.hpp"
@@ -237,22 +238,40 @@ void CoreHeap::charge(CoreSpace& space, std::uint64_t hash, std::uint64_t bytes)
   const protocol::ShardIndex shard = shard_of(hash);
   const std::uint64_t deposit = space.paid_tables().due(shard);
   const PacedTime paced(space);
-  const std::uint64_t settled_before = settler_.finished();
   try {
-    wait_for_credit(shard, bytes + deposit);
-  } catch (const PoolFull&) {
-    // A refusal stands only if the heap had nothing to settle all the while.
-    const std::uint64_t settling = settler_.request();
-    if (settling == settled_before) throw;
-    GuardedWait guarded;
-    wait({.ready = [&] { return settler_.finished() >= settling || guarded.must_end(); },
-          .deadline = Clock::now() + kSettlingTime});
-    wait_for_credit(shard, bytes + deposit);
+    wait_for_credit_with_settling(shard, bytes + deposit);
   } catch (const Fenced&) {
     check_owned();
     throw;
   }
   if (deposit != 0) note_table_paid(space, shard, deposit);
+}
+
+// A refusal stands only if the heap had nothing to settle all the while, or has had one settling
+// and holds few deposits. Large ones are sure to come back, however slow their settling is.
+void CoreHeap::wait_for_credit_with_settling(protocol::ShardIndex shard, std::uint64_t bytes) {
+  const auto has_large_deposits = [this] {
+    return table_deposits_.unsettled_bytes() >= kDepositStepBytes;
+  };
+  GuardedWait guarded;
+  Instant last_try_at = Instant::max();
+  for (bool is_first = true;; is_first = false) {
+    const std::uint64_t settled_before = settler_.finished();
+    const bool had_large_deposits = has_large_deposits();
+    std::uint64_t settling = 0;
+    try {
+      return wait_for_credit(shard, bytes);
+    } catch (const PoolFull&) {
+      if (!is_first && (!had_large_deposits || guarded.must_end() || Clock::now() >= last_try_at)) {
+        throw;
+      }
+      settling = settler_.request();
+      if (settling == settled_before) throw;
+    }
+    if (is_first) last_try_at = Clock::now() + std::max(timeout_, kSettlingTime);
+    wait({.ready = [&] { return settler_.finished() >= settling || guarded.must_end(); },
+          .deadline = has_large_deposits() ? last_try_at : Clock::now() + kSettlingTime});
+  }
 }
 
 void CoreHeap::note_table_paid(CoreSpace& space, protocol::ShardIndex shard, std::uint64_t bytes) {
@@ -282,7 +301,14 @@ void CoreHeap::settle_credit() {
   std::vector<std::uint64_t> deposits = table_deposits_.take();
   barrier_.queue_to_regain_credit(wait_for);
   const Ticket ticket = outbox_.seal();
-  if (wait_for([&] { return outbox_.is_saved(ticket); })) session_->settle(std::move(deposits));
+  if (wait_for([&] { return outbox_.is_saved(ticket); })) settle(std::move(deposits));
+}
+
+void CoreHeap::settle(std::vector<std::uint64_t> deposits) {
+  if (deposits.empty()) return;
+  const std::uint64_t bytes = std::reduce(deposits.begin(), deposits.end());
+  session_->settle(std::move(deposits));
+  table_deposits_.note_settled(bytes);
 }
 
 void CoreHeap::wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes) {
@@ -332,8 +358,8 @@ void CoreHeap::flush_attachments() {
 }
 
 void CoreHeap::around_saving(FunctionRef<void()> save) {
-  const absl::Cleanup settle = [this, deposits = table_deposits_.take()] {
-    if (!deposits.empty()) session_->settle(deposits);
+  const absl::Cleanup settle_after = [this, deposits = table_deposits_.take()] {
+    settle(deposits);
   };
   for (const auto& space : spaces_.all()) space->note_barrier_began();
   written_shards_.begin_barrier();

@@ -185,6 +185,8 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   /// Returns how long the pool had saved nothing by then.
   Duration wait_patiently(FunctionRef<bool()> ready, Backlog* backlog);
   void wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes);
+  void wait_for_credit_with_settling(protocol::ShardIndex shard, std::uint64_t bytes);
+  void settle(std::vector<std::uint64_t> deposits);
 
   const ProcessMark process_;
   std::atomic<Standing> standing_{Standing::kOwned};

@@ -40,11 +40,15 @@ class TableDeposits {
   explicit TableDeposits(std::uint32_t shard_count) : bytes_(shard_count) {}
 
   void add(protocol::ShardIndex shard, std::uint64_t bytes) {
+    unsettled_bytes_ += bytes;
     bytes_[shard] += bytes;
     total_bytes_ += bytes;
   }
   /// It may briefly count some that have been taken.
   std::uint64_t total_bytes() const { return total_bytes_; }
+  /// With those that have been taken, until `note_settled`.
+  std::uint64_t unsettled_bytes() const { return unsettled_bytes_; }
+  void note_settled(std::uint64_t bytes) { unsettled_bytes_ -= bytes; }
   /// By shard. Empty if there are none.
   std::vector<std::uint64_t> take() {
     std::vector<std::uint64_t> taken;
@@ -56,6 +60,7 @@ class TableDeposits {
  private:
   std::vector<std::atomic<std::uint64_t>> bytes_;
   std::atomic<std::uint64_t> total_bytes_{0};
+  std::atomic<std::uint64_t> unsettled_bytes_{0};
 };
 
 }  // namespace farheap::runtime
