@@ -175,3 +175,9 @@ An independent, model-run review read and ran this.
 | Test | What changed | Verdict |
 | --- | --- | --- |
 | `Credit.KnownBugAQuotaLeavesOutAShard...` | It became `SilentShard.CountsTowardItsQuota`, which fills the quota during the silence and not before. | Stricter in its bound (the quota, not 5/4 of it), and it adds a firewall and a new leader. But it lost the case of a quota that is full when the silence begins, so `.CountsTowardAQuotaThatWasFullAlready` restores that order with the new bound. Without the fix, both end with 12.8 MB of 8.4 MB in all four variants. |
+
+## A heap on one pair of servers
+
+`GroupJournalTest.AHeapOnOnePairOfServersSpendsNoRoomOnShares` asked for no shares at all, and now for shares of under 100 B beside a value of 1,000.
+A reviewer who did not write the change read it. The shares are the fix for a torn group, and the test still fails if they carry the value, which is
+the room that it was written to protect.

@@ -25,6 +25,11 @@ waits for it, and a refusal stands only if nothing was settled meanwhile.
 for as long as that ran. And no barrier saves a temporary, so the room of what one had erased stayed taken until the erasures were evicted. A settling now
 ends with a pass of its own, beside the barrier, which needs no container's lock and takes those erasures along. Adding them to every barrier would have slowed `flush`.
 
+The first version waited one second for the settling. Under ThreadSanitizer the four-thread test then failed: a backlog of dropped temporaries
+kept the background thread busy, and the settling waited behind them. A caller now waits up to the heap's timeout while 4 MiB or more of deposits
+are unsettled. The test is unchanged, and takes two minutes there. Each temporary in a long backlog seems to cost a pass over all that is dirty,
+once the lists of dirty keys have overflowed. That is slow and not wrong, and was left.
+
 **What remains.** A temporary's dirty values are not saved by a settling, so its blind puts over its own evicted objects count twice until they
 are evicted in turn. The local budget bounds that.
 
