@@ -62,5 +62,9 @@ got no `PoolFull`. That still fails a seed. And a heap passed the pool's limit b
 - A flush covers calls that have ended, and not all whose effect has been seen.
 - `get_or_compute` may return a value that it does not store, beside a write that then fails.
 - `back()` through a stand-in may give an element that was never last, as the documents say.
+- A cache's `clear` cannot be held to a deadline while a thread is frozen. One seed in about 8,000 froze the caller just before its cut-off, and then
+  failed a `get` that rightly found the entry. To excuse only the caller would not do, since another frozen thread may hold the lock of the waiting puts.
+  `CacheLimitsTest.ClearTakesEffectWhileAnotherThreadIsStoppedInAWaitingPut` checks that `clear` does not wait for a thread that is stopped outside that lock.
+  With a freeze forced into half of the clears, the old rule failed 21 of 150 seeds, and the new one none.
 - A `sort` that throws may leave the new order.
 - An open can get `HeapInUse` just after a crash, while the dead owner's packets are still arriving.

@@ -1,6 +1,7 @@
 // What a cache keeps when a store is refused or a clear is under way, and the keys that it takes.
 #include <future>
 #include <thread>
+#include <tuple>
 #include <vector>
 
 #include "base/pause_point.hpp"
@@ -65,6 +66,28 @@ TEST_F(CacheLimitsTest, ClearKeepsWhatIsStoredWhileItAppliesWaitingPuts) {
   clearer.join();
   EXPECT_EQ(cache.get(0), pattern(7, 1000));
   EXPECT_EQ(cache.size(), 1);
+}
+
+TEST_F(CacheLimitsTest, ClearTakesEffectWhileAnotherThreadIsStoppedInAWaitingPut) {
+  filled(2U << 20);
+  close_heap();
+  auto cache = heap().root<Texts>("cache", 2U << 20);
+  for (int key = 1; key < kEntries / 2; ++key) cache.put(key, "earlier");  // For credit at hand.
+  heap().flush();
+  ASSERT_TRUE(cache.get(0));
+  for (int key = kEntries; key < kEntries + 10; ++key) cache.put(key, "waiting");
+
+  PauseGate applying("cache.applying");
+  const std::jthread counter([&] { EXPECT_NO_THROW(std::ignore = cache.size()); });
+  applying.wait_until_reached();
+  const std::jthread clearer([&] { cache.clear(); });
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(10);
+  while (cache.contains(0) && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  EXPECT_FALSE(cache.contains(0));
+  EXPECT_FALSE(cache.contains(kEntries + 9));
+  applying.release();
 }
 
 TEST_F(CacheLimitsTest, ClearDropsNoPutThatFollowsOneThatItKeeps) {

@@ -85,6 +85,7 @@ void Threads::kill_others() {
   }
   std::erase_if(ready_, [](const Thread* thread) { return thread->has_ended; });
   at_point(0, nullptr);
+  set_thaw(world_.now());
   has_called_ = false;
   forget_instructions();
 }
@@ -187,6 +188,17 @@ void Threads::wait(const void* object, Instant deadline) {
     });
   }
   pass_turn();
+}
+
+void Threads::freeze() {
+  constexpr Duration kLength = 100ms;
+  set_thaw(world_.now() + kLength);
+  sleep(kLength);
+}
+
+void Threads::set_thaw(Instant at) {
+  time_frozen_ += at - std::max(world_.now(), thaws_at_);
+  thaws_at_ = at;
 }
 
 void Threads::wake(const void* object) {

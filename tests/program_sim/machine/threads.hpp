@@ -8,6 +8,7 @@
 #include <pthread.h>
 #include <semaphore.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <deque>
@@ -81,6 +82,13 @@ class Threads {
   void wake(const void* object);
   void sleep(Duration duration) { wait(nullptr, world_.now() + duration); }
 
+  /// Stops this thread for far longer than any stall, with whatever locks it holds.
+  void freeze();
+  /// The world's time, less all of it in which a thread was frozen.
+  Instant unfrozen_now() const { return std::max(world_.now(), thaws_at_) - time_frozen_; }
+  /// How long until that clock gets there, unless another thread freezes.
+  Duration time_until(Instant unfrozen) const { return unfrozen + time_frozen_ - world_.now(); }
+
  private:
   static void* start(void* thread);
   static void finish(void* thread);
@@ -88,6 +96,7 @@ class Threads {
   void pass_turn();
   void interrupt_now();
   void end_some_stalls();
+  void set_thaw(Instant at);
 
   static inline constinit thread_local Thread* running_here = nullptr;
 
@@ -104,6 +113,8 @@ class Threads {
   std::uint64_t event_point_ = 0;
   std::uint64_t pause_points_left_ = 0;
   std::function<void()> point_event_;
+  Instant thaws_at_{};
+  Duration time_frozen_{};  // Up to `thaws_at_`.
 };
 
 class Shield {

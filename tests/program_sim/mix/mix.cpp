@@ -6,6 +6,17 @@
 #include <utility>
 
 namespace farheap::sim {
+namespace {
+
+// A freeze does not count, since it may stop the caller, or a thread whose lock the caller needs.
+void require_applied_by(Instant unfrozen, History& history, Moment call) {
+  Machine::get().host()->after(Machine::get().threads.time_until(unfrozen), [=, &history] {
+    if (Machine::get().threads.unfrozen_now() >= unfrozen) return history.note_applied(call);
+    require_applied_by(unfrozen, history, call);
+  });
+}
+
+}  // namespace
 
 std::map<std::string, Mix::Maker>& Mix::makers() {
   static std::map<std::string, Maker> all;
@@ -75,7 +86,7 @@ bool Mix::call(const std::string& what, Effect effect, FunctionRef<Answer()> mak
   if (timing == Timing::kBeforeAnyWait) {
     // Far more than interruptions add up to, and less than an outage.
     const Duration soon = 5ms + (20 * Machine::get().threads.longest_stall());
-    Machine::get().host()->after(soon, [&history = history_, call] { history.note_applied(call); });
+    require_applied_by(Machine::get().threads.unfrozen_now() + soon, history_, call);
   }
   model_.world().trace("#{} on thread {}: {} {}", call, Threads::self()->number, name_, what);
   Answer answer = kOutOfRange;

@@ -39,7 +39,7 @@ void Faults::crash_after(Duration delay) { world_.after(delay, crash()); }
 void Faults::freeze_thread_soon() {
   const auto freeze = [this] {
     world_.trace("FAULT: thread {} freezes", Threads::self()->number);
-    machine_.threads.sleep(100ms);
+    machine_.threads.freeze();
   };
   if (world_.one_in(2)) return machine_.threads.at_point(1 + world_.below(60), freeze);
   machine_.threads.at_pause_point(1 + world_.below(4), freeze);
