@@ -181,3 +181,18 @@ An independent, model-run review read and ran this.
 `GroupJournalTest.AHeapOnOnePairOfServersSpendsNoRoomOnShares` asked for no shares at all, and now for shares of under 100 B beside a value of 1,000.
 A reviewer who did not write the change read it. The shares are the fix for a torn group, and the test still fails if they carry the value, which is
 the room that it was written to protect.
+
+## The change that lets exit and fork reach every thread's guards
+
+An independent, model-run review read and ran this.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `KnownBugOfStrayGuards.TheChildOfAForkReadsZeros` | It became `StrayGuardTest.ShowsItsValueInTheChildOfAFork`. | Stricter. The child must see every byte, through read, biased and write guards, with the holder alive and ended. Its guards are on a map's values, where the old one was on a `Ptr`'s; both are the same pin. |
+| `KnownBugOfStrayGuards.AnExitUnderOneFails...` | It became `StrayGuardTest.AnExitUnderItSavesTheEarlierWrite`. | Stricter. The status must be 0 and the unflushed write exact, in the old case and seven more. Six have a timeout of an hour, so waiting it out fails. |
+| `ExitHandlerTest.NeedsNoLockThatAWaitingTaskHas` | It asked for the first key that a task put in a cache. Now the exit comes once a put has returned, and every put that returned must be there. | Stricter: it checks up to some hundreds of keys, and always that one. The reviewer made this change, so it is not independently checked. |
+
+The last of these failed once in 26 runs under ThreadSanitizer. A put waits if its shard has no credit at hand, and an exit gives up a call that waits.
+With a count of the puts that had returned, the test failed once in 258 exits, and that was the only one in which none had: the first put
+stood at `credit.needed`. No put that had returned was missing, nor when the task was held at `credit.needed`, `object.missed`, `cache.applying`
+or `cache.filling`.

@@ -155,10 +155,18 @@ struct BusyContainers {
 };
 
 // Nothing is local, so each task is left in the middle of a call, with its container's lock.
-const VictimRole kBesideTasks("beside-tasks", [](Progress&, std::uint64_t has_handler) {
+const VictimRole kBesideTasks("beside-tasks", [](Progress& progress, std::uint64_t has_handler) {
   static StaticApp app;
   static BusyContainers busy(app.heap);
   TaskGroup tasks;
+  tasks.spawn([&] {
+    for (int key = kJobs;; ++key) {
+      progress.started = key;
+      busy.cache.put(key, key);
+    }
+  });
+  // Even the first put may wait for credit, and the exit would give it up.
+  wait_until([&] { return progress.started > kJobs; });
   const auto repeat = [&](auto call) {
     tasks.spawn([call] {
       for (int i = 0; i < kJobs / 2; ++i) call();
@@ -172,9 +180,6 @@ const VictimRole kBesideTasks("beside-tasks", [](Progress&, std::uint64_t has_ha
       busy.sorted[0] = 7;
       sleep_for(1h);
     });
-  });
-  tasks.spawn([&] {
-    for (int key = kJobs;; ++key) busy.cache.put(key, key);
   });
   if (has_handler != 0) {
     std::atexit([] { busy.add(-1); });  // NOLINT(cert-err33-c)
@@ -271,7 +276,9 @@ TEST_F(ExitHandlerTest, NeedsNoLockThatAWaitingTaskHas) {
     EXPECT_EQ(busy.sorted.at(0), 0);
     EXPECT_EQ(busy.sorted.size(), kJobs + has_handler);
     EXPECT_EQ(busy.cache.get(last), last);
-    for (int key = 0; key <= kJobs; ++key) ASSERT_EQ(busy.cache.get(key), key);
+    const auto unfinished = static_cast<int>(victim.progress().started);
+    ASSERT_GT(unfinished, kJobs);
+    for (int key = 0; key < unfinished; ++key) ASSERT_EQ(busy.cache.get(key), key);
     heap.destroy();
   }
 }

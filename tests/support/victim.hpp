@@ -44,6 +44,7 @@ class Victim {
   const Progress& kill_when(const std::function<bool(const Progress&)>& due);
   /// Waits for it to end by itself, and returns its status.
   int wait();
+  const Progress& progress() const { return *progress_; }
 
  private:
   Progress* progress_ = nullptr;
