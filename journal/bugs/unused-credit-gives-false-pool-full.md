@@ -30,7 +30,16 @@ kept the background thread busy, and the settling waited behind them. A caller n
 are unsettled. The test is unchanged, and takes two minutes there. Each temporary in a long backlog seems to cost a pass over all that is dirty,
 once the lists of dirty keys have overflowed. That is slow and not wrong, and was left.
 
+An independent, model-run review found that the barrier's own task then waited too, when it was refused the credit to save a cache's line. The
+settling was waiting for that barrier, so both stood still for the whole timeout, once for each cache: writes threw `PoolFull` and `flush` threw
+`Unavailable`. A barrier now takes a refusal at once, and a later one saves the line. With that alone, 2 of 26 runs of the new test still got
+`PoolFull`: after eight refusals in a row the client repeats the answer for 200 ms unless its servers hold less, and deposits are not among what they
+hold. Settling deposits now ends that, and 60 of 60 runs passed. That race was not forced.
+
+Not tried: a caller that is refused while it holds a lock that the barrier needs, such as a cache's for its pending puts, may still wait out the timeout.
+
 **What remains.** A temporary's dirty values are not saved by a settling, so its blind puts over its own evicted objects count twice until they
 are evicted in turn. The local budget bounds that.
 
 **Tests.** `UnusedCredit.*`. Five failed without their fixes. The one with four threads failed in one of two runs.
+`UnusedCreditInASmallPool.*` hangs if a barrier waits for a settling.

@@ -36,6 +36,8 @@ class CreditBook {
   void overdraw(ChargeName name);
   /// Writes that were charged this much are saved, so the servers' balances now reflect them.
   void settle(protocol::ShardIndex shard, std::uint64_t charged_bytes);
+  /// The next charge that lacks credit gets a fresh answer, and no repeat of the last refusals.
+  void forget_refusals() { refusals_in_a_row_ = 0; }
   void on_balance(protocol::ServerId server, const protocol::Balance& balance);
   void on_no_space(protocol::ServerId server, protocol::ShardIndex shard);
   /// `recalled` runs each time that the purses have been emptied for the leader.

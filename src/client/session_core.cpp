@@ -255,6 +255,7 @@ void SessionCore::charge(protocol::ShardIndex shard, std::uint64_t bytes, Done d
 void SessionCore::settle(const std::vector<std::uint64_t>& bytes) {
   for (protocol::ShardIndex shard = 0; shard < bytes.size(); ++shard)
     credit_.settle(shard, bytes[shard]);
+  credit_.forget_refusals();  // Deposits free room without lowering the bytes that servers hold.
 }
 
 void SessionCore::write(WriteBatch batch, Done saved) {

@@ -1,9 +1,12 @@
 // Credit that a heap has spent beyond what it stores comes back with no flush by the program.
+#include <atomic>
 #include <latch>
 #include <ranges>
+#include <string>
 #include <thread>
 #include <vector>
 
+#include "base/pause_point.hpp"
 #include "farheap/dataframe.hpp"
 #include "faults/fault_test.hpp"
 
@@ -56,6 +59,35 @@ TEST_F(UnusedCredit, OfTemporariesRefusesNoThreadOfTheirOwnHeap) {
   for (int thread = 0; thread < 4; ++thread) {
     threads.emplace_back([&] { EXPECT_NO_THROW(use_temporaries(service, 1000)); });
   }
+}
+
+class UnusedCreditInASmallPool : public UnusedCredit {
+ protected:
+  void SetUp() override { start(3, 10 * kMiB); }
+};
+
+// With no end to the timeout, a barrier that waits for its own settling hangs the test.
+TEST_F(UnusedCreditInASmallPool, ComesBackThoughTheSettlingsOwnBarrierIsRefused) {
+  Heap service = Heap::open("service", {.timeout = std::chrono::hours(1)});
+  std::vector<Cache<int, int>> caches;
+  while (caches.size() < 40) {
+    auto& cache = caches.emplace_back(
+        service.root<Cache<int, int>>("cache" + std::to_string(caches.size()), kMiB));
+    for (int key = 0; key < 100; ++key) cache.put(key, key);
+    ASSERT_EQ(cache.size(), 100);
+  }
+  // The barrier asks for credit to save the caches' lines only once the program has stalled.
+  std::atomic<int> used = 0;
+  std::atomic<bool> has_stalled = false;
+  const PauseAction hold("credit.needed", [&, program = std::this_thread::get_id()] {
+    while (std::this_thread::get_id() != program && !has_stalled) {
+      const int seen = used;
+      sleep_for(std::chrono::seconds(1));
+      has_stalled = used == seen;
+    }
+  });
+  for (; !has_stalled; ++used) EXPECT_NO_THROW(use_temporaries(service, 1));
+  service.close();
 }
 
 TEST_F(UnusedCredit, OfBlindOverwritesIsRecalled) {

@@ -266,7 +266,8 @@ void CoreHeap::wait_for_credit_with_settling(protocol::ShardIndex shard, std::ui
         throw;
       }
       settling = settler_.request();
-      if (settling == settled_before) throw;
+      // A settling waits for a barrier, so no barrier may wait for one.
+      if (settling == settled_before || barrier_.is_in_own_task()) throw;
     }
     if (is_first) last_try_at = Clock::now() + std::max(timeout_, kSettlingTime);
     wait({.ready = [&] { return settler_.finished() >= settling || guarded.must_end(); },

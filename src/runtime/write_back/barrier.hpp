@@ -90,6 +90,8 @@ class Barrier {
   /// On the background thread: starts a barrier for erasures that have waited. True if any wait.
   bool tick(Instant now);
   bool is_running() const { return running_; }
+  /// Whether the caller is the task that runs the barriers.
+  bool is_in_own_task() const;
 
  private:
   struct Round {
@@ -112,7 +114,6 @@ class Barrier {
 
   void run_rounds();
   void run(Round& round);
-  bool is_in_own_task() const;
   void note_first_plain_write();
   void save_heap(ObjectList& unsaved);
   void release(std::deque<ObjectList>& erasures);
