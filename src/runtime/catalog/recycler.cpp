@@ -1,5 +1,6 @@
 #include "runtime/catalog/recycler.hpp"
 
+#include <algorithm>
 #include <chrono>
 
 #include "farheap/task.hpp"
@@ -10,8 +11,13 @@ namespace {
 
 constexpr std::size_t kMostRecyclingTasks = 64;
 constexpr std::size_t kBacklogThatPaces = 256;
-// It is brief, since the workers may be waiting for the pool, or for the caller's own guards.
-constexpr Duration kLongestRecyclingWait = std::chrono::milliseconds(20);
+
+// It is brief, since the workers may be waiting for the pool, or for the caller's own guards. But a
+// long backlog is slower to empty, so the wait grows with it, or it would run away.
+Duration recycling_wait(std::size_t backlog) {
+  const std::size_t excess = backlog - std::min(backlog, kBacklogThatPaces);
+  return std::chrono::milliseconds(std::min<std::size_t>(20 + excess, 200));
+}
 
 }  // namespace
 
@@ -31,7 +37,7 @@ Space* Recycler::take() {
   const auto ready = [&] {
     return (space = try_take()) != nullptr || backlog_ < kBacklogThatPaces;
   };
-  if (!ready()) wait_no_later_than(Clock::now() + kLongestRecyclingWait, ready);
+  if (!ready()) wait_no_later_than(Clock::now() + recycling_wait(backlog_), ready);
   return space;
 }
 
