@@ -196,3 +196,12 @@ The last of these failed once in 26 runs under ThreadSanitizer. A put waits if i
 With a count of the puts that had returned, the test failed once in 258 exits, and that was the only one in which none had: the first put
 stood at `credit.needed`. No put that had returned was missing, nor when the task was held at `credit.needed`, `object.missed`, `cache.applying`
 or `cache.filling`.
+
+## Two tests that assumed too much
+
+Each was read by a reviewer who did not write the change.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The program simulator's deadline for a cache's `clear` | It no longer counts time in which the simulator has frozen a thread. | Right, since a frozen caller cannot finish. It also excuses another thread's freeze, which a forced test now covers. |
+| `ExitHandlerTest.NeedsNoLockThatAWaitingTaskHas` | The exit waits until one put has returned, and every put that returned must be there. | Stricter. The old test asked for a put that had not always returned. |

@@ -93,3 +93,19 @@ The same comparison at 4710a67, on another machine, which was slow for the first
 
 Here the flat-out rates are alike, so the 13% and 23% above are in part the machines' noise. But the flat-out flushes are longer in every run, and
 the slow minute overloaded only the newer code, which suggests that saving has less to spare. `failover` was not run again, and a fill now takes one more round trip.
+
+## The fixes of 0.5
+
+`farheap-bench main-job` under `taskset -c 8-31`, on idle 32-vCPU machines, in turn with 3dd9ab7e, three runs each. No answer was wrong.
+
+| Job | Figure | 3dd9ab7e | With the fixes |
+|---|---|---|---|
+| `--rate max --seconds 10`, at 2cd1960f | M accesses a second | 12.6, 12.5, 13.2 | 12.3, 12.3, 11.4 |
+| | Longest flush, ms | 814, 784, 750 | 913, 752, 1,069 |
+| `--rate 7e6`, 60 s, at 245ff555 | Held | 1 of 3 | 2 of 3 |
+| | p99, µs | 169, 166, 158 | 148, 150, 156 |
+| | Bad seconds | 9, 4, 1 | 1, 5, 0 |
+
+Flat out, the median is 2% lower and the worst run 14% lower, and each run was slower than the one before it. Which fix costs that is not known:
+guards that travel, the servers' checks for flipped bits and the core's interface are all on that path, and none was timed alone. At 7 M/s the host
+took more time from the runs of 3dd9ab7e, so the better tail there is no gain.
