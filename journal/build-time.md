@@ -75,3 +75,8 @@ On later code, which settles unused credit without a flush, 30 runs of 30 passed
 Two cores need about four hours for the whole of `.ci/run`, by the same sums.
 
 For daily work, `make quick` builds in 21 CPU minutes from nothing. Its 2,290 tests took 372 s on eight busy cores, so about 100 s on 32.
+
+## The first whole runs
+
+From a fresh clone, the schedule took 21.5 minutes, with other work on four of the 32 cores: 521 s to compile, then 458, 188 and 123 s for the passes.
+That misses the goal of 20. The prediction of 17.6 was made before about 220 new tests, and the whole-program simulator.

@@ -27,8 +27,9 @@ ends with a pass of its own, beside the barrier, which needs no container's lock
 
 The first version waited one second for the settling. Under ThreadSanitizer the four-thread test then failed: a backlog of dropped temporaries
 kept the background thread busy, and the settling waited behind them. A caller now waits up to the heap's timeout while 4 MiB or more of deposits
-are unsettled. The test is unchanged, and takes two minutes there. Each temporary in a long backlog seems to cost a pass over all that is dirty,
-once the lists of dirty keys have overflowed. That is slow and not wrong, and was left.
+are unsettled. The test is unchanged, and then took 112 to 364 s there. Each temporary in a long backlog costs a pass over all that is dirty, probably
+once the lists of dirty keys have overflowed, so the backlog ran away: making one waited only 20 ms. That wait now grows with the backlog, up to
+200 ms, and the test took 19 s in one run.
 
 An independent, model-run review found that the barrier's own task then waited too, when it was refused the credit to save a cache's line. The
 settling was waiting for that barrier, so both stood still for the whole timeout, once for each cache: writes threw `PoolFull` and `flush` threw

@@ -1,5 +1,4 @@
 farheap_test(fault_test COST 30 farheap_chaos farheap_server farheap_test_support)
-set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/longest.cmake)
 add_dependencies(fault_test fault_test_owner)
 if(FARHEAP_SANITIZE)
   target_compile_definitions(fault_test PRIVATE FARHEAP_SANITIZED)
