@@ -23,6 +23,8 @@ struct ServerOptions {
   std::string failure_domain;  // Empty: the advertised host.
   std::string faults;          // Rules for the transport. Empty: the environment's.
   std::string metrics_listen;  // Where Prometheus scrapes it. Empty: nowhere.
+  /// A folder that `initialise_data_dir` has prepared. Empty: the server keeps nothing on disk.
+  std::string data_dir;
   std::vector<std::string> plugins;
   /// Makes this program call `serve_plugins` with the libraries that are added to it.
   /// Empty: plug-ins run inside the server.

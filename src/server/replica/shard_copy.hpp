@@ -19,6 +19,7 @@
 #include "protocol/container_drop.hpp"
 #include "protocol/heap_record.hpp"
 #include "server/replica/key_log.hpp"
+#include "server/replica/standing.hpp"
 #include "server/replica/table_map.hpp"
 #include "server/store/sealed_lock.hpp"
 
@@ -102,6 +103,8 @@ class ShardCopy {
   Progress progress();
   /// `kNone` unless the record has this copy set aside or recalled.
   Rollback rollback() const { return rollback_; }
+
+  Standing standing() const { return standing_; }
 
   /// For protocol/idle_note.hpp. Zero if there is nothing to say.
   protocol::Epoch idle_since();
@@ -345,6 +348,7 @@ class ShardCopy {
   std::atomic<bool> choked_{false};
   std::atomic<bool> upkeep_due_{false};
   std::atomic<Rollback> rollback_{Rollback::kNone};
+  std::atomic<Standing> standing_{Standing::kCurrent};
   std::atomic<std::uint64_t> bytes_{0};
 };
 

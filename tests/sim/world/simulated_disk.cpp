@@ -1,0 +1,157 @@
+#include "sim/world/simulated_disk.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.hpp"
+
+namespace farheap::sim {
+namespace {
+
+constexpr std::size_t kSectorBytes = 512;
+
+}  // namespace
+
+void SimulatedDisk::request(Change change) {
+  waiting_.push_back(std::move(change));
+  if (on_request) on_request();
+}
+
+bool SimulatedDisk::step() {
+  if (waiting_.empty()) return false;
+  const auto oldest =
+      std::ranges::find(waiting_, waiting_[below(waiting_.size())].file, &Change::file);
+  const Change change = std::move(*oldest);
+  waiting_.erase(oldest);
+  change.done(change.make());
+  return true;
+}
+
+void SimulatedDisk::finish() {
+  while (step()) {
+  }
+}
+
+void SimulatedDisk::append(const std::string& file, std::vector<std::string_view> parts,
+                           Done done) {
+  const auto make = [this, file, parts = std::move(parts)] {
+    std::string bytes;
+    for (const std::string_view part : parts) bytes += part;
+    FARHEAP_CHECK(bytes.size() % server::kDiskBlockBytes == 0);
+    File& stored = files_[file];
+    if (used_bytes() + bytes.size() > capacity_bytes_) {
+      return std::make_error_code(std::errc::no_space_on_device);
+    }
+    stored.bytes += bytes;
+    written_bytes_ += bytes.size();
+    return std::error_code();
+  };
+  request({file, make, std::move(done)});
+}
+
+void SimulatedDisk::sync(const std::string& file, Done done) {
+  const auto make = [this, file] {
+    File& stored = files_.at(file);
+    const bool fails = std::exchange(fails_next_sync_, false);
+    for (std::size_t at = stored.synced_bytes.value_or(0); fails && at < stored.bytes.size();
+         at += kSectorBytes) {
+      spoil_sector(stored.bytes, at);
+    }
+    stored.synced_bytes = stored.bytes.size();
+    return fails ? std::make_error_code(std::errc::io_error) : std::error_code();
+  };
+  request({file, make, std::move(done)});
+}
+
+void SimulatedDisk::rename(const std::string& file, const std::string& to, Done done) {
+  const auto make = [this, file, to] {
+    files_[to] = std::move(files_.at(file));
+    files_.erase(file);
+    return std::error_code();
+  };
+  request({file, make, std::move(done)});
+}
+
+void SimulatedDisk::remove(const std::string& file, Done done) {
+  const auto make = [this, file] {
+    files_.erase(file);
+    return std::error_code();
+  };
+  request({file, make, std::move(done)});
+}
+
+std::map<std::string, std::uint64_t> SimulatedDisk::list() {
+  std::map<std::string, std::uint64_t> sizes;
+  for (const auto& [name, file] : files_) sizes[name] = file.bytes.size();
+  return sizes;
+}
+
+void SimulatedDisk::read(const std::string& file, std::uint64_t offset, std::span<char> into) {
+  const std::string& bytes = files_.at(file).bytes;
+  const std::size_t count = bytes.copy(into.data(), into.size(), std::min(offset, bytes.size()));
+  std::ranges::fill(into.subspan(count), 0);
+}
+
+void SimulatedDisk::cut_power() {
+  abandon();
+  std::erase_if(files_,
+                [this](const auto& file) { return !file.second.synced_bytes && below(2) == 0; });
+  for (auto& [name, file] : files_) tear(file);
+}
+
+void SimulatedDisk::tear(File& file) {
+  const std::size_t synced = file.synced_bytes.value_or(0);
+  if (below(2) == 0) file.bytes.resize(synced + below(file.bytes.size() - synced + 1));
+  const std::uint64_t lost_in_eight = below(9);
+  for (std::size_t at = synced; at < file.bytes.size(); at += kSectorBytes) {
+    if (below(8) < lost_in_eight) spoil_sector(file.bytes, at);
+  }
+  file.synced_bytes = file.bytes.size();
+}
+
+void SimulatedDisk::spoil_sector(std::string& bytes, std::size_t offset) {
+  const bool with_garbage = below(4) == 0;
+  for (std::size_t at = offset; at < std::min(offset + kSectorBytes, bytes.size()); ++at) {
+    bytes[at] = with_garbage ? static_cast<char>(random_()) : '\0';
+  }
+}
+
+SimulatedDisk::Image SimulatedDisk::image() const {
+  Image image;
+  for (const auto& [name, file] : files_) {
+    if (file.synced_bytes) image[name] = file.bytes.substr(0, *file.synced_bytes);
+  }
+  return image;
+}
+
+void SimulatedDisk::restore(const Image& image) {
+  abandon();
+  files_.clear();
+  for (const auto& [name, bytes] : image) files_[name] = {bytes, bytes.size()};
+}
+
+bool SimulatedDisk::corrupt(std::string_view prefix) {
+  std::vector<std::string*> candidates;
+  for (auto& [name, file] : files_) {
+    if (name.starts_with(prefix) && !file.bytes.empty()) candidates.push_back(&file.bytes);
+  }
+  if (candidates.empty()) return false;
+  std::string& bytes = *candidates[below(candidates.size())];
+  // Most of a small batch is padding, where damage would show nothing.
+  const std::size_t used = bytes.find_last_not_of('\0', below(bytes.size()));
+  const std::size_t at = used == std::string::npos ? 0 : used;
+  if (below(2) == 0) {
+    bytes[at] = static_cast<char>(bytes[at] ^ (1 << below(8)));
+  } else {
+    spoil_sector(bytes, at / kSectorBytes * kSectorBytes);
+  }
+  return true;
+}
+
+std::uint64_t SimulatedDisk::used_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [name, file] : files_) bytes += file.bytes.size();
+  return bytes;
+}
+
+}  // namespace farheap::sim
