@@ -22,6 +22,7 @@
 #include "farheap/detail/cache_replacement.hpp"
 #include "farheap/detail/handle.hpp"
 #include "farheap/detail/key_checks.hpp"
+#include "farheap/detail/key_equality.hpp"
 #include "farheap/detail/map_parts.hpp"
 #include "farheap/detail/stray_keys.hpp"
 #include "farheap/detail/typed_bytes.hpp"
@@ -44,6 +45,7 @@ class Cache {
         core_(detail::CacheCore::open(space_, capacity_bytes, detail::claims_lister<V>())),
         lifetime_(lifetime) {
     static_assert(!detail::HoldsClaims<K>, "a key cannot own an object; use a Ptr");
+    detail::require_equality_of_bytes<K>();
   }
   static void drop_values(const ObjectSpace& space)
     requires detail::HoldsClaims<V>

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "farheap/detail/key_checks.hpp"
+#include "farheap/detail/key_equality.hpp"
 #include "farheap/detail/map_parts.hpp"
 #include "farheap/detail/steps.hpp"
 #include "farheap/detail/stray_keys.hpp"
@@ -42,6 +43,7 @@ class HashMap {
   explicit HashMap(ObjectSpace space) : space_(std::move(space)) {
     static_assert(StorableKey<K>, "a key needs a Codec unless equal keys have equal bytes");
     static_assert(!detail::HoldsClaims<K>, "a key cannot own an object; use a Ptr");
+    detail::require_equality_of_bytes<K>();
     detail::respell_stray_keys<K>(space_);
   }
   static void drop_values(const ObjectSpace& space)

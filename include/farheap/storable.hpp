@@ -55,6 +55,13 @@ struct AsBytes {};
 #define FARHEAP_AS_BYTES(...) \
   static_assert(sizeof(::farheap::detail::Declares<__VA_ARGS__, ::farheap::AsBytes>) != 0)
 
+/// Says that a key's `==` compares every field, as a defaulted one does. It goes inside the type or
+/// after it, and changes no name and no byte of a root.
+// NOLINTNEXTLINE(*-macro-usage)
+#define FARHEAP_EXACT_EQUALITY(...) \
+  static_assert(                    \
+      sizeof(::farheap::detail::Declares<::farheap::detail::EqualityOf<__VA_ARGS__>, void>) != 0)
+
 template <class T>
 concept HasCodec = requires(const T& value, std::string& out, std::string_view bytes) {
   Codec<T>::encode(value, out);
@@ -75,6 +82,10 @@ concept Sequence =
       !std::is_same_v<typename T::value_type, bool>));
 
 namespace detail {
+
+/// What `FARHEAP_EXACT_EQUALITY` puts its note on, since a type takes only one.
+template <class T>
+struct EqualityOf {};
 
 /// The base of `FieldCodec`.
 struct PartByPart {};

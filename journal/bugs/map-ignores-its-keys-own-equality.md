@@ -6,9 +6,7 @@
 
 **Cause.** Servers find a key by its bytes. The manual asks that equal keys have equal bytes, but did not say that `==` is never called.
 
-**Fix.** None. The manual now says so. Give such a key a `Codec` that writes only what `==` compares.
+**Fix.** Such a map no longer compiles. A key's type that has an `==` must say that it is exact, or have a `Codec` that says it gives equal keys equal bytes.
+[Equality of keys](../equality-of-keys.md) has the options.
 
-**Test.** `ChangedKeysTest.KnownBugAMapIgnoresItsKeysOwnEquality`.
-
-**Rejected.** C++20 cannot ask whether an operator is defaulted. `constexpr` and `noexcept` are only hints: a written operator may have both, and a defaulted one over a vector is not `noexcept`.
-To refuse every key with an `==` would refuse most structs that were keys of a standard map. No call sees both of two equal keys, so nothing can be checked as the program runs.
+**Test.** `Refused.KEY_IGNORES_A_FIELD` and the other cases of `tests/refused/key_equality`, and `KeyEqualityTest.*`.

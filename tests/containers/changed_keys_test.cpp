@@ -177,19 +177,6 @@ TEST_F(ChangedKeysTest, ANewBuildChecksUnderAWriteGuardOnAnotherRoot) {
   EXPECT_THROW(open_under_guard(), TypeMismatch);
 }
 
-// A standard map with a hash to match would find the entry.
-TEST_F(ChangedKeysTest, KnownBugAMapIgnoresItsKeysOwnEquality) {
-  struct Login {
-    int user;
-    int visits;
-    bool operator==(const Login& other) const { return user == other.user; }
-  };
-  auto map = heap().temporary<HashMap<Login, int>>();
-  map.put({1, 0}, 7);
-  ASSERT_TRUE((Login{1, 0} == Login{1, 1}));
-  EXPECT_FALSE(map.contains({1, 1}));
-}
-
 TEST(ChangedSetTest, AStoredSetLosesNoKeyToACoarserComparison) {
   std::string bytes;
   Stored<std::set<int>>::bytes({1, 2, 30}, bytes);

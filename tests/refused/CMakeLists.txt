@@ -8,6 +8,7 @@ function(farheap_refuses advice)
                          PASS_REGULAR_EXPRESSION "error.*${advice}")
   endforeach()
 endfunction()
+add_subdirectory(key_equality)
 add_subdirectory(stored_types)
 
 farheap_refuses("needs a (farheap::)?Codec" MAP_KEY MAP_VALUE PADDED_KEY CACHE_KEY VECTOR LIST MAKE

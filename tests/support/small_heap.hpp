@@ -91,6 +91,7 @@ struct Person {
 
 template <>
 struct farheap::Codec<farheap::testing::Person> {
+  static constexpr bool kEncodesEqualKeysAlike = true;
   static void encode(const testing::Person& person, std::string& out) {
     out.append(std::to_string(person.number)).append(":").append(person.name);
   }
