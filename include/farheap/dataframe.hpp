@@ -27,6 +27,7 @@ class DataFrame : public FrameView {
   void append(const FrameView& rows);
   /// Much slower for each row than a batch of thousands.
   void append_row(const std::vector<Cell>& cells);
+  void append_row(detail::PassedCells cells) { append_row(detail::cells_of(cells)); }
 
   FrameView select(const std::vector<std::string>& names) const& {
     return FrameView::select(names);

@@ -46,6 +46,7 @@ class Expr {
   Expr is_null() const;
   /// Whether it equals any of these, none of which may be null. The list may be long.
   Expr is_in(std::vector<Cell> values) const;
+  Expr is_in(detail::PassedCells values) const { return is_in(detail::cells_of(values)); }
   Expr fill_null(const Expr& other) const;
   /// Rounds towards zero, and gives null if the result does not fit.
   Expr to_int() const;

@@ -4,8 +4,13 @@
 
 **How it showed.** A `Timestamp` or a `Cell` made from `sys_days::max()` overflows, as an element of a `std::vector<Timestamp>` would.
 
-**Cause.** Both are names for standard types, so `std::chrono` converts in the program's own code. farheap sees only the result.
+**Cause.** Both are names for standard types. The dataframe's calls took only those, so `std::chrono` converted an argument before farheap saw it.
 
-**Fix.** None. Types of farheap's own could saturate, but would change the stored type names of roots that hold them.
+**Fix.** `append_row`, `is_in` and `Batch::push_back` take a braced list as `PassedCell`s, and `Column::push_back` takes any time point. They saturate, as `Expr` did already,
+so a filter finds the row by the time that was appended.
 
-**Test.** `KnownBugOfTimestamps.ADistantTimeOverflowsBeforeFarheapSeesIt`, which passes while the bug shows.
+A `Timestamp` or `Cell` that the program makes itself, or as a container's element, is converted with no code of farheap's. That is `std::chrono`'s behaviour, and the manual says so.
+
+**Rejected.** Types of farheap's own could saturate there too, but would change the stored type names of roots that hold them.
+
+**Test.** `DurationTest.ADistantTimeInARowOrAListIsTheMostDistantTimestamp` and `BatchTimeTest.*`.

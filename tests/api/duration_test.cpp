@@ -36,16 +36,27 @@ TEST_F(DurationTest, TheLatestTimeIsAfterEveryRow) {
   EXPECT_EQ(frame.filter(col("time") < Expr(sys_seconds::max())).size(), 1);
 }
 
-// An overflow is no constant expression.
-template <int Years>
-constexpr bool kFitsATimestamp = requires {
-  typename std::bool_constant<Timestamp(sys_days(days(365LL * Years))) != Timestamp()>;
-};
+TEST_F(DurationTest, ADistantTimeInARowOrAListIsTheMostDistantTimestamp) {
+  auto frame = heap().temporary<DataFrame>(Schema{{"time", ColumnType::kTimestamp}});
+  frame.append_row({sys_days::max()});
+  frame.append_row({sys_seconds::min()});
+  EXPECT_EQ(frame.aggregate(col("time").max()), Cell(Timestamp::max()));
+  EXPECT_EQ(frame.aggregate(col("time").min()), Cell(Timestamp::min()));
+  frame.append_row({Timestamp::max()});
+  EXPECT_EQ(frame.filter(col("time").is_in({sys_seconds::max(), sys_days()})).size(), 2);
+}
 
-TEST(KnownBugOfTimestamps, ADistantTimeOverflowsBeforeFarheapSeesIt) {
-  EXPECT_TRUE((std::is_convertible_v<sys_days, Cell>));
-  EXPECT_TRUE(kFitsATimestamp<290'000>);
-  EXPECT_FALSE(kFitsATimestamp<300'000>);
+TEST(BatchTimeTest, ADistantTimeIsTheMostDistantTimestampAndOthersAreExact) {
+  Batch batch({{"name", ColumnType::kString}, {"time", ColumnType::kTimestamp}});
+  const sys_seconds last_second = floor<seconds>(Timestamp::max());
+  batch.push_back({"never", sys_days::max()});
+  batch.push_back({{}, last_second});
+  EXPECT_EQ(batch.row(0), (std::vector<Cell>{"never", Timestamp::max()}));
+  EXPECT_EQ(batch.row(1), (std::vector<Cell>{{}, last_second}));
+
+  Column times{.type = ColumnType::kTimestamp};
+  times.push_back(last_second + 1s);
+  EXPECT_EQ(times.at(0), Cell(Timestamp::max()));
 }
 
 // It exits with the number of sleepers that have woken.
