@@ -4,7 +4,8 @@ namespace farheap::protocol {
 
 bool is_leaders_order(const ControlMessage& message) {
   return std::holds_alternative<RecordUpdate>(message) ||
-         std::holds_alternative<Allowance>(message);
+         std::holds_alternative<Allowance>(message) || std::holds_alternative<Briefing>(message) ||
+         std::holds_alternative<WaiveCheck>(message);
 }
 
 std::string encode_control(const ControlMessage& message) { return encode(message); }

@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "protocol/client_control.hpp"
+#include "protocol/restart.hpp"
 #include "protocol/server_control.hpp"
 
 namespace farheap::protocol {
@@ -16,7 +17,7 @@ using ControlMessage =
     std::variant<Join, Heartbeat, WantRecord, RecordUpdate, Allowance, WantDigest, Digest, OpenHeap,
                  Watch, ReportUnreachable, ReportFull, CloseHeap, HeapReply, OwnerPing,
                  OperatorCall, OperatorReply, Roll, Retired, ReportSlow, LoadReport, ReportBadPath,
-                 SetAside, SavedNothing>;
+                 SetAside, SavedNothing, Briefing, WaiveCheck>;
 
 /// Whether a server takes it only from the leader that it follows. A deposed leader's orders can
 /// arrive late, and the new one would not know that it must repeat its own.

@@ -13,6 +13,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/extent.hpp"
 #include "protocol/object.hpp"
 #include "protocol/wire.hpp"
 
@@ -23,14 +24,6 @@ inline constexpr std::uint32_t kDataProtocolVersion = 2;
 inline constexpr std::uint32_t kOldestDataProtocolVersion = 1;
 /// A page of objects ends once it is this large, so it may exceed this by its last object.
 inline constexpr std::size_t kPageBytes = std::size_t{256} << 10;
-
-/// Orders the writes to one shard. Each owner numbers them from 1.
-struct Version {
-  std::uint64_t owner_epoch = 0;
-  std::uint64_t number = 0;
-  FARHEAP_FIELDS(owner_epoch, number)
-  auto operator<=>(const Version&) const = default;
-};
 
 enum class DataStatus : std::uint8_t {
   kOk,
