@@ -45,7 +45,7 @@ struct PassedCell : Cell {
   PassedCell() = default;
   // NOLINTBEGIN(google-explicit-constructor)
   template <std::convertible_to<Cell> T>
-  PassedCell(T value) : Cell(std::move(value)) {}
+  PassedCell(T&& value) : Cell(std::forward<T>(value)) {}
   template <std::convertible_to<Timestamp::duration> Unit>
   PassedCell(std::chrono::sys_time<Unit> time) : Cell(saturated<Timestamp>(time)) {}
   // NOLINTEND(google-explicit-constructor)
