@@ -17,7 +17,7 @@ emptied only the purses. After a refusal one thread flushed and tried again, whi
 | A barrier at each 4 MiB of deposits | A program with a large dirty set and a loop of temporaries would flush without a pause. Not built. |
 | One background *settling*, with three triggers | Chosen |
 
-**Fix.** `Settler` saves whatever no write guard holds, and then settles the deposits. It runs when the heap is refused, when the leader recalls
+**Fix.** `HeapCredit` saves whatever no write guard holds, and then settles the deposits. It runs when the heap is refused, when the leader recalls
 credit, and when deposits have grown past both 4 MiB and the heap's dirty bytes, so that it never costs more than it regains. Every refused caller
 waits for it, and a refusal stands only if nothing was settled meanwhile.
 

@@ -6,13 +6,12 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <any>
 #include <chrono>
 #include <cstdlib>
-#include <numeric>
 #include <utility>
 
 #include "base/pause_point.hpp"
-#include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/guarded_wait.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
@@ -27,9 +26,6 @@ using namespace std::chrono_literals;
 
 // Threads that wait take in their own replies. This is for prefetches that no one waits for yet.
 constexpr Duration kReadPollPeriod = 500us;
-constexpr Duration kSettlingTime = 1s;
-// Deposits are weighed against the cost of a settling each time that they have grown by this much.
-constexpr std::uint64_t kDepositStepBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -55,7 +51,7 @@ CoreHeap::CoreHeap(std::shared_ptr<Engine> engine, std::string_view name,
       catalog_(make_catalog(*this)) {
   session_->on_fenced([this](std::exception_ptr error) { fence(std::move(error)); });
   session_->on_recall([this] {
-    if (standing_ == Standing::kOwned) settler_.request();
+    if (standing_ == Standing::kOwned) credit_.request_settling();
   });
 }
 
@@ -100,7 +96,7 @@ void CoreHeap::close(Ending ending) {
   const auto spaces = spaces_.close();
   for (const auto& space : spaces) space->close();
   wait_until([&] {
-    return ended.ready() && fetcher_.is_drained() && settler_.is_idle() && !barrier_.is_running() &&
+    return ended.ready() && fetcher_.is_drained() && credit_.is_idle() && !barrier_.is_running() &&
            catalog_->is_idle();
   });
   for (const auto& space : spaces) space->detach();
@@ -189,7 +185,7 @@ void CoreHeap::for_each_resident(FunctionRef<void(const Entry&)> visit) {
 
 Job::Progress CoreHeap::step(Instant now) {
   Progress progress = outbox_.pump(now);
-  settle_if_deposits_are_large();
+  if (standing_ == Standing::kOwned) credit_.look_at_deposits();
   bool waiting = barrier_.tick(now);
   if (fetcher_.reader().stand_in(now)) progress = Progress::kWorked;
   if (now >= next_read_poll_) {
@@ -235,99 +231,33 @@ bool CoreHeap::has_write_guard() const {
 void CoreHeap::charge(CoreSpace& space, std::uint64_t hash, std::uint64_t bytes) {
   pause_point("credit.needed");
   if (try_charge(space, hash, bytes)) return;
-  const protocol::ShardIndex shard = shard_of(hash);
-  const std::uint64_t deposit = space.paid_tables().due(shard);
   const PacedTime paced(space);
   try {
-    wait_for_credit_with_settling(shard, bytes + deposit);
+    credit_.charge(space.paid_tables(), shard_of(hash), bytes);
   } catch (const Fenced&) {
     check_owned();
     throw;
   }
-  if (deposit != 0) note_table_paid(space, shard, deposit);
 }
 
-// A refusal stands only if the heap had nothing to settle all the while, or has had one settling
-// and holds few deposits. Large ones are sure to come back, however slow their settling is.
-void CoreHeap::wait_for_credit_with_settling(protocol::ShardIndex shard, std::uint64_t bytes) {
-  const auto has_large_deposits = [this] {
-    return table_deposits_.unsettled_bytes() >= kDepositStepBytes;
-  };
-  GuardedWait guarded;
-  Instant last_try_at = Instant::max();
-  for (bool is_first = true;; is_first = false) {
-    const std::uint64_t settled_before = settler_.finished();
-    const bool had_large_deposits = has_large_deposits();
-    std::uint64_t settling = 0;
-    try {
-      return wait_for_credit(shard, bytes);
-    } catch (const PoolFull&) {
-      if (!is_first && (!had_large_deposits || guarded.must_end() || Clock::now() >= last_try_at)) {
-        throw;
-      }
-      settling = settler_.request();
-      // A settling waits for a barrier, so no barrier may wait for one.
-      if (settling == settled_before || barrier_.is_in_own_task()) throw;
-    }
-    if (is_first) last_try_at = Clock::now() + std::max(timeout_, kSettlingTime);
-    wait({.ready = [&] { return settler_.finished() >= settling || guarded.must_end(); },
-          .deadline = has_large_deposits() ? last_try_at : Clock::now() + kSettlingTime});
-  }
+HeapCredit::Needs CoreHeap::needs_of_credit() {
+  return {
+      .timeout = timeout_,
+      .save_unguarded = [this] { return save_unguarded(); },
+      .unsaved_bytes = [this] { return flushable_bytes(); },
+      .saving_waits_for_caller = [this] { return barrier_.is_in_own_task(); },
+      .wake = [this] { engine_->background().keep_awake(*this); },
+      .keep_alive = [this] { return std::make_shared<std::any>(std::pair(shared(), session_)); }};
 }
 
-void CoreHeap::note_table_paid(CoreSpace& space, protocol::ShardIndex shard, std::uint64_t bytes) {
-  space.paid_tables().add(shard);
-  note_deposit(shard, bytes);
-}
-
-void CoreHeap::note_deposit(protocol::ShardIndex shard, std::uint64_t bytes) {
-  table_deposits_.add(shard, bytes);
-  expect_credit_back();
-  if (table_deposits_.total_bytes() >= kDepositStepBytes) engine_->background().keep_awake(*this);
-}
-
-void CoreHeap::settle_if_deposits_are_large() {
-  const std::uint64_t bytes = table_deposits_.total_bytes();
-  if (bytes < deposits_at_last_look_) deposits_at_last_look_ = 0;
-  if (bytes < deposits_at_last_look_ + kDepositStepBytes || standing_ != Standing::kOwned) return;
-  deposits_at_last_look_ = bytes;
-  if (bytes >= flushable_bytes()) settler_.request();
-}
-
-void CoreHeap::settle_credit() {
+bool CoreHeap::save_unguarded() {
   const auto wait_for = [this](FunctionRef<bool()> is_done) {
     wait_until([&] { return outbox_.has_failed() || is_done(); });
     return !outbox_.has_failed();
   };
-  std::vector<std::uint64_t> deposits = table_deposits_.take();
   barrier_.queue_to_regain_credit(wait_for);
   const Ticket ticket = outbox_.seal();
-  if (wait_for([&] { return outbox_.is_saved(ticket); })) settle(std::move(deposits));
-}
-
-void CoreHeap::settle(std::vector<std::uint64_t> deposits) {
-  if (deposits.empty()) return;
-  const std::uint64_t bytes = std::reduce(deposits.begin(), deposits.end());
-  session_->settle(std::move(deposits));
-  table_deposits_.note_settled(bytes);
-}
-
-void CoreHeap::wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes) {
-  const Pending<> granted;
-  session_->charge(shard, bytes, granted.callback(), &granted);
-  GuardedWait guarded;
-  wait_until([&] { return granted.ready() || guarded.must_end(); });
-  if (granted.ready()) return static_cast<void>(granted.take());
-  session_->overdraw(&granted);
-  granted.take();
-  guarded.resume_later([heap = shared(), session = session_, shard] {
-    const Pending<> covered;
-    session->charge(shard, 1, [&, done = covered.callback()](std::exception_ptr error) {
-      if (!error) session->refund(shard, 1);
-      done(std::move(error));
-    });
-    wait_until([&] { return covered.ready(); });
-  });
+  return wait_for([&] { return outbox_.is_saved(ticket); });
 }
 
 bool CoreHeap::help(Instant now, Helper helper) {
@@ -359,8 +289,8 @@ void CoreHeap::flush_attachments() {
 }
 
 void CoreHeap::around_saving(FunctionRef<void()> save) {
-  const absl::Cleanup settle_after = [this, deposits = table_deposits_.take()] {
-    settle(deposits);
+  const absl::Cleanup settle_after = [this, deposits = credit_.take_deposits()] {
+    credit_.settle(deposits);
   };
   for (const auto& space : spaces_.all()) space->note_barrier_began();
   written_shards_.begin_barrier();

@@ -17,7 +17,7 @@
 #include "runtime/engine.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/heap/fetcher.hpp"
-#include "runtime/heap/settler.hpp"
+#include "runtime/heap/heap_credit.hpp"
 #include "runtime/heap/space_table.hpp"
 #include "runtime/heap/written_shards.hpp"
 #include "runtime/interface/lost_shards.hpp"
@@ -74,7 +74,9 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
     return !outbox_.has_room(Saver::kEviction) || !outbox_.has_room(Saver::kCaller);
   }
   void allow_mirrors(const MirrorFormat& format, std::function<bool()> mirrors_serve) override;
-  void note_deposit(protocol::ShardIndex shard, std::uint64_t bytes) override;
+  void note_deposit(protocol::ShardIndex shard, std::uint64_t bytes) override {
+    credit_.note_deposit(shard, bytes);
+  }
   void allow_groups(const GroupJournal& journal) override {
     outbox_.allow_groups(engine_->store().arena, journal);
   }
@@ -125,20 +127,14 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   bool has_write_guard() const;
 
   bool try_charge(CoreSpace& space, std::uint64_t hash, std::uint64_t bytes) {
-    const protocol::ShardIndex shard = shard_of(hash);
-    const std::uint64_t deposit = space.paid_tables().due(shard);
-    if (!session_->try_charge(shard, bytes + deposit)) return false;
-    if (deposit != 0) note_table_paid(space, shard, deposit);
-    return true;
+    return credit_.try_charge(space.paid_tables(), shard_of(hash), bytes);
   }
   /// Waits for credit. Throws `PoolFull`.
   void charge(CoreSpace& space, std::uint64_t hash, std::uint64_t bytes);
-  void refund(std::uint64_t hash, std::uint64_t bytes) {
-    if (bytes != 0) session_->refund(shard_of(hash), bytes);
-  }
+  void refund(std::uint64_t hash, std::uint64_t bytes) { credit_.refund(shard_of(hash), bytes); }
 
   /// Notes a change that may free space in the pool once it is saved.
-  void expect_credit_back() { settler_.expect_credit_back(); }
+  void expect_credit_back() { credit_.expect_credit_back(); }
 
   /// Takes a short piece of background work, if the pressure calls for it. True if it did.
   bool help(Instant now, Helper helper);
@@ -163,9 +159,6 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
  private:
   enum class Standing : std::uint8_t { kOwned, kFenced, kClosed };
 
-  void note_table_paid(CoreSpace& space, protocol::ShardIndex shard, std::uint64_t bytes);
-  void settle_credit();
-  void settle_if_deposits_are_large();
   void fence(std::exception_ptr error);
   void for_each_resident(FunctionRef<void(const Entry&)> visit);
   Progress step(Instant now) override;
@@ -184,9 +177,8 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   std::uint64_t saving_progress() const;
   /// Returns how long the pool had saved nothing by then.
   Duration wait_patiently(FunctionRef<bool()> ready, Backlog* backlog);
-  void wait_for_credit(protocol::ShardIndex shard, std::uint64_t bytes);
-  void wait_for_credit_with_settling(protocol::ShardIndex shard, std::uint64_t bytes);
-  void settle(std::vector<std::uint64_t> deposits);
+  HeapCredit::Needs needs_of_credit();
+  bool save_unguarded();
 
   const ProcessMark process_;
   std::atomic<Standing> standing_{Standing::kOwned};
@@ -207,12 +199,10 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   const std::uint32_t shard_count_;
   WrittenShards written_shards_{shard_count_};
 
-  Settler settler_{engine_->background(), [this] { settle_credit(); }};
-  TableDeposits table_deposits_{shard_count_};
+  HeapCredit credit_{*session_, engine_->background(), needs_of_credit()};
   Outbox outbox_;
   Barrier barrier_{*this, engine_->store(), this, outbox_, engine_->background(), *this};
   alignas(kCacheLineBytes) Instant next_read_poll_;
-  std::uint64_t deposits_at_last_look_ = 0;
 
   SpaceTable spaces_{*this};
   const std::unique_ptr<CatalogHooks> catalog_;

@@ -18,7 +18,7 @@
 #include "runtime/heap/counters.hpp"
 #include "runtime/heap/hash_roster.hpp"
 #include "runtime/heap/object_watch.hpp"
-#include "runtime/heap/table_deposits.hpp"
+#include "runtime/heap/paid_tables.hpp"
 #include "runtime/interface/drop_gate.hpp"
 #include "runtime/interface/headroom.hpp"
 #include "runtime/interface/space.hpp"

@@ -34,33 +34,4 @@ class PaidTables {
   std::vector<std::atomic<std::uint64_t>> words_;
 };
 
-/// What a heap has paid and not yet settled.
-class TableDeposits {
- public:
-  explicit TableDeposits(std::uint32_t shard_count) : bytes_(shard_count) {}
-
-  void add(protocol::ShardIndex shard, std::uint64_t bytes) {
-    unsettled_bytes_ += bytes;
-    bytes_[shard] += bytes;
-    total_bytes_ += bytes;
-  }
-  /// It may briefly count some that have been taken.
-  std::uint64_t total_bytes() const { return total_bytes_; }
-  /// With those that have been taken, until `note_settled`.
-  std::uint64_t unsettled_bytes() const { return unsettled_bytes_; }
-  void note_settled(std::uint64_t bytes) { unsettled_bytes_ -= bytes; }
-  /// By shard. Empty if there are none.
-  std::vector<std::uint64_t> take() {
-    std::vector<std::uint64_t> taken;
-    if (total_bytes_.exchange(0) == 0) return taken;
-    for (auto& bytes : bytes_) taken.push_back(bytes.exchange(0));
-    return taken;
-  }
-
- private:
-  std::vector<std::atomic<std::uint64_t>> bytes_;
-  std::atomic<std::uint64_t> total_bytes_{0};
-  std::atomic<std::uint64_t> unsettled_bytes_{0};
-};
-
 }  // namespace farheap::runtime
