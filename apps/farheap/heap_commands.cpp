@@ -21,6 +21,8 @@ constexpr int kComparisonTries = 3;
 
 std::string state_of(const Json& heap) {
   if (heap["lost_shards"] > 0) return "DATA LOST";
+  if (heap.value("offline_shards", 0) > 0) return "offline";
+  if (heap.value("unchecked_shards", 0) > 0) return "unchecked";
   if (heap["degraded_shards"] > 0) return "degraded";
   return heap["moving_shards"] > 0 ? "moving" : "healthy";
 }
@@ -30,7 +32,8 @@ std::string heap_table(const Json& heaps) {
   for (const Json& heap : heaps) {
     const bool away = !heap["owner"].is_null() && heap["owner_connected"] == false;
     table.push_back({text_of(heap["tenant"]), text_of(heap["name"]), text_of(heap["id"]),
-                     size_of(heap["used_bytes"]), text_of(heap["server_count"]), state_of(heap),
+                     size_of(heap["used_bytes"]), text_of(heap["server_count"]),
+                     state_of(heap) + (heap.value("on_disk", false) ? ", on disk" : ""),
                      text_of(heap["owner"]) + (away ? " (not connected)" : "")});
   }
   return format_table(table);

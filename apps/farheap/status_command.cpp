@@ -28,6 +28,18 @@ std::string health_of(const Json& status) {
   if (const Json reason = status.value("standstill", Json()); !reason.is_null()) {
     return "WAITING: " + text_of(reason);
   }
+  if (const int offline = status.value("offline_shards", 0); offline > 0) {
+    return fmt::format(
+        "UNAVAILABLE: {} shards wait for servers to return with their disks; `farheap server "
+        "forget ID` gives one up",
+        offline);
+  }
+  if (const int unchecked = status.value("unchecked_shards", 0); unchecked > 0) {
+    return fmt::format(
+        "UNAVAILABLE: {} shards wait for a restarted copy to be compared with another; if that one "
+        "is gone, run `farheap heap accept-loss`",
+        unchecked);
+  }
   if (status["degraded_shards"] > 0) {
     return fmt::format("DEGRADED: {} shards have fewer than two usable copies",
                        text_of(status["degraded_shards"]));
@@ -74,21 +86,31 @@ std::string hottest_of(const Json& servers) {
                      operations_per_s(*hottest), text_of((*hottest)["busy_percent"]));
 }
 
+std::string heaps_of(const Json& status) {
+  const auto has_disk = [](const Json& server) { return server.value("disk", false); };
+  if (std::ranges::none_of(status["servers"], has_disk)) return text_of(status["heaps"]);
+  if (status["heaps_on_disk"] == status["heaps"])
+    return text_of(status["heaps"]) + ", all wholly on disk";
+  return fmt::format("{}, of which {} wholly on disk; `farheap heap list` says which",
+                     text_of(status["heaps"]), text_of(status["heaps_on_disk"]));
+}
+
 std::string describe(const Json& status) {
   Table servers{
       {"SERVER", "ID", "STATE", "DOMAIN", "USED", "FULL", "SHARDS", "READS/S", "WRITES/S", "BUSY"}};
   for (const Json& server : status["servers"]) {
     servers.push_back({text_of(server["address"]), text_of(server["id"]),
-                       text_of(server["state"]) + (server["draining"] == true ? ", draining" : "") +
+                       text_of(server["state"]) + (server.value("disk", false) ? ", disk" : "") +
+                           (server["draining"] == true ? ", draining" : "") +
                            (server.value("avoided", false) ? ", avoided" : ""),
                        text_of(server["failure_domain"]), size_of(server["used_bytes"]),
                        percent_of(server["used_bytes"], server["capacity_bytes"]),
                        text_of(server["shards"]), text_of(server["reads_per_s"]),
                        text_of(server["writes_per_s"]), text_of(server["busy_percent"]) + "%"});
   }
-  Table summary{{"Health", health_of(status)},       {"Space", space_of(status)},
-                {"Repair", repair_of(status)},       {"Hottest", hottest_of(status["servers"])},
-                {"Heaps", text_of(status["heaps"])}, {"Leader", text_of(status["leader"])}};
+  Table summary{{"Health", health_of(status)}, {"Space", space_of(status)},
+                {"Repair", repair_of(status)}, {"Hottest", hottest_of(status["servers"])},
+                {"Heaps", heaps_of(status)},   {"Leader", text_of(status["leader"])}};
   for (const Json& old : status.value("old_owners", Json::array())) {
     summary.push_back(
         {"Rebuild",

@@ -281,6 +281,8 @@ void ServerLinks::on_end(LinkId link, const LinkEnd& end) {
 
 void ServerLinks::greet(ServerId server, Peer& peer) {
   if (peer.link == 0) {
+    // A server with a disk may come back elsewhere.
+    if (const std::string* address = context_.record.address_of(server)) peer.address = *address;
     peer.link = context_.dial(peer.address);
     peer.dialled_at = context_.now;
   }

@@ -155,6 +155,11 @@ void Catalog::set_shard(Heap& heap, ShardIndex index, Shard shard) {
   current = std::move(shard);
 }
 
+void Catalog::end_epoch(Heap& heap, ShardIndex index) {
+  HeapRecord& record = edit(heap);
+  record.shards[index].epoch = record.epoch;
+}
+
 void Catalog::remove(Heap& heap) {
   uninstall(heap);
   HeapRecord& record = edit(heap);
@@ -243,7 +248,11 @@ void Catalog::set_quota(const std::string& tenant, std::optional<std::uint64_t> 
 }
 
 void Catalog::set_draining(Server& server, bool draining) {
-  if (std::exchange(server.assigned.draining, draining) == draining) return;
+  if (server.assigned.draining != draining) store_draining(server, draining);
+}
+
+void Catalog::store_draining(Server& server, bool draining) {
+  server.assigned.draining = draining;
   std::erase(drains_, server.id());
   if (draining) drains_.push_back(server.id());
   enqueue(kDrainKey + hex_id(server.id()), draining ? server.about.address : "");

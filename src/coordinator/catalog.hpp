@@ -79,6 +79,8 @@ struct Heap {
   std::map<ServerId, Streak> slow_reports;  // Servers that keep the owner waiting.
   Streak surges;                            // It is growing fast for the size of its servers.
   Instant moved_for_load_at;
+  /// Members that have restarted, and get no answer from holders that the leader hears.
+  std::map<std::pair<ServerId, ShardIndex>, Streak> stuck_checks;
   std::map<ShardIndex, Question> questions;
   Instant released_at;  // When a copy last was.
   /// For servers that are gone: the first epoch that they were not sent, and their last word.
@@ -114,6 +116,8 @@ class Catalog {
   HeapRecord& edit(Heap& heap);
   void rename(Heap& heap, std::string name);
   void set_shard(Heap& heap, ShardIndex index, protocol::Shard shard);
+  /// From then on, no acknowledgement of an unsaved write counts.
+  void end_epoch(Heap& heap, ShardIndex index);
   void remove(Heap& heap);
   /// Stores a record as it is, in place of any other for its heap.
   Heap& adopt(HeapRecord record, Instant now);
@@ -123,6 +127,8 @@ class Catalog {
   const std::map<std::string, std::uint64_t>& quotas() const { return quotas_; }
   void set_quota(const std::string& tenant, std::optional<std::uint64_t> bytes);
   void set_draining(Server& server, bool draining);
+  /// The same, with a write to the store even if nothing changes.
+  void store_draining(Server& server, bool draining);
   Settings settings() const { return {quotas_, drains_}; }
   /// Stores these in place of its own.
   void restore(const Settings& settings);

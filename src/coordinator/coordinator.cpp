@@ -128,6 +128,16 @@ void Coordinator::join(LinkId id, Link& link, const protocol::Join& join) {
     close(id);
     return;
   }
+  if (known != nullptr && known->audible && known->about.address != join.address) {
+    if (now_ >= twin_logged_until_) {
+      actions_.events.push_back(
+          fmt::format("server {} at {} is refused: it has a copy of the disk of the server at {}",
+                      hex_id(join.server), join.address, known->about.address));
+      twin_logged_until_ = now_ + 10s;
+    }
+    close(id);
+    return;
+  }
   const LinkId earlier = known != nullptr ? known->link : 0;
   const Server& server = roster_.join(id, join, now_);
   link.server = server.id();

@@ -84,6 +84,7 @@ class Coordinator {
   Policy policy_;
   std::string name_;
   Instant started_at_;
+  Instant twin_logged_until_;
   Instant now_;
   std::mt19937_64 random_;
   Actions actions_;

@@ -42,7 +42,7 @@ bool pool_can_easily_spare(Pool& pool, const Server& leaver) {
 /// Whether the server has no permission to go: this leader has given it none, and it has gone on
 /// running since it stopped listening to earlier leaders.
 bool will_stay(const Pool& pool, const Server& server, const Server& leaver) {
-  return !server.assigned.let_go && server.shown_roll.term == pool.term &&
+  return !server.assigned.let_go && !server.restarting && server.shown_roll.term == pool.term &&
          server.steadily_heard_since(std::max(*leaver.stop_asked_at, server.shown_roll.term_since));
 }
 
@@ -100,7 +100,7 @@ bool pool_can_spare(Pool& pool, const Server& leaver) {
 std::string advance_departure(Pool& pool, Repairer& repairer, TwinChecks& checks, Server& leaver) {
   if (!leaver.stop_asked_at) leaver.stop_asked_at = leaver.assigned.transferring_at = pool.now;
   if (!pool.standstill.empty()) return pool.standstill;
-  if (!leaver.reported || !pool.has_heard_every_server())
+  if (!leaver.reported || leaver.restarting || !pool.has_heard_every_server())
     return "the leader is hearing the servers";
 
   const Server* awaited = expected_back(pool, leaver, /*even_if_stuck=*/!leaver.assigned.draining);

@@ -29,8 +29,14 @@ constexpr std::size_t kMostSpansWithTheDead = 16;
 // servers that could undo it are heard.
 bool KeptCopies::may_exist(ServerId id) const {
   const Server& holder = server(id);
-  return !holder.given_up() &&
-         (!shard_.lost || (holder.reported && holder.heard_at >= pool_.elected_at));
+  return !holder.given_up() && !lacks_copy(holder, heap_, index_) &&
+         (!shard_.lost ||
+          (holder.reported && holder.heard_at >= pool_.elected_at && !is_in_doubt(id)));
+}
+
+bool KeptCopies::has_member_in_doubt() const {
+  return std::ranges::any_of(shard_.members,
+                             [&](const Member& one) { return is_in_doubt(one.server); });
 }
 
 bool KeptCopies::is_lost() const {
@@ -68,9 +74,7 @@ bool KeptCopies::is_current(ServerId id) const {
 }
 
 const protocol::FillReport* KeptCopies::report_from(ServerId id, ServerId source) const {
-  const auto fills = server(id).fills_of(heap_.id(), index_);
-  const auto found = std::ranges::find(fills, source, &protocol::FillReport::source);
-  return found == fills.end() ? nullptr : &*found;
+  return server(id).note_on(heap_.id(), index_, source);
 }
 
 bool KeptCopies::is_listed_by(ServerId id) const {
@@ -142,7 +146,9 @@ void KeptCopies::hear_set_aside(const OustedCopy& copy) {
 
 void KeptCopies::hear_released(const OustedCopy& copy) {
   const Server& holder = server(copy.server);
-  const auto serves = [&](const Member& one) { return one.complete() && server(one.server).up(); };
+  const auto serves = [&](const Member& one) {
+    return one.complete() && server(one.server).up() && !is_in_doubt(one.server);
+  };
   const auto heard = [&](const Member& one) { return server(one.server).audible; };
   if (holder.audible && holder.reported && !is_listed_by(copy.server)) {
     erase(copy.server);
@@ -167,7 +173,7 @@ void KeptCopies::hear_released(const OustedCopy& copy) {
 
 void KeptCopies::drop_needless() {
   if (!server(shard_.members.front().server).audible ||
-      !server(shard_.members.back().server).audible) {
+      !server(shard_.members.back().server).audible || has_member_in_doubt()) {
     return;
   }
   if (!std::ranges::all_of(shard_.members, &Member::complete)) {
@@ -261,8 +267,8 @@ void KeptCopies::give_up_for_good() {
 
 // Servers that die together are not missed together.
 bool KeptCopies::outlives(ServerId id, ServerId leaver) const {
-  return server(id).steadily_heard_since(server(leaver).audible ? Instant{}
-                                                                : server(leaver).heard_at);
+  return !is_in_doubt(id) && server(id).steadily_heard_since(
+                                 server(leaver).audible ? Instant{} : server(leaver).heard_at);
 }
 
 void KeptCopies::make_way(ServerId leaver) {

@@ -19,6 +19,7 @@ class KeptCopies {
 
   /// Whether the copies that may still exist leave a gap.
   bool is_lost() const;
+  bool has_member_in_doubt() const;
   /// Whether the owner's word on idle epochs could close the gap, and is still to come. It asks by
   /// changing the shard's epoch. A dead member must stay meanwhile, so that nothing is saved.
   bool awaits_owner();
@@ -35,6 +36,7 @@ class KeptCopies {
 
  private:
   const Server& server(ServerId id) const { return pool_.roster.at(id); }
+  bool is_in_doubt(ServerId id) const { return doubts_copy(server(id), heap_, index_); }
   bool may_exist(ServerId id) const;
   /// Whether the other copies that may still exist leave a gap.
   bool is_last_resort(ServerId holder) const;

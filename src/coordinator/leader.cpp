@@ -111,6 +111,7 @@ void Leader::link_closed(LinkId link) {
 }
 
 void Leader::tick() {
+  restarts_.tick();
   repairer_.tick();
   repairer_.run();  // Repairs have the first claim on any room.
   balancer_.tick();

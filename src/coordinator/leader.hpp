@@ -13,6 +13,7 @@
 #include "coordinator/operator_desk.hpp"
 #include "coordinator/pool.hpp"
 #include "coordinator/repair.hpp"
+#include "coordinator/restarts.hpp"
 #include "coordinator/starvation.hpp"
 
 namespace farheap::coordinator {
@@ -65,6 +66,7 @@ class Leader {
   Balancer balancer_{pool_};
   LoadSpreader load_spreader_{pool_};
   StarvationWatch starvation_;
+  Restarts restarts_{pool_};
   Allowances allowances_{pool_, balancer_};
   OperatorDesk desk_{pool_, repairer_, allowances_};
   std::map<LinkId, std::set<HeapId>> heaps_by_link_;

@@ -40,6 +40,8 @@ class Series {
 
 void add_pool(Series& series, const PoolStatus& status) {
   series.add("farheap_pool_heaps", "Heaps that exist.", status.heaps);
+  series.add("farheap_pool_heaps_on_disk", "Heaps that would outlast a power cut.",
+             status.heaps_on_disk);
   series.add("farheap_pool_standstill",
              "Whether the leader is waiting for servers to vouch for etcd.",
              !status.standstill.empty());
@@ -51,6 +53,10 @@ void add_pool(Series& series, const PoolStatus& status) {
   series.add("farheap_pool_credit_bytes", "Credit that clients hold.", status.credit_bytes);
   series.add("farheap_pool_degraded_shards", "Shards with fewer than two usable copies.",
              status.shards.degraded);
+  series.add("farheap_pool_offline_shards",
+             "Shards that wait for a server to return with its disk.", status.shards.offline);
+  series.add("farheap_pool_unchecked_shards",
+             "Shards that wait for restarted copies to be compared.", status.shards.unchecked);
   series.add("farheap_pool_moving_shards", "Shards in a planned move.", status.shards.moving);
   series.add("farheap_pool_lost_shards", "Shards whose complete copies are all gone.",
              status.shards.lost);
@@ -68,6 +74,7 @@ void add_server(Series& series, const ServerStatus& server) {
              server.draining || server.let_go, labels);
   series.add("farheap_pool_server_avoided", "Whether it has lately been slow or flapping.",
              server.avoided, labels);
+  series.add("farheap_pool_server_has_disk", "Whether it has a data_dir.", server.has_disk, labels);
   series.add("farheap_pool_server_shards", "Copies of shards on it.", server.shards, labels);
   series.add("farheap_pool_server_used_bytes", "Its footprint.", server.used_bytes, labels);
   series.add("farheap_pool_server_capacity_bytes", "Its capacity.", server.capacity_bytes, labels);

@@ -11,6 +11,7 @@
 #include "coordinator/json_names.hpp"
 #include "coordinator/operator_json.hpp"
 #include "coordinator/ownership.hpp"
+#include "coordinator/restarts.hpp"
 #include "coordinator/space.hpp"
 #include "coordinator/spans.hpp"
 #include "farheap/errors.hpp"
@@ -198,12 +199,30 @@ class OperatorDesk::Call {
     answer_when_stored(body);
   }
 
+  void waive_checks(Heap& heap) {
+    for (const protocol::ServerAddress& named : heap.record.servers) {
+      const Server& server = pool_.roster.at(named.server);
+      if (server.has_disk() && server.up() && (server.restarting || !server.audible)) {
+        wait_for(fmt::format("server {} may be about to answer", named.address));
+      }
+    }
+    std::size_t waived = 0;
+    for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+      if (!awaits_check(pool_, heap, index)) continue;
+      waive_check(pool_, heap, index);
+      ++waived;
+    }
+    if (waived > 0)
+      wait_for(fmt::format("the copies of {} shards have yet to be accepted", waived));
+  }
+
   void accept_loss() {
     Heap& heap = find_heap();
     wait_for(reason_to_doubt(pool_, heap));
     // Servers that have just come back may make some shards whole.
     desk_.repairer_.review(heap.id());
     desk_.repairer_.run();
+    waive_checks(heap);
     for (const protocol::Shard& shard : heap.record.shards) {
       if (shard.lost && std::ranges::any_of(shard.members, &protocol::Member::complete)) {
         wait_for("a lost shard has yet to get two new members; add a server if none is spare");

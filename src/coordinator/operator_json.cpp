@@ -16,6 +16,7 @@ Json server_json(const ServerStatus& server) {
           {"address", server.address},
           {"failure_domain", server.failure_domain},
           {"state", server.state},
+          {"disk", server.has_disk},
           {"draining", server.draining},
           {"avoided", server.avoided},
           {"workers", server.workers},
@@ -50,12 +51,15 @@ Json status_json(const PoolStatus& status, const std::string& leader) {
           {"standstill", status.standstill.empty() ? Json() : Json(status.standstill)},
           {"awaits_init", status.awaits_init},
           {"heaps", status.heaps},
+          {"heaps_on_disk", status.heaps_on_disk},
           {"servers_up", status.servers_up},
           {"capacity_bytes", status.capacity_bytes},
           {"headroom_bytes", status.headroom_bytes},
           {"used_bytes", status.used_bytes},
           {"credit_bytes", status.credit_bytes},
           {"degraded_shards", status.shards.degraded},
+          {"offline_shards", status.shards.offline},
+          {"unchecked_shards", status.shards.unchecked},
           {"moving_shards", status.shards.moving},
           {"lost_shards", status.shards.lost},
           {"transfer_bytes_left", status.transfer_bytes_left},
@@ -89,10 +93,13 @@ Json heap_json(Pool& pool, const Heap& heap) {
             {"owner_epoch", record.owner_epoch},
             {"epoch", record.epoch},
             {"used_bytes", pool.heap_bytes(heap)},
+            {"on_disk", is_on_disk(heap)},
             {"server_count", record.servers.size()},
             {"read_width", read_from.size()},
             {"shard_count", record.shards.size()},
             {"degraded_shards", counts.degraded},
+            {"offline_shards", counts.offline},
+            {"unchecked_shards", counts.unchecked},
             {"moving_shards", counts.moving},
             {"lost_shards", counts.lost}};
   set_name(json, "name", record.name);
@@ -106,6 +113,8 @@ Json shards_json(Pool& pool, const Heap& heap) {
     Json copies = Json::array();
     const auto add = [&](ServerId id, const char* state) {
       const Server& server = pool.roster.at(id);
+      if (doubts_copy(server, heap, index))
+        state = lacks_copy(server, heap, index) ? "missing" : "unchecked";
       copies.push_back({{"server", hex_id(id)},
                         {"address", server.about.address},
                         {"state", state},

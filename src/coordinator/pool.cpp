@@ -1,4 +1,5 @@
 #include "coordinator/pool.hpp"
+#include "coordinator/spans.hpp"
 
 #include <algorithm>
 #include <functional>
@@ -71,6 +72,17 @@ bool Pool::confirmed(const Heap& heap) const {
     return server == nullptr || !server->up() ||
            (server->reported && !contradicts(*server, heap.record));
   });
+}
+
+bool lacks_copy(const Server& server, const Heap& heap, ShardIndex index) {
+  const protocol::FillReport* note = server.note_on(heap.id(), index, protocol::kMissingNoteSource);
+  return note != nullptr && earliest_held(heap.record.shards[index], server.id()) <= note->since;
+}
+
+bool doubts_copy(const Server& server, const Heap& heap, ShardIndex index) {
+  return server.has_disk() &&
+         (server.restarting || lacks_copy(server, heap, index) ||
+          server.note_on(heap.id(), index, protocol::kUncheckedNoteSource) != nullptr);
 }
 
 bool contradicts(const Server& server, const HeapRecord& record) {

@@ -89,4 +89,9 @@ struct Pool {
 /// Whether the server holds a version of the record that is neither it nor one of its ancestors.
 bool contradicts(const Server& server, const HeapRecord& record);
 
+/// Whether the server has said that its disk has lost the copy that the record gives it.
+bool lacks_copy(const Server& server, const Heap& heap, ShardIndex index);
+/// Whether it has said so, or that the copy has yet to be compared. Nothing may count on that copy.
+bool doubts_copy(const Server& server, const Heap& heap, ShardIndex index);
+
 }  // namespace farheap::coordinator

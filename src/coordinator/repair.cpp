@@ -49,6 +49,14 @@ void count_transfers(Pool& pool, const Heap& heap, ShardIndex index) {
   }
 }
 
+bool is_member_in_doubt(const Server& server, const Heap& heap) {
+  for (ShardIndex index = 0; server.has_disk() && index < heap.record.shards.size(); ++index) {
+    const bool is_member = heap.record.shards[index].find_member(server.id()) != nullptr;
+    if (is_member && doubts_copy(server, heap, index)) return true;
+  }
+  return false;
+}
+
 bool spans_domains(Roster& roster) {
   const Server* first = nullptr;
   for (const auto& [id, server] : roster.servers()) {
@@ -69,8 +77,10 @@ bool is_at_rest(Pool& pool, const Shard& shard) {
 }
 
 bool is_movable(Pool& pool, const Shard& shard) {
-  return is_at_rest(pool, shard) && pool.roster.at(shard.members[0].server).audible &&
-         pool.roster.at(shard.members[1].server).audible;
+  return is_at_rest(pool, shard) && std::ranges::all_of(shard.members, [&](const Member& member) {
+           const Server& server = pool.roster.at(member.server);
+           return server.audible && !server.restarting;
+         });
 }
 
 void move_copy(Pool& pool, Placer& placer, Heap& heap, ShardIndex index, Server& from, Server& to) {
@@ -123,6 +133,8 @@ void Repairer::note_fills(const Server& server) {
 void Repairer::complain(Heap& heap, Server& server) {
   pool_.roster.suspect(server);
   if (server.audible) {
+    // A new owner takes a refusal to show a tail for silence.
+    if (is_member_in_doubt(server, heap)) return;
     heap.complaints[server.id()].extend(pool_.now);
     // In a flood of complaints, the sweep is soon enough.
     pool_.unsettled.insert(heap.id());

@@ -22,6 +22,7 @@ constexpr Duration kFirstAvoidance = 1min;
 constexpr Duration kLongestAvoidance = 1h;
 constexpr Duration kSuspectedFor = 2s;
 constexpr Duration kWatchedFor = 1s;
+constexpr Duration kLeastWaitForLoading = 15s;
 /// A dead server's last heartbeats may come late, but not one after another for this long.
 constexpr Duration kSteadyFor = 4 * kHeartbeatInterval;
 /// More servers than one cut-off owner has, and more than a rack.
@@ -65,6 +66,13 @@ std::span<const protocol::FillReport> Server::fills_of(HeapId heap,
   return std::ranges::equal_range(fills_by_shard, std::pair(heap, shard), {}, shard_named_in);
 }
 
+const protocol::FillReport* Server::note_on(HeapId heap, protocol::ShardIndex shard,
+                                            ServerId source) const {
+  const auto fills = fills_of(heap, shard);
+  const auto found = std::ranges::find(fills, source, &protocol::FillReport::source);
+  return found == fills.end() ? nullptr : &*found;
+}
+
 std::uint64_t Server::credit_per_shard(HeapId heap) const {
   const protocol::HeapReport* report = report_on(heap);
   return report == nullptr || report->shards.empty() ? 0
@@ -89,6 +97,7 @@ Server& Roster::join(LinkId link, const protocol::Join& join, Instant now) {
   }
   server.link = link;
   server.reported = false;
+  server.was_away_for = now - std::max(server.last_heartbeat_at(), started_at_);
   server.joined_at = server.heard_at = now;
   actions_.events.push_back(
       fmt::format("server {} at {} joined", hex_id(join.server), join.address));
@@ -119,6 +128,7 @@ void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant no
   server.latest = std::move(heartbeat);
   server.fills_by_shard = server.latest.fills;
   std::ranges::stable_sort(server.fills_by_shard, {}, shard_named_in);
+  note_restart(server, now);
   if (!server.audible) server.audible_since = now;
   server.reported = server.audible = true;
   server.forgotten = server.holds_up_erasures = server.written_off = server.outlived = false;
@@ -126,6 +136,17 @@ void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant no
   server.heard_at = now;
   server.silence = {};
   set_liveness(server, Liveness::kUp, "is back");
+}
+
+void Roster::note_restart(Server& server, Instant now) {
+  server.restarting = server.note_on(0, 0, protocol::kUncheckedNoteSource) != nullptr;
+  if (!server.restarting || server.reported) return;
+  server.ended_at.reset();
+  server.stop_asked_at.reset();
+  if (server.heaps.empty()) return;
+  server.returned_at = now;
+  server.others_expected_until =
+      now + std::clamp(server.was_away_for / 2, kLeastWaitForLoading, kExpectedBackFor);
 }
 
 void Roster::disconnect(Server& server, Instant now) {
@@ -243,7 +264,7 @@ bool Roster::is_steadily_displaced(const Server& server) const {
 }
 
 void Roster::judge(Server& server, Instant now) {
-  if (server.audible || server.dead()) return;
+  if (server.audible || server.ended()) return;
   if (!server.up() && !server.superseded) server.superseded = is_steadily_displaced(server);
   if (server.superseded) {
     // A dead predecessor's join can arrive late, so being gone takes a later sign of life.

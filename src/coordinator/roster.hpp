@@ -16,6 +16,7 @@
 #include "base/clock.hpp"
 #include "coordinator/actions.hpp"
 #include "coordinator/policy.hpp"
+#include "protocol/disk_id.hpp"
 
 namespace farheap::coordinator {
 
@@ -79,6 +80,10 @@ struct Server {
   /// A lost shard's erasures have since waited for its return, and it was then forgotten again.
   bool holds_up_erasures = false;
   bool written_off = false;
+  bool restarting = false;  // It has started from its disk, and awaits its briefing.
+  Instant returned_at;      // When it last began to, with heaps to load.
+  /// Servers that lost power along with it may take until then to load theirs.
+  Instant others_expected_until;
   std::optional<Instant> ended_at;  // Its lifeline has. That is proof once its link has too.
   Instant joined_at;
   Instant heard_at;
@@ -91,6 +96,7 @@ struct Server {
   Instant avoided_until;   // It has been slow or flapping, and gets shards only in need.
   Duration avoided_for{};  // The last time.
   Duration silence{};
+  Duration was_away_for{};  // Before its last join.
   ShownRoll shown_roll;
   protocol::Heartbeat latest;                        // Less its heaps.
   std::vector<protocol::FillReport> fills_by_shard;  // Those of `latest`, sorted.
@@ -101,10 +107,16 @@ struct Server {
 
   ServerId id() const { return about.server; }
   bool up() const { return liveness == Liveness::kUp; }
-  /// Whether its memory is certainly gone, and whether that or an operator's word says so.
-  bool dead() const { return liveness == Liveness::kGone && ((ended_at && link == 0) || outlived); }
+  bool has_disk() const { return protocol::has_disk(id()); }
+  /// Whether its process is certainly over.
+  bool ended() const {
+    return liveness == Liveness::kGone && ((ended_at && link == 0) || outlived);
+  }
+  /// Whether what it held is certainly gone, and whether that or an operator's word says so.
+  bool dead() const { return ended() && !has_disk(); }
   bool given_up() const { return dead() || forgotten; }
-  bool takes_shards() const { return audible && !assigned.draining; }
+  bool takes_shards() const { return audible && !assigned.draining && !restarting; }
+  Instant last_heartbeat_at() const { return joined_at != Instant{} ? heard_at : Instant{}; }
   std::uint64_t committed_bytes() const { return latest.used_bytes + latest.credit_bytes; }
   /// What it will store once the transfers under way have ended.
   double settled_bytes() const;
@@ -114,6 +126,9 @@ struct Server {
   bool shares_domain(const Server& other) const;
   const protocol::HeapReport* report_on(HeapId heap) const;
   std::span<const protocol::FillReport> fills_of(HeapId heap, protocol::ShardIndex shard) const;
+  /// The one of those that names this source, or null.
+  const protocol::FillReport* note_on(HeapId heap, protocol::ShardIndex shard,
+                                      ServerId source) const;
   std::uint64_t credit_per_shard(HeapId heap) const;
   std::uint64_t bytes_in(HeapId heap, protocol::ShardIndex shard) const;
 };
@@ -121,7 +136,7 @@ struct Server {
 class Roster {
  public:
   Roster(const Policy& policy, Actions& actions, Instant now)
-      : policy_(policy), actions_(actions), ticked_at_(now) {}
+      : policy_(policy), actions_(actions), started_at_(now), ticked_at_(now) {}
 
   Server& join(LinkId link, const protocol::Join& join, Instant now);
   void heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant now);
@@ -154,6 +169,7 @@ class Roster {
   void set_liveness(Server& server, Liveness liveness, const std::string& reason);
   void count_silence(Duration elapsed, Instant now);
   void count_suspects(Instant now);
+  static void note_restart(Server& server, Instant now);
   bool is_steadily_displaced(const Server& server) const;
   void judge(Server& server, Instant now);
 
@@ -161,6 +177,7 @@ class Roster {
   Actions& actions_;
   std::map<ServerId, Server> servers_;
   std::vector<ServerId> changes_;
+  const Instant started_at_;
   Instant ticked_at_;
   Instant overloaded_until_;
 };

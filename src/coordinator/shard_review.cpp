@@ -10,6 +10,7 @@
 #include "coordinator/placement.hpp"
 #include "coordinator/ration.hpp"
 #include "coordinator/repair.hpp"
+#include "coordinator/restarts.hpp"
 #include "coordinator/spans.hpp"
 #include "protocol/handed_record.hpp"
 #include "protocol/returned_copy.hpp"
@@ -31,6 +32,7 @@ class Review {
 
   /// Returns whether the shard is as it should be.
   bool visit(ShardIndex index) {
+    index_ = index;
     const Shard& shard = heap_.record.shards[index];
     if (needs_mending(shard) || !shard.ousted.empty()) mend(index);
     if (needs_mending(shard)) return false;
@@ -60,8 +62,16 @@ class Review {
     return found != heap_.slow_reports.end() && found->second.active(pool_.now);
   }
 
+  bool is_in_doubt(ServerId id) const { return doubts_copy(server(id), heap_, index_); }
+
+  bool has_stuck_check(ServerId id) const {
+    const auto found = heap_.stuck_checks.find({id, index_});
+    return found != heap_.stuck_checks.end() && is_in_doubt(id) &&
+           found->second.length(pool_.now) >= kComplaintsBelievedAfter;
+  }
+
   bool failed(const Member& member) const {
-    return !server(member.server).up() || slow(member.server) ||
+    return !server(member.server).up() || has_stuck_check(member.server) || slow(member.server) ||
            lasting(heap_.complaints, member.server) ||
            (!member.complete() && lasting(heap_.stalls, member.server));
   }
@@ -69,7 +79,7 @@ class Review {
   /// An ousted copy serves no reads, so without this member they would wait for a whole fill.
   bool is_needed_for_reads(const Shard& shard, ServerId id) const {
     const auto answers = [&](const Member& member) {
-      return member.complete() && server(member.server).up() &&
+      return member.complete() && server(member.server).up() && !is_in_doubt(member.server) &&
              !lasting(heap_.complaints, member.server);
     };
     const Member& own = *shard.find_member(id);
@@ -89,10 +99,42 @@ class Review {
 
   bool needs_mending(const Shard& shard) const {
     return !is_at_rest(pool_, shard) || shard.lost ||
-           std::ranges::any_of(shard.members, [&](const Member& member) { return failed(member); });
+           std::ranges::any_of(shard.members, [&](const Member& member) {
+             return failed(member) || is_in_doubt(member.server);
+           });
+  }
+
+  /// Whether the other servers can supply every saved write.
+  bool others_suffice(const Shard& shard, ServerId leaver) const {
+    return covered(shard, [&](ServerId id) { return id != leaver && can_supply(shard, id); });
+  }
+
+  /// A copy that a disk has lost is refilled where it was. Until the others are known to suffice it
+  /// stays as it is, or writes would be saved to a shard that may prove lost.
+  void hear_doubts(ShardIndex index) {
+    for (const ServerId id : servers_in(heap_.record.shards[index])) {
+      if (!is_in_doubt(id)) {
+        heap_.stuck_checks.erase({id, index});
+        continue;
+      }
+      Shard shard = heap_.record.shards[index];
+      if (!shard.lost && !others_suffice(shard, id)) continue;
+      if (!lacks_copy(server(id), heap_, index)) {
+        if (!server(id).restarting) heap_.stuck_checks[{id, index}].extend(pool_.now);
+        continue;
+      }
+      pool_.actions.events.push_back(
+          fmt::format("the disk of server {} has an old or damaged copy of shard {} of heap {}, so "
+                      "that copy goes",
+                      server(id).about.address, index, hex_id(heap_.id())));
+      empty_copy(shard, id, heap_.next_epoch());
+      if (!shard.has_earliest_writes()) give_up_old_copies(shard);
+      pool_.catalog.set_shard(heap_, index, std::move(shard));
+    }
   }
 
   void mend(ShardIndex index) {
+    hear_doubts(index);
     Shard shard = heap_.record.shards[index];
     const Epoch idle = idle_since(shard);
     never_written_ = idle <= 1 || owner_never_wrote(shard, index);
@@ -116,7 +158,7 @@ class Review {
       }
     }
     kept.drop_needless();
-    if (end_move(shard)) kept.drop_needless();
+    if (!kept.has_member_in_doubt() && end_move(shard)) kept.drop_needless();
     choose_sources(shard);
     const bool lost = !never_written_ && kept.is_lost();
     if (lost && !shard.lost) {
@@ -171,14 +213,15 @@ class Review {
 
   /// Whether the server is heard, and its copy could be pulled from.
   bool can_supply(const Shard& shard, ServerId id) const {
-    return server(id).audible && !shard.is_set_aside(id);
+    return server(id).audible && !shard.is_set_aside(id) && !is_in_doubt(id);
   }
 
   void replace(Shard& shard, ShardIndex index, ServerId leaver) {
-    const bool others_suffice =
-        covered(shard, [&](ServerId id) { return id != leaver && can_supply(shard, id); });
+    if (is_probably_loading(pool_, server(leaver))) return;
     // Without proof of its end it stays, or writes would be saved to a shard that may prove lost.
-    if (!others_suffice && !(gone(leaver) && (shard.lost || server(leaver).given_up()))) {
+    const bool is_no_loss = gone(leaver) ? shard.lost || server(leaver).given_up()
+                                         : shard.lost && has_stuck_check(leaver);
+    if (!is_no_loss && !others_suffice(shard, leaver)) {
       // Its fill may have stalled for want of room.
       if (lasting(heap_.stalls, leaver)) pool_.stranded.extend(pool_.now);
       return;
@@ -285,7 +328,9 @@ class Review {
   }
 
   void choose_sources(Shard& shard) const {
-    const auto usable = [&](ServerId id) { return server(id).up() && !shard.is_set_aside(id); };
+    const auto usable = [&](ServerId id) {
+      return server(id).up() && !shard.is_set_aside(id) && !is_in_doubt(id);
+    };
     const ServerId pilot = first_to_fill(shard);
     for (Member& member : shard.members) {
       if (member.complete()) continue;
@@ -329,6 +374,7 @@ class Review {
   Pool& pool_;
   Heap& heap_;
   std::optional<Placer> placer_;
+  ShardIndex index_ = 0;        // Of the shard being visited.
   bool never_written_ = false;  // Of the shard being mended, whose newcomers then lack nothing.
 };
 

@@ -26,6 +26,13 @@ bool covered(const Shard& shard, const ServerTest& usable, Epoch unused) {
   return held_between(shard, usable, unused) == 0;
 }
 
+std::set<ServerId> servers_in(const Shard& shard) {
+  std::set<ServerId> holders;
+  for (const Member& member : shard.members) holders.insert(member.server);
+  for (const OustedCopy& copy : shard.ousted) holders.insert(copy.server);
+  return holders;
+}
+
 Epoch earliest_held(const Shard& shard, ServerId id) {
   const Member* member = shard.find_member(id);
   Epoch since = member != nullptr ? member->since : std::numeric_limits<Epoch>::max();
@@ -138,6 +145,20 @@ void admit_empty(Shard& shard, ServerId leaver, ServerId holder, Epoch epoch) {
   std::ranges::find(shard.members, holder, &Member::server)->since = epoch;
   // That may have been the last copy with the mark.
   if (!shard.lost) mark_returned_copies(shard);
+}
+
+void empty_copy(Shard& shard, ServerId server, Epoch epoch) {
+  const bool had_mark = has_returned_copies(shard);
+  std::erase_if(shard.ousted, [&](const OustedCopy& copy) { return copy.server == server; });
+  if (had_mark) mark_returned_copies(shard);
+  for (Member& member : shard.members) {
+    if (member.source == server) member.source = 0;
+  }
+  shard.epoch = epoch;
+  const auto member = std::ranges::find(shard.members, server, &Member::server);
+  if (member == shard.members.end()) return;
+  *member = {server, epoch};
+  if (may_be_uneven(shard)) std::rotate(member, member + 1, shard.members.end());
 }
 
 void begin_move(Shard& shard, ServerId from, ServerId to, Epoch epoch) {

@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include <set>
 #include "protocol/heap_record.hpp"
 
 namespace farheap::coordinator {
@@ -24,6 +25,8 @@ bool covered(const protocol::Shard& shard, const ServerTest& usable,
 
 /// The first epoch from which the member's own server holds every saved write.
 protocol::Epoch held_since(const protocol::Shard& shard, const protocol::Member& member);
+
+std::set<protocol::ServerId> servers_in(const protocol::Shard& shard);
 
 /// The first epoch of any span on the server.
 protocol::Epoch earliest_held(const protocol::Shard& shard, protocol::ServerId id);
@@ -68,6 +71,9 @@ void mark_returned_copies(protocol::Shard& shard);
 /// Like `oust`, for a shard that may be uneven. `holder` erases its ousted copy as it joins.
 void admit_empty(protocol::Shard& shard, protocol::ServerId leaver, protocol::ServerId holder,
                  protocol::Epoch epoch);
+
+/// Takes all that the server held off the record. If it is a member, it stays one from `epoch` on.
+void empty_copy(protocol::Shard& shard, protocol::ServerId server, protocol::Epoch epoch);
 
 /// Starts a planned move. The leaver goes in the middle of the three members, which is how any
 /// coordinator knows whom to drop, and the newcomer on the side that it is to end up on.

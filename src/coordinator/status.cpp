@@ -4,7 +4,9 @@
 #include <set>
 
 #include "coordinator/pool.hpp"
+#include "coordinator/restarts.hpp"
 #include "coordinator/space.hpp"
+#include "coordinator/spans.hpp"
 #include "protocol/owner_label.hpp"
 
 namespace farheap::coordinator {
@@ -12,12 +14,13 @@ namespace {
 
 /// A heartbeat that is merely late does not count, or a busy pool would flicker.
 bool answering(const Server& server, const Pool& pool) {
-  return server.up() && server.link != 0 && server.reported &&
+  return server.up() && server.link != 0 && server.reported && !server.restarting &&
          pool.now - server.heard_at < pool.policy.server_timeout / 2;
 }
 
 const char* state_of(const Server& server, const Pool& pool) {
   if (server.is_too_old && server.liveness != Liveness::kGone) return "too old";
+  if (server.audible && server.restarting) return "starting";
   if (server.up()) return answering(server, pool) ? "up" : "silent";
   return server.liveness == Liveness::kDown ? "down" : "gone";
 }
@@ -27,6 +30,7 @@ ServerStatus describe(const Server& server, const Pool& pool) {
                       .address = server.about.address,
                       .failure_domain = server.about.failure_domain,
                       .state = state_of(server, pool),
+                      .has_disk = server.has_disk(),
                       .draining = server.assigned.draining,
                       .let_go = server.assigned.let_go,
                       .avoided = pool.now < server.avoided_until,
@@ -44,6 +48,15 @@ ServerStatus describe(const Server& server, const Pool& pool) {
     ++(path.only_large ? status.small_datagram_heaps : status.no_datagram_heaps);
   }
   return status;
+}
+
+bool awaits_disk(Pool& pool, const Heap& heap, ShardIndex index) {
+  const protocol::Shard& shard = heap.record.shards[index];
+  const auto is_up = [&](ServerId id) {
+    return pool.roster.at(id).up() && !lacks_copy(pool.roster.at(id), heap, index);
+  };
+  return !covered(shard, is_up) &&
+         covered(shard, [&](ServerId id) { return is_up(id) || protocol::has_disk(id); });
 }
 
 std::vector<OldOwner> list_old_owners(Catalog& catalog) {
@@ -68,16 +81,26 @@ ShardCounts count_shards(Pool& pool, const Heap& heap) {
            (complaint == heap.complaints.end() || !complaint->second.active(pool.now));
   };
   ShardCounts counts;
-  for (const protocol::Shard& shard : heap.record.shards) {
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    const protocol::Shard& shard = heap.record.shards[index];
     if (shard.lost) {
       ++counts.lost;
     } else if (std::ranges::count_if(shard.members, sound) < 2) {
       ++counts.degraded;
+      if (awaits_disk(pool, heap, index)) ++counts.offline;
+      if (awaits_check(pool, heap, index)) ++counts.unchecked;
     } else if (shard.members.size() > 2) {
       ++counts.moving;
     }
   }
   return counts;
+}
+
+bool is_on_disk(const Heap& heap) {
+  return std::ranges::all_of(heap.record.shards, [](const protocol::Shard& shard) {
+    return std::ranges::all_of(shard.members, protocol::has_disk, &protocol::Member::server) &&
+           covered(shard, protocol::has_disk);
+  });
 }
 
 PoolStatus survey_pool(Pool& pool) {
@@ -91,6 +114,9 @@ PoolStatus survey_pool(Pool& pool) {
                     .standstill = pool.standstill};
   status.old_owners = list_old_owners(pool.catalog);
   status.awaits_init = pool.awaits_init;
+  for (const auto& [name, id] : pool.catalog.names()) {
+    if (is_on_disk(*pool.catalog.find(id))) ++status.heaps_on_disk;
+  }
   std::set<HeapId> troubled = pool.unsettled;
   for (const auto& [id, server] : pool.roster.servers()) {
     status.servers.push_back(describe(server, pool));

@@ -15,7 +15,8 @@ struct ServerStatus {
   std::string id;
   std::string address;
   std::string failure_domain;
-  std::string state;  // "up", "silent", "down", "gone" or "too old".
+  std::string state;  // "up", "starting", "silent", "down", "gone" or "too old".
+  bool has_disk = false;
   bool draining = false;
   bool let_go = false;   // It asked to stop, and was told that it may.
   bool avoided = false;  // It has lately been slow or flapping.
@@ -49,6 +50,9 @@ struct OldOwner {
 
 struct ShardCounts {
   std::uint64_t degraded = 0;  // Fewer than two complete copies that the owner can use.
+  /// Of those, the ones that wait for a disk to come back, and for their copies to be compared.
+  std::uint64_t offline = 0;
+  std::uint64_t unchecked = 0;
   std::uint64_t moving = 0;
   std::uint64_t lost = 0;
 };
@@ -57,6 +61,7 @@ struct PoolStatus {
   bool leading = false;
   bool etcd_reachable = false;
   std::uint64_t heaps = 0;
+  std::uint64_t heaps_on_disk = 0;
   std::uint64_t changes_stored = 0;  // In this leader's term.
   std::uint64_t servers_up = 0;
   std::uint64_t capacity_bytes = 0;
@@ -83,5 +88,7 @@ struct PoolStatus {
 PoolStatus survey_pool(Pool& pool);
 
 ShardCounts count_shards(Pool& pool, const Heap& heap);
+/// Whether a power cut of the whole pool would cost the heap nothing.
+bool is_on_disk(const Heap& heap);
 
 }  // namespace farheap::coordinator

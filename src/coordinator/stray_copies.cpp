@@ -80,7 +80,9 @@ void StrayCopies::update(Roster& roster, Catalog& catalog, Instant now) {
 void StrayCopies::drop_settled(Roster& roster, Catalog& catalog) {
   for (auto& [id, holder] : holders_) {
     const Server* server = roster.find(id);
-    if (server != nullptr ? server->dead() : roster.hears_at(holder.address)) holder.copies.clear();
+    if (server != nullptr ? server->dead()
+                          : !protocol::has_disk(id) && roster.hears_at(holder.address))
+      holder.copies.clear();
     for (auto at = holder.copies.begin(); at != holder.copies.end();) {
       const Heap* heap = catalog.find(at->first);
       Copy& copy = at->second;

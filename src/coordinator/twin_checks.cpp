@@ -21,22 +21,15 @@ bool TwinChecks::has_passed(const Server& leaver, const Server& twin, HeapId hea
     Walks& own = copies[{leaver.id(), heap, index}];
     if (own.corrupt && twins.last_at - twins.first_at >= kMendedAfter) {
       if (own.corrupt >= twins.corrupt) return true;
-      end_epoch(heap, index);
+      // The twin can give up a corrupt write that the leaver lacks only once its acknowledgement of
+      // it no longer counts.
+      pool_.catalog.end_epoch(*pool_.catalog.find(heap), index);
       twins.first_at = twins.last_at;
     }
     ask(leaver, heap, index, own);
   }
   ask(twin, heap, index, twins);
   return false;
-}
-
-// The twin can give up a corrupt write that the leaver lacks only once its acknowledgement of it no
-// longer counts.
-void TwinChecks::end_epoch(HeapId id, ShardIndex index) {
-  Heap& heap = *pool_.catalog.find(id);
-  protocol::Shard shard = heap.record.shards[index];
-  shard.epoch = heap.next_epoch();
-  pool_.catalog.set_shard(heap, index, std::move(shard));
 }
 
 void TwinChecks::ask(const Server& server, HeapId heap, ShardIndex index, Walks& walks) {

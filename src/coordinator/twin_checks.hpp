@@ -34,7 +34,6 @@ class TwinChecks {
   };
   using Copy = std::tuple<ServerId, HeapId, ShardIndex>;
 
-  void end_epoch(HeapId id, ShardIndex index);
   void ask(const Server& server, HeapId heap, ShardIndex index, Walks& walks);
 
   Pool& pool_;

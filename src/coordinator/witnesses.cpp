@@ -80,7 +80,9 @@ ServerList choose_witnesses(Roster& roster, const ServerList& present, std::uint
   for (const bool newcomer : {false, true}) {
     for (const auto& [id, server] : roster.servers()) {
       const bool serving = lists(present, id);
-      const bool fit = serving ? server.up() : server.audible && server.shown_roll.term == term;
+      const bool fit = serving
+                           ? server.up()
+                           : server.audible && !server.restarting && server.shown_roll.term == term;
       const bool may_end =
           server.assigned.let_go || (server.assigned.draining && server.assigned.copies == 0);
       if (!fit || may_end || serving == newcomer) continue;
@@ -105,6 +107,7 @@ Poll::Poll(Roster& roster, const ServerList& group,
     const Server& server = roster.at(named.server);
     if (agrees(server)) {
       ++agreed;
+      if (server.restarting || (server.has_disk() && !server.reported)) unsure = 1;
     } else if (server.given_up() ||
                (server.assigned.let_go && server.liveness == Liveness::kGone)) {
       ++gone;

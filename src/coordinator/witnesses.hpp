@@ -36,6 +36,8 @@ ServerList choose_witnesses(Roster& roster, const ServerList& present, std::uint
 /// How a group of witnesses has answered.
 struct Poll {
   std::size_t agreed = 0;
+  /// One, if any of those has just started from its disk. That may be old, with an old roll.
+  std::size_t unsure = 0;
   std::size_t gone = 0;  // Given up, or let go. A refusal alone could be a firewall's.
   ServerList silent;
 
@@ -43,7 +45,7 @@ struct Poll {
   Poll(Roster& roster, const ServerList& group, const std::function<bool(const Server&)>& agrees);
 
   bool half_of_the_living() const { return agreed >= silent.size(); }
-  bool most() const { return agreed > silent.size() + gone; }
+  bool most() const { return agreed - unsure > silent.size() + gone + unsure; }
 };
 
 }  // namespace farheap::coordinator
