@@ -19,6 +19,8 @@ struct JustTaken {};
 
 /// It has the calls of `std::optional`. Those that move the value out also hand over what it owns,
 /// which the caller must then store, or give to another `Owned`. It must go before its heap closes.
+/// If the program gives it a field that it cannot tell from a stored copy, it leaves that object to
+/// `Heap::collect`. That takes thousands of moves or shares: see docs/containers.md.
 template <class T>
 class Owned {
  public:
@@ -70,7 +72,7 @@ class Owned {
         [](detail::WatchedField watched, const detail::AnyOwningField& field) {
           return detail::try_drop_watched(watched, field.claim);
         },
-        &detail::drop_if_loose_quietly);
+        &detail::drop_if_surely_loose);
     value_.reset();
   }
 

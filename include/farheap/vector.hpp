@@ -117,11 +117,13 @@ class Vector : public detail::Indexed<T> {
     detail::OwningChange<T> claims(this->space());
     std::string run;
     std::string scratch;
+    [[maybe_unused]] bool is_spent = false;
     const auto next = [&](std::uint64_t count) -> std::string_view {
       has_grown = true;
       if constexpr (detail::HoldsClaims<T>) {
         for (run.clear(); count != 0; --count) {
           T stored = detail::copy_of<T>(value);
+          if (std::exchange(is_spent, true)) detail::void_tickets(stored);
           claims.adopt(stored);
           run.append(Stored<T>::bytes(stored, scratch));
         }

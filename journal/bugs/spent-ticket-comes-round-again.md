@@ -38,6 +38,5 @@ An `Owned` that the program makes from a value now watches its tickets too, sinc
 
 **Test.** `SpentTicketsTest.*`.
 
-**What stays misuse.** Storing or exchanging a copy whose ticket is spent throws, except once in 16,384 times while the same object is held unstored.
-The same holds for resetting it inside a write that has itself moved that object.
-A field that an `Owned` gains later is [still open](owned-frees-a-field-that-it-gained-and-stored.md).
+**What stays misuse.** Storing or exchanging a copy whose ticket is spent throws, except when the same object is held unstored with the same ticket.
+Resetting it inside a write that has itself moved that object, and a field that an `Owned` gains later, needed [another fix](owned-frees-a-field-that-it-gained-and-stored.md).

@@ -14,6 +14,7 @@
 
 #include "base/fork.hpp"
 #include "base/spin_lock.hpp"
+#include "containers/fresh_serials.hpp"
 #include "containers/owner_marks.hpp"
 #include "farheap/detail/claims.hpp"
 #include "farheap/ptr.hpp"
@@ -41,12 +42,35 @@ constexpr std::uint64_t kSerialsBetweenTries = 5059;
 
 enum class Serials : std::uint8_t { kAny, kEven, kOdd };
 
+constexpr std::size_t kTicketShards = 61;
+
+std::size_t ticket_shard_number(ObjectId field) {
+  return detail::without_ticket(field).number / SpilledTickets::kObjectsPerPage % kTicketShards;
+}
+
+// The child of a fork keeps it, as it does its parent's copies of fields.
+FreshSerials::History& serial_history_of(ObjectId id) {
+  static constinit std::array<FreshSerials::History, kTicketShards> histories{};
+  return histories[ticket_shard_number(id)];
+}
+
+// Null if the number leaves no room for a serial number.
+const detail::SerialBits* serial_bits_of(ObjectId id) {
+  const auto bits = std::ranges::find_if(detail::kSerialBits,
+                                         [&](const auto& each) { return id.number < each.first; });
+  return bits == detail::kSerialBits.end() ? nullptr : &*bits;
+}
+
+// The top bit of the serial number.
+constexpr std::uint64_t one_off_bit(const detail::SerialBits& bits) { return bits.flag / 2; }
+
 // Claims are alike, so it does not matter which of the watchers has lost its own.
 struct Watch {
   absl::InlinedVector<const ObjectId*, 1> places;
   /// They are in no other table.
   std::uint64_t claims = 0;
-  /// Redemptions of the ticket that took none of those.
+  /// Redemptions of the ticket that took one of those, and that took none.
+  std::uint64_t redeemed = 0;
   std::uint64_t redeemed_by_others = 0;
 };
 
@@ -57,6 +81,7 @@ struct HeapTickets {
   std::uint64_t highest_spilled = 0;
   /// Alive while a background task is due to spill these.
   std::weak_ptr<void> spilling;
+  std::unique_ptr<FreshSerials> fresh_serials;
 };
 
 struct alignas(kCacheLineBytes) TicketShard {
@@ -79,16 +104,25 @@ struct alignas(kCacheLineBytes) TicketShard {
     watch.places.push_back(watched.place);
     watch.claims += has_claim ? 1 : 0;
   }
+  std::optional<std::uint64_t> next_fresh_serial(ObjectId id, std::uint64_t limit) {
+    std::unique_ptr<FreshSerials>& fresh = heaps[id.heap].fresh_serials;
+    if (!fresh) fresh = std::make_unique<FreshSerials>(serial_history_of(id), id.heap);
+    return fresh->next(id.number, limit);
+  }
   ObjectId next_ticket(ObjectId id, Serials serials) {
-    const auto bits = std::ranges::find_if(
-        detail::kSerialBits, [&](const auto& each) { return id.number < each.first; });
-    if (bits == detail::kSerialBits.end()) return {id.heap, id.number | kLooseBit};
+    const detail::SerialBits* const bits = serial_bits_of(id);
+    if (bits == nullptr) return {id.heap, id.number | kLooseBit};
+    const std::uint64_t flagged = id.number | kLooseBit | bits->flag;
+    const std::uint64_t one_off = one_off_bit(*bits);
+    if (const auto fresh = next_fresh_serial(id, one_off / bits->first / 2)) {
+      const std::uint64_t serial = (2 * *fresh) + (serials == Serials::kOdd ? 1 : 0);
+      return {id.heap, flagged | one_off | (serial * bits->first)};
+    }
     const std::uint64_t first = next_serial++;
     for (std::uint64_t tries = 0;;) {
       std::uint64_t serial = first + (tries * kSerialsBetweenTries);
       if (serials != Serials::kAny) serial = (2 * serial) + (serials == Serials::kOdd ? 1 : 0);
-      const ObjectId ticket{
-          id.heap, id.number | kLooseBit | bits->flag | (serial * bits->first % bits->flag)};
+      const ObjectId ticket{id.heap, flagged | (serial * bits->first % one_off)};
       const bool is_used = watch_of(ticket) != nullptr ||
                            (serials == Serials::kOdd && look_up(ticket) == Redemption::kGood);
       if (!is_used || ++tries == kTriesForUnusedTicket) return ticket;
@@ -107,6 +141,7 @@ struct alignas(kCacheLineBytes) TicketShard {
   Redemption redeem(ObjectId field) {
     if (Watch* const watch = watch_of(field); watch != nullptr && watch->claims != 0) {
       --watch->claims;
+      ++watch->redeemed;
       return Redemption::kGood;
     }
     const Redemption redemption = look_up(field);
@@ -119,9 +154,7 @@ struct alignas(kCacheLineBytes) TicketShard {
 };
 
 TicketShard& tickets_of(ObjectId field) {
-  auto& shards = per_process<std::array<TicketShard, 61>>();
-  return shards[detail::without_ticket(field).number / SpilledTickets::kObjectsPerPage %
-                shards.size()];
+  return per_process<std::array<TicketShard, kTicketShards>>()[ticket_shard_number(field)];
 }
 
 void forget_closed_heaps(TicketShard& shard) {
@@ -238,6 +271,12 @@ detail::WatchedField issue_watched_ticket(const detail::AnyOwningField& field) {
   return watched;
 }
 
+bool has_one_off_ticket(ObjectId field) {
+  if (!detail::has_ticket(field)) return false;
+  const detail::SerialBits* const bits = serial_bits_of(detail::without_ticket(field));
+  return bits != nullptr && (field.number & one_off_bit(*bits)) != 0;
+}
+
 Redemption redeem_ticket_locally(ObjectId field) {
   if (!detail::has_ticket(field)) return Redemption::kVoid;
   TicketShard& shard = tickets_of(field);
@@ -270,7 +309,8 @@ void restore_ticket(ObjectId field) {
   Watch* const watch = shard.watch_of(field);
   if (watch != nullptr && watch->redeemed_by_others != 0) {
     --watch->redeemed_by_others;
-  } else if (watch != nullptr && watch->claims < watch->places.size()) {
+  } else if (watch != nullptr && watch->redeemed != 0 && watch->claims < watch->places.size()) {
+    --watch->redeemed;
     ++watch->claims;
     return;
   }

@@ -21,6 +21,8 @@ enum class Redemption : std::uint8_t { kGood, kVoid, kMaybeSpilled };
 ObjectId issue_ticket(ObjectId id, detail::Sharing sharing);
 /// The same, for a field of an `Owned`.
 detail::WatchedField issue_watched_ticket(const detail::AnyOwningField& field);
+/// Whether its ticket is issued only once, so that no copy that was spent earlier can have it too.
+bool has_one_off_ticket(ObjectId field);
 /// Whether the field's ticket was good. It no longer is. A spilled one may need the pool.
 bool redeem_ticket(ObjectId field);
 /// The same, but it looks only in the table.

@@ -281,6 +281,10 @@ void drop_if_loose_quietly(const AnyOwningField& field) noexcept {
   if (containers::redeem_or_keep_ticket(*field.content, claim)) give_up_quietly(claim);
 }
 
+void drop_if_surely_loose(const AnyOwningField& field) noexcept {
+  if (containers::has_one_off_ticket(*field.content)) drop_if_loose_quietly(field);
+}
+
 WatchedField make_watched(const AnyOwningField& field) {
   const WatchedField watched = containers::issue_watched_ticket(field);
   *field.content = watched.ticket;
@@ -289,7 +293,8 @@ WatchedField make_watched(const AnyOwningField& field) {
 }
 
 WatchedField watch(const AnyOwningField& field) {
-  const bool has_claim = containers::redeem_ticket(*field.content);
+  const bool has_claim =
+      containers::has_one_off_ticket(*field.content) && containers::redeem_ticket(*field.content);
   if (has_claim && field.claim.sharing != Sharing::kUnique) return make_watched(field);
   const WatchedField watched{*field.content, field.content};
   containers::start_watch(watched, has_claim);

@@ -147,9 +147,13 @@ TEST_F(UnstoredFieldsTest, KnownBugOneInAPrivateVectorIsFreedOnlyByCollect) {
 TEST_F(UnstoredFieldsTest, ManyThatAreHeldAtOnceAreEachStoredOrFreedOnce) {
   constexpr int kPairs = 60'000;
   auto map = heap().root<HashMap<int, Pair>>("map");
-  SharedPtr<int> common = make_shared<int>(heap(), -1);
+  constexpr int kSharesEach = 3000;  // Few enough that no ticket repeats.
+  std::vector<SharedPtr<int>> common;
   std::vector<Pair> held;
-  for (int i = 0; i < kPairs; ++i) held.push_back({make_unique<int>(heap(), i), common});
+  for (int i = 0; i < kPairs; ++i) {
+    if (i % kSharesEach == 0) common.push_back(make_shared<int>(heap(), -1));
+    held.push_back({make_unique<int>(heap(), i), common.back()});
+  }
   std::ranges::shuffle(held, std::mt19937(1));
   on_threads(2, [&](unsigned thread) {
     for (int i = static_cast<int>(thread); i < kPairs; i += 2) {
@@ -162,15 +166,17 @@ TEST_F(UnstoredFieldsTest, ManyThatAreHeldAtOnceAreEachStoredOrFreedOnce) {
       if (i % 3 == 2) Owned<Pair>(held[i]).reset();
     }
   });
-  EXPECT_EQ(objects(), kPairs / 3 + 1U);
-  EXPECT_EQ(common.owners(), kPairs / 3 + 1U);
+  EXPECT_EQ(objects(), kPairs / 3 + common.size());
+  std::uint64_t owners = 0;
+  for (const SharedPtr<int>& each : common) owners += each.owners();
+  EXPECT_EQ(owners, kPairs / 3 + common.size());
   for (int i = 0; i < kPairs; i += 30) {
     EXPECT_THROW(map.put(-1, Pair{held[i].own, {}}), UsageError);
     held[i].own.reset();
   }
-  EXPECT_EQ(objects(), kPairs / 3 + 1U);
+  EXPECT_EQ(objects(), kPairs / 3 + common.size());
   map.clear();
-  common.reset();
+  common.clear();
   EXPECT_EQ(objects(), 0U);
 }
 

@@ -87,18 +87,21 @@ void free_with_owned(ObjectId id, ListClaims list_held);
 
 /// Turns the caller's claim into a loose one, and returns the content of a field that carries it.
 ObjectId make_loose(ObjectId id, Sharing sharing);
-/// Ends the field's claim if that is loose. A stored field's ends when its write does.
+/// Ends the loose claim that storing the field would have taken.
 void drop_if_loose_quietly(const AnyOwningField& field) noexcept;
+/// For a field that may be a spent copy. An object's first tickets are *one-off*, and its later
+/// ones repeat. This ends only the claim of a one-off ticket, since no other field can have that.
+void drop_if_surely_loose(const AnyOwningField& field) noexcept;
 
-/// Serial numbers wrap, so a ticket's bytes alone cannot tell its holder from a copy that was spent
-/// long ago. An `Owned` therefore watches its tickets, each with the place of its field.
+/// An `Owned` watches its tickets, each with the place of its field. So it is sure of those that
+/// were issued to it, even if they repeat.
 struct WatchedField {
   ObjectId ticket;
   const ObjectId* place = nullptr;
 };
 /// Gives the field a watched ticket for the caller's claim.
 WatchedField make_watched(const AnyOwningField& field);
-/// Watches a field that has a ticket, and may give it another.
+/// Watches a field that has a ticket, and may give it another. Only a one-off one brings its claim.
 WatchedField watch(const AnyOwningField& field);
 /// Stops watching, and ends the claim unless it has been stored. False if it was not watched.
 bool try_drop_watched(WatchedField watched, const Claim& claim) noexcept;

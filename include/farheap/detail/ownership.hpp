@@ -62,7 +62,7 @@ class OwningField : public OwnerMark, public Owner<Self, T> {
     const Self old = std::exchange(static_cast<Self&>(*this), Self(std::forward<NewOwner>(owner)));
     const AnyOwningField field = old.as_any_field();
     if (has_claim && !try_drop_watched({*field.content, &this->content()}, field.claim))
-      drop_if_loose_quietly(field);
+      drop_if_surely_loose(field);
   }
   /// Leaves the field null, and the caller with its claim.
   Ptr<T> take() {

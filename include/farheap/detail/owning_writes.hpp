@@ -192,6 +192,14 @@ void take_claims(T& copy) {
   });
 }
 
+/// For a copy of a value that has been stored. With no serial number, it matches no other's ticket.
+template <class T>
+void void_tickets(T& copy) {
+  for_each_owning_field(copy, [](const AnyOwningField& field) {
+    if (has_ticket(*field.content)) field.content->number = field.claim.id.number | kLooseBit;
+  });
+}
+
 template <class T>
 void drop_loose_claims(const T& value) noexcept {
   if constexpr (HoldsClaims<T>) for_each_owning_field(value, &drop_if_loose_quietly);
