@@ -13,6 +13,7 @@
 #include "base/units.hpp"
 #include "commands.hpp"
 #include "farheap/errors.hpp"
+#include "server/disk/data_dir.hpp"
 #include "server/plugins/plugins.hpp"
 #include "settings_file.hpp"
 
@@ -131,7 +132,8 @@ class Program {
   void complete_settings(CLI::App& node, const std::vector<std::string>& required) const {
     for (const Setting& setting : read_settings(settings_file_)) {
       CLI::Option* option = node.get_option_no_throw(setting.flag);
-      if (option == nullptr || setting.flag == "--config" || setting.flag == "--help") {
+      if (option == nullptr || setting.flag == "--config" || setting.flag == "--help" ||
+          setting.flag == "--init") {
         throw InvalidArgument(setting.place + ": there is no such setting; see `farheap " +
                               node.get_name() + " --help`");
       }
@@ -144,16 +146,30 @@ class Program {
         throw InvalidArgument(setting.place + ": " + error.what());
       }
     }
+    require(node, required);
+  }
+
+  static void require(const CLI::App& node, const std::vector<std::string>& required) {
     for (const std::string& flag : required) {
       if (node.count(flag) == 0) throw CLI::RequiredError(flag);
     }
   }
 
+  int init_or_run_server() {
+    const CLI::App& node = *app_.get_subcommand("server");
+    if (initialises_) {
+      require(node, {"--data-dir"});
+      server::initialise_data_dir(server_.data_dir);
+      return kExitOk;
+    }
+    require(node, {"--coordinators", "--secret-file"});
+    return run_server(server_);
+  }
+
   void add_server() {
     server_.listen = "127.0.0.1:7500";
-    CLI::App& node =
-        node_command("server", "Run a memory server, or drain or forget one",
-                     {"--coordinators", "--secret-file"}, [this] { return run_server(server_); });
+    CLI::App& node = node_command("server", "Run a memory server, or drain or forget one", {},
+                                  [this] { return init_or_run_server(); });
     node.add_option("--listen", server_.listen, "The address to serve on");
     node.add_option("--datagram-port", server_.datagram_port,
                     "The first of its UDP ports, one for each worker (default: as --listen)");
@@ -164,6 +180,9 @@ class Program {
     add_size(node, "--capacity", server_.capacity_bytes,
              "How much it holds, such as 48GiB (default: what fits)");
     add_size(node, "--preallocate", server_.preallocated_bytes, "Memory to touch at the start");
+    node.add_option("--data-dir", server_.data_dir,
+                    "The folder that keeps its shards across a restart");
+    node.add_flag("--init", initialises_, "Prepare an empty --data-dir for a new server, and exit");
     node.add_option("--workers", server_.workers, "Threads that serve")->check(CLI::Range(1, 256));
     node.add_option("--failure-domain", server_.failure_domain,
                     "Its rack or zone (default: its host)");
@@ -326,6 +345,7 @@ class Program {
   CLI::App app_{"Runs and operates a pool of far memory.", "farheap"};
   std::function<int()> chosen_;
   server::ServerOptions server_;
+  bool initialises_ = false;
   coordinator::ServiceOptions coordinator_;
   cluster::ClusterOptions cluster_;
   Access access_;

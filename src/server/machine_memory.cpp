@@ -39,29 +39,31 @@ MachineMemory MachineMemory::read(const std::filesystem::path& root) {
   return memory;
 }
 
-std::uint64_t MachineMemory::choose_capacity(std::uint64_t wanted_bytes,
-                                             std::size_t workers) const {
-  const auto bound_of = [workers](std::uint64_t capacity_bytes) {
-    return format_bytes(MemoryPlan::of(capacity_bytes, workers).bound_bytes);
+std::uint64_t MachineMemory::choose_capacity(std::uint64_t wanted_bytes, std::size_t workers,
+                                             std::uint64_t extra_bytes) const {
+  const auto bound_of = [&](std::uint64_t capacity_bytes) {
+    return format_bytes(MemoryPlan::of(capacity_bytes, workers).bound_bytes + extra_bytes);
+  };
+  const auto capacity_in = [&](std::uint64_t bytes) {
+    return capacity_within(bytes - std::min(bytes, extra_bytes), workers);
   };
   if (wanted_bytes == 0) {
     if (free_bytes == UINT64_MAX) throw InvalidArgument("cannot read /proc/meminfo: set capacity");
-    const std::uint64_t fits =
-        capacity_within(free_bytes - (free_bytes / kLeftFreeDivisor), workers);
+    const std::uint64_t fits = capacity_in(free_bytes - (free_bytes / kLeftFreeDivisor));
     if (fits != 0) return fits;
     throw InvalidArgument(
         fmt::format("only {} of memory is free, and a server of the least capacity needs {}",
                     format_bytes(free_bytes), bound_of(kMiB)));
   }
   if (wanted_bytes < limit_bytes && wanted_bytes < UINT64_MAX / 2 &&
-      MemoryPlan::of(wanted_bytes, workers).bound_bytes <= limit_bytes) {
+      MemoryPlan::of(wanted_bytes, workers).bound_bytes + extra_bytes <= limit_bytes) {
     return wanted_bytes;
   }
   throw InvalidArgument(fmt::format(
       "capacity is {}, so the server may use {}, but {} is {}: set capacity to at most {}MiB, or "
       "leave it out",
       format_bytes(wanted_bytes), bound_of(std::min(wanted_bytes, UINT64_MAX / 2)), limited_by,
-      format_bytes(limit_bytes), capacity_within(limit_bytes, workers) / kMiB));
+      format_bytes(limit_bytes), capacity_in(limit_bytes) / kMiB));
 }
 
 }  // namespace farheap::server

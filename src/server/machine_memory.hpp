@@ -12,8 +12,10 @@ struct MachineMemory {
   static MachineMemory read(const std::filesystem::path& root = "/");
 
   /// `wanted_bytes`, or if that is zero, what fits in the free memory with some left for the
-  /// kernel. Throws `InvalidArgument` if the server's bound would be over the limit.
-  std::uint64_t choose_capacity(std::uint64_t wanted_bytes, std::size_t workers) const;
+  /// kernel. Throws `InvalidArgument` if the server's bound, with `extra_bytes`, would be over the
+  /// limit.
+  std::uint64_t choose_capacity(std::uint64_t wanted_bytes, std::size_t workers,
+                                std::uint64_t extra_bytes = 0) const;
 
   std::uint64_t limit_bytes = UINT64_MAX;
   std::string limited_by;

@@ -3,12 +3,16 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <filesystem>
+#include <map>
 #include <optional>
 
 #include "base/cpus.hpp"
 #include "base/random_id.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "server/disk/data_dir.hpp"
+#include "server/disk/file_disk.hpp"
 #include "server/machine_memory.hpp"
 #include "server/net/control_link.hpp"
 #include "server/net/metrics.hpp"
@@ -23,14 +27,19 @@ using transport::Endpoint;
 
 constexpr std::uint64_t kMinCapacityBytes = kMiB;
 constexpr std::uint32_t kMaxWorkers = 256;
+constexpr std::uint64_t kDiskBytesPerStored = 3;
+
+std::uint64_t disk_buffer_bytes(const ServerOptions& options) {
+  return options.data_dir.empty() ? 0 : kDiskBufferBytes;
+}
 
 StoreOptions store_options(const ServerOptions& options) {
   if (options.workers == 0 || options.workers > kMaxWorkers) {
     throw InvalidArgument(
         fmt::format("workers is {}: it must be from 1 to {}", options.workers, kMaxWorkers));
   }
-  const std::uint64_t capacity_bytes =
-      MachineMemory::read().choose_capacity(options.capacity_bytes, options.workers);
+  const std::uint64_t capacity_bytes = MachineMemory::read().choose_capacity(
+      options.capacity_bytes, options.workers, disk_buffer_bytes(options));
   if (capacity_bytes < kMinCapacityBytes) {
     throw InvalidArgument(fmt::format("capacity is {}: it must be at least {}",
                                       format_bytes(capacity_bytes),
@@ -104,7 +113,9 @@ transport::FaultInjector& faults_for(const ServerOptions& options,
 
 struct Server::Parts {
   explicit Parts(const ServerOptions& options)
-      : holdings(random_id(), store_options(options)),
+      : disk(options.data_dir.empty() ? nullptr : std::make_unique<FileDisk>(options.data_dir)),
+        archive(disk ? std::make_unique<Archive>(*disk) : nullptr),
+        holdings(archive ? archive->self() : random_id(), store_options(options)),
         group{holdings,
               agents,
               transport::Credentials::load(options.key_file),
@@ -122,6 +133,7 @@ struct Server::Parts {
             return start_apart(command, *files, name, arguments);
           });
     }
+    if (archive) restore(options.data_dir);
     Endpoint listening = unused_address(options, group.secret);
     for (std::size_t index = 0; index < options.workers; ++index) {
       group.workers.push_back(
@@ -130,9 +142,10 @@ struct Server::Parts {
     }
     const Endpoint reached_at = advertised(options, listening);
     address = reached_at.to_string();
-    spdlog::info("serving at {} with a capacity of {}, in at most {} of memory", address,
-                 format_bytes(holdings.capacity_bytes()),
-                 format_bytes(holdings.store().budget().plan().bound_bytes));
+    spdlog::info(
+        "serving at {} with a capacity of {}, in at most {} of memory", address,
+        format_bytes(holdings.capacity_bytes()),
+        format_bytes(holdings.store().budget().plan().bound_bytes + disk_buffer_bytes(options)));
 
     protocol::Join join{holdings.self(), address, options.failure_domain, holdings.capacity_bytes(),
                         options.workers};
@@ -141,7 +154,14 @@ struct Server::Parts {
                     [this](auto message) { group.workers.front()->deliver(std::move(message)); });
     group.control = &*control;
     if (!options.metrics_listen.empty())
-      metrics.emplace(options.metrics_listen, holdings, *control);
+      metrics.emplace(options.metrics_listen, holdings, *control, options.data_dir);
+    if (archive) {
+      archive->on_progress = [this] {
+        for (const auto& worker : group.workers) worker->wake();
+        group.control->release_synced();
+      };
+    }
+    control->start();
     // With exactly one CPU for each worker, two must never share one. Otherwise the kernel knows
     // best.
     const Cpus cpus = allowed_cpus();
@@ -162,6 +182,33 @@ struct Server::Parts {
   Parts& operator=(const Parts&) = delete;
   ~Parts() {
     for (const auto& worker : group.workers) worker->stop();
+    if (disk) disk->abandon();
+  }
+
+  void restore(const std::string& data_dir) {
+    spdlog::info("loading {}", data_dir);
+    const Instant start = Clock::now();
+    archive->restore(holdings);
+    std::map<Standing, std::size_t> copies;
+    for (const auto heaps = holdings.heaps(); const auto& heap : *heaps) {
+      for (protocol::ShardIndex shard = 0; shard < heap->shard_count(); ++shard)
+        ++copies[heap->shard(shard).standing()];
+    }
+    spdlog::info("loaded {} in {} shards from {} of files, in {:.3f} s",
+                 format_bytes(holdings.ledger().server_balance().used_bytes),
+                 copies[Standing::kRestored], format_bytes(archive->log().disk_bytes()),
+                 std::chrono::duration<double>(Clock::now() - start).count());
+    if (copies[Standing::kMissing] != 0) {
+      spdlog::error("{} shards are damaged or missing on the disk, and need their other copies",
+                    copies[Standing::kMissing]);
+    }
+    const std::uint64_t room_bytes =
+        std::filesystem::space(data_dir).available + archive->log().disk_bytes();
+    if (room_bytes / kDiskBytesPerStored < holdings.capacity_bytes()) {
+      spdlog::warn("data_dir has room for {}, and a full server may need {}",
+                   format_bytes(room_bytes),
+                   format_bytes(kDiskBytesPerStored * holdings.capacity_bytes()));
+    }
   }
 
   /// Where workers are not pinned, it trusts the kernel to find a CPU that is left over.
@@ -175,6 +222,8 @@ struct Server::Parts {
     return found.empty() || cpus.size() == group.workers.size() ? found : cpus;
   }
 
+  std::unique_ptr<FileDisk> disk;
+  std::unique_ptr<Archive> archive;
   Holdings holdings;
   agents::Registry agents;
   std::optional<transport::FaultInjector> own_faults;

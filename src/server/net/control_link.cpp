@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "server/net/time_slicer.hpp"
@@ -22,11 +23,14 @@ constexpr transport::StreamOptions kControlStreamOptions{.handshake_timeout = 5s
 // So may one that hangs, while its kernel still acknowledges.
 constexpr unsigned kPingAfterBeats = 1000 / protocol::kHeartbeatIntervalMs;
 constexpr unsigned kHungAfterBeats = 6000 / protocol::kHeartbeatIntervalMs;
+constexpr std::size_t kMostHeldMessages = 16384;
 
 }  // namespace
 
 ControlLink::Link::Link(ControlLink& owner, const transport::Address& address)
-    : coordinator(address), redial(owner.loop_, [this, &owner] { owner.dial(*this); }) {}
+    : coordinator(address),
+      redial(owner.loop_, [this, &owner] { owner.dial(*this); }),
+      gate(owner.archive_) {}
 
 ControlLink::ControlLink(Holdings& holdings, const std::vector<transport::Address>& coordinators,
                          transport::Credentials secret, protocol::Join join, bool forwarded,
@@ -34,21 +38,28 @@ ControlLink::ControlLink(Holdings& holdings, const std::vector<transport::Addres
     : secret_(std::move(secret)),
       join_(std::move(join)),
       on_message_(std::move(on_message)),
+      archive_(holdings.archive()),
       reporter_(holdings, forwarded),
       heartbeat_(loop_, [this] { beat_on_time(); }),
       early_heartbeat_(loop_, [this] {
         early_wanted_ = false;
         beat();
       }) {
+  if (archive_ != nullptr) {
+    if (const auto& roll = archive_->roll()) rolls_.offer(*roll);
+  }
   for (const transport::Address& address : coordinators) dial(links_.emplace_back(*this, address));
   heartbeat_.start_every(std::chrono::milliseconds(protocol::kHeartbeatIntervalMs));
+}
+
+void ControlLink::start() {
   thread_ = std::thread([this] { loop_.run(); });
   ::pthread_setname_np(thread_.native_handle(), "farheap-control");
 }
 
 ControlLink::~ControlLink() {
   loop_.stop();
-  thread_.join();
+  if (thread_.joinable()) thread_.join();
 }
 
 void ControlLink::tell(const protocol::ControlMessage& message) {
@@ -58,6 +69,15 @@ void ControlLink::tell(const protocol::ControlMessage& message) {
 void ControlLink::report_soon() {
   if (early_wanted_.exchange(true)) return;
   loop_.post([this] { early_heartbeat_.start_after(kEarlyHeartbeatDelay); });
+}
+
+void ControlLink::release_synced() {
+  if (!awaits_disk_) return;
+  loop_.post([this] {
+    for (Link& link : links_) link.gate.release();
+    awaits_disk_ =
+        std::ranges::any_of(links_, [](const Link& link) { return link.gate.held_count() != 0; });
+  });
 }
 
 void ControlLink::hand_over() {
@@ -85,7 +105,9 @@ void ControlLink::receive(Link& link, protocol::ControlMessage message) {
   link.silent_beats = 0;
   if (const auto* roll = std::get_if<protocol::Roll>(&message)) {
     link.term = rolls_.offer(*roll);
-    broadcast(protocol::encode_control(rolls_.held().value_or(*roll)));
+    const protocol::Roll held = rolls_.held().value_or(*roll);
+    if (archive_ != nullptr) archive_->keep(held);
+    broadcast(protocol::encode_control(held));
   } else if (const auto* reply = std::get_if<protocol::OperatorReply>(&message)) {
     // A ping is answered at once, and none follows a request to stop.
     if (std::exchange(link.pinged, false)) return;
@@ -118,9 +140,9 @@ void ControlLink::join(Link& link) {
   spdlog::info("linked to the coordinator at {}", link.coordinator.text());
   // The other links hear of the latest changes first, so that all of them go on from one report.
   beat();
-  link.connection->send(protocol::encode_control(join_));
-  if (const auto& roll = rolls_.held()) link.connection->send(protocol::encode_control(*roll));
-  link.connection->send(protocol::encode_control(reporter_.full_heartbeat()));
+  send(link, protocol::encode_control(join_));
+  if (const auto& roll = rolls_.held()) send(link, protocol::encode_control(*roll));
+  send(link, protocol::encode_control(reporter_.full_heartbeat()));
   link.term = 0;
   link.joined = ever_joined_ = true;
   link.complained = link.pinged = false;
@@ -135,6 +157,7 @@ void ControlLink::lose(Link& link, const std::string& why) {
   }
   if (std::exchange(link.joined, false)) --linked_count_;
   link.redial.start_after(kRedialPause);
+  link.gate.drop_all();
   link.connection.reset();
 }
 
@@ -142,6 +165,8 @@ void ControlLink::check_life(Link& link) {
   if (!link.joined) return;
   if (++link.silent_beats >= kHungAfterBeats) {
     lose(link, "it does not answer");
+  } else if (link.gate.held_count() > kMostHeldMessages) {
+    lose(link, "this server's disk is stuck");
   } else if (link.silent_beats >= kPingAfterBeats) {
     ping(link);
   }
@@ -149,7 +174,7 @@ void ControlLink::check_life(Link& link) {
 
 void ControlLink::ping(Link& link) {
   if (stop_ || std::exchange(link.pinged, true)) return;
-  link.connection->send(protocol::encode_control(protocol::OperatorCall{"ping", "{}"}));
+  send(link, protocol::encode_control(protocol::OperatorCall{"ping", "{}"}));
 }
 
 void ControlLink::beat() { broadcast(protocol::encode_control(reporter_.heartbeat(Clock::now()))); }
@@ -166,9 +191,14 @@ void ControlLink::beat_on_time() {
   follow_stop_request();
 }
 
+void ControlLink::send(Link& link, std::string frame) {
+  awaits_disk_ = true;
+  link.gate.pass([&link, frame = std::move(frame)] { link.connection->send(frame); });
+}
+
 void ControlLink::broadcast(const std::string& frame) {
   for (Link& link : links_) {
-    if (link.joined) link.connection->send(frame);
+    if (link.joined) send(link, frame);
   }
 }
 

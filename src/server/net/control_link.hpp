@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "protocol/control.hpp"
+#include "server/disk/sync_gate.hpp"
 #include "server/replica/reporter.hpp"
 #include "server/replica/stop_request.hpp"
 #include "transport/connection.hpp"
@@ -30,9 +31,13 @@ class ControlLink {
   ControlLink(const ControlLink&) = delete;
   ControlLink& operator=(const ControlLink&) = delete;
 
+  void start();
+
   // From any thread.
   void tell(const protocol::ControlMessage& message);
   void report_soon();
+  /// Sends what has waited for the disk.
+  void release_synced();
   /// Returns once the server's shards are safe without it, however long that takes. Call it once.
   void hand_over();
   std::size_t linked_count() const { return linked_count_; }
@@ -44,6 +49,7 @@ class ControlLink {
     transport::Address coordinator;
     transport::Timer redial;
     std::unique_ptr<transport::Connection> connection;
+    SyncGate gate;
     std::uint64_t term = 0;  // Of the last roll that came on it.
     /// Counted in heartbeats, so that this process's own pauses blame nobody.
     unsigned silent_beats = 0;
@@ -62,10 +68,12 @@ class ControlLink {
   void beat_on_time();
   void follow_stop_request();
   void broadcast(const std::string& frame);
+  void send(Link& link, std::string frame);
 
   const transport::Credentials secret_;
   const protocol::Join join_;
   const OnMessage on_message_;
+  Archive* const archive_;
   Reporter reporter_;
   protocol::RollKeeper rolls_;
   bool ever_joined_ = false;
@@ -77,6 +85,7 @@ class ControlLink {
   transport::Timer heartbeat_;
   transport::Timer early_heartbeat_;
   std::atomic<bool> early_wanted_{false};
+  std::atomic<bool> awaits_disk_{false};
   std::atomic<std::size_t> linked_count_{0};
   std::thread thread_;
 };

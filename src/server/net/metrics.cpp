@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 #include <limits>
 #include <vector>
 
@@ -55,8 +56,8 @@ MetricFamily gauge(std::string_view name, const char* help, std::uint64_t value)
 
 class Collector final : public prometheus::Collectable {
  public:
-  Collector(Holdings& holdings, const ControlLink& control)
-      : holdings_(holdings), control_(control) {}
+  Collector(Holdings& holdings, const ControlLink& control, std::string data_dir)
+      : holdings_(holdings), control_(control), data_dir_(std::move(data_dir)) {}
 
   std::vector<MetricFamily> Collect() const override {
     const protocol::Balance balance = holdings_.ledger().server_balance();
@@ -85,10 +86,27 @@ class Collector final : public prometheus::Collectable {
         gauge("workers", "Worker threads", holdings_.worker_count())};
     for (const Counter& counter : kCounters) families.push_back(by_worker(counter));
     families.push_back(read_times());
+    if (Archive* archive = holdings_.archive()) add_disk(archive->log(), families);
     return families;
   }
 
  private:
+  void add_disk(Log& log, std::vector<MetricFamily>& families) const {
+    std::error_code error;
+    const std::uint64_t free_bytes = std::filesystem::space(data_dir_, error).available;
+    MetricFamily written{"farheap_server_disk_written_bytes_total",
+                         "Bytes written to the disk",
+                         MetricType::Counter,
+                         {{}}};
+    written.metric.front().counter.value = static_cast<double>(log.written_bytes());
+    families.insert(families.end(),
+                    {gauge("disk_bytes", "Size of the log and the checkpoints", log.disk_bytes()),
+                     gauge("disk_free_bytes", "Room left on the disk", error ? 0 : free_bytes),
+                     gauge("disk_failed", "1 while the disk is full, or once it has failed",
+                           log.health() == Log::Health::kSound ? 0 : 1),
+                     written});
+  }
+
   MetricFamily read_times() const {
     MetricFamily family{"farheap_server_read_seconds",
                         "Time from a datagram request's arrival in the kernel to its reply",
@@ -124,12 +142,14 @@ class Collector final : public prometheus::Collectable {
 
   Holdings& holdings_;
   const ControlLink& control_;
+  const std::string data_dir_;
 };
 
 }  // namespace
 
-Metrics::Metrics(const std::string& listen, Holdings& holdings, const ControlLink& control)
-    : collector_(std::make_shared<Collector>(holdings, control)) {
+Metrics::Metrics(const std::string& listen, Holdings& holdings, const ControlLink& control,
+                 const std::string& data_dir)
+    : collector_(std::make_shared<Collector>(holdings, control, data_dir)) {
   const transport::Endpoint endpoint = transport::Endpoint::parse(listen);
   try {
     exposer_ = std::make_unique<prometheus::Exposer>(transport::metrics_port_options(endpoint));

@@ -17,7 +17,8 @@ namespace farheap::server {
 class Metrics {
  public:
   /// Throws `InvalidArgument` if the address cannot be bound.
-  Metrics(const std::string& listen, Holdings& holdings, const ControlLink& control);
+  Metrics(const std::string& listen, Holdings& holdings, const ControlLink& control,
+          const std::string& data_dir);
   ~Metrics();
   Metrics(const Metrics&) = delete;
   Metrics& operator=(const Metrics&) = delete;

@@ -53,6 +53,7 @@ class Worker final : private Outputs {
   void stop();
   /// From any thread.
   void deliver(protocol::ControlMessage message);
+  void wake() { loop_.wake(); }
   /// Whether it sleeps, and expects no reads. From any thread.
   bool can_lend_cpu() const { return asleep_ && !pacer_.has_readers(Clock::now()); }
 

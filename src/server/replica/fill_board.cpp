@@ -22,7 +22,7 @@ bool FillBoard::follow(const std::shared_ptr<HeapCopy>& heap, const protocol::He
     }
     const protocol::Member* member =
         record.removed ? nullptr : record.shards[index].find_member(self);
-    if (member == nullptr) continue;
+    if (member == nullptr || heap->shard(index).held() == nullptr) continue;
     const std::string* address = record.address_of(member->source);
     if (member->complete() ? put_off.empty() : address == nullptr) continue;
     Fill& fill = *waiting_.emplace_back(

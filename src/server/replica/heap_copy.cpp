@@ -36,12 +36,30 @@ std::size_t HeapCopy::bare_bytes(std::size_t shard_count) {
          (shard_count * (sizeof(std::optional<ShardCopy>) + sizeof(TableMap) + kListedBytes));
 }
 
-void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self) {
+void HeapCopy::log_to(Log& log) {
+  log_ = &log;
+  for (protocol::ShardIndex index = 0; index < shard_count(); ++index) shard(index).log_to(log);
+}
+
+void HeapCopy::restore(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self) {
+  for (protocol::ShardIndex index = 0; index < shard_count(); ++index) {
+    shard(index).end_restoring();
+    book_change(static_cast<std::int64_t>(shard(index).bytes()));
+  }
+  adopt(lane, record, self, record.epoch);
+}
+
+void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self,
+                     protocol::Epoch previous) {
   auto adopted = std::make_shared<const protocol::HeapRecord>(record);
-  const std::uint32_t checksum = crc32c(protocol::encode(record));
+  std::string encoded = protocol::encode(record);
+  const std::uint32_t checksum = crc32c(encoded);
+  const Log::Together together(log_);
   // A new owner's greeting waits for this lock, and so finds every shard fenced.
   const std::lock_guard hold(lock_);
   FARHEAP_CHECK(record.heap == id_ && record.epoch > record_->epoch);
+  // This comes first, so that whoever sees any effect of the record waits for all of them.
+  if (log_ != nullptr) log_->keep(Log::Kind::kRecord, id_, std::move(encoded));
   const protocol::Epoch owner_epoch = record.removed ? 0 : record.owner_epoch;
   if (const protocol::Epoch former = owner_epoch_.exchange(owner_epoch); former != owner_epoch) {
     if (owner_connections_ > 0) {
@@ -51,8 +69,10 @@ void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::S
     ledger_.cancel_credit(account_);
   }
   std::int64_t growth_bytes = 0;
+  const protocol::Shard none;
   for (protocol::ShardIndex index = 0; index < shard_count(); ++index) {
-    growth_bytes += shard(index).adopt(lane, record, record_->epoch, self);
+    growth_bytes += shard(index).adopt(lane, record.removed ? none : record.shards[index],
+                                       {record.epoch, previous, owner_epoch}, self);
   }
   ledger_.adjust(account_, growth_bytes);
   record_ = std::move(adopted);
@@ -70,7 +90,9 @@ std::shared_ptr<const protocol::HeapRecord> HeapCopy::record() const {
 void HeapCopy::keep(const protocol::SaveNotice& save_notice) {
   const std::lock_guard hold(lock_);
   save_notice_ = save_notice;
-  notice_checksum_ = crc32c(protocol::encode(save_notice));
+  std::string encoded = protocol::encode(save_notice);
+  notice_checksum_ = crc32c(encoded);
+  if (log_ != nullptr) log_->keep(Log::Kind::kNotice, id_, std::move(encoded));
 }
 
 protocol::SaveNotice HeapCopy::save_notice() const {

@@ -19,7 +19,13 @@ class HeapCopy {
   HeapCopy(Store& store, Ledger& ledger, const protocol::HeapRecord& first);
 
   /// The caller has checked that the record descends from the last, and makes one call at a time.
-  void adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self);
+  void adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self) {
+    adopt(lane, record, self, record_->epoch);
+  }
+  /// The same for the record that its shards were loaded with.
+  void restore(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self);
+  /// Before it adopts any.
+  void log_to(Log& log);
   std::shared_ptr<const protocol::HeapRecord> record() const;
 
   /// The memory that a heap of so many shards takes before it has any object.
@@ -89,6 +95,8 @@ class HeapCopy {
   static constexpr std::uint64_t kObjectNs = 120;
   static constexpr std::uint64_t kBytesPerNs = 3;
 
+  void adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self,
+             protocol::Epoch previous);
   /// A full pool must let an owner in to free space, so its connection is counted in advance.
   void reserve_for_owner();
 
@@ -100,6 +108,7 @@ class HeapCopy {
 
   alignas(kCacheLineBytes) Ledger& ledger_;
   Store& store_;
+  Log* log_ = nullptr;
   const MemoryBudget::Charge charge_;
   Ledger::Account account_;
   std::atomic<bool> changed_{true};

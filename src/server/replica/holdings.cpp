@@ -39,7 +39,10 @@ std::shared_ptr<HeapCopy> Holdings::offer(Lane& lane, const protocol::HeapRecord
                                          kSmallBuffersBytes / 2))
     return nullptr;
   const bool held_before = !heap || heap->holds_any();
-  if (!heap) heap = std::make_shared<HeapCopy>(store_, ledger_, record);
+  if (!heap) {
+    heap = std::make_shared<HeapCopy>(store_, ledger_, record);
+    if (archive_ != nullptr) heap->log_to(archive_->log());
+  }
   heap->adopt(lane, record, self_);
   if (heap->has_deposed_owner()) ++depositions_;
 
@@ -56,6 +59,22 @@ std::shared_ptr<HeapCopy> Holdings::offer(Lane& lane, const protocol::HeapRecord
   if (held_before && !heap->holds_any()) dropped_.push_back(record.heap);
   forget_old_heaps();
   return heap;
+}
+
+void Holdings::add_restored(Lane& lane, const std::shared_ptr<HeapCopy>& heap,
+                            const protocol::HeapRecord& record) {
+  heap->restore(lane, record, self_);
+  const std::lock_guard hold(mutex_);
+  heaps_[record.heap] = heap;
+  listed_ = nullptr;
+  if (!heap->holds_any()) dropped_.push_back(record.heap);
+  forget_old_heaps();
+}
+
+void Holdings::allow(const protocol::Allowance& allowance) {
+  if (archive_ != nullptr)
+    archive_->log().keep(Log::Kind::kAllowance, 0, protocol::encode(allowance));
+  ledger_.allow(allowance);
 }
 
 void Holdings::erase_released(Lane& lane, HeapCopy& heap, protocol::ShardIndex shard) {
@@ -75,6 +94,7 @@ void Holdings::forget_old_heaps() {
   if (oldest->second->report().owner_connected) {
     dropped_.push_back(oldest->first);
   } else {
+    if (archive_ != nullptr) archive_->log().forget(oldest->first);
     heaps_.erase(oldest);
     listed_ = nullptr;
   }

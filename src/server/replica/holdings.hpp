@@ -10,6 +10,7 @@
 #include <mutex>
 #include <vector>
 
+#include "server/disk/archive.hpp"
 #include "server/replica/fill_board.hpp"
 
 namespace farheap::server {
@@ -62,6 +63,14 @@ class Holdings {
   WorkerCounts& counts(std::size_t worker) { return counts_[worker]; }
   std::uint64_t total(WorkerCounts::Count WorkerCounts::* count) const;
 
+  /// Null for a server with no disk.
+  Archive* archive() const { return archive_; }
+  // These two are for the archive, before any worker starts.
+  void log_to(Archive& archive) { archive_ = &archive; }
+  void add_restored(Lane& lane, const std::shared_ptr<HeapCopy>& heap,
+                    const protocol::HeapRecord& record);
+
+  void allow(const protocol::Allowance& allowance);
   /// Adopts the record if it is the heap's first, or descends from the one held. Returns the heap,
   /// or null if the record is malformed or there is no memory for a new heap. Only one worker calls
   /// it.
@@ -80,6 +89,7 @@ class Holdings {
 
   const protocol::ServerId self_;
   const std::uint64_t capacity_bytes_;
+  Archive* archive_ = nullptr;
   Store store_;
   Ledger ledger_;
   FillBoard fills_;

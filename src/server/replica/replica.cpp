@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kWantInterval = std::chrono::milliseconds(50);
 constexpr std::size_t kMaxWantsPerInterval = 256;
 constexpr std::uint32_t kTurnsPerPullWhenBusy = 8;
+constexpr std::size_t kHeldReplyBytes = 256;
 /// Digests wait in a line of their own.
 constexpr ConnectionId kCoordinators = 0;
 
@@ -27,7 +28,11 @@ Replica::Replica(Holdings& holdings, std::size_t worker, const agents::Registry&
       writer_(holdings, worker, outputs),
       merger_(holdings, worker, outputs, upkeep_),
       filler_(holdings, outputs, merger_),
-      read_through_(holdings, outputs, merger_) {
+      read_through_(holdings, outputs, merger_),
+      follows_restored_heaps_(worker == 0 && holdings.archive() != nullptr) {
+  if (Archive* archive = holdings.archive()) {
+    checkpointer_.emplace(archive->log(), holdings, lane_, outputs, upkeep_);
+  }
   lane_.enter();
 }
 
@@ -55,7 +60,7 @@ void Replica::on_control(const protocol::ControlMessage& message) {
   if (const auto* update = std::get_if<protocol::RecordUpdate>(&message)) {
     adopt(update->record);
   } else if (const auto* allowance = std::get_if<protocol::Allowance>(&message)) {
-    holdings_.ledger().allow(*allowance);
+    holdings_.allow(*allowance);
   } else if (const auto* digest = std::get_if<protocol::WantDigest>(&message)) {
     start_digest(*digest);
   } else if (const auto* want = std::get_if<protocol::WantRecord>(&message)) {
@@ -67,6 +72,12 @@ void Replica::on_control(const protocol::ControlMessage& message) {
 
 void Replica::tick(Instant now) {
   now_ = now;
+  if (std::exchange(follows_restored_heaps_, false)) {
+    releaser_.tick(now);
+    for (const auto heaps = holdings_.heaps(); const auto& heap : *heaps)
+      follow(heap, *heap->record());
+  }
+  if (checkpointer_) checkpointer_->tick(now);
   filler_.tick(now);
   releaser_.tick(now);
   read_through_.tick(now);
@@ -81,10 +92,12 @@ bool Replica::work(bool streams_idle, bool with_jobs) {
   };
   tell_deposed_owners();
   answer_held_greetings();
+  note(gate_.release());
   if (streams_idle || ++turns_without_pulls_ % kTurnsPerPullWhenBusy == 0)
     note(run_job(pulls_, true));
   if (streams_idle) note(filler_.use_idle_time());
   note(upkeep_.step(lane_));
+  if (checkpointer_) note(checkpointer_->step());
   lane_.quiesce();
   note(lane_.tidy([this] { outputs_.serve_reads(); }));
   if (with_jobs) note(run_job(jobs_, worked));
@@ -100,11 +113,15 @@ void Replica::adopt(const protocol::HeapRecord& record) {
     outputs_.tell_coordinators(protocol::RecordUpdate{*held});
     return;
   }
+  follow(heap, *held);
+}
+
+void Replica::follow(const std::shared_ptr<HeapCopy>& heap, const protocol::HeapRecord& record) {
   for (protocol::ShardIndex shard = 0; shard < heap->shard_count(); ++shard) {
     upkeep_.offer(heap, shard);
   }
-  releaser_.follow(heap, *held);
-  const bool began_fills = holdings_.fills().follow(heap, *held, holdings_.self());
+  releaser_.follow(heap, record);
+  const bool began_fills = holdings_.fills().follow(heap, record, holdings_.self());
   if (began_fills || holdings_.depositions() != depositions_seen_) outputs_.wake_workers();
 }
 
@@ -126,14 +143,25 @@ void Replica::want_record(protocol::HeapId heap) {
   }
 }
 
+void Replica::send(ConnectionId connection, ReplyFrame frame) {
+  if (gate_.is_open() || answers_read(frame.bytes())) {
+    return outputs_.send_objects(connection, std::move(frame));
+  }
+  frame.charges().push_back(budget_.charge(frame.own_bytes() + kHeldReplyBytes));
+  gate_.pass([this, connection, frame = std::move(frame)]() mutable {
+    if (peers_.contains(connection)) outputs_.send_objects(connection, std::move(frame));
+    outputs_.serve_reads();
+  });
+}
+
 void Replica::reply(const Call& call, protocol::DataReply::Body body) {
-  outputs_.send(call.connection, encode_reply(call.id, std::move(body)));
+  send(call.connection, encode_reply(call.id, std::move(body)));
 }
 
 void Replica::refuse(const Call& call, protocol::DataStatus status, std::string_view reason) {
   counts_.refused_requests.add(1);
   hand_over_record(call, status);
-  outputs_.send(call.connection, encode_refusal(call.id, status, reason));
+  send(call.connection, encode_refusal(call.id, status, reason));
 }
 
 void Replica::hand_over_record(const Call& call, protocol::DataStatus status) {
@@ -143,7 +171,7 @@ void Replica::hand_over_record(const Call& call, protocol::DataStatus status) {
   const auto record = owner.heap->record();
   if (std::exchange(call.peer.handed_epoch, record->epoch) == record->epoch) return;
   if (record->owner_epoch != owner.epoch || !may_be_handed_over(*record)) return;
-  outputs_.send(call.connection, encode_refusal(0, DataStatus::kStale, protocol::encode(*record)));
+  send(call.connection, encode_refusal(0, DataStatus::kStale, protocol::encode(*record)));
 }
 
 void Replica::enqueue(const Call& call, std::unique_ptr<Job> job, std::size_t more_bytes,
@@ -168,7 +196,7 @@ void Replica::tell_deposed_owners() {
   for (auto& [connection, peer] : peers_) {
     if (!peer.owner.heap || peer.owner.heap->is_owner(peer.owner.epoch)) continue;
     if (std::exchange(peer.told_fenced, true)) continue;
-    outputs_.send(connection, encode_refusal(0, protocol::DataStatus::kFenced));
+    send(connection, encode_refusal(0, protocol::DataStatus::kFenced));
   }
 }
 
@@ -189,7 +217,7 @@ bool Replica::run_job(JobQueue& jobs, bool other_work) {
   const bool worked = jobs.step(outputs_, other_work, finished);
   if (!finished) return worked;
   if (finished->connection != kCoordinators) {
-    outputs_.send_objects(finished->connection, std::move(finished->frame));
+    send(finished->connection, std::move(finished->frame));
   } else if (const auto digest = protocol::decode<protocol::Digest>(finished->frame.bytes())) {
     outputs_.tell_coordinators(*digest);
   }

@@ -11,6 +11,8 @@
 #include <vector>
 
 #include "agents/registry.hpp"
+#include "server/disk/checkpointer.hpp"
+#include "server/disk/sync_gate.hpp"
 #include "server/replica/filler.hpp"
 #include "server/replica/job_queue.hpp"
 #include "server/replica/read_through.hpp"
@@ -38,7 +40,8 @@ class Replica {
   void tick(Instant now);
   bool wants_ticks() const {
     return filler_.wants_ticks() || read_through_.wants_ticks() || releaser_.wants_ticks() ||
-           lane_.awaits_others() || !held_greetings_.empty();
+           lane_.awaits_others() || !held_greetings_.empty() ||
+           (checkpointer_ && checkpointer_->wants_ticks());
   }
   /// Does a few microseconds of long requests and upkeep. Call it until it returns false.
   /// Repairs give way unless the streams have nothing waiting.
@@ -98,6 +101,8 @@ class Replica {
   void welcome(const Call& call);
   protocol::DataStatus greet_owner(Peer& peer, const protocol::Hello& hello);
 
+  /// Every frame to a peer that has dialled this server goes this way.
+  void send(ConnectionId connection, ReplyFrame frame);
   void reply(const Call& call, protocol::DataReply::Body body);
   void refuse(const Call& call, protocol::DataStatus status, std::string_view reason = {});
   void enqueue(const Call& call, std::unique_ptr<Job> job, std::size_t more_bytes = 0,
@@ -107,6 +112,8 @@ class Replica {
   void expel(ConnectionId connection);
   void want_record(protocol::HeapId heap);
   void adopt(const protocol::HeapRecord& record);
+  /// Starts the work that a heap's record calls for.
+  void follow(const std::shared_ptr<HeapCopy>& heap, const protocol::HeapRecord& record);
   void start_digest(const protocol::WantDigest& request);
   void tell_deposed_owners();
   void answer_held_greetings();
@@ -126,6 +133,9 @@ class Replica {
   Filler filler_;
   ReadThrough read_through_;
   Releaser releaser_{holdings_, lane_, outputs_};
+  SyncGate gate_{holdings_.archive()};
+  std::optional<Checkpointer> checkpointer_;
+  bool follows_restored_heaps_;  // At its first tick.
   JobQueue jobs_{budget_};
   JobQueue plug_in_jobs_{budget_};  // Apart, so that one that hangs holds up no scan or query.
   JobQueue pulls_{budget_};

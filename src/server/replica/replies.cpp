@@ -71,6 +71,15 @@ std::string encode_corrupt_key_refusal(std::uint64_t id) {
   return encode_refusal(id, DataStatus::kNotServed, protocol::kCorruptKeyReason);
 }
 
+bool answers_read(std::string_view reply) {
+  const auto is_one_of =
+      [kind = static_cast<std::uint8_t>(reply[sizeof(std::uint64_t)])](const auto&... bodies) {
+        return ((kind == protocol::DataReply::Body(bodies).index()) || ...);
+      };
+  return is_one_of(protocol::ReadResult{}, protocol::ScanResult{}, protocol::CountResult{},
+                   protocol::AgentResult{});
+}
+
 ReplyFrame encode_found(std::uint64_t id, protocol::ContainerId container, const Object& object,
                         PagePool& pool) {
   ReplyFrame frame = head_of<protocol::ReadResult>(id);

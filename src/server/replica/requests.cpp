@@ -16,6 +16,7 @@ constexpr std::uint32_t kMostSectionsOrKeys = 4096;
 constexpr std::uint32_t kMostShards = 65536;
 /// What a waiting agent call keeps for each key, besides the key.
 constexpr std::size_t kBytesPerNamedKey = 64;
+constexpr std::size_t kManyHeldReplies = 16384;
 /// An owner reports a server that has not welcomed it after 250 ms.
 constexpr Duration kDeposedOwnerPatience = std::chrono::milliseconds(200);
 
@@ -96,7 +97,8 @@ void Replica::take_frame(ConnectionId connection, std::string_view frame,
   }
   const auto request =
       has_overlong_list(frame) ? std::nullopt : protocol::decode<protocol::DataRequest>(frame);
-  if (!request) {
+  // While the disk is stuck, every answer is kept.
+  if (!request || (gate_.held_count() > kManyHeldReplies && !budget_.has_room())) {
     expel(connection);
     return;
   }
@@ -221,6 +223,7 @@ void Replica::serve(const Call& call, const protocol::Write& write) {
     }
   }
   reply(call, std::move(written));
+  if (checkpointer_) checkpointer_->keep_pace(call.frame.size());
 }
 
 void Replica::serve(const Call& call, const protocol::AskCredit& request) {
@@ -263,8 +266,8 @@ void Replica::serve(const Call& call, const protocol::Read& read) {
   } else if (object == nullptr || object->erased()) {
     reply(call, protocol::ReadResult{});
   } else {
-    outputs_.send_objects(
-        call.connection, encode_found(call.id, read.container, *object, holdings_.store().pages()));
+    send(call.connection,
+         encode_found(call.id, read.container, *object, holdings_.store().pages()));
   }
 }
 
@@ -337,7 +340,7 @@ void Replica::serve(const Call& call, const protocol::ReadTail& request) {
     refuse(call, status);
     return;
   }
-  outputs_.send_objects(call.connection, page.finish(cursor, protocol::ContainerId{0}));
+  send(call.connection, page.finish(cursor, protocol::ContainerId{0}));
 }
 
 std::shared_ptr<HeapCopy> Replica::admit_pull(const Call& call, const protocol::Pull& pull) {

@@ -47,24 +47,28 @@ ShardCopy::ShardCopy(Store& store, std::atomic<std::int64_t>& refused_bytes, pro
       kept_by_fills_(&store.metadata()),
       held_writes_(&store.metadata()) {}
 
-std::int64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
-                              protocol::Epoch previous, protocol::ServerId self) {
+std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEpochs record,
+                              protocol::ServerId self) {
   const std::lock_guard hold(lock_);
-  const protocol::Shard none;
-  const protocol::Shard& shard = record.removed ? none : record.shards[index_];
+  const protocol::Epoch previous = record.previous;
   const std::optional<protocol::Epoch> start = span_start(shard, self);
   // A span that starts after the last record seen here is a new one. The old data may have been
   // dropped in a record that never arrived, and could bring back objects erased since.
   Applied applied;
-  if (!start || *start > previous)
+  if (!start || *start > previous) {
     applied.growth_bytes = -static_cast<std::int64_t>(discard_all(lane));
+    standing_ = Standing::kCurrent;
+  }
   // A released copy that has been erased must not come back as an empty one.
   const protocol::OustedCopy* own = shard.find_ousted(self);
   const bool stays_erased = own != nullptr && may_be_erased(*own);
-  if (start && !tables_ && !stays_erased) tables_ = std::make_unique<TableMap>(store_.metadata());
+  if (stays_erased && !tables_) standing_ = Standing::kCurrent;
+  const bool is_missing = standing_ == Standing::kMissing;
+  if (start && !tables_ && !stays_erased && !is_missing)
+    tables_ = std::make_unique<TableMap>(store_.metadata());
   follow_set_aside(lane, shard, self, applied);
 
-  const protocol::Member* found = shard.find_member(self);
+  const protocol::Member* found = is_missing ? nullptr : shard.find_member(self);
   const auto member = found != nullptr ? std::optional(*found) : std::nullopt;
   if (member != member_) ++generation_;
   // In records that never arrived, it may have been out of the shard while writes were saved.
@@ -79,16 +83,25 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::HeapRecord& record,
   if (record.owner_epoch != epochs_.owner) usual_log_bytes_ = kUsualLogBytes + (2 * tail_.bytes());
   if (record.owner_epoch != epochs_.owner) set_has_owner(false);
   if (shard.epoch != epochs_.shard) seen_by_all_.number = 0;
-  epochs_ = {.owner = record.removed ? 0 : record.owner_epoch, .shard = shard.epoch};
+  epochs_ = {.owner = record.owner_epoch, .shard = shard.epoch};
   settled_ = member && (shard.settled() || is_lost_for_good(shard));
   lost_ = shard.lost;
   can_save_ = shard.members.size() > 1 && !shard.lost;
   choked_ = false;
   held_.store(tables_.get(), std::memory_order_release);
-  const bool serves = !shard.lost && std::ranges::count(readable_members(shard), self) > 0;
-  readable_.store(serves ? tables_.get() : nullptr, std::memory_order_release);
+  serves_ = !shard.lost && std::ranges::count(readable_members(shard), self) > 0;
+  publish_readable();
   offer_upkeep();
+  if (log_ && tables_) {
+    log_->adopted({record.epoch, previous, record.owner_epoch, shard},
+                  rollback_ != Rollback::kNone);
+  }
   return applied.growth_bytes;
+}
+
+void ShardCopy::publish_readable() {
+  const bool serves = serves_ && standing_ == Standing::kCurrent;
+  readable_.store(serves ? tables_.get() : nullptr, std::memory_order_release);
 }
 
 std::int64_t ShardCopy::erase(Lane& lane) {
@@ -98,11 +111,13 @@ std::int64_t ShardCopy::erase(Lane& lane) {
 
 std::uint64_t ShardCopy::discard_all(Lane& lane) {
   if (!tables_) return 0;
+  if (log_) log_->ended();
   readable_ = nullptr;
   held_ = nullptr;
   TableMap::discard_all(lane, std::move(tables_));
   ++generation_;
   saved_ = newest_ = {};
+  extent_ = {};
   free_all_kept(lane);
   tail_.clear();
   saved_tombstones_.clear();
@@ -148,8 +163,10 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
     idle_since_ = unwritten_since_ = 0;
     newest_sent_ = std::max(newest_sent_, writes.back().write.version);
   }
+  const protocol::Version saved_before = saved_;
   raise_watermark(lane, saved);
   set_has_owner(true);
+  const bool has_room = room.for_any && !(log_ && log_->is_backlogged());
   // Only a watermark shortens the tail. It can wait for the run after those that all have seen.
   protocol::Version passed = std::max<protocol::Version>(saved_, {epochs.owner, 0});
   if (can_save_) passed = std::max(passed, seen_by_all_);
@@ -160,6 +177,7 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
   // A new owner must be able to level the shard, or the heap could not be opened.
   const bool closed_to_erasures =
       keeps_many_tombstones && !room.for_tombstones && saved_.owner_epoch == epochs_.owner;
+  std::size_t merged_count = 0;
   Merging merging{room.undo_bytes};
   Applied& applied = merging.applied;
   for (const ContainerWrite& change : writes) {
@@ -171,7 +189,7 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
     }
     // What is held leaves the tail only once it is saved.
     const bool is_awaited = !held_writes_.empty() && change.write.version <= *held_writes_.rbegin();
-    const bool closed = !room.for_any || (has_long_logs && !is_awaited);
+    const bool closed = !has_room || (has_long_logs && !is_awaited);
     const std::int64_t unmet = unmet_growth(change, room);
     if (unmet != 0 || change.write.version == refused_) note_refusal(change.write.version, unmet);
     if (closed || unmet != 0 || (closed_to_erasures && change.write.erased)) {
@@ -185,6 +203,7 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
       continue;
     }
     merge(lane, change, merging);
+    ++merged_count;
     if (change.container == protocol::kDropsContainer && !sweeps_.empty()) {
       applied.status = DataStatus::kNoSpace;
       break;
@@ -192,6 +211,7 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
   }
   if (is_holding && applied.status == DataStatus::kOk) applied.status = DataStatus::kHeld;
   tail_.free_if_empty();
+  if (log_) log_run(saved_before, room.undo_bytes, writes, merged_count, is_holding);
   return applied;
 }
 
@@ -202,11 +222,15 @@ Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version 
   raise_watermark(lane, saved);
   Merging merging{.undo_bytes = room.undo_bytes, .is_fill = true};
   Applied& applied = merging.applied;
+  const bool has_room = room.for_any && !(log_ && log_->is_backlogged());
+  std::size_t merged_count = 0;
   for (const ContainerWrite& change : writes) {
-    if (!room.for_any || unmet_growth(change, room, true) != 0)
-      return {DataStatus::kNoSpace, applied.growth_bytes};
+    if (!has_room || unmet_growth(change, room, true) != 0) break;
     merge(lane, change, merging);
+    ++merged_count;
   }
+  if (log_) log_->merged({Cause::kFill, saved_, room.undo_bytes}, writes.first(merged_count));
+  if (merged_count < writes.size()) return {DataStatus::kNoSpace, applied.growth_bytes};
   if (!sweeps_.empty()) applied.status = DataStatus::kBehind;
   return applied;
 }
@@ -226,7 +250,7 @@ Applied ShardCopy::mend(Lane& lane, protocol::Epoch owner_epoch, protocol::Versi
   // An erasure that the other copy has forgotten has no version. It is no newer than the watermark.
   if (sound.write.erased) sound.write.version = std::max(sound.write.version, saved_);
   Merging merging{.force = true};
-  merge(lane, sound, merging);
+  merge_alone(lane, sound, merging);
   offer_upkeep();
   return merging.applied;
 }
@@ -263,7 +287,7 @@ ShardCopy::Upkeep ShardCopy::keep_up(Lane& lane) {
 
 void ShardCopy::forget_some(Lane& lane, Applied& applied) {
   prefetch_tombstones();
-  for (int i = 0; i < kTombstonesPerSlice && settled_ && !saved_tombstones_.empty(); ++i) {
+  for (int i = 0; i < kTombstonesPerSlice && may_forget(); ++i) {
     const KeyLog::Entry entry = saved_tombstones_.front();
     if (Table* table = tables_->find(entry.container)) {
       const std::uint64_t hash = table->hash_of(entry.key);

@@ -3,7 +3,7 @@
 // Every change checks its epochs under the same lock that a new record takes, so once a record is
 // adopted no write from an older epoch or owner can follow. Reads take no lock. Everything applied
 // above the watermark is in the tail. A tombstone stays until it is saved, and the shard is settled
-// or lost for good.
+// or lost for good. With a disk, every change is logged before the lock is let go of.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -18,6 +18,7 @@
 
 #include "protocol/container_drop.hpp"
 #include "protocol/heap_record.hpp"
+#include "server/disk/copy_log.hpp"
 #include "server/replica/key_log.hpp"
 #include "server/replica/standing.hpp"
 #include "server/replica/table_map.hpp"
@@ -85,8 +86,13 @@ class ShardCopy {
   ShardCopy(Store& store, std::atomic<std::int64_t>& refused_bytes, protocol::HeapId heap,
             protocol::ShardIndex index, HashRange range);
 
-  /// Follows a new record. `previous` is the epoch of the one before. Returns the growth.
-  std::int64_t adopt(Lane& lane, const protocol::HeapRecord& record, protocol::Epoch previous,
+  struct RecordEpochs {
+    protocol::Epoch epoch = 0;
+    protocol::Epoch previous = 0;     // Of the record before.
+    protocol::Epoch owner_epoch = 0;  // Zero if the heap is removed.
+  };
+  /// Follows its part of a new record. Returns the growth.
+  std::int64_t adopt(Lane& lane, const protocol::Shard& shard, RecordEpochs record,
                      protocol::ServerId self);
 
   /// For a copy that is released. Returns the growth.
@@ -105,6 +111,9 @@ class ShardCopy {
   Rollback rollback() const { return rollback_; }
 
   Standing standing() const { return standing_; }
+  void mark_compared();
+  /// Gives up the copy, which is then `kMissing`. Returns the growth.
+  std::int64_t abandon(Lane& lane);
 
   /// For protocol/idle_note.hpp. Zero if there is nothing to say.
   protocol::Epoch idle_since();
@@ -199,7 +208,27 @@ class ShardCopy {
   };
   Upkeep keep_up(Lane& lane);
 
+  // The rest is for a server with a disk, and is in shard_archive.cpp.
+  /// Before any other thread has the copy.
+  void log_to(Log& log);
+  /// Empty if no copy is held. It keeps its tombstones until the end.
+  std::optional<CopyLog::Cut> begin_checkpoint();
+  /// Returns whether the checkpoint may be used.
+  bool end_checkpoint();
+  /// Offers the tail's entries as `read_kept` does, and says whether each is held.
+  using TakeUnsaved = absl::FunctionRef<bool(const KeyLog::Entry&, bool)>;
+  void read_unsaved(std::optional<std::uint64_t>& cursor, TakeUnsaved take);
+  void restore_marks(const disk_format::Marks& marks);
+  void redo_merge(Lane& lane, const disk_format::Merged& merged,
+                  std::span<const ContainerWrite> writes);
+  void redo_removal(Lane& lane, const Damage& damage);
+  void resume_logging(const disk_format::Adopted& adopted, const protocol::Extent& extent);
+  /// It must then adopt its last record again.
+  void end_restoring();
+
  private:
+  using Cause = disk_format::Merged::Cause;
+
   /// A run of writes that is being applied.
   struct Merging {
     std::int64_t undo_bytes = 0;  // What is left of the room for it.
@@ -246,11 +275,25 @@ class ShardCopy {
   void follow_change(Lane& lane, const ContainerWrite& change, const Table::Change& made,
                      Merging& merging);
   void raise_watermark(Lane& lane, protocol::Version saved);
-  bool needs_upkeep() const { return !sweeps_.empty() || (settled_ && !saved_tombstones_.empty()); }
+  bool may_forget() const { return settled_ && !in_checkpoint_ && !saved_tombstones_.empty(); }
+  bool needs_upkeep() const { return !sweeps_.empty() || may_forget(); }
+  void publish_readable();
   void offer_upkeep();
   void forget_some(Lane& lane, Applied& applied);
   void prefetch_tombstones() const;
   std::uint64_t discard_all(Lane& lane);
+
+  // In shard_archive.cpp.
+  /// Of the owner's writes above the watermark, the first so many have been merged.
+  void log_run(protocol::Version saved_before, std::int64_t undo_bytes,
+               std::span<const ContainerWrite> writes, std::size_t merged_count, bool rest_is_held);
+  /// For a change to `extent_` outside `adopt`, `write` and `fill`.
+  void log_extent() {
+    if (log_) log_->extent_changed();
+  }
+  /// Logs and merges a write that is no part of a run.
+  void merge_alone(Lane& lane, const ContainerWrite& change, Merging& merging);
+  protocol::Version newest_drop() const;
 
   // In shard_damage.cpp.
   std::vector<HashedObject> list_objects(protocol::ContainerId container, HashRange hashes) const;
@@ -301,6 +344,7 @@ class ShardCopy {
 
   std::atomic<const TableMap*> readable_{nullptr};
   std::atomic<const TableMap*> held_{nullptr};
+  std::unique_ptr<CopyLog> log_;  // Null with no disk.
   Store& store_;
   std::atomic<std::int64_t>& all_refused_bytes_;
   const protocol::HeapId heap_;
@@ -310,6 +354,8 @@ class ShardCopy {
   alignas(kCacheLineBytes) bool settled_ = false;
   bool lost_ = false;
   bool can_save_ = false;
+  bool serves_ = false;  // By the record.
+  bool in_checkpoint_ = false;
   bool in_upkeep_ = false;  // Offered or claimed.
   Epochs epochs_;
   std::optional<protocol::Member> member_;
@@ -321,6 +367,7 @@ class ShardCopy {
   std::unique_ptr<TableMap> tables_;
   protocol::Version saved_;
   protocol::Version newest_;
+  protocol::Extent extent_;
   protocol::Version refused_;
   std::int64_t refused_bytes_ = 0;
   std::size_t usual_log_bytes_ = 0;  // Logs beyond this are long.

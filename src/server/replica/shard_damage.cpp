@@ -81,7 +81,7 @@ Applied ShardCopy::replace_corrupt(Lane& lane, std::uint64_t generation, const D
   const std::lock_guard hold(lock_);
   if (generation != generation_) return {DataStatus::kStale};
   Merging merging{.is_fill = true};
-  if (find_corrupt(damage)) merge(lane, sound, merging);
+  if (find_corrupt(damage)) merge_alone(lane, sound, merging);
   return merging.applied;
 }
 
@@ -95,6 +95,11 @@ Applied ShardCopy::remove_corrupt(Lane& lane, std::uint64_t generation, const Da
 Applied ShardCopy::remove_object(Lane& lane, protocol::ContainerId container,
                                  const HashedObject& found) {
   Applied applied;
+  if (log_) {
+    // On the disk, its key may be sound.
+    const HashRange cell = range_.cell(range_.cell_of(found.hash));
+    log_->removed({container, cell.first, cell.last, found.object->version()});
+  }
   Table& table = *tables_->find(container);
   count_growth(-static_cast<std::int64_t>(found.object->footprint()), applied);
   table.remove(lane, found.hash, found.object->key());
@@ -153,7 +158,7 @@ Applied ShardCopy::put_back(Lane& lane, protocol::ContainerId container, const H
                             const ContainerWrite* older) {
   if (older == nullptr) return remove_object(lane, container, found);
   Merging merging{.force = true};
-  merge(lane, *older, merging);
+  merge_alone(lane, *older, merging);
   offer_upkeep();
   return merging.applied;
 }
@@ -167,6 +172,7 @@ Applied ShardCopy::fill_stray(Lane& lane, std::uint64_t generation, ContainerWri
   if (!room.for_any || static_cast<std::int64_t>(bytes) > room.growth_bytes) {
     return {DataStatus::kNoSpace};
   }
+  if (log_) log_->stray(stray);
   if (write.version > saved_) {
     pulled_unsaved_through_ = std::max(pulled_unsaved_through_, write.version);
   }

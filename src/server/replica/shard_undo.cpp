@@ -75,6 +75,7 @@ protocol::DataStatus ShardCopy::fill_held(std::uint64_t generation, const Contai
   const std::lock_guard hold(lock_);
   if (generation != generation_) return protocol::DataStatus::kStale;
   if (held.write.version > saved_) hold_write(held);
+  if (log_) log_->held({&held, 1});
   return protocol::DataStatus::kOk;
 }
 
@@ -90,6 +91,7 @@ void ShardCopy::note_seen(Epochs epochs, std::uint64_t number) {
   const std::lock_guard hold(lock_);
   seen_by_all_ = std::max<protocol::Version>(
       seen_by_all_, {epochs.owner, epochs.shard == epochs_.shard ? number : 0});
+  if (log_) log_->seen({epochs.owner, epochs.shard, number});
 }
 
 void ShardCopy::count_kept(const Object& object, std::int64_t sign) {
@@ -132,6 +134,7 @@ Applied ShardCopy::fill_kept(Lane& lane, std::uint64_t generation, const Contain
   if (newer == nullptr || newer->version() <= std::max(saved_, older.write.version)) return {};
   if (!room.for_any || unmet_growth(older, room, true) != 0)
     return {protocol::DataStatus::kNoSpace};
+  if (log_) log_->kept(older);
   Merging merging{.is_fill = true};
   keep_late_write(lane, older, newer->version(), merging);
   return {};
@@ -258,6 +261,7 @@ bool ShardCopy::read_replaced(const Names& names, std::size_t most_bytes, TakeOb
 void ShardCopy::note_pulled_without_undo(protocol::Version through) {
   const std::lock_guard hold(lock_);
   pulled_unsaved_through_ = std::max(pulled_unsaved_through_, through);
+  if (log_) log_->pulled_without_undo(through);
 }
 
 void ShardCopy::follow_set_aside(Lane& lane, const protocol::Shard& shard, protocol::ServerId self,

@@ -1,0 +1,69 @@
+#include "server/disk/archive.hpp"
+
+#include <array>
+
+#include "farheap/errors.hpp"
+#include "server/disk/blocking.hpp"
+#include "server/disk/loader.hpp"
+
+namespace farheap::server {
+namespace {
+
+disk_format::Identity read_identity(Disk& disk) {
+  if (!disk.list().contains(disk_format::kIdentityFile)) {
+    throw InvalidArgument(
+        "data_dir is not initialised: check that its disk is mounted, or for a new server run "
+        "`farheap server --init` with the same data_dir");
+  }
+  alignas(kDiskBlockBytes) std::array<char, 2 * kDiskBlockBytes> file{};
+  disk.read(disk_format::kIdentityFile, 0, file);
+  return disk_format::decode_identity({file.data(), file.size()});
+}
+
+template <class Body>
+std::optional<Body> find_state(const Log::Contents& contents, Log::Kind kind,
+                               protocol::HeapId heap = 0) {
+  const auto found = contents.state.find({kind, heap});
+  return found != contents.state.end() ? protocol::decode<Body>(found->second) : std::nullopt;
+}
+
+}  // namespace
+
+void initialise_disk(Disk& disk, const disk_format::Identity& identity) {
+  if (const auto files = disk.list(); !files.empty()) {
+    throw InvalidArgument(files.contains(disk_format::kIdentityFile)
+                              ? "data_dir is initialised already"
+                              : "data_dir is not empty: it has " + files.begin()->first);
+  }
+  const std::string file = disk_format::encode_identity(identity);
+  Blocking blocking(disk);
+  disk.append(disk_format::kIdentityFile, {file}, blocking.done());
+  disk.sync(disk_format::kIdentityFile, blocking.done());
+  blocking.finish();
+}
+
+Archive::Archive(Disk& disk, const ArchiveOptions& options)
+    : disk_(disk),
+      identity_(read_identity(disk)),
+      log_(disk, identity_.salt, options.least_log_bytes, [this] { on_progress(); }) {}
+
+void Archive::restore(Holdings& holdings) {
+  Loader loader(disk_, identity_.salt, holdings);
+  const Log::Contents contents = loader.load();
+  is_restart_ = contents.last != 0;
+  roll_ = find_state<protocol::Roll>(contents, Log::Kind::kRoll);
+  log_.open(contents);
+  holdings.log_to(*this);
+  loader.hand_over(log_);
+  if (const auto allowance = find_state<protocol::Allowance>(contents, Log::Kind::kAllowance)) {
+    holdings.allow(*allowance);
+  }
+  for (const auto heaps = holdings.heaps(); const auto& heap : *heaps) {
+    if (const auto notice =
+            find_state<protocol::SaveNotice>(contents, Log::Kind::kNotice, heap->id())) {
+      heap->keep(*notice);
+    }
+  }
+}
+
+}  // namespace farheap::server

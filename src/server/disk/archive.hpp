@@ -1,0 +1,55 @@
+// A server's life on its disk: who it is, and the log of all that a pause would keep. A server that
+// restarts from it is a server that was paused.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "protocol/roll.hpp"
+#include "server/disk/log.hpp"
+
+namespace farheap::server {
+
+class Holdings;
+
+/// Makes a disk a new server's. Throws `InvalidArgument` if it has any file.
+void initialise_disk(Disk& disk, const disk_format::Identity& identity);
+
+struct ArchiveOptions {
+  /// The files may take this much beyond twice the stored bytes.
+  std::uint64_t least_log_bytes = std::uint64_t{16} << 20;
+};
+
+class Archive {
+ public:
+  /// Throws `InvalidArgument` if the disk is not initialised, or is a later release's.
+  explicit Archive(Disk& disk, const ArchiveOptions& options = {});
+  ~Archive() { disk_.abandon(); }
+  Archive(const Archive&) = delete;
+  Archive& operator=(const Archive&) = delete;
+
+  protocol::ServerId self() const { return identity_.server; }
+  /// Loads empty holdings that no replica uses yet. They log every change from then on.
+  void restore(Holdings& holdings);
+  /// False on a disk's first use.
+  bool is_restart() const { return is_restart_; }
+
+  /// As it was loaded.
+  const std::optional<protocol::Roll>& roll() const { return roll_; }
+  void keep(const protocol::Roll& roll) { log_.keep(Log::Kind::kRoll, 0, protocol::encode(roll)); }
+
+  Log& log() { return log_; }
+
+  /// Called on the disk's thread when there may be messages to release, or work for a replica. Set
+  /// it before any replica runs.
+  std::function<void()> on_progress = [] {};
+
+ private:
+  Disk& disk_;
+  const disk_format::Identity identity_;
+  Log log_;
+  std::optional<protocol::Roll> roll_;
+  bool is_restart_ = false;
+};
+
+}  // namespace farheap::server

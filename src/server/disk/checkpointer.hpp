@@ -1,0 +1,64 @@
+// One worker's part in cutting the log: it writes a copy out, a few microseconds at a time, while
+// the copy serves.
+//
+// So a checkpoint shows some of the writes that came after its start. That does no harm, for the
+// same reason as in a fill: those writes are merged in again by version, and the copy forgets no
+// tombstone meanwhile. Any other change, such as a rollback or a mend, makes it start again.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "server/disk/checkpoint_file.hpp"
+#include "server/replica/holdings.hpp"
+#include "server/replica/outputs.hpp"
+#include "server/replica/upkeep_queue.hpp"
+
+namespace farheap::server {
+
+class Checkpointer {
+ public:
+  Checkpointer(Log& log, Holdings& holdings, Lane& lane, Outputs& outputs, UpkeepQueue& upkeep)
+      : log_(log), holdings_(holdings), lane_(lane), outputs_(outputs), upkeep_(upkeep) {}
+
+  void tick(Instant now);
+  bool wants_ticks() const { return log_.wants_ticks(); }
+  /// Returns whether there was anything to do.
+  bool step();
+  /// Stays well ahead of so many new bytes of log, however busy the worker is.
+  void keep_pace(std::size_t logged_bytes);
+
+ private:
+  bool begin();
+  void write_objects(protocol::ContainerId container);
+  /// Returns the hash to go on from.
+  std::optional<std::uint64_t> write_some(protocol::ContainerId container, Table& table);
+  void write_tail();
+  void put(Batch& batch, protocol::ContainerId container, std::string_view key,
+           const Object& object);
+  Batch& begin_objects();
+  void end();
+  ShardCopy& copy() const { return heap_->shard(shard_); }
+
+  Log& log_;
+  Holdings& holdings_;
+  Lane& lane_;
+  Outputs& outputs_;
+  UpkeepQueue& upkeep_;
+  Instant next_tick_;
+  std::uint64_t effort_bytes_ = 0;
+
+  // Set during a checkpoint.
+  std::shared_ptr<HeapCopy> heap_;
+  protocol::ShardIndex shard_ = 0;
+  std::shared_ptr<CheckpointFile> file_;
+  protocol::Version newest_at_start_;
+  protocol::Version written_drop_;
+  std::optional<protocol::ContainerId> container_;  // Empty once only the tail is left.
+  std::uint64_t next_hash_ = 0;
+  std::optional<std::uint64_t> next_in_tail_;
+  std::vector<HashedObject> listed_;
+};
+
+}  // namespace farheap::server

@@ -1,0 +1,227 @@
+#include "server/disk/loader.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <future>
+
+#include "server/disk/blocking.hpp"
+
+namespace farheap::server {
+
+Log::Contents Loader::load() {
+  list_files();
+  for (std::size_t index = 0; index < contents_.segments.size(); ++index) read_segment(index);
+  add_checkpoints(SIZE_MAX);
+  do_work();
+  // A segment with nothing in it would have the next one's name.
+  if (!contents_.segments.empty() && contents_.segments.back().first > contents_.last) {
+    contents_.segments.pop_back();
+  }
+  for (auto next = copies_.begin(); next != copies_.end();) {
+    const auto& [name, copy] = *next;
+    const bool is_whole = copy.loader && !copy.is_doubted &&
+                          copy.loader->shown_through() <= contents_.last &&
+                          copy.loader->adopted().record_epoch == heaps_.at(name.heap).second.epoch;
+    if (is_whole) contents_.copies[name] = copy.logged;
+    next = is_whole ? std::next(next) : drop(next);
+  }
+  remove_unused_files();
+  return std::move(contents_);
+}
+
+void Loader::hand_over(Log& log) {
+  for (const auto& [id, loaded] : heaps_) loaded.first->log_to(log);
+  for (const auto& [name, copy] : copies_) {
+    if (copy.loader) copy.loader->resume_logging();
+  }
+  Lane& lane = holdings_.store().lane(0);
+  lane.enter();
+  for (const auto& [id, loaded] : heaps_) holdings_.add_restored(lane, loaded.first, loaded.second);
+  lane.leave();
+}
+
+void Loader::list_files() {
+  files_ = disk_.list();
+  for (const auto& [file, bytes] : files_) {
+    if (const auto first = disk_format::parse_segment_file(file)) {
+      contents_.segments.push_back({*first, bytes});
+    } else if (const auto name = disk_format::CheckpointName::parse(file)) {
+      // Of two for one copy, the newer comes last.
+      Copy& copy = copies_[name->copy];
+      copy.logged = {.last = name->last, .checkpoint = {name->last, bytes}};
+      copy.awaits_checkpoint = true;
+    }
+  }
+  for (const auto& [name, copy] : copies_) checkpoints_[copy.logged.last] = name;
+  // Every other file was synced before it could count.
+  if (contents_.segments.empty()) return;
+  Blocking blocking(disk_);
+  disk_.sync(disk_format::segment_file(contents_.segments.back().first), blocking.done());
+  blocking.finish();
+}
+
+void Loader::read_segment(std::size_t index) {
+  const Log::Segment& segment = contents_.segments[index];
+  const bool is_last = index + 1 == contents_.segments.size();
+  EntryReader reader(disk_, salt_,
+                     {disk_format::segment_file(segment.first), segment.bytes, segment.first,
+                      is_last ? UINT64_MAX : contents_.segments[index + 1].first});
+  for (auto entries = reader.next(); !entries.empty(); entries = reader.next()) {
+    for (const disk_format::Entry& entry : entries) take_entry(entry);
+    const auto loading = std::ranges::count_if(
+        work_, [this](const auto& name) { return copies_.at(name).awaits_checkpoint; });
+    const std::size_t workers = holdings_.worker_count();
+    add_checkpoints((workers - (loading % workers)) % workers);
+    do_work();
+  }
+  note_gap_before(reader.end());
+}
+
+void Loader::note_gap_before(Log::Position number) {
+  const Log::Position first = std::max(contents_.last + 1, contents_.segments.front().first);
+  contents_.last = number - 1;
+  if (first >= number) return;
+  spdlog::error("the log on the disk has lost its entries from {} to {}", first, number - 1);
+  for (auto& [name, copy] : copies_)
+    copy.is_doubted = copy.is_doubted || copy.logged.last < number - 1;
+}
+
+void Loader::take_entry(const disk_format::Entry& entry) {
+  note_gap_before(entry.number);
+  contents_.last = entry.number;
+  if (entry.kind > Log::Kind::kCensus) return take_copys_entry(entry);
+  if (entry.kind == Log::Kind::kCensus) return take_census(entry);
+  if (entry.kind == Log::Kind::kRecord) take_record(entry);
+  contents_.state[{entry.kind, entry.copy.heap}] = entry.body;
+}
+
+void Loader::take_record(const disk_format::Entry& entry) {
+  auto record = protocol::decode<protocol::HeapRecord>(entry.body);
+  if (!record) return;
+  auto& [heap, last_record] = heaps_[record->heap];
+  last_record = *record;
+  if (record->removed) record->shards.clear();
+  if (!heap || heap->shard_count() != record->shards.size()) {
+    heap = std::make_shared<HeapCopy>(holdings_.store(), holdings_.ledger(), *record);
+  }
+}
+
+void Loader::take_census(const disk_format::Entry& entry) {
+  const auto census = protocol::decode<disk_format::Census>(entry.body);
+  if (!census) return;
+  for (auto next = copies_.begin(); next != copies_.end();) {
+    auto& [name, copy] = *next;
+    const auto counted =
+        std::ranges::lower_bound(*census, name, {}, &disk_format::CountedCopy::copy);
+    const bool is_proved =
+        copy.logged.last > entry.number ||
+        (counted != census->end() && counted->copy == name && counted->last == copy.logged.last);
+    copy.is_doubted = false;
+    next = is_proved ? std::next(next) : drop(next);
+  }
+}
+
+void Loader::take_copys_entry(const disk_format::Entry& entry) {
+  auto found = copies_.find(entry.copy);
+  const Log::Position last = found != copies_.end() ? found->second.logged.last : 0;
+  if (entry.number <= last) return;
+  if (last != 0 && (entry.previous != last || entry.kind == Log::Kind::kEnded)) drop(found);
+  if ((entry.previous != last && entry.previous != 0) || entry.kind == Log::Kind::kEnded) return;
+  if (entry.previous == 0) found = copies_.try_emplace(entry.copy).first;
+  Copy& copy = found->second;
+  if (!give_loader(entry.copy, copy)) {
+    drop(found);
+    return;
+  }
+  copy.logged.last = entry.number;
+  if (copy.logged.needs_from == 0) copy.logged.needs_from = entry.number;
+  copy.is_doubted = false;
+  if (copy.entries.empty()) work_.insert(entry.copy);
+  copy.entries.push_back(entry);
+}
+
+bool Loader::give_loader(const Log::CopyName& name, Copy& copy) {
+  if (copy.loader) return true;
+  const auto heap = heaps_.find(name.heap);
+  if (heap == heaps_.end() || name.shard >= heap->second.first->shard_count()) return false;
+  copy.loader.emplace(heap->second.first, name.shard, holdings_.self());
+  checkpoints_.erase(copy.logged.checkpoint.last);
+  return true;
+}
+
+void Loader::add_checkpoints(std::size_t count) {
+  for (auto next = checkpoints_.begin(); next != checkpoints_.end() && count > 0; --count) {
+    const Log::CopyName name = next++->second;
+    if (give_loader(name, copies_.at(name))) work_.insert(name);
+  }
+}
+
+void Loader::do_work() {
+  std::vector<Copies::iterator> work;
+  for (const Log::CopyName& name : std::exchange(work_, {})) work.push_back(copies_.find(name));
+  std::ranges::stable_partition(work, [](auto copy) { return copy->second.awaits_checkpoint; });
+  std::atomic<std::size_t> next{0};
+  const auto work_in = [&](Lane& lane) {
+    lane.enter();
+    for (std::size_t index = next++; index < work.size(); index = next++) {
+      load_copy(lane, work[index]->first, work[index]->second);
+    }
+    lane.leave();
+  };
+  std::vector<std::future<void>> others;
+  for (std::size_t lane = 1; lane < std::min(holdings_.worker_count(), work.size()); ++lane) {
+    others.push_back(
+        std::async(std::launch::async, work_in, std::ref(holdings_.store().lane(lane))));
+  }
+  work_in(holdings_.store().lane(0));
+  for (std::future<void>& other : others) other.get();
+  for (const auto copy : work) {
+    if (copy->second.is_damaged) drop(copy);
+  }
+}
+
+void Loader::load_copy(Lane& lane, const Log::CopyName& name, Copy& copy) {
+  CopyLoader& loader = copy.loader.value();  // NOLINT(bugprone-unchecked-optional-access)
+  if (std::exchange(copy.awaits_checkpoint, false)) {
+    Log::Checkpoint& checkpoint = copy.logged.checkpoint;
+    const std::string file = disk_format::CheckpointName{name, checkpoint.last}.file();
+    EntryReader reader(disk_, salt_, {file, checkpoint.bytes});
+    copy.is_damaged = !loader.load_checkpoint(lane, reader, checkpoint.last);
+    if (copy.is_damaged) spdlog::error("the checkpoint {} is damaged", file);
+    checkpoint = Log::Checkpoint::of(checkpoint.last, checkpoint.bytes, loader.copy().bytes());
+  }
+  copy.is_damaged = copy.is_damaged || !loader.replay(lane, std::exchange(copy.entries, {}));
+}
+
+Loader::Copies::iterator Loader::drop(Copies::iterator copy) {
+  if (const auto& loader = copy->second.loader) {
+    Lane& lane = holdings_.store().lane(0);
+    lane.enter();
+    loader->copy().erase(lane);
+    for (lane.quiesce(); lane.tidy();) lane.quiesce();
+    lane.leave();
+  }
+  checkpoints_.erase(copy->second.logged.checkpoint.last);
+  work_.erase(copy->first);
+  return copies_.erase(copy);
+}
+
+void Loader::remove_unused_files() {
+  for (const Log::Segment& segment : contents_.segments)
+    files_.erase(disk_format::segment_file(segment.first));
+  for (const auto& [name, copy] : contents_.copies) {
+    files_.erase(disk_format::CheckpointName{name, copy.checkpoint.last}.file());
+  }
+  Blocking blocking(disk_);
+  for (const auto& [file, bytes] : files_) {
+    if (disk_format::parse_segment_file(file) ||
+        disk_format::CheckpointName::parse(
+            file.substr(0, file.rfind(disk_format::kUnfinishedSuffix)))) {
+      disk_.remove(file, blocking.done());
+    }
+  }
+  blocking.finish();
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,196 @@
+// A server's log: one sequence of entries for all workers, so that they share each sync.
+// Thread-safe, and it never waits for the disk.
+//
+// One batch is written and synced while the next gathers. So only the last can be torn, and a
+// restart takes it whole or not at all. The log is a series of segments. Each starts with the
+// server's own state and a census of its copies, and goes once every copy that has entries in it
+// has a later checkpoint.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <algorithm>
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "base/clock.hpp"
+#include "base/spin_lock.hpp"
+#include "server/disk/batch.hpp"
+#include "server/disk/disk.hpp"
+
+namespace farheap::server {
+
+class Log {
+ public:
+  using Position = disk_format::Position;
+  using CopyName = disk_format::CopyName;
+  using Kind = disk_format::Kind;
+
+  struct Checkpoint {
+    Position last = 0;  // Zero if there is none.
+    std::uint64_t bytes = 0;
+    std::uint64_t excess_bytes = 0;  // Beyond the copy's footprint: padding and tombstones.
+
+    static Checkpoint of(Position last, std::uint64_t bytes, std::uint64_t footprint_bytes) {
+      return {last, bytes, bytes - std::min(bytes, footprint_bytes)};
+    }
+  };
+
+  struct Copy {
+    Position last = 0;
+    Position needs_from = 0;  // Zero while its checkpoint has everything.
+    Checkpoint checkpoint;
+    Position born = 0;  // Tells it from a later copy of the same shard.
+  };
+
+  struct Segment {
+    Position first = 0;
+    std::uint64_t bytes = 0;
+  };
+
+  /// What is on the disk.
+  struct Contents {
+    Position last = 0;
+    std::deque<Segment> segments;
+    std::map<CopyName, Copy> copies;
+    std::map<std::pair<Kind, protocol::HeapId>, std::string> state;
+  };
+
+  enum class Health : std::uint8_t { kSound, kFull, kFailed };
+
+  /// Keeps all that is added meanwhile in one batch.
+  class Together {
+   public:
+    explicit Together(Log* log);
+    ~Together();
+    Together(const Together&) = delete;
+    Together& operator=(const Together&) = delete;
+
+   private:
+    Log* log_;
+  };
+
+  /// The files may grow to twice the stored bytes, plus `least_bytes`. `on_progress` is called
+  /// whenever the disk has done something, on its thread.
+  Log(Disk& disk, std::uint32_t salt, std::uint64_t least_bytes, std::function<void()> on_progress);
+  /// Goes on from there, in a new segment.
+  void open(Contents contents);
+
+  Disk& disk() const { return disk_; }
+  std::uint32_t salt() const { return salt_; }
+
+  // ---- Adding ----
+
+  /// Replaces that part of the server's state, or of a heap's.
+  void keep(Kind kind, protocol::HeapId heap, std::string body);
+  void forget(protocol::HeapId heap);
+  /// The copy as it was loaded, or else an empty one. It lasts until `end`.
+  Copy& start(CopyName name);
+  void add(CopyName name, Copy& copy, Kind kind, absl::FunctionRef<void(Batch&)> put_body);
+  void end(CopyName name);
+  /// So much waits for the disk that writes must be refused.
+  bool is_backlogged() const {
+    return unsynced_bytes_.load(std::memory_order_relaxed) > kMostUnsyncedBytes;
+  }
+
+  // ---- Syncing ----
+
+  Position last() const { return last_; }
+  Position synced() const { return synced_; }
+  void sync_through(Position position);
+  /// Calls it on the disk's thread, or at once, when all that has been added is synced.
+  void after_sync(std::function<void()> action);
+  Health health() const { return health_; }
+  /// Writes a census once there is something new to count, and tries a full disk again.
+  void tick(Instant now, std::uint64_t stored_bytes);
+  bool wants_ticks() const {
+    return health_ == Health::kFull ||
+           (health_ == Health::kSound && (owes_census_ || wants_checkpoint_));
+  }
+
+  // ---- Cutting ----
+
+  bool wants_checkpoint() const { return wants_checkpoint_.load(std::memory_order_relaxed); }
+  /// A copy that keeps the oldest segment, and that nobody else has claimed.
+  std::optional<CopyName> claim_checkpoint();
+  /// With a checkpoint of the copy that was `born` then, it cuts what is no longer needed. `from`
+  /// is the first entry after that checkpoint began.
+  void end_claim(CopyName name, Position born = 0, Checkpoint checkpoint = {0, 0, 0},
+                 Position from = 0);
+  /// A checkpoint could not be written, so none is tried for a while.
+  void rest_from_checkpoints();
+  /// For what checkpoints have handed to the disk, and what it has finished with.
+  void count_queued(std::int64_t bytes);
+  bool has_room_to_queue() const { return queued_bytes_ < kMostQueuedBytes; }
+
+  std::uint64_t disk_bytes();
+  std::uint64_t written_bytes() const { return written_bytes_; }
+
+ private:
+  static constexpr std::size_t kMostUnsyncedBytes = std::size_t{32} << 20;
+  static constexpr std::int64_t kMostQueuedBytes = std::int64_t{2} << 20;
+
+  using Hold = std::unique_lock<SpinLock>;
+
+  // These need the lock.
+  void append(CopyName name, Position previous, Kind kind,
+              absl::FunctionRef<void(Batch&)> put_body);
+  void append_census();
+  void start_segment();
+  void set_needs_from(CopyName name, Copy& copy, Position from);
+  void set_checkpoint(CopyName name, Copy& copy, Checkpoint checkpoint);
+  void remove_after_sync(std::string file);
+  void cut();
+
+  /// Starts all that can be started, and gives up the lock.
+  void proceed(Hold hold);
+  void write();
+  void on_written(std::error_code error);
+  void on_synced(std::error_code error);
+  void fail(std::error_code error);
+
+  Disk& disk_;
+  const std::uint32_t salt_;
+  const std::uint64_t least_bytes_;
+  const std::function<void()> on_progress_;
+
+  SpinLock lock_;
+  Contents contents_;
+  std::set<std::pair<Position, CopyName>> needs_;
+  std::vector<CopyName> claimed_;
+  Batch gathering_;
+  std::size_t together_count_ = 0;
+  Position wanted_ = 0;
+  std::deque<std::pair<Position, std::function<void()>>> after_sync_;
+  bool is_writing_ = false;
+  bool wants_new_segment_ = false;
+  std::uint64_t stored_bytes_ = 0;
+  std::uint64_t disk_bytes_ = 0;
+  std::uint64_t excess_bytes_ = 0;
+  std::uint64_t preamble_bytes_ = 0;
+  Instant now_;
+  Instant next_census_;
+  Instant next_retry_;
+  Instant next_checkpoint_;
+
+  // These belong to whoever has set `is_writing_`.
+  Batch writing_;
+  std::string writing_to_;
+  Position writing_through_ = 0;
+
+  std::atomic<Position> last_{0};
+  std::atomic<std::size_t> unsynced_bytes_{0};
+  alignas(kCacheLineBytes) std::atomic<Position> synced_{0};
+  std::atomic<Health> health_{Health::kSound};
+  std::atomic<bool> must_retry_{false};
+  std::atomic<bool> owes_census_{false};
+  std::atomic<bool> wants_checkpoint_{false};
+  std::atomic<std::int64_t> queued_bytes_{0};
+  std::atomic<std::uint64_t> written_bytes_{0};
+};
+
+}  // namespace farheap::server

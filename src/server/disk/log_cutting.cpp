@@ -1,0 +1,101 @@
+// When the log asks for checkpoints, and which files it then gives up.
+//
+// Checkpoints start when the files pass twice the stored bytes. Each copy is then written once for
+// about as many bytes of log as are stored, so each byte that is saved is written about twice.
+#include <algorithm>
+
+#include "server/disk/log.hpp"
+
+namespace farheap::server {
+namespace {
+
+constexpr std::size_t kMostClaims = 32;
+/// The segments' own starts must not call for checkpoints.
+constexpr std::uint64_t kSparePreambles = 8;
+constexpr Duration kRestAfterFailure = std::chrono::seconds(1);
+
+}  // namespace
+
+std::optional<Log::CopyName> Log::claim_checkpoint() {
+  const Hold hold(lock_);
+  if (!wants_checkpoint_ || claimed_.size() >= kMostClaims || now_ < next_checkpoint_ ||
+      health_ != Health::kSound) {
+    return std::nullopt;
+  }
+  for (const auto& [from, name] : needs_) {
+    if (contents_.segments.size() < 2 || from >= contents_.segments[1].first) break;
+    if (std::ranges::count(claimed_, name) == 0) return claimed_.emplace_back(name);
+  }
+  return std::nullopt;
+}
+
+void Log::end_claim(CopyName name, Position born, Checkpoint checkpoint, Position from) {
+  Hold hold(lock_);
+  std::erase(claimed_, name);
+  if (checkpoint.last == 0) return;
+  const auto found = contents_.copies.find(name);
+  if (found != contents_.copies.end() && found->second.born == born) {
+    Copy& copy = found->second;
+    set_checkpoint(name, copy, checkpoint);
+    set_needs_from(name, copy, copy.last > checkpoint.last ? from : 0);
+    cut();
+  } else {
+    remove_after_sync(disk_format::CheckpointName{name, checkpoint.last}.file());
+  }
+  proceed(std::move(hold));
+  on_progress_();
+}
+
+void Log::rest_from_checkpoints() {
+  const Hold hold(lock_);
+  next_checkpoint_ = now_ + kRestAfterFailure;
+}
+
+void Log::count_queued(std::int64_t bytes) {
+  queued_bytes_ += bytes;
+  if (bytes >= 0) return;
+  written_bytes_ -= bytes;
+  on_progress_();
+}
+
+std::uint64_t Log::disk_bytes() {
+  const Hold hold(lock_);
+  return disk_bytes_;
+}
+
+void Log::set_needs_from(CopyName name, Copy& copy, Position from) {
+  needs_.erase({copy.needs_from, name});
+  copy.needs_from = from;
+  if (from != 0) needs_.emplace(from, name);
+}
+
+void Log::set_checkpoint(CopyName name, Copy& copy, Checkpoint checkpoint) {
+  const Checkpoint old = std::exchange(copy.checkpoint, checkpoint);
+  disk_bytes_ += checkpoint.bytes - old.bytes;
+  excess_bytes_ += checkpoint.excess_bytes - old.excess_bytes;
+  if (old.last != 0) remove_after_sync(disk_format::CheckpointName{name, old.last}.file());
+}
+
+// A file that is left over does no harm, and the next start removes it.
+void Log::remove_after_sync(std::string file) {
+  wanted_ = contents_.last;
+  after_sync_.emplace_back(wanted_, [this, file = std::move(file)] {
+    disk_.remove(file, [](std::error_code /*error*/) {});
+  });
+}
+
+void Log::cut() {
+  std::deque<Segment>& segments = contents_.segments;
+  while (segments.size() > 1 && (needs_.empty() || needs_.begin()->first >= segments[1].first)) {
+    remove_after_sync(disk_format::segment_file(segments.front().first));
+    disk_bytes_ -= segments.front().bytes;
+    segments.pop_front();
+  }
+  wants_checkpoint_ = disk_bytes_ > (2 * (stored_bytes_ + excess_bytes_)) + least_bytes_ +
+                                        (kSparePreambles * preamble_bytes_);
+  if (wants_checkpoint_ && segments.size() == 1 && !std::exchange(wants_new_segment_, true)) {
+    append_census();  // A segment ends with a batch.
+  }
+}
+
+}  // namespace farheap::server
