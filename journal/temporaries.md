@@ -35,6 +35,9 @@ That view first derived from `string_view` or `span`, so `string_view s = *map.f
 A copy of a base cannot be refused, so it now wraps the view, and converts only as an lvalue. That also refuses `f(*map.find(k))`, which is safe but makes the same calls.
 It took three edits in the benchmarks, and none in the examples. A function that takes `const auto&` needs none.
 
+`span<const E> s(*p.read())` still compiled, since a span's constructor from any range is an exact match. libstdc++ turns that constructor off for what it takes to be a span, so the view
+claims to be one, through the private `__is_span`, and its own conversions decide. The public ways cost more. An assertion in `enable_borrowed_range` also stops `ranges::copy(*p.read(), out)`, and iterators that are not contiguous lose `memmove`.
+
 ## What stays
 
 These are [open](bugs/reference-outlasts-a-temporary.md). A reference or view that a program binds to a temporary makes the same calls as a use within the expression: `const auto& c = p->cents` against `f(p->cents)`,
@@ -49,9 +52,10 @@ Afterwards the program has a plain pointer, whose use runs no code of the librar
 | `const auto& c = p->cents` | `f(p->cents)` | Every `->` |
 | `string_view s = names.at(i)` | `f(names.at(i))` | A `std::string` from `at()`. The conversion is `std::string`'s own. A class derived from it could refuse that, but not `const std::string&` on the way, and it would break `std::max(names.at(0), text)`. |
 | `for (x : (**it).items)` | `std::invoke(&Order::items, *it)` | Projections by member |
-| `span<const E> s(*p.read())` | `f(span<const E>(*p.read()))` | A contiguous view. The span's constructor from any range is an exact match, and reads the view as an lvalue. |
+| The projection `[](const auto& o) -> string_view { return name_of(o); }` | The same with `return o->name` | Every generic projection that returns a view |
 
-That constructor does ask `enable_borrowed_range` only of an rvalue, so an assertion there could refuse the last form. But the return types of `ranges::copy(*p.read(), out)` and `ranges::sort(*p.write())` ask too.
+Two partial ways were not built. A `*` that takes its stand-in by value could tell `**it` from a projection, since only the second moves it. But it could only throw when it runs, and for `(**it).cents` too.
+A named stand-in could convert to a reference to a copy that it keeps, which would make that projection right. But threads could then no longer share one, and each conversion after a write would [keep another copy](../tests/known_bugs/stand-in-keeps-each-changed-string/case.sh).
 
 ## A crash in a standard algorithm
 

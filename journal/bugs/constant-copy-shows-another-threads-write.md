@@ -7,9 +7,8 @@
 
 **Cause.** Both have the type of `const auto& x = v[0]`, which must give the new value.
 
-**Fix.** None. Write `T before = v[0]`.
+**Fix.** A read of a constant stand-in by its name throws `UsageError` if anyone has changed the element. It stays open for one that is moved, as by `return before`. Write `T before = v[0]`.
 
-**Test.** `NamedElementTest.KnownBugACopyThatIsReadAsAConstantShowsAnotherThreadsWrite`.
+**Test.** `NamedElementTest.AConstantOneThrowsOnceAnotherThreadOrTaskHasChangedItsElement`. For what is open, `KnownBugAConstantCopyThatIsMovedShowsAnotherThreadsWrite`.
 
-**Rejected.** The library cannot see the join. To throw for any other thread's write would make `for (const auto& x : v)` throw beside a writer.
-[No rule separates the two](../named-elements.md#the-limit).
+**Rejected.** To throw for a moved one would make `T x = v[0]` throw beside a writer. [Both are constant rvalues](../named-elements.md#the-limit).

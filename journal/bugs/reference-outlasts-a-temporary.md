@@ -14,9 +14,9 @@ By reading, so does a class with a private view that `views::transform` returns.
 
 **Cause.** The guard, copy or stand-in ends with the expression. A standard container or pointer gives a reference that lasts.
 
-**Fix.** None. Take a value.
+**Fix.** The span [no longer compiles](../temporaries.md#the-view-of-a-temporary-guard). The rest is open. Take a value.
 
-**Test.** `tests/known_bugs/reference-outlasts-a-temporary`, which is expected to fail.
+**Test.** `Refused.SPAN_MADE_FROM_GUARD` and `SPAN_DEDUCED_FROM_GUARD`. For the rest, `tests/known_bugs/reference-outlasts-a-temporary`, which is expected to fail.
 
 **Rejected.** Each makes the same calls as a safe use. To refuse them is to refuse every `->`, a `std::string` from `at()`, `&Order::name` as a projection,
 every generic projection that returns a reference, and every class with private fields as a view's result. To keep the copies would take memory with no bound.

@@ -100,6 +100,7 @@ class ElementWatch : public WatchHook {
 
   ElementName element() const { return element_; }
   bool is_shared() const { return owners_.load(std::memory_order_acquire) > 1; }
+  bool is_kept() const { return is_kept_.load(std::memory_order_acquire); }
   void add_owner() { owners_.fetch_add(1, std::memory_order_relaxed); }
   /// Returns whether it was the last. While it waits, a writer may become one under the lock.
   bool drop_owner() {
@@ -126,7 +127,7 @@ class ElementWatch : public WatchHook {
     unlink();
   }
   void keep(ReadElement read) {
-    if (is_kept_.load(std::memory_order_acquire)) return;
+    if (is_kept()) return;
     std::string bytes;
     read(element_.position, [&](std::string_view element) { bytes = element; });
     finish(std::move(bytes), nullptr);
@@ -180,6 +181,8 @@ std::string_view first_bytes(ElementWatch& watch, ReadElement read) {
   return watch.bytes();
 }
 
+bool has_first_bytes(const ElementWatch& watch) { return watch.is_kept(); }
+
 void stop_unless_shared(ElementWatch& watch) {
   if (!watch.is_shared()) watch.stop();
 }
@@ -230,10 +233,10 @@ bool may_have_written(WriteMark since, ElementName element) {
 
 void throw_changed_element() {
   throw UsageError(
-      "this element has changed since `const auto x = v[i]` or `auto&& x = v[i]`, and x cannot "
-      "tell "
-      "which of the two it is. For the old value write `T x = v[i]`, and for the new one use v[i] "
-      "again");
+      "this element has changed since it was named as `const auto x`, `const auto& x` or "
+      "`auto&& x`, and x cannot tell a copy from a reference. For the old value write "
+      "`T x = v[i]`, and for the new one use v[i] again. Beside a writer, use at(), scan() or "
+      "std::as_const(container)");
 }
 
 }  // namespace farheap::detail

@@ -128,14 +128,39 @@ TEST(ElementWatch, AWriterMeetsAnOutageOnceHoweverManyElementsAreNamed) {
   EXPECT_EQ(reads, 1);
 }
 
-// A copy would keep the 9.
-TEST_F(NamedElementTest, KnownBugACopyThatIsReadAsAConstantShowsAnotherThreadsWrite) {
+TEST_F(NamedElementTest, AConstantOneThrowsOnceAnotherThreadOrTaskHasChangedItsElement) {
+  in_each_state([](Vector<int>& numbers) {
+    const auto constant = numbers[0];
+    auto copy = numbers[0];
+    const auto second = numbers[1];
+    const auto& neighbour = numbers[2];
+    EXPECT_EQ(second.load(), 8);
+    std::thread([&] { numbers[0] = 1; }).join();
+    TaskGroup tasks;
+    tasks.spawn([&] { ++numbers[1]; });
+    tasks.wait();
+    EXPECT_THROW(constant.load(), UsageError);
+    EXPECT_THROW(*constant, UsageError);
+    EXPECT_THROW(numbers[2] += constant, UsageError);
+    EXPECT_THROW(std::as_const(copy).load(), UsageError);
+    EXPECT_THROW(second.load(), UsageError);
+    EXPECT_EQ(copy.load(), 9);
+    EXPECT_EQ(neighbour.load(), 7);
+  });
+  auto names = holding<List<std::string>>({"old"});
+  const auto name = names.front();
+  std::thread([&] { names.front() = "new"; }).join();
+  EXPECT_THROW(name.load(), UsageError);
+  std::thread([&] { names.pop_front(); }).join();
+  EXPECT_EQ(name, "old");
+}
+
+// A copy would keep the 9. `return constant` moves it in the same way.
+TEST_F(NamedElementTest, KnownBugAConstantCopyThatIsMovedShowsAnotherThreadsWrite) {
   auto numbers = holding<Vector<int>>({9});
   const auto constant = numbers[0];
-  auto copy = numbers[0];
   std::thread([&] { numbers[0] = 1; }).join();
-  EXPECT_EQ(constant.load(), 1);
-  EXPECT_EQ(std::as_const(copy).load(), 1);
+  EXPECT_EQ(std::move(constant).load(), 1);  // NOLINT(*-move-const-arg)
 }
 
 TEST_F(NamedElementTest, AConstantOneThrowsOnceItsElementHasChanged) {
@@ -177,18 +202,25 @@ TEST_F(NamedElementTest, NamingOneFetchesNothing) {
   EXPECT_FALSE(name.is_local());
 }
 
-TEST_F(NamedElementTest, AnotherWritersChangeNeverMakesAReadThrow) {
+TEST_F(NamedElementTest, AnotherWritersChangeNeverMakesATemporaryThrow) {
   in_each_state([](Vector<int>& numbers) {
-    const auto& seen = numbers[0];
-    numbers[1] = 0;
-    std::thread([&] { numbers[0] = 1; }).join();
-    EXPECT_EQ(seen.load(), 1);
-    TaskGroup tasks;
-    tasks.spawn([&] {
-      for (int i = 0; i < 100; ++i) ++numbers[0];
-    });
-    tasks.wait();
-    EXPECT_EQ(seen.load(), 101);
+    const auto read_after = [](Vector<int>::reference&& seen, const auto& write) -> int {
+      write();
+      return std::forward<decltype(seen)>(seen);
+    };
+    const auto by_thread = [&] {
+      numbers[1] = 0;
+      std::thread([&] { numbers[0] = 1; }).join();
+    };
+    const auto by_task = [&] {
+      TaskGroup tasks;
+      tasks.spawn([&] {
+        for (int i = 0; i < 100; ++i) ++numbers[0];
+      });
+      tasks.wait();
+    };
+    EXPECT_EQ(read_after(numbers[0], by_thread), 1);
+    EXPECT_EQ(read_after(numbers[0], by_task), 101);
   });
 }
 

@@ -289,7 +289,7 @@ TEST_F(SequenceRaceTest, AStandInThatIsKeptNeverGivesAnotherElement) {
   queue.append({"first", "second"});
   const auto first = queue.front();
   std::thread([&] { queue.pop_front(); }).join();
-  EXPECT_THROW(first.load(), std::out_of_range);
+  EXPECT_EQ(first.load(), "first");
 }
 
 // The parameter is the temporary of an expression that a pop overtakes.

@@ -149,6 +149,17 @@ TEST_F(TemporariesTest, AGuardsViewReadsLikeTextAndConvertsOnceItIsNamed) {
   EXPECT_TRUE(std::ranges::equal(span, sevens_));
 }
 
+TEST_F(TemporariesTest, ANamedViewMakesAnyKindOfSpan) {
+  const auto numbers = heap().make<Numbers>(sevens_);
+  auto view = *numbers.write();
+  const std::span deduced(view);
+  const std::span<const int> constant(view);
+  const std::span<const int, 100> fixed(view);
+  deduced.back() = 1;
+  EXPECT_EQ(constant.back(), 1);
+  EXPECT_EQ(fixed.back(), 1);
+}
+
 TEST_F(TemporariesTest, OneCallReadsAField) {
   const Order order{5, sevens_, {{1, 2}, {3, 4}}};
   const auto expect_fields = [&](const auto& source) {

@@ -114,6 +114,10 @@ void use(farheap::Heap& heap) {
   std::string_view name = *heap.temporary<farheap::HashMap<int, std::string>>().find(1);
 #elif defined(SPAN_FROM_GUARD)
   std::span<const int> items = *farheap::Ptr<std::vector<int>>().read();
+#elif defined(SPAN_MADE_FROM_GUARD)
+  std::span<const int> items(*farheap::Ptr<std::vector<int>>().read());
+#elif defined(SPAN_DEDUCED_FROM_GUARD)
+  std::span letters(*farheap::Ptr<std::string>().read());
 #elif defined(SPAN_FROM_WRITE_GUARD)
   std::span<int> items = *farheap::Ptr<std::vector<int>>().write();
 #elif defined(CONSTANT_SPAN_FROM_WRITE_GUARD)

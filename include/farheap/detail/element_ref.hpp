@@ -38,8 +38,9 @@ concept ArrayOrCollection = kFormOf<T> == Form::kArray || kFormOf<T> == Form::kC
 /// `auto` or passed by value, by code that takes it for a value of its own. It gives the value that
 /// the element had then, and an operator that would change the element does not compile.
 ///
-/// A constant one may be `const auto x` or `auto&& x`. Once its thread has changed the element by
-/// another path, those would read differently, so it throws.
+/// A constant one with a name may be `const auto x` or `auto&& x`. Once anyone has changed the
+/// element by another path, those would read differently, so it throws. An rvalue is taken for the
+/// temporary in `T x = v[i]`, which must not throw beside a writer, and shows others' writes.
 template <class T, class Place>
 class ElementRef : public ElementRefBase {
  public:
@@ -54,8 +55,9 @@ class ElementRef : public ElementRefBase {
   // NOLINTBEGIN(*-noexcept-move-*,*-exception-escape,*-constructor-init)
   ElementRef(ElementRef& other) : ElementRef(other, other.copy_reads_first_value()) {}
   ElementRef(ElementRef&& other) : ElementRef(other) {}
-  ElementRef(const ElementRef& other) : ElementRef(other, other.reads_first_value()) {}
-  ElementRef(const ElementRef&& other) : ElementRef(other) {
+  ElementRef(const ElementRef& other)
+      : ElementRef(other, other.is_value(Writers::kAnyone), other.copy_reads_first_value()) {}
+  ElementRef(const ElementRef&& other) : ElementRef(other, other.is_value(Writers::kCaller)) {
     other.is_moved_out_ = is_source_replaced_ = std::make_shared<std::atomic<bool>>(false);
   }
   // NOLINTEND(*-noexcept-move-*,*-exception-escape,*-constructor-init)
@@ -66,6 +68,11 @@ class ElementRef : public ElementRefBase {
   }
   T load() && { return load(); }
   [[gnu::always_inline]] T load() const& {
+    if constexpr (Place::kCachedBytes != 0) {
+      if (first_.is_current_copy(place_) && copy_reads_first_value()) [[likely]] {
+        return std::bit_cast<T>(first_.copy());
+      }
+    }
     return reads_first_value() ? load_first_value() : place_.load();
   }
   [[gnu::always_inline]] T load() const&& {
@@ -74,7 +81,7 @@ class ElementRef : public ElementRefBase {
         return std::bit_cast<T>(first_.copy());
       }
     }
-    if (reads_first_value()) return load_first_value();
+    if (is_value(Writers::kCaller)) return load_first_value();
     return asked_ ? Place(place_).load_or_find(*asked_) : place_.load();
   }
   /// A copy of one field. That of an array is a `std::array`.
@@ -252,20 +259,25 @@ class ElementRef : public ElementRefBase {
  private:
   enum class Use : std::uint8_t { kUnknown, kValue, kReference };
 
-  ElementRef(const ElementRef& other, bool is_value)
+  ElementRef(const ElementRef& other, bool as_value, bool has_same_first = false)
       : place_(other.place_),
-        first_(is_value ? other.first_ : FirstValue<T, Place>(place_)),
-        use_(is_value ? Use::kValue : Use::kUnknown) {}
+        first_(as_value || has_same_first ? other.first_ : FirstValue<T, Place>(place_)),
+        use_(as_value ? Use::kValue : Use::kUnknown) {}
 
   // A call that writes through it shows that it is meant as a reference.
   bool copy_reads_first_value() const {
     return use_.load(std::memory_order_relaxed) != Use::kReference;
   }
   [[gnu::always_inline]] bool reads_first_value() const {
+    return is_value(Writers::kAnyone) || copy_reads_first_value();
+  }
+  // Whether only the first value can be meant. Throws if either can, and `by` has made them differ.
+  [[gnu::always_inline]] bool is_value(Writers by) const {
     const Use use = use_.load(std::memory_order_relaxed);
     if (use != Use::kUnknown) return use == Use::kValue;
     if (is_source_replaced_ && *is_source_replaced_) return true;
-    return first_.has_thread_written() && first_.reader(place_).is_removed_or_refuse_change();
+    return first_.may_have_changed(place_, by) &&
+           first_.reader(place_).is_removed_or_refuse_change();
   }
   [[gnu::always_inline]] T load_first_value() const {
     if constexpr (Place::kCachedBytes != 0) {

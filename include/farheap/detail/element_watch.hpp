@@ -53,6 +53,8 @@ class WatchHandle {
 
 /// The element's bytes when the watch began. It calls `read` if nobody has yet.
 std::string_view first_bytes(ElementWatch& watch, ReadElement read);
+/// False only if no write of the element has both begun and ended since the watch began.
+bool has_first_bytes(const ElementWatch& watch);
 /// Spares writers the reading, if no other owner needs it.
 void stop_unless_shared(ElementWatch& watch);
 

@@ -11,6 +11,8 @@
 
 namespace farheap::detail {
 
+enum class Writers : std::uint8_t { kCaller, kAnyone };
+
 /// It never fetches when it is made. An element in the thread's line cache is copied at once, and
 /// any other is watched. `Place::kCachedBytes` is zero where elements are never cached.
 ///
@@ -33,11 +35,11 @@ class FirstValue {
       return detail::load<T>([&](TakeBytes take) { read(take); });
     }
     /// Whether the element is gone, so that only the first value can be meant. Throws `UsageError`
-    /// if the caller may have given it another value.
+    /// if it has another value.
     [[gnu::noinline]] bool is_removed_or_refuse_change() const {
-      if (!may_have_written(made_at, place.name())) return false;
       bool is_removed = false;
       read([&](std::string_view first) {
+        const auto held = place.lifeline.hold();
         bool is_same = false;
         try {
           place.read([&](std::string_view present) { is_same = present == first; });
@@ -74,8 +76,13 @@ class FirstValue {
            version_->load(std::memory_order_acquire) == copied_at_;
   }
   const Copy& copy() const { return copy_; }
-  bool is_copy() const { return watch_.get() == nullptr; }
-  bool has_thread_written() const { return !made_at_.is_now(); }
+  bool is_copy() const { return Place::kCachedBytes != 0 && watch_.get() == nullptr; }
+  [[gnu::always_inline]] bool may_have_changed(const Place& place, Writers by) const {
+    if (by == Writers::kCaller) {
+      return !made_at_.is_now() && may_have_written(made_at_, place.name());
+    }
+    return is_copy() ? !is_current_copy(place) : has_first_bytes(*watch_.get());
+  }
   [[gnu::always_inline]] Reader reader(const Place& place) const {
     return {place, watch_.get(), made_at_, copy_};
   }

@@ -204,7 +204,7 @@ class Indexed {
     } else {
       run_in_steps([&](auto stepped) {
         for (auto&& value : values) {
-          push_back(static_cast<const T&>(value));
+          push_back(static_cast<const T&>(std::forward<decltype(value)>(value)));
           pushed();
           stepped();
         }

@@ -95,8 +95,14 @@ class PinnedView {
   // NOLINTBEGIN(google-explicit-constructor)
   operator View() const& { return view_; }
   FARHEAP_VIEW_OUTLASTS_ITS_GUARD operator View() const&&;
-  /// It is not constant, so that it is preferred to a span's own constructor from any range.
-  FARHEAP_VIEW_OUTLASTS_ITS_GUARD operator std::span<const Element>() &&;
+  template <class To, std::size_t kExtent>
+    requires std::constructible_from<std::span<To, kExtent>, View>
+  explicit(kExtent != std::dynamic_extent) operator std::span<To, kExtent>() const& {
+    return std::span<To, kExtent>(data(), size());
+  }
+  template <class To, std::size_t kExtent>
+    requires std::constructible_from<std::span<To, kExtent>, View>
+  FARHEAP_VIEW_OUTLASTS_ITS_GUARD operator std::span<To, kExtent>() const&&;
   // NOLINTEND(google-explicit-constructor)
 
   iterator begin() const { return view_.begin(); }
@@ -211,6 +217,14 @@ class NameTheGuardForAReference {
 };
 
 }  // namespace farheap::detail
+
+#if _GLIBCXX_RELEASE >= 12
+/// A span's constructor from any range would take a temporary view and leave the pin behind. This
+/// turns it off, so that the view's own conversions decide.
+template <class View, class Pin>
+// NOLINTNEXTLINE(cert-dcl58-cpp,*-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,*-identifier-naming)
+inline constexpr bool std::__detail::__is_span<farheap::detail::PinnedView<View, Pin>> = true;
+#endif
 
 #ifdef __cpp_lib_format
 /// It would otherwise be printed as a list of characters.

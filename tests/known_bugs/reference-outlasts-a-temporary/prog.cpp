@@ -1,7 +1,6 @@
 #include <algorithm>
 #include <farheap/farheap.hpp>
 #include <iostream>
-#include <span>
 #include <string>
 #include <string_view>
 #include <type_traits>
@@ -36,20 +35,6 @@ int count_wrong(farheap::Heap& heap) {
   names.push_back(name);
   const Text first = names.at(0);
   check("string_view first = names.at(0)", first == name);
-
-  const auto numbers = heap.make<std::vector<int>>(100, 1);
-  using Numbers =
-      std::conditional_t<std::is_reference_v<Number>, std::span<const int>, std::vector<int>>;
-  const Numbers seen = [&] {
-    if constexpr (std::is_reference_v<Number>) {
-      return Numbers(*numbers.read());
-    } else {
-      return numbers.load();
-    }
-  }();
-  numbers.evict();
-  numbers.store(std::vector(100, 2));
-  check("span<const int> seen(*p.read())", seen[0] == (std::is_reference_v<Number> ? 2 : 1));
 
   auto orders = heap.temporary<farheap::Vector<Order>>();
   for (const char letter : {'c', 'a', 'b'}) {
