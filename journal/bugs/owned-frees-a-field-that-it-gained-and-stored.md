@@ -13,7 +13,7 @@ and `resize(n, value)`, which redeemed a shared field's ticket n times.
 twice for an object, even across a reopening or a fork. An object that has used them up gets tickets without the mark, which repeat. Those can be stored as before, and an `Owned` frees
 one that was issued to it. Otherwise the object is left to `Heap::collect`. `resize` redeems a ticket once.
 
-**Test.** `SpentTicketsTest.*` and `FreshSerialsTest.*`. Five fail if every ticket counts as one-off and `resize` is as it was.
+**Test.** `SpentTicketsTest.*` and `FreshSerialsTest.*`. Six fail if every ticket counts as one-off and `resize` is as it was.
 
 **Cost.** Up to 94 KB for each open heap, and 1.5 KB for each that the process has ever used. An object's first ticket is free, and its others come from one of 3,904 counters of 4,096.
 Repeating tickets have half as many serial numbers as before. The time was not measured: it is one more hash lookup under a lock that was already held.
