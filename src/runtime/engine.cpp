@@ -7,6 +7,7 @@
 #include <chrono>
 #include <utility>
 
+#include "base/cpus.hpp"
 #include "base/pause_point.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
@@ -43,6 +44,7 @@ std::uint32_t thread_number() { return Scheduler::pins().thread().thread_number(
 
 Engine::Engine(const RuntimeOptions& options)
     : limit_(options),
+      roster_(Roster::partitions_for(usable_cpu_count(), limit_.most_bytes())),
       store_(limit_.most_bytes(),
              [this] {
                revise_pressure();
@@ -109,6 +111,12 @@ void Engine::revise_pressure() {
   publish(sending_pressure_, write_back_.pressure());
   pacer_.turn(eviction >= kWritesArePaced && !write_back_.is_empty());
 }
+
+bool Engine::make_room(const Turn& turn) {
+  return help(turn.now, turn.is_idle ? Helper::kIdle : Helper::kBusy, 0);
+}
+
+bool Engine::run_streams(const Turn& turn) { return turn.is_idle && help_to_send(); }
 
 bool Engine::help(Instant now, Helper helper, Pressure flush_pressure) {
   const Pressure eviction = eviction_pressure_.load(std::memory_order_relaxed);

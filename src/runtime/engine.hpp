@@ -21,6 +21,8 @@
 #include "runtime/memory/sweeper.hpp"
 #include "runtime/memory/write_back_room.hpp"
 #include "runtime/memory/write_pacer.hpp"
+#include "runtime/partitions/roster.hpp"
+#include "runtime/partitions/turn.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -60,6 +62,9 @@ class Engine final : public Backlog, private Job {
   /// Memory from the budget, or null. It evicts if it must, and never waits. All that is lent may
   /// take a quarter of the budget.
   std::shared_ptr<char> try_lend(std::size_t bytes);
+  /// Two stages of a turn. Each returns whether it did anything.
+  bool make_room(const Turn& turn);
+  bool run_streams(const Turn& turn);
   /// Sends or evicts a little, if the pressure calls for this helper. True if it did.
   /// `flush_pressure` is that of the heap that the helper is using.
   bool help(Instant now, Helper helper, Pressure flush_pressure);
@@ -81,6 +86,7 @@ class Engine final : public Backlog, private Job {
   void abandon(const void* group, std::span<const SpaceIndex> spaces);
 
   WriteBackRoom& write_back() { return write_back_; }
+  Roster& roster() { return roster_; }
   Store& store() { return store_; }
   FetchPool& fetches() { return fetches_; }
   Background& background() { return background_; }
@@ -102,6 +108,7 @@ class Engine final : public Backlog, private Job {
 
   const ProcessMark process_;
   MemoryLimit limit_;
+  Roster roster_;
   Store store_;
   GrowthBrake growth_{store_.arena};
   WriteBackRoom write_back_;

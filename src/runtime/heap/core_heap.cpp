@@ -75,6 +75,7 @@ std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options
                              .on_routes =
                                  [this](const client::ReadRoutes& routes) {
                                    lost_shards_.follow(routes);
+                                   deal_.follow(routes);
                                    fetcher_.set_routes(routes);
                                  }},
                             opened.callback());

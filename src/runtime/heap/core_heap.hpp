@@ -23,6 +23,7 @@
 #include "runtime/interface/lost_shards.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
+#include "runtime/partitions/shard_deal.hpp"
 #include "runtime/write_back/barrier.hpp"
 #include "runtime/write_back/outbox.hpp"
 
@@ -152,6 +153,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
     return protocol::shard_of(hash, shard_count_);
   }
   Engine& engine() const { return *engine_; }
+  const ShardDeal& deal() const { return deal_; }
   Fetcher& fetcher() { return fetcher_; }
   Outbox& outbox() { return outbox_; }
   Barrier& barrier() { return barrier_; }
@@ -192,6 +194,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   const std::shared_ptr<Engine> engine_;
   const std::string name_;
   const Duration timeout_;
+  ShardDeal deal_{engine_->roster().partitions()};
   Fetcher fetcher_;
   LostShards lost_shards_;
   std::shared_ptr<client::HeapSession> session_;

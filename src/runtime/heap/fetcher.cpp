@@ -47,6 +47,22 @@ void Fetcher::prefetch(CoreSpace& space, std::span<const Wanted> objects, Access
   heap_.help(now, Helper::kBusy);
 }
 
+Watch Fetcher::start_in_turn(CoreSpace& space, const Wanted& object, const Turn& turn) {
+  Scheduler::pins().lookahead().clear();
+  start(space, object, Access::kNormal, client::kCommonLane, turn.now);
+  const Index::Locked home(store_.index, object.hash);
+  const Index::Slot* slot = find(home, space, object.key);
+  if (slot == nullptr || !Index::is_fetch(*slot)) return {};
+  const FetchEnd& end = engine_.fetches().at(Index::fetch_of(*slot)).end;
+  return {&end.word(), end.generation()};
+}
+
+bool Fetcher::exchange(const Turn& turn) {
+  retry_kept(turn.now);
+  const client::Pace pace{.gather_time = client::Pace::kLongestGather, .is_busy = true};
+  return reader_.poll_lane(client::kCommonLane, turn.now, pace).replied;
+}
+
 void Fetcher::note_miss(CoreSpace& space, std::uint64_t hash, Instant now) {
   if (!reader_.note_miss(hash, now)) return;
   PinTable& pins = Scheduler::pins();

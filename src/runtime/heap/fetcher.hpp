@@ -39,6 +39,13 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   }
   /// Skips what it cannot start at once.
   void prefetch(CoreSpace& space, std::span<const Wanted> objects, Access access);
+  /// For a thread that takes turns: starts the object's fetch, or joins the one under way. It
+  /// leaves with the next `exchange` for its partition, on any thread. The result changes when it
+  /// is worth looking for the object again, and is empty if that is so now or no fetch is free.
+  Watch start_in_turn(CoreSpace& space, const Wanted& object, const Turn& turn);
+  /// A stage of a turn: takes in its partitions' replies, and sends their reads if those have
+  /// gathered for long enough. True if a reply came.
+  bool exchange(const Turn& turn);
   /// Returns when it is worth looking for the object again, or throws why it cannot be had.
   /// `patience` starts empty, and lasts for one access.
   void await(CoreSpace& space, std::string_view key, std::uint64_t hash, Access access,

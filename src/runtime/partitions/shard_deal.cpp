@@ -1,0 +1,29 @@
+#include "runtime/partitions/shard_deal.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace farheap::runtime {
+
+void ShardDeal::follow(const client::ReadRoutes& routes) {
+  if (by_shard_.empty()) by_shard_ = std::vector<std::atomic<PartitionIndex>>(routes.shards.size());
+  // A shard that cannot be read now stays where it is.
+  std::map<protocol::ServerId, std::vector<std::size_t>> by_server;
+  for (std::size_t shard = 0; shard < routes.shards.size(); ++shard) {
+    const client::ShardRoute& route = routes.shards[shard];
+    if (route.count != 0) by_server[routes.servers[route.servers[0]].id].push_back(shard);
+  }
+  // With fewer servers than partitions, each server's shards are spread over several.
+  const std::size_t servers = by_server.size();
+  std::size_t rank = 0;
+  for (const auto& [server, shards] : by_server) {
+    const std::size_t first = rank * partitions_ / servers;
+    const std::size_t count = std::max<std::size_t>((++rank * partitions_ / servers) - first, 1);
+    for (std::size_t i = 0; i < shards.size(); ++i) {
+      by_shard_[shards[i]].store(static_cast<PartitionIndex>(first + (i % count)),
+                                 std::memory_order_relaxed);
+    }
+  }
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,35 @@
+// Which partition each of a heap's shards is in. Shards go by the server that their reads prefer,
+// so that a partition's misses fill one request. No data moves when that changes.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "client/read_routes.hpp"
+#include "protocol/object.hpp"
+#include "runtime/partitions/turn.hpp"
+
+namespace farheap::runtime {
+
+class ShardDeal {
+ public:
+  explicit ShardDeal(std::size_t partitions) : partitions_(partitions) {}
+
+  /// For one thread at a time. The first call comes before any other.
+  void follow(const client::ReadRoutes& routes);
+
+  PartitionIndex of_shard(protocol::ShardIndex shard) const {
+    return by_shard_[shard].load(std::memory_order_relaxed);
+  }
+  PartitionIndex of_hash(std::uint64_t hash) const {
+    return of_shard(protocol::shard_of(hash, static_cast<std::uint32_t>(by_shard_.size())));
+  }
+
+ private:
+  std::size_t partitions_;
+  std::vector<std::atomic<PartitionIndex>> by_shard_;
+};
+
+}  // namespace farheap::runtime
