@@ -9,6 +9,20 @@ groups:
         annotations:
           summary: "{{ $value }} shards have lost every complete copy."
 
+      - alert: FarheapShardsOffline
+        expr: max(farheap_pool_offline_shards) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards wait for servers to return with their disks."
+
+      - alert: FarheapShardsUnchecked
+        expr: max(farheap_pool_unchecked_shards) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have a restarted copy, and no other to compare it with."
+
       - alert: FarheapCannotSave
         expr: max(farheap_pool_servers_up) < 2
         for: 30s
@@ -105,6 +119,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Server {{ $labels.server }} keeps being slow or going down."
+
+      - alert: FarheapHeapsNotOnDisk
+        expr: >-
+          max(farheap_pool_heaps - farheap_pool_heaps_on_disk) > 0
+          and max(farheap_pool_server_has_disk) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} heaps have copies on servers with no disk."
 
       - alert: FarheapBadPath
         expr: farheap_pool_server_bad_paths > 0

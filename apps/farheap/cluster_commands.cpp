@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/units.hpp"
+#include "cluster/kept_pool.hpp"
 #include "commands.hpp"
 #include "stop_signal.hpp"
 
@@ -34,12 +35,22 @@ void print_export(const char* name, const std::string& value) {
   fmt::print("export {}='{}'\n", name, absl::StrReplaceAll(value, {{"'", R"('\'')"}}));
 }
 
-void announce(const cluster::LocalCluster& pool, const cluster::ClusterOptions& options) {
+FileDescriptor lock_folder(const fs::path& folder) {
+  FileDescriptor lock_file(open((folder / kLockFile).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (holder_of(lock_file)) throw Error(fmt::format("the pool in {} is running", folder.string()));
+  const struct flock lock{.l_type = F_WRLCK};
+  if (fcntl(lock_file.get(), F_SETLK, &lock) != 0) throw_errno("cannot lock the pool's folder");
+  return lock_file;
+}
+
+void announce(const cluster::LocalCluster& pool) {
+  const cluster::ClusterOptions& options = pool.options();
   print_export("FARHEAP_POOL", pool.pool());
   print_export("FARHEAP_KEY_FILE", pool.key_file());
   print_export("FARHEAP_SECRET_FILE", pool.secret_file());
-  fmt::print("# {} servers of {} are up. Logs are in that folder.\n", options.servers,
-             format_bytes(options.server.capacity_bytes));
+  fmt::print("# {} servers of {} are up. {} are in that folder.\n", options.servers,
+             format_bytes(options.server.capacity_bytes),
+             options.server.disk ? "Their disks and logs" : "Logs");
   fmt::print(
       "# Paste these lines into a shell to connect. `farheap cluster down` stops the pool.\n");
   if (std::fflush(stdout) != 0) throw_errno("cannot print the pool's address");
@@ -49,13 +60,12 @@ int keep_pool(const cluster::ClusterOptions& options, const std::function<void()
   const StopSignal stop;
   // It outlives the pool, so that `cluster down` returns only when all is gone.
   FileDescriptor lock_file;
+  if (fs::exists(options.folder)) lock_file = lock_folder(options.folder);
   const cluster::LocalCluster pool(options);
-  lock_file.reset(open((pool.folder() / kLockFile).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  const struct flock lock{.l_type = F_WRLCK};
-  if (fcntl(lock_file.get(), F_SETLK, &lock) != 0) throw_errno("cannot lock the pool's folder");
+  if (!lock_file) lock_file = lock_folder(pool.folder());
   std::ofstream(pool.folder() / kPoolFile) << pool.pool() << '\n';
   if (options.metrics) std::ofstream(pool.folder() / "targets.json") << pool.metrics_targets();
-  announce(pool, options);
+  announce(pool);
   on_ready();
   stop.wait();
   return kExitOk;
@@ -69,8 +79,10 @@ void leave_terminal() {
 
 }  // namespace
 
-int cluster_up(const cluster::ClusterOptions& options, bool foreground) {
-  if (fs::exists(options.folder)) {
+int cluster_up(cluster::ClusterOptions options, bool foreground) {
+  const bool starts_again = cluster::holds_kept_pool(options.folder);
+  options.keeps_folder = options.server.disk || starts_again;
+  if (fs::exists(options.folder) && !starts_again) {
     throw Error(fmt::format("{} exists; run `farheap cluster down`, or choose another --folder",
                             options.folder.string()));
   }
@@ -94,18 +106,26 @@ int cluster_up(const cluster::ClusterOptions& options, bool foreground) {
   return kExitFailed;
 }
 
-int cluster_down(const fs::path& folder) {
+int cluster_down(const fs::path& folder, bool erase) {
+  const bool has_disks = cluster::holds_kept_pool(folder);
   const FileDescriptor lock_file(open((folder / kLockFile).c_str(), O_RDWR | O_CLOEXEC));
   if (!lock_file) throw_errno(fmt::format("there is no pool to stop in {}", folder.string()));
   if (const std::optional<pid_t> keeper = holder_of(lock_file)) {
     if (*keeper <= 0) throw Error("the pool runs in another container; stop it from there");
     if (kill(*keeper, SIGTERM) != 0) throw_errno("cannot stop the pool");
     while (holder_of(lock_file)) std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  } else {
+  } else if (!has_disks) {
     // Left by a machine that lost power.
     fs::remove_all(folder);
   }
+  if (has_disks && erase) fs::remove_all(folder);
   fmt::print("The pool has stopped.\n");
+  if (has_disks && !erase) {
+    fmt::print(
+        "Its heaps stay in {}. `farheap cluster up` starts it again, and `farheap cluster down "
+        "--erase` deletes them.\n",
+        folder.string());
+  }
   return kExitOk;
 }
 

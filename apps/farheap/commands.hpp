@@ -44,8 +44,8 @@ struct DrainOptions {
 int run_server(const server::ServerOptions& options);
 int run_coordinator(const coordinator::ServiceOptions& options);
 
-int cluster_up(const cluster::ClusterOptions& options, bool foreground);
-int cluster_down(const std::filesystem::path& folder);
+int cluster_up(cluster::ClusterOptions options, bool foreground);
+int cluster_down(const std::filesystem::path& folder, bool erase);
 
 int init_pool(const Access& access);
 int show_status(const Access& access, bool watch);

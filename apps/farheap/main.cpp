@@ -250,10 +250,14 @@ class Program {
     up.add_option("--etcd-members", cluster_.etcd_members, "How many")->check(CLI::Range(1, 9));
     add_duration(up, "--delay", cluster_.injected_delay, "Added to each round trip");
     up.add_flag("!--no-etcd-tls", cluster_.etcd_tls, "Reach etcd without TLS or certificates");
+    up.add_flag("--disk", cluster_.server.disk,
+                "Give each server a disk, so that the pool can be started again");
     up.add_flag("--metrics", cluster_.metrics, "Serve metrics, and write a Prometheus target list");
     up.add_flag("--foreground", foreground_, "Stay, and stop the pool on an interrupt");
-    CLI::App& down = command(parent, "down", "Stop that pool, and remove its folder",
-                             [this] { return cluster_down(cluster_.folder); });
+    CLI::App& down =
+        command(parent, "down", "Stop that pool, and remove its folder unless it has disks",
+                [this] { return cluster_down(cluster_.folder, force_); });
+    down.add_flag("--erase", force_, "Remove its disks too, and so its heaps");
     for (CLI::App* both : {&up, &down}) {
       both->add_option("--folder", cluster_.folder, "Where its keys, logs and etcd data are");
     }

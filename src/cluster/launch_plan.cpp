@@ -22,12 +22,15 @@ std::string file_flag(const std::string& flag, const Layout& layout, const char*
   return fmt::format("--{}={}", flag, (layout.folder / file).string());
 }
 
+std::string program_of(const ClusterOptions& options) {
+  return options.program.empty() ? sibling_program("farheap") : options.program;
+}
+
 Launch plan_farheap(const ClusterOptions& options, const Layout& layout, NodeKind kind,
                     std::size_t index, const std::string& address) {
   Launch launch{.kind = kind, .index = index, .address = address};
-  launch.command = {options.program.empty() ? sibling_program("farheap") : options.program,
-                    kind == NodeKind::kServer ? "server" : "coordinator", "--listen=" + address,
-                    "--secret-file=" + layout.secret_file().string()};
+  launch.command = {program_of(options), kind == NodeKind::kServer ? "server" : "coordinator",
+                    "--listen=" + address, "--secret-file=" + layout.secret_file().string()};
   launch.environment = {"FARHEAP_NAME=" + node_name(kind, index)};
   append(launch.environment, options.environment);
   return launch;
@@ -40,6 +43,16 @@ std::string Layout::pool() const { return absl::StrJoin(coordinators, ","); }
 std::string node_name(NodeKind kind, std::size_t index) {
   constexpr std::array kNames{"etcd", "coordinator", "server"};
   return fmt::format("{}-{}", kNames.at(static_cast<std::size_t>(kind)), index);
+}
+
+std::filesystem::path Layout::data_dir(std::size_t server) const {
+  return folder / node_name(NodeKind::kServer, server);
+}
+
+std::vector<std::string> disk_init_command(const ClusterOptions& options, const Layout& layout,
+                                           std::size_t server) {
+  return {program_of(options), "server", "--init",
+          "--data-dir=" + layout.data_dir(server).string()};
 }
 
 Launch plan_etcd(const ClusterOptions& options, const Layout& layout, std::size_t index) {
@@ -101,6 +114,7 @@ Launch plan_server(const ClusterOptions& options, const Layout& layout, std::siz
          {"--coordinators=" + layout.pool(), fmt::format("--capacity={}", server.capacity_bytes),
           fmt::format("--workers={}", server.workers),
           "--failure-domain=" + (domain.empty() ? node_name(NodeKind::kServer, index) : domain)});
+  if (server.disk) launch.command.push_back("--data-dir=" + layout.data_dir(index).string());
   append(launch.command, server.flags);
   if (options.injected_delay > Duration{}) {
     launch.environment.push_back(

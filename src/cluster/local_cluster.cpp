@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "cluster/certificates.hpp"
+#include "cluster/kept_pool.hpp"
 #include "cluster/launch_plan.hpp"
 #include "cluster/operator_client.hpp"
 #include "cluster/scratch.hpp"
@@ -25,6 +26,7 @@ using Json = nlohmann::json;
 
 constexpr std::array kKinds{NodeKind::kServer, NodeKind::kCoordinator, NodeKind::kEtcd};
 constexpr Duration kStartTimeout = 120s;
+constexpr Duration kRestartPatience = 30s;
 
 ClusterStatus parse_status(std::string text) {
   const Json json = Json::parse(text);
@@ -69,10 +71,16 @@ class LocalCluster::Nodes {
     bool paused = false;
   };
 
-  explicit Nodes(ClusterOptions given) : options(std::move(given)), folder(options.folder) {
-    layout.folder = folder.path();
-    secret.save(layout.secret_file());
-    if (options.etcd_tls) write_etcd_certificates(layout.folder);
+  explicit Nodes(ClusterOptions given) : options(std::move(given)) {
+    if (options.keeps_folder && holds_kept_pool(options.folder)) {
+      layout.folder = std::filesystem::absolute(options.folder);
+      addresses_ = recall_kept_pool(options);
+      secret = transport::Credentials::load(layout.secret_file());
+    } else {
+      layout.folder = new_folder_.emplace(options.folder).path();
+      secret.save(layout.secret_file());
+      if (options.etcd_tls) write_etcd_certificates(layout.folder);
+    }
     for (std::size_t i = 0; i < options.etcd_members; ++i) {
       layout.etcd_clients.push_back(reserve_address());
       layout.etcd_peers.push_back(reserve_address());
@@ -99,7 +107,27 @@ class LocalCluster::Nodes {
     return of(kind)[index];
   }
 
-  std::string reserve_address() { return ports_.emplace_back().address(); }
+  std::string reserve_address() {
+    if (addresses_.size() == ports_.size()) addresses_.emplace_back();
+    std::string& address = addresses_[ports_.size()];
+    return address = ports_.emplace_back(address).address();
+  }
+
+  bool is_new() const { return new_folder_.has_value(); }
+
+  void keep_new_folder() {
+    if (!options.keeps_folder || !new_folder_) return;
+    keep_pool_in(layout.folder, options, addresses_);
+    new_folder_->keep();
+  }
+
+  void init_disk(std::size_t server) const {
+    const std::filesystem::path log = log_of({.index = server});
+    if (ChildProcess({.command = disk_init_command(options, layout, server), .log_file = log})
+            .wait() != 0) {
+      throw Error("cannot make a server's disk\n" + tail_of(log));
+    }
+  }
 
   std::filesystem::path log_of(const Launch& launch) const {
     return layout.folder / (node_name(launch.kind, launch.index) + ".log");
@@ -134,12 +162,13 @@ class LocalCluster::Nodes {
     }
   }
 
-  const ClusterOptions options;
-  const ScratchFolder folder;
-  const transport::Credentials secret = transport::Credentials::generate_pool_secret();
+  ClusterOptions options;
+  transport::Credentials secret = transport::Credentials::generate_pool_secret();
   Layout layout;
 
  private:
+  std::optional<ScratchFolder> new_folder_;
+  std::vector<std::string> addresses_;  // In the order in which they are reserved.
   std::vector<ReservedPort> ports_;
   std::array<std::vector<Node>, kKinds.size()> by_kind_;
 };
@@ -160,9 +189,12 @@ LocalCluster::LocalCluster(ClusterOptions options)
   for (const ServerOptions& server : shape.uneven_servers) add_server(server);
   while (shape.uneven_servers.empty() && count(NodeKind::kServer) < shape.servers) add_server();
 
+  const Instant patient_until = Clock::now() + kRestartPatience;
   const auto ready = [&](const ClusterStatus& now) {
     const Json pool = Json::parse(now.json);
-    if (pool.value("awaits_init", false)) call("pool.init", "{}", 1s);
+    if (nodes_->is_new() && pool.value("awaits_init", false)) call("pool.init", "{}", 1s);
+    // After the loss of a disk it may wait for an operator, who needs it running.
+    if (!nodes_->is_new() && Clock::now() > patient_until) return true;
     return now.servers_up == count(NodeKind::kServer) && pool.value("standstill", Json()).is_null();
   };
   const Instant deadline = Clock::now() + kStartTimeout;
@@ -170,13 +202,14 @@ LocalCluster::LocalCluster(ClusterOptions options)
     nodes_->throw_if_any_ended();
     try {
       wait_until(ready, 1s);
-      return;
+      break;
     } catch (const Unavailable& error) {
       if (Clock::now() < deadline) continue;
       throw Unavailable(fmt::format("the pool did not start: {}\n{}{}", error.what(),
                                     log_tails(NodeKind::kCoordinator), log_tails(NodeKind::kEtcd)));
     }
   }
+  nodes_->keep_new_folder();
 }
 
 LocalCluster::~LocalCluster() = default;
@@ -199,6 +232,8 @@ std::string LocalCluster::tenant_key_file(const std::string& tenant) const {
 std::string LocalCluster::secret_file() const { return nodes_->layout.secret_file(); }
 
 const std::filesystem::path& LocalCluster::folder() const { return nodes_->layout.folder; }
+
+const ClusterOptions& LocalCluster::options() const { return nodes_->options; }
 
 std::size_t LocalCluster::count(NodeKind kind) const { return nodes_->of(kind).size(); }
 
@@ -240,6 +275,15 @@ std::filesystem::path LocalCluster::etcd_data(std::size_t index) const {
   return folder() / node_name(NodeKind::kEtcd, index);
 }
 
+std::filesystem::path LocalCluster::data_dir(std::size_t server) const {
+  return nodes_->layout.data_dir(server);
+}
+
+void LocalCluster::replace_disk(std::size_t server) {
+  std::filesystem::remove_all(data_dir(server));
+  nodes_->init_disk(server);
+}
+
 void LocalCluster::kill(NodeKind kind, std::size_t index) {
   nodes_->at(kind, index).process->kill();
 }
@@ -275,8 +319,11 @@ std::size_t LocalCluster::add_server() {
 }
 
 std::size_t LocalCluster::add_server(const ServerOptions& options) {
-  return nodes_->add(plan_server(nodes_->options, nodes_->layout, count(NodeKind::kServer), options,
-                                 nodes_->reserve_address()));
+  const std::size_t index = count(NodeKind::kServer);
+  if (options.disk && (!exists(data_dir(index)) || is_empty(data_dir(index))))
+    nodes_->init_disk(index);
+  return nodes_->add(
+      plan_server(nodes_->options, nodes_->layout, index, options, nodes_->reserve_address()));
 }
 
 ClusterStatus LocalCluster::status(Duration timeout) const {

@@ -40,6 +40,7 @@ struct ServerOptions {
   std::vector<int> cpus;
   std::string failure_domain;  // Empty: one of its own.
   std::vector<std::string> flags;
+  bool disk = false;  // It has a `data_dir` in the pool's folder.
 };
 
 struct ClusterOptions {
@@ -59,6 +60,8 @@ struct ClusterOptions {
   bool metrics = false;  // Each coordinator and server gets a port for Prometheus.
   /// For keys, logs and etcd's data; it must not exist. Empty: a temporary one.
   std::filesystem::path folder;
+  /// Once the pool is up, its folder stays. If it is there already, that pool starts again.
+  bool keeps_folder = false;
   /// Empty: `farheap` beside the running program.
   std::filesystem::path program;
   /// Sees and may change each launch, to put a proxy or a namespace in the way.
@@ -104,6 +107,8 @@ class LocalCluster {
   std::string tenant_key_file(const std::string& tenant) const;
   std::string secret_file() const;
   const std::filesystem::path& folder() const;
+  /// As given, or for a pool that has started again, as it was made.
+  const ClusterOptions& options() const;
 
   /// Nodes keep their index for good, dead or alive.
   std::size_t count(NodeKind kind) const;
@@ -119,6 +124,10 @@ class LocalCluster {
   std::string log_tails(NodeKind kind) const;
   /// etcd's state, to be copied or removed while the member is dead.
   std::filesystem::path etcd_data(std::size_t index) const;
+  /// The same for a server that has a disk.
+  std::filesystem::path data_dir(std::size_t server) const;
+  /// Gives a server that is dead an empty disk, and so a new ID.
+  void replace_disk(std::size_t server);
 
   /// SIGKILL; returns once the process has gone.
   void kill(NodeKind kind, std::size_t index);
@@ -127,7 +136,7 @@ class LocalCluster {
   void pause(NodeKind kind, std::size_t index);
   void resume(NodeKind kind, std::size_t index);
   /// Kills the node if need be and starts it at the same address, without waiting for it. A server
-  /// comes back empty; etcd keeps its data.
+  /// comes back empty unless it has a disk; etcd keeps its data.
   void restart(NodeKind kind, std::size_t index);
   /// These return the new node's index without waiting for it.
   std::size_t add_server();

@@ -8,6 +8,7 @@
 
 #include "base/random_id.hpp"
 #include "base/system_error.hpp"
+#include "farheap/errors.hpp"
 #include "transport/socket.hpp"
 
 namespace farheap::cluster {
@@ -46,16 +47,27 @@ ScratchFolder::ScratchFolder(const fs::path& path)
 
 // The folder may have been moved, and its first path given to another.
 ScratchFolder::~ScratchFolder() {
+  if (!janitor_) return;
   std::error_code ignored;
   const fs::path held = "/proc/self/fd/" + std::to_string(folder_.get());
   const fs::path now = fs::read_symlink(held, ignored);
   if (fs::equivalent(now, held, ignored)) fs::remove_all(now, ignored);
 }
 
-ReservedPort::ReservedPort() {
+ReservedPort::ReservedPort(const std::string& wish) {
   const auto any_port = transport::Endpoint::loopback();
   socket_ = transport::open_socket(any_port, SOCK_STREAM);
   if (!socket_) throw_errno("cannot open a socket");
+  if (!wish.empty()) {
+    // The connections of its last listener may linger.
+    transport::set_option(socket_, SOL_SOCKET, SO_REUSEADDR, 1);
+    try {
+      address_ = transport::bind_socket(socket_, transport::Endpoint::parse(wish)).to_string();
+      return;
+    } catch (const InvalidArgument&) {
+      transport::set_option(socket_, SOL_SOCKET, SO_REUSEADDR, 0);
+    }
+  }
   // Binding before allowing reuse makes the kernel pick a port that no other socket has.
   address_ = transport::bind_socket(socket_, any_port).to_string();
   transport::set_option(socket_, SOL_SOCKET, SO_REUSEADDR, 1);

@@ -20,6 +20,8 @@ class ScratchFolder {
   ScratchFolder& operator=(const ScratchFolder&) = delete;
 
   const std::filesystem::path& path() const { return path_; }
+  /// From now on it stays.
+  void keep() { janitor_.reset(); }
 
  private:
   std::filesystem::path path_;
@@ -32,7 +34,8 @@ class ScratchFolder {
 /// listener binds it with SO_REUSEADDR. So it is safe across restarts, with other pools running.
 class ReservedPort {
  public:
-  ReservedPort();
+  /// It takes the address that is wished for, if that is free.
+  explicit ReservedPort(const std::string& wish = {});
 
   const std::string& address() const { return address_; }
 

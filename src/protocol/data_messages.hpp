@@ -304,9 +304,37 @@ struct ObjectPage {
   FARHEAP_FIELDS(saved, objects, next, next_container)
 };
 
+// ---- Comparing a copy that came from a disk (protocol/restart.hpp) ----
+
+/// Asks another holder, at exactly this shard epoch, for its `CopyState`.
+struct AskState {
+  HeapId heap = 0;
+  ShardIndex shard = 0;
+  std::uint64_t shard_epoch = 0;
+  FARHEAP_FIELDS(heap, shard, shard_epoch)
+};
+
+struct CopyState {
+  Extent extent;
+  Version saved;
+  Version newest;
+  bool is_checked = false;  // It has not come from a disk, or has passed its own comparison.
+  FARHEAP_FIELDS(extent, saved, newest, is_checked)
+};
+
+/// Answered by an `ObjectPage` with no watermark, of the sound objects in the holder's tail that
+/// are newer than `above`. The cursor starts at 0 and is the holder's own.
+struct PullTail {
+  AskState copy;
+  Version above;
+  std::uint64_t cursor = 0;
+  FARHEAP_FIELDS(copy, above, cursor)
+};
+
 struct DataRequest {
-  using Body = std::variant<Hello, Ping, Write, AskCredit, Read, Mend, Scan, Count, CallAgent,
-                            ReadTail, Pull, SaveNotice, ClaimCredit, PullStretch>;
+  using Body =
+      std::variant<Hello, Ping, Write, AskCredit, Read, Mend, Scan, Count, CallAgent, ReadTail,
+                   Pull, SaveNotice, ClaimCredit, PullStretch, AskState, PullTail>;
   std::uint64_t id = 0;
   Body body;
   FARHEAP_FIELDS(id, body)
@@ -314,7 +342,7 @@ struct DataRequest {
 
 struct DataReply {
   using Body = std::variant<Refusal, Welcome, Acknowledged, Written, CreditGrant, ReadResult,
-                            ScanResult, CountResult, AgentResult, ObjectPage>;
+                            ScanResult, CountResult, AgentResult, ObjectPage, CopyState>;
   std::uint64_t id = 0;
   Body body;
   FARHEAP_FIELDS(id, body)

@@ -40,8 +40,7 @@ struct Extent {
   }
 
   /// For writes of the owner's that have been applied. They may follow some that were refused.
-  void note_writes(Version first, Version last, std::uint64_t shard_epoch) {
-    written_in = shard_epoch;
+  void note_writes(Version first, Version last) {
     if (first.number == 1 || Version{first.owner_epoch, first.number - 1} <= through) {
       through = std::max(through, last);
     }

@@ -1,4 +1,5 @@
 find_package(CLI11 REQUIRED)
+find_package(spdlog REQUIRED)
 
 farheap_sources(sources ${CMAKE_CURRENT_SOURCE_DIR})
 list(FILTER sources EXCLUDE REGEX "/main\\.cpp$|/hazards/")
@@ -9,7 +10,7 @@ target_link_libraries(farheap_sim PUBLIC farheap_server farheap_coordinator)
 
 add_library(farheap_sim_main OBJECT main.cpp)
 farheap_internal(farheap_sim_main)
-target_link_libraries(farheap_sim_main PUBLIC farheap_sim PRIVATE CLI11::CLI11)
+target_link_libraries(farheap_sim_main PUBLIC farheap_sim PRIVATE CLI11::CLI11 spdlog::spdlog)
 
 add_executable(farheap-sim)
 add_executable(farheap-sim-planted ${PROJECT_SOURCE_DIR}/tests/planted/planted_rules.cpp)

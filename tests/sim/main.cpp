@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
+#include <spdlog/spdlog.h>
 #include "sim/random/seed_run.hpp"
 
 // NOLINTNEXTLINE(bugprone-exception-escape): an exception is a failed run, with its own message.
@@ -12,14 +13,17 @@ int main(int argc, char** argv) {
   std::uint64_t count = 1;
   std::uint64_t most_failures = 10;
   bool full_pool = false;
+  bool disks = false;
   CLI::App app("Runs farheap's protocol code under simulated faults.");
   app.footer("With FARHEAP_SIM_TRACE=1 it prints each fault, record, write and read.");
   app.add_option("--seed", first, "The first seed")->capture_default_str();
   app.add_option("--seeds", count, "How many to run")->capture_default_str();
   app.add_option("--most-failures", most_failures, "Stop after this many")->capture_default_str();
   app.add_flag("--full-pool", full_pool, "Keep a pool of tiny servers full");
+  app.add_flag("--disks", disks, "Give servers disks, cut their power and spoil them");
   CLI11_PARSE(app, argc, argv);
 
+  spdlog::set_level(spdlog::level::off);  // Servers log the faults of their disks.
   std::uint64_t seed = first;
   std::uint64_t failures = 0;
   std::uint64_t faults = 0;
@@ -27,15 +31,16 @@ int main(int argc, char** argv) {
   std::uint64_t lost_two = 0;
   std::uint64_t needed_operator = 0;
   for (; seed - first < count && failures < most_failures; ++seed) {
-    const farheap::sim::SeedResult result = farheap::sim::run_seed(seed, full_pool);
+    const farheap::sim::SeedResult result = farheap::sim::run_seed(seed, full_pool, disks);
     lost_two += result.lost_two ? 1 : 0;
     needed_operator += result.needed_operator ? 1 : 0;
     faults += result.faults;
     reads += result.reads_checked;
     if (result.violations.empty()) continue;
     ++failures;
-    fmt::print("seed {}: {}\n  replay: FARHEAP_SIM_TRACE=1 farheap-sim --seed {}{}\n", seed,
-               result.violations.front(), seed, full_pool ? " --full-pool" : "");
+    fmt::print("seed {}: {}\n  replay: FARHEAP_SIM_TRACE=1 farheap-sim --seed {}{}{}\n", seed,
+               result.violations.front(), seed, full_pool ? " --full-pool" : "",
+               disks ? " --disks" : "");
     std::fflush(stdout);
   }
   fmt::print(R"({{"seeds": {}, "failed_seeds": {}, "faults": {}, "reads_checked": {}, )"

@@ -27,6 +27,7 @@ void Simulation::restore_etcd(const testing::MemoryStore& backup) {
 std::uint64_t Simulation::newest_roll() const {
   std::uint64_t number = 0;
   for (const auto& server : servers) number = std::max(number, server ? server->roll().number : 0);
+  for (const auto& [index, drive] : drives_) number = std::max(number, drive.last_roll);
   return number;
 }
 
@@ -42,6 +43,8 @@ bool Simulation::can_restore(const testing::MemoryStore& backup) const {
   // A server that is stopping may lose its memory at any moment, which no restraint could time.
   if (std::ranges::any_of(servers, [](const auto& one) { return one && one->stopping(); }))
     return false;
+  const auto is_off = [this](const auto& entry) { return !servers[entry.first]; };
+  if (has_spoiled_disk() || std::ranges::any_of(drives_, is_off)) return false;
   // A leader may take any of these for the newest, and then asks its witnesses.
   std::vector<Roll> rolls{Stamp::in(backup.claim).roll()};
   for (const auto& server : servers) rolls.push_back(server ? server->roll() : Roll{});

@@ -53,6 +53,7 @@ void Simulation::start(const Shape& shape) {
 }
 
 void Simulation::watch_limit() {
+  note_mended_disks();
   // The margin is for a known bug: journal/bugs/claimed-credit-passes-the-limit.md.
   if (heap_bytes() > limit_bytes() + (shape_.capacity_bytes / 64)) {
     world.violate(fmt::format("the heap takes {} bytes, and the pool's limit is {}", heap_bytes(),
@@ -69,7 +70,7 @@ std::uint64_t Simulation::heap_bytes() const {
     std::optional<std::uint64_t> bytes;
     for (const protocol::Member& member : record_.shards[index].members) {
       ServerNode* server = find_server(member.server);
-      if (server == nullptr || !member.complete()) continue;
+      if (server == nullptr || !member.complete() || !keeps_data(member.server)) continue;
       bytes = std::min(bytes.value_or(UINT64_MAX), server->shard_bytes(record_.heap, index));
     }
     total += 2 * bytes.value_or(0);
@@ -87,14 +88,22 @@ std::uint64_t Simulation::limit_bytes() const {
 std::size_t Simulation::add_server(std::uint64_t capacity_bytes) {
   servers.emplace_back();
   capacities_.push_back(capacity_bytes);
+  if (servers.size() <= shape_.disks) give_disk(servers.size() - 1);
   start_server(servers.size() - 1);
   return servers.size() - 1;
 }
 
 void Simulation::start_server(std::size_t index) {
   servers[index] = nullptr;
-  servers[index] = std::make_unique<ServerNode>(network, server_address(index), capacities_[index],
-                                                shape_.page_bytes, coordinator_addresses_);
+  try {
+    servers[index] =
+        std::make_unique<ServerNode>(network, server_address(index), capacities_[index],
+                                     shape_.page_bytes, coordinator_addresses_, disk(index));
+  } catch (const Error& error) {
+    // Its disk is full or has failed. systemd would try again too.
+    world.trace("{} does not start: {}", server_address(index), error.what());
+    return world.after(1s, [this, index] { start_server(index); });
+  }
   servers_started_.push_back(servers[index]->id());
 }
 
@@ -182,7 +191,8 @@ bool Simulation::is_covered_without(protocol::Shard shard,
   std::erase_if(shard.ousted, protocol::may_be_erased);
   // So may a stopping server's permission to leave.
   return coordinator::covered(shard, [&](protocol::ServerId id) {
-    return find_server(id) != nullptr && !find_server(id)->stopping() && !is_left_out(id);
+    const ServerNode* server = find_server(id);
+    return keeps_data(id) && !(server != nullptr && server->stopping()) && !is_left_out(id);
   });
 }
 
@@ -200,7 +210,13 @@ bool Simulation::corrupt(std::size_t server, Key key) {
 }
 
 void Simulation::kill(std::size_t server) {
+  if (servers[server] && disk(server) != nullptr)
+    drives_.at(server).last_roll = servers[server]->roll().number;
   servers[server] = nullptr;
+  excuse_ruined_keys();
+}
+
+void Simulation::excuse_ruined_keys() {
   for (const auto& [key, holders] : corrupted_) excuse_if_ruined(key);
 }
 
@@ -208,7 +224,8 @@ void Simulation::excuse_if_ruined(Key key) {
   const std::set<protocol::ServerId>& struck = corrupted_.at(key);
   // One that has a later value may yet roll back to the corrupt one.
   const auto is_unsound = [&](protocol::ServerId id) {
-    return struck.contains(id) || find_server(id)->has_corrupt(record_.heap, key);
+    ServerNode* server = find_server(id);
+    return struck.contains(id) || (server != nullptr && server->has_corrupt(record_.heap, key));
   };
   const auto index = protocol::shard_of(hash_of(record_.heap, key), shape_.shards);
   if (struck.size() > 1 || record_.shards.empty() ||

@@ -24,14 +24,26 @@ struct Shape {
   /// Small, so that a repair of a few objects takes several steps.
   std::size_t page_bytes = 512;
   bool rebalance = false;
+  std::size_t disks = 0;  // The first so many servers have one.
 };
 
 class Simulation {
+  struct Drive {
+    explicit Drive(std::uint64_t seed) : disk(seed) {}
+
+    SimulatedDisk disk;
+    protocol::ServerId id = 0;
+    bool is_spoiled = false;
+    std::uint64_t last_roll = 0;  // When its server last ended.
+  };
+  std::map<std::size_t, Drive> drives_;  // They outlive the servers.
+
  public:
   explicit Simulation(std::uint64_t seed) : world(seed) {}
   void start(const Shape& shape);
 
-  /// Nodes keep their index and address. Each is null while dead, and a server comes back empty.
+  /// Nodes keep their index and address. Each is null while dead, and a server with no disk comes
+  /// back empty.
   void start_server(std::size_t index);
   /// Asks a server to stop, and runs `then` once it has left of its own accord.
   void stop_server(std::size_t index, std::function<void()> then = [] {});
@@ -46,6 +58,18 @@ class Simulation {
   void kill(std::size_t server);
   bool was_corrupted(Key key) const { return corrupted_.contains(key); }
   void forget(protocol::ServerId server);
+  /// Ends the server, and gives it an empty disk in place of any other.
+  void give_disk(std::size_t server);
+  /// Null if it has none.
+  SimulatedDisk* disk(std::size_t server);
+  void cut_power(std::size_t server);
+  /// Cuts its power first. Its copies then count for nothing until it has found or mended them all.
+  void spoil_disk(std::size_t server, const std::function<void(SimulatedDisk&)>& spoil);
+  bool has_spoiled_disk() const;
+  void accept_loss();
+  /// Forgets the servers that cannot return. If the pool is waiting for that or for `accept_loss`,
+  /// it does both until copies pass, and returns true.
+  bool give_up_lost_disks();
   void restore_etcd(const testing::MemoryStore& backup);
   /// Whether enough servers are left to show that etcd had gone back to this.
   bool can_restore(const testing::MemoryStore& backup) const;
@@ -74,7 +98,7 @@ class Simulation {
   World world;
   Network network{world};
   Model model{world};
-  CopyWatch copies{world, [this](protocol::ServerId id) { return find_server(id) != nullptr; }};
+  CopyWatch copies{world, [this](protocol::ServerId id) { return keeps_data(id); }};
   testing::MemoryStore etcd;
   /// How often a leader has needed `pool init`.
   std::size_t inits = 0;
@@ -87,6 +111,10 @@ class Simulation {
   void watch_limit();
   bool is_covered_without(protocol::Shard shard, const protocol::ServerTest& is_left_out) const;
   void excuse_if_ruined(Key key);
+  void excuse_ruined_keys();
+  void note_mended_disks();
+  /// Whether the server runs, or could again with all that it had.
+  bool keeps_data(protocol::ServerId id) const;
   std::uint64_t newest_roll() const;
   coordinator::StoreReply apply(const coordinator::StoreRequest& request);
   protocol::HeapRecord without_erased_copies(protocol::HeapRecord record) const;

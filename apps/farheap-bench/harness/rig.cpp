@@ -43,6 +43,7 @@ void Rig::declare(Flags& flags) {
   flags.add("--servers", servers, "Memory servers, with one core each");
   flags.add("--delay", delay, "Injected into each round trip");
   flags.add("--preallocate", preallocate, "Servers touch all of their memory before they join");
+  flags.add("--disk", disk, "Servers save to disks, which are folders in $TMPDIR");
   flags.add("--coordinator-flags", coordinator_flags, "Such as '--read-width=8 --shards=128'");
 }
 
@@ -55,6 +56,7 @@ cluster::ClusterOptions Rig::pool_options() const {
   if (preallocate) {
     options.server.flags = {"--preallocate=" + std::to_string(options.server.capacity_bytes)};
   }
+  options.server.disk = disk;
   options.server.cpus = plan.servers;
   options.control_cpus = plan.control;
   options.injected_delay = delay;

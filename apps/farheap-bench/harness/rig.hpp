@@ -39,7 +39,8 @@ struct Rig {
   /// Has the measured process killed with SIGKILL, where it stands. `report` is its result.
   static Report crash(Parent& parent, const Report& report);
 
-  /// Adds --cap, --data, --cores, --servers, --delay, --preallocate and --coordinator-flags.
+  /// Adds --cap, --data, --cores, --servers, --delay, --preallocate, --disk and
+  /// --coordinator-flags.
   void declare(Flags& flags);
   CpuPlan cpus() const { return CpuPlan::share_out(cores, servers); }
   /// Has room for two copies of the data after the loss of a server.
@@ -56,6 +57,7 @@ struct Rig {
   unsigned servers = 8;
   Duration delay = std::chrono::microseconds(10);
   bool preallocate = false;
+  bool disk = false;
   std::string coordinator_flags;
 };
 

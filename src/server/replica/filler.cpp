@@ -57,6 +57,15 @@ std::vector<Twin> twins_of(const Fill& fill, protocol::ServerId self) {
   return twins;
 }
 
+// The record may credit the fill before this server hears of it, and the disk must then bear it
+// out.
+void note_filled(const Fill& fill) {
+  const auto record = fill.heap->record();
+  if (record->removed) return;
+  fill.heap->shard(fill.shard)
+      .note_filled(fill.generation, record->shards[fill.shard].reach_with_source(fill.member));
+}
+
 /// For the first damage, which every twin that answers has failed to mend.
 void put_off_or_drop(Fill& fill) {
   const auto record = fill.heap->record();
@@ -124,7 +133,9 @@ bool Filler::pull_next() {
     return false;
   }
   std::shared_ptr<Fill> fill = board_.claim([&](const Fill& waiting) {
-    return waiting.not_before <= now_ && pages_from(waiting.next_server()) < kMaxPagesFromOneSource;
+    return waiting.not_before <= now_ &&
+           waiting.heap->shard(waiting.shard).standing() == Standing::kCurrent &&
+           pages_from(waiting.next_server()) < kMaxPagesFromOneSource;
   });
   if (!fill) return false;
   if (fill->only_mends && fill->damage.empty()) {
@@ -272,6 +283,7 @@ void Filler::go_on(std::shared_ptr<Fill> fill) {
   }
   if (fill->pulled_all && fill->damage.empty()) {
     if (fill->only_mends) return board_.remove(*fill);
+    note_filled(*fill);
     fill->state = FillState::kDone;
     outputs_.report_soon();
     return;

@@ -46,11 +46,11 @@ void HeapCopy::restore(Lane& lane, const protocol::HeapRecord& record, protocol:
     shard(index).end_restoring();
     book_change(static_cast<std::int64_t>(shard(index).bytes()));
   }
-  adopt(lane, record, self, record.epoch);
+  adopt(lane, record, self, record.epoch, true);
 }
 
 void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self,
-                     protocol::Epoch previous) {
+                     protocol::Epoch previous, bool is_restarting) {
   auto adopted = std::make_shared<const protocol::HeapRecord>(record);
   std::string encoded = protocol::encode(record);
   const std::uint32_t checksum = crc32c(encoded);
@@ -72,7 +72,7 @@ void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::S
   const protocol::Shard none;
   for (protocol::ShardIndex index = 0; index < shard_count(); ++index) {
     growth_bytes += shard(index).adopt(lane, record.removed ? none : record.shards[index],
-                                       {record.epoch, previous, owner_epoch}, self);
+                                       {record.epoch, previous, owner_epoch, is_restarting}, self);
   }
   ledger_.adjust(account_, growth_bytes);
   record_ = std::move(adopted);

@@ -19,8 +19,9 @@ class HeapCopy {
   HeapCopy(Store& store, Ledger& ledger, const protocol::HeapRecord& first);
 
   /// The caller has checked that the record descends from the last, and makes one call at a time.
-  void adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self) {
-    adopt(lane, record, self, record_->epoch);
+  void adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self,
+             bool is_restarting = false) {
+    adopt(lane, record, self, record_->epoch, is_restarting);
   }
   /// The same for the record that its shards were loaded with.
   void restore(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self);
@@ -96,7 +97,7 @@ class HeapCopy {
   static constexpr std::uint64_t kBytesPerNs = 3;
 
   void adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self,
-             protocol::Epoch previous);
+             protocol::Epoch previous, bool is_restarting);
   /// A full pool must let an owner in to free space, so its connection is counted in advance.
   void reserve_for_owner();
 

@@ -1,4 +1,5 @@
 #include "server/replica/holdings.hpp"
+#include "protocol/restart.hpp"
 
 #include <algorithm>
 #include <utility>
@@ -43,7 +44,7 @@ std::shared_ptr<HeapCopy> Holdings::offer(Lane& lane, const protocol::HeapRecord
     heap = std::make_shared<HeapCopy>(store_, ledger_, record);
     if (archive_ != nullptr) heap->log_to(archive_->log());
   }
-  heap->adopt(lane, record, self_);
+  heap->adopt(lane, record, self_, is_restarting());
   if (heap->has_deposed_owner()) ++depositions_;
 
   const std::lock_guard hold(mutex_);
@@ -69,6 +70,24 @@ void Holdings::add_restored(Lane& lane, const std::shared_ptr<HeapCopy>& heap,
   listed_ = nullptr;
   if (!heap->holds_any()) dropped_.push_back(record.heap);
   forget_old_heaps();
+}
+
+bool Holdings::is_restarting() const {
+  const std::lock_guard hold(mutex_);
+  return archive_ != nullptr && !doubts_;
+}
+
+bool Holdings::list_doubts(std::vector<protocol::FillReport> notes) {
+  const std::lock_guard hold(mutex_);
+  const bool changed = doubts_ != notes;
+  doubts_ = std::move(notes);
+  return changed;
+}
+
+std::vector<protocol::FillReport> Holdings::doubts() const {
+  if (archive_ == nullptr) return {};
+  const std::lock_guard hold(mutex_);
+  return doubts_.value_or(std::vector{protocol::restarting_note()});
 }
 
 void Holdings::allow(const protocol::Allowance& allowance) {

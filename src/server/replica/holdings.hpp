@@ -70,6 +70,12 @@ class Holdings {
   void add_restored(Lane& lane, const std::shared_ptr<HeapCopy>& heap,
                     const protocol::HeapRecord& record);
 
+  /// Whether it has started from a disk, and has listed no doubts yet.
+  bool is_restarting() const;
+  /// Replaces the notes of protocol/restart.hpp, and returns whether they have changed.
+  bool list_doubts(std::vector<protocol::FillReport> notes);
+  std::vector<protocol::FillReport> doubts() const;
+
   void allow(const protocol::Allowance& allowance);
   /// Adopts the record if it is the heap's first, or descends from the one held. Returns the heap,
   /// or null if the record is malformed or there is no memory for a new heap. Only one worker calls
@@ -101,6 +107,7 @@ class Holdings {
   /// Null when `heaps_` has changed. Listing thousands of heaps afresh takes a millisecond.
   mutable std::shared_ptr<const HeapList> listed_;
   std::deque<protocol::HeapId> dropped_;
+  std::optional<std::vector<protocol::FillReport>> doubts_;
 };
 
 }  // namespace farheap::server

@@ -23,7 +23,7 @@ bool ReadThrough::begin(Request request, const std::shared_ptr<HeapCopy>& heap,
   // In this order, so that a newer record makes the generation fail its checks.
   const std::uint64_t generation = heap->shard(shard).progress().generation;
   const auto record = heap->record();
-  if (record->removed || heap->shard(shard).held() == nullptr) return false;
+  if (record->removed || heap->shard(shard).standing() != Standing::kCurrent) return false;
   const protocol::Shard& copies = record->shards[shard];
   const protocol::Member* self = copies.find_member(holdings_.self());
   if (self == nullptr || !copies.source_completes(*self)) return false;

@@ -42,7 +42,9 @@ void Replica::on_accept(ConnectionId connection, transport::Identity identity,
 }
 
 void Replica::on_close(ConnectionId connection) {
-  if (filler_.on_close(connection) || releaser_.on_close(connection)) return;
+  if (filler_.on_close(connection) || releaser_.on_close(connection) ||
+      comparer_.on_close(connection))
+    return;
   if (read_through_.on_close(connection)) return resume_reads();
   const auto peer = peers_.extract(connection);
   if (peer.empty()) return;
@@ -63,6 +65,10 @@ void Replica::on_control(const protocol::ControlMessage& message) {
     holdings_.allow(*allowance);
   } else if (const auto* digest = std::get_if<protocol::WantDigest>(&message)) {
     start_digest(*digest);
+  } else if (const auto* briefing = std::get_if<protocol::Briefing>(&message)) {
+    comparer_.begin(*briefing);
+  } else if (const auto* waiver = std::get_if<protocol::WaiveCheck>(&message)) {
+    comparer_.waive(*waiver);
   } else if (const auto* want = std::get_if<protocol::WantRecord>(&message)) {
     if (const auto heap = holdings_.find(want->heap)) {
       outputs_.tell_coordinators(protocol::RecordUpdate{*heap->record()});
@@ -80,6 +86,7 @@ void Replica::tick(Instant now) {
   if (checkpointer_) checkpointer_->tick(now);
   filler_.tick(now);
   releaser_.tick(now);
+  comparer_.tick(now);
   read_through_.tick(now);
   resume_reads();
 }

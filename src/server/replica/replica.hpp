@@ -13,6 +13,7 @@
 #include "agents/registry.hpp"
 #include "server/disk/checkpointer.hpp"
 #include "server/disk/sync_gate.hpp"
+#include "server/replica/comparer.hpp"
 #include "server/replica/filler.hpp"
 #include "server/replica/job_queue.hpp"
 #include "server/replica/read_through.hpp"
@@ -40,7 +41,7 @@ class Replica {
   void tick(Instant now);
   bool wants_ticks() const {
     return filler_.wants_ticks() || read_through_.wants_ticks() || releaser_.wants_ticks() ||
-           lane_.awaits_others() || !held_greetings_.empty() ||
+           comparer_.wants_ticks() || lane_.awaits_others() || !held_greetings_.empty() ||
            (checkpointer_ && checkpointer_->wants_ticks());
   }
   /// Does a few microseconds of long requests and upkeep. Call it until it returns false.
@@ -92,6 +93,10 @@ class Replica {
   void serve(const Call& call, const protocol::Pull& pull);
   void serve(const Call& call, const protocol::PullStretch& pull);
   void serve(const Call& call, const protocol::SaveNotice& save_notice);
+  void serve(const Call& call, const protocol::AskState& request);
+  void serve(const Call& call, const protocol::PullTail& pull);
+  /// Null if the request has been refused.
+  std::shared_ptr<HeapCopy> admit_comparison(const Call& call, const protocol::AskState& request);
   /// Null if the pull has been refused.
   std::shared_ptr<HeapCopy> admit_pull(const Call& call, const protocol::Pull& pull);
   /// Returns whether the read now waits for pulls.
@@ -133,6 +138,7 @@ class Replica {
   Filler filler_;
   ReadThrough read_through_;
   Releaser releaser_{holdings_, lane_, outputs_};
+  Comparer comparer_{holdings_, lane_, outputs_, merger_};
   SyncGate gate_{holdings_.archive()};
   std::optional<Checkpointer> checkpointer_;
   bool follows_restored_heaps_;  // At its first tick.

@@ -84,6 +84,7 @@ protocol::Heartbeat Reporter::full_heartbeat() const {
 }
 
 void Reporter::add_notes(protocol::Heartbeat& beat) const {
+  std::ranges::copy(holdings_.doubts(), std::back_inserter(beat.fills));
   if (forwarded_) beat.fills.push_back(protocol::FillReport::forwarded());
   for (const auto& [heap, last] : reported_) {
     beat.fills.insert(beat.fills.end(), last.shard_notes.begin(), last.shard_notes.end());

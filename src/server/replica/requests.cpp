@@ -91,7 +91,9 @@ void Replica::take_frame(ConnectionId connection, std::string_view frame,
                          const std::optional<Pulled>& pulled) {
   const auto peer = peers_.find(connection);
   if (peer == peers_.end()) {
-    if (filler_.on_frame(connection, frame) || releaser_.on_frame(connection, frame)) return;
+    if (filler_.on_frame(connection, frame) || releaser_.on_frame(connection, frame) ||
+        comparer_.on_frame(connection, frame))
+      return;
     if (read_through_.on_frame(connection, frame)) resume_reads();
     return;
   }
@@ -114,7 +116,9 @@ void Replica::dispatch(const Call& call, const Request& request) {
   if (owner.heap && !owner.heap->is_owner(owner.epoch)) {
     status = DataStatus::kFenced;
   } else if constexpr (std::is_same_v<Request, protocol::Pull> ||
-                       std::is_same_v<Request, protocol::PullStretch>) {
+                       std::is_same_v<Request, protocol::PullStretch> ||
+                       std::is_same_v<Request, protocol::AskState> ||
+                       std::is_same_v<Request, protocol::PullTail>) {
     if (!call.peer.is_server) status = DataStatus::kDenied;
   } else if constexpr (!std::is_same_v<Request, protocol::Hello> &&
                        !std::is_same_v<Request, protocol::Ping>) {
@@ -345,7 +349,8 @@ void Replica::serve(const Call& call, const protocol::ReadTail& request) {
 
 std::shared_ptr<HeapCopy> Replica::admit_pull(const Call& call, const protocol::Pull& pull) {
   std::shared_ptr<HeapCopy> heap = holdings_.find(pull.heap);
-  if (heap && pull.shard >= heap->shard_count()) {
+  if (heap && (pull.shard >= heap->shard_count() ||
+               heap->shard(pull.shard).standing() != Standing::kCurrent)) {
     refuse(call, DataStatus::kNotServed);
     return nullptr;
   }
@@ -355,6 +360,46 @@ std::shared_ptr<HeapCopy> Replica::admit_pull(const Call& call, const protocol::
     return nullptr;
   }
   return heap;
+}
+
+std::shared_ptr<HeapCopy> Replica::admit_comparison(const Call& call,
+                                                    const protocol::AskState& request) {
+  std::shared_ptr<HeapCopy> heap = holdings_.find(request.heap);
+  ShardCopy* shard =
+      heap && request.shard < heap->shard_count() ? &heap->shard(request.shard) : nullptr;
+  const protocol::Epoch epoch = shard != nullptr ? shard->progress().epoch : 0;
+  if (shard == nullptr || epoch < request.shard_epoch) {
+    want_record(request.heap);
+    refuse(call, DataStatus::kBehind);
+  } else if (epoch > request.shard_epoch) {
+    refuse(call, DataStatus::kStale);
+  } else if (shard->held() == nullptr) {
+    refuse(call, DataStatus::kNotServed);
+  } else {
+    return heap;
+  }
+  return nullptr;
+}
+
+void Replica::serve(const Call& call, const protocol::AskState& request) {
+  if (const auto heap = admit_comparison(call, request))
+    reply(call, heap->shard(request.shard).state());
+}
+
+void Replica::serve(const Call& call, const protocol::PullTail& pull) {
+  const auto heap = admit_comparison(call, pull.copy);
+  if (!heap) return;
+  if (!budget_.has_room(PageEncoder::memory_for(page_bytes_)))
+    return refuse(call, DataStatus::kNoSpace);
+  PageEncoder page = PageEncoder::object_page(holdings_.store().pages(), call.id, {});
+  std::optional<std::uint64_t> cursor = pull.cursor;
+  heap->shard(pull.copy.shard)
+      .read_newer(pull.above, cursor, [&](protocol::ContainerId container, const Object& object) {
+        if (page.holds(page_bytes_)) return false;
+        page.add_stored(container, object);
+        return true;
+      });
+  send(call.connection, page.finish(cursor, protocol::ContainerId{0}));
 }
 
 void Replica::serve(const Call& call, const protocol::Pull& pull) {

@@ -111,12 +111,6 @@ void ShardCopy::end_restoring() {
   idle_since_ = unwritten_since_ = 0;
 }
 
-void ShardCopy::mark_compared() {
-  const std::lock_guard hold(lock_);
-  if (standing_ == Standing::kRestored) standing_ = Standing::kCurrent;
-  publish_readable();
-}
-
 std::int64_t ShardCopy::abandon(Lane& lane) {
   const std::lock_guard hold(lock_);
   if (!tables_) return 0;

@@ -66,6 +66,8 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
   const bool is_missing = standing_ == Standing::kMissing;
   if (start && !tables_ && !stays_erased && !is_missing)
     tables_ = std::make_unique<TableMap>(store_.metadata());
+  if (record.may_be_old && tables_) standing_ = Standing::kRestored;
+  if (record.may_be_old && shard.epoch != epochs_.shard) owners_word_ = {};
   follow_set_aside(lane, shard, self, applied);
 
   const protocol::Member* found = is_missing ? nullptr : shard.find_member(self);
@@ -78,6 +80,8 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
   }
   if (!stayed) newest_sent_ = {};
   member_ = member;
+  if (member && !stayed) extent_.first_word_in = 0;
+  if (tables_ && standing_ == Standing::kCurrent) follow_span(shard, self, member && !stayed);
   if (!member || record.owner_epoch != epochs_.owner) note_refusal({}, 0);
   // A new owner rewrites the tail before it raises the watermark.
   if (record.owner_epoch != epochs_.owner) usual_log_bytes_ = kUsualLogBytes + (2 * tail_.bytes());
@@ -144,7 +148,7 @@ ShardCopy::Progress ShardCopy::progress() {
 
 protocol::Epoch ShardCopy::idle_since() {
   const std::lock_guard hold(lock_);
-  return member_ && !settled_ ? idle_since_ : 0;
+  return member_ && !settled_ && standing_ == Standing::kCurrent ? idle_since_ : 0;
 }
 
 DataStatus ShardCopy::check(Epochs epochs) const {
@@ -159,7 +163,13 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
                          std::uint64_t run_start, bool is_holding) {
   const std::lock_guard hold(lock_);
   if (const DataStatus status = check(epochs); status != DataStatus::kOk) return {status};
+  if (standing_ != Standing::kCurrent) [[unlikely]] {
+    owners_word_ = std::max(owners_word_, saved);
+    return {DataStatus::kNotServed};
+  }
+  extent_.note_watermark(saved, epochs.shard);
   if (!writes.empty()) {
+    extent_.written_in = epochs.shard;
     idle_since_ = unwritten_since_ = 0;
     newest_sent_ = std::max(newest_sent_, writes.back().write.version);
   }
@@ -210,6 +220,9 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
     }
   }
   if (is_holding && applied.status == DataStatus::kOk) applied.status = DataStatus::kHeld;
+  if (applied.status == DataStatus::kOk && !writes.empty()) {
+    extent_.note_writes(writes.front().write.version, writes.back().write.version);
+  }
   tail_.free_if_empty();
   if (log_) log_run(saved_before, room.undo_bytes, writes, merged_count, is_holding);
   return applied;
@@ -219,6 +232,8 @@ Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version 
                         std::span<const ContainerWrite> writes, const Room& room) {
   const std::lock_guard hold(lock_);
   if (generation != generation_) return {DataStatus::kStale};
+  if (standing_ == Standing::kCurrent && member_ && !member_->complete())
+    extent_.note_page(saved, member_->since);
   raise_watermark(lane, saved);
   Merging merging{.undo_bytes = room.undo_bytes, .is_fill = true};
   Applied& applied = merging.applied;
@@ -259,6 +274,7 @@ DataStatus ShardCopy::read_tail(Lane& lane, Epochs epochs, std::optional<std::ui
                                 TakeVersion take) {
   const std::lock_guard hold(lock_);
   if (const DataStatus status = check(epochs); status != DataStatus::kOk) return status;
+  if (standing_ != Standing::kCurrent) return DataStatus::kNotServed;
   idle_since_ = 0;
   cursor = tail_.read_from(cursor.value_or(0), [&](const KeyLog::Entry& entry) {
     Table* table = tables_->find(entry.container);

@@ -90,6 +90,7 @@ class ShardCopy {
     protocol::Epoch epoch = 0;
     protocol::Epoch previous = 0;     // Of the record before.
     protocol::Epoch owner_epoch = 0;  // Zero if the heap is removed.
+    bool may_be_old = false;          // The server may have held the copy before it restarted.
   };
   /// Follows its part of a new record. Returns the growth.
   std::int64_t adopt(Lane& lane, const protocol::Shard& shard, RecordEpochs record,
@@ -111,7 +112,17 @@ class ShardCopy {
   Rollback rollback() const { return rollback_; }
 
   Standing standing() const { return standing_; }
-  void mark_compared();
+  // These five are in shard_check.cpp.
+  protocol::CopyState state();
+  /// The last watermark that the owner has sent to it while it was `kRestored`, or zero.
+  protocol::Version owners_word();
+  void mark_compared(const protocol::Shard& shard, protocol::ServerId self,
+                     const protocol::Extent& extent);
+  /// A fill has ended, and has taken the span back to that epoch.
+  void note_filled(std::uint64_t generation, protocol::Epoch since);
+  /// For `protocol::PullTail`.
+  void read_newer(protocol::Version above, std::optional<std::uint64_t>& cursor,
+                  absl::FunctionRef<bool(protocol::ContainerId, const Object&)> take);
   /// Gives up the copy, which is then `kMissing`. Returns the growth.
   std::int64_t abandon(Lane& lane);
 
@@ -295,6 +306,10 @@ class ShardCopy {
   void merge_alone(Lane& lane, const ContainerWrite& change, Merging& merging);
   protocol::Version newest_drop() const;
 
+  // In shard_check.cpp.
+  /// Brings the extent up to a record. A span that `is_new` does not go on from the last.
+  void follow_span(const protocol::Shard& shard, protocol::ServerId self, bool is_new);
+
   // In shard_damage.cpp.
   std::vector<HashedObject> list_objects(protocol::ContainerId container, HashRange hashes) const;
   void keep_dropped_stray(Lane& lane, const ContainerWrite& stray, Applied& applied);
@@ -389,6 +404,7 @@ class ShardCopy {
   protocol::Version no_undo_through_;
   /// The newest that a fill has brought unsaved, without what it replaced.
   protocol::Version pulled_unsaved_through_;
+  protocol::Version owners_word_;
   bool restored_stand_ins_ = false;
 
   SealedLock lock_{&heap_};

@@ -10,16 +10,43 @@ const agents::Registry& built_in_agents() {
   return kRegistry;
 }
 
+std::unique_ptr<server::Archive> open_archive(SimulatedDisk* disk) {
+  // So small that a few seconds of writes bring checkpoints.
+  constexpr server::ArchiveOptions kOptions{.least_log_bytes = std::uint64_t{32} << 10};
+  return disk != nullptr ? std::make_unique<server::Archive>(*disk, kOptions) : nullptr;
+}
+
+server::Archive* restore(server::Archive* archive, server::Holdings& holdings) {
+  if (archive != nullptr) archive->restore(holdings);
+  return archive;
+}
+
 }  // namespace
 
 ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capacity_bytes,
-                       std::size_t page_bytes, const std::vector<std::string>& coordinators)
+                       std::size_t page_bytes, const std::vector<std::string>& coordinators,
+                       SimulatedDisk* disk)
     : Process(network, std::move(address)),
-      holdings_(world().id(), {.capacity_bytes = capacity_bytes}),
+      disk_(disk),
+      archive_(open_archive(disk)),
+      holdings_(archive_ ? archive_->self() : world().id(), {.capacity_bytes = capacity_bytes}),
+      gate_(restore(archive_.get(), holdings_)),
       replica_(holdings_, 0, built_in_agents(), *this, page_bytes),
       reporter_(holdings_),
       reads_(holdings_.counts(0)) {
   world().trace("{} starts as {:x}", this->address(), id());
+  if (disk != nullptr) {
+    const auto step_soon = [this] {
+      after(world().up_to(world().one_in(200) ? 300ms : 2ms), [this] { disk_->step(); });
+    };
+    disk->on_request = guarded(step_soon);
+    if (const auto& kept = archive_->roll()) rolls_.offer(*kept);
+    archive_->on_progress = [this] {
+      gate_.release();
+      work_soon();
+    };
+    after(0us, [this] { disk_->finish(); });
+  }
   beat();
   for (const std::string& coordinator : coordinators) join(coordinator);
 }
@@ -28,9 +55,22 @@ void ServerNode::join(const std::string& coordinator) {
   const Socket link = network().dial(*this, coordinator);
   coordinator_links_[link] = coordinator;
   const protocol::Join join{id(), address(), address(), holdings_.capacity_bytes(), 1};
-  network().send(link, protocol::encode_control(join));
-  if (const auto& roll = rolls_.held()) network().send(link, protocol::encode_control(*roll));
-  network().send(link, protocol::encode_control(reporter_.full_heartbeat()));
+  send_control(link, protocol::encode_control(join));
+  if (const auto& roll = rolls_.held()) send_control(link, protocol::encode_control(*roll));
+  send_control(link, protocol::encode_control(reporter_.full_heartbeat()));
+}
+
+void ServerNode::send_control(Socket link, std::string frame) {
+  gate_.pass([this, link, frame = std::move(frame)]() mutable {
+    if (coordinator_links_.contains(link)) network().send(link, std::move(frame));
+  });
+}
+
+void ServerNode::fail_a_sync() {
+  disk_->fail_next_sync();
+  archive_->keep(roll());
+  gate_.pass([] {});
+  disk_->finish();
 }
 
 void ServerNode::beat() {
@@ -61,7 +101,7 @@ void ServerNode::report_soon() {
 
 void ServerNode::tell_coordinators(const protocol::ControlMessage& message) {
   const std::string frame = protocol::encode_control(message);
-  for (const auto& [link, address] : coordinator_links_) network().send(link, frame);
+  for (const auto& [link, address] : coordinator_links_) send_control(link, frame);
 }
 
 void ServerNode::on_accept(Socket socket, const std::string& peer_address) {
@@ -74,6 +114,7 @@ void ServerNode::on_frame(Socket socket, std::string_view frame) {
     protocol::ControlMessage message = protocol::decode_control(frame).value();
     if (const auto* roll = std::get_if<protocol::Roll>(&message)) {
       terms_[socket] = rolls_.offer(*roll);
+      if (archive_) archive_->keep(this->roll());
       tell_coordinators(rolls_.held().value_or(*roll));
     } else if (const auto* reply = std::get_if<protocol::OperatorReply>(&message)) {
       if (rolls_.obeys(terms_[socket])) stop_->answered(*reply);

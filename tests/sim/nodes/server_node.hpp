@@ -7,19 +7,22 @@
 #include <string>
 #include <vector>
 
+#include "server/disk/sync_gate.hpp"
 #include "server/replica/datagram_reads.hpp"
 #include "server/replica/replica.hpp"
 #include "server/replica/reporter.hpp"
 #include "server/replica/stop_request.hpp"
 #include "sim/model.hpp"
 #include "sim/world/network.hpp"
+#include "sim/world/simulated_disk.hpp"
 
 namespace farheap::sim {
 
 class ServerNode final : public Process, private server::Outputs {
  public:
   ServerNode(Network& network, std::string address, std::uint64_t capacity_bytes,
-             std::size_t page_bytes, const std::vector<std::string>& coordinators);
+             std::size_t page_bytes, const std::vector<std::string>& coordinators,
+             SimulatedDisk* disk = nullptr);
 
   protocol::ServerId id() const { return holdings_.self(); }
   /// As SIGTERM does. `on_leave` is called, from outside this object, when the process may end.
@@ -42,6 +45,13 @@ class ServerNode final : public Process, private server::Outputs {
   bool holds(protocol::HeapId heap, protocol::ShardIndex shard);
   std::uint64_t shard_bytes(protocol::HeapId heap, protocol::ShardIndex shard);
   protocol::Balance balance() { return holdings_.ledger().server_balance(); }
+  std::uint64_t repaired_bytes() const {
+    return holdings_.total(&server::WorkerCounts::repaired_bytes);
+  }
+  /// Whether any copy from its disk has yet to pass, or to be replaced.
+  bool has_doubts() const { return !holdings_.doubts().empty(); }
+  bool is_synced() const { return gate_.is_open(); }
+  void fail_a_sync();
   std::uint64_t discarded_bytes() { return holdings_.store().discarded_bytes(); }
 
   void on_accept(Socket socket, const std::string& peer_address) override;
@@ -58,12 +68,16 @@ class ServerNode final : public Process, private server::Outputs {
                                                     const server::Owner& owner) override;
 
   void join(const std::string& coordinator);
+  void send_control(Socket link, std::string frame);
   void beat();
   void leave_if_allowed();
   void work_soon();
   const server::Object* find(protocol::HeapId heap, Key key);
 
+  SimulatedDisk* disk_;
+  std::unique_ptr<server::Archive> archive_;
   server::Holdings holdings_;
+  server::SyncGate gate_;
   server::Replica replica_;
   server::Reporter reporter_;
   server::DatagramReads reads_;

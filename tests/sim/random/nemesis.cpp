@@ -25,12 +25,21 @@ Nemesis::Nemesis(Simulation& simulation, Workload& workload)
                             &Nemesis::reject_servers}) {
     if (menu_.empty() || world_.one_in(2)) menu_.push_back(fault);
   }
+  if (simulation.disk(0) != nullptr) {
+    menu_.push_back(&Nemesis::cut_power_of_servers);
+    for (const Fault fault :
+         {&Nemesis::cut_power_of_servers, &Nemesis::black_out, &Nemesis::spoil_disk,
+          &Nemesis::restore_recent_image, &Nemesis::break_disk}) {
+      if (world_.one_in(2)) menu_.insert(menu_.end(), 2, fault);
+    }
+  }
   world_.after(world_.up_to(2s), [this] { strike(); });
 }
 
 void Nemesis::strike() {
   if (stopped_) return;
   if (world_.one_in(4)) backup_ = simulation_.etcd;
+  if (simulation_.disk(0) != nullptr) take_image();
   (this->*world_.pick(menu_))();
   ++faults_;
   // Some follow so closely that the last has not been noticed.

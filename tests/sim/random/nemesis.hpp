@@ -21,6 +21,8 @@ class Nemesis {
   static constexpr Duration kLongestFault = 6s;
   void stop() { stopped_ = true; }
   std::uint64_t faults() const { return faults_; }
+  /// Whether any server has lost what it held. Until then no power cut may call for an operator.
+  bool has_destroyed_data() const { return has_destroyed_data_; }
 
  private:
   using Fault = void (Nemesis::*)();
@@ -54,6 +56,16 @@ class Nemesis {
   void crash_owner_beside_a_pause();
   void close_owner();
   void start_rival();
+  // In disk_faults.cpp.
+  void restart_later(std::size_t index);
+  void cut_power(std::size_t index);
+  void cut_power_of_servers();
+  void black_out();
+  void take_image();
+  void spoil_disk();
+  void restore_recent_image();
+  void spoil(std::size_t index, std::uint64_t kind);
+  void break_disk();
 
   Simulation& simulation_;
   World& world_;
@@ -63,6 +75,8 @@ class Nemesis {
   testing::MemoryStore backup_;
   std::uint64_t faults_ = 0;
   bool stopped_ = false;
+  std::map<std::size_t, SimulatedDisk::Image> images_;
+  bool has_destroyed_data_ = false;
 };
 
 }  // namespace farheap::sim

@@ -8,7 +8,7 @@
 
 namespace farheap::sim {
 
-SeedResult run_seed(std::uint64_t seed, bool full_pool) {
+SeedResult run_seed(std::uint64_t seed, bool full_pool, bool disks) {
   Simulation simulation(seed);
   World& world = simulation.world;
   simulation.network.set_weather({.latency = world.pick<Duration>({50us, 1ms, 10ms}),
@@ -24,6 +24,7 @@ SeedResult run_seed(std::uint64_t seed, bool full_pool) {
     shape.shards = 64;
     shape.capacity_bytes = kMiB;
   }
+  if (disks) shape.disks = world.one_in(4) ? 1 + world.below(shape.servers) : shape.servers;
   simulation.start(shape);
 
   Workload workload(simulation);
@@ -39,7 +40,11 @@ SeedResult run_seed(std::uint64_t seed, bool full_pool) {
   world.run_for(Nemesis::kLongestFault / 2);
   // The call that ended a drain may have found no leader.
   world.run_for(2s);
-  const bool needed_operator = simulation.forget_the_dead();
+  const bool needed_operator =
+      disks ? simulation.give_up_lost_disks() : simulation.forget_the_dead();
+  if (needed_operator && shape.disks == shape.servers && !nemesis.has_destroyed_data()) {
+    world.violate("the pool needed an operator, though every disk was sound");
+  }
   for (std::size_t server = 0; server < simulation.servers.size(); ++server)
     simulation.drain(server, false);
   // Servers that were asked to stop go in turn, each once the last is back.

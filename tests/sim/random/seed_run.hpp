@@ -14,13 +14,13 @@ struct SeedResult {
   /// Both members of a shard died, and so did the owner that knew an older copy to be whole. Only
   /// the reads were audited.
   bool lost_two = false;
-  /// etcd went back, and the pool waited until its dead servers were forgotten.
+  /// etcd went back or a disk was lost, and the pool waited until its dead servers were forgotten.
   bool needed_operator = false;
   /// Of every frame and its time of arrival.
   std::uint64_t fingerprint = 0;
 };
 
 /// With `full_pool` the servers are tiny, and the owners take all the space that they are allowed.
-SeedResult run_seed(std::uint64_t seed, bool full_pool = false);
+SeedResult run_seed(std::uint64_t seed, bool full_pool = false, bool disks = false);
 
 }  // namespace farheap::sim

@@ -1,0 +1,193 @@
+#include "server/replica/comparer.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace farheap::server {
+namespace {
+
+constexpr Duration kReviewInterval = std::chrono::milliseconds(15);
+constexpr Duration kLongestAskingPause = std::chrono::milliseconds(250);
+constexpr Duration kSilentHolderRedialledAfter = std::chrono::seconds(1);
+
+}  // namespace
+
+void Comparer::begin(const protocol::Briefing& briefing) {
+  const auto is_held = [this](const auto& entry) {
+    const std::shared_ptr<HeapCopy> heap = holdings_.find(entry.first);
+    return heap && heap->record()->epoch >= entry.second;
+  };
+  if (!holdings_.is_restarting() || !std::ranges::all_of(briefing.heaps, is_held)) return;
+  for (const auto heaps = holdings_.heaps(); const auto& heap : *heaps) {
+    const auto briefed = briefing.heaps.find(heap->id());
+    const protocol::Epoch epoch = briefed != briefing.heaps.end() ? briefed->second : 0;
+    for (protocol::ShardIndex index = 0; index < heap->shard_count(); ++index) {
+      if (heap->shard(index).standing() == Standing::kCurrent) continue;
+      copies_[{heap->id(), index}] = {heap, epoch};
+    }
+  }
+  review();
+}
+
+void Comparer::waive(const protocol::WaiveCheck& waiver) {
+  if (!copies_.empty()) review();
+  const auto found = copies_.find({waiver.heap, waiver.shard});
+  if (found == copies_.end()) return;
+  std::optional<CopyCheck>& check = found->second.check;
+  if (check && check->shard_epoch() == waiver.shard_epoch) check->waive();
+}
+
+void Comparer::tick(Instant now) {
+  now_ = now;
+  if (!wants_ticks() || now < review_at_) return;
+  review_at_ = now + kReviewInterval;
+  for (auto link = links_.begin(); link != links_.end();) {
+    Link& to = link->second;
+    const std::uint64_t received = outputs_.received_bytes(to.connection);
+    if (std::exchange(to.received_bytes, received) != received) to.active_at = now;
+    const bool is_silent = now - to.active_at >= kSilentHolderRedialledAfter;
+    if (is_silent) outputs_.close(to.connection);
+    link = is_silent ? forget(link) : std::next(link);
+  }
+  review();
+}
+
+void Comparer::review() {
+  std::vector<protocol::FillReport> notes;
+  std::shared_ptr<const protocol::HeapRecord> record;
+  for (auto entry = copies_.begin(); entry != copies_.end();) {
+    auto& [name, copy] = *entry;
+    const auto [heap, index] = name;
+    const ShardCopy& shard = copy.heap->shard(index);
+    if (!record || record->heap != heap) record = copy.heap->record();
+    follow(copy, index, record);
+    if (copy.check) judge(copy, name);
+    const Standing standing = shard.standing();
+    if (standing == Standing::kRestored) notes.push_back(protocol::unchecked_note(heap, index));
+    if (standing == Standing::kMissing) {
+      notes.push_back(protocol::missing_note(heap, index, record->epoch));
+    }
+    entry = standing == Standing::kCurrent ? copies_.erase(entry) : std::next(entry);
+  }
+  if (holdings_.list_doubts(std::move(notes))) outputs_.report_soon();
+}
+
+void Comparer::follow(Copy& copy, protocol::ShardIndex index,
+                      std::shared_ptr<const protocol::HeapRecord> record) const {
+  ShardCopy& shard = copy.heap->shard(index);
+  const auto before = std::exchange(copy.record, std::move(record));
+  // A copy that the briefing left out waits for the record that ends it.
+  if (shard.standing() != Standing::kRestored || copy.briefed_in == 0) {
+    copy.check.reset();
+  } else if (!copy.check || before->shards[index] != copy.record->shards[index]) {
+    copy.check.emplace(copy.record->shards[index], holdings_.self(), shard.state(),
+                       copy.briefed_in);
+    copy.ask_at = {};
+    copy.pause = {};
+  }
+}
+
+void Comparer::judge(Copy& copy, const Name& name) {
+  ShardCopy& shard = copy.heap->shard(name.second);
+  const protocol::Shard& copies = copy.record->shards[name.second];
+  copy.check->hear_owner(shard.owners_word());
+  switch (copy.check->verdict()) {
+    case CopyCheck::Verdict::kSound:
+      shard.mark_compared(copies, holdings_.self(), copy.check->extent());
+      return copy.check.reset();
+    case CopyCheck::Verdict::kOld:
+      copy.heap->book_change(shard.abandon(lane_));
+      return copy.check.reset();
+    case CopyCheck::Verdict::kOpen:
+      break;
+  }
+  if (now_ < copy.ask_at) return;
+  copy.pause = std::clamp(2 * copy.pause, kReviewInterval, kLongestAskingPause);
+  copy.ask_at = now_ + copy.pause;
+  for (const auto& [holder, address] : copy.record->servers) {
+    if (holder == holdings_.self() || !copies.holds(holder) || copy.asked.contains(holder))
+      continue;
+    ask(copy, name, holder, protocol::AskState{name.first, name.second, copies.epoch});
+  }
+}
+
+void Comparer::ask(Copy& copy, const Name& name, protocol::ServerId holder,
+                   protocol::DataRequest::Body body) {
+  Link& link = links_[holder];
+  if (link.connection == 0) {
+    link.connection = dial_source(outputs_, holder, *copy.record->address_of(holder));
+  }
+  if (link.requests.empty()) link.active_at = now_;
+  link.requests[++last_request_] = {name, copy.check->shard_epoch()};
+  copy.asked.insert(holder);
+  outputs_.send(link.connection,
+                protocol::encode(protocol::DataRequest{last_request_, std::move(body)}));
+}
+
+bool Comparer::on_frame(ConnectionId connection, std::string_view frame) {
+  const auto link = find_link(connection);
+  if (link == links_.end()) return false;
+  const auto reply = protocol::decode<protocol::DataReply>(frame);
+  if (!reply || (reply->id == 0 && !std::holds_alternative<protocol::Welcome>(reply->body))) {
+    outputs_.close(connection);
+    forget(link);
+  } else if (const auto request = link->second.requests.extract(reply->id)) {
+    link->second.active_at = now_;
+    take_answer(request.mapped(), link->first, reply->body, frame);
+  }
+  return true;
+}
+
+void Comparer::take_answer(const Request& request, protocol::ServerId holder,
+                           const protocol::DataReply::Body& answer, std::string_view frame) {
+  const auto found = copies_.find(request.name);
+  if (found == copies_.end()) return;
+  Copy& copy = found->second;
+  const auto [heap, index] = request.name;
+  ShardCopy& shard = copy.heap->shard(index);
+  copy.asked.erase(holder);
+  if (!copy.check || shard.progress().epoch != request.shard_epoch ||
+      !copy.record->shards[index].holds(holder)) {
+    return;
+  }
+  std::uint64_t cursor = 0;
+  if (const auto* state = std::get_if<protocol::CopyState>(&answer)) {
+    copy.check->hear(holder, *state);
+  } else {
+    std::optional<PageDecoder> page = PageDecoder::open(frame);
+    if (!page || !copy.check->wanted_tail(holder) ||
+        merger_.merge(copy.heap, index, shard.progress().generation, *page) !=
+            protocol::DataStatus::kOk) {
+      return;
+    }
+    const std::optional<std::uint64_t> next = std::get<protocol::ObjectPage>(answer).next;
+    if (!next) return copy.check->note_merged(holder);
+    cursor = *next;
+  }
+  if (const auto above = copy.check->wanted_tail(holder)) {
+    ask(copy, request.name, holder,
+        protocol::PullTail{{heap, index, request.shard_epoch}, *above, cursor});
+  }
+}
+
+bool Comparer::on_close(ConnectionId connection) {
+  const auto link = find_link(connection);
+  if (link == links_.end()) return false;
+  forget(link);
+  return true;
+}
+
+Comparer::Links::iterator Comparer::find_link(ConnectionId connection) {
+  return std::ranges::find_if(
+      links_, [&](const auto& entry) { return entry.second.connection == connection; });
+}
+
+Comparer::Links::iterator Comparer::forget(Links::iterator link) {
+  for (const auto& [id, request] : link->second.requests) {
+    const auto copy = copies_.find(request.name);
+    if (copy != copies_.end()) copy->second.asked.erase(link->first);
+  }
+  return links_.erase(link);
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,150 @@
+#include "server/replica/copy_check.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace farheap::server {
+
+using protocol::Epoch;
+using protocol::ServerId;
+using protocol::Version;
+
+CopyCheck::CopyCheck(protocol::Shard shard, ServerId self, const protocol::CopyState& own,
+                     Epoch briefed_in)
+    : shard_(std::move(shard)), self_(self), own_(own) {
+  const Epoch end = std::min(briefed_in, shard_.epoch);
+  if (const protocol::Member* member = shard_.find_member(self)) add_doubt(member->since, end);
+  for (const protocol::OustedCopy& copy : shard_.ousted) {
+    if (copy.server == self) add_doubt(copy.since, std::min(copy.until, end));
+  }
+}
+
+void CopyCheck::add_doubt(Epoch since, Epoch until) {
+  const protocol::Extent& own = own_.extent;
+  if (std::max(since, own.sure_in) >= until) return;
+  if (since < own.since) {
+    doubts_.push_back({since, until});
+    lacks_a_fill_ = own.sure_in != 0;
+  } else {
+    doubts_.push_back({std::max(since, own.sure_in), until, std::max(own.through, own_.saved)});
+  }
+}
+
+void CopyCheck::hear(ServerId holder, const protocol::CopyState& state) {
+  Answer& answer = answers_[holder];
+  answer = {state, answer.is_merged && answer.state.newest == state.newest};
+}
+
+bool CopyCheck::has_all_under_watermark(const Doubt& doubt, const protocol::Extent& other) {
+  return doubt.reach >= other.last_saved || other.saved_in < doubt.from;
+}
+
+bool CopyCheck::has_all(const Doubt& doubt, const Answer& answer) {
+  const protocol::Extent& other = answer.state.extent;
+  return has_all_under_watermark(doubt, other) &&
+         (answer.is_merged || doubt.reach >= answer.state.newest || other.written_in < doubt.from);
+}
+
+Epoch CopyCheck::span_before(ServerId holder, Epoch until) const {
+  const protocol::Member* member = shard_.find_member(holder);
+  if (member != nullptr) until = std::min(until, member->since);
+  return shard_.reach(until, [&](ServerId id) { return id == holder; });
+}
+
+bool CopyCheck::shares_epochs(const Doubt& doubt, ServerId holder) const {
+  const protocol::Member* member = shard_.find_member(holder);
+  return (member != nullptr && member->since < doubt.until) ||
+         std::ranges::any_of(shard_.ousted, [&](const protocol::OustedCopy& copy) {
+           return copy.server == holder && copy.since < doubt.until && copy.until > doubt.from;
+         });
+}
+
+std::optional<Version> CopyCheck::wanted_tail(ServerId holder) const {
+  // Unsaved writes may go only where the next owner will find them, and may not come back once one
+  // has levelled the members without them.
+  const protocol::Member* own = shard_.find_member(self_);
+  if (own == nullptr || !answers_.contains(holder)) return std::nullopt;
+  if (shard_.find_member(holder) == nullptr &&
+      !(own->complete() && shard_.may_hold_unsaved(*shard_.find_ousted(holder), 0))) {
+    return std::nullopt;
+  }
+  const Answer& answer = answers_.at(holder);
+  std::optional<Version> above;
+  for (const Doubt& doubt : doubts_) {
+    if (shares_epochs(doubt, holder) && has_all_under_watermark(doubt, answer.state.extent) &&
+        !has_all(doubt, answer)) {
+      above = std::min(above.value_or(doubt.reach), doubt.reach);
+    }
+  }
+  return above;
+}
+
+bool CopyCheck::is_settled(const Doubt& doubt) const {
+  if (owners_word_ != Version{} && doubt.reach >= owners_word_) return true;
+  // All that was saved above a cutoff has been written again without this copy.
+  const protocol::OustedCopy* ousted = shard_.find_ousted(self_);
+  if (ousted != nullptr && ousted->state != protocol::OustedCopy::State::kAsOusted &&
+      ousted->until >= doubt.until && doubt.reach >= ousted->cutoff) {
+    return true;
+  }
+  Epoch until = doubt.until;
+  for (Epoch before = 0; std::exchange(before, until) != until;) {
+    for (const auto& [holder, answer] : answers_) {
+      const protocol::Extent& other = answer.state.extent;
+      if (other.first_word_in >= until && doubt.reach >= other.first_word) return true;
+      if (has_all(doubt, answer)) until = span_before(holder, until);
+    }
+  }
+  return until <= doubt.from;
+}
+
+bool CopyCheck::is_behind() const {
+  const protocol::Member* own = shard_.find_member(self_);
+  if (own == nullptr || !own->complete() || lacks_a_fill_ || doubts_.empty()) return false;
+  const Doubt& doubt = doubts_.front();
+  return (owners_word_.number != 0 && doubt.reach < owners_word_) ||
+         std::ranges::any_of(answers_, [&](const auto& entry) {
+           const protocol::Extent& other = entry.second.state.extent;
+           return other.last_saved.number != 0 && !has_all_under_watermark(doubt, other);
+         });
+}
+
+bool CopyCheck::has_heard_every_twin() const {
+  const auto is_heard = [&](const auto& copy) {
+    const auto is_shared = [&](const Doubt& doubt) { return shares_epochs(doubt, copy.server); };
+    return copy.server == self_ || shard_.is_set_aside(copy.server) ||
+           std::ranges::none_of(doubts_, is_shared) ||
+           (answers_.contains(copy.server) && !wanted_tail(copy.server));
+  };
+  return std::ranges::all_of(shard_.members, is_heard) &&
+         std::ranges::all_of(shard_.ousted, is_heard);
+}
+
+CopyCheck::Verdict CopyCheck::verdict() const {
+  const bool behind = is_behind();
+  const auto settled = [this](const Doubt& doubt) { return is_settled(doubt); };
+  if (!behind && std::ranges::all_of(doubts_, settled)) return Verdict::kSound;
+  // An old copy stays until another has passed, which may need its word to do so.
+  const bool is_replaceable = std::ranges::any_of(answers_, [&](const auto& entry) {
+    const protocol::Member* other = shard_.find_member(entry.first);
+    return other != nullptr && other->complete() && entry.second.state.is_checked &&
+           !wanted_tail(entry.first);
+  });
+  if (is_replaceable && shard_.find_member(self_) != nullptr) return Verdict::kOld;
+  if (!is_waived_ || !has_heard_every_twin()) return Verdict::kOpen;
+  return behind ? Verdict::kOld : Verdict::kSound;
+}
+
+protocol::Extent CopyCheck::extent() const {
+  protocol::Extent extent = own_.extent;
+  const Version reach = std::max(extent.through, own_.saved);
+  for (const auto& [holder, answer] : answers_) {
+    if (!answer.is_merged) continue;
+    const protocol::Extent& other = answer.state.extent;
+    extent.written_in = std::max(extent.written_in, other.written_in);
+    if (reach >= other.last_saved) extent.through = std::max(extent.through, other.through);
+  }
+  return extent;
+}
+
+}  // namespace farheap::server

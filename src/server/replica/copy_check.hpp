@@ -1,0 +1,77 @@
+// Decides whether a copy that came from a disk has every saved write that the record credits it
+// with.
+//
+// An old disk is a true picture of an earlier moment. So the copy is sound for the epochs that it
+// saw end, and each later one needs the word of another copy of that epoch, which had every write
+// that was saved in it. The two disks are not both old.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/data_messages.hpp"
+#include "protocol/heap_record.hpp"
+
+namespace farheap::server {
+
+class CopyCheck {
+ public:
+  enum class Verdict : std::uint8_t { kOpen, kSound, kOld };
+
+  /// The copy has taken nothing in the epoch `briefed_in`, or since.
+  CopyCheck(protocol::Shard shard, protocol::ServerId self, const protocol::CopyState& own,
+            protocol::Epoch briefed_in);
+
+  protocol::Epoch shard_epoch() const { return shard_.epoch; }
+
+  /// Another holder's state, at this shard epoch.
+  void hear(protocol::ServerId holder, const protocol::CopyState& state);
+  /// A holder's watermark lags, so its tail may have saved writes too. If the copy needs those to
+  /// pass, and may take them, this is the version that they follow.
+  std::optional<protocol::Version> wanted_tail(protocol::ServerId holder) const;
+  void note_merged(protocol::ServerId holder) { answers_.at(holder).is_merged = true; }
+  /// The owner's watermark, at this shard epoch.
+  void hear_owner(protocol::Version saved) { owners_word_ = saved; }
+  /// For `protocol::WaiveCheck`.
+  void waive() { is_waived_ = true; }
+
+  Verdict verdict() const;
+  /// The copy's own, with the tails that it has merged.
+  protocol::Extent extent() const;
+
+ private:
+  /// Epochs of one of the copy's spans that are in doubt.
+  struct Doubt {
+    protocol::Epoch from = 0;
+    protocol::Epoch until = 0;
+    protocol::Version reach;  // It has the span's writes up to here.
+  };
+
+  struct Answer {
+    protocol::CopyState state;
+    bool is_merged = false;
+  };
+
+  void add_doubt(protocol::Epoch since, protocol::Epoch until);
+  static bool has_all_under_watermark(const Doubt& doubt, const protocol::Extent& other);
+  static bool has_all(const Doubt& doubt, const Answer& answer);
+  /// Where the holder's span starts that has the epoch before `until`. `until` if it has none.
+  protocol::Epoch span_before(protocol::ServerId holder, protocol::Epoch until) const;
+  bool shares_epochs(const Doubt& doubt, protocol::ServerId holder) const;
+  bool is_settled(const Doubt& doubt) const;
+  bool is_behind() const;
+  bool has_heard_every_twin() const;
+
+  protocol::Shard shard_;
+  protocol::ServerId self_;
+  protocol::CopyState own_;
+  std::vector<Doubt> doubts_;
+  /// The record credits it with a fill that it does not remember.
+  bool lacks_a_fill_ = false;
+  std::map<protocol::ServerId, Answer> answers_;
+  protocol::Version owners_word_;
+  bool is_waived_ = false;
+};
+
+}  // namespace farheap::server

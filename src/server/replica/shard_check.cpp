@@ -1,0 +1,63 @@
+// What a shard's copy does for the comparison that follows a restart, its own or another holder's.
+#include <algorithm>
+#include <mutex>
+
+#include "server/replica/shard_copy.hpp"
+
+namespace farheap::server {
+
+void ShardCopy::follow_span(const protocol::Shard& shard, protocol::ServerId self, bool is_new) {
+  protocol::Epoch since = 0;
+  for (const protocol::OustedCopy& copy : shard.ousted) {
+    if (copy.server == self) since = copy.since;
+  }
+  since = shard.reach(member_ ? member_->since : since,
+                      [self](protocol::ServerId id) { return id == self; });
+  extent_.since = is_new ? since : std::min(extent_.since, since);
+  extent_.sure_in = shard.epoch;
+}
+
+void ShardCopy::note_filled(std::uint64_t generation, protocol::Epoch since) {
+  const std::lock_guard hold(lock_);
+  if (generation != generation_) return;
+  extent_.since = std::min(extent_.since, since);
+  log_extent();
+}
+
+protocol::CopyState ShardCopy::state() {
+  const std::lock_guard hold(lock_);
+  return {extent_, saved_, newest_, standing_ == Standing::kCurrent};
+}
+
+protocol::Version ShardCopy::owners_word() {
+  const std::lock_guard hold(lock_);
+  return owners_word_;
+}
+
+void ShardCopy::mark_compared(const protocol::Shard& shard, protocol::ServerId self,
+                              const protocol::Extent& extent) {
+  const std::lock_guard hold(lock_);
+  if (standing_ != Standing::kRestored) return;
+  standing_ = Standing::kCurrent;
+  extent_ = extent;
+  follow_span(shard, self, true);
+  log_extent();
+  // If the disk was old, it has been used in epochs that it has only just heard of.
+  idle_since_ = unwritten_since_ = member_ ? epochs_.shard : 0;
+  publish_readable();
+}
+
+void ShardCopy::read_newer(protocol::Version above, std::optional<std::uint64_t>& cursor,
+                           TakeObject take) {
+  const std::lock_guard hold(lock_);
+  cursor = tail_.read_from(cursor.value_or(0), [&](const KeyLog::Entry& entry) {
+    const Table* table = tables_->find(entry.container);
+    if (table == nullptr || entry.version <= above) return true;
+    const std::uint64_t hash = table->hash_of(entry.key);
+    const Object* object = table->find(hash, entry.key);
+    return object == nullptr || object->version() != entry.version || !is_sound(hash, *object) ||
+           take(entry.container, *object);
+  });
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,83 @@
+// The part of Simulation that gives servers disks, cuts their power and spoils them.
+#include <algorithm>
+
+#include "protocol/disk_id.hpp"
+#include "sim/nodes/names.hpp"
+#include "sim/simulation.hpp"
+
+namespace farheap::sim {
+
+void Simulation::give_disk(std::size_t server) {
+  servers[server] = nullptr;
+  drives_.erase(server);
+  Drive& drive = drives_.try_emplace(server, world.id()).first->second;
+  drive.id = protocol::id_with_disk(world.id());
+  server::initialise_disk(drive.disk,
+                          {.server = drive.id, .salt = static_cast<std::uint32_t>(world.id())});
+  excuse_ruined_keys();
+}
+
+SimulatedDisk* Simulation::disk(std::size_t server) {
+  const auto found = drives_.find(server);
+  return found != drives_.end() ? &found->second.disk : nullptr;
+}
+
+void Simulation::cut_power(std::size_t server) {
+  kill(server);
+  if (SimulatedDisk* own = disk(server)) own->cut_power();
+}
+
+void Simulation::spoil_disk(std::size_t server, const std::function<void(SimulatedDisk&)>& spoil) {
+  cut_power(server);
+  Drive& drive = drives_.at(server);
+  spoil(drive.disk);
+  drive.is_spoiled = true;
+  excuse_ruined_keys();
+}
+
+bool Simulation::has_spoiled_disk() const {
+  return std::ranges::any_of(drives_, [](const auto& entry) { return entry.second.is_spoiled; });
+}
+
+void Simulation::note_mended_disks() {
+  for (auto& [index, drive] : drives_) {
+    if (servers[index] && !servers[index]->has_doubts() && servers[index]->is_synced()) {
+      drive.is_spoiled = false;
+    }
+  }
+}
+
+bool Simulation::keeps_data(protocol::ServerId id) const {
+  for (const auto& [index, drive] : drives_) {
+    if (drive.id == id) return !drive.is_spoiled;
+  }
+  return find_server(id) != nullptr;
+}
+
+void Simulation::accept_loss() {
+  call("heap.accept_loss", fmt::format(R"({{"id": "{:016x}"}})", record_.heap));
+}
+
+bool Simulation::give_up_lost_disks() {
+  const auto is_settled = [&] {
+    return std::ranges::none_of(servers,
+                                [](const auto& one) { return one && one->has_doubts(); }) &&
+           std::ranges::all_of(record_.shards, [&](const protocol::Shard& shard) {
+             return std::ranges::all_of(shard.members, [&](const protocol::Member& member) {
+               return keeps_data(member.server);
+             });
+           });
+  };
+  const bool needs_operator = !world.run_until(is_settled, 25s);
+  for (int round = 0; round == 0 || (round < 50 && !is_settled()); ++round) {
+    for (const protocol::ServerId id : servers_started_) {
+      const auto has_it = [&](const auto& entry) { return entry.second.id == id; };
+      if (find_server(id) == nullptr && std::ranges::none_of(drives_, has_it)) forget(id);
+    }
+    if (needs_operator) accept_loss();
+    world.run_for(500ms);
+  }
+  return needs_operator;
+}
+
+}  // namespace farheap::sim

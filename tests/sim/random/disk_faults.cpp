@@ -1,0 +1,108 @@
+// The nemesis's faults for a pool with disks.
+#include "sim/nodes/names.hpp"
+#include "sim/random/nemesis.hpp"
+
+namespace farheap::sim {
+
+void Nemesis::restart_later(std::size_t index) {
+  // A host that loses power closes no connection.
+  if (world_.one_in(3)) block(server_address(index), "*");
+  undo_later([this, index] { simulation_.start_server(index); });
+}
+
+void Nemesis::cut_power(std::size_t index) {
+  if (!simulation_.servers[index] || simulation_.disk(index) == nullptr) return;
+  world_.trace("FAULT: {} loses power", server_address(index));
+  restart_later(index);
+  simulation_.cut_power(index);
+}
+
+void Nemesis::cut_power_of_servers() {
+  if (Owner* owner = workload_.current(); owner != nullptr && !owner->paused()) {
+    workload_.write_some(*owner);
+  }
+  const Duration spread = world_.pick<Duration>({2ms, 30ms, 1500ms});
+  for (std::size_t index = 0; index < simulation_.servers.size(); ++index) {
+    if (world_.one_in(2)) continue;
+    world_.after(world_.up_to(spread), [this, index] {
+      if (!stopped_) cut_power(index);
+    });
+  }
+}
+
+void Nemesis::black_out() {
+  if (Owner* owner = workload_.current(); owner != nullptr && !owner->paused()) {
+    for (int batch = 0; batch < 4; ++batch) workload_.write_some(*owner);
+  }
+  world_.after(world_.up_to(10ms), [this] {
+    if (world_.one_in(4)) spoil_disk();
+    for (std::size_t index = 0; index < simulation_.servers.size(); ++index) cut_power(index);
+    for (std::size_t index = 0; index < simulation_.coordinators.size(); ++index) {
+      if (!std::exchange(simulation_.coordinators[index], nullptr)) continue;
+      undo_later([this, index] { simulation_.start_coordinator(index); });
+    }
+    block("*", kEtcdAddress);
+    if (!world_.one_in(4)) simulation_.owners.clear();
+  });
+}
+
+void Nemesis::take_image() {
+  const std::size_t index = world_.below(simulation_.servers.size());
+  if (const SimulatedDisk* disk = simulation_.disk(index)) images_[index] = disk->image();
+}
+
+void Nemesis::spoil_disk() { spoil(world_.below(simulation_.servers.size()), world_.below(5)); }
+
+// The image lacks only the last few writes, which no watermark may have passed yet.
+void Nemesis::restore_recent_image() {
+  const std::size_t index = world_.below(simulation_.servers.size());
+  Owner* owner = workload_.current();
+  if (simulation_.disk(index) == nullptr || owner == nullptr || owner->paused()) return;
+  images_[index] = simulation_.disk(index)->image();
+  workload_.write_some(*owner);
+  world_.after(world_.up_to(30ms), [this, index] {
+    if (world_.one_in(2)) crash_owner();
+    spoil(index, 0);
+  });
+}
+
+void Nemesis::spoil(std::size_t index, std::uint64_t kind) {
+  const auto& server = simulation_.servers[index];
+  if (!server || simulation_.has_spoiled_disk() || simulation_.etcd_is_behind() ||
+      !simulation_.can_lose(server->id())) {
+    return;
+  }
+  has_destroyed_data_ = true;
+  if (simulation_.disk(index) == nullptr || kind == 4) {
+    world_.trace("FAULT: {} gets an empty disk", server_address(index));
+    images_.erase(index);
+    simulation_.give_disk(index);
+  } else if (kind < 3 && images_.contains(index)) {
+    world_.trace("FAULT: {} gets an old disk", server_address(index));
+    simulation_.spoil_disk(index, [&](SimulatedDisk& disk) { disk.restore(images_.at(index)); });
+  } else {
+    world_.trace("FAULT: the disk of {} is damaged", server_address(index));
+    const char* files = world_.one_in(2) ? "log" : "shard";
+    simulation_.spoil_disk(index, [&](SimulatedDisk& disk) { disk.corrupt(files); });
+  }
+  world_.one_in(2) ? simulation_.start_server(index) : restart_later(index);
+}
+
+void Nemesis::break_disk() {
+  const std::size_t index = world_.below(simulation_.servers.size());
+  SimulatedDisk* disk = simulation_.disk(index);
+  if (disk == nullptr || !simulation_.servers[index]) return;
+  if (world_.one_in(2)) {
+    world_.trace("FAULT: the disk of {} is full", server_address(index));
+    disk->set_capacity(disk->used_bytes());
+    undo_later([this, index] { simulation_.disk(index)->set_capacity(UINT64_MAX); });
+    return;
+  }
+  world_.trace("FAULT: a sync fails on {}", server_address(index));
+  simulation_.servers[index]->fail_a_sync();
+  undo_later([this, index] {
+    if (simulation_.servers[index]) simulation_.start_server(index);
+  });
+}
+
+}  // namespace farheap::sim
