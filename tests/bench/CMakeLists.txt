@@ -57,6 +57,7 @@ farheap_bench_test(HotSockets hot-server --store sockets --clients 10 --rate 200
 farheap_bench_test(HotMemcached hot-server --store memcached --clients 10 --rate 2000 --workers 1
                    --cores 1 --background-cores 1 --data 4MiB --warm-up 0.2 --seconds 0.5)
 farheap_bench_test(ServerStore server-store --data 16MiB)
+farheap_bench_test(ServerDisk server-disk --data 16MiB --threads 2)
 farheap_bench_test(Scan scan --cap 32MiB --vector 64MiB --cores 2 --servers 2 --passes 1
                    --sort own)
 farheap_bench_test(ScanBesideMainJob scan --cap 32MiB --data 32MiB --vector 32MiB --cores 2

@@ -68,8 +68,10 @@ class ArchiveTest : public testing::Test {
     cut_power();
   }
 
-  ContainerWrite write_of(const std::string& key, std::string_view value, std::uint64_t number) const {
-    const std::uint64_t hash = protocol::key_hash(protocol::container_seed(script.record.heap, 1), key);
+  ContainerWrite write_of(const std::string& key, std::string_view value,
+                          std::uint64_t number) const {
+    const std::uint64_t hash =
+        protocol::key_hash(protocol::container_seed(script.record.heap, 1), key);
     return {1, {hash, key, value, {1, number}, protocol::object_checksum(hash, value)}};
   }
   Lane& lane() const { return server->holdings.store().lane(0); }
@@ -136,8 +138,10 @@ TEST_F(ArchiveTest, RefusesWritesWhileMuchWaitsForAStuckDisk) {
   for (std::uint64_t key = 0; key < 50; ++key) put(0, key, std::string(kMiB, 'x'));
   EXPECT_LT(server->copy(0).bytes(), 40 * kMiB);
   server->settle();
-  const auto last = protocol::decode<protocol::DataReply>(server->replies.back()).value_or(protocol::DataReply{});
-  EXPECT_THAT(std::get<protocol::Written>(last.body).sections, ElementsAre(protocol::DataStatus::kNoSpace));
+  const auto last =
+      protocol::decode<protocol::DataReply>(server->replies.back()).value_or(protocol::DataReply{});
+  EXPECT_THAT(std::get<protocol::Written>(last.body).sections,
+              ElementsAre(protocol::DataStatus::kNoSpace));
 }
 
 TEST_F(ArchiveTest, KeepsRecordsRollsNoticesAndAllowances) {
@@ -187,7 +191,8 @@ TEST_F(ArchiveTest, DamageCostsOnlyItsShardWhichNeverComesBackEmpty) {
   EXPECT_EQ(server->copy(0).standing(), Standing::kMissing);
   EXPECT_EQ(server->copy(0).held(), nullptr);
 
-  script.record.shards[0] = {script.record.epoch + 1, {{2}, {kLoneServer, script.record.epoch + 1}}};
+  script.record.shards[0] = {script.record.epoch + 1,
+                             {{2}, {kLoneServer, script.record.epoch + 1}}};
   server->take(script.publish());
   put(0, 3, "taken");
   EXPECT_NE(server->copy(0).bytes(), 0U);
@@ -240,7 +245,10 @@ TEST_F(ArchiveTest, KeepsAMendToAnOlderVersion) {
 
 TEST_F(ArchiveTest, AnErasedCopyStaysErased) {
   put(0, 1, "value");
-  script.record.shards[0] = {2, {{2}, {3}}, {{kLoneServer, 0, 2, protocol::OustedCopy::State::kSetAside, protocol::kReleasedCutoff}}};
+  script.record.shards[0] = {
+      2,
+      {{2}, {3}},
+      {{kLoneServer, 0, 2, protocol::OustedCopy::State::kSetAside, protocol::kReleasedCutoff}}};
   server->take(script.publish());
   expect_shard_0_to_come_back();
   server->holdings.erase_released(lane(), *server->holdings.find(kLoneHeap), 0);

@@ -15,26 +15,34 @@ constexpr std::uint64_t kRequestId = 2;
 
 LoneReplica::LoneReplica(Disk* own_disk, std::uint64_t least_log_bytes, std::size_t workers)
     : disk(own_disk),
-      archive(disk != nullptr ? std::make_unique<Archive>(*disk, ArchiveOptions{least_log_bytes}) : nullptr),
+      archive(disk != nullptr ? std::make_unique<Archive>(*disk, ArchiveOptions{least_log_bytes})
+                              : nullptr),
       holdings(kLoneServer, {.capacity_bytes = 256 * kMiB, .lanes = workers}) {
   if (archive) archive->restore(holdings);
   replica.emplace(holdings, 0, agents, static_cast<Outputs&>(*this));
   const auto heap = holdings.find(kLoneHeap);
   if (!heap) return;
-  for (protocol::ShardIndex shard = 0; shard < heap->shard_count(); ++shard) copy(shard).mark_compared();
+  for (protocol::ShardIndex shard = 0; shard < heap->shard_count(); ++shard)
+    copy(shard).mark_compared();
   greet();
 }
 
 void LoneReplica::greet() {
   const auto record = holdings.find(kLoneHeap)->record();
-  if (record->removed || std::exchange(connection_, record->owner_epoch) == record->owner_epoch) return;
+  if (record->removed || std::exchange(connection_, record->owner_epoch) == record->owner_epoch)
+    return;
   replica->on_accept(connection_, {record->tenant});
-  replica->on_frame(connection_, protocol::encode(protocol::DataRequest{
-      kGreetingId, protocol::Hello{.server = kLoneServer, .heap = kLoneHeap, .owner_epoch = record->owner_epoch, .owner_token = record->owner_token}}));
+  replica->on_frame(connection_,
+                    protocol::encode(protocol::DataRequest{
+                        kGreetingId, protocol::Hello{.server = kLoneServer,
+                                                     .heap = kLoneHeap,
+                                                     .owner_epoch = record->owner_epoch,
+                                                     .owner_token = record->owner_token}}));
 }
 
 void LoneReplica::take(const Input& input) {
-  if (const auto* frame = std::get_if<std::string>(&input)) return replica->on_frame(connection_, *frame);
+  if (const auto* frame = std::get_if<std::string>(&input))
+    return replica->on_frame(connection_, *frame);
   replica->on_control(protocol::RecordUpdate{std::get<protocol::HeapRecord>(input)});
   greet();
 }
@@ -44,7 +52,8 @@ void LoneReplica::ask(protocol::DataRequest::Body request) {
 }
 
 void LoneReplica::send(ConnectionId /*connection*/, std::string frame) {
-  if (protocol::load<std::uint64_t>(frame.data()) == kRequestId) replies.push_back(std::move(frame));
+  if (protocol::load<std::uint64_t>(frame.data()) == kRequestId)
+    replies.push_back(std::move(frame));
 }
 
 void LoneReplica::work(int slices) {
@@ -65,26 +74,32 @@ std::vector<std::string> LoneReplica::describe(protocol::ShardIndex shard) {
   const TableMap* tables = holdings.find(kLoneHeap) ? copy(shard).held() : nullptr;
   if (tables == nullptr) return {};
   const ShardCopy::Progress progress = copy(shard).progress();
-  std::set<std::string> lines{fmt::format("{} B, saved {}, newest {}, rollback {}", copy(shard).bytes(), progress.saved.number,
-                                          progress.newest.number, static_cast<int>(copy(shard).rollback()))};
+  std::set<std::string> lines{fmt::format(
+      "{} B, saved {}, newest {}, rollback {}", copy(shard).bytes(), progress.saved.number,
+      progress.newest.number, static_cast<int>(copy(shard).rollback()))};
   std::string scratch;
-  const auto add = [&](const char* what, protocol::ContainerId container, const Object& object, protocol::Version version) {
+  const auto add = [&](const char* what, protocol::ContainerId container, const Object& object,
+                       protocol::Version version) {
     lines.insert(fmt::format("{} {}/{} version {}: {} B, {:08x}", what, container,
-                             container == protocol::kDropsContainer ? "drop" : object.key(), version.number,
-                             object.value_bytes(), crc32c(object.value(scratch), object.checksum())));
+                             container == protocol::kDropsContainer ? "drop" : object.key(),
+                             version.number, object.value_bytes(),
+                             crc32c(object.value(scratch), object.checksum())));
     return true;
   };
   std::vector<HashedObject> listed;
-  for (auto container = tables->first_from(0); container; container = tables->first_from(*container + 1)) {
+  for (auto container = tables->first_from(0); container;
+       container = tables->first_from(*container + 1)) {
     for (std::optional<std::uint64_t> next = 0; next;) {
       next = tables->find(*container)->scan(*next, listed);
       for (const auto& [hash, object, stray] : listed) {
-        if (!object->erased()) add(stray ? "stray" : "object", *container, *object, object->version());
+        if (!object->erased())
+          add(stray ? "stray" : "object", *container, *object, object->version());
       }
     }
   }
   std::optional<std::uint64_t> cursor;
-  copy(shard).read_tail(holdings.store().lane(0), {connection_, progress.epoch}, cursor, std::bind_front(add, "tail"));
+  copy(shard).read_tail(holdings.store().lane(0), {connection_, progress.epoch}, cursor,
+                        std::bind_front(add, "tail"));
   return {lines.begin(), lines.end()};
 }
 
@@ -104,10 +119,12 @@ Input Script::publish() {
   return record;
 }
 
-std::string Script::key(protocol::ShardIndex shard, std::uint64_t number, protocol::ContainerId container) const {
+std::string Script::key(protocol::ShardIndex shard, std::uint64_t number,
+                        protocol::ContainerId container) const {
   for (int salt = 0;; ++salt) {
     std::string key = fmt::format("key{}.{}", number, salt);
-    const std::uint64_t hash = protocol::key_hash(protocol::container_seed(kLoneHeap, container), key);
+    const std::uint64_t hash =
+        protocol::key_hash(protocol::container_seed(kLoneHeap, container), key);
     if (protocol::shard_of(hash, streams_.size()) == shard) return key;
   }
 }
@@ -122,7 +139,8 @@ Input Script::write(protocol::ShardIndex shard, const std::vector<Change>& chang
   std::string records;
   for (const auto& [container, key, value] : changes) {
     const std::string_view bytes = value ? std::string_view(*value) : "";
-    const protocol::WriteRecord encoded{container, protocol::object_checksum(kLoneHeap, container, key, bytes), !value, key, bytes};
+    const protocol::WriteRecord encoded{
+        container, protocol::object_checksum(kLoneHeap, container, key, bytes), !value, key, bytes};
     records.resize(records.size() + encoded.encoded_bytes());
     encoded.encode(&records[records.size() - encoded.encoded_bytes()]);
   }
@@ -132,8 +150,10 @@ Input Script::write(protocol::ShardIndex shard, const std::vector<Change>& chang
   return frame(shard, stream.runs.back().first, records);
 }
 
-Input Script::frame(protocol::ShardIndex shard, std::uint64_t first, std::string_view records) const {
-  const protocol::WriteSection section{shard, record.shards[shard].epoch, {1, streams_[shard].saved}, first, records};
+Input Script::frame(protocol::ShardIndex shard, std::uint64_t first,
+                    std::string_view records) const {
+  const protocol::WriteSection section{
+      shard, record.shards[shard].epoch, {1, streams_[shard].saved}, first, records};
   return protocol::encode(protocol::DataRequest{kRequestId, protocol::Write{{section}}});
 }
 
@@ -143,11 +163,13 @@ Input Script::next_at_random() {
   const std::uint64_t choice = below(100);
   if (choice < 3) {
     protocol::OustedCopies& ousted = record.shards[shard].ousted;
-    ousted = ousted.empty() && below(2) == 0 ? protocol::OustedCopies{{3, 0, 1}} : protocol::OustedCopies{};
+    ousted = ousted.empty() && below(2) == 0 ? protocol::OustedCopies{{3, 0, 1}}
+                                             : protocol::OustedCopies{};
     return publish();
   }
   if (choice < 25 && !stream.runs.empty()) {
-    const auto& [first, records] = stream.runs.rbegin()[below(std::min<std::size_t>(stream.runs.size(), 8))];
+    const auto& [first, records] =
+        stream.runs.rbegin()[below(std::min<std::size_t>(stream.runs.size(), 8))];
     return frame(shard, first, records);
   }
   if (below(4) == 0) stream.saved += below(stream.last - stream.saved + 1);
@@ -170,7 +192,8 @@ Input Script::set_aside() {
     const protocol::Version cutoff{1, stream.saved + (below(stream.last - stream.saved + 1) / 2)};
     record.shards[index] = {.epoch = record.epoch + 1,
                             .members = {{2}},
-                            .ousted = {{kLoneServer, 0, record.epoch + 1, protocol::OustedCopy::State::kSetAside, cutoff}}};
+                            .ousted = {{kLoneServer, 0, record.epoch + 1,
+                                        protocol::OustedCopy::State::kSetAside, cutoff}}};
   }
   return publish();
 }

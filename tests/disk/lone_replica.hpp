@@ -22,7 +22,8 @@ using Input = std::variant<protocol::HeapRecord, std::string>;
 class LoneReplica final : private Outputs {
  public:
   /// With a disk, it loads that and takes every copy as compared.
-  explicit LoneReplica(Disk* disk = nullptr, std::uint64_t least_log_bytes = 0, std::size_t workers = 1);
+  explicit LoneReplica(Disk* disk = nullptr, std::uint64_t least_log_bytes = 0,
+                       std::size_t workers = 1);
 
   void take(const Input& input);
   void ask(protocol::DataRequest::Body request);
@@ -31,7 +32,9 @@ class LoneReplica final : private Outputs {
   /// Works until the disk has a census, and all the checkpoints that are due.
   void settle();
 
-  ShardCopy& copy(protocol::ShardIndex shard) const { return holdings.find(kLoneHeap)->shard(shard); }
+  ShardCopy& copy(protocol::ShardIndex shard) const {
+    return holdings.find(kLoneHeap)->shard(shard);
+  }
   /// The live objects, the tail, the watermark and the rollback, a line for each.
   std::vector<std::string> describe(protocol::ShardIndex shard);
 
@@ -45,7 +48,9 @@ class LoneReplica final : private Outputs {
  private:
   void greet();
   void send(ConnectionId connection, std::string frame) override;
-  ConnectionId dial(protocol::ServerId /*server*/, const std::string& /*address*/) override { return UINT64_MAX; }
+  ConnectionId dial(protocol::ServerId /*server*/, const std::string& /*address*/) override {
+    return UINT64_MAX;
+  }
   void close(ConnectionId /*connection*/) override {}
   void tell_coordinators(const protocol::ControlMessage& /*message*/) override {}
   void report_soon() override {}
@@ -67,13 +72,15 @@ class Script {
   /// Makes the edited record the next version.
   Input publish();
   /// The shard's key of that number.
-  std::string key(protocol::ShardIndex shard, std::uint64_t number, protocol::ContainerId container = 1) const;
+  std::string key(protocol::ShardIndex shard, std::uint64_t number,
+                  protocol::ContainerId container = 1) const;
   Change drop(protocol::ShardIndex shard, protocol::ContainerId container);
   /// The next run of the shard's stream.
   Input write(protocol::ShardIndex shard, const std::vector<Change>& changes);
   /// Later runs say that all so far are saved.
   void save(protocol::ShardIndex shard) { streams_[shard].saved = streams_[shard].last; }
-  /// Puts, erasures, drops, repeats, watermarks and records, as an owner and a leader may send them.
+  /// Puts, erasures, drops, repeats, watermarks and records, as an owner and a leader may send
+  /// them.
   Input next_at_random();
   /// Ousts the server, and has it take back all but a random few of the unsaved writes.
   Input set_aside();

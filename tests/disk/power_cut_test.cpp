@@ -49,13 +49,16 @@ class Twins {
     for (protocol::ShardIndex shard = 0; shard < kTwinShards; ++shard) {
       const auto ours = server->describe(shard);
       std::vector<std::string> differences;
-      std::ranges::set_symmetric_difference(ours, twin.describe(shard), std::back_inserter(differences));
+      std::ranges::set_symmetric_difference(ours, twin.describe(shard),
+                                            std::back_inserter(differences));
       EXPECT_EQ(differences, std::vector<std::string>()) << "in shard " << shard;
     }
   }
 
   bool has_checkpoint() {
-    return std::ranges::any_of(disk.list(), [](const auto& file) { return disk_format::CheckpointName::parse(file.first).has_value(); });
+    return std::ranges::any_of(disk.list(), [](const auto& file) {
+      return disk_format::CheckpointName::parse(file.first).has_value();
+    });
   }
 
   Script script;

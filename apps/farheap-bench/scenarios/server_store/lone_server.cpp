@@ -1,5 +1,7 @@
 #include "scenarios/server_store/lone_server.hpp"
 
+#include <thread>
+
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "job/content.hpp"
@@ -13,6 +15,7 @@ namespace {
 constexpr protocol::HeapId kHeap = 1;
 constexpr protocol::ContainerId kContainer = 1;
 constexpr std::size_t kFrameBytes = 64 * kKiB;
+constexpr std::uint64_t kFramesInWindow = 256;
 
 std::string_view bytes_of(const std::uint64_t& key) {
   return {reinterpret_cast<const char*>(&key), sizeof key};
@@ -20,14 +23,20 @@ std::string_view bytes_of(const std::uint64_t& key) {
 
 }  // namespace
 
-LoneServer::LoneServer(std::uint64_t capacity_bytes)
-    : holdings_(1, {.capacity_bytes = capacity_bytes}),
+LoneServer::LoneServer(std::uint64_t capacity_bytes, server::Archive* archive, std::size_t threads)
+    : holdings_(1, {.capacity_bytes = capacity_bytes, .lanes = threads}),
       lane_(holdings_.store().lane(0)),
       writer_(holdings_, 0, *this) {
+  if (archive != nullptr) {
+    archive->restore(holdings_);
+    checkpointer_.emplace(archive->log(), holdings_, lane_, static_cast<Outputs&>(*this), upkeep_);
+  }
   lane_.enter();
   protocol::HeapRecord record{.heap = kHeap, .epoch = 1, .owner_epoch = 1};
   record.shards.assign(kShards, {.epoch = 1, .members = {{1}, {2}}});
   owner_ = {holdings_.offer(lane_, record), 1};
+  for (protocol::ShardIndex shard = 0; shard < kShards; ++shard)
+    owner_.heap->shard(shard).mark_compared();
 }
 
 void LoneServer::add(std::uint64_t key, std::uint32_t value_bytes, bool erased) {
@@ -56,6 +65,7 @@ void LoneServer::apply() {
   const Instant start = slice_start_ = Clock::now();
   const protocol::Written written = writer_.apply(owner_, write);
   serve_reads();
+  if (checkpointer_) write_to_disk(*checkpointer_);
   while (tidy()) serve_reads();
   time_ += Clock::now() - start;
 
@@ -70,6 +80,19 @@ void LoneServer::apply() {
     stream.records.clear();
   }
   waiting_bytes_ = 0;
+}
+
+void LoneServer::write_to_disk(server::Checkpointer& checkpointer) {
+  checkpointer.tick(Clock::now());
+  checkpointer.keep_pace(waiting_bytes_);
+  server::Log& log = holdings_.archive()->log();
+  log.sync_through(log.last());
+  // An owner's window would stop it here.
+  if (log.last() - log.synced() < kShards * kFramesInWindow) return;
+  const Instant start = Clock::now();
+  while (log.last() - log.synced() >= kShards * kFramesInWindow) std::this_thread::yield();
+  slice_start_ = Clock::now();
+  time_ -= slice_start_ - start;
 }
 
 bool LoneServer::tidy() {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "harness/histogram.hpp"
+#include "server/disk/checkpointer.hpp"
 #include "server/replica/stream_writer.hpp"
 #include "server/store/prefaulter.hpp"
 
@@ -13,7 +14,9 @@ namespace farheap::bench {
 
 class LoneServer final : private server::Outputs {
  public:
-  explicit LoneServer(std::uint64_t capacity_bytes);
+  /// It loads the archive, if any, with so many threads.
+  explicit LoneServer(std::uint64_t capacity_bytes, server::Archive* archive = nullptr,
+                      std::size_t threads = 1);
 
   void put(std::uint64_t key, std::uint32_t value_bytes) { add(key, value_bytes, false); }
   void erase(std::uint64_t key) { add(key, 0, true); }
@@ -38,6 +41,7 @@ class LoneServer final : private server::Outputs {
   void add(std::uint64_t key, std::uint32_t value_bytes, bool erased);
   void apply();
   bool tidy();
+  void write_to_disk(server::Checkpointer& checkpointer);
 
   void send(server::ConnectionId /*connection*/, std::string /*frame*/) override {}
   server::ConnectionId dial(protocol::ServerId /*server*/,
@@ -53,6 +57,8 @@ class LoneServer final : private server::Outputs {
   server::Lane& lane_;
   server::StreamWriter writer_;
   server::Prefaulter prefaulter_{holdings_.store().pages()};
+  server::UpkeepQueue upkeep_;
+  std::optional<server::Checkpointer> checkpointer_;
   server::Owner owner_;
   std::array<Stream, kShards> streams_;
   std::string value_;
