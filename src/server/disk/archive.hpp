@@ -16,7 +16,7 @@ class Holdings;
 void initialise_disk(Disk& disk, const disk_format::Identity& identity);
 
 struct ArchiveOptions {
-  /// The files may take this much beyond twice the stored bytes.
+  /// The log may grow to this however little is stored.
   std::uint64_t least_log_bytes = std::uint64_t{16} << 20;
 };
 

@@ -1,9 +1,10 @@
 #include "server/disk/batch.hpp"
 
 #include <algorithm>
+#include <span>
+#include <utility>
 
 #include "base/crc32c.hpp"
-#include "protocol/write_record.hpp"
 #include "server/disk/disk.hpp"
 
 namespace farheap::server {
@@ -24,6 +25,7 @@ void Batch::begin(const EntryHeader& header) {
   entry_ = claim(EntryHeader::kBytes);
   entry_chunk_ = chunks_used_ - 1;
   bytes_before_body_ = bytes_;
+  coder_ = {};
   char* at = entry_ + kChecksumBytes + sizeof header.body_bytes;
   at = store(store(at, header.number), header.previous);
   store(store(store(at, header.copy.heap), header.copy.shard), header.kind);
@@ -48,31 +50,11 @@ void Batch::put(const disk_format::Merged& merged) {
 }
 
 void Batch::put_head(protocol::ContainerId container, const Write& write, std::size_t value_bytes) {
-  using protocol::WriteRecord;
-  char* at = claim(disk_format::kObjectVersionBytes + WriteRecord::kHeaderBytes + write.key.size());
-  at =
-      store(store(at, static_cast<std::uint32_t>(write.version.owner_epoch)), write.version.number);
-  at = store(store(at, container), write.checksum);
-  at = store(at,
-             write.erased ? WriteRecord::kErasedLength : static_cast<std::uint32_t>(value_bytes));
-  protocol::store_bytes(store(at, static_cast<std::uint16_t>(write.key.size())), write.key);
-}
-
-bool take_object(std::string_view& objects, protocol::ContainerId& container, Write& write) {
-  protocol::WireReader reader(objects);
-  std::uint32_t owner_epoch = 0;
-  std::uint64_t number = 0;
-  if (!reader.get(owner_epoch) || !reader.get(number)) return false;
-  objects = reader.rest();
-  protocol::WriteRecord record;
-  if (!record.decode_from(objects)) return false;
-  container = record.container;
-  write = {.key = record.key,
-           .value = record.value,
-           .version = {owner_epoch, number},
-           .checksum = record.checksum,
-           .erased = record.erased};
-  return true;
+  const std::size_t most_bytes = ObjectCoder::kMostHeadBytes + write.key.size();
+  char* const start = claim(most_bytes);
+  const std::size_t spare_bytes = start + most_bytes - coder_.put_head(start, container, write, value_bytes);
+  chunks_[chunks_used_ - 1]->used -= spare_bytes;
+  bytes_ -= spare_bytes;
 }
 
 void Batch::end() {

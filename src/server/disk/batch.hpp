@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "server/disk/format.hpp"
-#include "server/store/object.hpp"
+#include "server/disk/object_coder.hpp"
 
 namespace farheap::server {
 
@@ -55,10 +55,7 @@ class Batch {
   char* entry_ = nullptr;
   std::size_t entry_chunk_ = 0;
   std::size_t bytes_before_body_ = 0;
+  ObjectCoder coder_;
 };
-
-/// Takes the first object off an entry's body, all but its hash. False if it is malformed.
-[[nodiscard]] bool take_object(std::string_view& objects, protocol::ContainerId& container,
-                               Write& write);
 
 }  // namespace farheap::server

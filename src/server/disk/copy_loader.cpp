@@ -125,7 +125,7 @@ bool CopyLoader::add_stray(Lane& lane, std::string_view body) {
   if (!reader.get(hash) || !copy().range().contains(hash)) return false;
   ContainerWrite stray;
   body = reader.rest();
-  if (!take_object(body, stray.container, stray.write)) return false;
+  if (!ObjectCoder().take(body, stray.container, stray.write)) return false;
   stray.write.hash = hash;
   copy().fill_stray(lane, copy().progress().generation, stray, {});
   return true;
@@ -133,11 +133,13 @@ bool CopyLoader::add_stray(Lane& lane, std::string_view body) {
 
 bool CopyLoader::take_runs(Lane& lane, std::string_view objects, TakeRun take) {
   NoOutputs outputs;
+  ObjectCoder coder;
+  prefetch_bytes(objects.data(), std::min(objects.size(), ObjectCoder::kDecodeAheadBytes));
   WriteRun run(lane, heap_->store().budget(), outputs);
   for (bool more = true; more; more = !objects.empty()) {
     while (!objects.empty() && !run.full()) {
       ContainerWrite change;
-      if (!take_object(objects, change.container, change.write) ||
+      if (!coder.take(objects, change.container, change.write) ||
           !run.add(*heap_, shard_, change)) {
         return false;
       }

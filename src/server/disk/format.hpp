@@ -194,7 +194,4 @@ struct CheckpointEnd {
   FARHEAP_FIELDS(last, through)
 };
 
-/// An object is its version's owner epoch in 32 bits, its number, and then a `WriteRecord`.
-inline constexpr std::size_t kObjectVersionBytes = 12;
-
 }  // namespace farheap::server::disk_format

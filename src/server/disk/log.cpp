@@ -47,9 +47,9 @@ Log::Log(Disk& disk, std::uint32_t salt, std::uint64_t least_bytes,
 void Log::open(Contents contents) {
   const Hold hold(lock_);
   contents_ = std::move(contents);
-  for (const Segment& segment : contents_.segments) disk_bytes_ += segment.bytes;
+  for (const Segment& segment : contents_.segments) log_bytes_ += segment.bytes;
   for (const auto& [name, copy] : contents_.copies) {
-    disk_bytes_ += copy.checkpoint.bytes;
+    checkpoint_bytes_ += copy.checkpoint.bytes;
     excess_bytes_ += copy.checkpoint.excess_bytes;
     if (copy.needs_from != 0) needs_.emplace(copy.needs_from, name);
   }
@@ -159,7 +159,7 @@ void Log::proceed(Hold hold) {
     writing_to_ = disk_format::segment_file(segment.first);
     writing_through_ = contents_.last;
     segment.bytes += writing_.bytes();
-    disk_bytes_ += writing_.bytes();
+    log_bytes_ += writing_.bytes();
     const std::uint64_t full_bytes =
         std::max(stored_bytes_ / kSegmentsPerStored, least_bytes_ / kSegmentsPerLeast);
     if (wants_new_segment_ || segment.bytes >= std::max(std::min(full_bytes, kMostSegmentBytes),

@@ -74,7 +74,7 @@ class Log {
     Log* log_;
   };
 
-  /// The files may grow to twice the stored bytes, plus `least_bytes`. `on_progress` is called
+  /// It may grow to `least_bytes` however little is stored. `on_progress` is called
   /// whenever the disk has done something, on its thread.
   Log(Disk& disk, std::uint32_t salt, std::uint64_t least_bytes, std::function<void()> on_progress);
   /// Goes on from there, in a new segment.
@@ -169,7 +169,8 @@ class Log {
   bool is_writing_ = false;
   bool wants_new_segment_ = false;
   std::uint64_t stored_bytes_ = 0;
-  std::uint64_t disk_bytes_ = 0;
+  std::uint64_t log_bytes_ = 0;
+  std::uint64_t checkpoint_bytes_ = 0;
   std::uint64_t excess_bytes_ = 0;
   std::uint64_t preamble_bytes_ = 0;
   Instant now_;

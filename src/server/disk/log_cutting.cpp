@@ -1,7 +1,8 @@
 // When the log asks for checkpoints, and which files it then gives up.
 //
-// Checkpoints start when the files pass twice the stored bytes. Each copy is then written once for
-// about as many bytes of log as are stored, so each byte that is saved is written about twice.
+// Checkpoints start when the log passes three quarters of the stored footprint, counting what the
+// checkpoints hold beyond that footprint. So each byte that is saved is written about 2.3 times,
+// and the files hold about twice the stored bytes at most.
 #include <algorithm>
 
 #include "server/disk/log.hpp"
@@ -60,7 +61,7 @@ void Log::count_queued(std::int64_t bytes) {
 
 std::uint64_t Log::disk_bytes() {
   const Hold hold(lock_);
-  return disk_bytes_;
+  return log_bytes_ + checkpoint_bytes_;
 }
 
 void Log::set_needs_from(CopyName name, Copy& copy, Position from) {
@@ -71,7 +72,7 @@ void Log::set_needs_from(CopyName name, Copy& copy, Position from) {
 
 void Log::set_checkpoint(CopyName name, Copy& copy, Checkpoint checkpoint) {
   const Checkpoint old = std::exchange(copy.checkpoint, checkpoint);
-  disk_bytes_ += checkpoint.bytes - old.bytes;
+  checkpoint_bytes_ += checkpoint.bytes - old.bytes;
   excess_bytes_ += checkpoint.excess_bytes - old.excess_bytes;
   if (old.last != 0) remove_after_sync(disk_format::CheckpointName{name, old.last}.file());
 }
@@ -88,11 +89,12 @@ void Log::cut() {
   std::deque<Segment>& segments = contents_.segments;
   while (segments.size() > 1 && (needs_.empty() || needs_.begin()->first >= segments[1].first)) {
     remove_after_sync(disk_format::segment_file(segments.front().first));
-    disk_bytes_ -= segments.front().bytes;
+    log_bytes_ -= segments.front().bytes;
     segments.pop_front();
   }
-  wants_checkpoint_ = disk_bytes_ > (2 * (stored_bytes_ + excess_bytes_)) + least_bytes_ +
-                                        (kSparePreambles * preamble_bytes_);
+  const std::uint64_t whole_bytes = stored_bytes_ + excess_bytes_;
+  const std::uint64_t stale_bytes = checkpoint_bytes_ - std::min(checkpoint_bytes_, whole_bytes);
+  wants_checkpoint_ = log_bytes_ + stale_bytes > (whole_bytes / 4 * 3) + least_bytes_ + (kSparePreambles * preamble_bytes_);
   if (wants_checkpoint_ && segments.size() == 1 && !std::exchange(wants_new_segment_, true)) {
     append_census();  // A segment ends with a batch.
   }
