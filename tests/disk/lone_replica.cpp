@@ -19,11 +19,13 @@ LoneReplica::LoneReplica(Disk* own_disk, std::uint64_t least_log_bytes, std::siz
                               : nullptr),
       holdings(kLoneServer, {.capacity_bytes = 256 * kMiB, .lanes = workers}) {
   if (archive) archive->restore(holdings);
+  holdings.list_doubts({});
   replica.emplace(holdings, 0, agents, static_cast<Outputs&>(*this));
   const auto heap = holdings.find(kLoneHeap);
   if (!heap) return;
   for (protocol::ShardIndex shard = 0; shard < heap->shard_count(); ++shard)
-    copy(shard).mark_compared();
+    copy(shard).mark_compared(heap->record()->shards[shard], kLoneServer,
+                              copy(shard).state().extent);
   greet();
 }
 

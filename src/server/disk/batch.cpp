@@ -52,7 +52,8 @@ void Batch::put(const disk_format::Merged& merged) {
 void Batch::put_head(protocol::ContainerId container, const Write& write, std::size_t value_bytes) {
   const std::size_t most_bytes = ObjectCoder::kMostHeadBytes + write.key.size();
   char* const start = claim(most_bytes);
-  const std::size_t spare_bytes = start + most_bytes - coder_.put_head(start, container, write, value_bytes);
+  const std::size_t spare_bytes =
+      start + most_bytes - coder_.put_head(start, container, write, value_bytes);
   chunks_[chunks_used_ - 1]->used -= spare_bytes;
   bytes_ -= spare_bytes;
 }

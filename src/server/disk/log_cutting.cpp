@@ -94,7 +94,8 @@ void Log::cut() {
   }
   const std::uint64_t whole_bytes = stored_bytes_ + excess_bytes_;
   const std::uint64_t stale_bytes = checkpoint_bytes_ - std::min(checkpoint_bytes_, whole_bytes);
-  wants_checkpoint_ = log_bytes_ + stale_bytes > (whole_bytes / 4 * 3) + least_bytes_ + (kSparePreambles * preamble_bytes_);
+  wants_checkpoint_ = log_bytes_ + stale_bytes >
+                      (whole_bytes / 4 * 3) + least_bytes_ + (kSparePreambles * preamble_bytes_);
   if (wants_checkpoint_ && segments.size() == 1 && !std::exchange(wants_new_segment_, true)) {
     append_census();  // A segment ends with a batch.
   }

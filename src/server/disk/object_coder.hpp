@@ -16,9 +16,11 @@ class ObjectCoder {
   static constexpr std::size_t kDecodeAheadBytes = 2048;
 
   /// Writes the head and the key, and returns where the value goes.
-  char* put_head(char* at, protocol::ContainerId container, const Write& write, std::size_t value_bytes);
+  char* put_head(char* at, protocol::ContainerId container, const Write& write,
+                 std::size_t value_bytes);
   /// Takes the next object off the bytes, all but its hash. False if it is malformed.
-  [[nodiscard]] bool take(std::string_view& objects, protocol::ContainerId& container, Write& write);
+  [[nodiscard]] bool take(std::string_view& objects, protocol::ContainerId& container,
+                          Write& write);
 
  private:
   protocol::ContainerId container_ = 0;

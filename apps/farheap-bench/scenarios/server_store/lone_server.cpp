@@ -29,14 +29,17 @@ LoneServer::LoneServer(std::uint64_t capacity_bytes, server::Archive* archive, s
       writer_(holdings_, 0, *this) {
   if (archive != nullptr) {
     archive->restore(holdings_);
+    holdings_.list_doubts({});
     checkpointer_.emplace(archive->log(), holdings_, lane_, static_cast<Outputs&>(*this), upkeep_);
   }
   lane_.enter();
   protocol::HeapRecord record{.heap = kHeap, .epoch = 1, .owner_epoch = 1};
   record.shards.assign(kShards, {.epoch = 1, .members = {{1}, {2}}});
   owner_ = {holdings_.offer(lane_, record), 1};
-  for (protocol::ShardIndex shard = 0; shard < kShards; ++shard)
-    owner_.heap->shard(shard).mark_compared();
+  for (protocol::ShardIndex shard = 0; shard < kShards; ++shard) {
+    server::ShardCopy& copy = owner_.heap->shard(shard);
+    copy.mark_compared(record.shards[shard], holdings_.self(), copy.state().extent);
+  }
 }
 
 void LoneServer::add(std::uint64_t key, std::uint32_t value_bytes, bool erased) {
