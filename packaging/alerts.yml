@@ -120,6 +120,19 @@ groups:
         annotations:
           summary: "Server {{ $labels.server }} keeps being slow or going down."
 
+      - alert: FarheapDiskFailed
+        expr: farheap_server_disk_failed > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full or has failed."
+
+      - alert: FarheapDiskNearlyFull
+        expr: farheap_server_disk_free_bytes < farheap_server_disk_bytes / 5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has {{ $value | humanize1024 }}B left."
+
       - alert: FarheapHeapsNotOnDisk
         expr: >-
           max(farheap_pool_heaps - farheap_pool_heaps_on_disk) > 0

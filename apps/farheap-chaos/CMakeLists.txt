@@ -6,7 +6,7 @@ farheap_sources(sources check faults history workload)
 add_library(farheap_chaos STATIC ${sources})
 farheap_internal(farheap_chaos)
 target_include_directories(farheap_chaos PUBLIC .)
-target_link_libraries(farheap_chaos PUBLIC farheap_cluster PRIVATE nlohmann_json::nlohmann_json)
+target_link_libraries(farheap_chaos PUBLIC farheap_cluster farheap_server PRIVATE nlohmann_json::nlohmann_json)
 
 add_executable(farheap-chaos main.cpp run.cpp)
 farheap_internal(farheap-chaos)

@@ -103,7 +103,8 @@ int run_command(int argc, char** argv) {
            "Of each server, such as 32MiB, to run in a full pool");
   add_size(app, "--server-memory", options.server_memory_bytes,
            "Each server's memory limit (default: the bound for its capacity)");
-  app.add_flag("--lose-two", options.lose_two, "End by killing two servers at once");
+  app.add_flag("--disk", options.disk, "Give the servers disks, and make every kill a power cut");
+app.add_flag("--lose-two", options.lose_two, "End by killing two servers at once")->excludes("--disk");
 
   CLI::App* work = app.add_subcommand(
       "work", "Run and check clients on the pool in FARHEAP_POOL; fault only the clients");

@@ -106,7 +106,8 @@ Dice dice_for(const RunOptions& options, std::uint64_t episode) {
 
 void run_with_faults(const RunOptions& options, Report& report) {
   const std::filesystem::path& folder = options.client.folder;
-  const bool may_fill = options.capacity_bytes != 0;
+  if (!options.disk && needs_disks(options.scenario)) throw InvalidArgument("that scenario needs --disk");
+const bool may_fill = options.capacity_bytes != 0;
   const std::uint64_t capacity_bytes =
       may_fill ? options.capacity_bytes : ample_capacity_bytes(options);
   std::optional<cluster::MemoryGroups> groups;
@@ -124,10 +125,11 @@ void run_with_faults(const RunOptions& options, Report& report) {
   cluster::LocalCluster pool({.etcd_members = 3,
                               .coordinators = 2,
                               .servers = options.servers,
-                              .server = {.capacity_bytes = capacity_bytes, .workers = kWorkers},
+                              .server = {.capacity_bytes = capacity_bytes, .workers = kWorkers, .disk = options.disk},
                               .folder = folder / "pool",
                               .before_launch = [&](cluster::Launch& launch) {
                                 network.connect(launch);
+if (options.disk && launch.kind == cluster::NodeKind::kServer) server::DiskFaults(cluster::Layout{folder / "pool"}.data_dir(launch.index)).enable();
                                 if (groups && launch.kind == cluster::NodeKind::kServer)
                                   groups->confine(launch.command, launch.index);
                               }});

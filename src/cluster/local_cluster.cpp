@@ -28,7 +28,7 @@ constexpr std::array kKinds{NodeKind::kServer, NodeKind::kCoordinator, NodeKind:
 constexpr Duration kStartTimeout = 120s;
 constexpr Duration kRestartPatience = 30s;
 
-ClusterStatus parse_status(std::string text) {
+ClusterStatus parse_status(std::string text, Instant asked_at) {
   const Json json = Json::parse(text);
   ClusterStatus status{.healthy = json.at("healthy"),
                        .servers_up = json.at("servers_up"),
@@ -44,7 +44,7 @@ ClusterStatus parse_status(std::string text) {
                               .up = server.at("state") == "up",
                               .capacity_bytes = server.at("capacity_bytes"),
                               .used_bytes = server.at("used_bytes"),
-                              .shards = server.at("shards")});
+                              .shards = server.at("shards"), .joined_after = asked_at - std::chrono::milliseconds(server.value("linked_ms", std::int64_t{0}))});
   }
   return status;
 }
@@ -327,7 +327,8 @@ std::size_t LocalCluster::add_server(const ServerOptions& options) {
 }
 
 ClusterStatus LocalCluster::status(Duration timeout) const {
-  return parse_status(call("status", "{}", timeout));
+  const Instant asked_at = Clock::now();
+return parse_status(call("status", "{}", timeout), asked_at);
 }
 
 ClusterStatus LocalCluster::wait_until(const std::function<bool(const ClusterStatus&)>& test,

@@ -19,7 +19,7 @@ Json server_json(const ServerStatus& server) {
           {"disk", server.has_disk},
           {"draining", server.draining},
           {"avoided", server.avoided},
-          {"workers", server.workers},
+          {"linked_ms", server.linked_for / std::chrono::milliseconds(1)}, {"workers", server.workers},
           {"capacity_bytes", server.capacity_bytes},
           {"used_bytes", server.used_bytes},
           {"credit_bytes", server.credit_bytes},

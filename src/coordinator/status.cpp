@@ -39,7 +39,8 @@ ServerStatus describe(const Server& server, const Pool& pool) {
                       .shards = server.assigned.copies,
                       .heaps = server.assigned.copies_by_heap.size()};
   if (!server.up()) return status;
-  status.used_bytes = server.latest.used_bytes;
+  if (server.link != 0) status.linked_for = pool.now - server.joined_at;
+status.used_bytes = server.latest.used_bytes;
   status.credit_bytes = server.latest.credit_bytes;
   status.busy_percent = server.latest.busy_percent;
   status.reads_per_s = server.rates.reads_per_s;

@@ -322,7 +322,7 @@ struct CopyState {
   FARHEAP_FIELDS(extent, saved, newest, is_checked)
 };
 
-/// Answered by an `ObjectPage` with no watermark, of the sound objects in the holder's tail that
+/// Answered by an `ObjectPage` with no watermark, of the objects in the holder's tail that
 /// are newer than `above`. The cursor starts at 0 and is the holder's own.
 struct PullTail {
   AskState copy;
@@ -331,10 +331,19 @@ struct PullTail {
   FARHEAP_FIELDS(copy, above, cursor)
 };
 
+/// The same as the pull, but a copy that has yet to pass answers it too. Its objects can mend corrupt ones of the same version, and what it lacks proves nothing.
+struct PullUnchecked {
+  /// The reason with which such a copy refuses any other pull.
+  static constexpr std::string_view kOffer = "the copy is unchecked";
+
+  PullStretch pull;
+  FARHEAP_FIELDS(pull)
+};
+
 struct DataRequest {
   using Body =
       std::variant<Hello, Ping, Write, AskCredit, Read, Mend, Scan, Count, CallAgent, ReadTail,
-                   Pull, SaveNotice, ClaimCredit, PullStretch, AskState, PullTail>;
+                   Pull, SaveNotice, ClaimCredit, PullStretch, AskState, PullTail, PullUnchecked>;
   std::uint64_t id = 0;
   Body body;
   FARHEAP_FIELDS(id, body)

@@ -105,6 +105,7 @@ void Simulation::start_server(std::size_t index) {
     return world.after(1s, [this, index] { start_server(index); });
   }
   servers_started_.push_back(servers[index]->id());
+if (disk(index) != nullptr) excuse_ruined_keys();
 }
 
 void Simulation::stop_server(std::size_t index, std::function<void()> then) {
@@ -228,7 +229,7 @@ void Simulation::excuse_if_ruined(Key key) {
     return struck.contains(id) || (server != nullptr && server->has_corrupt(record_.heap, key));
   };
   const auto index = protocol::shard_of(hash_of(record_.heap, key), shape_.shards);
-  if (struck.size() > 1 || record_.shards.empty() ||
+  if (struck.size() > 1 || is_corrupt_beyond_a_restarted_copy(key) || record_.shards.empty() ||
       !is_covered_without(record_.shards[index], is_unsound)) {
     world.trace("key {} may have no sound copy", key);
     model.excuse_loss(key);

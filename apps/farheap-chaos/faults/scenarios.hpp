@@ -52,6 +52,13 @@ void fail_during_load(const Scene& scene);
 void restart_when_full(const Scene& scene);
 void large_objects(const Scene& scene);
 
+/// The scenarios for a pool with disks.
+void cut_power(const Scene& scene);
+void black_out(const Scene& scene);
+void restore_old_disk(const Scene& scene);
+void spoil_disk(const Scene& scene);
+void break_disk(const Scene& scene);
+
 /// Replaces a heap by its own export.
 void back_up(const Scene& scene);
 
@@ -59,6 +66,7 @@ void back_up(const Scene& scene);
 void lose_two_servers(const Scene& scene);
 
 std::vector<std::string> scenario_names();
+bool needs_disks(std::string_view scenario);
 /// Plays the named scenario, or a random one if the name is empty. It leaves its faults in force.
 void play_scenario(std::string_view name, const Scene& scene);
 

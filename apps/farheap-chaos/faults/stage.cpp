@@ -26,8 +26,9 @@ void Stage::kill(Node node) {
   paused_.erase(node);
   stopping_.erase(node);
   if (node.kind == NodeKind::kServer)
-    lost_servers_.insert(server_ids_[pool_.address(node.kind, node.index)]);
-  pool_.kill(node.kind, node.index);
+    lost_servers_[server_ids_[pool_.address(node.kind, node.index)]] = Clock::now();
+pool_.kill(node.kind, node.index);
+if (node.kind == NodeKind::kServer && has_disks()) disk_of(node).cut_power(++power_cuts_);
 }
 
 void Stage::restart(Node node) {
@@ -49,7 +50,7 @@ void Stage::restart_unnoticed(Node server) {
 void Stage::ask_to_stop(Node server) {
   if (dead_.contains(server) || pool_.exit_status(server.kind, server.index)) return;
   stopping_.insert(server);
-  lost_servers_.insert(server_ids_[pool_.address(server.kind, server.index)]);
+  lost_servers_[server_ids_[pool_.address(server.kind, server.index)]] = Clock::now();
   ::kill(pool_.pid(server.kind, server.index), SIGTERM);
 }
 
@@ -113,7 +114,8 @@ void Stage::wait_until_whole(Duration timeout) {
   const auto whole = [&](const cluster::ClusterStatus& status) {
     return status.healthy && status.servers_up == pool_.count(NodeKind::kServer) &&
            std::ranges::none_of(status.servers, [&](const cluster::ServerSummary& server) {
-             return server.up && lost_servers_.contains(server.id);
+             const auto lost = lost_servers_.find(server.id);
+return server.up && lost != lost_servers_.end() && !(has_disks() && server.joined_after > lost->second);
            });
   };
   for (const cluster::ServerSummary& server : pool_.wait_until(whole, timeout).servers) {

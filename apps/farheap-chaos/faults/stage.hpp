@@ -13,6 +13,7 @@
 #include "cluster/launch_plan.hpp"
 #include "faults/network.hpp"
 #include "workload/dice.hpp"
+#include "server/disk/disk_faults.hpp"
 
 namespace farheap::chaos {
 
@@ -34,7 +35,10 @@ class Stage {
   std::vector<Node> shuffled(cluster::NodeKind kind, Dice& dice) const;
 
   bool may_lose_memory() const { return lost_servers_.empty(); }
-  void kill(Node node);
+  bool has_disks() const { return pool_.options().server.disk; }
+server::DiskFaults disk_of(Node server) const { return server::DiskFaults(pool_.data_dir(server.index)); }
+/// A server's disk loses what it has not synced.
+void kill(Node node);
   void restart(Node node);
   /// The server is listening again before any coordinator can find its port closed.
   void restart_unnoticed(Node server);
@@ -66,7 +70,9 @@ class Stage {
   std::optional<Node> draining_;
   /// By address, the servers that were up when the pool was last whole.
   std::map<std::string, std::uint64_t> server_ids_;
-  std::set<std::uint64_t> lost_servers_;
+  /// With when each last ended, or was asked to.
+std::map<std::uint64_t, Instant> lost_servers_;
+std::uint64_t power_cuts_ = 0;
 };
 
 }  // namespace farheap::chaos

@@ -23,9 +23,9 @@ void CopyCheck::add_doubt(Epoch since, Epoch until) {
   const protocol::Extent& own = own_.extent;
   if (std::max(since, own.sure_in) >= until) return;
   if (since < own.since) {
-    doubts_.push_back({since, until});
-    lacks_a_fill_ = own.sure_in != 0;
-  } else {
+    // The record credits it with a fill that it does not remember.
+doubts_.push_back({since, until});
+    } else {
     doubts_.push_back({std::max(since, own.sure_in), until, std::max(own.through, own_.saved)});
   }
 }
@@ -99,14 +99,17 @@ bool CopyCheck::is_settled(const Doubt& doubt) const {
 }
 
 bool CopyCheck::is_behind() const {
+  return std::ranges::any_of(doubts_, [&](const Doubt& doubt) {
+    return std::ranges::any_of(answers_, [&](const auto& entry) {
+      const protocol::Extent& other = entry.second.state.extent;
+      return other.last_saved.number != 0 && other.saved_in < doubt.until && !has_all_under_watermark(doubt, other);
+    }) || (is_complete() && owners_word_.number != 0 && doubt.reach < owners_word_);
+  });
+}
+
+bool CopyCheck::is_complete() const {
   const protocol::Member* own = shard_.find_member(self_);
-  if (own == nullptr || !own->complete() || lacks_a_fill_ || doubts_.empty()) return false;
-  const Doubt& doubt = doubts_.front();
-  return (owners_word_.number != 0 && doubt.reach < owners_word_) ||
-         std::ranges::any_of(answers_, [&](const auto& entry) {
-           const protocol::Extent& other = entry.second.state.extent;
-           return other.last_saved.number != 0 && !has_all_under_watermark(doubt, other);
-         });
+  return own != nullptr && own->complete();
 }
 
 bool CopyCheck::has_heard_every_twin() const {
@@ -123,7 +126,7 @@ bool CopyCheck::has_heard_every_twin() const {
 CopyCheck::Verdict CopyCheck::verdict() const {
   const bool behind = is_behind();
   const auto settled = [this](const Doubt& doubt) { return is_settled(doubt); };
-  if (!behind && std::ranges::all_of(doubts_, settled)) return Verdict::kSound;
+  if (!(behind && is_complete()) && std::ranges::all_of(doubts_, settled)) return Verdict::kSound;
   // An old copy stays until another has passed, which may need its word to do so.
   const bool is_replaceable = std::ranges::any_of(answers_, [&](const auto& entry) {
     const protocol::Member* other = shard_.find_member(entry.first);

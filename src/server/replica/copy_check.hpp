@@ -61,14 +61,13 @@ class CopyCheck {
   bool shares_epochs(const Doubt& doubt, protocol::ServerId holder) const;
   bool is_settled(const Doubt& doubt) const;
   bool is_behind() const;
+bool is_complete() const;
   bool has_heard_every_twin() const;
 
   protocol::Shard shard_;
   protocol::ServerId self_;
   protocol::CopyState own_;
   std::vector<Doubt> doubts_;
-  /// The record credits it with a fill that it does not remember.
-  bool lacks_a_fill_ = false;
   std::map<protocol::ServerId, Answer> answers_;
   protocol::Version owners_word_;
   bool is_waived_ = false;

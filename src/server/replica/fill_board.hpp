@@ -24,6 +24,7 @@ struct Twin {
   protocol::ServerId server = 0;
   std::string address;
   bool complete = false;  // It is a member with every saved write.
+  bool is_unchecked = false;
 };
 
 /// One attempt to complete a shard. A record that changes its `since` or source ends it.

@@ -37,7 +37,9 @@ protocol::DataRequest::Body next_request(const Fill& fill) {
   const auto [first, last] = fill.damage.front().hashes;
   pull.from_container = fill.damage.front().container;
   pull.from_hash = fill.twin_next_hash.value_or(first);
-  return protocol::PullStretch{pull, last == UINT64_MAX ? std::nullopt : std::optional(last + 1)};
+  const protocol::PullStretch stretch{pull, last == UINT64_MAX ? std::nullopt : std::optional(last + 1)};
+if (fill.twins.back().is_unchecked) return protocol::PullUnchecked{stretch};
+return stretch;
 }
 
 /// The holders that may have what the fill's source lacks, with complete members last.
@@ -180,7 +182,11 @@ bool Filler::on_frame(ConnectionId connection, std::string_view frame) {
   const auto reply = protocol::decode<protocol::DataReply>(frame);
   if (reply && reply->id != kPullId) return true;
   const auto* refusal = reply ? std::get_if<protocol::Refusal>(&reply->body) : nullptr;
-  if (refusal != nullptr && (refusal->status == protocol::DataStatus::kBehind ||
+  // An ousted copy may never pass.
+if (Fill& fill = *puller->fill; refusal != nullptr && refusal->reason == protocol::PullUnchecked::kOffer && !fill.damage.empty()) {
+fill.twins.back().is_unchecked = !fill.twins.back().complete;
+}
+if (refusal != nullptr && (refusal->status == protocol::DataStatus::kBehind ||
                              refusal->status == protocol::DataStatus::kNoSpace)) {
     retry_later(std::exchange(puller->fill, nullptr));
   } else {

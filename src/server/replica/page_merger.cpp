@@ -134,7 +134,7 @@ DataStatus PageMerger::mend(const Fill& fill, PageDecoder page,
   const Damage& damage = fill.damage.front();
   ShardCopy& copy = fill.heap->shard(fill.shard);
   PageDecoder whole = page;
-  bool decides = !fill.twin_next_hash;
+  bool decides = !fill.twin_next_hash && !fill.twins.back().is_unchecked;
   std::optional<protocol::StoredObject> newest;
   while (page.has_objects()) {
     protocol::StoredObject object;

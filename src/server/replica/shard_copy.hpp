@@ -121,7 +121,7 @@ class ShardCopy {
   /// A fill has ended, and has taken the span back to that epoch.
   void note_filled(std::uint64_t generation, protocol::Epoch since);
   /// For `protocol::PullTail`.
-  void read_newer(protocol::Version above, std::optional<std::uint64_t>& cursor,
+  void read_newer(Lane& lane, protocol::Version above, std::optional<std::uint64_t>& cursor,
                   absl::FunctionRef<bool(protocol::ContainerId, const Object&)> take);
   /// Gives up the copy, which is then `kMissing`. Returns the growth.
   std::int64_t abandon(Lane& lane);

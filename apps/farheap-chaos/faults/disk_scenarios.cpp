@@ -1,0 +1,136 @@
+// Power cuts and bad disks. At most one disk loses what it has synced in an episode.
+#include <fmt/core.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "faults/scenarios.hpp"
+#include "server/disk/disk_faults.hpp"
+
+namespace farheap::chaos {
+namespace {
+
+namespace fs = std::filesystem;
+using cluster::NodeKind;
+
+void restart_in_any_order(const Scene& scene, std::vector<Node> nodes) {
+  const std::uint32_t longest_gap_ms = scene.dice.one_in(2) ? 20 : 1500;
+  while (!nodes.empty()) {
+    const auto next = nodes.begin() + scene.dice.below(nodes.size());
+    linger(scene.dice, 0, longest_gap_ms);
+    scene.stage.restart(*next);
+    nodes.erase(next);
+  }
+}
+
+void flip_a_bit(const fs::path& data_dir, Dice& dice) {
+  std::vector<fs::path> files;
+  for (const fs::directory_entry& entry : fs::directory_iterator(data_dir)) {
+    if (entry.is_regular_file() && entry.file_size() > 0 && entry.path().filename() != "identity") {
+      files.push_back(entry.path());
+    }
+  }
+  if (files.empty()) return;
+  const fs::path& path = files[dice.below(files.size())];
+  const auto offset = static_cast<std::streamoff>(dice.below(fs::file_size(path)));
+  std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+  const int byte = file.seekg(offset).get();
+  file.seekp(offset).put(static_cast<char>(byte ^ (1 << dice.below(8))));
+}
+
+}  // namespace
+
+void cut_power(const Scene& scene) {
+  if (scene.dice.one_in(3)) any_fault(scene);
+  linger(scene.dice, 0, 1000);
+  std::vector<Node> servers = scene.stage.shuffled(NodeKind::kServer, scene.dice);
+  servers.resize(scene.dice.between(2, servers.size()));
+  const std::uint32_t longest_gap_ms = scene.dice.one_in(2) ? 0 : 300;
+  for (const Node server : servers) {
+    kill(scene, server);
+    linger(scene.dice, 0, longest_gap_ms);
+  }
+  if (scene.dice.one_in(2)) crash(scene.any_client(), scene.chronicle);
+  restart_in_any_order(scene, servers);
+}
+
+void black_out(const Scene& scene) {
+  if (scene.dice.one_in(3)) {
+    const Node server = scene.any(NodeKind::kServer);
+    scene.chronicle.note("drain " + server.name());
+    scene.stage.start_draining(server);
+    linger(scene.dice, 0, 300);
+  }
+  std::vector<Node> nodes;
+  for (const NodeKind kind : {NodeKind::kCoordinator, NodeKind::kServer, NodeKind::kEtcd}) {
+    std::ranges::copy(scene.stage.shuffled(kind, scene.dice), std::back_inserter(nodes));
+  }
+  // The power may fail again while the pool comes back.
+  for (int cuts = scene.dice.one_in(3) ? 2 : 1; cuts > 0; --cuts) {
+    scene.chronicle.note("cut the power of every node and program");
+    scene.chronicle.excuse_delay();
+    for (const Node node : nodes) scene.stage.pause(node);
+    for (const auto& client : scene.clients) client->kill();
+    for (const Node node : nodes) scene.stage.kill(node);
+    for (const auto& client : scene.clients) client->start();
+    restart_in_any_order(scene, nodes);
+    linger(scene.dice, 0, 1500);
+  }
+  for (const auto& client : scene.clients) client->audit(std::chrono::seconds(10));
+}
+
+void restore_old_disk(const Scene& scene) {
+  const std::vector<Node> servers = scene.stage.shuffled(NodeKind::kServer, scene.dice);
+  const fs::path data_dir = scene.stage.pool().data_dir(servers[0].index);
+  const fs::path image = data_dir.string() + ".image";
+  pause(scene, servers[0]);
+  fs::copy(data_dir, image, fs::copy_options::recursive);
+  scene.stage.resume(servers[0]);
+  linger(scene.dice, 0, scene.dice.one_in(2) ? 100 : 3000);
+  // No coordinator may replace it meanwhile.
+  for (const Node node : scene.stage.shuffled(NodeKind::kCoordinator, scene.dice)) {
+    scene.stage.pause(node);
+  }
+  for (const Node server : servers) {
+    if (server == servers[0] || scene.dice.one_in(3)) kill(scene, server);
+  }
+  scene.chronicle.note("restore an old image of the disk of " + servers[0].name());
+  fs::remove_all(data_dir);
+  fs::rename(image, data_dir);
+  if (scene.dice.one_in(2)) crash(scene.any_client(), scene.chronicle);
+  scene.stage.restart_unnoticed(servers[0]);
+  linger(scene.dice, 0, 2000);
+}
+
+void spoil_disk(const Scene& scene) {
+  const Node server = scene.any(NodeKind::kServer);
+  const bool is_replaced = scene.dice.one_in(3);
+  scene.chronicle.note(
+      fmt::format("{} the disk of {}", is_replaced ? "replace" : "corrupt", server.name()));
+  for (const Node node : scene.stage.shuffled(NodeKind::kCoordinator, scene.dice)) {
+    scene.stage.pause(node);
+  }
+  scene.stage.kill(server);
+  if (is_replaced) {
+    scene.stage.pool().replace_disk(server.index);
+    scene.stage.disk_of(server).enable();
+  } else {
+    flip_a_bit(scene.stage.pool().data_dir(server.index), scene.dice);
+  }
+  scene.stage.restart_unnoticed(server);
+  linger(scene.dice, 0, 2000);
+}
+
+void break_disk(const Scene& scene) {
+  using server::DiskFaults;
+  const Node server = scene.any(NodeKind::kServer);
+  const std::array faults{DiskFaults::kFull, DiskFaults::kFailingSync, DiskFaults::kStuck};
+  const std::string_view fault = faults.at(scene.dice.below(faults.size()));
+  scene.chronicle.note(fmt::format("break the disk of {}: {}", server.name(), fault));
+  scene.stage.disk_of(server).set(fault, true);
+  hold(scene);
+  if (fault == DiskFaults::kFailingSync) scene.stage.kill(server);
+  scene.stage.disk_of(server).set(fault, false);
+}
+
+}  // namespace farheap::chaos
