@@ -104,7 +104,8 @@ int run_command(int argc, char** argv) {
   add_size(app, "--server-memory", options.server_memory_bytes,
            "Each server's memory limit (default: the bound for its capacity)");
   app.add_flag("--disk", options.disk, "Give the servers disks, and make every kill a power cut");
-app.add_flag("--lose-two", options.lose_two, "End by killing two servers at once")->excludes("--disk");
+  app.add_flag("--lose-two", options.lose_two, "End by killing two servers at once")
+      ->excludes("--disk");
 
   CLI::App* work = app.add_subcommand(
       "work", "Run and check clients on the pool in FARHEAP_POOL; fault only the clients");

@@ -10,6 +10,7 @@
 #include "farheap/errors.hpp"
 #include "faults/inspection.hpp"
 #include "faults/scenarios.hpp"
+#include "server/disk/data_dir.hpp"
 #include "server/store/memory_plan.hpp"
 
 namespace farheap::chaos {
@@ -106,15 +107,17 @@ Dice dice_for(const RunOptions& options, std::uint64_t episode) {
 
 void run_with_faults(const RunOptions& options, Report& report) {
   const std::filesystem::path& folder = options.client.folder;
-  if (!options.disk && needs_disks(options.scenario)) throw InvalidArgument("that scenario needs --disk");
-const bool may_fill = options.capacity_bytes != 0;
+  if (!options.disk && needs_disks(options.scenario))
+    throw InvalidArgument("that scenario needs --disk");
+  const bool may_fill = options.capacity_bytes != 0;
   const std::uint64_t capacity_bytes =
       may_fill ? options.capacity_bytes : ample_capacity_bytes(options);
   std::optional<cluster::MemoryGroups> groups;
   limit_servers(groups, options.servers,
                 options.server_memory_bytes != 0
                     ? options.server_memory_bytes
-                    : server::MemoryPlan::of(capacity_bytes, kWorkers).bound_bytes,
+                    : server::MemoryPlan::of(capacity_bytes, kWorkers).bound_bytes +
+                          (options.disk ? server::kDiskBufferBytes : 0),
                 report);
   const absl::Cleanup note_peak = [&] {
     for (std::size_t i = 0; groups && i < options.servers; ++i)
@@ -122,17 +125,19 @@ const bool may_fill = options.capacity_bytes != 0;
   };
   if (may_fill) append_episode(folder, {.may_fill = true});
   Network network(folder / "network-rules");
-  cluster::LocalCluster pool({.etcd_members = 3,
-                              .coordinators = 2,
-                              .servers = options.servers,
-                              .server = {.capacity_bytes = capacity_bytes, .workers = kWorkers, .disk = options.disk},
-                              .folder = folder / "pool",
-                              .before_launch = [&](cluster::Launch& launch) {
-                                network.connect(launch);
-if (options.disk && launch.kind == cluster::NodeKind::kServer) server::DiskFaults(cluster::Layout{folder / "pool"}.data_dir(launch.index)).enable();
-                                if (groups && launch.kind == cluster::NodeKind::kServer)
-                                  groups->confine(launch.command, launch.index);
-                              }});
+  cluster::LocalCluster pool(
+      {.etcd_members = 3,
+       .coordinators = 2,
+       .servers = options.servers,
+       .server = {.capacity_bytes = capacity_bytes, .workers = kWorkers, .disk = options.disk},
+       .folder = folder / "pool",
+       .before_launch = [&](cluster::Launch& launch) {
+         network.connect(launch);
+         if (options.disk && launch.kind == cluster::NodeKind::kServer)
+           server::DiskFaults(cluster::Layout{folder / "pool"}.data_dir(launch.index)).enable();
+         if (groups && launch.kind == cluster::NodeKind::kServer)
+           groups->confine(launch.command, launch.index);
+       }});
   keep_logs(pool, folder);
   Stage stage(pool, network);
   Clients clients = start_clients(options, pool.client_environment(), report);

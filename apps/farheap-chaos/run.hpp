@@ -23,7 +23,7 @@ struct RunOptions {
   std::string scenario;
   /// Ends by killing two servers at once, which may lose data.
   bool lose_two = false;
-bool disk = false;
+  bool disk = false;
 };
 
 /// Starts a pool and clients, and plays episodes of faults on them. Reports what it sees itself:

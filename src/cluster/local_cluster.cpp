@@ -44,7 +44,9 @@ ClusterStatus parse_status(std::string text, Instant asked_at) {
                               .up = server.at("state") == "up",
                               .capacity_bytes = server.at("capacity_bytes"),
                               .used_bytes = server.at("used_bytes"),
-                              .shards = server.at("shards"), .joined_after = asked_at - std::chrono::milliseconds(server.value("linked_ms", std::int64_t{0}))});
+                              .shards = server.at("shards"),
+                              .joined_after = asked_at - std::chrono::milliseconds(server.value(
+                                                             "linked_ms", std::int64_t{0}))});
   }
   return status;
 }
@@ -328,7 +330,7 @@ std::size_t LocalCluster::add_server(const ServerOptions& options) {
 
 ClusterStatus LocalCluster::status(Duration timeout) const {
   const Instant asked_at = Clock::now();
-return parse_status(call("status", "{}", timeout), asked_at);
+  return parse_status(call("status", "{}", timeout), asked_at);
 }
 
 ClusterStatus LocalCluster::wait_until(const std::function<bool(const ClusterStatus&)>& test,

@@ -75,7 +75,7 @@ struct ServerSummary {
   std::uint64_t capacity_bytes = 0;
   std::uint64_t used_bytes = 0;
   std::uint64_t shards = 0;
-Instant joined_after;  // Its link to the leader is no older.
+  Instant joined_after;  // Its link to the leader is no older.
 };
 
 struct ClusterStatus {

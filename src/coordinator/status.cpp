@@ -40,7 +40,7 @@ ServerStatus describe(const Server& server, const Pool& pool) {
                       .heaps = server.assigned.copies_by_heap.size()};
   if (!server.up()) return status;
   if (server.link != 0) status.linked_for = pool.now - server.joined_at;
-status.used_bytes = server.latest.used_bytes;
+  status.used_bytes = server.latest.used_bytes;
   status.credit_bytes = server.latest.credit_bytes;
   status.busy_percent = server.latest.busy_percent;
   status.reads_per_s = server.rates.reads_per_s;

@@ -27,7 +27,7 @@ struct ServerStatus {
   std::uint64_t shards = 0;
   std::uint64_t heaps = 0;
   std::uint32_t busy_percent = 0;
-Duration linked_for{};
+  Duration linked_for{};
   double reads_per_s = 0;
   double writes_per_s = 0;
   /// The heaps whose owners get no datagram from it, and those that get only small ones.

@@ -331,7 +331,8 @@ struct PullTail {
   FARHEAP_FIELDS(copy, above, cursor)
 };
 
-/// The same as the pull, but a copy that has yet to pass answers it too. Its objects can mend corrupt ones of the same version, and what it lacks proves nothing.
+/// The same as the pull, but a copy that has yet to pass answers it too. Its objects can mend
+/// corrupt ones of the same version, and what it lacks proves nothing.
 struct PullUnchecked {
   /// The reason with which such a copy refuses any other pull.
   static constexpr std::string_view kOffer = "the copy is unchecked";

@@ -28,7 +28,9 @@ TEST(Units, KeepRestartingANodeThatCannotStartYet) {
 
 class Metrics : public ShellTest {
  protected:
-  cluster::ClusterOptions pool_options() const override { return {.server = {.disk = true}, .metrics = true}; }
+  cluster::ClusterOptions pool_options() const override {
+    return {.server = {.disk = true}, .metrics = true};
+  }
 
   /// Whether the expression comes to have a result.
   bool finds(const std::string& expression) const {

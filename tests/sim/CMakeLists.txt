@@ -31,6 +31,11 @@ endforeach()
 math(EXPR full_pool_seeds "${seeds} / 5")
 add_test(NAME Simulator.FullPool COMMAND farheap-sim --full-pool --seeds ${full_pool_seeds})
 
+add_test(NAME Simulator.Disks COMMAND farheap-sim --disks --seeds ${seeds})
+math(EXPR full_disk_seeds "${seeds} / 20")
+add_test(NAME Simulator.FullPoolWithDisks COMMAND farheap-sim --disks --full-pool --seeds
+                                                  ${full_disk_seeds})
+
 # The first violation of the first seed that fails must be a wrong read.
 foreach(bug one-ack incomplete-read no-levelling)
   add_test(NAME Simulator.Catches.${bug} COMMAND farheap-sim-planted --seeds 1000 --most-failures 1)

@@ -55,14 +55,17 @@ bool Simulation::keeps_data(protocol::ServerId id) const {
 }
 
 bool Simulation::is_corrupt_beyond_a_restarted_copy(Key key) const {
-const protocol::HeapId heap = record_.heap;
-const auto shard = protocol::shard_of(hash_of(heap, key), shape_.shards);
-protocol::Version corrupt;
-for (const auto& server : servers) {
-if (server && server->has_corrupt(heap, key)) corrupt = std::max(corrupt, server->version(heap, key));
-}
-return std::ranges::any_of(servers, [&](const auto& server) {
-return server && server->has_doubts() && server->holds(heap, shard) && server->version(heap, key) < corrupt; });
+  const protocol::HeapId heap = record_.heap;
+  const auto shard = protocol::shard_of(hash_of(heap, key), shape_.shards);
+  protocol::Version corrupt;
+  for (const auto& server : servers) {
+    if (server && server->has_corrupt(heap, key))
+      corrupt = std::max(corrupt, server->version(heap, key));
+  }
+  return std::ranges::any_of(servers, [&](const auto& server) {
+    return server && server->has_doubts() && server->holds(heap, shard) &&
+           server->version(heap, key) < corrupt;
+  });
 }
 
 void Simulation::accept_loss() {

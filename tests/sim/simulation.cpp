@@ -105,7 +105,7 @@ void Simulation::start_server(std::size_t index) {
     return world.after(1s, [this, index] { start_server(index); });
   }
   servers_started_.push_back(servers[index]->id());
-if (disk(index) != nullptr) excuse_ruined_keys();
+  if (disk(index) != nullptr) excuse_ruined_keys();
 }
 
 void Simulation::stop_server(std::size_t index, std::function<void()> then) {

@@ -112,8 +112,9 @@ class Simulation {
   bool is_covered_without(protocol::Shard shard, const protocol::ServerTest& is_left_out) const;
   void excuse_if_ruined(Key key);
   void excuse_ruined_keys();
-/// Whether a version that an unchecked copy lacks is corrupt. Nobody can tell that it was unsaved.
-bool is_corrupt_beyond_a_restarted_copy(Key key) const;
+  /// Whether a version that an unchecked copy lacks is corrupt. Nobody can tell that it was
+  /// unsaved.
+  bool is_corrupt_beyond_a_restarted_copy(Key key) const;
   void note_mended_disks();
   /// Whether the server runs, or could again with all that it had.
   bool keeps_data(protocol::ServerId id) const;

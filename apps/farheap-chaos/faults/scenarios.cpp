@@ -320,7 +320,7 @@ struct Scenario {
   std::string_view name;
   void (*play)(const Scene&);
   unsigned weight;
-bool needs_disks = false;
+  bool needs_disks = false;
 };
 
 constexpr std::array kScenarios{
@@ -351,11 +351,11 @@ constexpr std::array kScenarios{
     Scenario{"rival", rival, 1},
     Scenario{"collect", collect, 1},
     Scenario{"inspect", inspect, 2},
-Scenario{"power-cut", cut_power, 5, true},
-Scenario{"blackout", black_out, 5, true},
-Scenario{"old-disk", restore_old_disk, 3, true},
-Scenario{"spoilt-disk", spoil_disk, 3, true},
-Scenario{"broken-disk", break_disk, 3, true},
+    Scenario{"power-cut", cut_power, 5, true},
+    Scenario{"blackout", black_out, 5, true},
+    Scenario{"old-disk", restore_old_disk, 3, true},
+    Scenario{"spoilt-disk", spoil_disk, 3, true},
+    Scenario{"broken-disk", break_disk, 3, true},
 };
 
 }  // namespace
@@ -368,15 +368,15 @@ std::vector<std::string> scenario_names() {
 }
 
 bool needs_disks(std::string_view scenario) {
-const auto* found = std::ranges::find(kScenarios, scenario, &Scenario::name);
-return found != kScenarios.end() && found->needs_disks;
+  const auto* found = std::ranges::find(kScenarios, scenario, &Scenario::name);
+  return found != kScenarios.end() && found->needs_disks;
 }
 
 void play_scenario(std::string_view name, const Scene& scene) {
   std::vector<const Scenario*> choices;
   for (const Scenario& scenario : kScenarios) {
     if (scenario.needs_disks && !scene.stage.has_disks()) continue;
-if (name.empty() || name == scenario.name)
+    if (name.empty() || name == scenario.name)
       choices.insert(choices.end(), scenario.weight, &scenario);
   }
   choices[scene.dice.below(choices.size())]->play(scene);

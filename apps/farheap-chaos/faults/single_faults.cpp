@@ -26,7 +26,9 @@ void cut(const Scene& scene, const std::string& one, const std::string& other) {
 }
 
 void restart(const Scene& scene, Node node) {
-  scene.chronicle.note("restart " + node.name() + (node.kind == NodeKind::kServer && !scene.stage.has_disks() ? " empty" : ""));
+  scene.chronicle.note(
+      "restart " + node.name() +
+      (node.kind == NodeKind::kServer && !scene.stage.has_disks() ? " empty" : ""));
   scene.stage.restart(node);
 }
 

@@ -27,8 +27,8 @@ void Stage::kill(Node node) {
   stopping_.erase(node);
   if (node.kind == NodeKind::kServer)
     lost_servers_[server_ids_[pool_.address(node.kind, node.index)]] = Clock::now();
-pool_.kill(node.kind, node.index);
-if (node.kind == NodeKind::kServer && has_disks()) disk_of(node).cut_power(++power_cuts_);
+  pool_.kill(node.kind, node.index);
+  if (node.kind == NodeKind::kServer && has_disks()) disk_of(node).cut_power(++power_cuts_);
 }
 
 void Stage::restart(Node node) {
@@ -115,7 +115,8 @@ void Stage::wait_until_whole(Duration timeout) {
     return status.healthy && status.servers_up == pool_.count(NodeKind::kServer) &&
            std::ranges::none_of(status.servers, [&](const cluster::ServerSummary& server) {
              const auto lost = lost_servers_.find(server.id);
-return server.up && lost != lost_servers_.end() && !(has_disks() && server.joined_after > lost->second);
+             return server.up && lost != lost_servers_.end() &&
+                    !(has_disks() && server.joined_after > lost->second);
            });
   };
   for (const cluster::ServerSummary& server : pool_.wait_until(whole, timeout).servers) {

@@ -12,8 +12,8 @@
 
 #include "cluster/launch_plan.hpp"
 #include "faults/network.hpp"
-#include "workload/dice.hpp"
 #include "server/disk/disk_faults.hpp"
+#include "workload/dice.hpp"
 
 namespace farheap::chaos {
 
@@ -36,9 +36,11 @@ class Stage {
 
   bool may_lose_memory() const { return lost_servers_.empty(); }
   bool has_disks() const { return pool_.options().server.disk; }
-server::DiskFaults disk_of(Node server) const { return server::DiskFaults(pool_.data_dir(server.index)); }
-/// A server's disk loses what it has not synced.
-void kill(Node node);
+  server::DiskFaults disk_of(Node server) const {
+    return server::DiskFaults(pool_.data_dir(server.index));
+  }
+  /// A server's disk loses what it has not synced.
+  void kill(Node node);
   void restart(Node node);
   /// The server is listening again before any coordinator can find its port closed.
   void restart_unnoticed(Node server);
@@ -71,8 +73,8 @@ void kill(Node node);
   /// By address, the servers that were up when the pool was last whole.
   std::map<std::string, std::uint64_t> server_ids_;
   /// With when each last ended, or was asked to.
-std::map<std::uint64_t, Instant> lost_servers_;
-std::uint64_t power_cuts_ = 0;
+  std::map<std::uint64_t, Instant> lost_servers_;
+  std::uint64_t power_cuts_ = 0;
 };
 
 }  // namespace farheap::chaos

@@ -55,7 +55,7 @@ void Comparer::tick(Instant now) {
 
 void Comparer::review() {
   std::vector<protocol::FillReport> notes;
-std::set<protocol::HeapId> with_missing_copies;
+  std::set<protocol::HeapId> with_missing_copies;
   std::shared_ptr<const protocol::HeapRecord> record;
   for (auto entry = copies_.begin(); entry != copies_.end();) {
     auto& [name, copy] = *entry;
@@ -68,15 +68,16 @@ std::set<protocol::HeapId> with_missing_copies;
     if (standing == Standing::kRestored) notes.push_back(protocol::unchecked_note(heap, index));
     if (standing == Standing::kMissing) {
       notes.push_back(protocol::missing_note(heap, index, record->epoch));
-with_missing_copies.insert(heap);
+      with_missing_copies.insert(heap);
     }
     entry = standing == Standing::kCurrent ? copies_.erase(entry) : std::next(entry);
   }
   if (holdings_.list_doubts(std::move(notes))) outputs_.report_soon();
-// A heap of which nothing is held is in no heartbeat, so the leader would not see it fall behind.
-if (now_ < want_records_at_) return;
-want_records_at_ = now_ + kWantRecordsInterval;
-for (const protocol::HeapId heap : with_missing_copies) outputs_.tell_coordinators(protocol::WantRecord{heap});
+  // A heap of which nothing is held is in no heartbeat, so the leader would not see it fall behind.
+  if (now_ < want_records_at_) return;
+  want_records_at_ = now_ + kWantRecordsInterval;
+  for (const protocol::HeapId heap : with_missing_copies)
+    outputs_.tell_coordinators(protocol::WantRecord{heap});
 }
 
 void Comparer::follow(Copy& copy, protocol::ShardIndex index,

@@ -73,7 +73,7 @@ class Comparer {
   std::uint64_t last_request_ = 0;
   Instant now_;
   Instant review_at_;
-Instant want_records_at_;
+  Instant want_records_at_;
 };
 
 }  // namespace farheap::server

@@ -24,8 +24,8 @@ void CopyCheck::add_doubt(Epoch since, Epoch until) {
   if (std::max(since, own.sure_in) >= until) return;
   if (since < own.since) {
     // The record credits it with a fill that it does not remember.
-doubts_.push_back({since, until});
-    } else {
+    doubts_.push_back({since, until});
+  } else {
     doubts_.push_back({std::max(since, own.sure_in), until, std::max(own.through, own_.saved)});
   }
 }
@@ -100,10 +100,14 @@ bool CopyCheck::is_settled(const Doubt& doubt) const {
 
 bool CopyCheck::is_behind() const {
   return std::ranges::any_of(doubts_, [&](const Doubt& doubt) {
-    return std::ranges::any_of(answers_, [&](const auto& entry) {
-      const protocol::Extent& other = entry.second.state.extent;
-      return other.last_saved.number != 0 && other.saved_in < doubt.until && !has_all_under_watermark(doubt, other);
-    }) || (is_complete() && owners_word_.number != 0 && doubt.reach < owners_word_);
+    return std::ranges::any_of(answers_,
+                               [&](const auto& entry) {
+                                 const protocol::Extent& other = entry.second.state.extent;
+                                 return other.last_saved.number != 0 &&
+                                        other.saved_in < doubt.until &&
+                                        !has_all_under_watermark(doubt, other);
+                               }) ||
+           (is_complete() && owners_word_.number != 0 && doubt.reach < owners_word_);
   });
 }
 

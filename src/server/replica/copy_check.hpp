@@ -61,7 +61,7 @@ class CopyCheck {
   bool shares_epochs(const Doubt& doubt, protocol::ServerId holder) const;
   bool is_settled(const Doubt& doubt) const;
   bool is_behind() const;
-bool is_complete() const;
+  bool is_complete() const;
   bool has_heard_every_twin() const;
 
   protocol::Shard shard_;

@@ -37,9 +37,10 @@ protocol::DataRequest::Body next_request(const Fill& fill) {
   const auto [first, last] = fill.damage.front().hashes;
   pull.from_container = fill.damage.front().container;
   pull.from_hash = fill.twin_next_hash.value_or(first);
-  const protocol::PullStretch stretch{pull, last == UINT64_MAX ? std::nullopt : std::optional(last + 1)};
-if (fill.twins.back().is_unchecked) return protocol::PullUnchecked{stretch};
-return stretch;
+  const protocol::PullStretch stretch{pull,
+                                      last == UINT64_MAX ? std::nullopt : std::optional(last + 1)};
+  if (fill.twins.back().is_unchecked) return protocol::PullUnchecked{stretch};
+  return stretch;
 }
 
 /// The holders that may have what the fill's source lacks, with complete members last.
@@ -183,10 +184,12 @@ bool Filler::on_frame(ConnectionId connection, std::string_view frame) {
   if (reply && reply->id != kPullId) return true;
   const auto* refusal = reply ? std::get_if<protocol::Refusal>(&reply->body) : nullptr;
   // An ousted copy may never pass.
-if (Fill& fill = *puller->fill; refusal != nullptr && refusal->reason == protocol::PullUnchecked::kOffer && !fill.damage.empty()) {
-fill.twins.back().is_unchecked = !fill.twins.back().complete;
-}
-if (refusal != nullptr && (refusal->status == protocol::DataStatus::kBehind ||
+  if (Fill& fill = *puller->fill; refusal != nullptr &&
+                                  refusal->reason == protocol::PullUnchecked::kOffer &&
+                                  !fill.damage.empty()) {
+    fill.twins.back().is_unchecked = !fill.twins.back().complete;
+  }
+  if (refusal != nullptr && (refusal->status == protocol::DataStatus::kBehind ||
                              refusal->status == protocol::DataStatus::kNoSpace)) {
     retry_later(std::exchange(puller->fill, nullptr));
   } else {

@@ -92,14 +92,17 @@ class Replica {
   void serve(const Call& call, const protocol::ReadTail& request);
   void serve(const Call& call, const protocol::Pull& pull);
   void serve(const Call& call, const protocol::PullStretch& pull, bool may_be_unchecked = false);
-void serve(const Call& call, const protocol::PullUnchecked& request) { serve(call, request.pull, true); }
+  void serve(const Call& call, const protocol::PullUnchecked& request) {
+    serve(call, request.pull, true);
+  }
   void serve(const Call& call, const protocol::SaveNotice& save_notice);
   void serve(const Call& call, const protocol::AskState& request);
   void serve(const Call& call, const protocol::PullTail& pull);
   /// Null if the request has been refused.
   std::shared_ptr<HeapCopy> admit_comparison(const Call& call, const protocol::AskState& request);
   /// Null if the pull has been refused.
-  std::shared_ptr<HeapCopy> admit_pull(const Call& call, const protocol::Pull& pull, bool may_be_unchecked = false);
+  std::shared_ptr<HeapCopy> admit_pull(const Call& call, const protocol::Pull& pull,
+                                       bool may_be_unchecked = false);
   /// Returns whether the read now waits for pulls.
   template <class Request>
   bool pull_first(const Call& call, const Request& request);

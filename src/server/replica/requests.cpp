@@ -118,7 +118,8 @@ void Replica::dispatch(const Call& call, const Request& request) {
   DataStatus status = DataStatus::kOk;
   if (owner.heap && !owner.heap->is_owner(owner.epoch)) {
     status = DataStatus::kFenced;
-  } else if constexpr (kIsOneOf<Request, protocol::Pull, protocol::PullStretch, protocol::AskState, protocol::PullTail, protocol::PullUnchecked>) {
+  } else if constexpr (kIsOneOf<Request, protocol::Pull, protocol::PullStretch, protocol::AskState,
+                                protocol::PullTail, protocol::PullUnchecked>) {
     if (!call.peer.is_server) status = DataStatus::kDenied;
   } else if constexpr (!std::is_same_v<Request, protocol::Hello> &&
                        !std::is_same_v<Request, protocol::Ping>) {
@@ -347,17 +348,18 @@ void Replica::serve(const Call& call, const protocol::ReadTail& request) {
   send(call.connection, page.finish(cursor, protocol::ContainerId{0}));
 }
 
-std::shared_ptr<HeapCopy> Replica::admit_pull(const Call& call, const protocol::Pull& pull, bool may_be_unchecked) {
+std::shared_ptr<HeapCopy> Replica::admit_pull(const Call& call, const protocol::Pull& pull,
+                                              bool may_be_unchecked) {
   std::shared_ptr<HeapCopy> heap = holdings_.find(pull.heap);
   if (heap && pull.shard >= heap->shard_count()) {
     refuse(call, DataStatus::kNotServed);
     return nullptr;
   }
   if (heap && !may_be_unchecked && heap->shard(pull.shard).standing() == Standing::kRestored) {
-refuse(call, DataStatus::kNotServed, protocol::PullUnchecked::kOffer);
-return nullptr;
-}
-if (!heap || heap->shard(pull.shard).progress().epoch < pull.shard_epoch) {
+    refuse(call, DataStatus::kNotServed, protocol::PullUnchecked::kOffer);
+    return nullptr;
+  }
+  if (!heap || heap->shard(pull.shard).progress().epoch < pull.shard_epoch) {
     want_record(pull.heap);
     refuse(call, DataStatus::kBehind);
     return nullptr;
@@ -397,11 +399,12 @@ void Replica::serve(const Call& call, const protocol::PullTail& pull) {
   PageEncoder page = PageEncoder::object_page(holdings_.store().pages(), call.id, {});
   std::optional<std::uint64_t> cursor = pull.cursor;
   heap->shard(pull.copy.shard)
-      .read_newer(lane_, pull.above, cursor, [&](protocol::ContainerId container, const Object& object) {
-        if (page.holds(page_bytes_)) return false;
-        page.add_stored(container, object);
-        return true;
-      });
+      .read_newer(lane_, pull.above, cursor,
+                  [&](protocol::ContainerId container, const Object& object) {
+                    if (page.holds(page_bytes_)) return false;
+                    page.add_stored(container, object);
+                    return true;
+                  });
   send(call.connection, page.finish(cursor, protocol::ContainerId{0}));
 }
 
@@ -411,7 +414,8 @@ void Replica::serve(const Call& call, const protocol::Pull& pull) {
   }
 }
 
-void Replica::serve(const Call& call, const protocol::PullStretch& pull, bool may_be_unchecked) { std::shared_ptr<HeapCopy> heap = admit_pull(call, pull.from, may_be_unchecked);
+void Replica::serve(const Call& call, const protocol::PullStretch& pull, bool may_be_unchecked) {
+  std::shared_ptr<HeapCopy> heap = admit_pull(call, pull.from, may_be_unchecked);
   if (!heap) return;
   if (pull.until_hash && *pull.until_hash < pull.from.from_hash) {
     refuse(call, DataStatus::kBadRequest);

@@ -47,16 +47,16 @@ void ShardCopy::mark_compared(const protocol::Shard& shard, protocol::ServerId s
   publish_readable();
 }
 
-void ShardCopy::read_newer(Lane& lane, protocol::Version above, std::optional<std::uint64_t>& cursor,
-                           TakeObject take) {
+void ShardCopy::read_newer(Lane& lane, protocol::Version above,
+                           std::optional<std::uint64_t>& cursor, TakeObject take) {
   const std::lock_guard hold(lock_);
   cursor = tail_.read_from(cursor.value_or(0), [&](const KeyLog::Entry& entry) {
     Table* table = tables_->find(entry.container);
     if (table == nullptr || entry.version <= above) return true;
     const std::uint64_t hash = table->hash_of(entry.key);
     table->restore_key(lane, hash, entry.key, entry.version);
-const Object* object = table->find(hash, entry.key);
-    return object == nullptr || object->version() != entry.version  ||
+    const Object* object = table->find(hash, entry.key);
+    return object == nullptr || object->version() != entry.version ||
            take(entry.container, *object);
   });
 }

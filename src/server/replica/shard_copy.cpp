@@ -110,7 +110,7 @@ void ShardCopy::publish_readable() {
 
 std::int64_t ShardCopy::erase(Lane& lane) {
   const std::lock_guard hold(lock_);
-standing_ = Standing::kCurrent;
+  standing_ = Standing::kCurrent;
   return -static_cast<std::int64_t>(discard_all(lane));
 }
 

@@ -1,0 +1,290 @@
+// Servers that restart with their disks, which may be old, empty or damaged.
+#include "sim/hazards/hazard_test.hpp"
+
+namespace farheap::sim {
+namespace {
+
+class Disks : public Hazard {
+ protected:
+  void start_with(std::size_t servers) {
+    start({.servers = servers, .shards = 8, .disks = servers}, {.timeout = 5s});
+    world.run_for(1s);
+  }
+
+  void put_all() {
+    for (Key key = 0; key < kKeys; ++key) put(key);
+  }
+
+  void black_out() {
+    if (owner != nullptr) crash_owner();
+    sim.coordinators[0] = nullptr;
+    for (std::size_t server = 0; server < sim.servers.size(); ++server) sim.cut_power(server);
+  }
+
+  /// Starts every node but that one.
+  void power_up(std::size_t absent = SIZE_MAX, Duration gap = {}) {
+    sim.start_coordinator(0);
+    for (std::size_t server = 0; server < sim.servers.size(); ++server) {
+      world.run_for(gap);
+      if (server != absent) sim.start_server(server);
+    }
+  }
+
+  bool becomes_whole() {
+    const auto is_sure = [](const auto& server) { return !server || !server->has_doubts(); };
+    // An idle shard keeps a released copy on record for as long as its server is away.
+    const auto has_two_copies = [&](const protocol::Shard& one) {
+      return std::ranges::all_of(one.members, [&](const protocol::Member& member) {
+        return member.complete() && sim.find_server(member.server) != nullptr;
+      });
+    };
+    return eventually([&] {
+      return std::ranges::all_of(sim.record().shards, has_two_copies) &&
+             std::ranges::all_of(sim.servers, is_sure);
+    });
+  }
+
+  Outcome try_to_open() {
+    Owner& next = sim.start_owner({.timeout = 30s});
+    world.run_until([&] { return next.opened() != Outcome::kPending; }, 40s);
+    const Outcome outcome = next.opened();
+    sim.crash(next);
+    return outcome;
+  }
+
+  void read_each_copy() {
+    for (Key key = 0; key < kKeys; ++key) owner->read_each_copy(key);
+    read_all();
+  }
+
+  void go_back(std::size_t server, const SimulatedDisk::Image& image) {
+    sim.spoil_disk(server, [&](SimulatedDisk& disk) { disk.restore(image); });
+  }
+
+  std::uint64_t repaired_bytes() const {
+    std::uint64_t bytes = 0;
+    for (const auto& server : sim.servers) bytes += server ? server->repaired_bytes() : 0;
+    return bytes;
+  }
+
+  bool has_lost_shard() const {
+    return std::ranges::any_of(sim.record().shards, &protocol::Shard::lost);
+  }
+};
+
+TEST_F(Disks, APoolThatReturnsOneServerAtATimeCopiesNothing) {
+  start_with(8);
+  black_out();
+  power_up(SIZE_MAX, 10s);
+  ASSERT_TRUE(becomes_whole());
+  reopen();
+  read_each_copy();
+  EXPECT_EQ(repaired_bytes(), 0U);
+}
+
+TEST_F(Disks, BothServersOfAShardAreWaitedForUntilTheyAreForgotten) {
+  start_with(5);
+  const std::array servers{holder(0, 0), holder(0, 1)};
+  const protocol::Shard before = shard(0);
+  for (const std::size_t server : servers) sim.cut_power(server);
+  world.run_for(1min);
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kUnavailable);
+
+  for (const protocol::Member& member : before.members) sim.forget(member.server);
+  world.run_for(3s);
+  EXPECT_TRUE(shard(0).lost);
+
+  for (const std::size_t server : servers) sim.start_server(server);
+  ASSERT_TRUE(becomes_whole());
+  read_each_copy();
+}
+
+TEST_F(Disks, AnotherServerAtItsAddressProvesNothing) {
+  start_with(5);
+  for (const std::size_t server : {holder(0, 0), holder(0, 1)}) {
+    sim.give_disk(server);
+    sim.start_server(server);
+  }
+  world.run_for(30s);
+  EXPECT_FALSE(has_lost_shard());
+}
+
+TEST_F(Disks, AnOldDiskIsRefilledAndBringsNoErasedKeyBack) {
+  start_with(2);
+  const SimulatedDisk::Image image = sim.disk(0)->image();
+  put_all();
+  ASSERT_EQ(await(owner->write({{0}})), Outcome::kOk);
+  world.run_for(1s);
+  black_out();
+  go_back(0, image);
+  power_up();
+  reopen();
+  read_all();
+  ASSERT_TRUE(becomes_whole());
+  read_each_copy();
+  EXPECT_EQ(stored(0, 0), std::nullopt);
+}
+
+TEST_F(Disks, ADiskFromBeforeTheHeapDoesNotPassForAnEmptyHeap) {
+  sim.start({.servers = 2, .disks = 2});
+  const SimulatedDisk::Image image = sim.disk(0)->image();
+  reopen();
+  put_all();
+  world.run_for(1s);
+  black_out();
+  go_back(0, image);
+  power_up();
+  reopen();
+  ASSERT_TRUE(becomes_whole());
+  read_each_copy();
+}
+
+TEST_F(Disks, ASaveThatNoWatermarkHasPassedIsTakenFromTheTwin) {
+  start_with(3);
+  const std::size_t old = holder(0, 0);
+  const std::size_t twin = holder(0, 1);
+  const SimulatedDisk::Image image = sim.disk(old)->image();
+  put(0);
+  black_out();
+  go_back(old, image);
+  power_up();
+  ASSERT_TRUE(becomes_whole());
+  sim.cut_power(twin);
+  reopen();
+  read_all();
+}
+
+TEST_F(Disks, ACopyWithNoTwinWaitsForAnOperator) {
+  start_with(6);
+  const std::size_t absent = holder(0, 0);
+  black_out();
+  power_up(absent);
+  EXPECT_EQ(try_to_open(), Outcome::kUnavailable);
+  EXPECT_FALSE(has_lost_shard());
+
+  sim.accept_loss();
+  ASSERT_TRUE(becomes_whole());
+  reopen();
+  read_each_copy();
+}
+
+TEST_F(Disks, AnOwnerThatSurvivesVouchesForACopyWithNoTwin) {
+  start_with(6);
+  const std::size_t survivor = holder(0, 1);
+  sim.cut_power(holder(0, 0));
+  sim.cut_power(survivor);
+  world.run_for(2s);
+  sim.start_server(survivor);
+  world.run_for(1s);
+  read_all();
+  EXPECT_TRUE(becomes_whole());
+}
+
+TEST_F(Disks, AnOustedCopyFinishesTheRepairAfterItsRestart) {
+  start_with(6);
+  const std::size_t ousted = holder(0, 0);
+  const std::size_t survivor = holder(0, 1);
+  hold_repairs();
+  sim.cut_power(ousted);
+  put_all();
+  sim.give_disk(survivor);
+  heal();
+  sim.start_server(ousted);
+  ASSERT_TRUE(becomes_whole());
+  read_each_copy();
+}
+
+TEST_F(Disks, AnOperatorCannotAcceptACopyThatTheOwnerKnowsToBeOld) {
+  start_with(6);
+  const std::size_t old = holder(0, 0);
+  const SimulatedDisk::Image image = sim.disk(old)->image();
+  put(0);
+  sim.give_disk(holder(0, 1));
+  go_back(old, image);
+  sim.start_server(old);
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kUnavailable);
+  sim.accept_loss();
+  EXPECT_TRUE(eventually([&] { return shard(0).lost; }));
+}
+
+TEST_F(Disks, ACopyThatCannotReachItsTwinIsReplaced) {
+  start_with(4);
+  const std::size_t restarted = holder(0, 0);
+  crash_owner();
+  for (std::size_t other = 0; other < 4; ++other) {
+    sim.network.block(server_address(restarted), server_address(other));
+  }
+  sim.start_server(restarted);
+  const protocol::ServerId id = sim.servers[restarted]->id();
+  ASSERT_TRUE(eventually([&] {
+    return std::ranges::none_of(sim.record().shards,
+                                [&](const auto& one) { return one.find_member(id) != nullptr; });
+  }));
+  heal();
+  ASSERT_TRUE(becomes_whole());
+  reopen();
+  read_each_copy();
+}
+
+TEST_F(Disks, AServerWhoseDiskIsFullOrHasFailedIsReplaced) {
+  start_with(5);
+  sim.disk(holder(0, 0))->set_capacity(0);
+  EXPECT_EQ(await(owner->write({{0, 100}}), 2s), Outcome::kOk);
+  world.run_for(5s);
+  sim.servers[holder(0, 0)]->fail_a_sync();
+  EXPECT_EQ(await(owner->write({{0, 100}}), 2s), Outcome::kOk);
+  read_all();
+}
+
+TEST_F(Disks, AnOldDiskAndAnOldEtcdDoNotHideANewerRecord) {
+  start_with(3);
+  const std::size_t ousted = holder(0, 0);
+  const std::size_t old = holder(0, 1);
+  const SimulatedDisk::Image image = sim.disk(old)->image();
+  const testing::MemoryStore backup = sim.etcd;
+  sim.cut_power(ousted);
+  put_all();
+  ASSERT_TRUE(becomes_whole());
+  sim.restore_etcd(backup);
+  black_out();
+  go_back(old, image);
+  power_up(3 - ousted - old);
+  EXPECT_EQ(try_to_open(), Outcome::kUnavailable);
+
+  sim.start_server(3 - ousted - old);
+  ASSERT_TRUE(becomes_whole());
+  reopen();
+  read_each_copy();
+}
+
+TEST_F(Disks, APoolTurnsThemOnOneServerAtATime) {
+  start({.servers = 3});
+  for (std::size_t server = 0; server < 3; ++server) {
+    sim.stop_server(server);
+    ASSERT_TRUE(eventually([&] { return !sim.servers[server]; }));
+    sim.give_disk(server);
+    sim.start_server(server);
+    put_all();
+  }
+  black_out();
+  power_up();
+  reopen();
+  read_each_copy();
+}
+
+TEST_F(Disks, AServerThatWasStoppedTakesShardsAgain) {
+  start_with(3);
+  for (std::size_t server = 0; server < 3; ++server) {
+    bool is_back = false;
+    sim.stop_server(server, [&] {
+      sim.start_server(server);
+      is_back = true;
+    });
+    ASSERT_TRUE(eventually([&] { return is_back; }));
+    EXPECT_EQ(sim.record().address_of(sim.servers[server]->id()), nullptr);
+  }
+  read_all();
+}
+
+}  // namespace
+}  // namespace farheap::sim
