@@ -1,7 +1,5 @@
 #include "client/session_driver.hpp"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -13,10 +11,7 @@
 namespace farheap::client {
 namespace {
 
-/// A whole frame of writes goes in one system call.
-constexpr transport::StreamOptions kLinkOptions{.slice_bytes = 192 * kKiB};
-/// Less than this is sent before another core has fetched the connection's state.
-constexpr std::size_t kBytesWorthSharing = 16 * kKiB;
+constexpr transport::StreamOptions kLinkOptions{.slice_bytes = 192 * kKiB, .shares_sending = true};
 constexpr Duration kUnhurriedAdvance = std::chrono::microseconds(500);
 
 bool is_read_result(std::string_view frame) {
@@ -74,22 +69,11 @@ void SessionDriver::advance() {
   if (ended()) return;
   core_->set_time(Clock::now());
   timer_due_ = core_->advance();
-  flush_laden_links();
   if (timer_due_ != Instant::max()) {
     timer_->start_at(timer_due_);
   } else if (timer_) {
     timer_->cancel();
   }
-}
-
-void SessionDriver::flush_laden_links() {
-  absl::InlinedVector<transport::Connection*, 16> connections;
-  for (const LinkId link : laden_links_) {
-    const auto found = links_.find(link);
-    if (found != links_.end()) connections.push_back(found->second.connection.get());
-  }
-  laden_links_.clear();
-  transport::Connection::flush_together(connections);
 }
 
 void SessionDriver::release() {
@@ -129,9 +113,6 @@ void SessionDriver::send(LinkId link, std::span<const transport::SharedBytes> pa
   std::size_t bytes = 0;
   for (const transport::SharedBytes& part : parts) bytes += part.bytes.size();
   bytes_sent_.fetch_add(bytes, std::memory_order_relaxed);
-  if (bytes >= kBytesWorthSharing && std::ranges::find(laden_links_, link) == laden_links_.end()) {
-    laden_links_.push_back(link);
-  }
   // Frames that are queued together go out a slice to a system call.
   const std::size_t slice = kLinkOptions.slice_bytes;
   const auto slices = [&](std::size_t size) { return (size + slice - 1) / slice; };

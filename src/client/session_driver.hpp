@@ -60,7 +60,6 @@ class SessionDriver final : public SessionIo, public std::enable_shared_from_thi
   /// The same, but one `advance` may serve many such events. It costs as much as a read does.
   SessionCore& wake_without_hurry();
   void advance();
-  void flush_laden_links();
 
   transport::EventLoop& loop_;
   transport::Credentials credentials_;
@@ -69,8 +68,6 @@ class SessionDriver final : public SessionIo, public std::enable_shared_from_thi
   std::shared_ptr<SessionDriver> self_;
   std::unique_ptr<SessionCore> core_;
   std::map<LinkId, Link> links_;
-  /// Those that have been given a large frame since the last flush.
-  std::vector<LinkId> laden_links_;
   std::unique_ptr<transport::Timer> timer_;
   Instant timer_due_ = Instant::max();
   bool advance_posted_ = false;

@@ -20,10 +20,12 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTick = 1ms;
-constexpr Duration kDozeTime = 20ms;
 // Work earns this many times its length in polling, up to a limit.
 constexpr int kPollingPerWork = 4;
 constexpr Duration kMaxPolling = 20ms;
+// Naps double while there is nothing to do, so a wait takes at most twice as long.
+constexpr Duration kShortestNap = 20us;
+constexpr Duration kLongestNap = 5ms;
 
 struct BackgroundThreads {
   std::atomic<int> begun{0};
@@ -37,7 +39,7 @@ Background::Census Background::census() {
   return {.begun = threads.begun, .ended = threads.ended};
 }
 
-Background::Background() {
+Background::Background() : streams_([this] { add_errand(Haste::kAtOnce, [] {}); }) {
   make_room_for_descriptors();  // It is free while this may be the only thread.
   thread_ = std::thread([this, &threads = per_process<BackgroundThreads>()] {
     ++threads.begun;
@@ -49,42 +51,48 @@ Background::Background() {
 void Background::stop() {
   const Uncancellable uncancellable;
   stopping_ = true;
-  loop_.wake();
+  add_errand(Haste::kAtOnce, [] {});
   if (thread_.joinable()) thread_.join();
 }
 
 void Background::list(Job& job) {
-  if (job.awake_.exchange(true)) return;
-  loop_.post([this, &job] {
-    unlist(job);
-    if (!job.retired_) jobs_.push_back({&job, Clock::now()});
-  });
+  add_errand(Haste::kAtNextLook, [this, &job] { jobs_.add(job); });
 }
 
-void Background::retire(Job& job) {
-  job.awake_ = true;
-  job.retired_ = true;
-  unlist(job);
+void Background::list(LoopJob& job) {
+  loop().post([this, &job] { streams_.jobs().add(job); });
 }
 
-void Background::unlist(const Job& job) {
-  std::erase_if(jobs_, [&](const Listed& listed) { return listed.job == &job; });
+// Waking under the lock lets the errand's effects end this object's life.
+void Background::add_errand(Haste haste, std::function<void()> errand) {
+  const std::lock_guard lock(errands_mutex_);
+  errands_.push_back(std::move(errand));
+  has_errands_ = true;
+  loop().wake();
+  if (haste == Haste::kAtOnce) called_.notify_one();
 }
 
 // It never waits for a stack, since the chore may be what makes room.
 void Background::spawn(std::function<void()> chore) {
-  loop_.post([this, chore = std::move(chore)]() mutable {
+  add_errand(Haste::kAtOnce, [this, chore = std::move(chore)]() mutable {
     Scheduler::of_this_thread().spawn(chores_, std::move(chore));
   });
 }
 
 void Background::call(FunctionRef<void()> action) {
   const Pending<> done;
-  loop_.post([action, finish = done.callback()] {
-    action();
-    finish(nullptr);
+  add_errand(Haste::kAtOnce, [this, action, finish = done.callback()] {
+    calls_.emplace_back([action, finish] {
+      action();
+      finish(nullptr);
+    });
   });
   done.take();
+}
+
+void Background::set_alarm(Instant when, std::function<void()> action) {
+  alarm_at_ = when;
+  alarm_ = std::move(action);
 }
 
 void Background::run() {
@@ -97,47 +105,79 @@ void Background::run() {
 
   const ErrorsUnheard by_the_program;
   Duration polling{};
+  Duration nap_time = kShortestNap;
   for (Instant now = Clock::now(); !stopping_;) {
     const Instant start = now;
-    bool worked = loop_.run_once(Duration::zero());
-    worked = chores_.poll() || worked;
-    worked = step_jobs(start) || worked;
+    if (const bool is_served = streams_.is_served(now); is_served != is_relieved()) {
+      is_relieved_ = is_served;
+    }
+    const auto needs_loop = [this] { return !calls_.empty() || streams_.has_long_work(); };
+    bool worked = (!is_relieved() || needs_loop()) && try_run_streams();
+    worked = run_own_work(start) || worked;
     now = Clock::now();
-    if (worked) {
+    if (!is_relieved() && worked) {
       polling = std::min(polling + kPollingPerWork * (now - start), kMaxPolling);
-    } else if (polling > Duration::zero()) {
-      if (!offer_idle_time(now)) sched_yield();
+      nap_time = kShortestNap;
+    } else if (!is_relieved() && polling > Duration::zero()) {
+      if (!jobs_.offer_idle_time(now)) sched_yield();
       now = Clock::now();
       polling -= now - start;
-    } else if (!stopping_) {
-      const bool idle = jobs_.empty() && chores_.running() == 0;
-      loop_.run_once(idle ? transport::EventLoop::kForever : kTick);
+    } else {
+      const bool has_slept = !is_relieved() && try_sleep_in_loop(now);
+      nap_time = worked || has_slept ? kShortestNap : std::min(2 * nap_time, kLongestNap);
+      if (!has_slept) nap(nap_time);
       polling = {};
       now = Clock::now();
     }
   }
 }
 
-bool Background::offer_idle_time(Instant now) {
-  return std::ranges::any_of(jobs_,
-                             [&](const Listed& each) { return each.job->use_idle_time(now); });
+bool Background::try_run_streams() {
+  const std::unique_lock role = streams_.try_take_loop();
+  if (!role) return false;
+  const bool worked = streams_.run_in_full() || !calls_.empty();
+  for (const auto& action : std::exchange(calls_, {})) action();
+  return worked;
 }
 
-// A job stays listed for a while after its flag is lowered, so a waker that saw the flag just
-// before that is not missed.
-bool Background::step_jobs(Instant now) {
-  bool worked = false;
-  std::erase_if(jobs_, [&](Listed& listed) {
-    auto& [job, last_active] = listed;
-    const Job::Progress progress = job->step(now);
-    worked = worked || progress == Job::Progress::kWorked;
-    if (progress != Job::Progress::kIdle) last_active = now;
-    if (now - last_active < kDozeTime) return false;
-    if (!job->awake_.exchange(false)) return true;
-    last_active = now - kDozeTime / 2;
-    return false;
-  });
-  return worked;
+bool Background::run_own_work(Instant now) {
+  bool worked = run_errands();
+  if (now >= alarm_at_) {
+    alarm_at_ = Instant::max();
+    std::exchange(alarm_, nullptr)();
+  }
+  worked = chores_.poll() || worked;
+  return jobs_.step(now) || worked;
+}
+
+bool Background::run_errands() {
+  if (!has_errands_) return false;
+  Actions errands;
+  {
+    const std::lock_guard lock(errands_mutex_);
+    errands.swap(errands_);
+    has_errands_ = false;
+  }
+  for (const auto& errand : errands) errand();
+  return true;
+}
+
+// Any run of the loop uses up a wake, so the errands are looked at with the role in hand.
+bool Background::try_sleep_in_loop(Instant now) {
+  const std::unique_lock role = streams_.try_take_loop();
+  if (!role) return false;
+  if (has_errands_ || !calls_.empty() || stopping_) return true;
+  const bool idle = jobs_.empty() && streams_.jobs().empty() && chores_.running() == 0;
+  Duration longest = idle ? transport::EventLoop::kForever : kTick;
+  if (alarm_) longest = std::min(longest, alarm_at_ - now);
+  loop().run_once(longest);
+  return true;
+}
+
+void Background::nap(Duration time) {
+  const Uncancellable uncancellable;
+  std::unique_lock lock(errands_mutex_);
+  if (errands_.empty() && !stopping_) called_.wait_for(lock, time);
 }
 
 }  // namespace farheap::runtime

@@ -1,35 +1,23 @@
-// A runtime's one thread. It runs the streams to the pool, eviction, and chores, in short turns.
+// A runtime's one thread. It runs jobs and chores, and the streams unless other threads do.
 //
-// It polls while it is well used, because a wake-up could put it on a core that is serving queries,
-// and sleeps when it is not.
+// While it has the streams, it polls if it is well used, because a wake-up could put it on a core
+// that is serving queries. Once other threads have relieved it of them, every core is such a one.
+// It then sleeps, and only looks at its work now and then.
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <functional>
+#include <mutex>
 #include <thread>
 #include <vector>
 
 #include "base/clock.hpp"
 #include "farheap/task.hpp"
-#include "transport/event_loop.hpp"
+#include "runtime/job.hpp"
+#include "runtime/stream_roles.hpp"
 
 namespace farheap::runtime {
-
-/// Something that the background thread steps, from when it is woken until it has long been idle.
-class Job {
- public:
-  enum class Progress : std::uint8_t { kIdle, kWaiting, kWorked };
-
-  virtual ~Job() = default;
-  virtual Progress step(Instant now) = 0;
-  /// For work that is not worth staying awake for. True if there was any.
-  virtual bool use_idle_time(Instant /*now*/) { return false; }
-
- private:
-  friend class Background;
-  std::atomic<bool> awake_{false};
-  bool retired_ = false;
-};
 
 class Background {
  public:
@@ -48,45 +36,79 @@ class Background {
   Background& operator=(const Background&) = delete;
   ~Background() { stop(); }
 
-  transport::EventLoop& loop() { return loop_; }
+  StreamRoles& streams() { return streams_; }
+  /// Its callbacks may run on any thread, beside chores and the steps of a plain `Job`.
+  transport::EventLoop& loop() { return streams_.loop(); }
+  /// Whether this thread's work now takes time from queries.
+  bool is_relieved() const { return is_relieved_.load(std::memory_order_relaxed); }
 
-  /// Makes sure that the job is stepped within a millisecond. Nearly free if it already is.
+  /// Makes sure that the job is stepped within a few milliseconds. Nearly free if it already is.
   void keep_awake(Job& job) {
-    if (!job.awake_.load(std::memory_order_relaxed)) list(job);
+    if (job.rouse()) list(job);
   }
-  /// The same, but at once.
+  void keep_awake(LoopJob& job) {
+    if (job.rouse()) list(job);
+  }
+  /// The same, but at once, unless that would wake this thread while it is relieved.
   void wake(Job& job) {
     keep_awake(job);
-    loop_.wake();
+    if (!is_relieved()) loop().wake();
   }
-  /// On the background thread: never steps the job again.
-  void retire(Job& job);
+  void wake(LoopJob& job) {
+    keep_awake(job);
+    loop().wake();
+  }
+  /// Inside a `call`: never steps the job again.
+  void retire(Job& job) { jobs_.retire(job); }
+  void retire(LoopJob& job) { streams_.jobs().retire(job); }
 
   /// Runs `chore` as a task, so it may wait. It must not throw.
   void spawn(std::function<void()> chore);
-  /// Runs `action` on the background thread, and waits for it.
+  /// Has the chores polled at once, for a thread that has ended the wait of one.
+  void wake_chores() {
+    add_errand(Haste::kAtOnce, [] {});
+  }
+  /// Runs `action` on the background thread with the loop's role, after all that has been posted to
+  /// the loop, and waits for it.
   void call(FunctionRef<void()> action);
+  /// On the background thread: runs `action` there, no earlier than that. There is only one alarm.
+  void set_alarm(Instant when, std::function<void()> action);
   void stop();
   bool is_this_thread() const { return std::this_thread::get_id() == id_; }
 
  private:
-  /// What changes on every turn is kept here, away from the lines that other threads read.
-  struct Listed {
-    Job* job;
-    Instant last_active;
-  };
+  using Actions = std::vector<std::function<void()>>;
+  enum class Haste : std::uint8_t { kAtNextLook, kAtOnce };
 
   void list(Job& job);
-  void unlist(const Job& job);
-  void run();
-  bool step_jobs(Instant now);
-  bool offer_idle_time(Instant now);
+  void list(LoopJob& job);
+  void add_errand(Haste haste, std::function<void()> errand);
 
-  transport::EventLoop loop_;
+  void run();
+  /// Each returns whether it did anything.
+  bool try_run_streams();
+  bool run_own_work(Instant now);
+  bool run_errands();
+  bool try_sleep_in_loop(Instant now);
+  void nap(Duration time);
+
+  StreamRoles streams_;
   std::atomic<std::thread::id> id_;
-  std::vector<Listed> jobs_;
-  TaskGroup chores_;
+  std::atomic<bool> is_relieved_{false};
   std::atomic<bool> stopping_{false};
+
+  alignas(kCacheLineBytes) std::mutex errands_mutex_;
+  std::condition_variable called_;
+  Actions errands_;
+  std::atomic<bool> has_errands_{false};
+
+  // The thread's own.
+  JobList jobs_;
+  TaskGroup chores_;
+  Actions calls_;
+  Instant alarm_at_ = Instant::max();
+  std::function<void()> alarm_;
+
   std::thread thread_;
 };
 

@@ -44,7 +44,8 @@ std::uint32_t thread_number() { return Scheduler::pins().thread().thread_number(
 
 Engine::Engine(const RuntimeOptions& options)
     : limit_(options),
-      roster_(Roster::partitions_for(usable_cpu_count(), limit_.most_bytes())),
+      cores_(usable_cpu_count()),
+      roster_(Roster::partitions_for(cores_, limit_.most_bytes())),
       store_(limit_.most_bytes(),
              [this] {
                revise_pressure();
@@ -54,11 +55,7 @@ Engine::Engine(const RuntimeOptions& options)
       write_back_(store_.arena),
       evictor_(store_, write_back_),
       fetches_(store_.arena, limit_.most_bytes()) {
-  if (!limit_.follows_cgroup()) return;
-  background_.call([this] {
-    limit_timer_.emplace(background_.loop(), [this] { follow_memory_limit(); });
-    follow_memory_limit();
-  });
+  if (limit_.follows_cgroup()) background_.call([this] { follow_memory_limit(); });
 }
 
 Engine::~Engine() {
@@ -116,7 +113,13 @@ bool Engine::make_room(const Turn& turn) {
   return help(turn.now, turn.is_idle ? Helper::kIdle : Helper::kBusy, 0);
 }
 
-bool Engine::run_streams(const Turn& turn) { return turn.is_idle && help_to_send(); }
+// A core that no thread of the program is using may as well serve the streams.
+bool Engine::run_streams(const Turn& turn) {
+  if (is_inherited()) return false;
+  if (roster_.attendees() >= cores_) return background_.streams().take_turn(turn);
+  return turn.is_idle && sending_pressure_.load(std::memory_order_relaxed) >= kIdleThreadsSend &&
+         help_to_send();
+}
 
 bool Engine::help(Instant now, Helper helper, Pressure flush_pressure) {
   const Pressure eviction = eviction_pressure_.load(std::memory_order_relaxed);
@@ -134,8 +137,8 @@ bool Engine::help(Instant now, Helper helper, Pressure flush_pressure) {
 // Once writers are held up, the rate matters more than any one query's delay.
 bool Engine::help_to_send() {
   const bool writers_wait = eviction_pressure_.load(std::memory_order_relaxed) >= kFullPressure - 1;
-  return background_.loop().work_share().help(writers_wait ? WorkShare::Stint::kWhole
-                                                           : WorkShare::Stint::kShort);
+  using Slice = StreamRoles::Slice;
+  return background_.streams().send(writers_wait ? Slice::kLong : Slice::kShort, thread_number());
 }
 
 void Engine::sweep_away(SpaceIndex space, Sweeper::Haste haste) {
@@ -184,8 +187,7 @@ void Engine::follow_memory_limit() {
   const bool is_near_limit =
       !stacks.has_room() || (has_new_stacks && limit_.room().at_once_bytes != SIZE_MAX) ||
       (limit_.gives_way() && arena.committed_bytes() > arena.limit_bytes() / 2);
-  // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
-  limit_timer_->start_after(is_near_limit ? 5ms : 100ms);
+  background_.set_alarm(now + (is_near_limit ? 5ms : 100ms), [this] { follow_memory_limit(); });
 }
 
 Entry* Engine::try_allocate(const Allocation& wanted) {

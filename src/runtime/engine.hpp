@@ -108,6 +108,7 @@ class Engine final : public Backlog, private Job {
 
   const ProcessMark process_;
   MemoryLimit limit_;
+  const std::size_t cores_;
   Roster roster_;
   Store store_;
   GrowthBrake growth_{store_.arena};
@@ -130,7 +131,6 @@ class Engine final : public Backlog, private Job {
   Prefaulter index_prefaulter_{[this] { return index_fitter_.fit_memory(); }};
   Prefaulter segment_prefaulter_{[this] { return prepare_segments(); }};
   Background background_;
-  std::optional<transport::Timer> limit_timer_;
 };
 
 }  // namespace farheap::runtime

@@ -1,9 +1,5 @@
 #include "transport/connection.hpp"
 
-#include <absl/container/inlined_vector.h>
-
-#include <algorithm>
-
 #include "transport/stream.hpp"
 
 namespace farheap::transport {
@@ -42,20 +38,6 @@ void Connection::send(std::string frame) {
 void Connection::send(std::span<const SharedBytes> parts) { stream_->send(parts); }
 
 void Connection::flush() { stream_->flush(); }
-
-void Connection::flush_together(std::span<Connection* const> connections) {
-  constexpr int kMostRounds = 4;
-  absl::InlinedVector<Stream*, 16> streams;
-  for (Connection* connection : connections) streams.push_back(connection->stream_.get());
-  for (int round = 0; round < kMostRounds && !streams.empty(); ++round) {
-    streams.front()->loop().work_share().run(
-        streams.size(), [&](std::size_t index, std::size_t seat, WorkShare::Stint stint) {
-          streams[index]->write_slice(seat, stint);
-        });
-    const auto done = std::ranges::remove_if(streams, std::not_fn(&Stream::can_write));
-    streams.erase(done.begin(), done.end());
-  }
-}
 
 std::uint64_t Connection::received_bytes() const { return stream_->received_bytes(); }
 

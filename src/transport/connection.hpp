@@ -42,6 +42,9 @@ struct StreamOptions {
   std::size_t max_queued_bytes = 512 * kMiB;
   /// The most that one turn of the loop reads, and writes.
   std::size_t slice_bytes = 64 * kKiB;
+  /// For the end that connects: all but small amounts are sent by whichever threads call
+  /// `EventLoop::send_slice`, or else by the loop. Such a connection cannot rely on `on_drained`.
+  bool shares_sending = false;
 };
 
 struct CloseReason {
@@ -101,9 +104,6 @@ class Connection {
   void send(std::span<const SharedBytes> parts);
   /// Writes one slice now, instead of in the loop's next turn.
   void flush();
-  /// The same for outgoing connections of one loop, just after a `send` on each. Threads that help
-  /// with the loop's `work_share()` take some of them.
-  static void flush_together(std::span<Connection* const> connections);
   std::size_t queued_bytes() const;
   /// Rises while a long frame is still arriving.
   std::uint64_t received_bytes() const;

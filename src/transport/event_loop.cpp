@@ -10,11 +10,15 @@
 #include "base/check.hpp"
 #include "base/system_error.hpp"
 #include "base/uncancellable.hpp"
+#include "base/units.hpp"
 
 namespace farheap::transport {
 namespace {
 
 constexpr std::size_t kEventsPerTurn = 16;
+constexpr std::size_t kEventsPerBriefTurn = 2;
+/// A whole frame of writes goes in one system call.
+constexpr std::size_t kWholeSliceBytes = 192 * kKiB;
 
 int wait_for_events(int epoll, std::span<epoll_event> events, Duration timeout) {
   const auto capacity = static_cast<int>(events.size());
@@ -53,6 +57,29 @@ EventLoop::~EventLoop() {
 }
 
 bool EventLoop::run_once(Duration timeout) {
+  has_put_off_work_ = false;
+  bool worked = run_callbacks(timeout);
+  for (std::size_t left = send_board_.listed(); left != 0; --left) {
+    worked |= send_board_.send_slice(kWholeSliceBytes, send_buffer_);
+  }
+  return worked;
+}
+
+bool EventLoop::run_briefly() {
+  is_brief_ = true;
+  const bool worked = run_callbacks(Duration::zero());
+  is_brief_ = false;
+  return worked;
+}
+
+bool EventLoop::send_slice(std::size_t most_bytes, std::size_t thread_number) {
+  if (!has_slices_to_send() || !send_board_.send_slice(most_bytes, thread_number)) return false;
+  // This thread may never come back for the rest.
+  if (has_slices_to_send() && state_ == State::kAsleep) wake();
+  return true;
+}
+
+bool EventLoop::run_callbacks(Duration timeout) {
   if (timeout > Duration::zero() && !timers_.empty()) {
     const Instant now = Clock::now();
     timeout = std::min(timeout, std::max(timers_.begin()->first, now) - now);
@@ -89,11 +116,14 @@ void EventLoop::wake() {
 
 bool EventLoop::run_watchers(Duration timeout) {
   State awake = State::kAwake;
-  if (timeout > Duration::zero() && !state_.compare_exchange_strong(awake, State::kAsleep)) {
+  if (timeout > Duration::zero() &&
+      (!state_.compare_exchange_strong(awake, State::kAsleep) || has_slices_to_send())) {
     timeout = Duration::zero();
   }
   std::array<epoll_event, kEventsPerTurn> events;
-  const int count = wait_for_events(epoll_.get(), events, timeout);
+  const int count = wait_for_events(
+      epoll_.get(), std::span(events).first(is_brief_ ? kEventsPerBriefTurn : kEventsPerTurn),
+      timeout);
   if (count < 0 && errno != EINTR) throw_errno("cannot wait for events (farheap needs Linux 5.14)");
   if (state_.load(std::memory_order_relaxed) != State::kAwake) state_.exchange(State::kAwake);
 

@@ -1,23 +1,22 @@
 // A thin layer over epoll: descriptors, timers, and work handed in by other threads.
 //
-// One thread at a time runs a loop. Only post(), wake() and stop() may be called from others, and
-// they make no system call unless the loop is asleep. Timers, watchers and connections belong to
-// the loop's thread, may be destroyed from any callback (their own too), and must not outlive it.
+// One thread at a time runs a loop. Only post(), wake(), stop() and the sending of slices are for
+// others, and the first three make no system call unless the loop is asleep. Timers, watchers and
+// connections belong to the thread that runs it, may be destroyed from any callback (their own
+// too), and must not outlive it.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
-#include <string>
 #include <vector>
 
 #include "base/clock.hpp"
 #include "base/file_descriptor.hpp"
-#include "base/work_share.hpp"
+#include "transport/send_board.hpp"
 
 namespace farheap::transport {
 
@@ -36,6 +35,16 @@ class EventLoop {
   /// Waits up to `timeout` for work, does one bounded slice of it, and says whether there was any.
   /// A zero timeout polls, at the cost of one system call.
   bool run_once(Duration timeout);
+  /// Polls, for a thread that has only microseconds to spare.
+  bool run_briefly();
+  /// A callback asks this before long work. If true, it must leave that work ready for a later run.
+  bool puts_off_long_work() {
+    has_put_off_work_ = has_put_off_work_ || is_brief_;
+    return is_brief_;
+  }
+  bool is_brief() const { return is_brief_; }
+  /// Whether something waits for a run_once().
+  bool has_put_off_work() const { return has_put_off_work_; }
   /// Runs until stop().
   void run();
 
@@ -45,28 +54,32 @@ class EventLoop {
   /// Makes the current or the next run_once() return without sleeping.
   void wake();
 
-  /// The loop's thread is its owner.
-  WorkShare& work_share() { return work_share_; }
-  /// For a step that builds bytes and is done with them before it returns. One buffer for all of a
-  /// seat's steps stays in the cache.
-  std::string& scratch(std::size_t seat) { return scratch_[seat]; }
+  /// Whether any connection with `shares_sending` has bytes to send. Only run_once() and this next
+  /// call send those.
+  bool has_slices_to_send() const { return send_board_.listed() != 0; }
+  bool send_slice(std::size_t most_bytes, std::size_t thread_number);
 
  private:
+  friend class Stream;
   friend class Timer;
   friend class Watcher;
   using TimerQueue = std::multimap<Instant, Timer*>;
   struct Watch;
   enum class State : std::uint8_t { kAwake, kAsleep, kWoken };
 
+  bool run_callbacks(Duration timeout);
   bool run_timers();
   bool run_watchers(Duration timeout);
   bool run_posted();
 
-  WorkShare work_share_;
+  SendBoard send_board_;
   FileDescriptor epoll_;
   FileDescriptor wake_event_;
   TimerQueue timers_;
-  std::array<std::string, WorkShare::kSeats> scratch_;
+  /// One for all connections stays in the cache.
+  std::vector<char> send_buffer_;
+  bool is_brief_ = false;
+  bool has_put_off_work_ = false;
   /// Watches that ended in this turn. Events already fetched may still name them.
   std::vector<std::unique_ptr<Watch>> ended_watches_;
 

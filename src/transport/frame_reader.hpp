@@ -32,6 +32,8 @@ class FrameReader {
   /// The length of a frame that was too large. Nothing is read after one.
   std::optional<std::size_t> oversized() const;
   bool mid_frame() const { return length_bytes_ != 0; }
+  /// The length of the frame that is under way, if it is known, or zero.
+  std::size_t unfinished_length() const { return length_bytes_ == sizeof length_ ? length_ : 0; }
   /// Frees the buffer, unless a frame is under way. Returns whether it did.
   bool release_memory();
 

@@ -12,7 +12,7 @@ class OpenSslGcm final : public Gcm {
  public:
   explicit OpenSslGcm(const Key& key) : context_(EVP_CIPHER_CTX_new()) {
     const Owned<EVP_CIPHER, EVP_CIPHER_free> cipher(
-        EVP_CIPHER_fetch(library_context(), "AES-128-GCM", "provider!=farheap"));
+        EVP_CIPHER_fetch(library_context(), "AES-128-GCM", nullptr));
     if (!cipher) throw Error("OpenSSL offers no AES-128-GCM: check its configuration");
     if (!context_ ||
         EVP_EncryptInit_ex(context_.get(), cipher.get(), nullptr, key.data(), nullptr) != 1) {
@@ -22,10 +22,20 @@ class OpenSslGcm final : public Gcm {
 
   void seal(const Nonce& nonce, std::string_view header, std::string_view input, char* output,
             char* tag) override {
-    const bool done =
-        start(nonce, true) && update(header, nullptr) && update(input, output) && finish() &&
-        EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1;
-    FARHEAP_CHECK(done);
+    begin_sealing(nonce, header);
+    seal_part(input, output);
+    end_sealing(tag);
+  }
+
+  void begin_sealing(const Nonce& nonce, std::string_view header) override {
+    FARHEAP_CHECK(start(nonce, true) && update(header, nullptr));
+  }
+  void seal_part(std::string_view input, char* output) override {
+    FARHEAP_CHECK(update(input, output));
+  }
+  void end_sealing(char* tag) override {
+    FARHEAP_CHECK(finish() &&
+                  EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
   }
 
   bool open(const Nonce& nonce, std::string_view header, std::string_view input, char* output,

@@ -7,7 +7,6 @@
 #include "base/fork.hpp"
 #include "farheap/errors.hpp"
 #include "transport/gcm.hpp"
-#include "transport/gcm_provider.hpp"
 
 namespace farheap::transport {
 namespace {
@@ -27,9 +26,7 @@ void load_hosts_providers(OSSL_LIB_CTX* library) {
 }
 
 bool load_providers(OSSL_LIB_CTX* library) {
-  if (Gcm::has_ipsec_mb()) {
-    return OSSL_PROVIDER_load(library, "default") != nullptr && load_gcm_provider(library);
-  }
+  if (Gcm::has_ipsec_mb()) return OSSL_PROVIDER_load(library, "default") != nullptr;
   load_hosts_providers(library);
   return true;
 }

@@ -36,42 +36,33 @@ void SendQueue::prefetch_ahead() {
   }
 }
 
-std::string_view SendQueue::pop(std::span<char> scratch) {
-  std::size_t filled = 0;
-  while (spent_ < pieces_.size()) {
-    prefetch_ahead();
-    Piece& piece = pieces_[spent_];
-    std::string_view& rest = piece.part.bytes;
-    if (piece.length_left != 0) {
-      const std::string_view length(reinterpret_cast<const char*>(&piece.length),
-                                    sizeof piece.length);
-      const std::size_t count = length.copy(scratch.data() + filled, scratch.size() - filled,
-                                            length.size() - piece.length_left);
-      piece.length_left -= count;
-      filled += count;
-    } else if (filled == 0 && rest.size() > scratch.size()) {
-      const std::string_view run = rest.substr(0, scratch.size());
-      rest.remove_prefix(run.size());
-      bytes_ -= run.size();
-      return run;
-    }
-    const std::size_t count = rest.copy(scratch.data() + filled, scratch.size() - filled);
-    rest.remove_prefix(count);
-    filled += count;
-    if (piece.length_left != 0 || !rest.empty()) break;
-    piece.part.owner = nullptr;
+std::string_view SendQueue::pop(std::size_t most_bytes) {
+  prefetch_ahead();
+  Piece& piece = pieces_[spent_];
+  std::string_view taken;
+  if (piece.length_left != 0) {
+    const std::string_view length(reinterpret_cast<const char*>(&piece.length),
+                                  sizeof piece.length);
+    taken = length.substr(length.size() - piece.length_left, most_bytes);
+    piece.length_left -= taken.size();
+  } else {
+    taken = piece.part.bytes.substr(0, most_bytes);
+    piece.part.bytes.remove_prefix(taken.size());
+  }
+  bytes_ -= taken.size();
+  while (spent_ < pieces_.size() && pieces_[spent_].length_left == 0 &&
+         pieces_[spent_].part.bytes.empty()) {
     ++spent_;
   }
-  bytes_ -= filled;
-  drop_spent();
-  return {scratch.data(), filled};
+  return taken;
 }
 
 void SendQueue::drop_spent() {
+  for (; dropped_ < spent_; ++dropped_) pieces_[dropped_].part.owner = nullptr;
   if (2 * spent_ < pieces_.size()) return;
   pieces_.erase(pieces_.begin(), pieces_.begin() + static_cast<std::ptrdiff_t>(spent_));
   prefetched_ -= std::min(prefetched_, spent_);
-  spent_ = 0;
+  spent_ = dropped_ = 0;
 }
 
 void SendQueue::release_memory() {

@@ -1,7 +1,7 @@
 // Frames that wait to be encrypted, kept as references to their owners' buffers.
 //
 // A frame may have hundreds of parts that another core wrote, so their bytes are prefetched some
-// way ahead of the copy. Parts are let go in order.
+// way ahead of the cipher. Parts are let go in order.
 #pragma once
 
 #include <span>
@@ -16,9 +16,11 @@ class SendQueue {
  public:
   void push_frame(std::span<const SharedBytes> parts);
 
-  /// Removes the next `scratch.size()` bytes, or all that there are. They are gathered in `scratch`
-  /// unless they already lie together. The view lasts until the next call.
-  std::string_view pop(std::span<char> scratch);
+  /// Removes the next bytes that lie together, up to a limit. The queue must not be empty. The view
+  /// lasts until the next call of any other method.
+  std::string_view pop(std::size_t most_bytes);
+  /// Lets go of the parts that have been removed.
+  void drop_spent();
 
   std::size_t bytes() const { return bytes_; }
   bool empty() const { return bytes_ == 0; }
@@ -33,10 +35,10 @@ class SendQueue {
   };
 
   void prefetch_ahead();
-  void drop_spent();
 
   std::vector<Piece> pieces_;
-  std::size_t spent_ = 0;       ///< So many pieces have gone, and own nothing.
+  std::size_t spent_ = 0;       ///< So many pieces have gone.
+  std::size_t dropped_ = 0;     ///< So many own nothing.
   std::size_t prefetched_ = 0;  ///< So many have been prefetched.
   std::size_t bytes_ = 0;
 };

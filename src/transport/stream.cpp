@@ -19,8 +19,10 @@ constexpr std::size_t kReadBytes = 64 * kKiB;
 constexpr std::size_t kLargestKeptFrameBytes = 2 * kMiB;
 /// With this much to send, a system call for each short slice would halve the rate.
 constexpr std::size_t kLongRunBytes = kMiB;
-/// It fits one segment, and keeps a helper from its own work for about 20 µs.
-constexpr std::size_t kHelpersSliceBytes = 48 * kKiB;
+/// What a brief run of the loop reads at once. A longer frame is long work.
+constexpr std::size_t kBriefReadBytes = 20 * kKiB;
+/// Less than this is sent before another core has fetched the connection's state.
+constexpr std::size_t kBytesWorthSharing = 16 * kKiB;
 /// A real handshake takes under 1 KiB.
 constexpr std::size_t kMaxHandshakeBytes = 8 * kKiB;
 /// Stalls are counted in checks, not by the clock, so that a pause of this process blames no peer.
@@ -69,6 +71,7 @@ void Stream::look_up_and_connect(const Address& peer) {
 
 void Stream::follow_lookup() {
   if (!lookup_->is_done()) return turn_timer_.start_after(Lookup::kPollPeriod);
+  if (loop_.puts_off_long_work()) return schedule_turn();
   const std::unique_ptr<Lookup> lookup = std::move(lookup_);
   if (lookup->endpoint()) {
     peer_ = *lookup->endpoint();
@@ -84,7 +87,8 @@ void Stream::accept(FileDescriptor socket, FaultInjector& faults) {
 }
 
 void Stream::attach(FileDescriptor socket) {
-  wire_.emplace(loop_, std::move(socket), [this](bool readable) { turn(readable); });
+  wire_ =
+      std::make_shared<Wire>(loop_, std::move(socket), [this](bool readable) { turn(readable); });
   deadline_timer_.start_after(options_.handshake_timeout);
 }
 
@@ -101,14 +105,14 @@ void Stream::send(std::span<const SharedBytes> parts) {
   } else if (queued_bytes() + length > options_.max_queued_bytes) {
     failure_ = {Kind::kTimedOut, "left " + format_bytes(queued_bytes()) + " unread"};
   } else {
-    queue_.push_frame(parts);
+    sender_->queue(parts);
     owes_drained_ = true;
   }
   schedule_turn();
 }
 
 void Stream::flush() {
-  if (!wire_ || queue_.empty()) return;
+  if (!wire_ || sender_->queued_bytes() == 0) return;
   write_slice();
   schedule_turn();
 }
@@ -139,6 +143,10 @@ bool Stream::wants_frames() const {
 
 void Stream::turn(bool readable) {
   if (lookup_) return follow_lookup();
+  if (has_long_work(readable) && loop_.puts_off_long_work()) {
+    if (!opened_) return schedule_turn();
+    readable = false;
+  }
   const auto self = shared_from_this();
   if (!undelivered_.empty()) {
     const std::string plain = std::exchange(undelivered_, {});
@@ -147,7 +155,7 @@ void Stream::turn(bool readable) {
     read_slice();
   }
   give_way();
-  write_slice();
+  share_or_write_slice();
   give_way();
   if (closed()) return;
   if (auto failure = find_failure()) {
@@ -162,7 +170,8 @@ void Stream::turn(bool readable) {
 
   wire_->await(!opened_ || wants_frames());
   const bool can_deliver = !undelivered_.empty() && wants_frames();
-  if (can_write() || can_deliver || failure_ || (owes_drained_ && queued_bytes() == 0)) {
+  const bool can_write = !options_.shares_sending && sender_->can_send();
+  if (can_write || can_deliver || failure_ || (owes_drained_ && queued_bytes() == 0)) {
     schedule_turn();
   } else {
     turn_timer_.cancel();
@@ -172,10 +181,15 @@ void Stream::turn(bool readable) {
   }
 }
 
+bool Stream::has_long_work(bool readable) const {
+  return !opened_ || (readable && reader_.unfinished_length() > kBriefReadBytes);
+}
+
 void Stream::read_slice() {
   std::array<char, kReadBytes> sealed;
   std::array<char, kReadBytes + TlsSession::kRecordBytes> plain;
-  for (std::size_t left = options_.slice_bytes; left != 0 && (!opened_ || wants_frames());) {
+  const std::size_t slice_bytes = loop_.is_brief() ? kBriefReadBytes : options_.slice_bytes;
+  for (std::size_t left = slice_bytes; left != 0 && (!opened_ || wants_frames());) {
     const std::size_t wanted = std::min(left, opened_ ? kReadBytes : kMaxHandshakeBytes);
     const std::string_view input = wire_->read(std::span(sealed).first(wanted));
     if (input.empty()) return;
@@ -197,6 +211,16 @@ void Stream::follow_handshake() {
   if (!tls_.is_established()) return;
   opened_ = true;
   wire_->established();
+  wire_->write(std::exchange(tls_.output(), {}));
+  std::function<void()> on_kernel_full;
+  if (options_.shares_sending) {
+    on_kernel_full = [&loop = loop_, weak = weak_from_this()] {
+      loop.post([weak] {
+        if (const auto self = weak.lock()) self->schedule_turn();
+      });
+    };
+  }
+  sender_->start(wire_, tls_.sealer(), std::move(on_kernel_full));
   deadline_timer_.cancel();
   if (const auto handlers = handlers_; handlers->on_open) handlers->on_open();
 }
@@ -225,23 +249,29 @@ bool Stream::resize_buffer(std::size_t bytes) {
   return false;
 }
 
-void Stream::write_slice(std::size_t seat, WorkShare::Stint stint) {
-  if (!wire_) return;
-  wire_->push();
-  std::string& sealed = loop_.scratch(seat);
-  sealed.clear();
-  sealed += std::exchange(tls_.output(), {});
-  std::array<char, TlsSession::kRecordBytes> scratch;
-  const std::size_t slice_bytes =
-      stint == WorkShare::Stint::kShort
-          ? kHelpersSliceBytes
-          : std::max(options_.slice_bytes, queue_.bytes() > kLongRunBytes ? kReadBytes : 0);
-  for (std::size_t taken = 0; taken < slice_bytes && can_write();) {
-    const std::string_view record = queue_.pop(scratch);
-    tls_.encrypt(record, sealed);
-    taken += record.size();
+// A brief run may have many connections to write to, and each takes a system call.
+void Stream::share_or_write_slice() {
+  if (options_.shares_sending && is_open() && !tls_.failure() &&
+      (loop_.is_brief() || sender_->queued_bytes() >= kBytesWorthSharing)) {
+    loop_.send_board_.list(sender_);
+  } else {
+    write_slice();
   }
-  wire_->write(sealed);
+}
+
+void Stream::write_slice() {
+  if (!wire_) return;
+  if (!opened_) {
+    wire_->push();
+    return wire_->write(std::exchange(tls_.output(), {}));
+  }
+  if (tls_.failure()) return sender_->try_alert();
+  if (options_.shares_sending && !sender_->can_send()) return;
+  const std::size_t slice_bytes =
+      std::max(options_.slice_bytes, sender_->queued_bytes() > kLongRunBytes ? kReadBytes : 0);
+  if (sender_->try_send(slice_bytes, loop_.send_buffer_) && options_.shares_sending) {
+    loop_.send_board_.list(sender_);
+  }
 }
 
 std::optional<CloseReason> Stream::find_failure() const {
@@ -289,7 +319,7 @@ void Stream::check_deadlines() {
     deadline_timer_.start_after(options_.stall_timeout / kChecksPerStall);
   } else {
     if (reader_.release_memory()) resize_buffer(0);
-    queue_.release_memory();
+    sender_->release_memory();
   }
 }
 
@@ -303,8 +333,9 @@ void Stream::fail(CloseReason reason) {
 void Stream::release() {
   turn_timer_.cancel();
   deadline_timer_.cancel();
+  if (wire_) wire_->leave_loop();
   wire_.reset();
-  queue_ = {};
+  sender_.reset();
   handlers_.reset();
 }
 

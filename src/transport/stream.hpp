@@ -9,7 +9,7 @@
 
 #include "transport/connection.hpp"
 #include "transport/frame_reader.hpp"
-#include "transport/send_queue.hpp"
+#include "transport/sender.hpp"
 #include "transport/tls_session.hpp"
 #include "transport/wire.hpp"
 
@@ -28,10 +28,6 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void set_handlers(Connection::Handlers handlers);
   void send(std::span<const SharedBytes> parts);
   void flush();
-  /// Touches neither the loop nor another stream, so it may be shared work. The turn that `send`
-  /// scheduled does the rest. Any seat but the first writes only a short slice.
-  void write_slice(std::size_t seat = 0, WorkShare::Stint stint = WorkShare::Stint::kWhole);
-  bool can_write() const { return opened_ && wire_ && !queue_.empty() && wire_->has_room(); }
   void pause_reading(bool paused);
   bool release_buffer() { return reader_.release_memory(); }
   /// Sends a last slice and closes, with no call to any handler.
@@ -41,7 +37,9 @@ class Stream : public std::enable_shared_from_this<Stream> {
   std::uint64_t received_bytes() const { return wire_ ? wire_->bytes_received() : 0; }
   std::uint64_t sent_bytes() const { return wire_ ? wire_->bytes_sent() : 0; }
   std::size_t unacknowledged_bytes() const { return wire_ ? wire_->unacknowledged_bytes() : 0; }
-  std::size_t queued_bytes() const { return queue_.bytes() + (wire_ ? wire_->unsent_bytes() : 0); }
+  std::size_t queued_bytes() const {
+    return (sender_ ? sender_->queued_bytes() : 0) + (wire_ ? wire_->unsent_bytes() : 0);
+  }
   EventLoop& loop() const { return loop_; }
   const TlsSession& tls() const { return tls_; }
   const Endpoint& peer() const { return peer_; }
@@ -59,7 +57,10 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void follow_lookup();
   void attach(FileDescriptor socket);
   void turn(bool readable);
+  bool has_long_work(bool readable) const;
   void read_slice();
+  void write_slice();
+  void share_or_write_slice();
   void follow_handshake();
   std::string_view deliver(std::string_view plain);
   bool resize_buffer(std::size_t bytes);
@@ -79,11 +80,11 @@ class Stream : public std::enable_shared_from_this<Stream> {
   const StreamOptions options_;
   std::shared_ptr<const Connection::Handlers> handlers_;
   TlsSession tls_;
-  std::optional<Wire> wire_;
+  std::shared_ptr<Wire> wire_;
   FaultInjector* unapplied_faults_ = nullptr;  ///< Until the client has named itself.
   FrameReader reader_;
   std::string undelivered_;  ///< Decrypted before reading paused.
-  SendQueue queue_;
+  std::shared_ptr<Sender> sender_ = std::make_shared<Sender>();
   Timer turn_timer_;
   Timer deadline_timer_;
   StallMeter input_stall_;

@@ -4,12 +4,12 @@
 #include <openssl/err.h>
 
 #include <array>
+#include <utility>
 
 #include "base/check.hpp"
 #include "base/fork.hpp"
 #include "farheap/errors.hpp"
 #include "transport/fault_injector.hpp"
-#include "transport/gcm_provider.hpp"
 
 namespace farheap::transport {
 namespace {
@@ -54,7 +54,7 @@ CloseReason explain_handshake_error(unsigned long error, std::string_view versio
 
 /// What OpenSSL calls back, and the process-wide objects that name those functions.
 struct TlsSession::Callbacks {
-  static TlsSession& of(SSL* ssl) { return *static_cast<TlsSession*>(SSL_get_app_data(ssl)); }
+  static TlsSession& of(const SSL* ssl) { return *static_cast<TlsSession*>(SSL_get_app_data(ssl)); }
   static TlsSession& of(BIO* bio) { return *static_cast<TlsSession*>(BIO_get_data(bio)); }
 
   static int read(BIO* bio, char* buffer, std::size_t capacity, std::size_t* count) {
@@ -67,7 +67,7 @@ struct TlsSession::Callbacks {
   }
 
   static int write(BIO* bio, const char* bytes, std::size_t length, std::size_t* count) {
-    of(bio).sink_->append(bytes, length);
+    of(bio).output_.append(bytes, length);
     *count = length;
     return 1;
   }
@@ -109,8 +109,20 @@ struct TlsSession::Callbacks {
     return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
   }
 
+  // A line is a label, the client's random number, and a secret in hexadecimal.
+  static void note_secret(const SSL* ssl, const char* line) {
+    const std::string_view text(line);
+    const bool is_clients = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+    if (!is_clients && !text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+    Sha256Digest& secret = of(ssl).secrets_[is_clients ? 0 : 1].emplace();
+    std::size_t bytes = 0;
+    const int result = OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &bytes,
+                                             line + text.rfind(' ') + 1, '\0');
+    FARHEAP_CHECK(result == 1 && bytes == secret.size());
+  }
+
   static SSL_CTX* make_context() {
-    SSL_CTX* context = SSL_CTX_new_ex(library_context(), kPreferGcmProvider, TLS_method());
+    SSL_CTX* context = SSL_CTX_new_ex(library_context(), nullptr, TLS_method());
     if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
         SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) != 1 ||
         SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
@@ -126,6 +138,7 @@ struct TlsSession::Callbacks {
     SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
     SSL_CTX_set_psk_use_session_callback(context, offer_key);
     SSL_CTX_set_psk_find_session_callback(context, find_key);
+    SSL_CTX_set_keylog_callback(context, note_secret);
     SSL_CTX_set_alpn_select_cb(context, select_version, nullptr);
     return context;
   }
@@ -176,20 +189,14 @@ TlsSession::~TlsSession() {
 }
 
 void TlsSession::note_error(int result) {
-  const int error = SSL_get_error(ssl_.get(), result);
-  if (error == SSL_ERROR_WANT_READ) return;
-  if (!established_) {
-    failure_ = explain_handshake_error(ERR_peek_error(), std::string_view(protocols_).substr(1));
-  } else if (error == SSL_ERROR_ZERO_RETURN) {
-    failure_ = {Kind::kClosed, "closed the connection"};
-  } else {
-    failure_ = {Kind::kMalformed, "sent bytes that do not authenticate, or was sent some"};
-  }
+  if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return;
+  failure_ = explain_handshake_error(ERR_peek_error(), std::string_view(protocols_).substr(1));
   ERR_clear_error();
 }
 
 void TlsSession::advance_handshake() {
   const NoFork no_fork;
+  ERR_clear_error();  // The host program may have left errors on this thread.
   if (const int result = SSL_do_handshake(ssl_.get()); result != 1) {
     note_error(result);
     return;
@@ -202,39 +209,35 @@ void TlsSession::advance_handshake() {
   } else if (version_length == 0) {
     failure_ = {Kind::kWrongVersion, "named no protocol version"};
   } else {
-    established_ = true;
+    start_records();
   }
+}
+
+void TlsSession::start_records() {
+  const auto& own = secrets_[is_client() ? 0 : 1];
+  const auto& peers = secrets_[is_client() ? 1 : 0];
+  FARHEAP_CHECK(own && peers && SSL_has_pending(ssl_.get()) == 0);
+  sealer_ = std::make_shared<RecordSealer>(*own, records_per_key_);
+  opener_.emplace(*peers);
+  OPENSSL_cleanse(secrets_.data(), sizeof secrets_);
+  established_ = true;
 }
 
 std::string_view TlsSession::decrypt(std::string_view input, std::span<char> plain) {
   FARHEAP_CHECK(plain.size() >= input.size() + kRecordBytes);
-  ERR_clear_error();  // The host program may have left errors on this thread.
-  input_ = input;
-  if (!established_ && !failure_) advance_handshake();
-  std::size_t filled = 0;
-  while (established_ && !failure_ && !input_.empty()) {
-    std::size_t count = 0;
-    const int result =
-        SSL_read_ex(ssl_.get(), plain.data() + filled, plain.size() - filled, &count);
-    if (result != 1) note_error(result);
-    filled += count;
+  if (!established_ && !failure_) {
+    input_ = input;
+    advance_handshake();
+    input = std::exchange(input_, {});
   }
-  input_ = {};
-  return {plain.data(), filled};
-}
-
-void TlsSession::encrypt(std::string_view plain, std::string& sealed) {
-  if (failure_) return;
-  if (++records_sent_ % records_per_key_ == 0)
-    SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
-  std::size_t count = 0;
-  sink_ = &sealed;
-  const int result = SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &count);
-  sink_ = &output_;
-  if (result != 1) {
-    failure_ = {Kind::kMalformed, "left the TLS session unable to send"};
-    ERR_clear_error();
+  if (!opener_) return {};
+  const char* const end = opener_->open(input, plain.data());
+  if (opener_->ending() == RecordOpener::Ending::kClosed) {
+    failure_ = {Kind::kClosed, "closed the connection"};
+  } else if (opener_->ending()) {
+    failure_ = {Kind::kMalformed, "sent bytes that do not authenticate, or was sent some"};
   }
+  return {plain.data(), end};
 }
 
 void TlsSession::export_secret(std::string_view context, std::span<unsigned char> secret) const {

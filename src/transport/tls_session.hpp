@@ -1,10 +1,11 @@
 // One end of a TLS 1.3 session with an external pre-shared key. It does no I/O: bytes go in and
-// out.
+// out. The handshake is OpenSSL's, and its secrets then go to tls_records.hpp.
 //
 // The client's PSK identity is "TENANT:NAME", with an empty tenant for the pool secret. No
 // certificate is ever accepted, so a finished handshake proves that both ends hold that key.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -13,6 +14,7 @@
 #include "transport/connection.hpp"
 #include "transport/credentials.hpp"
 #include "transport/openssl.hpp"
+#include "transport/tls_records.hpp"
 
 namespace farheap::transport {
 
@@ -21,7 +23,7 @@ inline constexpr std::string_view kProtocolVersion = "farheap/1";
 
 class TlsSession {
  public:
-  static constexpr std::size_t kRecordBytes = 16384;
+  static constexpr std::size_t kRecordBytes = transport::kRecordBytes;
   /// RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key.
   static constexpr std::uint64_t kRecordsPerKey = std::uint64_t{1} << 23;
   enum class Role : std::uint8_t { kClient, kServer };
@@ -36,8 +38,9 @@ class TlsSession {
   /// Consumes `input`, advancing the handshake, and returns the plain bytes that it put in `plain`.
   /// That must have room for the input and one more record. A client starts with no input.
   std::string_view decrypt(std::string_view input, std::span<char> plain);
-  /// Appends one record of at most kRecordBytes to `sealed`. What is in output() goes before it.
-  void encrypt(std::string_view plain, std::string& sealed);
+  /// Null until the session is established. What is in output() goes before its records. It may
+  /// be used on another thread.
+  const std::shared_ptr<RecordSealer>& sealer() const { return sealer_; }
   /// What the peer must be sent as a result of decrypt(). The caller empties it.
   std::string& output() { return output_; }
 
@@ -55,6 +58,7 @@ class TlsSession {
 
   void advance_handshake();
   void note_error(int result);
+  void start_records();
 
   Role role_;
   std::uint64_t records_per_key_;
@@ -66,8 +70,10 @@ class TlsSession {
   Owned<SSL, SSL_free> ssl_;
   std::string_view input_;
   std::string output_;
-  std::string* sink_ = &output_;  ///< Where OpenSSL writes.
-  std::uint64_t records_sent_ = 0;
+  std::shared_ptr<RecordSealer> sealer_;
+  std::optional<RecordOpener> opener_;
+  /// The client's and the server's, from when OpenSSL makes them until the handshake ends.
+  std::array<std::optional<Sha256Digest>, 2> secrets_;
   bool established_ = false;
   std::optional<CloseReason> failure_;
 };

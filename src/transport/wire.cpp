@@ -43,7 +43,8 @@ void Wire::Backlog::consume(std::size_t count) {
 }
 
 Wire::Wire(EventLoop& loop, FileDescriptor socket, const std::function<void(bool)>& on_ready)
-    : socket_(std::move(socket)), fault_timer_(loop, [on_ready] { on_ready(true); }) {
+    : socket_(std::move(socket)),
+      fault_timer_(std::in_place, loop, [on_ready] { on_ready(true); }) {
   set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
   // An idle connection to a host that has vanished ends in about a minute.
   set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -60,8 +61,18 @@ Wire::~Wire() {
   // A last word, such as a refusal, goes out early rather than not at all.
   for (auto& chunk : outbound_.chunks) chunk.due = {};
   push();
-  watcher_.reset();
+  leave_loop();
   faults_.close(std::move(socket_));
+}
+
+void Wire::inject(LinkFaults faults) {
+  faults_ = std::move(faults);
+  is_injected_ = true;
+}
+
+void Wire::leave_loop() {
+  watcher_.reset();
+  fault_timer_.reset();
 }
 
 std::string_view Wire::receive(std::span<char> buffer) {
@@ -73,7 +84,7 @@ std::string_view Wire::receive(std::span<char> buffer) {
     return {buffer.data(), static_cast<std::size_t>(count)};
   }
   // A failed send takes the socket's error with it.
-  if (count == 0 || !is_transient(errno)) ending_ = count == 0 ? send_error_ : errno;
+  if (count == 0 || !is_transient(errno)) ending_ = count == 0 ? send_error_.load() : errno;
   return {};
 }
 
@@ -151,6 +162,7 @@ void Wire::await(bool reading) {
   watcher_->watch(
       {.readable = reading && !input_blocked && !ending_ && inbound_.bytes < kMaxDelayedBytes,
        .writable = kernel_full_});
+  if (!is_injected_) return;
 
   Instant due = Instant::max();
   if (reading && !input_blocked && !inbound_.chunks.empty()) due = inbound_.chunks.front().due;
@@ -158,7 +170,7 @@ void Wire::await(bool reading) {
     due = std::min(due, outbound_.chunks.front().due);
   }
   if (input_blocked || output_blocked()) due = std::min(due, Clock::now() + kBlockedPollInterval);
-  if (due != Instant::max()) fault_timer_.start_at(due);
+  if (due != Instant::max()) fault_timer_->start_at(due);
 }
 
 }  // namespace farheap::transport

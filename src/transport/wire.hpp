@@ -1,7 +1,11 @@
 // A connected TCP socket on an event loop, with injected faults applied to both directions.
 // Bytes keep their order. With no fault and room in the kernel, nothing is buffered here.
+//
+// Unless faults are injected, one other thread at a time may write and push, and any may ask about
+// the output.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <list>
 #include <optional>
@@ -22,8 +26,10 @@ class Wire {
   ~Wire();
 
   /// Until established(), a block in either direction holds the output, as it would a SYN-ACK.
-  void inject(LinkFaults faults) { faults_ = std::move(faults); }
+  void inject(LinkFaults faults);
   void established() { established_ = true; }
+  /// No on_ready follows, and any thread may then destroy it.
+  void leave_loop();
 
   /// Returns the bytes that have arrived, in `buffer`. There may be none.
   std::string_view read(std::span<char> buffer);
@@ -35,6 +41,9 @@ class Wire {
   void await(bool reading);
 
   bool has_room() const;
+  /// Whether bytes that found the kernel full could go now.
+  bool can_push() const { return !is_injected_ && !kernel_full_ && outbound_.bytes != 0; }
+  bool is_kernel_full() const { return kernel_full_; }
   std::size_t unsent_bytes() const { return outbound_.bytes; }
   /// Of those sent, what the peer's host has yet to acknowledge. It asks the kernel.
   std::size_t unacknowledged_bytes() const;
@@ -58,7 +67,7 @@ class Wire {
 
     std::list<Chunk> chunks;
     std::size_t offset = 0;
-    std::size_t bytes = 0;
+    std::atomic<std::size_t> bytes{0};
   };
 
   std::string_view receive(std::span<char> buffer);
@@ -67,15 +76,16 @@ class Wire {
 
   FileDescriptor socket_;
   std::optional<Watcher> watcher_;
-  Timer fault_timer_;
+  std::optional<Timer> fault_timer_;
   LinkFaults faults_;
   Backlog inbound_;
   Backlog outbound_;
-  std::uint64_t bytes_sent_ = 0;
+  std::atomic<std::uint64_t> bytes_sent_{0};
   std::uint64_t bytes_received_ = 0;
   std::optional<int> ending_;
-  int send_error_ = 0;
-  bool kernel_full_ = false;
+  std::atomic<int> send_error_{0};
+  std::atomic<bool> kernel_full_{false};
+  bool is_injected_ = false;
   bool established_ = false;
 };
 

@@ -63,8 +63,9 @@ TEST(WriteFrame, KeepsItsRecordsAliveUntilItsLastByteHasGone) {
   runs.clear();
   parts.clear();
   std::string sent;
-  for (std::array<char, 100> scratch{}; !queue.empty(); sent += queue.pop(scratch)) {
+  for (; !queue.empty(); queue.drop_spent()) {
     ASSERT_FALSE(watched.expired());
+    sent += queue.pop(100);
   }
   EXPECT_TRUE(watched.expired());
   EXPECT_TRUE(sent.substr(sizeof(transport::FrameLength)) == expected);

@@ -34,9 +34,8 @@ void fuzz(std::string_view input) {
     queue.push_frame(
         std::array{whole.slice(0, frame.size() / 2), whole.slice(frame.size() / 2, frame.size())});
   }
-  std::string scratch(piece_bytes, '\0');
   std::string stream;
-  while (!queue.empty()) stream += queue.pop(scratch);
+  while (!queue.empty()) stream += queue.pop(piece_bytes);
   FARHEAP_CHECK(input.starts_with(stream) && read_frames(stream, piece_bytes) == frames);
 }
 

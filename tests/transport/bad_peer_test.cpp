@@ -124,7 +124,7 @@ TEST_F(BadPeerTest, AnOversizedFrameIsRefusedFromItsLengthAlone) {
 TEST_F(BadPeerTest, AnAlteredRecordEndsTheConnection) {
   listen();
   RawPeer peer = open_raw_link();
-  tls.encrypt(std::string("\x01\0\0\0x", 5), tls.output());
+  seal_record(tls, std::string("\x01\0\0\0x", 5));
   tls.output()[9] ^= 1;
   peer.send(tls.output());
   expect_close(accepted.back(), Kind::kMalformed, "authenticate");

@@ -69,25 +69,6 @@ TEST_F(ConnectionTest, OneBufferGoesToTwoPeersAndIsThenReleased) {
   EXPECT_EQ(record.owner.use_count(), 1);
 }
 
-TEST_F(ConnectionTest, FramesFlushedByOtherThreadsArriveWholeAndInOrder) {
-  std::vector<Connection*> senders(4);
-  for (Connection*& sender : senders) sender = open_link().first.connection.get();
-  const std::jthread helper([&](const std::stop_token& stop) {
-    while (!stop.stop_requested()) loop.work_share().help(WorkShare::Stint::kShort);
-  });
-  std::vector<std::string> frames;
-  for (std::uint32_t round = 1; round <= 50; ++round) {
-    frames.push_back(random_bytes(std::size_t{round} * 5'000, round));
-    for (Connection* sender : senders) sender->send(frames.back());
-    Connection::flush_together(senders);
-    if (round % 10 == 0) loop.run_once(Duration::zero());
-  }
-  for (const End& server : accepted) {
-    run_until([&] { return server.frames.size() == frames.size(); });
-    EXPECT_TRUE(server.frames == frames);
-  }
-}
-
 TEST_F(ConnectionTest, ASenderPacedByDrainsFinishesEvenIfItFlushes) {
   auto [client, server] = open_link();
   int sent = 0;

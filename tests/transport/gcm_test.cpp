@@ -1,12 +1,7 @@
-// The two libraries behind Gcm against each other, and the provider that puts it under TLS.
+// The two libraries behind Gcm against each other.
 #include "transport/gcm.hpp"
 
-#include <openssl/provider.h>
-
 #include "link_fixture.hpp"
-#include "transport/gcm_provider.hpp"
-#include "transport/openssl.hpp"
-#include "transport/tls_session.hpp"
 
 namespace farheap::transport {
 namespace {
@@ -62,94 +57,20 @@ TEST_F(IpsecMbTest, AgreesWithOpenSslAtEveryLengthAndAlignment) {
   }
 }
 
-/// Drives the provider through EVP, in the order that OpenSSL's TLS does.
-class GcmProviderTest : public IpsecMbTest {
- protected:
-  bool start(bool sealing) {
-    return EVP_CipherInit_ex(context_.get(), cipher_.get(), nullptr, kGcmKey.data(),
-                             kGcmNonce.data(), sealing ? 1 : 0) == 1;
-  }
-  bool add_header() {
-    return EVP_CipherUpdate(context_.get(), nullptr, &count_, as_unsigned(kGcmHeader.data()),
-                            kGcmHeader.size()) == 1;
-  }
-  bool add_text() {
-    unsigned char* bytes = as_unsigned(message_.data());
-    return EVP_CipherUpdate(context_.get(), bytes, &count_, bytes, kTextBytes) == 1;
-  }
-  bool finish() { return EVP_CipherFinal_ex(context_.get(), nullptr, &count_) == 1; }
-  bool move_tag(int command, int bytes = kTagBytes) {
-    return EVP_CIPHER_CTX_ctrl(context_.get(), command, bytes, &message_[kTextBytes]) == 1;
-  }
-  bool seal() {
-    return start(true) && add_header() && add_text() && finish() && move_tag(EVP_CTRL_AEAD_GET_TAG);
-  }
-  bool open() {
-    return start(false) && move_tag(EVP_CTRL_AEAD_SET_TAG) && add_header() && add_text() &&
-           finish();
-  }
-
-  static constexpr int kTextBytes = 1000;
-  const std::string plain_ = random_bytes(kTextBytes);
-  std::string message_ = plain_ + std::string(kTagBytes, '\0');
-  Owned<EVP_CIPHER, EVP_CIPHER_free> cipher_{
-      EVP_CIPHER_fetch(library_context(), "AES-128-GCM", kPreferGcmProvider)};
-  Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_{EVP_CIPHER_CTX_new()};
-  int count_ = 0;
-};
-
-TEST_F(GcmProviderTest, IsChosenOnlyInItsOwnContext) {
-  EXPECT_STREQ(OSSL_PROVIDER_get0_name(EVP_CIPHER_get0_provider(cipher_.get())), "farheap");
-  EXPECT_EQ(OSSL_PROVIDER_available(nullptr, "farheap"), 0);
-}
-
-TEST_F(GcmProviderTest, SealsAsOpenSslDoesAndOpensAgain) {
-  ASSERT_TRUE(seal());
-  EXPECT_TRUE(message_ == seal_with(*Gcm::from_openssl(kGcmKey), kGcmHeader, plain_));
-  EXPECT_TRUE(open() && message_.starts_with(plain_));
-}
-
-TEST_F(GcmProviderTest, RefusesAWrongShortOrMissingTag) {
-  ASSERT_TRUE(seal());
-  const std::string sealed = message_;
-  EXPECT_FALSE(start(false) && move_tag(EVP_CTRL_AEAD_SET_TAG, 8));
-  EXPECT_FALSE(start(false) && add_header() && add_text());
-  EXPECT_FALSE(finish());
-  EXPECT_FALSE(start(false) && move_tag(EVP_CTRL_AEAD_SET_TAG) && add_header() && finish());
-  message_ = sealed;
-  ++message_.back();
-  EXPECT_FALSE(open());
-  EXPECT_FALSE(finish());
-}
-
-TEST_F(GcmProviderTest, NeverSealsTwoTextsUnderOneNonce) {
-  ASSERT_TRUE(seal());
-  EXPECT_FALSE(add_text());
-  EXPECT_FALSE(add_header());
-  EXPECT_FALSE(add_text());
-}
-
-TEST(TlsKeyUpdateTest, RecordsKeepArrivingAsTheKeysChange) {
-  const Credentials secret = Credentials::generate_pool_secret();
-  TlsSession client(TlsSession::Role::kClient, secret, kProtocolVersion, 3);
-  TlsSession server(TlsSession::Role::kServer, secret, kProtocolVersion, 3);
-  std::string plain(3 * TlsSession::kRecordBytes, '\0');
-  const auto pass = [&](TlsSession& from, TlsSession& to) {
-    return to.decrypt(std::exchange(from.output(), {}), plain);
-  };
-  pass(server, client);
-  pass(client, server);
-  pass(server, client);
-  pass(client, server);
-  ASSERT_TRUE(client.is_established() && server.is_established());
-
-  for (int record = 1; record <= 10; ++record) {
-    const std::string text = random_bytes(TlsSession::kRecordBytes);
-    for (const auto& [from, to] : {std::pair(&client, &server), std::pair(&server, &client)}) {
-      from->encrypt(text, from->output());
-      // A record has a header, a type and a tag. Any more is the message that changes the key.
-      EXPECT_EQ(from->output().size() > 5 + text.size() + 1 + kTagBytes, record % 3 == 0);
-      ASSERT_TRUE(pass(*from, *to) == text) << record;
+TEST(GcmTest, SealsATextInPartsAsItDoesWhole) {
+  const std::string plain = random_bytes(20'000);
+  const std::string whole = seal_with(*Gcm::from_openssl(kGcmKey), kGcmHeader, plain);
+  for (const auto& gcm : {Gcm::make(kGcmKey), Gcm::from_openssl(kGcmKey)}) {
+    for (std::uint32_t longest = 1; longest < 2000; ++longest) {
+      std::minstd_rand random(longest);
+      std::string sealed(whole.size(), '\0');
+      gcm->begin_sealing(kGcmNonce, kGcmHeader);
+      for (std::size_t at = 0, count = 0; at < plain.size(); at += count) {
+        count = random() % (longest + 1);
+        gcm->seal_part(std::string_view(plain).substr(at, count), &sealed[at]);
+      }
+      gcm->end_sealing(&sealed[plain.size()]);
+      ASSERT_TRUE(sealed == whole) << longest;
     }
   }
 }

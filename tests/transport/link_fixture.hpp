@@ -60,10 +60,10 @@ class LinkTest : public testing::Test {
   }
 
   /// Returns the client's end and the server's.
-  std::pair<End&, End&> open_link() {
+  std::pair<End&, End&> open_link(const StreamOptions& options = {}) {
     if (!listener) listen();
     const std::size_t before = accepted.size();
-    End& client = connect(secret);
+    End& client = connect(secret, listener->endpoint(), options);
     run_until([&] { return accepted.size() > before; });
     return {client, accepted.back()};
   }

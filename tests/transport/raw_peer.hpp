@@ -13,6 +13,13 @@
 
 namespace farheap::transport {
 
+/// Adds one record to the session's output.
+inline void seal_record(TlsSession& tls, std::string_view text) {
+  std::string record(text.size() + RecordSealer::kMostAddedBytes, '\0');
+  const auto whole = [&](std::size_t) { return text; };
+  tls.output().append(record.data(), tls.sealer()->seal(text.size(), whole, record.data()));
+}
+
 class RawPeer {
  public:
   explicit RawPeer(const Endpoint& address, int type = SOCK_STREAM)
@@ -50,7 +57,7 @@ class RawPeer {
   }
 
   void send_sealed(TlsSession& tls, std::string_view plain) {
-    tls.encrypt(plain, tls.output());
+    seal_record(tls, plain);
     send(std::exchange(tls.output(), {}));
   }
 

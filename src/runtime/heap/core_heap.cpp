@@ -46,7 +46,7 @@ CoreHeap::CoreHeap(std::shared_ptr<Engine> engine, std::string_view name,
                .wake =
                    [this](bool at_once) {
                      Background& background = engine_->background();
-                     at_once ? background.wake(*this) : background.keep_awake(*this);
+                     at_once ? background.wake(pumping_) : background.keep_awake(pumping_);
                    }}),
       catalog_(make_catalog(*this)) {
   session_->on_fenced([this](std::exception_ptr error) { fence(std::move(error)); });
@@ -107,6 +107,7 @@ void CoreHeap::close(Ending ending) {
     outbox_.pump(Clock::now());
     barrier_.tick(Clock::now());
     background.retire(*this);
+    background.retire(pumping_);
     session_.reset();
   });
   background.call([] {});  // Anything posted meanwhile still names this heap.
@@ -185,7 +186,7 @@ void CoreHeap::for_each_resident(FunctionRef<void(const Entry&)> visit) {
 }
 
 Job::Progress CoreHeap::step(Instant now) {
-  Progress progress = outbox_.pump(now);
+  Progress progress = Progress::kIdle;
   if (standing_ == Standing::kOwned) credit_.look_at_deposits();
   bool waiting = barrier_.tick(now);
   if (fetcher_.reader().stand_in(now)) progress = Progress::kWorked;

@@ -201,6 +201,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   const protocol::HeapId id_;
   const std::uint32_t shard_count_;
   WrittenShards written_shards_{shard_count_};
+  LoopJob pumping_{[this](Instant now) { return outbox_.pump(now); }};
 
   HeapCredit credit_{*session_, engine_->background(), needs_of_credit()};
   Outbox outbox_;

@@ -15,7 +15,7 @@ void Host::connect(const Connection& connection, const std::string& peer,
   const Shield shield;
   streams_[&connection] = {network().dial(*this, peer), peer,
                            std::make_shared<Connection::Handlers>(std::move(handlers)),
-                           Threads::self()};
+                           last_polled_.at(Threads::self())};
 }
 
 void Host::send(const Connection& connection, std::string frame) {
@@ -37,7 +37,7 @@ Host::Stream* Host::find(Socket socket) {
 }
 
 void Host::arrive(Socket socket, std::optional<std::string_view> frame) {
-  auto& queue = arrivals_[find(socket)->loop_thread];
+  auto& queue = arrivals_[find(socket)->epoll];
   queue.push_back({socket, std::optional<std::string>(frame)});
   threads_.wake(&queue);
 }
@@ -46,7 +46,7 @@ void Host::signal(int descriptor) {
   const Shield shield;
   const int epoll = epoll_of_.at(descriptor);
   signalled_.insert(epoll);
-  threads_.wake(&arrivals_[pollers_[epoll]]);
+  threads_.wake(&arrivals_[epoll]);
 }
 
 bool Host::poll(int epoll, Instant deadline) {
@@ -54,24 +54,24 @@ bool Host::poll(int epoll, Instant deadline) {
   bool was_signalled = false;
   {
     const Shield shield;
-    pollers_[epoll] = Threads::self();
-    const auto& queue = arrivals_[Threads::self()];
+    last_polled_[Threads::self()] = epoll;
+    const auto& queue = arrivals_[epoll];
     if (queue.empty() && !signalled_.contains(epoll) && deadline > world().now()) {
       threads_.wait(&queue, deadline);
     }
     was_signalled = signalled_.erase(epoll) != 0;
     if (!queue.empty()) frames = 1 + world().below(queue.size());
   }
-  for (std::size_t frame = 0; frame < frames; ++frame) deliver_one();
+  for (std::size_t frame = 0; frame < frames; ++frame) deliver_one(epoll);
   return was_signalled || frames != 0;
 }
 
-void Host::deliver_one() {
+void Host::deliver_one(int epoll) {
   Arrival arrival;
   std::shared_ptr<const Connection::Handlers> handlers;
   {
     const Shield shield;
-    auto& queue = arrivals_[Threads::self()];
+    auto& queue = arrivals_[epoll];
     arrival = std::move(queue.front());
     queue.pop_front();
     Stream* const stream = find(arrival.socket);

@@ -21,7 +21,7 @@ class Host final : public Process {
     Socket socket = 0;
     std::string peer;
     std::shared_ptr<const transport::Connection::Handlers> handlers;
-    Thread* loop_thread = nullptr;
+    int epoll = -1;
     std::uint64_t sent_bytes = 0;
     std::uint64_t received_bytes = 0;
   };
@@ -39,7 +39,7 @@ class Host final : public Process {
     return streams_.at(&connection);
   }
 
-  /// What an event loop's wait does. Calls the handlers of the thread's connections, and returns
+  /// What an event loop's wait does. Calls the handlers of the loop's connections, and returns
   /// whether anything had happened.
   bool poll(int epoll, Instant deadline);
   void add_to_epoll(int epoll, int descriptor) { epoll_of_[descriptor] = epoll; }
@@ -60,14 +60,14 @@ class Host final : public Process {
 
   Stream* find(Socket socket);
   void arrive(Socket socket, std::optional<std::string_view> frame);
-  void deliver_one();
+  void deliver_one(int epoll);
 
   Simulation& pool_;
   Threads& threads_;
   std::map<const transport::Connection*, Stream> streams_;
-  std::map<const Thread*, std::deque<Arrival>> arrivals_;
+  std::map<int, std::deque<Arrival>> arrivals_;  // By epoll.
   std::map<int, int> epoll_of_;
-  std::map<int, const Thread*> pollers_;
+  std::map<const Thread*, int> last_polled_;
   std::set<int> signalled_;
   std::map<transport::ChannelId, std::string> channel_servers_;
 };

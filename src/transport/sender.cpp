@@ -1,0 +1,76 @@
+#include "transport/sender.hpp"
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+#include <utility>
+
+#include "base/pause_point.hpp"
+
+namespace farheap::transport {
+
+void Sender::queue(std::span<const SharedBytes> frame) {
+  const std::lock_guard lock(arriving_lock_);
+  const std::size_t bytes_before = arriving_.bytes();
+  arriving_.push_frame(frame);
+  queued_bytes_ += arriving_.bytes() - bytes_before;
+}
+
+void Sender::start(std::shared_ptr<Wire> wire, std::shared_ptr<RecordSealer> sealer,
+                   std::function<void()> on_kernel_full) {
+  on_kernel_full_ = std::move(on_kernel_full);
+  wire_ = std::move(wire);
+  sealer_ = std::move(sealer);
+}
+
+bool Sender::can_send() const {
+  return wire_ && ((queued_bytes_ != 0 && wire_->has_room()) || wire_->can_push());
+}
+
+bool Sender::refill() {
+  if (!leaving_.empty()) return true;
+  leaving_.drop_spent();
+  const std::unique_lock lock(arriving_lock_, std::try_to_lock);
+  if (lock) std::swap(arriving_, leaving_);
+  return !leaving_.empty();
+}
+
+bool Sender::try_send(std::size_t most_bytes, std::vector<char>& buffer) {
+  const std::unique_lock role(role_, std::try_to_lock);
+  if (!role) return false;
+  pause_point("sender.sending");
+  wire_->push();
+  if (wire_->has_room() && refill()) seal_and_write(most_bytes, buffer);
+  if (on_kernel_full_ && wire_->is_kernel_full()) on_kernel_full_();
+  return true;
+}
+
+void Sender::seal_and_write(std::size_t most_bytes, std::vector<char>& buffer) {
+  const std::size_t bytes = std::min(most_bytes, leaving_.bytes());
+  const std::size_t records = (bytes + kRecordBytes - 1) / kRecordBytes;
+  buffer.resize(std::max(buffer.size(), bytes + (records * RecordSealer::kMostAddedBytes)));
+  char* end = buffer.data();
+  for (std::size_t done = 0; done < bytes; done += kRecordBytes) {
+    end = sealer_->seal(
+        std::min(bytes - done, kRecordBytes),
+        [this](std::size_t most) { return leaving_.pop(most); }, end);
+  }
+  leaving_.drop_spent();
+  wire_->write({buffer.data(), end});
+  queued_bytes_ -= bytes;
+}
+
+void Sender::try_alert() {
+  const std::unique_lock role(role_, std::try_to_lock);
+  std::array<char, RecordSealer::kMostAddedBytes> alert{};
+  if (role) wire_->write({alert.data(), sealer_->seal_bad_record_alert(alert.data())});
+}
+
+void Sender::release_memory() {
+  const std::unique_lock role(role_, std::try_to_lock);
+  if (!role) return;
+  leaving_.release_memory();
+  arriving_.release_memory();
+}
+
+}  // namespace farheap::transport
