@@ -64,6 +64,7 @@ void Archive::restore(Holdings& holdings) {
       heap->keep(*notice);
     }
   }
+  disk_.finish();  // So that `on_progress` can be set.
 }
 
 }  // namespace farheap::server

@@ -2,13 +2,12 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/crc32c.hpp"
 
 namespace farheap::server {
 namespace {
-
-constexpr std::size_t kWindowBytes = std::size_t{4} << 20;
 
 std::uint64_t in_whole_blocks(std::uint64_t bytes) { return bytes + (-bytes % kDiskBlockBytes); }
 
@@ -19,13 +18,19 @@ bool matches_checksum(std::string_view bytes, std::uint32_t salt) {
 
 }  // namespace
 
-EntryReader::EntryReader(Disk& disk, std::uint32_t salt, File file)
-    : disk_(disk), salt_(salt), file_(std::move(file)), end_(file_.first) {}
+EntryReader::EntryReader(Disk& disk, std::uint32_t salt, std::vector<File> files,
+                         std::size_t window_bytes)
+    : disk_(disk),
+      salt_(salt),
+      files_(std::move(files)),
+      window_bytes_(window_bytes),
+      file_(files_.begin()),
+      end_(files_.at(0).first) {}
 
 std::span<const disk_format::Entry> EntryReader::next() {
   Window& window = windows_[turn_++ % 2];
   ahead_.valid() ? ahead_.get() : fill(window);
-  if (read_to_ < file_.bytes) {
+  if (!has_read_all()) {
     ahead_ = std::async(std::launch::async, [this, &other = windows_[turn_ % 2]] { fill(other); });
   }
   return window.entries;
@@ -33,7 +38,12 @@ std::span<const disk_format::Entry> EntryReader::next() {
 
 void EntryReader::fill(Window& window) {
   window.entries.clear();
-  while (window.entries.empty() && read_to_ < file_.bytes) {
+  while (window.entries.empty() && !has_read_all()) {
+    if (read_to_ >= file_->bytes) {
+      end_ = (++file_)->first;
+      read_to_ = needed_bytes_ = 0;
+      unparsed_ = {};
+    }
     read_into(window);
     parse(window);
   }
@@ -41,32 +51,35 @@ void EntryReader::fill(Window& window) {
 
 void EntryReader::read_into(Window& window) {
   const std::size_t kept = unparsed_.size();
-  const std::size_t more = std::min(std::max(kWindowBytes, needed_bytes_ - kept),
-                                    in_whole_blocks(file_.bytes) - read_to_);
-  std::vector<Block> outgrown;
-  if (const std::size_t blocks = (kept + more) / kDiskBlockBytes; blocks > window.blocks.size()) {
-    outgrown = std::exchange(window.blocks, std::vector<Block>(blocks + (blocks / 4)));
+  const std::size_t more = std::min(std::max(window_bytes_, needed_bytes_ - kept),
+                                    in_whole_blocks(file_->bytes) - read_to_);
+  Mapping outgrown;
+  if (const std::size_t bytes = kept + more; bytes > window.memory.size()) {
+    outgrown = std::exchange(window.memory, Mapping(bytes + (bytes / 4)));
   }
-  char* const start = reinterpret_cast<char*>(window.blocks.data());
+  char* const start = window.memory.data();
   if (kept != 0) std::memmove(start, unparsed_.data(), kept);
-  disk_.read(file_.name, read_to_, {start + kept, more});
+  disk_.read(file_->name, read_to_, {start + kept, more});
   read_to_ += more;
   unparsed_ = {start, kept + more};
 }
 
 void EntryReader::parse(Window& window) {
+  // A batch from there on was torn, and the next file has taken its numbers.
+  const disk_format::Position until = is_in_last_file() ? UINT64_MAX : std::next(file_)->first;
   for (; !unparsed_.empty(); unparsed_.remove_prefix(std::exchange(needed_bytes_, 0))) {
     const std::string_view head = unparsed_.substr(0, disk_format::BatchHeader::kBytes);
     const auto header = protocol::decode<disk_format::BatchHeader>(head);
     needed_bytes_ = kDiskBlockBytes;
     if (!header || header->magic != disk_format::kBatchMagic || !matches_checksum(head, salt_) ||
-        header->bytes < head.size() || header->first < end_ || header->first >= file_.until) {
+        header->bytes < head.size() || header->first < end_ || header->first >= until) {
       continue;
     }
+    end_ = header->first;
     needed_bytes_ = in_whole_blocks(header->bytes);
     if (needed_bytes_ > unparsed_.size()) return;
-    const bool is_last = needed_bytes_ == unparsed_.size() && read_to_ >= file_.bytes;
-    parse_batch(*header, is_last && file_.until == UINT64_MAX, window);
+    const bool is_last = needed_bytes_ == unparsed_.size() && has_read_all();
+    parse_batch(*header, is_last, window);
   }
 }
 
@@ -94,7 +107,6 @@ void EntryReader::parse_batch(const disk_format::BatchHeader& header, bool may_b
   } else {
     end_ = header.first + header.count;
   }
-  end_ = std::max(end_, header.first);
 }
 
 }  // namespace farheap::server

@@ -8,10 +8,16 @@
 #include "server/disk/blocking.hpp"
 
 namespace farheap::server {
+namespace {
+
+constexpr std::size_t kLogWindowBytes = std::size_t{16} << 20;
+constexpr std::size_t kCheckpointWindowBytes = std::size_t{2} << 20;  // Each worker has its own.
+
+}  // namespace
 
 Log::Contents Loader::load() {
   list_files();
-  for (std::size_t index = 0; index < contents_.segments.size(); ++index) read_segment(index);
+  if (!contents_.segments.empty()) read_log();
   add_checkpoints(SIZE_MAX);
   do_work();
   // A segment with nothing in it would have the next one's name.
@@ -61,12 +67,12 @@ void Loader::list_files() {
   blocking.finish();
 }
 
-void Loader::read_segment(std::size_t index) {
-  const Log::Segment& segment = contents_.segments[index];
-  const bool is_last = index + 1 == contents_.segments.size();
-  EntryReader reader(disk_, salt_,
-                     {disk_format::segment_file(segment.first), segment.bytes, segment.first,
-                      is_last ? UINT64_MAX : contents_.segments[index + 1].first});
+void Loader::read_log() {
+  std::vector<EntryReader::File> files;
+  files.reserve(contents_.segments.size());
+  for (const auto& [first, bytes] : contents_.segments)
+    files.push_back({disk_format::segment_file(first), bytes, first});
+  EntryReader reader(disk_, salt_, std::move(files), kLogWindowBytes);
   for (auto entries = reader.next(); !entries.empty(); entries = reader.next()) {
     for (const disk_format::Entry& entry : entries) take_entry(entry);
     const auto loading = std::ranges::count_if(
@@ -186,7 +192,8 @@ void Loader::load_copy(Lane& lane, const Log::CopyName& name, Copy& copy) {
   if (std::exchange(copy.awaits_checkpoint, false)) {
     Log::Checkpoint& checkpoint = copy.logged.checkpoint;
     const std::string file = disk_format::CheckpointName{name, checkpoint.last}.file();
-    EntryReader reader(disk_, salt_, {file, checkpoint.bytes});
+    EntryReader reader(disk_, salt_, {EntryReader::File{file, checkpoint.bytes}},
+                       kCheckpointWindowBytes);
     copy.is_damaged = !loader.load_checkpoint(lane, reader, checkpoint.last);
     if (copy.is_damaged) spdlog::error("the checkpoint {} is damaged", file);
     checkpoint = Log::Checkpoint::of(checkpoint.last, checkpoint.bytes, loader.copy().bytes());

@@ -36,7 +36,7 @@ class Loader {
   using Copies = std::map<Log::CopyName, Copy>;
 
   void list_files();
-  void read_segment(std::size_t index);
+  void read_log();
   void note_gap_before(Log::Position number);
   void take_entry(const disk_format::Entry& entry);
   void take_record(const disk_format::Entry& entry);
