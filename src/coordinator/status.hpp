@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.hpp"
+
 namespace farheap::coordinator {
 
 struct Pool;
