@@ -11,9 +11,11 @@ using namespace std::chrono_literals;
 using protocol::ServerId;
 using protocol::ShardIndex;
 
-/// With 64 shards, two copies and a reserve as large again, an idle heap holds 512 KiB.
+/// With 64 shards, two copies and as much again to refill from, an idle heap's purses take 512 KiB.
 constexpr std::uint64_t kLeastTargetBytes = std::uint64_t{2} << 10;
 constexpr std::uint64_t kMostTargetBytes = std::uint64_t{1} << 20;
+constexpr std::uint64_t kFullReserveBytes = std::uint64_t{4} << 20;
+constexpr Duration kReserveDeniedFor = 10s;
 constexpr Duration kShrinkInterval = 500ms;
 /// After a recall, idle purses shrink to nothing for this long.
 constexpr Duration kThriftyFor = 60s;
@@ -47,6 +49,12 @@ void CreditBook::follow_record() {
   }
 }
 
+bool CreditBook::awaits_first_grant() const {
+  return std::ranges::any_of(accounts_, [](const auto& entry) {
+    return entry.second.asking && !entry.second.waived && entry.second.answered_at == Instant();
+  });
+}
+
 void CreditBook::plead_soon(ShardIndex shard) {
   for (const auto& [server, account] : budgets_[shard].accounts) {
     account->plead_at = std::min(account->plead_at, account->answered_at + kPauseWhenRefused);
@@ -60,9 +68,9 @@ void CreditBook::charge(ShardIndex shard, std::uint64_t bytes, Done done, Charge
   waiters_.back().name = name;
 }
 
-void CreditBook::overdraw(ChargeName name) {
+void CreditBook::hurry(ChargeName name) {
   for (Waiter& waiter : waiters_) {
-    if (waiter.name == name && !waiter.overdraws()) waiter.overdraws_since = context_.now;
+    if (waiter.name == name && !waiter.is_hurried()) waiter.hurried_since = context_.now;
   }
 }
 
@@ -88,9 +96,13 @@ void CreditBook::on_balance(ServerId server, const protocol::Balance& balance) {
 
 void CreditBook::advance(bool settled) {
   purse_->rearm();
-  if (std::exchange(context_.credit_recalled, false)) give_back();
+  if (std::exchange(context_.credit_recalled, false)) {
+    give_back();
+    if (recalled_) recalled_();
+  }
   if (context_.due(shrink_at_)) shrink_idle_targets();
   tally();
+  covers_.remove_if([&](Cover& cover) { return try_finish(cover); });
   waiters_.remove_if([&](Waiter& waiter) { return try_finish(waiter, settled); });
   for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) refill(shard);
   for (auto& [server, account] : accounts_) ask_if_needed(server, account);
@@ -105,7 +117,7 @@ void CreditBook::tally() {
     account.issued = 0;
     account.in_purse = 0;
     account.shards = 0;
-    account.reserve = 0;
+    account.targets = 0;
     account.awaited = 0;
     account.first_awaited = 0;
     account.set_aside = 0;
@@ -125,12 +137,11 @@ void CreditBook::tally() {
       account->issued += budget.issued + budget.unbacked;
       account->in_purse += in_purse;
       ++account->shards;
-      account->reserve += budget.target;
+      account->targets += budget.target;
     }
   }
   for (auto& [server, account] : accounts_) {
-    account.overdrawn =
-        std::min(account.overdrawn, account.issued - std::min(account.issued, account.balance));
+    account.issued += journal_bytes_on(account);
     if (account.claim_due || account.claiming) continue;
     account.unlanded_share =
         account.balance >= account.issued
@@ -153,8 +164,7 @@ std::uint64_t CreditBook::available(const Budget& budget) {
   return least == kUnbacked ? 0 : least / price(budget, 1);
 }
 
-void CreditBook::issue(Budget& budget, std::uint64_t bytes) {
-  const std::uint64_t cost = price(budget, bytes);
+void CreditBook::issue(Budget& budget, std::uint64_t bytes, std::uint64_t cost) {
   budget.issued += bytes;
   budget.unbacked += cost - bytes;
   for (const auto& [server, account] : budget.accounts) {
@@ -171,6 +181,12 @@ void CreditBook::reclaim(ShardIndex shard) {
   for (const auto& [server, account] : budget.accounts) {
     account->issued -= std::min(account->issued, bytes);
     account->in_purse -= std::min(account->in_purse, bytes);
+  }
+}
+
+void CreditBook::reclaim_on(ServerId server) {
+  for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) {
+    if (context_.record.shards[shard].find_member(server) != nullptr) reclaim(shard);
   }
 }
 
@@ -210,7 +226,7 @@ void CreditBook::refill(ShardIndex shard) {
       budget.accounts, [](const auto& entry) { return entry.second->awaited > 0; });
   const std::uint64_t bytes = awaited ? 0 : std::min(level - balance, available(budget));
   budget.filled = balance + bytes == budget.target;
-  issue(budget, bytes);
+  issue(budget, bytes, price(budget, bytes));
   for (const auto& [server, account] : budget.accounts) account->in_purse += bytes;
   purse_->add(shard, bytes);
 }
@@ -230,7 +246,31 @@ void CreditBook::give_back() {
     reclaim(shard);
     set_target(shard, 0);
   }
-  if (recalled_) recalled_();
+  for (auto& [server, account] : accounts_) deny_full_reserve(account, kThriftyFor);
+}
+
+void CreditBook::deny_full_reserve(Account& account, Duration time) const {
+  account.full_reserve = Account::FullReserve::kDenied;
+  account.denied_until = context_.now + time;
+  account.reserve = 0;
+}
+
+// A lesser reserve is a part of what is kept to refill the purses, and so costs nothing more.
+void CreditBook::size_reserve(Account& account, const protocol::AskCredit& request,
+                              const protocol::CreditGrant& grant) {
+  using enum Account::FullReserve;
+  const std::uint64_t granted = grant.balance.credit_bytes;
+  if (account.full_reserve == kDenied) {
+    if (!grant.is_short && context_.now >= account.denied_until) account.full_reserve = kWanted;
+  } else if (granted < account.wanted || (account.full_reserve == kWanted && grant.is_short)) {
+    deny_full_reserve(account, kReserveDeniedFor);
+  } else {
+    account.full_reserve = kHeld;
+  }
+  const std::uint64_t beyond_need = granted - std::min(granted, request.needed_bytes);
+  account.reserve = account.full_reserve == kHeld
+                        ? kFullReserveBytes
+                        : std::min({kFullReserveBytes, account.targets / 4, beyond_need / 8});
 }
 
 // Unless the pool knows where unsaved writes are going to land, it sells their room again.
@@ -279,26 +319,30 @@ void CreditBook::ask_if_needed(ServerId server, Account& account) {
   // A server that cannot meet the need gives little, so waiters make their case one at a time.
   const std::uint64_t needed =
       account.issued - std::min(account.issued, account.in_purse) + account.first_awaited;
-  const std::uint64_t wanted = account.issued + account.awaited + account.reserve +
+  const std::uint64_t wanted = account.issued + account.awaited + account.targets +
                                std::min(account.set_aside, account.spare());
+  const std::uint64_t with_reserve =
+      wanted + (account.full_reserve == Account::FullReserve::kDenied ? 0 : kFullReserveBytes);
   const bool awaited = account.awaited > 0 && context_.due(account.plead_at);
   // Only a heap that is spending is woken to ask again. An idle one, which its heartbeat wakes
   // anyway, soon gives up.
-  const bool low = account.balance + account.reserve / 2 < wanted &&
-                   (account.reserve > account.shards * kLeastTargetBytes
+  const bool low = account.balance + account.targets / 2 < with_reserve &&
+                   (account.targets > account.shards * kLeastTargetBytes
                         ? context_.due(account.ask_at)
                         : account.ask_at <= context_.now && account.pause < kLongestAskPause);
-  const bool surplus = account.wanted > wanted + account.reserve;
+  const bool surplus = account.wanted > with_reserve + account.targets;
   if (!account.lapsed && !awaited && !low && !surplus) return;
 
   account.asking = true;
   account.lapsed = false;
-  account.wanted = wanted;
-  account.balance = std::min(account.balance, wanted);
+  account.asked_at = context_.now;
+  account.wanted = with_reserve;
+  account.balance = std::min(account.balance, with_reserve);
   const protocol::AskCredit request{needed, wanted};
-  links_.request(server, request, [this, server, request, asked = context_.now](const auto* reply) {
-    on_grant(server, request, asked, answer_in<protocol::CreditGrant>(reply));
-  });
+  links_.request(server, protocol::AskCredit{needed, with_reserve},
+                 [this, server, request, asked = context_.now](const auto* reply) {
+                   on_grant(server, request, asked, answer_in<protocol::CreditGrant>(reply));
+                 });
 }
 
 void CreditBook::on_grant(ServerId server, const protocol::AskCredit& request, Instant asked,
@@ -321,12 +365,25 @@ void CreditBook::on_grant(ServerId server, const protocol::AskCredit& request, I
   }
   if (grant == nullptr) return;
   account.refused_ask = granted < request.needed_bytes ? asked : Instant::min();
+  size_reserve(account, request, *grant);
   on_balance(server, grant->balance);
+}
+
+void CreditBook::return_unused(Done heard) {
+  give_back();
+  announce(std::move(heard));
+}
+
+void CreditBook::return_all() {
+  for (const auto& [server, account] : accounts_) {
+    if (links_.ready(server)) links_.request(server, protocol::AskCredit{}, [](const auto*) {});
+  }
 }
 
 void CreditBook::fail_all(const std::exception_ptr& error) {
   recalled_ = nullptr;
   for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) reclaim(shard);
+  for (const Cover& cover : std::exchange(covers_, {})) cover.reply(error, false);
   for (const Waiter& waiter : std::exchange(waiters_, {})) {
     if (waiter.done) waiter.done(error);
   }

@@ -3,7 +3,10 @@
 // Credit *issued* to a shard is either in the purse or spent on writes that are not yet saved. The
 // invariant: a server's balance covers all that is issued to its shards. Servers state their
 // balance outright in every answer, so lost messages, resends and overcharges leave no lasting
-// error. Only an overdraft breaks the invariant, and nothing more is issued until it is covered.
+// error. Only a pledge or a larger journal breaks the invariant. Neither is written, and nothing
+// more is issued, until it is covered.
+//
+// A part of each balance is a *reserve*, for writes that must not wait for the network.
 #pragma once
 
 #include <atomic>
@@ -33,7 +36,13 @@ class CreditBook {
   std::uint64_t pool_bytes() const { return pool_bytes_.load(std::memory_order_relaxed); }
 
   void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done, ChargeName name);
-  void overdraw(ChargeName name);
+  /// These six are as `HeapSession`'s.
+  void hurry(ChargeName name);
+  void expect_journal(JournalFootprint journal) { journal_ = journal; }
+  void pledge(const std::vector<std::uint64_t>& bytes, Done heard);
+  void cover(bool may_wait, Reply<bool> reply);
+  void end_cover();
+  void return_unused(Done heard);
   /// Writes that were charged this much are saved, so the servers' balances now reflect them.
   void settle(protocol::ShardIndex shard, std::uint64_t charged_bytes);
   /// The next charge that lacks credit gets a fresh answer, and no repeat of the last refusals.
@@ -44,8 +53,12 @@ class CreditBook {
   void on_recall(std::function<void()> recalled) { recalled_ = std::move(recalled); }
 
   void follow_record();
+  /// Whether a server within reach has yet to answer for the first time.
+  bool awaits_first_grant() const;
   /// `settled` says that no write is in flight, so that no overcharge is about to come back.
   void advance(bool settled);
+  /// For a session that closes, and may reach no leader to say so.
+  void return_all();
   void fail_all(const std::exception_ptr& error);
 
  private:
@@ -67,13 +80,18 @@ class CreditBook {
     Instant ask_at;             // The earliest time to ask in the background,
     Instant plead_at;           // and on behalf of a waiter.
     Duration pause{};
+    Instant asked_at;
     Instant answered_at;
     /// When the last request was sent, if it was given less than it needed.
     Instant refused_ask = Instant::min();
     /// Until then, a `PoolFull` for this many bytes stands for later waiters too.
     Instant full_until;
     std::uint64_t full_for_bytes = 0;
-    std::uint64_t overdrawn = 0;  // Overdrafts that are neither covered nor saved yet.
+    std::uint64_t reserve = 0;
+    /// Only a server with room to spare sells a full reserve.
+    enum class FullReserve : std::uint8_t { kWanted, kHeld, kDenied } full_reserve{};
+    Instant denied_until;
+    bool lends = false;
 
     // Worked out afresh in each `advance()`.
     bool waived = false;
@@ -81,12 +99,15 @@ class CreditBook {
     std::uint64_t issued = 0;
     std::uint64_t in_purse = 0;
     std::uint64_t shards = 0;
-    std::uint64_t reserve = 0;  // The sum of its shards' targets.
+    std::uint64_t targets = 0;  // The sum of its shards'. As much is kept spare, to refill them.
     std::uint64_t awaited = 0;
     std::uint64_t first_awaited = 0;  // By the oldest waiter.
     std::uint64_t set_aside = 0;      // For waiters that lack only another member's credit.
 
-    std::uint64_t spare() const { return balance > issued && !overclaimed ? balance - issued : 0; }
+    std::uint64_t unissued() const {
+      return balance > issued && !overclaimed && !lends ? balance - issued : 0;
+    }
+    std::uint64_t spare() const { return unissued() - std::min(unissued(), reserve); }
   };
 
   struct Budget {
@@ -112,10 +133,20 @@ class CreditBook {
     std::string refusal;  // Why the pool has no room yet, if a server has said so.
     bool hopeless = false;
     ChargeName name = nullptr;
-    Instant overdraws_since = Instant::max();
+    Instant hurried_since = Instant::max();
 
-    bool overdraws() const { return overdraws_since != Instant::max(); }
+    bool is_hurried() const { return hurried_since != Instant::max(); }
   };
+
+  /// A wait until the servers back all that is issued, or have at least heard of it.
+  struct Cover {
+    enum class Aim : std::uint8_t { kAnnounce, kCover, kCoverInHaste } aim{};
+    Reply<bool> reply;
+    Instant since;
+    Instant deadline;
+    std::map<protocol::ServerId, int> claims;
+  };
+  enum class Backing : std::uint8_t { kBacked, kWaived, kAwaited, kRefused };
 
   void tally();
   /// Undoes the backing off of pleas to the shard's servers.
@@ -126,8 +157,9 @@ class CreditBook {
     return price(budgets_[waiter.shard], waiter.bytes);
   }
   static std::uint64_t available(const Budget& budget);
-  static void issue(Budget& budget, std::uint64_t bytes);
+  static void issue(Budget& budget, std::uint64_t bytes, std::uint64_t cost);
   void reclaim(protocol::ShardIndex shard);
+  void reclaim_on(protocol::ServerId server);
   void set_target(protocol::ShardIndex shard, std::uint64_t bytes);
   void refill(protocol::ShardIndex shard);
   static std::uint64_t fair_share(const Budget& budget);
@@ -138,6 +170,15 @@ class CreditBook {
   void claim_if_needed(protocol::ServerId server, Account& account);
   void on_grant(protocol::ServerId server, const protocol::AskCredit& request, Instant asked,
                 const protocol::CreditGrant* grant);
+  void deny_full_reserve(Account& account, Duration time) const;
+  void size_reserve(Account& account, const protocol::AskCredit& request,
+                    const protocol::CreditGrant& grant);
+
+  // In credit_loans.cpp.
+  std::uint64_t journal_bytes_on(const Account& account) const;
+  void announce(Done heard);
+  Backing pursue(Cover& cover, protocol::ServerId server, Account& account);
+  bool try_finish(Cover& cover);
 
   // In credit_waiters.cpp.
   bool try_cover(const Waiter& waiter);
@@ -145,12 +186,10 @@ class CreditBook {
   bool refuse_again(Waiter& waiter);
   void refuse(const Waiter& waiter);
   bool leader_is_late(const Waiter& waiter);
-  bool may_overdraw(const Waiter& waiter) const;
-  bool overdraw_or_refuse(Waiter& waiter);
+  bool try_draw_on_reserve(const Waiter& waiter);
+  bool refuse_in_a_hurry(Waiter& waiter);
   bool try_finish(Waiter& waiter, bool settled);
-  /// `overdrawn` is what the server must grant before any of `bytes`.
-  void report_full(protocol::ServerId server, protocol::ShardIndex shard, std::uint64_t bytes,
-                   std::uint64_t overdrawn = 0);
+  void report_full(protocol::ServerId server, protocol::ShardIndex shard, std::uint64_t bytes);
   std::exception_ptr explain(const Waiter& waiter) const;
 
   SessionContext& context_;
@@ -163,6 +202,9 @@ class CreditBook {
   std::vector<Budget> budgets_;
   std::map<protocol::ServerId, Account> accounts_;
   std::list<Waiter> waiters_;
+  std::list<Cover> covers_;
+  int open_covers_ = 0;
+  JournalFootprint journal_;
   Instant shrink_at_ = Instant::max();
   Instant thrifty_until_;
   Instant counted_at_ = Instant::min();  // Of the leader's last answer, if it could count the room.

@@ -27,14 +27,10 @@ constexpr Duration kFullFor = 1s;
 constexpr Duration kFullRememberedFor = 30s;
 constexpr Duration kCountStandsFor = 3s;
 constexpr Duration kTimeToRepeat = 100ms;
-constexpr Duration kTimeToConfirm = 50ms;
 constexpr Duration kRefusalStandsFor = 200ms;
 // A program that is refused, makes room and tries again gets a fresh answer.
 constexpr int kRefusalsBeforeRepeating = 8;
-constexpr std::uint64_t kLargestOverdraftOfFullServer = 256 * kKiB;
-// A write that its server cannot hold would stop its shard's saves for good.
-constexpr std::uint64_t kMostOverdrawnBytes = 4 * kMiB;
-// For a write that may not overdraw. It is long enough for the leader to find a pool full.
+// For a write that others wait for. It is long enough for the leader to find a pool full.
 constexpr Duration kLongestWaitOfOthers = 450ms;
 // It replaces `kReportingTime` for such a write, and is still over a heartbeat.
 constexpr Duration kShortReportingTime = 350ms;
@@ -46,13 +42,10 @@ bool CreditBook::try_cover(const Waiter& waiter) {
   if (available(budget) < waiter.bytes) reclaim(waiter.shard);
   // Other shards keep their purses unless a server has no more to give.
   for (const auto& [server, account] : budget.accounts) {
-    if (account->spare() >= price(waiter) || !account->scarce) continue;
-    for (ShardIndex shard = 0; shard < budgets_.size(); ++shard) {
-      if (context_.record.shards[shard].find_member(server) != nullptr) reclaim(shard);
-    }
+    if (account->spare() < price(waiter) && account->scarce) reclaim_on(server);
   }
   if (available(budget) < waiter.bytes) return false;
-  issue(budget, waiter.bytes);
+  issue(budget, waiter.bytes, price(waiter));
   return true;
 }
 
@@ -97,17 +90,29 @@ bool CreditBook::leader_is_late(const Waiter& waiter) {
   return context_.due(waiter.fresh_from + (fresh ? kTimeToRepeat : kFullFor));
 }
 
-bool CreditBook::may_overdraw(const Waiter& waiter) const {
-  if (!waiter.refusal.empty() && waiter.bytes > kLargestOverdraftOfFullServer) return false;
-  return std::ranges::all_of(budgets_[waiter.shard].accounts, [&](const auto& entry) {
-    return entry.second->overdrawn + waiter.bytes <= kMostOverdrawnBytes;
-  });
+// Credit outlasts a broken link, so the reserve on a member that is out of reach is good too.
+bool CreditBook::try_draw_on_reserve(const Waiter& waiter) {
+  Budget& budget = budgets_[waiter.shard];
+  bool all_have_it = true;
+  bool is_any_in_reach = false;
+  bool those_in_reach_have_it = true;
+  for (const auto& [server, account] : budget.accounts) {
+    if (account->unissued() < price(waiter)) reclaim_on(server);
+  }
+  for (const auto& [server, account] : budget.accounts) {
+    all_have_it = all_have_it && account->unissued() >= waiter.bytes;
+    if (account->waived) continue;
+    is_any_in_reach = true;
+    those_in_reach_have_it = those_in_reach_have_it && account->unissued() >= price(waiter);
+  }
+  if (!all_have_it && !(is_any_in_reach && those_in_reach_have_it)) return false;
+  issue(budget, waiter.bytes, all_have_it ? waiter.bytes : price(waiter));
+  return true;
 }
 
-// An overdraft comes out of the pool's headroom for repairs, so a full pool allows none, and a full
-// server only a small one. An old verdict of "full" counts only if a server has just refused too.
-// Returns false while that answer is awaited, or the credit for a write that may not overdraw.
-bool CreditBook::overdraw_or_refuse(Waiter& waiter) {
+// An old verdict of "full" counts only if a server has just refused too. Returns false while that
+// answer is awaited, or the credit.
+bool CreditBook::refuse_in_a_hurry(Waiter& waiter) {
   const bool was_full = still_full_ && context_.now < full_at_ + kFullRememberedFor;
   const bool is_confirmed = context_.now < full_at_ + kRefusalStandsFor ||
                             std::ranges::any_of(
@@ -116,21 +121,13 @@ bool CreditBook::overdraw_or_refuse(Waiter& waiter) {
                                   return entry.second->spare() < price(waiter) &&
                                          entry.second->refused_ask >= waiter.since;
                                 });
-  if (was_full && !is_confirmed && !context_.due(waiter.since + kTimeToConfirm)) return false;
   if (was_full && is_confirmed) {
     waiter.refusal = full_because_;
     refuse(waiter);
     return true;
   }
-  if (may_overdraw(waiter)) {
-    Budget& budget = budgets_[waiter.shard];
-    issue(budget, waiter.bytes);
-    for (const auto& [server, account] : budget.accounts) account->overdrawn += waiter.bytes;
-    waiter.done(nullptr);
-    return true;
-  }
   plead_soon(waiter.shard);
-  if (!context_.due(waiter.overdraws_since + kLongestWaitOfOthers)) return false;
+  if (!context_.due(waiter.hurried_since + kLongestWaitOfOthers)) return false;
   waiter.done(make_error<Unavailable>(fmt::format(
       "cannot allocate {} in heap '{}': the pool has not granted it yet, and others are waiting "
       "for the caller's write guard; check `farheap status` and try again",
@@ -139,7 +136,7 @@ bool CreditBook::overdraw_or_refuse(Waiter& waiter) {
 }
 
 bool CreditBook::try_finish(Waiter& waiter, bool settled) {
-  if (try_cover(waiter)) {
+  if (try_cover(waiter) || (waiter.is_hurried() && waiter.done && try_draw_on_reserve(waiter))) {
     if (waiter.done) {
       waiter.done(nullptr);
     } else {
@@ -153,7 +150,7 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
     refuse(waiter);
     return true;
   }
-  if (waiter.overdraws() && waiter.done && overdraw_or_refuse(waiter)) return true;
+  if (waiter.is_hurried() && waiter.done && refuse_in_a_hurry(waiter)) return true;
   if (context_.has_passed(waiter.deadline)) {
     if (counted_at_ < std::max(waiter.since, context_.now - kCountStandsFor))
       waiter.refusal.clear();
@@ -171,8 +168,8 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
     account->awaited += price(waiter);
     if (account->refused_ask < waiter.fresh_from) continue;
     if (waiter.refusal.empty()) waiter.refusal = "a server is full, and no coordinator answers";
-    if (settled || waiter.overdraws() || context_.due(waiter.since + kSettlingTime)) {
-      report_full(server, waiter.shard, waiter.bytes, account->overdrawn);
+    if (settled || waiter.is_hurried() || context_.due(waiter.since + kSettlingTime)) {
+      report_full(server, waiter.shard, waiter.bytes);
     }
     if (leader_is_late(waiter)) {
       full_at_ = context_.now;
@@ -196,13 +193,10 @@ void CreditBook::on_no_space(ServerId server, ShardIndex shard) {
   report_full(server, shard, budgets_[shard].issued);
 }
 
-void CreditBook::report_full(ServerId server, ShardIndex shard, std::uint64_t bytes,
-                             std::uint64_t overdrawn) {
+void CreditBook::report_full(ServerId server, ShardIndex shard, std::uint64_t bytes) {
   if (std::exchange(budgets_[shard].reporting, true)) return;
-  const protocol::ReportFull report{.owner = coordinator_.ownership(),
-                                    .server = server,
-                                    .shard = shard,
-                                    .bytes = bytes + overdrawn};
+  const protocol::ReportFull report{
+      .owner = coordinator_.ownership(), .server = server, .shard = shard, .bytes = bytes};
   coordinator_.ask(
       report, [this, report, bytes, asked = context_.now](const protocol::HeapReply& reply) {
         budgets_[report.shard].reporting = false;
@@ -216,7 +210,7 @@ void CreditBook::report_full(ServerId server, ShardIndex shard, std::uint64_t by
           // The leader may not yet have heard of what was freed since it last refused.
           const bool hasty =
               pool_bytes() < refused_at_bytes_ - (refused_at_bytes_ / 64) &&
-              asked < waiter.since + (waiter.overdraws() ? kShortReportingTime : kReportingTime);
+              asked < waiter.since + (waiter.is_hurried() ? kShortReportingTime : kReportingTime);
           waiter.hopeless = reply.verdict == protocol::Verdict::kPoolFull && !hasty;
           still_full_ = waiter.hopeless;
           if (waiter.hopeless) {

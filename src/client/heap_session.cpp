@@ -55,7 +55,20 @@ class PostingSession final : public HeapSession {
   void charge(ShardIndex shard, std::uint64_t bytes, Done done, ChargeName name) override {
     call(&SessionCore::charge, shard, bytes, std::move(done), name);
   }
-  void overdraw(ChargeName name) override { call(&SessionCore::overdraw, name); }
+  void hurry(ChargeName name) override { call(&SessionCore::hurry, name); }
+  void expect_journal(JournalFootprint journal) override {
+    call(&SessionCore::expect_journal, journal);
+  }
+  void pledge(std::vector<std::uint64_t> bytes, Done heard) override {
+    call(&SessionCore::pledge, std::move(bytes), std::move(heard));
+  }
+  void cover(bool may_wait, Reply<bool> reply) override {
+    call(&SessionCore::cover, may_wait, std::move(reply));
+  }
+  void end_cover() override { call(&SessionCore::end_cover); }
+  void return_unused_credit(Done heard) override {
+    call(&SessionCore::return_unused_credit, std::move(heard));
+  }
 
   void write(WriteBatch batch, Done saved) override {
     // A posted task has to be copyable.

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "protocol/journal_footprint.hpp"
 #include "protocol/object.hpp"
 
 namespace farheap::transport {
@@ -24,6 +25,8 @@ class EventLoop;
 }
 
 namespace farheap::client {
+
+using protocol::JournalFootprint;
 
 class WriteBatch;
 struct ReadRoutes;
@@ -140,9 +143,20 @@ class HeapSession {
   void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done) {
     charge(shard, bytes, std::move(done), nullptr);
   }
-  /// Ends that charge without the network: it succeeds unless the pool is known to be full. Later
-  /// charges wait until the servers have covered it.
-  virtual void overdraw(ChargeName name) = 0;
+  /// Lets that charge draw on the heap's reserve. If that is too little, it fails within half a
+  /// second.
+  virtual void hurry(ChargeName name) = 0;
+  /// Sets aside room for one journal at a time, in place of what the last call did.
+  virtual void expect_journal(JournalFootprint journal) = 0;
+  /// Charges, by shard, what erasures are about to free. Once `heard`, servers sell none of that.
+  virtual void pledge(std::vector<std::uint64_t> bytes, Done heard) = 0;
+  /// Nothing may be written against those two until this succeeds. It borrows what the pool will
+  /// not sell, and replies whether it has. Without `may_wait`, slow servers fail it.
+  virtual void cover(bool may_wait, Reply<bool> reply) = 0;
+  /// Follows each `cover`, even a failed one, once what it may have borrowed for is gone.
+  virtual void end_cover() = 0;
+  /// Credit outlasts a process that ends without closing its heap.
+  virtual void return_unused_credit(Done heard) = 0;
 
   /// Writes to one object apply in the order of these calls. Batches may be saved in any order.
   virtual void write(WriteBatch batch, Done saved) = 0;

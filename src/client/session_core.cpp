@@ -177,7 +177,7 @@ void SessionCore::show_life_to_servers() {
 
 void SessionCore::check_open() {
   const protocol::HeapRecord& record = context_.record;
-  bool ready = record.heap != 0;
+  bool ready = record.heap != 0 && !credit_.awaits_first_grant();
   for (protocol::ShardIndex index = 0; ready && index < record.shards.size(); ++index) {
     // A shard with no copy to read may stay so for good, and must not keep the rest closed.
     ready = replicator_.stream(index).flowing() || record.shards[index].lost ||
@@ -201,6 +201,7 @@ void SessionCore::close(bool destroy, Done done) {
   }
   replicator_.send_watermarks();
   save_notifier_.close();
+  credit_.return_all();
   context_.fail(make_error<UsageError>("heap '" + context_.record.name + "' has been closed"));
   fail_requests();
   stage_ = Stage::kClosing;
@@ -250,6 +251,18 @@ void SessionCore::end(const std::exception_ptr& error) {
 void SessionCore::charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done,
                          ChargeName name) {
   if (admit(done)) credit_.charge(shard, bytes, std::move(done), name);
+}
+
+void SessionCore::pledge(const std::vector<std::uint64_t>& bytes, Done heard) {
+  if (admit(heard)) credit_.pledge(bytes, std::move(heard));
+}
+
+void SessionCore::cover(bool may_wait, Reply<bool> reply) {
+  if (admit(reply, false)) credit_.cover(may_wait, std::move(reply));
+}
+
+void SessionCore::return_unused_credit(Done heard) {
+  if (admit(heard)) credit_.return_unused(std::move(heard));
 }
 
 void SessionCore::settle(const std::vector<std::uint64_t>& bytes) {

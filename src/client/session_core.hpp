@@ -49,7 +49,12 @@ class SessionCore {
 
   void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done,
               ChargeName name = nullptr);
-  void overdraw(ChargeName name) { credit_.overdraw(name); }
+  void hurry(ChargeName name) { credit_.hurry(name); }
+  void expect_journal(JournalFootprint journal) { credit_.expect_journal(journal); }
+  void pledge(const std::vector<std::uint64_t>& bytes, Done heard);
+  void cover(bool may_wait, Reply<bool> reply);
+  void end_cover() { credit_.end_cover(); }
+  void return_unused_credit(Done heard);
   void settle(const std::vector<std::uint64_t>& bytes);
   void write(WriteBatch batch, Done saved);
   void drop(protocol::ContainerId container, Done saved);

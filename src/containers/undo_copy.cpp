@@ -9,6 +9,7 @@
 #include "base/pause_point.hpp"
 #include "base/random_id.hpp"
 #include "containers/bytes_of.hpp"
+#include "containers/rewrite_credit.hpp"
 #include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/catalog/catalog.hpp"
@@ -80,6 +81,7 @@ std::size_t cut_between_pointers(std::string_view bytes, std::size_t most,
 }  // namespace
 
 void UndoCopy::Writer::add(std::string_view part) {
+  copy_.footprint_of_[area_] += protocol::footprint(sizeof(std::uint64_t), part.size());
   if (!copy_.streamed_) return copy_.put(area_, part);
   stream(bytes_of(static_cast<PartLength>(part.size())));
   stream(part);
@@ -147,6 +149,8 @@ UndoCopy::UndoCopy(ChunkedSequence& sequence, ItemRange positions)
       record_{positions},
       streamed_(!sequence.packing_.packed()) {}
 
+UndoCopy::~UndoCopy() = default;
+
 // Format 2 gave each element that is not packed a block of its own.
 std::unique_ptr<UndoCopy> UndoCopy::left_in(ChunkedSequence& sequence) {
   const ReadPin stored = read_undo_record(sequence.space());
@@ -182,12 +186,34 @@ void UndoCopy::write_elements(std::uint64_t part, std::string_view bytes) {
   pause_point("undo.written");
 }
 
-void UndoCopy::write_all(FunctionRef<void(Take)> give) {
+std::uint64_t UndoCopy::footprint_of_elements() {
+  std::uint64_t bytes = footprint_of_[record_.area];
+  if (bytes != 0) return bytes;
   try {
-    std::uint64_t part = 0;
+    for_each_part([&](std::uint64_t /*part*/, std::string_view element) {
+      bytes += protocol::footprint(sizeof(std::uint64_t), element.size());
+    });
+  } catch (const DataLost&) {
+    gaps_.clear();  // Nothing is restored yet.
+  }
+  return bytes;
+}
+
+void UndoCopy::write_all(FunctionRef<void(Take)> give) {
+  std::uint64_t part = 0;
+  if (sequence_.packing_.packed())
     return give([&](std::string_view bytes) { write_elements(part++, bytes); });
-  } catch (const PoolFull&) {
-    if (sequence_.packing_.packed()) throw;
+  if (!credit_)
+    credit_ = std::make_unique<containers::RewriteCredit>(unwrap(space_), footprint_of_elements());
+  if (!credit_->keeps_what_is_freed()) {
+    try {
+      credit_->buy();
+      return give([&](std::string_view bytes) {
+        credit_->release(bytes_of(positions_of(part).begin), bytes.size());
+        write_elements(part++, bytes);
+      });
+    } catch (const PoolFull&) {  // NOLINT(bugprone-empty-catch)
+    }
   }
   sequence_.leave_undo_pending();  // Readers wait, and so miss no element.
   write_all_to_full_pool(give);
@@ -436,19 +462,22 @@ void UndoCopy::write_back_packed() {
   });
 }
 
-// Elements that vary in size can take more room halfway than at the start or the end. Once they are
-// all erased, the copy needs only the room that they had, though not on the same servers.
 void UndoCopy::write_all_to_full_pool(FunctionRef<void(Take)> give) {
   const ItemRange positions = record_.positions;
+  credit_->keep_what_is_freed();
   for (std::uint64_t at = positions.begin; at < positions.end; ++at) space_.erase(bytes_of(at));
   for (std::uint64_t at = positions.begin; at < positions.end; ++at) space_.evict(bytes_of(at));
   pause_point("undo.emptied");
+  credit_->cover();
   std::uint64_t position = positions.begin;
   give([&](std::string_view bytes) {
     WritePin element = space_.write(bytes_of(position));
     ++position;
     unwrap(space_).resize(element, bytes.size(), bytes, /*unpaid=*/true);
   });
+  sequence_.save_first(positions);
+  for (std::uint64_t at = positions.begin; at < positions.end; ++at) space_.evict(bytes_of(at));
+  credit_.reset();
 }
 
 void UndoCopy::secure_record() {
@@ -458,13 +487,10 @@ void UndoCopy::secure_record() {
 void UndoCopy::write_back() {
   gaps_.clear();
   secure_record();
-  try {
-    sequence_.packing_.packed()
-        ? write_back_packed()
-        : for_each_part([this](auto part, auto bytes) { write_elements(part, bytes); });
-  } catch (const PoolFull&) {
-    if (sequence_.packing_.packed()) throw;
-    write_all_to_full_pool([this](Take write) {
+  if (sequence_.packing_.packed()) {
+    write_back_packed();
+  } else {
+    write_all([this](Take write) {
       for_each_part([&](std::uint64_t /*part*/, std::string_view bytes) { write(bytes); });
     });
   }

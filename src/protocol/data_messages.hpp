@@ -143,7 +143,8 @@ struct AskCredit {
 };
 
 /// Raises the credit to this, whatever the allowance: the owner has already bought it, on a link
-/// that has broken or from a server that a shard has left. Answered by `Acknowledged`.
+/// that has broken or from a server that a shard has left, or will soon return it. Answered by
+/// `Acknowledged`.
 struct ClaimCredit {
   std::uint64_t bytes = 0;
   FARHEAP_FIELDS(bytes)
@@ -151,8 +152,10 @@ struct ClaimCredit {
 
 struct CreditGrant {
   Balance balance;
-  bool over_quota = false;  // The tenant's quota, not the server's memory, limited it.
-  FARHEAP_FIELDS(balance, over_quota)
+  /// Owners together hold much of what the server, or the tenant's quota, has left to sell. Servers
+  /// of 0.4 say so only if the quota limited this grant.
+  bool is_short = false;
+  FARHEAP_FIELDS(balance, is_short)
 };
 
 // ---- Reads ----

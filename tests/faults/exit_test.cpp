@@ -1,6 +1,8 @@
 // A program never ends in success with writes lost that it was not told of.
 #include <sysexits.h>
 
+#include <nlohmann/json.hpp>
+
 #include "faults/fault_test.hpp"
 #include "faults/other_owner.hpp"
 
@@ -41,6 +43,15 @@ TEST_F(Exit, ComesWithTheProgramsLastThread) {
   expect_success_from("leave 0 2000 2");
   open();
   EXPECT_EQ(table().tally(kKeys), all(kKeys, 2));
+}
+
+TEST_F(Exit, LeavesNoCreditThoughTheHeapIsNotClosed) {
+  const auto holds_none = [&] {
+    return nlohmann::json::parse(pool().status().json).at("credit_bytes") == 0;
+  };
+  ASSERT_TRUE(eventually([&] { return !holds_none(); }));
+  expect_success_from("exit");
+  EXPECT_TRUE(eventually(holds_none));
 }
 
 TEST_F(Exit, BesideAHalfWrittenObjectSavesAllElseHoweverLongThatTakes) {

@@ -1,6 +1,4 @@
 // A pool with no room left, and room that comes back.
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "farheap/dataframe.hpp"
@@ -41,11 +39,7 @@ class FullPool : public FaultTest {
     }
     roomy_->flush();
   }
-  /// A new server can take longer to help than a short timeout allows the close.
-  void make_room_to_close() {
-    pool().add_server();
-    insist([&] { roomy_->flush(); });
-  }
+  Heap& roomy() { return *roomy_; }
   void TearDown() override {
     roomy_.reset();
     FaultTest::TearDown();
@@ -101,11 +95,16 @@ TEST_F(FullPool, TakesTheLargestGroupsOneAfterAnother) {
   overwrite_in_large_groups(kCapacity, 30s);
 }
 
-// It shows an open bug, and is expected to fail.
-TEST_F(FullPool, KnownBugTakesTheLargestGroupsOnTheSmallestServers) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(overwrite_in_large_groups(16 * kMiB, kShortDeadline)),
-                          "Unavailable");
-  make_room_to_close();
+TEST_F(FullPool, RefusesAGroupWhoseJournalTheSmallestServersCannotHold) {
+  EXPECT_THROW(overwrite_in_large_groups(16 * kMiB, kShortDeadline), PoolFull);
+  auto texts = roomy().root<HashMap<int, std::string>>("texts");
+  insist([&] {
+    EXPECT_TRUE(texts.get(0) == std::string(10'000, 'a'));
+    roomy().atomically([&](Group& group) {
+      for (int key = 0; key < 100; ++key) group.put(texts, key + 1, std::string(10'000, 'c'));
+    });
+    roomy().flush();
+  });
 }
 
 TEST_F(FullPool, RefusesNewObjectsAndStillDoesEverythingElse) {

@@ -1,6 +1,4 @@
 // A write that needs credit or room while the pool is down, and the others who want its key.
-#include <gtest/gtest-spi.h>
-
 #include <future>
 
 #include "faults/fault_test.hpp"
@@ -254,8 +252,12 @@ TEST_F(WaitingWrite, IsNotRefusedForAPoolThatWasFullAWhileAgo) {
   auto read = in_background([&] { return map().get(0).value().size(); });
   EXPECT_TRUE(ends(read));
   stage().heal();
-  EXPECT_NO_THROW(write.get());
-  EXPECT_EQ(read.get(), kLarge.size());
+  // A full pool left the heap no reserve, and the reader cannot wait for more.
+  EXPECT_THROW(write.get(), Unavailable);
+  EXPECT_EQ(read.get(), table().value(0, 1).size());
+  insist([&] { map().find_for_write(0).resize(kLarge.size()); });
+  table().push_out({0, 1});
+  EXPECT_EQ(map().get(0).value().size(), kLarge.size());
 }
 
 TEST_F(WaitingWrite, ThatLetGoLooksAgainWhetherTheObjectExists) {
@@ -460,8 +462,7 @@ TEST_F(LargeOverdraft, ThatCannotFitGetsPoolFullAfterAFreeToo) {
   EXPECT_THROW(grow_beside_a_reader(values, 16 * kMiB), PoolFull);
 }
 
-// Expected to fail: journal/bugs/update-beside-a-reader-overfills-the-pool-and-saving-stops.md.
-TEST_F(LargeOverdraft, KnownBugOverfillsASmallServer) {
+TEST_F(LargeOverdraft, IsNotGivenByASmallServer) {
   start(2, 12 * kMiB);
   make_roomy().close();
   Heap roomy = open_roomy({.timeout = kShortDeadline});
@@ -470,9 +471,28 @@ TEST_F(LargeOverdraft, KnownBugOverfillsASmallServer) {
   open();
   table().fill_pool(1);
   pause_the_pool();
-  update_until_a_reader_comes(values, [](std::string& value) { value.resize(7 * kMiB / 2); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(roomy.flush()), "Unavailable");
+  const auto grow = [](std::string& value) { value.resize(7 * kMiB / 2); };
+  EXPECT_THROW(update_until_a_reader_comes(values, grow), Unavailable);
+  EXPECT_NO_THROW(roomy.flush());
+  EXPECT_TRUE(values.get(0) == "small");
   roomy.destroy();
+}
+
+TEST_F(LargeOverdraft, IsNotGivenToANewOwnerOfAFullPool) {
+  start(2, 32 * kMiB);
+  make_roomy().close();
+  open();
+  table().fill_pool(1);
+  heap().flush();
+  Heap roomy = open_roomy();
+  Map values = roomy.root<Map>("map");
+  ASSERT_TRUE(values.get(0) == "small");
+  pause_the_pool();
+  const auto grow = [](std::string& value) { value.resize(kMiB); };
+  EXPECT_THROW(update_until_a_reader_comes(values, grow), Unavailable);
+  EXPECT_THROW(grow_beside_a_reader(values, kMiB), PoolFull);
+  roomy.flush();
+  EXPECT_TRUE(values.get(0) == "small");
 }
 
 TEST_F(LargeOverdraft, IsNotGivenInParts) {
@@ -512,8 +532,11 @@ TEST_F(LargeOverdraft, PastAServersAllowanceHasItRaised) {
   heap().flush();
   std::this_thread::sleep_for(1s);  // For the allowances to follow.
   pause_the_pool();
-  update_until_a_reader_comes(values, [](std::string& value) { value.resize(3 * kMiB); });
+  const auto grow = [](std::string& value) { value.resize(3 * kMiB); };
+  EXPECT_THROW(update_until_a_reader_comes(values, grow), Unavailable);
+  grow_beside_a_reader(values, 3 * kMiB);
   roomy.flush();
+  EXPECT_EQ(values.find(0)->size(), 3 * kMiB);
 }
 
 }  // namespace

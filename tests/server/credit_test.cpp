@@ -34,7 +34,7 @@ TEST_F(Credit, IsNotEarnedByFreeingWhatWasOverdrawn) {
   EXPECT_EQ(owner.balance.credit_bytes, one);
 }
 
-TEST_F(Credit, NeverExceedsTheAllowanceAndLapsesWithItsOwner) {
+TEST_F(Credit, NeverExceedsTheAllowanceAndLapsesAtACloseOrAnOpen) {
   server(1).replica.on_control(protocol::Allowance{1000});
   TestOwner first = owner_at(1);
   TestOwner first_again = owner_at(1);
@@ -46,6 +46,12 @@ TEST_F(Credit, NeverExceedsTheAllowanceAndLapsesWithItsOwner) {
   first.hang_up();
   EXPECT_LT(ask(second, 200, 200).balance.credit_bytes, 200U);
   first_again.hang_up();
+  EXPECT_LT(ask(second, 200, 200).balance.credit_bytes, 200U);
+  --record.heap;
+  const auto token = std::exchange(record.owner_token, 0);
+  publish();
+  ++record.heap;
+  record.owner_token = token;
   EXPECT_EQ(ask(second, 1000, 1000).balance.credit_bytes, 1000U);
   ++record.owner_epoch;
   publish();
@@ -56,7 +62,7 @@ TEST_F(Credit, AQuotaBindsOnlyItsTenant) {
   server(1).replica.on_control(protocol::Allowance{kCapacityBytes, {{"blue", 500}}});
   TestOwner blue = owner_at(1);
   const protocol::CreditGrant grant = ask(blue, 501, 501);
-  EXPECT_TRUE(grant.over_quota);
+  EXPECT_TRUE(grant.is_short);
   EXPECT_LE(grant.balance.credit_bytes, 500U);
   ++record.heap;
   record.tenant = "red";

@@ -23,6 +23,10 @@
 
 #include "farheap/detail/chunked_sequence.hpp"
 
+namespace farheap::containers {
+class RewriteCredit;
+}
+
 namespace farheap::detail {
 
 class UndoCopy {
@@ -34,7 +38,9 @@ class UndoCopy {
   /// Fills an area from its first block on.
   class Writer {
    public:
-    Writer(UndoCopy& copy, Area area) : copy_(copy), area_(area) { copy.blocks_in_[area] = 0; }
+    Writer(UndoCopy& copy, Area area) : copy_(copy), area_(area) {
+      copy.blocks_in_[area] = copy.footprint_of_[area] = 0;
+    }
 
     void add(std::string_view part);
     /// The blocks that hold the parts that were added since the last call.
@@ -73,6 +79,9 @@ class UndoCopy {
 
   /// Of elements that are saved as they stand, or will be before any later write.
   UndoCopy(ChunkedSequence& sequence, ItemRange positions);
+  UndoCopy(const UndoCopy&) = delete;
+  UndoCopy& operator=(const UndoCopy&) = delete;
+  ~UndoCopy();
   /// The copy that a crash left in force, if any.
   static std::unique_ptr<UndoCopy> left_in(ChunkedSequence& sequence);
 
@@ -132,6 +141,7 @@ class UndoCopy {
   void for_each_part(FunctionRef<void(std::uint64_t, std::string_view)> visit);
   void write_back_packed();
   void write_elements(std::uint64_t part, std::string_view bytes);
+  std::uint64_t footprint_of_elements();
   void write_all_to_full_pool(FunctionRef<void(Take)> give);
 
   ChunkedSequence& sequence_;
@@ -147,6 +157,10 @@ class UndoCopy {
   /// For each area: the blocks that its last writer made, and the most that any has made.
   std::array<std::uint64_t, 2> blocks_in_{};
   std::array<std::uint64_t, 2> blocks_made_{};
+  /// Of the parts in each area, were they elements. Zero for a copy that a crash left.
+  std::array<std::uint64_t, 2> footprint_of_{};
+  /// From the first write of elements that are not packed, until they are all saved.
+  std::unique_ptr<containers::RewriteCredit> credit_;
   /// The shard of each block's twin.
   std::vector<std::uint32_t> twin_shards_;
   std::vector<ItemRange> gaps_;

@@ -20,6 +20,7 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/interface/errors_unheard.hpp"
+#include "runtime/interface/pending.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -93,18 +94,34 @@ void save_pending_frees(CoreHeap& heap) noexcept try {
   // The program's writes are saved, and this only leaks.
 }
 
-// A process that is failing anyway ends as after a crash, and does not wait for the pool.
+void return_unused_credit(const OpenHeaps& heaps) {
+  constexpr Duration kPatience = std::chrono::milliseconds(50);
+  if (heaps.empty()) return;
+  std::vector<Pending<>> answers;
+  for (const auto& heap : heaps) {
+    heap->engine().background().loop().post(
+        [&heap = *heap, heard = answers.emplace_back().callback()] {
+          heap.is_closed() ? heard(nullptr) : heap.session().return_unused_credit(heard);
+        });
+  }
+  wait({.ready = [&] { return std::ranges::all_of(answers, &Pending<>::ready); },
+        .deadline = Clock::now() + kPatience});
+}
+
+// A process that is failing anyway ends as after a crash, and saves nothing.
 void settle_at_exit(int status, void* /*argument*/) {
   const Uncancellable uncancellable;
   AbandonedPins::note_exit();
   const bool succeeds = (status & 0xFF) == EXIT_SUCCESS;
   // Other threads may still be using these, so they are neither closed nor released.
   static auto* const heaps = new OpenHeaps(copy_of_open_heaps());
-  if (!succeeds) std::erase_if(*heaps, [](const auto& heap) { return !heap->is_left_to_exit(); });
-  for (const auto& heap : *heaps) heap->revoke_abandoned(AbandonedPins::Kind::kAll);
-  for (const auto& heap : *heaps) {
+  OpenHeaps flushed = *heaps;
+  if (!succeeds) std::erase_if(flushed, [](const auto& heap) { return !heap->is_left_to_exit(); });
+  for (const auto& heap : flushed) heap->revoke_abandoned(AbandonedPins::Kind::kAll);
+  for (const auto& heap : flushed) {
     if (flush_or_report(*heap)) save_pending_frees(*heap);
   }
+  return_unused_credit(*heaps);
   if (AbandonedPins::has_lost_write()) {
     std::fputs("farheap: a write was undone at the exit, since others needed its object\n", stderr);
     lost_writes_unheard = true;

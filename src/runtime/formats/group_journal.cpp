@@ -6,6 +6,7 @@
 
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/table_footprint.hpp"
 #include "protocol/wire.hpp"
 #include "runtime/formats/key_in_shard.hpp"
 
@@ -123,7 +124,16 @@ std::string GroupJournal::share_key(std::uint64_t piece, protocol::ShardIndex sh
 
 std::uint64_t GroupJournal::serial() const { return owner_ << kJournalCountBits | journals_; }
 
-// It spends no credit, so that a full pool still takes overwrites and frees.
+protocol::JournalFootprint GroupJournal::footprint(std::size_t record_bytes) {
+  // Enough for a piece's key and header, and a share's list of shards.
+  constexpr std::size_t kFramingBytes = 192;
+  constexpr std::uint64_t kPieceBytes = protocol::footprint(kFramingBytes, kPieceRecordBytes);
+  return {.copy_bytes = record_bytes * kPieceBytes / kPieceRecordBytes,
+          .piece_bytes = kPieceBytes,
+          .bytes_per_shard = protocol::footprint(kFramingBytes, 0) + protocol::kTableFootprint};
+}
+
+// It names no charge, since the same room serves one journal after another.
 client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) {
   client::WriteBatch batch(heap_, shard_count_);
   batch.is_meant_for_lost_shards = true;  // It would be written again.

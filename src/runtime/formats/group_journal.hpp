@@ -27,6 +27,7 @@
 #include "base/units.hpp"
 #include "client/write_batch.hpp"
 #include "farheap/function_ref.hpp"
+#include "protocol/journal_footprint.hpp"
 #include "protocol/object.hpp"
 
 namespace farheap::runtime {
@@ -34,8 +35,9 @@ namespace farheap::runtime {
 class GroupJournal {
  public:
   static constexpr protocol::ContainerId kContainer = 5;
-  /// A journal is not prepaid, so it must fit the repair headroom of the smallest pool.
   static constexpr std::size_t kMostJournalBytes = 4 * kMiB;
+  /// Of a journal of records of this size in all.
+  static protocol::JournalFootprint footprint(std::size_t record_bytes);
 
   struct Detours {
     /// It must be false for some shard.

@@ -23,6 +23,7 @@ bool changes_size(const Member& member) {
 }  // namespace
 
 bool OpenGroup::try_admit() {
+  may_wait_for_pool_ = false;
   is_admitted_ =
       is_admitted_ || !heap_.catalog().groups().is_started() || heap_.has_room_for_group();
   return is_admitted_;
@@ -39,12 +40,23 @@ void OpenGroup::commit() {
   const bool holds_frees = must_hold_frees();
   Headrooms headrooms;
   gather_headroom(headrooms);
+  const JournalRoom::Admission admission = gather_journal_room(headrooms);
   if (holds_frees) list_held_frees();
   enter_gates();
   const absl::Cleanup leave = [this] { leave_gates(used_spaces_.size()); };
   if (is_cleared()) restart();
   apply(headrooms);
   run_actions(/*committed=*/true);
+}
+
+JournalRoom::Admission OpenGroup::gather_journal_room(Headrooms& headrooms) {
+  JournalRoom& room = heap_.journal_room();
+  std::optional<JournalRoom::Admission> admission = room.try_admit(changed_bytes_);
+  if (!admission) [[unlikely]] {
+    wait_unpinned([&] { admission.emplace(room.admit(changed_bytes_, may_wait_for_pool_)); });
+    gather_headroom(headrooms);
+  }
+  return *std::move(admission);
 }
 
 // It waits in no gate, since whoever closes one waits for those inside.

@@ -33,6 +33,7 @@
 #include "runtime/groups/members.hpp"
 #include "runtime/interface/caller.hpp"
 #include "runtime/interface/headroom.hpp"
+#include "runtime/interface/journal_room.hpp"
 
 namespace farheap::runtime {
 
@@ -132,6 +133,7 @@ class OpenGroup final : public GroupHooks {
 
   void commit();
   void gather_headroom(Headrooms& headrooms);
+  JournalRoom::Admission gather_journal_room(Headrooms& headrooms);
   bool is_free(const Member& member) const;
   bool must_hold_frees();
   void list_held_frees();
@@ -153,6 +155,7 @@ class OpenGroup final : public GroupHooks {
   bool is_overtaken_ = false;
   bool lacks_pins_ = false;
   bool is_admitted_ = false;
+  bool may_wait_for_pool_ = true;
   bool has_run_actions_ = false;
   bool is_under_write_guard_ = false;
   bool is_in_body_ = false;

@@ -51,7 +51,9 @@ CoreHeap::CoreHeap(std::shared_ptr<Engine> engine, std::string_view name,
       catalog_(make_catalog(*this)) {
   session_->on_fenced([this](std::exception_ptr error) { fence(std::move(error)); });
   session_->on_recall([this] {
-    if (standing_ == Standing::kOwned) credit_.request_settling();
+    if (standing_ != Standing::kOwned) return;
+    credit_.request_settling();
+    journal_credit_.note_recall();
   });
 }
 
@@ -187,8 +189,11 @@ void CoreHeap::for_each_resident(FunctionRef<void(const Entry&)> visit) {
 
 Job::Progress CoreHeap::step(Instant now) {
   Progress progress = Progress::kIdle;
-  if (standing_ == Standing::kOwned) credit_.look_at_deposits();
   bool waiting = barrier_.tick(now);
+  if (standing_ == Standing::kOwned) {
+    credit_.look_at_deposits();
+    waiting = journal_credit_.give_back_if_due(now) || waiting;
+  }
   if (fetcher_.reader().stand_in(now)) progress = Progress::kWorked;
   if (now >= next_read_poll_) {
     if (fetcher_.poll_neglected(now, now - kReadPollPeriod / 2)) progress = Progress::kWorked;
@@ -250,6 +255,13 @@ HeapCredit::Needs CoreHeap::needs_of_credit() {
       .saving_waits_for_caller = [this] { return barrier_.is_in_own_task(); },
       .wake = [this] { engine_->background().keep_awake(*this); },
       .keep_alive = [this] { return std::make_shared<std::any>(std::pair(shared(), session_)); }};
+}
+
+JournalCredit::Needs CoreHeap::needs_of_journal_credit() {
+  return {.unsaved_bytes = [this] { return outbox_.unsaved_group_bytes(); },
+          .save_groups = [this] { save_queued(); },
+          .wake = [this] { engine_->background().keep_awake(*this); },
+          .lock_in_line = [this](Mutex& mutex) { return lock_in_line(mutex); }};
 }
 
 bool CoreHeap::save_unguarded() {

@@ -18,6 +18,7 @@
 #include "runtime/heap/core_space.hpp"
 #include "runtime/heap/fetcher.hpp"
 #include "runtime/heap/heap_credit.hpp"
+#include "runtime/heap/journal_credit.hpp"
 #include "runtime/heap/space_table.hpp"
 #include "runtime/heap/written_shards.hpp"
 #include "runtime/interface/lost_shards.hpp"
@@ -82,6 +83,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
     outbox_.allow_groups(engine_->store().arena, journal);
   }
   bool has_room_for_group() const override { return outbox_.has_room_for_group(); }
+  JournalRoom& journal_room() override { return journal_credit_; }
   void save_together(std::span<WritePin* const> pins) override { CoreSpace::save_together(pins); }
   void note_plain_write() override { barrier_.note_plain_write(); }
   bool has_unsaved_plain_writes() override { return barrier_.plain_writes().any_unsaved(); }
@@ -180,6 +182,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   /// Returns how long the pool had saved nothing by then.
   Duration wait_patiently(FunctionRef<bool()> ready, Backlog* backlog);
   HeapCredit::Needs needs_of_credit();
+  JournalCredit::Needs needs_of_journal_credit();
   bool save_unguarded();
 
   const ProcessMark process_;
@@ -204,6 +207,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   LoopJob pumping_{[this](Instant now) { return outbox_.pump(now); }};
 
   HeapCredit credit_{*session_, engine_->background(), needs_of_credit()};
+  JournalCredit journal_credit_{*session_, needs_of_journal_credit()};
   Outbox outbox_;
   Barrier barrier_{*this, engine_->store(), this, outbox_, engine_->background(), *this};
   alignas(kCacheLineBytes) Instant next_read_poll_;

@@ -1,7 +1,7 @@
 // A wait for the pool by a caller that may hold write guards.
 //
 // Whoever wants a guarded object would wait for the network too. So once someone does, the caller
-// takes what it needs as an overdraft, ends its write, and only then waits for the pool.
+// takes what it needs from a reserve, ends its write, and only then waits for the pool.
 #pragma once
 
 #include <algorithm>
@@ -27,7 +27,7 @@ class GuardedWait {
   }
   /// Runs the rest of the wait, which must not throw, when the caller's write guards have ended.
   void resume_later(std::function<void()> rest) { pins_.last_after_writes(std::move(rest)); }
-  /// For a caller that can get no overdraft.
+  /// For a caller that the reserve cannot serve.
   void throw_if_overdue() const {
     if (Clock::now() - asked_at_ < kLongestDelay) return yield();
     throw Unavailable(

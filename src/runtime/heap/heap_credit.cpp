@@ -63,7 +63,7 @@ void HeapCredit::buy(protocol::ShardIndex shard, std::uint64_t bytes) {
   GuardedWait guarded;
   wait_until([&] { return granted.ready() || guarded.must_end(); });
   if (granted.ready()) return static_cast<void>(granted.take());
-  session_.overdraw(&granted);
+  session_.hurry(&granted);
   granted.take();
   guarded.resume_later([alive = needs_.keep_alive(), &session = session_, shard] {
     const Pending<> covered;

@@ -25,6 +25,7 @@
 #include "runtime/interface/budget.hpp"
 #include "runtime/interface/catalog_hooks.hpp"
 #include "runtime/interface/guard_waits.hpp"
+#include "runtime/interface/journal_room.hpp"
 #include "runtime/interface/lost_shards.hpp"
 #include "runtime/interface/patience.hpp"
 #include "runtime/interface/space.hpp"
@@ -95,9 +96,10 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap> {
 
   // Save together.
 
-  /// Once, before the next two.
+  /// Once, before the next three.
   virtual void allow_groups(const GroupJournal& journal) = 0;
   virtual bool has_room_for_group() const = 0;
+  virtual JournalRoom& journal_room() = 0;
   /// Queues the objects' present bytes, so that a restart sees all of them or none.
   virtual void save_together(std::span<WritePin* const> pins) = 0;
   /// Call it after a change outside any group and any object, once a flush would save it.

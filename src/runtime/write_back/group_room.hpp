@@ -24,6 +24,7 @@ class GroupRoom {
   ~GroupRoom() { give_back(held_bytes_); }
 
   bool admits() const { return held_bytes_.load(std::memory_order_relaxed) < limit_bytes_; }
+  std::size_t held_bytes() const { return held_bytes_; }
   /// Returns whether the open batch now has enough for one journal.
   bool take(std::size_t bytes) {
     const std::size_t before = held_bytes_.fetch_add(bytes);

@@ -131,6 +131,10 @@ class Outbox {
   /// Once, before the next two.
   void allow_groups(Arena& arena, const GroupJournal& journal);
   bool has_room_for_group() const { return groups_.load()->room.admits(); }
+  std::size_t unsaved_group_bytes() const {
+    const Groups* groups = groups_;
+    return groups != nullptr ? groups->room.held_bytes() : 0;
+  }
   /// Copies write-locked entries out, so that a restart sees all of them or none.
   void save_together(std::span<Copy> copies, std::uint32_t thread);
   /// Sends everything so far, and returns the ticket that covers it.

@@ -75,8 +75,12 @@ void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::S
                                        {record.epoch, previous, owner_epoch, is_restarting}, self);
   }
   ledger_.adjust(account_, growth_bytes);
+  is_member_ = std::ranges::any_of(record.shards, [&](const protocol::Shard& each) {
+    return each.find_member(self) != nullptr;
+  });
   record_ = std::move(adopted);
   record_checksum_ = checksum;
+  cancel_unusable_credit();
   reserve_for_owner();
   changed_ = true;
 }
@@ -128,9 +132,15 @@ bool HeapCopy::disconnect_owner(protocol::Epoch owner_epoch) {
   reserve_for_owner();
   for (protocol::ShardIndex index = 0; index < shard_count(); ++index)
     shard(index).note_owner_gone();
-  ledger_.cancel_credit(account_);
+  cancel_unusable_credit();
   changed_ = true;
   return true;
+}
+
+// An owner that is cut off goes on spending, so a broken link alone cancels nothing.
+void HeapCopy::cancel_unusable_credit() {
+  if (owner_connections_ == 0 && (record_->owner_token == 0 || !is_member_))
+    ledger_.cancel_credit(account_);
 }
 
 void HeapCopy::reserve_for_owner() {

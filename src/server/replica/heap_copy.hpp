@@ -100,6 +100,7 @@ class HeapCopy {
              protocol::Epoch previous, bool is_restarting);
   /// A full pool must let an owner in to free space, so its connection is counted in advance.
   void reserve_for_owner();
+  void cancel_unusable_credit();
 
   const protocol::HeapId id_;
   std::atomic<protocol::Epoch> owner_epoch_{0};           // Zero once the heap is removed.
@@ -122,6 +123,7 @@ class HeapCopy {
   std::uint32_t notice_checksum_;
   std::size_t owner_connections_ = 0;
   std::int64_t reserved_bytes_ = 0;
+  bool is_member_ = false;  // Of any shard.
   protocol::Epoch deposed_epoch_ = 0;
   std::size_t deposed_connections_ = 0;
 };

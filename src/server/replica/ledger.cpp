@@ -54,11 +54,11 @@ protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& r
     room = std::max((room + absorbed) / (kUnusedShareDivisor + 1) * kUnusedShareDivisor,
                     room + std::min<std::int64_t>(firm_slack() + overhead(), 0));
   }
-  bool quota_binds = false;
+  std::int64_t others_credit = totals_.credit_bytes - held;
   if (const auto limit = tenant_limits_.find(account.tenant); limit != tenant_limits_.end()) {
     const Totals& tenant = *account.tenant_totals;
     const std::int64_t quota_room = limit->second - tenant.used_bytes - tenant.credit_bytes;
-    quota_binds = quota_room < room;
+    if (quota_room < room) others_credit = tenant.credit_bytes - held;
     room = std::min(room, quota_room);
   }
   if (room > 0) account.debt_bytes = 0;
@@ -66,7 +66,8 @@ protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& r
   const std::int64_t met = needed <= available ? needed : 0;
   const std::int64_t credit = std::max(held, met + ((available - met) / kSpareShareDivisor));
   book(account, 0, std::min(credit, account.wanted_bytes));
-  return {balance_of(account.totals), quota_binds && credit < account.wanted_bytes};
+  return {.balance = balance_of(account.totals),
+          .is_short = others_credit + account.wanted_bytes > available / kSpareShareDivisor};
 }
 
 void Ledger::claim(Account& account, std::uint64_t bytes) {

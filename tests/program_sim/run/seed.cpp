@@ -84,9 +84,7 @@ void run_programs(Machine& machine, const char* only_mix) {
       body(program);
     });
     ++runs_ended;
-    // A full pool may pass the limit that its own simulator holds it to, since a runtime overdraws.
-    if (!plan.fills_pool && !world.violations().empty())
-      model.fail("in the pool: " + world.violations().front());
+    if (!world.violations().empty()) model.fail("in the pool: " + world.violations().front());
   };
 
   const Runs shape = plan.races ? Runs{2, 600} : world.pick<Runs>({{12, 40}, {4, 160}});

@@ -463,8 +463,7 @@ TEST_F(DirtyCredit, FollowsAShardThatMoves) {
   flush_and_expect_the_limit(flush_at);
 }
 
-// Expected to fail: journal/bugs/claimed-credit-passes-the-limit.md.
-TEST_F(DirtyCredit, KnownBugIsSoldAgainWhileItsOwnerIsCutOff) {
+TEST_F(DirtyCredit, IsNotSoldAgainWhileItsOwnerIsCutOff) {
   start({.servers = 2, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
   const Instant flush_at = world.now() + 20s;
   for (; next < kKeys + 20; ++next) owner->write({{next, kValueBytes}}, flush_at - world.now());
@@ -478,7 +477,7 @@ TEST_F(DirtyCredit, KnownBugIsSoldAgainWhileItsOwnerIsCutOff) {
   heal();
   world.run_for(flush_at + 1s - world.now());
   ASSERT_EQ(owner->pending_calls(), 0U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(sim.balance().used_bytes, sim.limit_bytes()), "limit_bytes");
+  EXPECT_LE(sim.balance().used_bytes, sim.limit_bytes());
 }
 
 TEST_F(DirtyCredit, FollowsAShardThatIsRepaired) {
@@ -745,17 +744,65 @@ TEST_F(Credit, OverchargesComeBack) {
   }
 }
 
-TEST_F(Credit, AnIdleHeapHoldsLittleAndACrashedOneNone) {
-  start({.shards = 64});
-  ASSERT_EQ(fill(16 * kMiB), Outcome::kOk);
-  EXPECT_GT(sim.balance().credit_bytes, kMiB);
-  world.run_for(3s);
-  EXPECT_LT(sim.balance().credit_bytes, kMiB);
-  world.run_for(5s);
-  EXPECT_TRUE(owner->asleep());
+class CrashedCredit : public Credit {
+ protected:
+  void SetUp() override {
+    start({.shards = 64});
+    ASSERT_EQ(fill(16 * kMiB), Outcome::kOk);
+    EXPECT_GT(sim.balance().credit_bytes, kMiB);
+    world.run_for(3s);
+    EXPECT_LT(sim.balance().credit_bytes, kMiB);
+    world.run_for(5s);
+    EXPECT_TRUE(owner->asleep());
+    idle_bytes = sim.balance().credit_bytes;
+  }
+  void crash_and_reopen() {
+    crash_owner();
+    world.run_for(10s);
+    EXPECT_EQ(sim.balance().credit_bytes, idle_bytes);
+    // The new owner reaches no server, so the open alone must cancel the credit.
+    owner = &sim.start_owner({});
+    for (const auto& server : sim.servers) sim.network.block(owner->address(), server->address());
+    world.run_for(100ms);
+    EXPECT_EQ(sim.balance().credit_bytes, 0);
+    heal();
+    ASSERT_TRUE(eventually([&] { return owner->opened() == Outcome::kOk; }));
+  }
+
+  std::uint64_t idle_bytes = 0;
+};
+
+TEST_F(CrashedCredit, IsAsLittleAsAnIdleHeapsAndReturnsAtTheNextOpen) { crash_and_reopen(); }
+
+TEST_F(CrashedCredit, ReturnsWhenTheHeapIsRemoved) {
+  const std::string name = owner->record().name;
   crash_owner();
+  world.run_for(10s);
+  sim.coordinators[0]->call("heap.remove",
+                            fmt::format(R"({{"tenant": "{}", "heap": "{}"}})", kTenant, name));
+  world.run_for(100ms);
+  EXPECT_EQ(sim.balance().credit_bytes, 0);
+}
+
+TEST_F(CrashedCredit, IsNotLeftByACloseThoughNoLeaderHearsOfIt) {
+  sim.coordinators[0] = nullptr;
+  owner->close(false);
   world.run_for(10ms);
   EXPECT_EQ(sim.balance().credit_bytes, 0);
+}
+
+TEST_F(Credit, ReservesTakeASmallPartOfARoomyPoolHoweverManyOwnersFallSilent) {
+  constexpr std::uint64_t kHeaps = 40;
+  start({.servers = 2, .shards = 64, .capacity_bytes = kGiB});
+  world.run_for(3s);
+  EXPECT_LT(sim.balance().credit_bytes, (2 * 4 * kMiB) + kMiB);
+  for (std::uint64_t index = 0; index < kHeaps; ++index) {
+    Owner& other = sim.start_owner({.heap = std::to_string(index)});
+    world.run_for(1s);
+    other.pause();
+  }
+  EXPECT_GT(sim.balance().credit_bytes, kHeaps * kMiB);
+  EXPECT_LT(sim.balance().credit_bytes, (sim.limit_bytes() / 16) + (kHeaps * kMiB / 2));
 }
 
 }  // namespace
