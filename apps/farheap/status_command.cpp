@@ -86,8 +86,9 @@ std::string hottest_of(const Json& servers) {
                      operations_per_s(*hottest), text_of((*hottest)["busy_percent"]));
 }
 
+bool has_disk(const Json& server) { return server.value("disk", false); }
+
 std::string heaps_of(const Json& status) {
-  const auto has_disk = [](const Json& server) { return server.value("disk", false); };
   if (std::ranges::none_of(status["servers"], has_disk)) return text_of(status["heaps"]);
   if (status["heaps_on_disk"] == status["heaps"])
     return text_of(status["heaps"]) + ", all wholly on disk";
@@ -100,13 +101,18 @@ std::string describe(const Json& status) {
       {"SERVER", "ID", "STATE", "DOMAIN", "USED", "FULL", "SHARDS", "READS/S", "WRITES/S", "BUSY"}};
   for (const Json& server : status["servers"]) {
     servers.push_back({text_of(server["address"]), text_of(server["id"]),
-                       text_of(server["state"]) + (server.value("disk", false) ? ", disk" : "") +
-                           (server["draining"] == true ? ", draining" : "") +
+                       text_of(server["state"]) + (server["draining"] == true ? ", draining" : "") +
                            (server.value("avoided", false) ? ", avoided" : ""),
                        text_of(server["failure_domain"]), size_of(server["used_bytes"]),
                        percent_of(server["used_bytes"], server["capacity_bytes"]),
                        text_of(server["shards"]), text_of(server["reads_per_s"]),
                        text_of(server["writes_per_s"]), text_of(server["busy_percent"]) + "%"});
+  }
+  if (std::ranges::any_of(status["servers"], has_disk)) {
+    auto row = servers.begin();
+    row->emplace_back("DISK");
+    for (const Json& server : status["servers"])
+      (++row)->emplace_back(has_disk(server) ? "yes" : "no");
   }
   Table summary{{"Health", health_of(status)}, {"Space", space_of(status)},
                 {"Repair", repair_of(status)}, {"Hottest", hottest_of(status["servers"])},

@@ -135,6 +135,8 @@ PoolStatus survey_pool(Pool& pool) {
     const Heap* heap = pool.catalog.find(id);
     const ShardCounts counts = heap != nullptr ? count_shards(pool, *heap) : ShardCounts{};
     status.shards.degraded += counts.degraded;
+    status.shards.offline += counts.offline;
+    status.shards.unchecked += counts.unchecked;
     status.shards.moving += counts.moving;
     status.shards.lost += counts.lost;
   }

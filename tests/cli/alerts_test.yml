@@ -60,3 +60,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="FarheapNodeUnreachable"}', value: 2}
           - {labels: '{alertname="FarheapNoStandby"}', value: 1}
+
+  - name: everything wrong with disks
+    interval: 1m
+    input_series:
+      - {series: farheap_pool_offline_shards, values: 1x70}
+      - {series: farheap_pool_unchecked_shards, values: 1x70}
+      - {series: farheap_pool_heaps, values: 3x70}
+      - {series: farheap_pool_heaps_on_disk, values: 2x70}
+      - {series: 'farheap_pool_server_has_disk{server="a", id="1"}', values: 1x70}
+      - {series: 'farheap_server_disk_failed{instance="a"}', values: 1x70}
+      - {series: 'farheap_server_disk_bytes{instance="a"}', values: 90x70}
+      - {series: 'farheap_server_disk_free_bytes{instance="a"}', values: 10x70}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname=~".*(Disk|Shards).*"})
+        eval_time: 65m
+        exp_samples: [{labels: '{}', value: 5}]

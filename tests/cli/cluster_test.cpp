@@ -42,6 +42,38 @@ TEST_F(ClusterCommand, UpPrintsHowToConnectAndDownEndsEverything) {
   EXPECT_THAT(in_folder(R"("$farheap" cluster down)").output, HasSubstr("no pool"));
 }
 
+TEST_F(ClusterCommand, APoolWithDisksStartsAgainAfterAKillOrADown) {
+  const Outcome first = in_folder(R"("$farheap" cluster up --servers 2 --disk)");
+  ASSERT_EQ(first.status, 0) << first.output;
+  const auto open = [&] {
+    std::string pool = contents_of(folder / "pool");
+    pool.pop_back();
+    return Heap::open("kept", {.pool = pool, .key_file = folder / "tenant-default.key"});
+  };
+  using Map = HashMap<int, int>;
+  Heap heap = open();
+  heap.root<Map>("map").put(1, 2);
+  heap.close();
+  EXPECT_THAT(in_folder(R"("$farheap" cluster up --disk)").output, HasSubstr("is running"));
+  EXPECT_THAT(in_folder(R"("$farheap" cluster down)").output, HasSubstr("Its heaps stay"));
+
+  fs::remove(folder / "pool");
+  cluster::ChildProcess keeper({farheap_with({"cluster", "up", "--foreground", "--folder", folder}),
+                                {},
+                                scratch.path() / "log"});
+  ASSERT_TRUE(eventually([&] { return fs::exists(folder / "pool"); }));
+  keeper.kill();
+  ASSERT_TRUE(eventually([&] { return processes_in(folder) == 0; }));
+
+  const Outcome again = in_folder(R"("$farheap" cluster up --disk)");
+  ASSERT_THAT(again.output, HasSubstr("# 2 servers"));
+  heap = open();
+  EXPECT_EQ(heap.root<Map>("map").get(1), 2);
+  heap.close();
+  EXPECT_EQ(in_folder(R"("$farheap" cluster down --erase)").status, 0);
+  EXPECT_FALSE(fs::exists(folder));
+}
+
 TEST_F(ClusterCommand, DownFromAnotherPidNamespaceIsRefused) {
   const std::string apart = "unshare --map-root-user --pid --fork ";
   if (in_folder(apart + "true").status != 0) GTEST_SKIP() << "no namespace can be made here";

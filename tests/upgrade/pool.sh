@@ -34,10 +34,10 @@ coordinator() {
     --secret-file "$FARHEAP_SECRET_FILE" --etcd http://127.0.0.1:2379
 }
 
-# Usage: server BIN PORT
+# Usage: server BIN PORT [FLAG...]
 server() {
   run "server$2" "$1/farheap" server --listen "127.0.0.1:$2" --failure-domain "$2" \
-    --secret-file "$FARHEAP_SECRET_FILE" --coordinators "$FARHEAP_POOL" --capacity 2GiB
+    --secret-file "$FARHEAP_SECRET_FILE" --coordinators "$FARHEAP_POOL" --capacity 2GiB "${@:3}"
 }
 
 # Usage: await_status BIN PATTERN
@@ -68,6 +68,26 @@ upgrade_servers() {
     await_status "$1" "^127.0.0.1:$port .* up  "
     sleep "$2"
   done
+}
+
+# Usage: turn_disks_on BIN
+turn_disks_on() {
+  for port in {7500..7503}; do
+    "$1/farheap" server --init --data-dir "$folder/disk$port"
+    "$1/farheap" server drain "127.0.0.1:$port"
+    server "$1" "$port" --data-dir "$folder/disk$port"
+    await_status "$1" "^127.0.0.1:$port .* up  "
+  done
+  await_status "$1" "all wholly on disk"
+}
+
+# Usage: restart_from_disks BIN
+restart_from_disks() {
+  for name in coordinator{7400,7401} server{7500..7503} etcd; do crash "$name"; done
+  run etcd etcd --data-dir "$folder/etcd"
+  for port in 7400 7401; do coordinator "$1" $port; done
+  for port in {7500..7503}; do server "$1" "$port" --data-dir "$folder/disk$port"; done
+  await_status "$1" healthy
 }
 
 # Usage: store_heaps BIN EXPORTERS_BIN SEED

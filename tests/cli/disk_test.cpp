@@ -1,0 +1,72 @@
+// What an operator sees of a real pool with disks, and does about one that is lost.
+#include "cli/shell.hpp"
+
+namespace farheap::testing {
+namespace {
+
+class PoolWithDisks : public ShellTest {
+ protected:
+  cluster::ClusterOptions pool_options() const override { return {.server = {.disk = true}}; }
+
+  bool status_says(const std::string& text) {
+    return eventually([&] { return farheap({"status"}).output.find(text) != std::string::npos; });
+  }
+
+  std::string id_of(std::size_t server) {
+    const nlohmann::json asked{{"server", pool().address(NodeKind::kServer, server)}};
+    return nlohmann::json::parse(pool().call("server.show", asked.dump())).at("id");
+  }
+};
+
+TEST_F(PoolWithDisks, StatusLeadsAnOperatorThroughTheLossOfADiskInAPowerCut) {
+  fill(1000);
+  close_heap();
+  EXPECT_THAT(farheap({"status"}).output, HasSubstr("1, all wholly on disk"));
+  const std::string lost = id_of(0);
+  pool().pause(NodeKind::kCoordinator, 0);
+  for (std::size_t server = 0; server < 3; ++server) pool().kill(NodeKind::kServer, server);
+  pool().resume(NodeKind::kCoordinator, 0);
+  EXPECT_TRUE(
+      eventually([&] { return farheap({"status", "--json"}).json()["offline_shards"] == 64; }));
+  EXPECT_EQ(pool().status().lost_shards, 0U);
+
+  pool().replace_disk(0);
+  for (std::size_t server = 0; server < 3; ++server) pool().restart(NodeKind::kServer, server);
+  pool().wait_until([](const cluster::ClusterStatus& now) { return now.servers_up == 3; });
+  EXPECT_TRUE(status_says("heap accept-loss"));
+  EXPECT_EQ(farheap({"server", "forget", lost}).status, 0);
+  const std::string heap = farheap({"heap", "list", "--json"}).json()[0]["id"];
+  EXPECT_THAT(farheap({"heap", "accept-loss", heap}).output, HasSubstr("has no lost shard"));
+  pool().wait_until_healthy();
+  expect_filled(1000);
+}
+
+TEST_F(PoolWithDisks, AServerOnACopyOfAnothersDiskIsRefused) {
+  fill(100);
+  pool().pause(NodeKind::kServer, 0);
+  std::filesystem::copy(pool().data_dir(0), pool().data_dir(3));
+  pool().resume(NodeKind::kServer, 0);
+  pool().wait_until_healthy();
+  pool().add_server();
+  EXPECT_TRUE(eventually([&] {
+    return pool().log_tails(NodeKind::kCoordinator).find("has a copy of the disk") !=
+           std::string::npos;
+  }));
+  expect_filled(100);
+}
+
+TEST_F(PoolWithDisks, DisksMayComeBackAtOtherAddresses) {
+  fill(1000);
+  pool().pause(NodeKind::kCoordinator, 0);
+  for (std::size_t server = 0; server < 3; ++server) {
+    pool().kill(NodeKind::kServer, server);
+    std::filesystem::rename(pool().data_dir(server), pool().data_dir(3 + server));
+    pool().add_server();
+  }
+  pool().resume(NodeKind::kCoordinator, 0);
+  fill(2000);
+  expect_filled(2000);
+}
+
+}  // namespace
+}  // namespace farheap::testing
