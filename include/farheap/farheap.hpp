@@ -14,6 +14,7 @@
 #include "farheap/migrate.hpp"
 #include "farheap/ordered_map.hpp"
 #include "farheap/owned.hpp"
+#include "farheap/pipeline.hpp"
 #include "farheap/ptr.hpp"
 #include "farheap/queue.hpp"
 #include "farheap/remote.hpp"

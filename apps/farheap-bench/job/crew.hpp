@@ -10,7 +10,8 @@ namespace farheap::bench {
 
 /// What runs each query.
 enum class Workers : std::uint8_t {
-  kTasks,            ///< On threads that poll, one for each core.
+  kPipelines,        ///< On threads that poll, one for each core.
+  kTasks,            ///< The same threads, with a task for each query.
   kPlainThreads,     ///< The same threads, with one query at a time.
   kSleepingThreads,  ///< A pool of unpinned threads, each asleep until it has a query.
 };

@@ -2,6 +2,8 @@
 
 #include "harness/histogram.hpp"
 
+#include "job/pipelined_queries.hpp"
+
 namespace farheap::bench {
 
 void FarheapStore::serve(Batch& batch, Checker& checker) {
@@ -20,6 +22,11 @@ void FarheapStore::serve(Batch& batch, Checker& checker) {
   } else {
     table_.for_each_ready({batch.keys.data(), batch.size}, visit, access);
   }
+}
+
+std::unique_ptr<QueryLine> FarheapStore::open_line(const Traffic& traffic,
+                                                   const QueryLine::Done& done) {
+  return std::make_unique<PipelinedQueries>(table_, traffic, done);
 }
 
 StoreCounters FarheapStore::counters() const {

@@ -22,6 +22,8 @@ class FarheapStore : public Store {
 
   void load(std::uint64_t key, std::string_view value) override { table_.put(key, value); }
   void serve(Batch& batch, Checker& checker) override;
+  std::unique_ptr<QueryLine> open_line(const Traffic& traffic,
+                                       const QueryLine::Done& done) override;
   void flush() override { heap_.flush(); }
 
   std::uint64_t count() override { return table_.size(); }

@@ -12,10 +12,13 @@ namespace {
 
 constexpr std::array kCompanions{
     Companion{.name = "main"},
+    Companion{.name = "tasks", .mix = {.workers = Workers::kTasks}},
     Companion{.name = "flat", .mix = {.zipf = 0.8}},
     Companion{.name = "all-writes", .mix = {.zipf = 0.8, .write_share = 1}},
-    Companion{.name = "dependent", .mix = {.shape = Mix::Shape::kDependent}},
-    Companion{.name = "dependent-tasks", .mix = {.shape = Mix::Shape::kDependentTasks}},
+    Companion{.name = "dependent",
+              .mix = {.shape = Mix::Shape::kDependent, .workers = Workers::kTasks}},
+    Companion{.name = "dependent-tasks",
+              .mix = {.shape = Mix::Shape::kDependentTasks, .workers = Workers::kTasks}},
     Companion{.name = "dependent-batches", .mix = {.shape = Mix::Shape::kDependentBatches}},
     Companion{.name = "plain-threads", .mix = {.workers = Workers::kPlainThreads}},
     Companion{.name = "sleeping-threads", .mix = {.workers = Workers::kSleepingThreads}},

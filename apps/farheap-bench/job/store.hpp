@@ -5,10 +5,12 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string_view>
 
 #include "job/checker.hpp"
+#include "job/query_line.hpp"
 
 namespace farheap::bench {
 
@@ -59,6 +61,8 @@ struct StoreCounters {
   double paced_s = 0;
 };
 
+class Traffic;
+
 class Store {
  public:
   Store() = default;
@@ -74,6 +78,11 @@ class Store {
   /// Adds a key that is not there yet.
   virtual void load(std::uint64_t key, std::string_view value) = 0;
   virtual void serve(Batch& batch, Checker& checker) = 0;
+  /// For the calling thread, or null if the store has no pipelines.
+  virtual std::unique_ptr<QueryLine> open_line(const Traffic& /*traffic*/,
+                                               const QueryLine::Done& /*done*/) {
+    return nullptr;
+  }
   virtual void flush() {}
 
   virtual std::uint64_t count() = 0;

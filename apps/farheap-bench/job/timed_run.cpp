@@ -50,6 +50,8 @@ class alignas(64) QueryThread {
   void run() {
     try {
       switch (stage_.workers) {
+        case Workers::kPipelines:
+          return run_in_line();
         case Workers::kTasks:
           return run_in_tasks();
         case Workers::kPlainThreads:
@@ -77,6 +79,24 @@ class alignas(64) QueryThread {
 
  private:
   bool open_loop() const { return stage_.plan.accesses_per_s > 0; }
+
+  void run_in_line() {
+    // More would keep this thread from the visits that others have sent it.
+    constexpr int kMostStartsInTurn = 4;
+    const std::unique_ptr<QueryLine> line =
+        stage_.plan.open_line([this](const QueryTimes& times) { record(times); });
+    if (!line) return run_in_tasks();
+    for (Instant now = Clock::now(); !over(now); now = Clock::now()) {
+      for (int starts = 0;
+           starts < kMostStartsInTurn && line->in_progress() < stage_.crew.tasks && admit(now);
+           ++starts) {
+        line->start(random_.next(), {due_, admitted_});
+        tally_.most_in_progress = std::max(tally_.most_in_progress, line->in_progress());
+      }
+      if (!line->poll()) rest();
+    }
+    line->wait();
+  }
 
   void run_in_tasks() {
     TaskGroup tasks;
@@ -136,13 +156,17 @@ class alignas(64) QueryThread {
   }
 
   void serve() {
-    const Instant due = due_;
-    const Instant admitted = admitted_;
+    const QueryTimes times{due_, admitted_};
     try {
       stage_.plan.query(random_.next());
     } catch (...) {
       failure_ = std::current_exception();
     }
+    record(times);
+  }
+
+  void record(const QueryTimes& times) {
+    const auto [due, admitted] = times;
     const Instant now = Clock::now();
     if (now >= stage_.start) served_.store(served() + 1, std::memory_order_relaxed);
     if (due < stage_.start) return;
@@ -224,7 +248,7 @@ StoreCounters since(const StoreCounters& before, const StoreCounters& now) {
 }  // namespace
 
 RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan) {
-  const bool no_tasks = plan.workers == Workers::kTasks && !store.yields();
+  const bool no_tasks = plan.workers <= Workers::kTasks && !store.yields();
   Stage stage(crew, plan, no_tasks ? Workers::kPlainThreads : plan.workers);
   const unsigned count = plan.workers == Workers::kSleepingThreads ? crew.sleepers : crew.threads;
   QueryThreads threads;

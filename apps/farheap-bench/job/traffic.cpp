@@ -3,12 +3,6 @@
 #include "farheap/task.hpp"
 
 namespace farheap::bench {
-namespace {
-
-constexpr std::size_t kRounds = 4;
-constexpr std::size_t kKeysPerRound = kKeysPerQuery / kRounds;
-
-}  // namespace
 
 Traffic::Traffic(Store& store, Checker& checker, const Mix& mix)
     : store_(store),
@@ -37,8 +31,7 @@ std::uint64_t Traffic::access(Random& random, std::size_t keys, Batch::Fetch fet
   Batch batch;
   batch.fetch = fetch;
   while (batch.size < keys) {
-    const std::uint64_t rank = zipf_.draw(random);
-    const bool write = random.unit() < write_share_;
+    const auto [rank, write] = draw(random);
     checker_.prefetch(rank, write);
     batch.add(rank, write);
   }

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <utility>
 
 #include "harness/random.hpp"
 #include "job/crew.hpp"
@@ -28,7 +29,7 @@ struct Mix {
   double zipf = 0.99;
   double write_share = 0.4;
   Shape shape = Shape::kBatch;
-  Workers workers = Workers::kTasks;
+  Workers workers = Workers::kPipelines;
   bool flush = true;
 };
 
@@ -40,7 +41,19 @@ class Traffic {
   /// Makes the query that `seed` picks, and checks its answers.
   void query(std::uint64_t seed) const;
 
+  // For those that make queries in steps.
+  std::size_t rounds() const { return shape_ == Mix::Shape::kBatch ? 1 : kRounds; }
+  /// An access's rank, and whether it writes.
+  std::pair<std::uint64_t, bool> draw(Random& random) const {
+    const std::uint64_t rank = zipf_.draw(random);
+    return {rank, random.unit() < write_share_};
+  }
+  Checker& checker() const { return checker_; }
+
  private:
+  static constexpr std::size_t kRounds = 4;
+  static constexpr std::size_t kKeysPerRound = kKeysPerQuery / kRounds;
+
   std::uint64_t access(Random& random, std::size_t keys, Batch::Fetch fetch) const;
   std::uint64_t round_in_tasks(Random& random) const;
 

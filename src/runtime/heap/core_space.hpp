@@ -132,6 +132,8 @@ class CoreSpace final : public Space, public SavedContainer {
   /// Waits for room.
   Entry* allocate(const Allocation& wanted);
   void end_write(WritePin& pin) noexcept;
+  /// The same for a lock that has no `WritePin`.
+  void end_write_in_place(PinTable& pins, PinTable::Pin pin, bool changed) noexcept;
   /// It never waits.
   void keep_old_size(WritePin& pin);
   /// With no room for a copy of an unsaved value, it sends that to the pool, or throws.

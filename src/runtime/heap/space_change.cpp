@@ -379,13 +379,16 @@ void CoreSpace::mark_dirty(const PinTable& pins, Entry& entry) {
 
 void CoreSpace::end_write(WritePin& pin) noexcept {
   if (pin.kept_ != WritePin::Kept::kNothing) forget_old_value(pin);
-  PinTable& pins = *std::exchange(pin.table_, nullptr);
-  Entry& entry = pins.entry(pin.slot_);
-  if (pin.changed_ && !entry.has(State::kDirty)) mark_dirty(pins, entry);
+  end_write_in_place(*std::exchange(pin.table_, nullptr), pin.slot_, pin.changed_);
+}
+
+void CoreSpace::end_write_in_place(PinTable& pins, PinTable::Pin pin, bool changed) noexcept {
+  Entry& entry = pins.entry(pin);
+  if (changed && !entry.has(State::kDirty)) mark_dirty(pins, entry);
   if (save_requests().has_any()) [[unlikely]]
     save_if_requested(entry);
   entry.change_locked(0, State::kWriter);
-  pins.end_write(pin.slot_);
+  pins.end_write(pin);
 }
 
 // The barrier that asks has waited for room.

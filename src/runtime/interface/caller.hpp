@@ -27,7 +27,7 @@ class GroupHooks {
   virtual void step_out(FunctionRef<void()> step) = 0;
 };
 
-/// Null until the thread has made its first call.
+/// Null until the thread has made its first call, and while a pipeline's visitor runs.
 extern constinit thread_local Caller* running_caller;
 
 class Caller {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/bits.hpp"
 #include "base/units.hpp"
 
 namespace farheap::runtime {
@@ -12,18 +13,11 @@ namespace {
 constexpr Duration kRosterLookPeriod = std::chrono::microseconds(16);
 constexpr std::size_t kLeastPartitionBytes = 16 * kMiB;
 
-template <class Visit>
-void for_each_seat(std::uint64_t seats, Visit visit) {
-  for (; seats != 0; seats &= seats - 1) visit(static_cast<std::size_t>(std::countr_zero(seats)));
-}
-
 // It counts round and round.
 std::size_t nth_seat(std::uint64_t seats, std::size_t n) {
   for (n %= static_cast<std::size_t>(std::popcount(seats)); n != 0; --n) seats &= seats - 1;
   return static_cast<std::size_t>(std::countr_zero(seats));
 }
-
-constexpr std::uint64_t seat_bit(std::size_t seat) { return std::uint64_t{1} << seat; }
 
 }  // namespace
 
@@ -40,11 +34,11 @@ void Roster::look(std::uint32_t thread_number, Instant now) {
   attendance.look_at = now + kRosterLookPeriod;
   std::uint64_t present = 0;
   std::uint64_t prompt = 0;
-  for_each_seat(taken_.load(std::memory_order_relaxed), [&](std::size_t seat) {
+  for_each_bit(taken_.load(std::memory_order_relaxed), [&](std::size_t seat) {
     const Duration silence = now - seats_[seat].pulse.load(std::memory_order_relaxed);
-    if (silence >= kGoneTime) return void(taken_ &= ~seat_bit(seat));
-    present |= seat_bit(seat);
-    prompt |= silence < kLateTime ? seat_bit(seat) : 0;
+    if (silence >= kGoneTime) return void(taken_ &= ~only_bit(seat));
+    present |= only_bit(seat);
+    prompt |= silence < kLateTime ? only_bit(seat) : 0;
   });
   deal(present, prompt);
 }
@@ -53,14 +47,14 @@ void Roster::look(std::uint32_t thread_number, Instant now) {
 std::size_t Roster::take_seat(std::uint32_t thread_number, Instant now) {
   std::uint64_t taken = taken_.load(std::memory_order_relaxed);
   std::size_t own = kSeats;
-  for_each_seat(taken, [&](std::size_t seat) {
+  for_each_bit(taken, [&](std::size_t seat) {
     if (seats_[seat].thread_number.load(std::memory_order_relaxed) == thread_number) own = seat;
   });
   while (own == kSeats) {
     const auto free = static_cast<std::size_t>(std::countr_one(taken));
     if (free == kSeats) return kSeats;
     seats_[free].pulse.store(now, std::memory_order_relaxed);
-    if (!taken_.compare_exchange_weak(taken, taken | seat_bit(free))) continue;
+    if (!taken_.compare_exchange_weak(taken, taken | only_bit(free))) continue;
     seats_[own = free].thread_number.store(thread_number, std::memory_order_relaxed);
   }
   seats_[own].pulse.store(now, std::memory_order_relaxed);
@@ -73,7 +67,7 @@ void Roster::deal(std::uint64_t present, std::uint64_t prompt) const {
   for (std::size_t partition = 0; partition < partitions_; ++partition) {
     std::uint32_t keeper = kNobody;
     const std::size_t seat = prompt != 0 ? nth_seat(present, partition) : 0;
-    if ((prompt & seat_bit(seat)) != 0) {
+    if ((prompt & only_bit(seat)) != 0) {
       keeper = seats_[seat].thread_number.load(std::memory_order_relaxed);
       if (seat == attendance.seat) view.kept |= only_partition(partition);
     } else if (prompt == 0 || nth_seat(prompt, partition) == attendance.seat) {
@@ -92,7 +86,7 @@ void Roster::step_out(Instant now) {
 
 bool Roster::is_attended_since(Instant since) const {
   bool is_attended = false;
-  for_each_seat(taken_.load(std::memory_order_relaxed), [&](std::size_t seat) {
+  for_each_bit(taken_.load(std::memory_order_relaxed), [&](std::size_t seat) {
     is_attended = is_attended || seats_[seat].pulse.load(std::memory_order_relaxed) > since;
   });
   return is_attended;

@@ -58,7 +58,12 @@ void back_off(Duration idle, bool replies_due, bool shares_core, Duration until_
 
 }  // namespace
 
-Caller& Caller::of_new_thread() { return *Scheduler::of_this_thread().own_pins_; }
+Caller& Caller::of_new_thread() {
+  Scheduler::of_this_thread();
+  if (running_caller != nullptr) return *running_caller;
+  throw UsageError(
+      "a pipeline's visitor cannot call farheap; make the call when its batch is done");
+}
 
 bool wait_no_later_than(Instant deadline, FunctionRef<bool()> ready) {
   return wait({.ready = ready, .deadline = deadline});

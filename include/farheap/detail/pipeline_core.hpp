@@ -1,0 +1,93 @@
+// What a `Pipeline` is, without its types.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <exception>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <utility>
+
+#include "farheap/object_space.hpp"
+
+namespace farheap {
+
+namespace runtime {
+class Batches;
+}
+
+/// What became of one of a `Pipeline`'s visits.
+enum class VisitOutcome : std::uint8_t {
+  /// It has changed nothing, and its batch has the error.
+  kFailed,
+  kVisited,
+  /// The key is not in the map, so the visitor was not called.
+  kAbsent,
+};
+
+namespace detail {
+
+struct VisitBatch;
+
+struct VisitRequest {
+  std::string_view key;
+  /// The note, or the address of one that does not fit.
+  std::uint64_t note = 0;
+  VisitBatch* batch = nullptr;
+  bool writes = false;
+  VisitOutcome outcome = VisitOutcome::kFailed;
+};
+
+struct VisitBatch {
+  void note_error(std::exception_ptr thrown) {
+    if (!error) error = std::move(thrown);
+  }
+
+  std::span<VisitRequest> requests;
+  std::exception_ptr error;
+  std::size_t unfinished = 0;
+  bool has_timed_out = false;
+};
+
+/// There is one for each type of pipeline.
+struct VisitorCalls {
+  void (*visit)(const void* visitor, std::string_view key, std::span<char> value, bool writes,
+                std::uint64_t& note);
+  /// It may be null.
+  void (*prefetch)(const void* visitor, std::uint64_t note, bool writes);
+  bool update_may_throw;
+};
+
+class PipelineCore {
+ public:
+  PipelineCore(ObjectSpace space, const VisitorCalls& calls, const void* visitor);
+  PipelineCore(const PipelineCore&) = delete;
+  PipelineCore& operator=(const PipelineCore&) = delete;
+  ~PipelineCore();
+
+  /// The batch must stay where it is until `take_finished` gives it back.
+  void start(VisitBatch& batch);
+  /// Hears what has become of the visits, which may finish batches.
+  void settle();
+  VisitBatch* take_finished();
+  /// True if there was anything to do.
+  bool take_turn();
+  /// For a waiter whose turn was idle. False if no batch can ever finish, as during `exit`.
+  bool rest();
+  /// Tells the other threads that this one may be away for a while.
+  void step_out();
+  std::size_t in_progress() const { return in_progress_; }
+
+ private:
+  runtime::Batches& of_this_thread();
+
+  ObjectSpace space_;
+  const VisitorCalls& calls_;
+  const void* visitor_;
+  std::size_t in_progress_ = 0;
+  std::shared_ptr<runtime::Batches> batches_;
+};
+
+}  // namespace detail
+}  // namespace farheap

@@ -1,0 +1,61 @@
+// One pipeline on one thread: its batches in progress, and its turns.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <span>
+
+#include "base/clock.hpp"
+#include "base/fork.hpp"
+#include "farheap/detail/pipeline_core.hpp"
+#include "farheap/object_space.hpp"
+#include "runtime/pipeline/circle.hpp"
+#include "runtime/pipeline/dispatcher.hpp"
+#include "runtime/pipeline/errands.hpp"
+#include "runtime/pipeline/stragglers.hpp"
+
+namespace farheap::runtime {
+
+class CoreHeap;
+
+class Batches {
+ public:
+  /// The handle must outlast it.
+  Batches(const ObjectSpace& handle, const detail::VisitorCalls& calls, const void* visitor);
+
+  std::uint32_t thread_number() const { return thread_number_; }
+  bool is_inherited() const { return process_.is_inherited(); }
+
+  // As `PipelineCore`.
+  void start(detail::VisitBatch& batch);
+  void settle();
+  detail::VisitBatch* take_finished();
+  bool take_turn();
+  bool rest();
+  void step_out();
+
+ private:
+  Turn attend();
+  void dispatch(Instant now);
+
+  const ProcessMark process_;
+  CoreSpace& space_;
+  CoreHeap& heap_;
+  const std::uint32_t thread_number_;
+  const Circle::Membership membership_;
+  /// What the dispatcher has had no room for yet.
+  std::deque<std::span<detail::VisitRequest>> unsent_;
+  Dispatcher dispatcher_;
+  Errands errands_;
+  Dispatcher::Settled settled_;
+  std::size_t handed_over_ = 0;
+  Stragglers stragglers_;
+  /// The start of the last turn.
+  Instant turn_began_;
+  bool was_idle_ = false;
+  /// A visitor that waits lets the thread's other tasks run.
+  bool is_in_turn_ = false;
+};
+
+}  // namespace farheap::runtime

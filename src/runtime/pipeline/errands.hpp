@@ -1,0 +1,95 @@
+// The visits that have come to one pipeline, from itself or from others.
+//
+// Each stage works on all of them, so that their cache misses overlap. Nothing here waits: a visit
+// is put off until its object is there and free, or goes back to its sender.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "farheap/detail/pipeline_core.hpp"
+#include "runtime/memory/index.hpp"
+#include "runtime/partitions/turn.hpp"
+#include "runtime/pipeline/circle.hpp"
+#include "runtime/pipeline/ring.hpp"
+#include "runtime/tasks/watch.hpp"
+
+namespace farheap::runtime {
+
+class CoreSpace;
+class PinTable;
+
+class Errands {
+ public:
+  Errands(CoreSpace& space, const Circle::Membership& membership, const detail::VisitorCalls& calls,
+          ThreadHazards& thread);
+
+  /// Takes in what these members have sent, and starts to load its buckets.
+  void collect(std::uint64_t senders);
+  /// Takes up those whose fetches have ended.
+  void collect_arrivals();
+  /// Runs all that it can, and starts the fetches of the rest. True if it did either.
+  bool serve(const Turn& turn);
+  /// Starts to load what the next `collect` will read.
+  void expect_more() const;
+
+ private:
+  struct Errand {
+    std::atomic<std::uint32_t>& state() const { return line->states[place]; }
+    bool writes() const { return (queued & VisitState::kWrites) != 0; }
+    bool has_long_key() const { return VisitState::key_bytes(queued) > VisitLine::kShortKeyBytes; }
+    /// A long one's bytes may be read only while the visit is claimed.
+    std::string_view key() const;
+    bool is_wanted() const { return state().load(std::memory_order_relaxed) == queued; }
+    bool try_claim() const;
+    void release(VisitStage stage) const {
+      state().store(VisitState::at(stage, queued), std::memory_order_release);
+    }
+
+    VisitLine* line;
+    std::uint64_t key_word;
+    std::uint32_t queued;
+    std::uint8_t place;
+    MemberIndex from;
+    std::uint8_t fetches = 0;
+    std::uint64_t hash = 0;
+  };
+  struct Found {
+    Errand* errand;
+    const Index::Slot* slot;
+    std::uint64_t content;
+  };
+  struct Parked {
+    Watch fetch;
+    Errand errand;
+  };
+
+  void collect_from(MemberIndex from);
+  void find_hashes(std::size_t first);
+  void load(const Found& found) const;
+  bool run(const Found& found, const Turn& turn);
+  VisitStage visit(const Errand& errand, Entry& entry);
+  /// One with a long key must be claimed.
+  void fetch(Errand& errand, const Turn& turn, bool is_claimed);
+
+  CoreSpace& space_;
+  const Index& index_;
+  Circle& circle_;
+  const MemberIndex own_;
+  const detail::VisitorCalls& calls_;
+  /// A table of its own, so that the thread's guards count as another holder's.
+  const std::shared_ptr<PinTable> pins_;
+  std::vector<Errand> ready_;
+  std::vector<Errand> put_off_;
+  std::vector<Parked> parked_;
+  std::vector<Found> hits_;
+  std::vector<Errand*> misses_;
+  std::string old_value_;
+  std::uint8_t turns_ = 0;
+};
+
+}  // namespace farheap::runtime

@@ -1,0 +1,84 @@
+#include "runtime/pipeline/stragglers.hpp"
+
+#include <algorithm>
+#include <exception>
+#include <string>
+#include <utility>
+
+#include "farheap/errors.hpp"
+#include "runtime/interface/space.hpp"
+#include "runtime/pipeline/visitor_call.hpp"
+#include "runtime/tasks/scheduler.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+constexpr std::size_t kStragglersFetchedTogether = 16;
+
+}  // namespace
+
+void Stragglers::take_on() {
+  std::vector<detail::VisitBatch*> fresh;
+  for (detail::VisitRequest* request : std::exchange(settled_.given_up, {})) {
+    const auto [place, is_new] = waiting_.try_emplace(request->batch);
+    place->second.push_back(request);
+    if (is_new) fresh.push_back(request->batch);
+  }
+  for (detail::VisitBatch* batch : fresh) {
+    Scheduler::of_this_thread().spawn(tasks_, [this, batch] { serve(*batch); });
+  }
+}
+
+// After one timeout the rest fail too, and do not each wait as long again.
+void Stragglers::serve(detail::VisitBatch& batch) {
+  const std::vector<detail::VisitRequest*>& requests = waiting_.at(&batch);
+  for (std::size_t i = 0; i < requests.size(); ++i) {
+    VisitOutcome outcome = VisitOutcome::kFailed;
+    try {
+      if (!batch.has_timed_out) {
+        if (i % kStragglersFetchedTogether == 0) prefetch(std::span(requests).subspan(i + 1));
+        outcome = visit(*requests[i]);
+      }
+    } catch (const Unavailable&) {
+      batch.has_timed_out = true;
+      batch.note_error(std::current_exception());
+    } catch (...) {
+      batch.note_error(std::current_exception());
+    }
+    settled_.finish(*requests[i], outcome);
+  }
+  waiting_.erase(&batch);
+}
+
+// Large values would push each other out.
+void Stragglers::prefetch(std::span<detail::VisitRequest* const> requests) const {
+  std::vector<std::string_view> keys(std::min(requests.size(), kStragglersFetchedTogether));
+  for (std::size_t i = 0; i < keys.size(); ++i) keys[i] = requests[i]->key;
+  unwrap(space_).prefetch(keys, Access::kNormal, kMaxChunkBytes);
+}
+
+VisitOutcome Stragglers::visit(detail::VisitRequest& request) const {
+  if (!request.writes) {
+    const ReadPin pin = space_.read(request.key);
+    return pin ? call(request, pin.bytes()) : VisitOutcome::kAbsent;
+  }
+  WritePin pin = space_.write(request.key);
+  if (!pin.exists()) return VisitOutcome::kAbsent;
+  const VisitOutcome outcome = call(request, pin.view());
+  if (outcome == VisitOutcome::kVisited) pin.bytes();  // This marks it as changed.
+  return outcome;
+}
+
+VisitOutcome Stragglers::call(detail::VisitRequest& request, std::string_view value) const {
+  try {
+    std::string old_value;
+    call_visitor(calls_, visitor_, request.key, {const_cast<char*>(value.data()), value.size()},
+                 request.writes, request.note, old_value);
+    return VisitOutcome::kVisited;
+  } catch (...) {
+    request.batch->note_error(std::current_exception());
+    return VisitOutcome::kFailed;
+  }
+}
+
+}  // namespace farheap::runtime

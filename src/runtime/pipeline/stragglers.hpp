@@ -1,0 +1,49 @@
+// The visits that have to wait: for a guard, for room, or for a pool in trouble.
+//
+// A task for each batch makes them with the ordinary calls, which keep the time and throw the
+// errors.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "farheap/detail/pipeline_core.hpp"
+#include "farheap/object_space.hpp"
+#include "farheap/task.hpp"
+#include "runtime/pipeline/dispatcher.hpp"
+
+namespace farheap::runtime {
+
+class Stragglers {
+ public:
+  Stragglers(const ObjectSpace& space, const detail::VisitorCalls& calls, const void* visitor,
+             Dispatcher::Settled& settled)
+      : space_(space), calls_(calls), visitor_(visitor), settled_(settled) {}
+
+  /// Takes on those that were given up, and lets its tasks run.
+  void poll() {
+    if (!settled_.given_up.empty()) take_on();
+    if (any()) tasks_.poll();
+  }
+  bool any() const { return tasks_.running() != 0; }
+
+ private:
+  void take_on();
+  void serve(detail::VisitBatch& batch);
+  void prefetch(std::span<detail::VisitRequest* const> requests) const;
+  VisitOutcome visit(detail::VisitRequest& request) const;
+  VisitOutcome call(detail::VisitRequest& request, std::string_view value) const;
+
+  const ObjectSpace& space_;
+  const detail::VisitorCalls& calls_;
+  const void* const visitor_;
+  Dispatcher::Settled& settled_;
+  /// A batch is here while it has a task.
+  absl::node_hash_map<detail::VisitBatch*, std::vector<detail::VisitRequest*>> waiting_;
+  TaskGroup tasks_;
+};
+
+}  // namespace farheap::runtime

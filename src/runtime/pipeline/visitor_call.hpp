@@ -1,0 +1,37 @@
+// Runs a pipeline's visitor on a pinned value.
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "farheap/detail/pipeline_core.hpp"
+#include "runtime/interface/caller.hpp"
+
+namespace farheap::runtime {
+
+/// If the visitor throws, the value is as it was. `scratch` holds its copy meanwhile.
+inline void call_visitor(const detail::VisitorCalls& calls, const void* visitor,
+                         std::string_view key, std::span<char> value, bool writes,
+                         std::uint64_t& note, std::string& scratch) {
+  // With no caller, each of the library's calls takes its slow path, and is refused there.
+  const absl::Cleanup restore = [caller = std::exchange(running_caller, nullptr)] {
+    running_caller = caller;
+  };
+  if (!calls.update_may_throw || !writes) return calls.visit(visitor, key, value, writes, note);
+  std::string large;
+  std::string& old_value = value.size() <= kMaxChunkBytes ? scratch : large;
+  old_value.assign(value.data(), value.size());
+  try {
+    calls.visit(visitor, key, value, writes, note);
+  } catch (...) {
+    old_value.copy(value.data(), value.size());
+    throw;
+  }
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,1 @@
+farheap_test(pipeline_test farheap_test_support)
