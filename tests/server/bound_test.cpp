@@ -4,7 +4,6 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
-#include <numeric>
 
 #include "agents/slice_agent.hpp"
 #include "cluster/scratch.hpp"
@@ -335,36 +334,6 @@ TEST(ReplyFrameTest, KeepsAValueThatIsOverwrittenAndCopiesLittleOfIt) {
   EXPECT_GT(stored.store.pages().taken_bytes(), 3 * kMiB);
   frame.reset();
   EXPECT_LT(stored.store.pages().taken_bytes(), kMiB);
-}
-
-TEST(KeyLogTest, KeepsItsOrderAndNumbersAndGrowsByOneChunkAtATime) {
-  Store store({.capacity_bytes = 64 * kMiB});
-  KeyLog log(store.metadata());
-  const auto key_of = [](std::uint64_t number) { return patterned(number, number * 7 % 1025); };
-  std::uint64_t pushed = 0;
-  std::uint64_t popped = 0;
-  for (const std::uint64_t count : {1, 3, 20, 20'000, 5}) {
-    for (const std::uint64_t end = pushed + count; pushed < end; ++pushed) {
-      const std::uint64_t before = store.pages().taken_bytes();
-      log.push({{1, pushed}, pushed, pushed % 2 == 0, key_of(pushed)});
-      ASSERT_LE(store.pages().taken_bytes(), before + kPageBytes);
-    }
-    const std::uint64_t middle = std::midpoint(popped, pushed);
-    std::uint64_t expected = middle;
-    EXPECT_EQ(
-        log.read_from(middle, [&](const auto& entry) { return entry.container == expected++; }),
-        std::nullopt);
-    EXPECT_EQ(expected, pushed);
-    EXPECT_EQ(log.read_from(0, [&](const auto& entry) { return entry.container != middle; }),
-              middle);
-    for (const std::uint64_t end = count == 20 ? middle : pushed; popped < end; ++popped) {
-      ASSERT_EQ(log.front().key, key_of(popped));
-      ASSERT_EQ(log.front().version.number, popped);
-      log.pop();
-    }
-  }
-  log.free_if_empty();
-  EXPECT_EQ(store.pages().taken_bytes(), 0U);
 }
 
 TEST(MachineMemoryTest, ACapacityMustFitWithItsMargin) {

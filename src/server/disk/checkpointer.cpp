@@ -119,12 +119,18 @@ void Checkpointer::write_tail() {
     std::string key;  // The entry's own lasts only while the copy is locked.
     bool is_held;
   };
+  const auto put_kept = [this](const KeyLog::Entry& entry, std::string_view key) {
+    put(file_->begin(Log::Kind::kKept), entry.container, key, *entry.replaced);
+    file_->end();
+  };
   std::vector<Unsaved> found;
   std::size_t bytes = 0;
   copy().read_unsaved(next_in_tail_, [&](const KeyLog::Entry& entry, bool is_held) {
     if (bytes >= kStepBytes) return false;
     bytes += (kStepBytes / kTailEntriesPerStep) +
              (entry.replaced != nullptr ? entry.replaced->value_bytes() : 0);
+    // A copy lasts no longer than the key. It is small, so no read is served meanwhile.
+    if (entry.is_copy) put_kept(entry, entry.key);
     if (is_held || entry.replaced != nullptr)
       found.push_back({entry, std::string(entry.key), is_held});
     return true;
@@ -134,9 +140,7 @@ void Checkpointer::write_tail() {
       file_->begin(Log::Kind::kHeld).put(entry.container, {.key = key, .version = entry.version});
       file_->end();
     }
-    if (entry.replaced == nullptr) continue;
-    put(file_->begin(Log::Kind::kKept), entry.container, key, *entry.replaced);
-    file_->end();
+    if (entry.replaced != nullptr && !entry.is_copy) put_kept(entry, key);
   }
 }
 

@@ -51,9 +51,9 @@ void describe(std::uint64_t hash, const Object& object, agents::StoredValue& val
 [[gnu::always_inline]] inline void prefetch_chains(const Table& table,
                                                    std::span<const std::string> keys,
                                                    std::span<const std::uint64_t> hashes) {
-  for (const std::uint64_t hash : hashes) table.prefetch_link(hash);
-  for (const std::uint64_t hash : hashes) table.prefetch_entry(hash);
-  for (const std::uint64_t hash : hashes) table.prefetch_object(hash, kCacheLineBytes);
+  std::array<Lookup, kLookAhead> lookups;
+  for (std::size_t i = 0; i < keys.size(); ++i) lookups[i] = {&table, hashes[i], kCacheLineBytes};
+  look_up({lookups.data(), keys.size()}, LookupFor::kReading);
   std::array<const Piece*, kLookAhead> chains{};
   for (std::size_t i = 0; i < keys.size(); ++i) {
     const Object* object = table.find(hashes[i], keys[i]);

@@ -9,11 +9,12 @@ namespace {
 using protocol::ReadStatus;
 
 // An object's size is not known until its first line has arrived. This covers most small ones.
-constexpr std::size_t kGuessedObjectBytes = 5 * kCacheLineBytes;
+constexpr std::size_t kGuessedObjectBytes = 6 * kCacheLineBytes;
 
 }  // namespace
 
 void DatagramReads::clear() {
+  wanted_.clear();
   lookups_.clear();
   requests_.clear();
   looked_up_ = 0;
@@ -31,7 +32,8 @@ std::optional<std::size_t> DatagramReads::add(const Owner& owner, std::string_vi
         protocol::key_hash(protocol::container_seed(heap.id(), item.container), item.key);
     const ShardCopy& shard = heap.shard(protocol::shard_of(hash, heap.shard_count()));
     __builtin_prefetch(&shard);
-    lookups_.push_back({item.container, item.key, hash, &shard});
+    wanted_.push_back({item.container, item.key, &shard});
+    lookups_.push_back({nullptr, hash, kGuessedObjectBytes});
   }
   heap.note_owner_activity();
   requests_.push_back({&owner, parser.id(), first, parser.count()});
@@ -40,45 +42,43 @@ std::optional<std::size_t> DatagramReads::add(const Owner& owner, std::string_vi
 
 // With many heaps, every step from a shard to its object misses the cache. Each loop takes one step
 // for all keys.
-void DatagramReads::find_tables() {
-  const std::span fresh = std::span(lookups_).subspan(std::exchange(looked_up_, lookups_.size()));
-  for (Lookup& lookup : fresh) {
-    lookup.tables = lookup.shard->readable();
-    if (lookup.tables != nullptr) prefetch_bytes(lookup.tables, 2 * kCacheLineBytes);
+void DatagramReads::find_objects() {
+  const std::size_t first = std::exchange(looked_up_, lookups_.size());
+  const std::span fresh = std::span(wanted_).subspan(first);
+  const std::span lookups = std::span(lookups_).subspan(first);
+  for (Wanted& wanted : fresh) {
+    wanted.tables = wanted.shard->readable();
+    if (wanted.tables != nullptr) prefetch_bytes(wanted.tables, 3 * kCacheLineBytes);
   }
-  for (Lookup& lookup : fresh) {
-    if (lookup.tables != nullptr) lookup.table = lookup.tables->find(lookup.container);
-    __builtin_prefetch(lookup.table);
+  for (std::size_t i = 0; i < fresh.size(); ++i) {
+    if (fresh[i].tables != nullptr) lookups[i].table = fresh[i].tables->find(fresh[i].container);
+    __builtin_prefetch(lookups[i].table);
   }
-  const auto for_each_table = [&](auto step) {
-    for (const Lookup& lookup : fresh) {
-      if (lookup.table != nullptr) step(*lookup.table, lookup.hash);
+  look_up(lookups, LookupFor::kReading);
+  for (std::size_t i = 0; i < fresh.size(); ++i) {
+    const Lookup& lookup = lookups[i];
+    Wanted& wanted = fresh[i];
+    if (lookup.table == nullptr) continue;
+    const Object* object = lookup.object;
+    if (object == nullptr || !are_same_key(object->key(), wanted.key))
+      object = lookup.table->find_or_stray(lookup.hash, wanted.key);
+    if (object == nullptr) continue;
+    wanted.header = object->header();
+    wanted.object = object;
+    if (const std::size_t bytes = wanted.header.slot_bytes(); bytes > kGuessedObjectBytes) {
+      farheap::prefetch_bytes(reinterpret_cast<const char*>(object) + kGuessedObjectBytes,
+                              bytes - kGuessedObjectBytes, false);
     }
-  };
-  for_each_table([](const Table& table, std::uint64_t hash) { table.prefetch_top(hash); });
-  for_each_table([](const Table& table, std::uint64_t hash) { table.prefetch_link(hash); });
-  for_each_table([](const Table& table, std::uint64_t hash) { table.prefetch_entry(hash); });
-  for_each_table([](const Table& table, std::uint64_t hash) {
-    table.prefetch_object(hash, kGuessedObjectBytes);
-  });
-  for (Lookup& lookup : fresh) {
-    if (lookup.table != nullptr)
-      lookup.object = lookup.table->find_or_stray(lookup.hash, lookup.key);
-    if (lookup.object == nullptr || lookup.object->slot_bytes() <= kGuessedObjectBytes) continue;
-    prefetch_bytes(reinterpret_cast<const char*>(lookup.object) + kGuessedObjectBytes,
-                   lookup.object->slot_bytes() - kGuessedObjectBytes);
   }
 }
 
 std::string_view DatagramReads::answer(std::size_t number, protocol::LoadSignal signal) {
-  if (looked_up_ < lookups_.size()) find_tables();
+  if (looked_up_ < lookups_.size()) find_objects();
   const Request& request = requests_[number];
   counts_.read_requests.add(1);
   counts_.objects_read.add(request.count);
   protocol::ReadReplyBuilder reply(reply_, request.count);
-  for (const Lookup& lookup : std::span(lookups_).subspan(request.first, request.count)) {
-    add_item(reply, lookup);
-  }
+  for (std::size_t i = 0; i < request.count; ++i) add_item(reply, request.first + i);
   // Checked last, so that a fenced owner never sees its successor's writes.
   if (!request.owner->heap->is_owner(request.owner->epoch)) {
     reply = protocol::ReadReplyBuilder(reply_, request.count);
@@ -89,18 +89,19 @@ std::string_view DatagramReads::answer(std::size_t number, protocol::LoadSignal 
   return bytes;
 }
 
-void DatagramReads::add_item(protocol::ReadReplyBuilder& reply, const Lookup& lookup) {
-  const Object* object = lookup.object;
-  if (lookup.tables == nullptr) {
+void DatagramReads::add_item(protocol::ReadReplyBuilder& reply, std::size_t number) {
+  const auto& [container, key, shard, tables, object, is] = wanted_[number];
+  if (tables == nullptr) {
     reply.add_status(ReadStatus::kNotServed);
-  } else if (object == nullptr || object->erased()) {
+  } else if (object == nullptr || is.erased) {
     reply.add_status(ReadStatus::kAbsent);
-  } else if (object->key() != lookup.key) {
-    reply.add_found(stand_in_checksum(lookup.hash), {});  // So that the owner has it mended.
-  } else if (object->value_bytes() > protocol::kMaxDatagramValueBytes) {
-    reply.add_too_large(object->value_bytes());
+  } else if (!are_same_key(object->key(is), key)) {
+    // So that the owner has it mended.
+    reply.add_found(stand_in_checksum(lookups_[number].hash), {});
+  } else if (is.value_bytes > protocol::kMaxDatagramValueBytes) {
+    reply.add_too_large(is.value_bytes);
   } else {
-    reply.add_found(object->checksum(), object->value(gathered_));
+    reply.add_found(object->checksum(), object->value(is, gathered_));
   }
 }
 

@@ -28,14 +28,13 @@ class DatagramReads {
   std::string_view answer(std::size_t number, protocol::LoadSignal signal);
 
  private:
-  struct Lookup {
+  struct Wanted {
     protocol::ContainerId container;
     std::string_view key;
-    std::uint64_t hash;
     const ShardCopy* shard;
     const TableMap* tables = nullptr;
-    const Table* table = nullptr;
-    const Object* object = nullptr;
+    const Object* object = nullptr;  // The key's, or a stray.
+    Object::Header header{};
   };
 
   struct Request {
@@ -45,11 +44,12 @@ class DatagramReads {
     std::size_t count;
   };
 
-  void find_tables();
-  void add_item(protocol::ReadReplyBuilder& reply, const Lookup& lookup);
+  void find_objects();
+  void add_item(protocol::ReadReplyBuilder& reply, std::size_t number);
 
   WorkerCounts& counts_;
-  std::vector<Lookup> lookups_;
+  std::vector<Wanted> wanted_;
+  std::vector<Lookup> lookups_;  // One for each.
   std::size_t looked_up_ = 0;
   std::vector<Request> requests_;
   std::string gathered_;

@@ -1,12 +1,17 @@
-// A queue of the names and versions of objects, packed into a chain of chunks.
+// A queue of the names and versions of objects, and of what they replaced, packed into a chain of
+// chunks.
 //
 // No call copies the log, however long it grows. An entry's number never changes, so it can serve
 // as a cursor. A flipped bit ends the server before it is acted on.
+//
+// An entry is *plain* unless it names a tombstone, or an object that lies outside the log. A chunk
+// of plain entries is dropped without being read.
 #pragma once
 
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <cstring>
 #include <memory_resource>
 #include <optional>
 #include <string_view>
@@ -24,11 +29,12 @@ class KeyLog {
     protocol::ContainerId container = 0;
     bool erased = false;
     std::string_view key;  // Lasts until the entry is popped.
-    /// An older version, which whoever pops the entry must retire.
+    /// An older version. Whoever pops the entry must retire it, unless it is a copy.
     Object* replaced = nullptr;
-    bool same_size = false;  // As the version that replaced it.
+    /// Then `replaced` lies in the log, and lasts as long as the key.
+    bool is_copy = false;
 
-    std::size_t bytes() const { return kHeaderBytes + key.size(); }
+    std::size_t bytes() const { return sizeof(Header) + key.size(); }
   };
 
   explicit KeyLog(std::pmr::memory_resource& memory) : memory_(memory) {}
@@ -36,46 +42,56 @@ class KeyLog {
   KeyLog& operator=(const KeyLog&) = delete;
   ~KeyLog() { clear(); }
 
-  bool empty() const { return bytes_ == 0; }
-  std::size_t bytes() const { return bytes_; }
+  bool empty() const { return pushed_.entries == popped_.entries; }
+  /// Without the copies.
+  std::size_t bytes() const { return pushed_.bytes - popped_.bytes; }
+  std::int64_t footprint_of_copies() const { return pushed_.footprint - popped_.footprint; }
 
   void push(const Entry& entry) {
-    const std::size_t bytes = entry.bytes();
-    if (static_cast<std::size_t>(limit_ - end_) < bytes) add_chunk(bytes);
-    char* at = protocol::store(end_, entry.version.owner_epoch);
-    at = protocol::store(protocol::store(at, entry.version.number), entry.container);
-    at = protocol::store(at, std::bit_cast<std::uint64_t>(entry.replaced));
-    at = protocol::store(
-        at, static_cast<std::uint16_t>(entry.key.size() | (entry.erased ? kErased : 0) |
-                                       (entry.same_size ? kSameSize : 0)));
-    at = protocol::store(at, column_parity({end_, at}));
-    end_ = protocol::store_bytes(protocol::store(at, column_parity(entry.key)), entry.key);
-    bytes_ += bytes;
-    ++pushed_;
+    if (room() < entry.bytes()) add_chunk(entry.bytes());
+    if (entry.erased || entry.replaced != nullptr) last_is_dropped_at_ = kNever;
+    append(entry, std::bit_cast<std::uint64_t>(entry.replaced), entry.erased ? kErased : 0);
+  }
+
+  /// A short log takes no larger chunk for a copy, since a server may have a million logs.
+  bool takes_copy(std::size_t key_bytes, std::size_t value_bytes) const {
+    const std::size_t bytes = bytes_with_copy(key_bytes, value_bytes);
+    return bytes <= kMostBytesWithCopy &&
+           (bytes <= room() || pushed_.entries - popped_.entries >= kShortLogEntries);
+  }
+  /// Adds an overwrite with a copy of `entry.replaced`, whose value is of that size.
+  void push_copy(const Entry& entry, std::size_t value_bytes) {
+    const std::size_t key_bytes = entry.key.size();
+    if (const std::size_t bytes = bytes_with_copy(key_bytes, value_bytes); room() < bytes)
+      add_chunk(bytes);
+    append(entry, value_bytes, kHasCopy);
+    pushed_.footprint += static_cast<std::int64_t>(protocol::footprint(key_bytes, value_bytes));
+    char* const copy = aligned(end_);
+    const std::size_t copy_bytes = sizeof(Object) + key_bytes + value_bytes;
+    end_ = copy + copy_bytes;
+    prefetch_bytes(end_ + kAheadBytes, kAheadBytes);
+    entry.replaced->copy_to(copy, copy_bytes);
   }
 
   /// Fetches where the next few pops will read, and the next few pushes write.
   void prefetch_ends() const {
-    prefetch_bytes(start_, std::min(bytes_, kAheadBytes));
-    prefetch_bytes(end_, std::min<std::size_t>(limit_ - end_, kAheadBytes));
+    if (first_ == nullptr) return;
+    prefetch_for_read(first_);
+    prefetch_bytes(start_, std::min(bytes(), kAheadBytes));
+    prefetch_bytes(end_, std::min(room(), 2 * kAheadBytes));
   }
 
   /// For an entry that is saved. Only a tombstone's key is then of any use, so no other is checked.
   Entry front() const {
-    const Entry entry = entry_at(start_);
+    const Entry entry = read(start_).entry;
     if (entry.erased) check_key(entry);
     return entry;
   }
-  /// For a front that the caller has just read, and so checked.
-  void pop() {
-    const std::size_t bytes = kHeaderBytes + (size_and_flags_at(start_) % kSameSize);
-    start_ += bytes;
-    bytes_ -= bytes;
-    ++popped_;
-    if (start_ == end_of(*first_)) leave_first_chunk();
-  }
+  void pop() { pop(read(start_)); }
+  /// Pops plain entries up to that version. Returns whether the next is no newer, but not plain.
+  bool pop_plain(protocol::Version through);
   void clear();
-  /// A log that has been emptied keeps a small chunk for the next entries, until this.
+  /// A log that has been emptied keeps a chunk for the next entries, until this.
   void free_if_empty() {
     if (empty()) clear();
   }
@@ -84,37 +100,91 @@ class KeyLog {
   /// number of the entry that was turned down, if any.
   template <class Take>
   std::optional<std::uint64_t> read_from(std::uint64_t first, Take&& take) const {
+    std::uint64_t number = popped_.entries;
     for (Chunk* chunk = first_; chunk != nullptr; chunk = chunk->next) {
-      if (chunk->next != nullptr && chunk->next->first_number <= first) continue;
-      std::uint64_t number = chunk == first_ ? popped_ : chunk->first_number;
-      for (const char* at = chunk == first_ ? start_ : chunk->entries(); at != end_of(*chunk);) {
-        const Entry entry = entry_at(at);
-        check_key(entry);
-        if (number >= first && !take(entry)) return number;
-        at += entry.bytes();
-        ++number;
+      const Summary summary = summary_of(*chunk);
+      if (summary.pushed.entries <= first) number = summary.pushed.entries;
+      for (char* at = chunk == first_ ? start_ : chunk->entries(); number < summary.pushed.entries;
+           ++number) {
+        const Stored stored = read(at);
+        check_key(stored.entry);
+        if (number >= first && !take(stored.entry)) return number;
+        at = stored.end;
       }
     }
     return std::nullopt;
   }
 
  private:
-  // The version, the container, `replaced`, the key's size under two flags, a parity byte for all
-  // that, and one for the key.
-  static constexpr std::size_t kHeaderBytes = 36;
-  static constexpr unsigned kSameSize = 1U << 14;
-  static constexpr unsigned kErased = 1U << 15;
-  static_assert(protocol::kMaxKeyBytes < kSameSize);
-  static constexpr std::size_t kAheadBytes = 8 * kCacheLineBytes;
+  /// The key follows it, and then any copy.
+  struct Header {
+    std::uint64_t number;
+    protocol::ContainerId container;
+    std::uint64_t replaced;  // Its address, or the size of a copy's value.
+    std::uint32_t owner_epoch;
+    std::uint16_t size_and_flags;  // Of the key.
+    std::uint8_t parity;
+    std::uint8_t key_parity;
+  };
+
+  struct Totals {
+    std::uint64_t entries = 0;
+    std::size_t bytes = 0;
+    std::int64_t footprint = 0;
+  };
+
+  struct Summary {
+    Totals pushed;                 // By the chunk's end.
+    protocol::Version dropped_at;  // The watermark at which it can go unread.
+  };
 
   struct Chunk {
     char* entries() { return reinterpret_cast<char*>(this + 1); }
 
     Chunk* next;
-    char* end;  // Set once it is not the last.
-    std::uint64_t first_number;
-    std::size_t bytes;
+    std::uint32_t bytes;
+    std::uint8_t summary_parity;
+    Summary summary;  // Set once it is not the last.
   };
+
+  struct Stored {
+    Entry entry;
+    char* end;
+    std::int64_t footprint = 0;
+  };
+
+  static constexpr unsigned kHasCopy = 1U << 14;
+  static constexpr unsigned kErased = 1U << 15;
+  static_assert(protocol::kMaxKeyBytes < kHasCopy && Object::kMaxOwnerEpoch == UINT32_MAX);
+  static constexpr protocol::Version kNever{UINT64_MAX, UINT64_MAX};
+  static constexpr std::size_t kAheadBytes = 8 * kCacheLineBytes;
+  static constexpr std::size_t kMostBytesWithCopy = 2000;
+  static_assert(kMostBytesWithCopy < kMaxSharedSlotBytes, "a copy has no pieces");
+  static constexpr std::uint64_t kShortLogEntries = 6;
+
+  static std::size_t bytes_with_copy(std::size_t key_bytes, std::size_t value_bytes) {
+    return sizeof(Header) + key_bytes + alignof(Object) + sizeof(Object) + key_bytes + value_bytes;
+  }
+  static char* aligned(char* at) {
+    return at + (-reinterpret_cast<std::uintptr_t>(at) % alignof(Object));
+  }
+  std::size_t room() const { return limit_ - end_; }
+
+  void append(const Entry& entry, std::uint64_t replaced, unsigned flags) {
+    const std::uint8_t key_parity = column_parity(entry.key);
+    const std::uint64_t small = entry.version.owner_epoch | ((entry.key.size() | flags) << 32) |
+                                (std::uint64_t{key_parity} << 56);
+    const std::uint64_t parity =
+        column_parity(entry.version.number ^ entry.container ^ replaced ^ small);
+    char* at = end_;
+    end_ += entry.bytes();
+    ++pushed_.entries;
+    pushed_.bytes += entry.bytes();
+    if (entry.version > last_is_dropped_at_) last_is_dropped_at_ = entry.version;
+    at = protocol::store(protocol::store(at, entry.version.number), entry.container);
+    at = protocol::store(protocol::store(at, replaced), small | (parity << 48));
+    copy_key(at, entry.key);
+  }
 
   static bool has_even_columns(const char* at, std::size_t bytes) {
     return column_parity({at, bytes}) == 0;
@@ -122,21 +192,9 @@ class KeyLog {
   static void check_key(const Entry& entry) {
     FARHEAP_CHECK(has_even_columns(entry.key.data() - 1, entry.key.size() + 1));
   }
-  static unsigned size_and_flags_at(const char* at) {
-    return protocol::load<std::uint16_t>(at + 32);
-  }
-  static Entry entry_at(const char* at) {
-    FARHEAP_CHECK(has_even_columns(at, kHeaderBytes - 1));
-    const unsigned size_and_flags = size_and_flags_at(at);
-    const std::string_view key(at + kHeaderBytes, size_and_flags % kSameSize);
-    return {.version = {protocol::load<std::uint64_t>(at), protocol::load<std::uint64_t>(at + 8)},
-            .container = protocol::load<protocol::ContainerId>(at + 16),
-            .erased = (size_and_flags & kErased) != 0,
-            .key = key,
-            .replaced = std::bit_cast<Object*>(protocol::load<std::uint64_t>(at + 24)),
-            .same_size = (size_and_flags & kSameSize) != 0};
-  }
-  const char* end_of(const Chunk& chunk) const { return &chunk == last_ ? end_ : chunk.end; }
+  static Stored read(char* at);
+  void pop(const Stored& front);
+  Summary summary_of(const Chunk& chunk) const;
   void add_chunk(std::size_t entry_bytes);
   void leave_first_chunk();
   void free_first_chunk();
@@ -147,9 +205,9 @@ class KeyLog {
   char* start_ = nullptr;  // In the first chunk.
   char* end_ = nullptr;    // In the last, as is the limit.
   char* limit_ = nullptr;
-  std::size_t bytes_ = 0;
-  std::uint64_t pushed_ = 0;
-  std::uint64_t popped_ = 0;
+  Totals pushed_;
+  Totals popped_;
+  protocol::Version last_is_dropped_at_;
 };
 
 }  // namespace farheap::server

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <utility>
 
 #include "base/check.hpp"
 #include "protocol/released_copy.hpp"
@@ -15,6 +16,10 @@ using protocol::DataStatus;
 constexpr int kTombstonesPerSlice = 16;
 constexpr std::size_t kRetiredTogether = 32;
 constexpr std::size_t kUsualLogBytes = std::size_t{64} << 10;
+constexpr std::int64_t kLargestFootprint =
+    protocol::footprint(protocol::kMaxKeyBytes, protocol::kMaxValueBytes);
+/// Copies take memory in whole chunks, and so a little more than they are counted for.
+constexpr std::int64_t kLeastRoomForCopies = 1 << 20;
 
 /// The first epoch whose writes the server's copy is meant to hold. Empty if it holds no copy.
 std::optional<protocol::Epoch> span_start(const protocol::Shard& shard, protocol::ServerId self) {
@@ -201,14 +206,15 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
     // What is held leaves the tail only once it is saved.
     const bool is_awaited = !held_writes_.empty() && change.write.version <= *held_writes_.rbegin();
     const bool closed = !has_room || (has_long_logs && !is_awaited);
-    const std::int64_t unmet = unmet_growth(change, room);
+    const bool fits = std::cmp_less_equal(change.write.footprint(), room.growth_bytes);
+    const std::int64_t unmet = fits ? 0 : unmet_growth(change, room);
     if (unmet != 0 || change.write.version == refused_) note_refusal(change.write.version, unmet);
     if (closed || unmet != 0 || (closed_to_erasures && change.write.erased)) {
       if (lost_ && keeps_many_tombstones) choked_ = true;
       applied.status = DataStatus::kNoSpace;
       break;
     }
-    if (must_hold(change, merging)) {
+    if (merging.undo_bytes < kLargestFootprint && must_hold(change, merging)) {
       hold_write(change);
       is_holding = true;
       continue;
@@ -319,16 +325,13 @@ void ShardCopy::forget_some(Lane& lane, Applied& applied) {
 }
 
 void ShardCopy::prefetch_tombstones() const {
-  absl::InlinedVector<std::pair<const Table*, std::uint64_t>, kTombstonesPerSlice> next;
-  int seen = 0;
+  absl::InlinedVector<Lookup, kTombstonesPerSlice> next;
   saved_tombstones_.read_from(0, [&](const KeyLog::Entry& entry) {
-    if (const Table* table = tables_->find(entry.container)) {
-      next.emplace_back(table, table->hash_of(entry.key));
-      table->prefetch_entry(next.back().second);
-    }
-    return ++seen < kTombstonesPerSlice;
+    next.push_back(
+        {tables_->find(entry.container), hash_of(entry.container, entry.key), kCacheLineBytes});
+    return next.size() < kTombstonesPerSlice;
   });
-  for (const auto& [table, hash] : next) table->prefetch_object(hash, kCacheLineBytes);
+  look_up({next.data(), next.size()}, LookupFor::kReplacing);
 }
 
 Table& ShardCopy::table_for(Lane& lane, protocol::ContainerId container, Applied& applied) {
@@ -406,7 +409,7 @@ void ShardCopy::count_growth(std::int64_t bytes, Applied& applied) {
 void ShardCopy::merge(Lane& lane, const ContainerWrite& change, Merging& merging) {
   const Write& write = change.write;
   Applied& applied = merging.applied;
-  if (was_dropped(change)) return keep_dropped_write(lane, change, merging);
+  if (!dropped_through_.empty() && was_dropped(change)) return keep_dropped_write(lane, change, merging);
   if (const auto drop = protocol::ContainerDrop::of(change.container, write.key)) {
     merging.writer.reset();
     apply_drop(lane, *drop, write, merging);
@@ -418,7 +421,18 @@ void ShardCopy::merge(Lane& lane, const ContainerWrite& change, Merging& merging
   }
   const Table::Change made = merging.writer->merge(lane, write, merging.force);
   count_growth(made.footprint_bytes, applied);
-  follow_change(lane, change, made, merging);
+  const std::optional<std::uint32_t> old_bytes = made.old_value_bytes;
+  if (!old_bytes || merging.is_fill || merging.undo_bytes < kLeastRoomForCopies ||
+      write.version <= saved_ || !tail_.takes_copy(write.key.size(), *old_bytes)) {
+    return follow_change(lane, change, made, merging);
+  }
+  // The old value moves to the tail, so that its slot serves another write while it is in the cache.
+  newest_ = std::max(newest_, write.version);
+  const auto kept = static_cast<std::int64_t>(protocol::footprint(write.key.size(), *old_bytes));
+  merging.keep(kept);
+  count_kept(kept);
+  lane.retire_overwritten(made.old);
+  tail_.push_copy({write.version, change.container, false, write.key, made.old}, *old_bytes);
 }
 
 void ShardCopy::follow_change(Lane& lane, const ContainerWrite& change, const Table::Change& made,
@@ -434,7 +448,6 @@ void ShardCopy::follow_change(Lane& lane, const ContainerWrite& change, const Ta
   if (made.outcome != Table::Outcome::kApplied) return;
   newest_ = std::max(newest_, write.version);
   KeyLog::Entry entry{write.version, change.container, write.erased, write.key};
-  entry.same_size = made.footprint_bytes == 0;
   if (made.old != nullptr) {
     if (write.version > saved_) {
       // Keeping what was erased takes no more memory than before.
@@ -443,7 +456,7 @@ void ShardCopy::follow_change(Lane& lane, const ContainerWrite& change, const Ta
                            : keep_replaced(lane, write.hash, *made.old, merging);
       count_kept(*entry.replaced, 1);
     } else {
-      made.old->retire(lane, entry.same_size);
+      made.old->retire(lane, made.old_value_bytes.has_value());
     }
   }
   if (write.version > saved_) {
@@ -459,25 +472,26 @@ void ShardCopy::raise_watermark(Lane& lane, protocol::Version saved) {
   if (refused_ <= saved_) note_refusal({}, 0);
   held_writes_.erase(held_writes_.begin(), held_writes_.upper_bound(saved_));
   tail_.prefetch_ends();
-  while (!tail_.empty() && tail_.front().version <= saved_) {
+  const std::int64_t copies_before = tail_.footprint_of_copies();
+  while (tail_.pop_plain(saved_)) {
     // Fetching a few replaced objects before retiring any lets their cache misses overlap.
     absl::InlinedVector<std::pair<Object*, bool>, kRetiredTogether> replaced;
-    while (replaced.size() < kRetiredTogether && !tail_.empty()) {
+    do {
       KeyLog::Entry entry = tail_.front();
-      if (entry.version > saved_) break;
       if (Object* object = std::exchange(entry.replaced, nullptr)) {
         __builtin_prefetch(object, 1);
-        replaced.emplace_back(object, entry.same_size);
+        replaced.emplace_back(object, !entry.erased);
       }
       if (entry.erased) saved_tombstones_.push(entry);
       tail_.pop();
-    }
-    for (const auto& [object, same_size] : replaced) {
+    } while (replaced.size() < kRetiredTogether && tail_.pop_plain(saved_));
+    for (const auto& [object, overwritten] : replaced) {
       if (!kept_by_fills_.empty()) kept_by_fills_.erase(object->version());
       count_kept(*object, -1);
-      object->retire(lane, same_size);
+      object->retire(lane, overwritten);
     }
   }
+  count_kept(tail_.footprint_of_copies() - copies_before);
   if (!dropped_tables_.empty()) free_dropped_tables(lane, saved_);
   offer_upkeep();
 }

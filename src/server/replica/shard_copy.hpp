@@ -187,11 +187,13 @@ class ShardCopy {
                                  TakeVersion take);
 
   /// Offers what is kept of these objects' older versions, if none is missing or a stand-in, and
-  /// their keys are within `most_bytes`. Returns whether it did.
+  /// their keys are within `most_bytes`. They last only for the call.
   using Names =
       std::map<protocol::ContainerId, std::map<std::string, protocol::Version, std::less<>>>;
   using TakeObject = absl::FunctionRef<bool(protocol::ContainerId, const Object&)>;
-  bool read_replaced(const Names& names, std::size_t most_bytes, TakeObject take);
+  using Replaced = std::vector<std::pair<protocol::ContainerId, const Object*>>;
+  void read_replaced(const Names& names, std::size_t most_bytes,
+                     absl::FunctionRef<void(const Replaced&)> take);
   /// Offers all that is kept, from `cursor` on until `take` returns false, and updates the cursor.
   /// False if some unsaved write has left nothing, not even a stand-in.
   using TakeKept = absl::FunctionRef<bool(const KeyLog::Entry&)>;
@@ -249,6 +251,11 @@ class ShardCopy {
     /// The table that the last write went to stays locked for the next.
     protocol::ContainerId container = 0;
     std::optional<Table::Writer> writer;
+
+    void keep(std::int64_t bytes) {
+      undo_bytes -= bytes;
+      applied.kept_bytes += bytes;
+    }
   };
 
   /// A drop that is not saved yet.
@@ -334,7 +341,13 @@ class ShardCopy {
   bool must_hold(const ContainerWrite& change, const Merging& merging);
   void hold_write(const ContainerWrite& change);
   /// For an object that enters (1) or leaves (-1) the tail's entries.
-  void count_kept(const Object& object, std::int64_t sign);
+  void count_kept(const Object& object, std::int64_t sign) {
+    count_kept(sign * static_cast<std::int64_t>(object.footprint()));
+  }
+  void count_kept(std::int64_t bytes) {
+    kept_bytes_ += bytes;
+    if (!has_owner_) store_.count_as_discarded(bytes);
+  }
   void set_has_owner(bool has_owner);
   /// Returns the object, or retires it and returns its stand-in.
   Object* keep_replaced(Lane& lane, std::uint64_t hash, Object& old, Merging& merging);

@@ -46,15 +46,11 @@ std::uint32_t stand_in_checksum(std::uint64_t hash) { return ~protocol::object_c
 bool ShardCopy::may_keep(std::size_t key_bytes, std::size_t value_bytes, Merging& merging) {
   const auto bytes = static_cast<std::int64_t>(protocol::footprint(key_bytes, value_bytes));
   if (bytes > merging.undo_bytes) return merging.is_fill || value_bytes <= kAlwaysKeptValueBytes;
-  merging.undo_bytes -= bytes;
-  merging.applied.kept_bytes += bytes;
+  merging.keep(bytes);
   return true;
 }
 
 bool ShardCopy::must_hold(const ContainerWrite& change, const Merging& merging) {
-  if (std::cmp_greater_equal(merging.undo_bytes,
-                             protocol::footprint(protocol::kMaxKeyBytes, protocol::kMaxValueBytes)))
-    return false;
   const Write& write = change.write;
   const Object* rival = find_rival(change);
   if (rival == nullptr || rival->version() == write.version) return false;
@@ -92,12 +88,6 @@ void ShardCopy::note_seen(Epochs epochs, std::uint64_t number) {
   seen_by_all_ = std::max<protocol::Version>(
       seen_by_all_, {epochs.owner, epochs.shard == epochs_.shard ? number : 0});
   if (log_) log_->seen({epochs.owner, epochs.shard, number});
-}
-
-void ShardCopy::count_kept(const Object& object, std::int64_t sign) {
-  const std::int64_t bytes = sign * static_cast<std::int64_t>(object.footprint());
-  kept_bytes_ += bytes;
-  if (!has_owner_) store_.count_as_discarded(bytes);
 }
 
 // It then lasts until the heap is opened, and a repair must have room for it.
@@ -198,7 +188,7 @@ void ShardCopy::free_all_kept(Lane& lane) {
   tail_.read_from(0, [&](const KeyLog::Entry& entry) {
     if (entry.replaced == nullptr) return true;
     count_kept(*entry.replaced, -1);
-    entry.replaced->retire(lane);
+    if (!entry.is_copy) entry.replaced->retire(lane);
     return true;
   });
   free_dropped_tables(lane, {UINT64_MAX, UINT64_MAX});
@@ -235,10 +225,10 @@ bool ShardCopy::read_kept(std::optional<std::uint64_t>& cursor, TakeKept take) {
   return true;
 }
 
-bool ShardCopy::read_replaced(const Names& names, std::size_t most_bytes, TakeObject take) {
+void ShardCopy::read_replaced(const Names& names, std::size_t most_bytes, absl::FunctionRef<void(const Replaced&)> take) {
   const std::lock_guard hold(lock_);
-  if (!can_pass_on_undo(names.contains(protocol::kDropsContainer))) return false;
-  std::vector<std::pair<protocol::ContainerId, const Object*>> found;
+  if (!can_pass_on_undo(names.contains(protocol::kDropsContainer))) return;
+  Replaced found;
   std::size_t bytes = 0;
   bool corrupt = false;
   tail_.read_from(0, [&](const KeyLog::Entry& entry) {
@@ -253,9 +243,7 @@ bool ShardCopy::read_replaced(const Names& names, std::size_t most_bytes, TakeOb
     bytes += protocol::footprint(entry.key.size(), 0);
     return bytes <= most_bytes;
   });
-  if (corrupt || bytes > most_bytes) return false;
-  for (const auto& [container, object] : found) take(container, *object);
-  return true;
+  if (!corrupt && bytes <= most_bytes) take(found);
 }
 
 void ShardCopy::note_pulled_without_undo(protocol::Version through) {

@@ -12,8 +12,9 @@ namespace {
 using protocol::DataStatus;
 
 // A long frame has left the nearest caches by the time that it is whole, and only a record's header
-// says where the next one starts.
+// says where the next one starts. A fixed amount for each record needs no branch.
 constexpr std::size_t kAheadBytes = 2048;
+constexpr std::size_t kUsualRecordBytes = 6 * kCacheLineBytes;
 /// Freeing less is not worth a round trip.
 constexpr std::size_t kLeastKeptBytes = 4096;
 
@@ -73,7 +74,7 @@ DataStatus StreamWriter::gather(const Owner& owner, const protocol::Write& write
     }
     protocol::WriteRecord record;
     if (!record.decode_from(rest)) return DataStatus::kBadRequest;
-    prefetch_bytes(record.key.data() + kAheadBytes, std::min(record.encoded_bytes(), kAheadBytes));
+    prefetch_bytes(rest.data() + kAheadBytes, kUsualRecordBytes);
     const Write change{.key = record.key,
                        .value = record.value,
                        .version = {owner.epoch, number},

@@ -176,7 +176,10 @@ class PullJob final : public Job {
     if (more && (!page_.holds(page_bytes_) || !walk_.within().can_stop())) {
       return std::nullopt;
     }
-    if (!unsaved_.empty()) add_replaced();
+    if (!unsaved_.empty()) {
+      shard_.read_replaced(unsaved_, protocol::kPageBytes,
+                           [this](const auto& replaced) { add_replaced(replaced); });
+    }
     // A copy that was dropped meanwhile looks empty, which must not pass for the end.
     if (shard_.progress().generation != start_.generation) {
       return encode_refusal(id_, DataStatus::kStale);
@@ -195,21 +198,15 @@ class PullJob final : public Job {
   }
 
   /// Adds all or none. The puller asks for what is left out at the end of its fill.
-  void add_replaced() {
-    std::vector<std::pair<protocol::ContainerId, const Object*>> replaced;
+  void add_replaced(const ShardCopy::Replaced& replaced) {
     std::size_t bytes = 0;
     std::size_t copied_bytes = 0;  // Whole pages are only borrowed.
-    const auto list = [&](protocol::ContainerId container, const Object& object) {
-      replaced.emplace_back(container, &object);
-      bytes += object.value_bytes();
-      copied_bytes += std::min<std::size_t>(object.value_bytes(), kPageBytes);
-      return true;
-    };
-    // Their keys and the page's end take under twice the usual page.
-    if (!shard_.read_replaced(unsaved_, protocol::kPageBytes, list) ||
-        page_.size() + bytes + (2 * protocol::kPageBytes) > transport::kMaxFrameBytes) {
-      return;
+    for (const auto& [container, object] : replaced) {
+      bytes += object->value_bytes();
+      copied_bytes += std::min<std::size_t>(object->value_bytes(), kPageBytes);
     }
+    // Their keys and the page's end take under twice the usual page.
+    if (page_.size() + bytes + (2 * protocol::kPageBytes) > transport::kMaxFrameBytes) return;
     auto charge = heap_->store().budget().try_charge(2 * copied_bytes);
     if (!charge) return;
     replaced_charge_ = std::move(*charge);

@@ -34,8 +34,8 @@ class WriteRun {
   }
 
   /// Fills in the hash. Returns false if the write is out of bounds, or belongs to another shard.
-  [[nodiscard]] bool add(const HeapCopy& heap, protocol::ShardIndex shard, ContainerWrite change) {
-    Write& write = change.write;
+  [[nodiscard, gnu::always_inline]] bool add(const HeapCopy& heap, protocol::ShardIndex shard, const ContainerWrite& change) {
+    Write& write = (writes_[size_] = change).write;
     write.hash =
         protocol::key_hash(protocol::container_seed(heap.id(), change.container), write.key);
     if (protocol::shard_of(write.hash, heap.shard_count()) != shard || !is_within_limits(write)) {
@@ -50,10 +50,12 @@ class WriteRun {
     // With this, a tombstone too knows its key.
     if (write.erased) write.checksum = protocol::object_checksum(write.hash, {});
     const TableMap* tables = heap.shard(shard).held();
-    tables_[size_] = tables != nullptr ? tables->find(change.container) : nullptr;
-    if (tables_[size_] != nullptr) tables_[size_]->prefetch_top(write.hash);
+    const std::size_t slot_bytes = sizeof(Object) + write.key.size() + write.value.size();
+    lookups_[size_] = {tables != nullptr ? tables->find(change.container) : nullptr, write.hash,
+                       slot_bytes <= kMaxSharedSlotBytes ? slot_bytes : kCacheLineBytes};
+    write.lookup = &lookups_[size_];
     bytes_ += write.value.size();
-    writes_[size_++] = change;
+    ++size_;
     return true;
   }
 
@@ -70,26 +72,7 @@ class WriteRun {
       });
       last.pages = &pages_;
     }
-    for (std::size_t i = 0; i < size_; ++i) {
-      if (tables_[i] != nullptr) tables_[i]->prefetch_link(writes_[i].write.hash);
-    }
-    // Looking for reads after each stage also gives its fetches time to arrive.
-    outputs_.serve_reads();
-    for (std::size_t i = 0; i < size_; ++i) {
-      if (tables_[i] == nullptr) continue;
-      tables_[i]->prefetch_entry(writes_[i].write.hash);
-      tables_[i]->prefetch_leaf(writes_[i].write.hash);
-    }
-    outputs_.serve_reads();
-    for (std::size_t i = 0; i < size_; ++i) {
-      const Write& write = writes_[i].write;
-      const std::size_t bytes = sizeof(Object) + write.key.size() + write.value.size();
-      if (tables_[i] != nullptr) {
-        tables_[i]->prefetch_object(write.hash,
-                                    std::min(bytes, kMaxPrefetchBytes) + kCacheLineBytes / 2);
-      }
-    }
-    outputs_.serve_reads();
+    look_up({lookups_.data(), size_}, LookupFor::kReplacing);
     return {writes_.data(), size_};
   }
 
@@ -101,16 +84,15 @@ class WriteRun {
   }
 
  private:
-  static constexpr std::size_t kMaxWrites = 24;
+  static constexpr std::size_t kMaxWrites = 32;
   static constexpr std::size_t kMaxBytes = std::size_t{16} << 10;
-  static constexpr std::size_t kMaxPrefetchBytes = 512;
 
   Lane& lane_;
   MemoryBudget& budget_;
   Outputs& outputs_;
   Piece* pages_ = nullptr;
   std::array<ContainerWrite, kMaxWrites> writes_;
-  std::array<const Table*, kMaxWrites> tables_{};
+  std::array<Lookup, kMaxWrites> lookups_;
   std::size_t size_ = 0;
   std::size_t bytes_ = 0;
   std::size_t copied_bytes_ = 0;  // Into `pages_`.

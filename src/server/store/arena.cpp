@@ -11,6 +11,7 @@ namespace {
 // Holes are left alone while they are under this fraction of the arena: new objects refill them.
 constexpr std::uint64_t kToleratedHoleDivisor = 64;
 constexpr std::uint64_t kToleratedPages = 16;
+constexpr std::uint32_t kRecycledBytes = 24 << 10;  // Of each size.
 constexpr int kVictimSamples = 8;
 constexpr std::size_t kAheadBytes = 6 * kCacheLineBytes;
 
@@ -30,10 +31,7 @@ void add(std::atomic<std::uint64_t>& guarded, std::uint64_t amount) {
 
 }  // namespace
 
-Slot* Arena::allocate(std::size_t bytes) {
-  const std::size_t index = size_class_of(bytes);
-  if (Recycled& recycled = recycled_[index]; recycled.count > 0)
-    return recycled.slots[--recycled.count];
+Slot* Arena::carve(std::size_t index) {
   SizeClass& size_class = classes_[index];
   const std::lock_guard hold(lock_);
   if (size_class.newest == nullptr) {
@@ -60,13 +58,18 @@ Slot* Arena::allocate(std::size_t bytes) {
   return slot;
 }
 
-bool Arena::recycle(Slot* slot) {
-  const Page& page = pool_.page_of(slot);
-  Recycled& recycled = recycled_[page.size_class];
-  if (page.arena != this || page.emptying || recycled.count == recycled.slots.size()) return false;
-  slot->label(SlotKind::kFree, 0);
-  recycled.slots[recycled.count++] = slot;
-  return true;
+void Arena::recycle(std::span<Slot* const> slots, std::vector<Slot*>& rest) {
+  for (Slot* slot : slots) {
+    const Page& page = pool_.page_of(slot);
+    std::uint8_t& count = recycled_counts_[page.size_class];
+    if (page.arena != this || page.emptying || count == kMostRecycled ||
+        count * kClassBytes[page.size_class] > kRecycledBytes) {
+      rest.push_back(slot);
+      continue;
+    }
+    recycled_[page.size_class][count++] = slot;
+    slot->label(SlotKind::kFree, 0);
+  }
 }
 
 void Arena::free(PagePool& pool, std::span<Slot* const> slots) {
@@ -165,8 +168,8 @@ Page* Arena::emptiest_page() {
 }
 
 void Arena::free_recycled(std::size_t size_class) {
-  for (Recycled& recycled = recycled_[size_class]; recycled.count > 0;) {
-    free_one(recycled.slots[--recycled.count]);
+  for (std::uint8_t& count = recycled_counts_[size_class]; count > 0;) {
+    free_one(recycled_[size_class][--count]);
   }
 }
 

@@ -9,6 +9,7 @@
 #include <atomic>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "server/store/page_pool.hpp"
 #include "server/store/size_classes.hpp"
@@ -23,15 +24,19 @@ class Arena {
   explicit Arena(PagePool& pool, Slots slots = Slots::kMovable) : pool_(pool), slots_(slots) {}
 
   /// `bytes` is at most a page. The caller labels the slot before it next compacts.
-  Slot* allocate(std::size_t bytes);
+  Slot* allocate(std::size_t bytes) {
+    const std::size_t size_class = size_class_of(bytes);
+    std::uint8_t& recycled = recycled_counts_[size_class];
+    return recycled > 0 ? recycled_[size_class][--recycled] : carve(size_class);
+  }
   /// Returns each slot to the arena that it came from.
   static void free(PagePool& pool, std::span<Slot* const> slots);
   /// Keeps a slot that is a whole page until it has been freed once more. False if too many do.
   static bool try_share(PagePool& pool, const Slot* whole_page);
 
-  /// For the arena's own worker: keeps a slot that is still in the cache for its next allocation of
-  /// that size. Returns false if it must be freed instead.
-  bool recycle(Slot* slot);
+  /// For the arena's own worker: keeps slots that are still in the cache for its next allocations.
+  /// It adds those that must be freed instead to `rest`.
+  void recycle(std::span<Slot* const> slots, std::vector<Slot*>& rest);
 
   bool needs_compaction() const;
   /// The next slot that should move out of the page being emptied, or null. It may be dead already.
@@ -45,11 +50,9 @@ class Arena {
     std::uint64_t hole_bytes = 0;
   };
 
-  struct Recycled {
-    std::size_t count = 0;
-    std::array<Slot*, 15> slots;
-  };
+  static constexpr std::size_t kMostRecycled = 64;
 
+  Slot* carve(std::size_t index);
   void free_one(Slot* slot);
   void link(Page& page);
   void unlink(Page& page);
@@ -64,7 +67,9 @@ class Arena {
   const Slots slots_;
   SpinLock lock_;
   std::array<SizeClass, kSizeClassCount> classes_;
-  std::array<Recycled, kSizeClassCount> recycled_;  // Their pages count them as used.
+  std::array<std::uint8_t, kSizeClassCount> recycled_counts_{};
+  /// Their pages count them as used. One more in each row spreads the rows over the cache's sets.
+  std::array<std::array<Slot*, kMostRecycled + 1>, kSizeClassCount> recycled_;
   std::atomic<std::uint64_t> held_bytes_{0};
   std::atomic<std::uint64_t> spare_pages_{0};  // What compaction could gain.
   Page* victim_ = nullptr;

@@ -28,11 +28,13 @@ class Hamming {
   static constexpr int kDataBits = kBits - kChecks - 1;
 
   static Word encode(Word data) {
-    unsigned checks = 0;
-#pragma GCC unroll 8
-    for (int i = 0; i < kChecks; ++i) checks |= unsigned{has_odd_parity(data & kCovered[i])} << i;
-    const Word word = data | (Word{checks} << kDataBits);
-    return word | (Word{has_odd_parity(word)} << (kBits - 1));
+    std::uint8_t checks = 0;
+#pragma GCC unroll 16
+    for (std::size_t i = 0; i < kChecksOfByte.size(); ++i) {
+      const auto half = static_cast<std::uint64_t>(data >> (i / 8 * 64));
+      checks ^= kChecksOfByte[i][static_cast<std::uint8_t>(half >> (i % 8 * 8))];
+    }
+    return data | (Word{checks} << kDataBits);
   }
 
   static Word decode(Word word) {
@@ -44,16 +46,19 @@ class Hamming {
 
  private:
   static constexpr Word kData = (Word{1} << kDataBits) - 1;
-  /// Each data bit is covered by its own set of two or more checks.
-  static constexpr auto kCovered = [] {
-    std::array<Word, kChecks> covered{};
+  /// Each data bit is covered by its own set of two or more checks, and the last check makes the
+  /// word's parity even. A word's checks are the exclusive or of those of its bytes.
+  static constexpr auto kChecksOfByte = [] {
+    std::array<std::array<std::uint8_t, 256>, (kDataBits + 7) / 8> checks{};
     int bit = 0;
     for (unsigned set = 1; set < kBits; ++set) {
       if (std::has_single_bit(set)) continue;
-      for (int i = 0; i < kChecks; ++i) covered[i] |= Word{(set >> i) & 1} << bit;
-      ++bit;
+      const unsigned all = set | (has_odd_parity(set) ? 0 : 1U << kChecks);
+      const unsigned value = 1U << (bit % 8);
+      auto& of_byte = checks[bit++ / 8];
+      for (unsigned lower = 0; lower < value; ++lower) of_byte[value + lower] = of_byte[lower] ^ all;
     }
-    return covered;
+    return checks;
   }();
 
   [[gnu::cold, gnu::noinline, gnu::const]] static Word correct(Word word) {

@@ -40,6 +40,12 @@ void put(Leaf& leaf, std::size_t capacity, std::uint32_t tag, std::uint64_t word
   leaf.write(leaf.entries()[at], capacity, word);
 }
 
+void retire_leaf(Lane& lane, Leaf* leaf) {
+  if (leaf == nullptr) return;
+  leaf->label(SlotKind::kFree, 0);
+  lane.retire(leaf);
+}
+
 }  // namespace
 
 struct Index::Path {
@@ -135,7 +141,7 @@ void Index::remove(Lane& lane, std::uint64_t position, Leaf::Entry& entry) {
 void Index::rebuild(Lane& lane, std::uint64_t position, std::size_t room) {
   const Path path = path_to(position);
   publish(path, position, build_leaf(lane, words_of(path.place), room, position, path.place.depth));
-  if (path.place.leaf != nullptr) lane.retire(path.place.leaf);
+  retire_leaf(lane, path.place.leaf);
 }
 
 // A new level takes its tags from further along the position, which only the keys can give.
@@ -158,8 +164,7 @@ void Index::add_level(Lane& lane, const Path& path, std::uint64_t position,
     std::construct_at(node + i, build_leaf(lane, parts[i], 0, first, depth + bits));
   }
   cell_in(path.node(), position << path.level_start).store(make_link(node, bits, kNodeMark));
-  if (depth > last_level_start_) last_level_start_ = static_cast<std::uint8_t>(depth);
-  lane.retire(path.place.leaf);
+  retire_leaf(lane, path.place.leaf);
 }
 
 void Index::split(Lane& lane, std::uint64_t position, PositionOf position_of) {
@@ -193,7 +198,7 @@ void Index::split(Lane& lane, std::uint64_t position, PositionOf position_of) {
   const std::uint64_t upper_link = build_leaf(lane, upper, 0, middle, depth + 1);
   publish(path, first, lower_link);
   publish(path, middle, upper_link);
-  if (path.place.leaf != nullptr) lane.retire(path.place.leaf);
+  retire_leaf(lane, path.place.leaf);
 }
 
 Index::Path Index::path_to(std::uint64_t position) {

@@ -37,6 +37,17 @@ class Index {
     std::uint16_t depth;  // The leading bits that all of its positions share.
 
     Leaf::Entry* home() const { return leaf->entries() + Leaf::home(tag, capacity); }
+    /// Where a probe will be after so many steps, or the leaf's start if it has gone round.
+    const void* after_home(std::size_t steps) const {
+      const std::size_t at = Leaf::home(tag, capacity) + steps;
+      return leaf->entries() + (at < capacity ? at : 0);
+    }
+  };
+
+  /// A search for a place, on its way down.
+  struct Descent {
+    const Corrected<std::uint64_t>* cell;  // The next to be read.
+    std::uint64_t rest;                    // Of the position.
   };
 
   Index(TableId table, const PagePool& pages);
@@ -55,19 +66,16 @@ class Index {
     return descend(position, level_start);
   }
 
-  /// Fetches the first cell on the way to the position's leaf.
-  void prefetch_top(std::uint64_t position) const {
-    __builtin_prefetch(&cell_in(root_.load(), position));
+  Descent descent_to(std::uint64_t position) const {
+    return {&cell_in(root_.load(), position), position};
   }
-  /// Fetches the cell that links to the position's leaf, which in a large index is rarely cached.
-  void prefetch_link(std::uint64_t position) const {
-    std::uint64_t link = root_.load();
-    const int last_level = last_level_start_.load(std::memory_order_relaxed);
-    for (int level_start = 0; level_start < last_level; level_start += kLevelBits) {
-      link = cell_in(link, position << level_start).load();
-      if (!is_node(link)) return;
-    }
-    __builtin_prefetch(&cell_in(link, position << last_level));
+  /// Returns true once it has found the place. It takes no branch on what it reads.
+  bool step_down(Descent& descent, Place& place) const {
+    const std::uint64_t link = descent.cell->load();
+    place = place_in(link, descent.rest);
+    descent.rest <<= kLevelBits;
+    descent.cell = target_of<Cell>(link + (descent.rest >> 1 >> (63 - bits_of(link)) << 12));
+    return !is_node(link);
   }
 
   /// Offers each object with the place's tag to `accept(Object*)`, and returns the accepted entry.
@@ -86,6 +94,13 @@ class Index {
     }
   }
 
+  /// Null unless the entry has an object with the place's tag.
+  Object* object_at(const Place& place, Leaf::Entry& entry) const {
+    const std::uint64_t word = place.leaf->read(entry, place.capacity);
+    const bool suits = format_.tag_of(word) == place.tag && word > Leaf::kRemoved;
+    return suits ? format_.object_of(word, base_) : nullptr;
+  }
+
   /// Lists the objects of the leaf that covers `position`. Returns where the next leaf starts.
   std::optional<std::uint64_t> list(std::uint64_t position, Objects& objects) const;
 
@@ -99,6 +114,8 @@ class Index {
   void replace(const Place& place, Leaf::Entry& entry, const Object* object) {
     place.leaf->write(entry, place.capacity, format_.entry(place.tag, object, base_));
   }
+  /// For the writer: whether a place that had a leaf has not been rebuilt since.
+  static bool is_current(const Place& place) { return place.leaf->kind() == SlotKind::kLeaf; }
   void remove(Lane& lane, std::uint64_t position, Leaf::Entry& entry);
   /// Moves the leaf that covers `position` to a new slot, of the right size for its objects.
   void rebuild(Lane& lane, std::uint64_t position, std::size_t room = 0);
@@ -157,7 +174,6 @@ class Index {
   Cell first_node_;  // While there is one leaf, finding it takes no other cache line.
   char* base_;
   TableId table_;
-  std::atomic<std::uint8_t> last_level_start_{0};
   EntryFormat format_;
 };
 

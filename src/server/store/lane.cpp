@@ -63,11 +63,6 @@ void Lane::retire(Slot* slot) {
   open_.slots.push_back(slot);
 }
 
-void Lane::retire_overwritten(Slot* slot) {
-  __builtin_prefetch(&store_.pages_.page_of(slot));
-  open_.overwritten.push_back(slot);
-}
-
 void Lane::discard(std::unique_ptr<Table> table) {
   table->close();
   store_.discarded_bytes_ += table->footprint();
@@ -86,9 +81,7 @@ std::uint64_t Lane::oldest_epoch_in_use() const {
 }
 
 void Lane::reclaim(Retired& retired) {
-  for (Slot* slot : retired.overwritten) {
-    if (!arena_.recycle(slot)) retired.slots.push_back(slot);
-  }
+  arena_.recycle(retired.overwritten, retired.slots);
   retired.overwritten.clear();
   Arena::free(store_.pages_, retired.slots);
   retired.slots.clear();

@@ -36,8 +36,8 @@ class Lane {
   Slot* allocate(std::size_t bytes) { return arena_.allocate(bytes); }
   std::pmr::memory_resource& metadata();
   void retire(Slot* slot);
-  /// For a slot that was just replaced by one of its size, as the next such slot soon will be.
-  void retire_overwritten(Slot* slot);
+  /// For a slot that is in the cache, and so suits the next overwrite.
+  void retire_overwritten(Slot* slot) { open_.overwritten.push_back(slot); }
   /// Destroys `unreachable` once no reader can still hold it.
   void retire(std::shared_ptr<void> unreachable) { open_.others.push_back(std::move(unreachable)); }
   /// Frees the table's objects over the coming calls to `tidy()`. No new reader may find it.

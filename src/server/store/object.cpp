@@ -1,6 +1,7 @@
 #include "server/store/object.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <utility>
 
@@ -63,11 +64,15 @@ void retire_chain(Lane& lane, Piece* first) {
   for (Piece* piece = first; piece != nullptr; piece = piece->next.load()) lane.retire(piece);
 }
 
-void Object::set_header(const Header& is) {
-  header_ = std::bit_cast<decltype(header_)>(Hamming<HeaderWord>::encode(
+[[gnu::always_inline]] inline void Object::set_header(const Header& is) {
+  const HeaderWord word = Hamming<HeaderWord>::encode(
       is.version.number | (HeaderWord{is.key_bytes} << kKeyAt) |
       (HeaderWord{is.erased} << kErasedAt) | (HeaderWord{is.value_bytes} << kValueAt) |
-      (HeaderWord{is.version.owner_epoch} << kEpochAt)));
+      (HeaderWord{is.version.owner_epoch} << kEpochAt));
+  // A cast of the whole word goes through the stack, and there waits for every earlier store.
+  header_[0] = static_cast<std::uint64_t>(word);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  header_[1] = static_cast<std::uint64_t>(word >> 64);
 }
 
 Object* Object::make(Lane& lane, TableId table, const Write& write) {
@@ -85,7 +90,7 @@ Object* Object::make(Lane& lane, TableId table, const Write& write) {
     object->first_piece().store(
         make_chain(lane, table, write.hash, start, pages, [](std::string_view) {}));
   } else {
-    write.key.copy(object->body(), write.key.size());
+    copy_key(object->body(), write.key);
     write.value.copy(object->body() + write.key.size(), write.value.size());
   }
   return object;
@@ -94,8 +99,7 @@ Object* Object::make(Lane& lane, TableId table, const Write& write) {
 Object* Object::copy(Lane& lane) const {
   auto* twin = static_cast<Object*>(lane.allocate(slot_bytes()));
   twin->label(SlotKind::kObject, owner());
-  std::memcpy(reinterpret_cast<char*>(twin) + sizeof(Slot),
-              reinterpret_cast<const char*>(this) + sizeof(Slot), slot_bytes() - sizeof(Slot));
+  copy_to(twin, slot_bytes());
   return twin;
 }
 
@@ -125,11 +129,9 @@ void Object::retire(Lane& lane, bool overwritten) {
   overwritten ? lane.retire_overwritten(this) : lane.retire(this);
 }
 
-std::string_view Object::value(std::string& scratch) const {
-  const Header is = header();
-  if (!is.chained()) return {body() + is.key_bytes, is.value_bytes};
+std::string_view Object::gather(std::string& scratch) const {
   scratch.clear();
-  scratch.reserve(is.value_bytes);
+  scratch.reserve(value_bytes());
   visit_value([&](std::string_view part) { scratch.append(part); });
   return scratch;
 }

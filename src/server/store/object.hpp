@@ -21,7 +21,21 @@
 namespace farheap::server {
 
 class Lane;
+struct Lookup;
 struct Piece;
+
+// Most keys are one word, for which these make no call.
+inline bool are_same_key(std::string_view left, std::string_view right) {
+  if (left.size() != sizeof(std::uint64_t)) return left == right;
+  return right.size() == left.size() && std::memcmp(left.data(), right.data(), sizeof(std::uint64_t)) == 0;
+}
+inline void copy_key(char* to, std::string_view key) {
+  if (key.size() == sizeof(std::uint64_t)) {
+    std::memcpy(to, key.data(), sizeof(std::uint64_t));
+  } else {
+    key.copy(to, key.size());
+  }
+}
 
 /// One version of an object, or the record of its erasure, on its way into the store.
 struct Write {
@@ -34,6 +48,12 @@ struct Write {
   /// Optional: the result of `make_pages(value)`. If the write is applied, that is taken and
   /// nulled.
   Piece** pages = nullptr;
+  /// Optional: what `look_up` has found of the key, which saves a second search.
+  const Lookup* lookup = nullptr;
+
+  std::uint64_t footprint() const {
+    return erased ? 0 : protocol::footprint(key.size(), value.size());
+  }
 };
 
 struct Piece : Slot {
@@ -57,29 +77,58 @@ class Object : public Slot {
   static constexpr std::uint64_t kMaxOwnerEpoch = UINT32_MAX;
   static constexpr std::uint64_t kMaxNumber = (std::uint64_t{1} << 49) - 1;
 
+  struct Header {
+    protocol::Version version;
+    std::uint32_t key_bytes;
+    std::uint32_t value_bytes;
+    bool erased;
+
+    bool chained() const { return sizeof(Object) + key_bytes + value_bytes > kMaxSharedSlotBytes; }
+    std::size_t slot_bytes() const {
+      return sizeof(Object) + key_bytes + (chained() ? sizeof(Link) : value_bytes);
+    }
+    /// What it counts for in credit. A tombstone is free, so that erasing works in a full pool.
+    std::uint64_t footprint() const {
+      return erased ? 0 : protocol::footprint(key_bytes, value_bytes);
+    }
+  };
+
   static Object* make(Lane& lane, TableId table, const Write& write);
   /// Copies the object's own slot. The copy takes over its pieces.
   Object* copy(Lane& lane) const;
-  /// The same under another key of the same size.
+  /// The same into memory that needs no label. `bytes` is `slot_bytes()`.
+  void copy_to(void* memory, std::size_t bytes) const {
+    std::memcpy(static_cast<char*>(memory) + sizeof(Slot),
+                reinterpret_cast<const char*>(this) + sizeof(Slot), bytes - sizeof(Slot));
+  }
+  /// Copies it under another key of the same size.
   Object* copy_as(Lane& lane, std::string_view key) const;
   /// Moves the piece to another slot. Returns false if it is not one of this object's.
   bool move_piece(Lane& lane, Piece* piece);
   /// Gives up the object and its pieces, once nothing links to it.
   void retire(Lane& lane, bool overwritten = false);
 
-  std::string_view key() const {
-    const Header is = header();
+  /// The accessors below each decode this anew.
+  [[gnu::always_inline]] Header header() const {
+    const HeaderWord word = Hamming<HeaderWord>::decode(std::bit_cast<HeaderWord>(header_));
+    const auto field = [word](int from, int until) {
+      return static_cast<std::uint32_t>(word >> from) & ((1U << (until - from)) - 1);
+    };
+    return {{static_cast<std::uint64_t>(word >> kEpochAt),
+             static_cast<std::uint64_t>(word) & kMaxNumber},
+            field(kKeyAt, kErasedAt),
+            field(kValueAt, kEpochAt),
+            field(kErasedAt, kValueAt) != 0};
+  }
+  std::string_view key() const { return key(header()); }
+  std::string_view key(const Header& is) const {
     return {body() + (is.chained() ? sizeof(Link) : 0), is.key_bytes};
   }
   std::uint32_t value_bytes() const { return header().value_bytes; }
   std::uint32_t checksum() const { return checksum_; }
   bool erased() const { return header().erased; }
   protocol::Version version() const { return header().version; }
-  /// What it counts for in credit. A tombstone is free, so that erasing works in a full pool.
-  std::uint64_t footprint() const {
-    const Header is = header();
-    return is.erased ? 0 : protocol::footprint(is.key_bytes, is.value_bytes);
-  }
+  std::uint64_t footprint() const { return header().footprint(); }
   std::size_t slot_bytes() const { return header().slot_bytes(); }
 
   /// Calls `visit(std::string_view)` with each stretch of the value, in order.
@@ -101,23 +150,14 @@ class Object : public Slot {
   Piece* pieces() const { return chained() ? first_piece().load() : nullptr; }
 
   /// The value in one stretch: in place if it is stored so, and otherwise gathered in `scratch`.
-  std::string_view value(std::string& scratch) const;
+  std::string_view value(std::string& scratch) const { return value(header(), scratch); }
+  std::string_view value(const Header& is, std::string& scratch) const {
+    return is.chained() ? gather(scratch) : std::string_view(body() + is.key_bytes, is.value_bytes);
+  }
 
  private:
   using Link = CorrectedPointer<Piece>;
   using HeaderWord = __uint128_t;
-
-  struct Header {
-    protocol::Version version;
-    std::uint32_t key_bytes;
-    std::uint32_t value_bytes;
-    bool erased;
-
-    bool chained() const { return sizeof(Object) + key_bytes + value_bytes > kMaxSharedSlotBytes; }
-    std::size_t slot_bytes() const {
-      return sizeof(Object) + key_bytes + (chained() ? sizeof(Link) : value_bytes);
-    }
-  };
 
   // Where each field starts in the header's word. The version's number comes first.
   static constexpr int kKeyAt = std::bit_width(kMaxNumber);
@@ -126,18 +166,8 @@ class Object : public Slot {
   static constexpr int kEpochAt = kValueAt + std::bit_width(protocol::kMaxValueBytes);
   static_assert(kEpochAt + std::bit_width(kMaxOwnerEpoch) == Hamming<HeaderWord>::kDataBits);
 
-  [[gnu::always_inline]] Header header() const {
-    const HeaderWord word = Hamming<HeaderWord>::decode(std::bit_cast<HeaderWord>(header_));
-    const auto field = [word](int from, int until) {
-      return static_cast<std::uint32_t>(word >> from) & ((1U << (until - from)) - 1);
-    };
-    return {{static_cast<std::uint64_t>(word >> kEpochAt),
-             static_cast<std::uint64_t>(word) & kMaxNumber},
-            field(kKeyAt, kErasedAt),
-            field(kValueAt, kEpochAt),
-            field(kErasedAt, kValueAt) != 0};
-  }
   void set_header(const Header& is);
+  std::string_view gather(std::string& scratch) const;
 
   bool chained() const { return header().chained(); }
   const char* body() const { return reinterpret_cast<const char*>(this + 1); }

@@ -13,6 +13,10 @@
 namespace farheap::server {
 
 /// The exclusive or of all the bytes, which any one flipped bit changes.
+inline std::uint8_t column_parity(std::uint64_t word) {
+  for (int shift = 32; shift >= 8; shift /= 2) word ^= word >> shift;
+  return static_cast<std::uint8_t>(word);
+}
 inline std::uint8_t column_parity(std::span<const char> bytes) {
   std::uint64_t sum = 0;
   for (std::uint64_t word = 0; bytes.size() >= sizeof word; bytes = bytes.subspan(sizeof word)) {
@@ -20,8 +24,7 @@ inline std::uint8_t column_parity(std::span<const char> bytes) {
     sum ^= word;
   }
   for (const char byte : bytes) sum ^= static_cast<std::uint8_t>(byte);
-  for (int shift = 32; shift >= 8; shift /= 2) sum ^= sum >> shift;
-  return static_cast<std::uint8_t>(sum);
+  return column_parity(sum);
 }
 
 /// A lock that checks that the bytes which it guards are as its last holder left them.

@@ -53,8 +53,7 @@ std::optional<Index::Place> Table::make_room(Lane& lane, std::uint64_t position)
                           [this](const Index::Placed& placed) { return full_position(placed); });
 }
 
-Table::Change Table::merge_locked(Lane& lane, const Write& write, bool force) {
-  FARHEAP_CHECK(!closed_ && range_.contains(write.hash));
+Table::Change Table::search_and_merge(Lane& lane, const Write& write, bool force) {
   const std::uint64_t position = position_of(write.hash);
   Index::Place place = index_.place_of(position);
   Found found = search(place, write.key);
@@ -63,34 +62,30 @@ Table::Change Table::merge_locked(Lane& lane, const Write& write, bool force) {
     found = search(place, write.key);
   }
   Object* const old = found.object;
-  if (old == nullptr) {
-    const auto room = make_room(lane, position);
-    if (!room) return {Outcome::kTooManyCollisions};
-    place = *room;
-  } else if (write.version <= old->version() && !force) {
+  if (old == nullptr) return insert(lane, write, position);
+  if (write.version <= old->version() && !force) {
     const bool mends =
         write.version == old->version() && !is_sound(write.hash, *old) && is_sound(write);
     if (!mends) return {.old = old};
   }
+  return replace(lane, write, place, found, old->header());
+}
 
+Table::Change Table::insert(Lane& lane, const Write& write, std::uint64_t position) {
+  const std::optional<Index::Place> room = make_room(lane, position);
+  if (!room) return {Outcome::kTooManyCollisions};
   const Object* object = Object::make(lane, id_, write);
-  count(*object, 1);
+  count(write.erased, 1);
+  footprint_.store(footprint() + write.footprint(), std::memory_order_relaxed);
   note_version(write.version);
-  auto growth = static_cast<std::int64_t>(object->footprint());
-  if (old == nullptr) {
-    index_.insert(place, object);
-  } else {
-    index_.replace(place, *found.entry, object);
-    count(*old, -1);
-    growth -= static_cast<std::int64_t>(old->footprint());
-  }
-  return {Outcome::kApplied, growth, old};
+  index_.insert(*room, object);
+  return {Outcome::kApplied, static_cast<std::int64_t>(write.footprint())};
 }
 
 Table::Change Table::merge(Lane& lane, const Write& write, bool force) {
   const Change made = Writer(*this).merge(lane, write, force);
   if (made.outcome == Outcome::kApplied && made.old != nullptr) {
-    made.old->retire(lane, made.footprint_bytes == 0);
+    made.old->retire(lane, made.old_value_bytes.has_value());
   }
   return made;
 }
@@ -115,7 +110,7 @@ void Table::remove(Lane& lane, std::uint64_t hash, std::string_view key) {
 
 void Table::remove_locked(Lane& lane, std::uint64_t hash, Found found) {
   index_.remove(lane, position_of(hash), *found.entry);
-  count(*found.object, -1);
+  count_out(*found.object);
   found.object->retire(lane);
 }
 
@@ -146,16 +141,14 @@ std::optional<std::uint64_t> Table::scan(std::uint64_t from_hash,
   return range_.first + (*next >> stretch_);
 }
 
-void Table::note_version(protocol::Version version) {
-  if (version <= newest()) return;
-  newest_epoch_ = static_cast<std::uint32_t>(version.owner_epoch);
-  newest_number_ = version.number;
+void Table::count(bool erased, std::int64_t sign) {
+  Corrected<std::uint64_t>& objects = erased ? tombstones_ : live_;
+  objects.store(objects.load() + sign);
 }
 
-void Table::count(const Object& object, std::int64_t sign) {
-  Corrected<std::uint64_t>& objects = object.erased() ? tombstones_ : live_;
-  objects.store(objects.load() + sign);
-  footprint_.store(footprint() + (sign * object.footprint()), std::memory_order_relaxed);
+void Table::count_out(const Object& object) {
+  count(object.erased(), -1);
+  footprint_.store(footprint() - object.footprint(), std::memory_order_relaxed);
 }
 
 std::size_t Table::move(Lane& lane, Slot* slot) {
@@ -199,7 +192,7 @@ bool Table::dismantle(Lane& lane, std::size_t limit) {
                              .first(std::min(limit, objects.size() - dismantled_in_leaf_));
   for (const Object* object : part) __builtin_prefetch(object);
   for (Object* object : part) {
-    count(*object, -1);
+    count_out(*object);
     object->retire(lane);
   }
   dismantled_in_leaf_ += part.size();

@@ -20,6 +20,7 @@
 #include "base/check.hpp"
 #include "server/store/corrected.hpp"
 #include "server/store/index.hpp"
+#include "server/store/lookup.hpp"
 #include "server/store/store.hpp"
 
 namespace farheap::server {
@@ -56,6 +57,8 @@ class Table {
     std::int64_t footprint_bytes = 0;
     /// What the table held under the key, if anything.
     Object* old = nullptr;
+    /// Set if a value has replaced a value.
+    std::optional<std::uint32_t> old_value_bytes;
   };
 
   /// Holds the lock for a run of writes. Taking it drains the CPU's store buffer, so do it seldom.
@@ -81,25 +84,19 @@ class Table {
   Table(const Table&) = delete;
   Table& operator=(const Table&) = delete;
 
-  // A batch calls each of these five for all of its keys in turn, so that their misses overlap.
-  void prefetch_top(std::uint64_t hash) const { index_.prefetch_top(position_of(hash)); }
-  void prefetch_link(std::uint64_t hash) const { index_.prefetch_link(position_of(hash)); }
-  void prefetch_entry(std::uint64_t hash) const {
-    const Index::Place place = index_.place_of(position_of(hash));
-    if (place.leaf == nullptr) return;
-    __builtin_prefetch(place.home());
-    __builtin_prefetch(place.home() + 3);
+  // These three are for `look_up`.
+  const Index& index() const { return index_; }
+  const PagePool& pages() const { return store_.pages(); }
+  Index::Descent descent_to(std::uint64_t hash) const {
+    return index_.descent_to(position_of(hash));
   }
+
   void prefetch_object(std::uint64_t hash, std::size_t bytes) const {
     const Index::Place place = index_.place_of(position_of(hash));
     const auto fetch = [bytes](const Object* object) {
       return prefetch_bytes(object, bytes), true;
     };
     index_.probe(place, fetch);
-  }
-  /// A write goes on to update its leaf's sum.
-  void prefetch_leaf(std::uint64_t hash) const {
-    __builtin_prefetch(index_.place_of(position_of(hash)).leaf, 1);
   }
   /// Finds tombstones too.
   const Object* find(std::uint64_t hash, std::string_view key) const {
@@ -167,16 +164,47 @@ class Table {
     Object* match = nullptr;
     Leaf::Entry* entry = index_.probe(place, [&](Object* object) {
       match = object;
-      return object->key() == key;
+      return are_same_key(object->key(), key);
     });
     FARHEAP_CHECK(entry != nullptr || is_intact());
     return entry != nullptr ? Found{entry, match} : Found{.near_miss = match != nullptr};
   }
   std::optional<Index::Place> make_room(Lane& lane, std::uint64_t position);
-  Change merge_locked(Lane& lane, const Write& write, bool force);
+  [[gnu::always_inline]] Change merge_locked(Lane& lane, const Write& write, bool force) {
+    FARHEAP_CHECK(!closed_ && range_.contains(write.hash));
+    const Lookup* lookup = write.lookup;
+    if (lookup != nullptr && lookup->table == this && lookup->entry != nullptr &&
+        Index::is_current(lookup->place)) {
+      if (Object* old = index_.object_at(lookup->place, *lookup->entry)) {
+        const Object::Header was = old->header();
+        if (write.version > was.version && are_same_key(old->key(was), write.key))
+          return replace(lane, write, lookup->place, {lookup->entry, old}, was);
+      }
+    }
+    return search_and_merge(lane, write, force);
+  }
+  [[gnu::always_inline]] Change replace(Lane& lane, const Write& write, const Index::Place& place,
+                                        Found old, const Object::Header& was) {
+    index_.replace(place, *old.entry, Object::make(lane, id_, write));
+    note_version(write.version);
+    const auto growth = static_cast<std::int64_t>(write.footprint() - was.footprint());
+    footprint_.store(footprint() + growth, std::memory_order_relaxed);
+    if (!write.erased && !was.erased)
+      return {Outcome::kApplied, growth, old.object, was.value_bytes};
+    count(write.erased, 1);
+    count(was.erased, -1);
+    return {Outcome::kApplied, growth, old.object};
+  }
+  Change search_and_merge(Lane& lane, const Write& write, bool force);
+  Change insert(Lane& lane, const Write& write, std::uint64_t position);
   void remove_locked(Lane& lane, std::uint64_t hash, Found found);
-  void note_version(protocol::Version version);
-  void count(const Object& object, std::int64_t sign);
+  void note_version(protocol::Version version) {
+    if (version <= newest()) return;
+    newest_epoch_ = static_cast<std::uint32_t>(version.owner_epoch);
+    newest_number_ = version.number;
+  }
+  void count(bool erased, std::int64_t sign);
+  void count_out(const Object& object);
 
   // In table_strays.cpp.
   bool may_be_stray(const Found& found) const {

@@ -98,15 +98,8 @@ bool Table::guess_key(Lane& lane, const HashedObject& stray) {
 
 Table::Change Table::add_stray(Lane& lane, const Write& write) {
   const std::lock_guard hold(lock_);
-  const std::uint64_t position = cell_start(position_of(write.hash));
-  const std::optional<Index::Place> room = make_room(lane, position);
-  if (!room) return {Outcome::kTooManyCollisions};
   has_had_strays_ = true;
-  const Object* object = Object::make(lane, id_, write);
-  count(*object, 1);
-  note_version(write.version);
-  index_.insert(*room, object);
-  return {Outcome::kApplied, static_cast<std::int64_t>(object->footprint())};
+  return insert(lane, write, cell_start(position_of(write.hash)));
 }
 
 }  // namespace farheap::server

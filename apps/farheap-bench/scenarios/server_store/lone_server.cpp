@@ -14,7 +14,6 @@ namespace {
 
 constexpr protocol::HeapId kHeap = 1;
 constexpr protocol::ContainerId kContainer = 1;
-constexpr std::size_t kFrameBytes = 64 * kKiB;
 constexpr std::uint64_t kFramesInWindow = 256;
 
 std::string_view bytes_of(const std::uint64_t& key) {
@@ -56,14 +55,17 @@ void LoneServer::add(std::uint64_t key, std::uint32_t value_bytes, bool erased) 
   ++writes_;
   written_bytes_ += record.encoded_bytes();
   waiting_bytes_ += record.encoded_bytes();
-  if (waiting_bytes_ >= kFrameBytes) apply();
+  if (waiting_bytes_ >= frame_bytes_) apply();
 }
 
 void LoneServer::apply() {
   protocol::Write write;
   for (protocol::ShardIndex shard = 0; shard < kShards; ++shard) {
-    const Stream& stream = streams_.at(shard);
-    write.sections.push_back({shard, 1, {1, stream.sent}, stream.sent + 1, stream.records});
+    Stream& stream = streams_.at(shard);
+    stream.sent_before.push_back(stream.sent);
+    while (stream.sent_before.size() > unsaved_frames_) stream.sent_before.pop_front();
+    write.sections.push_back(
+        {shard, 1, {1, stream.sent_before.front()}, stream.sent + 1, stream.records});
   }
   const Instant start = slice_start_ = Clock::now();
   const protocol::Written written = writer_.apply(owner_, write);

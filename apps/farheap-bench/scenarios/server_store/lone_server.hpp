@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,11 @@ class LoneServer final : private server::Outputs {
   void erase(std::uint64_t key) { add(key, 0, true); }
   std::uint64_t footprint_bytes() { return holdings_.ledger().server_balance().used_bytes; }
 
+  /// From now on, frames are of this size, and a watermark passes each so many frames later.
+  void shape_frames(std::size_t bytes, std::size_t unsaved_frames) {
+    frame_bytes_ = bytes;
+    unsaved_frames_ = unsaved_frames;
+  }
   /// Applies what is waiting, and reports on the writes since the last call.
   Report end_phase();
   /// Reads the keys in requests of `per_request`. Returns the time, and counts wrong answers.
@@ -36,6 +42,7 @@ class LoneServer final : private server::Outputs {
     std::string records;
     std::uint64_t sent = 0;
     std::uint64_t waiting = 0;
+    std::deque<std::uint64_t> sent_before;  // Each of the unsaved frames.
   };
 
   void add(std::uint64_t key, std::uint32_t value_bytes, bool erased);
@@ -63,6 +70,8 @@ class LoneServer final : private server::Outputs {
   std::array<Stream, kShards> streams_;
   std::string value_;
   std::size_t waiting_bytes_ = 0;
+  std::size_t frame_bytes_ = std::size_t{64} << 10;
+  std::size_t unsaved_frames_ = 1;
 
   Instant slice_start_;
   Histogram slices_;

@@ -35,11 +35,17 @@ class ServerStore : public Scenario {
     end_phase("load");
     const std::uint64_t full_bytes = server.footprint_bytes();
 
-    for (std::uint64_t i = 0; i < keys; ++i) {
-      const std::uint64_t key = random.below(keys);
-      server.put(key, small.of(scatter(key)));
-    }
-    end_phase("overwrite");
+    const auto overwrite = [&](std::string_view name, std::size_t frame_bytes, std::size_t unsaved) {
+      server.shape_frames(frame_bytes, unsaved);
+      for (std::uint64_t i = 0; i < keys / 2; ++i) {
+        const std::uint64_t key = random.below(keys);
+        server.put(key, small.of(scatter(key)));
+      }
+      end_phase(name);
+    };
+    overwrite("overwrite_in_full_windows", 128 * kKiB, 16);
+    overwrite("overwrite_in_small_frames", 16 * kKiB, 2);
+    overwrite("overwrite", 64 * kKiB, 1);
 
     for (std::uint64_t i = 0; i < keys; ++i)
       server.put(random.below(keys), small.of(random.next()));
