@@ -90,6 +90,22 @@ TEST_F(PacerTest, OnlySteadyReadsCountAsReaders) {
   EXPECT_FALSE(pacer.has_readers(now + 2s));
 }
 
+TEST(PacerOnASharedCore, StopsPollingForOtherProgramsButNotForItsOwnHeartbeat) {
+  const auto stops_polling = [](std::int64_t own_slices) {
+    WorkerCounts counts;
+    Pacer::Usage usage;
+    Pacer pacer(counts, [&] {
+      return usage = {usage.cpu_time + 18ms, usage.preemptions + 90, usage.own_slices + own_slices};
+    });
+    Instant now{1h};
+    pacer.woke(now);
+    for (int i = 0; i < 500; ++i) pacer.looked_for_reads(now += 100us, true);
+    return pacer.should_sleep();
+  };
+  EXPECT_TRUE(stops_polling(0));
+  EXPECT_FALSE(stops_polling(88));
+}
+
 TEST(PacerOfPlugIns, AWaitForTheirProcessIsNoLostTime) {
   const auto starved_ns = [](Duration delegated) {
     WorkerCounts counts;

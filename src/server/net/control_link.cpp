@@ -180,7 +180,7 @@ void ControlLink::ping(Link& link) {
 void ControlLink::beat() { broadcast(protocol::encode_control(reporter_.heartbeat(Clock::now()))); }
 
 void ControlLink::beat_on_time() {
-  TimeSlicer give_way;
+  TimeSlicer give_way(slices_);
   broadcast(protocol::encode_control(reporter_.heartbeat(Clock::now(), give_way)));
   if (const auto load = reporter_.load_report(Clock::now(), give_way)) {
     broadcast(protocol::encode_control(*load));

@@ -41,6 +41,8 @@ class ControlLink {
   /// Returns once the server's shards are safe without it, however long that takes. Call it once.
   void hand_over();
   std::size_t linked_count() const { return linked_count_; }
+  /// Counts the times that its thread has woken to go on with a long task.
+  std::int64_t slices() const { return slices_; }
 
  private:
   struct Link {
@@ -87,6 +89,7 @@ class ControlLink {
   std::atomic<bool> early_wanted_{false};
   std::atomic<bool> awaits_disk_{false};
   std::atomic<std::size_t> linked_count_{0};
+  std::atomic<std::int64_t> slices_{0};
   std::thread thread_;
 };
 

@@ -106,14 +106,20 @@ void Pacer::revise_busy_share() {
   follow(repair_share_, repairing_since_then_);
 }
 
-void Pacer::check_for_contention() {
+Pacer::Usage Pacer::Usage::of_this_thread(std::int64_t own_slices) {
   rusage usage{};
   ::getrusage(RUSAGE_THREAD, &usage);
-  const Duration cpu_time = duration_of(usage.ru_utime) + duration_of(usage.ru_stime);
+  return {duration_of(usage.ru_utime) + duration_of(usage.ru_stime), usage.ru_nivcsw, own_slices};
+}
+
+void Pacer::check_for_contention() {
+  const Usage before = std::exchange(usage_, read_usage_());
+  const Duration cpu_time = usage_.cpu_time - before.cpu_time;
   // Time that a hypervisor takes comes with no preemption, and sleeping would not win it back.
-  const std::int64_t preemptions = usage.ru_nivcsw - preemptions_;
-  const bool contended = preemptions > kUsualPreemptions ||
-                         (preemptions > 1 && (cpu_time - cpu_time_) * 4 < awake_ * 3);
+  const std::int64_t preemptions = usage_.preemptions - before.preemptions;
+  const bool contended =
+      preemptions > kUsualPreemptions + usage_.own_slices - before.own_slices ||
+      (preemptions > 1 && cpu_time * 4 < awake_ * 3);
   // Once is not enough: a large heartbeat or a scrape of the metrics can take milliseconds.
   const bool shared = std::exchange(was_contended_, contended) && contended;
   if (now_ >= sharing_until_) {
@@ -125,10 +131,8 @@ void Pacer::check_for_contention() {
     }
   }
   counts_.awake_ns.add(nanoseconds_in(awake_));
-  const Duration working = cpu_time - cpu_time_ + std::exchange(delegated_, {});
+  const Duration working = cpu_time + std::exchange(delegated_, {});
   counts_.starved_ns.add(nanoseconds_in(std::max(awake_ - working, Duration{})));
-  cpu_time_ = cpu_time;
-  preemptions_ = usage.ru_nivcsw;
   awake_ = {};
 }
 

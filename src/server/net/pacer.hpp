@@ -7,6 +7,8 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
+#include <utility>
 
 #include "base/clock.hpp"
 #include "server/replica/holdings.hpp"
@@ -16,7 +18,18 @@ namespace farheap::server {
 
 class Pacer {
  public:
-  explicit Pacer(WorkerCounts& counts) : counts_(counts) {}
+  struct Usage {
+    static Usage of_this_thread(std::int64_t own_slices = 0);
+
+    Duration cpu_time{};
+    std::int64_t preemptions = 0;
+    /// Of the server's other threads. Each may preempt a worker, and sleeping would not avoid it.
+    std::int64_t own_slices = 0;
+  };
+
+  explicit Pacer(
+      WorkerCounts& counts, std::function<Usage()> usage = [] { return Usage::of_this_thread(); })
+      : counts_(counts), read_usage_(std::move(usage)) {}
 
   Instant now() const { return now_; }
   /// Each accounts for the time since the last call.
@@ -85,6 +98,7 @@ class Pacer {
 
   static inline thread_local Duration delegated_{};
   WorkerCounts& counts_;
+  std::function<Usage()> read_usage_;
   Instant now_;
   Instant last_look_;
   Instant last_read_;
@@ -105,8 +119,7 @@ class Pacer {
   Duration repairing_since_then_{};
   double repair_share_ = 0;
   Duration awake_{};
-  Duration cpu_time_{};
-  std::int64_t preemptions_ = 0;
+  Usage usage_;
   bool was_contended_ = false;
 };
 

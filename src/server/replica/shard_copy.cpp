@@ -94,6 +94,7 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
   if (shard.epoch != epochs_.shard) seen_by_all_.number = 0;
   epochs_ = {.owner = record.owner_epoch, .shard = shard.epoch};
   settled_ = member && (shard.settled() || is_lost_for_good(shard));
+  may_be_idle_ = member && !settled_;
   lost_ = shard.lost;
   can_save_ = shard.members.size() > 1 && !shard.lost;
   choked_ = false;
@@ -153,6 +154,7 @@ ShardCopy::Progress ShardCopy::progress() {
 }
 
 protocol::Epoch ShardCopy::idle_since() {
+  if (!may_be_idle_) return 0;
   const std::lock_guard hold(lock_);
   return member_ && !settled_ && standing_ == Standing::kCurrent ? idle_since_ : 0;
 }

@@ -422,6 +422,7 @@ class ShardCopy {
 
   SealedLock lock_{&heap_};
   std::atomic<bool> choked_{false};
+  std::atomic<bool> may_be_idle_{false};  // So that a heartbeat need not lock every copy.
   std::atomic<bool> upkeep_due_{false};
   std::atomic<Rollback> rollback_{Rollback::kNone};
   std::atomic<Standing> standing_{Standing::kCurrent};
