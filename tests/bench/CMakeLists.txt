@@ -52,6 +52,8 @@ farheap_bench_test(HotSetMoves hot-server --clients 10 --rate 4000 --workers 1 -
 farheap_bench_test(HotStall hot-server --clients 10 --rate 2000 --workers 1 --second-workers 1
                    --spare-servers 1 --rebalance --cores 1 --background-cores 1 --data 8MiB
                    --warm-up 0.2 --seconds 1 --faults round_trip=3ms --stall 100ms)
+farheap_bench_test(ServerCores server-cores --clients 2 --rate 2000 --workers 1 --second-workers 1
+                   --cores 1 --background-cores 1 --data 4MiB --warm-up 0.2 --seconds 0.5)
 farheap_bench_test(HotSockets hot-server --store sockets --clients 10 --rate 2000 --workers 1
                    --cores 1 --background-cores 1 --data 4MiB --warm-up 0.2 --seconds 0.5)
 farheap_bench_test(HotMemcached hot-server --store memcached --clients 10 --rate 2000 --workers 1

@@ -3,7 +3,9 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <functional>
 #include <mutex>
+#include <utility>
 
 #include "base/clock.hpp"
 #include "base/spin_lock.hpp"
@@ -25,29 +27,16 @@ struct Echo {
   std::array<char, 320> rest{};
 };
 
-void serve_echoes(const std::stop_token& stop, int socket, int cpu) {
-  pin_thread({cpu});
-  std::array<Echo, kEchoesAtOnce> echoes;
-  std::array<sockaddr_in, kEchoesAtOnce> peers{};
-  std::array<iovec, kEchoesAtOnce> bytes{};
-  std::array<mmsghdr, kEchoesAtOnce> messages{};
-  for (std::size_t i = 0; i < kEchoesAtOnce; ++i) {
-    bytes[i] = {&echoes[i], sizeof(Echo)};
-    messages[i].msg_hdr = {.msg_name = &peers[i],
-                           .msg_namelen = sizeof peers[i],
-                           .msg_iov = &bytes[i],
-                           .msg_iovlen = 1};
+struct ArrivalStamp {
+  std::chrono::system_clock::time_point time() const {
+    return std::chrono::system_clock::time_point(std::chrono::seconds(stamp.tv_sec) +
+                                                 std::chrono::nanoseconds(stamp.tv_nsec));
   }
-  for (unsigned polls = 1; !stop.stop_requested(); ++polls) {
-    if (const int count = ::recvmmsg(socket, messages.data(), kEchoesAtOnce, 0, nullptr);
-        count > 0) {
-      ::sendmmsg(socket, messages.data(), count, 0);
-      polls = 0;
-    } else if (polls % 256 == 0) {
-      std::this_thread::yield();  // A sender may share the core.
-    }
-  }
-}
+
+  std::array<char, CMSG_LEN(0)> header;
+  timespec stamp;
+};
+static_assert(sizeof(ArrivalStamp) == CMSG_SPACE(sizeof(timespec)));
 
 class EchoClient final : public HotClient {
  public:
@@ -90,18 +79,60 @@ class EchoClient final : public HotClient {
 
 }  // namespace
 
-EchoServer::EchoServer(unsigned workers) {
+EchoServer::EchoServer(unsigned workers) : times_(workers) {
   const auto any = transport::Endpoint::loopback();
   while (sockets_.size() < workers) {
     const FileDescriptor& socket = sockets_.emplace_back(transport::open_socket(any, SOCK_DGRAM));
     endpoints_.push_back(transport::bind_socket(socket, any));
     transport::grow_buffers(socket, kEchoBufferBytes);
+    transport::set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   }
+}
+
+void EchoServer::serve(const std::stop_token& stop, std::size_t worker, int cpu) {
+  pin_thread({cpu});
+  const int socket = sockets_[worker].get();
+  std::array<Echo, kEchoesAtOnce> echoes;
+  std::array<sockaddr_in, kEchoesAtOnce> peers{};
+  std::array<ArrivalStamp, kEchoesAtOnce> arrivals{};
+  std::array<iovec, kEchoesAtOnce> bytes{};
+  std::array<mmsghdr, kEchoesAtOnce> requests{};
+  std::array<mmsghdr, kEchoesAtOnce> replies{};
+  for (std::size_t i = 0; i < kEchoesAtOnce; ++i) {
+    bytes[i] = {&echoes[i], sizeof(Echo)};
+    requests[i].msg_hdr = replies[i].msg_hdr = {.msg_name = &peers[i],
+                                                .msg_namelen = sizeof peers[i],
+                                                .msg_iov = &bytes[i],
+                                                .msg_iovlen = 1};
+    requests[i].msg_hdr.msg_control = &arrivals[i];
+    requests[i].msg_hdr.msg_controllen = sizeof arrivals[i];
+  }
+  for (unsigned polls = 1; !stop.stop_requested(); ++polls) {
+    if (const int count = ::recvmmsg(socket, requests.data(), kEchoesAtOnce, 0, nullptr);
+        count > 0) {
+      ::sendmmsg(socket, replies.data(), count, 0);
+      const auto sent = std::chrono::system_clock::now();
+      const std::lock_guard hold(times_[worker].mutex);
+      for (int i = 0; i < count; ++i) times_[worker].inside.record(sent - arrivals[i].time());
+      polls = 0;
+    } else if (polls % 256 == 0) {
+      std::this_thread::yield();  // A sender may share the core.
+    }
+  }
+}
+
+Report EchoServer::mark() {
+  Histogram all;
+  for (Times& times : times_) {
+    const std::lock_guard hold(times.mutex);
+    all.merge(std::exchange(times.inside, {}));
+  }
+  return Report().set("read_p50_us", all.quantile_us(0.5)).set("read_p99_us", all.quantile_us(0.99));
 }
 
 void EchoServer::start(const Cpus& cpus) {
   for (std::size_t i = 0; i < sockets_.size(); ++i) {
-    workers_.emplace_back(serve_echoes, sockets_[i].get(), cpus[i % cpus.size()]);
+    workers_.emplace_back(std::bind_front(&EchoServer::serve, this), i, cpus[i % cpus.size()]);
   }
 }
 

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <thread>
 #include <vector>
 
 #include "base/file_descriptor.hpp"
 #include "harness/cpus.hpp"
+#include "harness/histogram.hpp"
 #include "scenarios/hot_server/client.hpp"
 
 namespace farheap::bench {
@@ -20,10 +22,20 @@ class EchoServer {
   void start(const Cpus& cpus);
   /// It has one socket, to one worker. Its reads find empty values, and its writes go nowhere.
   std::unique_ptr<HotClient> open_client(unsigned number) const;
+  /// Requests' time inside it since the last call, measured as a server does.
+  Report mark();
 
  private:
+  struct Times {
+    std::mutex mutex;
+    Histogram inside;
+  };
+
+  void serve(const std::stop_token& stop, std::size_t worker, int cpu);
+
   std::vector<FileDescriptor> sockets_;
   std::vector<transport::Endpoint> endpoints_;
+  std::vector<Times> times_;
   std::vector<std::jthread> workers_;
 };
 

@@ -1,4 +1,5 @@
-// `farheap-bench hot-server`: many clients whose misses all go to one server.
+// `farheap-bench hot-server`: many clients whose misses all go to one server. `server-cores` is
+// the same with a few heavy ones, and counts the cores that they keep busy.
 #include <fmt/format.h>
 #include <sys/resource.h>
 
@@ -19,14 +20,19 @@
 namespace farheap::bench {
 namespace {
 
+double number_in(const Report& report, const char* part, const char* name) {
+  return nlohmann::json::parse(report.json()).at(part).at(name);
+}
+
 class HotServer : public Scenario {
+ protected:
   void declare(Flags& flags) override {
     flags.add("--clients", load_.clients, "Clients, each with its own runtime, heap and sockets");
     flags.add("--rate", load_.requests_per_s, "Requests offered a second, in all");
     flags.add("--objects", load_.objects_per_request, "Objects in each request");
     flags.add("--writes", load_.writes_per_read, "Objects written back for each one asked for");
     flags.add("--heavy", load_.heavy_clients, "This many clients send nine requests in ten");
-    flags.add("--light", load_.light_client, "Times one more client, which asks for little");
+    flags.add("--light", load_.light_client, "Times one more client, on a core of its own, and then the same with bare sockets");
     flags.add("--workers", workers_, "The hot server's worker cores");
     flags.add("--second-workers", second_workers_, "Those of the server with the second copies");
     flags.add("--rebalance", rebalance_, "Lets the coordinator move reads off the hot server");
@@ -58,7 +64,7 @@ class HotServer : public Scenario {
     files.rlim_cur = files.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &files);
     share_out_cpus();
-    Report report = store_ == "farheap"   ? on_farheap()
+    Report report = store_ == "farheap"   ? (load_.light_client ? beside_sockets() : on_farheap())
                     : store_ == "sockets" ? on_sockets()
                                           : on_memcached();
     return report.set("store", store_)
@@ -123,7 +129,7 @@ class HotServer : public Scenario {
   Report on_farheap() {
     ChildProcess child([&](Parent& parent) {
       const auto open = [&](unsigned number) {
-        return open_farheap_client(number, number < load_.heavy_clients);
+        return open_farheap_client(number, has_large_clients_ || number < load_.heavy_clients);
       };
       const auto is_first_preferred = [&](unsigned number) {
         return parent.ask(heap_name_of(number)).number("prefers_hot") != 0;
@@ -192,13 +198,27 @@ class HotServer : public Scenario {
     for (const std::size_t server : {0, 1}) pool.resume(cluster::NodeKind::kServer, server);
   }
 
+  Report beside_sockets() {
+    const Report echo = on_sockets();
+    Report report = on_farheap();
+    const auto ratio = [&](const char* part, const char* name) {
+      return number_in(report, part, name) / number_in(echo, part, name);
+    };
+    return report.set("echo", echo)
+        .set("light_p99_to_echo", ratio("light_client", "p99_us"))
+        .set("read_p99_to_echo", ratio("hot_server", "read_p99_us"));
+  }
+
   Report on_sockets() {
     EchoServer server(workers_);
-    ChildProcess child([&](Parent& /*parent*/) {
-      return run_hot_load(load_, [&](unsigned number) { return server.open_client(number); }, {});
+    ChildProcess child([&](Parent& parent) {
+      return run_hot_load(load_, [&](unsigned number) { return server.open_client(number); },
+                          {.mark = [&] { return parent.ask("mark"); }});
     });
     server.start(hot_cpus_);
-    return child.run({});
+    return child.run({}, [&](const std::string& /*request*/) {
+      return Report().set("hot_server", server.mark());
+    });
   }
 
   Report on_memcached() {
@@ -222,6 +242,7 @@ class HotServer : public Scenario {
   }
 
   HotLoad load_;
+  bool has_large_clients_ = false;
   unsigned workers_ = 8;
   unsigned second_workers_ = 2;
   unsigned spares_ = 0;
@@ -238,6 +259,37 @@ class HotServer : public Scenario {
   Cpus spare_cpus_;
 };
 
+/// One server's share of the pool in docs/sizing.md.
+class ServerCores : public HotServer {
+  void declare(Flags& flags) override {
+    load_ = {.clients = 15,
+             .requests_per_s = 1.5e6,
+             .writes_per_read = 1.8,
+             .data_bytes = 2 * kGiB};
+    has_large_clients_ = true;
+    workers_ = 4;
+    reader_cores_ = 15;
+    background_cores_ = 10;
+    HotServer::declare(flags);
+  }
+
+  Report run() override {
+    if (store_ != "farheap" || load_.moves != 0)
+      throw InvalidArgument("--store and --moves are for hot-server");
+    Report report = HotServer::run();
+    // Clients may fall behind, or take some reads to the second copy.
+    const double reads_per_s = load_.requests_per_s * load_.objects_per_request;
+    const auto share = [&](const char* name, double offered) {
+      return offered > 0 ? number_in(report, "hot_server", name) / offered : 1;
+    };
+    return report.set("busy_cores", number_in(report, "hot_server", "busy_cores"))
+        .set("share_of_reads", share("reads_per_s", reads_per_s))
+        .set("share_of_writes", share("writes_per_s", reads_per_s * load_.writes_per_read));
+  }
+};
+
+const Registered<ServerCores> kServerCores("server-cores",
+                                           "Counts the cores that a heavily used server needs");
 const Registered<HotServer> kHotServer("hot-server", "Sends many clients' misses to one server");
 
 }  // namespace

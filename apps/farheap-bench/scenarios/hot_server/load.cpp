@@ -25,7 +25,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kStackBytes = 64 * kKiB;
-constexpr double kLightRequestsPerS = 250;
+constexpr double kLightRequestsPerS = 700;
 constexpr std::size_t kMaxBurst = 1000;
 constexpr std::size_t kWrittenKeys = 2 * kMaxBurst;
 // A sending thread that takes this long over one turn has lost its core, which delays its requests.

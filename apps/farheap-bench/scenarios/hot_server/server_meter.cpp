@@ -88,6 +88,7 @@ Report ServerMeter::read() {
       .set("stalled", sum("stalled_seconds"))
       .set("read_p50_us", quantile_us(rates("read_seconds"), 0.5))
       .set("read_p99_us", quantile_us(rates("read_seconds"), 0.99))
+      .set("busy_cores", sum("busy_seconds"))
       .set("busy", rates("busy_seconds"));
   last_ = std::move(counters);
   last_at_ = now;
