@@ -117,9 +117,8 @@ void Pacer::check_for_contention() {
   const Duration cpu_time = usage_.cpu_time - before.cpu_time;
   // Time that a hypervisor takes comes with no preemption, and sleeping would not win it back.
   const std::int64_t preemptions = usage_.preemptions - before.preemptions;
-  const bool contended =
-      preemptions > kUsualPreemptions + usage_.own_slices - before.own_slices ||
-      (preemptions > 1 && cpu_time * 4 < awake_ * 3);
+  const bool contended = preemptions > kUsualPreemptions + usage_.own_slices - before.own_slices ||
+                         (preemptions > 1 && cpu_time * 4 < awake_ * 3);
   // Once is not enough: a large heartbeat or a scrape of the metrics can take milliseconds.
   const bool shared = std::exchange(was_contended_, contended) && contended;
   if (now_ >= sharing_until_) {

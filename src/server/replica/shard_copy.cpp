@@ -411,7 +411,8 @@ void ShardCopy::count_growth(std::int64_t bytes, Applied& applied) {
 void ShardCopy::merge(Lane& lane, const ContainerWrite& change, Merging& merging) {
   const Write& write = change.write;
   Applied& applied = merging.applied;
-  if (!dropped_through_.empty() && was_dropped(change)) return keep_dropped_write(lane, change, merging);
+  if (!dropped_through_.empty() && was_dropped(change))
+    return keep_dropped_write(lane, change, merging);
   if (const auto drop = protocol::ContainerDrop::of(change.container, write.key)) {
     merging.writer.reset();
     apply_drop(lane, *drop, write, merging);
@@ -428,7 +429,8 @@ void ShardCopy::merge(Lane& lane, const ContainerWrite& change, Merging& merging
       write.version <= saved_ || !tail_.takes_copy(write.key.size(), *old_bytes)) {
     return follow_change(lane, change, made, merging);
   }
-  // The old value moves to the tail, so that its slot serves another write while it is in the cache.
+  // The old value moves to the tail, so that its slot serves another write while it is in the
+  // cache.
   newest_ = std::max(newest_, write.version);
   const auto kept = static_cast<std::int64_t>(protocol::footprint(write.key.size(), *old_bytes));
   merging.keep(kept);

@@ -225,7 +225,8 @@ bool ShardCopy::read_kept(std::optional<std::uint64_t>& cursor, TakeKept take) {
   return true;
 }
 
-void ShardCopy::read_replaced(const Names& names, std::size_t most_bytes, absl::FunctionRef<void(const Replaced&)> take) {
+void ShardCopy::read_replaced(const Names& names, std::size_t most_bytes,
+                              absl::FunctionRef<void(const Replaced&)> take) {
   const std::lock_guard hold(lock_);
   if (!can_pass_on_undo(names.contains(protocol::kDropsContainer))) return;
   Replaced found;

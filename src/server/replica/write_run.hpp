@@ -34,7 +34,8 @@ class WriteRun {
   }
 
   /// Fills in the hash. Returns false if the write is out of bounds, or belongs to another shard.
-  [[nodiscard, gnu::always_inline]] bool add(const HeapCopy& heap, protocol::ShardIndex shard, const ContainerWrite& change) {
+  [[nodiscard, gnu::always_inline]] bool add(const HeapCopy& heap, protocol::ShardIndex shard,
+                                             const ContainerWrite& change) {
     Write& write = (writes_[size_] = change).write;
     write.hash =
         protocol::key_hash(protocol::container_seed(heap.id(), change.container), write.key);

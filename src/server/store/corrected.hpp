@@ -56,7 +56,8 @@ class Hamming {
       const unsigned all = set | (has_odd_parity(set) ? 0 : 1U << kChecks);
       const unsigned value = 1U << (bit % 8);
       auto& of_byte = checks[bit++ / 8];
-      for (unsigned lower = 0; lower < value; ++lower) of_byte[value + lower] = of_byte[lower] ^ all;
+      for (unsigned lower = 0; lower < value; ++lower)
+        of_byte[value + lower] = of_byte[lower] ^ all;
     }
     return checks;
   }();

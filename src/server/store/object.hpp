@@ -27,7 +27,8 @@ struct Piece;
 // Most keys are one word, for which these make no call.
 inline bool are_same_key(std::string_view left, std::string_view right) {
   if (left.size() != sizeof(std::uint64_t)) return left == right;
-  return right.size() == left.size() && std::memcmp(left.data(), right.data(), sizeof(std::uint64_t)) == 0;
+  return right.size() == left.size() &&
+         std::memcmp(left.data(), right.data(), sizeof(std::uint64_t)) == 0;
 }
 inline void copy_key(char* to, std::string_view key) {
   if (key.size() == sizeof(std::uint64_t)) {

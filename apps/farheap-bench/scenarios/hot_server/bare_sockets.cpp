@@ -127,7 +127,9 @@ Report EchoServer::mark() {
     const std::lock_guard hold(times.mutex);
     all.merge(std::exchange(times.inside, {}));
   }
-  return Report().set("read_p50_us", all.quantile_us(0.5)).set("read_p99_us", all.quantile_us(0.99));
+  return Report()
+      .set("read_p50_us", all.quantile_us(0.5))
+      .set("read_p99_us", all.quantile_us(0.99));
 }
 
 void EchoServer::start(const Cpus& cpus) {

@@ -32,7 +32,8 @@ class HotServer : public Scenario {
     flags.add("--objects", load_.objects_per_request, "Objects in each request");
     flags.add("--writes", load_.writes_per_read, "Objects written back for each one asked for");
     flags.add("--heavy", load_.heavy_clients, "This many clients send nine requests in ten");
-    flags.add("--light", load_.light_client, "Times one more client, on a core of its own, and then the same with bare sockets");
+    flags.add("--light", load_.light_client,
+              "Times one more client, on a core of its own, and then the same with bare sockets");
     flags.add("--workers", workers_, "The hot server's worker cores");
     flags.add("--second-workers", second_workers_, "Those of the server with the second copies");
     flags.add("--rebalance", rebalance_, "Lets the coordinator move reads off the hot server");
@@ -262,10 +263,8 @@ class HotServer : public Scenario {
 /// One server's share of the pool in docs/sizing.md.
 class ServerCores : public HotServer {
   void declare(Flags& flags) override {
-    load_ = {.clients = 15,
-             .requests_per_s = 1.5e6,
-             .writes_per_read = 1.8,
-             .data_bytes = 2 * kGiB};
+    load_ = {
+        .clients = 15, .requests_per_s = 1.5e6, .writes_per_read = 1.8, .data_bytes = 2 * kGiB};
     has_large_clients_ = true;
     workers_ = 4;
     reader_cores_ = 15;

@@ -35,7 +35,8 @@ class ServerStore : public Scenario {
     end_phase("load");
     const std::uint64_t full_bytes = server.footprint_bytes();
 
-    const auto overwrite = [&](std::string_view name, std::size_t frame_bytes, std::size_t unsaved) {
+    const auto overwrite = [&](std::string_view name, std::size_t frame_bytes,
+                               std::size_t unsaved) {
       server.shape_frames(frame_bytes, unsaved);
       for (std::uint64_t i = 0; i < keys / 2; ++i) {
         const std::uint64_t key = random.below(keys);
