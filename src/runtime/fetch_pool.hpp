@@ -28,6 +28,8 @@ struct alignas(kCacheLineBytes) Fetch : client::Read {
   /// A larger value is not worth a stream.
   std::size_t most_bytes = 0;
   Queue queue = Queue::kProbation;
+  /// How many earlier fetches of its object were given up because a thread had stopped.
+  std::atomic<std::uint8_t> restarts{0};
   FetchEnd end;
 };
 

@@ -14,7 +14,6 @@
 #include <thread>
 #include <vector>
 
-#include "base/cpus.hpp"
 #include "transport/datagram_server.hpp"
 
 namespace farheap::client {
@@ -254,60 +253,14 @@ TEST(BusyCoresTest, OneCoreIsTheOnlyOneUntilAnotherIsBusyOrItStops) {
   Instant now = Clock::now();
   const auto run = [&](std::vector<int> busy) {
     for (std::size_t i = 0; i < 100; ++i, now += 300us) {
-      if (!busy.empty()) cores.note(busy[i % busy.size()], 40us, now);
+      if (!busy.empty()) cores.note(busy[i % busy.size()], now);
     }
     return cores.the_only_one(now).value_or(-1);
   };
   EXPECT_EQ(run({3}), 3);
   EXPECT_EQ(run({3, 3, 5}), -1);
   EXPECT_EQ(run({5}), 5);
-  EXPECT_EQ(cores.gather_time(now), 40us);
   EXPECT_EQ(run({}), -1);
-  EXPECT_EQ(cores.gather_time(now), std::nullopt);
-}
-
-TEST_F(ReaderTest, OnlyAnIdleCoreServesALinkThatAnotherAttends) {
-  const Cpus cpus = allowed_cpus();
-  if (cpus.size() < 2) GTEST_SKIP() << "it needs two cores";
-  const auto poll_on = [&](int cpu, Duration later, bool is_busy) {
-    std::jthread([&] {
-      pin_thread({cpu});
-      reader.poll(now + later, {.gather_time = 40us, .is_busy = is_busy});
-    }).join();
-  };
-  const Read& read = queue_read();
-  poll_on(cpus.front(), 0us, true);
-  while (first.reads == 0) first.serve();
-  poll_on(cpus.back(), 20us, true);
-  EXPECT_FALSE(read.is_claimed());
-  for (int tries = 0; tries < 10'000 && !read.is_claimed(); ++tries)
-    poll_on(cpus.back(), 20us, false);
-  EXPECT_TRUE(read.is_claimed());
-}
-
-TEST_F(ReaderTest, AnAttendantIsToldWhenAReplyIsLikelyAndWhenItMaySendAgain) {
-  std::jthread([&] {
-    pin_thread({allowed_cpus().front()});
-    share_of_second(50);
-    const auto poll_after = [&](Duration time) {
-      return reader.poll_lane(kCommonLane, now + time, {.gather_time = 70us, .is_busy = true});
-    };
-    now += gap;
-    const Read& read = queue_read();
-    const Duration likely = poll_after(0us).again_at - now;
-    EXPECT_GT(likely, kTrip * 3 / 4);
-    EXPECT_LE(likely, kTrip);
-    const Duration soon = poll_after(kTrip).again_at - now;
-    EXPECT_GT(soon, kTrip);
-    EXPECT_LT(soon, kTrip + 10us);
-
-    for (const Instant end = Clock::now() + 30s; !read.is_claimed() && Clock::now() < end;) {
-      first.serve();
-      poll_after(kTrip);
-    }
-    EXPECT_EQ(poll_after(kTrip).again_at, now + 70us);
-    EXPECT_EQ(poll_after(80us).again_at, Instant::max());
-  }).join();
 }
 
 TEST_F(ReaderTest, ABusyThreadSendsAtOnceForAHeapThatSeldomMisses) {
@@ -361,20 +314,6 @@ TEST_F(ReaderTest, ReadsThatGatherDoSoForLongerAtABusyServer) {
   EXPECT_TRUE(leaves_after(1us, 0us));
 }
 
-TEST_F(ReaderTest, TheBackgroundThreadHelpsOnlyWhileCoresAreBusyAndKeepsToTheirGathering) {
-  // With two copies, steering may try the second while the first has yet to answer.
-  reader.set_routes({.servers = {first.route()}, .shards = {{1, {0}}}});
-  queue_read();
-  reader.help(now);
-  EXPECT_EQ(reader.stats().requests, 0U);
-  reader.poll(now, {.gather_time = 40us});
-  queue_read();
-  reader.help(now + 30us);
-  EXPECT_EQ(reader.stats().requests, 1U);
-  reader.help(now + 40us);
-  EXPECT_EQ(reader.stats().requests, 2U);
-}
-
 TEST(LaneChoiceTest, OfThreadsThatKeepMeetingAllButOneMoveUntilTheyGatherOrAreAlone) {
   LaneChoice choice;
   Instant now = Clock::now();
@@ -409,7 +348,7 @@ class PrivateLaneTest : public ReaderTest {
   }
 
   void read_in_every_lane() {
-    for (lane = 0; lane < kLanes; ++lane) {
+    for (lane = 0; lane < kFirstKeptLane; ++lane) {
       ASSERT_TRUE(is_answered(start_read(), {&first, &second}));
     }
   }
@@ -419,18 +358,18 @@ TEST_F(PrivateLaneTest, EachHasItsOwnSocketAndRequestIdsOnTheOneChannel) {
   reader.set_routes({.servers = {first.route()}, .shards = {{1, {0}}}});
   std::set<std::uint64_t> ids;
   for (int round = 0; round < 3; ++round) {
-    for (lane = 0; lane < kLanes; ++lane) {
+    for (lane = 0; lane < kFirstKeptLane; ++lane) {
       ASSERT_TRUE(is_answered(start_read(), {&first}));
       EXPECT_TRUE(ids.insert(first.last_id).second);
     }
   }
-  EXPECT_EQ(first.client_ports.size(), kLanes);
+  EXPECT_EQ(first.client_ports.size(), kFirstKeptLane);
   EXPECT_EQ(first.socket.counters().rejected, 0U);
 }
 
 TEST_F(PrivateLaneTest, HalfOfThemReadTheSecondCopyUnlessItIsBusier) {
   read_in_every_lane();
-  EXPECT_EQ(second.reads, kLanes / 2);
+  EXPECT_EQ(second.reads, kFirstKeptLane / 2);
   lane = 1;
   EXPECT_EQ(share_of_second(100), 1);
   second.busy_percent = 90;
@@ -457,7 +396,7 @@ TEST_F(PrivateLaneTest, AServerWithAQueueIsAskedOnTheCommonLink) {
   first.load = 0;
   now += 1s;
   read_in_every_lane();
-  EXPECT_EQ(first.client_ports.size(), kLanes);
+  EXPECT_EQ(first.client_ports.size(), kFirstKeptLane);
 }
 
 TEST_F(PrivateLaneTest, ReadsMoveOnWhenTheirServerLeavesTheRoutes) {
@@ -482,6 +421,112 @@ TEST_F(PrivateLaneTest, TheyLeaveMostDescriptorsToTheProgram) {
   read_in_every_lane();
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &before), 0);
   EXPECT_EQ(first.client_ports.size() + second.client_ports.size(), 1U);
+}
+
+class KeptLaneTest : public ReaderTest {
+ protected:
+  static constexpr Duration kGather = 70us;
+
+  KeptLaneTest() {
+    lane = kept_lane_of(0);
+    for (int i = 0; i < 50; ++i) read_in_turn(0);
+    now += gap;
+  }
+
+  Polled turn_of(std::uint32_t thread, Duration later, bool is_busy = true) {
+    return reader.exchange(thread, now + later, {kGather, is_busy});
+  }
+
+  bool is_answered_in_turn(const Read& read, std::uint32_t thread, Duration later,
+                           bool is_busy = true) {
+    for (const Instant end = Clock::now() + 30s; !read.is_claimed() && Clock::now() < end;) {
+      first.serve();
+      second.serve();
+      turn_of(thread, later, is_busy);
+    }
+    return read.is_claimed();
+  }
+
+  void read_in_turn(std::uint32_t thread) {
+    now += gap;
+    lane = kept_lane_of(thread);
+    const Read& read = queue_read();
+    turn_of(thread, 0us);
+    EXPECT_TRUE(is_answered_in_turn(read, thread, kTrip));
+  }
+};
+
+TEST_F(KeptLaneTest, AKeeperIsToldWhenAReplyIsLikelyAndWhenItMaySendAgain) {
+  const Read& read = queue_read();
+  const Duration likely = turn_of(0, 0us).again_at - now;
+  EXPECT_GT(likely, kTrip * 3 / 4);
+  EXPECT_LE(likely, kTrip);
+  const Duration soon = turn_of(0, kTrip).again_at - now;
+  EXPECT_GT(soon, kTrip);
+  EXPECT_LT(soon, kTrip + 10us);
+
+  ASSERT_TRUE(is_answered_in_turn(read, 0, soon, false));
+  EXPECT_EQ(turn_of(0, soon).again_at, now + kGather);
+  EXPECT_EQ(turn_of(0, 80us).again_at, Instant::max());
+}
+
+TEST_F(KeptLaneTest, ReadsGatherUntilTheirKeeperHasBeenIdleForAsLongAsAnExchangeTakes) {
+  queue_read();
+  ASSERT_TRUE(turn_of(0, 0us).sent);
+  for (int i = 0; i < 20; ++i) queue_read();  // More than an inbox holds.
+  Duration later = 10us;
+  for (; later < 30us; later += 1us) EXPECT_FALSE(turn_of(0, later).sent);
+  while (!turn_of(0, later, false).sent) later += 1us;
+  EXPECT_GT(later, 31us);
+  EXPECT_LT(later, 45us);
+}
+
+TEST_F(KeptLaneTest, OthersServeItOnlyOnceItsKeeperIsAway) {
+  const Read& read = queue_read();
+  turn_of(0, 0us);
+  for (first.reads = 0; first.reads == 0;) first.serve();
+  turn_of(1, kTrip);
+  EXPECT_FALSE(read.is_claimed());
+  EXPECT_EQ(reader.choose_kept_lane(1, 0), kept_lane_of(0));
+
+  turn_of(1, 100us);
+  EXPECT_TRUE(read.is_claimed());
+  EXPECT_EQ(reader.choose_kept_lane(1, 0), kept_lane_of(1));
+}
+
+TEST_F(KeptLaneTest, AWaiterThatTakesNoTurnsFinishesAReadThatItsKeeperHasLeft) {
+  const Read& read = queue_read();
+  for (const Instant end = Clock::now() + 30s; !read.is_claimed() && Clock::now() < end;) {
+    first.serve();
+    reader.poll_lane(read.lane, now += 10us, {});
+  }
+  EXPECT_TRUE(read.is_claimed());
+}
+
+TEST_F(KeptLaneTest, ALateReadIsAnsweredByTheOtherCopy) {
+  const Read& read = queue_read();
+  for (const Instant end = Clock::now() + 30s; !read.is_claimed() && Clock::now() < end;
+       now += 10us) {
+    turn_of(0, 0us);
+    second.serve();
+  }
+  EXPECT_TRUE(read.is_claimed());
+  EXPECT_EQ(reader.stats().hedged_reads, 1U);
+}
+
+TEST_F(KeptLaneTest, KeepersShareOneLinkToAServerWithAQueue) {
+  reader.set_routes({.servers = {first.route()}, .shards = {{1, {0}}}});
+  const auto sockets_used = [&] {
+    first.client_ports.clear();
+    for (std::uint32_t thread = 0; thread < 4; ++thread) read_in_turn(thread);
+    return first.client_ports.size();
+  };
+  first.load = 1;
+  sockets_used();
+  EXPECT_EQ(sockets_used(), 1U);
+  first.load = 0;
+  now += 1s;
+  EXPECT_EQ(sockets_used(), 4U);
 }
 
 class BadPathTest : public ReaderTest, public testing::WithParamInterface<PathFault> {};

@@ -1,5 +1,4 @@
-// Tells the background thread whether a heap's misses come from cores that are short of time, and
-// whether from only one.
+// Tells the background thread whether a heap's misses come from one busy core alone.
 //
 // Busy cores take turns to sign, seldom enough that its line is mostly read. It is only a hint, so
 // races are harmless.
@@ -16,21 +15,16 @@ namespace farheap::client {
 
 class alignas(kCacheLineBytes) BusyCores {
  public:
-  void note(int core, Duration gather_time, Instant now) {
+  void note(int core, Instant now) {
     if (now < signed_at_.load(kHint) + kSigningGap) return;
     signed_at_.store(now, kHint);
-    gather_time_.store(gather_time, kHint);
     if (core_.exchange(core, kHint) != core) changed_at_.store(now, kHint);
   }
 
-  /// How long their reads gather, if any core is busy.
-  std::optional<Duration> gather_time(Instant now) const {
-    if (now > signed_at_.load(kHint) + 4 * kSigningGap) return std::nullopt;
-    return gather_time_.load(kHint);
-  }
-
   std::optional<int> the_only_one(Instant now) const {
-    if (!gather_time(now) || now < changed_at_.load(kHint) + 40 * kSigningGap) return std::nullopt;
+    if (now > signed_at_.load(kHint) + 4 * kSigningGap ||
+        now < changed_at_.load(kHint) + 40 * kSigningGap)
+      return std::nullopt;
     return core_.load(kHint);
   }
 
@@ -40,7 +34,6 @@ class alignas(kCacheLineBytes) BusyCores {
 
   std::atomic<Instant> signed_at_{};
   std::atomic<Instant> changed_at_{};
-  std::atomic<Duration> gather_time_{};
   std::atomic<int> core_{-1};
 };
 

@@ -57,12 +57,7 @@ class LaneChoice {
   static constexpr Duration kLeaseTime = std::chrono::milliseconds(10);
   static constexpr std::memory_order kHint = std::memory_order_relaxed;
 
-  // Beyond that many, threads share lanes, which bounds the sockets.
-  static LaneIndex private_lane_of(std::uint32_t thread_number) {
-    return static_cast<LaneIndex>(1 + (thread_number % (kLanes - 1)));
-  }
-
-  std::array<Lease, kLanes> leases_;
+  std::array<Lease, kFirstKeptLane> leases_;
   std::atomic<LaneIndex> last_user_{kCommonLane};
   std::atomic<Instant> last_used_{};
 };

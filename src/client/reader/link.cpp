@@ -6,8 +6,8 @@
 #include <mutex>
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "base/per_thread.hpp"
-#include "client/reader/pace.hpp"
 #include "protocol/checksum.hpp"
 
 namespace farheap::client {
@@ -15,8 +15,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kIdleTime = 1ms;
 constexpr Duration kSecondLook = 3us;
+constexpr Duration kLongestLookGap = 30us;
 constexpr int kBusyPercentToGather = 30;
 constexpr Duration kGatherPerPercent = 1us;
 constexpr Duration kLongestGap = 200us;
@@ -55,6 +55,7 @@ Link::Link(protocol::ServerId server, const ReadChannel& channel, LinkOwner& own
 // The lanes share a channel, so their request IDs are kept apart.
 Link::Link(const Link& common, LaneIndex lane)
     : Link(common.server_, common.socket_->open_sibling(), common.owner_, common.sink_) {
+  lane_ = lane;
   next_serial_ += std::uint64_t{lane} << 56;
 }
 
@@ -70,23 +71,42 @@ Link::Link(protocol::ServerId server, std::unique_ptr<transport::DatagramClient>
   bulk_.mean_item_bytes = kAimedReplyBytes / 4;
 }
 
+std::size_t Link::Queue::most_in_a_request() const {
+  return std::clamp<std::size_t>(kAimedReplyBytes / mean_item_bytes, 1, protocol::kMaxReadItems);
+}
+
+bool Link::try_drop_off(Inbox& inbox, Read& read) {
+  if (read.bulk || !inbox.lock.try_lock()) return false;
+  const std::lock_guard lock(inbox.lock, std::adopt_lock);
+  const std::uint8_t count = inbox.count.load(std::memory_order_relaxed);
+  if (inbox.closed || count == inbox.reads.size()) return false;
+  inbox.reads[count] = &read;
+  inbox.count.store(count + 1, std::memory_order_relaxed);
+  return true;
+}
+
+// Whichever lock a stopped thread holds, there is another way in.
 bool Link::enqueue(Read& read) {
-  Inbox& inbox = inboxes_[read.inbox % kInboxes];
-  if (!read.bulk) {
-    const std::lock_guard lock(inbox.lock);
-    const std::uint8_t count = inbox.count.load(std::memory_order_relaxed);
-    if (!inbox.closed && count < inbox.reads.size()) {
-      inbox.reads[count] = &read;
-      inbox.count.store(count + 1, std::memory_order_relaxed);
-      return true;
-    }
+  for (std::size_t tries = 0;; ++tries) {
+    if (try_drop_off(inboxes_[(read.inbox + tries) % kInboxes], read)) return true;
+    if (lock_.try_lock(Clock::now())) break;
+    if (tries != kInboxes) continue;
+    lock_.lock();
+    break;
   }
-  const std::lock_guard lock(lock_);
+  const std::lock_guard lock(lock_, std::adopt_lock);
   if (closed_) return false;
-  drain(inbox);
+  drain(inboxes_[read.inbox % kInboxes]);
   (read.bulk ? bulk_ : urgent_).reads.push_back(&read);
   publish_state();
   return true;
+}
+
+bool Link::is_held_up(Instant now) const {
+  const bool held_up =
+      send_lock_.is_stuck(now) || receive_lock_.is_stuck(now) || lock_.is_stuck(now);
+  store_if_changed(seemed_held_up_, held_up);
+  return held_up;
 }
 
 bool Link::has_mail() const {
@@ -108,7 +128,12 @@ void Link::drain_inboxes() {
 }
 
 void Link::drain(Inbox& inbox) {
-  const std::lock_guard lock(inbox.lock);
+  if (closed_) {
+    inbox.lock.lock();
+  } else if (!inbox.lock.try_lock()) {
+    return;
+  }
+  const std::lock_guard lock(inbox.lock, std::adopt_lock);
   for (Read* read : std::span(inbox.reads).first(inbox.count)) {
     prefetch_for_write(read);  // Its answer will write to it.
     urgent_.reads.push_back(read);
@@ -126,78 +151,67 @@ Instant Link::gathered_at(Duration gather_time) const {
          std::max(gather_time, std::min(excess * kGatherPerPercent, Pace::kLongestGather));
 }
 
-bool Link::is_due_to_send(Instant now, Duration least_gap) const {
+bool Link::is_due_to_send(Instant now, Duration gather_time) const {
   return now >= send_at_.load(std::memory_order_relaxed) ||
-         (now >= open_at_.load(std::memory_order_relaxed) && now >= gathered_at(least_gap) &&
-          has_mail());
+         (now >= open_at_.load(std::memory_order_relaxed) && now >= gathered_at(gather_time) &&
+          (has_gathered_.load(std::memory_order_relaxed) || has_mail()));
 }
 
-bool Link::is_worth_a_poll(Instant now, Duration gather_time) const {
-  return now >= reply_likely_at_.load(std::memory_order_relaxed) ||
-         is_due_to_send(now, gather_time);
-}
-
-// The later a reply is, the less often it is looked for.
-Instant Link::next_worth_a_poll(Instant now, Duration gather_time) const {
-  Instant reply_at = reply_likely_at_.load(std::memory_order_relaxed);
-  if (reply_at <= now) reply_at = now + kSecondLook + (now - reply_at) / 2;
-  const Instant send_at = gathered_at(gather_time);
-  return send_at > now ? std::min(send_at, reply_at) : reply_at;
-}
-
-bool Link::try_attend(int core, Instant now, Duration gather_time) {
-  const Instant attended_at = attended_at_.load(std::memory_order_relaxed);
-  if (attendant() != core) {
-    if (now < attended_at + gather_time ||
-        !(has_work_.load(std::memory_order_relaxed) || is_due_to_send(now, gather_time))) {
-      return false;
-    }
-    take_over(core, now, gather_time);
-  } else if (now >= attended_at) {
-    if (now > last_sent() + kIdleTime && !has_work()) {
-      attendant_.store(kNobody, std::memory_order_relaxed);
-      return false;
-    }
-    note_attendance(now, gather_time);
-  }
-  return true;
-}
-
-void Link::take_over(int core, Instant now, Duration gather_time) {
-  attendant_.store(core, std::memory_order_relaxed);
-  note_attendance(now, gather_time);
-}
-
-// It is dated ahead, so that it is seldom written.
-void Link::note_attendance(Instant now, Duration gather_time) {
-  attended_at_.store(now + 2us + gather_time / 4, std::memory_order_relaxed);
-}
-
-bool Link::poll(Instant now, Duration gather_time) {
-  std::size_t replies = 0;
-  if (now >= receive_at_.load(std::memory_order_relaxed) && receive_lock_.try_lock()) {
-    const std::lock_guard lock(receive_lock_, std::adopt_lock);
-    if (socket_) {
-      replies = socket_->receive(
-          receive_buffer(), [&](std::string_view reply) { on_reply(reply, now); },
-          expects_several_.load(std::memory_order_relaxed));
+// An empty look costs half a microsecond, so a busy thread waits until a reply is likely.
+Polled Link::poll(Instant now, Pace pace) {
+  Polled polled;
+  if (now >= receive_at_.load(std::memory_order_relaxed) &&
+      (!pace.is_busy || now >= reply_likely_at_.load(std::memory_order_relaxed))) {
+    polled.replied = receive(now);
+    // A reply may be waiting behind the ones just taken, so look again before calling it late.
+    if (polled.replied) {
+      now = Clock::now();
+    } else if (const Instant at = timers_at_.load(std::memory_order_relaxed); now >= at) {
+      run_timers(now);
+    } else if (pace.is_busy) {
+      const Duration gap = is_suspect()
+                               ? kLongestLookGap
+                               : std::clamp(round_trip() / 8, kSecondLook, kLongestLookGap);
+      reply_likely_at_.store(std::min(now + gap, at), std::memory_order_relaxed);
     }
   }
-  // A reply may be waiting behind the ones just taken, so look again before calling it late.
-  if (replies == 0 && now >= timers_at_.load(std::memory_order_relaxed)) run_timers(now);
-  send_due(replies == 0 ? now : Clock::now(), gather_time);
-  return replies != 0;
+  polled.sent = send_due(now, pace.gather_time);
+  if (!pace.is_busy) return polled;
+  polled.again_at = reply_likely_at_.load(std::memory_order_relaxed);
+  if (const Instant send_at = gathered_at(pace.gather_time); send_at > now) {
+    polled.again_at = std::min(polled.again_at, send_at);
+  }
+  return polled;
 }
 
-void Link::send_due(Instant now, Duration least_gap) {
-  if (!is_due_to_send(now, least_gap) || !send_lock_.try_lock()) return;
+bool Link::receive(Instant now) {
+  if (lock_.is_held() || !receive_lock_.try_lock(now)) return false;
+  const std::lock_guard lock(receive_lock_, std::adopt_lock);
+  bool replied = false;
+  const auto take = [&](std::string_view reply) {
+    if (std::exchange(replied, true)) receive_lock_.renew(Clock::now());
+    on_reply(reply, now);
+  };
+  pause_point("read.receiving");
+  if (socket_) {
+    socket_->receive(receive_buffer(), take, expects_several_.load(std::memory_order_relaxed));
+  }
+  return replied;
+}
+
+bool Link::send_due(Instant now, Duration gather_time) {
+  if (!is_due_to_send(now, gather_time) || !send_lock_.try_lock(now)) return false;
   const std::lock_guard lock(send_lock_, std::adopt_lock);
   RequestBuffer buffer;
+  bool sent = false;
   do {
     const std::string_view request = take_request(now, buffer);
-    if (request.empty()) return;
+    if (request.empty()) break;
+    pause_point("read.sending");
     socket_->send(request);  // If it is lost, its deadline sees to that.
-  } while (is_due_to_send(now, least_gap));
+    sent = true;
+  } while (is_due_to_send(now, gather_time));
+  return sent;
 }
 
 Instant Link::urgent_may_go_at() const {
@@ -224,8 +238,10 @@ Link::Queue* Link::queue_to_send(Instant now) {
 }
 
 std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
-  const std::lock_guard lock(lock_);
+  if (!lock_.try_lock(now)) return {};
+  const std::lock_guard lock(lock_, std::adopt_lock);
   drain_inboxes();
+  pause_point("read.gathered");
   Queue* queue = closed_ ? nullptr : queue_to_send(now);
   if (queue == nullptr) {
     publish_state();
@@ -235,9 +251,7 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
   const auto slot = static_cast<std::size_t>(std::countr_one(used_slots_));
   if (slot == requests_.size()) requests_.emplace_back();
   Request& request = requests_[slot];
-  const std::size_t most =
-      std::clamp<std::size_t>(kAimedReplyBytes / queue->mean_item_bytes, 1,
-                              std::min(queue->size(), protocol::kMaxReadItems));
+  const std::size_t most = std::min(queue->size(), queue->most_in_a_request());
   const std::span<Read*> reads(&queue->reads[queue->head], most);
   for (const Read* read : reads) prefetch_for_read(read);
   protocol::ReadRequestBuilder builder(buffer);
@@ -312,7 +326,8 @@ void Link::on_reply(std::string_view reply, Instant now) {
 
 bool Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now,
                           Reads& reads) {
-  const std::lock_guard lock(lock_);
+  lock_.lock(now);
+  const std::lock_guard lock(lock_, std::adopt_lock);
   ++stats_.replies;
   stats_.bytes_received += bytes;
   const bool follows_a_pause = now > std::exchange(last_reply_, now) + Condition::kLifetime;
@@ -409,11 +424,13 @@ void Link::publish_state() {
     timers_at = std::min(timers_at, request.deadline);
   }
   const Instant open_at = urgent_may_go_at();
-  const Instant send_at = std::min(urgent_.size() != 0 ? open_at : Instant::max(),
+  const bool is_full = urgent_.size() >= std::min(kFullRequestReads, urgent_.most_in_a_request());
+  const Instant send_at = std::min(is_full ? open_at : Instant::max(),
                                    bulk_.size() != 0 ? bulk_may_go_at() : Instant::max());
   const std::size_t queued = urgent_.size() + bulk_.size();
-  store_if_changed(receive_at_, receive_at);
-  store_if_changed(reply_likely_at_, likely_at);
+  store_if_changed(has_gathered_, urgent_.size() != 0);
+  store_if_changed(receive_at_, std::min(receive_at, timers_at));
+  store_if_changed(reply_likely_at_, std::min(likely_at, timers_at));
   store_if_changed(expects_several_,
                    !std::has_single_bit(used_slots_) || is_suspect() || trial_.is_running());
   store_if_changed(timers_at_, timers_at);
@@ -435,7 +452,8 @@ Duration Link::patience() const {
 // A heap whose misses share packets would only send more of them by spreading its reads. So it
 // moves for a queue, and not for a server that is merely busy.
 Condition Link::last_condition() const {
-  const bool shares_packets = mean_gap_ < kLongestGap / 2 && mean_reads_ >= kReadsInASharedPacket;
+  const bool shares_packets =
+      is_kept(lane_) || (mean_gap_ < kLongestGap / 2 && mean_reads_ >= kReadsInASharedPacket);
   const int too_busy = std::max(busy_percent_.load(std::memory_order_relaxed) - kEasyPercent, 0);
   const float pressure =
       (static_cast<float>(load_) / 255) + (shares_packets ? 0 : static_cast<float>(too_busy) / 100);
@@ -443,13 +461,16 @@ Condition Link::last_condition() const {
 }
 
 std::optional<Condition> Link::condition(Instant now) {
-  const std::lock_guard lock(lock_);
+  if (!lock_.try_lock(now)) return std::nullopt;
+  const std::lock_guard lock(lock_, std::adopt_lock);
   if (!measured_ || now > last_reply_ + Condition::kLifetime) return std::nullopt;
   return last_condition();
 }
 
 Reads Link::close() {
-  const std::scoped_lock lock(receive_lock_, send_lock_, lock_);
+  const std::lock_guard receiving(receive_lock_);
+  const std::lock_guard sending(send_lock_);
+  const std::lock_guard lock(lock_);
   closed_ = true;
   socket_.reset();
   Reads held;
@@ -465,8 +486,11 @@ Reads Link::close() {
   return held;
 }
 
-void Link::list_state(PrefetchList& list) {
-  const std::scoped_lock lock(send_lock_, lock_);
+void Link::list_state(PrefetchList& list, Instant now) {
+  if (!send_lock_.try_lock(now)) return;
+  const std::lock_guard sending(send_lock_, std::adopt_lock);
+  if (!lock_.try_lock(now)) return;
+  const std::lock_guard lock(lock_, std::adopt_lock);
   list.add(*this);
   list.add(requests_.data(), 2 * kCacheLineBytes);
   list.add(static_cast<const void*>(urgent_.reads.data()), 1);

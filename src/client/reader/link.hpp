@@ -1,7 +1,7 @@
 // The reads that are queued for, or in flight to, one worker of one server.
 //
-// Any thread may queue reads and poll, so misses share packets. Among busy cores only one, the
-// link's attendant, polls it, which keeps the socket, the cipher and the queues in one cache.
+// Any thread may queue reads and poll, so misses share packets. One that finds another thread
+// there goes on, and does not wait for it.
 // Each queued or sent read holds one reference.
 #pragma once
 
@@ -17,7 +17,9 @@
 
 #include "base/spin_lock.hpp"
 #include "client/read_routes.hpp"
+#include "client/reader/dated_lock.hpp"
 #include "client/reader/hedge_budget.hpp"
+#include "client/reader/pace.hpp"
 #include "client/reader/path_trial.hpp"
 #include "client/reader/read.hpp"
 #include "client/reader/steering.hpp"
@@ -49,11 +51,9 @@ struct LinkStats {
 
 class Link {
  public:
-  static constexpr int kNobody = -1;
-
   /// Throws `Unavailable` if it cannot have a socket.
   Link(protocol::ServerId server, const ReadChannel& channel, LinkOwner& owner, ReadSink& sink);
-  /// A private lane's link to the same worker as `common`, which must be open.
+  /// Another lane's link to the same worker as `common`, which must be open.
   Link(const Link& common, LaneIndex lane);
 
   /// Takes over one reference. False if the link is closed.
@@ -61,22 +61,21 @@ class Link {
   void prefetch_inbox(std::uint32_t number) const {
     prefetch_for_write(&inboxes_[number % kInboxes]);
   }
-  /// A core, or `kNobody` while the link is idle.
-  int attendant() const { return attendant_.load(std::memory_order_relaxed); }
-  /// Whether this core is the attendant now. It takes over from one that has stayed away.
-  bool try_attend(int core, Instant now, Duration gather_time);
-  void take_over(int core, Instant now, Duration gather_time);
-  void prefetch_attendance() const { prefetch_for_read(&attended_at_); }
-  bool has_work() const { return has_work_.load(std::memory_order_relaxed) || has_mail(); }
+  bool awaits_replies() const { return has_work_.load(std::memory_order_relaxed); }
+  bool has_work() const { return awaits_replies() || has_mail(); }
+  /// Whether a thread seems to have stopped while it was serving this link.
+  bool is_held_up(Instant now) const;
+  /// The same, if that has been noticed. It is cheap enough for each read.
+  bool is_known_to_be_held_up() const {
+    return seemed_held_up_.load(std::memory_order_relaxed) && is_held_up(Clock::now());
+  }
   /// When an ordinary request last left.
   Instant last_sent() const { return last_sent_.load(std::memory_order_relaxed); }
-  /// For a busy attendant: whether a reply is likely by now, or a request or a timer is due.
-  bool is_worth_a_poll(Instant now, Duration gather_time) const;
-  /// When that will next be so, for one that has just polled.
-  Instant next_worth_a_poll(Instant now, Duration gather_time) const;
-  void send_due(Instant now, Duration least_gap);
-  /// Takes in replies, hedges late requests and sends. True if any reply came.
-  bool poll(Instant now, Duration gather_time);
+  bool is_due_to_send(Instant now, Duration gather_time) const;
+  /// True if it sent anything.
+  bool send_due(Instant now, Duration gather_time);
+  /// Takes in replies, hedges late requests and sends.
+  Polled poll(Instant now, Pace pace);
   /// Frees the socket, and returns the references that the link held.
   Reads close();
 
@@ -97,11 +96,12 @@ class Link {
   /// Empty if nothing has been heard lately.
   std::optional<Condition> condition(Instant now);
   protocol::ServerId server() const { return server_; }
+  LaneIndex lane() const { return lane_; }
   /// Only while it is open.
   int descriptor() const { return socket_->fd(); }
   Duration round_trip() const { return round_trip_.load(std::memory_order_relaxed); }
   /// Adds what a lone read touches.
-  void list_state(PrefetchList& list);
+  void list_state(PrefetchList& list, Instant now);
   void add_stats(LinkStats& total);
 
   /// Its lane's list of open links.
@@ -129,6 +129,7 @@ class Link {
   /// Ordinary reads and scans queue apart, and never share a request.
   struct Queue {
     std::size_t size() const { return reads.size() - head; }
+    std::size_t most_in_a_request() const;
 
     std::vector<Read*> reads;
     std::size_t head = 0;
@@ -157,11 +158,11 @@ class Link {
   Instant bulk_may_go_at() const;
   Queue* queue_to_send(Instant now);
   Instant gathered_at(Duration gather_time) const;
-  bool is_due_to_send(Instant now, Duration least_gap) const;
+  static bool try_drop_off(Inbox& inbox, Read& read);
+  bool receive(Instant now);
   bool has_mail() const;
   void drain_inboxes();
   void drain(Inbox& inbox);
-  void note_attendance(Instant now, Duration gather_time);
   void on_reply(std::string_view reply, Instant now);
   bool settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now,
                       Reads& reads);
@@ -190,14 +191,17 @@ class Link {
   std::atomic<Instant> silent_since_{Instant::max()};
   std::atomic<bool> backed_up_{false};
   std::atomic<bool> bad_path_{false};
+  mutable std::atomic<bool> seemed_held_up_{false};
   std::atomic<bool> strained_{false};
   std::atomic<Instant> queue_heard_at_{};
   std::atomic<std::uint8_t> busy_percent_{0};
-  std::atomic<int> attendant_{kNobody};
+  LaneIndex lane_ = kCommonLane;
 
   // What a poll checks before it takes any lock.
   alignas(kCacheLineBytes) std::atomic<bool> has_work_{false};
   std::atomic<bool> expects_several_{false};
+  /// Ordinary reads have left the inboxes, and are still gathering.
+  std::atomic<bool> has_gathered_{false};
   std::atomic<Instant> send_at_{Instant::max()};
   /// When reads in the inbox may go.
   std::atomic<Instant> open_at_{Instant::min()};
@@ -205,16 +209,15 @@ class Link {
   /// When a reply can first have come, and when one probably has.
   std::atomic<Instant> receive_at_{Instant::max()};
   std::atomic<Instant> reply_likely_at_{Instant::max()};
-  alignas(kCacheLineBytes) std::atomic<Instant> attended_at_{};
 
   std::array<Inbox, kInboxes> inboxes_;
-  alignas(kCacheLineBytes) SpinLock send_lock_;
+  alignas(kCacheLineBytes) DatedLock send_lock_;
 
-  alignas(kCacheLineBytes) SpinLock receive_lock_;
+  alignas(kCacheLineBytes) DatedLock receive_lock_;
   std::atomic<Instant> timers_at_{Instant::max()};
 
   // `lock_` guards the rest, and is never held across a system call.
-  alignas(kCacheLineBytes) SpinLock lock_;
+  alignas(kCacheLineBytes) DatedLock lock_;
   std::atomic<Duration> round_trip_;
   bool closed_ = false;
   bool measured_ = false;

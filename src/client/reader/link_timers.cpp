@@ -33,7 +33,8 @@ void Link::run_timers(Instant now) {
   bool probe = false;
   std::optional<PathFault> report;
   {
-    const std::lock_guard lock(lock_);
+    if (!lock_.try_lock(now)) return;
+    const std::lock_guard lock(lock_, std::adopt_lock);
     if (closed_) return;
     for (std::uint32_t slots = used_slots_; slots != 0; slots &= slots - 1) {
       Request& request = requests_[static_cast<std::size_t>(std::countr_zero(slots))];
@@ -58,7 +59,7 @@ void Link::run_timers(Instant now) {
 }
 
 void Link::send_probe(std::string_view request) {
-  if (!send_lock_.try_lock()) return;
+  if (!send_lock_.try_lock(Clock::now())) return;
   const std::lock_guard lock(send_lock_, std::adopt_lock);
   if (socket_) socket_->send(request);
 }

@@ -13,13 +13,16 @@ struct Pace {
   /// The least time between two packets to one server. It is zero unless the caller's core is short
   /// of time.
   Duration gather_time{};
-  /// The caller has a task to get back to, so it serves only the links that its core attends.
+  /// The caller has other work, so it looks for a reply only once that is likely.
   bool is_busy = false;
+  /// The caller comes back every few microseconds, so it can keep partitions.
+  bool takes_turns = false;
 };
 
 struct Polled {
   bool replied = false;
-  /// When a link that the caller attends next has something for it to do.
+  bool sent = false;
+  /// For a busy caller: when it is next worth polling.
   Instant again_at = Instant::max();
 };
 

@@ -12,18 +12,39 @@
 
 namespace farheap::client {
 
-/// All threads use the common lane's links. Each other lane is private to a few threads.
+/// All threads use the common lane's links. After it come the private lanes, for threads whose
+/// reads leave at once, and then the lanes that are kept by threads which take turns.
 using LaneIndex = std::uint8_t;
 inline constexpr LaneIndex kCommonLane = 0;
-inline constexpr LaneIndex kLanes = 9;
+inline constexpr LaneIndex kFirstKeptLane = 9;
+inline constexpr LaneIndex kLanes = kFirstKeptLane + 32;
+
+/// With more threads than lanes some share, which bounds the sockets.
+constexpr LaneIndex private_lane_of(std::uint32_t thread_number) {
+  return static_cast<LaneIndex>(1 + (thread_number % (kFirstKeptLane - 1)));
+}
+constexpr LaneIndex kept_lane_of(std::uint32_t thread_number) {
+  return static_cast<LaneIndex>(kFirstKeptLane + (thread_number % (kLanes - kFirstKeptLane)));
+}
+constexpr bool is_kept(LaneIndex lane) { return lane >= kFirstKeptLane; }
 
 /// A hedged read is in several requests at once. The first to claim it answers it, and its owner
-/// may reuse it only when `references` is back at zero.
+/// may reuse it only when `references` is back at zero. Only the holder of a reference may call
+/// these, so the holder of the only one needs no locked instruction.
 struct Read {
-  bool claim() { return !claimed.exchange(true, std::memory_order_acq_rel); }
+  bool claim() {
+    if (is_shared()) return !claimed.exchange(true, std::memory_order_acq_rel);
+    if (is_claimed()) return false;
+    claimed.store(true, std::memory_order_release);
+    return true;
+  }
   bool is_claimed() const { return claimed.load(std::memory_order_acquire); }
+  bool is_shared() const { return references.load(std::memory_order_acquire) != 1; }
   void retain() { references.fetch_add(1, std::memory_order_relaxed); }
-  void release() { references.fetch_sub(1, std::memory_order_release); }
+  void release() {
+    is_shared() ? void(references.fetch_sub(1, std::memory_order_release))
+                : references.store(0, std::memory_order_release);
+  }
 
   std::atomic<std::uint32_t> references{0};
   std::atomic<bool> claimed{false};
@@ -49,7 +70,8 @@ struct Answer {
 /// Why a server seems silent. One that has stopped looks the same as a path that loses everything.
 enum class PathFault : std::uint8_t { kNotKnown, kLosesLargeDatagrams, kLosesAllDatagrams };
 
-/// Called on any thread that polls. Each read gets one `answered` or one `needs_stream`.
+/// Called on any thread that polls. Each read gets one `answered` or one `needs_stream`. To use
+/// it after that call, retain it.
 class ReadSink {
  public:
   virtual ~ReadSink() = default;

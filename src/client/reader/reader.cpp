@@ -86,7 +86,7 @@ void Reader::set_routes(const ReadRoutes& routes) {
       for (LaneIndex lane = 0; lane < kLanes; ++lane) {
         Link* link = copy->private_links[lane].exchange(nullptr);
         if (link == nullptr) continue;
-        lanes_[lane].remove(*link);
+        links_of(lane).remove(*link);
         dropped.push_back(link);
         --private_links_;
         may_open_private_links_ = true;
@@ -109,11 +109,10 @@ Reader::Pair& Reader::pair_of(std::uint64_t hash) const {
   return *shards_[shard].load(std::memory_order_acquire);
 }
 
-void Reader::expect(std::uint64_t hash, std::uint32_t thread_number) const {
-  if (lane_choice_.is_private(thread_number)) return;
+void Reader::expect(std::uint64_t hash, std::uint32_t thread_number, LaneIndex lane) const {
+  if (lane == kCommonLane && lane_choice_.is_private(thread_number)) return;
   const Copy* copy = pair_of(hash).copies.front();
-  const Link* link =
-      copy != nullptr ? copy->links.front().load(std::memory_order_acquire) : nullptr;
+  const Link* link = copy != nullptr ? copy->first_link(lane) : nullptr;
   if (link != nullptr) link->prefetch_inbox(thread_number);
 }
 
@@ -140,7 +139,7 @@ void Reader::prefetch_state(Pair& pair, Instant now) {
     if (copy == nullptr) continue;
     pair.state.add(copy, kCacheLineBytes);
     pair.state.add(copy->links.front());
-    if (Link* link = copy->first_link(kCommonLane)) link->list_state(pair.state);
+    if (Link* link = copy->first_link(kCommonLane)) link->list_state(pair.state, now);
   }
 }
 
@@ -148,8 +147,14 @@ void Reader::reroute(Read& read, const Link* avoid) {
   while (!read.is_claimed()) {
     Link* link =
         read.retries.load(std::memory_order_relaxed) <= kMaxRetries ? choose(read, avoid) : nullptr;
-    if (link != nullptr && link->enqueue(read)) return;
-    if (link == nullptr && read.claim()) sink_.needs_stream(read, 0);
+    if (link == nullptr) {
+      if (read.claim()) sink_.needs_stream(read, 0);
+      break;
+    }
+    if (const LaneIndex lane = read.lane.load(std::memory_order_relaxed); lane != link->lane()) {
+      spilled_at_[lane].store(Instant::max(), std::memory_order_relaxed);
+    }
+    if (link->enqueue(read)) return;
   }
   read.release();
 }
@@ -158,7 +163,8 @@ Instant Reader::all_silent_since(const Read& read, const Link& link) const {
   Instant since = link.silent_since();
   for (const Copy* copy : pair_of(read.hash).copies) {
     if (copy == nullptr || copy->server.id == link.server()) continue;
-    const Link* other = copy->links.front().load(std::memory_order_acquire);
+    const Link* other =
+        link_in_use(*copy, is_kept(link.lane()) ? link.lane() : kCommonLane, read.started);
     since = std::max(since, other != nullptr ? other->silent_since() : Instant::max());
   }
   return since;
@@ -168,14 +174,15 @@ Instant Reader::all_silent_since(const Read& read, const Link& link) const {
 // packets. Null means a stream.
 Link* Reader::choose(const Read& read, const Link* avoid) {
   if (Link* link = choose_private(read)) return link;
-  const auto [first, second] = in_order(pair_of(read.hash), kCommonLane, read.started);
+  const LaneIndex wanted = read.lane.load(std::memory_order_relaxed);
+  const LaneIndex lane = is_kept(wanted) ? wanted : kCommonLane;
+  const auto [first, second] = in_order(pair_of(read.hash), lane, read.started);
   Link* backed_up = nullptr;
   Link* doubtful = nullptr;
   for (Copy* copy : {first, second}) {
     for (std::size_t channel = 0; copy != nullptr && channel < copy->links.size(); ++channel) {
-      Link* link = copy->links[channel].load(std::memory_order_acquire);
-      if (link == nullptr) link = open_link(*copy, channel);
-      if (link == nullptr || link->has_bad_path()) break;
+      Link* link = link_to(*copy, channel, lane, read.started);
+      if (link == nullptr || link->has_bad_path() || link->is_known_to_be_held_up()) break;
       if (link->is_suspect() || (avoid != nullptr && avoid->server() == link->server())) {
         if (doubtful == nullptr || doubtful == avoid) doubtful = link;
         break;
@@ -191,21 +198,42 @@ Link* Reader::choose(const Read& read, const Link* avoid) {
   return other != nullptr ? other : doubtful;
 }
 
+// A kept lane has links of its own to first workers. While a server has a queue, all use the common
+// link, so that together they keep to its window.
+Link* Reader::link_to(Copy& copy, std::size_t channel, LaneIndex lane, Instant now) {
+  Link* common = copy.links[channel].load(std::memory_order_acquire);
+  if (common == nullptr) common = open_link(copy, channel);
+  if (lane == kCommonLane || channel != 0 || common == nullptr) return common;
+  if (copy.first_link(lane) == nullptr && may_open_private_links_) open_private_link(copy, lane);
+  return link_in_use(copy, lane, now);
+}
+
+Link* Reader::link_in_use(const Copy& copy, LaneIndex lane, Instant now) {
+  Link* own = copy.first_link(lane);
+  if (!is_kept(lane)) return own;
+  Link* common = copy.first_link(kCommonLane);
+  return own == nullptr || common == nullptr || own->has_met_a_queue(now) ||
+                 common->has_met_a_queue(now) || common->has_bad_path()
+             ? common
+             : own;
+}
+
 // The copy that this lane should ask comes first.
 std::array<Reader::Copy*, 2> Reader::in_order(Pair& pair, LaneIndex lane, Instant now) {
   auto [first, second] = pair.copies;
   if (second == nullptr) return pair.copies;
-  if (lane % 2 != 0) std::swap(first, second);
-  Steering& steering = pair.steering[lane];
-  const Link* preferred = first->first_link(lane);
+  const LaneIndex steered_as = is_kept(lane) ? kCommonLane : lane;
+  if (steered_as % 2 != 0) std::swap(first, second);
+  Steering& steering = pair.steering[steered_as];
+  const Link* preferred = link_in_use(*first, lane, now);
   if (steering.share() == 0 && (preferred == nullptr || !preferred->may_call_for_steering())) {
     return {first, second};
   }
   if (steering.is_due(now)) {
-    steering.revise(now, condition_of(first->first_link(lane), now),
-                    condition_of(second->first_link(lane), now));
+    steering.revise(now, condition_of(link_in_use(*first, lane, now), now),
+                    condition_of(link_in_use(*second, lane, now), now));
   }
-  if (random_fraction_at(now, steering_salt_ * (lane + 1)) < steering.share())
+  if (random_fraction_at(now, steering_salt_ * (steered_as + 1)) < steering.share())
     std::swap(first, second);
   return {first, second};
 }
@@ -251,7 +279,7 @@ Link* Reader::open_link(Copy& copy, std::size_t channel) {
 // to the common links, which keep to the server's window. Null means those.
 Link* Reader::choose_private(const Read& read) {
   const LaneIndex lane = read.lane.load(std::memory_order_relaxed);
-  if (lane == kCommonLane) return nullptr;
+  if (lane == kCommonLane || is_kept(lane)) return nullptr;
   Copy* copy = in_order(pair_of(read.hash), lane, read.started).front();
   Link* link = nullptr;
   if (copy != nullptr && read.retries.load(std::memory_order_relaxed) == 0) {
@@ -262,10 +290,9 @@ Link* Reader::choose_private(const Read& read) {
       if (link == nullptr && may_open_private_links_) link = open_private_link(*copy, lane);
     }
   }
-  if (link != nullptr && !link->is_in_trouble() && !link->has_met_a_queue(read.started))
-    return link;
-  spilled_at_[lane].store(Instant::max(), std::memory_order_relaxed);
-  return nullptr;
+  const bool serves =
+      link != nullptr && !link->is_in_trouble() && !link->has_met_a_queue(read.started);
+  return serves ? link : nullptr;
 }
 
 Link* Reader::open_private_link(Copy& copy, LaneIndex lane) {
@@ -281,7 +308,8 @@ Link* Reader::open_private_link(Copy& copy, LaneIndex lane) {
     return nullptr;
   }
   ++private_links_;
-  lanes_[lane].add(*links_.emplace_back(std::move(link)));
+  if (is_kept(lane)) kept_.note_use(lane);
+  links_of(lane).add(*links_.emplace_back(std::move(link)));
   return copy.private_links[lane] = links_.back().get();
 }
 
@@ -298,8 +326,30 @@ void Reader::send_ready(Instant now, Pace pace, LaneIndex lane) {
   if (has_spilled(lane, now)) lanes_[kCommonLane].send_now(now);
 }
 
+Polled Reader::exchange(std::uint32_t thread_number, Instant now, Pace pace) {
+  const LaneIndex own = kept_lane_of(thread_number);
+  Polled polled = kept_.serve_own(own, now, pace);
+  if (polled.replied || polled.sent) now = std::max(now, Clock::now());
+  const bool looks = kept_.is_due_to_look(own, now, pace);
+  if (looks && kept_.look_round(own, now, pace)) polled.replied = true;
+  if (looks || has_spilled(own, now)) {
+    const Polled common = lanes_[kCommonLane].poll(now, pace);
+    polled.replied = polled.replied || common.replied;
+    polled.again_at = std::min(polled.again_at, common.again_at);
+  }
+  return polled;
+}
+
+bool Reader::is_held_up(LaneIndex lane, Instant now) {
+  return (is_kept(lane) && kept_.is_held_up(lane, now)) || links_of(lane).is_held_up(now) ||
+         (has_spilled(lane, now) && lanes_[kCommonLane].is_held_up(now));
+}
+
 Polled Reader::poll_lane(LaneIndex lane, Instant now, Pace pace) {
   if (seldom_misses_.load(std::memory_order_relaxed)) pace = {};
+  if (is_kept(lane)) {
+    return kept_.serve_deserted(now, pace) ? Polled{true} : lanes_[kCommonLane].poll(now, pace);
+  }
   const Polled own = lanes_[lane].poll(now, pace);
   const bool looks_further =
       lane != kCommonLane && !own.replied && (has_spilled(lane, now) || !lanes_[lane].has_work());
@@ -313,19 +363,22 @@ bool Reader::poll(Instant now, Pace pace) {
     replied = true;
     now = Clock::now();
   }
-  return replied;
+  return kept_.serve_deserted(now, pace) || replied;
 }
 
 bool Reader::poll_quiet_links(Instant since) {
   bool replied = false;
   for (Lane& lane : lanes_) replied = lane.poll_quiet_links(Clock::now(), since) || replied;
-  return replied;
+  return kept_.serve_deserted(Clock::now(), {.is_busy = true}) || replied;
 }
 
-bool Reader::has_work() const { return std::ranges::any_of(lanes_, &Lane::has_work); }
+bool Reader::has_work() const {
+  return std::ranges::any_of(lanes_, &Lane::has_work) || kept_.has_work();
+}
 
 Duration Reader::round_trip() const {
-  const Duration shortest = lanes_[kCommonLane].shortest_round_trip();
+  const Duration shortest =
+      std::min(lanes_[kCommonLane].shortest_round_trip(), kept_.shortest_round_trip());
   return shortest == Duration::max() ? kUsualRoundTrip : shortest;
 }
 

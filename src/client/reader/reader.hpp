@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "client/read_routes.hpp"
+#include "client/reader/kept_lanes.hpp"
 #include "client/reader/lane.hpp"
 #include "client/reader/lane_choice.hpp"
 #include "client/reader/link.hpp"
@@ -24,28 +25,36 @@ class Reader final : private LinkOwner {
   /// The first call comes before any read.
   void set_routes(const ReadRoutes& routes);
 
-  /// The lane for the reads that this thread is about to queue.
+  /// The lane for the reads that this thread is about to queue, if it does not take turns.
   LaneIndex choose_lane(std::uint32_t thread_number, Pace pace, Instant now) {
     return lane_choice_.choose(thread_number, pace.gather_time != Duration::zero(), now);
+  }
+  /// The same for one that does, given the keeper of the read's partition.
+  LaneIndex choose_kept_lane(std::uint32_t thread_number, std::uint32_t keeper) const {
+    return kept_.choose(kept_lane_of(thread_number), kept_lane_of(keeper));
   }
   /// Takes over one reference to the read. It leaves with its lane's next `send_ready` or `poll`.
   void enqueue(Read& read) { reroute(read, nullptr); }
   /// A hint that this thread is about to queue a read with this hash.
-  void expect(std::uint64_t hash, std::uint32_t thread_number) const;
-  /// Reads that gather are left to the next poll.
+  void expect(std::uint64_t hash, std::uint32_t thread_number, LaneIndex lane) const;
   /// Call it before each miss or batch of them. A heap that seldom misses has left the CPU's
   /// caches, and has nothing to gather. Returns whether it is such a heap, whose state is then on
   /// its way.
   bool note_miss(std::uint64_t hash, Instant now);
+  /// Reads that gather are left to the next poll.
   void send_ready(Instant now, Pace pace = {}, LaneIndex lane = kCommonLane);
-  /// Moves one lane's reads along.
+  /// A stage of a thread's turn: serves its own lane, and now and then any that is deserted.
+  Polled exchange(std::uint32_t thread_number, Instant now, Pace pace);
+  /// Moves one lane's reads along, unless its keeper is doing so.
   Polled poll_lane(LaneIndex lane, Instant now, Pace pace);
-  /// The same for every lane. True if any reply came.
+  /// The same for every lane. This and the next two return whether any reply came.
   bool poll(Instant now, Pace pace = {});
-  /// These three are for the background thread. `Lane` explains them.
+  /// These two are for the background thread. `Lane` and `KeptLanes` explain them.
   bool poll_quiet_links(Instant since);
-  bool help(Instant now) { return lanes_[kCommonLane].help(now); }
-  bool stand_in(Instant now) { return lanes_[kCommonLane].stand_in(now); }
+  bool relieve(Instant now) { return kept_.relieve(now); }
+  /// Whether a thread seems to have stopped where this lane's reads cannot get past it.
+  bool is_held_up(LaneIndex lane, Instant now);
+  bool seldom_misses() const { return seldom_misses_.load(std::memory_order_relaxed); }
   bool has_work() const;
 
   Duration round_trip() const;
@@ -74,13 +83,17 @@ class Reader final : private LinkOwner {
 
     const std::array<Copy*, 2> copies;
     std::atomic<Instant> listed_at{};
-    std::array<Steering, kLanes> steering;
+    /// Kept lanes share the common lane's.
+    std::array<Steering, kFirstKeptLane> steering;
     PrefetchList state;
   };
 
   void reroute(Read& read, const Link* avoid) override;
   Instant all_silent_since(const Read& read, const Link& link) const override;
   Link* choose(const Read& read, const Link* avoid);
+  Link* link_to(Copy& copy, std::size_t channel, LaneIndex lane, Instant now);
+  static Link* link_in_use(const Copy& copy, LaneIndex lane, Instant now);
+  Lane& links_of(LaneIndex lane) { return is_kept(lane) ? kept_.links_of(lane) : lanes_[lane]; }
   void prefetch_state(Pair& pair, Instant now);
   Pair& pair_for(std::array<Copy*, 2> copies);
   Pair& pair_of(std::uint64_t hash) const;
@@ -97,12 +110,13 @@ class Reader final : private LinkOwner {
   std::vector<std::atomic<Pair*>> shards_;
   std::atomic<bool> may_open_private_links_{true};
   std::atomic<bool> seldom_misses_{false};
-  std::atomic<Instant> missed_at_{};
-  std::array<Lane, kLanes> lanes_;
-  /// When one of each private lane's reads last went to a common link. It is
+  std::array<Lane, kFirstKeptLane> lanes_;
+  /// When one of each other lane's reads last went to a common link. It is
   /// `Instant::max()` until a poll dates it.
   std::array<std::atomic<Instant>, kLanes> spilled_at_{};
+  alignas(kCacheLineBytes) std::atomic<Instant> missed_at_{};
   LaneChoice lane_choice_;
+  KeptLanes kept_;
 
   mutable std::mutex mutex_;
   std::vector<std::unique_ptr<Copy>> copies_;

@@ -194,7 +194,7 @@ Job::Progress CoreHeap::step(Instant now) {
     credit_.look_at_deposits();
     waiting = journal_credit_.give_back_if_due(now) || waiting;
   }
-  if (fetcher_.reader().stand_in(now)) progress = Progress::kWorked;
+  if (fetcher_.reader().relieve(now)) progress = Progress::kWorked;
   if (now >= next_read_poll_) {
     if (fetcher_.poll_neglected(now, now - kReadPollPeriod / 2)) progress = Progress::kWorked;
     next_read_poll_ = now + kReadPollPeriod;
@@ -420,7 +420,7 @@ HeapStats CoreHeap::stats() {
   }
   stats.budget_bytes = engine_->store().arena.limit_bytes();
   stats.committed_bytes = engine_->store().arena.committed_bytes();
-  const client::LinkStats datagrams = fetcher_.reader().stats();
+  const client::LinkStats datagrams = fetcher_.stats();
   const client::SessionStats streams = session_->stats();
   stats.datagrams_sent = datagrams.requests;
   stats.datagrams_received = datagrams.replies;

@@ -169,7 +169,6 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   bool holds_guard(const Space* only) const;
   void wait_watching(FunctionRef<bool()> is_done,
                      std::initializer_list<const GuardWaits*> guard_waits);
-  bool use_idle_time(Instant now) override { return fetcher_.reader().help(now); }
   bool use_spare_time(Instant now) override { return help(now, Helper::kIdle); }
   void wait_for_barrier(FunctionRef<bool()> is_done, const GuardWaits& guard_waits) override;
   void flush_attachments() override;

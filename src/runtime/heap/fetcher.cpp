@@ -1,11 +1,13 @@
 #include "runtime/heap/fetcher.hpp"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "base/pause_point.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
+#include "runtime/heap/upkeep.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -13,54 +15,110 @@ namespace {
 
 constexpr std::size_t kRememberedFailures = 64;
 constexpr Duration kWaitForWholeBatch = std::chrono::microseconds(150);
+constexpr Duration kGatherInTurns = std::chrono::microseconds(40);
+// It is four times as long for each restart, so that a slow host is not made slower.
+constexpr Duration kAgeToRestart = std::chrono::microseconds(100);
+constexpr Duration kAgeToRestartInBulk = std::chrono::milliseconds(2);
+constexpr Duration kLongestWaitToRestart = std::chrono::milliseconds(5);
+
+// Most keys are 8 bytes, like the last one.
+void assign_key(std::string& to, std::string_view key) {
+  if (key.size() == sizeof(std::uint64_t) && to.size() == key.size()) [[likely]] {
+    std::memcpy(to.data(), key.data(), sizeof(std::uint64_t));
+  } else {
+    to.assign(key);
+  }
+}
 
 }  // namespace
 
 Fetcher::Fetcher(CoreHeap& heap, Engine& engine)
     : heap_(heap), engine_(engine), store_(engine.store()) {
-  for (client::LaneIndex lane = 0; lane < client::kLanes; ++lane) {
+  for (client::LaneIndex lane = 0; lane <= client::kFirstKeptLane; ++lane) {
     lane_pollers_[lane].fetcher = this;
     lane_pollers_[lane].lane = lane;
   }
 }
 
+// A heap that seldom misses has nothing to gather.
+client::Pace Fetcher::pace_at(Instant now) const {
+  client::Pace pace = Scheduler::of_this_thread().pace(now);
+  pace.takes_turns =
+      pace.takes_turns && !reader_.seldom_misses() && !engine_.background().is_this_thread();
+  return pace;
+}
+
+void Fetcher::expect_start(std::uint64_t hash) const {
+  store_.index.prefetch_change(hash);
+  const std::uint32_t thread = Scheduler::pins().thread().thread_number();
+  const std::uint32_t keeper = Roster::last_view().keepers[heap_.deal().of_hash(hash)];
+  reader_.expect(hash, thread,
+                 Scheduler::of_this_thread().takes_turns()
+                     ? reader_.choose_kept_lane(thread, keeper)
+                     : client::kCommonLane);
+}
+
 bool Fetcher::start_and_send(CoreSpace& space, std::span<const Wanted> objects, Access access,
-                             Instant now) {
+                             Instant now, client::Pace pace) {
   PinTable& pins = Scheduler::pins();
   pins.lookahead().clear();
-  const client::Pace pace = Scheduler::of_this_thread().pace(now);
-  const client::LaneIndex lane =
-      access == Access::kOnce ? client::kCommonLane
-                              : reader_.choose_lane(pins.thread().thread_number(), pace, now);
+  const std::uint32_t thread = pins.thread().thread_number();
+  const Roster::View* view = nullptr;
+  client::LaneIndex lane = client::kCommonLane;
+  if (access != Access::kOnce) {
+    pace.takes_turns ? void(view = &engine_.roster().attend(thread, now))
+                     : void(lane = reader_.choose_lane(thread, pace, now));
+  }
   const bool all_started = std::ranges::all_of(objects, [&](const Wanted& object) {
-    return start(space, object, access, lane, now) != Start::kNoFetchFree;
+    if (view != nullptr) {
+      lane = reader_.choose_kept_lane(thread, view->keepers[heap_.deal().of_hash(object.hash)]);
+    }
+    const Started started = start(space, object, access, lane, now);
+    if (started.outcome == Start::kStarted && started.end != nullptr) {
+      pins.lookahead().add(engine_.fetches().id(),
+                           {object.hash, started.end, started.generation, lane});
+    }
+    return started.outcome != Start::kNoFetchFree;
   });
-  reader_.send_ready(now, pace, lane);
+  if (view == nullptr) reader_.send_ready(now, pace, lane);
   return all_started;
 }
 
 void Fetcher::prefetch(CoreSpace& space, std::span<const Wanted> objects, Access access) {
   const Instant now = Clock::now();
   if (!objects.empty()) note_miss(space, objects.front().hash, now);
-  start_and_send(space, objects, access, now);
+  const client::Pace pace = pace_at(now);
+  start_and_send(space, objects, access, now, pace);
   engine_.background().keep_awake(heap_);
-  heap_.help(now, Helper::kBusy);
+  if (!pace.takes_turns || access == Access::kOnce) heap_.help(now, Helper::kBusy);
 }
 
 Watch Fetcher::start_in_turn(CoreSpace& space, const Wanted& object, const Turn& turn) {
-  Scheduler::pins().lookahead().clear();
-  start(space, object, Access::kNormal, client::kCommonLane, turn.now);
-  const Index::Locked home(store_.index, object.hash);
-  const Index::Slot* slot = find(home, space, object.key);
-  if (slot == nullptr || !Index::is_fetch(*slot)) return {};
-  const FetchEnd& end = engine_.fetches().at(Index::fetch_of(*slot)).end;
-  return {&end.word(), end.generation()};
+  const Started started =
+      start(space, object, Access::kNormal, client::kept_lane_of(turn.thread_number), turn.now);
+  if (started.end == nullptr) return {};
+  engine_.background().keep_awake(heap_);  // This may be the thread's last turn.
+  return {&started.end->word(), started.generation};
 }
 
 bool Fetcher::exchange(const Turn& turn) {
   retry_kept(turn.now);
-  const client::Pace pace{.gather_time = client::Pace::kLongestGather, .is_busy = true};
-  return reader_.poll_lane(client::kCommonLane, turn.now, pace).replied;
+  return reader_.exchange(turn.thread_number, turn.now, {kGatherInTurns, !turn.is_idle}).replied;
+}
+
+// The round of a busy thread with tasks is a turn.
+client::Polled Fetcher::poll_lane(client::LaneIndex lane, Instant now, client::Pace pace) {
+  retry_kept(now);
+  if (!client::is_kept(lane) || !pace.takes_turns || engine_.background().is_this_thread()) {
+    return reader_.poll_lane(lane, now, pace);
+  }
+  const std::uint32_t thread = Scheduler::pins().thread().thread_number();
+  const Roster::View& view = engine_.roster().attend(thread, now);
+  pace.gather_time = std::min(pace.gather_time, kGatherInTurns);
+  const client::Polled polled = reader_.exchange(thread, now, pace);
+  if (polled.replied || polled.sent) now = Clock::now();
+  do_upkeep(heap_, {now, thread, view.kept | view.stood_in_for, !pace.is_busy && !polled.replied});
+  return polled;
 }
 
 void Fetcher::note_miss(CoreSpace& space, std::uint64_t hash, Instant now) {
@@ -87,12 +145,14 @@ void Fetcher::await(CoreSpace& space, std::string_view key, std::uint64_t hash, 
   const std::uint64_t failures_before = failure_serial_.load();
 
   std::uint64_t content = store_.index.peek(hash);
-  if (!Index::is_fetch(content)) {
-    const bool started = start_and_send(space, std::array{Wanted{key, hash}}, access, now);
-    heap_.help(now, Helper::kBusy);
+  const bool joins = Index::is_fetch(content);
+  if (!joins) {
+    const client::Pace pace = pace_at(now);
+    const bool started = start_and_send(space, std::array{Wanted{key, hash}}, access, now, pace);
+    if (!pace.takes_turns) heap_.help(now, Helper::kBusy);
     if (!started) {
       const auto retry = [&] {
-        return start(space, {key, hash}, access, client::kCommonLane, Clock::now()) !=
+        return start(space, {key, hash}, access, client::kCommonLane, Clock::now()).outcome !=
                Start::kNoFetchFree;
       };
       wait({retry, this, deadline, &heap_});
@@ -101,24 +161,56 @@ void Fetcher::await(CoreSpace& space, std::string_view key, std::uint64_t hash, 
     const Index::Slot* slot = find(home, space, key);
     content = slot != nullptr ? slot->load() : 0;
   }
-  if (Index::is_fetch(content)) wait_for_fetch(hash, content, now, deadline);
+  const auto restart = [&](client::LaneIndex lane, Instant at) {
+    return (joins || at != now) && try_restart(space, {key, hash}, access, lane, at);
+  };
+  if (Index::is_fetch(content)) wait_for_fetch(hash, content, now, deadline, restart);
   if (failure_serial_.load() != failures_before) throw_if_failed(hash, failures_before);
 }
 
+// Call it with the fetch's slot locked.
+bool Fetcher::is_held_up(const Fetch& fetch, Instant now) {
+  const int restarts = fetch.restarts.load(std::memory_order_relaxed);
+  const Duration age = (fetch.bulk ? kAgeToRestartInBulk : kAgeToRestart) * (1 << 2 * restarts);
+  return restarts < kMostRestarts && now >= fetch.started + age &&
+         reader_.is_held_up(fetch.lane.load(std::memory_order_relaxed), now);
+}
+
+// If `lane` is held up, it starts the fetch again in one of this thread's own.
+bool Fetcher::try_restart(CoreSpace& space, const Wanted& object, Access access,
+                          client::LaneIndex lane, Instant now) {
+  if (!reader_.is_held_up(lane, now)) return false;
+  const std::uint32_t thread = Scheduler::pins().thread().thread_number();
+  const bool takes_turns = pace_at(now).takes_turns;
+  const auto lane_of = takes_turns ? client::kept_lane_of : client::private_lane_of;
+  const client::LaneIndex spare = lane_of(lane_of(thread) == lane ? thread + 1 : thread);
+  if (start(space, object, access, spare, now).outcome != Start::kStarted) return false;
+  if (!takes_turns) reader_.send_ready(now, {}, spare);
+  engine_.background().keep_awake(heap_);
+  return true;
+}
+
 void Fetcher::wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant now,
-                             Instant deadline) {
+                             Instant deadline,
+                             FunctionRef<bool(client::LaneIndex, Instant)> restart) {
   const Fetch& fetch = engine_.fetches().at(Index::fetch_of(content));
   const std::uint32_t generation = fetch.end.generation();
   const client::LaneIndex lane = fetch.lane.load(std::memory_order_relaxed);
-  if (!store_.index.contains(hash, content)) return;
+  if (!store_.index.contains(hash, content) || restart(lane, now)) return;
   const std::span upcoming = Scheduler::pins().lookahead().from(engine_.fetches().id(), hash);
   // A busy thread does best to come back to a task once, when all that it asked for is there.
   if (upcoming.size() > 1 && Scheduler::of_this_thread().has_other_tasks()) {
     wait_for_all(upcoming, std::min(deadline, now + kWaitForWholeBatch));
   }
-  wait_for_all(std::array{Lookahead::Fetching{hash, &fetch.end, generation, lane}}, deadline);
-  // A waiter polls for itself, so the background thread is needed only once it gives up.
-  if (!fetch.end.has_come_since(generation)) engine_.background().keep_awake(heap_);
+  const std::array own{Lookahead::Fetching{hash, &fetch.end, generation, lane}};
+  for (Duration step = kWaitForWholeBatch;; step *= 3) {
+    wait_for_all(own, step < kLongestWaitToRestart ? std::min(deadline, now + step) : deadline);
+    if (own.front().has_ended()) return;
+    now = Clock::now();
+    // A waiter polls for itself, so the background thread is needed only once it gives up.
+    if (now >= deadline) return engine_.background().keep_awake(heap_);
+    if (restart(lane, now)) return;
+  }
 }
 
 void Fetcher::await_prefetched() {
@@ -138,8 +230,8 @@ void Fetcher::wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant
     if (!fetches.empty()) watch = {&fetches.front().end->word(), fetches.front().generation};
     return fetches.empty();
   };
-  wait({all_ended, &lane_pollers_[fetches.front().lane], deadline, &heap_, &watch,
-        &engine_.fetches().board()});
+  wait({all_ended, &lane_pollers_[std::min(fetches.front().lane, client::kFirstKeptLane)], deadline,
+        &heap_, &watch, &engine_.fetches().board()});
 }
 
 // Another core has probably installed it.
@@ -160,45 +252,62 @@ Index::Slot* Fetcher::find(const Index::Locked& home, const CoreSpace& space,
   });
 }
 
-Fetcher::Start Fetcher::start(CoreSpace& space, const Wanted& object, Access access,
-                              client::LaneIndex lane, Instant now) {
+Fetcher::Started Fetcher::start(CoreSpace& space, const Wanted& object, Access access,
+                                client::LaneIndex lane, Instant now) {
   PinTable& pins = Scheduler::pins();
   Fetch* fetch = engine_.fetches().try_take(pins.thread().thread_number(), reserve_);
-  if (fetch == nullptr) return Start::kNoFetchFree;
+  if (fetch == nullptr) return {Start::kNoFetchFree};
   fetch->claimed.store(false, std::memory_order_relaxed);
   fetch->retries.store(0, std::memory_order_relaxed);
+  fetch->restarts.store(0, std::memory_order_relaxed);
   fetch->lane.store(lane, std::memory_order_relaxed);
   fetch->inbox = static_cast<std::uint8_t>(pins.thread().thread_number());
   fetch->bulk = access == Access::kOnce;
   fetch->container = space.id();
   fetch->hash = object.hash;
   fetch->started = now;
-  fetch->key.assign(object.key);
+  assign_key(fetch->key, object.key);
   fetch->space = &space;
   fetch->most_bytes = object.most_bytes;
   fetch->queue = queue_for(object.hash, access);
   const std::uint32_t generation = fetch->end.generation();
+  const std::uint64_t content =
+      Index::content_of_fetch(engine_.fetches().number_of(*fetch), object.hash);
+  Counters& counters = space.counters(pins);
+  std::atomic<std::uint64_t>* count = &counters.misses;
   for (;; engine_.grow_index(true)) {
     Index::Locked home(store_.index, object.hash);
-    if (find(home, space, object.key) != nullptr) {
-      fetch->release();
-      return Start::kPresent;
+    Index::Slot* slot = find(home, space, object.key);
+    if (slot == nullptr) [[likely]] {
+      if (home.insert(content)) break;
+      continue;
     }
-    const std::uint32_t number = engine_.fetches().number_of(*fetch);
-    if (home.insert(Index::content_of_fetch(number, object.hash))) break;
+    Fetch* earlier =
+        Index::is_fetch(*slot) ? &engine_.fetches().at(Index::fetch_of(*slot)) : nullptr;
+    if (earlier == nullptr || !is_held_up(*earlier, now)) {
+      fetch->release();
+      if (earlier == nullptr) return {Start::kPresent};
+      return {Start::kPresent, &earlier->end, earlier->end.generation()};
+    }
+    fetch->queue = earlier->queue;
+    fetch->restarts.store(earlier->restarts + 1, std::memory_order_relaxed);
+    slot->store(content);
+    earlier->end.announce();
+    count = &restarted_;
+    break;
+  }
+  ++counters.references;
+  const bool is_absent = store_.evicted.rules_out(store_.record_of(space.index()), object.hash) &&
+                         !heap_.outbox().has_failed();
+  if (is_absent) {
+    answered(std::array{client::Answer{fetch, false, {}}}, now);
+    fetch->release();
+  } else {
+    count->fetch_add(1, std::memory_order_relaxed);
+    reader_.enqueue(*fetch);
   }
   engine_.grow_index_if_crowded();
-  space.count_references(1);
-  if (store_.evicted.rules_out(store_.record_of(space.index()), object.hash) &&
-      !heap_.outbox().has_failed()) {
-    answered(std::array{client::Answer{fetch, false, {}}}, now);
-    return Start::kStarted;
-  }
-  pins.lookahead().add(engine_.fetches().id(), {object.hash, &fetch->end, generation, lane});
-  space.counters(pins).misses.fetch_add(1, std::memory_order_relaxed);
-  fetch->references.store(2, std::memory_order_relaxed);  // The index's, and the reader's.
-  reader_.enqueue(*fetch);
-  return Start::kStarted;
+  return {Start::kStarted, is_absent ? nullptr : &fetch->end, generation};
 }
 
 bool Fetcher::insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint64_t hash) {
@@ -232,32 +341,46 @@ void Fetcher::expect(const client::Read& read) {
   prefetch_for_read(&static_cast<const Fetch&>(read).end);  // NOLINT(*-downcast)
 }
 
+// A locked instruction waits for every earlier store, so all the copying comes first.
 void Fetcher::answered(std::span<const client::Answer> answers, Instant now) {
   absl::InlinedVector<Arrival, 32> arrivals;
   for (const auto& [read, exists, value] : answers) {
     Fetch& fetch = as_fetch(*read);
     pause_point("fetch.answered");
     if (Entry* entry = engine_.try_allocate(allocation_for(fetch, value.size()))) {
-      arrivals.push_back(put_in_index(fetch, *entry, exists, value, now));
+      arrivals.push_back(fill(fetch, *entry, exists, value));
     } else {
       keep_until_room(fetch, exists, value, now);
     }
   }
-  announce(arrivals);
+  put_in_index(arrivals, now);
 }
 
 void Fetcher::install(Fetch& fetch, Entry& entry, bool exists, std::string_view value,
                       Instant now) {
-  announce(std::array{put_in_index(fetch, entry, exists, value, now)});
+  put_in_index(std::array{fill(fetch, entry, exists, value)}, now);
+  fetch.release();
 }
 
-Fetcher::Arrival Fetcher::put_in_index(Fetch& fetch, Entry& entry, bool exists,
-                                       std::string_view value, Instant now) {
-  Counters& counters = fetch.space->counters(Scheduler::pins());
-  add_unshared(counters.miss_ns, (now - fetch.started).count());
+Fetcher::Arrival Fetcher::fill(Fetch& fetch, Entry& entry, bool exists, std::string_view value) {
   heap_.hooks().see(fetch.container, fetch.key, value);
   value.copy(entry.value_data(), value.size());
-  const Arrival arrival{&fetch, entry.whereabouts()};
+  return {&fetch, &entry, exists, entry.whereabouts()};
+}
+
+// Waiters keep taking a fetch's line away, so those are written after the last locked instruction.
+void Fetcher::put_in_index(std::span<const Arrival> arrivals, Instant now) {
+  PinTable& pins = Scheduler::pins();
+  for (const Arrival& arrival : arrivals) put_in_index(arrival, pins, now);
+  for (const Arrival& arrival : arrivals) prefetch_for_write(&arrival.fetch->end);
+  for (const Arrival& arrival : arrivals) arrival.fetch->end.announce(arrival.whereabouts);
+}
+
+void Fetcher::put_in_index(const Arrival& arrival, PinTable& pins, Instant now) {
+  const Fetch& fetch = *arrival.fetch;
+  Entry& entry = *arrival.entry;
+  Counters& counters = fetch.space->counters(pins);
+  add_unshared(counters.miss_ns, (now - fetch.started).count());
   Index::Locked home(store_.index, fetch.hash);
   const std::uint32_t number = engine_.fetches().number_of(fetch);
   Index::Slot* slot = home.find_content(Index::content_of_fetch(number, fetch.hash));
@@ -268,23 +391,13 @@ Fetcher::Arrival Fetcher::put_in_index(Fetch& fetch, Entry& entry, bool exists,
   }
   if (slot != nullptr) {
     const std::uint64_t content = store_.index.content_of(entry, fetch.hash);
-    if (exists) space.count_resident(counters, entry);
-    entry.change_locked(State::kFresh | (exists ? 0 : State::kAbsent), State::kWriter);
+    if (arrival.exists) space.count_resident(counters, entry);
+    entry.change_locked(State::kFresh | (arrival.exists ? 0 : State::kAbsent), State::kWriter);
     slot->store(content, std::memory_order_release);
   } else {
     Store::discard(entry);
     --counters.references;
   }
-  return arrival;
-}
-
-// Waiters keep taking a fetch's line away, so all are written before any locked instruction.
-void Fetcher::announce(std::span<const Arrival> arrivals) {
-  for (const Arrival& arrival : arrivals) prefetch_for_write(&arrival.fetch->end);
-  for (const auto& [fetch, whereabouts] : arrivals) {
-    fetch->end.announce(whereabouts);
-  }
-  for (const Arrival& arrival : arrivals) arrival.fetch->release();
 }
 
 void Fetcher::fail(Fetch& fetch, std::exception_ptr error) {

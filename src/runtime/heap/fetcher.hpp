@@ -2,7 +2,8 @@
 // them.
 //
 // An answer is installed only if its fetch still stands in the index. A write removes it from
-// there, so a slow reply can never displace a newer value, however long after that it comes.
+// there, so a slow reply can never displace a newer value, however long after that it comes. A
+// waiter does the same to a fetch that a stopped thread is holding up, and starts its own.
 #pragma once
 
 #include <array>
@@ -33,17 +34,14 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   Fetcher(CoreHeap& heap, Engine& engine);
 
   /// A hint that `prefetch` is about to be given this object.
-  void expect_start(std::uint64_t hash) const {
-    store_.index.prefetch_change(hash);
-    reader_.expect(hash, Scheduler::pins().thread().thread_number());
-  }
+  void expect_start(std::uint64_t hash) const;
   /// Skips what it cannot start at once.
   void prefetch(CoreSpace& space, std::span<const Wanted> objects, Access access);
   /// For a thread that takes turns: starts the object's fetch, or joins the one under way. It
-  /// leaves with the next `exchange` for its partition, on any thread. The result changes when it
+  /// leaves with one of this thread's next exchanges. The result changes when it
   /// is worth looking for the object again, and is empty if that is so now or no fetch is free.
   Watch start_in_turn(CoreSpace& space, const Wanted& object, const Turn& turn);
-  /// A stage of a turn: takes in its partitions' replies, and sends their reads if those have
+  /// A stage of a turn: takes in this thread's replies, and sends its reads if those have
   /// gathered for long enough. True if a reply came.
   bool exchange(const Turn& turn);
   /// Returns when it is worth looking for the object again, or throws why it cannot be had.
@@ -66,6 +64,11 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   }
   bool has_work() const { return kept_bytes_ != 0 || reader_.has_work(); }
   client::Reader& reader() { return reader_; }
+  client::LinkStats stats() const {
+    client::LinkStats stats = reader_.stats();
+    stats.hedged_reads += restarted_;
+    return stats;
+  }
   void set_routes(const client::ReadRoutes& routes);
   /// On the background thread: sends no more reads. `is_drained` turns true once the session
   /// closes.
@@ -94,43 +97,63 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   };
   struct Arrival {
     Fetch* fetch;
+    Entry* entry;
+    bool exists;
     Whereabouts whereabouts;
   };
   struct LanePoller final : ReplySource {
     client::Polled poll(Instant now, client::Pace pace) override {
-      fetcher->retry_kept(now);
-      return fetcher->reader_.poll_lane(lane, now, pace);
+      return fetcher->poll_lane(lane, now, pace);
     }
 
     Fetcher* fetcher = nullptr;
     client::LaneIndex lane = client::kCommonLane;
   };
   enum class Start : std::uint8_t { kStarted, kPresent, kNoFetchFree };
+  struct Started {
+    Start outcome;
+    /// The object's fetch, if one is under way.
+    const FetchEnd* end = nullptr;
+    std::uint32_t generation = 0;
+  };
+  /// A fetch with this many restarts is left to run.
+  static constexpr std::uint8_t kMostRestarts = 3;
 
   client::Polled poll(Instant now, client::Pace pace) override {
     retry_kept(now);
     return {reader_.poll(now, pace)};
   }
+  client::Polled poll_lane(client::LaneIndex lane, Instant now, client::Pace pace);
+  client::Pace pace_at(Instant now) const;
   /// Stops at the first that finds no fetch free, and then returns false.
-  bool start_and_send(CoreSpace& space, std::span<const Wanted> objects, Access access,
-                      Instant now);
+  bool start_and_send(CoreSpace& space, std::span<const Wanted> objects, Access access, Instant now,
+                      client::Pace pace);
   void note_miss(CoreSpace& space, std::uint64_t hash, Instant now);
-  Start start(CoreSpace& space, const Wanted& object, Access access, client::LaneIndex lane,
-              Instant now);
+  Started start(CoreSpace& space, const Wanted& object, Access access, client::LaneIndex lane,
+                Instant now);
   void wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant deadline);
-  void wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant now, Instant deadline);
+  bool is_held_up(const Fetch& fetch, Instant now);
+  bool try_restart(CoreSpace& space, const Wanted& object, Access access, client::LaneIndex lane,
+                   Instant now);
+  void wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant now, Instant deadline,
+                      FunctionRef<bool(client::LaneIndex, Instant)> restart);
   void warm(const Lookahead::Fetching& arrival) const;
   Index::Slot* find(const Index::Locked& home, const CoreSpace& space, std::string_view key);
   Allocation allocation_for(const Fetch& fetch, std::size_t value_bytes);
   void install(Fetch& fetch, Entry& entry, bool exists, std::string_view value, Instant now);
-  Arrival put_in_index(Fetch& fetch, Entry& entry, bool exists, std::string_view value,
-                       Instant now);
-  static void announce(std::span<const Arrival> arrivals);
+  Arrival fill(Fetch& fetch, Entry& entry, bool exists, std::string_view value);
+  void put_in_index(std::span<const Arrival> arrivals, Instant now);
+  void put_in_index(const Arrival& arrival, PinTable& pins, Instant now);
   /// Whoever waits for it starts another.
   void withdraw(Fetch& fetch);
   void fail(Fetch& fetch, std::exception_ptr error);
   void throw_if_failed(std::uint64_t hash, std::uint64_t after_serial);
 
+  /// For a fetch that goes on without the reader.
+  static void take_over(Fetch& fetch) {
+    fetch.retain();
+    fetch.restarts.store(kMostRestarts, std::memory_order_relaxed);
+  }
   void keep_until_room(Fetch& fetch, bool exists, std::string_view value, Instant now);
   void retry_kept(Instant now) {
     while (kept_bytes_.load(std::memory_order_relaxed) != 0 && install_kept(now)) {
@@ -139,6 +162,8 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   bool install_kept(Instant now);
   void give_up_on(const KeptAnswer& answer);
 
+  /// Takes over a reference to the fetch.
+  void turn_to_stream(Fetch& fetch, std::size_t value_bytes);
   void start_sized_reads();
   void read_stream(const StreamRead& read);
   void read_mirrors(const StreamRead& read, std::exception_ptr loss);
@@ -156,12 +181,14 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   Store& store_;
   const FetchPool::Reserve reserve_{engine_.fetches()};
   client::Reader reader_{*this};
-  std::array<LanePoller, client::kLanes> lane_pollers_;
+  /// The last is for all the kept lanes.
+  std::array<LanePoller, client::kFirstKeptLane + 1> lane_pollers_;
   std::atomic<std::uint64_t> failure_serial_{0};
   std::atomic<bool> stopped_{false};
   std::atomic<std::size_t> kept_bytes_{0};
 
   alignas(kCacheLineBytes) std::atomic<int> stream_reads_{0};
+  std::atomic<std::uint64_t> restarted_{0};
   std::mutex mutex_;
   std::deque<Failure> recent_failures_;
   std::deque<KeptAnswer> kept_;

@@ -16,6 +16,7 @@ constexpr Duration kLongestKeep = std::chrono::milliseconds(50);
 }  // namespace
 
 void Fetcher::keep_until_room(Fetch& fetch, bool exists, std::string_view value, Instant now) {
+  take_over(fetch);
   KeptAnswer answer{&fetch, exists, std::string(value), now};
   if (kept_bytes_ + answer.bytes() > kMostKeptAnswerBytes) return give_up_on(answer);
   kept_bytes_ += answer.bytes();
@@ -45,7 +46,7 @@ bool Fetcher::install_kept(Instant now) {
 
 // The stream's path can wait for as long as it takes, and says why if there is never room.
 void Fetcher::give_up_on(const KeptAnswer& answer) {
-  needs_stream(*answer.fetch, std::max<std::size_t>(answer.value.size(), 1));
+  turn_to_stream(*answer.fetch, std::max<std::size_t>(answer.value.size(), 1));
 }
 
 }  // namespace farheap::runtime

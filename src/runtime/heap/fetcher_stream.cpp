@@ -24,9 +24,14 @@ bool is_data_lost(const std::exception_ptr& error) try {
 }  // namespace
 
 void Fetcher::needs_stream(client::Read& read, std::size_t value_bytes) {
-  if (value_bytes > as_fetch(read).most_bytes) return withdraw(as_fetch(read));
+  take_over(as_fetch(read));
+  turn_to_stream(as_fetch(read), value_bytes);
+}
+
+void Fetcher::turn_to_stream(Fetch& fetch, std::size_t value_bytes) {
+  if (value_bytes > fetch.most_bytes) return withdraw(fetch);
   ++stream_reads_;
-  const StreamRead wanted{.fetch = &as_fetch(read), .value_bytes = value_bytes};
+  const StreamRead wanted{.fetch = &fetch, .value_bytes = value_bytes};
   if (value_bytes == 0) {
     engine_.background().keep_awake(heap_);  // A link may be trying its path.
     return read_stream(wanted);

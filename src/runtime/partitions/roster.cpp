@@ -61,12 +61,14 @@ std::size_t Roster::take_seat(std::uint32_t thread_number, Instant now) {
   return own;
 }
 
+// A keeper's partitions are neighbours, so that they lead to few servers.
 void Roster::deal(std::uint64_t present, std::uint64_t prompt) const {
+  const auto keepers = static_cast<std::size_t>(std::popcount(present));
   View& view = attendance.view;
   view.kept = view.stood_in_for = 0;
   for (std::size_t partition = 0; partition < partitions_; ++partition) {
     std::uint32_t keeper = kNobody;
-    const std::size_t seat = prompt != 0 ? nth_seat(present, partition) : 0;
+    const std::size_t seat = prompt != 0 ? nth_seat(present, partition * keepers / partitions_) : 0;
     if ((prompt & only_bit(seat)) != 0) {
       keeper = seats_[seat].thread_number.load(std::memory_order_relaxed);
       if (seat == attendance.seat) view.kept |= only_partition(partition);

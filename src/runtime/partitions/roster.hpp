@@ -47,6 +47,8 @@ class Roster {
     if (attendance.roster != id_ || now >= attendance.look_at) look(thread_number, now);
     return attendance.view;
   }
+  /// What this thread last saw, of any roster. It is only good for prefetching.
+  static const View& last_view() { return attendance.view; }
   /// For a thread that knows that it will be away: it is late at once.
   void step_out(Instant now);
   /// For a thread that attends: how many do.

@@ -38,7 +38,9 @@ class LoadMeter {
   }
 
   client::Pace pace() const {
-    return {.gather_time = gather_time_, .is_busy = spent_ != Spent::kIdle};
+    return {.gather_time = gather_time_,
+            .is_busy = spent_ != Spent::kIdle,
+            .takes_turns = gather_time_ != Duration::zero()};
   }
 
  private:

@@ -68,6 +68,7 @@ class Scheduler {
   /// Runs each task that can go on, once. True if any did.
   bool poll();
   client::Pace pace(Instant now) const;
+  bool takes_turns() const { return !waiting_.empty() && load_.pace().takes_turns; }
   bool has_other_tasks() const { return waiting_.size() > 1; }
 
  private:

@@ -1,0 +1,74 @@
+// The lanes of the threads that take turns, and who serves one whose keeper is away.
+//
+// A keeper's lane carries the reads of its partitions, so they fill one request, and the socket,
+// the cipher and the fetched objects stay in one cache. One thread at a time serves a lane, and no
+// other waits for it. Everything else here is a hint, so races are harmless.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "base/bits.hpp"
+#include "client/reader/busy_cores.hpp"
+#include "client/reader/dated_lock.hpp"
+#include "client/reader/lane.hpp"
+
+namespace farheap::client {
+
+class KeptLanes {
+ public:
+  Lane& links_of(LaneIndex lane) { return at(lane).links; }
+  /// Call it before a read is queued there.
+  void note_use(LaneIndex lane) {
+    if ((used_.load(kHint) & only_bit(lane)) == 0) [[unlikely]]
+      used_ |= only_bit(lane);
+  }
+  /// `wanted`, unless its keeper was away when the keeper of `own` last looked.
+  LaneIndex choose(LaneIndex own, LaneIndex wanted) const {
+    return (at(own).present.load(kHint) & only_bit(wanted)) != 0 ? wanted : own;
+  }
+
+  /// For a lane's keeper, in each of its turns.
+  Polled serve_own(LaneIndex own, Instant now, Pace pace);
+  /// Whether that keeper should now call `look_round`.
+  bool is_due_to_look(LaneIndex own, Instant now, Pace pace) const;
+  /// Notes which other keepers are there, and serves the lanes of the rest. This and the next two
+  /// return whether any reply came.
+  bool look_round(LaneIndex own, Instant now, Pace pace);
+  /// For any thread: serves the lanes whose keepers are away.
+  bool serve_deserted(Instant now, Pace pace);
+  /// For the background thread: serves in place of a lone busy thread, if there is one.
+  bool relieve(Instant now);
+
+  bool has_work() const;
+  bool is_held_up(LaneIndex lane, Instant now) const { return at(lane).serving.is_stuck(now); }
+  Duration shortest_round_trip() const;
+
+ private:
+  struct Kept {
+    /// Other keepers read this line.
+    alignas(kCacheLineBytes) std::atomic<Instant> pulse{};
+    std::atomic<Instant> relieved_at{};
+    Lane links;
+
+    alignas(kCacheLineBytes) DatedLock serving;
+    std::atomic<Instant> last_turn{};
+    std::atomic<Duration> idle_since_send{};
+    std::atomic<Instant> looked_at{};
+    /// A bit for each lane whose keeper was there.
+    std::atomic<std::uint64_t> present{0};
+  };
+
+  static constexpr std::memory_order kHint = std::memory_order_relaxed;
+
+  Kept& at(std::size_t lane) { return lanes_[lane - kFirstKeptLane]; }
+  const Kept& at(std::size_t lane) const { return lanes_[lane - kFirstKeptLane]; }
+  static Polled try_serve(Kept& lane, Instant now, Pace pace);
+
+  std::atomic<std::uint64_t> used_{0};
+  BusyCores busy_cores_;
+  std::array<Kept, kLanes - kFirstKeptLane> lanes_;
+};
+
+}  // namespace farheap::client

@@ -1,0 +1,61 @@
+// A thread that stops while it is sending or receiving reads holds up no other thread's miss.
+#include <absl/cleanup/cleanup.h>
+
+#include <atomic>
+#include <future>
+#include <tuple>
+
+#include "base/pause_point.hpp"
+#include "farheap/farheap.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::testing {
+namespace {
+
+/// Where the thread stops, and how many tasks it has.
+class StoppedReader : public SmallHeapTest,
+                      public ::testing::WithParamInterface<std::tuple<std::string, int>> {};
+
+TEST_P(StoppedReader, OthersGetItsObjectsAndTheirOwn) {
+  constexpr std::uint64_t kObjects = 4000;
+  {
+    auto filled = heap().root<HashMap<std::uint64_t, std::uint64_t>>("map");
+    for (std::uint64_t key = 0; key < kObjects; ++key) filled.put(key, key + 1);
+  }
+  close_heap();
+  const auto map = heap().root<HashMap<std::uint64_t, std::uint64_t>>("map");
+  std::atomic<std::uint64_t> next{0};
+  const auto read_on = [&] {
+    for (std::uint64_t key = next++; key < kObjects; key = next++) EXPECT_EQ(map.get(key), key + 1);
+  };
+
+  static constinit thread_local bool may_stop = false;
+  std::promise<void> stopped;
+  std::promise<void> resumed;
+  const PauseAction stop(std::get<0>(GetParam()), [&] {
+    if (next < kObjects / 2 || !std::exchange(may_stop, false)) return;
+    stopped.set_value();
+    resumed.get_future().wait();
+  });
+  const auto first = std::async(std::launch::async, [&] {
+    may_stop = true;
+    TaskGroup tasks;
+    for (int i = 0; i < std::get<1>(GetParam()); ++i) tasks.spawn(read_on);
+    read_on();
+  });
+  std::future<void> second;
+  const absl::Cleanup resume = [&] { resumed.set_value(); };
+  ASSERT_EQ(stopped.get_future().wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  next = 0;
+  second = std::async(std::launch::async, read_on);
+  ASSERT_EQ(second.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  second.get();
+}
+
+INSTANTIATE_TEST_SUITE_P(Misses, StoppedReader,
+                         ::testing::Combine(::testing::Values("read.gathered", "read.sending",
+                                                              "read.receiving", "fetch.answered"),
+                                            ::testing::Values(0, 32)));
+
+}  // namespace
+}  // namespace farheap::testing
