@@ -60,7 +60,7 @@ Turn Batches::attend() {
   return {now, thread_number_, view.kept | view.stood_in_for, was_idle_};
 }
 
-void Batches::dispatch(Instant now) {
+void Batches::dispatch() {
   for (std::size_t room = Dispatcher::kMostQueued;
        room != 0 && !unsent_.empty() && dispatcher_.has_room();) {
     std::span<detail::VisitRequest>& requests = unsent_.front();
@@ -70,7 +70,7 @@ void Batches::dispatch(Instant now) {
     requests = requests.subspan(count);
     if (requests.empty()) unsent_.pop_front();
   }
-  dispatcher_.send(now);
+  dispatcher_.send();
 }
 
 bool Batches::take_turn() {
@@ -82,7 +82,7 @@ bool Batches::take_turn() {
   Turn turn = attend();
   turn_began_ = turn.now;
   errands_.collect(~itself);
-  dispatch(turn.now);
+  dispatch();
   errands_.collect(itself);
   bool worked = errands_.serve(turn);
   if (worked) {

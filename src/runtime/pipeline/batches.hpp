@@ -37,7 +37,7 @@ class Batches {
 
  private:
   Turn attend();
-  void dispatch(Instant now);
+  void dispatch();
 
   const ProcessMark process_;
   CoreSpace& space_;

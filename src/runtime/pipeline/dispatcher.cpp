@@ -18,10 +18,11 @@ using detail::VisitRequest;
 // Members come and go, and the deaf recover, with no change in the roster.
 constexpr Duration kRoutingPeriod = std::chrono::microseconds(100);
 // For a keeper that has taken a visit and still seems to be there. It covers a repeated read.
-constexpr Duration kPatienceWithKeeper = std::chrono::microseconds(500);
+constexpr Duration kPatienceWithKeeper = std::chrono::microseconds(400);
 constexpr Duration kPatienceWithOwnVisit = std::chrono::milliseconds(5);
-// The rest of a ring keeps moving round those that are open.
-constexpr std::uint32_t kMostOpenLines = VisitRing::kLines / 4 * 3;
+// With the rest of the places free, the next free one is soon found.
+constexpr std::size_t kMostOpenVisits = kVisitPlaces / 4 * 3;
+constexpr VisitNumber kMostNumbersAhead = 2 * kVisitPlaces;
 
 std::uint64_t key_word_of(std::string_view key) {
   std::uint64_t word = 0;
@@ -35,11 +36,11 @@ std::uint64_t key_word_of(std::string_view key) {
   return word;
 }
 
-bool has_free_line(VisitRing& ring) {
-  if (ring.sent - ring.known_taken == VisitRing::kLines) {
-    ring.known_taken = ring.taken.load(std::memory_order_acquire);
+bool is_near_receiver(VisitRing& ring) {
+  if (ring.last_sent - ring.known_taken >= kMostNumbersAhead) {
+    ring.known_taken = ring.last_taken.load(std::memory_order_acquire);
   }
-  return ring.sent - ring.known_taken != VisitRing::kLines && ring.open_lines < kMostOpenLines;
+  return ring.last_sent - ring.known_taken < kMostNumbersAhead;
 }
 
 }  // namespace
@@ -54,15 +55,16 @@ void Dispatcher::follow(const Roster::View& view, std::size_t partitions, Instan
   follow_at_ = now + kRoutingPeriod;
   for_each_bit(deaf_, [this](std::size_t member) {
     const VisitRing& ring = circle_.ring(own_, static_cast<MemberIndex>(member));
-    if (ring.taken.load(std::memory_order_relaxed) == ring.sent) deaf_ &= ~only_bit(member);
+    if (ring.last_taken.load(std::memory_order_relaxed) == ring.last_sent)
+      deaf_ &= ~only_bit(member);
   });
   keepers_ = only_bit(own_);
   for (std::size_t partition = 0; partition < partitions; ++partition) {
     const MemberIndex keeper = (view.kept & only_partition(partition)) != 0
                                    ? own_
                                    : circle_.member_on(view.keepers[partition], own_);
-    routes_[partition] = (deaf_ & only_bit(keeper)) != 0 ? own_ : keeper;
-    keepers_ |= only_bit(routes_[partition]);
+    keeper_of_[partition] = (deaf_ & only_bit(keeper)) != 0 ? own_ : keeper;
+    keepers_ |= only_bit(keeper_of_[partition]);
   }
 }
 
@@ -71,77 +73,87 @@ void Dispatcher::follow(const Roster::View& view, std::size_t partitions, Instan
     const std::uint64_t hash = request.key.size() == VisitLine::kShortKeyBytes
                                    ? space_.hash({request.key.data(), VisitLine::kShortKeyBytes})
                                    : space_.hash(request.key);
-    const MemberIndex to = routes_[deal_.of_hash(hash)];
+    const MemberIndex to = keeper_of_[deal_.of_hash(hash)];
     queues_[to].push_back(&request);
     queued_for_ |= only_bit(to);
   }
 }
 
-void Dispatcher::send(Instant now) {
-  for_each_bit(std::exchange(queued_for_, 0) & ~only_bit(own_), [&](std::size_t to) {
-    send_to(static_cast<MemberIndex>(to), now);
+Dispatcher::Route& Dispatcher::route_to(MemberIndex to) {
+  if (!routes_[to])
+    routes_[to] = std::make_unique<Route>(Route{.ring = circle_.open_ring(own_, to)});
+  return *routes_[to];
+}
+
+void Dispatcher::send() {
+  for_each_bit(queued_for_, [this](std::size_t to) {
+    Route& route = route_to(static_cast<MemberIndex>(to));
+    route.ring.visits.expect_to_write(queues_[to].size());
+    prefetch_for_write(&route.place_of(route.ring.last_sent + 4));
+  });
+  for_each_bit(std::exchange(queued_for_, 0) & ~only_bit(own_), [this](std::size_t to) {
+    send_to(static_cast<MemberIndex>(to));
+    if (queues_[to].empty()) return;
     queues_[own_].insert(queues_[own_].end(), queues_[to].begin(), queues_[to].end());
     queues_[to].clear();
   });
-  if (!queues_[own_].empty()) send_to(own_, now);
+  if (!queues_[own_].empty()) send_to(own_);
   if (!queues_[own_].empty()) queued_for_ = only_bit(own_);
 }
 
-void Dispatcher::send_to(MemberIndex to, Instant now) {
-  VisitRing& ring = circle_.open_ring(own_, to);
+void Dispatcher::send_to(MemberIndex to) {
+  Route& route = route_to(to);
+  VisitRing& ring = route.ring;
   std::vector<VisitRequest*>& queue = queues_[to];
-  std::span<VisitRequest* const> left = queue;
-  for (; !left.empty() && has_free_line(ring); ++ring.sent) {
-    const bool is_open = ring.is_open[ring.sent % VisitRing::kLines];
-    const auto count = static_cast<std::uint32_t>(
-        std::min<std::size_t>(left.size(), is_open ? 0 : VisitLine::kVisits));
-    if (!is_open) fill(ring, left.first(count), to, now);
-    left = left.subspan(count);
-    ring.line(ring.sent).header.store(VisitLine::header_of(ring.sent, count),
-                                      std::memory_order_release);
+  auto next = queue.begin();
+  while (next != queue.end() && route.open < kMostOpenVisits && is_near_receiver(ring)) {
+    VisitLine* const line = ring.visits.next_free();
+    if (line == nullptr) break;
+    std::uint32_t count = 0;
+    for (; count < VisitLine::kItems && next != queue.end(); ++count, ++next) {
+      VisitRequest& request = **next;
+      VisitNumber number = ring.last_sent + 1;
+      while (route.place_of(number).request != nullptr) ++number;
+      route.place_of(ring.last_sent = number) = {&request, number};
+      line->shapes[count] = {static_cast<std::uint16_t>(number),
+                             static_cast<std::uint16_t>(request.key.size()),
+                             static_cast<std::uint16_t>(request.writes)};
+      line->keys[count] = key_word_of(request.key);
+      line->notes[count] = request.note;
+    }
+    ring.visits.publish(count);
+    route.open += count;
+    awaited_ |= only_bit(to);
   }
-  queue.erase(queue.begin(), queue.end() - std::ssize(left));
+  queue.erase(queue.begin(), next);
 }
 
-void Dispatcher::fill(VisitRing& ring, std::span<VisitRequest* const> requests, MemberIndex to,
-                      Instant now) {
-  VisitLine& line = ring.line(ring.sent);
-  Parcel& parcel = parcels_.emplace_back(
-      Parcel{.line = &line,
-             .requests = {},
-             .due = now + (to == own_ ? kPatienceWithOwnVisit : Roster::kLateTime),
-             .number = ring.sent,
-             .to = to,
-             .open = static_cast<std::uint8_t>(only_bit(requests.size()) - 1),
-             .was_collected = to == own_});
-  for (std::size_t place = 0; place < requests.size(); ++place) {
-    const VisitRequest& request = *(parcel.requests[place] = requests[place]);
-    line.keys[place].store(key_word_of(request.key), std::memory_order_relaxed);
-    line.notes[place].store(request.note, std::memory_order_relaxed);
-    line.states[place].store(
-        VisitState::queued(ring.sent / VisitRing::kLines, request.key.size(), request.writes),
-        std::memory_order_relaxed);
-  }
-  ring.is_open[ring.sent % VisitRing::kLines] = true;
-  ++ring.open_lines;
+void Dispatcher::expect_outcomes() const {
+  for_each_bit(awaited_, [this](std::size_t to) { routes_[to]->ring.outcomes.expect_to_read(); });
 }
 
 void Dispatcher::settle(Instant now, bool gives_up_all, Settled& settled) {
-  for (std::size_t i = 0; i < parcels_.size();) {
-    Parcel& parcel = parcels_[i];
-    if (gives_up_all || is_overdue(parcel, now)) [[unlikely]]
-      take_back(parcel);
-    take_outcomes(parcel, gives_up_all, settled);
-    if (parcel.open != 0) {
-      ++i;
-      continue;
-    }
-    VisitRing& ring = circle_.ring(own_, parcel.to);
-    ring.is_open[parcel.number % VisitRing::kLines] = false;
-    --ring.open_lines;
-    parcel = parcels_.back();
-    parcels_.pop_back();
-  }
+  const bool checks = now >= check_at_;
+  if (checks) check_at_ = now + Roster::kLateTime;
+  for_each_bit(awaited_, [&](std::size_t to) {
+    Route& route = *routes_[to];
+    route.ring.outcomes.read_all([&](const OutcomeLine& line, std::uint32_t place) {
+      const OutcomeLine::Label label = line.labels[place];
+      Route::Sent& sent = route.place_of(label.number);
+      // Its receipt may have told already.
+      if (sent.request == nullptr || sent.number % OutcomeLine::kNumbers != label.number) return;
+      if (label.was_visited == 0) return end_by_receipt(route, sent, false, settled);
+      sent.request->note = line.notes[place];
+      settled.finish(*std::exchange(sent.request, nullptr), VisitOutcome::kVisited);
+      --route.open;
+    });
+    if (checks) check(static_cast<MemberIndex>(to), now, settled);
+    if (gives_up_all || (keepers_ & ~deaf_ & only_bit(to)) == 0) [[unlikely]]
+      take_back(route, route.ring.last_sent, true, settled);
+    if (route.open != 0) return;
+    awaited_ &= ~only_bit(to);
+    route.closed = route.ring.last_sent;
+  });
   if (!gives_up_all) return;
   for_each_bit(std::exchange(queued_for_, 0), [&](std::size_t to) {
     settled.given_up.insert(settled.given_up.end(), queues_[to].begin(), queues_[to].end());
@@ -149,61 +161,50 @@ void Dispatcher::settle(Instant now, bool gives_up_all, Settled& settled) {
   });
 }
 
-bool Dispatcher::is_overdue(Parcel& parcel, Instant now) {
-  if ((keepers_ & only_bit(parcel.to)) == 0) return true;
-  if (now < parcel.due) return false;
-  if (parcel.was_collected) return true;
-  const std::uint32_t taken = circle_.ring(own_, parcel.to).taken.load(std::memory_order_relaxed);
-  if (parcel.number - taken < VisitRing::kLines) {
-    deaf_ |= only_bit(parcel.to);
+void Dispatcher::check(MemberIndex to, Instant now, Settled& settled) {
+  Route& route = *routes_[to];
+  const VisitNumber awaited = std::exchange(route.to_be_taken, route.ring.last_sent);
+  if (const Route::Sent& sent = route.place_of(awaited);
+      to != own_ && sent.request != nullptr && sent.number == awaited &&
+      route.ring.last_taken.load(std::memory_order_relaxed) < awaited) {
+    deaf_ |= only_bit(to);
     follow_at_ = now;
-    return true;
   }
-  parcel.was_collected = true;
-  parcel.due = now + kPatienceWithKeeper;
-  return false;
+  if (now < route.check_done_at) return;
+  route.check_done_at = now + (to == own_ ? kPatienceWithOwnVisit : kPatienceWithKeeper);
+  take_back(route, std::exchange(route.to_be_done, route.ring.last_sent), to != own_, settled);
 }
 
-void Dispatcher::take_back(const Parcel& parcel) {
-  for_each_bit(parcel.open, [&](std::size_t place) {
-    std::atomic<std::uint32_t>& state = parcel.line->states[place];
-    std::uint32_t seen = state.load(std::memory_order_relaxed);
-    if (VisitState::stage(seen) != VisitStage::kQueued) return;
-    state.compare_exchange_strong(seen, VisitState::at(VisitStage::kTakenBack, seen));
-  });
-}
-
-void Dispatcher::take_outcomes(Parcel& parcel, bool gives_up_all, Settled& settled) {
-  const VisitLine& line = *parcel.line;
-  unsigned ended = 0;
-  unsigned visited = 0;
-  for (unsigned place = 0; place < VisitLine::kVisits; ++place) {
-    const VisitStage stage = VisitState::stage(line.states[place].load(std::memory_order_acquire));
-    ended |= static_cast<unsigned>(stage > VisitStage::kRunning) << place;
-    visited |= static_cast<unsigned>(stage == VisitStage::kVisited) << place;
+void Dispatcher::take_back(Route& route, VisitNumber last, bool tries_again, Settled& settled) {
+  if (last <= route.closed) return;
+  const VisitNumber first = last - std::min<VisitNumber>(last - route.closed, kVisitPlaces) + 1;
+  route.closed = last;
+  for (VisitNumber place = first; place <= last && route.open != 0; ++place) {
+    Route::Sent& sent = route.place_of(place);
+    if (sent.request == nullptr || sent.number > last) continue;
+    route.ring.receipt(sent.number).try_claim(sent.number, VisitStage::kTakenBack);
+    end_by_receipt(route, sent, tries_again, settled);
+    if (sent.request != nullptr) route.closed = std::min(route.closed, sent.number - 1);
   }
-  ended &= parcel.open;
-  parcel.open = static_cast<std::uint8_t>(parcel.open ^ ended);
-  for_each_bit(ended & visited, [&](std::size_t place) {
-    parcel.requests[place]->note = line.notes[place].load(std::memory_order_relaxed);
-    settled.finish(*parcel.requests[place], VisitOutcome::kVisited);
-  });
-  for_each_bit(ended & ~visited,
-               [&](std::size_t place) { take_unusual(parcel, place, gives_up_all, settled); });
 }
 
-[[gnu::noinline]] void Dispatcher::take_unusual(const Parcel& parcel, std::size_t place,
-                                                bool gives_up_all, Settled& settled) {
-  VisitRequest& request = *parcel.requests[place];
-  const VisitStage stage = VisitState::stage(parcel.line->states[place].load());
-  if (stage == VisitStage::kAbsent) {
+void Dispatcher::end_by_receipt(Route& route, Route::Sent& sent, bool tries_again,
+                                Settled& settled) {
+  const Receipt& receipt = route.ring.receipt(sent.number);
+  const VisitStage stage = receipt.stage(sent.number);
+  if (stage <= VisitStage::kRunning) return;
+  VisitRequest& request = *std::exchange(sent.request, nullptr);
+  --route.open;
+  if (stage == VisitStage::kVisited) {
+    request.note = receipt.note();
+    settled.finish(request, VisitOutcome::kVisited);
+  } else if (stage == VisitStage::kAbsent) {
     settled.finish(request, VisitOutcome::kAbsent);
   } else if (stage == VisitStage::kThrew) {
-    const std::unique_ptr<std::exception_ptr> error(  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-        reinterpret_cast<std::exception_ptr*>(parcel.line->notes[place].load()));
-    request.batch->note_error(*error);
+    auto* const error = reinterpret_cast<std::exception_ptr*>(receipt.note());  // NOLINT(*-to-ptr)
+    request.batch->note_error(*std::unique_ptr<std::exception_ptr>(error));
     settled.finish(request, VisitOutcome::kFailed);
-  } else if (stage == VisitStage::kTakenBack && parcel.to != own_ && !gives_up_all) {
+  } else if (stage == VisitStage::kTakenBack && tries_again) {
     queues_[own_].push_back(&request);
     queued_for_ |= only_bit(own_);
   } else {

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -40,53 +41,59 @@ class Dispatcher {
   bool has_room() const { return queues_[own_].size() < kMostQueued; }
   /// They leave with the next `send`.
   void queue(std::span<detail::VisitRequest> requests);
-  void send(Instant now);
+  void send();
   /// With `gives_up_all`, it keeps only those that are running.
   void settle(Instant now, bool gives_up_all, Settled& settled);
   /// Starts to load what the next `settle` will read.
-  void expect_outcomes() const {
-    for (const Parcel& parcel : parcels_) prefetch_for_read(parcel.line);
-  }
-  bool is_empty() const { return parcels_.empty() && queued_for_ == 0; }
+  void expect_outcomes() const;
+  bool is_empty() const { return (awaited_ | queued_for_) == 0; }
 
   static constexpr std::size_t kMostQueued = 256;
 
  private:
-  /// The sender's record of a line.
-  struct Parcel {
-    VisitLine* line;
-    std::array<detail::VisitRequest*, VisitLine::kVisits> requests;
-    /// When it is next worth asking why it is not done.
-    Instant due;
-    std::uint32_t number;
-    MemberIndex to;
-    /// A bit for each visit that has no outcome yet.
-    std::uint8_t open;
-    bool was_collected;
+  /// The visits that one member has been sent, and that have no outcome yet.
+  struct Route {
+    struct Sent {
+      detail::VisitRequest* request = nullptr;
+      VisitNumber number = 0;
+    };
+
+    Sent& place_of(VisitNumber number) { return places[number % kVisitPlaces]; }
+
+    VisitRing& ring;
+    std::size_t open = 0;
+    /// No visit up to this one is open.
+    VisitNumber closed = ring.last_sent;
+    /// What had been sent at the last check of each kind, which by the next should be taken, or
+    /// done.
+    VisitNumber to_be_taken = 0;
+    VisitNumber to_be_done = 0;
+    Instant check_done_at;
+    std::array<Sent, kVisitPlaces> places{};
   };
 
-  void send_to(MemberIndex to, Instant now);
-  void fill(VisitRing& ring, std::span<detail::VisitRequest* const> requests, MemberIndex to,
-            Instant now);
-  bool is_overdue(Parcel& parcel, Instant now);
-  static void take_back(const Parcel& parcel);
-  void take_outcomes(Parcel& parcel, bool gives_up_all, Settled& settled);
-  void take_unusual(const Parcel& parcel, std::size_t place, bool gives_up_all, Settled& settled);
+  Route& route_to(MemberIndex to);
+  void send_to(MemberIndex to);
+  void check(MemberIndex to, Instant now, Settled& settled);
+  /// Ends the visits up to `last`, but for those that are running.
+  void take_back(Route& route, VisitNumber last, bool tries_again, Settled& settled);
+  void end_by_receipt(Route& route, Route::Sent& sent, bool tries_again, Settled& settled);
 
   const CoreSpace& space_;
   const ShardDeal& deal_;
   Circle& circle_;
   const MemberIndex own_;
-  /// By partition.
-  std::array<MemberIndex, kMostPartitions> routes_{};
+  std::array<MemberIndex, kMostPartitions> keeper_of_{};
   std::uint32_t view_revision_ = 0;
   Instant follow_at_;
-  /// These three have a bit for each member. A deaf one has left a line untaken for a while.
+  Instant check_at_;
+  /// These four have a bit for each member. A deaf one has left a visit untaken for a while.
   std::uint64_t keepers_ = 0;
   std::uint64_t deaf_ = 0;
   std::uint64_t queued_for_ = 0;
+  std::uint64_t awaited_ = 0;
   std::array<std::vector<detail::VisitRequest*>, Circle::kMostMembers> queues_;
-  std::vector<Parcel> parcels_;
+  std::array<std::unique_ptr<Route>, Circle::kMostMembers> routes_;
 };
 
 }  // namespace farheap::runtime

@@ -27,89 +27,116 @@ std::string_view Errands::Errand::key() const {
   const char* const bytes = has_long_key()
                                 ? reinterpret_cast<const char*>(key_word)  // NOLINT(*-int-to-ptr)
                                 : reinterpret_cast<const char*>(&key_word);
-  return {bytes, VisitState::key_bytes(queued)};
-}
-
-bool Errands::Errand::try_claim() const {
-  std::uint32_t expected = queued;
-  return state().compare_exchange_strong(expected, VisitState::at(VisitStage::kRunning, queued),
-                                         std::memory_order_acq_rel);
+  return {bytes, key_bytes};
 }
 
 Errands::Errands(CoreSpace& space, const Circle::Membership& membership,
                  const detail::VisitorCalls& calls, ThreadHazards& thread)
     : space_(space),
       index_(space.heap().engine().store().index),
+      dirty_(space.heap().engine().store().dirty),
       circle_(membership.circle()),
       own_(membership.index()),
       calls_(calls),
       pins_(PinTable::make(thread)) {}
 
 void Errands::collect(std::uint64_t senders) {
-  const std::size_t first = ready_.size();
   for_each_bit(senders & circle_.senders_to(own_),
                [this](std::size_t from) { collect_from(static_cast<MemberIndex>(from)); });
-  find_hashes(first);
+  if (!unhashed_.empty()) find_other_hashes();
 }
 
-void Errands::collect_from(MemberIndex from) {
+[[gnu::flatten]] void Errands::collect_from(MemberIndex from) {
   VisitRing& ring = circle_.ring(from, own_);
-  const void* const own_visitor = circle_.visitor_of(own_);
-  const std::uint32_t first = ring.taken.load(std::memory_order_relaxed);
-  std::uint32_t number = first;
-  for (; number != first + kMostLinesCollected; ++number) {
-    VisitLine& line = ring.line(number);
-    const std::uint32_t visits =
-        line.header.load(std::memory_order_acquire) - VisitLine::header_of(number, 0);
-    if (visits > VisitLine::kVisits) break;
-    prefetch_for_read(&ring.line(number + 3));
-    for (std::uint8_t place = 0; place < static_cast<std::uint8_t>(visits); ++place) {
-      const std::uint32_t state = line.states[place].load(std::memory_order_relaxed);
-      if (VisitState::stage(state) != VisitStage::kQueued) continue;
-      ready_.push_back(
-          {&line, line.keys[place].load(std::memory_order_relaxed), state, place, from});
-      if (ready_.back().has_long_key()) prefetch_for_read(ready_.back().key().data());
-      if (calls_.prefetch == nullptr) continue;
-      calls_.prefetch(own_visitor, line.notes[place].load(std::memory_order_relaxed),
-                      ready_.back().writes());
+  const VisitNumber first = ring.last_taken.load(std::memory_order_relaxed);
+  VisitNumber number = first;
+  ring.visits.read(kMostLinesCollected, [&](const VisitLine& line, std::uint32_t place) {
+    const VisitLine::Shape shape = line.shapes[place];
+    number += static_cast<std::uint16_t>(shape.number - number);
+    Errand& errand = ready_.emplace_back();
+    errand.receipt = &ring.receipt(number);
+    errand.number = number;
+    errand.key_word = line.keys[place];
+    errand.note = line.notes[place];
+    errand.key_bytes = shape.key_bytes;
+    errand.writes = shape.writes != 0;
+    errand.from = from;
+    prefetch_for_write(errand.receipt);
+    if (errand.key_bytes == VisitLine::kShortKeyBytes) [[likely]] {
+      errand.hash = space_.hash({errand.key().data(), VisitLine::kShortKeyBytes});
+      index_.prefetch(errand.hash);
+    } else {
+      prefetch_for_read(errand.key().data());
+      unhashed_.push_back(ready_.size() - 1);
     }
-  }
-  if (number != first) ring.taken.store(number, std::memory_order_release);
+    if (calls_.prefetch != nullptr)
+      calls_.prefetch(circle_.visitor_of(own_), errand.note, errand.writes);
+  });
+  if (number != first) ring.last_taken.store(number, std::memory_order_release);
 }
 
-[[gnu::flatten]] void Errands::find_hashes(std::size_t first) {
-  for (Errand& errand : std::span(ready_).subspan(first)) {
-    if (VisitState::key_bytes(errand.queued) == VisitLine::kShortKeyBytes) [[likely]] {
-      errand.hash = space_.hash({errand.key().data(), VisitLine::kShortKeyBytes});
-    } else if (!errand.has_long_key() || errand.try_claim()) {
-      errand.hash = space_.hash(errand.key());
-      if (errand.has_long_key()) errand.release(VisitStage::kQueued);
-    }
+void Errands::find_other_hashes() {
+  for (const std::size_t place : unhashed_) {
+    Errand& errand = ready_[place];
+    if (errand.has_long_key() && !errand.try_claim()) continue;
+    errand.hash = space_.hash(errand.key());
+    if (errand.has_long_key()) errand.let_go();
     index_.prefetch(errand.hash);
   }
+  unhashed_.clear();
 }
 
 void Errands::collect_arrivals() {
-  // One that was taken back must be forgotten before its state word can repeat.
+  // Those that were taken back would pile up during an outage.
   const bool forgets = ++turns_ == 0;
   std::erase_if(parked_, [&](const Parked& parked) {
-    if (parked.fetch.is_unchanged()) return forgets && !parked.errand.is_wanted();
-    ready_.push_back(parked.errand);
-    prefetch_for_write(parked.errand.line);
+    const Errand& errand = parked.errand;
+    if (parked.fetch.is_unchanged()) return forgets && !errand.receipt->is_queued(errand.number);
+    ready_.push_back(errand);
     return true;
   });
 }
 
 void Errands::expect_more() const {
   for_each_bit(circle_.senders_to(own_), [this](std::size_t from) {
-    VisitRing& ring = circle_.ring(static_cast<MemberIndex>(from), own_);
-    const std::uint32_t next = ring.taken.load(std::memory_order_relaxed);
-    for (std::uint32_t ahead = 0; ahead < 3; ++ahead) prefetch_for_read(&ring.line(next + ahead));
+    circle_.ring(static_cast<MemberIndex>(from), own_).visits.expect_to_read();
   });
 }
 
-void Errands::load(const Found& found) const {
-  prefetch_for_write(found.errand->line);
+[[gnu::always_inline]] inline void Errands::end(const Errand& errand, VisitStage stage) {
+  errand.receipt->release(errand.number, stage, errand.note);
+  Outcome& outcome = outcomes_[errand.from].emplace_back();
+  outcome.note = errand.note;
+  outcome.label = {static_cast<std::uint16_t>(errand.number % OutcomeLine::kNumbers),
+                   static_cast<std::uint16_t>(stage == VisitStage::kVisited)};
+  outcomes_for_ |= only_bit(errand.from);
+}
+
+// What a full queue has no room for is left to the receipts.
+void Errands::send_outcomes() {
+  const auto queue_to = [this](std::size_t member) -> auto& {
+    return circle_.ring(static_cast<MemberIndex>(member), own_).outcomes;
+  };
+  for_each_bit(outcomes_for_,
+               [&](std::size_t to) { queue_to(to).expect_to_write(outcomes_[to].size()); });
+  for_each_bit(std::exchange(outcomes_for_, 0), [&](std::size_t to) {
+    auto& queue = queue_to(to);
+    std::vector<Outcome>& outcomes = outcomes_[to];
+    OutcomeLine* line = nullptr;
+    for (auto next = outcomes.begin();
+         next != outcomes.end() && (line = queue.next_free()) != nullptr;) {
+      std::uint32_t count = 0;
+      for (; count < OutcomeLine::kItems && next != outcomes.end(); ++count, ++next) {
+        line->labels[count] = next->label;
+        line->notes[count] = next->note;
+      }
+      queue.publish(count);
+    }
+    outcomes.clear();
+  });
+}
+
+[[gnu::always_inline]] inline void Errands::load(const Found& found) const {
   // The first lines cost no branch.
   constexpr std::size_t kSureLines = 6;
   const Whereabouts object = index_.whereabouts_of(found.content);
@@ -122,6 +149,10 @@ void Errands::load(const Found& found) const {
        at += kCacheLineBytes) {
     prefetch_for_write(start + std::min(at, last));
   }
+}
+
+[[gnu::always_inline]] inline void Errands::expect_change(const Found& found) const {
+  if (found.errand->writes) dirty_.prefetch(*index_.entry_of(found.content));
 }
 
 bool Errands::serve(const Turn& turn) {
@@ -151,6 +182,7 @@ bool Errands::serve(const Turn& turn) {
   const auto run_hits = [&] {
     for (; next < hits; ++next) {
       if (next + kObjectsLoadedAhead < hits) load(hits_[next + kObjectsLoadedAhead]);
+      if (next + 2 < hits) expect_change(hits_[next + 2]);
       worked |= run(hits_[next], turn);
     }
   };
@@ -160,11 +192,13 @@ bool Errands::serve(const Turn& turn) {
     const std::uint64_t content = slot != nullptr ? slot->load(std::memory_order_relaxed) : 0;
     if (Index::is_entry_for(content, errand->hash)) {
       load(hits_[hits++] = {errand, slot, content});
-    } else if (!errand->has_long_key() || errand->try_claim()) {
+    } else if (errand->has_long_key() ? errand->try_claim()
+                                      : errand->receipt->is_queued(errand->number)) {
       fetch(*errand, turn, errand->has_long_key());
     }
   }
   run_hits();
+  send_outcomes();
   ready_.clear();
   ready_.swap(put_off_);
   return worked;
@@ -180,7 +214,7 @@ bool Errands::serve(const Turn& turn) {
   }
   PinTable::Pin pin = PinTable::kBusy;
   if (entry != nullptr) [[likely]] {
-    pin = errand.writes() ? pins_->try_write(*entry, true, false) : pins_->try_read(*entry, true);
+    pin = errand.writes ? pins_->try_write(*entry, true, false) : pins_->try_read(*entry, true);
   }
   hazard.store(nullptr, std::memory_order_release);
   if (entry == nullptr) [[unlikely]] {
@@ -188,42 +222,39 @@ bool Errands::serve(const Turn& turn) {
     return true;
   }
   if (!PinTable::is_pin(pin)) [[unlikely]] {
-    errand.release(VisitStage::kQueued);
+    errand.let_go();
     put_off_.push_back(errand);
     return false;
   }
-  const VisitStage end = visit(errand, *entry);
-  errand.writes() ? space_.end_write_in_place(*pins_, pin, end == VisitStage::kVisited)
-                  : pins_->end_read(pin);
-  errand.release(end);
+  const VisitStage stage = visit(errand, *entry);
+  errand.writes ? space_.end_write_in_place(*pins_, pin, stage == VisitStage::kVisited)
+                : pins_->end_read(pin);
+  end(errand, stage);
   return true;
 }
 
-[[gnu::always_inline]] inline VisitStage Errands::visit(const Errand& errand, Entry& entry) {
-  if (entry.has(State::kBorrowed) && errand.writes()) return VisitStage::kReturned;
+[[gnu::always_inline]] inline VisitStage Errands::visit(Errand& errand, Entry& entry) {
+  if (entry.has(State::kBorrowed) && errand.writes) return VisitStage::kReturned;
   space_.count_access(*pins_);
   if (entry.has(State::kAbsent)) return VisitStage::kAbsent;
-  std::atomic<std::uint64_t>& place = errand.line->notes[errand.place];
-  std::uint64_t note = place.load(std::memory_order_relaxed);
-  VisitStage end = VisitStage::kVisited;
   try {
     call_visitor(calls_, circle_.visitor_of(errand.from), entry.key(),
-                 {entry.value_data(), entry.value_bytes()}, errand.writes(), note, old_value_);
+                 {entry.value_data(), entry.value_bytes()}, errand.writes, errand.note, old_value_);
+    return VisitStage::kVisited;
   } catch (...) {
-    note = reinterpret_cast<std::uintptr_t>(new std::exception_ptr(std::current_exception()));
-    end = VisitStage::kThrew;
+    errand.note =
+        reinterpret_cast<std::uintptr_t>(new std::exception_ptr(std::current_exception()));
+    return VisitStage::kThrew;
   }
-  place.store(note, std::memory_order_relaxed);
-  return end;
 }
 
 void Errands::fetch(Errand& errand, const Turn& turn, bool is_claimed) {
   if (errand.fetches++ == kMostFetchesOfAVisit) {
-    if (is_claimed || errand.try_claim()) errand.release(VisitStage::kReturned);
+    if (is_claimed || errand.try_claim()) end(errand, VisitStage::kReturned);
     return;
   }
   const absl::Cleanup let_go = [&] {
-    if (is_claimed) errand.release(VisitStage::kQueued);
+    if (is_claimed) errand.let_go();
   };
   parked_.push_back(
       {space_.heap().fetcher().start_in_turn(space_, {errand.key(), errand.hash}, turn), errand});

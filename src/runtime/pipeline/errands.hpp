@@ -21,6 +21,7 @@
 namespace farheap::runtime {
 
 class CoreSpace;
+class DirtyMap;
 class PinTable;
 
 class Errands {
@@ -39,24 +40,25 @@ class Errands {
 
  private:
   struct Errand {
-    std::atomic<std::uint32_t>& state() const { return line->states[place]; }
-    bool writes() const { return (queued & VisitState::kWrites) != 0; }
-    bool has_long_key() const { return VisitState::key_bytes(queued) > VisitLine::kShortKeyBytes; }
+    bool has_long_key() const { return key_bytes > VisitLine::kShortKeyBytes; }
     /// A long one's bytes may be read only while the visit is claimed.
     std::string_view key() const;
-    bool is_wanted() const { return state().load(std::memory_order_relaxed) == queued; }
-    bool try_claim() const;
-    void release(VisitStage stage) const {
-      state().store(VisitState::at(stage, queued), std::memory_order_release);
-    }
+    bool try_claim() const { return receipt->try_claim(number); }
+    void let_go() const { receipt->release(number, VisitStage::kQueued); }
 
-    VisitLine* line;
+    Receipt* receipt;
+    VisitNumber number;
     std::uint64_t key_word;
-    std::uint32_t queued;
-    std::uint8_t place;
+    std::uint64_t note;
+    std::uint64_t hash;
+    std::uint16_t key_bytes;
+    bool writes;
     MemberIndex from;
-    std::uint8_t fetches = 0;
-    std::uint64_t hash = 0;
+    std::uint8_t fetches;
+  };
+  struct Outcome {
+    std::uint64_t note;
+    OutcomeLine::Label label;
   };
   struct Found {
     Errand* errand;
@@ -69,15 +71,19 @@ class Errands {
   };
 
   void collect_from(MemberIndex from);
-  void find_hashes(std::size_t first);
+  void find_other_hashes();
   void load(const Found& found) const;
+  void expect_change(const Found& found) const;
   bool run(const Found& found, const Turn& turn);
-  VisitStage visit(const Errand& errand, Entry& entry);
+  VisitStage visit(Errand& errand, Entry& entry);
+  void end(const Errand& errand, VisitStage stage);
+  void send_outcomes();
   /// One with a long key must be claimed.
   void fetch(Errand& errand, const Turn& turn, bool is_claimed);
 
   CoreSpace& space_;
   const Index& index_;
+  const DirtyMap& dirty_;
   Circle& circle_;
   const MemberIndex own_;
   const detail::VisitorCalls& calls_;
@@ -88,6 +94,11 @@ class Errands {
   std::vector<Parked> parked_;
   std::vector<Found> hits_;
   std::vector<Errand*> misses_;
+  /// The places in `ready_` of those whose keys are not of the usual length.
+  std::vector<std::size_t> unhashed_;
+  std::array<std::vector<Outcome>, Circle::kMostMembers> outcomes_;
+  /// A bit for each member that has some.
+  std::uint64_t outcomes_for_ = 0;
   std::string old_value_;
   std::uint8_t turns_ = 0;
 };

@@ -1,8 +1,12 @@
-// Carries visits from one pipeline to another, and their outcomes back in the same cache lines.
+// Carries visits from one pipeline to another, and their outcomes back.
 //
-// Each visit has a state word. The receiver must change that before it runs the visit or reads its
-// key, and the sender before it takes the visit back. So a visit runs once, and only one that is
-// running needs the receiver.
+// Moving a cache line between cores can cost more than a whole visit, so each line is written once
+// by one side and then read by the other.
+//
+// The truth about a visit is its receipt, which stays in the receiver's cache unless the sender
+// loses patience. The receiver must claim that before it runs the visit or reads its key, and the
+// sender before it takes the visit back. So a visit runs once, and only one that is running needs
+// the receiver.
 #pragma once
 
 #include <array>
@@ -12,6 +16,7 @@
 
 #include "base/spin_lock.hpp"
 #include "farheap/object_space.hpp"
+#include "runtime/pipeline/line_queue.hpp"
 
 namespace farheap::runtime {
 
@@ -19,70 +24,96 @@ enum class VisitStage : std::uint8_t {
   kQueued,
   kRunning,
   // The rest are final.
+  kTakenBack,
   kVisited,
   kAbsent,
   /// The note's place has the address of an `exception_ptr`, which the sender frees.
   kThrew,
   /// The receiver could not run it without waiting.
   kReturned,
-  kTakenBack,
 };
 
-/// The parts of a visit's state word. Its lap tells it from later visits in the same place.
-struct VisitState {
-  static constexpr std::uint32_t kStage = 7;
-  static constexpr std::uint32_t kWrites = 8;
-  static constexpr int kKeyShift = 4;
-  static constexpr int kLapShift = 15;
-  static_assert(kMaxKeyBytes < 1U << (kLapShift - kKeyShift));
+/// Visits are numbered upward, skipping the numbers whose places are still in use.
+using VisitNumber = std::uint64_t;
+inline constexpr std::size_t kVisitPlaces = 512;
 
-  static constexpr std::uint32_t queued(std::uint32_t lap, std::size_t key_bytes, bool writes) {
-    return lap << kLapShift | static_cast<std::uint32_t>(key_bytes) << kKeyShift |
-           (writes ? kWrites : 0);
+class Receipt {
+ public:
+  bool try_claim(VisitNumber number, VisitStage stage = VisitStage::kRunning) {
+    std::uint64_t seen = state_.load(std::memory_order_relaxed);
+    return seen <= state_of(number, VisitStage::kQueued) &&
+           state_.compare_exchange_strong(seen, state_of(number, stage));
   }
-  static constexpr std::uint32_t at(VisitStage stage, std::uint32_t queued) {
-    return queued | static_cast<std::uint32_t>(stage);
+  void release(VisitNumber number, VisitStage stage, std::uint64_t note = 0) {
+    note_.store(note, std::memory_order_relaxed);
+    state_.store(state_of(number, stage), std::memory_order_release);
   }
-  static constexpr VisitStage stage(std::uint32_t state) {
-    return static_cast<VisitStage>(state & kStage);
+  bool is_queued(VisitNumber number) const {
+    return state_.load(std::memory_order_relaxed) <= state_of(number, VisitStage::kQueued);
   }
-  static constexpr std::size_t key_bytes(std::uint32_t state) {
-    return (state & ((1U << kLapShift) - 1)) >> kKeyShift;
+  /// These two are for the sender.
+  VisitStage stage(VisitNumber number) const {
+    const std::uint64_t state = state_.load(std::memory_order_acquire);
+    return state / kStages == number ? static_cast<VisitStage>(state % kStages)
+                                     : VisitStage::kQueued;
   }
+  std::uint64_t note() const { return note_.load(std::memory_order_relaxed); }
+
+ private:
+  static constexpr std::uint64_t kStages = 8;
+  static std::uint64_t state_of(VisitNumber number, VisitStage stage) {
+    return (number * kStages) + static_cast<std::uint64_t>(stage);
+  }
+
+  std::atomic<std::uint64_t> state_{0};
+  std::atomic<std::uint64_t> note_{0};
 };
 
 struct alignas(kCacheLineBytes) VisitLine {
-  static constexpr std::uint32_t kVisits = 3;
+  static constexpr std::uint32_t kItems = 3;
   /// A longer key's place has its address.
   static constexpr std::size_t kShortKeyBytes = sizeof(std::uint64_t);
+  struct Shape {
+    /// Its low bits.
+    std::uint16_t number;
+    std::uint16_t key_bytes : 15;
+    std::uint16_t writes : 1;
+  };
+  static_assert(kMaxKeyBytes < 1U << 15);
 
-  static constexpr std::uint32_t header_of(std::uint32_t number, std::uint32_t visits) {
-    return (number + 1) << 2 | visits;
-  }
-
-  /// It is written last. A line whose visits are still open is passed over with a count of none.
   std::atomic<std::uint32_t> header{0};
-  std::array<std::atomic<std::uint32_t>, kVisits> states{};
-  std::array<std::atomic<std::uint64_t>, kVisits> keys{};
-  std::array<std::atomic<std::uint64_t>, kVisits> notes{};
+  std::array<Shape, kItems> shapes{};
+  std::array<std::uint64_t, kItems> keys{};
+  std::array<std::uint64_t, kItems> notes{};
 };
-static_assert(sizeof(VisitLine) == kCacheLineBytes);
+
+/// It tells of visits that have ended. Only one that ended in the usual way needs no look at its
+/// receipt.
+struct alignas(kCacheLineBytes) OutcomeLine {
+  static constexpr std::uint32_t kItems = 6;
+  static constexpr VisitNumber kNumbers = 1U << 15;
+  struct Label {
+    /// Modulo `kNumbers`.
+    std::uint16_t number : 15;
+    std::uint16_t was_visited : 1;
+  };
+
+  std::atomic<std::uint32_t> header{0};
+  std::array<Label, kItems> labels{};
+  std::array<std::uint64_t, kItems> notes{};
+};
 
 struct VisitRing {
-  static constexpr std::uint32_t kLines = 128;
+  Receipt& receipt(VisitNumber number) { return receipts[number % kVisitPlaces]; }
 
-  VisitLine& line(std::uint32_t number) { return lines[number % kLines]; }
-
-  std::array<VisitLine, kLines> lines;
-
-  // The sender's own.
-  alignas(2 * kCacheLineBytes) std::uint32_t sent = 0;
-  std::uint32_t known_taken = 0;
-  std::uint32_t open_lines = 0;
-  std::array<bool, kLines> is_open{};
-
-  /// How many lines the receiver has looked at. The sender reads it about once a lap.
-  alignas(2 * kCacheLineBytes) std::atomic<std::uint32_t> taken{0};
+  LineQueue<VisitLine, 64> visits;
+  LineQueue<OutcomeLine, 32> outcomes;
+  std::array<Receipt, kVisitPlaces> receipts;
+  /// The sender's own.
+  alignas(2 * kCacheLineBytes) VisitNumber last_sent = 0;
+  VisitNumber known_taken = 0;
+  /// The sender stays near this, so that a number's low bits are enough.
+  alignas(2 * kCacheLineBytes) std::atomic<VisitNumber> last_taken{0};
 };
 
 }  // namespace farheap::runtime
