@@ -12,7 +12,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPollAfterRead = 2ms;
 constexpr Duration kPollAfterWork = 100us;
-constexpr Duration kReadsExpectedFor = 1s;
 constexpr int kSteadyReads = 32;
 constexpr Duration kSteadyReadGap = 1ms;
 constexpr int kReadsPerWork = 3;

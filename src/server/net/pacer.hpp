@@ -54,7 +54,7 @@ class Pacer {
   void found_no_work() { read_credit_ = kMostReads; }
   /// With no read for a while, other work need not keep stopping to look for one.
   bool may_skip_look() const {
-    return now_ - last_look_ < (now_ - last_read_ > kQuietAfter ? kQuietGap : kLeastGap);
+    return now_ - last_look_ < (now_ - last_read_ > kReadsExpectedFor ? kQuietGap : kLeastGap);
   }
   /// Whether about a thousand requests a second, or more, have come lately. From any thread.
   bool has_readers(Instant now) const {
@@ -81,6 +81,7 @@ class Pacer {
   void woke(Instant now) { now_ = last_look_ = now; }
 
  private:
+  static constexpr Duration kReadsExpectedFor = std::chrono::seconds(1);
   static constexpr Duration kQuietAfter = std::chrono::milliseconds(5);
   static constexpr Duration kQuietGap = std::chrono::microseconds(30);
   static constexpr Duration kSpareTime = std::chrono::microseconds(60);

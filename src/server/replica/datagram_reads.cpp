@@ -8,9 +8,6 @@ namespace {
 
 using protocol::ReadStatus;
 
-// An object's size is not known until its first line has arrived. This covers most small ones.
-constexpr std::size_t kGuessedObjectBytes = 6 * kCacheLineBytes;
-
 }  // namespace
 
 void DatagramReads::clear() {
@@ -33,7 +30,7 @@ std::optional<std::size_t> DatagramReads::add(const Owner& owner, std::string_vi
     const ShardCopy& shard = heap.shard(protocol::shard_of(hash, heap.shard_count()));
     __builtin_prefetch(&shard);
     wanted_.push_back({item.container, item.key, &shard});
-    lookups_.push_back({nullptr, hash, kGuessedObjectBytes});
+    lookups_.push_back({nullptr, hash, kUsualObjectBytes});
   }
   heap.note_owner_activity();
   requests_.push_back({&owner, parser.id(), first, parser.count()});
@@ -65,9 +62,9 @@ void DatagramReads::find_objects() {
     if (object == nullptr) continue;
     wanted.header = object->header();
     wanted.object = object;
-    if (const std::size_t bytes = wanted.header.slot_bytes(); bytes > kGuessedObjectBytes) {
-      farheap::prefetch_bytes(reinterpret_cast<const char*>(object) + kGuessedObjectBytes,
-                              bytes - kGuessedObjectBytes, false);
+    if (const std::size_t bytes = wanted.header.slot_bytes(); bytes > kUsualObjectBytes) {
+      farheap::prefetch_bytes(reinterpret_cast<const char*>(object) + kUsualObjectBytes,
+                              bytes - kUsualObjectBytes, false);
     }
   }
 }

@@ -198,7 +198,7 @@ Room PageMerger::allowed() const {
 
 DataStatus PageMerger::apply_run(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
                                  std::uint64_t generation, protocol::Version saved, Room& allowed) {
-  const std::span<const ContainerWrite> writes = run_.prepare();
+  const std::span<const ContainerWrite> writes = run_.prepare_sorted();
   const Applied applied =
       heap->shard(shard).fill(lane_, generation, saved, writes, run_.room(allowed));
   run_.clear();

@@ -14,10 +14,10 @@ void Walk::list(const Table& table) {
   next_ = 0;
   for (const auto& [hash, object, stray] : listed_) {
     if (until_ && hash >= *until_) break;
+    const std::string_view key = object->key();
     pending_.push_back({hash, static_cast<std::uint32_t>(keys_.size()),
-                        static_cast<std::uint16_t>(object->key().size()), stray});
-    keys_.append(object->key());
-    if (pending_.size() <= kAhead) prefetch_bytes(object, kAheadBytes);
+                        static_cast<std::uint16_t>(key.size()), stray});
+    keys_.append(key);
   }
 }
 

@@ -28,24 +28,25 @@ class Walk {
       pending_.clear();
       next_ = 0;
       unlisted_ = until_;
-    } else if (next_ == pending_.size()) {
-      list(*table);
-    } else {
-      for (std::size_t bytes = 0; next_ < pending_.size() && bytes < kSliceBytes;) {
-        if (next_ + kAhead < pending_.size()) {
-          table->prefetch_object(pending_[next_ + kAhead].hash, kAheadBytes);
-        }
-        const Pending& item = pending_[next_++];
+      return;
+    }
+    // What has only just been listed need not be found again.
+    const bool is_fresh = next_ == pending_.size();
+    if (is_fresh) list(*table);
+    for (std::size_t bytes = 0; next_ < pending_.size() && bytes < kSliceBytes;) {
+      HashedObject found = listed_[next_];
+      const Pending& item = pending_[next_++];
+      if (!is_fresh || item.stray) {
         const auto key = std::string_view(keys_).substr(item.offset, item.key_bytes);
-        const HashedObject found{item.hash, table->find_or_stray(item.hash, key), item.stray};
+        found.object = table->find_or_stray(item.hash, key);
         if (found.object == nullptr && !item.stray) continue;
         if (found.object == nullptr || found.object->key() != key ||
             (item.stray && table->guess_key(*lane_, found))) {
           return list_again_from(item.hash);
         }
-        bytes += found.object->value_bytes() + kBytesPerObject;
-        if (!take(found)) return;
       }
+      bytes += found.object->value_bytes() + kBytesPerObject;
+      if (!take(found)) return;
     }
   }
 
@@ -70,8 +71,6 @@ class Walk {
  private:
   static constexpr std::size_t kSliceBytes = std::size_t{24} << 10;
   static constexpr std::size_t kBytesPerObject = 128;
-  static constexpr std::size_t kAhead = 8;
-  static constexpr std::size_t kAheadBytes = 6 * kCacheLineBytes;
 
   struct Pending {
     std::uint64_t hash;

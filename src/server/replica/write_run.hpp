@@ -62,6 +62,14 @@ class WriteRun {
 
   /// Fetches the objects to be replaced, whole: their slots are the next ones to be written.
   std::span<const ContainerWrite> prepare() {
+    const std::span<const ContainerWrite> writes = prepare_sorted();
+    look_up({lookups_.data(), size_}, LookupFor::kReplacing);
+    // That was half of the run's time, and the last fetches have yet to arrive.
+    outputs_.serve_reads();
+    return writes;
+  }
+  /// For new keys in the order of their hashes, whose leaf is in the cache already.
+  std::span<const ContainerWrite> prepare_sorted() {
     has_room_ = size_ == 0 || budget_.has_room();
     // A large value ends its run. Reads are served while it is copied.
     if (has_room_ && bytes_ >= kPageBytes) {
@@ -73,7 +81,6 @@ class WriteRun {
       });
       last.pages = &pages_;
     }
-    look_up({lookups_.data(), size_}, LookupFor::kReplacing);
     return {writes_.data(), size_};
   }
 

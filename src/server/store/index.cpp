@@ -29,16 +29,28 @@ std::optional<std::uint64_t> after_span(std::uint64_t position, int depth) {
   return last != UINT64_MAX ? std::optional(last + 1) : std::nullopt;
 }
 
-void put(Leaf& leaf, std::size_t capacity, std::uint32_t tag, std::uint64_t word,
-         Leaf::Counts& counts) {
-  std::size_t at = Leaf::home(tag, capacity);
-  while (leaf.read(leaf.entries()[at], capacity) > Leaf::kRemoved) {
-    if (++at == capacity) at = 0;
+/// The vacant entries of a leaf that is being built. Probing them would mispredict at every other.
+class Vacancies {
+ public:
+  explicit Vacancies(std::size_t capacity) {
+    for (std::size_t i = 0; i < capacity / 64; ++i) bits_[i] = UINT64_MAX;
+    bits_[capacity / 64] = (std::uint64_t{1} << (capacity % 64)) - 1;
   }
-  if (leaf.read(leaf.entries()[at], capacity) == Leaf::kVacant) ++counts.occupied;
-  ++counts.live;
-  leaf.write(leaf.entries()[at], capacity, word);
-}
+
+  std::size_t take_from(std::size_t home) {
+    std::size_t i = home / 64;
+    std::uint64_t vacant = bits_[i] & (UINT64_MAX << (home % 64));
+    while (vacant == 0) {
+      i = (i + 1) % bits_.size();
+      vacant = bits_[i];
+    }
+    bits_[i] ^= vacant & -vacant;
+    return (i * 64) + std::countr_zero(vacant);
+  }
+
+ private:
+  std::array<std::uint64_t, (Leaf::kMaxEntries / 64) + 1> bits_{};
+};
 
 void retire_leaf(Lane& lane, Leaf* leaf) {
   if (leaf == nullptr) return;
@@ -94,10 +106,14 @@ std::optional<std::uint64_t> Index::list_part(std::uint64_t position,
   const int depth = place.depth + (divide ? 2 : 0);
   // A tag starts with the position's bits from its level on.
   const int other_bits = Leaf::kTagBits - (depth - level_start);
-  for (const std::uint64_t word : words_of(place)) {
-    if ((format_.tag_of(word) ^ place.tag) >> other_bits != 0) continue;
-    objects.push_back(placed(word, position, level_start));
+  Words words = words_of(place);
+  std::uint64_t* end = words.data();
+  for (const std::uint64_t word : words) {
+    *end = word;
+    end += (format_.tag_of(word) ^ place.tag) >> other_bits == 0 ? 1 : 0;
   }
+  for (const std::uint64_t word : std::span(words.data(), end))
+    objects.push_back(placed(word, position, level_start));
   return after_span(position, depth);
 }
 
@@ -122,7 +138,14 @@ void Index::insert(const Place& place, const Object* object) {
   Leaf::Counts counts = place.leaf->counts();
   // A vacant entry must be left to end probes.
   FARHEAP_CHECK(counts.occupied + 1U < place.capacity);
-  put(*place.leaf, place.capacity, place.tag, format_.entry(place.tag, object, base_), counts);
+  Leaf& leaf = *place.leaf;
+  std::size_t at = Leaf::home(place.tag, place.capacity);
+  while (leaf.read(leaf.entries()[at], place.capacity) > Leaf::kRemoved) {
+    if (++at == place.capacity) at = 0;
+  }
+  if (leaf.read(leaf.entries()[at], place.capacity) == Leaf::kVacant) ++counts.occupied;
+  ++counts.live;
+  replace(place, leaf.entries()[at], object);
   place.leaf->set_counts(counts);
 }
 
@@ -212,11 +235,15 @@ Index::Path Index::path_to(std::uint64_t position) {
 }
 
 Index::Words Index::words_of(const Place& place) {
-  Words words;
-  for (std::size_t i = 0; i < place.capacity; ++i) {
-    const std::uint64_t word = place.leaf->read(place.leaf->entries()[i], place.capacity);
-    if (word > Leaf::kRemoved) words.push_back(word);
+  Words words(place.capacity);
+  if (place.leaf == nullptr) return words;
+  std::uint64_t* end = words.data();
+  for (Leaf::Entry& entry : std::span(place.leaf->entries(), place.capacity)) {
+    const std::uint64_t word = place.leaf->read(entry, place.capacity);
+    *end = word;
+    end += word > Leaf::kRemoved ? 1 : 0;
   }
+  words.resize(end - words.data());
   return words;
 }
 
@@ -228,11 +255,18 @@ std::uint64_t Index::build_leaf(Lane& lane, const Words& words, std::size_t room
   auto* leaf = static_cast<Leaf*>(lane.allocate(bytes));
   leaf->label(SlotKind::kLeaf, table_);
   leaf->first_position = position & ~span_mask(depth);
-  leaf->sum.store(0, std::memory_order_relaxed);
   std::uninitialized_value_construct_n(leaf->entries(), capacity);
-  Leaf::Counts counts;
-  for (const std::uint64_t word : words) put(*leaf, capacity, format_.tag_of(word), word, counts);
-  leaf->set_counts(counts);
+  FARHEAP_CHECK(words.size() < capacity);
+  Vacancies vacancies(capacity);
+  std::uint64_t sum = 0;
+  for (const std::uint64_t word : words) {
+    const std::size_t at = vacancies.take_from(Leaf::home(format_.tag_of(word), capacity));
+    leaf->entries()[at].store(word, std::memory_order_relaxed);
+    sum ^= word;
+  }
+  leaf->sum.store(sum, std::memory_order_relaxed);
+  const auto count = static_cast<std::uint32_t>(words.size());
+  leaf->set_counts({count, count});
   return make_link(leaf, depth, bytes / kCacheLineBytes);
 }
 

@@ -180,6 +180,9 @@ class Object : public Slot {
   std::array<std::uint64_t, 2> header_;
 };
 
+/// An object's size is not known until its first line has arrived. This covers most small ones.
+inline constexpr std::size_t kUsualObjectBytes = 6 * kCacheLineBytes;
+
 static_assert(sizeof(Object) == 24 && sizeof(Piece) == 24);
 
 /// Whether the stored value matches the checksum, as the value of a key with this hash.

@@ -122,7 +122,7 @@ std::optional<std::uint64_t> Table::scan(std::uint64_t from_hash,
   from_hash = std::max(from_hash, range_.first);
   Index::PlacedObjects objects;
   const std::optional<std::uint64_t> next = index_.list_part(position_of(from_hash), objects);
-  for (const auto& [object, position] : objects) prefetch_bytes(object, 2 * kCacheLineBytes);
+  for (const auto& [object, position] : objects) prefetch_bytes(object, kUsualObjectBytes);
   for (const auto& [object, position] : objects) {
     const std::uint64_t hash = hash_of(object->key());
     if (!is_stray(hash, position)) {

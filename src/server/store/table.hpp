@@ -91,13 +91,6 @@ class Table {
     return index_.descent_to(position_of(hash));
   }
 
-  void prefetch_object(std::uint64_t hash, std::size_t bytes) const {
-    const Index::Place place = index_.place_of(position_of(hash));
-    const auto fetch = [bytes](const Object* object) {
-      return prefetch_bytes(object, bytes), true;
-    };
-    index_.probe(place, fetch);
-  }
   /// Finds tombstones too.
   const Object* find(std::uint64_t hash, std::string_view key) const {
     return search(index_.place_of(position_of(hash)), key).object;
