@@ -106,15 +106,26 @@ void Replicator::send_watermarks() {
   send_frames(true);
 }
 
+bool Replicator::has_room(ServerId server) const {
+  return links_.ready(server) && links_.unanswered_bytes(server) < kWindowBytes;
+}
+
 void Replicator::send_frames(bool with_bare_watermarks) {
   for (auto& [server, target] : targets_) {
-    const auto has_room = [&, id = server] {
-      return links_.ready(id) && links_.unanswered_bytes(id) < kWindowBytes;
-    };
-    while (has_room() && send_frame(server, target, with_bare_watermarks)) {
+    while (has_room(server) && send_frame(server, target, with_bare_watermarks)) {
     }
-    if (with_bare_watermarks && !has_room()) plan_watermarks();
+    if (with_bare_watermarks && !has_room(server)) plan_watermarks();
   }
+}
+
+bool Replicator::send_one_frame() {
+  auto next = targets_.upper_bound(last_target_);
+  for (std::size_t tried = 0; tried < targets_.size() && !idle(); ++tried, ++next) {
+    if (next == targets_.end()) next = targets_.begin();
+    last_target_ = next->first;
+    if (has_room(last_target_) && send_frame(last_target_, next->second, false)) return true;
+  }
+  return false;
 }
 
 bool Replicator::send_frame(ServerId server, Target& target, bool with_bare_watermarks) {

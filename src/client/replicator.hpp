@@ -37,6 +37,8 @@ class Replicator {
 
   void follow_record();
   void advance();
+  /// A small part of what `advance` would do. False if there was no frame to send.
+  bool send_one_frame();
   /// Tells the members what is saved now, rather than shortly.
   void send_watermarks();
   void fail_all(const std::exception_ptr& error);
@@ -55,6 +57,7 @@ class Replicator {
     std::size_t turn = 0;  // The shard that the next frame starts with.
   };
 
+  bool has_room(protocol::ServerId server) const;
   void send_frames(bool with_bare_watermarks);
   bool send_frame(protocol::ServerId server, Target& target, bool with_bare_watermarks);
   void on_written(protocol::ServerId server, const std::vector<SentSection>& sections,
@@ -70,6 +73,7 @@ class Replicator {
   std::vector<ShardStream> streams_;
   std::vector<protocol::Epoch> idle_since_;
   std::map<protocol::ServerId, Target> targets_;
+  protocol::ServerId last_target_ = 0;
   std::size_t unsaved_batches_ = 0;
   Duration round_trip_{};  // Of the last frame answered.
   Instant watermarks_at_ = Instant::max();

@@ -35,6 +35,8 @@ class SessionCore {
   void on_end(LinkId link, const LinkEnd& end);
   /// Returns `Instant::max()` when only an event or a request can give it more to do.
   Instant advance();
+  /// Does a small part of the next `advance` early, and returns whether there was any.
+  bool send_one_frame() { return !context_.failure && replicator_.send_one_frame(); }
   /// It has no link left, and will use its `SessionIo` no more.
   bool ended() const { return stage_ == Stage::kEnded; }
 

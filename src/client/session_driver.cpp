@@ -13,10 +13,12 @@ namespace {
 
 constexpr transport::StreamOptions kLinkOptions{.slice_bytes = 192 * kKiB, .shares_sending = true};
 constexpr Duration kUnhurriedAdvance = std::chrono::microseconds(500);
+constexpr int kMostFramesBeforeAdvance = 32;
 
-bool is_read_result(std::string_view frame) {
+template <class Answer>
+bool has_answer(std::string_view frame) {
   protocol::WireReader reader(frame);
-  protocol::DataReply reply{.body = protocol::ReadResult{}};
+  protocol::DataReply reply{.body = Answer{}};
   std::uint8_t kind = 0;
   return reader.get(reply.id) && reader.get(kind) && kind == reply.body.index();
 }
@@ -68,6 +70,12 @@ void SessionDriver::advance() {
   advance_posted_ = false;
   if (ended()) return;
   core_->set_time(Clock::now());
+  // A whole batch's frames would take too long for a brief run.
+  if (loop_.is_brief() && ++frames_since_advance_ <= kMostFramesBeforeAdvance &&
+      core_->send_one_frame()) {
+    return static_cast<void>(wake());
+  }
+  frames_since_advance_ = 0;
   timer_due_ = core_->advance();
   if (timer_due_ != Instant::max()) {
     timer_->start_at(timer_due_);
@@ -88,7 +96,9 @@ void SessionDriver::dial(LinkId link, const std::string& address) {
   transport::Connection::Handlers handlers;
   handlers.on_frame = [this, link](std::string_view frame) {
     bytes_received_.fetch_add(frame.size(), std::memory_order_relaxed);
-    (is_read_result(frame) ? wake_without_hurry() : wake()).on_frame(link, frame);
+    const bool can_wait = has_answer<protocol::ReadResult>(frame) ||
+                          (loop_.is_brief() && has_answer<protocol::Written>(frame));
+    (can_wait ? wake_without_hurry() : wake()).on_frame(link, frame);
   };
   handlers.on_close = [this, link](const transport::CloseReason& reason) {
     wake().on_end(link, to_link_end(reason));

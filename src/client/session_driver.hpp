@@ -71,6 +71,7 @@ class SessionDriver final : public SessionIo, public std::enable_shared_from_thi
   std::unique_ptr<transport::Timer> timer_;
   Instant timer_due_ = Instant::max();
   bool advance_posted_ = false;
+  int frames_since_advance_ = 0;
 
   std::atomic<bool> ended_{false};
   std::atomic<std::uint64_t> bytes_sent_{0};

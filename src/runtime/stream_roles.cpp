@@ -24,10 +24,15 @@ constexpr Duration kLapseInTurns = 500us;
 constexpr Duration kStreamPulsePeriod = 100us;
 
 constexpr Duration kLoopPollPeriod = 30us;
-// How overdue the loop must be before a busy thread runs it, or one that did not run it last. So it
-// stays in one cache, but drifts to a thread that has time.
-constexpr Duration kBusyLoopDelay = 40us;
-constexpr Duration kStrangerLoopDelay = 60us;
+// How overdue the loop must be for each kind of thread, but for an idle keeper. So it stays in one
+// cache, but drifts to a thread that has time.
+constexpr Duration kBusyKeeperDelay = 40us;
+constexpr Duration kIdleStrangerDelay = 150us;
+constexpr Duration kBusyStrangerDelay = 400us;
+// A turn starts no further step of the loop after this time. It has more once the loop is behind.
+constexpr Duration kLoopTimeInTurn = 5us;
+constexpr Duration kLoopTimeWhenBehind = 40us;
+constexpr Duration kLoopIsBehindAfter = 1ms;
 // A busy thread leaves slices to idle ones for this long, and spaces its own by as much.
 constexpr Duration kBusySendDelay = 20us;
 
@@ -71,8 +76,9 @@ bool StreamRoles::send(Slice slice, std::uint32_t thread_number) {
 }
 
 bool StreamRoles::try_run_loop(const Turn& turn) {
-  const Duration delay = (turn.is_idle ? 0us : kBusyLoopDelay) +
-                         (keeper_ == turn.thread_number ? 0us : kStrangerLoopDelay);
+  const Duration delay = keeper_ == turn.thread_number
+                             ? (turn.is_idle ? 0us : kBusyKeeperDelay)
+                             : (turn.is_idle ? kIdleStrangerDelay : kBusyStrangerDelay);
   if (turn.now < loop_due_at_.load() + delay) return false;
   std::unique_lock role = try_take_loop();
   if (!role) return false;
@@ -81,7 +87,7 @@ bool StreamRoles::try_run_loop(const Turn& turn) {
   const bool is_news = loop_.has_put_off_work() && !has_long_work_.exchange(true);
   keeper_.store(turn.thread_number, std::memory_order_relaxed);
   // One step often leads to another.
-  loop_due_at_.store(Clock::now() + (worked ? -kBusyLoopDelay : kLoopPollPeriod),
+  loop_due_at_.store(Clock::now() + (worked ? -kBusyKeeperDelay : kLoopPollPeriod),
                      std::memory_order_relaxed);
   role.unlock();
   if (is_news) on_long_work_();
@@ -92,9 +98,20 @@ void StreamRoles::run_briefly() {
   const Uncancellable uncancellable;
   const ErrorsUnheard by_the_program;
   pause_point("streams.turn");
-  // One kind of work in a turn, and neither can keep the other out.
-  jobs_have_worked_ = !jobs_have_worked_ && jobs_.step(Clock::now());
-  has_worked_ = jobs_have_worked_ || loop_.run_briefly();
+  Instant now = Clock::now();
+  const bool is_behind = has_worked_ && now - caught_up_at_ >= kLoopIsBehindAfter;
+  const Instant end = now + (is_behind ? kLoopTimeWhenBehind : kLoopTimeInTurn);
+  for (has_worked_ = false; now < end; now = Clock::now()) {
+    // Neither kind of work can keep the other out.
+    const bool skips_jobs = std::exchange(jobs_have_worked_, false);
+    jobs_have_worked_ = !skips_jobs && jobs_.step(now);
+    if (jobs_have_worked_ || loop_.run_briefly()) {
+      has_worked_ = true;
+    } else if (!skips_jobs) {
+      caught_up_at_ = now;
+      return;
+    }
+  }
 }
 
 bool StreamRoles::run_in_full() {

@@ -63,6 +63,8 @@ class StreamRoles {
   std::atomic<bool> has_long_work_{false};
   bool has_worked_ = false;
   bool jobs_have_worked_ = false;
+  /// When the loop last had nothing to do.
+  Instant caught_up_at_;
   JobList jobs_;
   /// The loop's callbacks need more stack than a task has.
   std::unique_ptr<Fiber> fiber_;

@@ -16,7 +16,7 @@ namespace farheap::transport {
 namespace {
 
 constexpr std::size_t kEventsPerTurn = 16;
-constexpr std::size_t kEventsPerBriefTurn = 2;
+constexpr std::size_t kEventsPerBriefTurn = 1;
 /// A whole frame of writes goes in one system call.
 constexpr std::size_t kWholeSliceBytes = 192 * kKiB;
 
