@@ -7,9 +7,9 @@
 namespace farheap::transport {
 namespace {
 
-constexpr std::size_t kPiecesAhead = 12;
-/// Past this, the processor has seen the pattern.
-constexpr std::size_t kPrefetchedBytes = 1024;
+/// In steps of this size, the cipher's work overlaps the loading of the next two.
+constexpr std::size_t kPopBytes = 1536;
+constexpr std::size_t kLeadBytes = 3 * kPopBytes;
 
 }  // namespace
 
@@ -27,12 +27,16 @@ void SendQueue::push_frame(std::span<const SharedBytes> parts) {
 }
 
 void SendQueue::prefetch_ahead() {
-  for (const std::size_t end = std::min(spent_ + kPiecesAhead, pieces_.size()); prefetched_ < end;
-       ++prefetched_) {
-    const std::string_view bytes = pieces_[prefetched_].part.bytes.substr(0, kPrefetchedBytes);
-    for (std::size_t at = 0; at < bytes.size(); at += kCacheLineBytes)
-      __builtin_prefetch(&bytes[at]);
-    if (!bytes.empty()) __builtin_prefetch(&bytes.back());
+  while (lead_.bytes < kLeadBytes) {
+    if (lead_.rest_of_piece.empty()) {
+      if (lead_.next_piece == pieces_.size()) return;
+      lead_.rest_of_piece = pieces_[lead_.next_piece++].part.bytes;
+      continue;
+    }
+    const std::string_view next = lead_.rest_of_piece.substr(0, kLeadBytes - lead_.bytes);
+    prefetch_bytes(next.data(), next.size(), false);
+    lead_.rest_of_piece.remove_prefix(next.size());
+    lead_.bytes += next.size();
   }
 }
 
@@ -46,7 +50,8 @@ std::string_view SendQueue::pop(std::size_t most_bytes) {
     taken = length.substr(length.size() - piece.length_left, most_bytes);
     piece.length_left -= taken.size();
   } else {
-    taken = piece.part.bytes.substr(0, most_bytes);
+    taken = piece.part.bytes.substr(0, std::min(most_bytes, kPopBytes));
+    lead_.bytes -= taken.size();
     piece.part.bytes.remove_prefix(taken.size());
   }
   bytes_ -= taken.size();
@@ -59,10 +64,11 @@ std::string_view SendQueue::pop(std::size_t most_bytes) {
 
 void SendQueue::drop_spent() {
   for (; dropped_ < spent_; ++dropped_) pieces_[dropped_].part.owner = nullptr;
-  if (2 * spent_ < pieces_.size()) return;
-  pieces_.erase(pieces_.begin(), pieces_.begin() + static_cast<std::ptrdiff_t>(spent_));
-  prefetched_ -= std::min(prefetched_, spent_);
-  spent_ = dropped_ = 0;
+  if (2 * spent_ >= pieces_.size()) {
+    pieces_.erase(pieces_.begin(), pieces_.begin() + static_cast<std::ptrdiff_t>(spent_));
+    spent_ = dropped_ = 0;
+  }
+  lead_ = {.next_piece = spent_};
 }
 
 void SendQueue::release_memory() {

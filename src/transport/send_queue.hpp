@@ -16,7 +16,7 @@ class SendQueue {
  public:
   void push_frame(std::span<const SharedBytes> parts);
 
-  /// Removes the next bytes that lie together, up to a limit. The queue must not be empty. The view
+  /// Removes some of the next bytes, up to a limit. The queue must not be empty. The view
   /// lasts until the next call of any other method.
   std::string_view pop(std::size_t most_bytes);
   /// Lets go of the parts that have been removed.
@@ -34,12 +34,20 @@ class SendQueue {
     std::uint8_t length_left = 0;  ///< How many of its bytes are still to go.
   };
 
+  /// How far the prefetching has come. It starts again at `drop_spent`, since the next bytes may
+  /// be for another core.
+  struct Lead {
+    std::size_t next_piece = 0;
+    std::string_view rest_of_piece;
+    std::size_t bytes = 0;
+  };
+
   void prefetch_ahead();
 
   std::vector<Piece> pieces_;
   std::size_t spent_ = 0;       ///< So many pieces have gone.
   std::size_t dropped_ = 0;     ///< So many own nothing.
-  std::size_t prefetched_ = 0;  ///< So many have been prefetched.
+  Lead lead_;
   std::size_t bytes_ = 0;
 };
 
