@@ -33,7 +33,7 @@ std::vector<Run> runs_of(WriteBatch batch, Done saved) {
   runs.reserve(records.size());
   for (RecordRun& each : records) {
     each.is_redundant = each.is_redundant || batch.is_meant_for_lost_shards;
-    runs.push_back({std::move(each), pending});
+    runs.push_back({std::make_shared<RecordRun>(std::move(each)), pending});
   }
   return runs;
 }
@@ -47,7 +47,7 @@ void Replicator::write(WriteBatch batch, Done saved) {
   }
   ++unsaved_batches_;
   for (Run& run : runs_of(std::move(batch), std::move(saved))) {
-    ShardStream& stream = streams_[run.shard];
+    ShardStream& stream = streams_[run.records->shard];
     stream.append(std::move(run));
   }
 }
@@ -159,11 +159,11 @@ bool Replicator::send_frame(ServerId server, Target& target, bool with_bare_wate
       sent.push_back({shard, copy->attempt, copy->sent, saved.number});
     }
     const auto first_number = run == nullptr ? stream.next_number() : run->first_number;
-    plan.push_back({{shard, stream.epoch(), saved, first_number}, run});
+    plan.push_back({{shard, stream.epoch(), saved, first_number}, run != nullptr ? run->records : nullptr});
     copy->told_saved = saved;
     if (run != nullptr) {
       ++copy->sent;
-      bytes += run->bytes;
+      bytes += run->records->bytes;
       passed = 0;
     }
     sent.push_back(
@@ -172,8 +172,10 @@ bool Replicator::send_frame(ServerId server, Target& target, bool with_bare_wate
   if (plan.empty()) return false;
 
   const std::uint64_t id = links_.next_request_id();
-  links_.request(server, id, encode_write(id, plan),
-                 [this, server, sent = std::move(sent),
+  const std::vector<transport::SharedBytes> frame = encode_write(id, std::move(plan));
+  // The frame is kept until its answer, so that it is freed by the core that made it.
+  links_.request(server, id, frame,
+                 [this, server, sent = std::move(sent), kept = frame.back().owner,
                   at = context_.now](const protocol::DataReply::Body* reply) {
                    round_trip_ = context_.now - at;
                    on_written(server, sent, reply);
@@ -220,10 +222,10 @@ void Replicator::report_saved(ShardIndex shard) {
   streams_[shard].take_saved(just_saved_);
   if (!just_saved_.empty()) idle_since_[shard] = context_.record.epoch + 1;
   for (Run& run : just_saved_) {
-    if (context_.record.shards[shard].lost && !run.is_redundant) {
+    if (context_.record.shards[shard].lost && !run.records->is_redundant) {
       ++context_.runs_to_lost_shards;
     }
-    credit_.settle(shard, run.charged_bytes);
+    credit_.settle(shard, run.records->charged_bytes);
     plan_watermarks();
     if (run.awaits_watermark) watermarks_at_ = context_.now;
     if (run.awaits_watermark || unreported_.contains(shard)) {
@@ -244,7 +246,7 @@ void Replicator::report_saved(ShardIndex shard) {
 }
 
 void Replicator::report(const Run& run) {
-  if (run.batch->on_run_saved) run.batch->on_run_saved(run.shard);
+  if (run.batch->on_run_saved) run.batch->on_run_saved(run.records->shard);
   if (--run.batch->unsaved_runs > 0) return;
   --unsaved_batches_;
   std::exchange(run.batch->saved, nullptr)(nullptr);

@@ -43,7 +43,7 @@ void ShardStream::start() {
 }
 
 void ShardStream::number(Run run) {
-  run.first_number = std::exchange(next_number_, next_number_ + run.record_count);
+  run.first_number = std::exchange(next_number_, next_number_ + run.records->record_count);
   runs_.push_back(std::move(run));
 }
 
@@ -102,7 +102,7 @@ void ShardStream::take_saved(std::vector<Run>& saved) {
   for (const Copy& copy : copies_) acknowledged.push_back(copy.acknowledged);
   for (const auto prefix = protocol::saved_prefix(acknowledged); saved_runs_ < prefix;
        ++saved_runs_) {
-    saved_number_ += runs_[spent_].record_count;
+    saved_number_ += runs_[spent_].records->record_count;
     saved.push_back(std::move(runs_[spent_++]));
   }
   for (Copy& copy : copies_) copy.sent = std::max(copy.sent, saved_runs_);

@@ -29,14 +29,16 @@ struct PendingBatch {
   std::size_t unsaved_runs = 0;
 };
 
-struct Run : RecordRun {
+struct Run {
+  /// Frames share this, and leave alone the counts of its pages, which other cores are changing.
+  std::shared_ptr<const RecordRun> records;
   std::shared_ptr<PendingBatch> batch;
   std::uint64_t first_number = 0;
   /// A member keeps much that this replaced, and a crashed owner would send no watermark to free
   /// it.
   bool awaits_watermark = false;
 
-  std::uint64_t last_number() const { return first_number + record_count - 1; }
+  std::uint64_t last_number() const { return first_number + records->record_count - 1; }
 };
 
 class ShardStream {

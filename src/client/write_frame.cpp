@@ -2,11 +2,17 @@
 
 #include <memory>
 #include <string>
+#include <utility>
 
 namespace farheap::client {
 namespace {
 
 constexpr std::size_t kHeaderRoomBytes = 48;
+
+struct EncodedWrite {
+  std::vector<PlannedSection> sections;
+  std::string headers;
+};
 
 /// Corrects the count of the empty vector or string that was encoded last.
 void set_last_count(std::string& frame, std::size_t count) {
@@ -16,30 +22,32 @@ void set_last_count(std::string& frame, std::size_t count) {
 }  // namespace
 
 std::vector<transport::SharedBytes> encode_write(std::uint64_t id,
-                                                 std::span<const PlannedSection> sections) {
-  // Parts point into the frame while it grows, so it must never move.
-  const auto frame = std::make_shared<std::string>();
-  frame->reserve(kHeaderRoomBytes * (1 + sections.size()));
+                                                 std::vector<PlannedSection> sections) {
+  const auto frame = std::make_shared<EncodedWrite>(EncodedWrite{std::move(sections)});
+  // Parts point into this while it grows, so it must never move.
+  std::string& headers = frame->headers;
+  headers.reserve(kHeaderRoomBytes * (1 + frame->sections.size()));
 
   std::vector<transport::SharedBytes> parts;
-  parts.reserve(1 + (3 * sections.size()));
+  parts.reserve(1 + (4 * frame->sections.size()));
   std::size_t parted = 0;
   const auto end_part = [&] {
-    if (parted < frame->size()) parts.push_back({std::string_view(*frame).substr(parted), frame});
-    parted = frame->size();
+    if (parted < headers.size()) parts.push_back({std::string_view(headers).substr(parted)});
+    parted = headers.size();
   };
 
-  protocol::WireWriter writer(*frame);
+  protocol::WireWriter writer(headers);
   writer.put(protocol::DataRequest{id, protocol::Write{}});
-  set_last_count(*frame, sections.size());
-  for (const auto& [header, run] : sections) {
+  set_last_count(headers, frame->sections.size());
+  for (const auto& [header, run] : frame->sections) {
     writer.put(header);
     if (run == nullptr) continue;
-    set_last_count(*frame, run->bytes);
+    set_last_count(headers, run->bytes);
     end_part();
-    parts.insert(parts.end(), run->pieces.begin(), run->pieces.end());
+    for (const transport::SharedBytes& piece : run->pieces) parts.push_back({piece.bytes});
   }
   end_part();
+  parts.back().owner = frame;
   return parts;
 }
 

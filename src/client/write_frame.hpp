@@ -3,7 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <span>
+#include <memory>
 #include <vector>
 
 #include "client/record_run.hpp"
@@ -14,10 +14,11 @@ namespace farheap::client {
 
 struct PlannedSection {
   protocol::WriteSection header;   // With no records.
-  const RecordRun* run = nullptr;  // Null in a section that only moves the watermark.
+  std::shared_ptr<const RecordRun> run;  // Null in a section that only moves the watermark.
 };
 
+/// The last part owns them all.
 std::vector<transport::SharedBytes> encode_write(std::uint64_t id,
-                                                 std::span<const PlannedSection> sections);
+                                                 std::vector<PlannedSection> sections);
 
 }  // namespace farheap::client

@@ -24,19 +24,26 @@ constexpr Duration kLapseInTurns = 500us;
 constexpr Duration kStreamPulsePeriod = 100us;
 
 constexpr Duration kLoopPollPeriod = 30us;
-// How overdue the loop must be for each kind of thread, but for an idle keeper. So it stays in one
-// cache, but drifts to a thread that has time.
 constexpr Duration kBusyKeeperDelay = 40us;
-constexpr Duration kIdleStrangerDelay = 150us;
-constexpr Duration kBusyStrangerDelay = 400us;
+// How long the keeper may neglect the loop before another thread takes it over. A move costs a
+// cache miss for all that the sessions know.
+constexpr Duration kIdleStrangerDelay = 250us;
+constexpr Duration kBusyStrangerDelay = 500us;
 // A turn starts no further step of the loop after this time. It has more once the loop is behind.
 constexpr Duration kLoopTimeInTurn = 5us;
 constexpr Duration kLoopTimeWhenBehind = 40us;
 constexpr Duration kLoopIsBehindAfter = 1ms;
-// A busy thread leaves slices to idle ones for this long, and spaces its own by as much.
-constexpr Duration kBusySendDelay = 20us;
+// A batch gives every thread several slices. Were those sent in a row, a query would wait for one
+// at each of its steps. So a thread rests in between, unless the sending is behind.
+constexpr int kRestPerSendingTime = 4;
+constexpr Duration kLongestSendingRest = 200us;
+constexpr Duration kSendingIsBehindAfter = 1ms;
 
-constinit thread_local Instant busy_send_at{};
+struct SendingPace {
+  Instant rest_until;
+  Instant caught_up_at;
+};
+constinit thread_local SendingPace sending_pace{};
 
 }  // namespace
 
@@ -54,19 +61,25 @@ bool StreamRoles::is_served(Instant now) const {
 }
 
 bool StreamRoles::take_turn(const Turn& turn) {
-  if (const Duration silence = turn.now - pulse_.load(); silence >= kStreamPulsePeriod) {
+  if (const Duration silence = turn.now - pulse_.load(); silence >= 2 * kStreamPulsePeriod) {
     if (silence >= kLapseInTurns) steady_since_ = turn.now;
     pulse_ = turn.now;
   }
-  if (!is_served(turn.now)) return false;
-  if (try_run_loop(turn)) return true;
+  return is_served(turn.now) && (try_run_loop(turn) || try_send(turn));
+}
+
+bool StreamRoles::try_send(const Turn& turn) {
+  auto& [rest_until, caught_up_at] = sending_pace;
+  if (turn.now < rest_until) return false;
   if (!loop_.has_slices_to_send()) {
-    busy_send_at = turn.now + kBusySendDelay;
+    caught_up_at = turn.now;
     return false;
   }
-  if (!turn.is_idle && turn.now < busy_send_at) return false;
+  const Instant start = Clock::now();
   if (!send(Slice::kShort, turn.thread_number)) return false;
-  busy_send_at = Clock::now() + kBusySendDelay;
+  if (const Instant end = Clock::now(); end - caught_up_at < kSendingIsBehindAfter) {
+    rest_until = end + std::min(kRestPerSendingTime * (end - start), kLongestSendingRest);
+  }
   return true;
 }
 
@@ -75,19 +88,28 @@ bool StreamRoles::send(Slice slice, std::uint32_t thread_number) {
                           thread_number);
 }
 
+bool StreamRoles::is_loop_due(const Turn& turn) const {
+  if (keeper_ == turn.thread_number) {
+    return turn.now >= loop_due_at_.load() + (turn.is_idle ? 0us : kBusyKeeperDelay);
+  }
+  return turn.now >= loop_pulse_.load() + (turn.is_idle ? kIdleStrangerDelay : kBusyStrangerDelay);
+}
+
 bool StreamRoles::try_run_loop(const Turn& turn) {
-  const Duration delay = keeper_ == turn.thread_number
-                             ? (turn.is_idle ? 0us : kBusyKeeperDelay)
-                             : (turn.is_idle ? kIdleStrangerDelay : kBusyStrangerDelay);
-  if (turn.now < loop_due_at_.load() + delay) return false;
+  if (!is_loop_due(turn)) return false;
   std::unique_lock role = try_take_loop();
   if (!role) return false;
   fiber_->resume();
   const bool worked = has_worked_;
   const bool is_news = loop_.has_put_off_work() && !has_long_work_.exchange(true);
-  keeper_.store(turn.thread_number, std::memory_order_relaxed);
+  const Instant now = Clock::now();
+  if (now - loop_pulse_.load() >= kStreamPulsePeriod) {
+    loop_pulse_.store(now, std::memory_order_relaxed);
+    pulse_.store(now, std::memory_order_relaxed);
+    keeper_.store(turn.thread_number, std::memory_order_relaxed);
+  }
   // One step often leads to another.
-  loop_due_at_.store(Clock::now() + (worked ? -kBusyKeeperDelay : kLoopPollPeriod),
+  loop_due_at_.store(now + (worked ? -kBusyKeeperDelay : kLoopPollPeriod),
                      std::memory_order_relaxed);
   role.unlock();
   if (is_news) on_long_work_();

@@ -46,6 +46,8 @@ class StreamRoles {
   bool run_in_full();
 
  private:
+  bool try_send(const Turn& turn);
+  bool is_loop_due(const Turn& turn) const;
   bool try_run_loop(const Turn& turn);
   void run_briefly();
 
@@ -55,11 +57,12 @@ class StreamRoles {
   /// Every turn reads this line.
   alignas(kCacheLineBytes) std::atomic<Instant> pulse_{};
   std::atomic<Instant> steady_since_{};
-  std::atomic<Instant> loop_due_at_{};
+  std::atomic<Instant> loop_pulse_{};
   /// The thread that ran the loop last.
   std::atomic<std::uint32_t> keeper_{0};
 
   alignas(kCacheLineBytes) Role loop_role_;
+  std::atomic<Instant> loop_due_at_{};
   std::atomic<bool> has_long_work_{false};
   bool has_worked_ = false;
   bool jobs_have_worked_ = false;

@@ -40,20 +40,22 @@ bool Sender::try_send(std::size_t most_bytes, std::vector<char>& buffer) {
   if (!role) return false;
   pause_point("sender.sending");
   wire_->push();
-  if (wire_->has_room() && refill()) seal_and_write(most_bytes, buffer);
+  if (wire_->has_room()) seal_and_write(most_bytes, buffer);
   if (on_kernel_full_ && wire_->is_kernel_full()) on_kernel_full_();
   return true;
 }
 
 void Sender::seal_and_write(std::size_t most_bytes, std::vector<char>& buffer) {
-  const std::size_t bytes = std::min(most_bytes, leaving_.bytes());
-  const std::size_t records = (bytes + kRecordBytes - 1) / kRecordBytes;
-  buffer.resize(std::max(buffer.size(), bytes + (records * RecordSealer::kMostAddedBytes)));
+  most_bytes = std::min(most_bytes, queued_bytes());
+  const std::size_t records = (most_bytes + kRecordBytes - 1) / kRecordBytes;
+  buffer.resize(std::max(buffer.size(), most_bytes + ((records + 1) * RecordSealer::kMostAddedBytes)));
   char* end = buffer.data();
-  for (std::size_t done = 0; done < bytes; done += kRecordBytes) {
-    end = sealer_->seal(
-        std::min(bytes - done, kRecordBytes),
-        [this](std::size_t most) { return leaving_.pop(most); }, end);
+  std::size_t bytes = 0;
+  // A record ends where the queue is refilled, which makes one more.
+  for (std::size_t record = 0; record <= records && bytes < most_bytes && refill(); ++record) {
+    const std::size_t text_bytes = std::min({most_bytes - bytes, leaving_.bytes(), kRecordBytes});
+    end = sealer_->seal(text_bytes, [this](std::size_t most) { return leaving_.pop(most); }, end);
+    bytes += text_bytes;
   }
   leaving_.drop_spent();
   wire_->write({buffer.data(), end});

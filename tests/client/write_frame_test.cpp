@@ -25,7 +25,7 @@ TEST(WriteFrame, CarriesEachShardsRecordsInOrderWhateverTheirSizes) {
   std::uint64_t charged_bytes = 0;
   for (const RecordRun& run : runs) {
     EXPECT_TRUE(run.record_count == 1 || run.bytes <= RecordRun::kMostBytes);
-    sections.push_back({{.shard = 2}, &run});
+    sections.push_back({{.shard = 2}, std::make_shared<RecordRun>(run)});
     charged_bytes += run.charged_bytes;
   }
   EXPECT_EQ(charged_bytes, 10 * sizes.size());
@@ -52,8 +52,7 @@ TEST(WriteFrame, KeepsItsRecordsAliveUntilItsLastByteHasGone) {
     batch.put(1, 1, "usual", std::string(300, static_cast<char>(index)), 0);
   }
   std::vector<RecordRun> runs = batch.take_runs();
-  auto parts = encode_write(5, std::array{PlannedSection{{.shard = 0}, &runs.at(0)},
-                                          PlannedSection{{.shard = 1}, &runs.at(1)}});
+  auto parts = encode_write(5, {{{.shard = 0}, std::make_shared<RecordRun>(runs.at(0))}, {{.shard = 1}, std::make_shared<RecordRun>(runs.at(1))}});
   std::string expected;
   for (const transport::SharedBytes& part : parts) expected += part.bytes;
   transport::SendQueue queue;
