@@ -159,7 +159,8 @@ bool Replicator::send_frame(ServerId server, Target& target, bool with_bare_wate
       sent.push_back({shard, copy->attempt, copy->sent, saved.number});
     }
     const auto first_number = run == nullptr ? stream.next_number() : run->first_number;
-    plan.push_back({{shard, stream.epoch(), saved, first_number}, run != nullptr ? run->records : nullptr});
+    plan.push_back(
+        {{shard, stream.epoch(), saved, first_number}, run != nullptr ? run->records : nullptr});
     copy->told_saved = saved;
     if (run != nullptr) {
       ++copy->sent;

@@ -13,7 +13,7 @@
 namespace farheap::client {
 
 struct PlannedSection {
-  protocol::WriteSection header;   // With no records.
+  protocol::WriteSection header;         // With no records.
   std::shared_ptr<const RecordRun> run;  // Null in a section that only moves the watermark.
 };
 

@@ -119,7 +119,7 @@ void Background::run() {
       polling = std::min(polling + kPollingPerWork * (now - start), kMaxPolling);
       nap_time = kShortestNap;
     } else if (!is_relieved() && polling > Duration::zero()) {
-      if (!jobs_.offer_idle_time(now)) sched_yield();
+      sched_yield();
       now = Clock::now();
       polling -= now - start;
     } else {

@@ -1,6 +1,5 @@
 #include "runtime/job.hpp"
 
-#include <algorithm>
 #include <chrono>
 
 namespace farheap::runtime {
@@ -23,11 +22,6 @@ void JobList::retire(Job& job) {
 
 void JobList::remove(const Job& job) {
   std::erase_if(listed_, [&](const Listed& listed) { return listed.job == &job; });
-}
-
-bool JobList::offer_idle_time(Instant now) {
-  return std::ranges::any_of(listed_,
-                             [&](const Listed& each) { return each.job->use_idle_time(now); });
 }
 
 // A job stays listed for a while after its flag is lowered, so a waker that saw the flag just

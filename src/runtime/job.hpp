@@ -18,8 +18,6 @@ class Job {
 
   virtual ~Job() = default;
   virtual Progress step(Instant now) = 0;
-  /// For work that is not worth staying awake for. True if there was any.
-  virtual bool use_idle_time(Instant /*now*/) { return false; }
 
   /// If true, the caller must have it added to its list.
   bool rouse() { return !awake_.load(std::memory_order_relaxed) && !awake_.exchange(true); }
@@ -47,9 +45,8 @@ class JobList {
   /// The job is never stepped again.
   void retire(Job& job);
   bool empty() const { return listed_.empty(); }
-  /// Each returns whether any job worked.
+  /// Returns whether any job worked.
   bool step(Instant now);
-  bool offer_idle_time(Instant now);
 
  private:
   /// What changes on every turn is kept here, away from the lines that other threads read.

@@ -45,8 +45,8 @@ class SendQueue {
   void prefetch_ahead();
 
   std::vector<Piece> pieces_;
-  std::size_t spent_ = 0;       ///< So many pieces have gone.
-  std::size_t dropped_ = 0;     ///< So many own nothing.
+  std::size_t spent_ = 0;    ///< So many pieces have gone.
+  std::size_t dropped_ = 0;  ///< So many own nothing.
   Lead lead_;
   std::size_t bytes_ = 0;
 };

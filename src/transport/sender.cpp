@@ -48,7 +48,8 @@ bool Sender::try_send(std::size_t most_bytes, std::vector<char>& buffer) {
 void Sender::seal_and_write(std::size_t most_bytes, std::vector<char>& buffer) {
   most_bytes = std::min(most_bytes, queued_bytes());
   const std::size_t records = (most_bytes + kRecordBytes - 1) / kRecordBytes;
-  buffer.resize(std::max(buffer.size(), most_bytes + ((records + 1) * RecordSealer::kMostAddedBytes)));
+  buffer.resize(
+      std::max(buffer.size(), most_bytes + ((records + 1) * RecordSealer::kMostAddedBytes)));
   char* end = buffer.data();
   std::size_t bytes = 0;
   // A record ends where the queue is refilled, which makes one more.

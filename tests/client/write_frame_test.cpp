@@ -52,7 +52,8 @@ TEST(WriteFrame, KeepsItsRecordsAliveUntilItsLastByteHasGone) {
     batch.put(1, 1, "usual", std::string(300, static_cast<char>(index)), 0);
   }
   std::vector<RecordRun> runs = batch.take_runs();
-  auto parts = encode_write(5, {{{.shard = 0}, std::make_shared<RecordRun>(runs.at(0))}, {{.shard = 1}, std::make_shared<RecordRun>(runs.at(1))}});
+  auto parts = encode_write(5, {{{.shard = 0}, std::make_shared<RecordRun>(runs.at(0))},
+                                {{.shard = 1}, std::make_shared<RecordRun>(runs.at(1))}});
   std::string expected;
   for (const transport::SharedBytes& part : parts) expected += part.bytes;
   transport::SendQueue queue;
