@@ -9,13 +9,15 @@
 namespace farheap::server {
 namespace {
 
+struct alignas(kDiskBlockBytes) IdentityFile : std::array<char, 2 * kDiskBlockBytes> {};
+
 disk_format::Identity read_identity(Disk& disk) {
   if (!disk.list().contains(disk_format::kIdentityFile)) {
     throw InvalidArgument(
         "data_dir is not initialised: check that its disk is mounted, or for a new server run "
         "`farheap server --init` with the same data_dir");
   }
-  alignas(kDiskBlockBytes) std::array<char, 2 * kDiskBlockBytes> file{};
+  IdentityFile file{};
   disk.read(disk_format::kIdentityFile, 0, file);
   return disk_format::decode_identity({file.data(), file.size()});
 }
@@ -35,9 +37,10 @@ void initialise_disk(Disk& disk, const disk_format::Identity& identity) {
                               ? "data_dir is initialised already"
                               : "data_dir is not empty: it has " + files.begin()->first);
   }
-  const std::string file = disk_format::encode_identity(identity);
+  IdentityFile file{};
+  disk_format::encode_identity(identity).copy(file.data(), file.size());
   Blocking blocking(disk);
-  disk.append(disk_format::kIdentityFile, {file}, blocking.done());
+  disk.append(disk_format::kIdentityFile, {file.data(), file.size()}, blocking.done());
   disk.sync(disk_format::kIdentityFile, blocking.done());
   blocking.finish();
 }

@@ -1,11 +1,9 @@
 // Builds a batch: the entries that one append puts in a file.
 #pragma once
 
-#include <array>
-#include <memory>
 #include <string_view>
-#include <vector>
 
+#include "base/mapping.hpp"
 #include "server/disk/format.hpp"
 #include "server/disk/object_coder.hpp"
 
@@ -13,7 +11,7 @@ namespace farheap::server {
 
 class Batch {
  public:
-  explicit Batch(std::uint32_t salt) : salt_(salt) { clear(); }
+  explicit Batch(std::uint32_t salt) : salt_(salt) {}
 
   bool empty() const { return header_.count == 0; }
   std::size_t bytes() const { return bytes_; }
@@ -32,29 +30,24 @@ class Batch {
 
   /// Pads it to whole blocks, after which nothing may be added.
   void seal();
-  /// They last until `clear()`.
-  std::vector<std::string_view> parts() const;
+  /// It lasts until `clear()`, and is aligned so that the disk can take it where it lies.
+  std::string_view contents() const { return {memory_.data(), bytes_}; }
   void clear();
 
  private:
-  struct Chunk {
-    std::size_t used;
-    std::array<char, std::size_t{64} << 10> bytes;
-  };
-
-  /// Room for a few bytes in one piece.
-  char* claim(std::size_t bytes);
-  void next_chunk();
+  /// Makes room for so many more bytes, and returns where they go.
+  char* room_for(std::size_t bytes) {
+    if (bytes_ + bytes > memory_.size()) grow(bytes_ + bytes);
+    return memory_.data() + bytes_;
+  }
+  void grow(std::size_t bytes);
+  void end_at(const char* end) { bytes_ = end - memory_.data(); }
 
   std::uint32_t salt_;
   disk_format::BatchHeader header_;
-  std::vector<std::unique_ptr<Chunk>> chunks_;
-  std::size_t chunks_used_ = 0;
-  std::size_t bytes_ = 0;
-  // Where the entry that has begun starts.
-  char* entry_ = nullptr;
-  std::size_t entry_chunk_ = 0;
-  std::size_t bytes_before_body_ = 0;
+  Mapping memory_;
+  std::size_t bytes_ = disk_format::BatchHeader::kBytes;
+  std::size_t entry_offset_ = 0;
   ObjectCoder coder_;
 };
 

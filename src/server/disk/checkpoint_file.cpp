@@ -37,7 +37,7 @@ void CheckpointFile::write_batch() {
   const auto bytes = static_cast<std::int64_t>(batch_->bytes());
   written_bytes_ += bytes;
   log_.count_queued(bytes);
-  log_.disk().append(unfinished_name_, batch_->parts(),
+  log_.disk().append(unfinished_name_, batch_->contents(),
                      [self = shared_from_this(), batch = batch_, bytes](std::error_code error) {
                        self->note(error);
                        batch->clear();

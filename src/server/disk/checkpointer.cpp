@@ -8,7 +8,7 @@ namespace farheap::server {
 namespace {
 
 constexpr Duration kLogTickInterval = std::chrono::milliseconds(5);
-/// The log grows by at most a quarter of the stored bytes while every copy is written once.
+/// Bytes of checkpoint for each byte of log, if the log allows so many.
 constexpr std::uint64_t kCheckpointPace = 4;
 constexpr std::uint64_t kLeastStepEffortBytes = 256;
 constexpr std::size_t kStepBytes = std::size_t{24} << 10;
@@ -25,7 +25,7 @@ void Checkpointer::tick(Instant now) {
 
 bool Checkpointer::step() {
   if (!file_) return log_.wants_checkpoint() && begin();
-  if (!log_.has_room_to_queue()) return false;
+  if (!log_.may_queue()) return false;
   if (file_->has_failed() || !next_in_tail_) return end(), true;
   const std::uint64_t before = file_->bytes();
   container_ ? write_objects(*container_) : write_tail();

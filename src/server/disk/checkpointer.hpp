@@ -23,7 +23,7 @@ class Checkpointer {
       : log_(log), holdings_(holdings), lane_(lane), outputs_(outputs), upkeep_(upkeep) {}
 
   void tick(Instant now);
-  bool wants_ticks() const { return log_.wants_ticks(); }
+  bool wants_ticks() const { return file_ != nullptr || log_.wants_ticks(); }
   /// Returns whether there was anything to do.
   bool step();
   /// Stays well ahead of so many new bytes of log, however busy the worker is.

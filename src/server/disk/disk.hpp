@@ -10,12 +10,12 @@
 #include <map>
 #include <span>
 #include <string>
+#include <string_view>
 #include <system_error>
-#include <vector>
 
 namespace farheap::server {
 
-/// Every append, and every read's offset, size and address, is a multiple of this.
+/// The offset, size and address of every append and read are multiples of this.
 inline constexpr std::size_t kDiskBlockBytes = 4096;
 
 class Disk {
@@ -27,9 +27,9 @@ class Disk {
   Disk& operator=(const Disk&) = delete;
   virtual ~Disk() = default;
 
-  /// Creates the file if need be. The parts must last until `done`. After an append that has
+  /// Creates the file if need be. The bytes must last until `done`. After an append that has
   /// failed, the next one starts at the same place.
-  virtual void append(const std::string& file, std::vector<std::string_view> parts, Done done) = 0;
+  virtual void append(const std::string& file, std::string_view bytes, Done done) = 0;
   /// Until this succeeds, a power cut may lose any part of what was appended, or the whole of a new
   /// file. Once it has failed, no later one proves anything about those bytes.
   virtual void sync(const std::string& file, Done done) = 0;
@@ -46,7 +46,7 @@ class Disk {
   /// Returns once every change is done, with those that their `Done`s ask for.
   virtual void finish() = 0;
   /// Forgets the changes that have not begun, as the end of the process would. Once it returns, no
-  /// earlier change calls its `Done` or looks at its parts.
+  /// earlier change calls its `Done` or looks at its bytes.
   virtual void abandon() = 0;
 };
 

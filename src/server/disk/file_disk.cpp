@@ -49,20 +49,20 @@ FileDisk::FileDisk(const std::filesystem::path& folder)
   }
 }
 
-void FileDisk::append(const std::string& file, std::vector<std::string_view> parts, Done done) {
-  request({file, std::bind_front(&FileDisk::write, this, file, std::move(parts)), std::move(done),
+void FileDisk::append(const std::string& file, std::string_view bytes, Done done) {
+  request({file, std::bind_front(&FileDisk::write, this, file, bytes), std::move(done),
            disk_format::parse_segment_file(file).has_value()});
 }
 
 void FileDisk::sync(const std::string& file, Done done) {
   request(
       {file,
-       [this, file](OpenFile& open_file, Buffer& /*buffer*/) { return sync_file(file, open_file); },
+       [this, file](OpenFile& open_file) { return sync_file(file, open_file); },
        std::move(done), disk_format::parse_segment_file(file).has_value()});
 }
 
 void FileDisk::rename(const std::string& file, const std::string& to, Done done) {
-  const auto make = [this, file, to](OpenFile& open_file, Buffer& /*buffer*/) {
+  const auto make = [this, file, to](OpenFile& open_file) {
     open_file = {};
     const int folder = folder_descriptor_.get();
     if (faults_) faults_->note_renaming(file, to);
@@ -72,7 +72,7 @@ void FileDisk::rename(const std::string& file, const std::string& to, Done done)
 }
 
 void FileDisk::remove(const std::string& file, Done done) {
-  const auto make = [this, file](OpenFile& open_file, Buffer& /*buffer*/) {
+  const auto make = [this, file](OpenFile& open_file) {
     open_file = {};
     if (::unlinkat(folder_descriptor_.get(), file.c_str(), 0) != 0 && errno != ENOENT) return errno;
     if (faults_) faults_->note_removed(file);
@@ -81,25 +81,12 @@ void FileDisk::remove(const std::string& file, Done done) {
   request({file, make, std::move(done)});
 }
 
-int FileDisk::write(const std::string& file, std::span<const std::string_view> parts,
-                    OpenFile& open_file, Buffer& buffer) {
+int FileDisk::write(const std::string& file, std::string_view bytes,
+                    OpenFile& open_file) {
   if (const int error = open_to_write(file, open_file); error != 0) return error;
   if (faults_ && faults_->has(DiskFaults::kFull)) return ENOSPC;
   std::uint64_t offset = open_file.bytes;
-  std::size_t used = 0;
-  const auto flush = [&] {
-    return write_at(open_file.descriptor.get(), {buffer.bytes.data(), std::exchange(used, 0)},
-                    offset);
-  };
-  for (std::string_view part : parts) {
-    while (!part.empty()) {
-      const std::size_t count = part.copy(&buffer.bytes[used], buffer.bytes.size() - used);
-      part.remove_prefix(count);
-      used += count;
-      if (const int error = used == buffer.bytes.size() ? flush() : 0; error != 0) return error;
-    }
-  }
-  const int error = flush();
+  const int error = write_at(open_file.descriptor.get(), bytes, offset);
   if (error == 0) open_file.bytes = offset;
   return error;
 }
@@ -169,7 +156,6 @@ void FileDisk::request(Change change) {
 }
 
 void FileDisk::run(bool takes_urgent) {
-  const auto buffer = std::make_unique_for_overwrite<Buffer>();
   const auto may_start = [&](const Change& change) {
     return change.is_urgent == takes_urgent && std::ranges::count(busy_files_, change.file) == 0 &&
            &*std::ranges::find(waiting_, change.file, &Change::file) == &change;
@@ -188,7 +174,7 @@ void FileDisk::run(bool takes_urgent) {
     OpenFile open_file = std::move(open_files_[file]);
     open_files_.erase(file);
     hold.unlock();
-    change.done({change.make(open_file, *buffer), std::generic_category()});
+    change.done({change.make(open_file), std::generic_category()});
     change = {};
     hold.lock();
     if (open_file.descriptor) open_files_[file] = std::move(open_file);

@@ -11,6 +11,7 @@
 #include <mutex>
 #include <optional>
 #include <thread>
+#include <vector>
 
 #include "base/file_descriptor.hpp"
 #include "server/disk/disk.hpp"
@@ -24,7 +25,7 @@ class FileDisk final : public Disk {
   explicit FileDisk(const std::filesystem::path& folder);
   ~FileDisk() override { abandon(); }
 
-  void append(const std::string& file, std::vector<std::string_view> parts, Done done) override;
+  void append(const std::string& file, std::string_view bytes, Done done) override;
   void sync(const std::string& file, Done done) override;
   void rename(const std::string& file, const std::string& to, Done done) override;
   void remove(const std::string& file, Done done) override;
@@ -41,14 +42,10 @@ class FileDisk final : public Disk {
     bool has_synced_name = false;
   };
 
-  struct alignas(kDiskBlockBytes) Buffer {
-    std::array<char, std::size_t{1} << 20> bytes;
-  };
-
   /// `make` returns an `errno`.
   struct Change {
     std::string file;
-    std::function<int(OpenFile&, Buffer&)> make;
+    std::function<int(OpenFile&)> make;
     Done done;
     bool is_urgent = false;
   };
@@ -59,8 +56,7 @@ class FileDisk final : public Disk {
   void run(bool takes_urgent);
   FileDescriptor open(const std::string& file, int flags) const;
   int open_to_write(const std::string& file, OpenFile& open_file) const;
-  int write(const std::string& file, std::span<const std::string_view> parts, OpenFile& open_file,
-            Buffer& buffer);
+  int write(const std::string& file, std::string_view bytes, OpenFile& open_file);
   int sync_file(const std::string& file, OpenFile& open_file);
   int sync_folder() const;
 

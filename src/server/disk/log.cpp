@@ -138,7 +138,7 @@ void Log::after_sync(std::function<void()> action) {
 
 void Log::tick(Instant now, std::uint64_t stored_bytes) {
   Hold hold(lock_);
-  now_ = now;
+  pace_checkpoints(now - std::exchange(now_, now));
   stored_bytes_ = stored_bytes;
   if (owes_census_ && now >= next_census_ && health_ == Health::kSound) append_census();
   cut();
@@ -160,6 +160,7 @@ void Log::proceed(Hold hold) {
     writing_through_ = contents_.last;
     segment.bytes += writing_.bytes();
     log_bytes_ += writing_.bytes();
+    bytes_since_tick_ += writing_.bytes();
     const std::uint64_t full_bytes =
         std::max(stored_bytes_ / kSegmentsPerStored, least_bytes_ / kSegmentsPerLeast);
     if (wants_new_segment_ || segment.bytes >= std::max(std::min(full_bytes, kMostSegmentBytes),
@@ -177,7 +178,7 @@ void Log::proceed(Hold hold) {
 }
 
 void Log::write() {
-  disk_.append(writing_to_, writing_.parts(), std::bind_front(&Log::on_written, this));
+  disk_.append(writing_to_, writing_.contents(), std::bind_front(&Log::on_written, this));
 }
 
 void Log::on_written(std::error_code error) {

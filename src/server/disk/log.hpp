@@ -125,7 +125,8 @@ class Log {
   void rest_from_checkpoints();
   /// For what checkpoints have handed to the disk, and what it has finished with.
   void count_queued(std::int64_t bytes);
-  bool has_room_to_queue() const { return queued_bytes_ < kMostQueuedBytes; }
+  /// False while checkpoints are ahead of the disk, or of their pace.
+  bool may_queue() const { return queued_bytes_ < kMostQueuedBytes && allowed_bytes_ > 0; }
 
   std::uint64_t disk_bytes();
   std::uint64_t written_bytes() const { return written_bytes_; }
@@ -145,6 +146,7 @@ class Log {
   void set_checkpoint(CopyName name, Copy& copy, Checkpoint checkpoint);
   void remove_after_sync(std::string file);
   void cut();
+  void pace_checkpoints(Duration elapsed);
 
   /// Starts all that can be started, and gives up the lock.
   void proceed(Hold hold);
@@ -173,6 +175,8 @@ class Log {
   std::uint64_t checkpoint_bytes_ = 0;
   std::uint64_t excess_bytes_ = 0;
   std::uint64_t preamble_bytes_ = 0;
+  std::uint64_t bytes_since_tick_ = 0;
+  bool is_far_behind_ = false;
   Instant now_;
   Instant next_census_;
   Instant next_retry_;
@@ -191,6 +195,7 @@ class Log {
   std::atomic<bool> owes_census_{false};
   std::atomic<bool> wants_checkpoint_{false};
   std::atomic<std::int64_t> queued_bytes_{0};
+  std::atomic<std::int64_t> allowed_bytes_{0};
   std::atomic<std::uint64_t> written_bytes_{0};
 };
 

@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kMostClaims = 32;
 /// The segments' own starts must not call for checkpoints.
 constexpr std::uint64_t kSparePreambles = 8;
+constexpr std::int64_t kLeastBytesPerUs = 16;
+constexpr std::int64_t kMostAllowedBytes = std::int64_t{32} << 20;
 constexpr Duration kRestAfterFailure = std::chrono::seconds(1);
 
 }  // namespace
@@ -52,9 +54,22 @@ void Log::rest_from_checkpoints() {
   next_checkpoint_ = now_ + kRestAfterFailure;
 }
 
+// At full speed, all copies would fall due together, again and again, and each such burst would
+// hold up the log's syncs. At this pace they spread out, and one is nearly always being written.
+void Log::pace_checkpoints(Duration elapsed) {
+  const auto logged_bytes = static_cast<std::int64_t>(std::exchange(bytes_since_tick_, 0));
+  const std::int64_t elapsed_us = elapsed / std::chrono::microseconds(1);
+  const std::int64_t earned_bytes =
+      is_far_behind_ ? INT64_MAX : std::max(logged_bytes * 3 / 2, elapsed_us * kLeastBytesPerUs);
+  allowed_bytes_ += std::min(earned_bytes, kMostAllowedBytes - allowed_bytes_);
+}
+
 void Log::count_queued(std::int64_t bytes) {
   queued_bytes_ += bytes;
-  if (bytes >= 0) return;
+  if (bytes >= 0) {
+    allowed_bytes_ -= bytes;
+    return;
+  }
   written_bytes_ -= bytes;
   on_progress_();
 }
@@ -94,8 +109,9 @@ void Log::cut() {
   }
   const std::uint64_t whole_bytes = stored_bytes_ + excess_bytes_;
   const std::uint64_t stale_bytes = checkpoint_bytes_ - std::min(checkpoint_bytes_, whole_bytes);
-  wants_checkpoint_ = log_bytes_ + stale_bytes >
-                      (whole_bytes / 4 * 3) + least_bytes_ + (kSparePreambles * preamble_bytes_);
+  const std::uint64_t most_bytes = (whole_bytes / 4 * 3) + least_bytes_ + (kSparePreambles * preamble_bytes_);
+  wants_checkpoint_ = log_bytes_ + stale_bytes > most_bytes;
+  is_far_behind_ = log_bytes_ + stale_bytes > most_bytes / 4 * 7;
   if (wants_checkpoint_ && segments.size() == 1 && !std::exchange(wants_new_segment_, true)) {
     append_census();  // A segment ends with a batch.
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "base/check.hpp"
 
@@ -32,11 +33,9 @@ void SimulatedDisk::finish() {
   }
 }
 
-void SimulatedDisk::append(const std::string& file, std::vector<std::string_view> parts,
+void SimulatedDisk::append(const std::string& file, std::string_view bytes,
                            Done done) {
-  const auto make = [this, file, parts = std::move(parts)] {
-    std::string bytes;
-    for (const std::string_view part : parts) bytes += part;
+  const auto make = [this, file, bytes] {
     FARHEAP_CHECK(bytes.size() % server::kDiskBlockBytes == 0);
     File& stored = files_[file];
     if (used_bytes() + bytes.size() > capacity_bytes_) {

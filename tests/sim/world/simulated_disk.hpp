@@ -39,7 +39,7 @@ class SimulatedDisk final : public server::Disk {
   std::uint64_t used_bytes() const;
   std::uint64_t written_bytes() const { return written_bytes_; }
 
-  void append(const std::string& file, std::vector<std::string_view> parts, Done done) override;
+  void append(const std::string& file, std::string_view bytes, Done done) override;
   void sync(const std::string& file, Done done) override;
   void rename(const std::string& file, const std::string& to, Done done) override;
   void remove(const std::string& file, Done done) override;
