@@ -45,7 +45,7 @@ ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capa
       gate_.release();
       work_soon();
     };
-    after(0us, [this] { disk_->finish(); });
+    work_soon();  // As a worker does. A disk that is full at the start needs ticks.
   }
   beat();
   for (const std::string& coordinator : coordinators) join(coordinator);
