@@ -157,7 +157,7 @@ TEST_F(ArchiveTest, KeepsRecordsRollsNoticesAndAllowances) {
   const auto heap = server->holdings.find(kLoneHeap);
   EXPECT_EQ(*heap->record(), script.record);
   EXPECT_THAT(heap->save_notice().saved_below_epoch, ElementsAre(3, 4));
-  EXPECT_TRUE(heap->ask_credit(1, {1, 1}).value_or(protocol::CreditGrant{}).over_quota);
+  EXPECT_TRUE(heap->ask_credit(1, {1, 1}).value_or(protocol::CreditGrant{}).is_short);
   EXPECT_GE(server->holdings.ledger().server_balance().used_bytes, 8 * kKiB);
 }
 

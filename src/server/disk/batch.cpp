@@ -31,7 +31,9 @@ void Batch::begin(const EntryHeader& header) {
   end_at(store(store(store(at, header.copy.heap), header.copy.shard), header.kind));
 }
 
-void Batch::put(std::string_view bytes) { end_at(protocol::store_bytes(room_for(bytes.size()), bytes)); }
+void Batch::put(std::string_view bytes) {
+  end_at(protocol::store_bytes(room_for(bytes.size()), bytes));
+}
 
 void Batch::put(const disk_format::Merged& merged) {
   char* at = store(room_for(sizeof merged), merged.cause);
@@ -64,7 +66,8 @@ void Batch::clear() {
 }
 
 void Batch::grow(std::size_t bytes) {
-  const Mapping old = std::exchange(memory_, Mapping(std::max(std::bit_ceil(bytes), kLeastBatchMemory)));
+  const Mapping old =
+      std::exchange(memory_, Mapping(std::max(std::bit_ceil(bytes), kLeastBatchMemory)));
   std::copy_n(old.data(), std::min(bytes_, old.size()), memory_.data());
 }
 

@@ -55,10 +55,8 @@ void FileDisk::append(const std::string& file, std::string_view bytes, Done done
 }
 
 void FileDisk::sync(const std::string& file, Done done) {
-  request(
-      {file,
-       [this, file](OpenFile& open_file) { return sync_file(file, open_file); },
-       std::move(done), disk_format::parse_segment_file(file).has_value()});
+  request({file, [this, file](OpenFile& open_file) { return sync_file(file, open_file); },
+           std::move(done), disk_format::parse_segment_file(file).has_value()});
 }
 
 void FileDisk::rename(const std::string& file, const std::string& to, Done done) {
@@ -81,8 +79,7 @@ void FileDisk::remove(const std::string& file, Done done) {
   request({file, make, std::move(done)});
 }
 
-int FileDisk::write(const std::string& file, std::string_view bytes,
-                    OpenFile& open_file) {
+int FileDisk::write(const std::string& file, std::string_view bytes, OpenFile& open_file) {
   if (const int error = open_to_write(file, open_file); error != 0) return error;
   if (faults_ && faults_->has(DiskFaults::kFull)) return ENOSPC;
   std::uint64_t offset = open_file.bytes;

@@ -109,7 +109,8 @@ void Log::cut() {
   }
   const std::uint64_t whole_bytes = stored_bytes_ + excess_bytes_;
   const std::uint64_t stale_bytes = checkpoint_bytes_ - std::min(checkpoint_bytes_, whole_bytes);
-  const std::uint64_t most_bytes = (whole_bytes / 4 * 3) + least_bytes_ + (kSparePreambles * preamble_bytes_);
+  const std::uint64_t most_bytes =
+      (whole_bytes / 4 * 3) + least_bytes_ + (kSparePreambles * preamble_bytes_);
   wants_checkpoint_ = log_bytes_ + stale_bytes > most_bytes;
   is_far_behind_ = log_bytes_ + stale_bytes > most_bytes / 4 * 7;
   if (wants_checkpoint_ && segments.size() == 1 && !std::exchange(wants_new_segment_, true)) {

@@ -33,8 +33,7 @@ void SimulatedDisk::finish() {
   }
 }
 
-void SimulatedDisk::append(const std::string& file, std::string_view bytes,
-                           Done done) {
+void SimulatedDisk::append(const std::string& file, std::string_view bytes, Done done) {
   const auto make = [this, file, bytes] {
     FARHEAP_CHECK(bytes.size() % server::kDiskBlockBytes == 0);
     File& stored = files_[file];
