@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "containers/bytes_of.hpp"
+#include "containers/chunk_turns.hpp"
 #include "runtime/interface/open_heap.hpp"
 
 namespace farheap::containers {
@@ -23,11 +24,14 @@ inline bool can_erase_at_once(runtime::Space& space, std::string_view key) {
 /// need, if any. So a miss at one end holds up no call at the other.
 inline std::unique_lock<Mutex> lock_with_resident(
     const ObjectSpace& space, FunctionRef<std::unique_lock<Mutex>()> take_lock,
-    FunctionRef<std::optional<std::uint64_t>()> needed) {
+    FunctionRef<std::optional<std::uint64_t>()> needed, ChunkTurns* turns = nullptr) {
   for (std::optional<std::uint64_t> fetched;;) {
     std::unique_lock lock = take_lock();
     const std::optional<std::uint64_t> number = needed();
-    if (!number || number == fetched || is_resident(unwrap(space), bytes_of(*number))) return lock;
+    if (!number || number == fetched) return lock;
+    std::optional<ChunkTurns::Place> place;
+    if (turns != nullptr) place.emplace(*turns, *number);
+    if (is_resident(unwrap(space), bytes_of(*number))) return lock;
     lock.unlock();
     fetched = number;
     try {

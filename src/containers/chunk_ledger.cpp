@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "containers/bytes_of.hpp"
+#include "containers/chunk_turns.hpp"
+#include "containers/deposit.hpp"
 #include "containers/strays.hpp"
 #include "farheap/codec.hpp"
 #include "runtime/interface/space.hpp"
@@ -23,8 +25,8 @@ ItemRange overlap(ItemRange a, ItemRange b) {
 
 }  // namespace
 
-ChunkLedger::ChunkLedger(ObjectSpace space, detail::Packing packing, std::uint64_t origin)
-    : space_(std::move(space)), packing_(packing), published_{origin, origin} {
+ChunkLedger::ChunkLedger(ObjectSpace space, detail::Packing packing, std::uint64_t origin, ChunkTurns& turns)
+    : space_(std::move(space)), packing_(packing), turns_(turns), published_{origin, origin} {
   const ReadPin header = space_.read(kHeaderKey);
   had_header_ = static_cast<bool>(header);
   if (had_header_) published_ = Stored<ItemRange>::load(header.bytes());
@@ -73,13 +75,13 @@ std::uint64_t ChunkLedger::dead_chunks(ItemRange positions) const {
   return held_.size() - overlap(held_, chunks_of(positions)).size();
 }
 
-void ChunkLedger::put(std::uint64_t chunk, std::string_view bytes, Access access) {
+void ChunkLedger::put(std::uint64_t chunk, std::string_view bytes, Deposit* deposit) {
   // A chunk that is one element has no empty slots, so it is exempt from the third rule.
   if (packing_.packed() && !holds(chunk)) {
     const bool below = chunk < held_.begin;
     if (below ? erased_below_ : erased_above_) wait_for_header();
   }
-  space_.put(bytes_of(chunk), bytes, access);
+  deposit != nullptr ? void(deposit->put(chunk, bytes)) : space_.put(bytes_of(chunk), bytes);
   held_ = held_.empty() ? ItemRange{chunk, chunk + 1}
                         : ItemRange{std::min(held_.begin, chunk), std::max(held_.end, chunk + 1)};
 }
@@ -124,6 +126,7 @@ void ChunkLedger::save_first(ItemRange positions) const {
   for (std::uint64_t chunk = chunks.begin; chunk < chunks.end; ++chunk) {
     if (!space_.is_local(bytes_of(chunk))) continue;
     unwrap(space_).wait_for_outbox();  // Before the pin, so that readers do not wait too.
+    const ChunkTurns::Place place(turns_, chunk);
     WritePin pin = space_.write(bytes_of(chunk), Access::kOnce);
     unwrap(space_).save_first(pin);
   }

@@ -17,7 +17,7 @@ namespace farheap::containers {
 
 class ChunkLedger {
  public:
-  ChunkLedger(ObjectSpace space, detail::Packing packing, std::uint64_t origin);
+  ChunkLedger(ObjectSpace space, detail::Packing packing, std::uint64_t origin, ChunkTurns& turns);
   /// Frees whatever a crash left outside the header, and makes a header if there is none.
   void finish_opening() const;
 
@@ -27,7 +27,7 @@ class ChunkLedger {
   std::uint64_t dead_chunks(ItemRange positions) const;
 
   /// Gives a chunk its whole value. A new one must be next to those that exist.
-  void put(std::uint64_t chunk, std::string_view bytes, Access access);
+  void put(std::uint64_t chunk, std::string_view bytes, Deposit* deposit);
   /// Makes those of `positions` that are also in `saved` what a restart sees once the header is
   /// saved, and frees the dead chunks. `saved` have been saved first, and not refilled since.
   void publish(ItemRange saved, ItemRange positions);
@@ -50,6 +50,7 @@ class ChunkLedger {
 
   ObjectSpace space_;
   detail::Packing packing_;
+  ChunkTurns& turns_;
   ItemRange published_;
   ItemRange held_;
   bool had_header_ = false;

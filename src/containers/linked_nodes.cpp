@@ -244,9 +244,10 @@ class Ring final : public LinkedNodes, public SharedState {
       const Id added = unused_id(links);
       if (!deposit.try_cover({added, added + 1}, sizeof links + value.size())) continue;
       fetch(links.on(side));
-      deposit.release(added);
       // If the links cannot be made, the next insertion here overwrites it, or an opening frees it.
-      space().put_first(bytes_of(added), std::string(bytes_of(links)).append(value));
+      WritePin node = deposit.put(added, std::string(bytes_of(links)).append(value));
+      unwrap(space()).save_first(node);
+      node.reset();
       auto [near, far] = pin_together(std::array{id, links.on(side)});
       change_links(near).on(side) = added;
       change_links(far.exists() ? far : near).on(opposite(side)) = added;

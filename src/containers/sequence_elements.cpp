@@ -2,13 +2,13 @@
 // chunk or in the stage, and then raises the version of its line.
 #include <fmt/core.h>
 
-#include <chrono>
 #include <optional>
 #include <stdexcept>
 #include <utility>
 
 #include "base/pause_point.hpp"
 #include "containers/bytes_of.hpp"
+#include "containers/chunk_turns.hpp"
 #include "containers/range_leases.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/errors.hpp"
@@ -30,19 +30,8 @@ using containers::RangeLeases;
       index));
 }
 
-// Neither a pin nor the stage's lock is fair, and a flush would miss the gaps in a loop of updates.
-// It may be waiting for another's guard instead, so the gaps take only a tenth of a thread's time.
-// One that awaits the sequence's lock may be behind a push that awaits such a gap.
-void leave_gap_for_flush(const ObjectSpace& space, const std::atomic<bool>& flush_runs,
-                         bool awaits_lock) {
-  constexpr Duration kGap = std::chrono::milliseconds(2);
-  thread_local Instant next_gap;
-  if (!awaits_lock && !unwrap(space).heap().is_flush_held_up_by_guard()) return;
-  const Instant now = Clock::now();
-  if (now < next_gap) return;
-  next_gap = now + 10 * kGap;
-  runtime::wait_no_later_than(now + kGap, [&] { return !flush_runs; });
-}
+// So that a stream of other calls cannot starve an update in turn.
+constexpr int kMostTurnsGiven = 8;
 
 }  // namespace
 
@@ -99,7 +88,7 @@ class ChunkedSequence::WritableRun {
       chunk_.reset();
       if (sequence_.must_wait_to_write(wanted_)) sequence_.wait_to_write(wanted_);
       if (wanted_.begin < sequence_.begin()) throw_removed();
-      stage_ = sequence_.lock_if_staged(wanted_.begin);
+      stage_ = sequence_.lock_if_staged(wanted_.begin, /*in_turn=*/false);
       if (!stage_) {
         chunk_ = sequence_.write_chunk(wanted_.begin, access);
       } else if (sequence_.must_wait_to_write(wanted_)) {
@@ -147,6 +136,11 @@ WritePin ChunkedSequence::write_chunk(std::uint64_t position, Access access) con
   return chunk;
 }
 
+WritePin ChunkedSequence::write_chunk_in_turn(std::uint64_t position) const {
+  const containers::ChunkTurns::Place place(*turns_, packing_.chunk_of(position));
+  return write_chunk(position, Access::kNormal);
+}
+
 void ChunkedSequence::write(std::uint64_t position, std::string_view element) {
   require_outside_group();
   require_elements({position, position + 1});
@@ -172,12 +166,16 @@ void ChunkedSequence::write_unpacked(std::uint64_t position, std::string_view el
 void ChunkedSequence::update(std::uint64_t position,
                              FunctionRef<std::string_view(std::string_view)> change) {
   require_outside_group();
-  if (flush_runs_.load(std::memory_order_relaxed)) [[unlikely]]
-    leave_gap_for_flush(space(), flush_runs_, flush_waits_);
   require_elements({position, position + 1});
-  WritableRun run(*this, position, 1, visit(position, Access::kNormal).access);
-  const std::string_view element = change(run.view());
-  packing_.packed() ? store_one(run, position, element) : run.chunk().assign(element);
+  const Access access = visit(position, Access::kNormal).access;
+  std::uint64_t held = 0;
+  for (int turns_given = 0;; ++turns_given, turns_->give_way(held)) {
+    WritableRun run(*this, position, 1, access);
+    held = run.is_staged() ? containers::ChunkTurns::kStage : packing_.chunk_of(position);
+    if (turns_->is_awaited(held) && turns_given < kMostTurnsGiven) [[unlikely]] continue;
+    const std::string_view element = change(run.view());
+    return packing_.packed() ? store_one(run, position, element) : run.chunk().assign(element);
+  }
 }
 
 void ChunkedSequence::keep_during(ItemRange positions, FunctionRef<void()> write) {

@@ -2,8 +2,6 @@
 //
 // A chunk is made at its full size before anything is staged for it, so `PoolFull` goes to the
 // caller that adds an element and never to a flush.
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <optional>
 #include <stdexcept>
@@ -13,6 +11,7 @@
 #include "containers/at_hand.hpp"
 #include "containers/bytes_of.hpp"
 #include "containers/chunk_ledger.hpp"
+#include "containers/chunk_turns.hpp"
 #include "containers/deadlines.hpp"
 #include "containers/deposit.hpp"
 #include "containers/range_leases.hpp"
@@ -39,6 +38,7 @@ ChunkedSequence::ChunkedSequence(const ObjectSpace& space, Packing packing, std:
       id_(containers::new_owner_id()),
       origin_(origin),
       leases_(std::make_unique<containers::RangeLeases>()),
+      turns_(std::make_unique<containers::ChunkTurns>()),
       pop_prefetcher_(packing.chunk_elements(), packing.chunk_bytes()) {
   for (std::atomic<std::uint64_t>& version : versions_)
     version.store(id_, std::memory_order_relaxed);
@@ -55,7 +55,7 @@ void ChunkedSequence::open() {
   const auto lock = containers::lock_with_deadline(space(), open_mutex_);
   if (opened_.load(std::memory_order_relaxed)) return;
   space().prefetch({&UndoCopy::kRecordKey, 1}, Access::kOnce);
-  ledger_ = std::make_unique<containers::ChunkLedger>(space(), packing_, origin_);
+  ledger_ = std::make_unique<containers::ChunkLedger>(space(), packing_, origin_, *turns_);
   const ItemRange positions = ledger_->published();
   intact_ = positions;
   begin_ = positions.begin;
@@ -78,12 +78,11 @@ void ChunkedSequence::refuse_calls() noexcept {
 void ChunkedSequence::before_flush() {
   if (!opened_.load(std::memory_order_acquire)) return;
   if (undo_pending_) secure_undo();
-  flush_runs_ = true;
-  const absl::Cleanup done = [this] { flush_runs_ = false; };
   if (const std::uint64_t first_staged = stored_end(); first_staged < end()) {
     // An update is awaited here, and not behind a push that awaits it, so that callers see why.
     lock_stage().unlock();
     try {
+      const containers::ChunkTurns::Place place(*turns_, packing_.chunk_of(first_staged));
       space().write(containers::bytes_of(packing_.chunk_of(first_staged)));  // Only to fetch it.
     } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
       // The snapshot reports it.
@@ -166,7 +165,7 @@ std::uint64_t ChunkedSequence::settle() {
 
 void ChunkedSequence::drain() {
   if (stored_end() == end()) return;
-  WritePin chunk = write_chunk(stored_end(), Access::kNormal);
+  WritePin chunk = write_chunk_in_turn(stored_end());
   drain_into(chunk);
 }
 
@@ -202,22 +201,22 @@ void ChunkedSequence::drain_into(WritePin& chunk) {
 }
 
 // Writes as many of the elements as fit the chunk of `position`, and returns how many that was.
-std::uint64_t ChunkedSequence::place(std::uint64_t position, std::string_view elements) {
+std::uint64_t ChunkedSequence::place(std::uint64_t position, std::string_view elements, containers::Deposit* deposit) {
   const std::uint64_t chunk = packing_.chunk_of(position);
   if (!packing_.packed()) {
-    ledger_->put(chunk, elements, Access::kNormal);
+    ledger_->put(chunk, elements, deposit);
     return 1;
   }
   const std::uint64_t count =
       std::min(packing_.rest_of_chunk(position), packing_.count(elements.size()));
   elements = elements.substr(0, count * packing_.element_bytes);
   if (count == packing_.chunk_elements()) {
-    ledger_->put(chunk, elements, Access::kNormal);
+    ledger_->put(chunk, elements, deposit);
     invalidate({position, position + count});
     return count;
   }
-  if (!ledger_->holds(chunk)) ledger_->put(chunk, empty_chunk(packing_), Access::kNormal);
-  WritePin pin = write_chunk(position, Access::kNormal);
+  if (!ledger_->holds(chunk)) ledger_->put(chunk, empty_chunk(packing_), deposit);
+  WritePin pin = write_chunk_in_turn(position);
   store_run(pin, position, elements);
   return count;
 }
@@ -252,7 +251,7 @@ void ChunkedSequence::append(std::string_view elements) {
     return is_begun && ledger_->holds(chunk) ? std::optional(chunk) : std::nullopt;
   };
   for (containers::Deposit deposit(space());; deposit.wait()) {
-    const auto lock = containers::lock_with_resident(space(), take_lock, last_chunk);
+    const auto lock = containers::lock_with_resident(space(), take_lock, last_chunk, turns_.get());
     if (packing_.packed() && (elements.empty() || try_stage(elements))) return;
     if (try_cover(deposit, end(), elements)) return append_covered(deposit, elements);
   }
@@ -265,8 +264,7 @@ void ChunkedSequence::append_covered(containers::Deposit& deposit, std::string_v
     ledger_->prepare_to_add({begin(), position}, packing_.count(elements.size()));
   do {
     pause_point("sequence.appending");
-    deposit.release(packing_.chunk_of(position));
-    const std::uint64_t placed = place(position, elements);
+    const std::uint64_t placed = place(position, elements, &deposit);
     position += placed;
     elements.remove_prefix(packing_.packed() ? placed * packing_.element_bytes : elements.size());
   } while (!elements.empty());
@@ -287,7 +285,7 @@ void ChunkedSequence::push_front(std::string_view element) {
     return is_stored ? std::optional(chunk) : std::nullopt;
   };
   for (containers::Deposit deposit(space());; deposit.wait()) {
-    const auto lock = containers::lock_with_resident(space(), take_lock, first_chunk);
+    const auto lock = containers::lock_with_resident(space(), take_lock, first_chunk, turns_.get());
     const std::uint64_t position = begin() - 1;
     for (ItemRange* intact : {&intact_, &intact_since_snapshot_}) {
       intact->begin = std::max(intact->begin, begin());
@@ -296,8 +294,7 @@ void ChunkedSequence::push_front(std::string_view element) {
       element.copy(staged(position, packing_), element.size());
     } else {
       if (!try_cover(deposit, position, element)) continue;
-      deposit.release(packing_.chunk_of(position));
-      place(position, element);
+      place(position, element, &deposit);
     }
     return move_front(position);
   }
@@ -305,6 +302,7 @@ void ChunkedSequence::push_front(std::string_view element) {
 
 bool ChunkedSequence::pop(End side, Take take) {
   require_outside_group();
+  if (size() == 0) return false;  // A consumer that polls would keep the lock from the producer.
   const auto take_lock = [this] { return lock_to_move_ends(); };
   const auto outermost = [&] { return side == End::kFront ? begin() : end() - 1; };
   const auto its_chunk = [&]() -> std::optional<std::uint64_t> {
@@ -312,7 +310,7 @@ bool ChunkedSequence::pop(End side, Take take) {
     return packing_.chunk_of(outermost());
   };
   for (containers::RangeLeases::Removal removal(*leases_);; removal.wait(space())) {
-    const auto lock = containers::lock_with_resident(space(), take_lock, its_chunk);
+    const auto lock = containers::lock_with_resident(space(), take_lock, its_chunk, turns_.get());
     if (begin() == end()) return false;
     trim_if_much_is_dead();
     const std::uint64_t position = outermost();
@@ -333,6 +331,7 @@ bool ChunkedSequence::pop(End side, Take take) {
     if (is_staged) {
       take_and_remove({staged(position, packing_), packing_.element_bytes});
     } else {
+      const containers::ChunkTurns::Place place(*turns_, packing_.chunk_of(position));
       try_read_stored(position, visit(position, Access::kNormal, &pop_prefetcher_),
                       take_and_remove);
     }

@@ -5,10 +5,12 @@
 // before it pins them, so a copy that looks current is current.
 #include <fmt/core.h>
 
+#include <optional>
 #include <stdexcept>
 
 #include "base/spin_lock.hpp"
 #include "containers/bytes_of.hpp"
+#include "containers/chunk_turns.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/guards.hpp"
@@ -63,21 +65,25 @@ void ChunkedSequence::require_elements_slowly(ItemRange positions) {
   throw_outside(first - all.begin, all);
 }
 
-std::unique_lock<Mutex> ChunkedSequence::lock_stage() {
+std::unique_lock<Mutex> ChunkedSequence::lock_stage(bool in_turn) {
   const runtime::Caller& caller = runtime::Caller::current();
   if (stage_writer_.load(std::memory_order_relaxed) == &caller) {
     throw UsageError("the callback of an element's update() must not use its own container");
   }
   const runtime::GuardWaits::Wait shown(caller.guard_waits());
   shown.note_still_held();
+  std::unique_lock lock(stage_mutex_, std::defer_lock);
+  if (runtime::AbandonedCalls::try_lock(lock)) return lock;
+  std::optional<containers::ChunkTurns::Place> place;
+  if (in_turn) place.emplace(*turns_, containers::ChunkTurns::kStage);
   return runtime::AbandonedCalls::lock(stage_mutex_);
 }
 
-std::unique_lock<Mutex> ChunkedSequence::lock_if_staged(std::uint64_t position) {
+std::unique_lock<Mutex> ChunkedSequence::lock_if_staged(std::uint64_t position, bool in_turn) {
   if (position < stored_end()) [[likely]] {
     return {};
   }
-  std::unique_lock lock = lock_stage();
+  std::unique_lock lock = lock_stage(in_turn);
   if (position < begin() || position >= end()) throw_removed();
   if (position < stored_end()) lock.unlock();
   return lock;

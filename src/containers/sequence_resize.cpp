@@ -140,8 +140,7 @@ std::uint64_t ChunkedSequence::place_beyond_end(std::uint64_t position, std::str
   for (containers::Deposit deposit(space());; deposit.wait()) {
     const auto lock = lock_for_undo();
     if (!try_cover(deposit, position, elements)) continue;
-    deposit.release(packing_.chunk_of(position));
-    return place(position, elements);
+    return place(position, elements, &deposit);
   }
 }
 

@@ -1,7 +1,5 @@
 // With the pool paused, sequences, lists and caches answer from what the process holds, and every
 // other call ends at the deadline.
-#include <gtest/gtest-spi.h>
-
 #include <future>
 #include <numeric>
 
@@ -143,8 +141,7 @@ TEST_F(PausedPool, AListsLocalEndIsPoppedBesideCallsThatMissAtTheOther) {
   stage().heal();
 }
 
-// Expected to fail: journal/bugs/local-object-waits-behind-anothers-miss.md.
-TEST_F(PausedPool, KnownBugALocalElementIsPoppedBesideAPushThatWaitsForRoom) {
+TEST_F(PausedPool, ALocalElementIsPoppedBesideAPushThatWaitsForRoom) {
   auto words = heap().root<Queue<std::string>>("words");
   words.push_back("local");
   const std::size_t budget_bytes = words.space().local_budget_bytes();
@@ -156,7 +153,7 @@ TEST_F(PausedPool, KnownBugALocalElementIsPoppedBesideAPushThatWaitsForRoom) {
   no_room.wait_until_reached();
   TaskGroup tasks;
   tasks.spawn([&] { insist([&] { words.pop_front(); }); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tasks.running(), 0U), "running");
+  EXPECT_EQ(tasks.running(), 0U);
   taken.clear();
   no_room.release();
   tasks.wait();

@@ -14,6 +14,7 @@
 // - A pop is a write of its element: it holds it until the end has moved, and honours leases.
 // - A call that changes elements in several steps has a lease (src/containers/range_leases.hpp).
 //   That of a rearrangement covers every position, so pushes wait for it too.
+// - An update gives way to those who wait for what it holds (src/containers/chunk_turns.hpp).
 // - A resize that is at work beyond the end sets `kept_end_`. Pushes, pops and rearrangements wait.
 #pragma once
 
@@ -42,6 +43,7 @@
 
 namespace farheap::containers {
 class ChunkLedger;
+class ChunkTurns;
 class Deposit;
 class RangeLeases;
 }  // namespace farheap::containers
@@ -181,6 +183,7 @@ class ChunkedSequence final : public SharedState {
   bool try_pop(End side, void* element) {
     require_outside_group();
     require_open();
+    if (begin() == end()) return false;
     const std::unique_lock lock(mutex_, std::try_to_lock);
     if (!lock || begin() == end() || kept_end_.load(std::memory_order_relaxed) != 0) return false;
     const std::uint64_t position = side == End::kFront ? begin() : end() - 1;
@@ -358,9 +361,9 @@ class ChunkedSequence final : public SharedState {
   std::uint64_t position_of(End side, std::uint64_t index) const;
   void require_elements_slowly(ItemRange positions);
   [[noreturn]] static void throw_removed();
-  std::unique_lock<Mutex> lock_stage();
+  std::unique_lock<Mutex> lock_stage(bool in_turn = true);
   /// Holds nothing if the element is in its chunk.
-  std::unique_lock<Mutex> lock_if_staged(std::uint64_t position);
+  std::unique_lock<Mutex> lock_if_staged(std::uint64_t position, bool in_turn = true);
   bool must_wait_to_write(ItemRange positions) const;
   void wait_to_write(ItemRange positions);
   /// Elements that lie together, and that no other caller can reach while this lasts.
@@ -379,6 +382,7 @@ class ChunkedSequence final : public SharedState {
             Take take);
   void check_chunk(bool exists, std::string_view bytes) const;
   WritePin write_chunk(std::uint64_t position, Access access) const;
+  WritePin write_chunk_in_turn(std::uint64_t position) const;
   void store_run(WritePin& chunk, std::uint64_t first, std::string_view elements);
   void store_one(WritableRun& run, std::uint64_t position, std::string_view element);
   void note_written(std::uint64_t position, std::string_view element);
@@ -418,7 +422,7 @@ class ChunkedSequence final : public SharedState {
                  std::string_view elements) const;
   bool try_stage(std::string_view elements);
   void append_covered(containers::Deposit& deposit, std::string_view elements);
-  std::uint64_t place(std::uint64_t position, std::string_view elements);
+  std::uint64_t place(std::uint64_t position, std::string_view elements, containers::Deposit* deposit = nullptr);
   void prepare_to_free();
   void trim_if_much_is_dead();
 
@@ -460,6 +464,7 @@ class ChunkedSequence final : public SharedState {
   /// Whether an element has ever been written in place. It is set under the stage's lock.
   std::atomic<bool> has_had_writer_{false};
   std::unique_ptr<containers::RangeLeases> leases_;
+  std::unique_ptr<containers::ChunkTurns> turns_;
   /// Positions from here to the end are in the stage.
   std::atomic<std::uint64_t> stored_end_{0};
   alignas(kCacheLineBytes) mutable std::array<std::atomic<std::uint64_t>, kVersions> versions_{};
@@ -476,8 +481,6 @@ class ChunkedSequence final : public SharedState {
   /// Zero, or the end of the positions whose chunks a resize needs. It is set under the main lock.
   std::atomic<std::uint64_t> kept_end_{0};
   std::atomic<bool> flush_waits_{false};
-  /// A flush is at the sequence, and may need the stage or a new chunk.
-  std::atomic<bool> flush_runs_{false};
   /// Since the last snapshot.
   bool has_noted_removal_ = false;
   /// Positions below this fit the stage, and their chunk exists.

@@ -269,7 +269,12 @@ bool CoreHeap::save_unguarded() {
     wait_until([&] { return outbox_.has_failed() || is_done(); });
     return !outbox_.has_failed();
   };
-  barrier_.queue_to_regain_credit(wait_for);
+  // The barrier may need a container's lock, whose holder waits for this.
+  const Instant deadline = Clock::now() + 1s;
+  barrier_.queue_to_regain_credit([&](FunctionRef<bool()> is_done) {
+    wait({.ready = [&] { return outbox_.has_failed() || is_done(); }, .deadline = deadline});
+    return !outbox_.has_failed();
+  });
   const Ticket ticket = outbox_.seal();
   return wait_for([&] { return outbox_.is_saved(ticket); });
 }

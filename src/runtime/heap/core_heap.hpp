@@ -97,7 +97,6 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   void wait_for_task(FunctionRef<bool()> is_done, const GuardWaits* its_waits = nullptr) override;
   [[nodiscard]] std::unique_lock<Mutex> lock_in_line(Mutex& mutex) override;
   Patience patience(Instant now) const override;
-  bool is_flush_held_up_by_guard() const override { return barrier_.guard_waits().is_held_up(); }
   CatalogHooks& hooks() const override { return *catalog_; }
   Duration timeout() const override { return timeout_; }
 

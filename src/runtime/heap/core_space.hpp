@@ -56,6 +56,7 @@ class CoreSpace final : public Space, public SavedContainer {
   WritePin try_write(std::string_view key) override;
   WritePin overwrite(std::string_view key, std::optional<std::string_view> value,
                      Access access) override;
+  WritePin put(Headroom& headroom, std::string_view value) override;
   WritePin create(std::string_view key, std::string_view value) override;
   void expect_create(std::string_view key) const override {
     store_.index.prefetch_change(hash(key));
@@ -258,7 +259,7 @@ class CoreSpace final : public Space, public SavedContainer {
   bool move_or_let_go(WritePin& pin);
   void copy_to(WritePin& pin, Entry& fresh);
   WritePin insert_blind(PinTable& pins, const Lookup& lookup, std::optional<std::string_view> value,
-                        Queue queue);
+                        Queue queue, Headroom* gathered = nullptr);
   void move_to(WritePin& pin, Entry& fresh, std::uint64_t hash);
   bool has_held_erasures() const;
   /// Waits briefly if a barrier's lists are long.

@@ -31,6 +31,7 @@ bool CoreSpace::try_gather(Headroom& headroom, std::uint64_t credit_bytes, bool 
     headroom.add_credit(lacking);
   }
   if (!needs_entry || room.entry != nullptr) return true;
+  check_sizes(headroom.key(), headroom.value_bytes());
   room.entry = engine_.try_allocate(allocation_for(headroom, index()));
   return room.entry != nullptr;
 }

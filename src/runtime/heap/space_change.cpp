@@ -92,6 +92,21 @@ WritePin CoreSpace::overwrite(std::string_view key, std::optional<std::string_vi
   }
 }
 
+WritePin CoreSpace::put(Headroom& headroom, std::string_view value) {
+  PinTable& pins = Scheduler::pins();
+  const Lookup lookup{headroom.key(), hash(headroom.key()), true, true};
+  count_access(pins);
+  if (const Pinned pinned = pin_resident(pins, lookup, false); pinned.pin != kMissing) {
+    WritePin pin = make_write_pin(pins, pinned);
+    if (!must_move(pins, *pinned.entry) && try_resize(pin, headroom, value)) return pin;
+  } else if (WritePin pin = insert_blind(pins, lookup, value, Queue::kProbation, &headroom); pin.is_held()) {
+    headroom.take_credit();
+    return pin;
+  }
+  headroom.release();
+  return overwrite(lookup.key, value, Access::kNormal);
+}
+
 bool CoreSpace::assign_if(bool exists, std::string_view key, std::string_view value) {
   for (Headroom headroom(*this, key, value.size());; headroom.wait()) {
     WritePin pin = write(key, Access::kNormal);
@@ -116,11 +131,12 @@ WritePin CoreSpace::create(std::string_view key, std::string_view value) {
 
 // Returns an empty pin if another thread made the object resident first, or dropped the container.
 WritePin CoreSpace::insert_blind(PinTable& pins, const Lookup& lookup,
-                                 std::optional<std::string_view> value, Queue queue) {
+                                 std::optional<std::string_view> value, Queue queue, Headroom* gathered) {
   check_open();
   if (value && engine_.paces_writes()) pace(Entry::bytes_for(lookup.key.size(), value->size()));
-  Entry& entry = *allocate({queue, value ? Urgency::kNormal : Urgency::kErase, index(), lookup.key,
+  Entry& entry = gathered != nullptr ? take_entry(*gathered) : *allocate({queue, value ? Urgency::kNormal : Urgency::kErase, index(), lookup.key,
                             value ? value->size() : 0});
+  if (gathered != nullptr) entry.set_space(index());  // A drop may have come since.
   if (value) value->copy(entry.value_data(), value->size());
   entry.change_locked(value ? State::kCharged : State::kAbsent, 0);
   if (!heap_.fetcher().insert_over_fetch(*this, entry, lookup.hash)) {

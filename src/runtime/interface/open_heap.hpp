@@ -131,7 +131,6 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap> {
   /// For a wait for the pool that the caller begins now.
   virtual Patience patience(Instant now) const = 0;
   [[noreturn]] void throw_unavailable() const;
-  virtual bool is_flush_held_up_by_guard() const = 0;
 
  protected:
   OpenHeap() = default;

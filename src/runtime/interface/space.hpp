@@ -73,6 +73,8 @@ class Space {
   /// Pins the key without fetching it, and sets its value. An empty `value` leaves it absent.
   virtual WritePin overwrite(std::string_view key, std::optional<std::string_view> value,
                              Access access) = 0;
+  /// The same with the credit and the room for the whole object, so that it waits for neither.
+  virtual WritePin put(Headroom& headroom, std::string_view value) = 0;
   /// The same for a key that has never been used.
   virtual WritePin create(std::string_view key, std::string_view value) = 0;
   /// A hint that `create` is about to be given this key.
