@@ -14,15 +14,14 @@ The leader also counts the claim that a replacement will get, until the replacem
 member (seed 5228, and `DirtyCredit.CountsForANewMemberWhoseOrderWaitsForEtcd`, which ended 7% over). With that and
 [silent shards counted](silent-shards-room-is-sold-again.md), 4 of the first 6,000 seeds pass the limit, by under 5 KB, and none the tolerance. Before, 4 passed the tolerance.
 
-**Test.** `Credit.ForAMemberThatIsOutOfReachIsHeldOnTheOtherWhileNoLeaderCountsIt`. `DirtyCredit.KnownBugIsSoldAgainWhileItsOwnerIsCutOff` is
-expected to fail, and the random simulation allows a 64th of a server.
+**Test.** `Credit.ForAMemberThatIsOutOfReachIsHeldOnTheOtherWhileNoLeaderCountsIt`. `DirtyCredit.IsNotSoldAgainWhileItsOwnerIsCutOff`.
+The random simulation still allows a 64th of a server.
 
 **Cost.** With a member and every coordinator out of reach, a heap can grow by half as much.
 
 **Tried and failed.** Paying twice under a leader too left one seed in 5,000. But the leader counts the missing copy itself, so `PoolFull` came
 at half of a quota.
 
-## Why it stays open
+## Credit that lapsed
 
-An owner that is cut off looks like one that has crashed. Its credit must be sold again, or a crashed program would hold room until its heap
-was next opened. If it does return, P4 forbids dropping what it has paid for. So the limit yields, by at most what such owners had dirty.
+An owner that is cut off looks like one that has crashed, and its credit was sold again. It now lasts until the heap is closed, opened or removed. See [No write without credit](../paid-writes.md).

@@ -8,9 +8,6 @@ of the heaps could not be opened. 0.3.0 does the same.
 **Cause.** A journal spends no credit, and nothing limits the journals of all heaps to the headroom, which in a pool of two is a 16th of
 each server. Each heap stores a part of its journal, the servers refuse the rest, and no part is given up.
 
-**Fix.** None yet. A heap on one pair of servers writes neither twins nor shares, so it needs no more room than in 0.3.0.
+**Fix.** A group commits only once its heap has bought or borrowed the room for its journal, and else throws `PoolFull`. [No write without credit](../paid-writes.md) has the options.
 
-**Test.** `tests/known_bugs/journals-deadlock-a-full-pool` is expected to fail.
-
-**Not tried.** Prepaying large journals would turn the stall into `PoolFull`, but would also refuse groups that work in a full pool today. To
-take back a part of a journal, the owner would have to withdraw a refused run from a shard's stream, which the protocol cannot do.
+**Test.** `BorrowedRoom.ServesTheJournalsOfSeveralHeapsInTurn` and `FullPool.RefusesAGroupWhoseJournalTheSmallestServersCannotHold`.

@@ -7,6 +7,6 @@ With 2 ms between the updates it goes on.
 
 **Cause.** Pins are not fair. `lock_with_resident` polls for one on the last chunk, and misses the gaps between updates.
 
-**Fix.** None, and none was tried. Updates leave a longer gap only for a flush. They could do so for a push that waits, too.
+**Fix.** An update that has got its chunk or the stage first lets in whoever is waiting for that (`ChunkTurns`). This replaces the timed gaps.
 
-**Test.** `tests/known_bugs/loop-of-updates-starves-a-push`, which is expected to fail.
+**Test.** `SequenceTurnsTest.AFlushAndAPushGetInBetweenUpdates`.

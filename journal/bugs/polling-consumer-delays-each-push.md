@@ -6,10 +6,6 @@
 
 **Cause.** An empty pop holds the lock of the queue's ends, which is not fair. The pusher yields, and the poller takes it again for a whole time slice.
 
-**Fix.** Open. Waiters should be served in order. A consumer avoids it by testing `empty()` first.
+**Fix.** A pop of an empty sequence takes no lock.
 
-**Test.** `tests/known_bugs/polling-consumer-delays-each-push`, which is expected to fail.
-
-**Cost.** None.
-
-**Tried and failed.** Nothing.
+**Test.** `SequenceTurnsTest.APopOfAnEmptyQueueTakesNoLock`.

@@ -8,6 +8,6 @@ thread reads the key. The updates are saved out of the repair headroom. In the f
 **Cause.** The bound of 4 MiB counts only overdrafts that are still unsaved, and a new owner does not know that the pool is full. It overdraws
 unless a server refuses within the 1 ms that the reader waits.
 
-**Fix.** None, and none was tried. An owner could take the pool for full if its first credit is short, or a large overdraft could wait longer for a refusal.
+**Fix.** Such a write draws on a reserve that the heap has bought, and a full pool sells none. See [No write without credit](../paid-writes.md).
 
-**Test.** `tests/known_bugs/small-overdrafts-add-up-and-saving-stops`, which is expected to fail.
+**Test.** `LargeOverdraft.IsNotGivenToANewOwnerOfAFullPool`.

@@ -8,9 +8,11 @@ The sort throws `Unavailable`, or stays in its undo: once for 180 s, with a time
 Removing the other heap makes the vector readable again.
 
 **Cause.** `UndoCopy::write_all_to_full_pool` erases and evicts every element, so the pool sells their room, and then writes them all
-unpaid. Only the repair headroom covers that. Why the undo outlasts the timeout is not known.
+unpaid. Only the repair headroom covers that. By the code, the undo outlasts the timeout because it saves each erasure in a round trip of its own, and each
+counts as progress. That was not confirmed.
 
-**Fix.** None, and none was tried. The heap could keep the erased elements' credit until they are rewritten, or rewrite them in batches
-that fit the headroom.
+**Fix.** The sort pays for its elements first, or keeps the credit that their erasure frees. See [No write without credit](../paid-writes.md).
 
-**Test.** `tests/known_bugs/sort-in-a-filling-pool-stops-all-saves`, which is expected to fail.
+**Test.** `BorrowedRoom.ThatASortFreesIsNotSoldToAnotherHeap`.
+
+**Cost.** While it writes, the sort holds credit for one more copy of elements that vary in size.

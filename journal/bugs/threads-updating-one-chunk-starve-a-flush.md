@@ -8,6 +8,10 @@
 **Cause.** From the code: `leave_gap_for_flush` holds back only a thread that is starting an update. The others are waiting for the stage's
 lock or the chunk's pin already, and take it in the flush's place.
 
-**Fix.** None, and none was tried. An update could look for a waiting flush after it has won the lock or pin, and give that up for the gap.
+**Fix.** An update that has got its chunk or the stage first lets in whoever is waiting for that (`ChunkTurns`). This replaces the timed gaps.
 
-**Test.** `tests/known_bugs/threads-updating-one-chunk-starve-a-flush`, which is expected to fail.
+**Test.** `SequenceTurnsTest.AFlushAndAPushGetInBetweenUpdates`.
+
+The first version still failed that test. A caller that moves the stage into its chunk took no place in line, and starved with the sequence's lock held.
+
+**Not built.** Strictly fair locks. A waiter may be a task whose thread waits for the updater, so one that does not come in 100 ms is passed over.

@@ -37,7 +37,8 @@ settling was waiting for that barrier, so both stood still for the whole timeout
 `PoolFull`: after eight refusals in a row the client repeats the answer for 200 ms unless its servers hold less, and deposits are not among what they
 hold. Settling deposits now ends that, and 60 of 60 runs passed. That race was not forced.
 
-Not tried: a caller that is refused while it holds a lock that the barrier needs, such as a cache's for its pending puts, may still wait out the timeout.
+By the code, a caller that was refused while it held a lock that the barrier needs could still wait out the timeout. A settling now waits a second for its barrier,
+and then goes on with its own pass. That case was not reproduced.
 
 **What remains.** A temporary's dirty values are not saved by a settling, so its blind puts over its own evicted objects count twice until they
 are evicted in turn. The local budget bounds that.

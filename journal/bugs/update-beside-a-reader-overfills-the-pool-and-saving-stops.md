@@ -16,10 +16,8 @@ Then it throws `Unavailable`.
 
 **Cost.** A reader can wait 450 ms behind such a write. With a pool that is down or slow, the write throws where it used to wait.
 
-**What is left.** The bound is fixed, since a program does not know its servers' sizes. A server with under 4 MiB of
-headroom can still be overfilled: `LargeOverdraft.KnownBugOverfillsASmallServer` grows a value to 3.5 MiB in a full pool of two 12 MiB servers,
-and is expected to fail. By the code, many heaps that overdraw at once can do the same to larger servers. That was not tried.
-The overdrafts of successive owners also [add up](small-overdrafts-add-up-and-saving-stops.md).
+**Later.** That bound still overfilled a server with under 4 MiB of headroom. A bought reserve has replaced overdrafts: see [No write without credit](../paid-writes.md),
+and `LargeOverdraft.IsNotGivenByASmallServer`.
 
 **Tried and failed.** Nothing. Overdrawing on the leader's word that it is making room was turned down: that speaks of one server, and
 holds the room for no one. A bound of 256 KiB would make ordinary updates of hot keys throw in a failover.

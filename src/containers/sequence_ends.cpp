@@ -189,6 +189,7 @@ void ChunkedSequence::drain_if_local() {
   std::unique_lock lock(mutex_, std::defer_lock);
   if (!runtime::AbandonedCalls::try_lock(lock) || stored_end() == end()) return;
   const std::uint64_t number = packing_.chunk_of(stored_end());
+  const containers::ChunkTurns::Place place(*turns_, number);
   std::optional<WritePin> chunk = space().write_if_local(containers::bytes_of(number));
   if (chunk && chunk->view().size() == packing_.chunk_bytes()) drain_into(*chunk);
 }

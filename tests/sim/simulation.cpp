@@ -54,7 +54,7 @@ void Simulation::start(const Shape& shape) {
 
 void Simulation::watch_limit() {
   note_mended_disks();
-  // The margin is for a known bug: journal/bugs/claimed-credit-passes-the-limit.md.
+  // The margin is for the few writes that have no credit: journal/paid-writes.md.
   if (heap_bytes() > limit_bytes() + (shape_.capacity_bytes / 64)) {
     world.violate(fmt::format("the heap takes {} bytes, and the pool's limit is {}", heap_bytes(),
                               limit_bytes()));
