@@ -18,6 +18,7 @@
 #include "farheap/detail/key_checks.hpp"
 #include "farheap/detail/key_equality.hpp"
 #include "farheap/detail/map_parts.hpp"
+#include "farheap/detail/outside_group.hpp"
 #include "farheap/detail/steps.hpp"
 #include "farheap/detail/stray_keys.hpp"
 #include "farheap/detail/typed_bytes.hpp"
@@ -195,12 +196,19 @@ class HashMap {
   }
 
   /// These save the map's writes and ask the pool, unless what is resident gives the answer.
-  std::uint64_t size() const { return space().count(); }
-  bool empty() const { return space().empty(); }
+  std::uint64_t size() const {
+    detail::require_no_write_guard();
+    return space().count();
+  }
+  bool empty() const {
+    detail::require_no_write_guard();
+    return space().empty();
+  }
   /// If it throws, it has erased nothing. If it fails half way through values
   /// with owning fields, it ends in the background, and the map's other calls wait for that.
   void clear() {
     if constexpr (kValuesOwn) {
+      detail::require_no_write_guard();
       detail::clear_owners(space(), &detail::list_claims<V>);
     } else {
       space().clear();
@@ -208,7 +216,10 @@ class HashMap {
   }
   /// Gives a copy of each entry that exists throughout, once, in no order. It holds no guard, so
   /// the loop may change the map.
-  iterator begin() const { return iterator(space().scan()); }
+  iterator begin() const {
+    detail::require_no_write_guard();
+    return iterator(space().scan());
+  }
   std::default_sentinel_t end() const { return {}; }
 
   const ObjectSpace& space() const { return detail::once_cleared<V>(space_); }

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "farheap/detail/owning_roots.hpp"
+#include "farheap/detail/sanitizer_check.hpp"
 #include "farheap/duration.hpp"
 #include "farheap/group.hpp"
 #include "farheap/object_space.hpp"

@@ -14,4 +14,4 @@ The owner could ask a current server to pass its record on, with the generation 
 a server which is gone hears of no later epoch. It would have to wait for proof of that server's death, or a stale copy could pass for whole.
 A stall that ends with the next leader is the lesser harm.
 
-**Test.** `tests/known_bugs/saves-stop-when-a-server-misses-a-move`, which is expected to fail.
+**Test.** `MissedRepair.OrMoveThatAServerMissesDelaysSavesUntilACoordinatorLeads`. The stall stays, as a limit in `docs/promises.md`, and the error names the missing leader.

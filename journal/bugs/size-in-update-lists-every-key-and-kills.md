@@ -10,8 +10,8 @@ list all the map's dirty keys at once. The barrier then copied each. Both lists 
 
 **Fix.** The attempt is undone: such a call throws `UsageError`, as in 0.3.0.
 
-**Test.** `tests/known_bugs/size-in-update-throws-after-restart` fails the run if the call is allowed again.
+**Test.** `GuardedCountTest` fails if the call is allowed again.
 
-**Cost.** That bug is open again.
+**Cost.** The call is refused again.
 
 **Tried and failed.** Nothing else.

@@ -6,6 +6,8 @@
 
 **Cause.** The library cannot see into the class, so it counts the element's stored bytes. Decoded, it takes twelve times as much.
 
-**Fix.** None, and none was tried. A `Codec` has no way to tell its decoded size, and the allocator's totals include other threads' blocks.
+**Fix.** Such an element counts as a tree node for each stored byte, unless its `Codec` has `allocated_bytes`. The allocator's totals were no option, since they include other threads' blocks.
 
-**Test.** `tests/known_bugs/sort-of-opaque-elements-outgrows-cap`, which is expected to fail.
+**Test.** `SequenceMemoryTest.ASortCountsElementsAsTheyAreOnceDecoded`.
+
+**Cost.** Without that function, runs are shorter, and a large sort may take one more pass. A `Codec` that compresses still needs it.

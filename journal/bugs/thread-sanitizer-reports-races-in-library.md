@@ -6,9 +6,9 @@
 
 **Cause.** The sanitizer sees an uninstrumented library's `memcpy` and `new`, but not its atomics.
 
-**Fix.** Open for the ordinary library. `docs/install.md` says how to build one for the sanitizer, whose package passes the flag on.
+**Fix.** Such a program no longer compiles, and the error says how to build the library for the sanitizer.
 
-**Test.** `tests/known_bugs/thread-sanitizer-reports-races-in-library`, which is expected to fail.
+**Test.** `tests/install/run`.
 
 **Cost.** A second build of the library.
 

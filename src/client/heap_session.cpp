@@ -44,6 +44,7 @@ class PostingSession final : public HeapSession {
   std::uint32_t shard_count() const override { return shard_count_; }
   Succession succession() const override { return succession_; }
   std::uint64_t record_epoch() const override { return driver_->core().record_epoch(); }
+  bool is_leaderless() const override { return driver_->core().is_leaderless(); }
 
   bool try_charge(ShardIndex shard, std::uint64_t bytes) override {
     return purse_.try_spend(shard, bytes);

@@ -36,6 +36,8 @@ using Done = std::function<void(std::exception_ptr error)>;
 template <class Result>
 using Reply = std::function<void(std::exception_ptr error, Result result)>;
 
+inline constexpr std::string_view kNoLeaderClause = ", and no coordinator leads or can be reached";
+
 /// Tells a waiting charge from all others.
 using ChargeName = const void*;
 
@@ -130,6 +132,7 @@ class HeapSession {
   virtual Succession succession() const = 0;
   /// Of the newest record that this owner follows.
   virtual std::uint64_t record_epoch() const = 0;
+  virtual bool is_leaderless() const = 0;
 
   /// Spends prepaid credit on every copy of the shard, without waiting. The charge is settled when
   /// the batch that names it is saved.

@@ -204,6 +204,7 @@ std::exception_ptr ServerLinks::unavailable(const std::string& what) const {
   for (const auto& [server, peer] : peers_) {
     if (!peer.local_trouble.empty()) cause = peer.local_trouble;
   }
+  if (context_.is_leaderless) cause += kNoLeaderClause;
   return make_error<Unavailable>(what + " within " + format_duration(context_.timeout) + ": " +
                                  cause +
                                  "; nothing is lost, so see `farheap status` and try again");

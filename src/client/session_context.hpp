@@ -98,6 +98,8 @@ struct SessionContext {
   std::atomic<std::uint64_t> runs_to_lost_shards{0};
   /// The epoch of `record`, once its routes are published. For any thread.
   std::atomic<protocol::Epoch> record_epoch{0};
+  /// Whether no leader has been heard lately. For any thread.
+  std::atomic<bool> is_leaderless{false};
   bool record_is_stale = false;
   bool credit_recalled = false;
   bool routes_changed = false;

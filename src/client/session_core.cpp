@@ -159,7 +159,9 @@ void SessionCore::work() {
     idle_witness_.advance();
     credit_.advance(replicator_.idle());
     requests_.advance();
-    if (coordinator_.out_of_touch()) show_life_to_servers();
+    const bool is_leaderless = coordinator_.out_of_touch();
+    if (context_.is_leaderless != is_leaderless) context_.is_leaderless = is_leaderless;
+    if (is_leaderless) show_life_to_servers();
     links_.watch();
     if (context_.routes_changed) publish_routes();
   }

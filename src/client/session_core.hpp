@@ -42,8 +42,9 @@ class SessionCore {
 
   // The rest is for a session that has opened.
   const protocol::HeapRecord& record() const { return context_.record; }
-  /// These five are thread-safe.
+  /// These six are thread-safe.
   protocol::Epoch record_epoch() const { return context_.record_epoch; }
+  bool is_leaderless() const { return context_.is_leaderless; }
   Purse& purse() { return credit_.purse(); }
   std::uint64_t pool_bytes() const { return credit_.pool_bytes(); }
   std::uint64_t upload_progress() const { return upload_watch_.progress(); }

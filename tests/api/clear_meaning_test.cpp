@@ -92,8 +92,8 @@ TEST_F(SizeUnderGuardTest, DoesNotWaitForAnotherThreadsSave) {
     EXPECT_THROW(record_size(), UsageError);
     saving.release();
   }
-  record_size();
-  EXPECT_EQ(count.load(), 2);
+  EXPECT_THROW(record_size(), UsageError);
+  EXPECT_EQ(map.size(), 2);
 }
 
 using ClearOfOwnersTest = SmallHeapTest;

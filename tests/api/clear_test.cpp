@@ -160,7 +160,7 @@ TEST_F(ClearTest, AGuardKeepsItsObjectForItsHolderAlone) {
   EXPECT_FALSE(map.contains(4));
   guard.assign(pattern(1, 5000));
   EXPECT_EQ(map.get(3), pattern(1, 5000));
-  EXPECT_EQ(map.size(), 0U);
+  EXPECT_EQ(map.space().count(), 0U);
   guard.reset();
   EXPECT_FALSE(map.contains(3));
   expect_only({});

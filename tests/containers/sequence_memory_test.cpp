@@ -14,6 +14,44 @@
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::sequence_memory {
+
+template <bool kStatesSize>
+class PrivateSet {
+ public:
+  explicit PrivateSet(std::set<int> numbers = {}) : numbers_(std::move(numbers)) {}
+  const std::set<int>& numbers() const { return numbers_; }
+  bool operator==(const PrivateSet&) const = default;
+
+ private:
+  std::set<int> numbers_;
+};
+
+}  // namespace farheap::testing::sequence_memory
+
+// The one that states its size stores only a count, and so defeats any guess.
+template <bool kStatesSize>
+struct farheap::Codec<farheap::testing::sequence_memory::PrivateSet<kStatesSize>> {
+  using Set = testing::sequence_memory::PrivateSet<kStatesSize>;
+  static constexpr bool kShowsPointers = true;
+
+  static void encode(const Set& set, std::string& out) {
+    out.append(std::to_string(set.numbers().size()))
+        .append(kStatesSize ? 0 : set.numbers().size(), ' ');
+  }
+  static Set decode(std::string_view bytes) {
+    std::set<int> numbers;
+    for (int left = std::stoi(std::string(bytes)); left-- != 0;)
+      numbers.insert(numbers.begin(), left);
+    return Set(std::move(numbers));
+  }
+  static std::size_t allocated_bytes(const Set& set)
+    requires kStatesSize
+  {
+    return 48 * set.numbers().size();
+  }
+};
+
+namespace farheap::testing::sequence_memory {
 namespace {
 
 struct Cell {
@@ -101,6 +139,8 @@ TEST_F(SequenceMemoryTest, ASortCountsElementsAsTheyAreOnceDecoded) {
   std::set<int> numbers;
   for (int i = 0; i < 1000; ++i) numbers.insert(i);
   expect_bounded_sort(numbers);
+  expect_bounded_sort(PrivateSet<false>(numbers));
+  expect_bounded_sort(PrivateSet<true>(numbers));
   expect_bounded_sort(std::map<int, std::vector<std::string>>{{1, std::vector<std::string>(2000)}});
 }
 

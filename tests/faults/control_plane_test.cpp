@@ -45,6 +45,25 @@ TEST_F(ControlPlane, DownLeavesOpenHeapsReadingAndSaving) {
   EXPECT_EQ(table().tally({0, 4000}), (Tally{{1, 2000}, {2, 2000}}));
 }
 
+TEST_F(ControlPlane, DownIsNamedByAFlushThatWaitsForIt) {
+  start(2);
+  open({.timeout = kShortDeadline});
+  table().write({0, 1}, 1);
+  stage().kill(kCoordinator);
+  stage().pause(server(0));
+  EXPECT_TRUE(eventually([&] {
+    table().write({0, 1}, 2);
+    try {
+      heap().flush();
+    } catch (const Unavailable& error) {
+      return std::string_view(error.what()).find("no coordinator leads") != std::string_view::npos;
+    }
+    return false;
+  }));
+  stage().resume(server(0));
+  insist([&] { heap().flush(); });
+}
+
 TEST_F(ControlPlane, CoordinatorThatSeesEveryServerDeadDropsNoCopy) {
   start(3);
   open_with(kKeys);

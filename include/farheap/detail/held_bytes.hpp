@@ -1,11 +1,13 @@
 // About how much local memory a decoded value has allocated, beyond its own `sizeof`.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <tuple>
 #include <type_traits>
 #include <variant>
 
+#include "farheap/codec.hpp"
 #include "farheap/detail/parts.hpp"
 
 namespace farheap::detail {
@@ -29,13 +31,19 @@ std::size_t bytes_of_slots(const Collection& values) {
   }
 }
 
-/// A class that cannot be taken apart counts as having nothing.
+/// A class that cannot be taken apart counts as what its `Codec` says, or else sets `has_unseen`.
 template <class T>
-std::size_t held_bytes([[maybe_unused]] const T& value) {
+std::size_t held_bytes([[maybe_unused]] const T& value, [[maybe_unused]] bool& has_unseen) {
   std::size_t bytes = 0;
-  [[maybe_unused]] const auto add = [&](const auto& part) { bytes += detail::held_bytes(part); };
-  if constexpr (std::is_trivially_copyable_v<T> || kFormOf<T> == Form::kWhole) {
+  [[maybe_unused]] const auto add = [&](const auto& part) {
+    bytes += detail::held_bytes(part, has_unseen);
+  };
+  if constexpr (requires { Codec<T>::allocated_bytes(value); }) {
+    return Codec<T>::allocated_bytes(value);
+  } else if constexpr (std::is_trivially_destructible_v<T>) {
     return 0;
+  } else if constexpr (kFormOf<T> == Form::kWhole) {
+    has_unseen = true;
   } else if constexpr (kFormOf<T> == Form::kTuple) {
     std::apply([&](const auto&... parts) { (add(parts), ...); }, value);
   } else if constexpr (kFormOf<T> == Form::kOptional) {
@@ -53,6 +61,14 @@ std::size_t held_bytes([[maybe_unused]] const T& value) {
     }
   }
   return bytes;
+}
+
+/// What cannot be seen is taken to have a node for each stored byte.
+template <class T>
+std::size_t decoded_bytes(const T& value, std::size_t stored_bytes) {
+  bool has_unseen = false;
+  const std::size_t seen = std::max(stored_bytes, held_bytes(value, has_unseen));
+  return seen + (has_unseen ? kLeastDequeBytes + (stored_bytes * kNodeOverheadBytes) : 0);
 }
 
 }  // namespace farheap::detail

@@ -67,7 +67,7 @@ class MergeSort {
       return part.size();
     } else {
       items.push_back({Stored<T>::load(part)});
-      return std::max(part.size(), held_bytes(items.back().value)) + 2 * sizeof(Item);
+      return decoded_bytes(items.back().value, part.size()) + 2 * sizeof(Item);
     }
   }
   std::string_view encode(std::span<const Item> part) {

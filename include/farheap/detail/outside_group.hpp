@@ -1,4 +1,4 @@
-// For changes that take no write pin, and so would slip past an atomic group unnoticed.
+// For calls that take no write pin, and so would slip past an atomic group or a guard unnoticed.
 #pragma once
 
 #include <atomic>
@@ -14,5 +14,9 @@ inline void require_outside_group() {
   if (any_group_has_run.load(std::memory_order_relaxed)) [[unlikely]]
     require_outside_group_slowly();
 }
+
+/// For a call that may have to save first. It throws `UsageError` under a write guard even if there
+/// is nothing to save, so that a program's first test shows it.
+void require_no_write_guard();
 
 }  // namespace farheap::detail

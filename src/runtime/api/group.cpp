@@ -12,6 +12,11 @@ constinit std::atomic<bool> detail::any_group_has_run{false};
 
 void detail::require_outside_group_slowly() { runtime::Caller::current().check_outside_group(); }
 
+void detail::require_no_write_guard() {
+  const runtime::Caller& caller = runtime::Caller::current();
+  if (caller.group() == nullptr) caller.check_may_flush();  // A group lets go of its pins to save.
+}
+
 void detail::run_group(runtime::OpenHeap& heap, FunctionRef<void(Group&)> body) {
   if (!any_group_has_run.load(std::memory_order_relaxed)) any_group_has_run = true;
   {

@@ -8,10 +8,12 @@
 namespace farheap::runtime {
 
 void OpenHeap::throw_unavailable() const {
-  throw Unavailable(fmt::format(
-      "heap \"{}\" has waited {} for the pool; nothing was lost, so check `farheap status` and try "
-      "again",
-      name(), format_duration(timeout())));
+  throw Unavailable(
+      fmt::format("heap \"{}\" has waited {} for the pool{}; nothing was lost, so check `farheap "
+                  "status` and try "
+                  "again",
+                  name(), format_duration(timeout()),
+                  !is_closed() && session().is_leaderless() ? client::kNoLeaderClause : ""));
 }
 
 }  // namespace farheap::runtime

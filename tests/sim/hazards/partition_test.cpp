@@ -1,6 +1,4 @@
 // Nodes that cannot reach each other, and coordinators that are wrong or absent. Hazards 9 to 11.
-#include <gtest/gtest-spi.h>
-
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -76,11 +74,27 @@ TEST_F(MissedRepair, StopsNoSaveOnceTheLeaderHasLearntThatTheOwnerIsBack) {
   read_all();
 }
 
-// Expected to fail: journal/bugs/saves-stop-when-leader-dies-mid-repair.md.
-TEST_F(MissedRepair, KnownBugStopsTheSavesOfAnOwnerThatNobodySaw) {
+TEST_F(MissedRepair, DelaysTheSavesOfAnOwnerThatNobodySawUntilACoordinatorLeads) {
   replace_a_member_with_the_owner_out_of_sight();
-  const Outcome outcome = save_with_no_coordinator();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kOk), "outcome");
+  save_with_no_coordinator();
+  heal();
+  sim.start_coordinator(0);
+  EXPECT_TRUE(world.run_until([&] { return owner->pending_calls() == 0; }, 15s));
+  read_all();
+  audit(sim);
+}
+
+TEST_F(MissedRepair, OrMoveThatAServerMissesDelaysSavesUntilACoordinatorLeads) {
+  sim.network.block(coordinator_address(0), server_address(holder(0, 1)));
+  sim.drain(holder(0, 0), true);
+  world.run_for(300ms);
+  sim.coordinators[0] = nullptr;
+  const Ticket write = owner->write({{0, 100, false}});
+  world.run_for(15s);
+  heal();
+  sim.start_coordinator(0);
+  EXPECT_EQ(await(write, 15s), Outcome::kOk);
+  read_all();
 }
 
 /// The owner hears nothing of a move, and then the only coordinator dies.
