@@ -13,7 +13,7 @@ goes, the objects that were not reached stay, and the next flush throws `Error` 
 short is now reported in the same way.
 
 **Test.** `FreeingCodecTest.AMigrationThatSkipsTheRecordKeepsItsSuccessor` and `ARootIsRemoved`, and
-`FreeingInOutage.KnownBugARemovedRootLeavesWhatItOwnsAndAFlushSaysSo`.
+`FreeingInOutage.ARemovedRootIsFreedAfterwards`.
 
 **Cost.** None.
 

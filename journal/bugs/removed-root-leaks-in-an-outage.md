@@ -7,7 +7,8 @@ root's values own stay in the pool until `Heap::collect`. The next flush throws 
 
 **Cause.** The removal is not taken up again after the outage, and the next owner does not know the root's type.
 
-**Test.** `FreeingInOutage.KnownBugARemovedRootLeavesWhatItOwnsAndAFlushSaysSo`.
+**Test.** `FreeingInOutage.ARemovedRootIsFreedAfterwards`.
 
-**Weighed, and not built.** A background task could go on with it, as for a temporary. But it needs the container open, and the program
-may still have handles. Those would read values whose objects are half freed, where they now throw `UsageError`.
+**Fix.** A background task goes on with it, as for a temporary, and a flush waits for that.
+
+**Cost.** Until then old handles can see what is left, as another thread can during any removal. They throw `UsageError` afterwards.

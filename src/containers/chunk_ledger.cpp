@@ -25,7 +25,8 @@ ItemRange overlap(ItemRange a, ItemRange b) {
 
 }  // namespace
 
-ChunkLedger::ChunkLedger(ObjectSpace space, detail::Packing packing, std::uint64_t origin, ChunkTurns& turns)
+ChunkLedger::ChunkLedger(ObjectSpace space, detail::Packing packing, std::uint64_t origin,
+                         ChunkTurns& turns)
     : space_(std::move(space)), packing_(packing), turns_(turns), published_{origin, origin} {
   const ReadPin header = space_.read(kHeaderKey);
   had_header_ = static_cast<bool>(header);

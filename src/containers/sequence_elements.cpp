@@ -172,7 +172,8 @@ void ChunkedSequence::update(std::uint64_t position,
   for (int turns_given = 0;; ++turns_given, turns_->give_way(held)) {
     WritableRun run(*this, position, 1, access);
     held = run.is_staged() ? containers::ChunkTurns::kStage : packing_.chunk_of(position);
-    if (turns_->is_awaited(held) && turns_given < kMostTurnsGiven) [[unlikely]] continue;
+    if (turns_->is_awaited(held) && turns_given < kMostTurnsGiven) [[unlikely]]
+      continue;
     const std::string_view element = change(run.view());
     return packing_.packed() ? store_one(run, position, element) : run.chunk().assign(element);
   }

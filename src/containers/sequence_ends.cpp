@@ -202,7 +202,8 @@ void ChunkedSequence::drain_into(WritePin& chunk) {
 }
 
 // Writes as many of the elements as fit the chunk of `position`, and returns how many that was.
-std::uint64_t ChunkedSequence::place(std::uint64_t position, std::string_view elements, containers::Deposit* deposit) {
+std::uint64_t ChunkedSequence::place(std::uint64_t position, std::string_view elements,
+                                     containers::Deposit* deposit) {
   const std::uint64_t chunk = packing_.chunk_of(position);
   if (!packing_.packed()) {
     ledger_->put(chunk, elements, deposit);

@@ -68,16 +68,18 @@ TEST_F(FreeingInOutage, ACloseThatHasBegunToEmptyALiveTemporaryEndsTheHeap) {
   EXPECT_EQ((open_heap().root<HashMap<int, int>>("saved").get(1)), 2);
 }
 
-TEST_F(FreeingInOutage, KnownBugARemovedRootLeavesWhatItOwnsAndAFlushSaysSo) {
-  filled(heap().root<Jobs>("jobs"));
+TEST_F(FreeingInOutage, ARemovedRootIsFreedAfterwards) {
+  const Jobs jobs = filled(heap().root<Jobs>("jobs"));
   {
-    const PauseAction outage("root.freeing", [&] { cut_off(); });
+    const PauseAction outage("root.freeing", [&, caller = std::this_thread::get_id()] {
+      if (std::this_thread::get_id() == caller) cut_off();
+    });
     heap().remove_root("jobs");
   }
   network().heal();
-  EXPECT_THAT([&] { insist([&] { heap().flush(); }); },
-              ThrowsMessage<Error>(HasSubstr("could not free")));
-  heap().flush();
+  insist([&] { heap().flush(); });
+  EXPECT_EQ(objects(), 0);
+  EXPECT_THROW(jobs.size(), UsageError);
 }
 
 }  // namespace

@@ -422,7 +422,8 @@ class ChunkedSequence final : public SharedState {
                  std::string_view elements) const;
   bool try_stage(std::string_view elements);
   void append_covered(containers::Deposit& deposit, std::string_view elements);
-  std::uint64_t place(std::uint64_t position, std::string_view elements, containers::Deposit* deposit = nullptr);
+  std::uint64_t place(std::uint64_t position, std::string_view elements,
+                      containers::Deposit* deposit = nullptr);
   void prepare_to_free();
   void trim_if_much_is_dead();
 

@@ -312,7 +312,6 @@ void Catalog::remove_container(std::string_view name, Space& space, FunctionRef<
   unname();             // The last step that may fail.
   pause_point("root.unnamed");
   free_container(space);
-  if (owned_freer(space.id())) leak_owned(space.id(), "the pool was out of reach");
 }
 
 void Catalog::mark_as_garbage(std::uint64_t container, std::string_view name) {

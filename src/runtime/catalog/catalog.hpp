@@ -201,6 +201,7 @@ class Catalog final : public CatalogHooks {
   /// Leaves the objects in the pool, and has the next flush say so.
   void leak_owned(std::uint64_t id, std::string_view cause);
   void forget_owned(std::uint64_t id);
+  void empty_container(Space& space);
 
   /// For writes that the next owner can make as well.
   void spawn_if_pool_saves(std::function<void()> chore);

@@ -27,28 +27,47 @@ void reach_pool(OpenHeap& heap, const Space& space) try {
 
 }  // namespace
 
-void Catalog::free_container(Space& space) noexcept {
-  OwningStores& stores = owning_stores_;
-  stores.set_refused(space.id(), true);
-  const absl::Cleanup close = [&] {
+// Its name is gone, as the next flush makes sure. So whatever fails, the next owner frees what is
+// left of it, though not the objects that it owns.
+void Catalog::free_container(Space& space) noexcept try {
+  const ErrorsUnheard by_the_caller;
+  owning_stores_.set_refused(space.id(), true);
+  const auto close = [this, &space] {
+    if (owned_freer(space.id())) leak_owned(space.id(), "the pool was out of reach");
     space.detach();
     space.close();
-    stores.set_refused(space.id(), false);
+    owning_stores_.set_refused(space.id(), false);
   };
+  absl::Cleanup close_now = close;
   try {
-    const ErrorsUnheard by_the_caller;
-    heap_.wait_for_pool([&] { return !stores.has_any(space.id()); });
-    heap_.save_all();
-    pause_point("root.freeing");
-    free_owned_or_leak(space.id(), space);
-    pause_point("root.freed_owned");
-    space.detach();
-    space.clear_for_good();
-    layouts_.erase(space.id());
-    unmark(space.id());
-  } catch (...) {  // NOLINT(bugprone-empty-catch)
-    // Its name is gone, as the next flush makes sure. The next owner frees what is left of it.
+    return empty_container(space);
+  } catch (const Unavailable&) {
+    if (!owned_freer(space.id())) throw;
   }
+  ObjectSpace known = heap_.open_space(space.id(), "");
+  pending_frees_.add_temporary(space);
+  std::move(close_now).Cancel();
+  std::shared_ptr<void> listed(nullptr, [this, close, known = std::move(known)](void*) {
+    close();
+    pending_frees_.remove_temporary(unwrap(known));
+  });
+  spawn_chore([this, &space, listed = std::move(listed)]() mutable {
+    const std::shared_ptr<void> until_done = std::move(listed);
+    outlast_outages([&] { empty_container(space); });
+  });
+} catch (...) {  // NOLINT(bugprone-empty-catch)
+}
+
+void Catalog::empty_container(Space& space) {
+  heap_.wait_for_pool([&] { return !owning_stores_.has_any(space.id()); });
+  heap_.save_all();
+  pause_point("root.freeing");
+  free_owned_or_leak(space.id(), space);
+  pause_point("root.freed_owned");
+  space.detach();
+  space.clear_for_good();
+  layouts_.erase(space.id());
+  unmark(space.id());
 }
 
 void Catalog::before_freeing(std::uint64_t id, FreeOwned free_owned) {

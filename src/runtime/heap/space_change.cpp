@@ -99,7 +99,8 @@ WritePin CoreSpace::put(Headroom& headroom, std::string_view value) {
   if (const Pinned pinned = pin_resident(pins, lookup, false); pinned.pin != kMissing) {
     WritePin pin = make_write_pin(pins, pinned);
     if (!must_move(pins, *pinned.entry) && try_resize(pin, headroom, value)) return pin;
-  } else if (WritePin pin = insert_blind(pins, lookup, value, Queue::kProbation, &headroom); pin.is_held()) {
+  } else if (WritePin pin = insert_blind(pins, lookup, value, Queue::kProbation, &headroom);
+             pin.is_held()) {
     headroom.take_credit();
     return pin;
   }
@@ -131,11 +132,13 @@ WritePin CoreSpace::create(std::string_view key, std::string_view value) {
 
 // Returns an empty pin if another thread made the object resident first, or dropped the container.
 WritePin CoreSpace::insert_blind(PinTable& pins, const Lookup& lookup,
-                                 std::optional<std::string_view> value, Queue queue, Headroom* gathered) {
+                                 std::optional<std::string_view> value, Queue queue,
+                                 Headroom* gathered) {
   check_open();
   if (value && engine_.paces_writes()) pace(Entry::bytes_for(lookup.key.size(), value->size()));
-  Entry& entry = gathered != nullptr ? take_entry(*gathered) : *allocate({queue, value ? Urgency::kNormal : Urgency::kErase, index(), lookup.key,
-                            value ? value->size() : 0});
+  Entry& entry = gathered != nullptr ? take_entry(*gathered)
+                                     : *allocate({queue, value ? Urgency::kNormal : Urgency::kErase,
+                                                  index(), lookup.key, value ? value->size() : 0});
   if (gathered != nullptr) entry.set_space(index());  // A drop may have come since.
   if (value) value->copy(entry.value_data(), value->size());
   entry.change_locked(value ? State::kCharged : State::kAbsent, 0);
