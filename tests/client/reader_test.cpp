@@ -491,6 +491,9 @@ TEST_F(KeptLaneTest, OthersServeItOnlyOnceItsKeeperIsAway) {
 
   turn_of(1, 100us);
   EXPECT_TRUE(read.is_claimed());
+  EXPECT_EQ(reader.choose_kept_lane(1, 0), kept_lane_of(0));
+
+  turn_of(1, 30ms);
   EXPECT_EQ(reader.choose_kept_lane(1, 0), kept_lane_of(1));
 }
 

@@ -16,8 +16,11 @@ constexpr Duration kPulseGap = 8us;
 // A busy thread looks seldom, and serves only a lane that is surely deserted.
 constexpr Duration kBusyLookGap = 32us;
 constexpr Duration kAwayTime = 60us;
-constexpr Duration kIdleLookGap = 8us;
-constexpr Duration kAwayTimeForTheIdle = 24us;
+// Until then, a deserted lane still takes its partitions' reads, so that they share requests.
+constexpr Duration kGoneTime = 20ms;
+// The less that reads gather, the sooner an idle thread helps.
+Duration short_look_gap(Pace pace) { return pace.gather_time / 5; }
+Duration away_time_for_the_idle(Pace pace) { return pace.gather_time * 3 / 5; }
 
 // Reads stop gathering once their keeper has been idle for about as long as an exchange takes.
 constexpr Duration kExchangeTime = 4us;
@@ -41,13 +44,20 @@ Polled KeptLanes::try_serve(Kept& lane, Instant now, Pace pace) {
 
 Polled KeptLanes::serve_own(LaneIndex own, Instant now, Pace pace) {
   Kept& lane = at(own);
-  if (now >= lane.pulse.load(kHint) + kPulseGap) {
+  // A locked instruction would wait for the pulse's line, so that is written last.
+  const bool pulses = now >= lane.pulse.load(kHint) + kPulseGap;
+  if (pulses) prefetch_for_write(&lane.pulse);
+  const bool is_relieved = pace.is_busy && now < lane.relieved_at.load(kHint) + kReliefTime;
+  const Polled polled = is_relieved ? Polled{} : serve_in_turn(lane, now, pace);
+  if (pulses) {
     note_use(own);
-    lane.pulse.store(now, kHint);
     if (pace.is_busy) busy_cores_.note(sched_getcpu(), now);
+    lane.pulse.store(polled.replied || polled.sent ? std::max(now, Clock::now()) : now, kHint);
   }
-  if (pace.is_busy && now < lane.relieved_at.load(kHint) + kReliefTime) return {};
+  return polled;
+}
 
+Polled KeptLanes::serve_in_turn(Kept& lane, Instant now, Pace pace) {
   Duration idle = lane.idle_since_send.load(kHint);
   if (!pace.is_busy) idle += std::min(now - lane.last_turn.load(kHint), kLongestIdleTurn);
   if (idle >= kExchangeTime) pace.gather_time = std::min(pace.gather_time, kLeastGather);
@@ -58,22 +68,32 @@ Polled KeptLanes::serve_own(LaneIndex own, Instant now, Pace pace) {
 }
 
 bool KeptLanes::is_due_to_look(LaneIndex own, Instant now, Pace pace) const {
-  return now >= at(own).looked_at.load(kHint) + (pace.is_busy ? kBusyLookGap : kIdleLookGap);
+  return now >=
+         at(own).looked_at.load(kHint) +
+             (pace.is_busy && !at(own).stands_in.load(kHint) ? kBusyLookGap : short_look_gap(pace));
 }
 
 bool KeptLanes::look_round(LaneIndex own, Instant now, Pace pace) {
   const std::uint64_t others = used_.load(kHint) & ~only_bit(own);
-  std::uint64_t present = 0;
+  std::uint64_t usable = 0;
+  bool stands_in = false;
+  for_each_bit(others, [&](std::size_t lane) { prefetch_for_read(&at(lane).pulse); });
   for_each_bit(others, [&](std::size_t lane) {
-    present |= static_cast<std::uint64_t>(now < at(lane).pulse.load(kHint) + kAwayTime) << lane;
+    const Duration silence = now - at(lane).pulse.load(kHint);
+    if (silence >= kAwayTime &&
+        (silence >= kGoneTime || is_held_up(static_cast<LaneIndex>(lane), now)))
+      return;
+    usable |= only_bit(lane);
+    stands_in = stands_in || silence >= kAwayTime;
   });
-  at(own).present.store(present, kHint);
+  at(own).usable.store(usable, kHint);
+  at(own).stands_in.store(stands_in, kHint);
   at(own).looked_at.store(now, kHint);
   return serve_deserted(now, pace);
 }
 
 bool KeptLanes::serve_deserted(Instant now, Pace pace) {
-  const Instant since = now - (pace.is_busy ? kAwayTime : kAwayTimeForTheIdle);
+  const Instant since = now - (pace.is_busy ? kAwayTime : away_time_for_the_idle(pace));
   bool replied = false;
   for_each_bit(used_.load(kHint), [&](std::size_t index) {
     Kept& lane = at(index);

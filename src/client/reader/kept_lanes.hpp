@@ -24,16 +24,16 @@ class KeptLanes {
     if ((used_.load(kHint) & only_bit(lane)) == 0) [[unlikely]]
       used_ |= only_bit(lane);
   }
-  /// `wanted`, unless its keeper was away when the keeper of `own` last looked.
+  /// `wanted`, unless it was held up or long unused when the keeper of `own` last looked.
   LaneIndex choose(LaneIndex own, LaneIndex wanted) const {
-    return (at(own).present.load(kHint) & only_bit(wanted)) != 0 ? wanted : own;
+    return (at(own).usable.load(kHint) & only_bit(wanted)) != 0 ? wanted : own;
   }
 
   /// For a lane's keeper, in each of its turns.
   Polled serve_own(LaneIndex own, Instant now, Pace pace);
   /// Whether that keeper should now call `look_round`.
   bool is_due_to_look(LaneIndex own, Instant now, Pace pace) const;
-  /// Notes which other keepers are there, and serves the lanes of the rest. This and the next two
+  /// Notes which other lanes can take reads, and serves the deserted ones. This and the next two
   /// return whether any reply came.
   bool look_round(LaneIndex own, Instant now, Pace pace);
   /// For any thread: serves the lanes whose keepers are away.
@@ -49,21 +49,23 @@ class KeptLanes {
   struct Kept {
     /// Other keepers read this line.
     alignas(kCacheLineBytes) std::atomic<Instant> pulse{};
+    alignas(kCacheLineBytes) Lane links;
     std::atomic<Instant> relieved_at{};
-    Lane links;
 
     alignas(kCacheLineBytes) DatedLock serving;
     std::atomic<Instant> last_turn{};
     std::atomic<Duration> idle_since_send{};
     std::atomic<Instant> looked_at{};
-    /// A bit for each lane whose keeper was there.
-    std::atomic<std::uint64_t> present{0};
+    /// What that look found: a bit for each lane that can take reads, and whether one needs help.
+    std::atomic<std::uint64_t> usable{0};
+    std::atomic<bool> stands_in{false};
   };
 
   static constexpr std::memory_order kHint = std::memory_order_relaxed;
 
   Kept& at(std::size_t lane) { return lanes_[lane - kFirstKeptLane]; }
   const Kept& at(std::size_t lane) const { return lanes_[lane - kFirstKeptLane]; }
+  static Polled serve_in_turn(Kept& lane, Instant now, Pace pace);
   static Polled try_serve(Kept& lane, Instant now, Pace pace);
 
   std::atomic<std::uint64_t> used_{0};

@@ -38,7 +38,9 @@ Duration Lane::shortest_round_trip() const {
 }
 
 void Lane::send_now(Instant now) {
-  for (Link* link = links_; link != nullptr; link = link->next) link->send_due(now, {});
+  for (Link* link = links_; link != nullptr; link = link->next) {
+    if (!link->is_dozing()) link->send_due(now, {});
+  }
 }
 
 bool Lane::is_held_up(Instant now) const {
@@ -51,7 +53,8 @@ bool Lane::is_held_up(Instant now) const {
 int Lane::active_links(Instant now) const {
   int count = 0;
   for (const Link* link = links_; link != nullptr; link = link->next) {
-    count += static_cast<int>(now < link->last_sent() + kActiveTime);
+    count += static_cast<int>(!link->is_dozing() && link->sends_often() &&
+                              now < link->last_sent() + kActiveTime);
   }
   return count;
 }
@@ -60,7 +63,7 @@ template <class Filter>
 Polled Lane::poll_if(Filter wanted, Instant now, Pace pace) {
   Polled all;
   for (Link* link = links_; link != nullptr; link = link->next) {
-    if (!wanted(*link)) continue;
+    if (link->is_dozing() || !wanted(*link)) continue;
     const Polled one = link->poll(now, pace);
     all = {all.replied || one.replied, all.sent || one.sent, std::min(all.again_at, one.again_at)};
     if (one.replied) now = Clock::now();
@@ -85,14 +88,14 @@ Polled Lane::poll(Instant now, Pace pace) {
 Polled Lane::serve_one(Instant now, Pace pace) {
   Link* first = nullptr;
   for (Link* link = links_; link != nullptr; link = link->next) {
-    if ((first == nullptr || link->last_sent() < first->last_sent()) &&
+    if (!link->is_dozing() && (first == nullptr || link->last_sent() < first->last_sent()) &&
         link->is_due_to_send(now, pace.gather_time) && !link->is_held_up(now)) {
       first = link;
     }
   }
   Polled polled = first != nullptr ? first->poll(now, pace) : Polled{};
   for (Link* link = links_; link != nullptr && !polled.replied && !polled.sent; link = link->next) {
-    if (link->awaits_replies()) polled = link->poll(now, pace);
+    if (!link->is_dozing()) polled = link->poll(now, pace);
   }
   return polled;
 }

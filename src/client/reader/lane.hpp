@@ -23,7 +23,7 @@ class Lane {
   bool has_work() const;
   /// Whether a thread seems to have stopped while it was serving one of the links.
   bool is_held_up(Instant now) const;
-  /// How many links have sent lately.
+  /// How many links are sending often.
   int active_links(Instant now) const;
   /// `Duration::max()` if it has no link.
   Duration shortest_round_trip() const;

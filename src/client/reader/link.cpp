@@ -15,6 +15,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration kTimeToDoze = 1ms;
 constexpr Duration kSecondLook = 3us;
 constexpr Duration kLongestLookGap = 30us;
 constexpr int kBusyPercentToGather = 30;
@@ -80,6 +81,7 @@ bool Link::try_drop_off(Inbox& inbox, Read& read) {
   const std::lock_guard lock(inbox.lock, std::adopt_lock);
   const std::uint8_t count = inbox.count.load(std::memory_order_relaxed);
   if (inbox.closed || count == inbox.reads.size()) return false;
+  store_if_changed(dozing_, false);
   inbox.reads[count] = &read;
   inbox.count.store(count + 1, std::memory_order_relaxed);
   return true;
@@ -96,10 +98,24 @@ bool Link::enqueue(Read& read) {
   }
   const std::lock_guard lock(lock_, std::adopt_lock);
   if (closed_) return false;
+  store_if_changed(dozing_, false);
   drain(inboxes_[read.inbox % kInboxes]);
   (read.bulk ? bulk_ : urgent_).reads.push_back(&read);
   publish_state();
   return true;
+}
+
+// Whoever queues a read holds one of these locks, and so either is seen here or sees the flag.
+void Link::doze() {
+  if (!lock_.try_lock(Clock::now())) return;
+  const std::lock_guard lock(lock_, std::adopt_lock);
+  if (awaits_replies()) return;
+  dozing_.store(true, std::memory_order_relaxed);
+  const auto is_empty = [](Inbox& inbox) {
+    const std::unique_lock inbox_lock(inbox.lock, std::try_to_lock);
+    return inbox_lock && inbox.count.load(std::memory_order_relaxed) == 0;
+  };
+  if (!std::ranges::all_of(inboxes_, is_empty)) dozing_.store(false, std::memory_order_relaxed);
 }
 
 bool Link::is_held_up(Instant now) const {
@@ -176,6 +192,7 @@ Polled Link::poll(Instant now, Pace pace) {
     }
   }
   polled.sent = send_due(now, pace.gather_time);
+  if (!awaits_replies() && now > last_sent() + kTimeToDoze && !polled.replied) doze();
   if (!pace.is_busy) return polled;
   polled.again_at = reply_likely_at_.load(std::memory_order_relaxed);
   if (const Instant send_at = gathered_at(pace.gather_time); send_at > now) {
@@ -428,6 +445,7 @@ void Link::publish_state() {
   const Instant send_at = std::min(is_full ? open_at : Instant::max(),
                                    bulk_.size() != 0 ? bulk_may_go_at() : Instant::max());
   const std::size_t queued = urgent_.size() + bulk_.size();
+  store_if_changed(sends_often_, mean_gap_ < kLongestGap * 3 / 4);
   store_if_changed(has_gathered_, urgent_.size() != 0);
   store_if_changed(receive_at_, std::min(receive_at, timers_at));
   store_if_changed(reply_likely_at_, std::min(likely_at, timers_at));

@@ -62,7 +62,9 @@ class Link {
     prefetch_for_write(&inboxes_[number % kInboxes]);
   }
   bool awaits_replies() const { return has_work_.load(std::memory_order_relaxed); }
-  bool has_work() const { return awaits_replies() || has_mail(); }
+  bool has_work() const { return !is_dozing() && (awaits_replies() || has_mail()); }
+  /// It has had nothing to do for a while, and polls can pass it by.
+  bool is_dozing() const { return dozing_.load(std::memory_order_relaxed); }
   /// Whether a thread seems to have stopped while it was serving this link.
   bool is_held_up(Instant now) const;
   /// The same, if that has been noticed. It is cheap enough for each read.
@@ -71,6 +73,7 @@ class Link {
   }
   /// When an ordinary request last left.
   Instant last_sent() const { return last_sent_.load(std::memory_order_relaxed); }
+  bool sends_often() const { return sends_often_.load(std::memory_order_relaxed); }
   bool is_due_to_send(Instant now, Duration gather_time) const;
   /// True if it sent anything.
   bool send_due(Instant now, Duration gather_time);
@@ -158,7 +161,8 @@ class Link {
   Instant bulk_may_go_at() const;
   Queue* queue_to_send(Instant now);
   Instant gathered_at(Duration gather_time) const;
-  static bool try_drop_off(Inbox& inbox, Read& read);
+  bool try_drop_off(Inbox& inbox, Read& read);
+  void doze();
   bool receive(Instant now);
   bool has_mail() const;
   void drain_inboxes();
@@ -183,6 +187,7 @@ class Link {
   Duration patience() const;
 
   // Read by every poll, and written rarely.
+  std::atomic<bool> dozing_{true};
   const protocol::ServerId server_;
   LinkOwner& owner_;
   ReadSink& sink_;
@@ -200,6 +205,7 @@ class Link {
   // What a poll checks before it takes any lock.
   alignas(kCacheLineBytes) std::atomic<bool> has_work_{false};
   std::atomic<bool> expects_several_{false};
+  std::atomic<bool> sends_often_{false};
   /// Ordinary reads have left the inboxes, and are still gathering.
   std::atomic<bool> has_gathered_{false};
   std::atomic<Instant> send_at_{Instant::max()};

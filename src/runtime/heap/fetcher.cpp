@@ -16,6 +16,7 @@ namespace {
 constexpr std::size_t kRememberedFailures = 64;
 constexpr Duration kWaitForWholeBatch = std::chrono::microseconds(150);
 constexpr Duration kGatherInTurns = std::chrono::microseconds(40);
+constexpr Duration kLongestTurnOfTasks = std::chrono::microseconds(16);
 // It is four times as long for each restart, so that a slow host is not made slower.
 constexpr Duration kAgeToRestart = std::chrono::microseconds(100);
 constexpr Duration kAgeToRestartInBulk = std::chrono::milliseconds(2);
@@ -48,13 +49,17 @@ client::Pace Fetcher::pace_at(Instant now) const {
   return pace;
 }
 
+client::LaneIndex Fetcher::kept_lane_for(PartitionIndex partition,
+                                         std::uint32_t thread_number) const {
+  return reader_.choose_kept_lane(thread_number, Roster::last_view().usual_keepers[partition]);
+}
+
 void Fetcher::expect_start(std::uint64_t hash) const {
   store_.index.prefetch_change(hash);
   const std::uint32_t thread = Scheduler::pins().thread().thread_number();
-  const std::uint32_t keeper = Roster::last_view().keepers[heap_.deal().of_hash(hash)];
   reader_.expect(hash, thread,
                  Scheduler::of_this_thread().takes_turns()
-                     ? reader_.choose_kept_lane(thread, keeper)
+                     ? kept_lane_for(heap_.deal().sender_of_hash(hash), thread)
                      : client::kCommonLane);
 }
 
@@ -63,15 +68,14 @@ bool Fetcher::start_and_send(CoreSpace& space, std::span<const Wanted> objects, 
   PinTable& pins = Scheduler::pins();
   pins.lookahead().clear();
   const std::uint32_t thread = pins.thread().thread_number();
-  const Roster::View* view = nullptr;
-  client::LaneIndex lane = client::kCommonLane;
-  if (access != Access::kOnce) {
-    pace.takes_turns ? void(view = &engine_.roster().attend(thread, now))
-                     : void(lane = reader_.choose_lane(thread, pace, now));
-  }
+  const bool is_for_keepers = pace.takes_turns && access != Access::kOnce;
+  if (is_for_keepers) engine_.roster().attend(thread, now);
+  client::LaneIndex lane = is_for_keepers || access == Access::kOnce
+                               ? client::kCommonLane
+                               : reader_.choose_lane(thread, pace, now);
   const bool all_started = std::ranges::all_of(objects, [&](const Wanted& object) {
-    if (view != nullptr) {
-      lane = reader_.choose_kept_lane(thread, view->keepers[heap_.deal().of_hash(object.hash)]);
+    if (is_for_keepers) {
+      lane = kept_lane_for(heap_.deal().sender_of_hash(object.hash), thread);
     }
     const Started started = start(space, object, access, lane, now);
     if (started.outcome == Start::kStarted && started.end != nullptr) {
@@ -80,7 +84,7 @@ bool Fetcher::start_and_send(CoreSpace& space, std::span<const Wanted> objects, 
     }
     return started.outcome != Start::kNoFetchFree;
   });
-  if (view == nullptr) reader_.send_ready(now, pace, lane);
+  if (!is_for_keepers) reader_.send_ready(now, pace, lane);
   return all_started;
 }
 
@@ -94,8 +98,10 @@ void Fetcher::prefetch(CoreSpace& space, std::span<const Wanted> objects, Access
 }
 
 Watch Fetcher::start_in_turn(CoreSpace& space, const Wanted& object, const Turn& turn) {
-  const Started started =
-      start(space, object, Access::kNormal, client::kept_lane_of(turn.thread_number), turn.now);
+  const client::LaneIndex lane =
+      turn.is_idle ? client::kept_lane_of(turn.thread_number)
+                   : kept_lane_for(heap_.deal().of_hash(object.hash), turn.thread_number);
+  const Started started = start(space, object, Access::kNormal, lane, turn.now);
   if (started.end == nullptr) return {};
   engine_.background().keep_awake(heap_);  // This may be the thread's last turn.
   return {&started.end->word(), started.generation};
@@ -115,8 +121,9 @@ client::Polled Fetcher::poll_lane(client::LaneIndex lane, Instant now, client::P
   const std::uint32_t thread = Scheduler::pins().thread().thread_number();
   const Roster::View& view = engine_.roster().attend(thread, now);
   pace.gather_time = std::min(pace.gather_time, kGatherInTurns);
-  const client::Polled polled = reader_.exchange(thread, now, pace);
+  client::Polled polled = reader_.exchange(thread, now, pace);
   if (polled.replied || polled.sent) now = Clock::now();
+  polled.again_at = std::min(polled.again_at, now + kLongestTurnOfTasks);
   do_upkeep(heap_, {now, thread, view.kept | view.stood_in_for, !pace.is_busy && !polled.replied});
   return polled;
 }

@@ -124,6 +124,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     return {reader_.poll(now, pace)};
   }
   client::Polled poll_lane(client::LaneIndex lane, Instant now, client::Pace pace);
+  client::LaneIndex kept_lane_for(PartitionIndex partition, std::uint32_t thread_number) const;
   client::Pace pace_at(Instant now) const;
   /// Stops at the first that finds no fetch free, and then returns false.
   bool start_and_send(CoreSpace& space, std::span<const Wanted> objects, Access access, Instant now,

@@ -69,8 +69,9 @@ void Roster::deal(std::uint64_t present, std::uint64_t prompt) const {
   for (std::size_t partition = 0; partition < partitions_; ++partition) {
     std::uint32_t keeper = kNobody;
     const std::size_t seat = prompt != 0 ? nth_seat(present, partition * keepers / partitions_) : 0;
+    view.usual_keepers[partition] = seats_[seat].thread_number.load(std::memory_order_relaxed);
     if ((prompt & only_bit(seat)) != 0) {
-      keeper = seats_[seat].thread_number.load(std::memory_order_relaxed);
+      keeper = view.usual_keepers[partition];
       if (seat == attendance.seat) view.kept |= only_partition(partition);
     } else if (prompt == 0 || nth_seat(prompt, partition) == attendance.seat) {
       view.stood_in_for |= only_partition(partition);

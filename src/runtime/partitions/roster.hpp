@@ -30,6 +30,8 @@ class Roster {
   struct View {
     /// By partition, its keeper's thread number. It is `kNobody` while the keeper is late.
     std::array<std::uint32_t, kMostPartitions> keepers{};
+    /// The same, whether or not the keeper is late.
+    std::array<std::uint32_t, kMostPartitions> usual_keepers{};
     PartitionSet kept = 0;
     PartitionSet stood_in_for = 0;
     /// It changes when `keepers` does.
@@ -47,7 +49,7 @@ class Roster {
     if (attendance.roster != id_ || now >= attendance.look_at) look(thread_number, now);
     return attendance.view;
   }
-  /// What this thread last saw, of any roster. It is only good for prefetching.
+  /// What this thread last saw, of any roster. It is only a hint.
   static const View& last_view() { return attendance.view; }
   /// For a thread that knows that it will be away: it is late at once.
   void step_out(Instant now);

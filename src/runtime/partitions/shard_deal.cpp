@@ -16,6 +16,7 @@ void ShardDeal::follow(const client::ReadRoutes& routes) {
   // With fewer servers than partitions, each server's shards are spread over several.
   const std::size_t servers = by_server.size();
   std::size_t rank = 0;
+  PartitionSet paired = 0;
   for (const auto& [server, shards] : by_server) {
     const std::size_t first = rank * partitions_ / servers;
     const std::size_t count = std::max<std::size_t>((++rank * partitions_ / servers) - first, 1);
@@ -23,7 +24,9 @@ void ShardDeal::follow(const client::ReadRoutes& routes) {
       by_shard_[shards[i]].store(static_cast<PartitionIndex>(first + (i % count)),
                                  std::memory_order_relaxed);
     }
+    for (std::size_t i = 1; i < count; i += 2) paired |= only_partition(first + i);
   }
+  paired_.store(paired, std::memory_order_relaxed);
 }
 
 }  // namespace farheap::runtime

@@ -37,6 +37,7 @@ class LoadMeter {
     total_ = total_ * 3 / 4;
   }
 
+  bool is_current(Instant now) const { return now < last_round_ + kLongestStep; }
   client::Pace pace() const {
     return {.gather_time = gather_time_,
             .is_busy = spent_ != Spent::kIdle,

@@ -231,7 +231,7 @@ bool Scheduler::poll() {
 }
 
 client::Pace Scheduler::pace(Instant now) const {
-  if (!waiting_.empty()) return load_.pace();
+  if (!waiting_.empty() || (running_ != nullptr && load_.is_current(now))) return load_.pace();
   return CoreWaiter::is_core_shared(now) ? kPaceOnASharedCore : client::Pace{};
 }
 
