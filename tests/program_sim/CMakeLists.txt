@@ -33,6 +33,9 @@ foreach(first RANGE 1 400 100)
   set_tests_properties(ProgramSimulator.SeedsFrom${first} PROPERTIES COST 60)
 endforeach()
 
+math(EXPR disk_seeds "${seeds} / 4")
+add_test(NAME ProgramSimulator.Disks COMMAND farheap-program-sim --disks --seeds ${disk_seeds})
+
 math(EXPR replayed_seeds "${seeds} / 3")
 add_test(NAME ProgramSimulator.ASeedGivesOneHistory
          COMMAND farheap-program-sim --seed 1001 --seeds ${replayed_seeds} --twice)

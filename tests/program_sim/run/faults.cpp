@@ -12,6 +12,7 @@ Faults::Faults(Machine& machine, Duration timeout) : machine_(machine), timeout_
                             &Faults::pause_coordinators}) {
     if (menu_.empty() || world_.one_in(2)) menu_.push_back(fault);
   }
+if (pool_.disk(0) != nullptr) menu_.insert(menu_.end(), menu_.size(), &Faults::cut_power);
 }
 
 void Faults::strike_soon() {
@@ -97,6 +98,18 @@ void Faults::pause_all_servers() {
 void Faults::pause_coordinators() {
   const Duration length = any_length();
   for (const auto& coordinator : pool_.coordinators) pause(coordinator.get(), length);
+}
+
+void Faults::cut_power() {
+if (running_ > 1) return;
+const bool is_everywhere = world_.one_in(2);
+for (std::size_t index = 0; index < pool_.servers.size(); ++index) {
+if (!is_everywhere && world_.one_in(2)) continue;
+world_.trace("FAULT: {} loses power", server_address(index));
+pool_.cut_power(index);
+undo_after(any_length(), [this, index] { pool_.start_server(index); });
+}
+if (is_everywhere) crash_after(0us);
 }
 
 void Faults::kill_server() {

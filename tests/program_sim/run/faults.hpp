@@ -33,6 +33,7 @@ class Faults {
   void pause_server();
   void pause_all_servers();
   void kill_server();
+void cut_power();
   void pause_coordinators();
 
   std::function<void()> crash();

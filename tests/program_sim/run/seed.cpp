@@ -46,7 +46,7 @@ Plan choose_plan(World& world, const char* only_mix) {
   return plan;
 }
 
-void start_pool(Simulation& pool, const Plan& plan) {
+void start_pool(Simulation& pool, const Plan& plan, bool disks) {
   World& world = pool.world;
   pool.network.set_weather({.latency = world.pick<Duration>({20us, 100us, 1ms}),
                             .spike = world.pick<Duration>({0ms, 10ms}),
@@ -54,19 +54,20 @@ void start_pool(Simulation& pool, const Plan& plan) {
   pool.start({.servers = plan.fills_pool ? 2 : 2 + world.below(3),
               .shards = 1 + static_cast<std::uint32_t>(world.below(8)),
               .capacity_bytes = plan.fills_pool ? 4 * kMiB : 256 * kMiB,
-              .page_bytes = world.pick<std::size_t>({1024, 65536})});
+              .page_bytes = world.pick<std::size_t>({1024, 65536}), .disks = disks ? SIZE_MAX : 0});
   world.run_for(3s);
 }
 
-void run_programs(Machine& machine, const char* only_mix) {
+void run_programs(Machine& machine, const char* only_mix, bool disks) {
   const InLibrary as_model(false);
   World& world = machine.world;
   ProgramModel model(world);
-  const Plan plan = choose_plan(world, only_mix);
+  Plan plan = choose_plan(world, only_mix);
+while (disks && plan.fault_odds == 0) plan = choose_plan(world, only_mix);
   world.trace("mixes {}{}", plan.mixes, plan.races ? ", racing" : "");
   {
     const Shield in_pool;
-    start_pool(machine.pool, plan);
+    start_pool(machine.pool, plan, disks);
   }
   if (plan.races) machine.threads.use_breakpoints(world.pick<int>({1, 3}));
   model.may_be_unavailable = plan.fault_odds != 0;
@@ -102,11 +103,11 @@ void run_programs(Machine& machine, const char* only_mix) {
 
 }  // namespace
 
-void run_seed_and_exit(std::uint64_t seed, const char* only_mix) {
+void run_seed_and_exit(std::uint64_t seed, const char* only_mix, bool disks) {
   const PauseAction so_that_pause_points_call("any", [] {});
   Machine machine(seed);
   machine.threads.run([&] {
-    run_programs(machine, only_mix);
+    run_programs(machine, only_mix, disks);
     std::fflush(stdout);
     std::_Exit(EXIT_SUCCESS);
   });
