@@ -99,6 +99,13 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the space outside the repair headroom is used."
 
+      - alert: FarheapCannotLoseADomain
+        expr: max(farheap_pool_domain_at_risk) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Saving would stop without the largest failure domain.
+
       - alert: FarheapTenantNearQuota
         expr: farheap_tenant_committed_bytes / farheap_tenant_quota_bytes > 0.9
         for: 5m

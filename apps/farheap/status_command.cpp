@@ -117,6 +117,11 @@ std::string describe(const Json& status) {
   Table summary{{"Health", health_of(status)}, {"Space", space_of(status)},
                 {"Repair", repair_of(status)}, {"Hottest", hottest_of(status["servers"])},
                 {"Heaps", heaps_of(status)},   {"Leader", text_of(status["leader"])}};
+  if (status.value("domain_at_risk", false)) {
+    summary.push_back(
+        {"At risk",
+         "saving would stop without the largest failure domain; add servers to the others"});
+  }
   for (const Json& old : status.value("old_owners", Json::array())) {
     summary.push_back(
         {"Rebuild",

@@ -6,10 +6,12 @@
 
 **Cause.** The repair headroom is for one server. The survivors have no room for a second copy of a whole domain's shards, and a shard with one copy saves nothing.
 
-**Fix.** Open. With three or more domains, the pool should keep room to go on without the largest. Until then, keep that room free yourself.
+**Fix.** With three or more domains, the limit is the capacity less the largest domain and an eighth. It applies from the first time that the pool is within it, so an upgrade refuses nothing to a fuller pool.
+The roll carries it, so a new leader knows it, and a failure does not lower it.
 
-**Test.** `tests/known_bugs/rack-loss-stops-saving`, which is expected to fail.
+**Test.** `Racks*` in `tests/coordinator/rack_test.cpp`.
 
-**Cost.** None.
+**Cost.** 28% of the RAM of four equal racks, and 11% of ten. The sized pool's servers grow from 6.7 to 7.5 TB.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** Two simpler rules failed on paper. A limit from the servers that are up falls by a second rack when one goes dark, so a pool at 60% would refuse every allocation throughout the outage.
+Waiving the limit whenever the pool is past it needs no state, but one death in a full pool would then lift it for good.

@@ -107,7 +107,8 @@ void Allowances::tick() {
 }
 
 void Allowances::divide_pool() {
-  space_ = measure_space(pool_.roster);
+  revise_domain_limit(pool_);
+  space_ = measure_space(pool_);
   std::vector<Ration::Demand> demands;
   for (const Server* server : counted_servers(pool_.roster)) {
     demands.push_back({server->id(), server->committed_bytes(), room_on(*server)});

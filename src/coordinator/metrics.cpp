@@ -49,6 +49,9 @@ void add_pool(Series& series, const PoolStatus& status) {
   series.add("farheap_pool_capacity_bytes", "Capacity of the servers that are up and staying.",
              status.capacity_bytes);
   series.add("farheap_pool_headroom_bytes", "Capacity kept for repair.", status.headroom_bytes);
+  series.add("farheap_pool_domain_at_risk",
+             "Whether the data would not fit without the largest of three or more failure domains.",
+             !status.can_lose_a_domain);
   series.add("farheap_pool_used_bytes", "Footprint of all copies.", status.used_bytes);
   series.add("farheap_pool_credit_bytes", "Credit that clients hold.", status.credit_bytes);
   series.add("farheap_pool_degraded_shards", "Shards with fewer than two usable copies.",

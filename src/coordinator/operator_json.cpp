@@ -56,6 +56,7 @@ Json status_json(const PoolStatus& status, const std::string& leader) {
           {"servers_up", status.servers_up},
           {"capacity_bytes", status.capacity_bytes},
           {"headroom_bytes", status.headroom_bytes},
+          {"domain_at_risk", !status.can_lose_a_domain},
           {"used_bytes", status.used_bytes},
           {"credit_bytes", status.credit_bytes},
           {"degraded_shards", status.shards.degraded},

@@ -42,6 +42,9 @@ struct Pool {
   StrayCopies strays;
   /// Whether the servers that are up and staying lie in more than one failure domain.
   bool spans_domains = false;
+  /// The most that it may hold, so that it can lose a failure domain. Zero until it has been within
+  /// such a limit. Each roll carries it.
+  std::uint64_t domain_limit_bytes = 0;
   /// When a failed or draining member last had to stay, because no server would take its place.
   Streak stranded;
   /// The same for a member that is down, alone.

@@ -145,6 +145,7 @@ void RollCall::check_catalog(Pool& pool, bool thorough) {
   }
   step_ = Step::kFirstRollDue;
   pool.strays.learn_from(heard_, pool.now);
+  pool.domain_limit_bytes = catalog_check(pool).newest().note(Roll::Note::kDomainLimit);
   if (!catalog_check(pool).etcd_went_back()) return;
   const bool whole = catalog_check(pool).catalog_matches() ||
                      remove_disowned_heaps(pool, catalog_check(pool).newest());
@@ -214,6 +215,8 @@ void RollCall::draw_up(Pool& pool) {
   stored_.move_to_term(term_, generation);
   stored_.number = number;
   stored_.notes[Roll::Note::kDigest] = pool.catalog.digest();
+  if (pool.domain_limit_bytes != 0)
+    stored_.notes[Roll::Note::kDomainLimit] = pool.domain_limit_bytes;
   step_ = Step::kStoringRoll;
 }
 

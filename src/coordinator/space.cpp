@@ -192,6 +192,13 @@ class SilentShards {
   std::optional<std::uint64_t> guess_;
 };
 
+/// Shards move whole, so an exact fit would leave the last ones stranded.
+std::uint64_t domain_limit_of(const Space& space) {
+  if (!space.can_spare_a_domain()) return 0;
+  const std::uint64_t others = space.capacity_bytes - space.largest_domain_bytes;
+  return others - (std::min(space.largest_domain_bytes, others) / 8);
+}
+
 /// What such shards will take beyond what is counted for their repair.
 Estimate bytes_to_return(Pool& pool) {
   Estimate sum;
@@ -255,6 +262,7 @@ Space measure_space(Roster& roster, const Server* leaver) {
   for (const auto& [domain, bytes] : by_domain) {
     if (by_domain.size() > 1) largest_domain = std::max(largest_domain, bytes);
   }
+  space.largest_domain_bytes = largest_domain;
   space.paired_bytes = std::min(space.capacity_bytes, 2 * (space.capacity_bytes - largest_domain));
   // The others can absorb any one server when all the data fits without the largest. Shards move
   // whole, and never next to their other copy, so an exact fit would leave the last ones stranded.
@@ -267,6 +275,30 @@ Space measure_space(Roster& roster, const Server* leaver) {
     space.headroom_bytes = std::max(space.headroom_bytes, excess(space.capacity_bytes, limit));
   }
   return space;
+}
+
+Space measure_space(Pool& pool) {
+  Space space = measure_space(pool.roster);
+  if (space.can_spare_a_domain() && pool.domain_limit_bytes != 0) {
+    const std::uint64_t limit = std::max(pool.domain_limit_bytes, domain_limit_of(space));
+    space.headroom_bytes = std::max(space.headroom_bytes, excess(space.capacity_bytes, limit));
+  }
+  return space;
+}
+
+void revise_domain_limit(Pool& pool) {
+  const Space space = measure_space(pool.roster);
+  const std::uint64_t limit = domain_limit_of(space);
+  const bool is_shrinking = std::ranges::any_of(pool.roster.servers(), [](const auto& entry) {
+    return entry.second.assigned.draining || entry.second.forgotten;
+  });
+  if (pool.domain_limit_bytes != 0) {
+    pool.domain_limit_bytes = is_shrinking ? limit : std::max(pool.domain_limit_bytes, limit);
+  } else if (limit != 0 && space.used_bytes <= limit &&
+             std::ranges::all_of(counted_servers(pool.roster), &Server::reported) &&
+             space.used_bytes + measure_pending(pool).incoming <= limit) {
+    pool.domain_limit_bytes = limit;
+  }
 }
 
 void add_pending(Pool& pool, const Heap& heap, PendingBytes& pending) {

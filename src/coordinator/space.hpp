@@ -17,10 +17,12 @@ struct Space {
   std::uint64_t credit_bytes = 0;
   /// The part of the capacity that can hold pairs of copies in different failure domains.
   std::uint64_t paired_bytes = 0;
+  std::uint64_t largest_domain_bytes = 0;
   std::size_t staying_servers = 0;
   std::size_t staying_domains = 0;
 
   std::uint64_t limit_bytes() const { return excess(capacity_bytes, headroom_bytes); }
+  bool can_spare_a_domain() const { return staying_domains >= 3; }
 };
 
 /// The servers whose memory counts, in order of ID: those that are up, but only the last one heard
@@ -29,6 +31,13 @@ std::vector<const Server*> counted_servers(Roster& roster);
 
 /// `leaver`, if given, counts as draining.
 Space measure_space(Roster& roster, const Server* leaver = nullptr);
+
+/// The same, with the headroom that the loss of a failure domain needs.
+Space measure_space(Pool& pool);
+
+/// Follows the servers with `Pool::domain_limit_bytes`. A failure does not lower it, since that is
+/// what the room was kept for. A drain does, and so does forgetting a server.
+void revise_domain_limit(Pool& pool);
 
 /// Whether the pool is past its limit, and some server has overhead, which a new heap would add to.
 bool is_overrun_by_overhead(Roster& roster);

@@ -105,7 +105,7 @@ bool is_on_disk(const Heap& heap) {
 }
 
 PoolStatus survey_pool(Pool& pool) {
-  const Space space = measure_space(pool.roster);
+  const Space space = measure_space(pool);
   PoolStatus status{.heaps = pool.catalog.names().size(),
                     .changes_stored = pool.catalog.changes_stored(),
                     .capacity_bytes = space.capacity_bytes,
@@ -115,6 +115,9 @@ PoolStatus survey_pool(Pool& pool) {
                     .standstill = pool.standstill};
   status.old_owners = list_old_owners(pool.catalog);
   status.awaits_init = pool.awaits_init;
+  status.can_lose_a_domain =
+      !space.can_spare_a_domain() ||
+      pool.two_copies_bytes() <= space.capacity_bytes - space.largest_domain_bytes;
   for (const auto& [name, id] : pool.catalog.names()) {
     if (is_on_disk(*pool.catalog.find(id))) ++status.heaps_on_disk;
   }

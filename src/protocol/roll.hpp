@@ -23,7 +23,8 @@ struct Roll {
     kGeneration = 0,  // Rises with each term.
     kWitnesses = 2,   // This and the next have a bit for each of the first 64 servers.
     kFormerWitnesses = 4,
-    kDigest = 6,  // Of the records that etcd held at this number.
+    kDigest = 6,        // Of the records that etcd held at this number.
+    kDomainLimit = 12,  // The most that the pool may hold, so that it can lose a failure domain.
   };
 
   /// Bytes that are spread over notes: one has their size, and the even keys from `first` on have

@@ -29,6 +29,7 @@ tests:
       - {series: farheap_pool_lost_shards, values: 1x20}
       - {series: farheap_pool_degraded_shards, values: 5x20}
       - {series: farheap_pool_used_bytes, values: 60x20}
+      - {series: farheap_pool_domain_at_risk, values: 1x20}
       - {series: farheap_pool_credit_bytes, values: 10x20}
       - {series: farheap_pool_capacity_bytes, values: 100x20}
       - {series: farheap_pool_headroom_bytes, values: 25x20}
@@ -43,7 +44,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 15m
-        exp_samples: [{labels: '{}', value: 13}]
+        exp_samples: [{labels: '{}', value: 14}]
 
   - name: a dead server that the leader has forgotten, and a dead standby
     interval: 1m

@@ -58,9 +58,10 @@ Result run_in_child(std::uint64_t seed, const std::string& mix, bool disks) {
   for (const int to : {STDOUT_FILENO, STDERR_FILENO}) {
     posix_spawn_file_actions_adddup2(&actions, output.get(), to);
   }
-  std::array<std::string, 5> words{"/proc/self/exe", kAsChild, std::to_string(seed), mix, "--disks"};
-  std::array<char*, 6> arguments{words[0].data(), words[1].data(), words[2].data(),
-                                 words[3].data(), disks ? words[4].data() : nullptr};
+  std::array<std::string, 5> words{"/proc/self/exe", kAsChild, std::to_string(seed), mix,
+                                   "--disks"};
+  std::array<char*, 6> arguments{words[0].data(), words[1].data(), words[2].data(), words[3].data(),
+                                 disks ? words[4].data() : nullptr};
   pid_t child = 0;
   FARHEAP_CHECK(posix_spawn(&child, arguments[0], &actions, nullptr, arguments.data(), environ) ==
                 0);
@@ -87,7 +88,7 @@ int main(int argc, char** argv) {
   std::string mix;
   bool traces = false;
   bool twice = false;
-bool disks = false;
+  bool disks = false;
   CLI::App app("Runs farheap's runtime and containers over a simulated pool.");
   app.add_option("--seed", first, "The first seed")->capture_default_str();
   app.add_option("--seeds", count, "How many to run")->capture_default_str();
@@ -95,7 +96,7 @@ bool disks = false;
   app.add_option("--mix", mix, "Use only this container")
       ->check(CLI::IsMember(&farheap::sim::Mix::makers()));
   app.add_flag("--disks", disks, "Give the servers disks, and cut their power");
-app.add_flag("--trace", traces, "Print each call, answer and fault");
+  app.add_flag("--trace", traces, "Print each call, answer and fault");
   app.add_flag("--twice", twice, "Run each seed again, and fail it if its history differs");
   CLI11_PARSE(app, argc, argv);
 

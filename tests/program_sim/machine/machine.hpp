@@ -32,6 +32,8 @@ class Machine {
   World& world = pool.world;
   const std::size_t cores;
   Threads threads;
+  /// It reads its disk ahead on a thread, which must run at once: no event of the world can wait.
+  bool is_starting_a_server = false;
 
  private:
   static inline Machine* instance = nullptr;

@@ -121,12 +121,13 @@ WRAPS(pthread_join, int, (pthread_t handle, void** result)) {
 }
 WRAPS(_ZNSt6thread15_M_start_threadESt10unique_ptrINS_6_StateESt14default_deleteIS1_EEPFvvE, void,
       (pthread_t * handle, std::thread::_State_ptr* state)) {
+  if (Machine::get().is_starting_a_server) return (*state)->_M_run();
   *handle = threads()
                 .spawn([body = state->release()] { std::thread::_State_ptr(body)->_M_run(); })
                 .handle;
 }
 WRAPS(_ZNSt6thread4joinEv, void, (pthread_t * handle)) {
-  threads().join(*handle);
+  if (!Machine::get().is_starting_a_server) threads().join(*handle);
   *handle = {};
 }
 WRAPS(_ZNSt6thread6detachEv, void, (pthread_t * handle)) { *handle = {}; }

@@ -12,7 +12,7 @@ Faults::Faults(Machine& machine, Duration timeout) : machine_(machine), timeout_
                             &Faults::pause_coordinators}) {
     if (menu_.empty() || world_.one_in(2)) menu_.push_back(fault);
   }
-if (pool_.disk(0) != nullptr) menu_.insert(menu_.end(), menu_.size(), &Faults::cut_power);
+  if (pool_.disk(0) != nullptr) menu_.insert(menu_.end(), menu_.size(), &Faults::cut_power);
 }
 
 void Faults::strike_soon() {
@@ -101,15 +101,17 @@ void Faults::pause_coordinators() {
 }
 
 void Faults::cut_power() {
-if (running_ > 1) return;
-const bool is_everywhere = world_.one_in(2);
-for (std::size_t index = 0; index < pool_.servers.size(); ++index) {
-if (!is_everywhere && world_.one_in(2)) continue;
-world_.trace("FAULT: {} loses power", server_address(index));
-pool_.cut_power(index);
-undo_after(any_length(), [this, index] { pool_.start_server(index); });
-}
-if (is_everywhere) crash_after(0us);
+  if (running_ > 1) return;
+  const bool is_everywhere = world_.one_in(2);
+  for (std::size_t index = 0; index < pool_.servers.size(); ++index) {
+    if (!is_everywhere && world_.one_in(2)) continue;
+    world_.trace("FAULT: {} loses power", server_address(index));
+    pool_.cut_power(index);
+    restart_later(index);
+  }
+  if (!is_everywhere) return;
+  has_blacked_out_ = true;
+  crash_after(0us);
 }
 
 void Faults::kill_server() {
@@ -118,7 +120,15 @@ void Faults::kill_server() {
   if (!server || pool_.record().heap == 0 || !pool_.healthy() || running_ > 1) return;
   world_.trace("FAULT: {} dies", server->address());
   pool_.kill(index);
-  undo_after(any_length(), [this, index] { pool_.start_server(index); });
+  restart_later(index);
+}
+
+void Faults::restart_later(std::size_t server) {
+  undo_after(any_length(), [this, server] {
+    machine_.is_starting_a_server = true;
+    pool_.start_server(server);
+    machine_.is_starting_a_server = false;
+  });
 }
 
 }  // namespace farheap::sim

@@ -22,6 +22,8 @@ class Faults {
   void crash_after(Duration delay);
   /// Some thread stops in the middle of a call, for longer than a flush takes.
   void freeze_thread_soon();
+  /// Whether the program has lost power with the pool.
+  bool has_blacked_out() const { return has_blacked_out_; }
   bool are_over() const { return running_ == 0; }
 
  private:
@@ -33,10 +35,11 @@ class Faults {
   void pause_server();
   void pause_all_servers();
   void kill_server();
-void cut_power();
+  void cut_power();
   void pause_coordinators();
 
   std::function<void()> crash();
+  void restart_later(std::size_t server);
   Duration any_length() { return world_.up_to(world_.one_in(2) ? 50ms : 2 * timeout_); }
   void undo_after(Duration length, std::function<void()> undo);
   void block(const std::string& from, const std::string& to, Duration length);
@@ -48,6 +51,7 @@ void cut_power();
   Duration timeout_;
   std::vector<Fault> menu_;
   std::size_t running_ = 0;
+  bool has_blacked_out_ = false;
 };
 
 }  // namespace farheap::sim

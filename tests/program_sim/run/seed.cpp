@@ -54,7 +54,8 @@ void start_pool(Simulation& pool, const Plan& plan, bool disks) {
   pool.start({.servers = plan.fills_pool ? 2 : 2 + world.below(3),
               .shards = 1 + static_cast<std::uint32_t>(world.below(8)),
               .capacity_bytes = plan.fills_pool ? 4 * kMiB : 256 * kMiB,
-              .page_bytes = world.pick<std::size_t>({1024, 65536}), .disks = disks ? SIZE_MAX : 0});
+              .page_bytes = world.pick<std::size_t>({1024, 65536}),
+              .disks = disks ? SIZE_MAX : 0});
   world.run_for(3s);
 }
 
@@ -63,7 +64,7 @@ void run_programs(Machine& machine, const char* only_mix, bool disks) {
   World& world = machine.world;
   ProgramModel model(world);
   Plan plan = choose_plan(world, only_mix);
-while (disks && plan.fault_odds == 0) plan = choose_plan(world, only_mix);
+  while (disks && plan.fault_odds == 0) plan = choose_plan(world, only_mix);
   world.trace("mixes {}{}", plan.mixes, plan.races ? ", racing" : "");
   {
     const Shield in_pool;
@@ -85,6 +86,7 @@ while (disks && plan.fault_odds == 0) plan = choose_plan(world, only_mix);
       body(program);
     });
     ++runs_ended;
+    model.may_have_leaked |= faults.has_blacked_out();
     if (!world.violations().empty()) model.fail("in the pool: " + world.violations().front());
   };
 
