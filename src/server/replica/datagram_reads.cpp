@@ -45,6 +45,7 @@ void DatagramReads::find_objects() {
   const std::span lookups = std::span(lookups_).subspan(first);
   for (Wanted& wanted : fresh) {
     wanted.tables = wanted.shard->readable();
+    wanted.shard->prefetch_largest_table();
     if (wanted.tables != nullptr) prefetch_bytes(wanted.tables, 3 * kCacheLineBytes);
   }
   for (std::size_t i = 0; i < fresh.size(); ++i) {

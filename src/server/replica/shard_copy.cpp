@@ -127,6 +127,7 @@ std::uint64_t ShardCopy::discard_all(Lane& lane) {
   held_ = nullptr;
   TableMap::discard_all(lane, std::move(tables_));
   ++generation_;
+  largest_table_bytes_ = 0;
   saved_ = newest_ = {};
   extent_ = {};
   free_all_kept(lane);
@@ -337,7 +338,13 @@ void ShardCopy::prefetch_tombstones() const {
 }
 
 Table& ShardCopy::table_for(Lane& lane, protocol::ContainerId container, Applied& applied) {
-  if (Table* table = tables_->find(container)) return *table;
+  if (Table* table = tables_->find(container)) {
+    if (table->footprint() > largest_table_bytes_) {
+      largest_table_bytes_ = table->footprint() + (table->footprint() / 4);
+      largest_table_.store(table, std::memory_order_relaxed);
+    }
+    return *table;
+  }
   const std::uint64_t seed = protocol::container_seed(heap_, container);
   return add_table(lane, container, Table::make(store_, seed, range_), applied);
 }
@@ -346,6 +353,7 @@ Table& ShardCopy::add_table(Lane& lane, protocol::ContainerId container,
                             std::unique_ptr<Table> table, Applied& applied) {
   const std::uint64_t before = tables_->footprint();
   Table& added = tables_->add(lane, container, std::move(table));
+  if (largest_table_bytes_ == 0) largest_table_ = &added;
   count_growth(static_cast<std::int64_t>(tables_->footprint() + added.footprint() - before),
                applied);
   return added;
@@ -355,6 +363,7 @@ std::unique_ptr<Table> ShardCopy::take_table(Lane& lane, protocol::ContainerId c
                                              Applied& applied) {
   const std::uint64_t before = tables_->footprint();
   std::unique_ptr<Table> table = tables_->take(lane, container);
+  if (largest_table_ == table.get()) largest_table_bytes_ = 0;
   count_growth(static_cast<std::int64_t>(tables_->footprint() - before - table->footprint()),
                applied);
   return table;

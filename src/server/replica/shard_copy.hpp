@@ -101,6 +101,10 @@ class ShardCopy {
 
   /// Null unless this is a complete member.
   const TableMap* readable() const { return readable_.load(std::memory_order_acquire); }
+  /// Starts to fetch the table that a read most likely wants, without waiting for `readable()`.
+  void prefetch_largest_table() const {
+    prefetch_for_read(largest_table_.load(std::memory_order_relaxed));
+  }
   /// Null unless this is a member or ousted.
   const TableMap* held() const { return held_.load(std::memory_order_acquire); }
   /// It counts those that an unsaved drop has emptied.
@@ -372,6 +376,7 @@ class ShardCopy {
 
   std::atomic<const TableMap*> readable_{nullptr};
   std::atomic<const TableMap*> held_{nullptr};
+  std::atomic<const void*> largest_table_{this};  // Only a guess, which may have been freed.
   std::unique_ptr<CopyLog> log_;  // Null with no disk.
   Store& store_;
   std::atomic<std::int64_t>& all_refused_bytes_;
@@ -393,6 +398,7 @@ class ShardCopy {
   protocol::Version newest_sent_;
   std::uint64_t generation_ = 0;
   std::unique_ptr<TableMap> tables_;
+  std::uint64_t largest_table_bytes_ = 0;
   protocol::Version saved_;
   protocol::Version newest_;
   protocol::Extent extent_;
