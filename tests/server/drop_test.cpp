@@ -96,6 +96,44 @@ TEST_F(Drop, EmptiesOneContainerAtOnceAndReturnsItsCreditAndMemory) {
   EXPECT_EQ(server(1).holdings.store().pages().taken_bytes(), 0U);
 }
 
+class Overwrites : public Drop {
+ protected:
+  static constexpr std::uint64_t kKeys = 300;
+
+  /// Some are too large to be copied into the tail.
+  static std::string value_of(std::uint64_t number) {
+    return patterned(number, number % 101 == 0 ? 3000 : number * 13 % 700);
+  }
+  /// Writes each key four times, and says that the first half of that is saved.
+  static void write_rounds(TestOwner owner) {
+    std::vector<Change> changes;
+    for (std::uint64_t number = 1; number <= 4 * kKeys; ++number) {
+      changes.push_back({std::to_string(number % kKeys), value_of(number)});
+    }
+    ASSERT_EQ(owner.write(1, changes), DataStatus::kOk);
+    owner.write((4 * kKeys) + 1, {}, 2 * kKeys);
+  }
+  void expect_state_at(std::uint64_t cutoff) {
+    TestOwner owner = owner_at(3);
+    for (std::uint64_t number = cutoff; number > cutoff - kKeys; --number) {
+      ASSERT_TRUE(owner.read(std::to_string(number % kKeys)) == value_of(number)) << number;
+    }
+  }
+};
+
+TEST_F(Overwrites, AreTakenBackThoughTheOldSlotsHaveBeenReused) {
+  repair(3, 1);
+  write_rounds(owner_at(3));
+  take_back(750);
+  expect_state_at(750);
+}
+
+TEST_F(Overwrites, AreTakenBackByACopyThatPulledThem) {
+  write_rounds(owner_at(1));
+  repair_and_take_back(750);
+  expect_state_at(750);
+}
+
 TEST_F(Drop, RepeatedOrLateRecordsChangeNothing) {
   TestOwner owner = owner_at(1);
   owner.write(kObjects + 1, {drop_through(kObjects)});

@@ -27,6 +27,21 @@ TEST_F(ReplicaTest, TakesWritesOnlyAtExactlyItsShardEpoch) {
   EXPECT_EQ(owner.read("k"), "right");
 }
 
+TEST_F(ReplicaTest, ServesReadsWhileAWatermarkPassesManyErasures) {
+  constexpr std::uint64_t kErasures = 5000;
+  TestOwner owner = owner_at(1);
+  std::vector<Change> erasures;
+  while (erasures.size() < kErasures) erasures.push_back({std::to_string(erasures.size())});
+  owner.write(1, erasures);
+  // Nothing is forgotten during a repair, so no other work serves reads.
+  set_members({{1}, filling(3, 1)});
+  publish({1});
+  owner.shard_epoch = shard().epoch;
+  server(1).read_turns = 0;
+  EXPECT_EQ(owner.write(kErasures + 1, {}, kErasures), DataStatus::kOk);
+  EXPECT_GT(server(1).read_turns, kErasures / 100);
+}
+
 TEST_F(ReplicaTest, RefusesEverythingFromAnEarlierOwner) {
   TestOwner old = owner_at(1);
   TestOwner slow(*this, 1);

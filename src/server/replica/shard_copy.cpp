@@ -14,7 +14,6 @@ namespace {
 using protocol::DataStatus;
 
 constexpr int kTombstonesPerSlice = 16;
-constexpr std::size_t kRetiredTogether = 32;
 constexpr std::size_t kUsualLogBytes = std::size_t{64} << 10;
 constexpr std::int64_t kLargestFootprint =
     protocol::footprint(protocol::kMaxKeyBytes, protocol::kMaxValueBytes);
@@ -183,7 +182,11 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
     newest_sent_ = std::max(newest_sent_, writes.back().write.version);
   }
   const protocol::Version saved_before = saved_;
-  raise_watermark(lane, saved);
+  bool has_tail_to_trim = set_watermark(lane, saved) && trim_tail_locked(lane);
+  // With little room, what is refused depends on the logs' lengths.
+  while (has_tail_to_trim && !(room.for_long_logs && room.for_tombstones)) {
+    has_tail_to_trim = trim_tail_locked(lane);
+  }
   set_has_owner(true);
   const bool has_room = room.for_any && !(log_ && log_->is_backlogged());
   // Only a watermark shortens the tail. It can wait for the run after those that all have seen.
@@ -199,6 +202,7 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
   std::size_t merged_count = 0;
   Merging merging{room.undo_bytes};
   Applied& applied = merging.applied;
+  applied.has_tail_to_trim = has_tail_to_trim;
   for (const ContainerWrite& change : writes) {
     // A late repeat could bring back an object whose tombstone has been forgotten.
     if (change.write.version <= saved_) continue;
@@ -477,36 +481,6 @@ void ShardCopy::follow_change(Lane& lane, const ContainerWrite& change, const Ta
   } else if (write.erased) {
     saved_tombstones_.push(entry);
   }
-}
-
-void ShardCopy::raise_watermark(Lane& lane, protocol::Version saved) {
-  if (saved <= saved_) return;
-  saved_ = saved;
-  if (refused_ <= saved_) note_refusal({}, 0);
-  held_writes_.erase(held_writes_.begin(), held_writes_.upper_bound(saved_));
-  tail_.prefetch_ends();
-  const std::int64_t copies_before = tail_.footprint_of_copies();
-  while (tail_.pop_plain(saved_)) {
-    // Fetching a few replaced objects before retiring any lets their cache misses overlap.
-    absl::InlinedVector<std::pair<Object*, bool>, kRetiredTogether> replaced;
-    do {
-      KeyLog::Entry entry = tail_.front();
-      if (Object* object = std::exchange(entry.replaced, nullptr)) {
-        __builtin_prefetch(object, 1);
-        replaced.emplace_back(object, !entry.erased);
-      }
-      if (entry.erased) saved_tombstones_.push(entry);
-      tail_.pop();
-    } while (replaced.size() < kRetiredTogether && tail_.pop_plain(saved_));
-    for (const auto& [object, overwritten] : replaced) {
-      if (!kept_by_fills_.empty()) kept_by_fills_.erase(object->version());
-      count_kept(*object, -1);
-      object->retire(lane, overwritten);
-    }
-  }
-  count_kept(tail_.footprint_of_copies() - copies_before);
-  if (!dropped_tables_.empty()) free_dropped_tables(lane, saved_);
-  offer_upkeep();
 }
 
 void ShardCopy::offer_upkeep() {

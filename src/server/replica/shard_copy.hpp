@@ -42,6 +42,8 @@ struct Applied {
   protocol::DataStatus status = protocol::DataStatus::kOk;
   std::int64_t growth_bytes = 0;
   std::int64_t kept_bytes = 0;  // Out of `Room::undo_bytes`.
+  /// The watermark has passed much that must be freed one by one. Call `trim_tail` for the rest.
+  bool has_tail_to_trim = false;
 };
 
 /// What the server can take just now.
@@ -142,6 +144,8 @@ class ShardCopy {
   Applied write(Lane& lane, Epochs epochs, protocol::Version saved,
                 std::span<const ContainerWrite> writes, const Room& room, std::uint64_t run_start,
                 bool is_holding);
+  /// Takes a few microseconds. Returns whether there is more.
+  bool trim_tail(Lane& lane);
   /// For protocol/seen_note.hpp.
   void note_seen(Epochs epochs, std::uint64_t number);
   /// No refused write will come again, and no watermark will free what is kept.
@@ -296,7 +300,6 @@ class ShardCopy {
   /// Logs a write that a table has been offered, and keeps the version that lost if need be.
   void follow_change(Lane& lane, const ContainerWrite& change, const Table::Change& made,
                      Merging& merging);
-  void raise_watermark(Lane& lane, protocol::Version saved);
   bool may_forget() const { return settled_ && !in_checkpoint_ && !saved_tombstones_.empty(); }
   bool needs_upkeep() const { return !sweeps_.empty() || may_forget(); }
   void publish_readable();
@@ -338,6 +341,12 @@ class ShardCopy {
   void forget_drop(const protocol::ContainerDrop& drop);
   void sweep_some(Lane& lane, Applied& applied);
 
+  // In shard_watermark.cpp.
+  void raise_watermark(Lane& lane, protocol::Version saved);
+  /// The same, but it leaves the tail alone. Returns whether the watermark rose.
+  bool set_watermark(Lane& lane, protocol::Version saved);
+  bool trim_tail_locked(Lane& lane);
+
   // In shard_undo.cpp.
   /// Whether there is room to keep such an object until the write that replaced it is saved.
   static bool may_keep(std::size_t key_bytes, std::size_t value_bytes, Merging& merging);
@@ -377,7 +386,7 @@ class ShardCopy {
   std::atomic<const TableMap*> readable_{nullptr};
   std::atomic<const TableMap*> held_{nullptr};
   std::atomic<const void*> largest_table_{this};  // Only a guess, which may have been freed.
-  std::unique_ptr<CopyLog> log_;  // Null with no disk.
+  std::unique_ptr<CopyLog> log_;                  // Null with no disk.
   Store& store_;
   std::atomic<std::int64_t>& all_refused_bytes_;
   const protocol::HeapId heap_;

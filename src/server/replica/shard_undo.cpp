@@ -2,10 +2,10 @@
 //
 // A copy that is ousted while its owner crashes may hold writes that no member has. The next owner
 // reads past them, so they must go before the copy can be a source again. Until a write is saved,
-// the copy therefore keeps what it replaced: an object in the write's tail entry, and a dropped
-// table in `dropped_tables_`. A fill waits for room to keep them. An owner's overwrite that has no
-// such room is held (protocol/seen_note.hpp), and then leaves a stand-in. Where a drop comes after
-// a newer write, it has no way back past it. That costs nothing, since an owner writes to a
+// the copy therefore keeps what it replaced: an object or its copy in the write's tail entry, and a
+// dropped table in `dropped_tables_`. A fill waits for room to keep them. An owner's overwrite that
+// has no such room is held (protocol/seen_note.hpp), and then leaves a stand-in. Where a drop comes
+// after a newer write, it has no way back past it. That costs nothing, since an owner writes to a
 // container again only once its drop is saved.
 #include <algorithm>
 #include <mutex>

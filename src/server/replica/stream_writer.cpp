@@ -100,16 +100,19 @@ void StreamWriter::apply_run(const Owner& owner, const protocol::Write& write) {
     const auto [section, first] = stretches_[i];
     const std::size_t end = i + 1 < stretches_.size() ? stretches_[i + 1].first : writes.size();
     const protocol::WriteSection& part = write.sections[section];
-    const Applied applied = owner.heap->shard(part.shard)
-                                .write(lane_, {owner.epoch, part.shard_epoch}, part.saved,
-                                       writes.subspan(first, end - first), room, part.first_number,
-                                       written_.sections[section] == DataStatus::kHeld);
+    ShardCopy& shard = owner.heap->shard(part.shard);
+    const Applied applied = shard.write(lane_, {owner.epoch, part.shard_epoch}, part.saved,
+                                        writes.subspan(first, end - first), room, part.first_number,
+                                        written_.sections[section] == DataStatus::kHeld);
     freed_bytes_[section] -= applied.growth_bytes;
     growth_bytes_ += applied.growth_bytes;
     room.undo_bytes -= applied.kept_bytes;
     allowed_.undo_bytes -= applied.kept_bytes;
     if (applied.status == DataStatus::kNoSpace) owner.heap->note_change();
     if (applied.status != DataStatus::kOk) written_.sections[section] = applied.status;
+    for (bool more = applied.has_tail_to_trim; more; more = shard.trim_tail(lane_)) {
+      outputs_.serve_reads();
+    }
   }
   counts_.objects_written.add(writes.size());
   stretches_.clear();
