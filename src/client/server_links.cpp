@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/units.hpp"
+#include "client/heap_session.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::client {
