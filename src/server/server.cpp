@@ -153,6 +153,7 @@ struct Server::Parts {
                     !is_direct(reached_at, listening),
                     [this](auto message) { group.workers.front()->deliver(std::move(message)); });
     group.control = &*control;
+    group.disk = disk.get();
     if (!options.metrics_listen.empty())
       metrics.emplace(options.metrics_listen, holdings, *control, options.data_dir);
     if (archive) {

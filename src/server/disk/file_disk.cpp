@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/file.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -17,6 +18,12 @@ namespace farheap::server {
 namespace {
 
 int errno_of(int result) { return result < 0 ? errno : 0; }
+
+std::int64_t slices_of_this_thread() {
+  rusage usage{};
+  ::getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw + usage.ru_nivcsw;
+}
 
 int write_at(int descriptor, std::string_view bytes, std::uint64_t& offset) {
   while (!bytes.empty()) {
@@ -158,6 +165,7 @@ void FileDisk::run(bool takes_urgent) {
            &*std::ranges::find(waiting_, change.file, &Change::file) == &change;
   };
   std::string last_segment;
+  std::int64_t slices = 0;
   for (std::unique_lock hold(mutex_); !stopping_;) {
     const auto next = std::ranges::find_if(waiting_, may_start);
     if (next == waiting_.end()) {
@@ -173,6 +181,8 @@ void FileDisk::run(bool takes_urgent) {
     hold.unlock();
     change.done({change.make(open_file), std::generic_category()});
     change = {};
+    const std::int64_t before = std::exchange(slices, slices_of_this_thread());
+    slices_ += slices - before;
     hold.lock();
     if (open_file.descriptor) open_files_[file] = std::move(open_file);
     std::erase(busy_files_, file);

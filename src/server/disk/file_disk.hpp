@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <filesystem>
@@ -34,6 +35,9 @@ class FileDisk final : public Disk {
   void finish() override;
   /// It makes no later change either.
   void abandon() override;
+
+  /// Counts the times that its threads have been given a core.
+  std::int64_t slices() const { return slices_; }
 
  private:
   struct OpenFile {
@@ -71,6 +75,7 @@ class FileDisk final : public Disk {
   std::map<std::string, OpenFile> open_files_;
   std::vector<std::string> busy_files_;
   bool stopping_ = false;
+  std::atomic<std::int64_t> slices_{0};
   std::vector<std::thread> threads_;
 };
 

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/random_id.hpp"
+#include "server/disk/file_disk.hpp"
 #include "server/net/control_link.hpp"
 
 namespace farheap::server {
@@ -42,7 +43,7 @@ Worker::Worker(WorkerGroup& group, std::size_t index, const transport::Endpoint&
       read_port_(port_.socket().endpoint().port()),
       port_watcher_(loop_, port_.socket().fd(), [this](auto /*events*/) { wake_up(); }),
       replica_(group.holdings, index, group.agents, *this),
-      pacer_(counts_, [&group] { return Pacer::Usage::of_this_thread(group.control->slices()); }),
+      pacer_(counts_, [&group] { return Pacer::Usage::of_this_thread(group.control->slices() + (group.disk != nullptr ? group.disk->slices() : 0)); }),
       prefaulter_(group.holdings.store().pages()),
       link_memory_(loop_, group.holdings.store().budget(), counts_,
                    std::bind_front(&Worker::end_link, this)) {

@@ -25,6 +25,7 @@
 namespace farheap::server {
 
 class ControlLink;
+class FileDisk;
 class Worker;
 
 /// What all workers of a server have in common. It is complete before any of them starts.
@@ -36,6 +37,7 @@ struct WorkerGroup {
   Trimmer trimmer;  // The first worker's.
   bool times_reads = false;
   ControlLink* control = nullptr;
+  const FileDisk* disk = nullptr;
   PrefaultThread* prefault_thread = nullptr;
   std::vector<std::unique_ptr<Worker>> workers;
 };
