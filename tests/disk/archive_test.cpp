@@ -58,6 +58,28 @@ class ArchiveTest : public testing::Test {
     EXPECT_EQ(server->describe(0), before);
   }
 
+  /// Of shard 0, with much of container 1 left to write.
+  void begin_checkpoint() {
+    while (!server->archive->log().wants_checkpoint()) {
+      for (std::uint64_t key = 0; key < 100; ++key) put(0, key, std::string(8 * kKiB, 'x'));
+      disk.finish();
+      server->work(0);
+    }
+    server->work(1);
+  }
+
+  void cut_power_after_checkpoint() {
+    const auto is_of_shard_0 = [](const auto& file) {
+      const auto name = disk_format::CheckpointName::parse(file.first);
+      return name && name->copy.shard == 0;
+    };
+    while (std::ranges::none_of(disk.list(), is_of_shard_0)) {
+      server->work(1);
+      disk.finish();
+    }
+    cut_power();
+  }
+
   void flip_bit_in(std::string_view text) {
     server.reset();
     sim::SimulatedDisk::Image image = disk.image();
@@ -197,6 +219,59 @@ TEST_F(ArchiveTest, DamageCostsOnlyItsShardWhichNeverComesBackEmpty) {
   put(0, 3, "taken");
   EXPECT_NE(server->copy(0).bytes(), 0U);
   expect_shard_0_to_come_back();
+}
+
+TEST_F(ArchiveTest, DamageWithNoLaterCensusIsNoticedToo) {
+  put(0, 1, "doomed value");
+  disk.finish();
+  put(1, 1, "other value");
+  disk.finish();
+  flip_bit_in("doomed value");
+  EXPECT_EQ(server->copy(0).standing(), Standing::kMissing);
+  EXPECT_NE(server->copy(1).bytes(), 0U);
+}
+
+TEST_F(ArchiveTest, AMendInTheMiddleOfACheckpointStartsItAgain) {
+  const std::string key = script.key(0, 1);
+  ContainerWrite corrupt = write_of(key, "value", 2);
+  ++corrupt.write.checksum;
+  ShardCopy& copy = server->copy(0);
+  copy.begin_checkpoint();
+  copy.fill(lane(), generation(), {1, 2}, {&corrupt, 1}, {});
+  EXPECT_TRUE(copy.end_checkpoint());
+  copy.begin_checkpoint();
+  copy.mend(lane(), 1, {1, 2}, write_of(key, "sound", 1));
+  EXPECT_FALSE(copy.end_checkpoint());
+}
+
+TEST_F(ArchiveTest, ARepeatDuringACheckpointBringsBackNothingErased) {
+  const Input write = script.write(0, {{2, script.key(0, 1, 2), "erased"}});
+  server->take(write);
+  server->take(script.write(0, {{2, script.key(0, 1, 2)}}));
+  begin_checkpoint();
+  server->take(write);
+  script.save(0);
+  server->take(script.write(0, {}));
+  const auto before = server->describe(0);
+  cut_power_after_checkpoint();
+  EXPECT_EQ(server->describe(0), before);
+}
+
+TEST_F(ArchiveTest, DropsDuringACheckpointAreTakenBackInOrder) {
+  const std::array<protocol::ContainerId, 6> containers{2, 3, 4, 5, 6, 7};
+  for (const auto container : containers) {
+    server->take(script.write(0, {{container, script.key(0, 1, container), "dropped"}}));
+  }
+  begin_checkpoint();
+  for (const auto container : containers) server->take(script.write(0, {script.drop(0, container)}));
+  const std::uint64_t bytes = server->copy(0).bytes();
+  const protocol::Version cutoff = server->copy(0).progress().newest;
+  for (const auto container : containers) server->take(script.write(0, {script.drop(0, container)}));
+  cut_power_after_checkpoint();
+  script.record.shards[0] = {2, {{2}}, {{kLoneServer, 0, 2, protocol::OustedCopy::State::kSetAside, cutoff}}};
+  server->take(script.publish());
+  EXPECT_EQ(server->copy(0).rollback(), Rollback::kWhole);
+  EXPECT_EQ(server->copy(0).bytes(), bytes);
 }
 
 TEST_F(ArchiveTest, ADamagedCheckpointCostsOnlyItsShard) {
