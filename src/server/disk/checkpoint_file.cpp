@@ -32,24 +32,31 @@ void CheckpointFile::end() {
   if (batch_->bytes() >= kCheckpointBatchBytes) write_batch();
 }
 
+void CheckpointFile::expect_value(std::size_t bytes) {
+  if (bytes < kCheckpointBatchBytes) return;
+  log_.count_queued(static_cast<std::int64_t>(bytes));
+  counted_bytes_ += static_cast<std::int64_t>(bytes);
+}
+
 void CheckpointFile::write_batch() {
   batch_->seal();
-  const auto bytes = static_cast<std::int64_t>(batch_->bytes());
-  written_bytes_ += bytes;
-  log_.count_queued(bytes);
+  written_bytes_ += batch_->bytes();
+  log_.count_queued(std::ssize(batch_->contents()) - std::exchange(counted_bytes_, 0));
   log_.disk().append(unfinished_name_, batch_->contents(),
-                     [self = shared_from_this(), batch = batch_, bytes](std::error_code error) {
-                       self->note(error);
-                       batch->clear();
-                       std::unique_lock hold(self->spares_lock_);
-                       self->spares_.push_back(batch);
-                       hold.unlock();
-                       self->log_.count_queued(-bytes);
-                     });
-  const std::lock_guard hold(spares_lock_);
-  if (spares_.empty()) spares_.push_back(std::make_shared<Batch>(log_.salt()));
-  batch_ = std::move(spares_.back());
-  spares_.pop_back();
+                     std::bind_front(&CheckpointFile::on_written, shared_from_this(), batch_));
+  const std::lock_guard hold(spare_lock_);
+  batch_ = spare_ ? std::exchange(spare_, nullptr) : std::make_shared<Batch>(log_.salt());
+}
+
+void CheckpointFile::on_written(const std::shared_ptr<Batch>& batch, std::error_code error) {
+  note(error);
+  const std::int64_t bytes = std::ssize(batch->contents());
+  if (batch->bytes() <= 2 * kCheckpointBatchBytes) {
+    batch->clear();
+    const std::lock_guard hold(spare_lock_);
+    if (!spare_) spare_ = batch;
+  }
+  log_.count_queued(-bytes);
 }
 
 void CheckpointFile::commit(Log::Position through, std::uint64_t footprint_bytes) {
@@ -79,8 +86,10 @@ void CheckpointFile::on_renamed(std::error_code error) {
 }
 
 void CheckpointFile::give_up() {
-  log_.disk().remove(unfinished_name_, [self = shared_from_this()](std::error_code /*error*/) {
-    self->log_.end_claim(self->name_.copy);
+  log_.disk().remove(unfinished_name_, [self = shared_from_this()](std::error_code error) {
+    self->note(error);
+    // The next attempt must not append to what is left of this one.
+    if (!error) self->log_.end_claim(self->name_.copy);
   });
 }
 

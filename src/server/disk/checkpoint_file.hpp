@@ -16,6 +16,8 @@ class CheckpointFile : public std::enable_shared_from_this<CheckpointFile> {
   /// Starts an entry, which `end()` ends.
   Batch& begin(Log::Kind kind);
   void end();
+  /// A large one counts as queued at once, so that other workers do not copy theirs meanwhile.
+  void expect_value(std::size_t bytes);
   std::uint64_t bytes() const { return written_bytes_ + batch_->bytes(); }
   bool has_failed() const { return failed_; }
 
@@ -26,6 +28,7 @@ class CheckpointFile : public std::enable_shared_from_this<CheckpointFile> {
 
  private:
   void write_batch();
+  void on_written(const std::shared_ptr<Batch>& batch, std::error_code error);
   void on_synced(std::error_code error);
   void on_renamed(std::error_code error);
   void note(std::error_code error);
@@ -38,10 +41,11 @@ class CheckpointFile : public std::enable_shared_from_this<CheckpointFile> {
   std::shared_ptr<Batch> batch_;
   Log::Position last_ = 0;
   std::uint64_t written_bytes_ = 0;
+  std::int64_t counted_bytes_ = 0;  // Of the present batch.
   std::uint64_t footprint_bytes_ = 0;
   std::atomic<bool> failed_{false};
-  SpinLock spares_lock_;
-  std::vector<std::shared_ptr<Batch>> spares_;
+  SpinLock spare_lock_;
+  std::shared_ptr<Batch> spare_;
 };
 
 }  // namespace farheap::server

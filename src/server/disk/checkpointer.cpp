@@ -146,6 +146,7 @@ void Checkpointer::write_tail() {
 
 void Checkpointer::put(Batch& batch, protocol::ContainerId container, std::string_view key,
                        const Object& object) {
+  file_->expect_value(object.value_bytes());
   batch.put_head(container,
                  {.key = key,
                   .version = object.version(),
