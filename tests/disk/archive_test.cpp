@@ -263,12 +263,15 @@ TEST_F(ArchiveTest, DropsDuringACheckpointAreTakenBackInOrder) {
     server->take(script.write(0, {{container, script.key(0, 1, container), "dropped"}}));
   }
   begin_checkpoint();
-  for (const auto container : containers) server->take(script.write(0, {script.drop(0, container)}));
+  for (const auto container : containers)
+    server->take(script.write(0, {script.drop(0, container)}));
   const std::uint64_t bytes = server->copy(0).bytes();
   const protocol::Version cutoff = server->copy(0).progress().newest;
-  for (const auto container : containers) server->take(script.write(0, {script.drop(0, container)}));
+  for (const auto container : containers)
+    server->take(script.write(0, {script.drop(0, container)}));
   cut_power_after_checkpoint();
-  script.record.shards[0] = {2, {{2}}, {{kLoneServer, 0, 2, protocol::OustedCopy::State::kSetAside, cutoff}}};
+  script.record.shards[0] = {
+      2, {{2}}, {{kLoneServer, 0, 2, protocol::OustedCopy::State::kSetAside, cutoff}}};
   server->take(script.publish());
   EXPECT_EQ(server->copy(0).rollback(), Rollback::kWhole);
   EXPECT_EQ(server->copy(0).bytes(), bytes);

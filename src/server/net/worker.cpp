@@ -43,7 +43,11 @@ Worker::Worker(WorkerGroup& group, std::size_t index, const transport::Endpoint&
       read_port_(port_.socket().endpoint().port()),
       port_watcher_(loop_, port_.socket().fd(), [this](auto /*events*/) { wake_up(); }),
       replica_(group.holdings, index, group.agents, *this),
-      pacer_(counts_, [&group] { return Pacer::Usage::of_this_thread(group.control->slices() + (group.disk != nullptr ? group.disk->slices() : 0)); }),
+      pacer_(counts_,
+             [&group] {
+               return Pacer::Usage::of_this_thread(
+                   group.control->slices() + (group.disk != nullptr ? group.disk->slices() : 0));
+             }),
       prefaulter_(group.holdings.store().pages()),
       link_memory_(loop_, group.holdings.store().budget(), counts_,
                    std::bind_front(&Worker::end_link, this)) {
