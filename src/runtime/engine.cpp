@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <chrono>
 #include <utility>
 
@@ -34,11 +35,29 @@ constexpr int kEvictionStepsToHelp = 256;
 // Steps over pinned objects are slow, and one thread may be finding room for many reads in turn.
 constexpr Duration kLongestHelp = 5ms;
 constexpr int kEvictionStepsPerTurn = 8;
+// Once no thread has taken a turn for this long, eviction is the background thread's.
+constexpr Duration kKeepersSilence = 200us;
 constexpr int kBorrowAttempts = 4;
 // `malloc` may never give a larger buffer back.
 constexpr std::size_t kMostBytesToLendFromMalloc = 32 * kKiB;
 
 std::uint32_t thread_number() { return Scheduler::pins().thread().thread_number(); }
+
+// A thread's part in eviction. It is only a hint, so it does for any runtime.
+struct Duty {
+  /// The first partition that it kept when it last kept any.
+  std::optional<std::uint32_t> partition;
+  /// What it has allocated since its last turn or slice of eviction, with each object counted as
+  /// somewhat larger.
+  std::size_t owed_bytes = 0;
+};
+constinit thread_local Duty duty;
+constexpr std::size_t kOwedBytesPerObject = 256;
+constexpr std::size_t kOwedBytesPerSlice = 4 * kKiB;
+
+Evictor::Worker evicting(std::uint32_t thread, Evictor::Reach reach = Evictor::Reach::kAny) {
+  return {thread, duty.partition.value_or(thread), reach};
+}
 
 }  // namespace
 
@@ -46,12 +65,14 @@ Engine::Engine(const RuntimeOptions& options)
     : limit_(options),
       cores_(usable_cpu_count()),
       roster_(Roster::partitions_for(cores_, limit_.most_bytes())),
-      store_(limit_.most_bytes(),
-             [this] {
-               revise_pressure();
-               background_.wake(*this);
-               if (!background_.is_this_thread()) growth_.pause_if_ahead();
-             }),
+      store_(
+          limit_.most_bytes(),
+          [this] {
+            revise_pressure();
+            background_.wake(*this);
+            if (!background_.is_this_thread()) growth_.pause_if_ahead();
+          },
+          roster_.partitions()),
       write_back_(store_.arena),
       evictor_(store_, write_back_),
       fetches_(store_.arena, limit_.most_bytes()) {
@@ -72,12 +93,15 @@ Job::Progress Engine::step(Instant now) {
   evictor_.forget_large_objects(now);
   const bool dropped = sweeper_.step(now);
   store_.arena.limit_closing_time(now);
-  const bool cleaned = evictor_.clean_ahead(Scheduler::pins());
+  const bool leaves_it = evictor_.backlog() < kBackgroundJoinsKeepers &&
+                         roster_.is_attended_since(now - kKeepersSilence);
+  const Evictor::Worker worker =
+      evicting(thread_number(), leaves_it ? Evictor::Reach::kLeftovers : Evictor::Reach::kAny);
   int steps = 0;
-  while (steps < kEvictionStepsPerTurn && evictor_.step(now, thread_number())) ++steps;
+  while (steps < kEvictionStepsPerTurn && evictor_.step(now, worker)) ++steps;
   revise_pressure();
   const bool prepared = start_preparing_memory();
-  if (steps != 0 || cleaned || dropped || prepared) return Progress::kWorked;
+  if (steps != 0 || dropped || prepared) return Progress::kWorked;
   return evictor_.has_work() || index_fitter_.has_work() || sweeper_.has_work() ? Progress::kWaiting
                                                                                 : Progress::kIdle;
 }
@@ -102,15 +126,23 @@ void Engine::wait_for_pacer() {
 }
 
 void Engine::revise_pressure() {
-  Pressure eviction = 0;
-  while (eviction < kFullPressure && evictor_.has_lost_eighths(eviction + 1)) ++eviction;
+  const Pressure eviction = evictor_.pressure();
   publish(eviction_pressure_, eviction);
   publish(sending_pressure_, write_back_.pressure());
   pacer_.turn(eviction >= kWritesArePaced && !write_back_.is_empty());
 }
 
 bool Engine::make_room(const Turn& turn) {
-  return help(turn.now, turn.is_idle ? Helper::kIdle : Helper::kBusy, 0);
+  const PartitionSet kept = roster_.attend(turn.thread_number, turn.now).kept;
+  if (kept != 0) duty.partition = std::countr_zero(kept);
+  return sweep_own(turn.thread_number, turn.now);
+}
+
+bool Engine::sweep_own(std::uint32_t thread, Instant now) {
+  duty.owed_bytes = 0;
+  if (is_inherited() || !evictor_.step(now, evicting(thread, Evictor::Reach::kOwn))) return false;
+  if (eviction_pressure_.load(std::memory_order_relaxed) >= kIdleThreadsHelp) revise_pressure();
+  return true;
 }
 
 // A core that no thread of the program is using may as well serve the streams.
@@ -129,7 +161,7 @@ bool Engine::help(Instant now, Helper helper, Pressure flush_pressure) {
     return true;
   }
   if (!calls_for(eviction, helper)) return false;
-  const bool evicted = evictor_.step(now, thread_number());
+  const bool evicted = evictor_.step(now, evicting(thread_number()));
   revise_pressure();
   return evicted;
 }
@@ -156,7 +188,7 @@ void Engine::abandon(const void* group, std::span<const SpaceIndex> spaces) {
 void Engine::grow_index(bool found_no_room) {
   index_fitter_.help(found_no_room);
   if (index_fitter_.has_work()) background_.keep_awake(*this);
-  if (store_.arena.room() < 0) evictor_.step(Clock::now(), thread_number());
+  if (store_.arena.room() < 0) evictor_.step(Clock::now(), evicting(thread_number()));
 }
 
 void Engine::follow_memory_limit() {
@@ -173,6 +205,7 @@ void Engine::follow_memory_limit() {
     arena.set_limit(*budget, limit_.grace_bytes());
     store_.log.follow_limit();
     store_.evicted.follow_limit();
+    store_.probation.follow_limit(*budget);
     write_back_.follow_limit();
     background_.keep_awake(*this);
   }
@@ -193,11 +226,20 @@ void Engine::follow_memory_limit() {
 Entry* Engine::try_allocate(const Allocation& wanted) {
   const std::uint32_t thread = thread_number();
   const auto from = [&](Queue queue, Urgency urgency) {
-    return store_.log.try_allocate(queue, urgency, thread, wanted.space, wanted.key,
+    return store_.log.try_allocate(queue, urgency, evicting(thread).home, wanted.space, wanted.key,
                                    wanted.value_bytes);
   };
   if (wanted.value_bytes > store_.arena.segment_bytes()) {
     evictor_.expect_large_object(wanted.value_bytes);
+  }
+  if (wanted.queue == Queue::kMain)
+    store_.probation.note_return(store_.hash_of(wanted.space, wanted.key));
+  // A writer that takes no turns makes its own room, so that loads scale with their threads.
+  if (wanted.urgency == Urgency::kNormal &&
+      (duty.owed_bytes += kOwedBytesPerObject + wanted.value_bytes) >= kOwedBytesPerSlice) {
+    duty.owed_bytes = 0;
+    if (eviction_pressure_.load(std::memory_order_relaxed) != 0 || evictor_.has_sweeps(thread))
+      sweep_own(thread, Clock::now());
   }
   Instant help_until;
   for (int steps = 0;; ++steps) {
@@ -206,7 +248,7 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
     if (steps == 0) help_until = now + kLongestHelp;
     if (steps == kEvictionStepsToHelp || now >= help_until) break;
     const bool sent = wanted.urgency == Urgency::kNormal && help_to_send();
-    if (!sent && !evictor_.step(now, thread)) break;
+    if (!sent && !evictor_.step(now, evicting(thread))) break;
   }
   background_.keep_awake(*this);
   // While the pool is behind, erasures would pile up in the room that read misses need.
@@ -380,7 +422,7 @@ void Engine::evict_for(std::size_t bytes) {
   evictor_.expect_large_object(bytes);
   const Instant end = Clock::now() + (kLongestHelp * (1 + (bytes / kMiB)));
   for (Instant now = Clock::now(); now < end && is_short(); now = Clock::now()) {
-    if (!evictor_.step(now, thread_number())) break;
+    if (!evictor_.step(now, evicting(thread_number()))) break;
   }
   background_.keep_awake(*this);
 }

@@ -94,6 +94,8 @@ class Engine final : public Backlog, private Job {
 
  private:
   Progress step(Instant now) override;
+  /// A slice of the eviction that is this thread's. True if there was one.
+  bool sweep_own(std::uint32_t thread, Instant now);
   void revise_pressure();
   /// Has memory touched ahead of need, or given back. True if this thread did some of that.
   bool start_preparing_memory();

@@ -1,8 +1,10 @@
 // The buffers that a large object passes through count against the budget.
 #include <absl/base/config.h>
 
+#include <chrono>
 #include <fstream>
 #include <string>
+#include <thread>
 
 #include "base/units.hpp"
 #include "farheap/farheap.hpp"
@@ -45,6 +47,23 @@ TEST_F(LargeObjectTest, ItsFirstFetchIntoAFullRuntimeStaysWithinTheBudget) {
   std::ofstream("/proc/self/clear_refs") << "5";  // Resets the peak.
   EXPECT_EQ(map.find(0)->size(), kLargeBytes);
   EXPECT_LT(status_bytes("VmHWM:"), full_bytes + (kLargeBytes / 2));
+}
+
+TEST_F(LargeObjectTest, OneThatFillsMostOfTheBudgetStaysUntilItsReaderRuns) {
+  constexpr std::size_t kLargeBytes = 21 * kMiB;
+  Heap heap = Heap::open("late-reader", {.runtime = Runtime({.budget_bytes = 32 * kMiB})});
+  auto files = heap.root<HashMap<int, std::string>>("files");
+  files.put(0, std::string(kLargeBytes, 'x'));
+  heap.flush();
+  files.ref(0).evict();
+  const auto misses_before = heap.stats().total.misses;
+  TaskGroup tasks;
+  tasks.spawn([&] { EXPECT_EQ(files.find(0)->size(), kLargeBytes); });
+  for (; tasks.running() != 0; tasks.poll()) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  tasks.wait();
+  EXPECT_EQ(heap.stats().total.misses, misses_before + 1);
 }
 
 }  // namespace

@@ -12,14 +12,14 @@ namespace {
 
 TEST(LogTest, GivesUpEmptiedBlocksEarlyButNoneWithAnObjectLeft) {
   Arena arena(256 * kMiB);
-  Log log(arena, [] {});
+  Log log(arena, 1, [] {});
   std::vector<Entry*> entries(2000);
   for (Entry*& entry : entries) {
     entry = log.try_allocate(Queue::kOnce, Urgency::kNormal, 0, 1, "key", 30'000);
     ASSERT_NE(entry, nullptr);
   }
   log.seal_all();
-  EXPECT_FALSE(log.pop_emptied());
+  EXPECT_FALSE(log.queues().pop_emptied());
 
   const auto segment_of = [&](const char* at) {
     return static_cast<std::size_t>(at - arena.whole().begin) / arena.segment_bytes();
@@ -34,11 +34,11 @@ TEST(LogTest, GivesUpEmptiedBlocksEarlyButNoneWithAnObjectLeft) {
       log.note_waste(*entry, entry->bytes());
     }
   }
-  while (const auto emptied = log.pop_emptied()) {
+  while (const auto emptied = log.queues().pop_emptied()) {
     ASSERT_EQ(all.erase(segment_of(emptied->block.begin)), 1);
   }
   EXPECT_EQ(all, in_use);
-  while (const auto victim = log.pop_victim(Clock::now(), 0)) {
+  while (const auto victim = log.queues().pop_victim({Clock::now()})) {
     ASSERT_EQ(all.erase(segment_of(victim->block.begin)), 1);
   }
   EXPECT_TRUE(all.empty());

@@ -178,8 +178,11 @@ class CoreSpace final : public Space, public SavedContainer {
   bool try_save(std::span<const Resident> dirty, bool admitted) override;
   bool is_saved(const Resident& resident) const override;
   bool is_stalled(std::uint64_t hash) const override;
-  void on_leaving(const Resident& resident) override;
-  void on_dropped() override { count_references(-1); }
+  void on_leaving(std::span<const Leaver> leavers) override;
+  void on_leaving(const Resident& resident);
+  void on_dropped(std::size_t count) override {
+    count_references(-static_cast<std::int64_t>(count));
+  }
   bool is_awaited(const Entry& entry) const override;
   void on_awaited_moved(std::string_view key) override;
   bool is_flushed() const override { return Space::is_flushed(); }

@@ -16,11 +16,12 @@ namespace farheap::runtime {
 /// A count that belongs to one of a container's indexes, and so is zero again after a drop.
 class IndexedCount {
  public:
-  /// Counts one, unless `index` is no longer the `current` one.
-  void add_one(SpaceIndex index, const std::atomic<SpaceIndex>& current) {
+  void add_one(SpaceIndex index, const std::atomic<SpaceIndex>& current) { add(1, index, current); }
+  /// It counts nothing if `index` is no longer the `current` one.
+  void add(std::uint64_t count, SpaceIndex index, const std::atomic<SpaceIndex>& current) {
     std::uint64_t seen = word_.load();
     while (index == current.load() &&
-           !word_.compare_exchange_weak(seen, (scaled(seen, index) + kOne) | index)) {
+           !word_.compare_exchange_weak(seen, (scaled(seen, index) + (count * kOne)) | index)) {
     }
   }
   /// The count times `kOne`, so that it wraps like any other number.

@@ -423,6 +423,19 @@ void CoreSpace::count_new_object(const PinTable& pins, const Resident& resident)
   roster_.add(resident.hash);
 }
 
+// The usual ones are counted together.
+void CoreSpace::on_leaving(std::span<const Leaver> leavers) {
+  std::uint64_t objects = 0;
+  for (const Leaver& each : leavers) {
+    each.entry->has(State::kDirty | State::kCharged | State::kAbsent) ? on_leaving(each)
+                                                                      : void(++objects);
+  }
+  const Entry& any = *leavers.front().entry;
+  if (objects == 0 || is_stale(any)) return;
+  counters(Scheduler::pins()).objects_removed.add(objects, any.space(), index_);
+  roster_.stop();
+}
+
 void CoreSpace::count_dirty(const PinTable& pins, std::int64_t bytes) {
   counters(pins).dirty_bytes.fetch_add(bytes, std::memory_order_relaxed);
 }

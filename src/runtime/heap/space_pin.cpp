@@ -1,4 +1,5 @@
 // How a space finds and pins its objects.
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -352,10 +353,13 @@ CoreSpace::Pinned CoreSpace::pin_snapshot(PinTable& pins, const Lookup& lookup, 
 [[gnu::noinline]] CoreSpace::Pinned CoreSpace::pin_fetched(PinTable& pins, Lookup lookup,
                                                            Access access) {
   check_sizes(lookup.key, 0);
-  std::optional<Patience> patience;
-  while (true) {
-    const Pinned pinned = pin_resident(pins, lookup, false);
-    if (pinned.pin != kMissing) return pinned;
+  Pinned pinned = pin_resident(pins, lookup, false);
+  if (pinned.pin != kMissing) return pinned;
+  AwaitedKeys::Count& waiters = store_.awaited.count_of(lookup.hash, pins.thread().thread_number());
+  ++waiters;
+  const absl::Cleanup stop_waiting = [&] { --waiters; };
+  for (std::optional<Patience> patience; pinned.pin == kMissing;
+       pinned = pin_resident(pins, lookup, false)) {
     watch_.note_miss();
     check_open();
     pause_point("object.missed");
@@ -367,6 +371,7 @@ CoreSpace::Pinned CoreSpace::pin_snapshot(PinTable& pins, const Lookup& lookup, 
     }
     if (engine_.paces_writes()) pace(0);
   }
+  return pinned;
 }
 
 bool CoreSpace::is_local(std::string_view key) {

@@ -60,12 +60,14 @@ std::size_t Arena::large_block_bytes(std::size_t bytes) {
   return round_up(bytes, std::max(kPageBytes, std::bit_floor(bytes) / 16));
 }
 
-std::optional<Block> Arena::take_segment(std::int64_t keep_bytes) {
+std::optional<Block> Arena::take_segment(std::int64_t keep_bytes,
+                                         FunctionRef<bool(const char*)> is_warm) {
   const auto is_short = [&] { return room() - cost(segment_bytes_) < keep_bytes; };
   if (is_short()) return std::nullopt;  // Those who poll for room stay off the lock.
   const std::lock_guard lock(lock_);
   if (is_short()) return std::nullopt;
   if (segments_.spare_count() == 0) add_spare_segments(commit_segments());
+  segments_.bring_forward(is_warm);
   const Block block{segments_.take_spare(), segment_bytes_};
   if (block.begin == nullptr) return std::nullopt;
   account(0, -cost(block.bytes));

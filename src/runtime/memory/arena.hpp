@@ -37,8 +37,11 @@ class Arena final : public Budget {
   /// What `take_large` takes for a request of this size.
   static std::size_t large_block_bytes(std::size_t bytes);
 
-  /// Each fails unless `keep_bytes` of room would be left.
-  std::optional<Block> take_segment(std::int64_t keep_bytes);
+  /// Each fails unless `keep_bytes` of room would be left. A spare segment that `is_warm` comes
+  /// first.
+  std::optional<Block> take_segment(
+      std::int64_t keep_bytes,
+      FunctionRef<bool(const char*)> is_warm = [](const char*) { return true; });
   std::optional<Block> take_large(std::size_t bytes, std::int64_t keep_bytes);
   void give_back(Block block);
 

@@ -16,6 +16,7 @@ using Pressure = int;
 inline constexpr Pressure kIdleThreadsHelp = 2;
 inline constexpr Pressure kBusyThreadsHelp = 3;
 inline constexpr Pressure kBarrierIsLate = 3;
+inline constexpr Pressure kBackgroundJoinsKeepers = 3;
 inline constexpr Pressure kWritesArePaced = 4;
 /// Sending comes in longer pieces than other work, so idle threads take it later.
 inline constexpr Pressure kIdleThreadsSend = 4;

@@ -19,6 +19,15 @@ Block SegmentPool::page_of(const char* segment) const {
   return {addresses_.begin + (page_number(segment) * page_bytes_), page_bytes_};
 }
 
+// Failing that it is the oldest of those, since the others may be warm for someone else.
+void SegmentPool::bring_forward(FunctionRef<bool(const char*)> is_wanted) {
+  constexpr std::ptrdiff_t kMostSearched = 32;
+  if (spare_.empty()) return;
+  const auto last = spare_.rbegin() + (std::min(std::ssize(spare_), kMostSearched) - 1);
+  const auto found = std::find_if(spare_.rbegin(), last, is_wanted);
+  std::rotate(spare_.rbegin(), found, std::next(found));
+}
+
 char* SegmentPool::take_spare() {
   std::vector<char*>& from = spare_.empty() ? held_back_ : spare_;
   if (from.empty()) return nullptr;

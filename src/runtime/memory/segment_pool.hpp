@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "farheap/function_ref.hpp"
 #include "runtime/memory/block.hpp"
 
 namespace farheap::runtime {
@@ -23,6 +24,9 @@ class SegmentPool {
   /// How much of the addresses has ever been used.
   std::size_t used_bytes() const { return used_bytes_; }
 
+  /// Makes the newest spare segment that is wanted the next to be taken, if it is among the last
+  /// few.
+  void bring_forward(FunctionRef<bool(const char*)> is_wanted);
   /// Null if there is none.
   char* take_spare();
   void add_spare(char* segment);

@@ -13,12 +13,13 @@ constexpr std::size_t kMaxSpaces = std::size_t{1} << kSpaceIndexBits;
 
 }  // namespace
 
-Store::Store(std::size_t budget_bytes, std::function<void()> on_pressure)
+Store::Store(std::size_t budget_bytes, std::function<void()> on_pressure, std::size_t partitions)
     : arena(budget_bytes),
-      log(arena, std::move(on_pressure)),
+      log(arena, partitions, std::move(on_pressure)),
       index({arena.whole().begin, arena.whole().bytes}, budget_bytes),
       dirty(arena.whole().begin, arena.whole().bytes, arena.pages()),
       space_rows_(kMaxSpaces * sizeof(SpaceRow), Mapping::Pages::kSmall, Mapping::Use::kAddresses) {
+  probation.follow_limit(budget_bytes);
 }
 
 Store::~Store() { Snapshots::forget_all_in(arena.whole()); }
@@ -73,19 +74,32 @@ void Store::supersede(Entry& old, Entry& fresh, std::uint64_t hash, bool has_rea
   Snapshots::add(old, fresh);
 }
 
-void Store::drop(Entry& entry, std::uint64_t hash, bool remembered) {
-  FARHEAP_CHECK(entry.has(State::kWriter) && !entry.has(State::kDead));
-  if (entry.has(State::kDirty)) dirty.clear(entry);
-  if (!entry.has(State::kAbsent)) evicted.note_leaving(record_of(entry.space()), hash);
-  EntryOwner& owner = owner_of(entry);
-  owner.on_leaving({&entry, hash});
-  {
-    Index::Locked home(index, hash);
-    home.erase(home.slot_of(entry));
-    if (remembered) home.add_ghost();
+void Store::drop(std::span<const Leaver> leavers) {
+  while (!leavers.empty()) {
+    const SpaceIndex space = leavers.front().entry->space();
+    EntryOwner& owner = owner_of(*leavers.front().entry);
+    std::size_t count = 0;
+    for (; count < leavers.size() && leavers[count].entry->space() == space; ++count) {
+      const Entry& entry = *leavers[count].entry;
+      const std::uint32_t state = entry.state.load(std::memory_order_relaxed);
+      FARHEAP_CHECK((state & (State::kWriter | State::kDead)) == State::kWriter);
+      if ((state & State::kDirty) != 0) dirty.clear(entry);
+      if ((state & State::kAbsent) == 0)
+        evicted.note_leaving(record_of(space), leavers[count].hash);
+    }
+    owner.on_leaving(leavers.first(count));
+    for (const Leaver& leaver : leavers.first(count)) {
+      {
+        Index::Locked home(index, leaver.hash);
+        home.erase(home.slot_of(*leaver.entry));
+        if (leaver.is_remembered) home.add_ghost();
+      }
+      if (leaver.is_remembered) probation.note_leaving(leaver.hash);
+      discard(*leaver.entry);
+    }
+    owner.on_dropped(count);
+    leavers = leavers.subspan(count);
   }
-  discard(entry);
-  owner.on_dropped();
 }
 
 }  // namespace farheap::runtime

@@ -11,16 +11,23 @@
 
 #include "protocol/object.hpp"
 #include "runtime/memory/arena.hpp"
+#include "runtime/memory/awaited_keys.hpp"
 #include "runtime/memory/dirty_map.hpp"
 #include "runtime/memory/evicted_keys.hpp"
 #include "runtime/memory/index.hpp"
 #include "runtime/memory/log.hpp"
+#include "runtime/memory/probation_gauge.hpp"
 
 namespace farheap::runtime {
 
 struct Resident {
   Entry* entry;
   std::uint64_t hash;
+};
+
+struct Leaver : Resident {
+  /// It skips probation if it comes back soon.
+  bool is_remembered;
 };
 
 /// What eviction needs of the container that an entry belongs to. The caller has the entry pinned.
@@ -35,10 +42,10 @@ class EntryOwner {
   virtual bool is_saved(const Resident& resident) const = 0;
   /// Whether a key's shard lags far behind most others, as when one of its servers has stopped.
   virtual bool is_stalled(std::uint64_t /*hash*/) const { return false; }
-  /// One of its entries is about to leave the index.
-  virtual void on_leaving(const Resident& resident) = 0;
-  /// It has left. The owner may end as soon as this returns.
-  virtual void on_dropped() = 0;
+  /// Entries of one of its spaces are about to leave the index.
+  virtual void on_leaving(std::span<const Leaver> leavers) = 0;
+  /// They have left. The owner may end as soon as this returns.
+  virtual void on_dropped(std::size_t count) = 0;
   /// Whether a barrier is under way that has yet to reach this dirty entry.
   virtual bool is_awaited(const Entry& entry) const = 0;
   /// Such an entry has moved, perhaps to where the barrier has already been.
@@ -48,7 +55,7 @@ class EntryOwner {
 class Store {
  public:
   /// `on_pressure` is called whenever memory is taken.
-  Store(std::size_t budget_bytes, std::function<void()> on_pressure);
+  Store(std::size_t budget_bytes, std::function<void()> on_pressure, std::size_t partitions = 1);
   Store(const Store&) = delete;
   Store& operator=(const Store&) = delete;
   ~Store();
@@ -63,9 +70,13 @@ class Store {
   EntryOwner& owner_of(const Entry& entry) const { return *spaces()[entry.space()].owner.load(); }
   const void* group_of(SpaceIndex space) const { return spaces()[space].group.load(); }
   const void* group_of(const Entry& entry) const { return group_of(entry.space()); }
-  std::uint64_t hash_of(const Entry& entry) const {
-    return protocol::key_hash(spaces()[entry.space()].seed.load(), entry.key());
+  std::uint64_t hash_of(SpaceIndex space, std::string_view key) const {
+    const std::uint64_t seed = spaces()[space].seed.load();
+    // Most keys are 8 bytes. With that known, hashing comes to a few instructions.
+    return key.size() == sizeof seed ? protocol::key_hash(seed, {key.data(), sizeof seed})
+                                     : protocol::key_hash(seed, key);
   }
+  std::uint64_t hash_of(const Entry& entry) const { return hash_of(entry.space(), entry.key()); }
   EvictedKeys::Record& record_of(SpaceIndex space) const { return spaces()[space].evictions; }
 
   /// Like `Index::protect`, but a null result is certain.
@@ -74,8 +85,12 @@ class Store {
   /// Puts `fresh` in the place of `old`, with its state. Both are write-locked, and `fresh` stays
   /// so. If read pins show `old`, it becomes a snapshot.
   void supersede(Entry& old, Entry& fresh, std::uint64_t hash, bool has_readers = false);
-  /// Removes a write-locked entry. One that is `remembered` skips probation if it comes back soon.
-  void drop(Entry& entry, std::uint64_t hash, bool remembered = false);
+  /// Removes write-locked entries.
+  void drop(std::span<const Leaver> leavers);
+  void drop(Entry& entry, std::uint64_t hash, bool is_remembered = false) {
+    const Leaver only{{&entry, hash}, is_remembered};
+    drop({&only, 1});
+  }
   /// Gives up an entry that never reached the index.
   static void discard(Entry& entry) { entry.state.store(State::kDead, std::memory_order_release); }
 
@@ -84,6 +99,8 @@ class Store {
   Index index;
   DirtyMap dirty;
   EvictedKeys evicted{arena};
+  AwaitedKeys awaited;
+  ProbationGauge probation;
 
  private:
   struct SpaceRow {

@@ -41,8 +41,8 @@ class Sweeper final : private EntryOwner {
 
   bool try_save(std::span<const Resident> dirty, bool admitted) override;
   bool is_saved(const Resident& /*resident*/) const override { return true; }
-  void on_leaving(const Resident& /*resident*/) override {}
-  void on_dropped() override {}
+  void on_leaving(std::span<const Leaver> /*leavers*/) override {}
+  void on_dropped(std::size_t /*count*/) override {}
   bool is_awaited(const Entry& /*entry*/) const override { return false; }
   void on_awaited_moved(std::string_view /*key*/) override {}
 
