@@ -101,6 +101,7 @@ RunResult Job::run(const Mix& mix, RunPlan plan) {
   plan.open_line = [&](const QueryLine::Done& done) { return store_.open_line(traffic, done); };
   plan.workers = mix.workers;
   plan.flush = mix.flush;
+  plan.stalls = mix.stalls;
   plan.seed = ++runs_;
   return timed_run(store_, crew_, plan);
 }

@@ -22,6 +22,7 @@ constexpr std::array kCompanions{
     Companion{.name = "dependent-batches", .mix = {.shape = Mix::Shape::kDependentBatches}},
     Companion{.name = "plain-threads", .mix = {.workers = Workers::kPlainThreads}},
     Companion{.name = "sleeping-threads", .mix = {.workers = Workers::kSleepingThreads}},
+    Companion{.name = "stalls", .mix = {.stalls = true}},
     Companion{.name = "far", .delay = std::chrono::microseconds(50)},
     Companion{.name = "no-flush", .mix = {.flush = false}},
     Companion{.name = "failure", .event = Companion::Event::kKillServer},

@@ -14,11 +14,15 @@
 #include "harness/wire_packets.hpp"
 #include "job/arrivals.hpp"
 #include "job/traffic.hpp"
+#include "job/thread_stalls.hpp"
 
 namespace farheap::bench {
 namespace {
 
 using std::chrono::seconds;
+
+constexpr Duration kStallGap = std::chrono::milliseconds(250);
+constexpr Duration kStallLength = std::chrono::milliseconds(2);
 
 // What the threads of one run share.
 struct Stage {
@@ -258,7 +262,10 @@ RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan) {
   }
   Instant finished;
   const std::shared_future<void> queries = std::async(std::launch::async, [&] {
-    run_threads(count, crew.cpus, [&](unsigned i) { threads[i]->run(); });
+    run_threads(count, crew.cpus, [&](unsigned i) {
+      std::optional<ThreadStalls> stalls;
+      if (plan.stalls) stalls.emplace(kStallGap * (i + 1), kStallGap * count, kStallLength);
+      threads[i]->run(); });
     finished = Clock::now();
   });
   std::future<Duration> flushes = std::async(std::launch::async, [&] {

@@ -32,6 +32,8 @@ struct RunPlan {
   bool stops_when_lost = false;
   Workers workers = Workers::kTasks;
   bool flush = true;
+  /// Whether the query threads, in turn, are stopped for 2 ms four times a second.
+  bool stalls = false;
   std::uint64_t seed = 0;
   /// Runs on a thread of its own, from the start. The run goes on until it has returned.
   std::function<void()> event;

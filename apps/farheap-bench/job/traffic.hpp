@@ -31,6 +31,7 @@ struct Mix {
   Shape shape = Shape::kBatch;
   Workers workers = Workers::kPipelines;
   bool flush = true;
+  bool stalls = false;
 };
 
 /// Thread-safe.

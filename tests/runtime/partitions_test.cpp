@@ -1,0 +1,61 @@
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <chrono>
+#include <set>
+#include <thread>
+#include <vector>
+
+#include "runtime/partitions/roster.hpp"
+#include "runtime/partitions/shard_deal.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+constexpr Instant kRosterStart = Instant() + std::chrono::hours(1);
+
+// A view is its thread's, so each look comes from a thread of its own.
+Roster::View look_as(Roster& roster, std::uint32_t thread_number, Duration time) {
+  Roster::View view;
+  std::jthread([&] { view = roster.attend(thread_number, kRosterStart + time); }).join();
+  return view;
+}
+
+TEST(Roster, ThreadsShareThePartitionsOutAndGoRoundOneThatStops) {
+  Roster roster(4);
+  EXPECT_EQ(look_as(roster, 7, {}).kept, 0b1111U);
+  const PartitionSet second = look_as(roster, 9, {}).kept;
+  const PartitionSet first = look_as(roster, 7, {}).kept;
+  EXPECT_EQ(std::popcount(first), 2);
+  EXPECT_EQ(first ^ second, 0b1111U);
+
+  const Roster::View late = look_as(roster, 7, Roster::kLateTime);
+  EXPECT_EQ(late.kept, first);
+  EXPECT_EQ(late.stood_in_for, second);
+  EXPECT_EQ(late.keepers.at(std::countr_zero(second)), Roster::kNobody);
+  EXPECT_EQ(look_as(roster, 9, Roster::kLateTime).kept, second);
+
+  EXPECT_EQ(look_as(roster, 7, Roster::kLateTime + Roster::kGoneTime).kept, 0b1111U);
+}
+
+// By server, the partitions that its shards are in.
+std::vector<std::set<PartitionIndex>> deal_for(std::uint32_t servers, std::size_t partitions) {
+  client::ReadRoutes routes;
+  for (std::uint32_t server = 0; server < servers; ++server) routes.servers.push_back({server + 1});
+  for (std::uint32_t shard = 0; shard < 64; ++shard) routes.shards.push_back({1, {shard % servers}});
+  ShardDeal deal(partitions);
+  deal.follow(routes);
+  std::vector<std::set<PartitionIndex>> dealt(servers);
+  for (protocol::ShardIndex shard = 0; shard < 64; ++shard) dealt[shard % servers].insert(deal.of_shard(shard));
+  return dealt;
+}
+
+TEST(ShardDeal, GivesEachPartitionAsFewServersAsItCan) {
+  using Dealt = std::vector<std::set<PartitionIndex>>;
+  EXPECT_EQ(deal_for(2, 2), (Dealt{{0}, {1}}));
+  EXPECT_EQ(deal_for(4, 2), (Dealt{{0}, {0}, {1}, {1}}));
+  EXPECT_EQ(deal_for(2, 5), (Dealt{{0, 1}, {2, 3, 4}}));
+}
+
+}  // namespace
+}  // namespace farheap::runtime
