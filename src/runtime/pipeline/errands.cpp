@@ -17,7 +17,8 @@ namespace {
 
 // From one sender, so that a turn stays short.
 constexpr std::uint32_t kMostLinesCollected = 32;
-constexpr std::size_t kObjectsLoadedAhead = 6;
+// Loads that are started together overlap their page walks too, which locked instructions prevent.
+constexpr std::size_t kObjectsLoadedTogether = 64;
 // After this many, the visit needs the ordinary call, which knows what to wait for or to throw.
 constexpr std::uint8_t kMostFetchesOfAVisit = 4;
 
@@ -34,7 +35,6 @@ Errands::Errands(CoreSpace& space, const Circle::Membership& membership,
                  const detail::VisitorCalls& calls, ThreadHazards& thread)
     : space_(space),
       index_(space.heap().engine().store().index),
-      dirty_(space.heap().engine().store().dirty),
       circle_(membership.circle()),
       own_(membership.index()),
       calls_(calls),
@@ -142,7 +142,7 @@ void Errands::send_outcomes() {
   const Whereabouts object = index_.whereabouts_of(found.content);
   const char* const start = reinterpret_cast<const char*>(object.entry);
   const std::size_t last = object.bytes - 1;
-  for (std::size_t i = 0; i < kSureLines; ++i) {
+  for (std::size_t i = 1; i < kSureLines; ++i) {
     prefetch_for_write(start + std::min(i * kCacheLineBytes, last));
   }
   for (std::size_t at = kSureLines * kCacheLineBytes; at < last + kCacheLineBytes;
@@ -151,12 +151,7 @@ void Errands::send_outcomes() {
   }
 }
 
-[[gnu::always_inline]] inline void Errands::expect_change(const Found& found) const {
-  if (found.errand->writes) dirty_.prefetch(*index_.entry_of(found.content));
-}
-
-bool Errands::serve(const Turn& turn) {
-  if (ready_.empty()) return false;
+std::size_t Errands::sort_out() {
   if (hits_.size() <= ready_.size()) {
     hits_.resize(2 * ready_.size());
     misses_.resize(2 * ready_.size());
@@ -171,33 +166,40 @@ bool Errands::serve(const Turn& turn) {
     hits += static_cast<std::size_t>(is_hit);
     misses += static_cast<std::size_t>(!is_hit);
   }
-  for (std::size_t i = 0; i < std::min(hits, kObjectsLoadedAhead); ++i) load(hits_[i]);
+  return hits;
+}
+
+[[gnu::flatten]] bool Errands::serve(const Turn& turn) {
+  if (ready_.empty()) return false;
+  std::size_t hits = sort_out();
+  const std::span misses = std::span(misses_).first(ready_.size() - hits);
   // It may have spilled into the next bucket.
-  for (const Errand* errand : std::span(misses_).first(misses)) {
+  for (const Errand* errand : misses) {
     const Index::Bucket& home = index_.home_of(errand->hash);
     prefetch_for_read(&home + (home.spilled.load(std::memory_order_relaxed) != 0 ? 1 : 0));
   }
-  bool worked = misses != 0;
-  std::size_t next = 0;
-  const auto run_hits = [&] {
-    for (; next < hits; ++next) {
-      if (next + kObjectsLoadedAhead < hits) load(hits_[next + kObjectsLoadedAhead]);
-      if (next + 2 < hits) expect_change(hits_[next + 2]);
-      worked |= run(hits_[next], turn);
-    }
+  std::size_t loaded = 0;
+  const auto load_more = [&] {
+    const std::span some = std::span(hits_).subspan(loaded, std::min(hits - loaded, kObjectsLoadedTogether));
+    for (const Found& found : some) prefetch_for_write(index_.entry_of(found.content));
+    for (const Found& found : some) load(found);
+    loaded += some.size();
   };
-  run_hits();
-  for (Errand* errand : std::span(misses_).first(misses)) {
+  load_more();
+  for (Errand* errand : misses) {
     const Index::Slot* slot = index_.likely_slot(errand->hash);
     const std::uint64_t content = slot != nullptr ? slot->load(std::memory_order_relaxed) : 0;
     if (Index::is_entry_for(content, errand->hash)) {
       load(hits_[hits++] = {errand, slot, content});
-    } else if (errand->has_long_key() ? errand->try_claim()
-                                      : errand->receipt->is_queued(errand->number)) {
+    } else if (errand->has_long_key() ? errand->try_claim() : errand->receipt->is_queued(errand->number)) {
       fetch(*errand, turn, errand->has_long_key());
     }
   }
-  run_hits();
+  bool worked = !misses.empty();
+  for (std::size_t next = 0; next < hits; ++next) {
+    if (next == loaded) load_more();
+    worked |= run(hits_[next], turn);
+  }
   send_outcomes();
   ready_.clear();
   ready_.swap(put_off_);
@@ -206,10 +208,14 @@ bool Errands::serve(const Turn& turn) {
 
 [[gnu::always_inline]] inline bool Errands::run(const Found& found, const Turn& turn) {
   Errand& errand = *found.errand;
-  if (!errand.try_claim()) return false;
   HazardSlot& hazard = pins_->lookup_slot();
-  Entry* entry = index_.protect_again(*found.slot, found.content, hazard);
-  if (entry == nullptr || !entry->is(space_.index(), errand.key())) [[unlikely]] {
+  Entry* entry = index_.entry_of(found.content);
+  hazard.store(entry, std::memory_order_release);  // The claim is its fence.
+  if (!errand.try_claim()) [[unlikely]] {
+    hazard.store(nullptr, std::memory_order_release);
+    return false;
+  }
+  if (found.slot->load() != found.content || !entry->is(space_.index(), errand.key())) [[unlikely]] {
     entry = index_.protect(errand.hash, space_.index(), errand.key(), hazard);
   }
   PinTable::Pin pin = PinTable::kBusy;
@@ -248,7 +254,7 @@ bool Errands::serve(const Turn& turn) {
   }
 }
 
-void Errands::fetch(Errand& errand, const Turn& turn, bool is_claimed) {
+[[gnu::noinline]] void Errands::fetch(Errand& errand, const Turn& turn, bool is_claimed) {
   if (errand.fetches++ == kMostFetchesOfAVisit) {
     if (is_claimed || errand.try_claim()) end(errand, VisitStage::kReturned);
     return;

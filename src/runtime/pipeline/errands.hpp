@@ -21,7 +21,6 @@
 namespace farheap::runtime {
 
 class CoreSpace;
-class DirtyMap;
 class PinTable;
 
 class Errands {
@@ -73,7 +72,8 @@ class Errands {
   void collect_from(MemberIndex from);
   void find_other_hashes();
   void load(const Found& found) const;
-  void expect_change(const Found& found) const;
+  /// Fills `hits_` and `misses_`, and returns how many hit.
+  std::size_t sort_out();
   bool run(const Found& found, const Turn& turn);
   VisitStage visit(Errand& errand, Entry& entry);
   void end(const Errand& errand, VisitStage stage);
@@ -83,7 +83,6 @@ class Errands {
 
   CoreSpace& space_;
   const Index& index_;
-  const DirtyMap& dirty_;
   Circle& circle_;
   const MemberIndex own_;
   const detail::VisitorCalls& calls_;
