@@ -42,11 +42,13 @@ TEST(Roster, ThreadsShareThePartitionsOutAndGoRoundOneThatStops) {
 std::vector<std::set<PartitionIndex>> deal_for(std::uint32_t servers, std::size_t partitions) {
   client::ReadRoutes routes;
   for (std::uint32_t server = 0; server < servers; ++server) routes.servers.push_back({server + 1});
-  for (std::uint32_t shard = 0; shard < 64; ++shard) routes.shards.push_back({1, {shard % servers}});
+  for (std::uint32_t shard = 0; shard < 64; ++shard)
+    routes.shards.push_back({1, {shard % servers}});
   ShardDeal deal(partitions);
   deal.follow(routes);
   std::vector<std::set<PartitionIndex>> dealt(servers);
-  for (protocol::ShardIndex shard = 0; shard < 64; ++shard) dealt[shard % servers].insert(deal.of_shard(shard));
+  for (protocol::ShardIndex shard = 0; shard < 64; ++shard)
+    dealt[shard % servers].insert(deal.of_shard(shard));
   return dealt;
 }
 

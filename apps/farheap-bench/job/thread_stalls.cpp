@@ -12,7 +12,7 @@
 namespace farheap::bench {
 
 ThreadStalls::ThreadStalls(Duration first_after, Duration period, Duration length) {
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_flags = SA_SIGINFO | SA_RESTART;
   action.sa_sigaction = [](int, siginfo_t* signal, void*) {
     const Instant end = Clock::now() + std::chrono::microseconds(signal->si_value.sival_int);
@@ -25,7 +25,8 @@ ThreadStalls::ThreadStalls(Duration first_after, Duration period, Duration lengt
   event._sigev_un._tid = gettid();
   const itimerspec times{absl::ToTimespec(absl::FromChrono(period)),
                          absl::ToTimespec(absl::FromChrono(first_after))};
-  if (sigaction(SIGRTMIN, &action, nullptr) != 0 || timer_create(CLOCK_MONOTONIC, &event, &timer_) != 0 ||
+  if (sigaction(SIGRTMIN, &action, nullptr) != 0 ||
+      timer_create(CLOCK_MONOTONIC, &event, &timer_) != 0 ||
       timer_settime(timer_, 0, &times, nullptr) != 0) {
     throw_errno("cannot set a timer for stalls");
   }

@@ -13,8 +13,8 @@
 #include "farheap/task.hpp"
 #include "harness/wire_packets.hpp"
 #include "job/arrivals.hpp"
-#include "job/traffic.hpp"
 #include "job/thread_stalls.hpp"
+#include "job/traffic.hpp"
 
 namespace farheap::bench {
 namespace {
@@ -265,7 +265,8 @@ RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan) {
     run_threads(count, crew.cpus, [&](unsigned i) {
       std::optional<ThreadStalls> stalls;
       if (plan.stalls) stalls.emplace(kStallGap * (i + 1), kStallGap * count, kStallLength);
-      threads[i]->run(); });
+      threads[i]->run();
+    });
     finished = Clock::now();
   });
   std::future<Duration> flushes = std::async(std::launch::async, [&] {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/units.hpp"
+#include "client/heap_session.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::runtime {

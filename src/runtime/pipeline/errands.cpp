@@ -180,7 +180,8 @@ std::size_t Errands::sort_out() {
   }
   std::size_t loaded = 0;
   const auto load_more = [&] {
-    const std::span some = std::span(hits_).subspan(loaded, std::min(hits - loaded, kObjectsLoadedTogether));
+    const std::span some =
+        std::span(hits_).subspan(loaded, std::min(hits - loaded, kObjectsLoadedTogether));
     for (const Found& found : some) prefetch_for_write(index_.entry_of(found.content));
     for (const Found& found : some) load(found);
     loaded += some.size();
@@ -191,7 +192,8 @@ std::size_t Errands::sort_out() {
     const std::uint64_t content = slot != nullptr ? slot->load(std::memory_order_relaxed) : 0;
     if (Index::is_entry_for(content, errand->hash)) {
       load(hits_[hits++] = {errand, slot, content});
-    } else if (errand->has_long_key() ? errand->try_claim() : errand->receipt->is_queued(errand->number)) {
+    } else if (errand->has_long_key() ? errand->try_claim()
+                                      : errand->receipt->is_queued(errand->number)) {
       fetch(*errand, turn, errand->has_long_key());
     }
   }
@@ -215,7 +217,8 @@ std::size_t Errands::sort_out() {
     hazard.store(nullptr, std::memory_order_release);
     return false;
   }
-  if (found.slot->load() != found.content || !entry->is(space_.index(), errand.key())) [[unlikely]] {
+  if (found.slot->load() != found.content || !entry->is(space_.index(), errand.key()))
+      [[unlikely]] {
     entry = index_.protect(errand.hash, space_.index(), errand.key(), hazard);
   }
   PinTable::Pin pin = PinTable::kBusy;
