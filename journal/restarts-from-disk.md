@@ -36,7 +36,7 @@ The new epoch also makes every owner send its watermark, which is how a program 
 
 ## What the simulator found
 
-The first 400 seeds passed. In the next 10,000:
+The first 400 seeds passed. In the next 18,000, and 1,000 of a full pool:
 
 | Seeds | Cause | Change |
 |---|---|---|
@@ -45,11 +45,14 @@ The first 400 seeds passed. In the next 10,000:
 | 10 | After that change, such a key threw `DataLost` where the write had not been saved. | None. The two cases look the same, so the typed error stays. The promises list it, and the model excuses just that. |
 | 1 | `accept-loss` accepted a filling member that its twin showed to be behind. Only complete ones were judged. | Every span is. |
 | 1 | A released copy that had been erased was reported as unchecked for ever. | Erasing clears the doubt. |
+| 1 | An old complete member waited for another complete one. The other was whole by its own spans, but had no source whose fill would say so. | Whole copies suffice, and such a member completes by itself. |
+| 2 | An old disk reported less than it would hold, and the leader sold the difference. | It counts until the copies have passed. |
 
 ## The wait for servers that are still loading
 
 A fixed wait is too long for a small pool, or too short for one that loads for a quarter of an hour. The time that the other servers were away scales by itself, so the wait is half of that, from 15 s to 10 min.
 It applies only when half of the pool has restarted, so a single failure is repaired at once.
+The first test of it passed without it: with no owner to vouch, an absent server's twins cannot pass, so nothing could replace it anyway. It matters when programs keep their power.
 
 ## What it costs
 

@@ -140,6 +140,11 @@ void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant no
 
 void Roster::note_restart(Server& server, Instant now) {
   server.restarting = server.note_on(0, 0, protocol::kUncheckedNoteSource) != nullptr;
+  server.has_doubts =
+      std::ranges::any_of(server.latest.fills, [](const protocol::FillReport& note) {
+        return note.source == protocol::kUncheckedNoteSource ||
+               note.source == protocol::kMissingNoteSource;
+      });
   if (!server.restarting || server.reported) return;
   server.ended_at.reset();
   server.stop_asked_at.reset();

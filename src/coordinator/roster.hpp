@@ -81,6 +81,7 @@ struct Server {
   bool holds_up_erasures = false;
   bool written_off = false;
   bool restarting = false;  // It has started from its disk, and awaits its briefing.
+  bool has_doubts = false;  // That, or some copy is still unchecked or missing.
   Instant returned_at;      // When it last began to, with heaps to load.
   /// Servers that lost power along with it may take until then to load theirs.
   Instant others_expected_until;

@@ -128,6 +128,7 @@ class Review {
                       "that copy goes",
                       server(id).about.address, index, hex_id(heap_.id())));
       empty_copy(shard, id, heap_.next_epoch());
+      if (shard.holds(id)) server(id).assigned.incoming_bytes += pool_.shard_bytes(heap_, index);
       if (!shard.has_earliest_writes()) give_up_old_copies(shard);
       pool_.catalog.set_shard(heap_, index, std::move(shard));
     }
@@ -160,6 +161,7 @@ class Review {
     kept.drop_needless();
     if (!kept.has_member_in_doubt() && end_move(shard)) kept.drop_needless();
     choose_sources(shard);
+    complete_from_own_spans(shard);
     const bool lost = !never_written_ && kept.is_lost();
     if (lost && !shard.lost) {
       pool_.actions.events.push_back(fmt::format("shard {} of heap {} has lost every complete copy",
@@ -345,6 +347,18 @@ class Review {
         }
         lend_span(shard, other, heap_.next_epoch());
         member.source = other.server;
+      }
+    }
+  }
+
+  /// Idle epochs can join a member's spans. Its fill would tell the record so, but the source's
+  /// disk may never pass.
+  void complete_from_own_spans(Shard& shard) const {
+    if (may_be_uneven(shard)) return;
+    for (const Member& member : std::vector(shard.members)) {
+      if (!member.complete() && member.source == 0 && protocol::has_disk(member.server) &&
+          can_supply(shard, member.server) && held_since(shard, member) == 0) {
+        finish_fill(shard, member.server, member.since, 0, heap_.next_epoch());
       }
     }
   }

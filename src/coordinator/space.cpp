@@ -58,6 +58,17 @@ std::uint64_t uncovered_bytes(Pool& pool, const std::vector<const Server*>& coun
   return bytes;
 }
 
+/// What the servers that have restarted may yet have to take, since their disks can be old.
+std::uint64_t unrestored_bytes(Pool& pool, const std::vector<const Server*>& counted) {
+  std::uint64_t bytes = 0;
+  for (const Server* server : counted) {
+    if (!server->has_doubts) continue;
+    for (const auto& [id, copies] : server->assigned.copies_by_heap)
+      bytes += uncovered_bytes(pool, *pool.catalog.find(id), *server);
+  }
+  return bytes;
+}
+
 /// The credit that owners will claim on replacements which have yet to get their orders. That can
 /// take as long as etcd is out, and the owners go on buying from the other members meanwhile.
 std::uint64_t unclaimed_bytes(Pool& pool) {
@@ -304,7 +315,7 @@ void revise_domain_limit(Pool& pool) {
 void add_pending(Pool& pool, const Heap& heap, PendingBytes& pending) {
   const auto is_whole = [&](const protocol::Member& member) {
     const Server& server = pool.roster.at(member.server);
-    return member.complete() && server.up() && server.reported &&
+    return member.complete() && server.up() && server.reported && !server.has_doubts &&
            !heap.had_trouble_with(member.server, kComplaintsFreshFor, pool.now);
   };
   SilentShards silent(pool, heap);
@@ -359,8 +370,8 @@ PendingBytes measure_pending(Pool& pool) {
       std::min(returning.guessed, capacity * std::max<std::uint64_t>(silent, 2));
   const std::uint64_t credit = uncovered_bytes(pool, counted) + unclaimed_bytes(pool);
   // Even a known size may come on top of nothing, if the members had copied what they hold.
-  PendingBytes pending{.incoming = credit + returning.known + guessed,
-                       .guessed = returning.known + guessed};
+  const std::uint64_t doubtful = returning.known + guessed + unrestored_bytes(pool, counted);
+  PendingBytes pending{.incoming = credit + doubtful, .guessed = doubtful};
   for (const auto& [id, server] : pool.roster.servers()) {
     if (std::ranges::binary_search(counted, id, {}, &Server::id)) {
       pending.incoming += server.assigned.incoming_bytes;

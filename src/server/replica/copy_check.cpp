@@ -116,6 +116,18 @@ bool CopyCheck::is_complete() const {
   return own != nullptr && own->complete();
 }
 
+bool CopyCheck::is_replaceable() const {
+  const auto has_passed = [this](ServerId id) {
+    const auto found = answers_.find(id);
+    return found != answers_.end() && found->second.state.is_checked && !wanted_tail(id) &&
+           !shard_.is_set_aside(id);
+  };
+  return std::ranges::any_of(shard_.members, [&](const protocol::Member& other) {
+    return has_passed(other.server) &&
+           (other.complete() || (is_behind() && shard_.reach(other.since, has_passed) == 0));
+  });
+}
+
 bool CopyCheck::has_heard_every_twin() const {
   const auto is_heard = [&](const auto& copy) {
     const auto is_shared = [&](const Doubt& doubt) { return shares_epochs(doubt, copy.server); };
@@ -132,12 +144,7 @@ CopyCheck::Verdict CopyCheck::verdict() const {
   const auto settled = [this](const Doubt& doubt) { return is_settled(doubt); };
   if (!(behind && is_complete()) && std::ranges::all_of(doubts_, settled)) return Verdict::kSound;
   // An old copy stays until another has passed, which may need its word to do so.
-  const bool is_replaceable = std::ranges::any_of(answers_, [&](const auto& entry) {
-    const protocol::Member* other = shard_.find_member(entry.first);
-    return other != nullptr && other->complete() && entry.second.state.is_checked &&
-           !wanted_tail(entry.first);
-  });
-  if (is_replaceable && shard_.find_member(self_) != nullptr) return Verdict::kOld;
+  if (is_replaceable() && shard_.find_member(self_) != nullptr) return Verdict::kOld;
   if (!is_waived_ || !has_heard_every_twin()) return Verdict::kOpen;
   return behind ? Verdict::kOld : Verdict::kSound;
 }

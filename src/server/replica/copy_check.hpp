@@ -62,6 +62,9 @@ class CopyCheck {
   bool is_settled(const Doubt& doubt) const;
   bool is_behind() const;
   bool is_complete() const;
+  /// Whether copies that have passed can refill it, and no answer that is still to come could save
+  /// it.
+  bool is_replaceable() const;
   bool has_heard_every_twin() const;
 
   protocol::Shard shard_;

@@ -82,6 +82,17 @@ TEST_F(Disks, APoolThatReturnsOneServerAtATimeCopiesNothing) {
   EXPECT_EQ(repaired_bytes(), 0U);
 }
 
+TEST_F(Disks, APoolThatReturnsUnderARunningProgramCopiesOnlyItsLastWrite) {
+  start_with(8);
+  sim.coordinators[0] = nullptr;
+  for (std::size_t server = 0; server < 8; ++server) sim.cut_power(server);
+  const Ticket write = owner->write({{0, 100}});
+  power_up(SIZE_MAX, 10s);
+  ASSERT_TRUE(becomes_whole());
+  EXPECT_EQ(await(write), Outcome::kOk);
+  EXPECT_LT(repaired_bytes(), 200U);
+}
+
 TEST_F(Disks, BothServersOfAShardAreWaitedForUntilTheyAreForgotten) {
   start_with(5);
   const std::array servers{holder(0, 0), holder(0, 1)};
@@ -171,9 +182,13 @@ TEST_F(Disks, ACopyWithNoTwinWaitsForAnOperator) {
 TEST_F(Disks, AnOwnerThatSurvivesVouchesForACopyWithNoTwin) {
   start_with(6);
   const std::size_t survivor = holder(0, 1);
+  // Neither closes its links, so neither is replaced.
+  for (const std::size_t server : {holder(0, 0), survivor})
+    sim.network.block(server_address(server), "*");
   sim.cut_power(holder(0, 0));
   sim.cut_power(survivor);
-  world.run_for(2s);
+  world.run_for(5s);
+  heal();
   sim.start_server(survivor);
   world.run_for(1s);
   read_all();
