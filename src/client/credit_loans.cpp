@@ -41,7 +41,7 @@ void CreditBook::pledge(const std::vector<std::uint64_t>& bytes, Done heard) {
 void CreditBook::announce(Done heard) {
   for (auto& [server, account] : accounts_) account.lapsed = true;
   covers_.push_back({.aim = Cover::Aim::kAnnounce,
-                     .reply = [heard = std::move(heard)](auto error, bool) { heard(error); },
+                     .reply = [heard = std::move(heard)](const auto& error, bool) { heard(error); },
                      .since = context_.now,
                      .deadline = context_.deadline()});
 }
@@ -55,7 +55,8 @@ void CreditBook::cover(bool may_wait, Reply<bool> reply) {
 }
 
 void CreditBook::end_cover() {
-  if (open_covers_ == 0 || --open_covers_ != 0) return;
+  open_covers_ = std::max(open_covers_ - 1, 0);
+  if (open_covers_ != 0) return;
   for (auto& [server, account] : accounts_)
     account.overclaimed = std::exchange(account.lends, false) || account.overclaimed;
 }
