@@ -116,8 +116,7 @@ class WriteGuard {
   /// False when the object does not exist. `assign` then creates it.
   explicit operator bool() const { return pin_.exists(); }
   decltype(auto) operator*() & {
-    pin_.keep_old_value();
-    const std::span<char> bytes = pin_.bytes();
+    const std::span<char> bytes = pin_.undoable_bytes();
     if constexpr (Flat<T>) {
       if (!pin_.exists()) [[unlikely]]
         detail::throw_empty_handle();

@@ -109,10 +109,15 @@ class WritePin : detail::WritePinState {
   void keep_old_value() {
     if (kept_ != Kept::kAll) copy_old_value();
   }
-  /// The same, without a copy, for a change that only adds to the value's end.
+  /// That, and then `bytes()`.
+  std::span<char> undoable_bytes() {
+    if (kept_ != Kept::kAll || (exists_ && !changed_)) begin_undoable_change();
+    return bytes_;
+  }
+  /// As `keep_old_value`, without a copy, for a change that only adds to the value's end.
   void keep_old_size();
   /// Lets an `exit` on any thread save the object's earlier write while this is held. Each of the
-  /// two calls above does so too.
+  /// three calls above does so too.
   void become_guard() noexcept;
 
   /// Each creates the object if it does not exist. `resize` keeps the prefix and zeroes the rest.
@@ -137,6 +142,7 @@ class WritePin : detail::WritePinState {
   friend runtime::Space& unwrap(const WritePin& held);
   void copy_old_value();
   void begin_change();
+  void begin_undoable_change();
   void mark_changed() noexcept;
   void release() noexcept;
   runtime::CoreSpace& open_space() const;

@@ -24,32 +24,52 @@ std::shared_ptr<char> new_bytes(std::size_t bytes) {
   return {new char[bytes], [](const char* held) { delete[] held; }};
 }
 
-/// A steady writer touches no fresh memory, and gets the pages that were used last.
-class RunPages {
+/// A steady writer touches no fresh memory, and gets the blocks that were used last. They are all of
+/// one size. A thread that finds another here uses `malloc`, since that one may have lost its core.
+class SpareBlocks {
  public:
-  static std::shared_ptr<char> take() {
-    char* page = per_process<RunPages>().pop();
-    return {page != nullptr ? page : new char[kRunPageBytes], [](char* used) {
-              if (!per_process<RunPages>().push(used)) delete[] used;
-            }};
+  void* take(std::size_t bytes) {
+    if (const std::unique_lock lock(lock_, std::try_to_lock); lock && count_ != 0) {
+      return spare_[--count_];
+    }
+    return operator new(bytes);
+  }
+  void give_back(void* block) {
+    if (const std::unique_lock lock(lock_, std::try_to_lock); lock && count_ != spare_.size()) {
+      spare_[count_++] = block;
+      return;
+    }
+    operator delete(block);
   }
 
  private:
-  char* pop() {
-    const std::lock_guard lock(lock_);
-    return count_ == 0 ? nullptr : spare_[--count_];
-  }
-  bool push(char* page) {
-    const std::lock_guard lock(lock_);
-    if (count_ == spare_.size()) return false;
-    spare_[count_++] = page;
-    return true;
-  }
-
   SpinLock lock_;
   std::size_t count_ = 0;
-  std::array<char*, kMostSparePages> spare_{};
+  std::array<void*, kMostSparePages> spare_{};
 };
+
+/// A page and the count of its owners lie in one spare block.
+template <class T>
+struct PageAllocator {
+  using value_type = T;
+
+  PageAllocator() = default;
+  template <class Other>
+  PageAllocator(const PageAllocator<Other>& /*other*/) {}  // NOLINT(*-explicit-*)
+  bool operator==(const PageAllocator&) const = default;
+
+  T* allocate(std::size_t /*one*/) {
+    return static_cast<T*>(per_process<SpareBlocks>().take(sizeof(T)));
+  }
+  void deallocate(T* block, std::size_t /*one*/) { per_process<SpareBlocks>().give_back(block); }
+};
+
+std::shared_ptr<char> new_page() {
+  using Page = std::array<char, kRunPageBytes>;
+  auto page = std::allocate_shared_for_overwrite<Page>(PageAllocator<Page>());
+  char* const bytes = page->data();
+  return {std::move(page), bytes};
+}
 
 }  // namespace
 
@@ -87,11 +107,14 @@ void RunWriter::end_piece() {
 }
 
 void RunWriter::turn_page(std::size_t wanted_bytes) {
-  end_piece();
+  if (piece_start_ != cursor_) {
+    pieces_.push_back({std::string_view(piece_start_, cursor_), std::move(page_)});
+  }
   const bool small = wanted_bytes <= kFirstRunPageBytes;
-  page_ = small ? new_bytes(kFirstRunPageBytes) : RunPages::take();
+  page_ = small ? new_bytes(kFirstRunPageBytes) : new_page();
   page_room_ = small ? kFirstRunPageBytes : kRunPageBytes;
   piece_start_ = cursor_ = page_.get();
+  prefetch_bytes(cursor_, small ? 0 : kKiB, true);
 }
 
 RecordRun RunWriter::finish(protocol::ShardIndex shard) {

@@ -73,7 +73,7 @@ Engine::Engine(const RuntimeOptions& options)
             if (!background_.is_this_thread()) growth_.pause_if_ahead();
           },
           roster_.partitions()),
-      write_back_(store_.arena),
+      write_back_(store_.arena, [this] { return store_.log.free_bytes(); }),
       evictor_(store_, write_back_),
       fetches_(store_.arena, limit_.most_bytes()) {
   if (limit_.follows_cgroup()) background_.call([this] { follow_memory_limit(); });

@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "base/pause_point.hpp"
 #include "base/units.hpp"
 #include "protocol/checksum.hpp"
 
@@ -218,6 +219,23 @@ TEST_F(OutboxTest, NothingLaterIsSentUntilADropIsSaved) {
   on_sent = [](std::uint64_t) {};
   ASSERT_TRUE(drop_saved);
   drop_saved(nullptr);
+  drain();
+}
+
+TEST_F(OutboxTest, PumpingDoesNotWaitForACopierThatHasStopped) {
+  write(objects[0], true);
+  save(objects[0], Order::kOrdinary);
+  write(objects[1], true);
+  PauseGate copying("outbox.copying");
+  std::jthread copier([&] { save(objects[1], Order::kOrdinary); });
+  copying.wait_until_reached();
+
+  const Ticket ticket = outbox.seal();
+  for (int turn = 0; turn < 200; ++turn) pump_and_acknowledge();
+  EXPECT_EQ(outbox.pump(now), Job::Progress::kWaiting);
+  EXPECT_FALSE(outbox.is_saved(ticket)) << "the stopped copy has that ticket too";
+  copying.release();
+  copier.join();
   drain();
 }
 

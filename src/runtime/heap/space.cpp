@@ -44,8 +44,12 @@ void CoreSpace::save(std::span<const Resident> dirty, Saver saver) {
   const auto owner_of = [this](const Resident& each) {
     return &static_cast<CoreSpace&>(store_.owner_of(*each.entry));  // NOLINT(*-downcast)
   };
-  absl::InlinedVector<Outbox::Copy, 32> copies;
-  for (const Resident& each : dirty) copies.push_back({each, &owner_of(each)->source_});
+  absl::InlinedVector<Outbox::Copy, 32> copies(dirty.size());
+  for (std::size_t i = 0; i < dirty.size(); ++i) {
+    copies[i].entry = dirty[i].entry;
+    copies[i].hash = dirty[i].hash;
+    copies[i].source = &owner_of(dirty[i])->source_;
+  }
   const WriteBackRoom::Copying copying(engine_.write_back(), saver, dirty);
   heap_.outbox().save(copies, saver, true);
   for (std::size_t first = 0, end = 0; first < copies.size(); first = end) {
@@ -59,7 +63,7 @@ void CoreSpace::count_copies(std::span<const Outbox::Copy> copies) {
   std::size_t cleaned_bytes = 0;
   for (const Outbox::Copy& copy : copies) {
     if (copy.was_copied) ++copied;
-    heap_.refund(copy.hash, copy.unspent_credit_bytes);
+    if (copy.unspent_credit_bytes != 0) heap_.refund(copy.hash, copy.unspent_credit_bytes);
     if (copy.was_dirty) cleaned_bytes += copy.entry->key().size() + copy.entry->value_bytes();
   }
   const PinTable& pins = Scheduler::pins();

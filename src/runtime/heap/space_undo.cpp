@@ -25,12 +25,13 @@ void CoreSpace::keep_old_size(WritePin& pin) {
   OldValue& old = pins.make_old_value(pin.slot_);
   old.exists = pin.exists_;
   old.size_bytes = pin.bytes_.size();
-  old.try_restore = [this](PinTable& table, PinTable::Pin slot) {
-    return try_restore(table, slot);
+  old.space = this;
+  old.try_restore = [](CoreSpace& space, PinTable& table, PinTable::Pin slot) {
+    return space.try_restore(table, slot);
   };
 }
 
-void CoreSpace::keep_old_value(WritePin& pin) {
+[[gnu::flatten]] void CoreSpace::keep_old_value(WritePin& pin) {
   // The child of a fork saves nothing, and its parent's threads may have left any lock held.
   if (heap_.is_inherited()) return;
   if (pin.kept_ == WritePin::Kept::kNothing) keep_old_size(pin);
@@ -43,7 +44,7 @@ void CoreSpace::keep_old_value(WritePin& pin) {
 }
 
 // With no room for a copy here, the pool can keep the earlier write, unless that has grown since.
-void CoreSpace::save_old_value(WritePin& pin) {
+[[gnu::noinline]] void CoreSpace::save_old_value(WritePin& pin) {
   Entry& entry = pin.table_->entry(pin.slot_);
   if (pin.changed_ || !wait_while_pool_saves(heap_, [] { return false; })) {
     heap_.check_owned();
@@ -59,7 +60,8 @@ bool CoreSpace::try_copy_old_value(const WritePin& pin, OldValue& old) {
   const std::string_view value = pin.view().substr(0, old.size_bytes);
   if (value.size() != old.size_bytes) return false;
   if (value.size() <= kMostSpareValueBytes && pin.slot_ < kMostSpareValues) {
-    old.spare.assign(value);
+    if (old.spare.size() < value.size()) old.spare.resize(value.size());
+    value.copy(old.spare.data(), value.size());
   } else {
     old.lent = engine_.try_lend(value.size());
     if (!old.lent) return false;
@@ -80,13 +82,15 @@ void CoreSpace::save_earlier_write(PinTable& pins, PinTable::Pin slot) {
   // A barrier asks for a clean object too, if it has an erasure of it to release.
   if (temporary_ || !(entry.has(State::kDirty) || save_requests().asks_for(key))) return;
   Outbox::Copy copy{{&entry, hash(key)}, &source_};
+  Outbox::Copy::Content earlier{};
   if (pins.is_changed(slot)) {
     const OldValue* const old = pins.old_value(slot);
     if (old == nullptr) return;
     const std::string_view value =
         old->has_bytes ? old->bytes() : entry.value().substr(0, old->size_bytes);
     if (value.size() != old->size_bytes) return;
-    copy.earlier = {old->exists, value};
+    earlier = {old->exists, value};
+    copy.earlier = &earlier;
   }
   heap_.outbox().save({&copy, 1}, Saver::kBarrier, false);
   count_copies({&copy, 1});

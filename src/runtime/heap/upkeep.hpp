@@ -7,8 +7,7 @@
 namespace farheap::runtime {
 
 inline bool save_some(CoreHeap& heap, const Turn& turn) {
-  DirtyPass& pass = heap.barrier().pass();
-  return calls_for(pass.pressure(), turn.is_idle ? Helper::kIdle : Helper::kBusy) && pass.help();
+  return heap.barrier().pass().take_turn(turn);
 }
 
 /// True if it did anything.

@@ -39,6 +39,14 @@ void WritePin::copy_old_value() {
   space_->keep_old_value(*this);
 }
 
+void WritePin::begin_undoable_change() {
+  if (table_ == nullptr) return;
+  const PinCall call(*this);
+  is_guard_ = true;
+  if (kept_ != Kept::kAll) space_->keep_old_value(*this);
+  if (exists_) mark_changed();
+}
+
 void WritePin::keep_old_size() {
   if (table_ == nullptr || kept_ != Kept::kNothing) return;
   const PinCall call(*this);

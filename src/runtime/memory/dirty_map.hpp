@@ -1,14 +1,14 @@
 // Where the dirty entries are: one bit for each place that an entry can start, and a flag for each
 // card of bits, so that a barrier's work follows what is dirty and not what is resident.
 //
-// A bit is cleared before its entry dies, so a set bit vouches for a hazard pointer.
+// A bit is cleared before its entry dies, so a set bit vouches for a hazard pointer. No call waits.
 #pragma once
 
 #include <algorithm>
 #include <atomic>
 #include <bit>
 #include <cstdint>
-#include <mutex>
+#include <span>
 #include <vector>
 
 #include "base/mapping.hpp"
@@ -20,13 +20,15 @@ namespace farheap::runtime {
 
 class DirtyMap {
  public:
+  using Card = std::uint32_t;
   static constexpr std::size_t kCardBytes = std::size_t{64} << 10;
   static constexpr std::size_t kBytesPerMapByte = 8 * Entry::kAlignment;
 
   DirtyMap(char* base, std::size_t bytes, Mapping::Pages pages)
       : base_(base),
         bits_(bytes / kBytesPerMapByte, pages),
-        flags_(bytes / kCardBytes, Mapping::Pages::kSmall) {}
+        flags_(bytes / kCardBytes, Mapping::Pages::kSmall),
+        waiters_(bytes / kCardBytes * sizeof(Waiters), Mapping::Pages::kSmall) {}
 
   /// Faults in the bits for this memory.
   void prepare(Block block) const {
@@ -36,32 +38,28 @@ class DirtyMap {
   void prefetch(const Entry& entry) const { prefetch_for_write(&word(entry)); }
   void set(const Entry& entry) {
     word(entry).fetch_or(bit(entry));
-    std::atomic<bool>& card = flag(offset(entry) / kCardBytes);
-    if (!card.load()) card.store(true);
+    Flag& card = flag(card_of(entry));
+    if ((card.load() & kDirty) == 0) card |= kDirty;
   }
   void clear(const Entry& entry) { word(entry).fetch_and(~bit(entry)); }
   bool contains(const Entry& entry) const { return (word(entry).load() & bit(entry)) != 0; }
 
-  /// Appends the dirty entries of whole cards from the start of `range`, until `out` has `enough`.
-  /// Returns how much of the range that covered.
-  std::size_t collect(Block range, std::vector<Entry*>& out, std::size_t enough) {
+  Block block_of(Card card) const { return {base_ + (card * kCardBytes), kCardBytes}; }
+  /// Visits those that may have dirty entries. The range starts where a card does.
+  template <class Visit>
+  void for_each_card(Block range, Visit visit) const {
     const auto start = static_cast<std::size_t>(range.begin - base_);
-    const std::lock_guard lock(collecting_);
-    std::size_t done = 0;
-    for (; done < range.bytes && out.size() < enough; done += kCardBytes) {
-      collect_card((start + done) / kCardBytes, out);
+    for (auto card = static_cast<Card>(start / kCardBytes); card * kCardBytes < start + range.bytes;
+         ++card) {
+      if (flag(card).load() != 0) visit(card);
     }
-    return std::min(done, range.bytes);
   }
-
- private:
-  using Word = std::atomic<std::uint64_t>;
-  static constexpr std::size_t kWordBits = 64;
-  static constexpr std::size_t kWordsPerCard = kCardBytes / Entry::kAlignment / kWordBits;
-
-  void collect_card(std::size_t card, std::vector<Entry*>& out) {
-    if (!flag(card).load()) return;
-    flag(card).store(false);
+  void prefetch(Card card) const {
+    prefetch_bytes(reinterpret_cast<const char*>(words_of(card).data()),
+                   words_of(card).size_bytes(), true);
+  }
+  /// Appends its dirty entries, in order of address.
+  void collect(Card card, std::vector<Entry*>& out) {
     const std::size_t before = out.size();
     for (std::size_t at = card * kWordsPerCard; at < (card + 1) * kWordsPerCard; ++at) {
       for (std::uint64_t bits = word(at).load(); bits != 0; bits &= bits - 1) {
@@ -71,7 +69,34 @@ class DirtyMap {
             reinterpret_cast<Entry*>(base_ + (place * Entry::kAlignment) + Entry::kStartOffset));
       }
     }
-    if (out.size() != before) flag(card).store(true);
+    if (out.size() == before) lower_flag_if_clean(card);
+  }
+
+  /// A card is awaited while any barrier, of any heap, has yet to pass it.
+  void begin_awaiting(Card card) { ++waiters(card); }
+  void end_awaiting(Card card) { --waiters(card); }
+  bool is_awaited(const Entry& entry) const { return waiters(card_of(entry)) != 0; }
+
+ private:
+  using Word = std::atomic<std::uint64_t>;
+  using Flag = std::atomic<std::uint8_t>;
+  using Waiters = std::atomic<std::uint32_t>;
+  static constexpr std::size_t kWordBits = 64;
+  static constexpr std::size_t kWordsPerCard = kCardBytes / Entry::kAlignment / kWordBits;
+  /// The bits of a flag. The second keeps it up while one thread checks that the card is clean.
+  static constexpr std::uint8_t kDirty = 1;
+  static constexpr std::uint8_t kInDoubt = 2;
+
+  void lower_flag_if_clean(Card card) {
+    if (std::uint8_t seen = kDirty; !flag(card).compare_exchange_strong(seen, kInDoubt)) return;
+    if (std::ranges::any_of(words_of(card), [](const Word& each) { return each != 0; })) {
+      flag(card) |= kDirty;
+    }
+    flag(card) &= kDirty;
+  }
+  Card card_of(const Entry& entry) const { return static_cast<Card>(offset(entry) / kCardBytes); }
+  std::span<const Word> words_of(Card card) const {
+    return {&word(card * kWordsPerCard), kWordsPerCard};
   }
   std::size_t offset(const Entry& entry) const {
     return static_cast<std::size_t>(entry.start() - base_);
@@ -91,15 +116,13 @@ class DirtyMap {
   std::uint64_t bit(const Entry& entry) const {
     return std::uint64_t{1} << (offset(entry) / Entry::kAlignment % kWordBits);
   }
-  std::atomic<bool>& flag(std::size_t card) const {
-    return reinterpret_cast<std::atomic<bool>*>(flags_.data())[card];
-  }
+  Flag& flag(Card card) const { return reinterpret_cast<Flag*>(flags_.data())[card]; }
+  Waiters& waiters(Card card) const { return reinterpret_cast<Waiters*>(waiters_.data())[card]; }
 
   char* base_;
   Mapping bits_;
   Mapping flags_;
-  /// A card's flag is down for a moment while it is read, which another reader must not see.
-  alignas(kCacheLineBytes) SpinLock collecting_;
+  Mapping waiters_;
 };
 
 }  // namespace farheap::runtime

@@ -197,16 +197,6 @@ bool shows(const Entry& pinned, const Entry& object) {
          Snapshots::any_of(object, [&](const Entry& snapshot) { return &snapshot == &pinned; });
 }
 
-bool try_share(Entry& entry) {
-  std::uint32_t state = entry.state.load();
-  do {
-    const bool lent = (state & (State::kWanted | State::kUpgrading)) == State::kUpgrading;
-    if ((state & (State::kWriter | State::kDead)) != 0 && !lent) return false;
-    if ((state & State::kReaders) == State::kReaders) return false;
-  } while (!entry.state.compare_exchange_weak(state, state + 1));
-  return true;
-}
-
 // Any other writer that waits asks again.
 void stop_wanting(Entry& entry) {
   std::uint32_t state = entry.state.load();

@@ -102,7 +102,7 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   /// For `revoke`. The caller fills it in, and clears it before the pin ends.
   OldValue& make_old_value(Pin pin) { return old_values_[pin]; }
   OldValue* old_value(Pin pin) {
-    return old_values_[pin].try_restore ? &old_values_[pin] : nullptr;
+    return old_values_[pin].try_restore != nullptr ? &old_values_[pin] : nullptr;
   }
   /// Gives up the old values that take room in the budget and that the pool has too. False if there
   /// are none.
@@ -254,7 +254,15 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
 /// Locks an entry for the runtime's own use, if no one at all holds it.
 bool try_lock_unused(Entry& entry);
 /// Takes a counted read pin for the runtime's own use, unless the entry is being written.
-bool try_share(Entry& entry);
+inline bool try_share(Entry& entry) {
+  std::uint32_t state = entry.state.load();
+  do {
+    const bool lent = (state & (State::kWanted | State::kUpgrading)) == State::kUpgrading;
+    if ((state & (State::kWriter | State::kDead)) != 0 && !lent) return false;
+    if ((state & State::kReaders) == State::kReaders) return false;
+  } while (!entry.state.compare_exchange_weak(state, state + 1));
+  return true;
+}
 /// Lets `try_share` pin an entry that the caller has write-locked, and will not touch meanwhile.
 inline void lend_to_savers(Entry& entry) { entry.change_locked(State::kUpgrading, 0); }
 /// Ends that, unless such a pin is held.

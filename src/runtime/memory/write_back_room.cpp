@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <utility>
 
 #include "base/units.hpp"
 
@@ -11,6 +12,10 @@ namespace {
 // When the pool is the limit, each saver's rate follows its share.
 constexpr WriteBackRoom::Bytes kSharePercent = {70, 20, 10};
 constexpr WriteBackRoom::Bytes kSharePercentBesideLateBarrier = {35, 55, 10};
+// A saver may borrow this share of the budget, in steps, while the other share stays free.
+constexpr std::int64_t kBudgetBytesPerBorrowedByte = 64;
+constexpr std::int64_t kBudgetBytesPerUnlentByte = 128;
+constexpr std::int64_t kLoanStepBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -36,7 +41,7 @@ WriteBackRoom::Copying::~Copying() {
   --room_.copying_;
 }
 
-WriteBackRoom::WriteBackRoom(Arena& arena) : arena_(arena) { follow_limit(); }
+WriteBackRoom::WriteBackRoom(Arena& arena, std::function<std::int64_t()> free_bytes) : arena_(arena), free_bytes_(std::move(free_bytes)) { follow_limit(); }
 
 void WriteBackRoom::follow_limit() {
   allowance_bytes_ = static_cast<std::int64_t>(
@@ -44,9 +49,34 @@ void WriteBackRoom::follow_limit() {
   settle_charge();
 }
 
-bool WriteBackRoom::admits(Saver saver) const {
-  return total_.load(std::memory_order_relaxed) < allowance_bytes_ / 3 ||
-         used_sixteenths(saver) < 16;
+bool WriteBackRoom::has_room(std::size_t saver) const {
+  return total_ < allowance_bytes_ / 3 || queued_[saver] < share_bytes(saver) + borrowed_[saver];
+}
+
+// A race may leave a saver admitted in error, until it next takes room.
+void WriteBackRoom::publish_room() {
+  for (std::size_t saver = 0; saver < kSavers; ++saver) {
+    if (const bool has = has_room(saver); had_room_[saver] != has) had_room_[saver] = has;
+  }
+}
+
+void WriteBackRoom::borrow(std::size_t saver) {
+  const auto limit = static_cast<std::int64_t>(arena_.limit_bytes());
+  std::int64_t loan = borrowed_[saver];
+  const std::int64_t wanted = queued_[saver] - share_bytes(saver) + kLoanStepBytes;
+  if (wanted > loan && wanted <= limit / kBudgetBytesPerBorrowedByte &&
+      free_bytes_() - (wanted - loan) >= limit / kBudgetBytesPerUnlentByte &&
+      borrowed_[saver].compare_exchange_strong(loan, wanted)) {
+    settle_charge();
+  }
+}
+
+// It keeps room for twice what is queued, since half of that may be for a server that has stopped.
+void WriteBackRoom::repay(std::size_t saver) {
+  for (std::int64_t loan = borrowed_[saver]; loan != 0;) {
+    const std::int64_t kept = std::max<std::int64_t>((2 * queued_[saver]) - share_bytes(saver), 0);
+    if (kept >= loan || borrowed_[saver].compare_exchange_weak(loan, kept)) return;
+  }
 }
 
 Pressure WriteBackRoom::pressure() const {
@@ -55,27 +85,46 @@ Pressure WriteBackRoom::pressure() const {
   return static_cast<Pressure>(std::clamp<std::int64_t>(used - kFullPressure, 0, kFullPressure));
 }
 
-std::int64_t WriteBackRoom::used_sixteenths(Saver saver) const {
-  const auto index = static_cast<std::size_t>(saver);
+std::int64_t WriteBackRoom::share_bytes(std::size_t saver) const {
   const Bytes& percent = late_barriers_.load(std::memory_order_relaxed) != 0
                              ? kSharePercentBesideLateBarrier
                              : kSharePercent;
-  return queued_[index].load(std::memory_order_relaxed) * 1600 /
-         (allowance_bytes_ * percent[index]);
+  return allowance_bytes_ * percent[saver] / 100;
+}
+
+std::int64_t WriteBackRoom::used_sixteenths(Saver saver) const {
+  const auto index = static_cast<std::size_t>(saver);
+  return queued_[index].load(std::memory_order_relaxed) * 16 / share_bytes(index);
+}
+
+void WriteBackRoom::take(const Bytes& bytes) {
+  constexpr auto kEviction = static_cast<std::size_t>(Saver::kEviction);
+  count(bytes, 1);
+  if (!has_room(kEviction)) borrow(kEviction);
+  publish_room();
+  settle_charge();
+}
+
+void WriteBackRoom::give_back(const Bytes& bytes) {
+  count(bytes, -1);
+  for (std::size_t saver = 0; saver < kSavers; ++saver) repay(saver);
+  publish_room();
+  settle_charge();
 }
 
 void WriteBackRoom::count(const Bytes& bytes, int sign) {
   std::int64_t change = 0;
   for (std::size_t index = 0; index < bytes.size(); ++index) {
-    queued_[index] += sign * bytes[index];
+    if (bytes[index] != 0) queued_[index] += sign * bytes[index];
     change += sign * bytes[index];
   }
   total_ += change;
-  settle_charge();
 }
 
 std::int64_t WriteBackRoom::due_bytes() const {
-  return std::max(allowance_bytes_.load(), total_ - static_cast<std::int64_t>(kMiB / 2));
+  std::int64_t granted = allowance_bytes_;
+  for (const std::atomic<std::int64_t>& loan : borrowed_) granted += loan;
+  return std::max(granted, total_ - static_cast<std::int64_t>(kMiB / 2));
 }
 
 // It looks again after each change, since a caller that saw nothing to do may have raced with it.

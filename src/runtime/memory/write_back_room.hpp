@@ -2,11 +2,15 @@
 //
 // Each kind of saver has a share that the others cannot take. So when the pool is slow, a barrier
 // still ends under constant eviction, and eviction goes on during a barrier.
+//
+// The shares are sized for a pool that answers promptly. While one does not, eviction and a barrier
+// that is due *borrow* from the budget's free room, and repay it as their copies are saved.
 #pragma once
 
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <span>
 
 #include "base/spin_lock.hpp"
@@ -46,14 +50,22 @@ class WriteBackRoom {
     bool is_large_ = false;
   };
 
-  /// Takes the allowance from the arena's budget.
-  explicit WriteBackRoom(Arena& arena);
+  /// Takes the allowance from the arena's budget. `free_bytes` is what ordinary allocations may take.
+  explicit WriteBackRoom(Arena& arena, std::function<std::int64_t()> free_bytes = [] { return 0; });
 
   /// Sizes the allowance for the arena's present limit.
   void follow_limit();
   std::size_t allowance_bytes() const { return static_cast<std::size_t>(allowance_bytes_.load()); }
   bool is_empty() const { return total_.load(std::memory_order_relaxed) <= 0; }
-  bool admits(Saver saver) const;
+  bool admits(Saver saver) const {
+    return had_room_[static_cast<std::size_t>(saver)].load(std::memory_order_relaxed) ||
+           has_room(static_cast<std::size_t>(saver));
+  }
+  /// Eviction need not ask.
+  void borrow_if_full(Saver saver) {
+    if (!admits(saver)) [[unlikely]]
+      borrow(static_cast<std::size_t>(saver));
+  }
   bool is_copying_large() const { return copying_.load(std::memory_order_relaxed) != 0; }
   /// Evictors hold it from asking for room for a large copy until they have made it.
   SpinLock& large_eviction_turn() { return large_eviction_turn_; }
@@ -61,21 +73,33 @@ class WriteBackRoom {
   Pressure pressure() const;
 
   /// While any barrier is behind its schedule, barriers have the largest share.
-  void count_late_barriers(int change) { late_barriers_ += change; }
+  void count_late_barriers(int change) {
+    late_barriers_ += change;
+    publish_room();
+  }
 
   /// Whatever exceeds the allowance, such as a large object, is taken from the budget.
-  void take(const Bytes& bytes) { count(bytes, 1); }
-  void give_back(const Bytes& bytes) { count(bytes, -1); }
+  void take(const Bytes& bytes) ;
+  void give_back(const Bytes& bytes);
 
  private:
+  std::int64_t share_bytes(std::size_t saver) const;
   std::int64_t used_sixteenths(Saver saver) const;
+  bool has_room(std::size_t saver) const;
+  void publish_room();
+  void borrow(std::size_t saver);
+  void repay(std::size_t saver);
   void count(const Bytes& bytes, int sign);
   std::int64_t due_bytes() const;
   void settle_charge();
 
   Arena& arena_;
+  const std::function<std::int64_t()> free_bytes_;
   std::atomic<std::int64_t> allowance_bytes_{0};
-  /// What the arena has been told of: the allowance, and what is queued beyond it.
+  /// As of the last count, so that a saver need not read the line that every count writes.
+  std::array<std::atomic<bool>, kSavers> had_room_{};
+  std::array<std::atomic<std::int64_t>, kSavers> borrowed_{};
+  /// What the arena has been told of: the allowance, the loans, and what is queued beyond them.
   std::atomic<std::int64_t> charged_bytes_{0};
   SpinLock charging_;
   alignas(kCacheLineBytes) std::atomic<std::int64_t> total_{0};

@@ -69,6 +69,7 @@ class Scheduler {
   bool poll();
   client::Pace pace(Instant now) const;
   bool takes_turns() const { return !waiting_.empty() && load_.pace().takes_turns; }
+  bool has_tasks() const { return running_ != nullptr || !waiting_.empty(); }
   bool has_other_tasks() const { return waiting_.size() > 1; }
 
  private:

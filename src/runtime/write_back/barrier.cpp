@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/pause_point.hpp"
+#include "base/uncancellable.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -29,19 +30,34 @@ constexpr Duration kLongestHold = 60s;
 constexpr std::size_t kBudgetBytesPerHeldByte = 32;
 constexpr std::size_t kEntriesPerTurn = 512;
 constexpr std::size_t kObjectsToWarm = 16;
+constexpr Duration kLongestCallersSleep = 100ms;
 
 }  // namespace
 
 Barrier::Barrier(Host& host, Store& store, const void* group, Outbox& outbox,
-                 Background& background, Job& job)
+                 Background& background, Job& job, std::size_t partitions)
     : host_(host),
       store_(store),
       outbox_(outbox),
       background_(background),
       job_(job),
-      pass_(store, group, outbox),
+      pass_(store, group, outbox, partitions, [&background] { background.wake_chores(); }),
       held_(store.arena),
       listed_(store.arena) {}
+
+void Barrier::Round::end() {
+  {
+    const std::lock_guard lock(sleepers_mutex);
+    done = true;
+  }
+  ended.notify_all();
+}
+
+bool Barrier::Round::sleep_for(Duration longest) {
+  const Uncancellable uncancellable;
+  std::unique_lock lock(sleepers_mutex);
+  return ended.wait_for(lock, longest, [this] { return done.load(); });
+}
 
 std::shared_ptr<Barrier::Round> Barrier::request() {
   const std::lock_guard lock(lock_);
@@ -83,7 +99,17 @@ void Barrier::flush_container(SavedContainer& container, std::optional<std::stri
   wait_until_saved();
 }
 
-void Barrier::await(const Round& round) {
+// It ends at the first sign of trouble, which only the ordinary wait can time and explain.
+void Barrier::sleep_while_others_save(Round& round) {
+  if (Scheduler::of_this_thread().has_tasks()) return;
+  while (background_.is_relieved() && !guard_waits_.is_held_up()) {
+    const Ticket saved = outbox_.saved_ticket();
+    if (round.sleep_for(kLongestCallersSleep) || outbox_.saved_ticket() == saved) return;
+  }
+}
+
+void Barrier::await(Round& round) {
+  sleep_while_others_save(round);
   try {
     host_.wait_for_barrier([&] { return round.done.load(); }, guard_waits_);
   } catch (const Unavailable&) {
@@ -161,7 +187,7 @@ void Barrier::run(Round& round) {
     round.error = std::current_exception();
   }
   if (round.only != nullptr) round.only->count_references(-1);
-  round.done = true;
+  round.end();
 }
 
 bool Barrier::is_in_own_task() const { return &Scheduler::pins() == task_pins_; }
@@ -254,18 +280,26 @@ void Barrier::pass_over_dirty(const SavedContainer* only, ObjectList& unsaved,
   {
     std::unique_lock alone(pass_mutex_, std::defer_lock);
     wait_for([&] { return alone || alone.try_lock(); });
-    pass_.start(only, extra);
+    pass_.start(only, extra, Clock::now());
     const absl::Cleanup finish = [&] {
       pass_.finish(later);
       const std::lock_guard lock(lock_);
       unsaved.swap(moved_);
     };
-    for (pass_.advance(kEntriesPerTurn); !pass_.is_done(); pass_.advance(kEntriesPerTurn)) {
+    const auto duty = [this] {
+      return background_.is_relieved() ? DirtyPass::Duty::kOnlyNeglected
+                                       : DirtyPass::Duty::kEverything;
+    };
+    while (true) {
+      pass_.advance(duty(), Clock::now());
+      if (pass_.is_done()) break;
       save_some_moved(later);
       yield();
       wait_for([&] {
-        pass_.revise_pressure(Clock::now());
-        return pass_.is_done() || outbox_.has_room(Saver::kBarrier);
+        const Instant now = Clock::now();
+        pass_.revise_pressure(now);
+        return pass_.is_done() || (outbox_.has_room(Saver::kBarrier) &&
+                                   (pass_.has_work(duty(), now) || has_moved()));
       });
     }
   }
@@ -273,7 +307,12 @@ void Barrier::pass_over_dirty(const SavedContainer* only, ObjectList& unsaved,
   while (!later.empty()) unsaved.push(later.pop());
 }
 
-// No more than the pass itself saves in a turn, so that the pass still ends.
+bool Barrier::has_moved() {
+  const std::unique_lock lock(lock_, std::try_to_lock);
+  return lock && !moved_.empty();
+}
+
+// No more than the pass itself saves at a time, so that the pass still ends.
 void Barrier::save_some_moved(ObjectList& later) {
   ObjectList some(listed_);
   {

@@ -3,14 +3,19 @@
 // One background task runs a heap's barriers, one after another, and callers that arrive together
 // share one. A barrier makes a single pass over what is dirty, so it ends under constant writes.
 // Whoever flushes one container leaves only such a pass to that task, and does its own waiting.
+//
+// While the program's threads take turns on every core, they do the pass. The task and its callers
+// then sleep, since each look that they took would preempt one of those threads.
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <cstdint>
 #include <deque>
 #include <exception>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -48,7 +53,7 @@ class Barrier {
 
   /// `job` is what calls `tick`, and `group` is the heap's in the store.
   Barrier(Host& host, Store& store, const void* group, Outbox& outbox, Background& background,
-          Job& job);
+          Job& job, std::size_t partitions);
 
   /// Returns when every write that ended before the call is saved.
   void flush();
@@ -96,6 +101,9 @@ class Barrier {
  private:
   struct Round {
     explicit Round(ListedBytes& account) : unsaved(account) {}
+    void end();
+    /// Blocks the thread. True if the round has ended.
+    bool sleep_for(Duration longest);
 
     /// Null for the whole heap. Otherwise the round is only a pass, which leaves some `unsaved`.
     SavedContainer* only = nullptr;
@@ -104,11 +112,14 @@ class Barrier {
     bool skips_guarded = false;
     std::atomic<bool> done{false};
     std::exception_ptr error;
+    std::mutex sleepers_mutex;
+    std::condition_variable ended;
   };
 
   std::shared_ptr<Round> request();
   void enqueue_locked(std::shared_ptr<Round> round);
-  void await(const Round& round);
+  void await(Round& round);
+  void sleep_while_others_save(Round& round);
   std::int64_t most_held_bytes() const;
   bool is_worth_its_cost(Duration held_for) const;
 
@@ -120,6 +131,7 @@ class Barrier {
   /// It lists in `unsaved` those that have moved, or are being written.
   void pass_over_dirty(const SavedContainer* only, ObjectList& unsaved,
                        DirtyPass::Extra extra = {});
+  bool has_moved();
   void save_some_moved(ObjectList& later);
   void warm(const ObjectList& list) const;
   /// It moves those of `released_last_` to `put_off`, if that is given.

@@ -1,53 +1,91 @@
 #include "runtime/write_back/dirty_pass.hpp"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <chrono>
 #include <mutex>
 #include <utility>
 
+#include "base/units.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
 namespace {
 
+using namespace std::chrono_literals;
+
 // A pass should end within this time. Pressure is full when it lags that schedule by so much.
-constexpr Duration kPassSchedule = std::chrono::milliseconds(650);
-constexpr Duration kMostLag = std::chrono::milliseconds(200);
-constexpr std::size_t kEntriesToHelpWith = 2 * DirtyWalk::kFew;
+constexpr Duration kPassSchedule = 680ms;
+constexpr Duration kMostLag = 200ms;
+// A small pass is not spread over the whole schedule.
+constexpr Duration kLongestTimePerStep = 120us;
+// A keeper's slice has one more step for each such lag. At the last, the barrier's task joins in.
+constexpr Duration kLagPerStep = 20ms;
+constexpr std::int64_t kMostStepsInATurn = 5;
+constexpr std::size_t kStepsToHelpWith = 2;
+constexpr std::size_t kStepsOfTheTask = 32;
+// The gaps between a busy keeper's queries are shorter. To fill those would send the whole flush
+// in one burst, which the streams and the servers would have to take at the queries' expense.
+constexpr Duration kShortestLull = 15us;
+constexpr Duration kLongestNeglect = 1ms;
+constexpr std::size_t kBytesInAFew = 32 * kKiB;
 
 }  // namespace
 
-void DirtyPass::start(const SavedContainer* only, Extra extra) {
+DirtyPass::DirtyPass(Store& store, const void* group, const Outbox& outbox, std::size_t partitions,
+                     std::function<void()> wake_task)
+    : store_(store),
+      group_(group),
+      outbox_(outbox),
+      wake_task_(std::move(wake_task)),
+      parts_(std::min(partitions + 1, kMostPartitions)) {}
+
+void DirtyPass::start(const SavedContainer* only, Extra extra, Instant now) {
   only_ = only;
   extra_ = extra;
+  started_ = now;
   stage_ = Stage::kStarting;
-  auto [segments, large_blocks] = store_.arena.used_ranges();
-  const std::size_t cards = (segments.bytes / DirtyMap::kCardBytes / kSegmentStripes) + 1;
-  stripe_bytes_ = cards * DirtyMap::kCardBytes;
-  stripes_left_ = stripes_.size();
-  total_bytes_ = segments.bytes + large_blocks.bytes;
-  for (Stripe& stripe : stripes_) {
-    const std::lock_guard lock(stripe.lock);
-    const Block part{segments.begin, std::min(segments.bytes, stripe_bytes_.load())};
-    segments = {part.end(), segments.bytes - part.bytes};
-    const Block range = &stripe == &stripes_.back() ? large_blocks : part;
-    stripe.walk.start(range);
-    stripe.end_address = reinterpret_cast<std::uintptr_t>(range.end());
-    publish_position(stripe);
+  deal_cards();
+  PartitionSet unfinished = 0;
+  for (std::size_t index = 0; index < parts_.size(); ++index) {
+    Part& part = parts_[index];
+    if (part.walk.is_over()) continue;
+    unfinished |= only_partition(index);
+    part.steps = 0;
+    part.due_at = part.late_at = now;
+    part.kept_at = has_had_turn_ && &part != &parts_.back() ? now : Instant();
   }
-  started_ = Clock::now();
   stage_ = Stage::kOn;
+  unfinished_ = unfinished;
+}
+
+// No other thread looks at a walk until its part is among the unfinished.
+void DirtyPass::deal_cards() {
+  DirtyMap& dirty = store_.dirty;
+  const auto [segments, large_blocks] = store_.arena.used_ranges();
+  dirty.for_each_card(segments, [&](DirtyMap::Card card) {
+    const std::size_t partition = store_.log.partition_of(dirty.block_of(card).begin);
+    parts_[std::min(partition, parts_.size() - 2)].walk.add(dirty, card);
+  });
+  dirty.for_each_card(large_blocks,
+                      [&](DirtyMap::Card card) { parts_.back().walk.add(dirty, card); });
 }
 
 void DirtyPass::finish(ObjectList& busy) {
   set_pressure(0);
-  for (Stripe& stripe : stripes_) {
-    const std::lock_guard lock(stripe.lock);
-    stripe.next_address = kNoAddress;
-    stripe.walk.stop();
-    for (ListedObject& object : std::exchange(stripe.busy, {})) busy.push(std::move(object));
+  unfinished_ = 0;
+  for (Part& part : parts_) {
+    const std::lock_guard lock(part.lock);
+    part.walk.stop(store_.dirty);
+    for (ListedObject& object : std::exchange(part.busy, {})) busy.push(std::move(object));
   }
+  has_had_turn_ = false;
   stage_ = Stage::kOff;
+}
+
+SavedContainer& DirtyPass::container_of(const Entry& entry) const {
+  return static_cast<SavedContainer&>(store_.owner_of(entry));  // NOLINT(*-downcast)
 }
 
 bool DirtyPass::wants(const SavedContainer& container) const {
@@ -55,29 +93,24 @@ bool DirtyPass::wants(const SavedContainer& container) const {
   return only != nullptr ? only == &container : container.is_flushed();
 }
 
-bool DirtyPass::awaits(const Entry& entry, const SavedContainer& container) const {
-  const Stage stage = stage_;
-  if (stage == Stage::kOff || !wants(container)) return false;
-  if (stage == Stage::kStarting) return true;
-  const std::size_t stripe =
-      static_cast<std::size_t>(entry.start() - store_.arena.whole().begin) / stripe_bytes_;
-  const auto address = reinterpret_cast<std::uintptr_t>(&entry);
-  // With few segments, a large block may lie within the span of their stripes.
-  return address >= stripes_[std::min(stripe, kSegmentStripes)].next_address ||
-         address >= stripes_.back().next_address;
+bool DirtyPass::wants(const Entry& entry) const {
+  return store_.group_of(entry) == group_ &&
+         (wants(container_of(entry)) || (extra_ == Extra::kErasures && entry.has(State::kAbsent)));
 }
 
-double DirtyPass::share_done() const {
-  std::size_t left_bytes = 0;
-  for (const Stripe& stripe : stripes_) {
-    left_bytes += stripe.end_address - std::min(stripe.end_address, stripe.next_address.load());
-  }
-  return 1 - (static_cast<double>(left_bytes) / static_cast<double>(total_bytes_ + 1));
+bool DirtyPass::awaits(const Entry& entry, const SavedContainer& container) const {
+  const Stage stage = stage_;
+  if (stage == Stage::kOff) return false;
+  return (stage == Stage::kStarting || store_.dirty.is_awaited(entry)) && wants(container);
 }
 
 void DirtyPass::revise_pressure(Instant now) {
-  const double lag = (now - started_ - (kPassSchedule * share_done())) / kMostLag;
-  set_pressure(static_cast<Pressure>(std::clamp(lag, 0.0, 1.0) * kFullPressure));
+  Duration lag{};
+  for_each_partition(unfinished_, [&](PartitionIndex index) {
+    lag = std::max(lag, now - parts_[index].late_at.load(std::memory_order_relaxed));
+  });
+  set_pressure(static_cast<Pressure>(std::min(lag, kMostLag) * kFullPressure / kMostLag));
+  if (lag >= kLagPerStep) outbox_.room().borrow_if_full(Saver::kBarrier);
 }
 
 void DirtyPass::set_pressure(Pressure next) {
@@ -87,62 +120,110 @@ void DirtyPass::set_pressure(Pressure next) {
   publish(pressure_, next);
 }
 
+DirtyPass::Part* DirtyPass::most_due(Duty duty, Instant now) {
+  Part* found = nullptr;
+  for_each_partition(unfinished_, [&](PartitionIndex index) {
+    Part& part = parts_[index];
+    const bool is_neglected = now >= part.kept_at.load() + kLongestNeglect ||
+                              now >= part.late_at.load() + (kMostStepsInATurn * kLagPerStep);
+    if (duty == Duty::kOnlyNeglected && !is_neglected) return;
+    if (found != nullptr && found->late_at.load() <= part.late_at.load()) return;
+    if (const std::unique_lock is_free(part.lock, std::try_to_lock); is_free) found = &part;
+  });
+  return found;
+}
+
+void DirtyPass::advance(Duty duty, Instant now) {
+  if (Part* part = most_due(duty, now)) try_advance(*part, kStepsOfTheTask);
+}
+
+bool DirtyPass::save_if_due(const Turn& turn) {
+  const PartitionSet own = turn.partitions & kept_parts();
+  if (own == 0) return false;
+  Part* next = nullptr;
+  for_each_partition(own & unfinished_, [&](PartitionIndex index) {
+    Part& part = parts_[index];
+    part.kept_at.store(turn.now, std::memory_order_relaxed);
+    if (next == nullptr || part.due_at.load() < next->due_at.load()) next = &part;
+  });
+  std::atomic<Instant>& busy_at = parts_[static_cast<std::size_t>(std::countr_zero(own))].busy_at;
+  if (!turn.is_idle) busy_at.store(turn.now, std::memory_order_relaxed);
+
+  if (next != nullptr && turn.now >= next->due_at.load()) {
+    outbox_.room().borrow_if_full(Saver::kBarrier);
+    const std::int64_t steps = 1 + ((turn.now - next->late_at.load()) / kLagPerStep);
+    return try_help_with(
+        *next, static_cast<std::size_t>(std::clamp<std::int64_t>(steps, 1, kMostStepsInATurn)));
+  }
+  if (turn.now < busy_at.load() + kShortestLull) return false;
+  return next != nullptr ? try_help_with(*next, 1) : help();
+}
+
 bool DirtyPass::help() {
-  if (!outbox_.has_room(Saver::kBarrier)) return false;
-  // Each thread keeps to a stripe of its own while it can, and the background thread starts at 0.
-  const std::size_t own = Scheduler::pins().thread().thread_number() % (kSegmentStripes - 1);
-  for (std::size_t i = 1; i <= kSegmentStripes; ++i) {
-    if (try_advance(stripes_[(own + i) % kSegmentStripes], kEntriesToHelpWith)) return true;
+  // Each thread keeps to one part while it can.
+  const std::size_t own = Scheduler::pins().thread().thread_number();
+  const std::size_t count = parts_.size() - 1;
+  for (std::size_t i = 0; i < count; ++i) {
+    if (try_help_with(parts_[(own + i) % count], kStepsToHelpWith)) return true;
   }
   return false;
 }
 
-void DirtyPass::advance(std::size_t entries) {
-  for (Stripe& stripe : stripes_) {
-    // A stripe that ends may have had next to nothing.
-    if (try_advance(stripe, entries) && stripe.next_address != kNoAddress) return;
-  }
-}
-
-bool DirtyPass::try_advance(Stripe& stripe, std::size_t entries) {
-  const auto is_over = [&] { return stripe.next_address.load() == kNoAddress; };
-  if (is_over() || !stripe.lock.try_lock()) return false;
-  const std::lock_guard lock(stripe.lock, std::adopt_lock);
-  if (is_over()) return false;
-  for (std::size_t done = 0;
-       done < entries && stripe.walk.position() != nullptr && outbox_.has_room(Saver::kBarrier);
-       done += DirtyWalk::kFew) {
-    // Nothing is loaded for the next step, which another core may take.
-    save_few(stripe, done + DirtyWalk::kFew < entries);
-  }
-  publish_position(stripe);
+bool DirtyPass::try_help_with(Part& part, std::size_t steps) {
+  if (!try_advance(part, steps)) return false;
+  if (is_done()) wake_task_();
   return true;
 }
 
-void DirtyPass::publish_position(Stripe& stripe) {
-  const char* position = stripe.walk.position();
-  stripe.next_address =
-      position != nullptr ? reinterpret_cast<std::uintptr_t>(position) : kNoAddress;
-  if (position == nullptr) --stripes_left_;
+bool DirtyPass::try_advance(Part& part, std::size_t steps) {
+  const PartitionSet itself = only_partition(static_cast<std::size_t>(&part - parts_.data()));
+  const auto may_go_on = [&] {
+    return (unfinished_ & itself) != 0 && outbox_.has_room(Saver::kBarrier);
+  };
+  if (!may_go_on()) return false;
+  const std::unique_lock lock(part.lock, std::try_to_lock);
+  if (!lock || !may_go_on()) return false;
+  for (std::size_t done = 0; done < steps && may_go_on(); ++done, ++part.steps) {
+    part.walk.step(store_.dirty, [&](auto places) { return save_few(part, places); });
+    if (!part.walk.is_over()) continue;
+    unfinished_ &= ~itself;
+    return true;
+  }
+  const auto allowed =
+      std::chrono::duration_cast<Duration>(kPassSchedule * part.walk.share_done(store_.dirty));
+  const Instant started = started_;
+  part.late_at.store(started + allowed, std::memory_order_relaxed);
+  part.due_at.store(started + std::min(allowed, part.steps * kLongestTimePerStep),
+                    std::memory_order_relaxed);
+  return true;
 }
 
-void DirtyPass::save_few(Stripe& stripe, bool goes_on) {
-  const auto container_of = [this](const Entry& entry) {
-    return &static_cast<SavedContainer&>(store_.owner_of(entry));  // NOLINT(*-downcast)
-  };
-  const DirtyWalk::Shared shared = stripe.walk.share_few(
-      store_, Scheduler::pins().lookup_slot(), goes_on,
-      [&](const Entry& entry, const DirtyWalk::Shared& /*taken*/) {
-        const bool wanted = store_.group_of(entry) == group_ &&
-                            (wants(*container_of(entry)) ||
-                             (extra_ == Extra::kErasures && entry.has(State::kAbsent)));
-        return wanted ? DirtyWalk::Choice::kTake : DirtyWalk::Choice::kSkip;
-      },
-      [&](const Entry& entry) {
-        stripe.busy.push_back({container_of(entry), std::string(entry.key())});
-      });
-  if (!shared.empty()) container_of(*shared.front().entry)->save(shared, Saver::kBarrier);
-  for (const Resident& each : shared) unshare(*each.entry);
+std::size_t DirtyPass::save_few(Part& part, std::span<Entry* const> places) {
+  std::array<Resident, CardWalk::kFew> shared;  // NOLINT(*-member-init)
+  std::size_t count = 0;
+  std::size_t seen = 0;
+  {
+    const HazardScope hazard(Scheduler::pins().lookup_slot());
+    for (std::size_t bytes = 0; seen < places.size() && bytes < kBytesInAFew; ++seen) {
+      Entry& entry = *places[seen];
+      hazard.slot().exchange(&entry);
+      if (!store_.dirty.contains(entry)) continue;
+      const bool is_like_last = count != 0 && entry.space() == shared[count - 1].entry->space() &&
+                                extra_ == Extra::kNothing;
+      if (!is_like_last && !wants(entry)) continue;
+      if (!try_share(entry)) {
+        part.busy.push_back({&container_of(entry), std::string(entry.key())});
+        continue;
+      }
+      if (entry.bytes() > Whereabouts::kUsualBytes) entry.whereabouts().prefetch(false);
+      shared[count++] = {&entry, store_.hash_of(entry)};
+      bytes += entry.bytes();
+    }
+  }
+  const std::span dirty = std::span(shared).first(count);
+  if (count != 0) container_of(*dirty.front().entry).save(dirty, Saver::kBarrier);
+  for (const Resident& each : dirty) unshare(*each.entry);
+  return seen;
 }
 
 }  // namespace farheap::runtime

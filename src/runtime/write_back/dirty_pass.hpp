@@ -1,20 +1,20 @@
 // A barrier's one pass over a heap's dirty entries.
 //
-// Memory is cut into stripes, and each is gone through in order of address, in short steps that any
-// thread may take. So when a pass is late, several threads copy while the background thread sends.
+// It deals the dirty cards out by partition. Each partition's keeper saves its part in short
+// slices, on an even schedule. The barrier's own task saves whatever no keeper does: all of it, at
+// full speed, unless that would take a core from the program.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <cstdint>
-#include <span>
+#include <functional>
 #include <vector>
 
 #include "base/clock.hpp"
-#include "runtime/memory/block.hpp"
-#include "runtime/memory/dirty_walk.hpp"
 #include "runtime/memory/entry.hpp"
 #include "runtime/memory/pressure.hpp"
+#include "runtime/partitions/turn.hpp"
+#include "runtime/write_back/card_walk.hpp"
 #include "runtime/write_back/object_list.hpp"
 #include "runtime/write_back/outbox.hpp"
 
@@ -22,66 +22,88 @@ namespace farheap::runtime {
 
 class DirtyPass {
  public:
-  /// `group` is the heap's in the store. Its entries' owners are all `SavedContainer`s.
-  DirtyPass(Store& store, const void* group, const Outbox& outbox)
-      : store_(store), group_(group), outbox_(outbox) {}
-
   /// What it also saves of the containers that it is not for, where no guard is in the way.
   enum class Extra : std::uint8_t { kNothing, kErasures };
+  /// What the barrier's task takes on.
+  enum class Duty : std::uint8_t { kEverything, kOnlyNeglected };
+
+  /// `group` is the heap's in the store. Its entries' owners are all `SavedContainer`s. `wake_task`
+  /// is called if the pass is ended by any but the barrier's task.
+  DirtyPass(Store& store, const void* group, const Outbox& outbox, std::size_t partitions,
+            std::function<void()> wake_task);
+
+  // For the barrier's task.
   /// For one container, or with null for all that are flushed.
-  void start(const SavedContainer* only, Extra extra);
+  void start(const SavedContainer* only, Extra extra, Instant now);
   /// Compares its progress with its schedule.
   void revise_pressure(Instant now);
-  /// Saves about this many entries, if the outbox has room and others have left any.
-  void advance(std::size_t entries);
-  bool is_on() const { return stage_ != Stage::kOff; }
-  bool is_done() const { return stripes_left_.load() == 0; }
+  bool has_work(Duty duty, Instant now) { return most_due(duty, now) != nullptr; }
+  /// Saves some, if the outbox has room.
+  void advance(Duty duty, Instant now);
+  bool is_done() const { return unfinished_.load() == 0; }
   /// Ends the pass, done or not. Lists the objects that it left because they were being written.
   void finish(ObjectList& busy);
 
-  /// Whether a pass is under way that wants this dirty entry, and has yet to reach it.
+  // For any thread.
+  bool is_on() const { return stage_ != Stage::kOff; }
+  /// True if a pass is under way that wants this dirty entry, and has yet to reach it. It may also
+  /// be true a little longer.
   bool awaits(const Entry& entry, const SavedContainer& container) const;
+  /// Saves a slice of the turn's partitions, if one is due. True if it did.
+  bool take_turn(const Turn& turn) {
+    if (!has_had_turn_.load(std::memory_order_relaxed)) [[unlikely]]
+      has_had_turn_.store(true, std::memory_order_relaxed);
+    return unfinished_.load(std::memory_order_relaxed) != 0 && save_if_due(turn);
+  }
+  /// For a thread that takes no turns: whether it should `help`, which saves a slice of any part.
   Pressure pressure() const { return pressure_.load(std::memory_order_relaxed); }
-  /// Takes one short step, if there is room. True if it did.
   bool help();
 
  private:
-  static constexpr std::uintptr_t kNoAddress = UINTPTR_MAX;
-  /// There is one more for the large blocks, which take too long for a helper.
-  static constexpr std::size_t kSegmentStripes = 8;
-
   enum class Stage : std::uint8_t { kOff, kStarting, kOn };
 
-  struct alignas(kCacheLineBytes) Stripe {
-    std::atomic<std::uintptr_t> next_address{kNoAddress};
-    std::uintptr_t end_address = 0;
+  struct alignas(kCacheLineBytes) Part {
+    /// When its next slice should be saved, and when that becomes a danger to the schedule.
+    std::atomic<Instant> due_at{};
+    std::atomic<Instant> late_at{};
+    /// Its keeper's last turn, and the last that was not idle.
+    std::atomic<Instant> kept_at{};
+    std::atomic<Instant> busy_at{};
     /// Guards the rest.
     SpinLock lock;
-    DirtyWalk walk;
+    std::int64_t steps = 0;
+    CardWalk walk;
     std::vector<ListedObject> busy;
   };
 
-  double share_done() const;
+  void deal_cards();
+  /// All but the last, which has the large blocks. Those take too long for a turn.
+  PartitionSet kept_parts() const { return only_partition(parts_.size() - 1) - 1; }
+  Part* most_due(Duty duty, Instant now);
   void set_pressure(Pressure next);
   bool wants(const SavedContainer& container) const;
-  bool try_advance(Stripe& stripe, std::size_t entries);
-  void save_few(Stripe& stripe, bool goes_on);
-  void publish_position(Stripe& stripe);
+  bool wants(const Entry& entry) const;
+  SavedContainer& container_of(const Entry& entry) const;
+  bool save_if_due(const Turn& turn);
+  bool try_help_with(Part& part, std::size_t steps);
+  bool try_advance(Part& part, std::size_t steps);
+  std::size_t save_few(Part& part, std::span<Entry* const> places);
 
   Store& store_;
   const void* const group_;
-  std::atomic<Extra> extra_{Extra::kNothing};
   const Outbox& outbox_;
-  std::atomic<Stage> stage_{Stage::kOff};
-  std::atomic<const SavedContainer*> only_{nullptr};
-  std::atomic<Pressure> pressure_{0};
-  std::atomic<std::size_t> stripe_bytes_{1};
-  std::atomic<std::size_t> stripes_left_{0};
-  std::array<Stripe, kSegmentStripes + 1> stripes_;
+  const std::function<void()> wake_task_;
+  std::vector<Part> parts_;
 
-  // The background thread's own.
-  Instant started_;
-  std::size_t total_bytes_ = 0;
+  alignas(kCacheLineBytes) std::atomic<Stage> stage_{Stage::kOff};
+  /// Since the last pass ended.
+  std::atomic<bool> has_had_turn_{false};
+  std::atomic<Extra> extra_{Extra::kNothing};
+  std::atomic<Pressure> pressure_{0};
+  std::atomic<const SavedContainer*> only_{nullptr};
+  std::atomic<Instant> started_{};
+  /// A bit for each part.
+  std::atomic<PartitionSet> unfinished_{0};
 };
 
 }  // namespace farheap::runtime

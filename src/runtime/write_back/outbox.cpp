@@ -1,5 +1,8 @@
 #include "runtime/write_back/outbox.hpp"
 
+#include <absl/cleanup/cleanup.h>
+#include <sched.h>
+
 #include <algorithm>
 #include <chrono>
 #include <mutex>
@@ -24,8 +27,10 @@ constexpr std::size_t kBatchesInAllowance = 12;
 constexpr Duration kIdleTimeBeforeRelease = 10ms;
 // Healthy servers answer one batch within this time of each other, though some are busy with reads.
 constexpr Duration kStallTime = 10ms;
-// A lane tells the room of its copies in steps of this size, to keep off the room's cache line.
-constexpr std::uint32_t kCountingStepBytes = 2048;
+constexpr std::size_t kRunsToCollectAtOnce = 24;
+constexpr protocol::ShardIndex kLanesToLoadAhead = 8;
+// After this many, the copier has probably lost its core.
+constexpr int kSetbacksWorthRetrying = 32;
 
 std::int64_t batch_bytes_for(const WriteBackRoom& room) {
   return static_cast<std::int64_t>(
@@ -37,6 +42,7 @@ std::int64_t batch_bytes_for(const WriteBackRoom& room) {
 Outbox::Outbox(std::uint32_t shard_count, DirtyMap& dirty, WriteBackRoom& room, Ports ports)
     : shard_count_(shard_count),
       batch_bytes_(batch_bytes_for(room)),
+      counting_step_bytes_(std::clamp(room.allowance_bytes() / 8 / shard_count, 2 * kKiB, 16 * kKiB)),
       dirty_(dirty),
       room_(room),
       ports_(std::move(ports)),
@@ -54,17 +60,29 @@ bool Outbox::has_room(Saver saver) const {
 
 // Each pass starts the cache misses that the next one needs.
 void Outbox::save(std::span<Copy> copies, Saver saver, bool only_if_dirty) {
-  for (const Copy& copy : copies) lanes_[shard_of(copy.hash)].prefetch(Order::kOrdinary);
+  for (const Copy& copy : copies) {
+    lanes_[shard_of(copy.hash)].prefetch(Order::kOrdinary);
+    dirty_.prefetch(*copy.entry);
+  }
+  std::array<std::uint16_t, 64> bytes_by_lane{};  // Only a guess, for the prefetch.
   for (Copy& copy : copies) {
-    copy.checksum = protocol::object_checksum(copy.hash, copy.content().value);
-    lanes_[shard_of(copy.hash)].prefetch_room(Order::kOrdinary, copy.entry->bytes());
+    const protocol::ShardIndex shard = shard_of(copy.hash);
+    const std::string_view value = copy.content().value;
+    const std::size_t bytes =
+        protocol::WriteRecord{.key = copy.entry->key(), .value = value}.encoded_bytes();
+    std::uint16_t& earlier_bytes = bytes_by_lane[shard % bytes_by_lane.size()];
+    lanes_[shard].prefetch_room(Order::kOrdinary, bytes, earlier_bytes);
+    earlier_bytes += static_cast<std::uint16_t>(bytes);
+    copy.checksum = protocol::object_checksum(copy.hash, value);
   }
   WriteBackRoom::Bytes counted{};
   for (Copy& copy : copies) {
     ShardLane& lane = lanes_[shard_of(copy.hash)];
     const std::lock_guard lock(lane.lock());
     if (only_if_dirty && !copy.entry->has(State::kDirty)) continue;
-    append(lane, copy, saver, Order::kOrdinary, open_ticket(), counted);
+    const Ticket ticket = open_ticket();
+    pause_point("outbox.copying");
+    append(lane, copy, saver, Order::kOrdinary, ticket, counted);
   }
   count(counted);
 }
@@ -106,6 +124,7 @@ void Outbox::with_lanes_locked(FunctionRef<void()> action) {
 Ticket Outbox::queue_drop(SendDrop send) {
   const Ticket ticket = open_ticket();
   drops_.push_back({ticket, std::move(send)});
+  has_drops_ = true;
   raise(used_, ticket);
   close(ticket);
   return ticket;
@@ -140,7 +159,7 @@ void Outbox::send_between_groups(SendDrop send) {
   with_lanes_locked([&] { queue_drop(std::move(send)); });
 }
 
-void Outbox::write_record(ShardLane& lane, const Copy& copy, Saver saver, Order order,
+[[gnu::always_inline]] inline void Outbox::write_record(ShardLane& lane, const Copy& copy, Saver saver, Order order,
                           Ticket ticket, WriteBackRoom::Bytes& counted) {
   const Entry& entry = *copy.entry;
   const Copy::Content content = copy.content();
@@ -175,7 +194,7 @@ void Outbox::write_record(ShardLane& lane, const Copy& copy, Saver saver, Order 
   part.end.store(part.writer.cursor(), std::memory_order_relaxed);
   part.last_saver = saver;
   part.uncounted_bytes += static_cast<std::uint32_t>(record.encoded_bytes());
-  if (part.uncounted_bytes >= kCountingStepBytes) part.count(counted);
+  if (part.uncounted_bytes >= counting_step_bytes_) part.count(counted);
 }
 
 void Outbox::write_mirrored(const MirroredCopies::Copy& copy, WriteBackRoom::Bytes& counted) {
@@ -200,8 +219,8 @@ void Outbox::append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticke
   }
 
   // Before the entry looks clean, so that a barrier that finds it so seals this ticket.
-  if (raise(used_, ticket)) ports_.wake(false);
-  raise(copy.source->last_ticket, ticket);
+  if (used_ != ticket && raise(used_, ticket)) ports_.wake(false);
+  if (copy.source->last_ticket != ticket) raise(copy.source->last_ticket, ticket);
   entry.ticket.store(ticket, std::memory_order_relaxed);
   copy.was_dirty = (state & State::kDirty) != 0;
   if (copy.was_dirty) dirty_.clear(entry);
@@ -238,18 +257,21 @@ Ticket Outbox::seal() {
 
 Job::Progress Outbox::pump(Instant now) {
   close_if_due(now);
-  if (collected_ + 1 != open_ticket()) collect();
   if (has_failed()) {
+    while (collected_ + 1 != open_ticket()) {
+      if (collect_some() != Job::Progress::kWorked) sched_yield();
+    }
     abandon_unsaved();
     return Job::Progress::kIdle;
   }
   watch_for_stalls(now);
-  if (fully_sent_ < batches_.size() && send(batches_[fully_sent_])) {
+  if (fully_sent_ < collected_ - saved_ticket() && send(batches_[fully_sent_])) {
     ++fully_sent_;
     retire_saved();
     last_busy_ = now;
     return Job::Progress::kWorked;
   }
+  if (collected_ + 1 != open_ticket()) return collect_some();
   if (!batches_.empty() || open_since_ != Instant::max()) last_busy_ = now;
   return holds_pages_at(now) ? Job::Progress::kWaiting : Job::Progress::kIdle;
 }
@@ -274,19 +296,52 @@ void Outbox::close_if_due(Instant now) {
 
 // A copier reads the open ticket under its lane's lock. So once each lock has been taken here, no
 // copy can still join a closed batch.
-void Outbox::collect() {
-  const Ticket newest = open_ticket() - 1;
-  batches_.resize(newest - saved_ticket());
-  collected_ = newest;
-  open_bytes_ = 0;
-  wait_for_committing_groups();
-  for (ShardLane& lane : lanes_) lane.prefetch(Order::kFirst);
-  WriteBackRoom::Bytes counted{};
-  for (protocol::ShardIndex shard = 0; shard < shard_count_; ++shard) {
-    lanes_[shard].take([&](Ticket ticket) { return !is_after(ticket, newest); }, shard,
-                       collecting_[shard], counted);
-    if (groups_ != nullptr) collect_grouped(shard, collecting_[shard]);
+Job::Progress Outbox::collect_some() {
+  if (!collection_) {
+    collection_ = {open_ticket() - 1};
+    batches_.resize(collection_->newest - saved_ticket());
+    open_bytes_ = 0;
   }
+  Collection& collection = *collection_;
+  if (!try_pass_committing_groups(collection) || !try_empty_some_lanes(collection)) {
+    return ++collection.setbacks < kSetbacksWorthRetrying ? Job::Progress::kWorked
+                                                          : Job::Progress::kWaiting;
+  }
+  if (collection.next_shard == shard_count_) {
+    collected_ = collection.newest;
+    collection_.reset();
+    enqueue_collected();
+  }
+  return Job::Progress::kWorked;
+}
+
+// False if a copier is in the way.
+bool Outbox::try_empty_some_lanes(Collection& collection) {
+  const auto is_closed = [&](Ticket ticket) { return !is_after(ticket, collection.newest); };
+  WriteBackRoom::Bytes counted{};
+  const absl::Cleanup tell_room = [&] { room_.take(counted); };
+  protocol::ShardIndex& shard = collection.next_shard;
+  protocol::ShardIndex loaded = shard;
+  for (std::size_t runs = 0; shard < shard_count_ && runs < kRunsToCollectAtOnce; ++shard) {
+    while (loaded < std::min(shard + kLanesToLoadAhead, shard_count_)) {
+      lanes_[loaded++].prefetch_to_take();
+    }
+    ShardLane& lane = lanes_[shard];
+    std::unique_lock lock(lane.lock(), std::try_to_lock);
+    if (!lock) return false;
+    collection.setbacks = 0;
+    lane.take(is_closed, shard, collecting_[shard], counted);
+    if (groups_ != nullptr) {
+      const std::vector<GroupedCopies> tables = lane.take_grouped(is_closed);
+      lock.unlock();
+      collect_grouped(shard, tables);
+    }
+    runs += collecting_[shard].size();
+  }
+  return true;
+}
+
+void Outbox::enqueue_collected() {
   if (mirrored_) collect_mirrored();
   for (protocol::ShardIndex shard = 0; shard < shard_count_; ++shard) {
     std::vector<QueuedRun>& runs = collecting_[shard];
@@ -300,8 +355,7 @@ void Outbox::collect() {
     runs.clear();
     publish_saved(shard);
   }
-  room_.take(counted);
-  collect_drops();
+  if (has_drops_) collect_drops();
 }
 
 void Outbox::collect_mirrored() {
@@ -324,6 +378,7 @@ void Outbox::collect_drops() {
     ++batch.unsaved_runs;
     return true;
   });
+  has_drops_ = !drops_.empty();
 }
 
 void Outbox::enqueue(QueuedRun run) {
@@ -331,7 +386,7 @@ void Outbox::enqueue(QueuedRun run) {
   ++batch.unsaved_runs;
   ++batch.runs;
   batch.first_waits |= run.waits;
-  copied_bytes_ += run.records.bytes;
+  add_unshared<std::uint64_t>(copied_bytes_, run.records.bytes);
   unsaved_[run.records.shard].push_back({run.ticket, run.order, run.bytes});
   std::vector<client::RecordRun>& runs = batch.runs_of(run.order);
   if (runs.empty()) runs.reserve(shard_count_ - run.records.shard);

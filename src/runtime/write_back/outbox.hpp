@@ -11,7 +11,8 @@
 // The copies of an atomic group share a ticket. A batch that has such copies is sent behind a
 // journal of them, while no other batch is on its way.
 //
-// Any thread may copy. The background thread closes batches, sends them and hears of their fate.
+// Any thread may copy. One at a time *pumps*: it closes batches, collects and sends them, and hears
+// of their fate. It does so in short pieces, and does not wait for a thread that is copying.
 #pragma once
 
 #include <array>
@@ -95,7 +96,7 @@ class Outbox {
     std::uint32_t checksum = 0;
     std::uint64_t unspent_credit_bytes = 0;  // Of a copy that was discarded.
     /// For `save`: what to copy in place of an entry that a guard is changing.
-    std::optional<Content> earlier = std::nullopt;
+    const Content* earlier = nullptr;
   };
   /// As `HeapSession::drop`, for one container.
   using SendDrop = std::function<void(client::Done)>;
@@ -155,10 +156,11 @@ class Outbox {
   std::exception_ptr failure() const { return failed_.load() ? failure_ : nullptr; }
   bool has_failed() const { return failed_.load(); }
 
-  /// The rest are for the background thread.
-  Job::Progress pump(Instant now);
   /// All that has ever been handed on.
   std::uint64_t copied_bytes() const { return copied_bytes_; }
+
+  /// The rest are for the thread that pumps.
+  Job::Progress pump(Instant now);
   /// Gives up on everything that is not yet saved.
   void fail(std::exception_ptr error);
 
@@ -191,6 +193,15 @@ class Outbox {
     WriteBackRoom::Bytes bytes;
   };
 
+  /// How far the closed tickets have been taken from the lanes.
+  struct Collection {
+    Ticket newest;
+    std::size_t gates_passed = 0;
+    protocol::ShardIndex next_shard = 0;
+    /// How often in a row a copier has been in the way.
+    int setbacks = 0;
+  };
+
   /// What only a heap that uses groups has.
   struct Groups {
     /// A group holds one while it copies.
@@ -204,7 +215,7 @@ class Outbox {
 
     std::array<Gate, 32> gates;
     GroupRoom room;
-    // The background thread's own.
+    // The pumping thread's own.
     GroupJournal journal;
     Stage stage = Stage::kIdle;
     bool is_writing_journal = false;
@@ -229,7 +240,9 @@ class Outbox {
   void count(const WriteBackRoom::Bytes& bytes);
 
   void close_if_due(Instant now);
-  void collect();
+  Job::Progress collect_some();
+  bool try_empty_some_lanes(Collection& collection);
+  void enqueue_collected();
   void collect_mirrored();
   void collect_drops();
   void with_lanes_locked(FunctionRef<void()> action);
@@ -249,9 +262,9 @@ class Outbox {
   // In outbox_groups.cpp.
   bool try_write_grouped(ShardLane& lane, const Copy& copy, const protocol::WriteRecord& record,
                          Order order, Ticket ticket);
-  void wait_for_committing_groups();
+  bool try_pass_committing_groups(Collection& collection);
   void count_grouped(Ticket ticket, std::size_t bytes);
-  void collect_grouped(protocol::ShardIndex shard, std::vector<QueuedRun>& runs);
+  void collect_grouped(protocol::ShardIndex shard, std::span<const GroupedCopies> tables);
   bool send_preface();
   bool send_behind_journal(Batch& batch);
   void write_journal(client::WriteBatch writes);
@@ -259,12 +272,15 @@ class Outbox {
 
   const std::uint32_t shard_count_;
   const std::int64_t batch_bytes_;
+  /// A lane tells the room of its copies in steps of this size, to keep off the room's cache line.
+  const std::size_t counting_step_bytes_;
   DirtyMap& dirty_;
   WriteBackRoom& room_;
   const Ports ports_;
   std::vector<ShardLane> lanes_;
   std::vector<std::atomic<Ticket>> saved_by_shard_;
   std::vector<Drop> drops_;  // The first lane's lock guards it.
+  std::atomic<bool> has_drops_{false};
   std::unique_ptr<Groups> own_groups_;
   std::atomic<Groups*> groups_{nullptr};
   std::atomic<std::uint64_t> group_steps_{0};
@@ -286,15 +302,16 @@ class Outbox {
   /// Roughly what has been copied since a batch was last collected.
   alignas(kCacheLineBytes) std::atomic<std::int64_t> open_bytes_{0};
 
-  // The background thread's own.
+  // The pumping thread's own.
   alignas(kCacheLineBytes) Ticket collected_ = 0;
-  /// One for each ticket after `saved_`, up to `collected_`.
+  std::optional<Collection> collection_;
+  /// One for each ticket after `saved_` that is collected, or being collected.
   std::deque<Batch> batches_;
   /// By shard, the runs that are being collected.
   std::vector<std::vector<QueuedRun>> collecting_;
   std::size_t fully_sent_ = 0;
   std::size_t grouped_batches_ = 0;
-  std::uint64_t copied_bytes_ = 0;
+  std::atomic<std::uint64_t> copied_bytes_{0};
   std::size_t first_runs_in_flight_ = 0;
   std::size_t drops_in_flight_ = 0;
   /// By shard, in the order of sending.

@@ -72,10 +72,15 @@ bool Outbox::try_write_grouped(ShardLane& lane, const Copy& copy,
 
 // A group reads the open ticket under its gate. So afterwards, each closed batch has all of a
 // group's copies or none.
-void Outbox::wait_for_committing_groups() {
+bool Outbox::try_pass_committing_groups(Collection& collection) {
   Groups* groups = groups_;
-  if (groups == nullptr) return;
-  for (Groups::Gate& gate : groups->gates) const std::lock_guard passed(gate.lock);
+  if (groups == nullptr) return true;
+  for (; collection.gates_passed < groups->gates.size(); ++collection.gates_passed) {
+    const std::unique_lock passed(groups->gates[collection.gates_passed].lock, std::try_to_lock);
+    if (!passed) return false;
+    collection.setbacks = 0;
+  }
+  return true;
 }
 
 void Outbox::count_grouped(Ticket ticket, std::size_t bytes) {
@@ -84,12 +89,11 @@ void Outbox::count_grouped(Ticket ticket, std::size_t bytes) {
   batch.grouped_bytes += bytes;
 }
 
-void Outbox::collect_grouped(protocol::ShardIndex shard, std::vector<QueuedRun>& runs) {
-  const auto is_closed = [this](Ticket ticket) { return !is_after(ticket, collected_); };
-  for (const GroupedCopies& grouped : lanes_[shard].take_grouped(is_closed)) {
+void Outbox::collect_grouped(protocol::ShardIndex shard, std::span<const GroupedCopies> tables) {
+  for (const GroupedCopies& grouped : tables) {
     count_grouped(grouped.ticket(), grouped.counted_bytes());
     for (client::RecordRun& run : grouped.to_runs(shard)) {
-      runs.push_back(
+      collecting_[shard].push_back(
           {.ticket = grouped.ticket(), .order = Order::kGrouped, .records = std::move(run)});
     }
   }

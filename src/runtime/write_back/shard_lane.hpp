@@ -1,4 +1,4 @@
-// Where any thread copies one shard's objects, and the background thread takes them from.
+// Where any thread copies one shard's objects, and the outbox collects them from.
 //
 // Each shard has its own lock, so copiers seldom meet, and its records are already end to end when
 // they are sent. All of one key's copies pass through one lane, which keeps them in order.
@@ -72,37 +72,37 @@ class ShardLane {
     prefetch_for_write(&ordinary_);
     if (order == Order::kFirst) prefetch_for_write(&first_);
   }
-  void prefetch_room(Order order, std::size_t bytes) {
+  void prefetch_room(Order order, std::size_t bytes, std::size_t after_bytes = 0) {
     const char* end = part(order).end.load(std::memory_order_relaxed);
-    if (end != nullptr) prefetch_bytes(end, std::min<std::size_t>(bytes, 1024), true);
+    if (end != nullptr) prefetch_bytes(end + after_bytes, std::min<std::size_t>(bytes, 1024), true);
+  }
+  void prefetch_to_take() {
+    prefetch_bytes(reinterpret_cast<const char*>(&ordinary_), sizeof ordinary_, true);
+    prefetch_for_read(&first_);
+    prefetch_for_read(&finished_);
   }
 
   /// Needs the lock. Ends the run that is being written.
   void finish(Order order, protocol::ShardIndex shard, WriteBackRoom::Bytes& counted) {
-    Part& open = part(order);
-    open.uncounted_bytes += sizeof(QueuedRun);
-    open.count(counted);
-    QueuedRun& run = finished_.emplace_back(QueuedRun{
-        open.ticket, order, std::exchange(open.waits, false), {}, open.writer.finish(shard)});
-    run.records.is_redundant = !std::exchange(open.has_programs_write, false);
-    std::ranges::copy(std::exchange(open.bytes, {}), run.bytes.begin());
+    finished_.push_back(end_run(order, shard, counted));
   }
 
-  /// Moves the runs of closed tickets to `runs`. Those of one order keep their sequence.
+  /// Needs the lock. Moves the runs of closed tickets to `runs`. Those of one order keep their sequence.
   void take(FunctionRef<bool(Ticket)> is_closed, protocol::ShardIndex shard,
             std::vector<QueuedRun>& runs, WriteBackRoom::Bytes& counted) {
-    const std::lock_guard locked(lock());
-    for (const Order order : {Order::kFirst, Order::kOrdinary}) {
-      const Part& open = part(order);
-      if (!open.writer.is_empty() && is_closed(open.ticket)) finish(order, shard, counted);
-    }
     for (QueuedRun& run : finished_) {
       if (is_closed(run.ticket)) runs.push_back(std::move(run));
     }
     std::erase_if(finished_, [&](const QueuedRun& run) { return is_closed(run.ticket); });
+    for (const Order order : {Order::kFirst, Order::kOrdinary}) {
+      const Part& open = part(order);
+      if (!open.writer.is_empty() && is_closed(open.ticket)) {
+        runs.push_back(end_run(order, shard, counted));
+      }
+    }
   }
 
-  /// These two need the lock.
+  /// These two, and `take_grouped`, need the lock.
   GroupedCopies* find_grouped(Ticket ticket) {
     if (grouped_ && grouped_->ticket() == ticket) return &*grouped_;
     const auto found = std::ranges::find(other_grouped_, ticket, &GroupedCopies::ticket);
@@ -119,7 +119,6 @@ class ShardLane {
                    sizeof grouped_hint_ + sizeof grouped_, true);
   }
   std::vector<GroupedCopies> take_grouped(FunctionRef<bool(Ticket)> is_closed) {
-    const std::lock_guard locked(lock());
     std::vector<GroupedCopies> taken;
     for (GroupedCopies& table : std::exchange(other_grouped_, {})) {
       (is_closed(table.ticket()) ? taken : other_grouped_).push_back(std::move(table));
@@ -132,8 +131,10 @@ class ShardLane {
     return taken;
   }
 
+  /// Unless it is in use.
   void release_pages() {
-    const std::lock_guard locked(lock());
+    const std::unique_lock locked(lock(), std::try_to_lock);
+    if (!locked) return;
     for (Part* each : {&ordinary_, &first_}) {
       each->writer.release_page();
       each->end.store(each->writer.cursor(), std::memory_order_relaxed);
@@ -141,6 +142,16 @@ class ShardLane {
   }
 
  private:
+  QueuedRun end_run(Order order, protocol::ShardIndex shard, WriteBackRoom::Bytes& counted) {
+    Part& open = part(order);
+    open.uncounted_bytes += sizeof(QueuedRun);
+    open.count(counted);
+    QueuedRun run{open.ticket, order, std::exchange(open.waits, false), {}, open.writer.finish(shard)};
+    run.records.is_redundant = !std::exchange(open.has_programs_write, false);
+    std::ranges::copy(std::exchange(open.bytes, {}), run.bytes.begin());
+    return run;
+  }
+
   Part ordinary_;
   Part first_;
   std::vector<QueuedRun> finished_;

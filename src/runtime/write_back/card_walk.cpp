@@ -1,0 +1,57 @@
+#include "runtime/write_back/card_walk.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace farheap::runtime {
+
+void CardWalk::step(DirtyMap& dirty, Visit visit) {
+  if (entries_.size() - visited_ < 2 * kFew) collect(dirty);
+  prefetch_until(std::min(visited_ + (2 * kFew), entries_.size()));
+  const std::span left = std::span(entries_).subspan(visited_);
+  visited_ += visit(left.first(std::min(kFew, left.size())));
+  const auto is_passed = [&](DirtyMap::Card card) {
+    return visited_ == entries_.size() || dirty.block_of(card).end() <= entries_[visited_]->start();
+  };
+  while (passed_ < collected_ && is_passed(cards_[passed_])) dirty.end_awaiting(cards_[passed_++]);
+}
+
+void CardWalk::stop(DirtyMap& dirty) {
+  while (!is_over()) dirty.end_awaiting(cards_[passed_++]);
+  *this = {};
+}
+
+double CardWalk::share_done(const DirtyMap& dirty) const {
+  const std::ptrdiff_t bytes_into_card =
+      visited_ == entries_.size()
+          ? 0
+          : entries_[visited_]->start() - dirty.block_of(cards_[passed_]).begin;
+  return (static_cast<double>(passed_) +
+          (static_cast<double>(bytes_into_card) / DirtyMap::kCardBytes)) /
+         static_cast<double>(cards_.size());
+}
+
+// A card with next to nothing costs about as much as an entry does.
+void CardWalk::collect(DirtyMap& dirty) {
+  entries_.erase(entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(visited_));
+  prefetched_ -= std::exchange(visited_, 0);
+  const std::size_t end = std::min(collected_ + kFew, cards_.size());
+  while (collected_ < end && entries_.size() < 2 * kFew) {
+    if (collected_ + 1 < cards_.size()) dirty.prefetch(cards_[collected_ + 1]);
+    dirty.collect(cards_[collected_++], entries_);
+  }
+}
+
+void CardWalk::prefetch_until(std::size_t end) {
+  for (; prefetched_ < end; ++prefetched_) {
+    const char* start = entries_[prefetched_]->start();
+    std::size_t bytes = Whereabouts::kUsualBytes;
+    if (prefetched_ + 1 < entries_.size()) {
+      bytes = std::min(bytes, static_cast<std::size_t>(entries_[prefetched_ + 1]->start() - start));
+    }
+    prefetch_for_write(&entries_[prefetched_]->state);
+    prefetch_bytes(start, bytes, false);
+  }
+}
+
+}  // namespace farheap::runtime

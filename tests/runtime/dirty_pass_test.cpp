@@ -1,0 +1,109 @@
+// A barrier's pass, with keepers whose turns and clock the test supplies.
+#include "runtime/write_back/dirty_pass.hpp"
+
+#include <gtest/gtest.h>
+
+#include "base/units.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+class DirtyPassTest : public ::testing::Test, public SavedContainer {
+ protected:
+  using Duty = DirtyPass::Duty;
+
+  SpaceIndex index() const override { return space; }
+  std::uint64_t hash(std::string_view key) const override { return protocol::key_hash(0, key); }
+  bool is_flushed() const override { return true; }
+  void save(Entry& entry, std::uint64_t /*hash*/, Saver /*saver*/, bool /*if_dirty*/) override {
+    store.dirty.clear(entry);
+    entry.state &= ~State::kDirty;
+    ++saved;
+  }
+  void save(std::span<const Resident> dirty, Saver saver) override {
+    for (const Resident& each : dirty) save(*each.entry, each.hash, saver, true);
+  }
+  void count_references(std::int64_t /*change*/) override {}
+  void mark_unsaved() override {}
+  void on_erasure_released() override {}
+  bool try_save(std::span<const Resident> /*dirty*/, bool /*admitted*/) override { return false; }
+  bool is_saved(const Resident& /*resident*/) const override { return true; }
+  void on_leaving(std::span<const Leaver> /*leavers*/) override {}
+  void on_dropped(std::size_t /*count*/) override {}
+  bool is_awaited(const Entry& entry) const override { return pass.awaits(entry, *this); }
+  void on_awaited_moved(std::string_view /*key*/) override {}
+
+  void start_with_dirty(std::uint64_t count) {
+    for (std::uint64_t key = 0; key < count; ++key) {
+      const std::string_view name(reinterpret_cast<const char*>(&key), sizeof key);
+      Entry& entry = *store.log.try_allocate(Queue::kMain, Urgency::kNormal, 0, space, name, 8);
+      entry.change_locked(State::kDirty, State::kWriter);
+      store.dirty.set(entry);
+      entries.push_back(&entry);
+    }
+    take_turn(false);
+    pass.start(nullptr, DirtyPass::Extra::kNothing, began = now);
+  }
+  void take_turn(bool is_idle, Duration after = 10us) {
+    pass.take_turn({.now = now += after, .partitions = only_partition(0), .is_idle = is_idle});
+  }
+
+  Store store{32 * kMiB, [] {}};
+  const SpaceIndex space = store.add_space(*this, this, 0);
+  WriteBackRoom room{store.arena};
+  Outbox outbox{1, store.dirty, room, {}};
+  int wakes = 0;
+  DirtyPass pass{store, this, outbox, 1, [this] { ++wakes; }};
+  std::vector<Entry*> entries;
+  std::size_t saved = 0;
+  Instant now = Clock::now();
+  Instant began;
+};
+
+TEST_F(DirtyPassTest, ABusyKeeperSpreadsALargePassEvenly) {
+  start_with_dirty(200'000);
+  for (int turn = 1; !pass.is_done(); ++turn) {
+    const std::size_t before = saved;
+    take_turn(turn % 2 == 0);
+    ASSERT_LE(saved - before, CardWalk::kFew);
+    ASSERT_NEAR(static_cast<double>(saved) / 200'000, (now - began) / 680.0ms, 0.03);
+    ASSERT_FALSE(pass.has_work(Duty::kOnlyNeglected, now));
+  }
+  EXPECT_EQ(saved, entries.size());
+  EXPECT_EQ(wakes, 1);
+}
+
+TEST_F(DirtyPassTest, ASmallPassIsNotSpreadOut) {
+  start_with_dirty(100);
+  while (!pass.is_done()) take_turn(false);
+  EXPECT_LT(now - began, 1ms);
+}
+
+TEST_F(DirtyPassTest, AnIdleKeeperDoesNotWaitForTheSchedule) {
+  start_with_dirty(200'000);
+  while (!pass.is_done()) take_turn(true, 2us);
+  EXPECT_LT(now - began, 30ms);
+}
+
+TEST_F(DirtyPassTest, AKeeperWithLongTurnsTakesLargerSlices) {
+  start_with_dirty(200'000);
+  while (!pass.is_done()) take_turn(false, 200us);
+  EXPECT_LT(now - began, 760ms);
+}
+
+TEST_F(DirtyPassTest, TheTaskTakesOverFromAKeeperThatLeaves) {
+  start_with_dirty(20'000);
+  for (int turn = 0; turn < 1'000; ++turn) take_turn(false);
+  while (!pass.is_done()) {
+    for (const Entry* entry : entries) ASSERT_TRUE(!entry->has(State::kDirty) || is_awaited(*entry));
+    ASSERT_TRUE(pass.has_work(Duty::kOnlyNeglected, now + 1ms));
+    pass.advance(Duty::kOnlyNeglected, now + 1ms);
+  }
+  EXPECT_EQ(saved, entries.size());
+  for (const Entry* entry : entries) ASSERT_FALSE(is_awaited(*entry));
+}
+
+}  // namespace
+}  // namespace farheap::runtime
