@@ -8,7 +8,10 @@ the process grows by about 30 MiB. If it instead makes and frees objects under t
 **Cause.** No free may be saved before the write that removes the pointer, and the open guard may be that write. So the claims
 wait in `OpenClaims::releases_`, which the budget does not count.
 
-**Fix.** None, and none was tried. The list has no bound while the guard lasts, so it would have to be charged to the budget, and
-an erasure would then have to throw when that is full.
+**Fix.** A change lists its old value's claims before it changes anything, so that is where the list is grown and charged. If it is
+waiting for a write pin and would pass a quarter of the budget, the change throws `BudgetExceeded`. The first 1,024 are not charged. At the guard's end the
+list used to be copied whole, and kept its capacity. It is now freed in pieces, and given back.
 
-**Test.** `tests/known_bugs/frees-under-one-guard-outgrow-budget`, which is expected to fail.
+An owner that ends in a destructor cannot throw, and still joins the list unasked. Each of those was an object in the program's own memory, or was made under the guard.
+
+**Test.** `WaitingFrees.AreRefusedWhenTheirListWouldTakeAQuarterOfTheBudget`.

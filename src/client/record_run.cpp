@@ -24,8 +24,9 @@ std::shared_ptr<char> new_bytes(std::size_t bytes) {
   return {new char[bytes], [](const char* held) { delete[] held; }};
 }
 
-/// A steady writer touches no fresh memory, and gets the blocks that were used last. They are all of
-/// one size. A thread that finds another here uses `malloc`, since that one may have lost its core.
+/// A steady writer touches no fresh memory, and gets the blocks that were used last. They are all
+/// of one size. A thread that finds another here uses `malloc`, since that one may have lost its
+/// core.
 class SpareBlocks {
  public:
   void* take(std::size_t bytes) {

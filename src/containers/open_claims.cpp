@@ -1,12 +1,16 @@
 #include "containers/open_claims.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <deque>
 #include <iterator>
 #include <memory>
 #include <ranges>
+#include <span>
 #include <utility>
 
+#include "base/units.hpp"
 #include "containers/owner_marks.hpp"
 #include "containers/ownership.hpp"
 #include "containers/shared_counts.hpp"
@@ -38,6 +42,9 @@ struct ClaimsOfHolder {
 };
 
 namespace {
+
+constexpr std::size_t kMostUnchargedReleases = 1024;
+constexpr std::size_t kBudgetBytesPerWaitingRelease = 4 * sizeof(detail::Claim);
 
 ClaimsOfHolder& claims_of_caller() {
   runtime::Caller& caller = runtime::Caller::current();
@@ -171,6 +178,26 @@ bool OpenClaims::defer_if_moving(const detail::Claim& claim) {
   return true;
 }
 
+void OpenClaims::make_room_to_release(std::size_t count, const runtime::OpenHeap& heap) {
+  const std::size_t wanted = releases_.size() + count;
+  if (releases_.size() < kMostUnchargedReleases || wanted <= releases_.capacity()) return;
+  const std::size_t budget_bytes = heap.budget().limit_bytes();
+  const std::size_t most = budget_bytes / kBudgetBytesPerWaitingRelease;
+  if (wanted > most && waits_for_pins_) {
+    throw BudgetExceeded(fmt::format(
+        "{} objects are waiting to be freed when this thread's or task's write guards and updates "
+        "end, and the local budget of {} has no room to list more; end those now and then",
+        releases_.size(), format_bytes(budget_bytes)));
+  }
+  const std::size_t capacity = wanted > most ? 2 * wanted : std::min(2 * wanted, most);
+  const auto bytes = static_cast<std::int64_t>(capacity * sizeof(detail::Claim));
+  heap.budget().charge(bytes);
+  std::shared_ptr<void> charge(
+      this, [bytes, alive = heap.shared_from_this()](void*) { alive->budget().charge(-bytes); });
+  releases_.reserve(capacity);
+  charge_for_releases_ = std::move(charge);
+}
+
 bool OpenClaims::cancel_release(const detail::Claim& claim) {
   const auto found =
       std::ranges::find(releases_.rbegin(), releases_.rend(), claim_key(claim), claim_key);
@@ -213,12 +240,18 @@ void OpenClaims::finish() noexcept {
   leave_foreign(marked_for_extras_);
   leave_foreign(releases_);
   close_marks(marked_, releases_);
-  detail::give_up_quietly(releases_);
+  // In pieces, since each is copied.
+  for (std::span left(releases_); !left.empty();) {
+    const std::size_t count = std::min(left.size(), kMostUnchargedReleases);
+    detail::give_up_quietly(std::exchange(left, left.subspan(count)).first(count));
+  }
   close_marks(marked_for_extras_, releases_);
   holders_.clear();
   saved_to_move_.clear();
   doubled_.clear();
   releases_.clear();
+  if (releases_.capacity() > kMostUnchargedReleases) releases_.shrink_to_fit();
+  charge_for_releases_.reset();
   is_spare_.store(true, std::memory_order_release);
 }
 

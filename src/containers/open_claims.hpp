@@ -13,6 +13,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
+#include <memory>
 #include <set>
 #include <utility>
 #include <vector>
@@ -97,6 +98,9 @@ class OpenClaims {
     return has_holder_outside(id.heap) && !saved_to_move_.contains(id);
   }
 
+  /// Call it before a change that may release this many. A long list is charged to the heap's
+  /// budget. Throws `BudgetExceeded` if a write pin has held too many back.
+  void make_room_to_release(std::size_t count, const runtime::OpenHeap& heap);
   /// Gives the claim up when the caller's writes end.
   void release_later(const detail::Claim& claim) { releases_.push_back(claim); }
   /// Takes such a claim back. False if there is none like it.
@@ -142,6 +146,7 @@ class OpenClaims {
   std::vector<Marked> marked_for_extras_;
   std::vector<detail::Claim> doubled_;
   std::vector<detail::Claim> releases_;
+  std::shared_ptr<void> charge_for_releases_;
 };
 
 }  // namespace farheap::containers

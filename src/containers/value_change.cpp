@@ -71,6 +71,7 @@ class OpenValue {
     list(old_value, old_);
     std::ranges::sort(old_, {}, claim_key);
     fates_.assign(old_.size(), Fate::kDropped);
+    if (holder_ != nullptr) open_.make_room_to_release(old_.size(), *holder_);
   }
   void note_holder(runtime::OpenHeap& heap) {
     holder_ = &heap;

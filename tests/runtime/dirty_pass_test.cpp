@@ -97,7 +97,8 @@ TEST_F(DirtyPassTest, TheTaskTakesOverFromAKeeperThatLeaves) {
   start_with_dirty(20'000);
   for (int turn = 0; turn < 1'000; ++turn) take_turn(false);
   while (!pass.is_done()) {
-    for (const Entry* entry : entries) ASSERT_TRUE(!entry->has(State::kDirty) || is_awaited(*entry));
+    for (const Entry* entry : entries)
+      ASSERT_TRUE(!entry->has(State::kDirty) || is_awaited(*entry));
     ASSERT_TRUE(pass.has_work(Duty::kOnlyNeglected, now + 1ms));
     pass.advance(Duty::kOnlyNeglected, now + 1ms);
   }

@@ -207,7 +207,13 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   HeapCredit credit_{*session_, engine_->background(), needs_of_credit()};
   JournalCredit journal_credit_{*session_, needs_of_journal_credit()};
   Outbox outbox_;
-  Barrier barrier_{*this, engine_->store(), this, outbox_, engine_->background(), *this, engine_->roster().partitions()};
+  Barrier barrier_{*this,
+                   engine_->store(),
+                   this,
+                   outbox_,
+                   engine_->background(),
+                   *this,
+                   engine_->roster().partitions()};
   alignas(kCacheLineBytes) Instant next_read_poll_;
 
   SpaceTable spaces_{*this};

@@ -138,7 +138,8 @@ bool PinTable::try_keep(Pin pin) {
 
 bool PinTable::try_undo(Pin pin) {
   OldValue* const old = old_value(pin);
-  if (place(pin).changed && (old == nullptr || !old->try_restore(*old->space, *this, pin))) return false;
+  if (place(pin).changed && (old == nullptr || !old->try_restore(*old->space, *this, pin)))
+    return false;
   if (old != nullptr) old->clear();
   return true;
 }

@@ -41,7 +41,10 @@ WriteBackRoom::Copying::~Copying() {
   --room_.copying_;
 }
 
-WriteBackRoom::WriteBackRoom(Arena& arena, std::function<std::int64_t()> free_bytes) : arena_(arena), free_bytes_(std::move(free_bytes)) { follow_limit(); }
+WriteBackRoom::WriteBackRoom(Arena& arena, std::function<std::int64_t()> free_bytes)
+    : arena_(arena), free_bytes_(std::move(free_bytes)) {
+  follow_limit();
+}
 
 void WriteBackRoom::follow_limit() {
   allowance_bytes_ = static_cast<std::int64_t>(

@@ -50,7 +50,8 @@ class WriteBackRoom {
     bool is_large_ = false;
   };
 
-  /// Takes the allowance from the arena's budget. `free_bytes` is what ordinary allocations may take.
+  /// Takes the allowance from the arena's budget. `free_bytes` is what ordinary allocations may
+  /// take.
   explicit WriteBackRoom(Arena& arena, std::function<std::int64_t()> free_bytes = [] { return 0; });
 
   /// Sizes the allowance for the arena's present limit.
@@ -79,7 +80,7 @@ class WriteBackRoom {
   }
 
   /// Whatever exceeds the allowance, such as a large object, is taken from the budget.
-  void take(const Bytes& bytes) ;
+  void take(const Bytes& bytes);
   void give_back(const Bytes& bytes);
 
  private:

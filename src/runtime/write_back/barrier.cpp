@@ -298,8 +298,8 @@ void Barrier::pass_over_dirty(const SavedContainer* only, ObjectList& unsaved,
       wait_for([&] {
         const Instant now = Clock::now();
         pass_.revise_pressure(now);
-        return pass_.is_done() || (outbox_.has_room(Saver::kBarrier) &&
-                                   (pass_.has_work(duty(), now) || has_moved()));
+        return pass_.is_done() ||
+               (outbox_.has_room(Saver::kBarrier) && (pass_.has_work(duty(), now) || has_moved()));
       });
     }
   }

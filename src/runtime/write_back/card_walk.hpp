@@ -1,7 +1,8 @@
 // Goes through the dirty entries of some cards of the dirty map, a few at a time.
 //
 // The cards' memory stays in use meanwhile, and may be freed and filled again. Each card is
-// *awaited* from when it is added until the walk has passed it. One thread at a time may use a walk.
+// *awaited* from when it is added until the walk has passed it. One thread at a time may use a
+// walk.
 #pragma once
 
 #include <cstddef>

@@ -42,7 +42,8 @@ std::int64_t batch_bytes_for(const WriteBackRoom& room) {
 Outbox::Outbox(std::uint32_t shard_count, DirtyMap& dirty, WriteBackRoom& room, Ports ports)
     : shard_count_(shard_count),
       batch_bytes_(batch_bytes_for(room)),
-      counting_step_bytes_(std::clamp(room.allowance_bytes() / 8 / shard_count, 2 * kKiB, 16 * kKiB)),
+      counting_step_bytes_(
+          std::clamp(room.allowance_bytes() / 8 / shard_count, 2 * kKiB, 16 * kKiB)),
       dirty_(dirty),
       room_(room),
       ports_(std::move(ports)),
@@ -159,8 +160,9 @@ void Outbox::send_between_groups(SendDrop send) {
   with_lanes_locked([&] { queue_drop(std::move(send)); });
 }
 
-[[gnu::always_inline]] inline void Outbox::write_record(ShardLane& lane, const Copy& copy, Saver saver, Order order,
-                          Ticket ticket, WriteBackRoom::Bytes& counted) {
+[[gnu::always_inline]] inline void Outbox::write_record(ShardLane& lane, const Copy& copy,
+                                                        Saver saver, Order order, Ticket ticket,
+                                                        WriteBackRoom::Bytes& counted) {
   const Entry& entry = *copy.entry;
   const Copy::Content content = copy.content();
   const bool is_erased = !content.exists;

@@ -87,7 +87,8 @@ class ShardLane {
     finished_.push_back(end_run(order, shard, counted));
   }
 
-  /// Needs the lock. Moves the runs of closed tickets to `runs`. Those of one order keep their sequence.
+  /// Needs the lock. Moves the runs of closed tickets to `runs`. Those of one order keep their
+  /// sequence.
   void take(FunctionRef<bool(Ticket)> is_closed, protocol::ShardIndex shard,
             std::vector<QueuedRun>& runs, WriteBackRoom::Bytes& counted) {
     for (QueuedRun& run : finished_) {
@@ -146,7 +147,8 @@ class ShardLane {
     Part& open = part(order);
     open.uncounted_bytes += sizeof(QueuedRun);
     open.count(counted);
-    QueuedRun run{open.ticket, order, std::exchange(open.waits, false), {}, open.writer.finish(shard)};
+    QueuedRun run{
+        open.ticket, order, std::exchange(open.waits, false), {}, open.writer.finish(shard)};
     run.records.is_redundant = !std::exchange(open.has_programs_write, false);
     std::ranges::copy(std::exchange(open.bytes, {}), run.bytes.begin());
     return run;
