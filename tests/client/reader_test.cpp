@@ -76,6 +76,7 @@ class ReaderTest : public testing::Test, private ReadSink {
     read.started = now;
     read.key = key;
     read.lane = lane;
+    read.bulk = scans;
     read.retain();
     reader.enqueue(read);
     return read;
@@ -127,6 +128,7 @@ class ReaderTest : public testing::Test, private ReadSink {
   Duration first_trip = kTrip;
   int reads_at_once = 1;
   LaneIndex lane = kCommonLane;
+  bool scans = false;
   std::string key;
   bool may_use_streams = false;
   std::size_t stream_reads = 0;
@@ -515,6 +517,25 @@ TEST_F(KeptLaneTest, ALateReadIsAnsweredByTheOtherCopy) {
   }
   EXPECT_TRUE(read.is_claimed());
   EXPECT_EQ(reader.stats().hedged_reads, 1U);
+}
+
+TEST_F(KeptLaneTest, AWaiterThatTakesNoTurnsLetsAKeepersReadsGather) {
+  queue_read();
+  ASSERT_TRUE(turn_of(0, 0us).sent);
+  const std::uint64_t requests = reader.stats().requests;
+  reader.poll_lane(queue_read().lane, now + 10us, {});
+  EXPECT_EQ(reader.stats().requests, requests);
+}
+
+TEST_F(KeptLaneTest, AScanGivesWayToAKeepersFrequentReads) {
+  gap = 80us;
+  for (int i = 0; i < 100; ++i) read_in_turn(0);
+  const std::uint64_t requests = reader.stats().requests;
+  lane = kCommonLane;
+  scans = true;
+  reads_at_once = 12;
+  start_read();
+  EXPECT_EQ(reader.stats().requests, requests + 1);
 }
 
 TEST_F(KeptLaneTest, KeepersShareOneLinkToAServerWithAQueue) {

@@ -54,9 +54,10 @@ Link::Link(protocol::ServerId server, const ReadChannel& channel, LinkOwner& own
            owner, sink) {}
 
 // The lanes share a channel, so their request IDs are kept apart.
-Link::Link(const Link& common, LaneIndex lane)
+Link::Link(Link& common, LaneIndex lane)
     : Link(common.server_, common.socket_->open_sibling(), common.owner_, common.sink_) {
   lane_ = lane;
+  if (is_kept(lane)) scans_link_ = &common;
   next_serial_ += std::uint64_t{lane} << 56;
 }
 
@@ -244,8 +245,7 @@ Instant Link::bulk_may_go_at() const {
   const bool has_room = urgent_.in_flight + bulk_.in_flight < window_ &&
                         bytes_in_flight_ + kAimedReplyBytes < max_bytes_in_flight_;
   if (used_slots_ == kAllSlots || (bulk_.in_flight != 0 && !has_room)) return Instant::max();
-  const bool shared = bulk_.last_sent < urgent_.last_sent + kSharedTime &&
-                      mean_gap_ < kLongestGap / 2 && urgent_.mean_item_bytes < kAimedReplyBytes / 8;
+  const bool shared = bulk_.last_sent < shared_at_.load(std::memory_order_relaxed) + kSharedTime;
   return shared ? bulk_.last_sent + kBulkGapWhenShared : Instant::min();
 }
 
@@ -300,6 +300,11 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
   if (!request.bulk) {
     mean_gap_ += (std::min(now - queue->last_sent, kLongestGap) - mean_gap_) / 32;
     mean_reads_ += (static_cast<float>(builder.count()) - mean_reads_) / 32;
+    std::atomic<Instant>& shared_at = scans_link_->shared_at_;
+    if (mean_gap_ < kLongestGap / 2 && queue->mean_item_bytes < kAimedReplyBytes / 8 &&
+        now > shared_at.load(std::memory_order_relaxed) + kSharedTime / 2) {
+      shared_at.store(now, std::memory_order_relaxed);
+    }
   }
   hedges_.note_request(now - std::exchange(queue->last_sent, now));
   const std::string_view bytes = builder.finish(request.id);

@@ -54,7 +54,7 @@ class Link {
   /// Throws `Unavailable` if it cannot have a socket.
   Link(protocol::ServerId server, const ReadChannel& channel, LinkOwner& owner, ReadSink& sink);
   /// Another lane's link to the same worker as `common`, which must be open.
-  Link(const Link& common, LaneIndex lane);
+  Link(Link& common, LaneIndex lane);
 
   /// Takes over one reference. False if the link is closed.
   bool enqueue(Read& read);
@@ -201,6 +201,9 @@ class Link {
   std::atomic<Instant> queue_heard_at_{};
   std::atomic<std::uint8_t> busy_percent_{0};
   LaneIndex lane_ = kCommonLane;
+  /// The link whose scans give way to this one's reads, and when they last had cause to.
+  Link* scans_link_ = this;
+  std::atomic<Instant> shared_at_{Instant::min()};
 
   // What a poll checks before it takes any lock.
   alignas(kCacheLineBytes) std::atomic<bool> has_work_{false};

@@ -22,6 +22,8 @@ constexpr Duration kSeldom = std::chrono::microseconds(200);
 constexpr Duration kListLifetime = std::chrono::milliseconds(250);
 
 constexpr std::size_t kMostPrivateLinks = 128;
+// For a thread that takes no turns, in the lanes of those that do.
+constexpr Pace kGuestsPace{.gather_time = std::chrono::microseconds(40)};
 constexpr Duration kSpillTime = std::chrono::milliseconds(2);
 
 // The kernel hands out the lowest free descriptor, so this leaves the program three quarters.
@@ -348,7 +350,8 @@ bool Reader::is_held_up(LaneIndex lane, Instant now) {
 Polled Reader::poll_lane(LaneIndex lane, Instant now, Pace pace) {
   if (seldom_misses_.load(std::memory_order_relaxed)) pace = {};
   if (is_kept(lane)) {
-    return kept_.serve_deserted(now, pace) ? Polled{true} : lanes_[kCommonLane].poll(now, pace);
+    return kept_.serve_deserted(now, kGuestsPace) ? Polled{true}
+                                                  : lanes_[kCommonLane].poll(now, pace);
   }
   const Polled own = lanes_[lane].poll(now, pace);
   const bool looks_further =
@@ -363,7 +366,7 @@ bool Reader::poll(Instant now, Pace pace) {
     replied = true;
     now = Clock::now();
   }
-  return kept_.serve_deserted(now, pace) || replied;
+  return kept_.serve_deserted(now, kGuestsPace) || replied;
 }
 
 bool Reader::poll_quiet_links(Instant since) {
