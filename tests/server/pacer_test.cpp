@@ -26,7 +26,7 @@ class PacerTest : public testing::Test {
   }
 
   WorkerCounts counts;
-  Pacer pacer{counts};
+  Pacer pacer{counts, [] { return Pacer::Usage{}; }};
   Instant now{1h};
 };
 
@@ -80,6 +80,21 @@ TEST_F(PacerTest, ARepairGetsWhatClientsLeave) {
   EXPECT_EQ(after_spending(10us, 90us), RepairTime::kPlenty);
   EXPECT_EQ(after_spending(60us, 10us), RepairTime::kSome);
   EXPECT_EQ(after_spending(60us, 30us), RepairTime::kNone);
+}
+
+TEST_F(PacerTest, OnlyABusyWorkerPollsThroughALongerPause) {
+  const auto polls_for = [&] {
+    const Instant start = now;
+    while (!pacer.should_sleep()) pacer.looked_for_reads(now += 100us, false);
+    return now - start;
+  };
+  read_for(10us);
+  EXPECT_EQ(polls_for(), 2ms);
+  for (int i = 0; i < 1000; ++i) {
+    pacer.looked_for_reads(now += 700us, false);
+    read_for(300us);
+  }
+  EXPECT_EQ(polls_for(), 50ms);
 }
 
 TEST_F(PacerTest, OnlySteadyReadsCountAsReaders) {

@@ -11,6 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPollAfterRead = 2ms;
+constexpr Duration kLongestPoll = 50ms;
+constexpr Duration kPollForASecondsWork = 300ms;
 constexpr Duration kPollAfterWork = 100us;
 constexpr int kSteadyReads = 32;
 constexpr Duration kSteadyReadGap = 1ms;
@@ -44,7 +46,14 @@ void Pacer::looked_for_reads(Instant now, bool found) {
   if (gap > kStall) counts_.stalled_ns.add(nanoseconds_in(gap));
   add_read_credit(found ? now_ - now : (now - now_) * kReadsPerWork);
   if (found) count_read(now);
-  advance(now, found ? kPollAfterRead : Duration::zero());
+  advance(now, found ? poll_after_read() : Duration::zero());
+}
+
+// Reads come to a second copy in a burst, when the first stalls. That is no time to be asleep, so a
+// busy worker polls through the pauses between frames.
+Duration Pacer::poll_after_read() const {
+  const auto earned = std::chrono::duration_cast<Duration>(kPollForASecondsWork * lasting_share_);
+  return std::clamp(earned, kPollAfterRead, kLongestPoll);
 }
 
 void Pacer::add_read_credit(Duration amount) {
@@ -64,7 +73,7 @@ void Pacer::worked(Instant now) {
   if (is_repairing_) repairing_since_then_ += now - now_;
   // A server that holds only second copies gets few reads, but they are repeats of late ones. So
   // after any recent read, it polls as long as after a read.
-  advance(now, now - last_read_ < kReadsExpectedFor ? kPollAfterRead : kPollAfterWork);
+  advance(now, now - last_read_ < kReadsExpectedFor ? poll_after_read() : kPollAfterWork);
 }
 
 void Pacer::start_repair(Instant now) {
@@ -102,6 +111,7 @@ void Pacer::revise_busy_share() {
              std::min(elapsed / kBusyMemory, 1.0);
   };
   follow(busy_share_, busy_since_then_);
+  lasting_share_ += (busy_share_ - lasting_share_) * std::min(elapsed / 1s, 1.0);
   follow(repair_share_, repairing_since_then_);
 }
 

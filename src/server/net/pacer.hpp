@@ -92,6 +92,7 @@ class Pacer {
   static constexpr Duration kJobGap = std::chrono::microseconds(60);
 
   void advance(Instant now, Duration poll_for);
+  Duration poll_after_read() const;
   void add_read_credit(Duration amount);
   void count_read(Instant now);
   void revise_busy_share();
@@ -116,6 +117,7 @@ class Pacer {
   Instant busy_revised_at_;
   Duration busy_since_then_{};
   double busy_share_ = 0;
+  double lasting_share_ = 0;  // The same over about a second.
   bool is_repairing_ = false;
   Duration repairing_since_then_{};
   double repair_share_ = 0;
