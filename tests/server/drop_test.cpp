@@ -100,9 +100,10 @@ class Overwrites : public Drop {
  protected:
   static constexpr std::uint64_t kKeys = 300;
 
-  /// Some are too large to be copied into the tail.
+  /// Odd keys keep their size, and some values are too large to be copied into the tail.
   static std::string value_of(std::uint64_t number) {
-    return patterned(number, number % 101 == 0 ? 3000 : number * 13 % 700);
+    return patterned(
+        number, number % 101 == 0 ? 3000 : (number % 2 == 0 ? number : number % kKeys) * 13 % 700);
   }
   /// Writes each key four times, and says that the first half of that is saved.
   static void write_rounds(TestOwner owner) {

@@ -421,6 +421,16 @@ void ShardCopy::count_growth(std::int64_t bytes, Applied& applied) {
   bytes_.store(this->bytes() + bytes, std::memory_order_relaxed);
 }
 
+[[gnu::always_inline]] inline void ShardCopy::keep_copy(const ContainerWrite& change, Object& old,
+                                                        std::size_t value_bytes, Merging& merging) {
+  const Write& write = change.write;
+  newest_ = std::max(newest_, write.version);
+  const auto kept = static_cast<std::int64_t>(protocol::footprint(write.key.size(), value_bytes));
+  merging.keep(kept);
+  count_kept(kept);
+  tail_.push_copy({write.version, change.container, false, write.key, &old}, value_bytes);
+}
+
 void ShardCopy::merge(Lane& lane, const ContainerWrite& change, Merging& merging) {
   const Write& write = change.write;
   Applied& applied = merging.applied;
@@ -435,21 +445,21 @@ void ShardCopy::merge(Lane& lane, const ContainerWrite& change, Merging& merging
     merging.writer.emplace(table_for(lane, change.container, applied));
     merging.container = change.container;
   }
+  // An old value moves to the tail, so that its slot is used again while it is in the cache.
+  const bool may_copy =
+      !merging.is_fill && merging.undo_bytes >= kLeastRoomForCopies && write.version > saved_;
+  const auto keep = [&](Object& old) { keep_copy(change, old, write.value.size(), merging); };
+  if (may_copy && tail_.takes_copy(write.key.size(), write.value.size()) &&
+      merging.writer->overwrite(write, keep)) {
+    return;
+  }
   const Table::Change made = merging.writer->merge(lane, write, merging.force);
   count_growth(made.footprint_bytes, applied);
   const std::optional<std::uint32_t> old_bytes = made.old_value_bytes;
-  if (!old_bytes || merging.is_fill || merging.undo_bytes < kLeastRoomForCopies ||
-      write.version <= saved_ || !tail_.takes_copy(write.key.size(), *old_bytes)) {
+  if (!may_copy || !old_bytes || !tail_.takes_copy(write.key.size(), *old_bytes))
     return follow_change(lane, change, made, merging);
-  }
-  // The old value moves to the tail, so that its slot serves another write while it is in the
-  // cache.
-  newest_ = std::max(newest_, write.version);
-  const auto kept = static_cast<std::int64_t>(protocol::footprint(write.key.size(), *old_bytes));
-  merging.keep(kept);
-  count_kept(kept);
   lane.retire_overwritten(made.old);
-  tail_.push_copy({write.version, change.container, false, write.key, made.old}, *old_bytes);
+  keep_copy(change, *made.old, *old_bytes, merging);
 }
 
 void ShardCopy::follow_change(Lane& lane, const ContainerWrite& change, const Table::Change& made,

@@ -297,6 +297,9 @@ class ShardCopy {
   void note_refusal(protocol::Version version, std::int64_t bytes);
   void count_growth(std::int64_t bytes, Applied& applied);
   void merge(Lane& lane, const ContainerWrite& change, Merging& merging);
+  /// Logs an overwrite, with a copy of the old object, whose value is of that size.
+  void keep_copy(const ContainerWrite& change, Object& old, std::size_t value_bytes,
+                 Merging& merging);
   /// Logs a write that a table has been offered, and keeps the version that lost if need be.
   void follow_change(Lane& lane, const ContainerWrite& change, const Table::Change& made,
                      Merging& merging);

@@ -59,6 +59,7 @@ Slot* Arena::carve(std::size_t index) {
 }
 
 void Arena::recycle(std::span<Slot* const> slots, std::vector<Slot*>& rest) {
+  for (const Slot* slot : slots) prefetch_for_read(&pool_.page_of(slot));
   for (Slot* slot : slots) {
     const Page& page = pool_.page_of(slot);
     std::uint8_t& count = recycled_counts_[page.size_class];

@@ -31,7 +31,7 @@ class Addresses {
 
  private:
   std::size_t count_ = 0;
-  std::array<const void*, (kLinesAtOnce + 1) * kLookedUpTogether> addresses_;
+  std::array<const void*, kLinesAtOnce * kLookedUpTogether> addresses_;
 };
 
 void find_places(std::span<Lookup> lookups) {
@@ -70,7 +70,6 @@ void look_up_together(std::span<Lookup> lookups, bool for_replacing) {
     lookup.entry = lookup.table->index().probe(lookup.place, [&](const Object* object) {
       lookup.object = object;
       wanted.add(object, lookup.wanted_bytes);
-      if (for_replacing) wanted.add(&lookup.table->pages().page_of(object));
       return true;
     });
   }

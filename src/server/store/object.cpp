@@ -53,6 +53,11 @@ Piece* make_chain(Lane& lane, TableId table, std::uint64_t hash, std::string_vie
   return first.load();
 }
 
+Object::Header header_of(const Write& write) {
+  return {write.version, static_cast<std::uint32_t>(write.key.size()),
+          static_cast<std::uint32_t>(write.value.size()), write.erased};
+}
+
 }  // namespace
 
 Piece* make_pages(Lane& lane, std::string_view value, BetweenPages between) {
@@ -76,8 +81,7 @@ void retire_chain(Lane& lane, Piece* first) {
 }
 
 Object* Object::make(Lane& lane, TableId table, const Write& write) {
-  const Header is{write.version, static_cast<std::uint32_t>(write.key.size()),
-                  static_cast<std::uint32_t>(write.value.size()), write.erased};
+  const Header is = header_of(write);
   auto* object = static_cast<Object*>(lane.allocate(is.slot_bytes()));
   object->label(SlotKind::kObject, table);
   object->checksum_ = write.checksum;
@@ -94,6 +98,12 @@ Object* Object::make(Lane& lane, TableId table, const Write& write) {
     write.value.copy(object->body() + write.key.size(), write.value.size());
   }
   return object;
+}
+
+void Object::overwrite(const Write& write) {
+  checksum_ = write.checksum;
+  set_header(header_of(write));
+  write.value.copy(body() + write.key.size(), write.value.size());
 }
 
 Object* Object::copy(Lane& lane) const {

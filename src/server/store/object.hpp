@@ -1,5 +1,6 @@
 // An object as the store holds it. Nothing in it changes once it is published, except the links
-// between its pieces, so readers need no lock and an overwrite makes a new one.
+// between its pieces, so readers need no lock and an overwrite makes a new one. Only in a store
+// with one lane, where nobody can be reading, may a value be overwritten in place.
 //
 // A value too large for a shared slot is a chain of pieces: first a few that share pages, each
 // as large as it can be, then whole pages. So objects of every size draw on one pool of pages.
@@ -95,6 +96,8 @@ class Object : public Slot {
   };
 
   static Object* make(Lane& lane, TableId table, const Write& write);
+  /// For a value of the same size, which is not in pieces.
+  void overwrite(const Write& write);
   /// Copies the object's own slot. The copy takes over its pieces.
   Object* copy(Lane& lane) const;
   /// The same into memory that needs no label. `bytes` is `slot_bytes()`.

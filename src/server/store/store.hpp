@@ -25,6 +25,7 @@ class Store {
   explicit Store(const StoreOptions& options);
 
   Lane& lane(std::size_t index) { return *lanes_[index]; }
+  bool has_one_lane() const { return lanes_.size() == 1; }
   const PagePool& pages() const { return pages_; }
   PagePool& pages() { return pages_; }
   MemoryBudget& budget() { return budget_; }

@@ -69,6 +69,21 @@ class Table {
     Change merge(Lane& lane, const Write& write, bool force) {
       return table_.merge_locked(lane, write, force);
     }
+    /// Overwrites in place, after a call of `keep(Object&)`, if the key has an older value of that
+    /// size and nobody can be reading it. Returns whether it did.
+    template <class Keep>
+    [[gnu::always_inline]] bool overwrite(const Write& write, Keep&& keep) {
+      Object::Header was{};
+      Object* object = table_.store_.has_one_lane() ? table_.find_older(write, was) : nullptr;
+      if (object == nullptr || was.value_bytes != write.value.size() || was.chained() ||
+          was.erased || write.erased) {
+        return false;
+      }
+      keep(*object);
+      object->overwrite(write);
+      table_.note_version(write.version);
+      return true;
+    }
 
    private:
     Table& table_;
@@ -84,9 +99,8 @@ class Table {
   Table(const Table&) = delete;
   Table& operator=(const Table&) = delete;
 
-  // These three are for `look_up`.
+  // These two are for `look_up`.
   const Index& index() const { return index_; }
-  const PagePool& pages() const { return store_.pages(); }
   Index::Descent descent_to(std::uint64_t hash) const {
     return index_.descent_to(position_of(hash));
   }
@@ -163,18 +177,24 @@ class Table {
     return entry != nullptr ? Found{entry, match} : Found{.near_miss = match != nullptr};
   }
   std::optional<Index::Place> make_room(Lane& lane, std::uint64_t position);
-  [[gnu::always_inline]] Change merge_locked(Lane& lane, const Write& write, bool force) {
+  /// The key's older object, if the write's lookup still leads to it.
+  [[gnu::always_inline]] Object* find_older(const Write& write, Object::Header& was) const {
     FARHEAP_CHECK(!closed_ && range_.contains(write.hash));
     const Lookup* lookup = write.lookup;
-    if (lookup != nullptr && lookup->table == this && lookup->entry != nullptr &&
-        Index::is_current(lookup->place)) {
-      if (Object* old = index_.object_at(lookup->place, *lookup->entry)) {
-        const Object::Header was = old->header();
-        if (write.version > was.version && are_same_key(old->key(was), write.key))
-          return replace(lane, write, lookup->place, {lookup->entry, old}, was);
-      }
+    if (lookup == nullptr || lookup->table != this || lookup->entry == nullptr ||
+        !Index::is_current(lookup->place)) {
+      return nullptr;
     }
-    return search_and_merge(lane, write, force);
+    Object* old = index_.object_at(lookup->place, *lookup->entry);
+    if (old == nullptr) return nullptr;
+    was = old->header();
+    return write.version > was.version && are_same_key(old->key(was), write.key) ? old : nullptr;
+  }
+  [[gnu::always_inline]] Change merge_locked(Lane& lane, const Write& write, bool force) {
+    Object::Header was{};
+    Object* old = find_older(write, was);
+    if (old == nullptr) return search_and_merge(lane, write, force);
+    return replace(lane, write, write.lookup->place, {write.lookup->entry, old}, was);
   }
   [[gnu::always_inline]] Change replace(Lane& lane, const Write& write, const Index::Place& place,
                                         Found old, const Object::Header& was) {
