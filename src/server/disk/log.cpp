@@ -161,6 +161,8 @@ void Log::proceed(Hold hold) {
     segment.bytes += writing_.bytes();
     log_bytes_ += writing_.bytes();
     bytes_since_tick_ += writing_.bytes();
+    bytes_since_removal_ += writing_.bytes();
+    remove_spent_segment();
     const std::uint64_t full_bytes =
         std::max(stored_bytes_ / kSegmentsPerStored, least_bytes_ / kSegmentsPerLeast);
     if (wants_new_segment_ || segment.bytes >= std::max(std::min(full_bytes, kMostSegmentBytes),

@@ -109,7 +109,7 @@ class Log {
   void tick(Instant now, std::uint64_t stored_bytes);
   bool wants_ticks() const {
     return health_ == Health::kFull ||
-           (health_ == Health::kSound && (owes_census_ || wants_checkpoint_));
+           (health_ == Health::kSound && (owes_census_ || has_spent_segments_ || wants_checkpoint_));
   }
 
   // ---- Cutting ----
@@ -146,6 +146,7 @@ class Log {
   void set_checkpoint(CopyName name, Copy& copy, Checkpoint checkpoint);
   void remove_after_sync(std::string file);
   void cut();
+  void remove_spent_segment();
   void pace_checkpoints(Duration elapsed);
 
   /// Starts all that can be started, and gives up the lock.
@@ -176,10 +177,13 @@ class Log {
   std::uint64_t excess_bytes_ = 0;
   std::uint64_t preamble_bytes_ = 0;
   std::uint64_t bytes_since_tick_ = 0;
+  std::deque<Segment> spent_segments_;
+  std::uint64_t bytes_since_removal_ = 0;
   bool is_far_behind_ = false;
   Instant now_;
   Instant next_census_;
   Instant next_retry_;
+  Instant next_removal_;
   Instant next_checkpoint_;
 
   // These belong to whoever has set `is_writing_`.
@@ -193,6 +197,7 @@ class Log {
   std::atomic<Health> health_{Health::kSound};
   std::atomic<bool> must_retry_{false};
   std::atomic<bool> owes_census_{false};
+  std::atomic<bool> has_spent_segments_{false};
   std::atomic<bool> wants_checkpoint_{false};
   std::atomic<std::int64_t> queued_bytes_{0};
   std::atomic<std::int64_t> allowed_bytes_{0};

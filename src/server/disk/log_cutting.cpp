@@ -15,6 +15,7 @@ constexpr std::size_t kMostClaims = 32;
 constexpr std::uint64_t kSparePreambles = 8;
 constexpr std::int64_t kLeastBytesPerUs = 16;
 constexpr std::int64_t kMostAllowedBytes = std::int64_t{32} << 20;
+constexpr Duration kLongestRemovalPause = std::chrono::milliseconds(500);
 constexpr Duration kRestAfterFailure = std::chrono::seconds(1);
 
 }  // namespace
@@ -76,7 +77,9 @@ void Log::count_queued(std::int64_t bytes) {
 
 std::uint64_t Log::disk_bytes() {
   const Hold hold(lock_);
-  return log_bytes_ + checkpoint_bytes_;
+  std::uint64_t bytes = log_bytes_ + checkpoint_bytes_;
+  for (const Segment& segment : spent_segments_) bytes += segment.bytes;
+  return bytes;
 }
 
 void Log::set_needs_from(CopyName name, Copy& copy, Position from) {
@@ -100,13 +103,26 @@ void Log::remove_after_sync(std::string file) {
   });
 }
 
+// A round of checkpoints may free most of the log at once. Discarding so much would hold up every
+// sync on the disk for half a second.
+void Log::remove_spent_segment() {
+  if (!spent_segments_.empty() && (now_ >= next_removal_ || 2 * bytes_since_removal_ >= spent_segments_.front().bytes)) {
+    remove_after_sync(disk_format::segment_file(spent_segments_.front().first));
+    spent_segments_.pop_front();
+    next_removal_ = now_ + kLongestRemovalPause;
+    bytes_since_removal_ = 0;
+  }
+  has_spent_segments_ = !spent_segments_.empty();
+}
+
 void Log::cut() {
   std::deque<Segment>& segments = contents_.segments;
   while (segments.size() > 1 && (needs_.empty() || needs_.begin()->first >= segments[1].first)) {
-    remove_after_sync(disk_format::segment_file(segments.front().first));
+    spent_segments_.push_back(segments.front());
     log_bytes_ -= segments.front().bytes;
     segments.pop_front();
   }
+  remove_spent_segment();
   const std::uint64_t whole_bytes = stored_bytes_ + excess_bytes_;
   const std::uint64_t stale_bytes = checkpoint_bytes_ - std::min(checkpoint_bytes_, whole_bytes);
   const std::uint64_t most_bytes =
