@@ -58,11 +58,16 @@ work kept the machine busy.
 | Paced at 1.5 times the log, and written from where batches lie | | 7 M/s | 5.20 M/s | Up to 4 s |
 | The same | 3,600 MiB, 512 MiB | 7 M/s | 7.00 M/s | 410 to 525 µs in 11 seconds of 20, and up to 446 ms |
 | The worker goes on polling beside its own disk's threads; two runs | | 7 M/s | 6.98 M/s in both | 647 µs to 770 ms; and 276 to 579 µs in 7 seconds of 12, and up to 188 ms. In RAM, 378 µs to 4.5 ms; and 278 to 362 µs. |
+| The same again | | 7 M/s | 6.98 M/s | 427 to 525 µs in 8 seconds of 15, and up to 685 ms. In RAM, 276 to 335 µs. |
+| The runtime may have a 16th of its budget on its way (not kept) | | 7 M/s | 7.00 M/s | 385 to 510 µs in 11 seconds of 15, and up to 569 ms |
+| Old segments go one at a time | | 7 M/s | 7.00 M/s | 437 to 984 µs in 10 seconds of 20, and up to 94 ms. In RAM, 208 to 237 µs. |
 
 Pacing made the disk's load even, at 0.9 to 1.2 GB/s, but did not raise the rate. The cap did: a runtime may have an 80th of its budget on its way to the pool, and that over the time to save is its most.
 Loading the table showed the same, at 0.75 M objects a second under 128 MiB and 1.3 M under 256 MiB. What the polling change gains could not be told from the machine's noise, and in those runs RAM missed 200 µs too.
 
-At 512 MiB that share lasts about 25 ms, so any longer hitch of any server's disk stops the queries. The log's thread also took 12% of its core, and was switched in 2,100 times a second.
+The longest stalls were first taken for noise, but came in the same second of each run. The first round of checkpoints freed 6 GB of segments at once, and the disk wrote a sixth as much while it discarded them.
 
-Not tried: a larger share for heaps on disk, a disk for each server, and reusing segments. Every append now grows its file, so each sync commits the file system's journal, and each removal is followed by a discard. Reuse would spare both,
+At 512 MiB the runtime's share lasts about 25 ms, so any longer hitch of any server's disk stops the queries. The log's thread also took 12% of its core, and was switched in 2,100 times a second.
+
+Not tried: a disk and a spare core for each server, and reusing segments. Every append now grows its file, so each sync commits the file system's journal, and each removal is followed by a discard. Reuse would spare both,
 but needs another way to tell a torn batch.

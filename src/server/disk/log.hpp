@@ -108,8 +108,8 @@ class Log {
   /// Writes a census once there is something new to count, and tries a full disk again.
   void tick(Instant now, std::uint64_t stored_bytes);
   bool wants_ticks() const {
-    return health_ == Health::kFull ||
-           (health_ == Health::kSound && (owes_census_ || has_spent_segments_ || wants_checkpoint_));
+    return health_ == Health::kFull || (health_ == Health::kSound &&
+                                        (owes_census_ || has_spent_segments_ || wants_checkpoint_));
   }
 
   // ---- Cutting ----

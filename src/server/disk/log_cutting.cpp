@@ -106,7 +106,8 @@ void Log::remove_after_sync(std::string file) {
 // A round of checkpoints may free most of the log at once. Discarding so much would hold up every
 // sync on the disk for half a second.
 void Log::remove_spent_segment() {
-  if (!spent_segments_.empty() && (now_ >= next_removal_ || 2 * bytes_since_removal_ >= spent_segments_.front().bytes)) {
+  if (!spent_segments_.empty() &&
+      (now_ >= next_removal_ || 2 * bytes_since_removal_ >= spent_segments_.front().bytes)) {
     remove_after_sync(disk_format::segment_file(spent_segments_.front().first));
     spent_segments_.pop_front();
     next_removal_ = now_ + kLongestRemovalPause;
