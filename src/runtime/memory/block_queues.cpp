@@ -236,13 +236,13 @@ std::optional<QueuedBlock> BlockQueues::pop_victim(const Request& request) {
   const bool spent =
       once != nullptr && once->blocks.size() > kOnceBlocksInUse && is_spent(once->blocks.front());
   const Queue queue = choose_queue(request, spent);
+  Fifo* from = next_of(queue, request.partition);
+  if (from == nullptr || (!request.takes_any && from->blocks.front().partition != request.partition))
+    return std::nullopt;
   if (queue != Queue::kBorrowed && queue != Queue::kErased && !spent) {
     if (const std::optional<QueuedBlock> wasteful = pop_wasteful(request)) return wasteful;
   }
-  Fifo* from = next_of(queue, request.partition);
-  if (from == nullptr) return std::nullopt;
-  const bool is_own = from->blocks.front().partition == request.partition;
-  return is_own || request.takes_any ? std::optional(take_out(*from, 0)) : std::nullopt;
+  return take_out(*from, 0);
 }
 
 std::optional<QueuedBlock> BlockQueues::pop_borrowed() {

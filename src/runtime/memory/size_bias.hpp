@@ -21,9 +21,9 @@ struct KeepRule {
   std::uint32_t needed() const { return uses * State::kUseUnit; }
 
   /// For another turn in the main queue.
-  std::uint8_t uses = 1;
+  std::uint8_t uses;
   /// Whether it gets a ghost if it leaves.
-  bool remembered = true;
+  bool remembered;
 };
 
 class SizeBias {

@@ -29,15 +29,21 @@ constexpr std::size_t kWalkAheadBytes = 4 * kKiB;
 // Visits entries from `at` until `visit` returns false, and returns where the next one starts.
 template <class Visit>
 char* walk(char* at, const char* end, Visit visit) {
+  constexpr std::size_t kLinesAtOnce = 8;
+  const char* loaded = at + kWalkAheadBytes;
   for (bool more = true; more && at < end;) {
     auto& entry = *reinterpret_cast<Entry*>(at);
     // The state is read first: once an entry is dead, its size is final.
     const bool dead = is_gone(entry);
     const std::size_t bytes = entry.bytes();
-    if (at + bytes + kWalkAheadBytes <= end) {
-      const std::size_t more_bytes = std::min(bytes, kWalkAheadBytes);
-      prefetch_bytes(at + bytes + kWalkAheadBytes - more_bytes, more_bytes, false);
-    }
+    // A count that followed each size would be mispredicted, which costs more than a few repeats.
+    const char* const wanted = std::min<const char*>(at + bytes + kWalkAheadBytes, end);
+    loaded = std::max<const char*>(std::min(loaded, wanted), at + bytes);
+    do {
+      for (std::size_t line = 0; line < kLinesAtOnce; ++line, loaded += kCacheLineBytes)
+        prefetch_for_read(loaded);
+    } while (loaded < wanted);
+    loaded = wanted;
     more = visit(entry, dead, bytes);
     at += bytes;
   }
@@ -76,6 +82,20 @@ std::size_t end_of_slice(const Sweep& sweep, std::size_t first) {
   }
   return first;
 }
+
+// Some of a slice. What becomes of an entry is random, so they are sorted without a branch.
+class SliceList {
+ public:
+  void add_if(bool condition, const Sweep::Candidate& resident) {
+    residents_[count_] = resident;
+    count_ += condition ? 1 : 0;
+  }
+  std::span<const Sweep::Candidate> all() const { return {residents_.data(), count_}; }
+
+ private:
+  std::array<Sweep::Candidate, kEntriesPerSlice> residents_;
+  std::size_t count_ = 0;
+};
 
 void note_fate(Sweep& sweep, const Sweep::Candidate& resident, Fate fate) {
   if (fate == Fate::kGone) return;
@@ -118,12 +138,7 @@ bool BlockSweeper::advance(Sweep& sweep) {
 
   const std::span slice = std::span(sweep.left).subspan(sweep.next, end - sweep.next);
   sweep.next = end;
-  save_dirty(sweep, slice);
-  if (sweep.is_moving) {
-    for (const Candidate& resident : slice) note_fate(sweep, resident, move(sweep, resident));
-  } else {
-    evict_cold(sweep, slice);
-  }
+  sweep.is_moving ? move_all(sweep, slice) : evict_cold(sweep, slice);
   if (end < sweep.left.size() || sweep.walked_to < sweep.victim.last()) return false;
   sweep.left.resize(sweep.kept);
   return true;
@@ -142,10 +157,9 @@ bool BlockSweeper::advance(Sweep& sweep) {
     KeepRule rule = size_bias_.rule_for(weight, static_cast<std::uint16_t>((hash >> 16) + salt));
     if (sweep.victim.early) rule.uses = 0;
     if (queue != Queue::kMain || (state & State::kAbsent) != 0) rule.uses = 1;
-    if (!rule.is_met_by(state)) {
-      (state & State::kDirty) != 0 ? store_.dirty.prefetch(entry)
-                                   : store_.index.prefetch_change(hash);
-    }
+    const bool may_leave = !std::max(rule.is_met_by(state), (state & State::kDirty) != 0);
+    const std::array<const void*, 2> lines = {&sweep, &store_.index.home_of(hash)};
+    prefetch_for_write(lines[may_leave ? 1 : 0]);
     ++sweep.objects;
     sweep.used_again += (state & State::kUses) != 0 ? 1 : 0;
     sweep.unused_bytes += is_unused(state) ? bytes : 0;
@@ -176,18 +190,16 @@ void BlockSweeper::prepare(Sweep& sweep, std::size_t end) const {
 }
 
 // Saves those that are about to leave, or to move behind a barrier, a heap's worth to a lock.
-void BlockSweeper::save_dirty(const Sweep& sweep, std::span<const Candidate> slice) {
+void BlockSweeper::save(const Sweep& sweep, std::span<const Candidate> dirty) {
   absl::InlinedVector<Resident, kEntriesPerSlice> shared;
   const auto save_shared = [&] {
     if (!shared.empty()) store_.owner_of(*shared.front().entry).try_save(shared, sweep.admitted);
     for (const Resident& each : shared) unshare(*each.entry);
     shared.clear();
   };
-  for (const Candidate& resident : slice) {
+  for (const Candidate& resident : dirty) store_.dirty.prefetch(*resident.entry);
+  for (const Candidate& resident : dirty) {
     Entry& entry = *resident.entry;
-    const std::uint32_t state = entry.state.load(std::memory_order_relaxed);
-    if ((state & State::kDirty) == 0 || (!sweep.is_moving && resident.rule.is_met_by(state)))
-      continue;
     if (!try_share(entry)) continue;
     if ((sweep.is_moving && !store_.owner_of(entry).is_awaited(entry)) || is_deferred(resident)) {
       unshare(entry);
@@ -201,15 +213,40 @@ void BlockSweeper::save_dirty(const Sweep& sweep, std::span<const Candidate> sli
   save_shared();
 }
 
+void BlockSweeper::move_all(Sweep& sweep, std::span<const Candidate> slice) {
+  SliceList dirty;
+  for (const Candidate& each : slice) dirty.add_if(each.entry->has(State::kDirty), each);
+  save(sweep, dirty.all());
+  for (const Candidate& each : slice) note_fate(sweep, each, move(sweep, each));
+}
+
 void BlockSweeper::evict_cold(Sweep& sweep, std::span<const Candidate> slice) {
+  SliceList hot;
+  SliceList dirty;
+  SliceList rest;
+  const unsigned may_stay = sweep.victim.queue != Queue::kBorrowed ? 1 : 0;
+  for (const Candidate& each : slice) {
+    const std::uint32_t state = each.entry->state.load(std::memory_order_relaxed);
+    const unsigned stays = each.rule.is_met_by(state) ? may_stay & ~(state / State::kDead) : 0;
+    const unsigned is_dirty = state / State::kDirty % 2;
+    hot.add_if(stays != 0, each);
+    dirty.add_if(is_dirty > stays, each);
+    rest.add_if(is_dirty + stays == 0, each);
+  }
+  sweep.hot.insert(sweep.hot.end(), hot.all().begin(), hot.all().end());
+  save(sweep, dirty.all());
+  for (const Candidate& each : dirty.all()) {
+    each.entry->has(State::kDirty) ? rest.add_if(true, each) : note_fate(sweep, each, Fate::kUnsaved);
+  }
+
   std::array<Leaver, kEntriesPerSlice> leavers;
   std::size_t count = 0;
-  for (const Candidate& resident : slice) {
-    const Fate fate = lock_if_cold(sweep, resident);
+  for (const Candidate& each : rest.all()) {
+    const Fate fate = lock_if_cold(sweep, each);
     if (fate == Fate::kLeaving) {
-      leavers[count++] = {{resident.entry, resident.hash}, gets_ghost(sweep, resident)};
+      leavers[count++] = {{each.entry, each.hash}, gets_ghost(sweep, each)};
     } else {
-      note_fate(sweep, resident, fate);
+      note_fate(sweep, each, fate);
     }
   }
   store_.drop({leavers.data(), count});

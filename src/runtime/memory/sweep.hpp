@@ -24,7 +24,7 @@ enum class Fate : std::uint8_t { kGone, kLeaving, kHot, kPinned, kUnsaved, kRefu
 struct Sweep {
   struct Candidate : Resident {
     KeepRule rule;
-    std::uint32_t bytes = 0;
+    std::uint32_t bytes;
   };
 
   bool has_met(Fate fate) const { return (fates >> static_cast<unsigned>(fate) & 1U) != 0; }
@@ -81,7 +81,8 @@ class BlockSweeper {
 
   void walk_slice(Sweep& sweep);
   void prepare(Sweep& sweep, std::size_t end) const;
-  void save_dirty(const Sweep& sweep, std::span<const Candidate> slice);
+  void save(const Sweep& sweep, std::span<const Candidate> dirty);
+  void move_all(Sweep& sweep, std::span<const Candidate> slice);
   void evict_cold(Sweep& sweep, std::span<const Candidate> slice);
   Fate lock_if_cold(const Sweep& sweep, const Candidate& resident) const;
   /// It unlocks any that is not leaving.
