@@ -38,6 +38,8 @@ constexpr int kEvictionStepsPerTurn = 8;
 // Once no thread has taken a turn for this long, eviction is the background thread's.
 constexpr Duration kKeepersSilence = 200us;
 constexpr int kBorrowAttempts = 4;
+// For the small objects that a call may need while it holds the largest, and containers' records.
+constexpr std::size_t kSegmentsBesideLargest = 3;
 // `malloc` may never give a larger buffer back.
 constexpr std::size_t kMostBytesToLendFromMalloc = 32 * kKiB;
 
@@ -229,7 +231,10 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
     return store_.log.try_allocate(queue, urgency, evicting(thread).home, wanted.space, wanted.key,
                                    wanted.value_bytes);
   };
+  bool is_oversize = false;
   if (wanted.value_bytes > store_.arena.segment_bytes()) {
+    is_oversize = block_bytes_for(wanted) > largest_block_bytes();
+    if (is_oversize && wanted.urgency == Urgency::kNormal) return nullptr;
     evictor_.expect_large_object(wanted.value_bytes);
   }
   if (wanted.queue == Queue::kMain)
@@ -243,7 +248,7 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
   }
   Instant help_until;
   for (int steps = 0;; ++steps) {
-    if (Entry* entry = from(wanted.queue, Urgency::kNormal)) return entry;
+    if (Entry* entry = is_oversize ? nullptr : from(wanted.queue, Urgency::kNormal)) return entry;
     const Instant now = Clock::now();
     if (steps == 0) help_until = now + kLongestHelp;
     if (steps == kEvictionStepsToHelp || now >= help_until) break;
@@ -275,17 +280,36 @@ std::size_t Engine::evictable_bytes() const {
   return store_.arena.limit_bytes() - std::min(fixed, store_.arena.limit_bytes());
 }
 
+std::size_t Engine::block_bytes_for(const Allocation& wanted) const {
+  return store_.log.block_bytes_for(Entry::bytes_for(wanted.key.size(), wanted.value_bytes));
+}
+
+std::size_t Engine::largest_block_bytes() const {
+  const std::size_t bytes = evictable_bytes();
+  const std::size_t besides = (kSegmentsBesideLargest * store_.arena.segment_bytes()) +
+                              (bytes / DirtyMap::kBytesPerMapByte);
+  return bytes - std::min(bytes, besides);
+}
+
+void Engine::throw_oversize(const Allocation& wanted) const {
+  const std::size_t limit = store_.arena.limit_bytes();
+  // The reserves grow with the budget, and by a step where segments become larger.
+  const std::size_t needed = limit - largest_block_bytes() + block_bytes_for(wanted);
+  throw OversizeObject(
+      fmt::format("an object of {} does not fit in the local budget of {}; it needs one of {}",
+                  format_bytes(wanted.value_bytes), format_bytes(limit),
+                  format_bytes(((needed + (needed / 16)) / kMiB + 1) * kMiB)),
+      wanted.value_bytes);
+}
+
 Entry* Engine::allocate(Allocation wanted, Duration timeout, FunctionRef<bool()> give_up,
                         Instant asked_at) {
-  const std::size_t block_bytes =
-      store_.log.block_bytes_for(Entry::bytes_for(wanted.key.size(), wanted.value_bytes));
+  const std::size_t block_bytes = block_bytes_for(wanted);
   const bool large = block_bytes != store_.arena.segment_bytes();
-  if (large && block_bytes > evictable_bytes()) {
-    throw OversizeObject(
-        fmt::format("an object of {} does not fit in the local budget of {}",
-                    format_bytes(wanted.value_bytes), format_bytes(store_.arena.limit_bytes())),
-        wanted.value_bytes);
-  }
+  // One that is only read needs nothing beside it.
+  const bool is_write = wanted.urgency == Urgency::kNormal;
+  if (large && block_bytes > (is_write ? largest_block_bytes() : evictable_bytes()))
+    throw_oversize(wanted);
   const auto demand = static_cast<std::int64_t>(large ? block_bytes : 0);
   store_.log.add_demand(demand);
   CallCleanup withdraw([&] { store_.log.add_demand(-demand); });

@@ -104,6 +104,10 @@ class Engine final : public Backlog, private Job {
   void follow_memory_limit();
   void repay_overdraft();
   std::size_t evictable_bytes() const;
+  std::size_t block_bytes_for(const Allocation& wanted) const;
+  /// Of the largest value that can be written. Eviction can always make room for that one.
+  std::size_t largest_block_bytes() const;
+  [[noreturn]] void throw_oversize(const Allocation& wanted) const;
   void evict_for(std::size_t bytes);
   std::shared_ptr<void> charge(std::size_t bytes);
   [[noreturn]] void throw_pinned() const;

@@ -1,5 +1,6 @@
 // The buffers that a large object passes through count against the budget.
 #include <absl/base/config.h>
+#include <gmock/gmock.h>
 
 #include <chrono>
 #include <fstream>
@@ -64,6 +65,41 @@ TEST_F(LargeObjectTest, OneThatFillsMostOfTheBudgetStaysUntilItsReaderRuns) {
   }
   tasks.wait();
   EXPECT_EQ(heap.stats().total.misses, misses_before + 1);
+}
+
+TEST_F(LargeObjectTest, EachSizeIsStoredOrRefusedWithTheBudgetThatItNeeds) {
+  Heap heap = Heap::open("each-size", {.runtime = Runtime({.budget_bytes = 8 * kMiB})});
+  auto files = heap.root<HashMap<int, std::string>>("files");
+  int stored = 0;
+  for (std::size_t bytes = 5 * kMiB; bytes < 7 * kMiB; bytes += 128 * kKiB) {
+    try {
+      files.put(stored, std::string(bytes, 'x'));
+      ++stored;
+    } catch (const BudgetExceeded& error) {
+      ASSERT_THAT(error.what(), ::testing::HasSubstr("it needs one of"));
+    }
+    heap.flush();
+  }
+  EXPECT_GT(stored, 0);
+  EXPECT_EQ(files.size(), stored);
+}
+
+TEST_F(LargeObjectTest, ACacheReplacesAnEntryOfAnySizeNearItsBudget) {
+  using Pages = Cache<int, std::string>;
+  constexpr int kSizes = 6;
+  {
+    Heap heap = Heap::open("near-budget", {.runtime = Runtime({.budget_bytes = 128 * kMiB})});
+    Pages pages = heap.root<Pages>("pages", 64 * kMiB);
+    for (int key = 0; key < kSizes; ++key) pages.put(key, std::string((5000 + (250 * key)) * kKiB, 'x'));
+    heap.close();
+  }
+  Heap heap = Heap::open("near-budget", {.runtime = Runtime({.budget_bytes = 8 * kMiB})});
+  Pages pages = heap.root<Pages>("pages", 64 * kMiB);
+  for (int key = 0; key < kSizes; ++key) {
+    pages.put(key, "small");
+    heap.flush();
+    EXPECT_EQ(pages.get(key), "small");
+  }
 }
 
 }  // namespace
