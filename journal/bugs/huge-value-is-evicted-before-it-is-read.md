@@ -9,7 +9,7 @@ One `get` made 84 to 120 fetches, and threw `Unavailable` in a healthy pool. On 
 **Cause.** From the code: nothing holds a fetched entry for its waiter in `Space::pin_fetched`. After a large allocation,
 `Evictor::slack_bytes` asks for up to a quarter of the budget more, and the new entry is the only victim.
 
-**Fix.** None, and none was tried. The evictor could spare a fresh entry that has a waiter. That needs a time limit, or a task that
-is not being run would keep most of the budget from other threads.
+**Fix.** A caller that misses counts its key in `AwaitedKeys` until it has its pin. Eviction treats an unused entry with such a key as pinned.
+There is no time limit, so a task that is not being run keeps its object as it would keep a guard. A limit would only bring the bug back for a slower reader.
 
-**Test.** `tests/known_bugs/huge-value-is-evicted-before-it-is-read`, which is expected to fail.
+**Tests.** `LargeObjectTest.OneThatFillsMostOfTheBudgetStaysUntilItsReaderRuns` and `EvictorTest.AFetchedObjectStaysWhileItsCallerWaits`.
