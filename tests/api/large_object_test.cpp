@@ -90,7 +90,8 @@ TEST_F(LargeObjectTest, ACacheReplacesAnEntryOfAnySizeNearItsBudget) {
   {
     Heap heap = Heap::open("near-budget", {.runtime = Runtime({.budget_bytes = 128 * kMiB})});
     Pages pages = heap.root<Pages>("pages", 64 * kMiB);
-    for (int key = 0; key < kSizes; ++key) pages.put(key, std::string((5000 + (250 * key)) * kKiB, 'x'));
+    for (int key = 0; key < kSizes; ++key)
+      pages.put(key, std::string((5000 + (250 * key)) * kKiB, 'x'));
     heap.close();
   }
   Heap heap = Heap::open("near-budget", {.runtime = Runtime({.budget_bytes = 8 * kMiB})});

@@ -237,7 +237,8 @@ std::optional<QueuedBlock> BlockQueues::pop_victim(const Request& request) {
       once != nullptr && once->blocks.size() > kOnceBlocksInUse && is_spent(once->blocks.front());
   const Queue queue = choose_queue(request, spent);
   Fifo* from = next_of(queue, request.partition);
-  if (from == nullptr || (!request.takes_any && from->blocks.front().partition != request.partition))
+  if (from == nullptr ||
+      (!request.takes_any && from->blocks.front().partition != request.partition))
     return std::nullopt;
   if (queue != Queue::kBorrowed && queue != Queue::kErased && !spent) {
     if (const std::optional<QueuedBlock> wasteful = pop_wasteful(request)) return wasteful;

@@ -236,7 +236,8 @@ void BlockSweeper::evict_cold(Sweep& sweep, std::span<const Candidate> slice) {
   sweep.hot.insert(sweep.hot.end(), hot.all().begin(), hot.all().end());
   save(sweep, dirty.all());
   for (const Candidate& each : dirty.all()) {
-    each.entry->has(State::kDirty) ? rest.add_if(true, each) : note_fate(sweep, each, Fate::kUnsaved);
+    each.entry->has(State::kDirty) ? rest.add_if(true, each)
+                                   : note_fate(sweep, each, Fate::kUnsaved);
   }
 
   std::array<Leaver, kEntriesPerSlice> leavers;
