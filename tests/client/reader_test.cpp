@@ -436,7 +436,7 @@ class KeptLaneTest : public ReaderTest {
   }
 
   Polled turn_of(std::uint32_t thread, Duration later, bool is_busy = true) {
-    return reader.exchange(thread, now + later, {kGather, is_busy});
+    return reader.exchange(thread, thread, now + later, {kGather, is_busy});
   }
 
   bool is_answered_in_turn(const Read& read, std::uint32_t thread, Duration later,
@@ -536,6 +536,16 @@ TEST_F(KeptLaneTest, AScanGivesWayToAKeepersFrequentReads) {
   reads_at_once = 12;
   start_read();
   EXPECT_EQ(reader.stats().requests, requests + 1);
+}
+
+TEST_F(KeptLaneTest, WhicheverOfTwoPartnersComesFirstSendsForBoth) {
+  queue_read();
+  ASSERT_TRUE(turn_of(0, 0us).sent);
+  queue_read();
+  EXPECT_FALSE(turn_of(0, kGather - 2us).sent);
+  EXPECT_FALSE(reader.exchange(1, 0, now + kGather - 1us, {kGather, true}).sent);
+  EXPECT_TRUE(reader.exchange(1, 0, now + kGather, {kGather, true}).sent);
+  EXPECT_FALSE(turn_of(0, kGather).sent);
 }
 
 TEST_F(KeptLaneTest, KeepersShareOneLinkToAServerWithAQueue) {

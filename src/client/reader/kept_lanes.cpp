@@ -37,31 +37,34 @@ constexpr Duration kReliefTime = 60us;
 }  // namespace
 
 Polled KeptLanes::try_serve(Kept& lane, Instant now, Pace pace) {
+  if (const Instant due = lane.links.next_due(now, pace); due > now) return {.again_at = due};
   if (!lane.serving.try_lock(now)) return {};
   const std::lock_guard lock(lane.serving, std::adopt_lock);
   return lane.links.poll(now, pace);
 }
 
-Polled KeptLanes::serve_own(LaneIndex own, Instant now, Pace pace) {
-  Kept& lane = at(own);
+Polled KeptLanes::serve_in_turn(LaneIndex index, Instant now, Pace pace) {
+  Kept& lane = at(index);
   // A locked instruction would wait for the pulse's line, so that is written last.
   const bool pulses = now >= lane.pulse.load(kHint) + kPulseGap;
   if (pulses) prefetch_for_write(&lane.pulse);
   const bool is_relieved = pace.is_busy && now < lane.relieved_at.load(kHint) + kReliefTime;
-  const Polled polled = is_relieved ? Polled{} : serve_in_turn(lane, now, pace);
+  const Polled polled = is_relieved ? Polled{} : try_serve(lane, now, pace);
   if (pulses) {
-    note_use(own);
+    note_use(index);
     if (pace.is_busy) busy_cores_.note(sched_getcpu(), now);
     lane.pulse.store(polled.replied || polled.sent ? std::max(now, Clock::now()) : now, kHint);
   }
   return polled;
 }
 
-Polled KeptLanes::serve_in_turn(Kept& lane, Instant now, Pace pace) {
+Polled KeptLanes::serve_own(LaneIndex own, LaneIndex shared, Instant now, Pace pace) {
+  Kept& lane = at(own);
   Duration idle = lane.idle_since_send.load(kHint);
   if (!pace.is_busy) idle += std::min(now - lane.last_turn.load(kHint), kLongestIdleTurn);
   if (idle >= kExchangeTime) pace.gather_time = std::min(pace.gather_time, kLeastGather);
-  const Polled polled = try_serve(lane, now, pace);
+  Polled polled = serve_in_turn(shared, now, pace);
+  if (own != shared) polled.add(serve_in_turn(own, now, pace));
   lane.last_turn.store(now, kHint);
   lane.idle_since_send.store(polled.sent ? Duration{} : idle, kHint);
   return polled;
@@ -97,7 +100,7 @@ bool KeptLanes::serve_deserted(Instant now, Pace pace) {
   bool replied = false;
   for_each_bit(used_.load(kHint), [&](std::size_t index) {
     Kept& lane = at(index);
-    if (lane.pulse.load(kHint) > since || !lane.links.has_work()) return;
+    if (lane.pulse.load(kHint) > since) return;
     replied = try_serve(lane, now, pace).replied || replied;
   });
   return replied;

@@ -29,8 +29,8 @@ class KeptLanes {
     return (at(own).usable.load(kHint) & only_bit(wanted)) != 0 ? wanted : own;
   }
 
-  /// For a lane's keeper, in each of its turns.
-  Polled serve_own(LaneIndex own, Instant now, Pace pace);
+  /// For a lane's keeper, in each of its turns. It serves `shared` too, as that one's keeper does.
+  Polled serve_own(LaneIndex own, LaneIndex shared, Instant now, Pace pace);
   /// Whether that keeper should now call `look_round`.
   bool is_due_to_look(LaneIndex own, Instant now, Pace pace) const;
   /// Notes which other lanes can take reads, and serves the deserted ones. This and the next two
@@ -53,7 +53,7 @@ class KeptLanes {
     std::atomic<Instant> relieved_at{};
 
     alignas(kCacheLineBytes) DatedLock serving;
-    std::atomic<Instant> last_turn{};
+    alignas(kCacheLineBytes) std::atomic<Instant> last_turn{};
     std::atomic<Duration> idle_since_send{};
     std::atomic<Instant> looked_at{};
     /// What that look found: a bit for each lane that can take reads, and whether one needs help.
@@ -65,7 +65,7 @@ class KeptLanes {
 
   Kept& at(std::size_t lane) { return lanes_[lane - kFirstKeptLane]; }
   const Kept& at(std::size_t lane) const { return lanes_[lane - kFirstKeptLane]; }
-  static Polled serve_in_turn(Kept& lane, Instant now, Pace pace);
+  Polled serve_in_turn(LaneIndex index, Instant now, Pace pace);
   static Polled try_serve(Kept& lane, Instant now, Pace pace);
 
   std::atomic<std::uint64_t> used_{0};

@@ -65,21 +65,31 @@ Polled Lane::poll_if(Filter wanted, Instant now, Pace pace) {
   for (Link* link = links_; link != nullptr; link = link->next) {
     if (link->is_dozing() || !wanted(*link)) continue;
     const Polled one = link->poll(now, pace);
-    all = {all.replied || one.replied, all.sent || one.sent, std::min(all.again_at, one.again_at)};
+    all.add(one);
     if (one.replied) now = Clock::now();
   }
   return all;
 }
 
-Polled Lane::poll(Instant now, Pace pace) {
-  if (pace.gather_time == Duration::zero()) {
-    pace = {};
-  } else if (pace.is_busy) {
-    // A thread that has many links sends fewer packets on each.
-    pace.gather_time = pace.gather_time * std::clamp(active_links(now), 2, 4) / 2;
-  } else {
-    return serve_one(now, pace);
+// A busy thread that has many links sends fewer packets on each.
+Pace Lane::fitted(Pace pace, Instant now) const {
+  if (pace.gather_time == Duration::zero()) return {};
+  if (pace.is_busy) pace.gather_time = pace.gather_time * std::clamp(active_links(now), 2, 4) / 2;
+  return pace;
+}
+
+Instant Lane::next_due(Instant now, Pace pace) const {
+  pace = fitted(pace, now);
+  Instant due = Instant::max();
+  for (const Link* link = links_; link != nullptr && due > now; link = link->next) {
+    if (!link->is_dozing()) due = std::min(due, link->next_due(now, pace));
   }
+  return due;
+}
+
+Polled Lane::poll(Instant now, Pace pace) {
+  pace = fitted(pace, now);
+  if (pace.gather_time != Duration::zero() && !pace.is_busy) return serve_one(now, pace);
   return poll_if([](const Link&) { return true; }, now, pace);
 }
 

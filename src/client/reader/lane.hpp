@@ -17,6 +17,7 @@ class Lane {
 
   /// Sends what is queued, with no gathering.
   void send_now(Instant now);
+  Instant next_due(Instant now, Pace pace) const;
   Polled poll(Instant now, Pace pace);
   /// Polls the links that have sent nothing since then. True if any reply came.
   bool poll_quiet_links(Instant now, Instant since);
@@ -29,6 +30,7 @@ class Lane {
   Duration shortest_round_trip() const;
 
  private:
+  Pace fitted(Pace pace, Instant now) const;
   Polled serve_one(Instant now, Pace pace);
   template <class Filter>
   Polled poll_if(Filter wanted, Instant now, Pace pace);

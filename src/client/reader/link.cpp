@@ -175,10 +175,22 @@ bool Link::is_due_to_send(Instant now, Duration gather_time) const {
 }
 
 // An empty look costs half a microsecond, so a busy thread waits until a reply is likely.
+Instant Link::look_at(Pace pace) const {
+  const Instant at = receive_at_.load(std::memory_order_relaxed);
+  return pace.is_busy ? std::max(at, reply_likely_at_.load(std::memory_order_relaxed)) : at;
+}
+
+bool Link::is_drowsy(Instant now) const { return !awaits_replies() && now > last_sent() + kTimeToDoze; }
+
+Instant Link::next_due(Instant now, Pace pace) const {
+  if (is_drowsy(now) || is_due_to_send(now, pace.gather_time)) return now;
+  const Instant send_at = gathered_at(pace.gather_time);
+  return std::min(look_at(pace), send_at > now ? send_at : Instant::max());
+}
+
 Polled Link::poll(Instant now, Pace pace) {
   Polled polled;
-  if (now >= receive_at_.load(std::memory_order_relaxed) &&
-      (!pace.is_busy || now >= reply_likely_at_.load(std::memory_order_relaxed))) {
+  if (now >= look_at(pace)) {
     polled.replied = receive(now);
     // A reply may be waiting behind the ones just taken, so look again before calling it late.
     if (polled.replied) {
@@ -193,11 +205,10 @@ Polled Link::poll(Instant now, Pace pace) {
     }
   }
   polled.sent = send_due(now, pace.gather_time);
-  if (!awaits_replies() && now > last_sent() + kTimeToDoze && !polled.replied) doze();
-  if (!pace.is_busy) return polled;
-  polled.again_at = reply_likely_at_.load(std::memory_order_relaxed);
-  if (const Instant send_at = gathered_at(pace.gather_time); send_at > now) {
-    polled.again_at = std::min(polled.again_at, send_at);
+  if (is_drowsy(now) && !polled.replied) {
+    doze();
+  } else if (pace.is_busy) {
+    polled.again_at = next_due(now, pace);
   }
   return polled;
 }

@@ -77,6 +77,8 @@ class Link {
   bool is_due_to_send(Instant now, Duration gather_time) const;
   /// True if it sent anything.
   bool send_due(Instant now, Duration gather_time);
+  /// When `poll` will next have something to do, unless more is queued.
+  Instant next_due(Instant now, Pace pace) const;
   /// Takes in replies, hedges late requests and sends.
   Polled poll(Instant now, Pace pace);
   /// Frees the socket, and returns the references that the link held.
@@ -162,6 +164,8 @@ class Link {
   Queue* queue_to_send(Instant now);
   Instant gathered_at(Duration gather_time) const;
   bool try_drop_off(Inbox& inbox, Read& read);
+  Instant look_at(Pace pace) const;
+  bool is_drowsy(Instant now) const;
   void doze();
   bool receive(Instant now);
   bool has_mail() const;

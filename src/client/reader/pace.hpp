@@ -1,6 +1,7 @@
 // How eagerly a thread that polls should serve the links, and what came of it.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 
 #include "base/clock.hpp"
@@ -20,6 +21,12 @@ struct Pace {
 };
 
 struct Polled {
+  void add(const Polled& other) {
+    replied = replied || other.replied;
+    sent = sent || other.sent;
+    again_at = std::min(again_at, other.again_at);
+  }
+
   bool replied = false;
   bool sent = false;
   /// For a busy caller: when it is next worth polling.

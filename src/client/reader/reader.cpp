@@ -328,16 +328,14 @@ void Reader::send_ready(Instant now, Pace pace, LaneIndex lane) {
   if (has_spilled(lane, now)) lanes_[kCommonLane].send_now(now);
 }
 
-Polled Reader::exchange(std::uint32_t thread_number, Instant now, Pace pace) {
+Polled Reader::exchange(std::uint32_t thread_number, std::uint32_t partner, Instant now, Pace pace) {
   const LaneIndex own = kept_lane_of(thread_number);
-  Polled polled = kept_.serve_own(own, now, pace);
+  Polled polled = kept_.serve_own(own, kept_lane_of(partner), now, pace);
   if (polled.replied || polled.sent) now = std::max(now, Clock::now());
   const bool looks = kept_.is_due_to_look(own, now, pace);
   if (looks && kept_.look_round(own, now, pace)) polled.replied = true;
-  if (looks || has_spilled(own, now)) {
-    const Polled common = lanes_[kCommonLane].poll(now, pace);
-    polled.replied = polled.replied || common.replied;
-    polled.again_at = std::min(polled.again_at, common.again_at);
+  if (looks || has_spilled(own, now) || has_spilled(kept_lane_of(partner), now)) {
+    polled.add(lanes_[kCommonLane].poll(now, pace));
   }
   return polled;
 }

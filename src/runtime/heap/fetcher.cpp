@@ -1,6 +1,7 @@
 #include "runtime/heap/fetcher.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <utility>
 
@@ -49,9 +50,12 @@ client::Pace Fetcher::pace_at(Instant now) const {
   return pace;
 }
 
-client::LaneIndex Fetcher::kept_lane_for(PartitionIndex partition,
-                                         std::uint32_t thread_number) const {
-  return reader_.choose_kept_lane(thread_number, Roster::last_view().usual_keepers[partition]);
+std::uint32_t Fetcher::sender_for(PartitionIndex partition) const {
+  return Roster::last_view().usual_keepers[heap_.deal().sender_for(partition)];
+}
+
+client::LaneIndex Fetcher::kept_lane_for(std::uint64_t hash, std::uint32_t thread_number) const {
+  return reader_.choose_kept_lane(thread_number, sender_for(heap_.deal().of_hash(hash)));
 }
 
 void Fetcher::expect_start(std::uint64_t hash) const {
@@ -59,7 +63,7 @@ void Fetcher::expect_start(std::uint64_t hash) const {
   const std::uint32_t thread = Scheduler::pins().thread().thread_number();
   reader_.expect(hash, thread,
                  Scheduler::of_this_thread().takes_turns()
-                     ? kept_lane_for(heap_.deal().sender_of_hash(hash), thread)
+                     ? kept_lane_for(hash, thread)
                      : client::kCommonLane);
 }
 
@@ -75,7 +79,7 @@ bool Fetcher::start_and_send(CoreSpace& space, std::span<const Wanted> objects, 
                                : reader_.choose_lane(thread, pace, now);
   const bool all_started = std::ranges::all_of(objects, [&](const Wanted& object) {
     if (is_for_keepers) {
-      lane = kept_lane_for(heap_.deal().sender_of_hash(object.hash), thread);
+      lane = kept_lane_for(object.hash, thread);
     }
     const Started started = start(space, object, access, lane, now);
     if (started.outcome == Start::kStarted && started.end != nullptr) {
@@ -97,10 +101,10 @@ void Fetcher::prefetch(CoreSpace& space, std::span<const Wanted> objects, Access
   if (!pace.takes_turns || access == Access::kOnce) heap_.help(now, Helper::kBusy);
 }
 
+// An idle thread does not leave a read to another.
 Watch Fetcher::start_in_turn(CoreSpace& space, const Wanted& object, const Turn& turn) {
-  const client::LaneIndex lane =
-      turn.is_idle ? client::kept_lane_of(turn.thread_number)
-                   : kept_lane_for(heap_.deal().of_hash(object.hash), turn.thread_number);
+  const bool is_idle_guest = turn.is_idle && (Roster::last_view().kept & only_partition(heap_.deal().of_hash(object.hash))) == 0;
+  const client::LaneIndex lane = is_idle_guest ? client::kept_lane_of(turn.thread_number) : kept_lane_for(object.hash, turn.thread_number);
   const Started started = start(space, object, Access::kNormal, lane, turn.now);
   if (started.end == nullptr) return {};
   engine_.background().keep_awake(heap_);  // This may be the thread's last turn.
@@ -109,7 +113,14 @@ Watch Fetcher::start_in_turn(CoreSpace& space, const Wanted& object, const Turn&
 
 bool Fetcher::exchange(const Turn& turn) {
   retry_kept(turn.now);
-  return reader_.exchange(turn.thread_number, turn.now, {kGatherInTurns, !turn.is_idle}).replied;
+  return exchange(turn.thread_number, turn.now, {kGatherInTurns, !turn.is_idle}).replied;
+}
+
+// Only the first of a keeper's partitions can share another keeper's lane.
+client::Polled Fetcher::exchange(std::uint32_t thread_number, Instant now, client::Pace pace) {
+  const PartitionSet kept = Roster::last_view().kept;
+  const std::uint32_t partner = kept != 0 ? sender_for(static_cast<PartitionIndex>(std::countr_zero(kept))) : thread_number;
+  return reader_.exchange(thread_number, partner, now, pace);
 }
 
 // The round of a busy thread with tasks is a turn.
@@ -121,7 +132,7 @@ client::Polled Fetcher::poll_lane(client::LaneIndex lane, Instant now, client::P
   const std::uint32_t thread = Scheduler::pins().thread().thread_number();
   const Roster::View& view = engine_.roster().attend(thread, now);
   pace.gather_time = std::min(pace.gather_time, kGatherInTurns);
-  client::Polled polled = reader_.exchange(thread, now, pace);
+  client::Polled polled = exchange(thread, now, pace);
   if (polled.replied || polled.sent) now = Clock::now();
   polled.again_at = std::min(polled.again_at, now + kLongestTurnOfTasks);
   do_upkeep(heap_, {now, thread, view.kept | view.stood_in_for, !pace.is_busy && !polled.replied});

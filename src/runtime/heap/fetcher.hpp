@@ -124,7 +124,9 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     return {reader_.poll(now, pace)};
   }
   client::Polled poll_lane(client::LaneIndex lane, Instant now, client::Pace pace);
-  client::LaneIndex kept_lane_for(PartitionIndex partition, std::uint32_t thread_number) const;
+  std::uint32_t sender_for(PartitionIndex partition) const;
+  client::Polled exchange(std::uint32_t thread_number, Instant now, client::Pace pace);
+  client::LaneIndex kept_lane_for(std::uint64_t hash, std::uint32_t thread_number) const;
   client::Pace pace_at(Instant now) const;
   /// Stops at the first that finds no fetch free, and then returns false.
   bool start_and_send(CoreSpace& space, std::span<const Wanted> objects, Access access, Instant now,
