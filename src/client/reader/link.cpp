@@ -180,7 +180,9 @@ Instant Link::look_at(Pace pace) const {
   return pace.is_busy ? std::max(at, reply_likely_at_.load(std::memory_order_relaxed)) : at;
 }
 
-bool Link::is_drowsy(Instant now) const { return !awaits_replies() && now > last_sent() + kTimeToDoze; }
+bool Link::is_drowsy(Instant now) const {
+  return !awaits_replies() && now > last_sent() + kTimeToDoze;
+}
 
 Instant Link::next_due(Instant now, Pace pace) const {
   if (is_drowsy(now) || is_due_to_send(now, pace.gather_time)) return now;

@@ -328,7 +328,8 @@ void Reader::send_ready(Instant now, Pace pace, LaneIndex lane) {
   if (has_spilled(lane, now)) lanes_[kCommonLane].send_now(now);
 }
 
-Polled Reader::exchange(std::uint32_t thread_number, std::uint32_t partner, Instant now, Pace pace) {
+Polled Reader::exchange(std::uint32_t thread_number, std::uint32_t partner, Instant now,
+                        Pace pace) {
   const LaneIndex own = kept_lane_of(thread_number);
   Polled polled = kept_.serve_own(own, kept_lane_of(partner), now, pace);
   if (polled.replied || polled.sent) now = std::max(now, Clock::now());

@@ -43,7 +43,8 @@ class Reader final : private LinkOwner {
   bool note_miss(std::uint64_t hash, Instant now);
   /// Reads that gather are left to the next poll.
   void send_ready(Instant now, Pace pace = {}, LaneIndex lane = kCommonLane);
-  /// A stage of a thread's turn: serves its own lane and its partner's, and now and then any that is deserted. It may be its own partner.
+  /// A stage of a thread's turn: serves its own lane and its partner's, and now and then any that
+  /// is deserted. It may be its own partner.
   Polled exchange(std::uint32_t thread_number, std::uint32_t partner, Instant now, Pace pace);
   /// Moves one lane's reads along, unless its keeper is doing so.
   Polled poll_lane(LaneIndex lane, Instant now, Pace pace);

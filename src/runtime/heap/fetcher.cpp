@@ -62,9 +62,8 @@ void Fetcher::expect_start(std::uint64_t hash) const {
   store_.index.prefetch_change(hash);
   const std::uint32_t thread = Scheduler::pins().thread().thread_number();
   reader_.expect(hash, thread,
-                 Scheduler::of_this_thread().takes_turns()
-                     ? kept_lane_for(hash, thread)
-                     : client::kCommonLane);
+                 Scheduler::of_this_thread().takes_turns() ? kept_lane_for(hash, thread)
+                                                           : client::kCommonLane);
 }
 
 bool Fetcher::start_and_send(CoreSpace& space, std::span<const Wanted> objects, Access access,
@@ -103,27 +102,29 @@ void Fetcher::prefetch(CoreSpace& space, std::span<const Wanted> objects, Access
 
 // An idle thread does not leave a read to another.
 Watch Fetcher::start_in_turn(CoreSpace& space, const Wanted& object, const Turn& turn) {
-  const bool is_idle_guest = turn.is_idle && (Roster::last_view().kept & only_partition(heap_.deal().of_hash(object.hash))) == 0;
-  const client::LaneIndex lane = is_idle_guest ? client::kept_lane_of(turn.thread_number) : kept_lane_for(object.hash, turn.thread_number);
+  const bool is_idle_guest =
+      turn.is_idle &&
+      (Roster::last_view().kept & only_partition(heap_.deal().of_hash(object.hash))) == 0;
+  const client::LaneIndex lane = is_idle_guest ? client::kept_lane_of(turn.thread_number)
+                                               : kept_lane_for(object.hash, turn.thread_number);
   const Started started = start(space, object, Access::kNormal, lane, turn.now);
   if (started.end == nullptr) return {};
   engine_.background().keep_awake(heap_);  // This may be the thread's last turn.
   return {&started.end->word(), started.generation};
 }
 
+// Only the first of a keeper's partitions can share another keeper's lane.
 bool Fetcher::exchange(const Turn& turn) {
   retry_kept(turn.now);
-  return exchange(turn.thread_number, turn.now, {kGatherInTurns, !turn.is_idle}).replied;
-}
-
-// Only the first of a keeper's partitions can share another keeper's lane.
-client::Polled Fetcher::exchange(std::uint32_t thread_number, Instant now, client::Pace pace) {
   const PartitionSet kept = Roster::last_view().kept;
-  const std::uint32_t partner = kept != 0 ? sender_for(static_cast<PartitionIndex>(std::countr_zero(kept))) : thread_number;
-  return reader_.exchange(thread_number, partner, now, pace);
+  const std::uint32_t partner =
+      kept != 0 ? sender_for(static_cast<PartitionIndex>(std::countr_zero(kept)))
+                : turn.thread_number;
+  return reader_.exchange(turn.thread_number, partner, turn.now, {kGatherInTurns, !turn.is_idle})
+      .replied;
 }
 
-// The round of a busy thread with tasks is a turn.
+// The round of a busy thread with tasks is a turn. It is so short that a lane needs no partner.
 client::Polled Fetcher::poll_lane(client::LaneIndex lane, Instant now, client::Pace pace) {
   retry_kept(now);
   if (!client::is_kept(lane) || !pace.takes_turns || engine_.background().is_this_thread()) {
@@ -132,7 +133,7 @@ client::Polled Fetcher::poll_lane(client::LaneIndex lane, Instant now, client::P
   const std::uint32_t thread = Scheduler::pins().thread().thread_number();
   const Roster::View& view = engine_.roster().attend(thread, now);
   pace.gather_time = std::min(pace.gather_time, kGatherInTurns);
-  client::Polled polled = exchange(thread, now, pace);
+  client::Polled polled = reader_.exchange(thread, thread, now, pace);
   if (polled.replied || polled.sent) now = Clock::now();
   polled.again_at = std::min(polled.again_at, now + kLongestTurnOfTasks);
   do_upkeep(heap_, {now, thread, view.kept | view.stood_in_for, !pace.is_busy && !polled.replied});

@@ -125,7 +125,6 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   }
   client::Polled poll_lane(client::LaneIndex lane, Instant now, client::Pace pace);
   std::uint32_t sender_for(PartitionIndex partition) const;
-  client::Polled exchange(std::uint32_t thread_number, Instant now, client::Pace pace);
   client::LaneIndex kept_lane_for(std::uint64_t hash, std::uint32_t thread_number) const;
   client::Pace pace_at(Instant now) const;
   /// Stops at the first that finds no fetch free, and then returns false.

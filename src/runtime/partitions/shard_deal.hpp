@@ -26,7 +26,8 @@ class ShardDeal {
   PartitionIndex of_hash(std::uint64_t hash) const {
     return of_shard(protocol::shard_of(hash, static_cast<std::uint32_t>(by_shard_.size())));
   }
-  /// The partition whose lane carries this one's reads. Two that have the same server share one, which halves their requests.
+  /// The partition whose lane carries this one's reads. Two that have the same server share one,
+  /// which halves their requests.
   PartitionIndex sender_for(PartitionIndex partition) const {
     return partition - (paired_.load(std::memory_order_relaxed) >> partition & 1);
   }
