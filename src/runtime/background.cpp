@@ -20,6 +20,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTick = 1ms;
+constexpr int kSlicesPerRound = 4;
 // Work earns this many times its length in polling, up to a limit.
 constexpr int kPollingPerWork = 4;
 constexpr Duration kMaxPolling = 20ms;
@@ -39,7 +40,7 @@ Background::Census Background::census() {
   return {.begun = threads.begun, .ended = threads.ended};
 }
 
-Background::Background() : streams_([this] { add_errand(Haste::kAtOnce, [] {}); }) {
+Background::Background(std::size_t cores) : streams_(cores, [this] { add_errand(Haste::kAtOnce, [] {}); }) {
   make_room_for_descriptors();  // It is free while this may be the only thread.
   thread_ = std::thread([this, &threads = per_process<BackgroundThreads>()] {
     ++threads.begun;
@@ -104,6 +105,7 @@ void Background::run() {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
   const ErrorsUnheard by_the_program;
+  const std::uint32_t thread_number = Scheduler::pins().thread().thread_number();
   Duration polling{};
   Duration nap_time = kShortestNap;
   for (Instant now = Clock::now(); !stopping_;) {
@@ -113,6 +115,9 @@ void Background::run() {
     }
     const auto needs_loop = [this] { return !calls_.empty() || streams_.has_long_work(); };
     bool worked = (!is_relieved() || needs_loop()) && try_run_streams();
+    for (int slice = 0; slice < kSlicesPerRound && !is_relieved(); ++slice) {
+      worked = streams_.send(StreamRoles::Slice::kLong, thread_number) || worked;
+    }
     worked = run_own_work(start) || worked;
     now = Clock::now();
     if (!is_relieved() && worked) {

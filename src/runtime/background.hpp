@@ -31,7 +31,7 @@ class Background {
   };
   static Census census();
 
-  Background();
+  explicit Background(std::size_t cores);
   Background(const Background&) = delete;
   Background& operator=(const Background&) = delete;
   ~Background() { stop(); }

@@ -65,8 +65,7 @@ Evictor::Worker evicting(std::uint32_t thread, Evictor::Reach reach = Evictor::R
 
 Engine::Engine(const RuntimeOptions& options)
     : limit_(options),
-      cores_(usable_cpu_count()),
-      roster_(Roster::partitions_for(cores_, limit_.most_bytes())),
+      roster_(Roster::partitions_for(usable_cpu_count(), limit_.most_bytes())),
       store_(
           limit_.most_bytes(),
           [this] {
@@ -77,7 +76,7 @@ Engine::Engine(const RuntimeOptions& options)
           roster_.partitions()),
       write_back_(store_.arena, [this] { return store_.log.free_bytes(); }),
       evictor_(store_, write_back_),
-      fetches_(store_.arena, limit_.most_bytes()) {
+      fetches_(store_.arena, limit_.most_bytes()), background_(usable_cpu_count()) {
   if (limit_.follows_cgroup()) background_.call([this] { follow_memory_limit(); });
 }
 
@@ -124,7 +123,9 @@ bool Engine::prepare_segments() {
 
 void Engine::wait_for_pacer() {
   const auto passed = [&] { return pacer_.try_settle(store_.log.free_bytes()); };
-  wait({.ready = passed, .deadline = Clock::now() + kLongestPace, .backlog = this});
+  const Instant now = Clock::now();
+  run_streams({.now = now, .thread_number = thread_number()});
+  wait({.ready = passed, .deadline = now + kLongestPace, .backlog = this});
 }
 
 void Engine::revise_pressure() {
@@ -147,12 +148,17 @@ bool Engine::sweep_own(std::uint32_t thread, Instant now) {
   return true;
 }
 
-// A core that no thread of the program is using may as well serve the streams.
 bool Engine::run_streams(const Turn& turn) {
   if (is_inherited()) return false;
-  if (roster_.attendees() >= cores_) return background_.streams().take_turn(turn);
+  if (background_.streams().take_turn(turn)) return true;
   return turn.is_idle && sending_pressure_.load(std::memory_order_relaxed) >= kIdleThreadsSend &&
          help_to_send();
+}
+
+// Writers that outrun the pool take turns too, but only with the streams.
+bool Engine::use_spare_time(Instant now) {
+  return run_streams({.now = now, .thread_number = thread_number(), .is_idle = true}) ||
+         help(now, Helper::kIdle, 0);
 }
 
 bool Engine::help(Instant now, Helper helper, Pressure flush_pressure) {

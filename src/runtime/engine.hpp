@@ -68,7 +68,7 @@ class Engine final : public Backlog, private Job {
   /// Sends or evicts a little, if the pressure calls for this helper. True if it did.
   /// `flush_pressure` is that of the heap that the helper is using.
   bool help(Instant now, Helper helper, Pressure flush_pressure);
-  bool use_spare_time(Instant now) override { return help(now, Helper::kIdle, 0); }
+  bool use_spare_time(Instant now) override;
   bool paces_writes() const { return pacer_.is_on(); }
   /// Waits a little, while the pool is behind, for the new room that this thread has dirtied.
   void wait_for_pacer();
@@ -114,7 +114,6 @@ class Engine final : public Backlog, private Job {
 
   const ProcessMark process_;
   MemoryLimit limit_;
-  const std::size_t cores_;
   Roster roster_;
   Store store_;
   GrowthBrake growth_{store_.arena};

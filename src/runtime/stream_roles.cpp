@@ -1,5 +1,7 @@
 #include "runtime/stream_roles.hpp"
 
+#include <algorithm>
+#include <bit>
 #include <chrono>
 #include <utility>
 
@@ -18,6 +20,8 @@ constexpr std::size_t kLoopStackBytes = 512 * kKiB;
 constexpr std::size_t kShortSliceBytes = 48 * kKiB;
 constexpr std::size_t kLongSliceBytes = 126 * kKiB;
 
+constexpr std::size_t kMostCountedThreads = 64;
+constexpr Duration kHeadCountPeriod = 20ms;
 // Turns are steady once they have gone on for so long with no lapse.
 constexpr Duration kTurnsSteadyAfter = 1ms;
 constexpr Duration kLapseInTurns = 500us;
@@ -47,8 +51,8 @@ constinit thread_local SendingPace sending_pace{};
 
 }  // namespace
 
-StreamRoles::StreamRoles(std::function<void()> on_long_work)
-    : on_long_work_(std::move(on_long_work)),
+StreamRoles::StreamRoles(std::size_t cores, std::function<void()> on_long_work)
+    : crowd_(static_cast<int>(std::min(cores, kMostCountedThreads))), on_long_work_(std::move(on_long_work)),
       fiber_(std::make_unique<Fiber>(
           kLoopStackBytes,
           [](void* self) noexcept { static_cast<StreamRoles*>(self)->run_briefly(); }, this)) {}
@@ -60,7 +64,19 @@ bool StreamRoles::is_served(Instant now) const {
   return now - pulse < kLapseInTurns && pulse - steady_since_.load() >= kTurnsSteadyAfter;
 }
 
+bool StreamRoles::is_crowded(const Turn& turn) {
+  if (Instant began = period_began_; turn.now - began >= kHeadCountPeriod &&
+                                     period_began_.compare_exchange_strong(began, turn.now)) {
+    seen_before_ = turn.now - began < 2 * kHeadCountPeriod ? seen_.load() : 0;
+    seen_ = 0;
+  }
+  const std::uint64_t own = std::uint64_t{1} << (turn.thread_number % kMostCountedThreads);
+  if ((seen_ & own) == 0) seen_ |= own;
+  return std::popcount(seen_ | seen_before_) >= crowd_;
+}
+
 bool StreamRoles::take_turn(const Turn& turn) {
+  if (!is_crowded(turn)) return false;
   if (const Duration silence = turn.now - pulse_.load(); silence >= 2 * kStreamPulsePeriod) {
     if (silence >= kLapseInTurns) steady_since_ = turn.now;
     pulse_ = turn.now;
@@ -102,7 +118,7 @@ bool StreamRoles::try_run_loop(const Turn& turn) {
   fiber_->resume();
   const bool worked = has_worked_;
   const bool is_news = loop_.has_put_off_work() && !has_long_work_.exchange(true);
-  const Instant now = Clock::now();
+  const Instant now = std::max(turn.now, Clock::now());
   if (now - loop_pulse_.load() >= kStreamPulsePeriod) {
     loop_pulse_.store(now, std::memory_order_relaxed);
     pulse_.store(now, std::memory_order_relaxed);
@@ -138,7 +154,7 @@ void StreamRoles::run_briefly() {
 
 bool StreamRoles::run_in_full() {
   has_long_work_ = false;
-  const bool worked = loop_.run_once(Duration::zero());
+  const bool worked = loop_.run_without_sending();
   return jobs_.step(Clock::now()) || worked;
 }
 

@@ -2,7 +2,8 @@
 //
 // One role is the event loop, with its sessions and its `LoopJob`s. Each connection's sending is
 // another. Threads that take turns do both in short slices, and leave long work, such as a
-// handshake or a large reply, to the background thread. That does it all while they are away.
+// handshake or a large reply, to the background thread. That does it all while they are away, or
+// leave it a core.
 #pragma once
 
 #include <atomic>
@@ -25,7 +26,7 @@ class Fiber;
 class StreamRoles {
  public:
   /// `on_long_work` is called when `has_long_work` becomes true.
-  explicit StreamRoles(std::function<void()> on_long_work);
+  StreamRoles(std::size_t cores, std::function<void()> on_long_work);
   StreamRoles(const StreamRoles&) = delete;
   StreamRoles& operator=(const StreamRoles&) = delete;
   ~StreamRoles();
@@ -43,20 +44,28 @@ class StreamRoles {
   std::unique_lock<Role> try_take_loop() { return {loop_role_, std::try_to_lock}; }
   /// These need the loop's role.
   JobList& jobs() { return jobs_; }
+  /// Does long work too, but sends no slice.
   bool run_in_full();
 
  private:
+  /// Counts the thread, and returns whether every core has one that takes turns.
+  bool is_crowded(const Turn& turn);
   bool try_send(const Turn& turn);
   bool is_loop_due(const Turn& turn) const;
   bool try_run_loop(const Turn& turn);
   void run_briefly();
 
   transport::EventLoop loop_;
+  const int crowd_;
   const std::function<void()> on_long_work_;
 
   /// Every turn reads this line.
   alignas(kCacheLineBytes) std::atomic<Instant> pulse_{};
   std::atomic<Instant> steady_since_{};
+  /// A bit for each thread that has taken a turn in this period, and in the one before.
+  std::atomic<std::uint64_t> seen_{0};
+  std::atomic<std::uint64_t> seen_before_{0};
+  std::atomic<Instant> period_began_{};
   std::atomic<Instant> loop_pulse_{};
   /// The thread that ran the loop last.
   std::atomic<std::uint32_t> keeper_{0};

@@ -17,6 +17,7 @@ namespace {
 
 constexpr std::size_t kEventsPerTurn = 16;
 constexpr std::size_t kEventsPerBriefTurn = 1;
+constexpr std::size_t kTimersPerBriefTurn = 2;
 /// A whole frame of writes goes in one system call.
 constexpr std::size_t kWholeSliceBytes = 192 * kKiB;
 
@@ -57,13 +58,14 @@ EventLoop::~EventLoop() {
 }
 
 bool EventLoop::run_once(Duration timeout) {
-  has_put_off_work_ = false;
   bool worked = run_callbacks(timeout);
   for (std::size_t left = send_board_.listed(); left != 0; --left) {
     worked |= send_board_.send_slice(kWholeSliceBytes, send_buffer_);
   }
   return worked;
 }
+
+bool EventLoop::run_without_sending() { return run_callbacks(Duration::zero()); }
 
 bool EventLoop::run_briefly() {
   is_brief_ = true;
@@ -80,6 +82,7 @@ bool EventLoop::send_slice(std::size_t most_bytes, std::size_t thread_number) {
 }
 
 bool EventLoop::run_callbacks(Duration timeout) {
+  has_put_off_work_ = has_put_off_work_ && is_brief_;
   if (timeout > Duration::zero() && !timers_.empty()) {
     const Instant now = Clock::now();
     timeout = std::min(timeout, std::max(timers_.begin()->first, now) - now);
@@ -152,7 +155,7 @@ bool EventLoop::run_timers() {
   if (timers_.empty()) return false;
   const Instant now = Clock::now();
   // The count keeps a timer that restarts itself in the past from holding the loop.
-  const std::size_t most = timers_.size();
+  const std::size_t most = is_brief_ ? kTimersPerBriefTurn : timers_.size();
   std::size_t fired = 0;
   for (; fired < most && !timers_.empty() && timers_.begin()->first <= now; ++fired) {
     timers_.begin()->second->fire();

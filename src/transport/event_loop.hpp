@@ -35,7 +35,9 @@ class EventLoop {
   /// Waits up to `timeout` for work, does one bounded slice of it, and says whether there was any.
   /// A zero timeout polls, at the cost of one system call.
   bool run_once(Duration timeout);
-  /// Polls, for a thread that has only microseconds to spare.
+  /// Polls, but leaves slices to `send_slice`.
+  bool run_without_sending();
+  /// The same, for a thread that has only microseconds to spare.
   bool run_briefly();
   /// A callback asks this before long work. If true, it must leave that work ready for a later run.
   bool puts_off_long_work() {
@@ -43,7 +45,7 @@ class EventLoop {
     return is_brief_;
   }
   bool is_brief() const { return is_brief_; }
-  /// Whether something waits for a run_once().
+  /// Whether something waits for a run that is not brief.
   bool has_put_off_work() const { return has_put_off_work_; }
   /// Runs until stop().
   void run();

@@ -225,7 +225,7 @@ void Stream::follow_handshake() {
   if (const auto handlers = handlers_; handlers->on_open) handlers->on_open();
 }
 
-/// Returns the bytes that must wait because reading paused.
+/// Returns the bytes that must wait because reading paused, or for the next brief run.
 std::string_view Stream::deliver(std::string_view plain) {
   while (!plain.empty() && wants_frames()) {
     const auto frame =
@@ -238,6 +238,7 @@ std::string_view Stream::deliver(std::string_view plain) {
       // Where nobody counts it, a large value must not stay behind in each link.
       if (frame->size() > kLargestKeptFrameBytes && !handlers->resize_buffer)
         reader_.release_memory();
+      if (loop_.is_brief()) break;
     }
   }
   return plain;

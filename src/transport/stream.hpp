@@ -83,7 +83,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   std::shared_ptr<Wire> wire_;
   FaultInjector* unapplied_faults_ = nullptr;  ///< Until the client has named itself.
   FrameReader reader_;
-  std::string undelivered_;  ///< Decrypted before reading paused.
+  std::string undelivered_;  ///< Decrypted, but not yet given to a handler.
   std::shared_ptr<Sender> sender_ = std::make_shared<Sender>();
   Timer turn_timer_;
   Timer deadline_timer_;

@@ -53,8 +53,6 @@ class Roster {
   static const View& last_view() { return attendance.view; }
   /// For a thread that knows that it will be away: it is late at once.
   void step_out(Instant now);
-  /// For a thread that attends: how many do.
-  std::size_t attendees() const { return std::popcount(taken_.load(std::memory_order_relaxed)); }
   /// Whether any thread has attended since then. If none has, the work is the background thread's.
   bool is_attended_since(Instant since) const;
 
