@@ -54,4 +54,6 @@ order of calls fails, so a later OpenSSL that called it differently would fail e
 not weaken one. It is kept out of the default context, where the host program's own requests for AES-GCM
 might have found it.
 
+The provider was later [replaced by the third option](stream-roles.md), once two threads had to use one connection.
+
 No test had ever reached a key update, which comes after 2^23 records. One now does.

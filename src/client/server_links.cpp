@@ -7,7 +7,6 @@
 #include "base/units.hpp"
 #include "client/heap_session.hpp"
 #include "farheap/errors.hpp"
-#include "client/heap_session.hpp"
 
 namespace farheap::client {
 namespace {

@@ -40,7 +40,8 @@ Background::Census Background::census() {
   return {.begun = threads.begun, .ended = threads.ended};
 }
 
-Background::Background(std::size_t cores) : streams_(cores, [this] { add_errand(Haste::kAtOnce, [] {}); }) {
+Background::Background(std::size_t cores)
+    : streams_(cores, [this] { add_errand(Haste::kAtOnce, [] {}); }) {
   make_room_for_descriptors();  // It is free while this may be the only thread.
   thread_ = std::thread([this, &threads = per_process<BackgroundThreads>()] {
     ++threads.begun;

@@ -76,7 +76,8 @@ Engine::Engine(const RuntimeOptions& options)
           roster_.partitions()),
       write_back_(store_.arena, [this] { return store_.log.free_bytes(); }),
       evictor_(store_, write_back_),
-      fetches_(store_.arena, limit_.most_bytes()), background_(usable_cpu_count()) {
+      fetches_(store_.arena, limit_.most_bytes()),
+      background_(usable_cpu_count()) {
   if (limit_.follows_cgroup()) background_.call([this] { follow_memory_limit(); });
 }
 

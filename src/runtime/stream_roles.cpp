@@ -52,7 +52,8 @@ constinit thread_local SendingPace sending_pace{};
 }  // namespace
 
 StreamRoles::StreamRoles(std::size_t cores, std::function<void()> on_long_work)
-    : crowd_(static_cast<int>(std::min(cores, kMostCountedThreads))), on_long_work_(std::move(on_long_work)),
+    : crowd_(static_cast<int>(std::min(cores, kMostCountedThreads))),
+      on_long_work_(std::move(on_long_work)),
       fiber_(std::make_unique<Fiber>(
           kLoopStackBytes,
           [](void* self) noexcept { static_cast<StreamRoles*>(self)->run_briefly(); }, this)) {}
