@@ -13,4 +13,4 @@ its write then waited for room in vain and blamed guards. Why 5,650 KiB escaped 
 **Fix.** A runtime has a largest value that can be written, which leaves room for those. A larger one is refused at once, with the budget that it needs. One that is already
 stored can be read under the same budgets as before: it lands in the reserve for read misses, so a write to it is refused in the same way.
 
-**Tests.** `LargeObjectTest.ACacheReplacesAnEntryOfAnySizeNearItsBudget` and `.EachSizeIsStoredOrRefusedWithTheBudgetThatItNeeds`.
+**Tests.** `LargeObjectTest.ACacheReplacesAnEntryNearItsBudgetAfterACrash` and `.EachSizeIsStoredOrRefusedWithTheBudgetThatItNeeds`.

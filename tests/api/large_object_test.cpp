@@ -10,6 +10,7 @@
 #include "base/units.hpp"
 #include "farheap/farheap.hpp"
 #include "support/pool_test.hpp"
+#include "support/victim.hpp"
 
 namespace farheap::testing {
 namespace {
@@ -84,23 +85,37 @@ TEST_F(LargeObjectTest, EachSizeIsStoredOrRefusedWithTheBudgetThatItNeeds) {
   EXPECT_EQ(files.size(), stored);
 }
 
-TEST_F(LargeObjectTest, ACacheReplacesAnEntryOfAnySizeNearItsBudget) {
-  using Pages = Cache<int, std::string>;
-  constexpr int kSizes = 6;
-  {
-    Heap heap = Heap::open("near-budget", {.runtime = Runtime({.budget_bytes = 128 * kMiB})});
-    Pages pages = heap.root<Pages>("pages", 64 * kMiB);
-    for (int key = 0; key < kSizes; ++key)
-      pages.put(key, std::string((5000 + (250 * key)) * kKiB, 'x'));
-    heap.close();
+constexpr std::size_t kNearBudgetBytes = 5750 * kKiB;
+
+Cache<int, std::string> cache_of_two_huge_entries(Heap& heap) {
+  return heap.root<Cache<int, std::string>>("pages", (2 * kNearBudgetBytes) + kMiB);
+}
+
+void store_two_huge_entries(Progress& progress, std::uint64_t /*argument*/) {
+  Heap heap = Heap::open("near-budget", {.runtime = Runtime({.budget_bytes = 128 * kMiB})});
+  auto cache = cache_of_two_huge_entries(heap);
+  for (int key = 0; key < 200; ++key) {
+    if (key % 100 == 0) cache.put(-1 - (key / 100), std::string(kNearBudgetBytes, 'x'));
+    cache.put(key, "old");
   }
+  heap.flush();
+  cache.put(300, "x");
+  static_cast<void>(cache.size());
+  cache.erase(300);
+  auto scratch = heap.temporary<HashMap<int, int>>();
+  scratch.put(1, 1);
+  scratch.ref(1).evict();
+  for (;; progress.flushed = 1) std::this_thread::sleep_for(std::chrono::milliseconds(300));
+}
+const VictimRole kStoresTwoHugeEntries("stores-two-huge-entries", store_two_huge_entries);
+
+TEST_F(LargeObjectTest, ACacheReplacesAnEntryNearItsBudgetAfterACrash) {
+  Victim(kStoresTwoHugeEntries, 0).kill_when([](const Progress& now) { return now.flushed != 0; });
   Heap heap = Heap::open("near-budget", {.runtime = Runtime({.budget_bytes = 8 * kMiB})});
-  Pages pages = heap.root<Pages>("pages", 64 * kMiB);
-  for (int key = 0; key < kSizes; ++key) {
-    pages.put(key, "small");
-    heap.flush();
-    EXPECT_EQ(pages.get(key), "small");
-  }
+  auto cache = cache_of_two_huge_entries(heap);
+  cache.put(-1, "small");
+  for (int i = 0; i < 3; ++i) heap.flush();
+  EXPECT_EQ(cache.get(-1), "small");
 }
 
 }  // namespace
