@@ -33,7 +33,7 @@ class HotServer : public Scenario {
     flags.add("--writes", load_.writes_per_read, "Objects written back for each one asked for");
     flags.add("--heavy", load_.heavy_clients, "This many clients send nine requests in ten");
     flags.add("--light", load_.light_client,
-              "Times one more client, on a core of its own, and then the same with bare sockets");
+              "Times one more client, on a core of its own, beside the same with bare sockets");
     flags.add("--workers", workers_, "The hot server's worker cores");
     flags.add("--second-workers", second_workers_, "Those of the server with the second copies");
     flags.add("--rebalance", rebalance_, "Lets the coordinator move reads off the hot server");
