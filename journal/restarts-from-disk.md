@@ -36,7 +36,7 @@ The new epoch also makes every owner send its watermark, which is how a program 
 
 ## What the simulator found
 
-The first 400 seeds passed. In the next 18,000, and 1,000 of a full pool:
+The first 400 seeds passed. In the next 22,000, and 1,800 of a full pool:
 
 | Seeds | Cause | Change |
 |---|---|---|
@@ -47,6 +47,8 @@ The first 400 seeds passed. In the next 18,000, and 1,000 of a full pool:
 | 1 | A released copy that had been erased was reported as unchecked for ever. | Erasing clears the doubt. |
 | 1 | An old complete member waited for another complete one. The other was whole by its own spans, but had no source whose fill would say so. | Whole copies suffice, and such a member completes by itself. |
 | 2 | An old disk reported less than it would hold, and the leader sold the difference. | It counts until the copies have passed. |
+| 1 | Both members had got the last save by a fill, and no watermark since. The owner's watermark made both seem old, and `accept-loss` erased them. | It overrules no comparison, and counts against such a copy only beyond its newest write. |
+| 1 | That uncovered a stale read. A watermark reached the twin between its state and the pull of its tail, so an old copy merged an empty tail, and passed. | The state is asked for again after the tail. |
 
 ## The wait for servers that are still loading
 

@@ -169,7 +169,10 @@ void Comparer::take_answer(const Request& request, protocol::ServerId holder,
       return;
     }
     const std::optional<std::uint64_t> next = std::get<protocol::ObjectPage>(answer).next;
-    if (!next) return copy.check->note_merged(holder);
+    if (!next) {
+      copy.check->note_pulled(holder);
+      return ask(copy, request.name, holder, protocol::AskState{heap, index, request.shard_epoch});
+    }
     cursor = *next;
   }
   if (const auto above = copy.check->wanted_tail(holder)) {

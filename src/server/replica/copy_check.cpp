@@ -32,7 +32,8 @@ void CopyCheck::add_doubt(Epoch since, Epoch until) {
 
 void CopyCheck::hear(ServerId holder, const protocol::CopyState& state) {
   Answer& answer = answers_[holder];
-  answer = {state, answer.is_merged && answer.state.newest == state.newest};
+  const bool is_merged = answer.is_pulled && answer.state.newest == state.newest;
+  answer = {.state = state, .is_pulled = is_merged, .is_merged = is_merged};
 }
 
 bool CopyCheck::has_all_under_watermark(const Doubt& doubt, const protocol::Extent& other) {
@@ -99,6 +100,8 @@ bool CopyCheck::is_settled(const Doubt& doubt) const {
 }
 
 bool CopyCheck::is_behind() const {
+  // Until an owner has sent it a watermark, it does not know how much of a pulled tail was saved.
+  const bool knows_its_reach = own_.extent.first_word_in != 0;
   return std::ranges::any_of(doubts_, [&](const Doubt& doubt) {
     return std::ranges::any_of(answers_,
                                [&](const auto& entry) {
@@ -107,7 +110,8 @@ bool CopyCheck::is_behind() const {
                                         other.saved_in < doubt.until &&
                                         !has_all_under_watermark(doubt, other);
                                }) ||
-           (is_complete() && owners_word_.number != 0 && doubt.reach < owners_word_);
+           (is_complete() && owners_word_.number != 0 &&
+            (knows_its_reach ? doubt.reach : std::max(doubt.reach, own_.newest)) < owners_word_);
   });
 }
 
@@ -140,13 +144,12 @@ bool CopyCheck::has_heard_every_twin() const {
 }
 
 CopyCheck::Verdict CopyCheck::verdict() const {
-  const bool behind = is_behind();
   const auto settled = [this](const Doubt& doubt) { return is_settled(doubt); };
-  if (!(behind && is_complete()) && std::ranges::all_of(doubts_, settled)) return Verdict::kSound;
+  if (std::ranges::all_of(doubts_, settled)) return Verdict::kSound;
   // An old copy stays until another has passed, which may need its word to do so.
   if (is_replaceable() && shard_.find_member(self_) != nullptr) return Verdict::kOld;
   if (!is_waived_ || !has_heard_every_twin()) return Verdict::kOpen;
-  return behind ? Verdict::kOld : Verdict::kSound;
+  return is_behind() ? Verdict::kOld : Verdict::kSound;
 }
 
 protocol::Extent CopyCheck::extent() const {

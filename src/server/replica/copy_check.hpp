@@ -30,7 +30,8 @@ class CopyCheck {
   /// A holder's watermark lags, so its tail may have saved writes too. If the copy needs those to
   /// pass, and may take them, this is the version that they follow.
   std::optional<protocol::Version> wanted_tail(protocol::ServerId holder) const;
-  void note_merged(protocol::ServerId holder) { answers_.at(holder).is_merged = true; }
+  /// The holder must then be heard again, since a watermark may have shortened that tail first.
+  void note_pulled(protocol::ServerId holder) { answers_.at(holder).is_pulled = true; }
   /// The owner's watermark, at this shard epoch.
   void hear_owner(protocol::Version saved) { owners_word_ = saved; }
   /// For `protocol::WaiveCheck`.
@@ -50,7 +51,8 @@ class CopyCheck {
 
   struct Answer {
     protocol::CopyState state;
-    bool is_merged = false;
+    bool is_pulled = false;
+    bool is_merged = false;  // Its tail had been pulled before it gave this state.
   };
 
   void add_doubt(protocol::Epoch since, protocol::Epoch until);

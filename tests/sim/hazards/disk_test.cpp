@@ -222,6 +222,26 @@ TEST_F(Disks, AnOperatorCannotAcceptACopyThatTheOwnerKnowsToBeOld) {
   EXPECT_TRUE(eventually([&] { return shard(0).lost; }));
 }
 
+TEST_F(Disks, CopiesThatGotTheLastSaveByAFillDoNotSeemOldToTheOwner) {
+  start_with(6);
+  put(0);
+  const std::function<void()> resume = owner->pause();
+  const std::array first{holder(0, 0), holder(0, 1)};
+  for (const std::size_t server : first) sim.drain(server, true);
+  world.run_for(10s);
+  hold_repairs();
+  for (const std::size_t server : {holder(0, 0), holder(0, 1)}) {
+    ASSERT_EQ(std::ranges::count(first, server), 0);
+    sim.cut_power(server);
+    sim.start_server(server);
+  }
+  resume();
+  world.run_for(1s);
+  heal();
+  ASSERT_TRUE(becomes_whole());
+  read_each_copy();
+}
+
 TEST_F(Disks, ACopyThatCannotReachItsTwinIsReplaced) {
   start_with(4);
   const std::size_t restarted = holder(0, 0);
