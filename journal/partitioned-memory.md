@@ -55,3 +55,5 @@ A probation of one or two segments does not keep its buckets in the L2 cache, as
 - **Inserts.** A writer now makes its own room. With the other parts' changes of the time, `bulk-load --preallocate --data 3GiB` went from 2.95 to 3.45 M objects a second, and a
   `churn` of 256 MiB from 3.9 to 4.2 M/s, in one run each. The load's servers are three quarters busy, and its threads are paced. Of those threads' time, 17% is copying
   into shards' lanes that all of them share, and 15% is the one miss in the index that each `put` has. Only a batch call could hide that.
+- **Write-heavy traffic.** At half size, flat out, one run of 2 s each, and again with other parts' changes: `all-writes` made 4.9 M/s before and after, with a p99 of 14.5 and 3.8 ms.
+  `flat` went from 7.8 to 8.6 M/s, and `plain-threads` from 2.9 to 3.2.

@@ -24,3 +24,6 @@ A write to a local object never waits, so a program can dirty all that is reside
 saved or dropped. A miss then has only memory that was kept free beforehand, or lies past the budget. A value may be nearly as large
 as the budget, so keeping room for any would leave nothing resident, and going that far past the budget is the kill that a budget
 exists to prevent. Fewer buffers would move the bound, and not remove it. From a budget of 1.5 GiB, every value is within it.
+
+A [largest value](cache-entry-near-the-budget-stops-flushes.md) does not end it. Even at a third of the budget, that value and its frame would need over half of
+the budget kept free at all times, in every program.
