@@ -142,6 +142,7 @@ budget, on 8 cores with no injected delay, in single runs:
 ## Who attends a link
 
 [Where a miss waits](miss-latency.md) has since changed some of this: idle threads serve any link, and plain threads have private sockets.
+[Keepers' lanes](kept-lanes.md) then replaced the attendants.
 
 Each link stays with one core, and the link's own controller of gathering is gone: only the caller's load decides. That
 was tuned on tasks alone. These were switched inside one half-size run on a busy machine, unless they say otherwise.
