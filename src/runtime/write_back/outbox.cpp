@@ -27,9 +27,6 @@ constexpr std::size_t kBatchesInAllowance = 12;
 constexpr Duration kIdleTimeBeforeRelease = 10ms;
 // Healthy servers answer one batch within this time of each other, though some are busy with reads.
 constexpr Duration kStallTime = 10ms;
-constexpr std::size_t kMostLanesLockedTogether = 8;
-constexpr std::size_t kMostCopiesTogether = 32;
-constexpr std::size_t kMostBytesCopiedTogether = 8 * kKiB;
 constexpr std::size_t kRunsToCollectAtOnce = 24;
 constexpr protocol::ShardIndex kLanesToLoadAhead = 8;
 // After this many, the copier has probably lost its core.
@@ -80,41 +77,15 @@ void Outbox::save(std::span<Copy> copies, Saver saver, bool only_if_dirty) {
     copy.checksum = protocol::object_checksum(copy.hash, value);
   }
   WriteBackRoom::Bytes counted{};
-  while (!copies.empty()) copies = copies.subspan(save_some(copies, saver, only_if_dirty, counted));
-  count(counted);
-}
-
-// An atomic instruction waits for all earlier stores. So it locks a few lanes, writes their records
-// with no such instruction between them, and only then marks the entries. It waits only for the first lock.
-[[gnu::flatten]] std::size_t Outbox::save_some(std::span<Copy> copies, Saver saver, bool only_if_dirty,
-                              WriteBackRoom::Bytes& counted) {
-  std::array<std::unique_lock<SpinLock>, kMostLanesLockedTogether> locks;
-  std::array<protocol::ShardIndex, kMostLanesLockedTogether> shards{};
-  shards.fill(shard_of(copies.front().hash));
-  locks.front() = std::unique_lock(lanes_[shards.front()].lock());
-  std::array<Copy*, kMostCopiesTogether> due;  // NOLINT(*-member-init)
-  std::size_t due_count = 0;
-  std::size_t seen = 0;
-  for (std::size_t locked = 1, bytes = 0;
-       seen < std::min(copies.size(), due.size()) && bytes < kMostBytesCopiedTogether; ++seen) {
-    Copy& copy = copies[seen];
-    if (const protocol::ShardIndex shard = shard_of(copy.hash); std::ranges::count(shards, shard) == 0) {
-      if (locked == locks.size()) break;
-      locks[locked] = std::unique_lock(lanes_[shard].lock(), std::try_to_lock);
-      if (!locks[locked]) break;
-      shards[locked++] = shard;
-    }
+  for (Copy& copy : copies) {
+    ShardLane& lane = lanes_[shard_of(copy.hash)];
+    const std::lock_guard lock(lane.lock());
     if (only_if_dirty && !copy.entry->has(State::kDirty)) continue;
-    due[due_count++] = &copy;
-    bytes += copy.entry->value_bytes();
+    const Ticket ticket = open_ticket();
+    pause_point("outbox.copying");
+    append(lane, copy, saver, Order::kOrdinary, ticket, counted);
   }
-  const Ticket ticket = open_ticket();
-  pause_point("outbox.copying");
-  for (Copy* copy : std::span(due).first(due_count)) {
-    write_if_current(lanes_[shard_of(copy->hash)], *copy, saver, Order::kOrdinary, ticket, counted);
-  }
-  for (Copy* copy : std::span(due).first(due_count)) mark_clean(*copy, ticket);
-  return seen;
+  count(counted);
 }
 
 void Outbox::save_first(Copy& copy) {
@@ -228,7 +199,7 @@ void Outbox::send_between_groups(SendDrop send) {
   if (part.uncounted_bytes >= counting_step_bytes_) part.count(counted);
 }
 
-[[gnu::noinline]] void Outbox::write_mirrored(const MirroredCopies::Copy& copy, WriteBackRoom::Bytes& counted) {
+void Outbox::write_mirrored(const MirroredCopies::Copy& copy, WriteBackRoom::Bytes& counted) {
   const auto [order, bytes] = mirrored_->add(copy);
   if (order != Order::kGrouped) {
     counted.at(static_cast<std::size_t>(copy.saver)) += static_cast<std::int64_t>(bytes);
@@ -239,13 +210,8 @@ void Outbox::send_between_groups(SendDrop send) {
 
 void Outbox::append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,
                     WriteBackRoom::Bytes& counted) {
-  write_if_current(lane, copy, saver, order, ticket, counted);
-  mark_clean(copy, ticket);
-}
-
-void Outbox::write_if_current(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,
-                    WriteBackRoom::Bytes& counted) {
-  const Entry& entry = *copy.entry;
+  Entry& entry = *copy.entry;
+  const std::uint32_t state = entry.state.load();
   const std::atomic<SpaceIndex>* index = copy.source->index;
   copy.was_copied = index == nullptr || entry.space() == index->load(std::memory_order_relaxed);
   if (copy.was_copied) {
@@ -253,15 +219,12 @@ void Outbox::write_if_current(ShardLane& lane, Copy& copy, Saver saver, Order or
   } else {
     copy.unspent_credit_bytes = charged_bytes(entry);
   }
-}
 
-void Outbox::mark_clean(Copy& copy, Ticket ticket) {
-  Entry& entry = *copy.entry;
   // Before the entry looks clean, so that a barrier that finds it so seals this ticket.
   if (used_ != ticket && raise(used_, ticket)) ports_.wake(false);
   if (copy.source->last_ticket != ticket) raise(copy.source->last_ticket, ticket);
   entry.ticket.store(ticket, std::memory_order_relaxed);
-  copy.was_dirty = entry.has(State::kDirty);
+  copy.was_dirty = (state & State::kDirty) != 0;
   if (copy.was_dirty) dirty_.clear(entry);
   entry.state.fetch_and(~(State::kDirty | State::kCharged | State::kHeld));
 }

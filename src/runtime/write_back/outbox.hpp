@@ -231,16 +231,9 @@ class Outbox {
   /// Returns whether `newest` had to change.
   bool raise(std::atomic<Ticket>& newest, Ticket ticket) const;
   void close(Ticket ticket);
-  /// Returns how many of the first copies it has dealt with.
-  std::size_t save_some(std::span<Copy> copies, Saver saver, bool only_if_dirty,
-                        WriteBackRoom::Bytes& counted);
   /// Needs the lane's lock. Adds to `counted` what the room must be told.
   void append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,
               WriteBackRoom::Bytes& counted);
-  /// Its two halves.
-  void write_if_current(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,
-                        WriteBackRoom::Bytes& counted);
-  void mark_clean(Copy& copy, Ticket ticket);
   void write_record(ShardLane& lane, const Copy& copy, Saver saver, Order order, Ticket ticket,
                     WriteBackRoom::Bytes& counted);
   void write_mirrored(const MirroredCopies::Copy& copy, WriteBackRoom::Bytes& counted);
