@@ -36,6 +36,11 @@ class DirtyMap {
                 block.bytes / kBytesPerMapByte);
   }
   void prefetch(const Entry& entry) const { prefetch_for_write(&word(entry)); }
+  /// It takes no branch.
+  void prefetch_if(bool is_wanted, const Entry& entry) const {
+    const std::array<const void*, 2> choices{&entry, &word(entry)};
+    prefetch_for_write(choices[is_wanted ? 1 : 0]);
+  }
   void set(const Entry& entry) {
     word(entry).fetch_or(bit(entry));
     Flag& card = flag(card_of(entry));

@@ -142,6 +142,7 @@ void Errands::send_outcomes() {
   const Whereabouts object = index_.whereabouts_of(found.content);
   const char* const start = reinterpret_cast<const char*>(object.entry);
   const std::size_t last = object.bytes - 1;
+  space_.heap().engine().store().dirty.prefetch_if(found.errand->writes, *object.entry);
   for (std::size_t i = 1; i < kSureLines; ++i) {
     prefetch_for_write(start + std::min(i * kCacheLineBytes, last));
   }
