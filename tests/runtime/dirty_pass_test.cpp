@@ -62,11 +62,11 @@ class DirtyPassTest : public ::testing::Test, public SavedContainer {
   Instant began;
 };
 
-TEST_F(DirtyPassTest, ABusyKeeperSpreadsALargePassEvenly) {
+TEST_F(DirtyPassTest, AKeeperWithQueriesSpreadsALargePassEvenly) {
   start_with_dirty(200'000);
   for (int turn = 1; !pass.is_done(); ++turn) {
     const std::size_t before = saved;
-    take_turn(turn % 2 == 0);
+    take_turn(turn % 20 != 0);
     ASSERT_LE(saved - before, CardWalk::kFew);
     ASSERT_NEAR(static_cast<double>(saved) / 200'000, (now - began) / 680.0ms, 0.03);
     ASSERT_FALSE(pass.has_work(Duty::kOnlyNeglected, now));
@@ -84,7 +84,7 @@ TEST_F(DirtyPassTest, ASmallPassIsNotSpreadOut) {
 TEST_F(DirtyPassTest, AnIdleKeeperDoesNotWaitForTheSchedule) {
   start_with_dirty(200'000);
   while (!pass.is_done()) take_turn(true, 2us);
-  EXPECT_LT(now - began, 30ms);
+  EXPECT_LT(now - began, 35ms);
 }
 
 TEST_F(DirtyPassTest, AKeeperWithLongTurnsTakesLargerSlices) {

@@ -25,9 +25,9 @@ constexpr Duration kLagPerStep = 20ms;
 constexpr std::int64_t kMostStepsInATurn = 5;
 constexpr std::size_t kStepsToHelpWith = 2;
 constexpr std::size_t kStepsOfTheTask = 32;
-// The gaps between a busy keeper's queries are shorter. To fill those would send the whole flush
-// in one burst, which the streams and the servers would have to take at the queries' expense.
-constexpr Duration kShortestLull = 15us;
+// Between queries, a keeper may get only so far ahead. To fill every gap would send the whole flush
+// in one burst, at the expense of their reads. After a lull as long, it goes at full speed.
+constexpr Duration kLongestLead = 5ms;
 constexpr Duration kLongestNeglect = 1ms;
 constexpr std::size_t kBytesInAFew = 32 * kKiB;
 
@@ -155,7 +155,10 @@ bool DirtyPass::save_if_due(const Turn& turn) {
     return try_help_with(
         *next, static_cast<std::size_t>(std::clamp<std::int64_t>(steps, 1, kMostStepsInATurn)));
   }
-  if (turn.now < busy_at.load() + kShortestLull) return false;
+  if (turn.now < std::max(busy_at.load(), started_.load()) + kLongestLead) {
+    return turn.is_idle && next != nullptr && turn.now + kLongestLead >= next->due_at.load() &&
+           try_help_with(*next, 1);
+  }
   return next != nullptr ? try_help_with(*next, 1) : help();
 }
 
