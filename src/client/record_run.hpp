@@ -42,19 +42,16 @@ class RunWriter {
   }
   /// The key and the value must be within the limits in object.hpp.
   void add(const protocol::WriteRecord& record, std::uint64_t charged_bytes) {
-    if (try_add_in_page(record, charged_bytes)) return;
-    add_across_pages(record);
-    count(record.encoded_bytes(), charged_bytes);
-  }
-  /// The usual case of that, which makes no call that needs the record in memory.
-  bool try_add_in_page(const protocol::WriteRecord& record, std::uint64_t charged_bytes) {
     const std::size_t bytes = record.encoded_bytes();
-    if (bytes > page_room_) return false;
-    char* const at = cursor_;
-    advance(bytes);
-    count(bytes, charged_bytes);
-    record.encode(at);
-    return true;
+    if (bytes <= page_room_) [[likely]] {
+      record.encode(cursor_);
+      advance(bytes);
+    } else {
+      add_across_pages(record);
+    }
+    ++record_count_;
+    bytes_ += static_cast<std::uint32_t>(bytes);
+    charged_bytes_ += static_cast<std::uint32_t>(charged_bytes);
   }
   /// Where the next record will start.
   const char* cursor() const { return cursor_; }
@@ -70,11 +67,6 @@ class RunWriter {
   void advance(std::size_t bytes) {
     cursor_ += bytes;
     page_room_ -= static_cast<std::uint32_t>(bytes);
-  }
-  void count(std::size_t bytes, std::uint64_t charged_bytes) {
-    ++record_count_;
-    bytes_ += static_cast<std::uint32_t>(bytes);
-    charged_bytes_ += static_cast<std::uint32_t>(charged_bytes);
   }
   void end_piece();
   void turn_page(std::size_t wanted_bytes);

@@ -160,23 +160,7 @@ void Outbox::send_between_groups(SendDrop send) {
   with_lanes_locked([&] { queue_drop(std::move(send)); });
 }
 
-// The usual case of `write_record`. Its record stays in registers: to build one on the stack, the
-// compiler loads what it has just stored, which waits for the last copy's cache misses.
-[[gnu::flatten]] inline bool Outbox::try_extend_run(ShardLane::Part& part, const Copy& copy, Saver saver, Ticket ticket) const {
-  const Entry& entry = *copy.entry;
-  if (part.ticket != ticket || !part.has_programs_write || copy.earlier != nullptr ||
-      entry.has(State::kAbsent) || copy.source->mirrored != nullptr || groups_ != nullptr) {
-    return false;
-  }
-  const protocol::WriteRecord record{.container = copy.source->container, .checksum = copy.checksum, .key = entry.key(), .value = entry.value()};
-  if (!part.writer.has_room_for(record) || !part.writer.try_add_in_page(record, charged_bytes(entry))) {
-    return false;
-  }
-  part.note_written(record.encoded_bytes(), saver);
-  return true;
-}
-
-[[gnu::noinline]] void Outbox::write_record(ShardLane& lane, const Copy& copy,
+[[gnu::always_inline]] inline void Outbox::write_record(ShardLane& lane, const Copy& copy,
                                                         Saver saver, Order order, Ticket ticket,
                                                         WriteBackRoom::Bytes& counted) {
   const Entry& entry = *copy.entry;
@@ -209,7 +193,10 @@ void Outbox::send_between_groups(SendDrop send) {
   const IsOwnWrite is_own = copy.source->is_own_write.load(std::memory_order_relaxed);
   if (is_own == nullptr || !is_own(record)) part.has_programs_write = true;
   part.writer.add(record, is_erased ? 0 : charged_bytes(entry));
-  part.note_written(record.encoded_bytes(), saver);
+  part.end.store(part.writer.cursor(), std::memory_order_relaxed);
+  part.last_saver = saver;
+  part.uncounted_bytes += static_cast<std::uint32_t>(record.encoded_bytes());
+  if (part.uncounted_bytes >= counting_step_bytes_) part.count(counted);
 }
 
 void Outbox::write_mirrored(const MirroredCopies::Copy& copy, WriteBackRoom::Bytes& counted) {
@@ -228,11 +215,7 @@ void Outbox::append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticke
   const std::atomic<SpaceIndex>* index = copy.source->index;
   copy.was_copied = index == nullptr || entry.space() == index->load(std::memory_order_relaxed);
   if (copy.was_copied) {
-    ShardLane::Part& part = lane.part(order);
-    if (!try_extend_run(part, copy, saver, ticket)) {
-      write_record(lane, copy, saver, order, ticket, counted);
-    }
-    if (part.uncounted_bytes >= counting_step_bytes_) part.count(counted);
+    write_record(lane, copy, saver, order, ticket, counted);
   } else {
     copy.unspent_credit_bytes = charged_bytes(entry);
   }

@@ -234,7 +234,6 @@ class Outbox {
   /// Needs the lane's lock. Adds to `counted` what the room must be told.
   void append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,
               WriteBackRoom::Bytes& counted);
-  bool try_extend_run(ShardLane::Part& part, const Copy& copy, Saver saver, Ticket ticket) const;
   void write_record(ShardLane& lane, const Copy& copy, Saver saver, Order order, Ticket ticket,
                     WriteBackRoom::Bytes& counted);
   void write_mirrored(const MirroredCopies::Copy& copy, WriteBackRoom::Bytes& counted);

@@ -50,12 +50,6 @@ class ShardLane {
       counted[saver] += std::exchange(uncounted_bytes, 0);
     }
 
-    void note_written(std::size_t record_bytes, Saver saver) {
-      end.store(writer.cursor(), std::memory_order_relaxed);
-      last_saver = saver;
-      uncounted_bytes += static_cast<std::uint32_t>(record_bytes);
-    }
-
     /// The ordinary part's lock guards the whole lane. It is here to share the part's first line.
     SpinLock lock;
     bool waits = false;
