@@ -20,7 +20,8 @@ Only the last was built. A card counts the passes that await it, so "must this m
 ## Pace
 
 A keeper saves 16 objects when its part falls behind a line that ends at 680 ms, and up to 80 if it is far behind. A small pass takes a slice at least every 120 µs.
-Idle turns count only after a lull of 15 µs. By calculation, using every idle turn at two thirds of full load would send a flush in about 140 ms, at the expense of the servers' reads.
+At first a keeper went at full speed after a lull of 15 µs. That was a wrong guess: `churn` at 1 M/s then flushed in 120 to 400 ms instead of 450 to 575, and its p99 rose from
+176–269 µs to 882–2,122, in three pairs of runs. The burst is the likely cause. So a keeper with queries may now get only 5 ms ahead. That cure has not been timed.
 
 The barrier stayed a task, because containers' `before_flush` hooks may wait. While it is relieved it takes only large blocks, objects that were busy or have been resized,
 held erasures, and parts that no keeper has seen for 1 ms or that are 100 ms late. Its caller sleeps on a condition variable, and looks every 100 ms.
@@ -47,5 +48,7 @@ The last row also has the effect of giving each partition its own log, which cam
 - The guess was that the bitmap's lines would stay in their keeper's cache. They do not: a partition has 500 KB of them, touched at random. `mark_dirty` got dearer, from 8.2 to 13.8, until the prefetch.
 - Locking up to eight lanes at once, so that no atomic instruction came between two copies, left their cost at 14.0. The stall moved to a
   16-byte load of two 8-byte stores, where the compiler builds the record on the stack. That waits for earlier stores just as an atomic does.
+  Both that trial and a second path that keeps the record in registers are in the history ("Copy several objects out…" and "Extend a run…"). The second was not timed, and the two were not tried together.
+- `churn` flat out did not move: 3.5, 4.0 and 4.3 M/s, against 4.4, 3.8 and 4.2. `all-writes` makes about 6 M/s under `perf`. Both profiles are flat.
 - "Dirty" is still recorded in six places. Three of them are only read by a usual write, and had too few samples to be worth their subtle orderings.
 - Erasures of objects that never left the process are still sent. Knowing that needs a bit in the entry's state word, which is full.
