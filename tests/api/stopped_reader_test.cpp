@@ -37,7 +37,7 @@ TEST_P(StoppedReader, OthersGetItsObjectsAndTheirOwn) {
     stopped.set_value();
     resumed.get_future().wait();
   });
-  const auto first = std::async(std::launch::async, [&] {
+  [[maybe_unused]] const auto first = std::async(std::launch::async, [&] {
     may_stop = true;
     TaskGroup tasks;
     for (int i = 0; i < std::get<1>(GetParam()); ++i) tasks.spawn(read_on);
