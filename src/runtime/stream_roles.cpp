@@ -1,6 +1,7 @@
 #include "runtime/stream_roles.hpp"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <chrono>
 #include <utility>
@@ -17,8 +18,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kLoopStackBytes = 512 * kKiB;
-constexpr std::size_t kShortSliceBytes = 48 * kKiB;
-constexpr std::size_t kLongSliceBytes = 126 * kKiB;
+// By `Slice`. The kernel charges by the segment, which holds a little over 63 KiB.
+constexpr std::array kStreamSliceBytes{24 * kKiB, 63 * kKiB, 126 * kKiB};
 
 constexpr std::size_t kMostCountedThreads = 64;
 constexpr Duration kHeadCountPeriod = 20ms;
@@ -42,10 +43,13 @@ constexpr Duration kLoopIsBehindAfter = 1ms;
 constexpr int kRestPerSendingTime = 4;
 constexpr Duration kLongestSendingRest = 200us;
 constexpr Duration kSendingIsBehindAfter = 1ms;
+// A thread that was idle this recently can afford brief slices.
+constexpr Duration kRecentlyIdle = 500us;
 
 struct SendingPace {
   Instant rest_until;
   Instant caught_up_at;
+  Instant idle_at;
 };
 constinit thread_local SendingPace sending_pace{};
 
@@ -86,22 +90,26 @@ bool StreamRoles::take_turn(const Turn& turn) {
 }
 
 bool StreamRoles::try_send(const Turn& turn) {
-  auto& [rest_until, caught_up_at] = sending_pace;
+  auto& [rest_until, caught_up_at, idle_at] = sending_pace;
+  if (turn.is_idle) idle_at = turn.now;
   if (turn.now < rest_until) return false;
   if (!loop_.has_slices_to_send()) {
     caught_up_at = turn.now;
     return false;
   }
   const Instant start = Clock::now();
-  if (!send(Slice::kShort, turn.thread_number)) return false;
-  if (const Instant end = Clock::now(); end - caught_up_at < kSendingIsBehindAfter) {
+  const bool is_behind = start - caught_up_at >= kSendingIsBehindAfter;
+  const bool has_time = !is_behind && start - idle_at < kRecentlyIdle;
+  if (!send(has_time ? Slice::kBrief : Slice::kShort, turn.thread_number)) return false;
+  if (!is_behind) {
+    const Instant end = Clock::now();
     rest_until = end + std::min(kRestPerSendingTime * (end - start), kLongestSendingRest);
   }
   return true;
 }
 
 bool StreamRoles::send(Slice slice, std::uint32_t thread_number) {
-  return loop_.send_slice(slice == Slice::kShort ? kShortSliceBytes : kLongSliceBytes,
+  return loop_.send_slice(kStreamSliceBytes.at(static_cast<std::size_t>(slice)),
                           thread_number);
 }
 

@@ -33,8 +33,8 @@ class StreamRoles {
 
   /// Each returns whether it did anything. The caller of the first must hold no lock.
   bool take_turn(const Turn& turn);
-  /// A long slice costs less for each byte, but keeps the thread for about 50 µs.
-  enum class Slice : std::uint8_t { kShort, kLong };
+  /// A longer slice costs less for each byte. They keep a thread for about 15, 30 and 55 µs.
+  enum class Slice : std::uint8_t { kBrief, kShort, kLong };
   bool send(Slice slice, std::uint32_t thread_number);
   /// Whether turns have been coming steadily.
   bool is_served(Instant now) const;

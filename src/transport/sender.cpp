@@ -8,6 +8,11 @@
 #include "base/pause_point.hpp"
 
 namespace farheap::transport {
+namespace {
+
+std::size_t divide_rounding_up(std::size_t whole, std::size_t part) { return (whole + part - 1) / part; }
+
+}  // namespace
 
 void Sender::queue(std::span<const SharedBytes> frame) {
   const std::lock_guard lock(arriving_lock_);
@@ -46,8 +51,11 @@ bool Sender::try_send(std::size_t most_bytes, std::vector<char>& buffer) {
 }
 
 void Sender::seal_and_write(std::size_t most_bytes, std::vector<char>& buffer) {
-  most_bytes = std::min(most_bytes, queued_bytes());
-  const std::size_t records = (most_bytes + kRecordBytes - 1) / kRecordBytes;
+  // Equal slices take no more system calls than full ones and a rest.
+  const std::size_t queued = queued_bytes();
+  if (queued == 0) return;
+  most_bytes = divide_rounding_up(queued, divide_rounding_up(queued, most_bytes));
+  const std::size_t records = divide_rounding_up(most_bytes, kRecordBytes);
   buffer.resize(
       std::max(buffer.size(), most_bytes + ((records + 1) * RecordSealer::kMostAddedBytes)));
   char* end = buffer.data();
