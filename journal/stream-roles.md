@@ -50,6 +50,18 @@ So OpenSSL now makes only the handshake, and its key log hands the traffic secre
 | Sealing 1.5 KiB while the next 3 load: 48 KiB that another core has just written, alone, µs | 7.8 | 4.6 |
 | One owner for a frame, in place of a count on each page | 45 ms/s of samples in those functions | Not resolved in the totals |
 | Loaders that wait for room take the roles: `bulk-load --preallocate --data 3GiB`, M/s | 3.58, 3.52 | 3.41, 3.60. No gain: their time in the scheduler fell from 590 to 110 ms/s, but all their other work grew dearer. |
+| A rest after each slice: p99 at 10 M/s, and later at 12, µs, in turn in one process | 309, 430; 279, 1,248, 246 | 275, 291; 241, 216, 23,513 |
+| Slices of 24 KiB while a thread has time, and 63 when not, in place of 48: those under 15 µs at 12 M/s | 7 to 12% | 40 to 73% |
+| The same: p99, µs | 241, 216, 23,513 | 2,536, 288, 203. The host's noise hides any difference. |
+
+## Where it stands
+
+Flat out at 17 M/s, sending takes 550 ms/s and the loop 150 to 170. That is about 40 ns an access, and 0.45 ns for each byte sent, or nearly twice the floor.
+A relieved background thread takes 10 to 14 ms/s. It wakes 200 times a second to look at the process's size, for 25 to 100 µs, and for longer on the
+20 that read the cgroup. Neither `--value 2KiB --rate 2e6` (p99 290 µs) nor `--cores 2 --rate 2e6` (1,121) held, in one run of 3 s each.
+
+Not tried: keeping each connection with the thread that writes most of its records, larger batches (the loop costs about 200 µs for each), and
+reading the process's size in a turn.
 
 ## What failed, and wrong guesses
 
