@@ -109,8 +109,7 @@ bool StreamRoles::try_send(const Turn& turn) {
 }
 
 bool StreamRoles::send(Slice slice, std::uint32_t thread_number) {
-  return loop_.send_slice(kStreamSliceBytes.at(static_cast<std::size_t>(slice)),
-                          thread_number);
+  return loop_.send_slice(kStreamSliceBytes.at(static_cast<std::size_t>(slice)), thread_number);
 }
 
 bool StreamRoles::is_loop_due(const Turn& turn) const {

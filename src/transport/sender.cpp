@@ -10,7 +10,9 @@
 namespace farheap::transport {
 namespace {
 
-std::size_t divide_rounding_up(std::size_t whole, std::size_t part) { return (whole + part - 1) / part; }
+std::size_t divide_rounding_up(std::size_t whole, std::size_t part) {
+  return (whole + part - 1) / part;
+}
 
 }  // namespace
 
