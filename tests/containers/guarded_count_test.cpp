@@ -13,7 +13,7 @@ TEST_F(GuardedCountTest, IsRefusedThoughTheMapIsWhollyResident) {
   users.put(1, 1);
   totals.update(0, [&](int& /*total*/) {
     EXPECT_THROW(users.size(), UsageError);
-    EXPECT_THROW(users.empty(), UsageError);
+    EXPECT_THROW(static_cast<void>(users.empty()), UsageError);
     EXPECT_THROW(users.begin(), UsageError);
   });
   EXPECT_EQ(users.size(), 1U);

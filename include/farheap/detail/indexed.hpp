@@ -184,7 +184,7 @@ class Indexed {
   }
   Taken<T> pop(End side) {
     if constexpr (Packed<T> && !HoldsClaims<T>) {
-      std::array<char, sizeof(T)> bytes;
+      std::array<char, sizeof(T)> bytes{};
       if (sequence_->try_pop<kPackingOf<T>>(side, bytes.data())) return std::bit_cast<T>(bytes);
     }
     return try_take<T>(space_, [&](ChunkedSequence::Take take) { sequence_->pop(side, take); });

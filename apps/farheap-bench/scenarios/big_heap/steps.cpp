@@ -105,10 +105,12 @@ void serve_until_killed(const Plan& plan, const Ledger& ledger, const Faults& fa
 
   store.flush();
   store.note_writes_in(ledger);
-  job.run({.flush = false}, {.accesses_per_s = plan.rate, .patience = 5min, .event = [&] {
-                               std::this_thread::sleep_for(300ms);
-                               faults.crash(report.set("wrong", job.checker().wrong()));
-                             }});
+  // Only queries in tasks pass through `serve`.
+  job.run({.workers = Workers::kTasks, .flush = false},
+          {.accesses_per_s = plan.rate, .patience = 5min, .event = [&] {
+             std::this_thread::sleep_for(300ms);
+             faults.crash(report.set("wrong", job.checker().wrong()));
+           }});
 }
 
 Report reopen_and_check(const Plan& plan, const Ledger& ledger) {
