@@ -23,6 +23,8 @@ namespace {
 
 // A short timeout is meant for the pool, and not for the program's own guards.
 constexpr Duration kLeastPatienceForGuard = std::chrono::seconds(5);
+// Longer than a thread that waits ever sleeps.
+constexpr Duration kTimeForWriterToWake = std::chrono::milliseconds(60);
 
 // Most guards end within a microsecond, which is less than it costs to switch away and come back.
 // Each look takes a cache line from the holder, so they are few, and grow rarer.
@@ -274,10 +276,24 @@ CoreSpace::Pinned CoreSpace::wait_for_pin(PinTable& pins, const Lookup& lookup) 
   // The guard may have come to this very thread, with a coroutine. Whoever waits for one of the
   // library's tasks keeps the time for it.
   Patience patience(std::max(heap_.timeout(), kLeastPatienceForGuard), Clock::now());
+  // A writer that holds readers off may be a task whose thread has stopped polling. It loses its
+  // turn if the object is unused at two looks in a row, and asks again when it returns.
+  Duration next_look = kTimeForWriterToWake;
+  bool was_unused = false;
+  const auto pass_absent_writer = [&] {
+    next_look = patience.waited() + kTimeForWriterToWake;
+    const HazardScope hazard(pins.lookup_slot());
+    Entry* entry = store_.protect_surely(lookup.hash, index(), lookup.key, hazard.slot());
+    const bool is_unused = entry != nullptr && try_lock_unused(*entry);
+    if (is_unused) entry->change_locked(0, State::kWriter);
+    if (is_unused && was_unused) stop_wanting(*entry);
+    was_unused = is_unused;
+  };
   const auto ready = [&] {
     pinned = try_pin(pins, lookup, true);
     if (pins.guard_waits() == nullptr) patience.look(Clock::now());
     if (pinned.pin != PinTable::kBusy || must_end() || patience.is_spent()) return true;
+    if (!lookup.for_write && patience.waited() >= next_look) pass_absent_writer();
     AbandonedPins::revoke(AbandonedPins::Kind::kAll, is_wanted);
     if (AbandonedPins::has_own(is_wanted)) pinned.pin = PinTable::kDeadlock;
     return pinned.pin != PinTable::kBusy;

@@ -36,13 +36,16 @@ void Batches::start(detail::VisitBatch& batch) {
 
 // It goes by the time of the last turn, so that nothing is overdue for the thread's own absence.
 void Batches::settle() {
-  const bool is_closed = !space_.is_open();
-  dispatcher_.settle(turn_began_, is_closed, settled_);
-  // The ordinary calls say why.
-  for (; is_closed && !unsent_.empty(); unsent_.pop_front()) {
+  // Once it is closed, the ordinary calls say why.
+  space_.is_open() ? dispatcher_.settle(turn_began_, false, settled_) : give_up_all();
+  stragglers_.poll();
+}
+
+void Batches::give_up_all() {
+  dispatcher_.settle(turn_began_, true, settled_);
+  for (; !unsent_.empty(); unsent_.pop_front()) {
     for (detail::VisitRequest& request : unsent_.front()) settled_.given_up.push_back(&request);
   }
-  stragglers_.poll();
 }
 
 detail::VisitBatch* Batches::take_finished() {

@@ -26,6 +26,10 @@ class Batches {
 
   std::uint32_t thread_number() const { return thread_number_; }
   bool is_inherited() const { return process_.is_inherited(); }
+  bool is_in_turn() const { return is_in_turn_; }
+  bool has_tasks() const { return stragglers_.any(); }
+  /// Leaves every visit that is not running to the ordinary calls.
+  void give_up_all();
 
   // As `PipelineCore`.
   void start(detail::VisitBatch& batch);

@@ -5,10 +5,14 @@
 #include <algorithm>
 #include <exception>
 #include <span>
+#include <utility>
 
 #include "base/bits.hpp"
+#include "farheap/errors.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/memory/abandoned_pins.hpp"
 #include "runtime/memory/pin_table.hpp"
 #include "runtime/pipeline/visitor_call.hpp"
 
@@ -21,6 +25,10 @@ constexpr std::uint32_t kMostLinesCollected = 32;
 constexpr std::size_t kObjectsLoadedTogether = 64;
 // After this many, the visit needs the ordinary call, which knows what to wait for or to throw.
 constexpr std::uint8_t kMostFetchesOfAVisit = 4;
+
+std::uint64_t note_for(std::exception_ptr error) {
+  return reinterpret_cast<std::uintptr_t>(new std::exception_ptr(std::move(error)));
+}
 
 }  // namespace
 
@@ -199,7 +207,10 @@ std::size_t Errands::sort_out() {
     }
   }
   bool worked = !misses.empty();
-  for (std::size_t next = 0; next < hits; ++next) {
+  std::size_t next = 0;
+  const auto abandon_running = [&] { abandon(*hits_[next].errand); };
+  const OnAbandon on_exit(abandon_running);
+  for (; next < hits; ++next) {
     if (next == loaded) load_more();
     worked |= run(hits_[next], turn);
   }
@@ -252,10 +263,17 @@ std::size_t Errands::sort_out() {
                  {entry.value_data(), entry.value_bytes()}, errand.writes, errand.note, old_value_);
     return VisitStage::kVisited;
   } catch (...) {
-    errand.note =
-        reinterpret_cast<std::uintptr_t>(new std::exception_ptr(std::current_exception()));
+    errand.note = note_for(std::current_exception());
     return VisitStage::kThrew;
   }
+}
+
+[[gnu::noinline]] void Errands::abandon(Errand& errand) {
+  constexpr PinTable::Pin kOnlyPin = 0;
+  if (errand.writes && !calls_.update_may_throw) pins_->note_change(kOnlyPin);
+  AbandonedPins::add_of_task(pins_);
+  errand.note = note_for(std::make_exception_ptr(Unavailable("an exit cut the visitor short")));
+  end(errand, VisitStage::kThrew);
 }
 
 [[gnu::noinline]] void Errands::fetch(Errand& errand, const Turn& turn, bool is_claimed) {

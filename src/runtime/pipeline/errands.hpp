@@ -76,6 +76,8 @@ class Errands {
   std::size_t sort_out();
   bool run(const Found& found, const Turn& turn);
   VisitStage visit(Errand& errand, Entry& entry);
+  /// For the one whose visitor has called `exit`.
+  void abandon(Errand& errand);
   void end(const Errand& errand, VisitStage stage);
   void send_outcomes();
   /// One with a long key must be claimed.

@@ -7,22 +7,38 @@
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/pipeline/batches.hpp"
+#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::detail {
+namespace {
+
+[[noreturn]] void throw_busy_elsewhere() {
+  throw UsageError(
+      "this pipeline has batches in progress on another thread; give each thread its own");
+}
+
+}  // namespace
 
 PipelineCore::PipelineCore(ObjectSpace space, const VisitorCalls& calls, const void* visitor)
     : space_(std::move(space)), calls_(calls), visitor_(visitor) {
   unwrap(space_).check_open();
+  runtime::Scheduler::of_this_thread();  // So that it outlasts a `thread_local` pipeline.
 }
 
 // NOLINTNEXTLINE(bugprone-exception-escape): other threads may still be using the batches.
 PipelineCore::~PipelineCore() {
-  if (!batches_ || batches_->is_inherited()) return;
+  if (in_progress_ == 0 || batches_->is_inherited()) return;
+  const runtime::Caller& caller = runtime::Caller::current();
+  const bool is_home = batches_->thread_number() == caller.thread_number();
+  if (!is_home && batches_->has_tasks()) throw_busy_elsewhere();
+  // It is in a turn if a visitor has called `exit`.
+  const bool takes_turns = is_home && !batches_->is_in_turn() && caller.group() == nullptr;
   while (in_progress_ != 0) {
-    settle();
+    if (!takes_turns) batches_->give_up_all();
+    batches_->settle();
     while (take_finished() != nullptr) {
     }
-    if (!take_turn() && !rest()) break;
+    if (!(takes_turns && batches_->take_turn()) && !batches_->rest()) break;
   }
 }
 
@@ -34,10 +50,7 @@ runtime::Batches& PipelineCore::of_this_thread() {
     return *batches_;
   }
   runtime::core_of(space_).heap().check_own_process();
-  if (in_progress_ != 0) {
-    throw UsageError(
-        "this pipeline has batches in progress on another thread; give each thread its own");
-  }
+  if (in_progress_ != 0) throw_busy_elsewhere();
   batches_.reset();
   batches_ = make_shared_in_process<runtime::Batches>(space_, calls_, visitor_);
   return *batches_;
@@ -51,6 +64,7 @@ void PipelineCore::start(VisitBatch& batch) {
 void PipelineCore::settle() { of_this_thread().settle(); }
 
 VisitBatch* PipelineCore::take_finished() {
+  if (batches_->is_inherited()) return nullptr;  // The last batch's function has forked.
   VisitBatch* const batch = batches_->take_finished();
   if (batch != nullptr) --in_progress_;
   return batch;

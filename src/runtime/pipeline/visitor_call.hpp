@@ -10,11 +10,13 @@
 #include <utility>
 
 #include "farheap/detail/pipeline_core.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/caller.hpp"
 
 namespace farheap::runtime {
 
-/// If the visitor throws, the value is as it was. `scratch` holds its copy meanwhile.
+/// If an update that may throw does so, or calls `exit`, the value is as it was. `scratch` holds
+/// its copy meanwhile.
 inline void call_visitor(const detail::VisitorCalls& calls, const void* visitor,
                          std::string_view key, std::span<char> value, bool writes,
                          std::uint64_t& note, std::string& scratch) {
@@ -26,12 +28,9 @@ inline void call_visitor(const detail::VisitorCalls& calls, const void* visitor,
   std::string large;
   std::string& old_value = value.size() <= kMaxChunkBytes ? scratch : large;
   old_value.assign(value.data(), value.size());
-  try {
-    calls.visit(visitor, key, value, writes, note);
-  } catch (...) {
-    old_value.copy(value.data(), value.size());
-    throw;
-  }
+  CallCleanup undo([&] { old_value.copy(value.data(), value.size()); });
+  calls.visit(visitor, key, value, writes, note);
+  undo.cancel();
 }
 
 }  // namespace farheap::runtime
