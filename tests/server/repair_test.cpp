@@ -176,12 +176,18 @@ TEST_F(Repair, StallsWhileThereIsNoRoom) {
   publish();
   TestOwner hoarder = owner_at(3);
   hoarder.ask(protocol::AskCredit{kCapacityBytes, kCapacityBytes});
-  record = first;
+  protocol::HeapRecord other = std::exchange(record, first);
   set_members({{1}, filling(3, 1)});
   publish();
   run_for(3s);
   EXPECT_EQ(fill_state(3), FillState::kStalled);
   hoarder.hang_up();
+  run_for(2s);
+  EXPECT_EQ(fill_state(3), FillState::kStalled);  // It may only be cut off, and still spending.
+  std::swap(record, other);
+  record.owner_token = 0;
+  publish();
+  std::swap(record, other);
   run_for(2s);
   complete_and_check(3);
 }
