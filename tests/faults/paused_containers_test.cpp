@@ -144,6 +144,10 @@ TEST_F(PausedPool, AListsLocalEndIsPoppedBesideCallsThatMissAtTheOther) {
 TEST_F(PausedPool, ALocalElementIsPoppedBesideAPushThatWaitsForRoom) {
   auto words = heap().root<Queue<std::string>>("words");
   words.push_back("local");
+  // The reservations leave no room for it, so only a pin keeps it local.
+  constexpr std::uint64_t kFirstChunk = std::uint64_t{1} << 62;
+  ReadPin element = words.space().read(containers::bytes_of(kFirstChunk));
+  ASSERT_EQ(element.bytes(), "local");
   const std::size_t budget_bytes = words.space().local_budget_bytes();
   std::vector<std::shared_ptr<void>> taken(3);
   for (auto& quarter : taken) quarter = words.space().reserve_local(budget_bytes / 4);
@@ -152,8 +156,9 @@ TEST_F(PausedPool, ALocalElementIsPoppedBesideAPushThatWaitsForRoom) {
       std::async(std::launch::async, [&] { words.push_back(std::string(budget_bytes / 4, 'x')); });
   no_room.wait_until_reached();
   TaskGroup tasks;
-  tasks.spawn([&] { insist([&] { words.pop_front(); }); });
+  tasks.spawn([&] { insist([&] { EXPECT_EQ(words.pop_front(), "local"); }); });
   EXPECT_EQ(tasks.running(), 0U);
+  element.reset();
   taken.clear();
   no_room.release();
   tasks.wait();
