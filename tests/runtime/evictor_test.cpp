@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 
 #include "base/units.hpp"
 
@@ -19,6 +20,7 @@ class EvictedOwner final : public EntryOwner {
 
   bool try_save(std::span<const Resident> dirty, bool /*admitted*/) override {
     for (const Resident& each : dirty) {
+      EXPECT_EQ(&store_.owner_of(*each.entry), this);
       EXPECT_TRUE(each.entry->has(State::kReaders | State::kWriter));
       store_.dirty.clear(*each.entry);
       each.entry->ticket = 1;
@@ -30,6 +32,7 @@ class EvictedOwner final : public EntryOwner {
   bool is_saved(const Resident& resident) const override {
     return answers || resident.entry->ticket == 0;
   }
+  bool is_stalled(std::uint64_t hash) const override { return hash == stalled_hash; }
   void on_leaving(std::span<const Leaver> /*leavers*/) override {}
   void on_dropped(std::size_t /*count*/) override {}
   bool is_awaited(const Entry& /*entry*/) const override { return false; }
@@ -37,6 +40,7 @@ class EvictedOwner final : public EntryOwner {
 
   bool answers = true;
   std::size_t copies = 0;
+  std::optional<std::uint64_t> stalled_hash;
 
  private:
   Store& store_;
@@ -60,6 +64,11 @@ class EvictorTest : public testing::Test {
   }
   /// Returns the first key.
   std::uint64_t add(std::uint64_t count, std::uint32_t partition, std::uint32_t state = 0) {
+    const std::uint64_t first = add_unsealed(count, partition, state);
+    store_.log.seal_all();
+    return first;
+  }
+  std::uint64_t add_unsealed(std::uint64_t count, std::uint32_t partition, std::uint32_t state) {
     for (std::uint64_t key = keys_; key < keys_ + count; ++key) {
       Entry& entry = *store_.log.try_allocate(Queue::kProbation, Urgency::kNormal, partition,
                                               space_, bytes_of_key(key), kValueBytes);
@@ -68,7 +77,6 @@ class EvictorTest : public testing::Test {
       Index::Locked home(store_.index, hash_of(key));
       EXPECT_TRUE(home.insert(store_.index.content_of(entry, hash_of(key))));
     }
-    store_.log.seal_all();
     return std::exchange(keys_, keys_ + count);
   }
   /// Leaves the budget one MiB short of its slack, which is not enough for eviction to be behind.
@@ -81,7 +89,7 @@ class EvictorTest : public testing::Test {
   WriteBackRoom room_{store_.arena};
   Evictor evictor_{store_, room_};
   EvictedOwner owner_{store_};
-  const SpaceIndex space_ = store_.add_space(owner_, &owner_, 1);
+  SpaceIndex space_ = store_.add_space(owner_, &owner_, 1);
   std::uint64_t keys_ = 0;
   Instant now_ = Clock::now();
 };
@@ -124,6 +132,36 @@ TEST_F(EvictorTest, DirtyObjectsStayUntilSavedAndAnotherThreadThenDropsThem) {
   now_ += 10ms;
   evict(1, Reach::kLeftovers);
   for (std::uint64_t key = dirty; key < clean; ++key) ASSERT_EQ(find(key), nullptr);
+}
+
+TEST_F(EvictorTest, EachHeapSavesOnlyItsOwnObjectsOfASegment) {
+  EvictedOwner other(store_);
+  SpaceIndex other_space = store_.add_space(other, &other, 2);
+  for (int run = 0; run < 20; ++run) {
+    add_unsealed(7, 0, State::kDirty);
+    std::swap(space_, other_space);
+  }
+  store_.log.seal_all();
+  crowd_budget();
+  evict(0, Reach::kOwn);
+  EXPECT_EQ(owner_.copies, 70U);
+  EXPECT_EQ(other.copies, 70U);
+}
+
+TEST_F(EvictorTest, ObjectsThatAreHotOrOfAStalledShardStayDirty) {
+  const std::uint64_t hot = add_unsealed(1, 0, State::kDirty | State::kUseUnit);
+  const std::uint64_t stalled = add_unsealed(1, 0, State::kDirty);
+  const std::uint64_t cold = add(1, 0, State::kDirty);
+  owner_.stalled_hash = hash_of(stalled);
+  crowd_budget();
+  for (int i = 0; i < 1000 && (i == 0 || evictor_.has_sweeps(0)); ++i) {
+    evictor_.step(now_ += 2us, {0, 0, Reach::kOwn});
+  }
+  EXPECT_EQ(find(cold), nullptr);
+  for (const std::uint64_t key : {hot, stalled}) {
+    ASSERT_NE(find(key), nullptr);
+    EXPECT_EQ(find(key)->state, State::kDirty);
+  }
 }
 
 TEST_F(EvictorTest, AFetchedObjectStaysWhileItsCallerWaits) {

@@ -47,6 +47,14 @@ TEST_F(WriteBackRoomTest, ABarrierBorrowsOnlyIfItAsks) {
   EXPECT_TRUE(room.admits(Saver::kEviction) && room.admits(Saver::kCaller));
 }
 
+TEST_F(WriteBackRoomTest, EvictionMakesWayForALateBarrier) {
+  room.take({static_cast<std::int64_t>(room.allowance_bytes() / 2), 0, 0});
+  room.count_late_barriers(1);
+  EXPECT_FALSE(room.admits(Saver::kEviction));
+  room.count_late_barriers(-1);
+  EXPECT_TRUE(room.admits(Saver::kEviction));
+}
+
 TEST_F(WriteBackRoomTest, LoansLeaveSomeRoomFree) {
   free_at_rest = 8 * kMiB;
   fill(Saver::kEviction, false);
