@@ -62,6 +62,13 @@ bool Simulation::is_corrupt_beyond_a_restarted_copy(Key key) const {
     if (server && server->has_corrupt(heap, key))
       corrupt = std::max(corrupt, server->version(heap, key));
   }
+  const auto can_mend = [&](const protocol::Member& member) {
+    ServerNode* server = find_server(member.server);
+    return server != nullptr && member.complete() && !server->has_doubts() &&
+           !server->has_corrupt(heap, key) && server->version(heap, key) >= corrupt;
+  };
+  if (!record_.shards.empty() && std::ranges::any_of(record_.shards[shard].members, can_mend))
+    return false;
   return std::ranges::any_of(servers, [&](const auto& server) {
     return server && server->has_doubts() && server->holds(heap, shard) &&
            server->version(heap, key) < corrupt;
