@@ -205,3 +205,26 @@ Each was read by a reviewer who did not write the change.
 |---|---|---|
 | The program simulator's deadline for a cache's `clear` | It no longer counts time in which the simulator has frozen a thread. | Right, since a frozen caller cannot finish. It also excuses another thread's freeze, which a forced test now covers. |
 | `ExitHandlerTest.NeedsNoLockThatAWaitingTaskHas` | The exit waits until one put has returned, and every put that returned must be there. | Stricter. The old test asked for a put that had not always returned. |
+
+## The changes for partitioned eviction, racks and disks
+
+An independent, model-run review read these, and ran all but the last and the `LargeObjectTest` and `Racks*` tests. Its own additions are not independently checked.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The script `huge-value-is-evicted-before-it-is-read` | It became `LargeObjectTest.OneThatFillsMost...`. | Stricter. The sizes are the same, the reader is five times as late, and it allows one fetch where the script allowed any number. It reads one value, and not six. The script now holds too. |
+| The script `cache-entry-near-the-budget-stops-flushes` | It became `LargeObjectTest.ACacheReplaces...AfterACrash`. | As strict about errors: the sizes, steps and crash are the same, and it also reads the new value. It has the default timeout for the script's 2 s, so a slow flush would pass. The script now holds too. |
+| `CleanerTest.*` | It went with the cleaner. `EvictorTest.*` is new. | **Four checks of rules that still apply were lost:** a batch has one heap's objects, a hot object stays dirty, so does a stalled shard's, and eviction makes way for a late barrier. `EvictorTest.EachHeapSaves...`, `.ObjectsThatAreHot...` and `WriteBackRoomTest.EvictionMakesWay...` restore them. Each failed with a rule of its own removed. |
+| The script `rack-loss-stops-saving` | It became `Racks*`. | Stricter about the coordinator: three shapes, filled to the limit, must leave the rack in 5 s and be whole in 25. **Looser in that its servers are models,** so no test has real programs save through the loss. The script's load of 84% is now past the limit. With 68%, which is 94% of the limit, it held in one run. |
+| The simulator's `DataLost` | It is allowed for a key that is corrupt in a version which a restarted copy lacks. | Looser, by a limit that the promises list. Wrong values still fail, and runs without disks are unchanged. **It was too wide:** it also applied while a complete member had the version sound. It no longer does, and 4,750 seeds pass. It still does not ask that the owner has crashed, as the promise does, and it lasts for the rest of the seed. None of 1,500 seeds needed it. |
+| The program simulator's leaks | They are allowed after a blackout. | As strict. A blackout crashes the program, and any crash already excused them, as the docs do. Everything is still read before and after `collect`. |
+
+## A local element that was not local
+
+`PausedPool.ALocalElementIsPoppedBesideAPushThatWaitsForRoom` failed one run in ten, and 10 of 12 with 0.3 s before its pop. The pop missed.
+
+We first blamed the new eviction, since an older build did not fail. But that build had the test as an expected failure, which a miss satisfies too.
+The test reserves 6 MiB of a budget of 8, which is all that objects can have, and its pool is not paused. So the element is saved and evicted, and the pop only raced that.
+In 0.4.0 the reservations alone evicted it in 10 runs of 10, before any push. Each string is an object of its own. The newest elements that need no pool are packed ones, which wait outside their chunk.
+
+The test now pins the element, and checks the popped value. Its sizes, steps and other assertion are the same. With the delay it passes 12 of 12, and it fails 5 of 5 if the push waits under the lock.
