@@ -299,6 +299,19 @@ TEST_F(ArchiveTest, KeepsWhatAFillBroughtAndWhatItsWritesReplaced) {
   EXPECT_THAT(server->describe(0), testing::Contains(StartsWith("object 1/" + key + " version 2")));
 }
 
+TEST_F(ArchiveTest, KeepsALargeValueWhoseFrameWasFreedAsItWasCopied) {
+  for (const std::size_t bytes : {kPageBytes - 100, kPageBytes + 100, 3 * kMiB}) {
+    std::string value(bytes, '\0');
+    for (char& byte : value) byte = static_cast<char>(script.below(256));
+    put(0, bytes, value);
+  }
+  const auto before = server->describe(0);
+  disk.finish();  // With no work, so that no checkpoint replaces the log.
+  cut_power();
+  EXPECT_EQ(server->describe(0), before);
+  expect_shard_0_to_come_back();
+}
+
 TEST_F(ArchiveTest, KeepsAStrayUntilItIsRemoved) {
   const std::string key = script.key(0, 1);
   ContainerWrite stray = write_of(key, "value", 1);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 
 #include "base/units.hpp"
@@ -44,7 +45,7 @@ void LoneReplica::greet() {
 
 void LoneReplica::take(const Input& input) {
   if (const auto* frame = std::get_if<std::string>(&input))
-    return replica->on_frame(connection_, *frame);
+    return replica->on_frame(connection_, frame_ = *frame);
   replica->on_control(protocol::RecordUpdate{std::get<protocol::HeapRecord>(input)});
   greet();
 }
@@ -56,6 +57,12 @@ void LoneReplica::ask(protocol::DataRequest::Body request) {
 void LoneReplica::send(ConnectionId /*connection*/, std::string frame) {
   if (protocol::load<std::uint64_t>(frame.data()) == kRequestId)
     replies.push_back(std::move(frame));
+}
+
+void LoneReplica::note_copied(std::string_view part) {
+  // The rest was wiped by earlier calls.
+  part.remove_prefix(part.size() - std::min(part.size(), kPageBytes));
+  std::fill_n(frame_.begin() + (part.data() - frame_.data()), part.size(), '\0');
 }
 
 void LoneReplica::work(int slices) {

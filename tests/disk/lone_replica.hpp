@@ -54,7 +54,10 @@ class LoneReplica final : private Outputs {
   void close(ConnectionId /*connection*/) override {}
   void tell_coordinators(const protocol::ControlMessage& /*message*/) override {}
   void report_soon() override {}
+  /// Wipes that part of the frame, as a worker does when memory is short.
+  void note_copied(std::string_view part) override;
 
+  std::string frame_;
   ConnectionId connection_ = 0;  // The owner's epoch.
   Instant now_ = Instant() + std::chrono::hours(1);
 };

@@ -22,7 +22,7 @@ class Batch {
   void put(const disk_format::Merged& merged);
   void put(protocol::ContainerId container, const Write& write) {
     put_head(container, write, write.value.size());
-    put(write.value);
+    write.visit_value([this](std::string_view part) { put(part); });
   }
   /// All of an object but its value.
   void put_head(protocol::ContainerId container, const Write& write, std::size_t value_bytes);

@@ -30,7 +30,8 @@ class WriteRun {
   /// Call it after each `prepare()`.
   void clear() {
     size_ = bytes_ = copied_bytes_ = 0;
-    retire_chain(lane_, std::exchange(pages_, nullptr));
+    if (!pages_.is_taken) retire_chain(lane_, pages_.first);
+    pages_ = {};
   }
 
   /// Fills in the hash. Returns false if the write is out of bounds, or belongs to another shard.
@@ -74,7 +75,7 @@ class WriteRun {
     // A large value ends its run. Reads are served while it is copied.
     if (has_room_ && bytes_ >= kPageBytes) {
       Write& last = writes_[size_ - 1].write;
-      pages_ = make_pages(lane_, last.value, [this](std::string_view copied) {
+      pages_.first = make_pages(lane_, last.value, [this](std::string_view copied) {
         copied_bytes_ = copied.size();
         outputs_.note_copied(copied);
         outputs_.serve_reads();
@@ -98,7 +99,7 @@ class WriteRun {
   Lane& lane_;
   MemoryBudget& budget_;
   Outputs& outputs_;
-  Piece* pages_ = nullptr;
+  ValuePages pages_;
   std::array<ContainerWrite, kMaxWrites> writes_;
   std::array<Lookup, kMaxWrites> lookups_;
   std::size_t size_ = 0;

@@ -65,6 +65,12 @@ Piece* make_pages(Lane& lane, std::string_view value, BetweenPages between) {
   return make_chain(lane, 0, 0, value.substr(small_part_of(value.size())), nullptr, between);
 }
 
+void Write::visit_paged_value(absl::FunctionRef<void(std::string_view)> visit) const {
+  visit(value.substr(0, small_part_of(value.size())));
+  for (const Piece* piece = pages->first; piece != nullptr; piece = piece->next.load())
+    visit(piece->bytes());
+}
+
 void retire_chain(Lane& lane, Piece* first) {
   for (Piece* piece = first; piece != nullptr; piece = piece->next.load()) lane.retire(piece);
 }
@@ -88,7 +94,8 @@ Object* Object::make(Lane& lane, TableId table, const Write& write) {
   object->set_header(is);
   if (is.chained()) {
     write.key.copy(object->body() + sizeof(Link), write.key.size());
-    Piece* pages = write.pages != nullptr ? std::exchange(*write.pages, nullptr)
+    if (write.pages != nullptr) write.pages->is_taken = true;
+    Piece* pages = write.pages != nullptr ? write.pages->first
                                           : make_pages(lane, write.value, [](std::string_view) {});
     const std::string_view start = write.value.substr(0, small_part_of(write.value.size()));
     object->first_piece().store(
@@ -153,7 +160,10 @@ bool has_checksum_of(std::uint64_t hash, const Object& object) {
 }
 
 bool is_sound(const Write& write) {
-  return write.erased || write.checksum == protocol::object_checksum(write.hash, write.value);
+  if (write.erased) return true;
+  std::uint32_t checksum = protocol::object_checksum(write.hash, {});
+  write.visit_value([&](std::string_view part) { checksum = crc32c(part, checksum); });
+  return checksum == write.checksum;
 }
 
 }  // namespace farheap::server

@@ -39,6 +39,13 @@ inline void copy_key(char* to, std::string_view key) {
   }
 }
 
+/// The result of `make_pages`. Even once an object has taken them, they can be read until the lane
+/// quiesces.
+struct ValuePages {
+  Piece* first = nullptr;
+  bool is_taken = false;
+};
+
 /// One version of an object, or the record of its erasure, on its way into the store.
 struct Write {
   std::uint64_t hash = 0;
@@ -47,15 +54,22 @@ struct Write {
   protocol::Version version;
   std::uint32_t checksum = 0;
   bool erased = false;
-  /// Optional: the result of `make_pages(value)`. If the write is applied, that is taken and
-  /// nulled.
-  Piece** pages = nullptr;
+  /// Optional: the end of the value. That part of `value` itself may have been freed.
+  ValuePages* pages = nullptr;
   /// Optional: what `look_up` has found of the key, which saves a second search.
   const Lookup* lookup = nullptr;
 
   std::uint64_t footprint() const {
     return erased ? 0 : protocol::footprint(key.size(), value.size());
   }
+  /// Calls `visit(std::string_view)` with each stretch of the value, in order.
+  template <class Visit>
+  void visit_value(const Visit& visit) const {
+    pages == nullptr ? visit(value) : visit_paged_value(visit);
+  }
+
+ private:
+  void visit_paged_value(absl::FunctionRef<void(std::string_view)> visit) const;
 };
 
 struct Piece : Slot {
