@@ -228,3 +228,14 @@ The test reserves 6 MiB of a budget of 8, which is all that objects can have, an
 In 0.4.0 the reservations alone evicted it in 10 runs of 10, before any push. Each string is an object of its own. The newest elements that need no pool are packed ones, which wait outside their chunk.
 
 The test now pins the element, and checks the popped value. Its sizes, steps and other assertion are the same. With the delay it passes 12 of 12, and it fails 5 of 5 if the push waits under the lock.
+
+## A simulated server's first turn
+
+Fault seeds with disks failed, and their author then changed how a simulated server starts: `work_soon()` replaced a first `disk_->finish()`. An independent, model-run review read and ran this.
+
+**Verdict: the old harness was wrong, and the new one is stricter.**
+
+- With the change undone, 10 of the first 327 seeds fail. Each restarts a server whose disk had been filled. Its greeting waits for the disk, so no frame comes, and only a frame brought the tick that tries the disk again.
+- A real worker takes a turn before it first sleeps. Three real servers that were restarted on full disks all came back once there was room, with every value.
+- `finish()` made the first sync at once. Now that takes a random time like any other, so a power cut can tear it.
+- No limit, fault or check changed. The turn draws a random number, so a seed plays differently from before. The first 400 pass.
