@@ -1,4 +1,6 @@
 // Journals and sorts in a full pool, beside other heaps that want the same room.
+#include <gtest/gtest-spi.h>
+
 #include <future>
 
 #include "base/pause_point.hpp"
@@ -80,6 +82,68 @@ TEST_F(BorrowedRoom, ThatASortFreesIsNotSoldToAnotherHeap) {
   sort.get();
   sorter.flush();
   for (int number = 0; number < kTexts; ++number) ASSERT_TRUE(texts[number].load() == text(number));
+}
+
+TEST_F(BorrowedRoom, IsNotNeededByAPlainWriteThatEnlargesAJustGroupedObject) {
+  start(2, 12 * kMiB);
+  open();
+  Heap grower = open_named("grower", 512 * kMiB);
+  auto texts = grower.root<TextMap>("texts");
+  auto ballast = grower.root<TextMap>("ballast");
+  for (int key = 0; key < 360; ++key) ballast.put(key, std::string(10'000, 'b'));
+  grower.flush();
+  fill_with_rival();
+  ballast.clear();
+  const std::string large(3'000'000, 'x');  // It fits once, but not in a journal too.
+  for (int round = 0; round < 4; ++round) {
+    for (const int key : {0, 1}) texts.put(key, "a");
+    grower.flush();
+    if (round == 0) std::this_thread::sleep_for(1s);  // For the allowances to follow.
+    grower.atomically([&](Group& group) {
+      for (const int key : {0, 1}) group.update(texts, key, [](std::string& text) { ++text[0]; });
+    });
+    texts.put(0, large);
+    ASSERT_NO_THROW(grower.flush());
+  }
+  grower.close();
+  grower = open_named("grower");
+  EXPECT_TRUE(grower.root<TextMap>("texts").get(0) == large);
+  EXPECT_EQ(grower.root<TextMap>("texts").get(1), "b");
+}
+
+// Expected to fail: journal/bugs/loan-and-repair-wait-for-each-other.md.
+TEST_F(BorrowedRoom, KnownBugLeavesARepairNoRoom) {
+  constexpr int kInGroup = 120;
+  start(3, 24 * kMiB);
+  Heap borrower = open_named("borrower");
+  auto texts = borrower.root<TextMap>("texts");
+  for (int key = 0; key < kInGroup; ++key) texts.put(key, std::string(10'000, 'a'));
+  const auto change_all = [&](Group& group) {
+    for (int key = 0; key < kInGroup; ++key)
+      group.update(texts, key, [](std::string& text) { ++text[0]; });
+  };
+  borrower.atomically(change_all);
+  borrower.flush();
+  Table(borrower).fill_pool(1);
+  borrower.flush();
+  wait_until_whole();
+  {
+    PauseGate journaled("groups.journaled");
+    borrower.atomically(change_all);
+    journaled.wait_until_reached();
+    stage().kill(server(0));
+    journaled.release();
+  }
+  wait_for_servers(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(borrower.flush()), "Unavailable");
+
+  stage().restart(server(0));
+  wait_until_whole();
+  insist([&] { borrower.flush(); });
+  borrower.close();
+  borrower = open_named("borrower");
+  texts = borrower.root<TextMap>("texts");
+  for (int key = 0; key < kInGroup; ++key) ASSERT_EQ(texts.get(key).value()[0], 'c');
 }
 
 }  // namespace

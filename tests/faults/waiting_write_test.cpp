@@ -1,4 +1,6 @@
 // A write that needs credit or room while the pool is down, and the others who want its key.
+#include <gtest/gtest-spi.h>
+
 #include <future>
 
 #include "faults/fault_test.hpp"
@@ -493,6 +495,17 @@ TEST_F(LargeOverdraft, IsNotGivenToANewOwnerOfAFullPool) {
   EXPECT_THROW(grow_beside_a_reader(values, kMiB), PoolFull);
   roomy.flush();
   EXPECT_TRUE(values.get(0) == "small");
+}
+
+// Expected to fail: journal/bugs/guarded-write-has-no-reserve.md.
+TEST_F(LargeOverdraft, KnownBugIsNotGivenByASmallPoolThatHasRoom) {
+  start(2, 32 * kMiB);
+  Heap roomy = make_roomy();
+  Map values = roomy.root<Map>("map");
+  pause_the_pool();
+  const auto grow = [](std::string& value) { value.resize(3 * kMiB); };
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(update_until_a_reader_comes(values, grow)),
+                          "Unavailable");
 }
 
 TEST_F(LargeOverdraft, IsNotGivenInParts) {

@@ -42,6 +42,10 @@ class GroupedCopies {
   bool contains(std::uint64_t hash, const protocol::WriteRecord& record) const {
     return slots_[find(hash, record)].word != kNone;
   }
+  bool is_outgrown_by(std::uint64_t hash, const protocol::WriteRecord& record) const {
+    const std::uint32_t word = slots_[find(hash, record)].word;
+    return word != kNone && header_at(word).room_bytes < record.value.size();
+  }
   /// It ignores the record's checksum. Returns by how much `counted_bytes` has risen.
   std::size_t put(std::uint64_t hash, const protocol::WriteRecord& record,
                   std::uint64_t charged_bytes);

@@ -81,6 +81,7 @@ void Outbox::save(std::span<Copy> copies, Saver saver, bool only_if_dirty) {
     ShardLane& lane = lanes_[shard_of(copy.hash)];
     const std::lock_guard lock(lane.lock());
     if (only_if_dirty && !copy.entry->has(State::kDirty)) continue;
+    if (groups_.load(std::memory_order_relaxed) != nullptr) keep_growth_out_of_journal(lane, copy);
     const Ticket ticket = open_ticket();
     pause_point("outbox.copying");
     append(lane, copy, saver, Order::kOrdinary, ticket, counted);
@@ -107,6 +108,7 @@ void Outbox::save_first(Copy& copy) {
     // An older, ordinary copy in the same batch would arrive after this one.
     const bool is_mirrored = copy.source->mirrors(entry.key());
     if (entry.ticket == lane.part(Order::kOrdinary).ticket || is_mirrored) close(entry.ticket);
+    if (groups_.load(std::memory_order_relaxed) != nullptr) keep_growth_out_of_journal(lane, copy);
     const Ticket ticket = open_ticket();
     append(lane, copy, Saver::kCaller, Order::kFirst, ticket, counted);
     if (waits && is_mirrored) mirrored_->make_wait(ticket);

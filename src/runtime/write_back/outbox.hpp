@@ -231,6 +231,8 @@ class Outbox {
   /// Returns whether `newest` had to change.
   bool raise(std::atomic<Ticket>& newest, Ticket ticket) const;
   void close(Ticket ticket);
+  /// Needs the lane's lock. Closes the open batch if this plain copy would outgrow a grouped one.
+  void keep_growth_out_of_journal(ShardLane& lane, const Copy& copy);
   /// Needs the lane's lock. Adds to `counted` what the room must be told.
   void append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,
               WriteBackRoom::Bytes& counted);

@@ -55,6 +55,16 @@ void Outbox::save_together(std::span<Copy> copies, std::uint32_t thread) {
   }
 }
 
+// Only groups get credit for their room in a journal.
+void Outbox::keep_growth_out_of_journal(ShardLane& lane, const Copy& copy) {
+  const Ticket ticket = open_ticket();
+  const GroupedCopies* grouped = lane.find_grouped(ticket);
+  if (grouped == nullptr) return;
+  const protocol::WriteRecord record{
+      .container = copy.source->container, .key = copy.entry->key(), .value = copy.content().value};
+  if (grouped->is_outgrown_by(copy.hash, record)) close(ticket);
+}
+
 // Any copy replaces a grouped one of the same ticket, or the journal would bring the older back.
 bool Outbox::try_write_grouped(ShardLane& lane, const Copy& copy,
                                const protocol::WriteRecord& record, Order order, Ticket ticket) {

@@ -791,6 +791,35 @@ TEST_F(CrashedCredit, IsNotLeftByACloseThoughNoLeaderHearsOfIt) {
   EXPECT_EQ(sim.balance().credit_bytes, 0);
 }
 
+/// An owner crashes with writes that it has paid for and not sent, and another heap fills the pool.
+class CreditOfABusyCrash : public Credit {
+ protected:
+  void SetUp() override {
+    start({.servers = 4, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
+    for (; next < kKeys + 500; ++next) owner->write({{next, kValueBytes}}, 20s);
+    world.run_for(5s);
+    crash_owner();
+    world.run_for(60s);
+    Owner& other = start_other_heap(0, 0);
+    Key key = kOtherKeys;
+    Outcome outcome = Outcome::kOk;
+    while (outcome == Outcome::kOk) outcome = await(other.write({{key++, kValueBytes}}), 40s);
+    ASSERT_EQ(outcome, Outcome::kPoolFull);
+  }
+};
+
+// Expected to fail: journal/bugs/crashed-heap-keeps-its-credit.md.
+TEST_F(CreditOfABusyCrash, KnownBugGivesOthersAnEarlyPoolFull) {
+  const std::uint64_t used_bytes = sim.balance().used_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(used_bytes, sim.limit_bytes() * 85 / 100), "used_bytes");
+}
+
+TEST_F(CreditOfABusyCrash, LeavesRoomForARepair) {
+  sim.servers[0] = nullptr;
+  world.run_for(5s);
+  EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
+}
+
 TEST_F(Credit, ReservesTakeASmallPartOfARoomyPoolHoweverManyOwnersFallSilent) {
   constexpr std::uint64_t kHeaps = 40;
   start({.servers = 2, .shards = 64, .capacity_bytes = kGiB});

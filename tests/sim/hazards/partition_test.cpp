@@ -1,4 +1,6 @@
 // Nodes that cannot reach each other, and coordinators that are wrong or absent. Hazards 9 to 11.
+#include <gtest/gtest-spi.h>
+
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -72,6 +74,13 @@ TEST_F(MissedRepair, StopsNoSaveOnceTheLeaderHasLearntThatTheOwnerIsBack) {
   world.run_for(2s);
   EXPECT_EQ(save_with_no_coordinator(), Outcome::kOk);
   read_all();
+}
+
+// Expected to fail: journal/bugs/saves-stop-when-leader-dies-mid-repair.md.
+TEST_F(MissedRepair, KnownBugStopsTheSavesOfAnOwnerThatNobodySaw) {
+  replace_a_member_with_the_owner_out_of_sight();
+  const Outcome outcome = save_with_no_coordinator();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kOk), "outcome");
 }
 
 TEST_F(MissedRepair, DelaysTheSavesOfAnOwnerThatNobodySawUntilACoordinatorLeads) {

@@ -1,0 +1,13 @@
+# A guarded write has no reserve
+
+**Open.** Found by an independent, model-run review of [changed tests](../changed-tests.md).
+
+**How it shows.** While an empty pool of 32 MiB servers is paused, an `update` grows a value to 3 MiB and a reader waits for it. The update throws `Unavailable`
+after 450 ms, and the old value stays. 0.4.0 promised an overdraft of 4 MiB.
+
+**Cause.** A [reserve](../paid-writes.md#guarded-writes) replaced the overdraft, which could stop a pool's saves. A server sells the full reserve only from an eighth of its spare room,
+and a heap goes without for a minute after a recall.
+
+**Why it stays open.** Full reserves for all would let idle heaps fill a small pool.
+
+**Test.** `LargeOverdraft.KnownBugIsNotGivenByASmallPoolThatHasRoom`.
