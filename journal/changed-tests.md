@@ -239,3 +239,21 @@ Fault seeds with disks failed, and their author then changed how a simulated ser
 - A real worker takes a turn before it first sleeps. Three real servers that were restarted on full disks all came back once there was room, with every value.
 - `finish()` made the first sync at once. Now that takes a random time like any other, so a power cut can tear it.
 - No limit, fault or check changed. The turn draws a random number, so a seed plays differently from before. The first 400 pass.
+
+## Paid writes, and other changes since 2748ab41
+
+An independent, model-run review compared these with their predecessors. It ran those of the first five rows, and only read the rest.
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| `Credit.AnIdleHeapHoldsLittleAndACrashedOneNone`, now `CrashedCredit.*` | No. 0.4.0 said that credit lapses with the connection. | Weaker. The idle bounds are the same, but a crashed heap keeps its credit, and only an idle crash was tested. [Now an open bug](bugs/crashed-heap-keeps-its-credit.md). |
+| The server's `...LapsesWithItsOwner`, now `...LapsesAtACloseOrAnOpen` | Yes: a lapse at a hang-up sold a cut-off owner's room twice. | As strict for the new rule, with the same amounts and one more step. Its cost is the bug above. |
+| `Repair.StallsWhileThereIsNoRoom` | Yes, for that reason: it made room by a hang-up. | The repair must now stay stalled after the hang-up, and end within the same 2 s of a close. The reviewer made this change, so it is not independently checked. |
+| `WaitingWrite.IsNotRefusedForAPoolThatWasFullAWhileAgo`, `LargeOverdraft.PastAServersAllowanceHasItRaised` | No. Both writes fitted, and were within 0.4.0's overdraft of 4 MiB. | Weaker. They still rule out `PoolFull`, but a write that succeeded now throws. [Now an open bug](bugs/guarded-write-has-no-reserve.md). |
+| `MissedRepair.*UntilACoordinatorLeads` | No. It was the expected failure of a promise of 0.4.0. | They add a check of recovery, but the stall was written into the promise and not fixed. The expected failure and the README's row are back. |
+| `SizeUnderGuardTest` | No. 0.4.0 answered if no saving was needed. | A deliberate break, with an upgrade step: a call that failed only when the map was remote now always fails. It is as strict about not waiting. |
+| `ClearTest.AGuardKeepsItsObjectForItsHolderAlone` | It used that call. | As strict: `space().count()` is all that `size()` does after its check. |
+| `ManyThatAreHeldAtOnce...` | It relied on a free by a repeating ticket, which could free a live object. | Weaker: 3,000 shares of each object, where one had 60,000. The lost case now leaks until `collect`, and has a README row and an expected failure. |
+| `ResettingACopyFreesNothingWhenTheSerialNumbersWrap` | Its last step relied on the same. | As strict about early frees. The last free now goes through a pop, because of that leak. |
+| `AStandInThatIsKeptNeverGivesAnotherElement` | No, but a throw was only one right outcome. | As strict: it requires the popped element's own value. |
+| `AnotherWritersChangeNeverMakesAReadThrow`, now `...ATemporaryThrow` | Yes: it required a constant name to show a later write. | As strict for temporaries. For names it is a deliberate break, with an upgrade step: `for (const auto& x : v)` beside a writer can now throw, depending on timing. |

@@ -51,13 +51,12 @@ Credit now outlasts a link. The cost is that a crashed program's heap keeps its 
 
 - The library's own small records, which have fixed bounds, and a merge of two nodes.
 - The redo of a crashed owner's journal, of 4 MiB at most.
-- The journal of a plain write that enlarges an object while a group's copy of it is in the open batch.
 - A journal on a member that joins a shard while the pool is full.
 - Writes for a member that is out of reach, which the leader counts instead.
 
 ## Tests that changed
 
-These were changed by the author of the rule, and await an independent check.
+These were changed by the author of the rule. [An independent check](changed-tests.md#paid-writes-and-other-changes-since-2748ab41) has the verdicts.
 
 | Test | Change |
 |---|---|

@@ -21,6 +21,7 @@ owner has a link to it or to a server that it hears. When an owner comes back in
 
 An owner that had no connection to any node when the record was made, and returns only after the last coordinator has died, still
 waits for a leader. Nothing is lost. `MissedRepair.DelaysTheSavesOfAnOwnerThatNobodySawUntilACoordinatorLeads` checks that.
+0.4.0 promised those saves, so `MissedRepair.KnownBugStopsTheSavesOfAnOwnerThatNobodySaw` keeps it on record as an open bug.
 
 To the leader, that owner looks just like one that has crashed. Either it may save without a leader, or the leader may conclude that it
 has saved nothing, and both together would pass a stale copy off as whole. That conclusion is what saves a crashed owner's shard if both
