@@ -86,7 +86,7 @@ class alignas(64) QueryThread {
 
   void run_in_line() {
     // More would keep this thread from the visits that others have sent it.
-    constexpr int kMostStartsInTurn = 4;
+    constexpr int kMostStartsInTurn = 8;
     const std::unique_ptr<QueryLine> line =
         stage_.plan.open_line([this](const QueryTimes& times) { record(times); });
     if (!line) return run_in_tasks();

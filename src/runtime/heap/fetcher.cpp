@@ -16,7 +16,7 @@ namespace {
 
 constexpr std::size_t kRememberedFailures = 64;
 constexpr Duration kWaitForWholeBatch = std::chrono::microseconds(150);
-constexpr Duration kGatherInTurns = std::chrono::microseconds(40);
+constexpr Duration kGatherInTurns = std::chrono::microseconds(48);
 constexpr Duration kLongestTurnOfTasks = std::chrono::microseconds(16);
 // It is four times as long for each restart, so that a slow host is not made slower.
 constexpr Duration kAgeToRestart = std::chrono::microseconds(100);

@@ -21,7 +21,7 @@ class Roster {
  public:
   /// A thread that has been silent for this long is late, and others go round it. A shorter time
   /// would mistake slow turns for stalls.
-  static constexpr Duration kLateTime = std::chrono::microseconds(80);
+  static constexpr Duration kLateTime = std::chrono::microseconds(120);
   /// After this long, its partitions are dealt again.
   static constexpr Duration kGoneTime = std::chrono::milliseconds(20);
   static constexpr std::uint32_t kNobody = ~std::uint32_t{0};
