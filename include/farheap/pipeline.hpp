@@ -1,4 +1,4 @@
-// The fastest way to read and change many entries of a `HashMap`. One thread keeps many batches in
+// Reads and changes many entries of a `HashMap`. One thread keeps many batches in
 // progress, with no task for each.
 //
 // Give each thread a pipeline of the same type. They share the keys out, and each visit runs on the

@@ -37,8 +37,12 @@ class HotServers : public FaultTest {
     FaultTest::TearDown();
   }
 
+  /// Just opening the heaps can pass so low a threshold, and some have then moved already.
   void keep_only_heaps_that_prefer(std::size_t server) {
-    std::erase_if(clients_, [&](const Client& client) { return !prefers(client, server); });
+    for (std::size_t opened = kHeaps;; clients_.emplace_back(std::to_string(opened++))) {
+      std::erase_if(clients_, [&](const Client& client) { return !prefers(client, server); });
+      if (clients_.size() >= 2 || opened == 5 * kHeaps) break;
+    }
     ASSERT_GE(clients_.size(), 2U);
   }
 

@@ -1,6 +1,7 @@
 // Emptying a container with one record, beside late writes and repairs.
 #include "protocol/container_drop.hpp"
 #include "server/replica_fixture.hpp"
+#include "server/store_fixture.hpp"
 
 namespace farheap::server {
 namespace {

@@ -18,6 +18,7 @@ class FarheapStore : public Store {
   Table& table() { return table_; }
 
   bool yields() const override { return true; }
+  unsigned background_cores() const override { return 1; }
 
   void load(std::uint64_t key, std::string_view value) override { table_.put(key, value); }
   void serve(Batch& batch, Checker& checker) override;

@@ -12,17 +12,18 @@ namespace {
 
 constexpr std::array kCompanions{
     Companion{.name = "main"},
-    Companion{.name = "tasks", .mix = {.workers = Workers::kTasks}},
+    // It is a tenth faster flat out, but has a longer tail. The main job should use it once it
+    // holds a higher rate than tasks do: see journal/pipelines.md.
+    Companion{.name = "pipelines", .mix = {.workers = Workers::kPipelines}},
     Companion{.name = "flat", .mix = {.zipf = 0.8}},
     Companion{.name = "all-writes", .mix = {.zipf = 0.8, .write_share = 1}},
-    Companion{.name = "dependent",
-              .mix = {.shape = Mix::Shape::kDependent, .workers = Workers::kTasks}},
-    Companion{.name = "dependent-tasks",
-              .mix = {.shape = Mix::Shape::kDependentTasks, .workers = Workers::kTasks}},
+    Companion{.name = "dependent", .mix = {.shape = Mix::Shape::kDependent}},
+    Companion{.name = "dependent-tasks", .mix = {.shape = Mix::Shape::kDependentTasks}},
     Companion{.name = "dependent-batches", .mix = {.shape = Mix::Shape::kDependentBatches}},
     Companion{.name = "plain-threads", .mix = {.workers = Workers::kPlainThreads}},
     Companion{.name = "sleeping-threads", .mix = {.workers = Workers::kSleepingThreads}},
     Companion{.name = "stalls", .mix = {.stalls = true}},
+    Companion{.name = "stalled-pipelines", .mix = {.workers = Workers::kPipelines, .stalls = true}},
     Companion{.name = "far", .delay = std::chrono::microseconds(50)},
     Companion{.name = "no-flush", .mix = {.flush = false}},
     Companion{.name = "failure", .event = Companion::Event::kKillServer},

@@ -29,7 +29,7 @@ struct Mix {
   double zipf = 0.99;
   double write_share = 0.4;
   Shape shape = Shape::kBatch;
-  Workers workers = Workers::kPipelines;
+  Workers workers = Workers::kTasks;
   bool flush = true;
   bool stalls = false;
 };
