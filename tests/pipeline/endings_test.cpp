@@ -9,6 +9,7 @@
 #include <future>
 #include <optional>
 #include <thread>
+#include <vector>
 
 #include "farheap/pipeline.hpp"
 #include "support/small_heap.hpp"
@@ -150,6 +151,26 @@ TEST_F(PipelineEndingTest, AChildCallsNoneOfItsParentsFunctions) {
     _exit(child == 0 ? 0 : 1);
   }
   if (child == 0) _exit(2);
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+}
+
+TEST_F(PipelineEndingTest, AVisitorsChildLeavesTheDestructor) {
+  struct Fork {
+    using Note = pid_t*;
+    static void read(std::uint64_t /*key*/, const Twins& /*twins*/, Note& child) {
+      if (*child == -1) *child = fork();
+      if (*child == 0) alarm(30);
+    }
+  };
+  using Forks = Pipeline<std::uint64_t, Twins, Fork>;
+  const TwinMap map = unsaved_twos(heap());
+  map.ref(1).evict();
+  pid_t child = -1;
+  const std::vector<Forks::Visit> visits = {{0, &child}, {1, &child}};
+  Forks(map).start(visits, [](auto, const auto&) {});
+  if (child == 0) _exit(0);
   int status = -1;
   ASSERT_EQ(waitpid(child, &status, 0), child);
   EXPECT_EQ(status, 0);

@@ -214,6 +214,7 @@ std::size_t Errands::sort_out() {
     if (next == loaded) load_more();
     worked |= run(hits_[next], turn);
   }
+  space_.heap().check_own_process();  // A visitor may have forked.
   send_outcomes();
   ready_.clear();
   ready_.swap(put_off_);
@@ -277,6 +278,7 @@ std::size_t Errands::sort_out() {
 }
 
 [[gnu::noinline]] void Errands::fetch(Errand& errand, const Turn& turn, bool is_claimed) {
+  if (space_.heap().is_inherited()) return;  // An earlier visitor has forked.
   if (errand.fetches++ == kMostFetchesOfAVisit) {
     if (is_claimed || errand.try_claim()) end(errand, VisitStage::kReturned);
     return;

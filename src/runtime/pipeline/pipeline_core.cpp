@@ -33,12 +33,15 @@ PipelineCore::~PipelineCore() {
   if (!is_home && batches_->has_tasks()) throw_busy_elsewhere();
   // It is in a turn if a visitor has called `exit`.
   const bool takes_turns = is_home && !batches_->is_in_turn() && caller.group() == nullptr;
-  while (in_progress_ != 0) {
-    if (!takes_turns) batches_->give_up_all();
-    batches_->settle();
-    while (take_finished() != nullptr) {
+  try {
+    while (in_progress_ != 0) {
+      if (!takes_turns) batches_->give_up_all();
+      batches_->settle();
+      while (take_finished() != nullptr) {
+      }
+      if (!(takes_turns && batches_->take_turn()) && !batches_->rest()) break;
     }
-    if (!(takes_turns && batches_->take_turn()) && !batches_->rest()) break;
+  } catch (const Forked&) {  // NOLINT(bugprone-empty-catch): the batches are the parent's.
   }
 }
 
