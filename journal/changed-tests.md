@@ -257,3 +257,12 @@ An independent, model-run review compared these with their predecessors. It ran 
 | `ResettingACopyFreesNothingWhenTheSerialNumbersWrap` | Its last step relied on the same. | As strict about early frees. The last free now goes through a pop, because of that leak. |
 | `AStandInThatIsKeptNeverGivesAnotherElement` | No, but a throw was only one right outcome. | As strict: it requires the popped element's own value. |
 | `AnotherWritersChangeNeverMakesAReadThrow`, now `...ATemporaryThrow` | Yes: it required a constant name to show a later write. | As strict for temporaries. For names it is a deliberate break, with an upgrade step: `for (const auto& x : v)` beside a writer can now throw, depending on timing. |
+
+## A stall that the test could not see
+
+`UnusedCreditInASmallPool.ComesBackThoughTheSettlingsOwnBarrierIsRefused` ran for 600 s under ThreadSanitizer, and for over 35 s in 8 more runs of 8. Nothing was stuck, and no put threw.
+The test held the barrier, and looped until the program had made no progress between two looks, a second apart. But a settling gives up on its barrier after a second and saves without it,
+so the program went on, with about 300 temporaries between two looks. Only luck ended the loop. Why it used to have that luck was not found.
+
+The test now holds the settling too, and lets both go once the program waits for the settling. It fails if the barrier waits for one, where it relied on a hang.
+The pool, the work and the check that no put throws are the same. It passes 20 runs of 20, and fails 20 of 20 without the rule that it protects.

@@ -44,4 +44,4 @@ and then goes on with its own pass. That case was not reproduced.
 are evicted in turn. The local budget bounds that.
 
 **Tests.** `UnusedCredit.*`. Five failed without their fixes. The one with four threads failed in one of two runs.
-`UnusedCreditInASmallPool.*` hangs if a barrier waits for a settling.
+`UnusedCreditInASmallPool.*` fails if a barrier waits for a settling.

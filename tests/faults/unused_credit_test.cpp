@@ -66,7 +66,6 @@ class UnusedCreditInASmallPool : public UnusedCredit {
   void SetUp() override { start(3, 10 * kMiB); }
 };
 
-// With no end to the timeout, a barrier that waits for its own settling hangs the test.
 TEST_F(UnusedCreditInASmallPool, ComesBackThoughTheSettlingsOwnBarrierIsRefused) {
   Heap service = Heap::open("service", {.timeout = std::chrono::hours(1)});
   std::vector<Cache<int, int>> caches;
@@ -77,16 +76,20 @@ TEST_F(UnusedCreditInASmallPool, ComesBackThoughTheSettlingsOwnBarrierIsRefused)
     ASSERT_EQ(cache.size(), 100);
   }
   // The barrier asks for credit to save the caches' lines only once the program has stalled.
-  std::atomic<int> used = 0;
+  const auto is_program = [id = std::this_thread::get_id()] {
+    return std::this_thread::get_id() == id;
+  };
   std::atomic<bool> has_stalled = false;
-  const PauseAction hold("credit.needed", [&, program = std::this_thread::get_id()] {
-    while (std::this_thread::get_id() != program && !has_stalled) {
-      const int seen = used;
-      sleep_for(std::chrono::seconds(1));
-      has_stalled = used == seen;
-    }
+  const auto hold = [&] {
+    while (!is_program() && !has_stalled) sleep_for(1ms);
+  };
+  const PauseAction barrier("credit.needed", hold);
+  const PauseAction settling("settling.started", hold);
+  const PauseAction stall("settling.awaited", [&] {
+    EXPECT_TRUE(is_program()) << "a barrier waits for a settling";
+    has_stalled = true;
   });
-  for (; !has_stalled; ++used) EXPECT_NO_THROW(use_temporaries(service, 1));
+  while (!has_stalled) EXPECT_NO_THROW(use_temporaries(service, 1));
   service.close();
 }
 

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/guarded_wait.hpp"
@@ -51,6 +52,7 @@ void HeapCredit::buy_with_settling(protocol::ShardIndex shard, std::uint64_t byt
       settling = request_settling();
       if (settling == settled_before || needs_.saving_waits_for_caller()) throw;
     }
+    pause_point("settling.awaited");
     if (is_first) last_try_at = Clock::now() + std::max(needs_.timeout, kSettlingTime);
     wait({.ready = [&] { return finished_settlings_ >= settling || guarded.must_end(); },
           .deadline = has_large_deposits() ? last_try_at : Clock::now() + kSettlingTime});
@@ -129,6 +131,7 @@ void HeapCredit::run_settlings() {
   while (finished_settlings_ != requested_settlings_) {
     const std::uint64_t covered = requested_settlings_;
     lock.unlock();
+    pause_point("settling.started");
     Deposits deposits = take_deposits();
     if (needs_.save_unguarded()) settle(std::move(deposits));
     lock.lock();
