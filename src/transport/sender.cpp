@@ -47,7 +47,11 @@ bool Sender::try_send(std::size_t most_bytes, std::vector<char>& buffer) {
   if (!role) return false;
   pause_point("sender.sending");
   wire_->push();
-  if (wire_->has_room()) seal_and_write(most_bytes, buffer);
+  if (!sealer_) {
+    drop_queued();
+  } else if (wire_->has_room()) {
+    seal_and_write(most_bytes, buffer);
+  }
   if (on_kernel_full_ && wire_->is_kernel_full()) on_kernel_full_();
   return true;
 }
@@ -75,8 +79,17 @@ void Sender::seal_and_write(std::size_t most_bytes, std::vector<char>& buffer) {
 
 void Sender::try_alert() {
   const std::unique_lock role(role_, std::try_to_lock);
-  std::array<char, RecordSealer::kMostAddedBytes> alert{};
-  if (role) wire_->write({alert.data(), sealer_->seal_bad_record_alert(alert.data())});
+  if (!role) return;
+  wire_->push();
+  if (const auto sealer = std::exchange(sealer_, nullptr)) {
+    std::array<char, RecordSealer::kMostAddedBytes> alert{};
+    wire_->write({alert.data(), sealer->seal_bad_record_alert(alert.data())});
+  }
+  drop_queued();
+}
+
+void Sender::drop_queued() {
+  while (refill()) queued_bytes_ -= leaving_.pop(leaving_.bytes()).size();
 }
 
 void Sender::release_memory() {

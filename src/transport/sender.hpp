@@ -33,7 +33,8 @@ class Sender {
   /// Sends at most so many of the queued bytes, unless another thread has the role. `buffer` is the
   /// caller's, so that it stays in that thread's cache.
   bool try_send(std::size_t most_bytes, std::vector<char>& buffer);
-  /// Tells the peer that its bytes did not authenticate, if the role is free.
+  /// Tells the peer that its bytes did not authenticate, if the role is free. That is the last
+  /// record, so all frames are dropped from then on.
   void try_alert();
 
  private:
@@ -42,6 +43,7 @@ class Sender {
   /// Whether there is anything to seal.
   bool refill();
   void seal_and_write(std::size_t most_bytes, std::vector<char>& buffer);
+  void drop_queued();
 
   std::shared_ptr<Wire> wire_;
   std::function<void()> on_kernel_full_;
@@ -54,7 +56,7 @@ class Sender {
   /// Guards the rest, and the wire's output.
   Role role_;
   SendQueue leaving_;
-  std::shared_ptr<RecordSealer> sealer_;
+  std::shared_ptr<RecordSealer> sealer_;  ///< Null after the alert.
 };
 
 }  // namespace farheap::transport

@@ -131,6 +131,34 @@ TEST_F(BadPeerTest, AnAlteredRecordEndsTheConnection) {
   EXPECT_TRUE(accepted.back().frames.empty());
 }
 
+TEST_F(BadPeerTest, OneAlertIsAllThatFollowsAnAlteredRecordThoughAnswersAreOwed) {
+  listen({.stream = {.pause_reading_bytes = 1}});
+  RawPeer peer = open_raw_link();
+  End& server = accepted.back();
+  Connection::Handlers handlers = server.handlers();
+  handlers.on_frame = [&](std::string_view frame) {
+    server.frames.emplace_back(frame);
+    server.connection->send(std::string("answer"));
+  };
+  server.connection->set_handlers(std::move(handlers));
+  seal_record(tls, std::string("\x01\0\0\0x\x01\0\0\0y", 10));
+  seal_record(tls, std::string("\x01\0\0\0z", 5));
+  tls.output().back() ^= 1;
+  peer.send(tls.output());
+
+  constexpr std::size_t kAlertBytes = 5 + 2 + 1 + kTagBytes;
+  std::string received;
+  run_until([&] {
+    received += peer.receive();
+    return server.closed || received.size() > kAlertBytes;
+  });
+  ASSERT_TRUE(server.closed);
+  for (std::string more; !(more = peer.receive(60'000)).empty();) received += more;
+  EXPECT_EQ(received.size(), kAlertBytes);
+  EXPECT_THAT(server.frames, testing::ElementsAre("x", "y"));
+  expect_close(server, Kind::kMalformed, "authenticate");
+}
+
 TEST_F(BadPeerTest, AnUnfinishedFrameTimesOutButIdlenessDoesNot) {
   listen({.stream = {.stall_timeout = 30ms}});
   RawPeer peer = open_raw_link();
