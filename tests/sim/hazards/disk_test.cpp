@@ -1,4 +1,6 @@
 // Servers that restart with their disks, which may be old, empty or damaged.
+#include <gtest/gtest-spi.h>
+
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -107,6 +109,50 @@ TEST_F(Disks, BothServersOfAShardAreWaitedForUntilTheyAreForgotten) {
 
   for (const std::size_t server : servers) sim.start_server(server);
   ASSERT_TRUE(becomes_whole());
+  read_each_copy();
+}
+
+TEST_F(Disks, KnownBugPowerCutsDuringRepairsLeaveASoundCopyToAnOperator) {
+  start({.servers = 4, .shards = 1, .disks = 4}, {.timeout = 5s});
+  const std::size_t sound = holder(0, 0);
+  // Cuts the power of its twin, and returns the server that takes its place.
+  const auto replace = [&](std::size_t twin) {
+    sim.cut_power(twin);
+    EXPECT_TRUE(eventually([&] {
+      return std::ranges::all_of(shard(0).members, [&](const protocol::Member& member) {
+        return sim.find_server(member.server) != nullptr;
+      });
+    }));
+    return holder(0, holder(0, 0) == sound ? 1 : 0);
+  };
+  // No fill or comparison can end, and one spare never hears that it has been a member.
+  std::vector<std::size_t> spares{0, 1, 2, 3};
+  std::erase_if(spares, [&](std::size_t one) { return one == sound || one == holder(0, 1); });
+  for (const std::size_t spare : spares) {
+    sim.network.block(server_address(spare), server_address(sound));
+    sim.servers[spare]->pause();
+  }
+  const std::size_t empty = replace(holder(0, 1));
+  std::erase(spares, empty);
+  sim.servers[spares[0]]->resume();
+  ASSERT_EQ(replace(empty), spares[0]);
+  put(0);
+
+  // It returns as a member, and erases its copy. No leader hears of that before the next cut.
+  sim.start_server(empty);
+  ASSERT_EQ(replace(spares[0]), empty);
+  world.run_for(500ms);
+  sim.coordinators[0] = nullptr;
+  sim.network.unblock_all();
+  world.run_for(2s);
+  black_out();
+  power_up();
+  const bool is_whole = becomes_whole();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_whole), "is_whole");
+
+  sim.accept_loss();
+  ASSERT_TRUE(becomes_whole());
+  reopen();
   read_each_copy();
 }
 
