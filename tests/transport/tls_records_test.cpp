@@ -125,6 +125,24 @@ TEST_F(TlsRecordsTest, NoRecordCanBeRepeatedOrLeftOut) {
   EXPECT_EQ(open_until_refused(first_ + third_), "first");
 }
 
+TEST_F(TlsRecordsTest, AnAuthenticRecordMayBeEmptyButNeedsATypeAndALegalLength) {
+  const auto is_taken = [&](const std::string& padded) {
+    const std::size_t length = padded.size() + kTagBytes;
+    const std::string header{23, 3, 3, static_cast<char>(length >> 8), static_cast<char>(length)};
+    std::string sealed(length, '\0');
+    TrafficKey key(kSecret);
+    key.gcm().seal(key.take_nonce(), header, padded, sealed.data(), &sealed[padded.size()]);
+    return open_until_refused(header + sealed + second_) == "second";
+  };
+  EXPECT_TRUE(is_taken("\x17"));
+  EXPECT_TRUE(is_taken("\x17" + std::string(kRecordBytes, '\0')));
+  EXPECT_FALSE(is_taken("\x17" + std::string(kRecordBytes + 1, '\0')));
+  EXPECT_FALSE(is_taken(""));
+  EXPECT_FALSE(is_taken(std::string(8, '\0')));
+  EXPECT_FALSE(is_taken("\x15"));
+  EXPECT_FALSE(is_taken("\x16"));
+}
+
 TEST_F(TlsRecordsTest, NothingIsOpenedAfterAnAlert) {
   const std::string alert(buffer_.data(), sealer_.seal_bad_record_alert(buffer_.data()));
   EXPECT_EQ(open_until_refused(first_ + second_ + third_ + alert + seal("late")),
