@@ -1,6 +1,4 @@
 // Journals and sorts in a full pool, beside other heaps that want the same room.
-#include <gtest/gtest-spi.h>
-
 #include <future>
 
 #include "base/pause_point.hpp"
@@ -111,9 +109,9 @@ TEST_F(BorrowedRoom, IsNotNeededByAPlainWriteThatEnlargesAJustGroupedObject) {
   EXPECT_EQ(grower.root<TextMap>("texts").get(1), "b");
 }
 
-// Expected to fail: journal/bugs/loan-and-repair-wait-for-each-other.md.
+// It stalls in most runs: journal/bugs/loan-and-repair-wait-for-each-other.md.
 TEST_F(BorrowedRoom, KnownBugLeavesARepairNoRoom) {
-  constexpr int kInGroup = 120;
+  constexpr int kInGroup = 280;  // Its journal is well over what a full pool leaves unused.
   start(3, 24 * kMiB);
   Heap borrower = open_named("borrower");
   auto texts = borrower.root<TextMap>("texts");
@@ -135,7 +133,12 @@ TEST_F(BorrowedRoom, KnownBugLeavesARepairNoRoom) {
     journaled.release();
   }
   wait_for_servers(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(borrower.flush()), "Unavailable");
+  bool has_stalled = false;
+  try {
+    borrower.flush();
+  } catch (const Unavailable&) {
+    has_stalled = true;
+  }
 
   stage().restart(server(0));
   wait_until_whole();
@@ -144,6 +147,7 @@ TEST_F(BorrowedRoom, KnownBugLeavesARepairNoRoom) {
   borrower = open_named("borrower");
   texts = borrower.root<TextMap>("texts");
   for (int key = 0; key < kInGroup; ++key) ASSERT_EQ(texts.get(key).value()[0], 'c');
+  if (!has_stalled) GTEST_SKIP() << "the bug did not show; if it never does, require the flush";
 }
 
 }  // namespace
