@@ -287,6 +287,7 @@ class OperatorDesk::Call {
     for (const protocol::Member& member : heap.record.shards[comparison.shard].members) {
       const Server& server = pool_.roster.at(member.server);
       if (!member.complete() || !server.up() || server.link == 0) continue;
+      if (doubts_copy(server, heap, comparison.shard)) continue;
       comparison.awaited[member.server] = server.link;
       pool_.actions.send(server.link, protocol::WantDigest{heap.id(), comparison.shard});
     }

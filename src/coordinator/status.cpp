@@ -76,7 +76,7 @@ std::vector<OldOwner> list_old_owners(Catalog& catalog) {
 }  // namespace
 
 ShardCounts count_shards(Pool& pool, const Heap& heap) {
-  const auto sound = [&](const protocol::Member& member) {
+  const auto answers = [&](const protocol::Member& member) {
     const auto complaint = heap.complaints.find(member.server);
     return member.complete() && answering(pool.roster.at(member.server), pool) &&
            (complaint == heap.complaints.end() || !complaint->second.active(pool.now));
@@ -84,6 +84,9 @@ ShardCounts count_shards(Pool& pool, const Heap& heap) {
   ShardCounts counts;
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     const protocol::Shard& shard = heap.record.shards[index];
+    const auto sound = [&](const protocol::Member& member) {
+      return answers(member) && !doubts_copy(pool.roster.at(member.server), heap, index);
+    };
     if (shard.lost) {
       ++counts.lost;
     } else if (std::ranges::count_if(shard.members, sound) < 2) {

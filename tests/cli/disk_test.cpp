@@ -16,6 +16,20 @@ class PoolWithDisks : public ShellTest {
     const nlohmann::json asked{{"server", pool().address(NodeKind::kServer, server)}};
     return nlohmann::json::parse(pool().call("server.show", asked.dump())).at("id");
   }
+
+  /// Returns whether the server's files had the value.
+  bool corrupt_on_disk(std::size_t server, const std::string& value) {
+    bool found = false;
+    for (const auto& file : std::filesystem::directory_iterator(pool().data_dir(server))) {
+      std::string bytes = contents_of(file);
+      const std::size_t at = bytes.find(value);
+      if (at == std::string::npos) continue;
+      bytes[at] ^= 1;
+      std::ofstream(file.path()) << bytes;
+      found = true;
+    }
+    return found;
+  }
 };
 
 TEST_F(PoolWithDisks, StatusLeadsAnOperatorThroughTheLossOfADiskInAPowerCut) {
@@ -39,6 +53,29 @@ TEST_F(PoolWithDisks, StatusLeadsAnOperatorThroughTheLossOfADiskInAPowerCut) {
   EXPECT_THAT(farheap({"heap", "accept-loss", heap}).output, HasSubstr("has no lost shard"));
   pool().wait_until_healthy();
   expect_filled(1000);
+}
+
+TEST_F(PoolWithDisks, AShardThatIsDamagedInAPowerCutIsNotCalledHealthy) {
+  fill(100);
+  // A later entry in the log shows that each of the other shards is whole.
+  Map later = heap().root<Map>("later");
+  for (std::uint64_t key = 0; key < 2000; ++key) later.put(key, "value");
+  close_heap();
+  pool().kill(NodeKind::kCoordinator, 0);
+  for (std::size_t server = 0; server < 3; ++server) pool().kill(NodeKind::kServer, server);
+  const std::string value = pattern(7, kValueBytes);
+  ASSERT_TRUE(corrupt_on_disk(0, value) || corrupt_on_disk(1, value));
+  for (std::size_t server = 0; server < 3; ++server) pool().restart(NodeKind::kServer, server);
+  pool().restart(NodeKind::kCoordinator, 0);
+  pool().wait_until([](const cluster::ClusterStatus& now) { return now.degraded_shards == 1; });
+
+  ASSERT_TRUE(status_says("UNAVAILABLE: 1 shards"));
+  EXPECT_THAT(farheap({"heap", "list"}).output, HasSubstr("unchecked"));
+  const std::string heap = farheap({"heap", "list", "--json"}).json()[0]["id"];
+  EXPECT_THAT(farheap({"verify", heap}).output, HasSubstr("; 1 could not be compared"));
+  EXPECT_THAT(farheap({"heap", "accept-loss", heap}).output, HasSubstr("has no lost shard"));
+  pool().wait_until_healthy();
+  expect_filled(100);
 }
 
 TEST_F(PoolWithDisks, AServerOnACopyOfAnothersDiskIsRefused) {
