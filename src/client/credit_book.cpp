@@ -51,7 +51,7 @@ void CreditBook::follow_record() {
 
 bool CreditBook::awaits_first_grant() const {
   return std::ranges::any_of(accounts_, [](const auto& entry) {
-    return entry.second.asking && !entry.second.waived && entry.second.answered_at == Instant();
+    return !entry.second.waived && entry.second.answered_at == Instant();
   });
 }
 

@@ -820,6 +820,16 @@ TEST_F(CreditOfABusyCrash, LeavesRoomForARepair) {
   EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
 }
 
+TEST_F(Credit, AnOpenHasItsReserveOnAServerThatIsSlowToConnect) {
+  start({.servers = 2, .capacity_bytes = kGiB});
+  ASSERT_EQ(await(owner->close(false)), Outcome::kOk);
+  world.run_for(1s);
+  sim.network.reject(server_address(1));
+  world.after(50ms, [this] { sim.network.end_rejection(server_address(1)); });
+  reopen();
+  EXPECT_GE(sim.balance().credit_bytes, 2 * (4 * kMiB));
+}
+
 TEST_F(Credit, ReservesTakeASmallPartOfARoomyPoolHoweverManyOwnersFallSilent) {
   constexpr std::uint64_t kHeaps = 40;
   start({.servers = 2, .shards = 64, .capacity_bytes = kGiB});
