@@ -277,3 +277,9 @@ so the program went on, with about 300 temporaries between two looks. Only luck 
 
 The test now holds the settling too, and lets both go once the program waits for the settling. It fails if the barrier waits for one, where it relied on a hang.
 The pool, the work and the check that no put throws are the same. It passes 20 runs of 20, and fails 20 of 20 without the rule that it protects.
+
+## A crash in a sort, in the program simulator
+
+Seed 360 failed once a change to opens had moved its timing. It crashed in a `sort`, and restarted with all 57 elements in two sorted runs. The model allowed each position only
+its old or its sorted value, but the promise has always been every element, in some order. After a crash inside a sort, and only then, the model now also allows a permutation of what was being sorted.
+That is looser than it was, and as strict as the promise. The seeds are the same.

@@ -179,7 +179,8 @@ void SessionCore::show_life_to_servers() {
 
 void SessionCore::check_open() {
   const protocol::HeapRecord& record = context_.record;
-  bool ready = record.heap != 0 && (!credit_.awaits_first_grant() || context_.has_passed(stage_deadline_));
+  bool ready =
+      record.heap != 0 && (!credit_.awaits_first_grant() || context_.has_passed(stage_deadline_));
   for (protocol::ShardIndex index = 0; ready && index < record.shards.size(); ++index) {
     // A shard with no copy to read may stay so for good, and must not keep the rest closed.
     ready = replicator_.stream(index).flowing() || record.shards[index].lost ||

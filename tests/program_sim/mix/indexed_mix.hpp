@@ -26,6 +26,13 @@ class IndexedMix : public SequenceMix<Sequence> {
 
   /// Each end is where it has been since the save, and each position has what it has had.
   bool may_survive(const State& seen) override {
+    const auto has_same_elements = [&](const State& state) {
+      return std::is_permutation(seen.begin() + 1, seen.end(), state.begin() + 1, state.end());
+    };
+    if (history().is_sorting() &&
+        std::ranges::any_of(history().since(next_moment()), has_same_elements)) {
+      return true;
+    }
     const States states = history().since_saved();
     const auto has_held = [&](Tag position, Tag tag) {
       return std::ranges::any_of(states, [&](const State& state) {
@@ -78,11 +85,13 @@ class IndexedMix : public SequenceMix<Sequence> {
       return std::sort(state.begin() + 1, state.end()), kDone;
     };
     const auto less = [](const T& a, const T& b) { return tag_in(a) < tag_in(b); };
+    history().note_sorting(true);
     if (call(
             "sort", effect, [&] { return sequence().sort(less), kDone; },
             Base::Timing::kPerhapsIfItThrows)) {
       note_reordered();
     }
+    history().note_sorting(false);
   }
   void reverse() {
     const auto effect = [](State& state) {

@@ -15,6 +15,7 @@ void History::reset(const State& state) {
   ends_.clear();
   pasts_.clear();
   unseen_.clear();
+  is_sorting_ = false;
   orders_ = {{{state, {}}, {}}};
 }
 

@@ -58,6 +58,9 @@ class History {
   void note_saved(Moment moment, std::size_t slot);
   /// For a state that a failed call may leave to a restart, though it is not seen before.
   void allow_at_restart(State state) { unseen_.emplace_back(next_moment(), std::move(state)); }
+  /// A crash in a sort leaves every element, in any order.
+  void note_sorting(bool is_sorting) { is_sorting_ = is_sorting; }
+  bool is_sorting() const { return is_sorting_; }
   /// The states that a restart draws on.
   States since_saved() const;
   States since_saved(std::size_t slot) const;
@@ -85,6 +88,7 @@ class History {
   Moment saved_at_ = 0;
   std::map<std::size_t, Moment> slots_saved_at_;
   std::vector<std::pair<Moment, State>> unseen_;
+  bool is_sorting_ = false;
 };
 
 }  // namespace farheap::sim
