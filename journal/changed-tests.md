@@ -283,3 +283,8 @@ The pool, the work and the check that no put throws are the same. It passes 20 r
 Seed 360 failed once a change to opens had moved its timing. It crashed in a `sort`, and restarted with all 57 elements in two sorted runs. The model allowed each position only
 its old or its sorted value, but the promise has always been every element, in some order. After a crash inside a sort, and only then, the model now also allows a permutation of what was being sorted.
 That is looser than it was, and as strict as the promise. The seeds are the same.
+
+## A crash inside a sort
+
+After seed 360 failed, the program simulator came to allow any order of a vector's elements if the crash came during its `sort`. A reviewer who did not write that read it.
+It is looser, but only to what 0.4.0 promised. Every element must still be there.

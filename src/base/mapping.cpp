@@ -42,6 +42,16 @@ void append_to_large(std::string& text, std::string_view more, std::size_t final
   text.append(more);
 }
 
+void free_large(std::string& text) {
+  if (text.capacity() >= kMiB) {
+    const auto address = reinterpret_cast<std::uintptr_t>(text.data());
+    const std::size_t first = round_up(address, page_bytes());
+    const std::size_t end = round_down(address + text.capacity(), page_bytes());
+    madvise(text.data() + (first - address), end - first, MADV_DONTNEED);
+  }
+  std::string().swap(text);
+}
+
 Mapping::Mapping(std::size_t bytes, Pages pages, Use use) {
   if (bytes == 0) return;
   const std::size_t length = round_up(bytes, page_bytes());

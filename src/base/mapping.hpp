@@ -20,6 +20,9 @@ void prepare_to_fill(char* begin, std::size_t bytes);
 /// Appends to a string that has room for `final_bytes` and will grow to that. It prepares each huge
 /// page on reaching it, but only once the string holds an eighth of what that costs.
 void append_to_large(std::string& text, std::string_view more, std::size_t final_bytes);
+/// Frees a string. A large one's pages go back to the kernel, since `malloc` would keep them for
+/// the thread that made it.
+void free_large(std::string& text);
 
 class Mapping {
  public:

@@ -21,6 +21,11 @@ constexpr std::size_t kMostPagedRecordBytes = 256 * kKiB;
 constexpr std::size_t kMostSparePages = 8 * kMiB / kRunPageBytes;
 
 std::shared_ptr<char> new_bytes(std::size_t bytes) {
+  // `malloc` would keep a freed one for each thread that had ever made such a copy.
+  if (bytes >= kMiB) {
+    const auto memory = std::make_shared<Mapping>(bytes);
+    return {memory, memory->data()};
+  }
   return {new char[bytes], [](const char* held) { delete[] held; }};
 }
 

@@ -23,7 +23,7 @@ std::optional<std::string_view> FrameReader::next(std::string_view& input,
   if (length_bytes_ < sizeof length_ || oversized()) return std::nullopt;
 
   if (input.size() < length_ && partial_.capacity() < length_) {
-    std::string().swap(partial_);
+    free_large(partial_);
     if (!may_buffer(length_)) return std::nullopt;
     partial_.reserve(length_);
   }
@@ -43,7 +43,7 @@ std::optional<std::size_t> FrameReader::oversized() const {
 }
 
 bool FrameReader::release_memory() {
-  if (!mid_frame()) std::string().swap(partial_);
+  if (!mid_frame()) free_large(partial_);
   return !mid_frame();
 }
 

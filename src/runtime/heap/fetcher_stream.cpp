@@ -1,6 +1,7 @@
 // The fetches that go over a stream: large objects, and those that no datagram brought.
 #include <utility>
 
+#include "base/mapping.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/core_heap.hpp"
@@ -103,7 +104,7 @@ void Fetcher::on_stream_reply(const StreamRead& read, std::optional<std::string_
     install(*read.fetch, *entry, exists, bytes, Clock::now());
     return end_stream_read(read);
   }
-  engine_.background().spawn([this, read, exists, wanted, bytes = std::string(bytes)] {
+  engine_.background().spawn([this, read, exists, wanted, bytes = std::string(bytes)]() mutable {
     try {
       Entry* entry = engine_.allocate(
           wanted, heap_.timeout(), [this] { return stopped_.load(); }, read.fetch->started);
@@ -112,6 +113,7 @@ void Fetcher::on_stream_reply(const StreamRead& read, std::optional<std::string_
     } catch (...) {
       fail(*read.fetch, std::current_exception());
     }
+    free_large(bytes);
     end_stream_read(read);
   });
 }
