@@ -62,6 +62,8 @@ from three runs on an idle one without AVX-512, with all seven switched at rando
 
 - **Eight threads make no more than seven.** So something other than the sum of the cores' time limits it. Unchecked candidates: the keeper of the hottest keys, which gets about a quarter
   more visits than the average and as many arrivals; the four servers that take all reads; and the limit of 32 queries on a thread, at about 250 µs each.
+- **Tasks seem to have lost slack.** In a slow spell of the host they had 46 and 34 bad seconds at 7 M/s, and 0.4.0 had 3 in the run between those. The cause is not known.
+  Query threads now evict and flush even when the background thread has a core, and a keeper that is slow for 60 µs draws others to its lane.
 - A query waits for a turn at each of its steps: out to the keeper, the reply, and back. A receive or a slice of sending takes 10 to 30 µs, and that is the 20 µs by which its median passes a task's.
 - On the busy machine, 3% of visits were taken back from keepers that seemed late.
 - Untried: running a visit on the reply with no entry; write-backs riding with the reads; all eight servers taking reads; fewer arrivals for a busy keeper; and pins with no table for visits.
