@@ -288,3 +288,8 @@ That is looser than it was, and as strict as the promise. The seeds are the same
 
 After seed 360 failed, the program simulator came to allow any order of a vector's elements if the crash came during its `sort`. A reviewer who did not write that read it.
 It is looser, but only to what 0.4.0 promised. Every element must still be there.
+
+## A group that the test took for saved
+
+`CollectorTest.WhatWasInHandAtAFlush...` failed 4 runs of 200, and 9 of 40 with a delay before its group. It took two evictions to save that unflushed group, but both objects
+can be saved ahead of it. The test now evicts a third, in a later batch. A second reader agreed with the cause, and proposed this over rewriting an object, which was looser.

@@ -126,6 +126,8 @@ const VictimRole kHolding("holding", [](Progress& progress, std::uint64_t) {
   heap.atomically([&](Group& group) { group.free(freed); });
   last.evict();
   heap.make<Node>(6).evict();
+  // Those two may be saved ahead of the group. One in a later batch cannot be.
+  heap.make<Node>(7).evict();
   progress.flushed = 1;
   while (true) pause();
 });
@@ -208,7 +210,7 @@ Tags reachable_of_each() {
 
 TEST_F(CollectorTest, WhatWasInHandAtAFlushOutlastsTwoCrashesAndAClose) {
   run_and_kill(kHolding, 0);
-  const Tags expected{0, 1, 2, 2, 3, 4, 5, 6};
+  const Tags expected{0, 1, 2, 2, 3, 4, 5, 6, 7};
   EXPECT_EQ(tags(), expected);
   run_and_kill(kIdler, 0);
   EXPECT_EQ(tags(), expected);

@@ -34,7 +34,7 @@ class RoleRunner : public ::testing::Environment {
   void SetUp() override {
     const char* const orders = std::getenv(kVariable);
     if (orders == nullptr) return;
-    std::string name;
+    static std::string name;  // LeakSanitizer cannot see this stack if a task calls `exit`.
     std::uint64_t argument = 0;
     std::istringstream(orders) >> name >> argument;
     const VictimRole* role = roles;
