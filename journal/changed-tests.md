@@ -293,3 +293,11 @@ It is looser, but only to what 0.4.0 promised. Every element must still be there
 
 `CollectorTest.WhatWasInHandAtAFlush...` failed 4 runs of 200, and 9 of 40 with a delay before its group. It took two evictions to save that unflushed group, but both objects
 can be saved ahead of it. The test now evicts a third, in a later batch. A second reader agreed with the cause, and proposed this over rewriting an object, which was looser.
+
+## Twins that a move brought together
+
+`LossInRearrange.TakesOnlyTheLostChunksOfPackedElements` failed once under ThreadSanitizer. The run was slow enough for the pool to even out, which moved shard 3 onto the two servers of shard 2.
+The test then killed those, and lost a block with its twin. With a delay of 3 s before the kill, 1 run of 40 failed, and none of 40 without evening out.
+
+The program got `DataLost`, which is all that is promised once both copies of a shard are gone. The leader cannot keep twins apart: a twin is in the next shard on another pair, so among three servers
+nearly every move would be forbidden, and during a drain there is only one pair. So the tests of lost shards now run in a pool that does not even out, with the same assertions, and the promises name the case, as they did for mirrors.

@@ -33,7 +33,10 @@ class LostShardsTest : public FaultTest {
   static constexpr int kContainers = 120;
 
   void SetUp() override {
-    start(3);
+    // A move could bring a record's twin or mirrors onto its own two servers.
+    start({.servers = 3,
+           .server = {.capacity_bytes = 256 * kMiB},
+           .coordinator_flags = {"--rebalance=false"}});
     reopen();
   }
   void TearDown() override {
