@@ -55,6 +55,7 @@ int show_heap(const Access& access, const HeapName& name);
 int remove_heap(const Access& access, const HeapName& name, bool force);
 int accept_loss(const Access& access, const HeapName& name);
 int verify_heap(const Access& access, const HeapName& name);
+int clone_heap(const Access& access, const HeapName& name, const std::string& clone_name);
 int export_heap(const Access& access, const HeapName& name, const std::string& path);
 /// An empty name means the one in the file.
 int import_heap(const Access& access, const HeapName& wanted, const std::string& path);

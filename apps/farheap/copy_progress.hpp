@@ -1,4 +1,4 @@
-// Counts the objects that an export or import has copied, and shows that on standard error.
+// Counts the objects that an export, import or clone has copied, and shows that on standard error.
 #pragma once
 
 #include <fmt/core.h>
@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdio>
+#include <span>
 
 #include "base/clock.hpp"
 #include "base/units.hpp"
@@ -25,9 +26,9 @@ class CopyProgress {
     if (on_terminal_) std::fputs("\r\033[K", stderr);
   }
 
-  void add(const ExportedPage& page) {
-    objects_ += page.objects.size();
-    for (const auto& [key, value] : page.objects) {
+  void add(std::span<const ExportedObject> objects) {
+    objects_ += objects.size();
+    for (const auto& [key, value] : objects) {
       bytes_ += key.size() + value.size();
       footprint_ += protocol::footprint(key.size(), value.size());
     }
@@ -41,7 +42,6 @@ class CopyProgress {
                on_terminal_ ? "\033[K" : "\n");
   }
 
-  std::uint64_t total_footprint_bytes() const { return total_footprint_; }
   std::uint64_t objects() const { return objects_; }
   std::uint64_t bytes() const { return bytes_; }
   double seconds() const { return std::chrono::duration<double>(Clock::now() - start_).count(); }

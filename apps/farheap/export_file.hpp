@@ -10,6 +10,7 @@
 #include <variant>
 #include <vector>
 
+#include "client/heap_session.hpp"
 #include "protocol/object.hpp"
 #include "protocol/wire.hpp"
 
@@ -23,11 +24,7 @@ struct ExportHeader {
   FARHEAP_FIELDS(heap_name, pointer_id, footprint_bytes)
 };
 
-struct ExportedObject {
-  std::string_view key;
-  std::string_view value;
-  FARHEAP_FIELDS(key, value)
-};
+using ExportedObject = client::ScannedObject;
 
 struct ExportedPage {
   protocol::ContainerId container = 0;

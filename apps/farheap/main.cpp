@@ -287,8 +287,13 @@ class Program {
     add_heap_name(operator_command(parent, "accept-loss", "Give up a heap's lost shards for good",
                                    [this] { return accept_loss(access_, heap_); }));
 
+    CLI::App& cloner =
+        operator_command(parent, "clone", "Copy a heap at one instant, while it serves",
+                         [this] { return clone_heap(access_, heap_, clone_name_); });
+    add_heap_name(cloner);
+    cloner.add_option("clone", clone_name_, "The new heap's name")->required();
     CLI::App& exporter =
-        operator_command(parent, "export", "Write a heap that is not in use to a file",
+        operator_command(parent, "export", "Write a heap to a file, while it serves",
                          [this] { return export_heap(access_, heap_, file_); });
     add_heap_name(exporter);
     exporter.add_option("file", file_, "It must not exist; - is standard output")->required();
@@ -358,6 +363,7 @@ class Program {
   DrainOptions drain_;
   std::string settings_file_;
   std::string tenant_;
+  std::string clone_name_;
   std::string file_;
   std::string quota_;
   bool foreground_ = false;

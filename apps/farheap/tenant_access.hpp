@@ -19,6 +19,7 @@ class TenantAccess {
     options_.create = create;
     return Heap::open(name, options_);
   }
+  const HeapOptions& options() const { return options_; }
 
  private:
   FileDescriptor key_;

@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "coordinator/imports.hpp"
+#include "protocol/unfinished_name.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "tenant_access.hpp"
 
@@ -30,7 +30,7 @@ int upgrade_heaps(const Access& access, const std::optional<HeapName>& only) {
   Json results = Json::array();
   int status = kExitOk;
   for (const Json& heap : heaps) {
-    if (coordinator::is_unfinished_name(get_name(heap, "name"))) continue;
+    if (protocol::is_unfinished_name(get_name(heap, "name"))) continue;
     const std::string tenant = heap["tenant"];
     Json error;
     try {

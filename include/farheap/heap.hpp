@@ -132,6 +132,13 @@ class Heap {
   /// The same, but it spares each object that `keep` returns true for, and all that those reach.
   /// `keep` must name the objects that other heaps own, and must not change the heap.
   static std::uint64_t collect(std::string_view name, const HeapOptions& options, Keep keep);
+  /// Makes a new heap that holds what a restart of `name` would have found at one instant during
+  /// the call, and so all that was flushed before it. That heap may be in use, here or elsewhere,
+  /// and goes on serving. The objects pass through this process, which cannot have both heaps open
+  /// at once. Throws `InvalidArgument` if `clone_name` is taken, and `PoolFull` if the clone does
+  /// not fit. Unless it throws `OutcomeUnknown`, a call that fails leaves nothing behind.
+  static void clone(std::string_view name, std::string_view clone_name,
+                    const HeapOptions& options = {});
 
   /// Calls `body(Group&)`, and returns its result. A restart sees all or none of the writes, makes
   /// and frees that go through the group, and none without the groups that it read from. The body

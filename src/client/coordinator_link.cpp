@@ -25,6 +25,25 @@ constexpr Duration kLongestPauseWithAHeartbeat = 2s;
 
 }  // namespace
 
+std::exception_ptr error_in(const protocol::HeapReply& reply) {
+  switch (reply.verdict) {
+    case Verdict::kOk:
+      return nullptr;
+    case Verdict::kNotFound:
+      return make_error<NotFound>(reply.message);
+    case Verdict::kInUse:
+      return make_error<HeapInUse>(reply.message);
+    case Verdict::kFenced:
+      return make_error<Fenced>(reply.message);
+    case Verdict::kPoolFull:
+      return make_error<PoolFull>(reply.message);
+    case Verdict::kDenied:
+      return make_error<AccessDenied>(reply.message);
+    default:
+      return make_error<InvalidArgument>(reply.message);
+  }
+}
+
 CoordinatorLink::CoordinatorLink(SessionContext& context, std::vector<std::string> addresses,
                                  OnRecord on_record)
     : context_(context),

@@ -17,6 +17,9 @@
 
 namespace farheap::client {
 
+/// Null for `kOk`.
+std::exception_ptr error_in(const protocol::HeapReply& reply);
+
 class CoordinatorLink {
  public:
   using OnReply = std::function<void(const protocol::HeapReply&)>;

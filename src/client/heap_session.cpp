@@ -9,18 +9,13 @@
 
 #include "base/check.hpp"
 #include "base/random_id.hpp"
+#include "client/pool_access.hpp"
 #include "client/session_driver.hpp"
 #include "farheap/errors.hpp"
 #include "protocol/owner_label.hpp"
 
 namespace farheap::client {
 namespace {
-
-Succession succession_in(const protocol::HeapRecord& record) {
-  protocol::Epoch last_move = 0;
-  for (const protocol::Shard& shard : record.shards) last_move = std::max(last_move, shard.epoch);
-  return {record.owner_epoch, protocol::kept_since(record), last_move};
-}
 
 using protocol::ContainerId;
 using protocol::ServerId;
@@ -33,7 +28,7 @@ class PostingSession final : public HeapSession {
         purse_(driver_->core().purse()),
         heap_(driver_->core().record().heap),
         shard_count_(static_cast<std::uint32_t>(driver_->core().record().shards.size())),
-        succession_(succession_in(driver_->core().record())) {}
+        succession_(Succession::in(driver_->core().record())) {}
   PostingSession(const PostingSession&) = delete;
   PostingSession& operator=(const PostingSession&) = delete;
   ~PostingSession() override {
@@ -145,34 +140,24 @@ std::string owner_label() {
 }
 
 CoreOptions to_core_options(const SessionOptions& options) {
-  if (options.pool.empty()) {
-    throw InvalidArgument(
-        "no pool was named; set FARHEAP_POOL to the coordinators' addresses, which `farheap "
-        "cluster up` prints");
-  }
-  if (options.heap_name.empty() || options.heap_name.size() > protocol::kMaxNameBytes) {
-    throw InvalidArgument("a heap's name must have 1 to 255 bytes");
-  }
-  CoreOptions core{
-      .open = {.name = options.heap_name,
-               .create = options.create,
-               .take_over = options.take_over,
-               .token = random_id(),
-               .label = options.is_keeper ? protocol::keepers_label(owner_label())
-                                          : protocol::bare_sessions_label(owner_label())},
-      .timeout = options.timeout};
-  for (const transport::Address& address : transport::Address::parse_list(options.pool)) {
-    core.coordinators.push_back(address.text());
-  }
-  return core;
-}
-
-transport::Credentials load_credentials(const std::string& key_file) {
-  return key_file.empty() ? transport::Credentials::from_environment()
-                          : transport::Credentials::load(key_file);
+  check_heap_name(options.heap_name);
+  return {.coordinators = coordinators_in(options.pool),
+          .open = {.name = options.heap_name,
+                   .create = options.create,
+                   .take_over = options.take_over,
+                   .token = random_id(),
+                   .label = options.is_keeper ? protocol::keepers_label(owner_label())
+                                              : protocol::bare_sessions_label(owner_label())},
+          .timeout = options.timeout};
 }
 
 }  // namespace
+
+Succession Succession::in(const protocol::HeapRecord& record) {
+  protocol::Epoch last_move = 0;
+  for (const protocol::Shard& shard : record.shards) last_move = std::max(last_move, shard.epoch);
+  return {record.owner_epoch, protocol::kept_since(record), last_move};
+}
 
 void HeapSession::open(transport::EventLoop& loop, SessionOptions options,
                        const Reply<std::shared_ptr<HeapSession>>& opened) {

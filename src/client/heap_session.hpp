@@ -19,9 +19,14 @@
 #include "base/clock.hpp"
 #include "protocol/journal_footprint.hpp"
 #include "protocol/object.hpp"
+#include "protocol/wire.hpp"
 
 namespace farheap::transport {
 class EventLoop;
+}
+
+namespace farheap::protocol {
+struct HeapRecord;
 }
 
 namespace farheap::client {
@@ -57,6 +62,7 @@ struct SessionOptions {
 struct ScannedObject {
   std::string_view key;
   std::string_view value;  // Empty in a scan of keys only.
+  FARHEAP_FIELDS(key, value)
 };
 
 struct ScanRequest {
@@ -115,6 +121,7 @@ struct Succession {
   /// The record's epoch when any shard's members had last changed, as of this opening.
   std::uint64_t last_move = 0;
 
+  static Succession in(const protocol::HeapRecord& record);
   /// Whether only keepers have had the heap after the owner with that epoch.
   bool is_kept_after(std::uint64_t epoch) const { return epoch + 1 >= kept_since; }
 };

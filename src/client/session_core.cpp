@@ -19,25 +19,6 @@ constexpr Duration kClosePatience = 1s;
 /// A server calls an owner active for a second after each request.
 constexpr Duration kShowLifeInterval = 400ms;
 
-std::exception_ptr error_in(const protocol::HeapReply& reply) {
-  switch (reply.verdict) {
-    case Verdict::kOk:
-      return nullptr;
-    case Verdict::kNotFound:
-      return make_error<NotFound>(reply.message);
-    case Verdict::kInUse:
-      return make_error<HeapInUse>(reply.message);
-    case Verdict::kFenced:
-      return make_error<Fenced>(reply.message);
-    case Verdict::kPoolFull:
-      return make_error<PoolFull>(reply.message);
-    case Verdict::kDenied:
-      return make_error<AccessDenied>(reply.message);
-    default:
-      return make_error<InvalidArgument>(reply.message);
-  }
-}
-
 }  // namespace
 
 SessionCore::SessionCore(SessionIo& io, CoreOptions options, Instant now, Done opened)

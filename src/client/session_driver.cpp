@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/system_error.hpp"
+#include "client/pool_access.hpp"
 #include "farheap/errors.hpp"
 #include "protocol/returned_copy.hpp"
 #include "protocol/safety_rules.hpp"
@@ -21,17 +21,6 @@ bool has_answer(std::string_view frame) {
   protocol::DataReply reply{.body = Answer{}};
   std::uint8_t kind = 0;
   return reader.get(reply.id) && reader.get(kind) && kind == reply.body.index();
-}
-
-LinkEnd to_link_end(const transport::CloseReason& reason) {
-  using Kind = transport::CloseReason::Kind;
-  LinkEnd end{.message = reason.message};
-  if (reason.kind == Kind::kWrongKey) end.kind = LinkEnd::Kind::kWrongKey;
-  if (reason.message.ends_with(kOutOfDescriptorsHint)) end.kind = LinkEnd::Kind::kNoDescriptor;
-  if (reason.kind == Kind::kWrongVersion || reason.kind == Kind::kMalformed) {
-    end.kind = LinkEnd::Kind::kIncompatible;
-  }
-  return end;
 }
 
 }  // namespace

@@ -296,6 +296,11 @@ void Catalog::when_stored(std::function<void()> done) {
   }
 }
 
+void Catalog::when_still_leading(std::function<void()> done) {
+  enqueue(kHeapKey + hex_id(0), "");  // Erases a key that never exists.
+  when_stored(std::move(done));
+}
+
 std::vector<StoreEntry> Catalog::take_batch() {
   std::vector<StoreEntry> batch;
   std::size_t bytes = 0;

@@ -78,6 +78,7 @@ struct Heap {
   std::map<ServerId, Streak> stalls;        // Servers whose fills get nowhere.
   std::map<ServerId, Streak> slow_reports;  // Servers that keep the owner waiting.
   Streak surges;                            // It is growing fast for the size of its servers.
+  Streak readers;                           // A snapshot of it is being read.
   Instant moved_for_load_at;
   /// Members that have restarted, and get no answer from holders that the leader hears.
   std::map<std::pair<ServerId, ShardIndex>, Streak> stuck_checks;
@@ -137,6 +138,8 @@ class Catalog {
 
   /// Runs `done` once every change so far is in the store and published.
   void when_stored(std::function<void()> done);
+  /// The same, after a write that only the present leader could make.
+  void when_still_leading(std::function<void()> done);
   std::vector<StoreEntry> take_batch();
   bool all_taken() const { return queue_.empty(); }
   /// Of the records loaded or taken. It differs whenever they do, but leaves out removed heaps.

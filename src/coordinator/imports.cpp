@@ -1,7 +1,9 @@
 #include "coordinator/imports.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
-#include <string_view>
+#include <utility>
 #include <vector>
 
 #include "coordinator/ownership.hpp"
@@ -9,9 +11,7 @@
 namespace farheap::coordinator {
 namespace {
 
-// No other name has a control character.
-constexpr std::string_view kUnfinishedPrefix = "importing\t";
-constexpr std::size_t kUnfinishedNameBytes = kUnfinishedPrefix.size() + 16;
+using protocol::Verdict;
 
 // An old store may have the unfinished name of a heap that has been finished since, and only the
 // heap's servers can tell.
@@ -24,18 +24,41 @@ bool is_vouched_for(Pool& pool, const Heap& heap) {
 
 }  // namespace
 
-std::string new_unfinished_name(Pool& pool) {
-  return std::string(kUnfinishedPrefix) + hex_id(pool.random());
+protocol::HeapReply check_new_name(Pool& pool, const std::string& tenant, const std::string& name) {
+  if (!valid_name(name)) {
+    return {
+        .verdict = Verdict::kInvalid,
+        .message = fmt::format("a heap's name must have 1 to {} bytes and no control characters",
+                               protocol::kMaxNameBytes)};
+  }
+  if (pool.catalog.named(tenant, name).empty()) return {};
+  return {
+      .verdict = Verdict::kInUse,
+      .message = fmt::format(
+          "tenant '{}' has a heap '{}' already; remove it, or choose another name", tenant, name)};
 }
 
-bool is_unfinished_name(const std::string& name) {
-  return name.size() == kUnfinishedNameBytes && name.starts_with(kUnfinishedPrefix);
+protocol::HeapReply name_unfinished_heap(Pool& pool, Heap& heap, const std::string& name) {
+  if (heap.record.name == name) return {};
+  if (!protocol::is_unfinished_name(heap.record.name))
+    return {.verdict = Verdict::kInvalid, .message = "the heap is not being imported"};
+  if (std::string doubt = reason_to_doubt(pool, heap); !doubt.empty())
+    return {.verdict = Verdict::kRetry, .message = std::move(doubt)};
+  if (!knows_every_name(pool)) {
+    return {.verdict = Verdict::kRetry,
+            .message = "etcd's list of heaps is being checked against the servers"};
+  }
+  if (std::ranges::any_of(heap.record.shards, &protocol::Shard::lost))
+    return {.verdict = Verdict::kRetry, .message = "the new heap has lost every copy of a shard"};
+  protocol::HeapReply reply = check_new_name(pool, heap.record.tenant, name);
+  if (reply.verdict == Verdict::kOk) pool.catalog.rename(heap, name);
+  return reply;
 }
 
 bool remove_abandoned_imports(Pool& pool) {
   std::vector<Heap*> abandoned;
   for (const auto& [name, id] : pool.catalog.names()) {
-    if (!is_unfinished_name(name.second)) continue;
+    if (!protocol::is_unfinished_name(name.second)) continue;
     Heap& heap = *pool.catalog.find(id);
     if (is_vouched_for(pool, heap) && contest_owner(pool, heap) == OwnerState::kAbsent) {
       abandoned.push_back(&heap);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/clones.hpp"
 #include "coordinator/imports.hpp"
 #include "coordinator/ownership.hpp"
 #include "coordinator/recovery.hpp"
@@ -93,6 +94,8 @@ void Leader::from_client(LinkId link, const std::string& tenant,
       [&](const auto& request) {
         if constexpr (requires { this->serve(link, tenant, request); }) {
           this->serve(link, tenant, request);
+        } else if constexpr (requires { serve_reader(pool_, link, tenant, request); }) {
+          serve_reader(pool_, link, tenant, request);
         }
       },
       message);
@@ -180,6 +183,9 @@ void Leader::serve(LinkId link, const std::string& tenant, const protocol::OpenH
 }
 
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::Watch& request) {
+  // A reader asks whether this leader knows `FindHeap`.
+  if (request.owner.heap == 0)
+    return pool_.actions.send(link, HeapReply{.request = request.request});
   if (const Heap* heap = owned(link, tenant, request)) {
     pool_.actions.send(link, HeapReply{request.request, Verdict::kOk,
                                        protocol::SavedNothing::kOffer, heap->published});

@@ -239,37 +239,17 @@ class OperatorDesk::Call {
     answer_when_stored(heap_json(pool_, heap));
   }
 
-  void check_name_is_free(const std::string& tenant, const std::string& name) {
-    if (!valid_name(name)) {
-      throw Refusal(Verdict::kInvalid,
-                    fmt::format("a heap's name must have 1 to {} bytes and no control characters",
-                                protocol::kMaxNameBytes));
-    }
-    if (!pool_.catalog.named(tenant, name).empty()) {
-      throw Refusal(Verdict::kInUse,
-                    fmt::format("tenant '{}' has a heap '{}' already; remove it, or import under "
-                                "another name",
-                                tenant, name));
-    }
+  static void require(const protocol::HeapReply& reply) {
+    if (reply.verdict != Verdict::kOk) throw Refusal(reply.verdict, reply.message);
   }
 
   void start_import() {
-    check_name_is_free(arguments_.at("tenant"), get_name(arguments_, "name"));
-    answer({{"heap", new_unfinished_name(pool_)}});
+    require(check_new_name(pool_, arguments_.at("tenant"), get_name(arguments_, "name")));
+    answer({{"heap", protocol::unfinished_name(pool_.random())}});
   }
 
   void finish_import() {
-    Heap& heap = find_heap();
-    const std::string name = get_name(arguments_, "name");
-    if (heap.record.name != name) {  // Otherwise the call is being repeated.
-      if (!is_unfinished_name(heap.record.name)) {
-        throw Refusal(Verdict::kInvalid, "the heap is not being imported");
-      }
-      wait_for_every_name();
-      wait_for(reason_to_doubt(pool_, heap));
-      check_name_is_free(heap.record.tenant, name);
-      pool_.catalog.rename(heap, name);
-    }
+    require(name_unfinished_heap(pool_, find_heap(), get_name(arguments_, "name")));
     answer_when_stored(Json::object());
   }
 

@@ -93,7 +93,8 @@ HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& reque
 }
 
 HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::OpenHeap& request) {
-  if (!(valid_name(request.name) || is_unfinished_name(request.name)) || request.token == 0) {
+  if (!(valid_name(request.name) || protocol::is_unfinished_name(request.name)) ||
+      request.token == 0) {
     return refusal(Verdict::kInvalid,
                    fmt::format("a heap's name must have 1 to {} bytes and no control characters",
                                protocol::kMaxNameBytes));

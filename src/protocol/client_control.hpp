@@ -6,6 +6,7 @@
 // after each full round. Every request gets one prompt `HeapReply` and may safely be repeated.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -153,6 +154,39 @@ struct CloseHeap {
   Ownership owner;
   bool destroy = false;
   FARHEAP_FIELDS(request, owner, destroy)
+};
+
+/// Fetches the record of one of the tenant's heaps, for a reader (protocol/snapshot.hpp). No later
+/// one had been published when the request was sent.
+///
+/// A leader of 0.4 hangs up on this and the next two. So a reader first sends a `Watch` of heap 0,
+/// which later ones answer with `kOk`, and that one with `kUnknownTo04`.
+struct FindHeap {
+  static constexpr const char* kUnknownTo04 = "the coordinator has no record of this heap yet";
+
+  std::uint64_t request = 0;
+  std::string name;
+  HeapId heap = 0;  // Unless zero, it overrides the name.
+  /// With this, it is refused unless that name is free and a clone would fit.
+  std::optional<std::string> clone_name;
+  FARHEAP_FIELDS(request, name, heap, clone_name)
+};
+
+/// A copy that moves loses its snapshots, so the leader puts off the moves that can wait.
+struct StillReading {
+  static constexpr std::chrono::seconds kInterval{1};
+
+  std::uint64_t request = 0;
+  HeapId heap = 0;
+  FARHEAP_FIELDS(request, heap)
+};
+
+/// Gives a heap its name in place of an unfinished one. It may come on any of the tenant's links.
+struct NameHeap {
+  std::uint64_t request = 0;
+  Ownership owner;
+  std::string name;
+  FARHEAP_FIELDS(request, owner, name)
 };
 
 struct HeapReply {

@@ -15,6 +15,7 @@
 
 #include "protocol/extent.hpp"
 #include "protocol/object.hpp"
+#include "protocol/snapshot.hpp"
 #include "protocol/wire.hpp"
 
 namespace farheap::protocol {
@@ -59,7 +60,8 @@ struct Acknowledged {
 /// Comes first, and again after `kBehind`. With an owner epoch, it binds the connection to that
 /// owner of the heap, whose epoch and token must be those in the server's record: a higher epoch is
 /// `kBehind`, and anything else `kFenced`. With epoch 0 the peer is another server, which must
-/// hold the pool's secret, and sends only pings and pulls.
+/// hold the pool's secret, and sends only pings and pulls. Or it is a reader
+/// (protocol/snapshot.hpp).
 struct Hello {
   std::uint32_t version = kDataProtocolVersion;
   ServerId server = 0;
@@ -345,9 +347,9 @@ struct PullUnchecked {
 };
 
 struct DataRequest {
-  using Body =
-      std::variant<Hello, Ping, Write, AskCredit, Read, Mend, Scan, Count, CallAgent, ReadTail,
-                   Pull, SaveNotice, ClaimCredit, PullStretch, AskState, PullTail, PullUnchecked>;
+  using Body = std::variant<Hello, Ping, Write, AskCredit, Read, Mend, Scan, Count, CallAgent,
+                            ReadTail, Pull, SaveNotice, ClaimCredit, PullStretch, AskState,
+                            PullTail, PullUnchecked, Freeze, Thaw, ReleaseShard>;
   std::uint64_t id = 0;
   Body body;
   FARHEAP_FIELDS(id, body)
@@ -355,7 +357,7 @@ struct DataRequest {
 
 struct DataReply {
   using Body = std::variant<Refusal, Welcome, Acknowledged, Written, CreditGrant, ReadResult,
-                            ScanResult, CountResult, AgentResult, ObjectPage, CopyState>;
+                            ScanResult, CountResult, AgentResult, ObjectPage, CopyState, Frozen>;
   std::uint64_t id = 0;
   Body body;
   FARHEAP_FIELDS(id, body)

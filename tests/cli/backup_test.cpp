@@ -193,7 +193,6 @@ TEST_F(Backup, AnEmptyHeapGoesToAnotherTenant) {
 
 TEST_F(Backup, AnExportThatFailsLeavesNoFileAndReplacesNone) {
   fill(100);
-  fail_with("is open in", {"heap", "export", "test", path()});
   fail_with("no heap", {"heap", "export", "absent", path()});
   EXPECT_FALSE(fs::exists(path()) || fs::exists(path("export.partial")));
   std::ofstream(path("export.partial")) << std::string(kMiB, 'x');  // From one that was killed.

@@ -36,6 +36,12 @@ math(EXPR full_disk_seeds "${seeds} / 20")
 add_test(NAME Simulator.FullPoolWithDisks COMMAND farheap-sim --disks --full-pool --seeds
                                                   ${full_disk_seeds})
 
+math(EXPR clone_seeds "${seeds} / 2")
+add_test(NAME Simulator.Clones COMMAND farheap-sim --clones --seeds ${clone_seeds})
+add_test(NAME Simulator.ClonesWithDisks COMMAND farheap-sim --clones --disks --seeds ${clone_seeds})
+add_test(NAME Simulator.ClonesInAFullPool COMMAND farheap-sim --clones --disks --full-pool --seeds
+                                                  ${full_disk_seeds})
+
 # The first violation of the first seed that fails must be a wrong read.
 foreach(bug one-ack incomplete-read no-levelling)
   add_test(NAME Simulator.Catches.${bug} COMMAND farheap-sim-planted --seeds 1000 --most-failures 1)

@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
   std::uint64_t most_failures = 10;
   bool full_pool = false;
   bool disks = false;
+  bool clones = false;
   CLI::App app("Runs farheap's protocol code under simulated faults.");
   app.footer("With FARHEAP_SIM_TRACE=1 it prints each fault, record, write and read.");
   app.add_option("--seed", first, "The first seed")->capture_default_str();
@@ -21,6 +22,7 @@ int main(int argc, char** argv) {
   app.add_option("--most-failures", most_failures, "Stop after this many")->capture_default_str();
   app.add_flag("--full-pool", full_pool, "Keep a pool of tiny servers full");
   app.add_flag("--disks", disks, "Give servers disks, cut their power and spoil them");
+  app.add_flag("--clones", clones, "Keep taking and reading snapshots of the heap");
   CLI11_PARSE(app, argc, argv);
 
   spdlog::set_level(spdlog::level::off);  // Servers log the faults of their disks.
@@ -30,22 +32,28 @@ int main(int argc, char** argv) {
   std::uint64_t reads = 0;
   std::uint64_t lost_two = 0;
   std::uint64_t needed_operator = 0;
+  std::uint64_t snapshots = 0;
+  std::uint64_t failed_snapshots = 0;
   for (; seed - first < count && failures < most_failures; ++seed) {
-    const farheap::sim::SeedResult result = farheap::sim::run_seed(seed, full_pool, disks);
+    const farheap::sim::SeedResult result = farheap::sim::run_seed(seed, full_pool, disks, clones);
+    snapshots += result.snapshots_checked;
+    failed_snapshots += result.snapshots_failed;
     lost_two += result.lost_two ? 1 : 0;
     needed_operator += result.needed_operator ? 1 : 0;
     faults += result.faults;
     reads += result.reads_checked;
     if (result.violations.empty()) continue;
     ++failures;
-    fmt::print("seed {}: {}\n  replay: FARHEAP_SIM_TRACE=1 farheap-sim --seed {}{}{}\n", seed,
+    fmt::print("seed {}: {}\n  replay: FARHEAP_SIM_TRACE=1 farheap-sim --seed {}{}{}{}\n", seed,
                result.violations.front(), seed, full_pool ? " --full-pool" : "",
-               disks ? " --disks" : "");
+               disks ? " --disks" : "", clones ? " --clones" : "");
     std::fflush(stdout);
   }
   fmt::print(R"({{"seeds": {}, "failed_seeds": {}, "faults": {}, "reads_checked": {}, )"
-             R"("seeds_that_lost_two": {}, "seeds_that_needed_an_operator": {}}})"
+             R"("seeds_that_lost_two": {}, "seeds_that_needed_an_operator": {}, )"
+             R"("snapshots_checked": {}, "snapshots_given_up": {}}})"
              "\n",
-             seed - first, failures, faults, reads, lost_two, needed_operator);
+             seed - first, failures, faults, reads, lost_two, needed_operator, snapshots,
+             failed_snapshots);
   return failures == 0 ? 0 : 1;
 }

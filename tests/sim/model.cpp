@@ -1,6 +1,7 @@
 #include "sim/model.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/object.hpp"
 
@@ -36,7 +37,7 @@ std::string Model::fresh_value(Key key, std::size_t bytes) {
 
 Model::Moment Model::wrote(std::uint64_t owner, Key key, const Value& value) {
   const Moment moment{owner, ++last_call_};
-  history(key)[moment] = {digest_of(value)};
+  history(key)[moment] = {.digest = digest_of(value), .written_at = world_.now()};
   world_.trace("owner {} writes {} to key {} (call {})", owner, describe(value), key, moment.call);
   return moment;
 }
@@ -50,6 +51,7 @@ void Model::saved(Key key, Moment write) {
   world_.trace("call {} to key {} is saved", write.call, key);
   History& entries = history(key);
   entries.at(write).saved = true;
+  entries.at(write).saved_at = world_.now();
   // The news may reach an old owner only after its successor has read the key.
   for (auto later = entries.upper_bound(write); later != entries.end(); ++later) {
     if (later->first.call == 0 && !holds(entries, write, later->first, later->second.digest)) {
@@ -78,7 +80,33 @@ void Model::observed(std::uint64_t owner, Key key, Moment oldest, const Value& v
     world_.violate(fmt::format("owner {} read {} from key {}, after call {} of owner {} was saved",
                                owner, describe(value), key, oldest.call, oldest.owner));
   } else if (!holds(entries, arrival, departure, digest)) {
-    entries[arrival] = {digest, true};
+    entries[arrival] = {digest, true, world_.now(), world_.now()};
+  }
+}
+
+// A write may show from when it is made until a later one is saved.
+void Model::observed_at_one_instant(const std::map<Key, std::string>& found, Instant from,
+                                    Instant until) {
+  for (const auto& [key, value] : found) history(key);
+  std::set<Instant> instants{from};
+  for (const auto& [key, entries] : histories_) {
+    for (const auto& [moment, entry] : entries) {
+      if (entry.written_at > from && entry.written_at <= until) instants.insert(entry.written_at);
+    }
+  }
+  for (const auto& [key, entries] : histories_) {
+    const Value value = found.contains(key) ? Value(found.at(key)) : std::nullopt;
+    std::erase_if(instants, [&, digest = digest_of(value)](Instant instant) {
+      for (const auto& [moment, entry] : std::views::reverse(entries)) {
+        if (entry.written_at <= instant && entry.digest == digest) return false;
+        if (entry.saved && entry.saved_at < instant) break;
+      }
+      return true;
+    });
+    if (instants.empty()) {
+      return world_.violate(fmt::format("a snapshot is of no one instant, given its {} in key {}",
+                                        describe(value), key));
+    }
   }
 }
 

@@ -40,6 +40,9 @@ class Model {
   /// Call it as a read begins, and give the result to `observed`.
   Moment oldest_allowed(std::uint64_t owner, Key key);
   void observed(std::uint64_t owner, Key key, Moment oldest, const Value& value);
+  /// A crash at some one time in that span must have been able to leave just these keys and values.
+  void observed_at_one_instant(const std::map<Key, std::string>& found, Instant from,
+                               Instant until);
 
   /// Says that a fault may really have destroyed the key.
   void excuse_loss(Key key) { excused_.insert(key); }
@@ -58,6 +61,8 @@ class Model {
   struct Entry {
     std::uint64_t digest = 0;  // Zero for an erasure.
     bool saved = false;
+    Instant written_at;
+    Instant saved_at;
   };
   /// A moment with call 0 is what an owner found on arrival.
   using History = std::map<Moment, Entry>;

@@ -132,6 +132,12 @@ Owner& Simulation::start_owner(const OpenOptions& options) {
       [this](protocol::ServerId id) { return find_server(id); }));
 }
 
+std::unique_ptr<Reader> Simulation::start_reader(protocol::FindHeap heap) {
+  return std::make_unique<Reader>(
+      network, fmt::format("client-reader{}", ++readers_started_),
+      client::SnapshotOptions{coordinator_addresses_, std::move(heap), 20s}, model);
+}
+
 void Simulation::crash(const Owner& owner) {
   world.trace("{} exits", owner.address());
   std::erase_if(owners, [&](const auto& other) { return other.get() == &owner; });

@@ -11,6 +11,7 @@
 #include "sim/model.hpp"
 #include "sim/nodes/coordinator_node.hpp"
 #include "sim/nodes/owner.hpp"
+#include "sim/nodes/reader.hpp"
 #include "sim/nodes/server_node.hpp"
 #include "support/memory_store.hpp"
 
@@ -50,6 +51,7 @@ class Simulation {
   std::size_t add_server(std::uint64_t capacity_bytes);
   void start_coordinator(std::size_t index);
   Owner& start_owner(const OpenOptions& options = {});
+  std::unique_ptr<Reader> start_reader(protocol::FindHeap heap = {.name = "heap"});
   void crash(const Owner& owner);
   void drain(std::size_t server, bool draining);
   /// Both excuse the loss of a corrupted key only if they leave it no sound copy. False if the
@@ -129,6 +131,7 @@ class Simulation {
   std::map<Key, std::set<protocol::ServerId>> corrupted_;
   bool restored_ = false;
   std::size_t owners_started_ = 0;
+  std::size_t readers_started_ = 0;
   protocol::HeapRecord record_;
 };
 

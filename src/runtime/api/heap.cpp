@@ -8,7 +8,9 @@
 
 #include "base/fork.hpp"
 #include "base/uncancellable.hpp"
+#include "client/pool_access.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/api/heap_builder.hpp"
 #include "runtime/api/open_heaps.hpp"
 #include "runtime/api/process_heaps.hpp"
 #include "runtime/catalog/catalog.hpp"
@@ -261,6 +263,15 @@ std::uint64_t Heap::collect_and_close(Keep keep) {
   const std::uint64_t freed = owned().catalog().collector().collect(keep);
   close();
   return freed;
+}
+
+void Heap::clone(std::string_view name, std::string_view clone_name, const HeapOptions& options) {
+  const Uncancellable uncancellable;
+  runtime::Caller::current().check_may_flush();
+  client::check_heap_name(name);
+  client::check_heap_name(clone_name);
+  const protocol::FindHeap heap{.name = std::string(name), .clone_name = std::string(clone_name)};
+  runtime::outlast_lost_snapshots([&] { runtime::clone_once(heap, options, [](auto, auto) {}); });
 }
 
 const std::string& Heap::name() const { return opened().name(); }

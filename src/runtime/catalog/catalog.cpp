@@ -38,6 +38,15 @@ std::string bytes_of(std::uint64_t number) {
   return {reinterpret_cast<const char*>(&number), sizeof number};
 }
 
+int parse_format(std::string_view record, std::string_view whose) {
+  for (int format = 1; format <= kLatestFormat; ++format) {
+    if (record == std::to_string(format)) return format;
+  }
+  throw InvalidArgument(
+      fmt::format("{} has format {}, and this library reads up to format {}; upgrade the library",
+                  whose, record, kLatestFormat));
+}
+
 ObjectSpace borrowed(Space& space) { return ObjectSpace({std::shared_ptr<void>(), &space}); }
 
 }  // namespace
@@ -100,19 +109,33 @@ void Catalog::allow_format_5_records() { raise_format(5); }
 int Catalog::read_format() const {
   const ReadPin stored = mirrors_.read(unwrap(settings_), kFormatKey);
   if (!stored) return IdBlocks(settings_).any_taken() ? 1 : 0;
-  for (int format = 1; format <= kLatestFormat; ++format) {
-    if (stored.bytes() == std::to_string(format)) return format;
+  return parse_format(stored.bytes(), fmt::format("heap \"{}\"", heap_.name()));
+}
+
+bool Catalog::is_read_on_adoption(protocol::ContainerId container) {
+  return container < kFixedContainers && container != kObjects;
+}
+
+Catalog::Outline::Outline(protocol::HeapId heap) : pointer_id(heap) {
+  for (protocol::ContainerId id = 0; id < kFixedContainers; ++id) {
+    if (id != kGarbage && id != MirrorFormat::kContainer) lasting_containers.push_back(id);
   }
-  throw InvalidArgument(fmt::format(
-      "heap \"{}\" has format {}, and this library reads up to format {}; upgrade the library",
-      heap_.name(), stored.bytes(), kLatestFormat));
+}
+
+std::vector<protocol::ContainerId> Catalog::Outline::sources() { return {kSettings, kRoots}; }
+
+void Catalog::Outline::add(protocol::ContainerId container, std::string_view key,
+                           std::string_view record) {
+  if (container == kSettings && key == kFormatKey) parse_format(record, "the heap");
+  if (container == kSettings && key == kPointerIdKey)
+    pointer_id = PointerIds::decode(record).entries().front().heap;
+  if (container != kRoots) return;
+  if (const Root root = decode_root(record); !root.type.is_object)
+    lasting_containers.push_back(root.id);
 }
 
 std::vector<protocol::ContainerId> Catalog::lasting_containers() {
-  std::vector<protocol::ContainerId> containers;
-  for (protocol::ContainerId id = 0; id < kFixedContainers; ++id) {
-    if (id != kGarbage && id != MirrorFormat::kContainer) containers.push_back(id);
-  }
+  std::vector<protocol::ContainerId> containers = Outline(heap_.id()).lasting_containers;
   std::ranges::copy(root_ids().containers, std::back_inserter(containers));
   return containers;
 }

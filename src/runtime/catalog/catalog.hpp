@@ -84,8 +84,19 @@ class Catalog final : public CatalogHooks {
   /// For a heap that has just been filled from an export, whose oldest pointers hold `original`. It
   /// takes effect at the next opening.
   void adopt_pointers(std::uint64_t original);
-  /// What an export copies: every container but mirrors, temporaries, garbage and the list of
-  /// those.
+  /// Whether the container's records must have been put through this heap for that to see them.
+  static bool is_read_on_adoption(protocol::ContainerId container);
+  /// What the records of a heap that is not open here say of it.
+  struct Outline {
+    explicit Outline(protocol::HeapId heap);
+    /// It needs all the records in these.
+    static std::vector<protocol::ContainerId> sources();
+    void add(protocol::ContainerId container, std::string_view key, std::string_view record);
+
+    std::uint64_t pointer_id;  // That its oldest pointers hold.
+    std::vector<protocol::ContainerId> lasting_containers;
+  };
+  /// Every container but mirrors, temporaries, garbage and the list of those.
   std::vector<protocol::ContainerId> lasting_containers();
   struct RootIds {
     std::vector<protocol::ContainerId> containers;

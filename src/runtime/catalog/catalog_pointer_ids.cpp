@@ -18,8 +18,6 @@
 namespace farheap::runtime {
 namespace {
 
-constexpr std::string_view kPointerIdKey = "pointer-id";
-
 SpareCopies copies_of_pointer_ids(OpenHeap& heap) { return {heap, kPointerIdKey, UINT32_MAX}; }
 
 }  // namespace

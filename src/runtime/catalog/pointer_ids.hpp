@@ -15,6 +15,8 @@
 
 namespace farheap::runtime {
 
+inline constexpr std::string_view kPointerIdKey = "pointer-id";
+
 class PointerIds {
  public:
   /// The objects from `first_number` up to the next entry's are named with `heap`.

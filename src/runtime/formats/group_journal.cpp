@@ -284,20 +284,29 @@ std::vector<protocol::ShardIndex> GroupJournal::shards_in_doubt(const Remains& r
   return std::ranges::all_of(all, remains.is_lost) ? all : read_shares(remains).lost;
 }
 
+std::string GroupJournal::records(const Remains& remains) const {
+  std::optional<std::string> found = read_journal(remains);
+  return found ? std::move(*found) : read_shares(remains).records;
+}
+
+void GroupJournal::for_each_write(std::string_view records,
+                                  FunctionRef<void(const protocol::WriteRecord&)> visit) {
+  while (!records.empty()) {
+    protocol::WriteRecord record;
+    if (!record.decode_from(records))
+      throw InvalidArgument("the heap's journal of groups is malformed");
+    if (record.container != kContainer) visit(record);  // Or else it is the stamp.
+  }
+}
+
 client::WriteBatch GroupJournal::redo(const Remains& remains) const {
   client::WriteBatch batch(heap_, shard_count_);
-  std::optional<std::string> found = read_journal(remains);
-  const std::string records = found ? std::move(*found) : read_shares(remains).records;
-  for (std::string_view rest = records; !rest.empty();) {
-    protocol::WriteRecord record;
-    if (!record.decode_from(rest))
-      throw InvalidArgument("the heap's journal of groups is malformed");
-    if (record.container == kContainer) continue;  // The stamp.
+  for_each_write(records(remains), [&](const protocol::WriteRecord& record) {
     const protocol::ShardIndex shard = shard_of(record.container, record.key);
     // The checksum is made afresh, since it covers the heap's ID and the heap may be a copy.
     record.erased ? batch.erase(shard, record.container, record.key)
                   : batch.put(shard, record.container, record.key, record.value, 0);
-  }
+  });
   return batch;
 }
 

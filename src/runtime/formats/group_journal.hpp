@@ -81,6 +81,10 @@ class GroupJournal {
   /// The writes that the stored journal holds, or else its shares in the sound shards. Empty unless
   /// all of either is there.
   client::WriteBatch redo(const Remains& remains) const;
+  /// The same as a stream of records, and a way through that.
+  std::string records(const Remains& remains) const;
+  static void for_each_write(std::string_view records,
+                             FunctionRef<void(const protocol::WriteRecord&)> visit);
   /// The lost shards whose copies that leaves out, though some of them may have been saved.
   std::vector<protocol::ShardIndex> shards_in_doubt(const Remains& remains) const;
 

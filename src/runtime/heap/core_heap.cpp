@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "base/pause_point.hpp"
+#include "client/pool_access.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/guarded_wait.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
@@ -33,7 +34,7 @@ CoreHeap::CoreHeap(std::shared_ptr<Engine> engine, std::string_view name,
                    const HeapOptions& options, CatalogHooks::Make make_catalog)
     : engine_(std::move(engine)),
       name_(name),
-      timeout_(std::clamp<std::chrono::milliseconds>(options.timeout, 0ms, std::chrono::years(1))),
+      timeout_(client::checked_timeout(options.timeout)),
       fetcher_(*this, *engine_),
       session_(attach(options)),
       id_(session_->heap_id()),
@@ -58,16 +59,9 @@ CoreHeap::CoreHeap(std::shared_ptr<Engine> engine, std::string_view name,
 }
 
 std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options) {
-  if (timeout_ <= Duration::zero()) throw InvalidArgument("HeapOptions::timeout must be positive");
-  const char* from_environment = std::getenv("FARHEAP_POOL");  // NOLINT(concurrency-mt-unsafe)
-  if (options.pool.empty() && from_environment == nullptr) {
-    throw InvalidArgument(
-        "no pool is named: set FARHEAP_POOL or HeapOptions::pool to the coordinators' addresses, "
-        "which `farheap cluster up` prints");
-  }
   const Pending<std::shared_ptr<client::HeapSession>> opened;
   client::HeapSession::open(engine_->background().loop(),
-                            {.pool = options.pool.empty() ? from_environment : options.pool,
+                            {.pool = client::pool_or_default(options.pool),
                              .key_file = options.key_file,
                              .heap_name = name_,
                              .create = options.create,

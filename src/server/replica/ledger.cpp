@@ -113,6 +113,12 @@ bool Ledger::has_room_to_repair() {
   return committed_bytes() < capacity_bytes_;
 }
 
+bool Ledger::needs_lent_room() {
+  const std::int64_t lent = store_.lent_bytes();
+  const std::lock_guard hold(lock_);
+  return lent > 0 && lent > (capacity_bytes_ - committed_bytes()) / 4 * 3;
+}
+
 Ledger::Strain Ledger::strain(bool filling) {
   const std::lock_guard hold(lock_);
   const std::int64_t left =
@@ -163,7 +169,8 @@ std::int64_t Ledger::slack() const {
 // Half of the margin is left for prepaid writes to round up into.
 std::int64_t Ledger::firm_slack() const {
   const MemoryBudget& budget = store_.budget();
-  const std::int64_t footprints = totals_.used_bytes + capped(store_.discarded_bytes());
+  const std::int64_t footprints =
+      totals_.used_bytes + capped(store_.discarded_bytes()) + store_.lent_bytes();
   return ((capped(budget.plan().held_bytes) - capacity_bytes_) / 2) + footprints + expected_bytes_ -
          capped(budget.held_bytes());
 }

@@ -82,6 +82,8 @@ class Ledger {
   protocol::Balance balance(const Account& account);
   protocol::Balance server_balance();
   bool has_room_to_repair();
+  /// Whether snapshots have borrowed more of the unused capacity than it can spare.
+  bool needs_lent_room();
   /// While the server is `filling`, tombstones get none of its unused capacity.
   Strain strain(bool filling = false);
   std::uint64_t overhead_bytes();

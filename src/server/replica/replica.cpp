@@ -29,6 +29,7 @@ Replica::Replica(Holdings& holdings, std::size_t worker, const agents::Registry&
       merger_(holdings, worker, outputs, upkeep_),
       filler_(holdings, outputs, merger_),
       read_through_(holdings, outputs, merger_),
+      readers_(holdings, worker, page_bytes),
       follows_restored_heaps_(worker == 0 && holdings.archive() != nullptr) {
   if (Archive* archive = holdings.archive()) {
     checkpointer_.emplace(archive->log(), holdings, lane_, outputs, upkeep_);
@@ -52,6 +53,7 @@ void Replica::on_close(ConnectionId connection) {
   plug_in_jobs_.drop(connection);
   pulls_.drop(connection);
   read_through_.drop(connection);
+  readers_.drop(connection);
   const Owner& owner = peer.mapped().owner;
   if (!owner.heap) return;
   if (owner.heap->disconnect_owner(owner.epoch)) outputs_.report_soon();
@@ -88,6 +90,7 @@ void Replica::tick(Instant now) {
   releaser_.tick(now);
   comparer_.tick(now);
   read_through_.tick(now);
+  readers_.tick(now);
   resume_reads();
 }
 

@@ -18,6 +18,7 @@
 #include "server/replica/job_queue.hpp"
 #include "server/replica/read_through.hpp"
 #include "server/replica/releaser.hpp"
+#include "server/replica/snapshot_readers.hpp"
 #include "server/replica/stream_writer.hpp"
 #include "transport/credentials.hpp"
 
@@ -41,8 +42,8 @@ class Replica {
   void tick(Instant now);
   bool wants_ticks() const {
     return filler_.wants_ticks() || read_through_.wants_ticks() || releaser_.wants_ticks() ||
-           comparer_.wants_ticks() || lane_.awaits_others() || !held_greetings_.empty() ||
-           (checkpointer_ && checkpointer_->wants_ticks());
+           comparer_.wants_ticks() || readers_.wants_ticks() || lane_.awaits_others() ||
+           !held_greetings_.empty() || (checkpointer_ && checkpointer_->wants_ticks());
   }
   /// Does a few microseconds of long requests and upkeep. Call it until it returns false.
   /// Repairs give way unless the streams have nothing waiting.
@@ -107,6 +108,7 @@ class Replica {
   template <class Request>
   bool pull_first(const Call& call, const Request& request);
   void resume_reads();
+  void serve_reader(const Call& call, const protocol::DataRequest& request);
   void welcome(const Call& call);
   protocol::DataStatus greet_owner(Peer& peer, const protocol::Hello& hello);
 
@@ -141,6 +143,7 @@ class Replica {
   PageMerger merger_;
   Filler filler_;
   ReadThrough read_through_;
+  SnapshotReaders readers_;
   Releaser releaser_{holdings_, lane_, outputs_};
   Comparer comparer_{holdings_, lane_, outputs_, merger_};
   SyncGate gate_{holdings_.archive()};

@@ -77,7 +77,7 @@ bool answers_read(std::string_view reply) {
         return ((kind == protocol::DataReply::Body(bodies).index()) || ...);
       };
   return is_one_of(protocol::ReadResult{}, protocol::ScanResult{}, protocol::CountResult{},
-                   protocol::AgentResult{});
+                   protocol::AgentResult{}, protocol::Frozen{});
 }
 
 ReplyFrame encode_found(std::uint64_t id, protocol::ContainerId container, const Object& object,

@@ -16,7 +16,7 @@ std::string encode_reply(std::uint64_t id, protocol::DataReply::Body body);
 std::string encode_refusal(std::uint64_t id, protocol::DataStatus status,
                            std::string_view reason = {});
 std::string encode_corrupt_key_refusal(std::uint64_t id);
-/// Whether it is the result of a read, a scan, a count or an agent call.
+/// Whether it is the result of a read, a scan, a count, an agent call or a freeze.
 bool answers_read(std::string_view reply);
 /// A `ReadResult`.
 ReplyFrame encode_found(std::uint64_t id, protocol::ContainerId container, const Object& object,

@@ -108,7 +108,14 @@ void Replica::take_frame(ConnectionId connection, std::string_view frame,
     return;
   }
   const Call call{connection, peer->second, request->id, frame, pulled};
+  if (readers_.has(connection)) return serve_reader(call, *request);
   std::visit([&](const auto& body) { dispatch(call, body); }, request->body);
+}
+
+void Replica::serve_reader(const Call& call, const protocol::DataRequest& request) {
+  SnapshotReaders::Answer answer = readers_.serve(call.connection, request);
+  if (auto* job = std::get_if<std::unique_ptr<Job>>(&answer)) return enqueue(call, std::move(*job));
+  send(call.connection, std::move(std::get<std::string>(answer)));
 }
 
 /// Checks that the peer may make this kind of request, so that each `serve` can rely on it.
@@ -138,7 +145,11 @@ void Replica::dispatch(const Call& call, const Request& request) {
   if constexpr (requires { stretches_of(0, request); }) {
     if (pull_first(call, request)) return;
   }
-  serve(call, request);
+  if constexpr (kIsOneOf<Request, protocol::Freeze, protocol::Thaw, protocol::ReleaseShard>) {
+    refuse(call, DataStatus::kDenied);  // They are a reader's.
+  } else {
+    serve(call, request);
+  }
 }
 
 template <class Request>
@@ -171,6 +182,9 @@ void Replica::serve(const Call& call, const protocol::Hello& hello) {
     refuse(call, DataStatus::kWrongServer);
   } else if (call.peer.owner.heap || call.peer.is_server) {
     refuse(call, DataStatus::kBadRequest, "the connection has been greeted already");
+  } else if (hello.owner_epoch == 0 && hello.owner_token == protocol::kReadersToken) {
+    const DataStatus status = readers_.greet(call.connection, call.peer.identity, hello.heap);
+    status == DataStatus::kOk ? reply(call, protocol::Acknowledged{}) : refuse(call, status);
   } else if (hello.owner_epoch == 0) {
     call.peer.is_server = call.peer.identity.is_pool();
     // This shows a coordinator whether a proxy stands between them.

@@ -100,6 +100,7 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
   held_.store(tables_.get(), std::memory_order_release);
   serves_ = !shard.lost && std::ranges::count(readable_members(shard), self) > 0;
   publish_readable();
+  if (readable() == nullptr || !stayed) end_snapshots(lane);
   offer_upkeep();
   if (log_ && tables_) {
     log_->adopted({record.epoch, previous, record.owner_epoch, shard},
@@ -122,6 +123,7 @@ std::int64_t ShardCopy::erase(Lane& lane) {
 std::uint64_t ShardCopy::discard_all(Lane& lane) {
   if (!tables_) return 0;
   if (log_) log_->ended();
+  end_snapshots(lane);
   readable_ = nullptr;
   held_ = nullptr;
   TableMap::discard_all(lane, std::move(tables_));
@@ -175,6 +177,7 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
     owners_word_ = std::max(owners_word_, saved);
     return {DataStatus::kNotServed};
   }
+  if (snapshots_ && snapshots_->is_frozen()) return {DataStatus::kNotServed};
   extent_.note_watermark(saved, epochs.shard);
   if (!writes.empty()) {
     extent_.written_in = epochs.shard;
@@ -445,6 +448,8 @@ void ShardCopy::merge(Lane& lane, const ContainerWrite& change, Merging& merging
     merging.writer.emplace(table_for(lane, change.container, applied));
     merging.container = change.container;
   }
+  if (snapshots_) [[unlikely]]
+    snapshots_->before_write(lane, change.container, *tables_->find(change.container), write);
   // An old value moves to the tail, so that its slot is used again while it is in the cache.
   const bool may_copy =
       !merging.is_fill && merging.undo_bytes >= kLeastRoomForCopies && write.version > saved_;

@@ -20,6 +20,7 @@
 #include "protocol/heap_record.hpp"
 #include "server/disk/copy_log.hpp"
 #include "server/replica/key_log.hpp"
+#include "server/replica/shard_snapshots.hpp"
 #include "server/replica/standing.hpp"
 #include "server/replica/table_map.hpp"
 #include "server/store/sealed_lock.hpp"
@@ -131,6 +132,14 @@ class ShardCopy {
                   absl::FunctionRef<bool(protocol::ContainerId, const Object&)> take);
   /// Gives up the copy, which is then `kMissing`. Returns the growth.
   std::int64_t abandon(Lane& lane);
+
+  // These four are in shard_snapshots.cpp.
+  /// Returns the shard's epoch, or zero if it takes no snapshot.
+  protocol::Epoch freeze(SnapshotId id);
+  void thaw(SnapshotId id);
+  void end_snapshot(Lane& lane, SnapshotId id);
+  SnapshotRead read_snapshot(Lane& lane, SnapshotId id, protocol::ContainerId container,
+                             std::optional<std::uint64_t>& cursor, ShardSnapshots::Take take);
 
   /// For protocol/idle_note.hpp. Zero if there is nothing to say.
   protocol::Epoch idle_since();
@@ -310,6 +319,8 @@ class ShardCopy {
   void forget_some(Lane& lane, Applied& applied);
   void prefetch_tombstones() const;
   std::uint64_t discard_all(Lane& lane);
+  /// For any change to the tables that `snapshots_` is not told of.
+  void end_snapshots(Lane& lane);
 
   // In shard_archive.cpp.
   /// Of the owner's writes above the watermark, the first so many have been merged.
@@ -390,6 +401,7 @@ class ShardCopy {
   std::atomic<const TableMap*> held_{nullptr};
   std::atomic<const void*> largest_table_{this};  // Only a guess, which may have been freed.
   std::unique_ptr<CopyLog> log_;                  // Null with no disk.
+  std::unique_ptr<ShardSnapshots> snapshots_;     // Null unless it is readable, and being read.
   Store& store_;
   std::atomic<std::int64_t>& all_refused_bytes_;
   const protocol::HeapId heap_;

@@ -102,6 +102,7 @@ Applied ShardCopy::remove_object(Lane& lane, protocol::ContainerId container,
   }
   Table& table = *tables_->find(container);
   count_growth(-static_cast<std::int64_t>(found.object->footprint()), applied);
+  end_snapshots(lane);
   table.remove(lane, found.hash, found.object->key());
   if (table.empty()) lane.discard(take_table(lane, container, applied));
   return applied;

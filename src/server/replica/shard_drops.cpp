@@ -30,6 +30,7 @@ void ShardCopy::apply_drop(Lane& lane, const protocol::ContainerDrop& drop, cons
     dropped.key = write.key;
     dropped_tables_.push_back(std::move(dropped));
   } else if (table != nullptr) {
+    end_snapshots(lane);
     lane.discard(take_table(lane, drop.container, merging.applied));
   }
 }
@@ -49,6 +50,7 @@ void ShardCopy::sweep_some(Lane& lane, Applied& applied) {
     next = table->scan(sweep.next_hash, listed);
     for (const auto& [hash, object, stray] : listed) {
       if (object->version() > sweep.through) continue;
+      if (snapshots_) snapshots_->before_removal(lane, sweep.container, {hash, object, stray});
       count_growth(-static_cast<std::int64_t>(object->footprint()), applied);
       table->remove(lane, hash, object->key());
     }

@@ -148,6 +148,8 @@ Table& ShardCopy::table_of(DroppedTable& dropped) {
 void ShardCopy::keep_dropped_write(Lane& lane, const ContainerWrite& change, Merging& merging) {
   DroppedTable* dropped = find_drop_of(change);
   if (dropped == nullptr) return;
+  if (snapshots_)
+    snapshots_->before_write(lane, change.container, table_of(*dropped), change.write);
   const Table::Change made = Table::Writer(table_of(*dropped)).merge(lane, change.write, false);
   store_.count_as_discarded(made.footprint_bytes);
   follow_change(lane, change, made, merging);
@@ -179,7 +181,10 @@ std::unique_ptr<Table> ShardCopy::reclaim_table(DroppedTable& dropped) {
 void ShardCopy::free_dropped_tables(Lane& lane, protocol::Version through) {
   std::erase_if(dropped_tables_, [&](DroppedTable& dropped) {
     if (dropped.version > through) return false;
-    if (auto table = reclaim_table(dropped)) lane.discard(std::move(table));
+    std::unique_ptr<Table> table = reclaim_table(dropped);
+    if (table && snapshots_)
+      table = snapshots_->offer_dropped(dropped.container, dropped.version, std::move(table));
+    if (table) lane.discard(std::move(table));
     return true;
   });
 }

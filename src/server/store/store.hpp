@@ -39,6 +39,9 @@ class Store {
   }
   /// The part of `discarded_bytes` that is kept, and so is not about to be free.
   std::int64_t kept_bytes() const { return kept_bytes_.load(std::memory_order_relaxed); }
+  /// The footprint of what snapshots keep. It is not counted as used, since it can be taken back.
+  void count_as_lent(std::int64_t bytes) { lent_bytes_ += bytes; }
+  std::int64_t lent_bytes() const { return lent_bytes_.load(std::memory_order_relaxed); }
 
  private:
   friend class Lane;
@@ -59,6 +62,7 @@ class Store {
   std::atomic<std::uint64_t> discarded_bytes_{0};
   std::atomic<std::int64_t> kept_bytes_{0};
   std::vector<std::unique_ptr<Lane>> lanes_;
+  alignas(kCacheLineBytes) std::atomic<std::int64_t> lent_bytes_{0};
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> epoch_{1};
 };
 

@@ -53,6 +53,7 @@ class ServerNode final : public Process, private server::Outputs {
   bool is_synced() const { return gate_.is_open(); }
   void fail_a_sync();
   std::uint64_t discarded_bytes() { return holdings_.store().discarded_bytes(); }
+  std::int64_t lent_bytes() { return holdings_.store().lent_bytes(); }
 
   void on_accept(Socket socket, const std::string& peer_address) override;
   void on_frame(Socket socket, std::string_view frame) override;

@@ -4,11 +4,12 @@
 
 #include "base/units.hpp"
 #include "sim/audit.hpp"
+#include "sim/random/cloners.hpp"
 #include "sim/random/nemesis.hpp"
 
 namespace farheap::sim {
 
-SeedResult run_seed(std::uint64_t seed, bool full_pool, bool disks) {
+SeedResult run_seed(std::uint64_t seed, bool full_pool, bool disks, bool clones) {
   Simulation simulation(seed);
   World& world = simulation.world;
   simulation.network.set_weather({.latency = world.pick<Duration>({50us, 1ms, 10ms}),
@@ -33,7 +34,10 @@ SeedResult run_seed(std::uint64_t seed, bool full_pool, bool disks) {
     world.run_for(5s);
   }
   Nemesis nemesis(simulation, workload);
+  std::optional<Cloners> cloners;
+  if (clones) cloners.emplace(simulation, workload);
   world.run_for(12s);
+  if (cloners) cloners->stop();
   nemesis.stop();
   world.run_for(Nemesis::kLongestFault / 2);
   workload.stop();
@@ -52,13 +56,16 @@ SeedResult run_seed(std::uint64_t seed, bool full_pool, bool disks) {
   if (!world.run_until([&] { return std::ranges::all_of(simulation.servers, restarted); }, 120s)) {
     world.violate("a server that was asked to stop never did");
   }
+  if (cloners) cloners->audit();
   audit(simulation);
   return {world.violations(),
           nemesis.faults(),
           simulation.model.reads_checked(),
           simulation.copies.awaits_word(),
           needed_operator,
-          world.fingerprint()};
+          world.fingerprint(),
+          cloners ? cloners->checked() : 0,
+          cloners ? cloners->failed() : 0};
 }
 
 }  // namespace farheap::sim

@@ -18,9 +18,12 @@ struct SeedResult {
   bool needed_operator = false;
   /// Of every frame and its time of arrival.
   std::uint64_t fingerprint = 0;
+  std::uint64_t snapshots_checked = 0;
+  std::uint64_t snapshots_failed = 0;
 };
 
 /// With `full_pool` the servers are tiny, and the owners take all the space that they are allowed.
-SeedResult run_seed(std::uint64_t seed, bool full_pool = false, bool disks = false);
+SeedResult run_seed(std::uint64_t seed, bool full_pool = false, bool disks = false,
+                    bool clones = false);
 
 }  // namespace farheap::sim

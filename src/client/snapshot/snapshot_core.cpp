@@ -1,0 +1,247 @@
+// How a snapshot is taken. snapshot_reads.cpp reads it.
+#include "client/snapshot/snapshot_core.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/units.hpp"
+#include "protocol/safety_rules.hpp"
+
+namespace farheap::client {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::ServerId;
+using protocol::ShardIndex;
+
+constexpr Duration kLongestSnapshotStage = 2s;
+constexpr Duration kFirstSnapshotPause = 100ms;
+constexpr Duration kLongestSnapshotPause = 1s;
+
+}  // namespace
+
+SnapshotCore::SnapshotCore(SessionIo& io, SnapshotOptions options, Instant now, Done taken)
+    : context_(io, options.timeout),
+      coordinator_(context_, std::move(options.coordinators), [](const protocol::HeapRecord&) {}),
+      wanted_(std::move(options.heap)),
+      waiter_(std::move(taken)) {
+  context_.now = now;
+  context_.record.name = wanted_.name;
+  deadline_ = context_.deadline();
+  coordinator_.ask(protocol::Watch{}, [this](const auto& reply) { on_found(reply); });
+}
+
+void SnapshotCore::find_heap() {
+  coordinator_.insist(wanted_, [this](const auto& reply) { on_found(reply); });
+}
+
+void SnapshotCore::on_found(const protocol::HeapReply& reply) {
+  if (reply.message == protocol::FindHeap::kUnknownTo04) {
+    return context_.fail(make_error<InvalidArgument>(
+        "the pool's leader is of release 0.4, which has no snapshots to clone or export from; "
+        "upgrade the pool, or export with the farheap program of 0.4"));
+  }
+  if (reply.verdict == protocol::Verdict::kRetry) return enter(Stage::kPausing);
+  if (reply.verdict == protocol::Verdict::kInUse)
+    return context_.fail(make_error<InvalidArgument>(reply.message));
+  if (reply.verdict != protocol::Verdict::kOk) return context_.fail(error_in(reply));
+  if (!reply.record) return find_heap();
+  record_ = *reply.record;
+  wanted_ = {.name = record_.name, .heap = record_.heap};
+  if (const auto lost = std::ranges::count_if(record_.shards, &protocol::Shard::lost)) {
+    return context_.fail(
+        make_error<DataLost>(fmt::format("every copy of {} of the {} shards of heap '{}' is gone, "
+                                         "and their keys would read as absent in a copy",
+                                         lost, record_.shards.size(), record_.name)));
+  }
+  is_confirmed_ = stage_ == Stage::kThawing;
+  if (stage_ == Stage::kFinding) greet();
+}
+
+void SnapshotCore::greet() {
+  enter(Stage::kGreeting);
+  for (const protocol::Shard& shard : record_.shards) {
+    for (const ServerId server : protocol::readable_members(shard)) {
+      const std::string* address = record_.address_of(server);
+      if (address == nullptr || peers_.contains(server)) continue;
+      const LinkId link = peers_[server].link = context_.dial(*address);
+      const protocol::Hello hello{
+          .server = server, .heap = record_.heap, .owner_token = protocol::kReadersToken};
+      context_.send(link, protocol::encode(protocol::DataRequest{0, hello}));
+    }
+  }
+}
+
+void SnapshotCore::enter(Stage stage) {
+  stage_ = stage;
+  stage_began_ = context_.now;
+}
+
+// One that answers after another has been thawed could hold later writes, so it is left out.
+void SnapshotCore::ask_all(Stage next, const protocol::DataRequest::Body& request) {
+  for (const auto& [server, peer] : std::map(peers_)) {
+    peer.passed == stage_
+        ? context_.send(peer.link, protocol::encode(protocol::DataRequest{0, request}))
+        : forget(server);
+  }
+  enter(next);
+}
+
+void SnapshotCore::on_frame(LinkId link, std::string_view frame) {
+  if (coordinator_.owns(link)) return coordinator_.on_frame(frame);
+  const auto peer = std::ranges::find(peers_, link, [](auto& entry) { return entry.second.link; });
+  if (peer == peers_.end()) return;
+  const ServerId server = peer->first;
+  peer->second.heard_at = context_.now;
+  const auto reply = protocol::decode<protocol::DataReply>(frame);
+  if (!reply) return forget(server);
+  if (peer->second.passed != Stage::kThawing) return on_stage_answer(server, reply->body);
+  reads_.remove_if([&](PageRead& read) {
+    return read.id == reply->id && read.asked == server && on_page(read, reply->body, frame);
+  });
+}
+
+void SnapshotCore::on_stage_answer(ServerId server, const protocol::DataReply::Body& answer) {
+  Peer& peer = peers_.at(server);
+  const auto* frozen = std::get_if<protocol::Frozen>(&answer);
+  if (stage_ == Stage::kFreezing
+          ? frozen != nullptr && frozen->shard_epochs.size() == record_.shards.size()
+          : std::holds_alternative<protocol::Acknowledged>(answer)) {
+    if (frozen != nullptr) peer.shard_epochs = frozen->shard_epochs;
+    peer.passed = std::min(stage_, Stage::kThawing);
+    return;
+  }
+  // A server of 0.4 takes a reader for a server with the wrong key.
+  const auto* refusal = std::get_if<protocol::Refusal>(&answer);
+  if (refusal != nullptr && (refusal->status == protocol::DataStatus::kDenied ||
+                             refusal->status == protocol::DataStatus::kBadVersion)) {
+    too_old_.insert(server);
+  }
+  forget(server);
+}
+
+void SnapshotCore::on_end(LinkId link, const LinkEnd& end) {
+  if (coordinator_.owns(link)) return coordinator_.on_end(end);
+  context_.heed(end);
+  const auto peer = std::ranges::find(peers_, link, [](auto& entry) { return entry.second.link; });
+  if (peer != peers_.end()) forget(peer->first);
+}
+
+void SnapshotCore::forget(ServerId server) {
+  context_.io.hang_up(peers_.extract(server).mapped().link);
+}
+
+std::vector<ServerId> SnapshotCore::copies_of(ShardIndex shard, Stage stage) const {
+  std::vector<ServerId> servers = protocol::readable_members(record_.shards[shard]);
+  std::erase_if(servers, [&](ServerId server) {
+    const auto peer = peers_.find(server);
+    return peer == peers_.end() || peer->second.passed != stage ||
+           (stage != Stage::kGreeting &&
+            peer->second.shard_epochs.at(shard) != record_.shards[shard].epoch);
+  });
+  return servers;
+}
+
+Instant SnapshotCore::advance() {
+  if (ended()) return Instant::max();
+  context_.wake = Instant::max();
+  for (Stage before = Stage::kEnded; std::exchange(before, stage_) != stage_ && !context_.failure;)
+    advance_stage();
+  if (!context_.failure) coordinator_.advance();
+  if (waiter_ && context_.has_passed(deadline_)) {
+    const bool is_taken = stage_ == Stage::kTaken;
+    const std::string what = fmt::format(
+        "cannot {} of heap '{}'", is_taken ? "name the clone" : "take a snapshot", wanted_.name);
+    context_.fail(is_taken || trouble_.empty() ? coordinator_.unavailable(what)
+                                               : make_error<Unavailable>(fmt::format(
+                                                     "{} within {}: {}", what,
+                                                     format_duration(context_.timeout), trouble_)));
+  }
+  if (context_.failure) end();
+  return ended() ? Instant::max() : context_.wake;
+}
+
+void SnapshotCore::advance_stage() {
+  if (stage_ == Stage::kFinding) return;
+  if (stage_ == Stage::kTaken) {
+    keep_alive();
+    reads_.remove_if([this](PageRead& read) { return advance_read(read); });
+    return;
+  }
+  if (stage_ == Stage::kPausing) {
+    const Duration pause = std::min(kFirstSnapshotPause * (1 + attempts_), kLongestSnapshotPause);
+    if (!context_.due(stage_began_ + pause)) return;
+    enter(Stage::kFinding);
+    return coordinator_.ask(protocol::Watch{}, [this](const auto& reply) { on_found(reply); });
+  }
+  if (stage_ == Stage::kThawing && !is_confirmed_) return;
+  const bool have_all_answered =
+      std::ranges::all_of(peers_, [this](auto& entry) { return entry.second.passed == stage_; });
+  for (ShardIndex shard = 0; shard < record_.shards.size(); ++shard) {
+    if (!copies_of(shard, stage_).empty()) continue;
+    if (have_all_answered || context_.due(stage_began_ + kLongestSnapshotStage)) try_again(shard);
+    return;
+  }
+  // A second copy is worth a wait, but only a short one while the owner cannot save.
+  const Duration patience =
+      stage_ == Stage::kFreezing ? protocol::kLongestFreeze / 2 : kLongestSnapshotStage / 2;
+  if (!have_all_answered && !context_.due(stage_began_ + patience)) return;
+  if (stage_ == Stage::kGreeting) return ask_all(Stage::kFreezing, protocol::Freeze{});
+  if (stage_ == Stage::kFreezing) {
+    ask_all(Stage::kThawing, protocol::Thaw{});
+    return find_heap();
+  }
+  enter(Stage::kTaken);
+  context_.opening = false;
+  std::exchange(waiter_, nullptr)(nullptr);
+}
+
+void SnapshotCore::try_again(ShardIndex uncovered) {
+  const auto is_too_old = [this](const protocol::Member& one) {
+    return too_old_.contains(one.server);
+  };
+  if (std::ranges::all_of(record_.shards[uncovered].members, is_too_old)) {
+    context_.fail(make_error<InvalidArgument>(fmt::format(
+        "servers of heap '{}' are of release 0.4, which has no snapshots to clone or export from; "
+        "upgrade them, or export with the farheap program of 0.4",
+        record_.name)));
+  }
+  trouble_ = fmt::format(
+      "no server with a whole copy of shard {} answers in time, or {} clones and exports of the "
+      "heap are under way already",
+      uncovered, protocol::kMostSnapshots);
+  while (!peers_.empty()) forget(peers_.begin()->first);
+  ++attempts_;
+  enter(Stage::kPausing);
+}
+
+void SnapshotCore::name_heap(protocol::NameHeap request, Done done) {
+  if (context_.failure) return done(context_.failure);
+  waiter_ = std::move(done);
+  deadline_ = context_.deadline();
+  context_.record.name = request.name;
+  coordinator_.insist(std::move(request), [this](const protocol::HeapReply& reply) {
+    const bool is_taken = reply.verdict == protocol::Verdict::kInUse;
+    std::exchange(waiter_,
+                  nullptr)(is_taken ? make_error<InvalidArgument>(reply.message) : error_in(reply));
+  });
+}
+
+void SnapshotCore::close() {
+  context_.fail(make_error<UsageError>("the snapshot has been closed"));
+  if (!ended()) end();
+}
+
+void SnapshotCore::end() {
+  enter(Stage::kEnded);
+  while (!peers_.empty()) forget(peers_.begin()->first);
+  coordinator_.forget_requests();
+  coordinator_.hang_up();
+  context_.io.release();
+  for (const PageRead& read : std::exchange(reads_, {})) read.reply(context_.failure, {});
+  if (waiter_) std::exchange(waiter_, nullptr)(context_.failure);
+}
+
+}  // namespace farheap::client

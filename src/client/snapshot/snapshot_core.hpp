@@ -1,0 +1,124 @@
+// The reader's side of protocol/snapshot.hpp, with no I/O, clock, thread or randomness.
+//
+// It is driven as a `SessionCore` is. Each shard is read from any copy that took the snapshot, so
+// it outlasts the owner, the leader and either server. Callbacks must not call back into it.
+#pragma once
+
+#include <list>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/coordinator_link.hpp"
+#include "client/heap_session.hpp"
+#include "farheap/errors.hpp"
+
+namespace farheap::client {
+
+/// No copy of some shard has the snapshot any more. Another may well succeed.
+class SnapshotLost : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
+struct SnapshotOptions {
+  std::vector<std::string> coordinators;
+  protocol::FindHeap heap;
+  Duration timeout{};
+};
+
+class SnapshotCore {
+ public:
+  SnapshotCore(SessionIo& io, SnapshotOptions options, Instant now, Done taken);
+
+  void set_time(Instant now) { context_.set_time(now); }
+  void on_frame(LinkId link, std::string_view frame);
+  void on_end(LinkId link, const LinkEnd& end);
+  Instant advance();
+  bool ended() const { return stage_ == Stage::kEnded; }
+  /// Fails every call that is waiting. Servers free the snapshot as its links close.
+  void close();
+
+  // The rest is for a snapshot that has been taken.
+  const protocol::HeapRecord& record() const { return record_; }
+  void scan(const ScanRequest& request, Reply<ScanPage> reply);
+  void release(protocol::ShardIndex shard);
+  void name_heap(protocol::NameHeap request, Done done);
+
+ private:
+  enum class Stage : std::uint8_t {
+    kFinding,
+    kGreeting,
+    kFreezing,
+    kThawing,
+    kPausing,
+    kTaken,
+    kEnded,
+  };
+
+  struct Peer {
+    LinkId link = 0;
+    /// The last stage whose request it has granted.
+    Stage passed = Stage::kFinding;
+    std::vector<protocol::Epoch> shard_epochs;
+    Instant heard_at;
+    std::uint64_t received_bytes = 0;
+  };
+
+  struct PageRead {
+    ScanRequest request;
+    Reply<ScanPage> reply;
+    Instant deadline;
+    Instant not_before;
+    protocol::ServerId asked = 0;
+    std::uint64_t id = 0;
+    std::set<protocol::ServerId> corrupt;
+  };
+
+  // Taking it.
+  void find_heap();
+  void on_found(const protocol::HeapReply& reply);
+  void greet();
+  void enter(Stage stage);
+  void ask_all(Stage next, const protocol::DataRequest::Body& request);
+  void on_stage_answer(protocol::ServerId server, const protocol::DataReply::Body& answer);
+  void advance_stage();
+  void try_again(protocol::ShardIndex uncovered);
+  /// Those that have passed the stage, and are complete members as far as it shows.
+  std::vector<protocol::ServerId> copies_of(protocol::ShardIndex shard, Stage stage) const;
+  void forget(protocol::ServerId server);
+  void end();
+
+  // Reading it, in snapshot_reads.cpp.
+  void keep_alive();
+  /// Both return whether the read has been called back.
+  bool advance_read(PageRead& read);
+  bool on_page(PageRead& read, const protocol::DataReply::Body& answer, std::string_view frame);
+  std::exception_ptr reason_for_no_copy(const PageRead& read) const;
+
+  SessionContext context_;
+  CoordinatorLink coordinator_;
+  protocol::FindHeap wanted_;
+  protocol::HeapRecord record_;
+  std::map<protocol::ServerId, Peer> peers_;
+
+  Stage stage_ = Stage::kFinding;
+  Instant stage_began_;
+  int attempts_ = 0;
+  bool is_confirmed_ = false;
+  std::set<protocol::ServerId> too_old_;
+  std::string trouble_;
+  /// Of the taking, and later of the naming.
+  Done waiter_;
+  Instant deadline_;
+
+  std::list<PageRead> reads_;
+  std::uint64_t last_read_id_ = 0;
+  Instant keep_alive_at_;
+  bool is_telling_leader_ = false;
+  bool lacked_room_ = false;
+};
+
+}  // namespace farheap::client

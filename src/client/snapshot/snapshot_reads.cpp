@@ -1,0 +1,131 @@
+// How a snapshot is read. A cursor is a hash, so each page may come from either copy.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/units.hpp"
+#include "client/snapshot/snapshot_core.hpp"
+#include "protocol/checksum.hpp"
+#include "protocol/corrupt_key.hpp"
+
+namespace farheap::client {
+namespace {
+
+constexpr Duration kSnapshotPeerSilentAfter = 2 * protocol::StillReading::kInterval;
+constexpr Duration kSnapshotBusyPause = std::chrono::milliseconds(20);
+
+}  // namespace
+
+void SnapshotCore::scan(const ScanRequest& request, Reply<ScanPage> reply) {
+  if (context_.failure) return reply(context_.failure, {});
+  reads_.push_back({request, std::move(reply), context_.deadline()});
+}
+
+void SnapshotCore::release(protocol::ShardIndex shard) {
+  const protocol::DataRequest request{0, protocol::ReleaseShard{shard}};
+  for (const auto& [server, peer] : peers_) {
+    if (peer.shard_epochs.at(shard) != 0) context_.send(peer.link, protocol::encode(request));
+  }
+}
+
+void SnapshotCore::keep_alive() {
+  if (!context_.due(keep_alive_at_)) return;
+  keep_alive_at_ = context_.now + protocol::StillReading::kInterval;
+  context_.due(keep_alive_at_);
+  for (auto& [server, peer] : peers_) {
+    const std::uint64_t received = context_.io.received_bytes(peer.link);
+    if (std::exchange(peer.received_bytes, received) != received) peer.heard_at = context_.now;
+    context_.send(peer.link, protocol::encode(protocol::DataRequest{0, protocol::Ping{}}));
+  }
+  if (std::exchange(is_telling_leader_, true)) return;
+  coordinator_.ask(protocol::StillReading{.heap = record_.heap},
+                   [this](const auto& /*reply*/) { is_telling_leader_ = false; });
+}
+
+bool SnapshotCore::advance_read(PageRead& read) {
+  std::vector<protocol::ServerId> copies = copies_of(read.request.shard, Stage::kThawing);
+  std::erase_if(copies, [&](protocol::ServerId server) { return read.corrupt.contains(server); });
+  if (copies.empty()) {
+    read.reply(reason_for_no_copy(read), {});
+    return true;
+  }
+  if (context_.has_passed(read.deadline)) {
+    read.reply(make_error<Unavailable>(fmt::format(
+                   "no server answered for shard {} of heap '{}' within {}", read.request.shard,
+                   record_.name, format_duration(context_.timeout))),
+               {});
+    return true;
+  }
+  const auto is_silent = [this](protocol::ServerId server) {
+    return context_.now - peers_.at(server).heard_at > kSnapshotPeerSilentAfter;
+  };
+  if (!std::ranges::all_of(copies, is_silent)) std::erase_if(copies, is_silent);
+  if (std::ranges::count(copies, read.asked) > 0 || !context_.due(read.not_before)) return false;
+  read.asked = copies.back();  // The owner's misses prefer the first.
+  read.id = ++last_read_id_;
+  const auto& [container, shard, from_hash, keys_only] = read.request;
+  const protocol::DataRequest request{read.id, protocol::Scan{shard, container, from_hash}};
+  context_.send(peers_.at(read.asked).link, protocol::encode(request));
+  return false;
+}
+
+std::exception_ptr SnapshotCore::reason_for_no_copy(const PageRead& read) const {
+  if (read.corrupt.size() > 1) {
+    return make_error<DataLost>(
+        fmt::format("every copy of an object in heap '{}' is corrupt", record_.name));
+  }
+  if (lacked_room_) {
+    return make_error<PoolFull>(fmt::format(
+        "the servers of heap '{}' have no room for the old values of what its owner has "
+        "changed since the copy began; add a server, or try again when it writes less",
+        record_.name));
+  }
+  return make_error<SnapshotLost>(
+      fmt::format("every server that had the snapshot of shard {} of heap '{}' has failed, or has "
+                  "handed that shard on; try again",
+                  read.request.shard, record_.name));
+}
+
+bool SnapshotCore::on_page(PageRead& read, const protocol::DataReply::Body& answer,
+                           std::string_view frame) {
+  const protocol::ServerId server = std::exchange(read.asked, 0);
+  const auto* result = std::get_if<protocol::ScanResult>(&answer);
+  if (result == nullptr) {
+    const auto* given = std::get_if<protocol::Refusal>(&answer);
+    const protocol::Refusal refusal = given != nullptr ? *given : protocol::Refusal{};
+    if (refusal.status == protocol::DataStatus::kNoSpace) {
+      read.not_before = context_.now + kSnapshotBusyPause;
+    } else if (refusal.reason == protocol::kCorruptKeyReason) {
+      read.corrupt.insert(server);
+    } else {
+      lacked_room_ = lacked_room_ || refusal.reason == protocol::kNoRoomForSnapshot;
+      peers_.at(server).shard_epochs.at(read.request.shard) = 0;
+    }
+    return false;
+  }
+  ScanPage page{.storage = std::make_shared<std::string>(frame), .next_hash = result->next_hash};
+  const auto kept = [&](std::string_view part) {
+    return std::string_view(*page.storage).substr(part.data() - frame.data(), part.size());
+  };
+  const std::uint64_t seed = protocol::container_seed(record_.heap, read.request.container);
+  page.objects.reserve(result->items.size());
+  for (const protocol::ScanItem& item : result->items) {
+    const std::uint64_t hash = protocol::key_hash(seed, item.key);
+    if (item.checksum == protocol::object_checksum(hash, item.value)) {
+      page.objects.push_back({kept(item.key), kept(item.value)});
+      continue;
+    }
+    // The page ends here. The next starts with this object, and so goes to the other copy.
+    while (!page.objects.empty() && protocol::key_hash(seed, page.objects.back().key) == hash)
+      page.objects.pop_back();
+    page.next_hash = hash;
+    if (hash > read.request.from_hash) break;
+    read.corrupt.insert(server);
+    return false;
+  }
+  read.reply(nullptr, std::move(page));
+  return true;
+}
+
+}  // namespace farheap::client

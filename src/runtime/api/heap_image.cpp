@@ -1,0 +1,148 @@
+#include "runtime/api/heap_image.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include "base/fork.hpp"
+#include "client/pool_access.hpp"
+#include "client/snapshot/snapshot_driver.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/engine.hpp"
+#include "runtime/formats/group_journal.hpp"
+#include "runtime/interface/pending.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+constexpr std::size_t kShardsReadAtOnce = 8;
+constexpr int kMostSnapshotTries = 3;
+
+/// The records that a restart would write again.
+std::string records_in_journal(const protocol::HeapRecord& record,
+                               const std::map<std::string, std::string, std::less<>>& pieces) {
+  if (pieces.empty()) return {};
+  const client::Succession succession = client::Succession::in(record);
+  const auto read_piece = [&](std::string_view key) {
+    const auto found = pieces.find(key);
+    return found == pieces.end() ? std::nullopt : std::optional(found->second);
+  };
+  const auto is_lost = [](protocol::ShardIndex) { return false; };
+  const auto is_kept_after = [&](std::uint64_t owner) { return succession.is_kept_after(owner); };
+  return GroupJournal(record.heap, static_cast<std::uint32_t>(record.shards.size()), 0)
+      .records({read_piece, is_lost, is_kept_after, succession.last_move});
+}
+
+}  // namespace
+
+HeapImage::HeapImage(const HeapOptions& options)
+    : engine_(make_shared_in_process<Engine>(RuntimeOptions{.budget_bytes = 8 * kMiB})),
+      snapshot_(std::make_shared<client::SnapshotDriver>(
+          engine_->background().loop(), client::load_credentials(options.key_file))) {}
+
+// It delegates, so that the destructor runs if this throws.
+HeapImage::HeapImage(protocol::FindHeap heap, const HeapOptions& options) : HeapImage(options) {
+  const Pending<protocol::HeapRecord> taken;
+  snapshot_->start({client::coordinators_in(client::pool_or_default(options.pool)), std::move(heap),
+                    client::checked_timeout(options.timeout)},
+                   taken.callback());
+  record_ = taken.take();
+  read_records();
+}
+
+HeapImage::~HeapImage() {
+  if (record_.heap != 0) snapshot_->post([](client::SnapshotCore& core) { core.close(); });
+  const Pending<> closed;
+  engine_->background().loop().post([done = closed.callback()] { done(nullptr); });
+  wait_until([&] { return closed.ready(); });
+}
+
+void HeapImage::read_records() {
+  std::map<std::string, std::string, std::less<>> pieces;
+  Catalog::Outline outline(record_.heap);
+  std::vector<protocol::ContainerId> containers = Catalog::Outline::sources();
+  containers.push_back(GroupJournal::kContainer);
+  scan(containers, false, [&](protocol::ContainerId container, Objects objects) {
+    for (const auto& [key, value] : objects) {
+      if (container == GroupJournal::kContainer) pieces.emplace(key, value);
+      outline.add(container, key, value);
+    }
+  });
+  pointer_id_ = outline.pointer_id;
+  containers_ = std::move(outline.lasting_containers);
+  std::erase(containers_, GroupJournal::kContainer);
+  GroupJournal::for_each_write(
+      records_in_journal(record_, pieces), [this](const protocol::WriteRecord& write) {
+        unfinished_group_[write.container][std::string(write.key)] =
+            write.erased ? std::nullopt : std::optional<std::string>(write.value);
+      });
+  std::erase_if(unfinished_group_, [this](const auto& entry) {
+    return std::ranges::count(containers_, entry.first) == 0;
+  });
+}
+
+void HeapImage::for_each_page(VisitPage visit) {
+  std::vector<client::ScannedObject> page;
+  scan(containers_, true, [&](protocol::ContainerId container, Objects objects) {
+    const auto writes = unfinished_group_.find(container);
+    if (writes == unfinished_group_.end()) return visit(container, objects);
+    page.assign(objects.begin(), objects.end());
+    std::erase_if(page, [&](const auto& object) { return writes->second.contains(object.key); });
+    visit(container, page);
+  });
+  for (const auto& [container, writes] : unfinished_group_) {
+    page.clear();
+    for (const auto& [key, value] : writes) {
+      if (value) page.push_back({key, *value});
+    }
+    visit(container, page);
+  }
+}
+
+void HeapImage::scan(const std::vector<protocol::ContainerId>& containers, bool is_last,
+                     VisitPage visit) {
+  struct Cursor {
+    protocol::ShardIndex shard;
+    std::size_t container;
+    Pending<client::ScanPage> page;
+  };
+  std::deque<Cursor> asked;
+  const auto ask = [&](protocol::ShardIndex shard, std::size_t container, std::uint64_t from_hash) {
+    snapshot_->post([request = client::ScanRequest{containers[container], shard, from_hash},
+                     reply = asked.emplace_back(Cursor{shard, container}).page.callback()](
+                        client::SnapshotCore& core) { core.scan(request, reply); });
+  };
+  for (protocol::ShardIndex begun = 0; begun < record_.shards.size() || !asked.empty();) {
+    while (begun < record_.shards.size() && asked.size() < kShardsReadAtOnce) ask(begun++, 0, 0);
+    const Cursor at = std::move(asked.front());
+    asked.pop_front();
+    const client::ScanPage page = at.page.take();
+    if (page.next_hash) {
+      ask(at.shard, at.container, *page.next_hash);
+    } else if (at.container + 1 < containers.size()) {
+      ask(at.shard, at.container + 1, 0);
+    } else if (is_last) {
+      snapshot_->post([shard = at.shard](client::SnapshotCore& core) { core.release(shard); });
+    }
+    if (!page.objects.empty()) visit(containers[at.container], page.objects);
+  }
+}
+
+void HeapImage::name_heap(protocol::NameHeap request) {
+  const Pending<> named;
+  snapshot_->post([request = std::move(request), done = named.callback()](
+                      client::SnapshotCore& core) { core.name_heap(request, done); });
+  named.take();
+}
+
+void outlast_lost_snapshots(FunctionRef<void()> copy) {
+  for (int tries = 1;; ++tries) {
+    try {
+      return copy();
+    } catch (const client::SnapshotLost&) {
+      if (tries == kMostSnapshotTries) throw;
+    }
+  }
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,62 @@
+// A heap as a restart would see it at one instant, whether or not it is in use.
+//
+// It is a snapshot with its unfinished group finished, and without what a restart would free or
+// make again: temporaries, garbage and mirrors. For one thread, which may be in a task.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/heap_session.hpp"
+#include "farheap/heap.hpp"
+#include "protocol/client_control.hpp"
+
+namespace farheap::client {
+class SnapshotDriver;
+}
+
+namespace farheap::runtime {
+
+class HeapImage {
+ public:
+  using Objects = std::span<const client::ScannedObject>;
+  using VisitPage = FunctionRef<void(protocol::ContainerId, Objects)>;
+
+  HeapImage(protocol::FindHeap heap, const HeapOptions& options);
+  HeapImage(const HeapImage&) = delete;
+  HeapImage& operator=(const HeapImage&) = delete;
+  ~HeapImage();
+
+  /// The heap ID that its oldest pointers hold.
+  std::uint64_t pointer_id() const { return pointer_id_; }
+  /// Visits every object once, in no order. Call it only once. It throws `client::SnapshotLost` if
+  /// a new image may do better.
+  void for_each_page(VisitPage visit);
+  /// Gives an unfinished heap its name. The image's link to the leader serves for that.
+  void name_heap(protocol::NameHeap request);
+
+ private:
+  /// By key. An erasure has no value.
+  using Writes = std::map<std::string, std::optional<std::string>, std::less<>>;
+
+  explicit HeapImage(const HeapOptions& options);
+  /// With `is_last`, each shard is given up once it has been read.
+  void scan(const std::vector<protocol::ContainerId>& containers, bool is_last, VisitPage visit);
+  void read_records();
+
+  std::shared_ptr<Engine> engine_;  // For its event loop.
+  std::shared_ptr<client::SnapshotDriver> snapshot_;
+  protocol::HeapRecord record_;
+  std::uint64_t pointer_id_ = 0;
+  std::vector<protocol::ContainerId> containers_;
+  std::map<protocol::ContainerId, Writes> unfinished_group_;
+};
+
+/// Calls `copy` again, a few times, while it loses its snapshot.
+void outlast_lost_snapshots(FunctionRef<void()> copy);
+
+}  // namespace farheap::runtime

@@ -1,0 +1,200 @@
+#include "server/replica/shard_snapshots.hpp"
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+#include "protocol/snapshot.hpp"
+#include "server/replica/shard_copy.hpp"
+
+namespace farheap::server {
+namespace {
+
+constexpr std::size_t kSnapshotSliceBytes = std::size_t{24} << 10;
+
+/// The live objects up to a version in a short stretch of hashes, in order.
+struct Listing {
+  std::vector<HashedObject> objects;
+  std::optional<std::uint64_t> end;
+};
+
+Listing list_up_to(Lane& lane, protocol::Version cut, const ShardSnapshots::Tables& tables,
+                   std::uint64_t from_hash) {
+  Listing all;
+  std::vector<HashedObject> listed;
+  for (Table* table : tables) {
+    const auto gets_its_key = [&](const HashedObject& found) {
+      return found.stray && table->guess_key(lane, found);
+    };
+    std::optional<std::uint64_t> end = table->scan(from_hash, listed);
+    while (std::ranges::any_of(listed, gets_its_key)) end = table->scan(from_hash, listed);
+    if (end) all.end = std::min(*end, all.end.value_or(*end));
+    std::erase_if(listed, [&](const HashedObject& found) {
+      return found.object->erased() || found.object->version() > cut;
+    });
+    const auto added = all.objects.insert(all.objects.end(), listed.begin(), listed.end());
+    std::ranges::inplace_merge(all.objects, added, {}, &HashedObject::hash);
+  }
+  std::erase_if(all.objects, [&](const auto& found) { return all.end && found.hash >= *all.end; });
+  return all;
+}
+
+// A mend can put an object back in its table after it has been copied aside.
+bool repeats_earlier_key(const std::vector<HashedObject>& objects, std::size_t index) {
+  for (std::size_t other = index; other-- > 0 && objects[other].hash == objects[index].hash;) {
+    if (objects[other].object->key() == objects[index].object->key()) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+bool ShardSnapshots::begin(SnapshotId id, protocol::Version cut) {
+  if (snapshots_.size() == protocol::kMostSnapshots) return false;
+  snapshots_.emplace(id,
+                     Snapshot{.cut = cut, .parts = decltype(Snapshot::parts)(&store_.metadata())});
+  return true;
+}
+
+void ShardSnapshots::thaw(SnapshotId id) {
+  if (const auto found = snapshots_.find(id); found != snapshots_.end())
+    found->second.is_frozen = false;
+}
+
+bool ShardSnapshots::is_frozen() const {
+  return std::ranges::any_of(snapshots_, [](const auto& entry) { return entry.second.is_frozen; });
+}
+
+void ShardSnapshots::end(Lane& lane, SnapshotId id) {
+  const auto ended = snapshots_.extract(id);
+  if (ended.empty()) return;
+  for (auto& [container, part] : ended.mapped().parts) {
+    if (part.replaced) discard(lane, std::move(part.replaced));
+    if (part.dropped.use_count() == 1) discard(lane, std::move(*part.dropped));
+  }
+}
+
+void ShardSnapshots::end_all(Lane& lane) {
+  while (!empty()) end(lane, snapshots_.begin()->first);
+}
+
+void ShardSnapshots::discard(Lane& lane, std::unique_ptr<Table> table) {
+  store_.count_as_lent(-static_cast<std::int64_t>(table->footprint() + protocol::kTableFootprint));
+  lane.discard(std::move(table));
+}
+
+void ShardSnapshots::before_write(Lane& lane, protocol::ContainerId container, const Table& table,
+                                  const Write& write) {
+  const Object* old = table.find_or_stray(write.hash, write.key);
+  if (old == nullptr || old->erased()) return;
+  if (old->key() != write.key) return end_all(lane);  // Nobody knows what this replaces.
+  for (auto& [id, snapshot] : snapshots_) {
+    if (write.version > snapshot.cut) keep(lane, snapshot, container, write.hash, *old);
+  }
+}
+
+void ShardSnapshots::before_removal(Lane& lane, protocol::ContainerId container,
+                                    const HashedObject& found) {
+  if (found.object->erased()) return;
+  if (found.stray) return end_all(lane);
+  for (auto& [id, snapshot] : snapshots_)
+    keep(lane, snapshot, container, found.hash, *found.object);
+}
+
+void ShardSnapshots::keep(Lane& lane, Snapshot& snapshot, protocol::ContainerId container,
+                          std::uint64_t hash, const Object& object) {
+  if (object.version() > snapshot.cut) return;
+  std::unique_ptr<Table>& replaced = snapshot.parts[container].replaced;
+  if (!replaced) {
+    replaced = Table::make(store_, protocol::container_seed(heap_, container), range_);
+    store_.count_as_lent(protocol::kTableFootprint);
+  }
+  std::string scratch;
+  const Table::Change made =
+      replaced->merge(lane, write_again(hash, object.key(), object, scratch));
+  store_.count_as_lent(made.footprint_bytes);
+}
+
+std::unique_ptr<Table> ShardSnapshots::offer_dropped(protocol::ContainerId container,
+                                                     protocol::Version drop,
+                                                     std::unique_ptr<Table> table) {
+  const auto shared = std::make_shared<std::unique_ptr<Table>>(std::move(table));
+  for (auto& [id, snapshot] : snapshots_) {
+    if (drop > snapshot.cut && !snapshot.parts[container].dropped)
+      snapshot.parts[container].dropped = shared;
+  }
+  if (shared.use_count() == 1) return std::move(*shared);
+  store_.count_as_lent(
+      static_cast<std::int64_t>((*shared)->footprint() + protocol::kTableFootprint));
+  return nullptr;
+}
+
+SnapshotRead ShardSnapshots::read(Lane& lane, SnapshotId id, protocol::ContainerId container,
+                                  Tables tables, std::optional<std::uint64_t>& cursor, Take take) {
+  const auto snapshot = snapshots_.find(id);
+  if (snapshot == snapshots_.end()) return SnapshotRead::kGone;
+  const auto& parts = snapshot->second.parts;
+  if (const auto part = parts.find(container); part != parts.end()) {
+    if (part->second.replaced) tables.push_back(part->second.replaced.get());
+    if (part->second.dropped) tables.push_back(part->second.dropped->get());
+  }
+  const std::uint64_t from_hash = cursor.value_or(0);
+  auto [objects, end] = list_up_to(lane, snapshot->second.cut, tables, from_hash);
+  if (const auto stray = std::ranges::find_if(objects, &HashedObject::stray);
+      stray != objects.end()) {
+    if (stray->hash <= from_hash) return SnapshotRead::kBlocked;
+    end = stray->hash;
+  }
+  bool wants_more = true;
+  for (std::size_t index = 0, bytes = 0; index < objects.size(); ++index) {
+    const HashedObject& found = objects[index];
+    // No cursor can lie between two keys with one hash.
+    if (found.hash == end || (!wants_more && found.hash != objects[index - 1].hash)) {
+      end = found.hash;
+      break;
+    }
+    if (repeats_earlier_key(objects, index)) continue;
+    bytes += found.object->value_bytes();
+    wants_more = take(*found.object) && bytes < kSnapshotSliceBytes;
+  }
+  cursor = end;
+  return SnapshotRead::kOk;
+}
+
+protocol::Epoch ShardCopy::freeze(SnapshotId id) {
+  const std::lock_guard hold(lock_);
+  if (readable() == nullptr) return 0;
+  if (!snapshots_) snapshots_ = std::make_unique<ShardSnapshots>(store_, heap_, range_);
+  return snapshots_->begin(id, std::max(newest_, saved_)) ? epochs_.shard : 0;
+}
+
+void ShardCopy::thaw(SnapshotId id) {
+  const std::lock_guard hold(lock_);
+  if (snapshots_) snapshots_->thaw(id);
+}
+
+void ShardCopy::end_snapshot(Lane& lane, SnapshotId id) {
+  const std::lock_guard hold(lock_);
+  if (!snapshots_) return;
+  snapshots_->end(lane, id);
+  if (snapshots_->empty()) snapshots_ = nullptr;
+}
+
+void ShardCopy::end_snapshots(Lane& lane) {
+  if (snapshots_) std::exchange(snapshots_, nullptr)->end_all(lane);
+}
+
+SnapshotRead ShardCopy::read_snapshot(Lane& lane, SnapshotId id, protocol::ContainerId container,
+                                      std::optional<std::uint64_t>& cursor,
+                                      ShardSnapshots::Take take) {
+  const std::lock_guard hold(lock_);
+  if (!snapshots_) return SnapshotRead::kGone;
+  ShardSnapshots::Tables tables;
+  if (Table* table = tables_->find(container)) tables.push_back(table);
+  for (const DroppedTable& dropped : dropped_tables_) {
+    if (dropped.container == container && dropped.table) tables.push_back(dropped.table.get());
+  }
+  return snapshots_->read(lane, id, container, std::move(tables), cursor, take);
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,82 @@
+// What a shard's copy keeps so that readers can see it as it was. protocol/snapshot.hpp has the
+// rules.
+//
+// A snapshot is the objects up to a version, its *cut*. Each is either still in its table, or has
+// been copied aside by the write that replaced it. A dropped table is kept whole. None of this is
+// logged or repaired. Every call needs the copy's lock.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "server/store/table.hpp"
+
+namespace farheap::server {
+
+/// Unique within a server, and never zero.
+using SnapshotId = std::uint64_t;
+
+enum class SnapshotRead : std::uint8_t {
+  kOk,
+  kGone,
+  kBlocked,  // By a corrupt key at the cursor.
+};
+
+class ShardSnapshots {
+ public:
+  using Tables = absl::InlinedVector<Table*, 4>;
+  using Take = absl::FunctionRef<bool(const Object&)>;
+
+  ShardSnapshots(Store& store, protocol::HeapId heap, HashRange range)
+      : store_(store), heap_(heap), range_(range) {}
+
+  /// It starts frozen. False if there are too many.
+  bool begin(SnapshotId id, protocol::Version cut);
+  void thaw(SnapshotId id);
+  void end(Lane& lane, SnapshotId id);
+  void end_all(Lane& lane);
+  bool empty() const { return snapshots_.empty(); }
+  bool is_frozen() const;
+
+  /// Call these before the table changes.
+  void before_write(Lane& lane, protocol::ContainerId container, const Table& table,
+                    const Write& write);
+  void before_removal(Lane& lane, protocol::ContainerId container, const HashedObject& found);
+  /// Returns the table unless it is needed.
+  std::unique_ptr<Table> offer_dropped(protocol::ContainerId container, protocol::Version drop,
+                                       std::unique_ptr<Table> table);
+
+  /// Offers objects from `cursor` on, for a few microseconds or until `take` returns false, and
+  /// updates the cursor. `tables` are all that the copy itself has of the container.
+  SnapshotRead read(Lane& lane, SnapshotId id, protocol::ContainerId container, Tables tables,
+                    std::optional<std::uint64_t>& cursor, Take take);
+
+ private:
+  struct Part {
+    std::unique_ptr<Table> replaced;
+    /// The first to go after the cut. Snapshots may share it.
+    std::shared_ptr<std::unique_ptr<Table>> dropped;
+  };
+
+  struct Snapshot {
+    protocol::Version cut;
+    bool is_frozen = true;
+    std::pmr::map<protocol::ContainerId, Part> parts;
+  };
+
+  void keep(Lane& lane, Snapshot& snapshot, protocol::ContainerId container, std::uint64_t hash,
+            const Object& object);
+  void discard(Lane& lane, std::unique_ptr<Table> table);
+
+  Store& store_;
+  const protocol::HeapId heap_;
+  const HashRange range_;
+  std::map<SnapshotId, Snapshot> snapshots_;
+};
+
+}  // namespace farheap::server

@@ -1,0 +1,133 @@
+#include "server/replica/snapshot_readers.hpp"
+
+#include <utility>
+
+#include "server/replica/replies.hpp"
+
+namespace farheap::server {
+namespace {
+
+using protocol::DataStatus;
+
+constexpr Duration kTimeBetweenReaderLooks = std::chrono::milliseconds(2);
+
+class SnapshotJob final : public Job {
+ public:
+  SnapshotJob(Lane& lane, std::uint64_t id, std::shared_ptr<HeapCopy> heap, SnapshotId snapshot,
+              const protocol::Scan& request, std::size_t page_bytes)
+      : Job(heap->store().budget()),
+        lane_(lane),
+        id_(id),
+        heap_(std::move(heap)),
+        snapshot_(snapshot),
+        request_(request),
+        page_bytes_(page_bytes) {}
+
+  std::optional<ReplyFrame> step() override {
+    if (!may_use(PageEncoder::memory_for(page_bytes_)))
+      return encode_refusal(id_, DataStatus::kNoSpace);
+    const auto take = [this](const Object& object) {
+      page_.add_scanned(object, request_.keys_only);
+      return !page_.holds(page_bytes_);
+    };
+    const SnapshotRead outcome =
+        heap_->shard(request_.shard)
+            .read_snapshot(lane_, snapshot_, request_.container, cursor_, take);
+    if (outcome == SnapshotRead::kGone) return encode_refusal(id_, DataStatus::kStale);
+    if (outcome == SnapshotRead::kBlocked && cursor_ == request_.from_hash)
+      return encode_corrupt_key_refusal(id_);
+    if (outcome == SnapshotRead::kOk && cursor_ && !page_.holds(page_bytes_)) return std::nullopt;
+    return page_.finish(cursor_);
+  }
+
+ private:
+  Lane& lane_;
+  std::uint64_t id_;
+  std::shared_ptr<HeapCopy> heap_;
+  SnapshotId snapshot_;
+  protocol::Scan request_;
+  std::size_t page_bytes_;
+  std::optional<std::uint64_t> cursor_ = request_.from_hash;
+  PageEncoder page_ = PageEncoder::scan_result(heap_->store().pages(), id_);
+};
+
+}  // namespace
+
+DataStatus SnapshotReaders::greet(ConnectionId connection, const transport::Identity& identity,
+                                  protocol::HeapId heap) {
+  std::shared_ptr<HeapCopy> found = holdings_.find(heap);
+  if (!found) return DataStatus::kBehind;
+  if (!identity.may_act_for(found->tenant())) return DataStatus::kDenied;
+  readers_[connection] = {.heap = std::move(found), .heard_at = now_};
+  return DataStatus::kOk;
+}
+
+SnapshotReaders::Answer SnapshotReaders::serve(ConnectionId connection,
+                                               const protocol::DataRequest& request) {
+  Reader& reader = readers_.at(connection);
+  reader.heard_at = now_;
+  const auto& [id, body] = request;
+  const std::uint32_t shard_count = reader.heap->shard_count();
+  const auto* scan = std::get_if<protocol::Scan>(&body);
+  const auto* release = std::get_if<protocol::ReleaseShard>(&body);
+  if (scan != nullptr && scan->shard < shard_count) {
+    if (reader.lacked_room)
+      return encode_refusal(id, DataStatus::kStale, protocol::kNoRoomForSnapshot);
+    return std::make_unique<SnapshotJob>(lane_, id, reader.heap, reader.snapshot, *scan,
+                                         page_bytes_);
+  }
+  if (std::holds_alternative<protocol::Freeze>(body)) return encode_reply(id, freeze(reader));
+  if (release != nullptr && release->shard < shard_count) {
+    reader.heap->shard(release->shard).end_snapshot(lane_, reader.snapshot);
+  } else if (std::holds_alternative<protocol::Thaw>(body)) {
+    if (!thaw(reader)) return encode_refusal(id, DataStatus::kStale);
+  } else if (!std::holds_alternative<protocol::Ping>(body)) {
+    return encode_refusal(id, DataStatus::kBadRequest);
+  }
+  return encode_reply(id, protocol::Acknowledged{});
+}
+
+void SnapshotReaders::drop(ConnectionId connection) {
+  if (const auto gone = readers_.extract(connection)) end(gone.mapped());
+}
+
+void SnapshotReaders::tick(Instant now) {
+  now_ = now;
+  if (readers_.empty() || now < next_look_) return;
+  next_look_ = now + kTimeBetweenReaderLooks;
+  for (auto& [connection, reader] : readers_) {
+    if (reader.snapshot == 0) continue;
+    reader.lacked_room = holdings_.ledger().needs_lent_room();
+    if (reader.lacked_room || now - reader.heard_at >= protocol::kLongestReaderSilence ||
+        now - reader.frozen_at.value_or(now) >= protocol::kLongestFreeze) {
+      end(reader);
+    }
+  }
+}
+
+protocol::Frozen SnapshotReaders::freeze(Reader& reader) {
+  end(reader);
+  reader.snapshot = last_id_ += holdings_.worker_count();
+  reader.frozen_at = now_;
+  reader.lacked_room = false;
+  protocol::Frozen frozen;
+  for (protocol::ShardIndex shard = 0; shard < reader.heap->shard_count(); ++shard)
+    frozen.shard_epochs.push_back(reader.heap->shard(shard).freeze(reader.snapshot));
+  return frozen;
+}
+
+bool SnapshotReaders::thaw(Reader& reader) {
+  for (protocol::ShardIndex shard = 0; shard < reader.heap->shard_count(); ++shard)
+    reader.heap->shard(shard).thaw(reader.snapshot);
+  reader.frozen_at.reset();
+  return reader.snapshot != 0;
+}
+
+void SnapshotReaders::end(Reader& reader) {
+  const SnapshotId snapshot = std::exchange(reader.snapshot, 0);
+  for (protocol::ShardIndex shard = 0; snapshot != 0 && shard < reader.heap->shard_count(); ++shard)
+    reader.heap->shard(shard).end_snapshot(lane_, snapshot);
+  reader.frozen_at.reset();
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,56 @@
+// A process that takes a snapshot and reads all of it, as a clone or an export does. It shows the
+// model what it finds.
+#pragma once
+
+#include "client/snapshot/snapshot_core.hpp"
+#include "sim/model.hpp"
+#include "sim/nodes/session_node.hpp"
+
+namespace farheap::sim {
+
+class Reader final : public Process, private client::SessionIo {
+ public:
+  Reader(Network& network, std::string address, client::SnapshotOptions options, Model& model);
+
+  Outcome taken() const { return taken_; }
+  /// Starts once the snapshot is taken, and rests for up to so long before each page.
+  void read_all(Duration longest_rest = {});
+  Outcome outcome() const { return outcome_; }
+  const std::string& message() const { return message_; }
+  const std::map<Key, std::string>& found() const { return found_; }
+
+  void on_frame(Socket socket, std::string_view frame) override;
+  void on_close(Socket socket) override;
+
+ private:
+  void dial(client::LinkId link, const std::string& address) override;
+  void send(client::LinkId link, std::span<const transport::SharedBytes> parts) override;
+  std::uint64_t received_bytes(client::LinkId /*link*/) const override { return 0; }
+  void hang_up(client::LinkId link) override;
+  void publish(const client::RouteTable& /*routes*/) override {}
+  void release() override;
+
+  /// Each use is followed by an `advance`.
+  client::SnapshotCore& core();
+  void read_page(const client::ScanRequest& request);
+  void on_page(client::ScanRequest request, const client::ScanPage& page);
+  void finish(const std::exception_ptr& error);
+
+  Model& model_;
+  const Instant began_at_;
+  Instant taken_at_;
+  client::SnapshotCore core_;
+  std::map<client::LinkId, Socket> sockets_;
+  std::map<Socket, client::LinkId> links_;
+  bool advance_due_ = false;
+  Instant wake_at_ = Instant::max();
+
+  Outcome taken_ = Outcome::kPending;
+  Outcome outcome_ = Outcome::kPending;
+  std::string message_;
+  std::optional<Duration> longest_rest_;
+  std::size_t shards_read_ = 0;
+  std::map<Key, std::string> found_;
+};
+
+}  // namespace farheap::sim
