@@ -40,8 +40,8 @@ Background::Census Background::census() {
   return {.begun = threads.begun, .ended = threads.ended};
 }
 
-Background::Background(std::size_t cores)
-    : streams_(cores, [this] { add_errand(Haste::kAtOnce, [] {}); }) {
+Background::Background(const Roster& roster)
+    : roster_(roster), streams_([this] { add_errand(Haste::kAtOnce, [] {}); }) {
   make_room_for_descriptors();  // It is free while this may be the only thread.
   thread_ = std::thread([this, &threads = per_process<BackgroundThreads>()] {
     ++threads.begun;
@@ -111,9 +111,8 @@ void Background::run() {
   Duration nap_time = kShortestNap;
   for (Instant now = Clock::now(); !stopping_;) {
     const Instant start = now;
-    if (const bool is_served = streams_.is_served(now); is_served != is_relieved()) {
-      is_relieved_ = is_served;
-    }
+    if (const bool is_full = roster_.fills_cores(now); is_full != is_relieved())
+      is_relieved_ = is_full;
     const auto needs_loop = [this] { return !calls_.empty() || streams_.has_long_work(); };
     bool worked = (!is_relieved() || needs_loop()) && try_run_streams();
     for (int slice = 0; slice < kSlicesPerRound && !is_relieved(); ++slice) {

@@ -15,6 +15,7 @@
 #include "base/clock.hpp"
 #include "farheap/task.hpp"
 #include "runtime/job.hpp"
+#include "runtime/partitions/roster.hpp"
 #include "runtime/stream_roles.hpp"
 
 namespace farheap::runtime {
@@ -31,7 +32,7 @@ class Background {
   };
   static Census census();
 
-  explicit Background(std::size_t cores);
+  explicit Background(const Roster& roster);
   Background(const Background&) = delete;
   Background& operator=(const Background&) = delete;
   ~Background() { stop(); }
@@ -92,6 +93,7 @@ class Background {
   bool try_sleep_in_loop(Instant now);
   void nap(Duration time);
 
+  const Roster& roster_;
   StreamRoles streams_;
   std::atomic<std::thread::id> id_;
   std::atomic<bool> is_relieved_{false};

@@ -35,8 +35,6 @@ constexpr int kEvictionStepsToHelp = 256;
 // Steps over pinned objects are slow, and one thread may be finding room for many reads in turn.
 constexpr Duration kLongestHelp = 5ms;
 constexpr int kEvictionStepsPerTurn = 8;
-// Once no thread has taken a turn for this long, eviction is the background thread's.
-constexpr Duration kKeepersSilence = 200us;
 constexpr int kBorrowAttempts = 4;
 // For the small objects that a call may need while it holds the largest, and containers' records.
 constexpr std::size_t kSegmentsBesideLargest = 3;
@@ -47,8 +45,6 @@ std::uint32_t thread_number() { return Scheduler::pins().thread().thread_number(
 
 // A thread's part in eviction. It is only a hint, so it does for any runtime.
 struct Duty {
-  /// The first partition that it kept when it last kept any.
-  std::optional<std::uint32_t> partition;
   /// What it has allocated since its last turn or slice of eviction, with each object counted as
   /// somewhat larger.
   std::size_t owed_bytes = 0;
@@ -58,14 +54,15 @@ constexpr std::size_t kOwedBytesPerObject = 256;
 constexpr std::size_t kOwedBytesPerSlice = 4 * kKiB;
 
 Evictor::Worker evicting(std::uint32_t thread, Evictor::Reach reach = Evictor::Reach::kAny) {
-  return {thread, duty.partition.value_or(thread), reach};
+  const PartitionSet kept = Roster::last_view().kept;
+  return {thread, kept != 0 ? static_cast<std::uint32_t>(std::countr_zero(kept)) : thread, reach};
 }
 
 }  // namespace
 
 Engine::Engine(const RuntimeOptions& options)
     : limit_(options),
-      roster_(Roster::partitions_for(usable_cpu_count(), limit_.most_bytes())),
+      roster_(Roster::partitions_for(usable_cpu_count(), limit_.most_bytes()), usable_cpu_count()),
       store_(
           limit_.most_bytes(),
           [this] {
@@ -77,7 +74,7 @@ Engine::Engine(const RuntimeOptions& options)
       write_back_(store_.arena, [this] { return store_.log.free_bytes(); }),
       evictor_(store_, write_back_),
       fetches_(store_.arena, limit_.most_bytes()),
-      background_(usable_cpu_count()) {
+      background_(roster_) {
   if (limit_.follows_cgroup()) background_.call([this] { follow_memory_limit(); });
 }
 
@@ -95,8 +92,7 @@ Job::Progress Engine::step(Instant now) {
   evictor_.forget_large_objects(now);
   const bool dropped = sweeper_.step(now);
   store_.arena.limit_closing_time(now);
-  const bool leaves_it = evictor_.backlog() < kBackgroundJoinsKeepers &&
-                         roster_.is_attended_since(now - kKeepersSilence);
+  const bool leaves_it = background_.is_relieved() && evictor_.backlog() < kBackgroundJoinsKeepers;
   const Evictor::Worker worker =
       evicting(thread_number(), leaves_it ? Evictor::Reach::kLeftovers : Evictor::Reach::kAny);
   int steps = 0;
@@ -125,7 +121,7 @@ bool Engine::prepare_segments() {
 void Engine::wait_for_pacer() {
   const auto passed = [&] { return pacer_.try_settle(store_.log.free_bytes()); };
   const Instant now = Clock::now();
-  run_streams({.now = now, .thread_number = thread_number()});
+  if (background_.is_relieved()) run_streams({.now = now, .thread_number = thread_number()});
   wait({.ready = passed, .deadline = now + kLongestPace, .backlog = this});
 }
 
@@ -136,11 +132,7 @@ void Engine::revise_pressure() {
   pacer_.turn(eviction >= kWritesArePaced && !write_back_.is_empty());
 }
 
-bool Engine::make_room(const Turn& turn) {
-  const PartitionSet kept = roster_.attend(turn.thread_number, turn.now).kept;
-  if (kept != 0) duty.partition = std::countr_zero(kept);
-  return sweep_own(turn.thread_number, turn.now);
-}
+bool Engine::make_room(const Turn& turn) { return sweep_own(turn.thread_number, turn.now); }
 
 bool Engine::sweep_own(std::uint32_t thread, Instant now) {
   duty.owed_bytes = 0;
@@ -156,9 +148,10 @@ bool Engine::run_streams(const Turn& turn) {
          help_to_send();
 }
 
-// Writers that outrun the pool take turns too, but only with the streams.
+// A keeper that waits for room takes no turns, and the streams are what makes room.
 bool Engine::use_spare_time(Instant now) {
-  return run_streams({.now = now, .thread_number = thread_number(), .is_idle = true}) ||
+  return (background_.is_relieved() &&
+          run_streams({.now = now, .thread_number = thread_number(), .is_idle = true})) ||
          help(now, Helper::kIdle, 0);
 }
 

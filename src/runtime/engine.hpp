@@ -1,6 +1,7 @@
 // What the heaps of one runtime share: memory, eviction, fetches and the background thread.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -65,6 +66,11 @@ class Engine final : public Backlog, private Job {
   /// Two stages of a turn. Each returns whether it did anything.
   bool make_room(const Turn& turn);
   bool run_streams(const Turn& turn);
+  /// The higher of eviction's and sending's.
+  Pressure pressure() const {
+    return std::max(eviction_pressure_.load(std::memory_order_relaxed),
+                    sending_pressure_.load(std::memory_order_relaxed));
+  }
   /// Sends or evicts a little, if the pressure calls for this helper. True if it did.
   /// `flush_pressure` is that of the heap that the helper is using.
   bool help(Instant now, Helper helper, Pressure flush_pressure);

@@ -21,11 +21,6 @@ constexpr std::size_t kLoopStackBytes = 512 * kKiB;
 // By `Slice`. The kernel charges by the segment, which holds a little over 63 KiB.
 constexpr std::array kStreamSliceBytes{24 * kKiB, 63 * kKiB, 126 * kKiB};
 
-constexpr std::size_t kMostCountedThreads = 64;
-constexpr Duration kHeadCountPeriod = 20ms;
-// Turns are steady once they have gone on for so long with no lapse.
-constexpr Duration kTurnsSteadyAfter = 1ms;
-constexpr Duration kLapseInTurns = 500us;
 constexpr Duration kStreamPulsePeriod = 100us;
 
 constexpr Duration kLoopPollPeriod = 30us;
@@ -55,39 +50,15 @@ constinit thread_local SendingPace sending_pace{};
 
 }  // namespace
 
-StreamRoles::StreamRoles(std::size_t cores, std::function<void()> on_long_work)
-    : crowd_(static_cast<int>(std::min(cores, kMostCountedThreads))),
-      on_long_work_(std::move(on_long_work)),
+StreamRoles::StreamRoles(std::function<void()> on_long_work)
+    : on_long_work_(std::move(on_long_work)),
       fiber_(std::make_unique<Fiber>(
           kLoopStackBytes,
           [](void* self) noexcept { static_cast<StreamRoles*>(self)->run_briefly(); }, this)) {}
 
 StreamRoles::~StreamRoles() = default;
 
-bool StreamRoles::is_served(Instant now) const {
-  const Instant pulse = pulse_;
-  return now - pulse < kLapseInTurns && pulse - steady_since_.load() >= kTurnsSteadyAfter;
-}
-
-bool StreamRoles::is_crowded(const Turn& turn) {
-  if (Instant began = period_began_; turn.now - began >= kHeadCountPeriod &&
-                                     period_began_.compare_exchange_strong(began, turn.now)) {
-    seen_before_ = turn.now - began < 2 * kHeadCountPeriod ? seen_.load() : 0;
-    seen_ = 0;
-  }
-  const std::uint64_t own = std::uint64_t{1} << (turn.thread_number % kMostCountedThreads);
-  if ((seen_ & own) == 0) seen_ |= own;
-  return std::popcount(seen_ | seen_before_) >= crowd_;
-}
-
-bool StreamRoles::take_turn(const Turn& turn) {
-  if (!is_crowded(turn)) return false;
-  if (const Duration silence = turn.now - pulse_.load(); silence >= 2 * kStreamPulsePeriod) {
-    if (silence >= kLapseInTurns) steady_since_ = turn.now;
-    pulse_ = turn.now;
-  }
-  return is_served(turn.now) && (try_run_loop(turn) || try_send(turn));
-}
+bool StreamRoles::take_turn(const Turn& turn) { return try_run_loop(turn) || try_send(turn); }
 
 bool StreamRoles::try_send(const Turn& turn) {
   auto& [rest_until, caught_up_at, idle_at] = sending_pace;
@@ -129,7 +100,6 @@ bool StreamRoles::try_run_loop(const Turn& turn) {
   const Instant now = std::max(turn.now, Clock::now());
   if (now - loop_pulse_.load() >= kStreamPulsePeriod) {
     loop_pulse_.store(now, std::memory_order_relaxed);
-    pulse_.store(now, std::memory_order_relaxed);
     keeper_.store(turn.thread_number, std::memory_order_relaxed);
   }
   // One step often leads to another.

@@ -26,7 +26,7 @@ class Fiber;
 class StreamRoles {
  public:
   /// `on_long_work` is called when `has_long_work` becomes true.
-  StreamRoles(std::size_t cores, std::function<void()> on_long_work);
+  explicit StreamRoles(std::function<void()> on_long_work);
   StreamRoles(const StreamRoles&) = delete;
   StreamRoles& operator=(const StreamRoles&) = delete;
   ~StreamRoles();
@@ -36,8 +36,6 @@ class StreamRoles {
   /// A longer slice costs less for each byte. They keep a thread for about 15, 30 and 55 µs.
   enum class Slice : std::uint8_t { kBrief, kShort, kLong };
   bool send(Slice slice, std::uint32_t thread_number);
-  /// Whether turns have been coming steadily.
-  bool is_served(Instant now) const;
   bool has_long_work() const { return has_long_work_; }
 
   transport::EventLoop& loop() { return loop_; }
@@ -48,25 +46,16 @@ class StreamRoles {
   bool run_in_full();
 
  private:
-  /// Counts the thread, and returns whether every core has one that takes turns.
-  bool is_crowded(const Turn& turn);
   bool try_send(const Turn& turn);
   bool is_loop_due(const Turn& turn) const;
   bool try_run_loop(const Turn& turn);
   void run_briefly();
 
   transport::EventLoop loop_;
-  const int crowd_;
   const std::function<void()> on_long_work_;
 
   /// Every turn reads this line.
-  alignas(kCacheLineBytes) std::atomic<Instant> pulse_{};
-  std::atomic<Instant> steady_since_{};
-  /// A bit for each thread that has taken a turn in this period, and in the one before.
-  std::atomic<std::uint64_t> seen_{0};
-  std::atomic<std::uint64_t> seen_before_{0};
-  std::atomic<Instant> period_began_{};
-  std::atomic<Instant> loop_pulse_{};
+  alignas(kCacheLineBytes) std::atomic<Instant> loop_pulse_{};
   /// The thread that ran the loop last.
   std::atomic<std::uint32_t> keeper_{0};
 

@@ -22,7 +22,7 @@ Roster::View look_as(Roster& roster, std::uint32_t thread_number, Duration time)
 }
 
 TEST(Roster, ThreadsShareThePartitionsOutAndGoRoundOneThatStops) {
-  Roster roster(4);
+  Roster roster(4, 4);
   EXPECT_EQ(look_as(roster, 7, {}).kept, 0b1111U);
   const PartitionSet second = look_as(roster, 9, {}).kept;
   const PartitionSet first = look_as(roster, 7, {}).kept;
@@ -32,10 +32,42 @@ TEST(Roster, ThreadsShareThePartitionsOutAndGoRoundOneThatStops) {
   const Roster::View late = look_as(roster, 7, Roster::kLateTime);
   EXPECT_EQ(late.kept, first);
   EXPECT_EQ(late.stood_in_for, second);
-  EXPECT_EQ(late.keepers.at(std::countr_zero(second)), Roster::kNobody);
+  EXPECT_EQ(late.keeper_of(std::countr_zero(second)), Roster::kNobody);
   EXPECT_EQ(look_as(roster, 9, Roster::kLateTime).kept, second);
 
   EXPECT_EQ(look_as(roster, 7, Roster::kLateTime + Roster::kGoneTime).kept, 0b1111U);
+}
+
+TEST(Roster, LeavesUpkeepToTheBackgroundThreadWhileItHasACore) {
+  Roster roster(3, 3);
+  Instant now = kRosterStart;
+  const auto is_filled_by = [&](std::uint32_t threads) {
+    for (std::uint32_t turn = 0; turn < 1000; ++turn)
+      roster.attend(turn % threads, now += std::chrono::microseconds(50));
+    EXPECT_EQ(Roster::last_view().fills_cores, roster.fills_cores(now));
+    return roster.fills_cores(now);
+  };
+  EXPECT_FALSE(is_filled_by(2));
+  EXPECT_TRUE(is_filled_by(3));
+  EXPECT_FALSE(roster.fills_cores(now + Roster::kLapseTime));
+  EXPECT_FALSE(is_filled_by(2));
+}
+
+TEST(Roster, AThreadFillsItsCoreThroughAStallButNotIfItIsMostlyAway) {
+  Roster roster(1, 1);
+  Instant now = kRosterStart;
+  for (int turn = 0; turn < 1000; ++turn) roster.attend(0, now += std::chrono::microseconds(50));
+  EXPECT_TRUE(roster.attend(0, now += std::chrono::milliseconds(2)).fills_cores);
+  for (int turn = 0; turn < 10; ++turn) roster.attend(0, now += std::chrono::milliseconds(2));
+  EXPECT_FALSE(roster.fills_cores(now));
+}
+
+TEST(Roster, NobodyIsLateForAStallThatStoppedTheOnlookerToo) {
+  Roster roster(2, 2);
+  look_as(roster, 9, {});
+  roster.attend(7, kRosterStart);
+  EXPECT_EQ(roster.attend(7, kRosterStart + (3 * Roster::kLateTime)).late, 0U);
+  EXPECT_NE(roster.attend(7, kRosterStart + (4 * Roster::kLateTime)).late, 0U);
 }
 
 // By server, the partitions that its shards are in.

@@ -18,7 +18,10 @@ class StreamRolesTest : public testing::Test {
   std::jthread take_turns() {
     return std::jthread([this](const std::stop_token& stop) {
       TaskGroup(0).spawn([&] {
-        while (!stop.stop_requested()) background_.streams().take_turn({.now = Clock::now()});
+        while (!stop.stop_requested()) {
+          const Instant now = Clock::now();
+          if (roster_.attend(0, now).fills_cores) background_.streams().take_turn({.now = now});
+        }
       });
     });
   }
@@ -43,7 +46,8 @@ class StreamRolesTest : public testing::Test {
     return answer->get_future().get();
   }
 
-  Background background_{1};
+  Roster roster_{1, 1};
+  Background background_{roster_};
 };
 
 TEST_F(StreamRolesTest, TheLoopGoesToAThreadThatTakesTurnsAndComesBack) {
@@ -94,25 +98,6 @@ TEST_F(StreamRolesTest, LongWorkIsLeftToTheBackgroundThread) {
   });
   EXPECT_TRUE(was_in_background.get_future().get());
   background_.call([&] { timer.reset(); });
-}
-
-TEST(StreamRolesAloneTest, AreLeftToTheBackgroundThreadWhileItHasACore) {
-  using namespace std::chrono_literals;
-  StreamRoles streams(3, [] {});
-  Instant now = Clock::now();
-  const auto runs_loop_with = [&](std::uint32_t threads) {
-    bool has_run = false;
-    for (std::uint32_t turn = 0; turn < 2000; ++turn) {
-      if (turn == 1000) streams.loop().post([&] { has_run = true; });
-      streams.take_turn({.now = now += 50us, .thread_number = turn % threads});
-    }
-    const bool has_run_in_turn = has_run;
-    streams.run_in_full();
-    return has_run_in_turn;
-  };
-  EXPECT_FALSE(runs_loop_with(2));
-  EXPECT_TRUE(runs_loop_with(3));
-  EXPECT_FALSE(runs_loop_with(2));
 }
 
 }  // namespace

@@ -1,21 +1,17 @@
-// The stages of a turn that follow its visits and its reads.
+// Who evicts, flushes and sends, and when. See journal/upkeep.md.
+//
+// While the background thread has a core, that work is its own, and others help only under
+// pressure. Once keepers fill the cores it is theirs. They do it in their idle turns, and otherwise
+// give it a share of their time that grows with the pressure.
 #pragma once
 
-#include "runtime/heap/core_heap.hpp"
 #include "runtime/partitions/turn.hpp"
 
 namespace farheap::runtime {
 
-inline bool save_some(CoreHeap& heap, const Turn& turn) {
-  return heap.barrier().pass().take_turn(turn);
-}
+class CoreHeap;
 
-/// True if it did anything.
-inline bool do_upkeep(CoreHeap& heap, const Turn& turn) {
-  const bool evicted = heap.engine().make_room(turn);
-  const bool saved = save_some(heap, turn);
-  const bool sent = heap.engine().run_streams(turn);
-  return evicted || saved || sent;
-}
+/// The last stage of a turn, for a thread that has attended the roster. True if it did anything.
+bool do_upkeep(CoreHeap& heap, const Turn& turn);
 
 }  // namespace farheap::runtime

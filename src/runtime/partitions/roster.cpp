@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "base/bits.hpp"
 #include "base/units.hpp"
@@ -11,6 +12,11 @@ namespace {
 
 // A look takes a cache line from every other thread.
 constexpr Duration kRosterLookPeriod = std::chrono::microseconds(16);
+// A thread that has not looked for longer has been stopped, and a timer tick or the host stops all
+// of them at once. So the rest of that time does not count against the others.
+constexpr Duration kLongestWitnessedGap = 3 * kRosterLookPeriod;
+// A steady thread stays so through a stall of nearly this length.
+constexpr Duration kMostSteadiness = std::chrono::milliseconds(10);
 constexpr std::size_t kLeastPartitionBytes = 16 * kMiB;
 
 // It counts round and round.
@@ -28,19 +34,43 @@ std::size_t Roster::partitions_for(std::size_t cores, std::size_t budget_bytes) 
                                  kMostPartitions);
 }
 
+Roster::Roster(std::size_t partitions, std::size_t cores)
+    : partitions_(partitions), cores_(static_cast<int>(std::min(cores, kSeats))) {}
+
 void Roster::look(std::uint32_t thread_number, Instant now) {
-  attendance.seat = take_seat(thread_number, now);
-  attendance.roster = id_;
+  const std::uint64_t taken = taken_.load(std::memory_order_relaxed);
+  for_each_bit(taken, [this](std::size_t seat) { prefetch_for_read(&seats_[seat]); });
+  const Instant last_look = std::exchange(attendance.looked_at, now);
   attendance.look_at = now + kRosterLookPeriod;
-  std::uint64_t present = 0;
-  std::uint64_t prompt = 0;
-  for_each_bit(taken_.load(std::memory_order_relaxed), [&](std::size_t seat) {
-    const Duration silence = now - seats_[seat].pulse.load(std::memory_order_relaxed);
-    if (silence >= kGoneTime) return void(taken_ &= ~only_bit(seat));
-    present |= only_bit(seat);
-    prompt |= silence < kLateTime ? only_bit(seat) : 0;
+  const Duration gap = now - last_look;
+  attendance.steadiness = std::clamp(attendance.steadiness + (gap < kLapseTime ? gap : -gap),
+                                     Duration::zero(), kMostSteadiness);
+  const std::size_t seat = take_seat(thread_number, now);
+  const Roll roll = call_roll(
+      now, attendance.roster == id_ ? std::min(now, last_look + kLongestWitnessedGap) : now);
+  if (const std::uint64_t gone = taken & ~roll.present; gone != 0) taken_ &= ~gone;
+  if (attendance.roster == id_ && attendance.seat == seat && attendance.roll == roll) return;
+  attendance.roster = id_;
+  attendance.seat = seat;
+  attendance.roll = roll;
+  deal(roll);
+}
+
+Roster::Roll Roster::call_roll(Instant now, Instant seen_until) const {
+  Roll roll;
+  bool has_steady = false;
+  for_each_bit(taken_.load(std::memory_order_relaxed), [&](std::size_t index) {
+    const Seat& seat = seats_[index];
+    const Instant pulse = seat.pulse.load(std::memory_order_relaxed);
+    if (now - pulse >= kGoneTime) return;
+    roll.present |= only_bit(index);
+    roll.names = (roll.names * 1'000'003) + seat.thread_number.load(std::memory_order_relaxed);
+    if (seen_until - pulse < kLateTime && !seat.has_stepped_out.load(std::memory_order_relaxed))
+      roll.prompt |= only_bit(index);
+    has_steady |= now - pulse < kLapseTime && seat.is_steady.load(std::memory_order_relaxed);
   });
-  deal(present, prompt);
+  roll.fills_cores = has_steady && std::popcount(roll.present) >= cores_;
+  return roll;
 }
 
 // A seat that is taken from a thread just as it returns is only taken again at its next look.
@@ -58,41 +88,34 @@ std::size_t Roster::take_seat(std::uint32_t thread_number, Instant now) {
     seats_[own = free].thread_number.store(thread_number, std::memory_order_relaxed);
   }
   seats_[own].pulse.store(now, std::memory_order_relaxed);
+  seats_[own].is_steady.store(attendance.steadiness >= kSteadyTime, std::memory_order_relaxed);
+  seats_[own].has_stepped_out.store(false, std::memory_order_relaxed);
   return own;
 }
 
 // A keeper's partitions are neighbours, so that they lead to few servers.
-void Roster::deal(std::uint64_t present, std::uint64_t prompt) const {
-  const auto keepers = static_cast<std::size_t>(std::popcount(present));
+void Roster::deal(const Roll& roll) const {
+  const auto keepers = static_cast<std::size_t>(std::popcount(roll.present));
   View& view = attendance.view;
-  view.kept = view.stood_in_for = 0;
+  view = {.revision = view.revision + 1, .fills_cores = roll.fills_cores};
   for (std::size_t partition = 0; partition < partitions_; ++partition) {
-    std::uint32_t keeper = kNobody;
-    const std::size_t seat = prompt != 0 ? nth_seat(present, partition * keepers / partitions_) : 0;
+    const std::size_t seat =
+        roll.prompt != 0 ? nth_seat(roll.present, partition * keepers / partitions_) : 0;
     view.usual_keepers[partition] = seats_[seat].thread_number.load(std::memory_order_relaxed);
-    if ((prompt & only_bit(seat)) != 0) {
-      keeper = view.usual_keepers[partition];
-      if (seat == attendance.seat) view.kept |= only_partition(partition);
-    } else if (prompt == 0 || nth_seat(prompt, partition) == attendance.seat) {
-      view.stood_in_for |= only_partition(partition);
+    if ((roll.prompt & only_bit(seat)) == 0) {
+      view.late |= only_bit(partition);
+      if (roll.prompt == 0 || nth_seat(roll.prompt, partition) == attendance.seat)
+        view.stood_in_for |= only_bit(partition);
+    } else if (seat == attendance.seat) {
+      view.kept |= only_bit(partition);
     }
-    if (view.keepers[partition] != keeper) ++view.revision;
-    view.keepers[partition] = keeper;
   }
 }
 
 void Roster::step_out(Instant now) {
   if (attendance.roster != id_ || attendance.seat == kSeats) return;
-  seats_[attendance.seat].pulse.store(now - kLateTime, std::memory_order_relaxed);
+  seats_[attendance.seat].has_stepped_out.store(true, std::memory_order_relaxed);
   attendance.look_at = now;
-}
-
-bool Roster::is_attended_since(Instant since) const {
-  bool is_attended = false;
-  for_each_bit(taken_.load(std::memory_order_relaxed), [&](std::size_t seat) {
-    is_attended = is_attended || seats_[seat].pulse.load(std::memory_order_relaxed) > since;
-  });
-  return is_attended;
 }
 
 }  // namespace farheap::runtime

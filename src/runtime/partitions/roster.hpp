@@ -6,11 +6,11 @@
 
 #include <array>
 #include <atomic>
-#include <bit>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
 
+#include "base/bits.hpp"
 #include "base/clock.hpp"
 #include "base/spin_lock.hpp"
 #include "runtime/partitions/turn.hpp"
@@ -24,24 +24,35 @@ class Roster {
   static constexpr Duration kLateTime = std::chrono::microseconds(120);
   /// After this long, its partitions are dealt again.
   static constexpr Duration kGoneTime = std::chrono::milliseconds(20);
+  /// Once nobody has attended for this long, turns have ceased.
+  static constexpr Duration kLapseTime = std::chrono::microseconds(500);
+  /// A thread is steady once it has attended for this much longer than it has been away.
+  static constexpr Duration kSteadyTime = std::chrono::milliseconds(1);
   static constexpr std::uint32_t kNobody = ~std::uint32_t{0};
 
   /// What one thread last saw.
   struct View {
-    /// By partition, its keeper's thread number. It is `kNobody` while the keeper is late.
-    std::array<std::uint32_t, kMostPartitions> keepers{};
-    /// The same, whether or not the keeper is late.
+    /// `kNobody` while the usual one is late.
+    std::uint32_t keeper_of(std::size_t partition) const {
+      return (late & only_bit(partition)) != 0 ? kNobody : usual_keepers[partition];
+    }
+
+    /// By partition, its keeper's thread number.
     std::array<std::uint32_t, kMostPartitions> usual_keepers{};
     PartitionSet kept = 0;
+    /// Those whose keepers are late, and this thread's share of them.
+    PartitionSet late = 0;
     PartitionSet stood_in_for = 0;
-    /// It changes when `keepers` does.
+    /// It changes when any of the above does.
     std::uint32_t revision = 0;
+    /// As `Roster::fills_cores`.
+    bool fills_cores = false;
   };
 
   /// About one for each core, and fewer with a small budget.
   static std::size_t partitions_for(std::size_t cores, std::size_t budget_bytes);
 
-  explicit Roster(std::size_t partitions) : partitions_(partitions) {}
+  Roster(std::size_t partitions, std::size_t cores);
 
   std::size_t partitions() const { return partitions_; }
   /// Shows that this thread is serving. The result is the thread's own, until it calls this again.
@@ -53,8 +64,9 @@ class Roster {
   static const View& last_view() { return attendance.view; }
   /// For a thread that knows that it will be away: it is late at once.
   void step_out(Instant now);
-  /// Whether any thread has attended since then. If none has, the work is the background thread's.
-  bool is_attended_since(Instant since) const;
+  /// Whether every core has a thread that takes turns, and turns are coming steadily. Any work of
+  /// the background thread then takes a core from one of them.
+  bool fills_cores(Instant now) const { return call_roll(now, now).fills_cores; }
 
  private:
   static constexpr std::size_t kSeats = 64;
@@ -62,24 +74,43 @@ class Roster {
   struct alignas(kCacheLineBytes) Seat {
     std::atomic<Instant> pulse{};
     std::atomic<std::uint32_t> thread_number{kNobody};
+    std::atomic<bool> is_steady{false};
+    std::atomic<bool> has_stepped_out{false};
+  };
+  struct Roll {
+    bool operator==(const Roll&) const = default;
+
+    /// A bit for each seat whose thread is not gone, and for each whose thread is not late.
+    std::uint64_t present = 0;
+    std::uint64_t prompt = 0;
+    /// A digest of their thread numbers.
+    std::uint64_t names = 0;
+    bool fills_cores = false;
   };
   struct Attendance {
     std::uint64_t roster = 0;
+    Instant looked_at;
     Instant look_at;
     /// Or `kSeats`, if all were taken.
     std::size_t seat = kSeats;
+    /// The time that it has lately attended, less the time that it has been away.
+    Duration steadiness{};
+    Roll roll;
     View view;
   };
 
   void look(std::uint32_t thread_number, Instant now);
   std::size_t take_seat(std::uint32_t thread_number, Instant now);
-  void deal(std::uint64_t present, std::uint64_t prompt) const;
+  /// Threads are late if they were so at `seen_until`.
+  Roll call_roll(Instant now, Instant seen_until) const;
+  void deal(const Roll& roll) const;
 
   static inline std::atomic<std::uint64_t> last_id{0};
   static constinit thread_local Attendance attendance;
 
   const std::uint64_t id_ = ++last_id;
   const std::size_t partitions_;
+  const int cores_;
   /// A bit for each seat that is taken.
   std::atomic<std::uint64_t> taken_{0};
   std::array<Seat, kSeats> seats_;

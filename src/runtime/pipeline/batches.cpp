@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <chrono>
 #include <utility>
 
 #include "base/bits.hpp"
@@ -77,14 +76,6 @@ void Batches::dispatch() {
   dispatcher_.send();
 }
 
-// Saving and sending take long, so they wait a little for a turn that has no visits.
-bool Batches::keep_up(const Turn& turn, bool is_busy) {
-  constexpr Duration kLongestWait = std::chrono::microseconds(100);
-  if (is_busy && turn.now < kept_up_at_ + kLongestWait) return heap_.engine().make_room(turn);
-  kept_up_at_ = turn.now;
-  return do_upkeep(heap_, turn);
-}
-
 bool Batches::take_turn() {
   if (!space_.is_open() || std::exchange(is_in_turn_, true)) return false;
   const absl::Cleanup end_turn = [this] { is_in_turn_ = false; };
@@ -110,7 +101,7 @@ bool Batches::take_turn() {
     turn = attend();
   }
 
-  const bool kept_up = keep_up(turn, worked);
+  const bool kept_up = do_upkeep(heap_, turn);
   errands_.expect_more();
   dispatcher_.expect_outcomes();
   was_idle_ = !worked;

@@ -42,7 +42,6 @@ class Batches {
  private:
   Turn attend();
   void dispatch();
-  bool keep_up(const Turn& turn, bool is_busy);
 
   const ProcessMark process_;
   CoreSpace& space_;
@@ -58,7 +57,6 @@ class Batches {
   Stragglers stragglers_;
   /// The start of the last turn.
   Instant turn_began_;
-  Instant kept_up_at_;
   bool was_idle_ = false;
   /// A visitor that waits lets the thread's other tasks run.
   bool is_in_turn_ = false;

@@ -60,9 +60,9 @@ void Dispatcher::follow(const Roster::View& view, std::size_t partitions, Instan
   });
   keepers_ = only_bit(own_);
   for (std::size_t partition = 0; partition < partitions; ++partition) {
-    const MemberIndex keeper = (view.kept & only_partition(partition)) != 0
+    const MemberIndex keeper = (view.kept & only_bit(partition)) != 0
                                    ? own_
-                                   : circle_.member_on(view.keepers[partition], own_);
+                                   : circle_.member_on(view.keeper_of(partition), own_);
     keeper_of_[partition] = (deaf_ & only_bit(keeper)) != 0 ? own_ : keeper;
     keepers_ |= only_bit(keeper_of_[partition]);
   }
