@@ -8,6 +8,7 @@
 
 #include <array>
 #include <climits>
+#include <cstring>
 
 #include "base/check.hpp"
 
@@ -22,6 +23,36 @@ void clear_upper_registers() {
   if (__builtin_cpu_supports("avx")) __asm__ volatile("vzeroupper");
 #endif
 }
+
+#if defined(__x86_64__)
+constexpr std::size_t kCrcWordBytes = sizeof(std::uint64_t);
+constexpr std::size_t kMostBytesByWord = 768;
+
+// Short values of mixed sizes cost ISA-L more in mispredicted branches than its width gains.
+bool goes_by_word(std::string_view bytes) {
+  return bytes.size() >= kCrcWordBytes && bytes.size() <= kMostBytesByWord &&
+         __builtin_cpu_supports("sse4.2");
+}
+
+/// The odd bytes come first, as the end of a word of zeros, so the loop's end is the only branch.
+template <bool kCopies>
+[[gnu::target("sse4.2")]] std::uint32_t crc32c_by_word([[maybe_unused]] char* target,
+                                                       std::string_view bytes,
+                                                       std::uint32_t previous) {
+  const auto take_word = [&](std::size_t at) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, bytes.data() + at, sizeof word);
+    if constexpr (kCopies) std::memcpy(target + at, &word, sizeof word);
+    return word;
+  };
+  std::size_t at = ((bytes.size() - 1) % kCrcWordBytes) + 1;
+  const std::size_t bits = CHAR_BIT * at;
+  std::uint64_t crc = ~previous;
+  crc = _mm_crc32_u64(0, (take_word(0) ^ crc) << (64 - bits)) ^ (crc >> (bits - 1) >> 1);
+  for (; at < bytes.size(); at += kCrcWordBytes) crc = _mm_crc32_u64(crc, take_word(at));
+  return ~static_cast<std::uint32_t>(crc);
+}
+#endif
 
 // Polynomials modulo the checksum's own, with the highest bit standing for 1.
 constexpr std::uint32_t kPolynomial = 0x82F63B78;
@@ -76,11 +107,24 @@ std::uint32_t crc32c_join(std::uint32_t of_a, std::uint32_t of_b, std::uint32_t 
 }
 
 [[gnu::noinline]] std::uint32_t crc32c(std::string_view bytes, std::uint32_t previous) noexcept {
+#if defined(__x86_64__)
+  if (goes_by_word(bytes)) return crc32c_by_word<false>(nullptr, bytes, previous);
+#endif
   FARHEAP_CHECK(bytes.size() <= INT_MAX);
   // ISA-L only reads the buffer, and leaves both inversions to its caller.
   auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
   const std::uint32_t crc = ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~previous);
   clear_upper_registers();
+  return crc;
+}
+
+std::uint32_t copy_with_crc32c(char* target, std::string_view bytes,
+                               std::uint32_t previous) noexcept {
+#if defined(__x86_64__)
+  if (goes_by_word(bytes)) return crc32c_by_word<true>(target, bytes, previous);
+#endif
+  const std::uint32_t crc = crc32c(bytes, previous);
+  bytes.copy(target, bytes.size());
   return crc;
 }
 

@@ -1,4 +1,4 @@
-// CRC32C (Castagnoli), computed by ISA-L with the best instructions that the processor has.
+// CRC32C (Castagnoli), computed with the best instructions that the processor has.
 #pragma once
 
 #include <cstdint>
@@ -8,6 +8,9 @@ namespace farheap {
 
 /// Checksums chain: crc32c(b, crc32c(a)) is the checksum of a followed by b.
 std::uint32_t crc32c(std::string_view bytes, std::uint32_t previous = 0) noexcept;
+/// The same, and copies the bytes to `target`.
+std::uint32_t copy_with_crc32c(char* target, std::string_view bytes,
+                               std::uint32_t previous) noexcept;
 /// The checksum of a followed by b, from their own and without their bytes.
 std::uint32_t crc32c_join(std::uint32_t of_a, std::uint32_t of_b, std::uint32_t b_bytes) noexcept;
 

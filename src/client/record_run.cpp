@@ -18,7 +18,9 @@ constexpr std::size_t kRunPageBytes = 8 * kKiB;
 constexpr std::size_t kFirstRunPageBytes = 512;
 /// A larger record gets a buffer to itself.
 constexpr std::size_t kMostPagedRecordBytes = 256 * kKiB;
-constexpr std::size_t kMostSparePages = 8 * kMiB / kRunPageBytes;
+constexpr std::size_t kMostSpareBytes = 8 * kMiB;
+/// To keep a record in one piece, a writer leaves at most this share of a page empty.
+constexpr std::size_t kPageBytesPerSkippedByte = 8;
 
 std::shared_ptr<char> new_bytes(std::size_t bytes) {
   // `malloc` would keep a freed one for each thread that had ever made such a copy.
@@ -29,16 +31,16 @@ std::shared_ptr<char> new_bytes(std::size_t bytes) {
   return {new char[bytes], [](const char* held) { delete[] held; }};
 }
 
-/// A steady writer touches no fresh memory, and gets the blocks that were used last. They are all
-/// of one size. A thread that finds another here uses `malloc`, since that one may have lost its
+/// A steady writer touches no fresh memory, and gets the blocks that were used last. A thread that finds another here uses `malloc`, since that one may have lost its
 /// core.
+template <std::size_t kBytes>
 class SpareBlocks {
  public:
-  void* take(std::size_t bytes) {
+  void* take() {
     if (const std::unique_lock lock(lock_, std::try_to_lock); lock && count_ != 0) {
       return spare_[--count_];
     }
-    return operator new(bytes);
+    return operator new(kBytes);
   }
   void give_back(void* block) {
     if (const std::unique_lock lock(lock_, std::try_to_lock); lock && count_ != spare_.size()) {
@@ -51,7 +53,7 @@ class SpareBlocks {
  private:
   SpinLock lock_;
   std::size_t count_ = 0;
-  std::array<void*, kMostSparePages> spare_{};
+  std::array<void*, kMostSpareBytes / kBytes> spare_{};
 };
 
 /// A page and the count of its owners lie in one spare block.
@@ -65,19 +67,35 @@ struct PageAllocator {
   bool operator==(const PageAllocator&) const = default;
 
   T* allocate(std::size_t /*one*/) {
-    return static_cast<T*>(per_process<SpareBlocks>().take(sizeof(T)));
+    return static_cast<T*>(per_process<SpareBlocks<sizeof(T)>>().take());
   }
-  void deallocate(T* block, std::size_t /*one*/) { per_process<SpareBlocks>().give_back(block); }
+  void deallocate(T* block, std::size_t /*one*/) { per_process<SpareBlocks<sizeof(T)>>().give_back(block); }
 };
 
+template <std::size_t kBytes>
 std::shared_ptr<char> new_page() {
-  using Page = std::array<char, kRunPageBytes>;
+  using Page = std::array<char, kBytes>;
   auto page = std::allocate_shared_for_overwrite<Page>(PageAllocator<Page>());
   char* const bytes = page->data();
   return {std::move(page), bytes};
 }
 
 }  // namespace
+
+void RunWriter::add(const protocol::WriteRecord& record, std::uint64_t charged_bytes) {
+  if (char* const place = try_reserve(record.encoded_bytes(), charged_bytes)) {
+    return record.encode(place);
+  }
+  add_across_pages(record);
+  count(record.encoded_bytes(), charged_bytes);
+}
+
+bool RunWriter::try_skip_to_next_page(std::size_t record_bytes) {
+  const std::size_t page_bytes = std::max<std::size_t>(page_bytes_, kRunPageBytes);
+  if (record_bytes > page_bytes || page_room_ > page_bytes / kPageBytesPerSkippedByte) return false;
+  turn_page(page_ ? kRunPageBytes : record_bytes);
+  return true;
+}
 
 void RunWriter::add_across_pages(const protocol::WriteRecord& record) {
   const std::size_t bytes = record.encoded_bytes();
@@ -116,11 +134,18 @@ void RunWriter::turn_page(std::size_t wanted_bytes) {
   if (piece_start_ != cursor_) {
     pieces_.push_back({std::string_view(piece_start_, cursor_), std::move(page_)});
   }
-  const bool small = wanted_bytes <= kFirstRunPageBytes;
-  page_ = small ? new_bytes(kFirstRunPageBytes) : new_page();
-  page_room_ = small ? kFirstRunPageBytes : kRunPageBytes;
+  if (wanted_bytes <= kFirstRunPageBytes) {
+    page_ = new_bytes(kFirstRunPageBytes);
+    page_bytes_ = kFirstRunPageBytes;
+  } else if (pages_ == Pages::kLargeOnceBusy && page_bytes_ >= kRunPageBytes) {
+    page_ = new_page<kLargePageBytes>();
+    page_bytes_ = kLargePageBytes;
+  } else {
+    page_ = new_page<kRunPageBytes>();
+    page_bytes_ = kRunPageBytes;
+  }
+  page_room_ = page_bytes_;
   piece_start_ = cursor_ = page_.get();
-  prefetch_bytes(cursor_, small ? 0 : kKiB, true);
 }
 
 RecordRun RunWriter::finish(protocol::ShardIndex shard) {
@@ -130,7 +155,7 @@ RecordRun RunWriter::finish(protocol::ShardIndex shard) {
 }
 
 void RunWriter::release_page() {
-  if (is_empty()) *this = {};
+  if (is_empty()) use(std::exchange(*this, {}).pages_);
 }
 
 }  // namespace farheap::client

@@ -1,7 +1,7 @@
 // A few of one shard's records, encoded once for all of its copies, and the writer that makes them.
 //
 // Records lie end to end in pages from a process-wide pool, and are sent from where they lie. A
-// writer goes on filling its page after a run has ended, so no page is left part empty.
+// writer goes on filling its page after a run has ended, so little of a page is left empty.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -26,7 +26,7 @@ struct RecordRun {
   std::size_t bytes = 0;
   /// The credit that was spent on these objects since each was last in a run.
   std::uint64_t charged_bytes = 0;
-  absl::InlinedVector<transport::SharedBytes, 2> pieces;
+  absl::InlinedVector<transport::SharedBytes, 3> pieces;
   /// Other shards get the same, or it has none of the program's writes. So it does not count among
   /// `runs_to_lost_shards`.
   bool is_redundant = false;
@@ -35,23 +35,27 @@ struct RecordRun {
 /// One thread at a time may use it.
 class RunWriter {
  public:
+  /// Each new page costs its writer several lines of another core's cache.
+  enum class Pages : std::uint8_t { kSmall, kLargeOnceBusy };
+  static constexpr std::size_t kLargePageBytes = std::size_t{32} << 10;
+
+  void use(Pages pages) { pages_ = pages; }
   bool is_empty() const { return record_count_ == 0; }
   /// If not, the run must be finished first.
-  bool has_room_for(const protocol::WriteRecord& record) const {
-    return is_empty() || bytes_ + record.encoded_bytes() <= RecordRun::kMostBytes;
+  bool has_room_for(std::size_t record_bytes) const {
+    return bytes_ + record_bytes <= RecordRun::kMostBytes || is_empty();
   }
   /// The key and the value must be within the limits in object.hpp.
-  void add(const protocol::WriteRecord& record, std::uint64_t charged_bytes) {
-    const std::size_t bytes = record.encoded_bytes();
-    if (bytes <= page_room_) [[likely]] {
-      record.encode(cursor_);
-      advance(bytes);
-    } else {
-      add_across_pages(record);
-    }
-    ++record_count_;
-    bytes_ += static_cast<std::uint32_t>(bytes);
-    charged_bytes_ += static_cast<std::uint32_t>(charged_bytes);
+  void add(const protocol::WriteRecord& record, std::uint64_t charged_bytes);
+  /// Adds a record that the caller will encode at the place returned. Null, with nothing added, if
+  /// it would not lie within one page.
+  char* try_reserve(std::size_t record_bytes, std::uint64_t charged_bytes) {
+    if (record_bytes > page_room_ && !try_skip_to_next_page(record_bytes)) [[unlikely]]
+      return nullptr;
+    char* const place = cursor_;
+    advance(record_bytes);
+    count(record_bytes, charged_bytes);
+    return place;
   }
   /// Where the next record will start.
   const char* cursor() const { return cursor_; }
@@ -62,6 +66,12 @@ class RunWriter {
   void release_page();
 
  private:
+  void count(std::size_t record_bytes, std::uint64_t charged_bytes) {
+    ++record_count_;
+    bytes_ += static_cast<std::uint32_t>(record_bytes);
+    charged_bytes_ += static_cast<std::uint32_t>(charged_bytes);
+  }
+  bool try_skip_to_next_page(std::size_t record_bytes);
   void add_across_pages(const protocol::WriteRecord& record);
   void append(std::string_view bytes);
   void advance(std::size_t bytes) {
@@ -78,6 +88,8 @@ class RunWriter {
   std::uint32_t bytes_ = 0;
   std::uint32_t charged_bytes_ = 0;
 
+  std::uint32_t page_bytes_ = 0;
+  Pages pages_ = Pages::kSmall;
   const char* piece_start_ = nullptr;
   std::shared_ptr<char> page_;
   decltype(RecordRun::pieces) pieces_;

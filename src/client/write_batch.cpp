@@ -26,7 +26,7 @@ void WriteBatch::add(protocol::ShardIndex shard, const protocol::WriteRecord& re
                      std::uint64_t charged_bytes) {
   writers_.resize(shard_count_);
   RunWriter& writer = writers_.at(shard);
-  if (!writer.has_room_for(record)) runs_.push_back(writer.finish(shard));
+  if (!writer.has_room_for(record.encoded_bytes())) runs_.push_back(writer.finish(shard));
   writer.add(record, charged_bytes);
   bytes_ += record.encoded_bytes();
 }

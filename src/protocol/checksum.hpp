@@ -15,6 +15,11 @@ inline std::uint32_t object_checksum(std::uint64_t hash, std::string_view value)
   return crc32c(value, static_cast<std::uint32_t>(hash));
 }
 
+/// The same, and copies the value to `target`.
+inline std::uint32_t copy_with_checksum(char* target, std::uint64_t hash, std::string_view value) {
+  return copy_with_crc32c(target, value, static_cast<std::uint32_t>(hash));
+}
+
 inline std::uint32_t object_checksum(HeapId heap, ContainerId container, std::string_view key,
                                      std::string_view value) {
   return object_checksum(key_hash(container_seed(heap, container), key), value);

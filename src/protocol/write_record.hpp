@@ -26,12 +26,13 @@ struct WriteRecord {
   std::size_t encoded_bytes() const { return kHeaderBytes + key.size() + value.size(); }
 
   /// Writes `encoded_bytes()` bytes.
-  void encode(char* at) const {
+  void encode(char* at) const { store_bytes(encode_header_and_key(at), value); }
+  /// Returns where the value goes.
+  char* encode_header_and_key(char* at) const {
     at = encode_header(at);
     // The usual key takes no call.
-    at = key.size() == sizeof(std::uint64_t) ? store(at, load<std::uint64_t>(key.data()))
-                                             : store_bytes(at, key);
-    store_bytes(at, value);
+    return key.size() == sizeof(std::uint64_t) ? store(at, load<std::uint64_t>(key.data()))
+                                               : store_bytes(at, key);
   }
   /// Returns where the key goes.
   char* encode_header(char* at) const {

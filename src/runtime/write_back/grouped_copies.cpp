@@ -121,7 +121,7 @@ std::vector<client::RecordRun> GroupedCopies::to_runs(protocol::ShardIndex shard
         .erased = header.erased,
         .key = key,
         .value = value};
-    if (!writer.has_room_for(record)) runs.push_back(writer.finish(shard));
+    if (!writer.has_room_for(record.encoded_bytes())) runs.push_back(writer.finish(shard));
     writer.add(record, header.charged_bytes);
   }
   if (!writer.is_empty()) runs.push_back(writer.finish(shard));

@@ -11,7 +11,6 @@
 
 #include "base/pause_point.hpp"
 #include "base/units.hpp"
-#include "protocol/checksum.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -50,72 +49,18 @@ Outbox::Outbox(std::uint32_t shard_count, DirtyMap& dirty, WriteBackRoom& room, 
       lanes_(shard_count),
       saved_by_shard_(shard_count),
       collecting_(shard_count),
-      unsaved_(shard_count) {}
+      unsaved_(shard_count) {
+  if (room.allowance_bytes() / shard_count < 2 * client::RunWriter::kLargePageBytes) return;
+  for (ShardLane& lane : lanes_) {
+    lane.part(Order::kOrdinary).writer.use(client::RunWriter::Pages::kLargeOnceBusy);
+  }
+}
 
 // A heap with nothing on its way has room for one batch, so one that is stuck cannot stop others.
 bool Outbox::has_room(Saver saver) const {
   return !has_failed() &&
          (room_.admits(saver) || (saved_ticket() + 1 == open_ticket() &&
                                   open_bytes_ < batch_bytes_ && !room_.is_copying_large()));
-}
-
-// Each pass starts the cache misses that the next one needs.
-void Outbox::save(std::span<Copy> copies, Saver saver, bool only_if_dirty) {
-  for (const Copy& copy : copies) {
-    lanes_[shard_of(copy.hash)].prefetch(Order::kOrdinary);
-    dirty_.prefetch(*copy.entry);
-  }
-  std::array<std::uint16_t, 64> bytes_by_lane{};  // Only a guess, for the prefetch.
-  for (Copy& copy : copies) {
-    const protocol::ShardIndex shard = shard_of(copy.hash);
-    const std::string_view value = copy.content().value;
-    const std::size_t bytes =
-        protocol::WriteRecord{.key = copy.entry->key(), .value = value}.encoded_bytes();
-    std::uint16_t& earlier_bytes = bytes_by_lane[shard % bytes_by_lane.size()];
-    lanes_[shard].prefetch_room(Order::kOrdinary, bytes, earlier_bytes);
-    earlier_bytes += static_cast<std::uint16_t>(bytes);
-    copy.checksum = protocol::object_checksum(copy.hash, value);
-  }
-  WriteBackRoom::Bytes counted{};
-  for (Copy& copy : copies) {
-    ShardLane& lane = lanes_[shard_of(copy.hash)];
-    const std::lock_guard lock(lane.lock());
-    if (only_if_dirty && !copy.entry->has(State::kDirty)) continue;
-    if (groups_.load(std::memory_order_relaxed) != nullptr) keep_growth_out_of_journal(lane, copy);
-    const Ticket ticket = open_ticket();
-    pause_point("outbox.copying");
-    append(lane, copy, saver, Order::kOrdinary, ticket, counted);
-  }
-  count(counted);
-}
-
-void Outbox::save_first(Copy& copy) {
-  const Entry& entry = *copy.entry;
-  ShardLane& lane = lanes_[shard_of(copy.hash)];
-  lane.prefetch(Order::kFirst);
-  copy.checksum = protocol::object_checksum(copy.hash, entry.value());
-  lane.prefetch_room(Order::kFirst, entry.bytes());
-
-  // A dirty entry holds an ordinary write, which may refer to what earlier first copies carry.
-  const bool is_dirty = entry.has(State::kDirty);
-  const Ticket referable = referable_;
-  const bool waits = is_dirty && !is_saved(referable);
-  if (waits) close(referable);
-
-  WriteBackRoom::Bytes counted{};
-  {
-    const std::lock_guard lock(lane.lock());
-    // An older, ordinary copy in the same batch would arrive after this one.
-    const bool is_mirrored = copy.source->mirrors(entry.key());
-    if (entry.ticket == lane.part(Order::kOrdinary).ticket || is_mirrored) close(entry.ticket);
-    if (groups_.load(std::memory_order_relaxed) != nullptr) keep_growth_out_of_journal(lane, copy);
-    const Ticket ticket = open_ticket();
-    append(lane, copy, Saver::kCaller, Order::kFirst, ticket, counted);
-    if (waits && is_mirrored) mirrored_->make_wait(ticket);
-    lane.part(Order::kFirst).waits |= waits && !is_mirrored;
-    if (!is_dirty) raise(referable_, ticket);
-  }
-  count(counted);
 }
 
 void Outbox::with_lanes_locked(FunctionRef<void()> action) {
@@ -160,75 +105,6 @@ bool Outbox::try_share_last_drop(Source& source, FunctionRef<void()> change_inde
 
 void Outbox::send_between_groups(SendDrop send) {
   with_lanes_locked([&] { queue_drop(std::move(send)); });
-}
-
-[[gnu::always_inline]] inline void Outbox::write_record(ShardLane& lane, const Copy& copy,
-                                                        Saver saver, Order order, Ticket ticket,
-                                                        WriteBackRoom::Bytes& counted) {
-  const Entry& entry = *copy.entry;
-  const Copy::Content content = copy.content();
-  const bool is_erased = !content.exists;
-  const protocol::WriteRecord record{.container = copy.source->container,
-                                     .checksum = is_erased ? 0 : copy.checksum,
-                                     .erased = is_erased,
-                                     .key = entry.key(),
-                                     .value = is_erased ? std::string_view() : content.value};
-  if (copy.source->mirrors(record.key)) [[unlikely]] {
-    const std::optional value = is_erased ? std::nullopt : std::optional(record.value);
-    return write_mirrored({{record.container, record.key, value},
-                           value && copy.source->mirrored.load()->is_mere_data(*value),
-                           ticket,
-                           order,
-                           saver,
-                           is_erased ? 0 : charged_bytes(entry)},
-                          counted);
-  }
-  if (groups_.load(std::memory_order_relaxed) != nullptr &&
-      try_write_grouped(lane, copy, record, order, ticket)) {
-    return;
-  }
-  ShardLane::Part& part = lane.part(order);
-  if (!part.writer.is_empty() && (part.ticket != ticket || !part.writer.has_room_for(record))) {
-    lane.finish(order, shard_of(copy.hash), counted);
-  }
-  part.ticket = ticket;
-  const IsOwnWrite is_own = copy.source->is_own_write.load(std::memory_order_relaxed);
-  if (is_own == nullptr || !is_own(record)) part.has_programs_write = true;
-  part.writer.add(record, is_erased ? 0 : charged_bytes(entry));
-  part.end.store(part.writer.cursor(), std::memory_order_relaxed);
-  part.last_saver = saver;
-  part.uncounted_bytes += static_cast<std::uint32_t>(record.encoded_bytes());
-  if (part.uncounted_bytes >= counting_step_bytes_) part.count(counted);
-}
-
-void Outbox::write_mirrored(const MirroredCopies::Copy& copy, WriteBackRoom::Bytes& counted) {
-  const auto [order, bytes] = mirrored_->add(copy);
-  if (order != Order::kGrouped) {
-    counted.at(static_cast<std::size_t>(copy.saver)) += static_cast<std::int64_t>(bytes);
-  } else if (groups_.load()->room.take(bytes)) {
-    close(copy.ticket);
-  }
-}
-
-void Outbox::append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,
-                    WriteBackRoom::Bytes& counted) {
-  Entry& entry = *copy.entry;
-  const std::uint32_t state = entry.state.load();
-  const std::atomic<SpaceIndex>* index = copy.source->index;
-  copy.was_copied = index == nullptr || entry.space() == index->load(std::memory_order_relaxed);
-  if (copy.was_copied) {
-    write_record(lane, copy, saver, order, ticket, counted);
-  } else {
-    copy.unspent_credit_bytes = charged_bytes(entry);
-  }
-
-  // Before the entry looks clean, so that a barrier that finds it so seals this ticket.
-  if (used_ != ticket && raise(used_, ticket)) ports_.wake(false);
-  if (copy.source->last_ticket != ticket) raise(copy.source->last_ticket, ticket);
-  entry.ticket.store(ticket, std::memory_order_relaxed);
-  copy.was_dirty = (state & State::kDirty) != 0;
-  if (copy.was_dirty) dirty_.clear(entry);
-  entry.state.fetch_and(~(State::kDirty | State::kCharged | State::kHeld));
 }
 
 bool Outbox::raise(std::atomic<Ticket>& newest, Ticket ticket) const {

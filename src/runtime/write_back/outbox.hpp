@@ -93,10 +93,12 @@ class Outbox {
     Source* source;
     bool was_copied = false;
     bool was_dirty = false;
-    std::uint32_t checksum = 0;
+    std::uint32_t checksum = 0;  // Only of a long value.
     std::uint64_t unspent_credit_bytes = 0;  // Of a copy that was discarded.
     /// For `save`: what to copy in place of an entry that a guard is changing.
     const Content* earlier = nullptr;
+    /// Where its record has yet to be written, before its lane is unlocked.
+    char* place = nullptr;
   };
   /// As `HeapSession::drop`, for one container.
   using SendDrop = std::function<void(client::Done)>;
@@ -233,14 +235,23 @@ class Outbox {
   void close(Ticket ticket);
   /// Needs the lane's lock. Closes the open batch if this plain copy would outgrow a grouped one.
   void keep_growth_out_of_journal(ShardLane& lane, const Copy& copy);
-  /// Needs the lane's lock. Adds to `counted` what the room must be told.
+
+  // In outbox_copying.cpp. They add to `counted` what the room must be told.
+  /// A bit for each of a few copies.
+  using CopySet = std::uint64_t;
+  /// Returns those that it has left, because another thread had their lanes. It saves at least one.
+  CopySet save_some(std::span<Copy> copies, CopySet wanted, Saver saver, bool only_if_dirty,
+                    WriteBackRoom::Bytes& counted);
+  /// These need the lane's lock. They may only reserve the copy's `place`, unless it is grouped.
   void append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,
               WriteBackRoom::Bytes& counted);
-  void write_record(ShardLane& lane, const Copy& copy, Saver saver, Order order, Ticket ticket,
-                    WriteBackRoom::Bytes& counted);
+  void add_record(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,
+                  WriteBackRoom::Bytes& counted);
+  bool try_write_outside_runs(ShardLane& lane, const Copy& copy, Saver saver, Order order,
+                              Ticket ticket, WriteBackRoom::Bytes& counted);
   void write_mirrored(const MirroredCopies::Copy& copy, WriteBackRoom::Bytes& counted);
-  void count(const WriteBackRoom::Bytes& bytes);
 
+  void count(const WriteBackRoom::Bytes& bytes);
   void close_if_due(Instant now);
   Job::Progress collect_some();
   bool try_empty_some_lanes(Collection& collection);

@@ -72,9 +72,9 @@ class ShardLane {
     prefetch_for_write(&ordinary_);
     if (order == Order::kFirst) prefetch_for_write(&first_);
   }
-  void prefetch_room(Order order, std::size_t bytes, std::size_t after_bytes = 0) {
+  void prefetch_room(Order order, std::size_t bytes) {
     const char* end = part(order).end.load(std::memory_order_relaxed);
-    if (end != nullptr) prefetch_bytes(end + after_bytes, std::min<std::size_t>(bytes, 1024), true);
+    if (end != nullptr) prefetch_bytes(end, std::min<std::size_t>(bytes, 1024), true);
   }
   void prefetch_to_take() {
     prefetch_bytes(reinterpret_cast<const char*>(&ordinary_), sizeof ordinary_, true);
@@ -82,8 +82,12 @@ class ShardLane {
     prefetch_for_read(&finished_);
   }
 
+  /// Needs the lock. It is for `prefetch_room`.
+  void publish_cursor(Order order) {
+    part(order).end.store(part(order).writer.cursor(), std::memory_order_relaxed);
+  }
   /// Needs the lock. Ends the run that is being written.
-  void finish(Order order, protocol::ShardIndex shard, WriteBackRoom::Bytes& counted) {
+  [[gnu::noinline]] void finish(Order order, protocol::ShardIndex shard, WriteBackRoom::Bytes& counted) {
     finished_.push_back(end_run(order, shard, counted));
   }
 
