@@ -19,7 +19,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kLoopStackBytes = 512 * kKiB;
 // By `Slice`. The kernel charges by the segment, which holds a little over 63 KiB.
-constexpr std::array kStreamSliceBytes{24 * kKiB, 63 * kKiB, 126 * kKiB};
+constexpr std::array kStreamSliceBytes{63 * kKiB, 126 * kKiB};
 
 constexpr Duration kStreamPulsePeriod = 100us;
 
@@ -38,13 +38,10 @@ constexpr Duration kLoopIsBehindAfter = 1ms;
 constexpr int kRestPerSendingTime = 4;
 constexpr Duration kLongestSendingRest = 200us;
 constexpr Duration kSendingIsBehindAfter = 1ms;
-// A thread that was idle this recently can afford brief slices.
-constexpr Duration kRecentlyIdle = 500us;
 
 struct SendingPace {
   Instant rest_until;
   Instant caught_up_at;
-  Instant idle_at;
 };
 constinit thread_local SendingPace sending_pace{};
 
@@ -61,17 +58,15 @@ StreamRoles::~StreamRoles() = default;
 bool StreamRoles::take_turn(const Turn& turn) { return try_run_loop(turn) || try_send(turn); }
 
 bool StreamRoles::try_send(const Turn& turn) {
-  auto& [rest_until, caught_up_at, idle_at] = sending_pace;
-  if (turn.is_idle) idle_at = turn.now;
+  auto& [rest_until, caught_up_at] = sending_pace;
   if (turn.now < rest_until) return false;
-  if (!loop_.has_slices_to_send()) {
+  if (!loop_.has_sending_step_for(turn.thread_number, turn.now)) {
     caught_up_at = turn.now;
     return false;
   }
   const Instant start = Clock::now();
   const bool is_behind = start - caught_up_at >= kSendingIsBehindAfter;
-  const bool has_time = !is_behind && start - idle_at < kRecentlyIdle;
-  if (!send(has_time ? Slice::kBrief : Slice::kShort, turn.thread_number)) return false;
+  if (!loop_.take_sending_step(kStreamSliceBytes.front(), turn.thread_number, start)) return false;
   if (!is_behind) {
     const Instant end = Clock::now();
     rest_until = end + std::min(kRestPerSendingTime * (end - start), kLongestSendingRest);

@@ -33,8 +33,8 @@ class StreamRoles {
 
   /// Each returns whether it did anything. The caller of the first must hold no lock.
   bool take_turn(const Turn& turn);
-  /// A longer slice costs less for each byte. They keep a thread for about 15, 30 and 55 µs.
-  enum class Slice : std::uint8_t { kBrief, kShort, kLong };
+  /// A longer slice costs less for each byte. They keep a thread for about 25 and 50 µs.
+  enum class Slice : std::uint8_t { kShort, kLong };
   bool send(Slice slice, std::uint32_t thread_number);
   bool has_long_work() const { return has_long_work_; }
 

@@ -76,9 +76,19 @@ bool EventLoop::run_briefly() {
 
 bool EventLoop::send_slice(std::size_t most_bytes, std::size_t thread_number) {
   if (!has_slices_to_send() || !send_board_.send_slice(most_bytes, thread_number)) return false;
-  // This thread may never come back for the rest.
-  if (has_slices_to_send() && state_ == State::kAsleep) wake();
+  leave_slices_to_loop();
   return true;
+}
+
+bool EventLoop::take_sending_step(std::size_t most_bytes, std::size_t thread_number, Instant now) {
+  if (!send_board_.take_step(most_bytes, thread_number, now)) return false;
+  leave_slices_to_loop();
+  return true;
+}
+
+// This thread may never come back for the rest.
+void EventLoop::leave_slices_to_loop() {
+  if (has_slices_to_send() && state_ == State::kAsleep) wake();
 }
 
 bool EventLoop::run_callbacks(Duration timeout) {

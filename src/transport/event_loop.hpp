@@ -60,6 +60,11 @@ class EventLoop {
   /// call send those.
   bool has_slices_to_send() const { return send_board_.listed() != 0; }
   bool send_slice(std::size_t most_bytes, std::size_t thread_number);
+  /// As `SendBoard`'s.
+  bool has_sending_step_for(std::size_t thread_number, Instant now) const {
+    return send_board_.has_step_for(thread_number, now);
+  }
+  bool take_sending_step(std::size_t most_bytes, std::size_t thread_number, Instant now);
 
  private:
   friend class Stream;
@@ -69,6 +74,7 @@ class EventLoop {
   struct Watch;
   enum class State : std::uint8_t { kAwake, kAsleep, kWoken };
 
+  void leave_slices_to_loop();
   bool run_callbacks(Duration timeout);
   bool run_timers();
   bool run_watchers(Duration timeout);

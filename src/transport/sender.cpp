@@ -42,21 +42,24 @@ bool Sender::refill() {
   return !leaving_.empty();
 }
 
-bool Sender::try_send(std::size_t most_bytes, std::vector<char>& buffer) {
+bool Sender::try_send(std::size_t most_bytes, std::vector<char>& buffer, SendSteps steps) {
   const std::unique_lock role(role_, std::try_to_lock);
   if (!role) return false;
   pause_point("sender.sending");
   wire_->push();
+  const bool was_sealed = has_sealed_slice();
+  if (was_sealed) buffer = write_sealed();
   if (!sealer_) {
     drop_queued();
-  } else if (wire_->has_room()) {
-    seal_and_write(most_bytes, buffer);
+  } else if (wire_->has_room() && (steps == SendSteps::kAll || !was_sealed)) {
+    seal(most_bytes, buffer);
+    if (steps == SendSteps::kAll && has_sealed_slice()) buffer = write_sealed();
   }
   if (on_kernel_full_ && wire_->is_kernel_full()) on_kernel_full_();
   return true;
 }
 
-void Sender::seal_and_write(std::size_t most_bytes, std::vector<char>& buffer) {
+void Sender::seal(std::size_t most_bytes, std::vector<char>& buffer) {
   // Equal slices take no more system calls than full ones and a rest.
   const std::size_t queued = queued_bytes();
   if (queued == 0) return;
@@ -73,14 +76,23 @@ void Sender::seal_and_write(std::size_t most_bytes, std::vector<char>& buffer) {
     bytes += text_bytes;
   }
   leaving_.drop_spent();
-  wire_->write({buffer.data(), end});
-  queued_bytes_ -= bytes;
+  if (bytes == 0) return;
+  sealed_ = {buffer.data(), end};
+  buffer_.swap(buffer);
+  sealed_text_bytes_.store(bytes, std::memory_order_relaxed);
+}
+
+std::vector<char> Sender::write_sealed() {
+  wire_->write(sealed_);
+  queued_bytes_ -= sealed_text_bytes_.exchange(0, std::memory_order_relaxed);
+  return std::exchange(buffer_, {});
 }
 
 void Sender::try_alert() {
   const std::unique_lock role(role_, std::try_to_lock);
   if (!role) return;
   wire_->push();
+  if (has_sealed_slice()) write_sealed();
   if (const auto sealer = std::exchange(sealer_, nullptr)) {
     std::array<char, RecordSealer::kMostAddedBytes> alert{};
     wire_->write({alert.data(), sealer->seal_bad_record_alert(alert.data())});

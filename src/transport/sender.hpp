@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <span>
@@ -19,6 +20,9 @@
 
 namespace farheap::transport {
 
+/// Sealing a slice and writing it take about as long as each other.
+enum class SendSteps : std::uint8_t { kAll, kOne };
+
 class Sender {
  public:
   /// These three are for the loop. Nothing is sent before `start`.
@@ -31,8 +35,9 @@ class Sender {
   std::size_t queued_bytes() const { return queued_bytes_; }
   bool can_send() const;
   /// Sends at most so many of the queued bytes, unless another thread has the role. `buffer` is the
-  /// caller's, so that it stays in that thread's cache.
-  bool try_send(std::size_t most_bytes, std::vector<char>& buffer);
+  /// caller's, so that it stays in that thread's cache. A step that only seals keeps it, and
+  /// the one that writes gives it to its own caller.
+  bool try_send(std::size_t most_bytes, std::vector<char>& buffer, SendSteps steps = SendSteps::kAll);
   /// Tells the peer that its bytes did not authenticate, if the role is free. That is the last
   /// record, so all frames are dropped from then on.
   void try_alert();
@@ -42,13 +47,19 @@ class Sender {
 
   /// Whether there is anything to seal.
   bool refill();
-  void seal_and_write(std::size_t most_bytes, std::vector<char>& buffer);
+  bool has_sealed_slice() const { return sealed_text_bytes_.load(std::memory_order_relaxed) != 0; }
+  void seal(std::size_t most_bytes, std::vector<char>& buffer);
+  /// Returns the buffer.
+  std::vector<char> write_sealed();
   void drop_queued();
 
   std::shared_ptr<Wire> wire_;
   std::function<void()> on_kernel_full_;
   std::atomic<std::size_t> queued_bytes_{0};
   std::atomic<bool> is_listed_{false};
+  std::atomic<std::uint64_t> regular_{0};
+  /// They still count as queued.
+  std::atomic<std::size_t> sealed_text_bytes_{0};
 
   SpinLock arriving_lock_;
   SendQueue arriving_;
@@ -56,6 +67,8 @@ class Sender {
   /// Guards the rest, and the wire's output.
   Role role_;
   SendQueue leaving_;
+  std::vector<char> buffer_;
+  std::string_view sealed_;
   std::shared_ptr<RecordSealer> sealer_;  ///< Null after the alert.
 };
 
