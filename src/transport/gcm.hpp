@@ -36,10 +36,6 @@ class Gcm {
   /// authenticated but not encrypted. Never seal with a nonce twice.
   virtual void seal(const Nonce& nonce, std::string_view header, std::string_view input,
                     char* output, char* tag) = 0;
-  /// The same for a text that lies in parts, with no other call in between.
-  virtual void begin_sealing(const Nonce& nonce, std::string_view header) = 0;
-  virtual void seal_part(std::string_view input, char* output) = 0;
-  virtual void end_sealing(char* tag) = 0;
   /// Says whether the message is authentic. If it is not, `output` must not be used.
   [[nodiscard]] virtual bool open(const Nonce& nonce, std::string_view header,
                                   std::string_view input, char* output, const char* tag) = 0;

@@ -18,9 +18,6 @@ struct GcmFunctions {
   aes_gcm_pre_t expand_key = nullptr;
   aes_gcm_enc_dec_t encrypt = nullptr;
   aes_gcm_enc_dec_t decrypt = nullptr;
-  aes_gcm_init_t begin = nullptr;
-  aes_gcm_enc_dec_update_t encrypt_part = nullptr;
-  aes_gcm_enc_dec_finalize_t end_encrypting = nullptr;
 };
 
 GcmFunctions choose_functions() {
@@ -30,8 +27,7 @@ GcmFunctions choose_functions() {
   init_mb_mgr_auto(manager.get(), nullptr);
   // Starting a manager runs the library's known-answer tests.
   if (imb_get_errno(manager.get()) != 0) return {};
-  return {manager->gcm128_pre,  manager->gcm128_enc,        manager->gcm128_dec,
-          manager->gcm128_init, manager->gcm128_enc_update, manager->gcm128_enc_finalize};
+  return {manager->gcm128_pre,  manager->gcm128_enc,        manager->gcm128_dec};
 }
 
 const GcmFunctions& gcm_functions() {
@@ -53,17 +49,6 @@ class IpsecGcm final : public Gcm {
   void seal(const Nonce& nonce, std::string_view header, std::string_view input, char* output,
             char* tag) override {
     run(functions_.encrypt, nonce, header, input, output, tag);
-  }
-
-  void begin_sealing(const Nonce& nonce, std::string_view header) override {
-    functions_.begin(&key_, &scratch_, nonce.data(), as_unsigned(header.data()), header.size());
-  }
-  void seal_part(std::string_view input, char* output) override {
-    functions_.encrypt_part(&key_, &scratch_, as_unsigned(output), as_unsigned(input.data()),
-                            input.size());
-  }
-  void end_sealing(char* tag) override {
-    functions_.end_encrypting(&key_, &scratch_, as_unsigned(tag), kTagBytes);
   }
 
   bool open(const Nonce& nonce, std::string_view header, std::string_view input, char* output,

@@ -22,19 +22,7 @@ class OpenSslGcm final : public Gcm {
 
   void seal(const Nonce& nonce, std::string_view header, std::string_view input, char* output,
             char* tag) override {
-    begin_sealing(nonce, header);
-    seal_part(input, output);
-    end_sealing(tag);
-  }
-
-  void begin_sealing(const Nonce& nonce, std::string_view header) override {
-    FARHEAP_CHECK(start(nonce, true) && update(header, nullptr));
-  }
-  void seal_part(std::string_view input, char* output) override {
-    FARHEAP_CHECK(update(input, output));
-  }
-  void end_sealing(char* tag) override {
-    FARHEAP_CHECK(finish() &&
+    FARHEAP_CHECK(start(nonce, true) && update(header, nullptr) && update(input, output) && finish() &&
                   EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
   }
 

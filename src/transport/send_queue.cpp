@@ -7,7 +7,7 @@
 namespace farheap::transport {
 namespace {
 
-/// In steps of this size, the cipher's work overlaps the loading of the next two.
+/// In steps of this size, copying one overlaps the loading of the next two.
 constexpr std::size_t kPopBytes = 1536;
 constexpr std::size_t kLeadBytes = 3 * kPopBytes;
 

@@ -1,7 +1,7 @@
 // Frames that wait to be encrypted, kept as references to their owners' buffers.
 //
 // A frame may have hundreds of parts that another core wrote, so their bytes are prefetched some
-// way ahead of the cipher. Parts are let go in order.
+// way ahead. Parts are let go in order.
 #pragma once
 
 #include <span>

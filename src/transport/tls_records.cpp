@@ -86,16 +86,16 @@ char* RecordSealer::seal_as(char type, std::size_t text_bytes, NextPart next_par
   *output++ = static_cast<char>(length >> 8);
   *output++ = static_cast<char>(length);
 
-  Gcm& gcm = key_.gcm();
-  gcm.begin_sealing(key_.take_nonce(), header);
-  for (const char* const end = output + text_bytes; output != end;) {
-    const std::string_view part = next_part(static_cast<std::size_t>(end - output));
-    gcm.seal_part(part, output);
-    output += part.size();
+  // Another core wrote the parts. A copy fetches them faster than the cipher would.
+  char* end = output;
+  for (std::size_t left = text_bytes; left != 0;) {
+    const std::size_t copied = next_part(left).copy(end, left);
+    end += copied;
+    left -= copied;
   }
-  gcm.seal_part({&type, sizeof type}, output++);
-  gcm.end_sealing(output);
-  return output + kTagBytes;
+  *end++ = type;
+  key_.gcm().seal(key_.take_nonce(), header, {output, end}, output, end);
+  return end + kTagBytes;
 }
 
 char* RecordOpener::open(std::string_view input, char* output) {

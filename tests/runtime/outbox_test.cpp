@@ -71,6 +71,14 @@ class OutboxTest : public ::testing::Test {
     order == Order::kFirst ? outbox.save_first(copy)
                            : outbox.save({&copy, 1}, Saver::kEviction, true);
   }
+  void write_and_save_together(std::span<Object> some) {
+    std::vector<Outbox::Copy> copies;
+    for (Object& object : some) {
+      write(object, true);
+      copies.push_back({{object.entry, object.hash}, &source});
+    }
+    outbox.save(copies, Saver::kEviction, true);
+  }
 
   template <class Visit>
   void for_each_record(std::string_view records, Visit visit) {
@@ -237,6 +245,40 @@ TEST_F(OutboxTest, PumpingDoesNotWaitForACopierThatHasStopped) {
   copying.release();
   copier.join();
   drain();
+}
+
+TEST_F(OutboxTest, NothingIsSentWhileEntriesLookCleanButAreNotYetCopied) {
+  PauseGate reserved("outbox.reserved");
+  std::jthread copier([&] { write_and_save_together(std::span(objects).subspan(1, 11)); });
+  reserved.wait_until_reached();
+  EXPECT_FALSE(objects[1].entry->has(State::kDirty));
+
+  const Ticket ticket = outbox.seal();
+  for (int turn = 0; turn < 200; ++turn) pump_and_acknowledge();
+  EXPECT_FALSE(outbox.is_saved(ticket) || is_saved(objects[1]));
+  reserved.release();
+  copier.join();
+  drain();
+}
+
+TEST_F(OutboxTest, ACopierThatWaitsForOneLaneHoldsNoOther) {
+  write(objects[0], true);
+  PauseGate copying("outbox.copying");
+  std::jthread stopped([&] { save(objects[0], Order::kOrdinary); });
+  copying.wait_until_reached();
+  const auto is_free = [&](const Object& each) { return shard_of(each) != shard_of(objects[0]); };
+  const auto free = std::ranges::find_if(objects, is_free);
+  ASSERT_FALSE(std::all_of(free, free + 10, is_free));
+
+  write(*free, true);
+  std::jthread waiting([&] { write_and_save_together({free, objects.end()}); });
+  while (free->entry->has(State::kDirty)) std::this_thread::yield();
+  save(*free, Order::kOrdinary);  // It takes that lane.
+  copying.release();
+  stopped.join();
+  waiting.join();
+  drain();
+  for (const Object& object : objects) EXPECT_FALSE(object.entry->has(State::kDirty));
 }
 
 TEST_F(OutboxTest, CopiesFromManyThreadsKeepEachKeysOrder) {

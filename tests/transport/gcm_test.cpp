@@ -57,23 +57,5 @@ TEST_F(IpsecMbTest, AgreesWithOpenSslAtEveryLengthAndAlignment) {
   }
 }
 
-TEST(GcmTest, SealsATextInPartsAsItDoesWhole) {
-  const std::string plain = random_bytes(20'000);
-  const std::string whole = seal_with(*Gcm::from_openssl(kGcmKey), kGcmHeader, plain);
-  for (const auto& gcm : {Gcm::make(kGcmKey), Gcm::from_openssl(kGcmKey)}) {
-    for (std::uint32_t longest = 1; longest < 2000; ++longest) {
-      std::minstd_rand random(longest);
-      std::string sealed(whole.size(), '\0');
-      gcm->begin_sealing(kGcmNonce, kGcmHeader);
-      for (std::size_t at = 0, count = 0; at < plain.size(); at += count) {
-        count = random() % (longest + 1);
-        gcm->seal_part(std::string_view(plain).substr(at, count), &sealed[at]);
-      }
-      gcm->end_sealing(&sealed[plain.size()]);
-      ASSERT_TRUE(sealed == whole) << longest;
-    }
-  }
-}
-
 }  // namespace
 }  // namespace farheap::transport

@@ -27,7 +27,10 @@ TEST_F(SharedSendingTest, FramesArriveWholeAndInOrder) {
   const auto help = [&](const std::stop_token& stop, std::size_t slice_bytes) {
     while (!stop.stop_requested()) loop.send_slice(slice_bytes, 0);
   };
-  const std::array helpers{std::jthread(help, 48 * kKiB), std::jthread(help, 4'099)};
+  const auto take_steps = [&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) loop.take_sending_step(20 * kKiB, 1, Clock::now());
+  };
+  const std::array helpers{std::jthread(help, 48 * kKiB), std::jthread(help, 4'099), std::jthread(take_steps)};
   std::vector<std::string> frames;
   for (std::uint32_t round = 1; round <= 50; ++round) {
     frames.push_back(random_bytes(std::size_t{round} * 5'000, round));
@@ -38,6 +41,27 @@ TEST_F(SharedSendingTest, FramesArriveWholeAndInOrder) {
     run_until([&] { return server.frames.size() == frames.size(); });
     EXPECT_TRUE(server.frames == frames);
   }
+}
+
+TEST_F(SharedSendingTest, OthersWriteWhatARegularHasSealedAndLeft) {
+  auto [client, server] = open_link(kShared);
+  const std::string frame = random_bytes(100'000);
+  client.connection->send(frame);
+  loop.run_briefly();
+  const Instant start = Clock::now();
+  const std::uint64_t sent_before = client.connection->sent_bytes();
+  ASSERT_TRUE(loop.take_sending_step(kKiB, 1, start));
+  EXPECT_EQ(client.connection->sent_bytes(), sent_before);
+
+  EXPECT_TRUE(loop.has_sending_step_for(1, start));
+  EXPECT_FALSE(loop.has_sending_step_for(2, start) || loop.take_sending_step(kKiB, 2, start));
+  const Instant later = Clock::now() + SendBoard::kWaitForRegular;
+  EXPECT_TRUE(loop.has_sending_step_for(2, later) && loop.take_sending_step(kKiB, 2, later));
+  EXPECT_GT(client.connection->sent_bytes(), sent_before);
+
+  ASSERT_TRUE(loop.take_sending_step(kKiB, 2, start));
+  run_until([&] { return !server.frames.empty(); });
+  EXPECT_TRUE(server.frames == std::vector{frame});
 }
 
 TEST_F(SharedSendingTest, TheLoopGoesOnWhereAnotherThreadFoundTheKernelFull) {
