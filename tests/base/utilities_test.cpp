@@ -40,6 +40,18 @@ TEST(Crc32cTest, MatchesTheStandardCheckValueInOnePieceOrSeveral) {
   EXPECT_EQ(crc32c("6789", crc32c({}, crc32c("12345"))), 0xE3069283);
 }
 
+TEST(Crc32cTest, EveryLengthMatchesItsBytesOneByOneAndIsCopiedExactly) {
+  std::string text;
+  for (std::uint32_t expected = 0x89ABCDEF; text.size() < 1000;) {
+    std::string copy(text.size() + 2, '#');
+    ASSERT_EQ(crc32c(text, 0x89ABCDEF), expected) << text.size();
+    ASSERT_EQ(copy_with_crc32c(&copy[1], text, 0x89ABCDEF), expected) << text.size();
+    ASSERT_EQ(copy, '#' + text + '#');
+    text.push_back(static_cast<char>((text.size() * 151) + 7));
+    expected = crc32c({&text.back(), 1}, expected);
+  }
+}
+
 TEST(CheckDeathTest, NamesTheCondition) { EXPECT_DEATH(FARHEAP_CHECK(1 + 1 == 3), "1 \\+ 1 == 3"); }
 
 TEST(MappingTest, IsAlignedAndReleasesOnlyWholePagesInTheRange) {
