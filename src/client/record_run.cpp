@@ -94,7 +94,7 @@ bool RunWriter::try_skip_to_next_page(std::size_t record_bytes) {
   const std::size_t page_bytes = std::max<std::size_t>(page_bytes_, kRunPageBytes);
   if (record_bytes > page_bytes || page_room_ > page_bytes / kPageBytesPerSkippedByte) return false;
   turn_page(page_ ? kRunPageBytes : record_bytes);
-  return true;
+  return record_bytes <= page_room_;
 }
 
 void RunWriter::add_across_pages(const protocol::WriteRecord& record) {
