@@ -31,8 +31,8 @@ std::shared_ptr<char> new_bytes(std::size_t bytes) {
   return {new char[bytes], [](const char* held) { delete[] held; }};
 }
 
-/// A steady writer touches no fresh memory, and gets the blocks that were used last. A thread that finds another here uses `malloc`, since that one may have lost its
-/// core.
+/// A steady writer touches no fresh memory, and gets the blocks that were used last. A thread that
+/// finds another here uses `malloc`, since that one may have lost its core.
 template <std::size_t kBytes>
 class SpareBlocks {
  public:
@@ -69,7 +69,9 @@ struct PageAllocator {
   T* allocate(std::size_t /*one*/) {
     return static_cast<T*>(per_process<SpareBlocks<sizeof(T)>>().take());
   }
-  void deallocate(T* block, std::size_t /*one*/) { per_process<SpareBlocks<sizeof(T)>>().give_back(block); }
+  void deallocate(T* block, std::size_t /*one*/) {
+    per_process<SpareBlocks<sizeof(T)>>().give_back(block);
+  }
 };
 
 template <std::size_t kBytes>

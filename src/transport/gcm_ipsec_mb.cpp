@@ -27,7 +27,7 @@ GcmFunctions choose_functions() {
   init_mb_mgr_auto(manager.get(), nullptr);
   // Starting a manager runs the library's known-answer tests.
   if (imb_get_errno(manager.get()) != 0) return {};
-  return {manager->gcm128_pre,  manager->gcm128_enc,        manager->gcm128_dec};
+  return {manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};
 }
 
 const GcmFunctions& gcm_functions() {

@@ -22,7 +22,8 @@ class OpenSslGcm final : public Gcm {
 
   void seal(const Nonce& nonce, std::string_view header, std::string_view input, char* output,
             char* tag) override {
-    FARHEAP_CHECK(start(nonce, true) && update(header, nullptr) && update(input, output) && finish() &&
+    FARHEAP_CHECK(start(nonce, true) && update(header, nullptr) && update(input, output) &&
+                  finish() &&
                   EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
   }
 

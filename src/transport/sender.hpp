@@ -37,7 +37,8 @@ class Sender {
   /// Sends at most so many of the queued bytes, unless another thread has the role. `buffer` is the
   /// caller's, so that it stays in that thread's cache. A step that only seals keeps it, and
   /// the one that writes gives it to its own caller.
-  bool try_send(std::size_t most_bytes, std::vector<char>& buffer, SendSteps steps = SendSteps::kAll);
+  bool try_send(std::size_t most_bytes, std::vector<char>& buffer,
+                SendSteps steps = SendSteps::kAll);
   /// Tells the peer that its bytes did not authenticate, if the role is free. That is the last
   /// record, so all frames are dropped from then on.
   void try_alert();

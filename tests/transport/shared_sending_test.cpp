@@ -30,7 +30,8 @@ TEST_F(SharedSendingTest, FramesArriveWholeAndInOrder) {
   const auto take_steps = [&](const std::stop_token& stop) {
     while (!stop.stop_requested()) loop.take_sending_step(20 * kKiB, 1, Clock::now());
   };
-  const std::array helpers{std::jthread(help, 48 * kKiB), std::jthread(help, 4'099), std::jthread(take_steps)};
+  const std::array helpers{std::jthread(help, 48 * kKiB), std::jthread(help, 4'099),
+                           std::jthread(take_steps)};
   std::vector<std::string> frames;
   for (std::uint32_t round = 1; round <= 50; ++round) {
     frames.push_back(random_bytes(std::size_t{round} * 5'000, round));

@@ -93,7 +93,7 @@ class Outbox {
     Source* source;
     bool was_copied = false;
     bool was_dirty = false;
-    std::uint32_t checksum = 0;  // Only of a long value.
+    std::uint32_t checksum = 0;              // Only of a long value.
     std::uint64_t unspent_credit_bytes = 0;  // Of a copy that was discarded.
     /// For `save`: what to copy in place of an entry that a guard is changing.
     const Content* earlier = nullptr;
@@ -239,9 +239,9 @@ class Outbox {
   // In outbox_copying.cpp. They add to `counted` what the room must be told.
   /// A bit for each of a few copies.
   using CopySet = std::uint64_t;
-  /// Returns those that it has left, because another thread had their lanes. It saves at least one.
-  CopySet save_some(std::span<Copy> copies, CopySet wanted, Saver saver, bool only_if_dirty,
-                    WriteBackRoom::Bytes& counted);
+  /// Returns those that it has left. If it `waits` for a lane, it saves at least one.
+  CopySet save_some(std::span<Copy> copies, CopySet wanted, bool waits, Saver saver,
+                    bool only_if_dirty, WriteBackRoom::Bytes& counted);
   /// These need the lane's lock. They may only reserve the copy's `place`, unless it is grouped.
   void append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,
               WriteBackRoom::Bytes& counted);

@@ -20,13 +20,16 @@ namespace farheap::runtime {
 namespace {
 
 constexpr std::size_t kCopiesMadeTogether = 24;
+// Enough for a partition's shards. Copiers of mixed objects would keep each other waiting with
+// more.
+constexpr std::size_t kMostLockedLanes = 9;
 constexpr std::size_t kPlacesLoadedAhead = 4;
 constexpr std::size_t kBytesCopiedTogether = 16 * kKiB;
 
-/// Only the first is waited for, so they may be taken in any order.
+/// At most the first is waited for, so they may be taken in any order.
 class LockedLanes {
  public:
-  LockedLanes() = default;  // NOLINT(*-member-init)
+  explicit LockedLanes(bool waits) : waits_(waits) {}  // NOLINT(*-member-init)
   LockedLanes(const LockedLanes&) = delete;
   LockedLanes& operator=(const LockedLanes&) = delete;
   ~LockedLanes() {
@@ -37,17 +40,20 @@ class LockedLanes {
   bool try_add(ShardLane& lane, protocol::ShardIndex shard) {
     const std::size_t slot = shard % lanes_.size();
     if ((used_ & only_bit(slot)) != 0) return lanes_[slot] == &lane;
-    if (empty()) {
+    if (waits_ && empty()) {
       lane.lock().lock();
-    } else if (!lane.lock().try_lock()) {
+    } else if (count_ == kMostLockedLanes || !lane.lock().try_lock()) {
       return false;
     }
+    ++count_;
     used_ |= only_bit(slot);
     lanes_[slot] = &lane;
     return true;
   }
 
  private:
+  const bool waits_;
+  std::size_t count_ = 0;
   std::uint64_t used_ = 0;
   std::array<ShardLane*, 64> lanes_;
 };
@@ -97,7 +103,8 @@ void fill_place(Outbox::Copy& copy) {
   protocol::WriteRecord record = record_for(copy);
   char* const place = std::exchange(copy.place, nullptr);
   char* const value = place + record.encoded_bytes() - record.value.size();
-  if (!record.erased) record.checksum = protocol::copy_with_checksum(value, copy.hash, record.value);
+  if (!record.erased)
+    record.checksum = protocol::copy_with_checksum(value, copy.hash, record.value);
   record.encode_header_and_key(place);
 }
 
@@ -135,8 +142,9 @@ void Outbox::save(std::span<Copy> copies, Saver saver, bool only_if_dirty) {
   WriteBackRoom::Bytes counted{};
   while (!copies.empty()) {
     const std::span few = copies.first(std::min(copies.size(), kCopiesMadeTogether));
-    for (CopySet left = only_bit(few.size()) - 1; left != 0;) {
-      left = save_some(few, left, saver, only_if_dirty, counted);
+    for (CopySet left = only_bit(few.size()) - 1, tried = 0; left != 0;) {
+      const bool waits = std::exchange(tried, left) == left;
+      left = save_some(few, left, waits, saver, only_if_dirty, counted);
     }
     copies = copies.subspan(few.size());
   }
@@ -144,9 +152,9 @@ void Outbox::save(std::span<Copy> copies, Saver saver, bool only_if_dirty) {
 }
 
 [[gnu::flatten]] Outbox::CopySet Outbox::save_some(std::span<Copy> copies, CopySet wanted,
-                                                   Saver saver, bool only_if_dirty,
+                                                   bool waits, Saver saver, bool only_if_dirty,
                                                    WriteBackRoom::Bytes& counted) {
-  LockedLanes locked;
+  LockedLanes locked(waits);
   ReservedPlaces reserved;
   std::size_t bytes = 0;
   for (CopySet rest = wanted; rest != 0 && bytes < kBytesCopiedTogether; rest &= rest - 1) {
@@ -199,8 +207,8 @@ void Outbox::save_first(Copy& copy) {
   count(counted);
 }
 
-[[gnu::noinline]] bool Outbox::try_write_outside_runs(ShardLane& lane, const Copy& copy, Saver saver,
-                                                      Order order, Ticket ticket,
+[[gnu::noinline]] bool Outbox::try_write_outside_runs(ShardLane& lane, const Copy& copy,
+                                                      Saver saver, Order order, Ticket ticket,
                                                       WriteBackRoom::Bytes& counted) {
   const protocol::WriteRecord record = record_for(copy);
   if (!copy.source->mirrors(record.key)) {

@@ -87,7 +87,8 @@ class ShardLane {
     part(order).end.store(part(order).writer.cursor(), std::memory_order_relaxed);
   }
   /// Needs the lock. Ends the run that is being written.
-  [[gnu::noinline]] void finish(Order order, protocol::ShardIndex shard, WriteBackRoom::Bytes& counted) {
+  [[gnu::noinline]] void finish(Order order, protocol::ShardIndex shard,
+                                WriteBackRoom::Bytes& counted) {
     finished_.push_back(end_run(order, shard, counted));
   }
 
