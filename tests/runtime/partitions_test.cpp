@@ -76,7 +76,8 @@ std::vector<std::set<PartitionIndex>> deal_for(std::uint32_t servers, std::size_
   for (std::uint32_t server = 0; server < servers; ++server) routes.servers.push_back({server + 1});
   for (std::uint32_t shard = 0; shard < 64; ++shard)
     routes.shards.push_back({1, {shard % servers}});
-  ShardDeal deal(partitions);
+  const std::atomic<bool> reads_widely{false};
+  ShardDeal deal(partitions, reads_widely);
   deal.follow(routes);
   std::vector<std::set<PartitionIndex>> dealt(servers);
   for (protocol::ShardIndex shard = 0; shard < 64; ++shard)

@@ -119,6 +119,14 @@ bool KeptLanes::relieve(Instant now) {
   return replied;
 }
 
+int KeptLanes::keepers(Instant now) const {
+  int count = 0;
+  for_each_bit(used_.load(kHint), [&](std::size_t lane) {
+    count += static_cast<int>(now < at(lane).pulse.load(kHint) + kGoneTime);
+  });
+  return count;
+}
+
 bool KeptLanes::has_work() const {
   bool any = false;
   for_each_bit(used_.load(kHint), [&](std::size_t lane) { any |= at(lane).links.has_work(); });

@@ -41,6 +41,8 @@ class KeptLanes {
   /// For the background thread: serves in place of a lone busy thread, if there is one.
   bool relieve(Instant now);
 
+  /// How many lanes have a keeper, though it may be late.
+  int keepers(Instant now) const;
   bool has_work() const;
   bool is_held_up(LaneIndex lane, Instant now) const { return at(lane).serving.is_stuck(now); }
   Duration shortest_round_trip() const;

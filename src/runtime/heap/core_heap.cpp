@@ -11,6 +11,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "client/wide_reads.hpp"
 #include "base/pause_point.hpp"
 #include "client/pool_access.hpp"
 #include "farheap/errors.hpp"
@@ -71,8 +72,9 @@ std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options
                              .on_routes =
                                  [this](const client::ReadRoutes& routes) {
                                    lost_shards_.follow(routes);
-                                   deal_.follow(routes);
-                                   fetcher_.set_routes(routes);
+                                   const client::ReadRoutes wide = client::with_wide_copies(routes, engine_->roster().partitions());
+deal_.follow(wide);
+                                   fetcher_.set_routes(wide);
                                  }},
                             opened.callback());
   return opened.take();
