@@ -92,5 +92,17 @@ TEST(ShardDeal, GivesEachPartitionAsFewServersAsItCan) {
   EXPECT_EQ(deal_for(2, 5), (Dealt{{0, 1}, {2, 3, 4}}));
 }
 
+TEST(ShardDeal, StaysEvenWhenAFailedServersShardsAreReadFromFourOthers) {
+  client::ReadRoutes routes;
+  for (std::uint32_t server = 0; server < 7; ++server) routes.servers.push_back({server + 1});
+  for (std::uint32_t shard = 0; shard < 64; ++shard)
+    routes.shards.push_back({1, {shard < 48 ? 1 + (2 * (shard % 3)) : 2 * (shard % 4)}});
+  ShardDeal deal(8);
+  deal.follow(routes);
+  std::vector<int> sizes(8);
+  for (protocol::ShardIndex shard = 0; shard < 64; ++shard) ++sizes.at(deal.of_shard(shard));
+  EXPECT_EQ(sizes, std::vector(8, 8));
+}
+
 }  // namespace
 }  // namespace farheap::runtime

@@ -1,7 +1,9 @@
 #include "runtime/partitions/shard_deal.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <map>
+#include <utility>
 
 namespace farheap::runtime {
 
@@ -19,13 +21,21 @@ void ShardDeal::follow(const client::ReadRoutes& routes, Deal deal) {
     const std::uint32_t asked = route.servers[deal == kWide ? route.wide_copy : 0];
     if (route.count != 0) by_server[routes.servers[asked].id].push_back(shard);
   }
-  // With fewer servers than partitions, each server's shards are spread over several.
-  const std::size_t servers = by_server.size();
-  std::size_t rank = 0;
+  std::vector<std::vector<std::size_t>> hands;
+  std::size_t total = 0;
+  for (auto& [server, shards] : by_server) total += hands.emplace_back(std::move(shards)).size();
+  std::ranges::stable_sort(hands, std::greater{}, std::ranges::size);
+  const auto nearest_boundary = [&](std::size_t shards) {
+    return ((2 * shards * partitions_) + total - 1) / (2 * total);
+  };
+  // A server gets partitions in proportion to its shards. Those with few share one.
+  std::size_t dealt = 0;
   PartitionSet paired = 0;
-  for (const auto& [server, shards] : by_server) {
-    const std::size_t first = rank * partitions_ / servers;
-    const std::size_t count = std::max<std::size_t>((++rank * partitions_ / servers) - first, 1);
+  for (const std::vector<std::size_t>& shards : hands) {
+    const std::size_t start = std::exchange(dealt, dealt + shards.size());
+    const std::size_t own = nearest_boundary(dealt) - nearest_boundary(start);
+    const std::size_t first = own != 0 ? nearest_boundary(start) : (start + dealt) * partitions_ / (2 * total);
+    const std::size_t count = std::max<std::size_t>(own, 1);
     for (std::size_t i = 0; i < shards.size(); ++i) {
       by_shard_[shards[i]][deal].store(static_cast<PartitionIndex>(first + (i % count)),
                                  std::memory_order_relaxed);
