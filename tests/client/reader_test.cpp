@@ -499,6 +499,16 @@ TEST_F(KeptLaneTest, OthersServeItOnlyOnceItsKeeperIsAway) {
   EXPECT_EQ(reader.choose_kept_lane(1, 0), kept_lane_of(1));
 }
 
+TEST_F(KeptLaneTest, AllThreadsTakeTheSameLaneInPlaceOfOneThatHasNoKeeper) {
+  for (const Duration later : {Duration(30ms), Duration(30ms + 40us)}) {
+    for (const std::uint32_t thread : {1, 2, 3}) turn_of(thread, later);
+  }
+  for (const std::uint32_t thread : {1, 2, 3}) {
+    EXPECT_EQ(reader.choose_kept_lane(thread, 0), kept_lane_of(1));
+    EXPECT_EQ(reader.choose_kept_lane(thread, 4), kept_lane_of(1));
+  }
+}
+
 TEST_F(KeptLaneTest, AWaiterThatTakesNoTurnsFinishesAReadThatItsKeeperHasLeft) {
   const Read& read = queue_read();
   for (const Instant end = Clock::now() + 30s; !read.is_claimed() && Clock::now() < end;) {
@@ -642,6 +652,15 @@ TEST_F(ReaderTest, AnIdleServersLateReadIsSoonHedged) {
   start_read();
   EXPECT_FALSE(is_hedged_after(2 * kTrip));
   EXPECT_TRUE(is_hedged_after(300us));
+}
+
+TEST_F(ReaderTest, RequestsBehindOneThatASilentServerLeftLateAreHedgedWithIt) {
+  gap = 60us;
+  share_of_second(100);
+  for (int i = 0; i < 3; ++i) start_read();
+  EXPECT_FALSE(is_hedged_after(55us));
+  EXPECT_TRUE(is_hedged_after(70us));
+  EXPECT_EQ(reader.stats().hedged_reads, 3U);
 }
 
 TEST_F(ReaderTest, ASaturatedServerGetsLongerBeforeAHedge) {

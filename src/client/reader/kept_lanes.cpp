@@ -38,24 +38,25 @@ constexpr Duration kReliefTime = 60us;
 
 Polled KeptLanes::try_serve(Kept& lane, Instant now, Pace pace) {
   if (const Instant due = lane.links.next_due(now, pace); due > now) return {.again_at = due};
+  if (lane.serving.is_held()) return {};
+  lane.links.expect_poll();
   if (!lane.serving.try_lock(now)) return {};
   const std::lock_guard lock(lane.serving, std::adopt_lock);
   return lane.links.poll(now, pace);
 }
 
-Polled KeptLanes::serve_in_turn(LaneIndex index, Instant now, Pace pace) {
-  Kept& lane = at(index);
-  // A locked instruction would wait for the pulse's line, so that is written last.
-  const bool pulses = now >= lane.pulse.load(kHint) + kPulseGap;
-  if (pulses) prefetch_for_write(&lane.pulse);
+Polled KeptLanes::serve_in_turn(Kept& lane, Instant now, Pace pace) {
   const bool is_relieved = pace.is_busy && now < lane.relieved_at.load(kHint) + kReliefTime;
-  const Polled polled = is_relieved ? Polled{} : try_serve(lane, now, pace);
-  if (pulses) {
-    note_use(index);
-    if (pace.is_busy) busy_cores_.note(sched_getcpu(), now);
-    lane.pulse.store(polled.replied || polled.sent ? std::max(now, Clock::now()) : now, kHint);
-  }
-  return polled;
+  return is_relieved ? Polled{} : try_serve(lane, now, pace);
+}
+
+void KeptLanes::pulse(LaneIndex own, LaneIndex shared, Instant now, bool is_busy) {
+  note_use(own);
+  if (is_busy) busy_cores_.note(sched_getcpu(), now);
+  Kept& lane = at(own);
+  lane.pulsed_at.store(now, kHint);
+  lane.served.store(only_bit(own) | only_bit(shared), kHint);
+  lane.pulse.store(now, kHint);
 }
 
 Polled KeptLanes::serve_own(LaneIndex own, LaneIndex shared, Instant now, Pace pace) {
@@ -63,8 +64,14 @@ Polled KeptLanes::serve_own(LaneIndex own, LaneIndex shared, Instant now, Pace p
   Duration idle = lane.idle_since_send.load(kHint);
   if (!pace.is_busy) idle += std::min(now - lane.last_turn.load(kHint), kLongestIdleTurn);
   if (idle >= kExchangeTime) pace.gather_time = std::min(pace.gather_time, kLeastGather);
-  Polled polled = serve_in_turn(shared, now, pace);
-  if (own != shared) polled.add(serve_in_turn(own, now, pace));
+  // A locked instruction would wait for the pulse's line, so that is written last.
+  const bool pulses = now >= lane.pulsed_at.load(kHint) + kPulseGap;
+  if (pulses) prefetch_for_write(&lane.pulse);
+  Polled polled = serve_in_turn(at(shared), now, pace);
+  if (own != shared) polled.add(serve_in_turn(lane, now, pace));
+  if (pulses) {
+    pulse(own, shared, polled.replied || polled.sent ? std::max(now, Clock::now()) : now, pace.is_busy);
+  }
   lane.last_turn.store(now, kHint);
   lane.idle_since_send.store(polled.sent ? Duration{} : idle, kHint);
   return polled;
@@ -97,12 +104,12 @@ bool KeptLanes::look_round(LaneIndex own, Instant now, Pace pace) {
 
 bool KeptLanes::serve_deserted(Instant now, Pace pace) {
   const Instant since = now - (pace.is_busy ? kAwayTime : away_time_for_the_idle(pace));
-  bool replied = false;
-  for_each_bit(used_.load(kHint), [&](std::size_t index) {
-    Kept& lane = at(index);
-    if (lane.pulse.load(kHint) > since) return;
-    replied = try_serve(lane, now, pace).replied || replied;
+  std::uint64_t deserted = used_.load(kHint);
+  for_each_bit(deserted, [&](std::size_t lane) {
+    if (at(lane).pulse.load(kHint) > since) deserted &= ~at(lane).served.load(kHint);
   });
+  bool replied = false;
+  for_each_bit(deserted, [&](std::size_t lane) { replied |= try_serve(at(lane), now, pace).replied; });
   return replied;
 }
 

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <cstdint>
 
 #include "base/bits.hpp"
@@ -24,9 +25,12 @@ class KeptLanes {
     if ((used_.load(kHint) & only_bit(lane)) == 0) [[unlikely]]
       used_ |= only_bit(lane);
   }
-  /// `wanted`, unless it was held up or long unused when the keeper of `own` last looked.
+  /// `wanted`, unless it was held up or long unused when the keeper of `own` last looked. Then it is
+  /// the next one that was not, so that all threads' reads still share requests.
   LaneIndex choose(LaneIndex own, LaneIndex wanted) const {
-    return (at(own).usable.load(kHint) & only_bit(wanted)) != 0 ? wanted : own;
+    const std::uint64_t usable = at(own).usable.load(kHint) | only_bit(own);
+    const std::uint64_t onward = usable & ~(only_bit(wanted) - 1);
+    return static_cast<LaneIndex>(std::countr_zero(onward != 0 ? onward : usable));
   }
 
   /// For a lane's keeper, in each of its turns. It serves `shared` too, as that one's keeper does.
@@ -51,11 +55,14 @@ class KeptLanes {
   struct Kept {
     /// Other keepers read this line.
     alignas(kCacheLineBytes) std::atomic<Instant> pulse{};
+    /// A bit for each lane that the keeper was serving then.
+    std::atomic<std::uint64_t> served{0};
     alignas(kCacheLineBytes) Lane links;
     std::atomic<Instant> relieved_at{};
 
     alignas(kCacheLineBytes) DatedLock serving;
     alignas(kCacheLineBytes) std::atomic<Instant> last_turn{};
+    std::atomic<Instant> pulsed_at{};
     std::atomic<Duration> idle_since_send{};
     std::atomic<Instant> looked_at{};
     /// What that look found: a bit for each lane that can take reads, and whether one needs help.
@@ -67,7 +74,8 @@ class KeptLanes {
 
   Kept& at(std::size_t lane) { return lanes_[lane - kFirstKeptLane]; }
   const Kept& at(std::size_t lane) const { return lanes_[lane - kFirstKeptLane]; }
-  Polled serve_in_turn(LaneIndex index, Instant now, Pace pace);
+  static Polled serve_in_turn(Kept& lane, Instant now, Pace pace);
+  void pulse(LaneIndex own, LaneIndex shared, Instant now, bool is_busy);
   static Polled try_serve(Kept& lane, Instant now, Pace pace);
 
   std::atomic<std::uint64_t> used_{0};

@@ -87,6 +87,12 @@ Instant Lane::next_due(Instant now, Pace pace) const {
   return due;
 }
 
+void Lane::expect_poll() const {
+  for (const Link* link = links_; link != nullptr; link = link->next) {
+    if (!link->is_dozing()) link->expect_poll();
+  }
+}
+
 Polled Lane::poll(Instant now, Pace pace) {
   pace = fitted(pace, now);
   if (pace.gather_time != Duration::zero() && !pace.is_busy) return serve_one(now, pace);

@@ -18,6 +18,8 @@ class Lane {
   /// Sends what is queued, with no gathering.
   void send_now(Instant now);
   Instant next_due(Instant now, Pace pace) const;
+  /// A hint that `poll` is about to find something to do.
+  void expect_poll() const;
   Polled poll(Instant now, Pace pace);
   /// Polls the links that have sent nothing since then. True if any reply came.
   bool poll_quiet_links(Instant now, Instant since);

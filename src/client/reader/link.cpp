@@ -21,7 +21,7 @@ constexpr Duration kLongestLookGap = 30us;
 constexpr int kBusyPercentToGather = 30;
 constexpr Duration kGatherPerPercent = 1us;
 constexpr Duration kLongestGap = 200us;
-constexpr std::size_t kFullRequestReads = 32;
+constexpr std::size_t kFullRequestReads = 64;
 constexpr std::size_t kAimedReplyBytes = std::size_t{48} << 10;
 // While small ordinary reads are frequent, a scan slows down: their threads have to unseal its
 // replies.
@@ -151,10 +151,9 @@ void Link::drain(Inbox& inbox) {
     return;
   }
   const std::lock_guard lock(inbox.lock, std::adopt_lock);
-  for (Read* read : std::span(inbox.reads).first(inbox.count)) {
-    prefetch_for_write(read);  // Its answer will write to it.
-    urgent_.reads.push_back(read);
-  }
+  const std::span reads = std::span(inbox.reads).first(inbox.count);
+  for (const Read* read : reads) prefetch_for_read(read);
+  urgent_.reads.insert(urgent_.reads.end(), reads.begin(), reads.end());
   inbox.count.store(0, std::memory_order_relaxed);
   inbox.closed = closed_;
 }
@@ -188,6 +187,11 @@ Instant Link::next_due(Instant now, Pace pace) const {
   if (is_drowsy(now) || is_due_to_send(now, pace.gather_time)) return now;
   const Instant send_at = gathered_at(pace.gather_time);
   return std::min(look_at(pace), send_at > now ? send_at : Instant::max());
+}
+
+void Link::expect_poll() const {
+  const auto* start = reinterpret_cast<const char*>(&send_lock_);
+  prefetch_bytes(start, reinterpret_cast<const char*>(this + 1) - start, true);
 }
 
 Polled Link::poll(Instant now, Pace pace) {
@@ -287,8 +291,8 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
   protocol::ReadRequestBuilder builder(buffer);
   for (Read* read : reads) {
     if (!builder.add(read->container, read->key)) break;
-    request.reads.push_back(read);
   }
+  request.reads.assign(reads.data(), reads.data() + builder.count());
   queue->head += builder.count();
   if (queue->head * 2 >= queue->reads.size()) {
     queue->reads.erase(queue->reads.begin(),
@@ -329,9 +333,10 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
 
 void Link::on_reply(std::string_view reply, Instant now) {
   protocol::ReadReplyParser parser(reply);
-  Reads reads;
-  if (!parser.valid() || !settle_request(parser, reply.size(), now, reads)) return;
-  for (const Read* read : reads) prefetch_for_write(read);
+  if (!parser.valid()) return;
+  std::array<Read*, protocol::kMaxReadItems> room;
+  const std::span reads = settle_request(parser, reply.size(), now, room);
+  if (reads.empty()) return;
   for (const Read* read : reads) sink_.expect(*read);
   Answers answers;
   bool intact = true;
@@ -359,8 +364,8 @@ void Link::on_reply(std::string_view reply, Instant now) {
   }
 }
 
-bool Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now,
-                          Reads& reads) {
+// Returns the request's reads, or none if it is not known.
+std::span<Read*> Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now, std::span<Read*> room) {
   lock_.lock(now);
   const std::lock_guard lock(lock_, std::adopt_lock);
   ++stats_.replies;
@@ -375,9 +380,12 @@ bool Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t by
   const std::size_t slot = reply.id() % kSlots;
   const bool known = (used_slots_ >> slot & 1U) != 0 && requests_[slot].id == reply.id() &&
                      requests_[slot].reads.size() == reply.count();
+  const std::span reads = room.first(known ? reply.count() : 0);
   if (known) {
     Request& request = requests_[slot];
-    reads.swap(request.reads);
+    std::ranges::copy(request.reads, reads.begin());
+    for (const Read* read : reads) prefetch_for_write(read);
+    request.reads.clear();
     used_slots_ &= ~(1U << slot);
     if (!request.overdue) leave_window(request);
     if (request.hedged && !reads.front()->is_claimed()) hedges_.note_needless_hedge();
@@ -391,7 +399,7 @@ bool Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t by
     note_forgotten_reply(now);
   }
   publish_state();
-  return known;
+  return reads;
 }
 
 // A sample is clipped, because a stall or a late poll says little about the next trip. A link that

@@ -79,6 +79,8 @@ class Link {
   bool send_due(Instant now, Duration gather_time);
   /// When `poll` will next have something to do, unless more is queued.
   Instant next_due(Instant now, Pace pace) const;
+  /// Starts to load what `poll` changes, which another core may have changed last.
+  void expect_poll() const;
   /// Takes in replies, hedges late requests and sends.
   Polled poll(Instant now, Pace pace);
   /// Frees the socket, and returns the references that the link held.
@@ -93,6 +95,11 @@ class Link {
   /// Its datagrams, or the large ones, get no answer. It takes no reads until they do again.
   bool has_bad_path() const { return bad_path_.load(std::memory_order_relaxed); }
   bool is_in_trouble() const { return is_suspect() || is_backed_up() || has_bad_path(); }
+  /// There is no reason to consider any other link.
+  bool is_at_ease(Instant now) const {
+    return !is_in_trouble() && !may_call_for_steering() && !has_met_a_queue(now) &&
+           !seemed_held_up_.load(std::memory_order_relaxed);
+  }
   /// Whether a reply has lately said that requests queue at the server.
   bool has_met_a_queue(Instant now) const {
     return now < queue_heard_at_.load(std::memory_order_relaxed) + kQueueMemory;
@@ -129,7 +136,7 @@ class Link {
     bool overdue = false;
     bool hedged = false;
     bool missing = false;
-    Reads reads;
+    std::vector<Read*> reads;
   };
   /// Ordinary reads and scans queue apart, and never share a request.
   struct Queue {
@@ -172,13 +179,14 @@ class Link {
   void drain_inboxes();
   void drain(Inbox& inbox);
   void on_reply(std::string_view reply, Instant now);
-  bool settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now,
-                      Reads& reads);
+  std::span<Read*> settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now,
+                      std::span<Read*> room);
   void note_forgotten_reply(Instant now);
   void judge(Read& read, const protocol::ReadItem& item, Answers& answers);
   void run_timers(Instant now);
   void on_deadline(Request& request, Instant now, Reads& to_reroute);
   Instant hedge_time(const Request& request, Instant now);
+  void become_suspect(Instant now);
   void hedge(Request& request, Instant now, Reads& to_reroute);
   void start_trial(const Request& request, Instant now);
   void forget(Request& request, Instant now);
@@ -222,12 +230,12 @@ class Link {
   /// When a reply can first have come, and when one probably has.
   std::atomic<Instant> receive_at_{Instant::max()};
   std::atomic<Instant> reply_likely_at_{Instant::max()};
+  std::atomic<Instant> timers_at_{Instant::max()};
 
   std::array<Inbox, kInboxes> inboxes_;
   alignas(kCacheLineBytes) DatedLock send_lock_;
 
   alignas(kCacheLineBytes) DatedLock receive_lock_;
-  std::atomic<Instant> timers_at_{Instant::max()};
 
   // `lock_` guards the rest, and is never held across a system call.
   alignas(kCacheLineBytes) DatedLock lock_;

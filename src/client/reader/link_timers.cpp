@@ -10,6 +10,7 @@
 #include <string>
 #include <utility>
 
+#include "base/bits.hpp"
 #include "base/check.hpp"
 #include "client/reader/link.hpp"
 
@@ -36,10 +37,12 @@ void Link::run_timers(Instant now) {
     if (!lock_.try_lock(now)) return;
     const std::lock_guard lock(lock_, std::adopt_lock);
     if (closed_) return;
-    for (std::uint32_t slots = used_slots_; slots != 0; slots &= slots - 1) {
-      Request& request = requests_[static_cast<std::size_t>(std::countr_zero(slots))];
-      if (now >= request.deadline) on_deadline(request, now, to_reroute);
-    }
+    const auto check_deadline = [&](std::size_t slot) {
+      if (now >= requests_[slot].deadline) on_deadline(requests_[slot], now, to_reroute);
+    };
+    const bool was_suspect = is_suspect();
+    for_each_bit(used_slots_, check_deadline);
+    if (is_suspect() && !was_suspect) for_each_bit(used_slots_, check_deadline);
     lost_request = trial_.take_turn(now, patience());
     probe = !lost_request.empty() && trial_.path_is_bad();
     if (probe) take_queued(to_reroute);
@@ -106,11 +109,19 @@ void Link::on_deadline(Request& request, Instant now, Reads& to_reroute) {
   request.deadline = hedge_time(request, now);
   if (!std::exchange(request.overdue, true)) leave_window(request);
   if (request.deadline <= now) hedge(request, now, to_reroute);
-  if (last_reply_ < request.sent && !is_suspect()) {
-    silent_since_.store(now, std::memory_order_relaxed);
-    report_at_ = now + kSilenceToReport;
-  }
+  if (last_reply_ < request.sent && !is_suspect()) become_suspect(now);
   if (is_suspect()) take_queued(to_reroute);
+}
+
+// The other requests are behind the overdue one, so they need not each wait as long to be late.
+void Link::become_suspect(Instant now) {
+  silent_since_.store(now, std::memory_order_relaxed);
+  report_at_ = now + kSilenceToReport;
+  for_each_bit(used_slots_, [&](std::size_t slot) {
+    Request& request = requests_[slot];
+    if (request.overdue || request.bulk || request.reads.front()->retries != 0) return;
+    request.deadline = std::min(request.deadline, request.sent + round_trip());
+  });
 }
 
 void Link::hedge(Request& request, Instant now, Reads& to_reroute) {

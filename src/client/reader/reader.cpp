@@ -151,6 +151,20 @@ void Reader::prefetch_state(Pair& pair, Instant now) {
   }
 }
 
+// Nearly all of a busy heap's reads take this short way to the link that `choose` would give.
+void Reader::enqueue(Read& read) {
+  if (const LaneIndex lane = read.lane.load(std::memory_order_relaxed); is_kept(lane)) {
+    const Pair& pair = pair_of(read.hash, lane);
+    const Copy* copy = pair.copies.front();
+    Link* link = copy != nullptr ? link_in_use(*copy, lane, read.started) : nullptr;
+    if (link != nullptr && link->lane() == lane && link->is_at_ease(read.started) &&
+        pair.steering[kCommonLane].share() == 0 && link->enqueue(read)) {
+      return;
+    }
+  }
+  reroute(read, nullptr);
+}
+
 void Reader::reroute(Read& read, const Link* avoid) {
   while (!read.is_claimed()) {
     Link* link =
@@ -216,7 +230,7 @@ Link* Reader::link_to(Copy& copy, std::size_t channel, LaneIndex lane, Instant n
   return link_in_use(copy, lane, now);
 }
 
-Link* Reader::link_in_use(const Copy& copy, LaneIndex lane, Instant now) {
+inline Link* Reader::link_in_use(const Copy& copy, LaneIndex lane, Instant now) {
   Link* own = copy.first_link(lane);
   if (!is_kept(lane)) return own;
   Link* common = copy.first_link(kCommonLane);

@@ -34,7 +34,7 @@ class Reader final : private LinkOwner {
     return kept_.choose(kept_lane_of(thread_number), kept_lane_of(keeper));
   }
   /// Takes over one reference to the read. It leaves with its lane's next `send_ready` or `poll`.
-  void enqueue(Read& read) { reroute(read, nullptr); }
+  void enqueue(Read& read);
   /// A hint that this thread is about to queue a read with this hash.
   void expect(std::uint64_t hash, std::uint32_t thread_number, LaneIndex lane) const;
   /// Call it before each miss or batch of them. A heap that seldom misses has left the CPU's
