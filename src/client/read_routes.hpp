@@ -35,8 +35,6 @@ struct ShardRoute {
   bool may_return = false;
   /// Whether it has two members or more, and all have greeted the owner.
   bool can_save = false;
-  /// Which of `servers` busy threads ask, when there are enough of them to have a server each.
-  std::uint8_t wide_copy = 0;
 
   bool operator==(const ShardRoute&) const = default;
 };

@@ -76,8 +76,7 @@ std::vector<std::set<PartitionIndex>> deal_for(std::uint32_t servers, std::size_
   for (std::uint32_t server = 0; server < servers; ++server) routes.servers.push_back({server + 1});
   for (std::uint32_t shard = 0; shard < 64; ++shard)
     routes.shards.push_back({1, {shard % servers}});
-  const std::atomic<bool> reads_widely{false};
-  ShardDeal deal(partitions, reads_widely);
+  ShardDeal deal(partitions);
   deal.follow(routes);
   std::vector<std::set<PartitionIndex>> dealt(servers);
   for (protocol::ShardIndex shard = 0; shard < 64; ++shard)

@@ -70,7 +70,8 @@ Polled KeptLanes::serve_own(LaneIndex own, LaneIndex shared, Instant now, Pace p
   Polled polled = serve_in_turn(at(shared), now, pace);
   if (own != shared) polled.add(serve_in_turn(lane, now, pace));
   if (pulses) {
-    pulse(own, shared, polled.replied || polled.sent ? std::max(now, Clock::now()) : now, pace.is_busy);
+    pulse(own, shared, polled.replied || polled.sent ? std::max(now, Clock::now()) : now,
+          pace.is_busy);
   }
   lane.last_turn.store(now, kHint);
   lane.idle_since_send.store(polled.sent ? Duration{} : idle, kHint);
@@ -109,7 +110,8 @@ bool KeptLanes::serve_deserted(Instant now, Pace pace) {
     if (at(lane).pulse.load(kHint) > since) deserted &= ~at(lane).served.load(kHint);
   });
   bool replied = false;
-  for_each_bit(deserted, [&](std::size_t lane) { replied |= try_serve(at(lane), now, pace).replied; });
+  for_each_bit(deserted,
+               [&](std::size_t lane) { replied |= try_serve(at(lane), now, pace).replied; });
   return replied;
 }
 
@@ -124,14 +126,6 @@ bool KeptLanes::relieve(Instant now) {
     replied = try_serve(lane, now, {kReliefGather, true}).replied || replied;
   });
   return replied;
-}
-
-int KeptLanes::keepers(Instant now) const {
-  int count = 0;
-  for_each_bit(used_.load(kHint), [&](std::size_t lane) {
-    count += static_cast<int>(now < at(lane).pulse.load(kHint) + kGoneTime);
-  });
-  return count;
 }
 
 bool KeptLanes::has_work() const {

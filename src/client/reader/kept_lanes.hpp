@@ -25,8 +25,8 @@ class KeptLanes {
     if ((used_.load(kHint) & only_bit(lane)) == 0) [[unlikely]]
       used_ |= only_bit(lane);
   }
-  /// `wanted`, unless it was held up or long unused when the keeper of `own` last looked. Then it is
-  /// the next one that was not, so that all threads' reads still share requests.
+  /// `wanted`, unless it was held up or long unused when the keeper of `own` last looked. Then it
+  /// is the next one that was not, so that all threads' reads still share requests.
   LaneIndex choose(LaneIndex own, LaneIndex wanted) const {
     const std::uint64_t usable = at(own).usable.load(kHint) | only_bit(own);
     const std::uint64_t onward = usable & ~(only_bit(wanted) - 1);
@@ -45,8 +45,6 @@ class KeptLanes {
   /// For the background thread: serves in place of a lone busy thread, if there is one.
   bool relieve(Instant now);
 
-  /// How many lanes have a keeper, though it may be late.
-  int keepers(Instant now) const;
   bool has_work() const;
   bool is_held_up(LaneIndex lane, Instant now) const { return at(lane).serving.is_stuck(now); }
   Duration shortest_round_trip() const;

@@ -365,7 +365,8 @@ void Link::on_reply(std::string_view reply, Instant now) {
 }
 
 // Returns the request's reads, or none if it is not known.
-std::span<Read*> Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now, std::span<Read*> room) {
+std::span<Read*> Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes,
+                                      Instant now, std::span<Read*> room) {
   lock_.lock(now);
   const std::lock_guard lock(lock_, std::adopt_lock);
   ++stats_.replies;

@@ -179,8 +179,8 @@ class Link {
   void drain_inboxes();
   void drain(Inbox& inbox);
   void on_reply(std::string_view reply, Instant now);
-  std::span<Read*> settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes, Instant now,
-                      std::span<Read*> room);
+  std::span<Read*> settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes,
+                                  Instant now, std::span<Read*> room);
   void note_forgotten_reply(Instant now);
   void judge(Read& read, const protocol::ReadItem& item, Answers& answers);
   void run_timers(Instant now);

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <chrono>
 #include <random>
-#include <set>
 #include <utility>
 
 #include "base/file_descriptor.hpp"
@@ -55,7 +54,7 @@ void Reader::set_routes(const ReadRoutes& routes) {
   std::vector<Link*> dropped;
   {
     const std::lock_guard lock(mutex_);
-    if (shards_.empty()) shards_ = std::vector<Shard>(routes.shards.size());
+    if (shards_.empty()) shards_ = std::vector<std::atomic<Pair*>>(routes.shards.size());
     std::vector<Copy*> current;
     for (const ReadServer& server : routes.servers) {
       const auto known = std::ranges::find_if(copies_, [&](const auto& copy) {
@@ -65,22 +64,18 @@ void Reader::set_routes(const ReadRoutes& routes) {
                             ? known->get()
                             : copies_.emplace_back(std::make_unique<Copy>(server)).get());
     }
-    std::set<const Copy*> asked_widely;
     for (std::size_t shard = 0; shard < shards_.size(); ++shard) {
       const ShardRoute route = shard < routes.shards.size() ? routes.shards[shard] : ShardRoute{};
       std::array<Copy*, 2> copies{};
       for (std::size_t i = 0; i < route.count; ++i) copies[i] = current[route.servers[i]];
       Pair& pair = pair_for(copies);
-      shards_[shard].wide_pair = &pair_for({copies[route.wide_copy], copies[1 - route.wide_copy]});
-      if (route.count != 0) asked_widely.insert(copies[route.wide_copy]);
-      const Pair* before = shards_[shard].pair.exchange(&pair);
+      const Pair* before = shards_[shard].exchange(&pair);
       // The coordinator has swapped copies that were sharing the load, which they go on doing.
       if (before != nullptr && before != &pair && before->steering[kCommonLane].share() > 0 &&
           before->copies == std::array{copies[1], copies[0]}) {
         pair.steering[kCommonLane].set_share(1 - before->steering[kCommonLane].share());
       }
     }
-    keepers_for_wide_reads_ = static_cast<int>(asked_widely.size());
     for (const auto& copy : copies_) {
       if (copy->dropped || std::ranges::find(current, copy.get()) != current.end()) continue;
       copy->dropped = true;
@@ -111,15 +106,14 @@ Reader::Pair& Reader::pair_for(std::array<Copy*, 2> copies) {
   return pairs_.try_emplace(copies, copies).first->second;
 }
 
-Reader::Pair& Reader::pair_of(std::uint64_t hash, LaneIndex lane) const {
-  const Shard& shard = shards_[protocol::shard_of(hash, static_cast<std::uint32_t>(shards_.size()))];
-  const bool is_wide = is_kept(lane) && reads_widely_.load(std::memory_order_relaxed);
-  return *(is_wide ? shard.wide_pair : shard.pair).load(std::memory_order_acquire);
+Reader::Pair& Reader::pair_of(std::uint64_t hash) const {
+  const auto shard = protocol::shard_of(hash, static_cast<std::uint32_t>(shards_.size()));
+  return *shards_[shard].load(std::memory_order_acquire);
 }
 
 void Reader::expect(std::uint64_t hash, std::uint32_t thread_number, LaneIndex lane) const {
   if (lane == kCommonLane && lane_choice_.is_private(thread_number)) return;
-  const Copy* copy = pair_of(hash, lane).copies.front();
+  const Copy* copy = pair_of(hash).copies.front();
   const Link* link = copy != nullptr ? copy->first_link(lane) : nullptr;
   if (link != nullptr) link->prefetch_inbox(thread_number);
 }
@@ -154,7 +148,7 @@ void Reader::prefetch_state(Pair& pair, Instant now) {
 // Nearly all of a busy heap's reads take this short way to the link that `choose` would give.
 void Reader::enqueue(Read& read) {
   if (const LaneIndex lane = read.lane.load(std::memory_order_relaxed); is_kept(lane)) {
-    const Pair& pair = pair_of(read.hash, lane);
+    const Pair& pair = pair_of(read.hash);
     const Copy* copy = pair.copies.front();
     Link* link = copy != nullptr ? link_in_use(*copy, lane, read.started) : nullptr;
     if (link != nullptr && link->lane() == lane && link->is_at_ease(read.started) &&
@@ -198,7 +192,7 @@ Link* Reader::choose(const Read& read, const Link* avoid) {
   if (Link* link = choose_private(read)) return link;
   const LaneIndex wanted = read.lane.load(std::memory_order_relaxed);
   const LaneIndex lane = is_kept(wanted) ? wanted : kCommonLane;
-  const auto [first, second] = in_order(pair_of(read.hash, lane), lane, read.started);
+  const auto [first, second] = in_order(pair_of(read.hash), lane, read.started);
   Link* backed_up = nullptr;
   Link* doubtful = nullptr;
   for (Copy* copy : {first, second}) {
@@ -354,11 +348,7 @@ Polled Reader::exchange(std::uint32_t thread_number, std::uint32_t partner, Inst
   Polled polled = kept_.serve_own(own, kept_lane_of(partner), now, pace);
   if (polled.replied || polled.sent) now = std::max(now, Clock::now());
   const bool looks = kept_.is_due_to_look(own, now, pace);
-  if (looks) {
-    polled.replied |= kept_.look_round(own, now, pace);
-    const bool is_wide = kept_.keepers(now) >= keepers_for_wide_reads_.load(std::memory_order_relaxed);
-    if (is_wide != reads_widely_.load(std::memory_order_relaxed)) reads_widely_ = is_wide;
-  }
+  if (looks && kept_.look_round(own, now, pace)) polled.replied = true;
   if (looks || has_spilled(own, now) || has_spilled(kept_lane_of(partner), now)) {
     polled.add(lanes_[kCommonLane].poll(now, pace));
   }

@@ -56,8 +56,6 @@ class Reader final : private LinkOwner {
   /// Whether a thread seems to have stopped where this lane's reads cannot get past it.
   bool is_held_up(LaneIndex lane, Instant now);
   bool seldom_misses() const { return seldom_misses_.load(std::memory_order_relaxed); }
-  /// Whether kept lanes ask each shard's `wide_copy`.
-  const std::atomic<bool>& reads_widely() const { return reads_widely_; }
   bool has_work() const;
 
   Duration round_trip() const;
@@ -90,11 +88,6 @@ class Reader final : private LinkOwner {
     std::array<Steering, kFirstKeptLane> steering;
     PrefetchList state;
   };
-  struct Shard {
-    std::atomic<Pair*> pair;
-    /// The same copies, with the `wide_copy` first.
-    std::atomic<Pair*> wide_pair;
-  };
 
   void reroute(Read& read, const Link* avoid) override;
   Instant all_silent_since(const Read& read, const Link& link) const override;
@@ -104,7 +97,7 @@ class Reader final : private LinkOwner {
   Lane& links_of(LaneIndex lane) { return is_kept(lane) ? kept_.links_of(lane) : lanes_[lane]; }
   void prefetch_state(Pair& pair, Instant now);
   Pair& pair_for(std::array<Copy*, 2> copies);
-  Pair& pair_of(std::uint64_t hash, LaneIndex lane = kCommonLane) const;
+  Pair& pair_of(std::uint64_t hash) const;
   std::array<Copy*, 2> in_order(Pair& pair, LaneIndex lane, Instant now);
   Condition condition_of(Link* link, Instant now) const;
   Link* other_worker(Copy& copy, const Link* avoid);
@@ -115,9 +108,7 @@ class Reader final : private LinkOwner {
 
   ReadSink& sink_;
   const std::uint64_t steering_salt_;
-  std::vector<Shard> shards_;
-  std::atomic<bool> reads_widely_{false};
-  std::atomic<int> keepers_for_wide_reads_{0};
+  std::vector<std::atomic<Pair*>> shards_;
   std::atomic<bool> may_open_private_links_{true};
   std::atomic<bool> seldom_misses_{false};
   std::array<Lane, kFirstKeptLane> lanes_;

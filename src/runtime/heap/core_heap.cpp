@@ -11,7 +11,6 @@
 #include <cstdlib>
 #include <utility>
 
-#include "client/wide_reads.hpp"
 #include "base/pause_point.hpp"
 #include "client/pool_access.hpp"
 #include "farheap/errors.hpp"
@@ -72,9 +71,8 @@ std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options
                              .on_routes =
                                  [this](const client::ReadRoutes& routes) {
                                    lost_shards_.follow(routes);
-                                   const client::ReadRoutes wide = client::with_wide_copies(routes, engine_->roster().partitions());
-deal_.follow(wide);
-                                   fetcher_.set_routes(wide);
+                                   deal_.follow(routes);
+                                   fetcher_.set_routes(routes);
                                  }},
                             opened.callback());
   return opened.take();

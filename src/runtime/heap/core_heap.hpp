@@ -195,8 +195,8 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   const std::shared_ptr<Engine> engine_;
   const std::string name_;
   const Duration timeout_;
+  ShardDeal deal_{engine_->roster().partitions()};
   Fetcher fetcher_;
-  ShardDeal deal_{engine_->roster().partitions(), fetcher_.reader().reads_widely()};
   LostShards lost_shards_;
   std::shared_ptr<client::HeapSession> session_;
   const protocol::HeapId id_;

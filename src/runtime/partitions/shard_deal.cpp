@@ -8,18 +8,12 @@
 namespace farheap::runtime {
 
 void ShardDeal::follow(const client::ReadRoutes& routes) {
-  if (by_shard_.empty()) by_shard_ = std::vector<ByDeal<PartitionIndex>>(routes.shards.size());
-  follow(routes, kNarrow);
-  follow(routes, kWide);
-}
-
-void ShardDeal::follow(const client::ReadRoutes& routes, Deal deal) {
+  if (by_shard_.empty()) by_shard_ = std::vector<std::atomic<PartitionIndex>>(routes.shards.size());
   // A shard that cannot be read now stays where it is.
   std::map<protocol::ServerId, std::vector<std::size_t>> by_server;
   for (std::size_t shard = 0; shard < routes.shards.size(); ++shard) {
     const client::ShardRoute& route = routes.shards[shard];
-    const std::uint32_t asked = route.servers[deal == kWide ? route.wide_copy : 0];
-    if (route.count != 0) by_server[routes.servers[asked].id].push_back(shard);
+    if (route.count != 0) by_server[routes.servers[route.servers[0]].id].push_back(shard);
   }
   std::vector<std::vector<std::size_t>> hands;
   std::size_t total = 0;
@@ -34,15 +28,16 @@ void ShardDeal::follow(const client::ReadRoutes& routes, Deal deal) {
   for (const std::vector<std::size_t>& shards : hands) {
     const std::size_t start = std::exchange(dealt, dealt + shards.size());
     const std::size_t own = nearest_boundary(dealt) - nearest_boundary(start);
-    const std::size_t first = own != 0 ? nearest_boundary(start) : (start + dealt) * partitions_ / (2 * total);
+    const std::size_t first =
+        own != 0 ? nearest_boundary(start) : (start + dealt) * partitions_ / (2 * total);
     const std::size_t count = std::max<std::size_t>(own, 1);
     for (std::size_t i = 0; i < shards.size(); ++i) {
-      by_shard_[shards[i]][deal].store(static_cast<PartitionIndex>(first + (i % count)),
+      by_shard_[shards[i]].store(static_cast<PartitionIndex>(first + (i % count)),
                                  std::memory_order_relaxed);
     }
     for (std::size_t i = 1; i < count; i += 2) paired |= only_partition(first + i);
   }
-  paired_[deal].store(paired, std::memory_order_relaxed);
+  paired_.store(paired, std::memory_order_relaxed);
 }
 
 }  // namespace farheap::runtime
