@@ -19,6 +19,7 @@
 #include "runtime/heap/hash_roster.hpp"
 #include "runtime/heap/object_watch.hpp"
 #include "runtime/heap/paid_tables.hpp"
+#include "runtime/interface/departures.hpp"
 #include "runtime/interface/drop_gate.hpp"
 #include "runtime/interface/headroom.hpp"
 #include "runtime/interface/space.hpp"
@@ -50,6 +51,7 @@ class CoreSpace final : public Space, public SavedContainer {
   bool is_wholly_resident() const override {
     return EvictedKeys::has_none_left(store_.record_of(index()));
   }
+  std::shared_ptr<Departures> departures() override { return departures_.share(); }
   WritePin write(std::string_view key, Access access) override;
   std::optional<WritePin> write_if_local(std::string_view key,
                                          Access access = Access::kNormal) override;
@@ -58,6 +60,8 @@ class CoreSpace final : public Space, public SavedContainer {
                      Access access) override;
   WritePin put(Headroom& headroom, std::string_view value) override;
   WritePin create(std::string_view key, std::string_view value) override;
+  WritePin pin_unread(std::string_view key) override;
+  void leave_unread(WritePin& pin) noexcept override;
   void expect_create(std::string_view key) const override {
     store_.index.prefetch_change(hash(key));
   }
@@ -330,6 +334,7 @@ class CoreSpace final : public Space, public SavedContainer {
   std::atomic<bool> scans_only_used_shards_{false};
   const std::string name_;
   HashRoster roster_{store_};
+  Departures::Recorder departures_;
 };
 
 /// Adds its lifetime to the time that a container's callers were paced.

@@ -68,7 +68,13 @@ bool Scan::next() {
 
 void Scan::ask(client::ScanRequest request) {
   request.keys_only = keys_only_ || residency_ >= kValuesPerFetch / 2;
-  Asked& asked = asked_.emplace_back(Asked{.request = request, .version = space_.saved_version()});
+  Age age;
+  if (!request.keys_only) {
+    if (!departures_) departures_ = space_.departures();
+    age = {space_.saved_version(), space_.drop_gate().stamp(), departures_->now()};
+    if (space_.drop_gate().unsaved_drops() != 0) age.drop_stamp.reset();
+  }
+  Asked& asked = asked_.emplace_back(Asked{.request = request, .age = age});
   space_.heap().session().scan(request, asked.page.callback());
 }
 
@@ -92,7 +98,7 @@ bool Scan::turn_page() {
   CatalogHooks& hooks = space_.heap().hooks();
   for (const auto& [key, value] : page_.objects) hooks.see(space_.id(), key, value);
   position_ = prefetched_ = 0;
-  page_version_ = asked.request.keys_only ? std::nullopt : asked.version;
+  page_age_ = asked.age;
   if (page_.next_hash) {
     asked.request.from_hash = *page_.next_hash;
     ask(asked.request);
@@ -116,7 +122,7 @@ bool Scan::take(const client::ScannedObject& object) {
     prefetch_rest();
   }
   if (!pin) {
-    if (page_version_ == space_.version()) {
+    if (is_current(key_)) {
       if (habit_objects_left_ == 0) misses_before_caller_ = misses();
       return true;
     }
@@ -126,6 +132,12 @@ bool Scan::take(const client::ScannedObject& object) {
   if (!*pin) return false;
   value_ = newer_value_.assign(pin->bytes());
   return true;
+}
+
+bool Scan::is_current(std::string_view remote_key) const {
+  if (page_age_.version == space_.version()) return true;
+  return page_age_.drop_stamp && space_.drop_gate().is_undropped_since(*page_age_.drop_stamp) &&
+         !departures_->may_have_left(space_.hash(remote_key), page_age_.moment);
 }
 
 std::uint64_t Scan::misses() const { return space_.counters(Scheduler::pins()).misses; }
@@ -151,8 +163,16 @@ void Scan::prefetch_rest() {
   if (prefetched_ > position_ + ahead) return;
   prefetched_ = std::max(prefetched_, position_);
   std::array<std::string_view, kRereadsAhead> keys;
-  const std::size_t count = std::min(ahead, page_.objects.size() - prefetched_);
-  for (std::size_t i = 0; i < count; ++i) keys[i] = page_.objects[prefetched_++].key;
+  std::size_t count = 0;
+  for (const std::size_t end = std::min(prefetched_ + ahead, page_.objects.size());
+       prefetched_ < end;) {
+    const std::string_view key = page_.objects[prefetched_++].key;
+    if (habit_objects_left_ == 0 && is_current(key)) {
+      note_seen(space_.is_local(key));
+    } else {
+      keys[count++] = key;
+    }
+  }
   const std::uint64_t remote = space_.prefetch({keys.data(), count}, Access::kOnce);
   for (std::size_t i = 0; i < count; ++i) note_seen((remote >> i & 1) == 0);
 }

@@ -16,6 +16,7 @@
 
 #include "client/heap_session.hpp"
 #include "runtime/heap/resident_keys.hpp"
+#include "runtime/interface/departures.hpp"
 #include "runtime/interface/pending.hpp"
 
 namespace farheap::runtime {
@@ -32,17 +33,25 @@ class Scan {
   std::string_view value() const { return value_; }
 
  private:
+  /// How things stood when a page was asked for.
+  struct Age {
+    /// The whole page is up to date for as long as the space stays at this version.
+    std::optional<std::uint64_t> version;
+    /// Empty if the pool had yet to hear of a drop.
+    std::optional<std::uint64_t> drop_stamp;
+    Departures::Moment moment = 0;
+  };
   struct Asked {
     client::ScanRequest request;
     Pending<client::ScanPage> page;
-    /// The page is up to date for as long as the space stays at this version.
-    std::optional<std::uint64_t> version;
+    Age age;
   };
 
   bool next_resident();
   void ask(client::ScanRequest request);
   bool turn_page();
   bool take(const client::ScannedObject& object);
+  bool is_current(std::string_view remote_key) const;
   void prefetch_rest();
   void note_seen(bool resident);
   void note_callers_use();
@@ -54,6 +63,7 @@ class Scan {
   ResidentKeys resident_keys_;
   bool uses_pool_ = false;
   protocol::ShardIndex next_shard_ = 0;
+  std::shared_ptr<Departures> departures_;
   std::deque<Asked> asked_;
   std::exception_ptr loss_;
   /// Rises with each resident object, and falls faster with each remote one.
@@ -68,7 +78,7 @@ class Scan {
   std::size_t position_ = 0;
   std::size_t prefetched_ = 0;
   /// Empty if the page's values cannot be used.
-  std::optional<std::uint64_t> page_version_;
+  Age page_age_;
   std::string_view key_;
   std::string_view value_;
   std::string newer_value_;

@@ -130,6 +130,21 @@ WritePin CoreSpace::create(std::string_view key, std::string_view value) {
   return pin;
 }
 
+WritePin CoreSpace::pin_unread(std::string_view key) {
+  PinTable& pins = Scheduler::pins();
+  pins.check_outside_group();
+  count_access(pins);
+  return insert_blind(pins, {key, hash(key), false, true}, std::nullopt, Queue::kOnce);
+}
+
+void CoreSpace::leave_unread(WritePin& pin) noexcept {
+  Entry& entry = pin.table_->entry(pin.slot_);
+  const Leaver leaver{{&entry, hash(entry.key())}, /*is_remembered=*/false, /*was_unread=*/true};
+  store_.log.note_waste(entry, entry.bytes());
+  store_.drop({&leaver, 1});
+  std::exchange(pin.table_, nullptr)->end_write(pin.slot_);
+}
+
 // Returns an empty pin if another thread made the object resident first, or dropped the container.
 WritePin CoreSpace::insert_blind(PinTable& pins, const Lookup& lookup,
                                  std::optional<std::string_view> value, Queue queue,
@@ -425,6 +440,7 @@ void CoreSpace::count_new_object(const PinTable& pins, const Resident& resident)
 
 // The usual ones are counted together.
 void CoreSpace::on_leaving(std::span<const Leaver> leavers) {
+  departures_.note(leavers);
   std::uint64_t objects = 0;
   for (const Leaver& each : leavers) {
     each.entry->has(State::kDirty | State::kCharged | State::kAbsent) ? on_leaving(each)

@@ -23,6 +23,7 @@
 
 namespace farheap::runtime {
 
+class Departures;
 class Headroom;
 class OpenHeap;
 
@@ -61,6 +62,7 @@ class Space {
   virtual void await_local(std::string_view key, Instant deadline) = 0;
   /// Whether every object that it has is resident. Once false, it stays so until it is emptied.
   virtual bool is_wholly_resident() const = 0;
+  virtual std::shared_ptr<Departures> departures() = 0;
 
   // Pin for a change.
 
@@ -77,6 +79,10 @@ class Space {
   virtual WritePin put(Headroom& headroom, std::string_view value) = 0;
   /// The same for a key that has never been used.
   virtual WritePin create(std::string_view key, std::string_view value) = 0;
+  /// Pins a remote key as erased, or gives an empty pin if it is resident. Until it has been given
+  /// a value, `leave_unread` ends the pin with the object as it was.
+  virtual WritePin pin_unread(std::string_view key) = 0;
+  virtual void leave_unread(WritePin& pin) noexcept = 0;
   /// A hint that `create` is about to be given this key.
   virtual void expect_create(std::string_view key) const = 0;
 

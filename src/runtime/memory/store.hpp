@@ -28,6 +28,8 @@ struct Resident {
 struct Leaver : Resident {
   /// It skips probation if it comes back soon.
   bool is_remembered;
+  /// It only held the place of an object that stayed in the pool.
+  bool was_unread = false;
 };
 
 /// What eviction needs of the container that an entry belongs to. The caller has the entry pinned.
