@@ -21,6 +21,12 @@ struct SliceArguments {
   FARHEAP_FIELDS(offset, length)
 };
 
+/// With these instead, each slice is the object's 64-bit size, and then its first bytes.
+struct OutlineArguments {
+  std::uint64_t length = 0;
+  FARHEAP_FIELDS(length)
+};
+
 struct Slice {
   std::string key;
   std::string bytes;

@@ -44,7 +44,7 @@ class OpenCache final : public CacheCore,
   OpenCache(const ObjectSpace& space, ListClaims list_claims)
       : SharedState(space),
         entries_(unwrap(space).unowned_handle(), list_claims),
-        pending_(unwrap(space), std::bind_front(&OpenCache::apply, this)) {}
+        pending_(unwrap(space), entries_.headers(), std::bind_front(&OpenCache::apply, this)) {}
 
   void start(std::uint64_t capacity_bytes) {
     entries_.set_capacity(capacity_bytes);
@@ -65,8 +65,8 @@ class OpenCache final : public CacheCore,
     require_open();
     bool live = false;
     if (pending_.find(key, [&](PendingPuts::Put& put) { live = !has_expired(put); })) return live;
-    const ReadPin entry = space().read(key);
-    return entry && entries_.is_live(EntryHeader::of(entry.bytes()));
+    const containers::EntryOutline entry = entries_.headers().read(key);
+    return entry.exists() && entries_.is_live(entry.header);
   }
   void get_or_compute(std::string_view user_key, FunctionRef<std::string()> compute,
                       TimeToLive lifetime, Take take, Replacement* replacement) override {

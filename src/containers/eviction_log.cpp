@@ -8,6 +8,7 @@
 #include "base/random_id.hpp"
 #include "containers/bytes_of.hpp"
 #include "containers/deadlines.hpp"
+#include "containers/entry_headers.hpp"
 #include "farheap/codec.hpp"
 #include "runtime/catalog/lost_keys.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
@@ -33,7 +34,8 @@ std::string_view next_key(std::string_view records, std::size_t& offset) {
 
 }  // namespace
 
-EvictionLog::EvictionLog(ObjectSpace space) : space_(std::move(space)) {}
+EvictionLog::EvictionLog(ObjectSpace space, EntryHeaders& headers)
+    : space_(std::move(space)), headers_(headers) {}
 
 std::string EvictionLog::segment_key(std::uint64_t segment) const {
   return std::string(1, kKeyPrefix).append(bytes_of(summary_.generation)).append(bytes_of(segment));
@@ -202,7 +204,7 @@ void EvictionLog::prefetch_entries() {
     keys[count++] = next_key(front_, prefetched_bytes_);
   }
   prefetched_records_ += count;
-  if (count != 0) space_.prefetch({keys.data(), count}, Access::kOnce);
+  if (count != 0) headers_.look_ahead({keys.data(), count}, Access::kOnce);
 }
 
 }  // namespace farheap::containers

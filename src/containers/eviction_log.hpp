@@ -20,6 +20,8 @@
 
 namespace farheap::containers {
 
+class EntryHeaders;
+
 class EvictionLog {
  public:
   /// Every key of the log starts with this.
@@ -40,7 +42,7 @@ class EvictionLog {
     std::uint64_t records = 0;
   };
 
-  explicit EvictionLog(ObjectSpace space);
+  EvictionLog(ObjectSpace space, EntryHeaders& headers);
 
   void start_empty();
   void restore(const Summary& summary);
@@ -58,7 +60,7 @@ class EvictionLog {
   void push(std::uint64_t ticket, std::string_view key);
   /// Takes the next ticket too, so `end_serial` covers every ticket that has been taken.
   std::uint64_t push_next(std::atomic<std::uint64_t>& last_ticket, std::string_view key);
-  /// It also starts fetching the objects that the next records name. The record is in the caller's
+  /// It also looks ahead to the entries that the next records name. The record is in the caller's
   /// hands until `finish`. It gives none once `end_serial` have been popped.
   std::optional<Record> pop(std::uint64_t end_serial = UINT64_MAX);
   void finish(const Record& record);
@@ -78,6 +80,7 @@ class EvictionLog {
   void prefetch_entries();
 
   ObjectSpace space_;
+  EntryHeaders& headers_;
   std::atomic<std::uint64_t> losses_{0};
   /// Guards these five, and is never held while waiting.
   mutable SpinLock back_lock_;

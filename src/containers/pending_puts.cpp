@@ -6,6 +6,7 @@
 
 #include "base/pause_point.hpp"
 #include "containers/cache_entry.hpp"
+#include "containers/entry_headers.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/caller.hpp"
@@ -22,8 +23,8 @@ constexpr std::size_t kLookupBatch = 64;
 
 }  // namespace
 
-PendingPuts::PendingPuts(runtime::Space& space, Apply apply)
-    : space_(space), apply_(std::move(apply)) {}
+PendingPuts::PendingPuts(runtime::Space& space, EntryHeaders& headers, Apply apply)
+    : space_(space), headers_(headers), apply_(std::move(apply)) {}
 
 bool PendingPuts::has_room(std::size_t bytes) const {
   return added_ - applied_ < kMostPuts && bytes_ + bytes <= kMostBytes;
@@ -67,7 +68,7 @@ void PendingPuts::start_lookups() {
   std::array<std::string_view, kLookupBatch> keys;
   const std::size_t count = std::min<std::uint64_t>(keys.size(), added_ - looked_up_);
   for (std::size_t i = 0; i < count; ++i) keys[i] = slot(looked_up_ + i).put.key;
-  space_.prefetch({keys.data(), count}, Access::kNormal);
+  headers_.look_ahead({keys.data(), count}, Access::kNormal);
   looked_up_ += count;
 }
 

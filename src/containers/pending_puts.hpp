@@ -21,6 +21,8 @@
 
 namespace farheap::containers {
 
+class EntryHeaders;
+
 class PendingPuts {
  public:
   struct Put {
@@ -35,7 +37,7 @@ class PendingPuts {
   /// flush says so. After any other error it stays first in line.
   using Apply = std::function<void(std::string_view key, runtime::Headroom&)>;
 
-  PendingPuts(runtime::Space& space, Apply apply);
+  PendingPuts(runtime::Space& space, EntryHeaders& headers, Apply apply);
 
   /// Returns false if the put should be made at once. `added` runs before a call on the key
   /// can go on.
@@ -85,6 +87,7 @@ class PendingPuts {
   void refund(Slot& slot);
 
   runtime::Space& space_;
+  EntryHeaders& headers_;
   Apply apply_;
   /// How many waiting puts have each hash, so that a call on another key seldom takes the lock.
   std::array<std::atomic<std::uint16_t>, 8 * kMostPuts> listed_{};

@@ -35,6 +35,8 @@ constexpr std::uint64_t kSpareRecords = 1024;
 constexpr int kMostSparedInARow = 1024;
 // So that a store of a large value does not wait long for the recount. Later stores make up for it.
 constexpr int kMostRecountStepsPerStore = 16;
+// Below this mean size, an entry comes sooner than a server's answer about it.
+constexpr std::uint64_t kLeastUnfetchedBytes = 8192;
 
 struct CacheSummary {
   std::uint64_t entries = 0;
@@ -87,7 +89,12 @@ SecondChance::SecondChance(const ObjectSpace& space, detail::ListClaims list_cla
       recount_(space, last_ticket_),
       relisting_(space, last_ticket_),
       shards_with_unread_(unwrap(space).heap().shard_count()),
-      log_(space) {}
+      headers_(unwrap(space), [this] { return are_values_worth_leaving(); }),
+      log_(space, headers_) {}
+
+bool SecondChance::are_values_worth_leaving() const {
+  return list_claims_ == nullptr && used_bytes_ > kLeastUnfetchedBytes * entries_;
+}
 
 void SecondChance::recover() {
   checkpoint_.recover([&](auto state, std::string_view summary) { restore(state, summary); });
@@ -261,8 +268,8 @@ bool SecondChance::is_cleared(std::uint64_t ticket) const {
   return first != 0 && (ticket < first || ticket > last_ticket_);
 }
 
-bool SecondChance::is_counted(std::string_view key, const WritePin& entry) const {
-  return entry.exists() && recount_.is_counted(key, EntryHeader::of(entry.view()).ticket);
+bool SecondChance::is_counted(std::string_view key, const HeldEntry& entry) const {
+  return entry.exists() && recount_.is_counted(key, entry.header().ticket);
 }
 
 // It changes neither the totals nor the line, so the checkpoint stays exact.
@@ -281,11 +288,11 @@ void SecondChance::store(std::string_view key, runtime::Headroom& headroom, cons
   runtime::check_sizes(key, headroom.value_bytes());
   // That needs a barrier, which may be what is applying an accepted store.
   if (!store.accepted && runtime::Caller::current().write_pins() == 0) start_relisting();
-  for (bool tidied = false, has_dropped = false;;) {
+  for (bool tidied = false, has_dropped = false, must_fetch = false;;) {
     require_fit(key, headroom.value_bytes());
-    WritePin entry = space_.write(key);
+    HeldEntry entry = must_fetch ? HeldEntry(space_.write(key)) : headers_.hold(key);
     const std::uint64_t old_charge =
-        is_counted(key, entry) ? entry_charge(key, entry.view().size()) : 0;
+        is_counted(key, entry) ? entry_charge(key, entry.stored_bytes()) : 0;
     const std::uint64_t growth = charge - std::min(charge, old_charge);
     if (growth != 0 && !std::exchange(tidied, true) &&
         (has_many_dead_records() || recount_.is_behind() || relisting_.is_behind())) {
@@ -311,14 +318,19 @@ void SecondChance::store(std::string_view key, runtime::Headroom& headroom, cons
     if (try_fill(key, entry, headroom, store)) {
       unclaim.cancel();
       if (old_charge > charge) used_bytes_ -= old_charge - charge;
-      if (EntryHeader::of(entry.view()).expires_ms == EntryHeader::kCleared)
-        return drop(key, entry);
+      if (entry.header().expires_ms == EntryHeader::kCleared) return drop(key, entry);
       relisting_.note_added(growth);
       return recount_.note_added(growth);
     }
     unclaim();
+    const bool was_unread = entry.is_unread() && entry.exists();
     entry.reset();
-    headroom.wait();
+    try {
+      headroom.wait();
+    } catch (const PoolFull&) {
+      if (!was_unread) throw;
+      must_fetch = true;  // A resident value may be replaced without credit.
+    }
   }
 }
 
@@ -374,36 +386,32 @@ void SecondChance::drop_until_room_for(std::uint64_t bytes) {
 }
 
 // False if `headroom` has to wait.
-bool SecondChance::try_fill(std::string_view key, WritePin& entry, runtime::Headroom& headroom,
+bool SecondChance::try_fill(std::string_view key, HeldEntry& entry, runtime::Headroom& headroom,
                             const Store& store) {
   pause_point("cache.filling");
   const bool added = !entry.exists();
   if (store.replacement != nullptr) {
-    store.replacement->begin(added ? std::nullopt : std::optional(value_in(entry)));
+    store.replacement->begin(added ? std::nullopt : std::optional(value_in(entry.pin())));
   }
   const bool counted = is_counted(key, entry);
-  const bool joins_line = !counted || is_cleared(EntryHeader::of(entry.view()).ticket);
-  const std::size_t old_bytes = entry.view().size();
-  const std::size_t bytes = headroom.value_bytes();
-  if ((added || old_bytes != bytes) &&
-      !unwrap(space_).try_resize(entry, headroom, entry.view().substr(0, bytes))) {
-    return false;
-  }
+  const bool joins_line = !counted || is_cleared(entry.header().ticket);
+  const std::size_t old_bytes = entry.stored_bytes();
+  if (!entry.try_resize(headroom)) return false;
   if (!counted) ++entries_;
   if (!counted && !added) recount_.note_gone(entry_charge(key, old_bytes));
   // In this order, so that `clear` finds the value waiting, or else behind its cut-off.
-  if (joins_line) EntryHeader::in(entry).ticket = log_.push_next(last_ticket_, key);
-  fill_entry(entry, store.take_value(), added);
+  if (joins_line) EntryHeader::in(entry.pin()).ticket = log_.push_next(last_ticket_, key);
+  fill_entry(entry.pin(), store.take_value(), added);
   if (store.replacement != nullptr) store.replacement->commit();
   return true;
 }
 
 bool SecondChance::erase(std::string_view key, FunctionRef<void()> pinned) {
   const Checkpoint::Change change(checkpoint_);
-  WritePin entry = space_.write(key);
+  HeldEntry entry = headers_.hold(key);
   pinned();
   if (!entry.exists()) return false;
-  const bool live = is_live(EntryHeader::of(entry.view()));
+  const bool live = is_live(entry.header());
   drop(key, entry);
   return live;
 }
@@ -411,7 +419,7 @@ bool SecondChance::erase(std::string_view key, FunctionRef<void()> pinned) {
 void SecondChance::erase_unread(std::string_view key) {
   runtime::Space& space = unwrap(space_);
   const Checkpoint::Change change(checkpoint_);
-  WritePin entry = space.overwrite(key, std::nullopt, Access::kNormal);
+  HeldEntry entry(space.overwrite(key, std::nullopt, Access::kNormal));
   if (entry.exists()) return drop(key, entry);
   shards_with_unread_[space.heap().shard_of(space.hash(key))] = true;
   has_erased_unread_ = true;
@@ -425,7 +433,7 @@ bool SecondChance::erase_if_oversize(std::string_view key) {
     space_.write(key, Access::kOnce);
     return false;
   } catch (const runtime::OversizeObject& oversize) {
-    WritePin entry = unwrap(space_).overwrite(key, std::nullopt, Access::kOnce);
+    HeldEntry entry(unwrap(space_).overwrite(key, std::nullopt, Access::kOnce));
     if (entry.exists()) {  // It fits the reserve, where it can only be read or erased.
       drop_cleared(key, entry);
       return true;
@@ -441,19 +449,19 @@ bool SecondChance::erase_oversize_for(Caller caller, std::string_view key) {
   return (caller == Caller::kStore || first_ticket_since_clear_ != 0) && erase_if_oversize(key);
 }
 
-void SecondChance::drop(std::string_view key, WritePin& entry) {
-  const std::uint64_t charge = entry_charge(key, entry.view().size());
+void SecondChance::drop(std::string_view key, HeldEntry& entry) {
+  const std::uint64_t charge = entry_charge(key, entry.stored_bytes());
   const bool counted = is_counted(key, entry);
-  list_claims_ != nullptr ? detail::erase_owner(entry, value_in(entry), list_claims_)
+  list_claims_ != nullptr ? detail::erase_owner(entry.pin(), value_in(entry.pin()), list_claims_)
                           : entry.erase();
   take_from_totals(charge, counted);
 }
 
 // It must go even if its `Codec` cannot find what it owns, or a restart would bring it back.
-void SecondChance::drop_cleared(std::string_view key, WritePin& entry) try {
+void SecondChance::drop_cleared(std::string_view key, HeldEntry& entry) try {
   drop(key, entry);
 } catch (...) {
-  const std::uint64_t charge = entry_charge(key, entry.view().size());
+  const std::uint64_t charge = entry_charge(key, entry.stored_bytes());
   const bool counted = is_counted(key, entry);
   entry.erase();
   take_from_totals(charge, counted);
@@ -539,16 +547,22 @@ SecondChance::Swept SecondChance::sweep(Sweep what, std::uint64_t end_serial) {
 }
 
 bool SecondChance::lives_on(const EvictionLog::Record& record, Sweep what) {
-  WritePin entry;
+  HeldEntry entry;
   try {
-    entry = space_.write(record.key, Access::kOnce);
+    entry = headers_.hold(record.key, Access::kOnce);
+    // One that is spared is written again.
+    if (what == Sweep::kUnused && entry.is_unread() && entry.header().used != 0 &&
+        entry.header().ticket == record.ticket && is_live(entry.header())) {
+      entry.reset();
+      entry = HeldEntry(space_.write(record.key, Access::kOnce));
+    }
   } catch (const runtime::OversizeObject&) {
     if (what == Sweep::kNothingElse && !is_cleared(record.ticket)) return true;
     if (erase_if_oversize(record.key)) return false;
-    entry = space_.write(record.key, Access::kOnce);
+    entry = HeldEntry(space_.write(record.key, Access::kOnce));
   }
   if (!entry.exists()) return false;
-  const EntryHeader header = EntryHeader::of(entry.view());
+  const EntryHeader header = entry.header();
   if (header.ticket != record.ticket) return false;
   if (is_cleared(header.ticket)) {
     drop_cleared(record.key, entry);
@@ -564,7 +578,7 @@ bool SecondChance::lives_on(const EvictionLog::Record& record, Sweep what) {
     drop(record.key, entry);
     return false;
   }
-  if (what == Sweep::kUnused) EntryHeader::in(entry).used = 0;
+  if (what == Sweep::kUnused) EntryHeader::in(entry.pin()).used = 0;
   return true;
 }
 

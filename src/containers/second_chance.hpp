@@ -19,6 +19,7 @@
 #include "containers/cache_entry.hpp"
 #include "containers/cache_recount.hpp"
 #include "containers/checkpoint.hpp"
+#include "containers/entry_headers.hpp"
 #include "containers/eviction_log.hpp"
 #include "containers/unrecorded_uses.hpp"
 #include "farheap/detail/cache_core.hpp"
@@ -57,6 +58,7 @@ class SecondChance {
   /// If so, the next store that is not `accepted` has work to do, and may throw `PoolFull`.
   bool line_needs_upkeep() const { return log_.needs_room() || line_has_gap(); }
 
+  EntryHeaders& headers() const { return headers_; }
   /// Whether the entry has neither expired nor been cut off by a clear.
   bool is_live(const EntryHeader& header) const {
     return !header.expired() && !is_cleared(header.ticket);
@@ -104,19 +106,20 @@ class SecondChance {
   bool has_met_loss() const;
   void record_uses();
 
+  bool are_values_worth_leaving() const;
   bool is_cleared(std::uint64_t ticket) const;
-  bool is_counted(std::string_view key, const WritePin& entry) const;
+  bool is_counted(std::string_view key, const HeldEntry& entry) const;
   bool has_many_dead_records() const;
   void tidy();
   bool has_room(std::uint64_t used, std::uint64_t bytes) const;
   bool claim(std::uint64_t bytes);
   void secure_room(runtime::Headroom& headroom) const;
   void drop_until_room_for(std::uint64_t bytes);
-  bool try_fill(std::string_view key, WritePin& entry, runtime::Headroom& headroom,
+  bool try_fill(std::string_view key, HeldEntry& entry, runtime::Headroom& headroom,
                 const Store& store);
-  void drop(std::string_view key, WritePin& entry);
+  void drop(std::string_view key, HeldEntry& entry);
   bool erase_oversize_for(Caller caller, std::string_view key);
-  void drop_cleared(std::string_view key, WritePin& entry);
+  void drop_cleared(std::string_view key, HeldEntry& entry);
   void take_from_totals(std::uint64_t charge, bool counted);
   void note_leak() const;
 
@@ -146,6 +149,7 @@ class SecondChance {
   std::vector<std::atomic<bool>> shards_with_unread_;
   /// What the totals held when a loss had left nothing to drop. It no longer takes up capacity.
   std::atomic<std::uint64_t> written_off_bytes_{0};
+  mutable EntryHeaders headers_;
   EvictionLog log_;
   std::atomic<std::uint64_t> last_ticket_{0};
   std::atomic<std::uint64_t> entries_{0};

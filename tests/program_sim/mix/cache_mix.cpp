@@ -1,22 +1,38 @@
 // A roomy cache is held to all that a map is. A small one may have dropped any entry.
+#include "containers/cache_entry.hpp"
 #include "farheap/cache.hpp"
 #include "program_sim/mix/keyed_mix.hpp"
 
 namespace farheap::sim {
 namespace {
 
-template <bool kIsRoomy>
+struct EvictableCache : Cache<std::uint64_t, std::string> {
+  EvictableCache(const ObjectSpace& entries, std::uint64_t capacity_bytes)
+      : Cache(entries, capacity_bytes), space(entries) {}
+  void evict(std::uint64_t key) const {
+    space.evict(containers::EntryKey(detail::KeyBytes<std::uint64_t>(key)));
+  }
+
+  ObjectSpace space;
+};
+
+// Padding makes the values too large to fetch just for their headers.
+template <bool kIsRoomy, std::size_t kPaddingBytes = 0>
 class CacheMix final : public KeyedMix {
  public:
   explicit CacheMix(const MixSetting& setting)
       : KeyedMix(setting, 24),
-        cache_(heap().template root<Cache<Key, std::string>>(setting.name, kCapacityBytes)) {
+        cache_(heap().template root<EvictableCache>(setting.name, kCapacityBytes)) {
     add_step(8, [this] { get(any_key()); });
     add_step(10, [this] { put(any_key(), new_tag()); });
     add_step(3, [this] { erase(any_key()); });
     add_step(1,
              [this] { write("clear", clears, [&] { cache_.clear(); }, Timing::kBeforeAnyWait); });
     add_step(1, [this] { attempt("erase_expired", [&] { cache_.erase_expired(); }); });
+    if constexpr (kPaddingBytes != 0) {
+      add_step(12, [this] { attempt("evict", [&] { cache_.evict(any_key()); }); });
+    }
+    add_step(3, [this] { contains(any_key()); });
     if constexpr (kIsRoomy) {
       add_step(3, [this] { get_or_compute(any_key(), new_tag()); });
       add_step(2, [this] { check_count([&] { return cache_.size(); }); });
@@ -24,12 +40,14 @@ class CacheMix final : public KeyedMix {
   }
 
  private:
-  static constexpr std::uint64_t kCapacityBytes = kIsRoomy ? 1 << 30 : 3000;
+  static constexpr std::uint64_t kCapacityBytes = kIsRoomy ? 1 << 30 : 3000 + (6 * kPaddingBytes);
   static constexpr std::size_t kValueBytes = kIsRoomy ? SIZE_MAX : 600;
 
-  static std::string text(Tag tag) { return text_of(tag, kValueBytes); }
+  static std::string text(Tag tag) {
+    return std::string(kPaddingBytes, ' ') + text_of(tag, kValueBytes);
+  }
   static Tag tag_of(const std::optional<std::string>& value) {
-    return value ? tag_in(*value, kValueBytes) : kAbsent;
+    return value ? tag_in(std::string_view(*value).substr(kPaddingBytes), kValueBytes) : kAbsent;
   }
 
   State read_all() override {
@@ -52,6 +70,12 @@ class CacheMix final : public KeyedMix {
     call(fmt::format("get {}", key), reads(key), [&] {
       const Tag tag = tag_of(cache_.get(key));
       return kIsRoomy || tag != kAbsent ? tag : kUnchecked;
+    });
+  }
+  void contains(Key key) {
+    call(fmt::format("contains {}", key), looks_for(key), [&]() -> Answer {
+      if (cache_.contains(key)) return 1;
+      return kIsRoomy ? 0 : kUnchecked;
     });
   }
   void put(Key key, Tag tag) {
@@ -82,7 +106,7 @@ class CacheMix final : public KeyedMix {
     --computations_running_;
   }
 
-  Cache<Key, std::string> cache_;
+  EvictableCache cache_;
   std::size_t writes_running_ = 0;
   std::size_t computations_running_ = 0;
   bool is_contested_ = false;  // Whether a write has met the computations that are running.
@@ -90,6 +114,8 @@ class CacheMix final : public KeyedMix {
 
 const ListedMix<CacheMix<true>> kRoomyCache("roomy-cache");
 const ListedMix<CacheMix<false>> kSmallCache("small-cache");
+const ListedMix<CacheMix<true, 10'000>> kRoomyCacheOfPages("roomy-cache-of-pages");
+const ListedMix<CacheMix<false, 10'000>> kSmallCacheOfPages("small-cache-of-pages");
 
 }  // namespace
 }  // namespace farheap::sim
