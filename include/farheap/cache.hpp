@@ -38,6 +38,8 @@ class Cache {
   using Key = typename Stored<K>::In;
   using Value = typename Stored<V>::In;
 
+  /// An empty handle, to assign to. Its calls throw `UsageError`.
+  Cache() = default;
   /// Get one from `Heap::root` or `Heap::temporary`. The newest handle sets the capacity for all,
   /// and a lower one takes effect at the next store. `lifetime` is this handle's default.
   Cache(ObjectSpace space, std::uint64_t capacity_bytes, TimeToLive lifetime = std::nullopt)

@@ -17,6 +17,8 @@ namespace farheap {
 
 class DataFrame : public FrameView {
  public:
+  /// An empty handle, to assign to. Its calls throw `UsageError`.
+  DataFrame() = default;
   /// Get one from `Heap::root` or `Heap::temporary`. With no schema, a new frame takes that of its
   /// first append. Throws `TypeMismatch` if the frame already has another.
   explicit DataFrame(ObjectSpace space, const Schema& schema = {});

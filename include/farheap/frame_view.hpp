@@ -70,6 +70,9 @@ enum class JoinKind : std::uint8_t {
 
 class FrameView {
  public:
+  /// An empty handle, to assign to. Its calls throw `UsageError`.
+  FrameView() = default;
+
   Schema schema() const;
   /// Runs a query if there is a filter.
   std::uint64_t size() const;

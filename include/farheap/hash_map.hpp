@@ -2,6 +2,7 @@
 //
 // A handle is cheap to copy, and every call is thread-safe and atomic for its key. Batch calls
 // overlap their misses, hold one guard at a time, and are not atomic as a group.
+// detail/standard_map_calls.hpp has `[]`, `at` and the other calls of the standard maps.
 #pragma once
 
 #include <array>
@@ -19,6 +20,7 @@
 #include "farheap/detail/key_equality.hpp"
 #include "farheap/detail/map_parts.hpp"
 #include "farheap/detail/outside_group.hpp"
+#include "farheap/detail/standard_map_calls.hpp"
 #include "farheap/detail/steps.hpp"
 #include "farheap/detail/stray_keys.hpp"
 #include "farheap/detail/typed_bytes.hpp"
@@ -30,7 +32,7 @@
 namespace farheap {
 
 template <class K, class V>
-class HashMap {
+class HashMap : public detail::StandardMapCalls<HashMap<K, V>, K, V> {
  public:
   using key_type = K;
   using mapped_type = V;
@@ -39,7 +41,10 @@ class HashMap {
   using Key = typename Stored<K>::In;
   using Value = typename Stored<V>::In;
   using iterator = detail::EntryIterator<K, V, ObjectScan>;
+  using const_iterator = iterator;
 
+  /// An empty handle, to assign to. Its calls throw `UsageError`.
+  HashMap() = default;
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit HashMap(ObjectSpace space) : space_(std::move(space)) {
     static_assert(StorableKey<K>, "a key needs a Codec unless equal keys have equal bytes");
@@ -89,6 +94,8 @@ class HashMap {
       space().put(KeyBytes(key), Stored<V>::bytes(value, scratch), access);
     }
   }
+  using detail::StandardMapCalls<HashMap, K, V>::insert;
+  using detail::StandardMapCalls<HashMap, K, V>::erase;
   /// Returns false, and changes nothing, if the key is present.
   bool insert(Key key, Value value) {
     if constexpr (kValuesOwn) {
@@ -216,18 +223,36 @@ class HashMap {
   }
   /// Gives a copy of each entry that exists throughout, once, in no order. It holds no guard, so
   /// the loop may change the map.
-  iterator begin() const {
-    detail::require_no_write_guard();
-    return iterator(space().scan());
-  }
-  std::default_sentinel_t end() const { return {}; }
+  iterator begin() const { return iterator(cursor()); }
+  iterator end() const { return {}; }
 
   const ObjectSpace& space() const { return detail::once_cleared<V>(space_); }
 
  private:
+  friend detail::StandardMapCalls<HashMap, K, V>;
+  friend detail::SetOf<HashMap>;
   using KeyBytes = detail::KeyBytes<K>;
   static constexpr std::size_t kBatchKeys = detail::kBatchKeys;
   static constexpr bool kValuesOwn = detail::HoldsClaims<V>;
+
+  ObjectScan cursor() const {
+    detail::require_no_write_guard();
+    return space().scan();
+  }
+  // Returns whether the key was absent.
+  bool assign(Key key, Value value) {
+    WritePin pin = space().write(KeyBytes(key));
+    const bool is_new = !pin.exists();
+    detail::assign_pinned<V>(pin, value);
+    return is_new;
+  }
+  // Returns whether the key was present.
+  bool erase_stored_if(std::string_view key, FunctionRef<bool(std::string_view value)> should_go) {
+    WritePin pin = space().write(key);
+    if (!pin.exists()) return false;
+    if (should_go(pin.view())) detail::erase_pinned<V>(pin);
+    return true;
+  }
 
   // Keeps one to two batches of fetches ahead of the visits.
   template <class Visit>
@@ -262,5 +287,9 @@ class HashMap {
 
   ObjectSpace space_;
 };
+
+template <class K, class V>
+FARHEAP_REFUSED("find() gives a guard, not an iterator. Write map.contains(key), or `if (auto value = map.get(key))`")
+bool operator==(const ReadGuard<V>&, const detail::EntryIterator<K, V, ObjectScan>&);
 
 }  // namespace farheap

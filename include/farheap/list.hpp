@@ -105,6 +105,8 @@ class List {
   /// `const T&`, or a view for strings and vectors.
   using Value = typename Stored<T>::In;
 
+  /// An empty handle, to assign to. Its calls throw `UsageError`.
+  List() = default;
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit List(ObjectSpace space) : space_(std::move(space)), nodes_(Nodes::open(space_)) {}
   static void drop_values(const ObjectSpace& space)

@@ -3,6 +3,7 @@
 // A handle is cheap to copy, and every call is thread-safe and atomic for its key. A lookup takes
 // at most one round trip while the tree's inner nodes are resident, which are under 1% of it for
 // small keys. Keys may have `kMaxKeyBytes`, and values `kMaxOrderedValueBytes`.
+// detail/standard_map_calls.hpp has `[]`, `at` and the other calls of the standard maps.
 #pragma once
 
 #include <algorithm>
@@ -20,6 +21,7 @@
 #include "farheap/detail/handle.hpp"
 #include "farheap/detail/key_checks.hpp"
 #include "farheap/detail/map_parts.hpp"
+#include "farheap/detail/standard_map_calls.hpp"
 #include "farheap/detail/tree.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 #include "farheap/group.hpp"
@@ -27,7 +29,7 @@
 namespace farheap {
 
 template <class K, class V>
-class OrderedMap {
+class OrderedMap : public detail::StandardMapCalls<OrderedMap<K, V>, K, V> {
  public:
   using key_type = K;
   using mapped_type = V;
@@ -36,8 +38,11 @@ class OrderedMap {
   using Key = typename Stored<K>::In;
   using Value = typename Stored<V>::In;
   using iterator = detail::EntryIterator<K, V, detail::TreeScan>;
+  using const_iterator = iterator;
   class Range;
 
+  /// An empty handle, to assign to. Its calls throw `UsageError`.
+  OrderedMap() = default;
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit OrderedMap(ObjectSpace space) : space_(std::move(space)), tree_(open_tree(space_)) {
     static_assert(Groupable<K> && Groupable<V>, "an OrderedMap cannot own objects; use a Ptr");
@@ -54,11 +59,9 @@ class OrderedMap {
     return tree_->get(KeyBytes(key), Access::kNormal, [](std::string_view) {});
   }
   /// Inserts or overwrites.
-  void put(Key key, Value value) {
-    std::string scratch;
-    const Edit edit{Edit::Kind::kPut, Stored<V>::bytes(value, scratch)};
-    tree_->edit(KeyBytes(key), [&](Old) { return edit; });
-  }
+  void put(Key key, Value value) { assign(key, value); }
+  using detail::StandardMapCalls<OrderedMap, K, V>::insert;
+  using detail::StandardMapCalls<OrderedMap, K, V>::erase;
   /// Returns false, and changes nothing, if the key is present.
   bool insert(Key key, Value value) {
     std::string scratch;
@@ -122,15 +125,23 @@ class OrderedMap {
   /// From `low`, and up to but without `high`.
   Range range(Key low, Key high) const { return range().from(low).before(high); }
   iterator begin() const { return range().begin(); }
-  std::default_sentinel_t end() const { return {}; }
+  iterator end() const { return {}; }
   /// The first entry that is not below the key, and the first that is above it.
   iterator lower_bound(Key key) const { return range().from(key).begin(); }
   iterator upper_bound(Key key) const { return range().after(key).begin(); }
+  /// An iterator with a copy of the entry, or one that equals `end()`.
+  detail::Found<iterator> find(Key key) const {
+    iterator found = lower_bound(key);
+    if (found == end() || is_less(KeyBytes(key), KeyBytes(found->first))) return {};
+    return {std::move(found)};
+  }
 
   const ObjectSpace& space() const { return space_; }
 
  private:
   friend class Group;
+  friend detail::StandardMapCalls<OrderedMap, K, V>;
+  friend detail::SetOf<OrderedMap>;
   using Edit = detail::TreeEdit;
   using Old = std::optional<std::string_view>;
   using KeyBytes = detail::KeyBytes<K>;
@@ -152,6 +163,19 @@ class OrderedMap {
     return detail::Tree::open(space, shape);
   }
 
+  detail::TreeScan cursor() const { return range().cursor(); }
+  // Returns whether the key was absent.
+  bool assign(Key key, Value value) {
+    std::string scratch;
+    const Edit edit{Edit::Kind::kPut, Stored<V>::bytes(value, scratch)};
+    return !tree_->edit(KeyBytes(key), [&](Old) { return edit; });
+  }
+  // Returns whether the key was present.
+  bool erase_stored_if(std::string_view key, FunctionRef<bool(std::string_view value)> should_go) {
+    return tree_->edit(key, [&](Old old) {
+      return old && should_go(*old) ? Edit{Edit::Kind::kErase, {}} : Edit{};
+    });
+  }
   void rewrite(Key key, FunctionRef<void(V&)> change) {
     std::optional<V> value;
     std::string scratch;
@@ -194,8 +218,8 @@ class OrderedMap<K, V>::Range {
     return other;
   }
 
-  iterator begin() const { return iterator(detail::TreeScan(map_.space_, map_.tree_, range_)); }
-  std::default_sentinel_t end() const { return {}; }
+  iterator begin() const { return iterator(cursor()); }
+  iterator end() const { return {}; }
   std::optional<value_type> front() const {
     const iterator first = begin();
     return first == end() ? std::nullopt : std::optional(*first);
@@ -204,7 +228,9 @@ class OrderedMap<K, V>::Range {
 
  private:
   friend class OrderedMap;
+  friend detail::SetOf<OrderedMap>;
   explicit Range(OrderedMap map) : map_(std::move(map)) {}
+  detail::TreeScan cursor() const { return {map_.space_, map_.tree_, range_}; }
   Range with(std::optional<detail::TreeBound> detail::TreeRange::* end, Key key,
              bool inclusive) const {
     Range other = *this;

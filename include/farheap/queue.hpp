@@ -16,6 +16,8 @@ namespace farheap {
 template <Storable T>
 class Queue : public detail::Indexed<T> {
  public:
+  /// An empty handle, to assign to. Its calls throw `UsageError`.
+  Queue() = default;
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit Queue(ObjectSpace space) : detail::Indexed<T>(std::move(space), kOrigin) {}
   static void drop_values(const ObjectSpace& space)

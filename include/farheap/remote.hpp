@@ -29,10 +29,10 @@ FrameView view_of_entries(const ObjectSpace& space, const std::vector<FieldPlace
 }  // namespace detail
 
 /// A row for each element, and a column for each field. The view offers every dataframe query.
-template <class T, std::same_as<RecordField<T, false>>... Fields>
-FrameView view_of(const Vector<T>& vector, const Fields&... fields) {
+template <class T, std::size_t kChunkBytes, std::same_as<RecordField<T, false>>... Fields>
+FrameView view_of(const Vector<T, kChunkBytes>& vector, const Fields&... fields) {
   static_assert(sizeof...(fields) > 0 && !Encoded<T>, "agents cannot run a Codec");
-  return detail::view_of_chunks(vector.space(), Vector<T>::kChunkElements,
+  return detail::view_of_chunks(vector.space(), Vector<T, kChunkBytes>::kChunkElements,
                                 [vector] { return vector.settled_size(); }, {fields.place...});
 }
 

@@ -16,23 +16,63 @@
 #include <vector>
 
 #include "farheap/detail/indexed.hpp"
+#include "farheap/detail/prefetched_visits.hpp"
 #include "farheap/detail/steps.hpp"
 
 namespace farheap {
 
-template <Storable T>
+/// A miss moves one chunk, of at most `kChunkBytes`. Large ones suit scans, and small ones random
+/// access. The size is a part of a root's type.
+template <Storable T, std::size_t kChunkBytes = kMaxChunkBytes>
 class Vector : public detail::Indexed<T> {
- public:
-  static constexpr std::uint64_t kChunkElements = detail::kPackingOf<T>.chunk_elements();
+  static_assert(kChunkBytes == kMaxChunkBytes || detail::Packed<T>,
+                "only flat elements of up to 4 KiB lie in chunks; leave the chunk size out");
+  static_assert(kChunkBytes >= 64 && kChunkBytes <= kMaxChunkBytes,
+                "a Vector's chunks may have from 64 to 32,768 bytes");
+  static constexpr detail::Packing kPacking =
+      detail::Packed<T> ? detail::Packing::of(sizeof(T), kChunkBytes) : detail::Packing{};
 
+ public:
+  static constexpr std::uint64_t kChunkElements = kPacking.chunk_elements();
+
+  /// An empty handle, to assign to. Its calls throw `UsageError`.
+  Vector() = default;
   /// Get one from `Heap::root` or `Heap::temporary`.
-  explicit Vector(ObjectSpace space) : detail::Indexed<T>(std::move(space), 0) {}
+  explicit Vector(ObjectSpace space) : detail::Indexed<T>(std::move(space), 0, kPacking) {}
   static void drop_values(const ObjectSpace& space)
     requires detail::HoldsClaims<T>
   {
     Vector(space).drop_each();
   }
-  static std::string type_tag() { return "Vector<" + farheap::type_tag<T>() + ">"; }
+  static std::string type_tag() {
+    std::string tag = "Vector<" + farheap::type_tag<T>() + ">";
+    if constexpr (kChunkElements != detail::kPackingOf<T>.chunk_elements()) {
+      tag.append("[").append(std::to_string(kPacking.chunk_bytes())).append("]");
+    }
+    return tag;
+  }
+
+  /// Starts fetching these elements in shared packets. It skips an index that is out of range.
+  void prefetch(std::span<const std::uint64_t> indices, Access access = Access::kNormal) const {
+    this->sequence().prefetch(indices, access);
+  }
+  /// These two overlap their misses, and are not atomic as a group. They check every index first.
+  std::vector<T> get_many(std::span<const std::uint64_t> indices) const {
+    std::vector<T> values;
+    values.reserve(indices.size());
+    for_each_prefetched(indices, [&](std::size_t i) { values.push_back(this->at(indices[i])); });
+    return values;
+  }
+  /// Calls `change(i, T&)` for each `indices[i]` in order, as an element's `update` does.
+  template <class Change>
+  void update_many(std::span<const std::uint64_t> indices, Change change) {
+    detail::run_in_steps([&](auto stepped) {
+      for_each_prefetched(indices, [&](std::size_t i) {
+        (*this)[indices[i]].update([&](T& value) { change(i, value); });
+        stepped();
+      });
+    });
+  }
 
   /// If it throws, the vector is as it was.
   void resize(std::uint64_t size, const T& value = T{}) { resize_with(size, value); }
@@ -105,6 +145,14 @@ class Vector : public detail::Indexed<T> {
   std::uint64_t settled_size() const { return this->sequence().settle(); }
 
  private:
+  void for_each_prefetched(std::span<const std::uint64_t> indices, const auto& visit) const {
+    if (indices.empty()) return;
+    const std::uint64_t last = std::min<std::uint64_t>(std::ranges::max(indices), INT64_MAX);
+    this->sequence().require_elements({last, last + 1});
+    detail::visit_behind_prefetch(
+        indices, this->sequence().batch_positions(),
+        [&](std::span<const std::uint64_t> some) { prefetch(some); }, visit);
+  }
   // Returns whether it stored the value.
   bool resize_with(std::uint64_t size, const T& value) {
     bool has_grown = false;

@@ -8,6 +8,7 @@
 #include "containers/bytes_of.hpp"
 #include "containers/cache_entry.hpp"
 #include "containers/tree/node.hpp"
+#include "farheap/detail/keyed_lists.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/interface/open_heap.hpp"
@@ -91,6 +92,11 @@ void check_tree_order(const ObjectSpace& space, const TreeShape& shape) {
 
 void check_map_keys(const ObjectSpace& space, KeepsBytes keeps) {
   containers::require_same_bytes(space, "", keeps, "copy the entries with farheap::migrate_root");
+}
+
+void check_list_keys(const ObjectSpace& space, KeepsBytes keeps) {
+  containers::require_same_bytes(space, KeyedLists::kHeadPrefix, keeps,
+                                 "copy the lists with farheap::migrate_root");
 }
 
 void check_cache_keys(const ObjectSpace& space, KeepsBytes keeps) {

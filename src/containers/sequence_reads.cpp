@@ -14,6 +14,7 @@
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/guards.hpp"
+#include "farheap/key_batch.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/caller.hpp"
 #include "runtime/interface/guard_waits.hpp"
@@ -112,7 +113,7 @@ ChunkedSequence::Visit ChunkedSequence::visit(std::uint64_t position, Access acc
   const auto ahead = [&] {
     return look_ahead(prefetcher != nullptr ? *prefetcher : own_prefetcher(), position, access);
   };
-  if (packing_.line_shift == 0) return {ahead()};
+  if (!packing_.copies_lines()) return {ahead()};
   const std::uint64_t name = (position >> packing_.line_shift) + id_;
   LineCache& lines = own_lines();
   LineCache::Visit& last = lines.visit_of(name);
@@ -256,6 +257,28 @@ void ChunkedSequence::evict(std::uint64_t position) {
 void ChunkedSequence::prefetch(std::uint64_t position, Access access) {
   require_elements({position, position + 1});
   prefetch_chunks(space(), {.first_item = packing_.chunk_of(position), .count = 1}, access);
+}
+
+void ChunkedSequence::prefetch(std::span<const std::uint64_t> positions, Access access) {
+  require_open();
+  std::array<std::uint64_t, KeyBatch::kMostKeys> chunks{};
+  std::array<std::string_view, KeyBatch::kMostKeys> keys;
+  const ItemRange stored{begin(), stored_end()};
+  std::size_t count = 0;
+  for (const std::uint64_t position : positions) {
+    if (!stored.contains(position)) continue;
+    keys[count] = bytes_of(chunks[count] = packing_.chunk_of(position));
+    if (++count == keys.size()) space().prefetch({keys.data(), std::exchange(count, 0)}, access);
+  }
+  if (count != 0) space().prefetch({keys.data(), count}, access);
+}
+
+// Two batches are on their way at once, for each of several threads.
+std::size_t ChunkedSequence::batch_positions() const {
+  constexpr std::size_t kBudgetShare = 64;
+  const std::size_t chunk_bytes = std::max<std::size_t>(own_prefetcher().chunk_bytes(), 1);
+  return std::clamp<std::size_t>(space().local_budget_bytes() / kBudgetShare / chunk_bytes, 1,
+                                 KeyBatch::kMostKeys);
 }
 
 }  // namespace farheap::detail

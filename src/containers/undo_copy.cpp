@@ -167,8 +167,10 @@ std::uint64_t UndoCopy::parts() const {
   return packing.chunk_of(record_.positions.size() + packing.chunk_elements() - 1);
 }
 
+std::uint64_t UndoCopy::part_elements() const { return sequence_.packing_.chunk_elements(); }
+
 ItemRange UndoCopy::positions_of(std::uint64_t part) const {
-  const std::uint64_t elements = sequence_.packing_.chunk_elements();
+  const std::uint64_t elements = part_elements();
   const std::uint64_t first = record_.positions.begin + part * elements;
   return {first, std::min(first + elements, record_.positions.end)};
 }

@@ -25,3 +25,7 @@ farheap_refuses("could outlast the temporary guard" STRING_VIEW_FROM_GUARD SPAN_
 farheap_refuses("may point into a copy" VIEW_OF_SPANS VIEW_OF_VIEWS VIEW_OF_STRUCTS VIEW_OF_ITERATORS
                 TIED_PROJECTION REFERENCE_PROJECTION BOUND_PROJECTION WRAPPED_PROJECTION
                 TRANSFORMED_REFERENCE)
+farheap_refuses("is no reference" KEPT_ENTRY ASSIGNED_KEPT_ENTRY)
+farheap_refuses("CopyTheValueToUseItsMembers" VIEW_OF_AT)
+farheap_refuses("gives a guard, not an iterator" FIND_AGAINST_END)
+farheap_refuses("ends with this iterator" REFERENCE_FROM_FIND)

@@ -153,6 +153,19 @@ void use(farheap::Heap& heap) {
   auto points = heap.temporary<farheap::Vector<Point>>();
   int xs[9];
   std::ranges::transform(points, xs, [](const Point& p) -> const int& { return p.x; });
+#elif defined(KEPT_ENTRY)
+  auto count = farheap::HashMap<int, int>()[1];
+  return void(count + 1);
+#elif defined(ASSIGNED_KEPT_ENTRY)
+  auto count = farheap::OrderedMap<int, int>()[1];
+  count = 2;
+#elif defined(VIEW_OF_AT)
+  const std::string_view name = farheap::HashMap<int, std::string>().at(1);
+#elif defined(FIND_AGAINST_END)
+  const farheap::HashMap<int, int> map;
+  return void(map.find(1) != map.end());
+#elif defined(REFERENCE_FROM_FIND)
+  const int& count = farheap::OrderedMap<int, int>().find(1)->second;
 #elif defined(NESTED)
   heap.root<farheap::HashMap<int, std::optional<Owning>>>("a");
 #endif

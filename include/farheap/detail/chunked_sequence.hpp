@@ -62,15 +62,18 @@ struct Packing {
   /// Zero when elements are too large to be worth copying by the line.
   unsigned line_shift = 0;
 
-  static constexpr Packing of(std::size_t element_bytes) {
+  static constexpr Packing of(std::size_t element_bytes,
+                              std::size_t most_chunk_bytes = kMaxChunkBytes) {
     const auto shift = [&](std::size_t bytes) {
       return static_cast<unsigned>(
                  std::bit_width(std::max<std::size_t>(bytes / element_bytes, 1))) -
              1;
     };
-    return {element_bytes, shift(kMaxChunkBytes), shift(kLineBytes) < 2 ? 0 : shift(kLineBytes)};
+    return {element_bytes, shift(most_chunk_bytes), shift(kLineBytes) < 2 ? 0 : shift(kLineBytes)};
   }
   constexpr bool packed() const { return element_bytes != 0; }
+  /// A line that spans several chunks has a version, but is never copied.
+  constexpr bool copies_lines() const { return line_shift != 0 && line_shift <= chunk_shift; }
   constexpr std::uint64_t chunk_elements() const { return std::uint64_t{1} << chunk_shift; }
   constexpr std::size_t chunk_bytes() const { return element_bytes << chunk_shift; }
   constexpr std::size_t line_bytes() const { return element_bytes << line_shift; }
@@ -187,7 +190,7 @@ class ChunkedSequence final : public SharedState {
     const std::unique_lock lock(mutex_, std::try_to_lock);
     if (!lock || begin() == end() || kept_end_.load(std::memory_order_relaxed) != 0) return false;
     const std::uint64_t position = side == End::kFront ? begin() : end() - 1;
-    if (position % kPacking.chunk_elements() == 0) return false;
+    if (packing_.chunk_offset(position) == 0) return false;
     // It takes no pin, so it is only for a sequence whose elements nobody writes.
     const std::unique_lock stage(stage_mutex_, std::try_to_lock);
     if (!stage || has_had_writer_.load(std::memory_order_relaxed)) return false;
@@ -284,6 +287,10 @@ class ChunkedSequence final : public SharedState {
   bool is_local(std::uint64_t position);
   void evict(std::uint64_t position);
   void prefetch(std::uint64_t position, Access access);
+  /// In shared packets. It skips positions that hold no element.
+  void prefetch(std::span<const std::uint64_t> positions, Access access);
+  /// How many scattered positions are worth fetching at once.
+  std::size_t batch_positions() const;
 
   void before_flush() override;
   void refuse_calls() noexcept override;

@@ -13,6 +13,7 @@ namespace farheap::detail {
 template <class T>
 class Handle {
  public:
+  Handle() = default;
   explicit Handle(std::shared_ptr<T> state) : state_(std::move(state)) {}
 
   T* get() const {

@@ -126,6 +126,17 @@ class Indexed {
   /// Removes every element at one instant, or throws and removes none.
   void clear() { truncate(0); }
 
+  /// Nothing is ever moved, and no room is kept, so these do nothing.
+  void reserve(size_type /*elements*/) { static_cast<void>(size()); }
+  void shrink_to_fit() { reserve(0); }
+
+  FARHEAP_REFUSED("far elements do not lie in one array. Use for_each_chunk(), read() or write()")
+  T* data() const;
+  FARHEAP_REFUSED("this would move every later element. Use push_back() or append(), or a List")
+  iterator insert(auto&&...);
+  FARHEAP_REFUSED("this would move every later element. Use pop_back() or resize(), or a List")
+  iterator erase(auto&&...);
+
   /// Many times faster than `std::sort`, and neither a crash nor an exception loses an element,
   /// though either may leave them in any order. It borrows an eighth of the local budget, or less
   /// beside other sorts. It needs room in the pool for a copy, and without that throws `PoolFull`
@@ -155,9 +166,10 @@ class Indexed {
   const ObjectSpace& space() const { return space_; }
 
  protected:
-  Indexed(ObjectSpace space, std::uint64_t origin)
+  Indexed() = default;
+  Indexed(ObjectSpace space, std::uint64_t origin, Packing packing = kPackingOf<T>)
       : space_(std::move(space)),
-        sequence_(SharedState::of<ChunkedSequence>(space_, kPackingOf<T>, origin)) {
+        sequence_(SharedState::of<ChunkedSequence>(space_, packing, origin)) {
     sequence_->open();
   }
 

@@ -70,6 +70,7 @@ bool keeps_bytes(std::string_view key) {
 /// this build of the program was the last to open the container.
 void check_tree_order(const ObjectSpace& space, const TreeShape& shape);
 void check_map_keys(const ObjectSpace& space, KeepsBytes keeps);
+void check_list_keys(const ObjectSpace& space, KeepsBytes keeps);
 void check_cache_keys(const ObjectSpace& space, KeepsBytes keeps);
 
 }  // namespace farheap::detail

@@ -5,6 +5,7 @@
 #include <array>
 #include <cmath>
 #include <cstddef>
+#include <cstdint>
 #include <iterator>
 #include <memory>
 #include <optional>
@@ -91,18 +92,19 @@ void for_each_key_batch(std::span<const K> keys, Use use) {
     with_key_bytes(keys.subspan(at), use);
 }
 
-/// Gives a copy of each entry. A `Cursor` has the calls of `ObjectScan`.
+/// Gives a copy of each entry, or with no `V` of each key. A `Cursor` has the calls of
+/// `ObjectScan`. Copies share one pass, so each keeps its entry, but only the furthest can go on.
 template <class K, class V, class Cursor>
 class EntryIterator {
  public:
   using iterator_category = std::input_iterator_tag;
-  using value_type = std::pair<K, V>;
+  using value_type = std::conditional_t<std::is_void_v<V>, K, std::pair<K, V>>;
   using difference_type = std::ptrdiff_t;
   using reference = const value_type&;
   using pointer = const value_type*;
 
   EntryIterator() = default;
-  explicit EntryIterator(Cursor cursor) : cursor_(std::make_shared<Cursor>(std::move(cursor))) {
+  explicit EntryIterator(Cursor cursor) : pass_(std::make_shared<Pass>(Pass{std::move(cursor)})) {
     ++*this;
   }
 
@@ -120,19 +122,50 @@ class EntryIterator {
   FARHEAP_NOT_ON_A_TEMPORARY pointer operator->() const&&
     requires LoopMayDangleIn<value_type>;
   EntryIterator& operator++() {
-    if (!cursor_) throw_empty_handle();
-    if (cursor_->next()) {
-      entry_.emplace(Stored<K>::load(cursor_->key()), Stored<V>::load(cursor_->value()));
-    } else {
+    if (!pass_) throw_empty_handle();
+    if (steps_ != pass_->steps) {
+      throw UsageError(
+          "a map's iterator makes one pass, and a copy of this one has gone on; call begin() "
+          "again");
+    }
+    const bool has_entry = pass_->cursor.next();
+    steps_ = ++pass_->steps;
+    if (!has_entry) {
       entry_.reset();
+    } else if constexpr (std::is_void_v<V>) {
+      entry_.emplace(Stored<K>::load(pass_->cursor.key()));
+    } else {
+      entry_.emplace(Stored<K>::load(pass_->cursor.key()), Stored<V>::load(pass_->cursor.value()));
     }
     return *this;
   }
-  void operator++(int) { ++*this; }
+  auto operator++(int) {
+    if constexpr (std::is_copy_constructible_v<value_type>) {
+      EntryIterator before = *this;
+      ++*this;
+      return before;
+    } else {
+      ++*this;
+    }
+  }
   bool operator==(std::default_sentinel_t /*end*/) const { return !entry_; }
+  /// Another pass's entry may be erased before this one reaches it, so it cannot end a loop.
+  bool operator==(const EntryIterator& other) const {
+    if (!pass_ || !other.pass_) return !entry_ && !other.entry_;
+    if (pass_ == other.pass_) return steps_ == other.steps_;
+    throw UsageError(
+        "a map's iterator compares only with end() and its own copies; loop over range(low, high), "
+        "or compare keys");
+  }
 
  private:
-  std::shared_ptr<Cursor> cursor_;
+  struct Pass {
+    Cursor cursor;
+    std::uint64_t steps = 0;
+  };
+
+  std::shared_ptr<Pass> pass_;
+  std::uint64_t steps_ = 0;
   std::optional<value_type> entry_;
 };
 

@@ -38,7 +38,6 @@ class MergeSort {
   }
 
  private:
-  static constexpr std::size_t kPartItems = kPackingOf<T>.chunk_elements();
   static constexpr std::size_t kMostRuns = 256;
   static constexpr std::size_t kMostBlocksAhead = 16;
   static constexpr std::size_t kReserveStepBytes = std::size_t{256} << 10;
@@ -82,7 +81,7 @@ class MergeSort {
     std::vector<ItemRange> runs;
     std::vector<Item> items;
     if constexpr (Packed<T>) {
-      items.reserve(std::min(memory_bytes_ / sizeof(T) + kPartItems, copy_.parts() * kPartItems));
+      items.reserve(std::min(memory_bytes_ / sizeof(T) + part_items_, copy_.parts() * part_items_));
     }
     UndoCopy::Writer writer(copy_, 0);
     for (std::uint64_t part = 0; part < copy_.parts();) {
@@ -99,8 +98,8 @@ class MergeSort {
       }
       std::sort(items.begin(), items.end(),
                 [this](const Item& a, const Item& b) { return less_(a.value, b.value); });
-      for (std::size_t at = 0; at < items.size(); at += kPartItems) {
-        writer.add(encode({&items[at], std::min(kPartItems, items.size() - at)}));
+      for (std::size_t at = 0; at < items.size(); at += part_items_) {
+        writer.add(encode({&items[at], std::min(part_items_, items.size() - at)}));
       }
       runs.push_back(writer.end_run());
     }
@@ -153,7 +152,7 @@ class MergeSort {
     std::vector<Item> output;
     while (heads[winner] != nullptr) {
       output.clear();
-      for (; output.size() < kPartItems && heads[winner] != nullptr; winner = play(winner)) {
+      for (; output.size() < part_items_ && heads[winner] != nullptr; winner = play(winner)) {
         Item*& head = heads[winner];
         output.push_back(std::move(*head));
         head = head != &cursors[winner].items.back() ? head + 1 : refill(cursors[winner]);
@@ -171,6 +170,7 @@ class MergeSort {
   UndoCopy& copy_;
   const ObjectSpace& space_;
   Compare less_;
+  const std::size_t part_items_ = copy_.part_elements();
   const SortShare share_{space_.local_budget_bytes()};
   const std::size_t memory_bytes_ = share_.bytes();
   std::vector<std::shared_ptr<void>> room_;

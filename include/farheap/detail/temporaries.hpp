@@ -18,6 +18,9 @@
 #define FARHEAP_LIFETIME_BOUND
 #endif
 
+/// A call of the function is an error, with this advice.
+#define FARHEAP_REFUSED(advice) __attribute__((unavailable(advice)))
+
 #define FARHEAP_NOT_ON_A_TEMPORARY                                                                \
   __attribute__((                                                                                 \
       unavailable("this type may hold an array, string or container, and a loop over that "       \

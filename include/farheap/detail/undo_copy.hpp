@@ -86,6 +86,8 @@ class UndoCopy {
   static std::unique_ptr<UndoCopy> left_in(ChunkedSequence& sequence);
 
   std::uint64_t parts() const;
+  /// In each but the last.
+  std::uint64_t part_elements() const;
   /// These two reach the sequence itself.
   void read_elements(std::uint64_t part, Take take);
   /// Of an armed copy. `give` passes on all its parts, in their new order, and may be called twice.

@@ -28,6 +28,8 @@ class HashMapMix final : public KeyedMix {
       check_evict(key, [&] { map_.ref(key).evict(); });
     });
     add_step(2, [this] { attempt("prefetch", [&] { map_.ref(any_key()).prefetch(); }); });
+    add_standard_steps(map_, std::identity(), value_of<V>,
+                       [](const V& value) { return tag_in(value); });
   }
 
  private:

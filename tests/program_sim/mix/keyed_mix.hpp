@@ -40,6 +40,53 @@ class KeyedMix : public Mix {
   /// `evict` must save the key.
   void check_evict(Key key, FunctionRef<void()> evict);
 
+  /// For `detail::StandardMapCalls`. The last three convert keys and tags for the map, and back.
+  template <class Map>
+  void add_standard_steps(Map& map, auto key_of, auto value_of_tag, auto tag_of_value) {
+    using V = typename Map::mapped_type;
+    add_step(1, [=, this, &map] {
+      const Key key = any_key();
+      const auto effect = [=](State& state) {
+        return state[key] == kAbsent ? kOutOfRange : state[key];
+      };
+      call(fmt::format("at {}", key), effect, [&] {
+        const V value = map.at(key_of(key));
+        return tag_of_value(value);
+      });
+    });
+    add_step(3, [=, this, &map] {
+      const Key key = any_key();
+      const Tag tag = new_tag();
+      const V value = value_of_tag(tag);
+      if (one_in(3)) {
+        call(fmt::format("[{}] = {}", key, tag), writes(key, tag),
+             [&] { return map[key_of(key)] = value, kDone; });
+      } else if (one_in(2)) {
+        call(fmt::format("try_emplace {} {}", key, tag), inserts(key, tag),
+             [&]() -> Answer { return map.try_emplace(key_of(key), value).second; });
+      } else {
+        call(
+            fmt::format("insert_or_assign {} {}", key, tag),
+            [=](State& state) -> Answer { return std::exchange(state[key], tag) == kAbsent; },
+            [&]() -> Answer { return map.insert_or_assign(key_of(key), value).second; });
+      }
+    });
+    // It is atomic for one key, and must spare a value that has replaced the one that it tested.
+    add_step(2, [=, this, &map] {
+      const Key key = any_key();
+      const States states = history().since(next_moment());
+      const Tag tag = states.begin()->at(key);
+      const auto has_tag = [&](const State& state) { return state[key] == tag; };
+      if (tag == kAbsent || !std::ranges::all_of(states, has_tag)) return;
+      const auto effect = [=](State& state) { return state[key] == tag ? erases(key)(state) : 0; };
+      call(fmt::format("erase_if {} is {}", key, tag), effect, [&] {
+        return map.erase_if([&](const auto& entry) {
+          return tag_of_value(entry.second) == tag && (linger(), true);
+        });
+      });
+    });
+  }
+
  private:
   std::size_t keys_;
 };

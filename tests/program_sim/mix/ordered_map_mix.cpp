@@ -25,6 +25,7 @@ class OrderedMapMix final : public KeyedMix {
       const Key key = any_key();
       check_evict(key, [&] { map_.evict(name_of(key)); });
     });
+    add_standard_steps(map_, name_of, text, tag_of);
   }
 
  private:

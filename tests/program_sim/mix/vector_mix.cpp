@@ -4,9 +4,9 @@
 namespace farheap::sim {
 namespace {
 
-template <class T>
-class VectorMix final : public IndexedMix<Vector<T>> {
-  using Base = IndexedMix<Vector<T>>;
+template <class T, std::size_t kChunkBytes = kMaxChunkBytes>
+class VectorMix final : public IndexedMix<Vector<T, kChunkBytes>> {
+  using Base = IndexedMix<Vector<T, kChunkBytes>>;
   using Base::any_index, Base::below, Base::call, Base::kDone, Base::kOutOfRange, Base::new_tag,
       Base::sequence, Base::size_of;
 
@@ -16,6 +16,8 @@ class VectorMix final : public IndexedMix<Vector<T>> {
     this->add_step(4, [this] { update(any_index(), new_tag()); });
     this->add_step(2, [this] { swap_with_any(any_index()); });
     this->add_step(2, [this] { resize(below(this->longest()), new_tag()); });
+    this->add_step(1, [this] { get_many({any_index()}); });
+    this->add_lone_step(1, [this] { get_many({any_index(), any_index(), any_index()}); });
     if constexpr (std::is_same_v<T, Block>) {
       this->add_lone_step(2, [this] { write_run(any_index(), new_tag()); });
     }
@@ -35,11 +37,27 @@ class VectorMix final : public IndexedMix<Vector<T>> {
     };
     call(fmt::format("update {} {}", index, tag), effect, [&] {
       Tag old = kAbsent;
-      sequence()[index].update([&](T& value) {
+      const auto change = [&](T& value) {
         this->linger();
         old = tag_in(std::exchange(value, value_of<T>(tag)));
-      });
+      };
+      this->one_in(4)
+          ? sequence().update_many({&index, 1}, [&](std::size_t, T& value) { change(value); })
+          : sequence()[index].update(change);
       return old;
+    });
+  }
+  void get_many(const std::vector<std::uint64_t>& indices) {
+    const auto effect = [=](State& state) {
+      if (std::ranges::max(indices) >= size_of(state)) return kOutOfRange;
+      Answer digest = 0;
+      for (const std::uint64_t index : indices) digest = (digest * 31) + state[1 + index];
+      return digest;
+    };
+    call("get_many", effect, [&] {
+      Answer digest = 0;
+      for (const T& value : sequence().get_many(indices)) digest = (digest * 31) + tag_in(value);
+      return digest;
     });
   }
   void swap_with_any(std::uint64_t a) {
@@ -71,6 +89,7 @@ class VectorMix final : public IndexedMix<Vector<T>> {
 
 const ListedMix<VectorMix<std::string>> kVectorOfText("vector-of-text");
 const ListedMix<VectorMix<Block>> kVectorOfBlocks("vector-of-blocks");
+const ListedMix<VectorMix<Block, 2 * sizeof(Block)>> kVectorOfSmallChunks("vector-of-small-chunks");
 
 }  // namespace
 }  // namespace farheap::sim

@@ -1,0 +1,142 @@
+// The calls of `std::map` and `std::unordered_map`, for `HashMap` and `OrderedMap`. Each is atomic
+// for its key. None gives a reference into the map, or an iterator to a new entry.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "farheap/detail/map_parts.hpp"
+#include "farheap/detail/mapped_value.hpp"
+#include "farheap/detail/steps.hpp"
+
+namespace farheap::detail {
+
+template <class Map>
+class SetOf;
+
+struct NoIterator {
+  FARHEAP_REFUSED("an insertion gives no iterator. Read with get(key), and write with update()")
+  const std::pair<int, int>* operator->() const;
+  FARHEAP_REFUSED("an insertion gives no iterator. Read with get(key), and write with update()")
+  const std::pair<int, int>& operator*() const;
+};
+
+/// `const auto& value = map.find(key)->second` would outlast the iterator's copy.
+template <class Iterator>
+struct Found : Iterator {
+  typename Iterator::pointer operator->() const& { return Iterator::operator->(); }
+  FARHEAP_REFUSED("the entry is a copy that ends with this iterator. Name it, or use map.at(key)")
+  typename Iterator::pointer operator->() const&&;
+};
+
+struct Inserted {
+  NoIterator first;
+  /// Whether the key was absent.
+  bool second = false;
+
+  explicit operator bool() const { return second; }
+};
+
+template <class Map, class K, class V>
+class StandardMapCalls {
+  using Key = typename Stored<K>::In;
+  using Value = typename Stored<V>::In;
+
+ public:
+  using size_type = std::uint64_t;
+
+  /// It fetches the value even for `map[key] = x`, which `put` does not.
+  auto operator[](Key key) {
+    static_assert(!HoldsClaims<V>, "for values with owning fields, use get(), put() and update()");
+    return UseGetOrUpdateForMembers<Map, K, V>(map(), Stored<K>::load(KeyBytes<K>(key)));
+  }
+  /// A copy. Throws `std::out_of_range` if the key is absent.
+  decltype(auto) at(Key key) const {
+    std::optional<V> value = map().get(key);
+    if (!value) throw std::out_of_range("the map has no such key");
+    return static_cast<MappedCopy<V>>(std::move(*value));
+  }
+  size_type count(Key key) const { return map().contains(key) ? 1 : 0; }
+
+  Inserted insert(const std::pair<K, V>& entry) {
+    return {{}, map().insert(entry.first, entry.second)};
+  }
+  /// It leaves the arguments alone if the key is present, unless another thread has just added it.
+  template <class... Arguments>
+  Inserted try_emplace(Key key, Arguments&&... arguments) {
+    static_assert(std::is_constructible_v<V, Arguments...>, "no value can be made of these");
+    return {{},
+            !map().contains(key) && map().insert(key, V(std::forward<Arguments>(arguments)...))};
+  }
+  template <class Argument = V>
+  Inserted emplace(Key key, Argument&& argument) {
+    return try_emplace(key, std::forward<Argument>(argument));
+  }
+  /// Unlike `put`, it fetches the old value.
+  Inserted insert_or_assign(Key key, Value value) { return {{}, map().assign(key, value)}; }
+  /// A far map has no table to grow, so this does nothing.
+  void reserve(size_type /*entries*/) {}
+
+  template <class Cursor>
+  FARHEAP_REFUSED("use erase_if(map, test), or erase(it->first): a loop may change its map")
+  EntryIterator<K, V, Cursor> erase(const EntryIterator<K, V, Cursor>&);
+
+  /// Erases each entry for which `test(const value_type&)` is true, one at a time, and returns how
+  /// many. `test` runs with no guard held, and again if the value changes before it is erased.
+  template <class Test>
+  size_type erase_if(Test test) {
+    size_type erased = 0;
+    run_in_steps([&](auto stepped) {
+      for (auto cursor = map().cursor(); cursor.next();) {
+        if (!try_erase(cursor.key(), cursor.value(), test)) continue;
+        ++erased;
+        stepped();
+      }
+    });
+    return erased;
+  }
+
+ private:
+  friend Map;
+  StandardMapCalls() = default;
+
+  Map& map() { return static_cast<Map&>(*this); }
+  const Map& map() const { return static_cast<const Map&>(*this); }
+
+  bool try_erase(std::string_view key, std::string_view value, auto& test) {
+    for (std::string judged;; value = judged) {
+      const std::pair<K, V> entry(Stored<K>::load(key), Stored<V>::load(value));
+      if (!test(entry)) return false;
+      std::string found;
+      const auto is_unchanged = [&](std::string_view stored) {
+        return found.assign(stored) == value;
+      };
+      if (!map().erase_stored_if(key, is_unchanged)) return false;
+      if (found == value) return true;
+      judged = std::move(found);
+    }
+  }
+};
+
+}  // namespace farheap::detail
+
+namespace farheap {
+
+/// For a far map or set.
+template <class Container, class Test>
+  requires requires(Container& container, Test test) {
+    container.space(), container.erase_if(std::move(test));
+  }
+std::uint64_t erase_if(Container& container, Test test) {
+  return container.erase_if(std::move(test));
+}
+
+}  // namespace farheap
+
+namespace std {  // NOLINT(cert-dcl58-cpp)
+using farheap::erase_if;
+}
