@@ -41,7 +41,7 @@ class PipelinedQueries final : public QueryLine {
     void update(std::uint64_t key, std::span<char> value, Note& note) const noexcept {
       checker->modify(std::exchange(note, first_byte(value)), key, value);
     }
-    void prefetch(Note rank, bool /*writes*/) const noexcept { checker->prefetch(rank); }
+    void prefetch(Note rank, bool writes) const noexcept { checker->prefetch(rank, writes); }
 
     Checker* checker;
   };
