@@ -647,6 +647,24 @@ TEST_F(ReaderTest, AReplyToOtherKeysIsNotTakenThoughItsRequestHadTheSameNumber) 
   EXPECT_FALSE(read.is_claimed());
 }
 
+TEST_F(ReaderTest, ReadsReachServersThatKeepComingAndGoing) {
+  std::deque<LoadedServer> servers;
+  for (transport::ChannelId id = 3; id < 23; ++id) {
+    LoadedServer& newest = servers.emplace_back(id);
+    reader.set_routes({.servers = {newest.route(), second.route()}, .shards = {{2, {0, 1}}}});
+    const Read& read = start_read();
+    for (const Instant end = Clock::now() + 30s; !read.is_claimed() && Clock::now() < end;) {
+      newest.serve();
+      reader.poll(now + kTrip);
+    }
+    ASSERT_TRUE(read.is_claimed());
+    if (id < 10) continue;
+    reader.set_routes({.servers = {second.route()}, .shards = {{1, {0}}}});
+    ASSERT_EQ(share_of_second(1), 1);
+  }
+  EXPECT_FALSE(reader.has_work());
+}
+
 TEST_F(ReaderTest, AnIdleServersLateReadIsSoonHedged) {
   share_of_second(10);
   start_read();

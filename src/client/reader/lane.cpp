@@ -1,7 +1,9 @@
 #include "client/reader/lane.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <chrono>
+#include <utility>
 
 namespace farheap::client {
 namespace {
@@ -10,64 +12,90 @@ constexpr Duration kActiveTime = std::chrono::microseconds(250);
 
 }  // namespace
 
-void Lane::add(Link& link) {
-  link.next.store(links_.load());
-  links_.store(&link);
+template <class Test>
+bool Lane::any_link(Among among, Test test) const {
+  for (const Row* row = &first_row_; row != nullptr; row = row->next) {
+    std::uint32_t places = among == Among::kAll ? (1U << row->links.size()) - 1 : row->awake.load();
+    for (; places != 0; places &= places - 1) {
+      Link* link = row->links[std::countr_zero(places)];
+      if (link != nullptr && test(*link)) return true;
+    }
+  }
+  return false;
 }
 
-// The link keeps its `next`, so a thread that is standing on it can go on.
+template <class Visit>
+void Lane::for_each_link(Among among, Visit visit) const {
+  any_link(among, [&](Link& link) {
+    visit(link);
+    return false;
+  });
+}
+
+void Lane::add(Link& link) {
+  Row* row = later_rows_.empty() ? &first_row_ : &later_rows_.front();
+  if (row->used == row->links.size()) {
+    row = &later_rows_.emplace_front();
+    row->next.store(first_row_.next.load());
+    first_row_.next.store(row);
+  }
+  const std::size_t place = row->links.size() - ++row->used;  // A row's newest link comes first.
+  link.set_flag({&row->awake, 1U << place});
+  row->links[place].store(&link);
+}
+
 void Lane::remove(const Link& link) {
-  std::atomic<Link*>* at = &links_;
-  while (at->load() != &link) at = &at->load()->next;
-  at->store(link.next.load());
+  const auto is_empty = [](const std::atomic<Link*>& place) { return place == nullptr; };
+  Row* before = nullptr;
+  for (Row* row = &first_row_; row != nullptr; before = std::exchange(row, row->next)) {
+    auto* const place =
+        std::ranges::find_if(row->links, [&](const auto& each) { return each == &link; });
+    if (place == row->links.end()) continue;
+    place->store(nullptr);
+    if (before != nullptr && row->used == row->links.size() &&
+        std::ranges::all_of(row->links, is_empty)) {
+      before->next.store(row->next.load());
+    }
+    return;
+  }
 }
 
 bool Lane::has_work() const {
-  for (const Link* link = links_; link != nullptr; link = link->next) {
-    if (link->has_work()) return true;
-  }
-  return false;
+  return any_link(Among::kAwake, [](const Link& link) { return link.has_work(); });
 }
 
 Duration Lane::shortest_round_trip() const {
   Duration shortest = Duration::max();
-  for (const Link* link = links_; link != nullptr; link = link->next) {
-    shortest = std::min(shortest, link->round_trip());
-  }
+  for_each_link(Among::kAll,
+                [&](const Link& link) { shortest = std::min(shortest, link.round_trip()); });
   return shortest;
 }
 
 void Lane::send_now(Instant now) {
-  for (Link* link = links_; link != nullptr; link = link->next) {
-    if (!link->is_dozing()) link->send_due(now, {});
-  }
+  for_each_link(Among::kAwake, [&](Link& link) { link.send_due(now, {}); });
 }
 
 bool Lane::is_held_up(Instant now) const {
-  for (const Link* link = links_; link != nullptr; link = link->next) {
-    if (link->is_held_up(now)) return true;
-  }
-  return false;
+  return any_link(Among::kAll, [&](const Link& link) { return link.is_held_up(now); });
 }
 
 int Lane::active_links(Instant now) const {
   int count = 0;
-  for (const Link* link = links_; link != nullptr; link = link->next) {
-    count += static_cast<int>(!link->is_dozing() && link->sends_often() &&
-                              now < link->last_sent() + kActiveTime);
-  }
+  for_each_link(Among::kAwake, [&](const Link& link) {
+    count += static_cast<int>(link.sends_often() && now < link.last_sent() + kActiveTime);
+  });
   return count;
 }
 
 template <class Filter>
 Polled Lane::poll_if(Filter wanted, Instant now, Pace pace) {
   Polled all;
-  for (Link* link = links_; link != nullptr; link = link->next) {
-    if (link->is_dozing() || !wanted(*link)) continue;
-    const Polled one = link->poll(now, pace);
+  for_each_link(Among::kAwake, [&](Link& link) {
+    if (!wanted(link)) return;
+    const Polled one = link.poll(now, pace);
     all.add(one);
     if (one.replied) now = Clock::now();
-  }
+  });
   return all;
 }
 
@@ -81,16 +109,15 @@ Pace Lane::fitted(Pace pace, Instant now) const {
 Instant Lane::next_due(Instant now, Pace pace) const {
   pace = fitted(pace, now);
   Instant due = Instant::max();
-  for (const Link* link = links_; link != nullptr && due > now; link = link->next) {
-    if (!link->is_dozing()) due = std::min(due, link->next_due(now, pace));
-  }
+  any_link(Among::kAwake, [&](const Link& link) {
+    due = std::min(due, link.next_due(now, pace));
+    return due <= now;
+  });
   return due;
 }
 
 void Lane::expect_poll() const {
-  for (const Link* link = links_; link != nullptr; link = link->next) {
-    if (!link->is_dozing()) link->expect_poll();
-  }
+  for_each_link(Among::kAwake, [](const Link& link) { link.expect_poll(); });
 }
 
 Polled Lane::poll(Instant now, Pace pace) {
@@ -103,16 +130,18 @@ Polled Lane::poll(Instant now, Pace pace) {
 // It starts from the link that has waited longest to send.
 Polled Lane::serve_one(Instant now, Pace pace) {
   Link* first = nullptr;
-  for (Link* link = links_; link != nullptr; link = link->next) {
-    if (!link->is_dozing() && (first == nullptr || link->last_sent() < first->last_sent()) &&
-        link->is_due_to_send(now, pace.gather_time) && !link->is_held_up(now)) {
-      first = link;
+  for_each_link(Among::kAwake, [&](Link& link) {
+    if ((first == nullptr || link.last_sent() < first->last_sent()) &&
+        link.is_due_to_send(now, pace.gather_time) && !link.is_held_up(now)) {
+      first = &link;
     }
-  }
-  Polled polled = first != nullptr ? first->poll(now, pace) : Polled{};
-  for (Link* link = links_; link != nullptr && !polled.replied && !polled.sent; link = link->next) {
-    if (!link->is_dozing()) polled = link->poll(now, pace);
-  }
+  });
+  Polled polled;
+  const auto moves_a_packet = [&](Link& link) {
+    polled = link.poll(now, pace);
+    return polled.replied || polled.sent;
+  };
+  if (first == nullptr || !moves_a_packet(*first)) any_link(Among::kAwake, moves_a_packet);
   return polled;
 }
 

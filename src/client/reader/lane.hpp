@@ -1,7 +1,10 @@
 // A set of links that are polled together.
 #pragma once
 
+#include <array>
 #include <atomic>
+#include <cstdint>
+#include <forward_list>
 
 #include "client/reader/link.hpp"
 #include "client/reader/pace.hpp"
@@ -32,12 +35,28 @@ class Lane {
   Duration shortest_round_trip() const;
 
  private:
+  /// A place is never used twice, since a link that has gone may still change its flag.
+  struct alignas(kCacheLineBytes) Row {
+    std::atomic<std::uint32_t> awake{0};
+    std::uint32_t used = 0;
+    std::atomic<Row*> next{nullptr};
+    std::array<std::atomic<Link*>, 6> links{};
+  };
+  enum class Among : std::uint8_t { kAwake, kAll };
+
+  /// Stops at the first link that passes.
+  template <class Test>
+  bool any_link(Among among, Test test) const;
+  template <class Visit>
+  void for_each_link(Among among, Visit visit) const;
   Pace fitted(Pace pace, Instant now) const;
   Polled serve_one(Instant now, Pace pace);
   template <class Filter>
   Polled poll_if(Filter wanted, Instant now, Pace pace);
 
-  std::atomic<Link*> links_{nullptr};
+  Row first_row_;
+  /// The newest comes first. A thread may still be on one that has left the chain.
+  std::forward_list<Row> later_rows_;
 };
 
 }  // namespace farheap::client

@@ -8,7 +8,6 @@
 
 #include "base/pause_point.hpp"
 #include "base/per_thread.hpp"
-#include "protocol/checksum.hpp"
 
 namespace farheap::client {
 namespace {
@@ -29,7 +28,6 @@ constexpr Duration kBulkGapWhenShared = 250us;
 constexpr Duration kSharedTime = 2ms;
 
 constexpr Duration kFirstRoundTrip = 1ms;
-constexpr Duration kLongestRoundTrip = 200ms;
 constexpr Duration kLongestWait = 500ms;
 constexpr Duration kPatienceSlack = 80us;  // More than a timer tick takes from a virtual machine.
 constexpr Duration kPatiencePerLoad = 4us;
@@ -39,13 +37,6 @@ constexpr int kEasyPercent = 40;
 constexpr float kReadsInASharedPacket = 2.5F;
 
 transport::ReceiveBuffer& receive_buffer() { return per_thread<transport::ReceiveBuffer>(); }
-
-template <class T>
-void store_if_changed(std::atomic<T>& target, T value) {
-  if (target.load(std::memory_order_relaxed) != value) {
-    target.store(value, std::memory_order_relaxed);
-  }
-}
 
 }  // namespace
 
@@ -77,30 +68,19 @@ std::size_t Link::Queue::most_in_a_request() const {
   return std::clamp<std::size_t>(kAimedReplyBytes / mean_item_bytes, 1, protocol::kMaxReadItems);
 }
 
-bool Link::try_drop_off(Inbox& inbox, Read& read) {
-  if (read.bulk || !inbox.lock.try_lock()) return false;
-  const std::lock_guard lock(inbox.lock, std::adopt_lock);
-  const std::uint8_t count = inbox.count.load(std::memory_order_relaxed);
-  if (inbox.closed || count == inbox.reads.size()) return false;
-  store_if_changed(dozing_, false);
-  inbox.reads[count] = &read;
-  inbox.count.store(count + 1, std::memory_order_relaxed);
-  return true;
-}
-
 // Whichever lock a stopped thread holds, there is another way in.
-bool Link::enqueue(Read& read) {
-  for (std::size_t tries = 0;; ++tries) {
-    if (try_drop_off(inboxes_[(read.inbox + tries) % kInboxes], read)) return true;
+bool Link::enqueue_slowly(Read& read) {
+  for (std::size_t tries = 1;; ++tries) {
     if (lock_.try_lock(Clock::now())) break;
-    if (tries != kInboxes) continue;
+    if (!read.bulk && inboxes_.try_drop_off(read.inbox + tries, read, awake_)) return true;
+    if (tries != Inboxes::kCount) continue;
     lock_.lock();
     break;
   }
   const std::lock_guard lock(lock_, std::adopt_lock);
   if (closed_) return false;
-  store_if_changed(dozing_, false);
-  drain(inboxes_[read.inbox % kInboxes]);
+  awake_.set();
+  inboxes_.drain(read.inbox, urgent_.reads);
   (read.bulk ? bulk_ : urgent_).reads.push_back(&read);
   publish_state();
   return true;
@@ -111,12 +91,8 @@ void Link::doze() {
   if (!lock_.try_lock(Clock::now())) return;
   const std::lock_guard lock(lock_, std::adopt_lock);
   if (awaits_replies()) return;
-  dozing_.store(true, std::memory_order_relaxed);
-  const auto is_empty = [](Inbox& inbox) {
-    const std::unique_lock inbox_lock(inbox.lock, std::try_to_lock);
-    return inbox_lock && inbox.count.load(std::memory_order_relaxed) == 0;
-  };
-  if (!std::ranges::all_of(inboxes_, is_empty)) dozing_.store(false, std::memory_order_relaxed);
+  awake_.clear();
+  if (!inboxes_.are_surely_empty()) awake_.set();
 }
 
 bool Link::is_held_up(Instant now) const {
@@ -124,38 +100,6 @@ bool Link::is_held_up(Instant now) const {
       send_lock_.is_stuck(now) || receive_lock_.is_stuck(now) || lock_.is_stuck(now);
   store_if_changed(seemed_held_up_, held_up);
   return held_up;
-}
-
-bool Link::has_mail() const {
-  unsigned count = 0;  // With no early exit, the loads overlap.
-  for (const Inbox& inbox : inboxes_) count += inbox.count.load(std::memory_order_relaxed);
-  return count != 0;
-}
-
-void Link::drain_inboxes() {
-  const auto is_due = [this](const Inbox& inbox) {
-    return closed_ || inbox.count.load(std::memory_order_relaxed) != 0;
-  };
-  for (const Inbox& inbox : inboxes_) {
-    if (is_due(inbox)) prefetch_for_write(&inbox);
-  }
-  for (Inbox& inbox : inboxes_) {
-    if (is_due(inbox)) drain(inbox);
-  }
-}
-
-void Link::drain(Inbox& inbox) {
-  if (closed_) {
-    inbox.lock.lock();
-  } else if (!inbox.lock.try_lock()) {
-    return;
-  }
-  const std::lock_guard lock(inbox.lock, std::adopt_lock);
-  const std::span reads = std::span(inbox.reads).first(inbox.count);
-  for (const Read* read : reads) prefetch_for_read(read);
-  urgent_.reads.insert(urgent_.reads.end(), reads.begin(), reads.end());
-  inbox.count.store(0, std::memory_order_relaxed);
-  inbox.closed = closed_;
 }
 
 // A packet costs the server as much as the client, so reads that gather at all gather for longer at
@@ -170,7 +114,7 @@ Instant Link::gathered_at(Duration gather_time) const {
 bool Link::is_due_to_send(Instant now, Duration gather_time) const {
   return now >= send_at_.load(std::memory_order_relaxed) ||
          (now >= open_at_.load(std::memory_order_relaxed) && now >= gathered_at(gather_time) &&
-          (has_gathered_.load(std::memory_order_relaxed) || has_mail()));
+          (has_gathered_.load(std::memory_order_relaxed) || inboxes_.have_mail()));
 }
 
 // An empty look costs half a microsecond, so a busy thread waits until a reply is likely.
@@ -191,7 +135,7 @@ Instant Link::next_due(Instant now, Pace pace) const {
 
 void Link::expect_poll() const {
   const auto* start = reinterpret_cast<const char*>(&send_lock_);
-  prefetch_bytes(start, reinterpret_cast<const char*>(this + 1) - start, true);
+  prefetch_bytes(start, reinterpret_cast<const char*>(&inboxes_) - start, true);
 }
 
 Polled Link::poll(Instant now, Pace pace) {
@@ -274,7 +218,7 @@ Link::Queue* Link::queue_to_send(Instant now) {
 std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
   if (!lock_.try_lock(now)) return {};
   const std::lock_guard lock(lock_, std::adopt_lock);
-  drain_inboxes();
+  inboxes_.drain(urgent_.reads);
   pause_point("read.gathered");
   Queue* queue = closed_ ? nullptr : queue_to_send(now);
   if (queue == nullptr) {
@@ -331,119 +275,13 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
   return bytes;
 }
 
-void Link::on_reply(std::string_view reply, Instant now) {
-  protocol::ReadReplyParser parser(reply);
-  if (!parser.valid()) return;
-  std::array<Read*, protocol::kMaxReadItems> room;
-  const std::span reads = settle_request(parser, reply.size(), now, room);
-  if (reads.empty()) return;
-  for (const Read* read : reads) sink_.expect(*read);
-  Answers answers;
-  bool intact = true;
-  for (Read*& read : reads) {
-    protocol::ReadItem item;
-    intact = intact && parser.next(item);
-    if (!intact) item = {.status = protocol::ReadStatus::kNotServed};
-    // A copy that a repair has just completed may hear of that after this client does.
-    if (item.status == protocol::ReadStatus::kNotServed && read->retries.fetch_add(1) == 0) {
-      owner_.reroute(*std::exchange(read, nullptr), this);
-    } else if (item.status != protocol::ReadStatus::kDeferred) {
-      judge(*read, item, answers);
-      if (answers.size() == kAnswersAtOnce) {
-        sink_.answered(answers, now);
-        answers.clear();
-      }
-    } else if (Read& again = *std::exchange(read, nullptr); !enqueue(again)) {
-      owner_.reroute(again, this);
-    }
-  }
-  sink_.answered(answers, now);
-  if (intact) store_if_changed(busy_percent_, parser.busy_percent());
-  for (Read* read : reads) {
-    if (read != nullptr) read->release();
-  }
-}
-
-// Returns the request's reads, or none if it is not known.
-std::span<Read*> Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes,
-                                      Instant now, std::span<Read*> room) {
-  lock_.lock(now);
-  const std::lock_guard lock(lock_, std::adopt_lock);
-  ++stats_.replies;
-  stats_.bytes_received += bytes;
-  const bool follows_a_pause = now > std::exchange(last_reply_, now) + Condition::kLifetime;
-  window_ = std::max<std::uint16_t>(reply.signal().window, 1);
-  load_ = reply.signal().load;
-  if (load_ != 0 && !has_met_a_queue(now)) queue_heard_at_.store(now, std::memory_order_relaxed);
-  trial_.note_reply(reply.id());
-  store_if_changed(silent_since_, Instant::max());
-
-  const std::size_t slot = reply.id() % kSlots;
-  const bool known = (used_slots_ >> slot & 1U) != 0 && requests_[slot].id == reply.id() &&
-                     requests_[slot].reads.size() == reply.count();
-  const std::span reads = room.first(known ? reply.count() : 0);
-  if (known) {
-    Request& request = requests_[slot];
-    std::ranges::copy(request.reads, reads.begin());
-    for (const Read* read : reads) prefetch_for_write(read);
-    request.reads.clear();
-    used_slots_ &= ~(1U << slot);
-    if (!request.overdue) leave_window(request);
-    if (request.hedged && !reads.front()->is_claimed()) hedges_.note_needless_hedge();
-
-    Queue& queue = request.bulk ? bulk_ : urgent_;
-    const std::size_t item_bytes = bytes / reads.size();
-    queue.mean_item_bytes =
-        static_cast<std::uint32_t>((queue.mean_item_bytes * 3 + item_bytes) / 4);
-    note_trip(std::clamp<Duration>(now - request.sent, 1us, kLongestRoundTrip), follows_a_pause);
-  } else if (reply.count() != 0 && reply.id() != PathTrial::kRequestId) {
-    note_forgotten_reply(now);
-  }
-  publish_state();
-  return reads;
-}
-
-// A sample is clipped, because a stall or a late poll says little about the next trip. A link that
-// has been left alone may have been slow only then.
-void Link::note_trip(Duration trip, bool follows_a_pause) {
-  const Duration mean = round_trip();
-  const bool afresh = !measured_ || (follows_a_pause && trip < mean);
-  round_trip_.store(afresh ? trip : mean + (std::min(trip, 2 * mean) - mean) / 8,
-                    std::memory_order_relaxed);
-  fastest_trip_ = measured_ ? std::min(trip, fastest_trip_ + fastest_trip_ / 256) : trip;
-  hedges_.note_trip(trip);
-  measured_ = true;
-}
-
-// The path is slower than any trip that can be timed. Unless the estimate grows, every read is
-// repeated, which makes it slower still.
-void Link::note_forgotten_reply(Instant now) {
-  if (now < slowed_at_ + std::max<Duration>(patience(), 1ms)) return;
-  slowed_at_ = now;
-  hedges_.note_trip(std::clamp<Duration>(now - forgotten_sent_at_, {}, kLongestRoundTrip));
-  round_trip_.store(std::min(2 * round_trip(), kLongestRoundTrip), std::memory_order_relaxed);
-}
-
-void Link::judge(Read& read, const protocol::ReadItem& item, Answers& answers) {
-  using protocol::ReadStatus;
-  const bool found = item.status == ReadStatus::kFound;
-  const bool corrupt = found && protocol::object_checksum(read.hash, item.value) != item.checksum;
-  if (corrupt) sink_.corrupt(server_, read);
-  if (!read.claim()) return;
-  if ((found && !corrupt) || item.status == ReadStatus::kAbsent) {
-    answers.push_back({&read, found, item.value});
-  } else {
-    sink_.needs_stream(read, item.large_bytes);
-  }
-}
-
 void Link::leave_window(const Request& request) {
   --(request.bulk ? bulk_ : urgent_).in_flight;
   bytes_in_flight_ -= request.expected_bytes;
 }
 
 void Link::take_queued(Reads& out) {
-  drain_inboxes();
+  inboxes_.drain(urgent_.reads);
   for (Queue* queue : {&urgent_, &bulk_}) {
     out.insert(out.end(), queue->reads.begin() + static_cast<std::ptrdiff_t>(queue->head),
                queue->reads.end());
@@ -518,6 +356,7 @@ Reads Link::close() {
   const std::lock_guard lock(lock_);
   closed_ = true;
   socket_.reset();
+  inboxes_.close(urgent_.reads);
   Reads held;
   take_queued(held);
   for (const Request& request : requests_) {
@@ -536,7 +375,7 @@ void Link::list_state(PrefetchList& list, Instant now) {
   const std::lock_guard sending(send_lock_, std::adopt_lock);
   if (!lock_.try_lock(now)) return;
   const std::lock_guard lock(lock_, std::adopt_lock);
-  list.add(*this);
+  list.add(this, sizeof(Link) - sizeof(Inboxes) + Inboxes::kFrontBytes);
   list.add(requests_.data(), 2 * kCacheLineBytes);
   list.add(static_cast<const void*>(urgent_.reads.data()), 1);
   if (socket_) socket_->list_state(list);

@@ -19,6 +19,7 @@
 #include "client/read_routes.hpp"
 #include "client/reader/dated_lock.hpp"
 #include "client/reader/hedge_budget.hpp"
+#include "client/reader/inboxes.hpp"
 #include "client/reader/pace.hpp"
 #include "client/reader/path_trial.hpp"
 #include "client/reader/read.hpp"
@@ -56,15 +57,17 @@ class Link {
   /// Another lane's link to the same worker as `common`, which must be open.
   Link(Link& common, LaneIndex lane);
 
+  /// Its lane calls this before any other thread has the link.
+  void set_flag(AwakeFlag awake) { awake_ = awake; }
   /// Takes over one reference. False if the link is closed.
-  bool enqueue(Read& read);
-  void prefetch_inbox(std::uint32_t number) const {
-    prefetch_for_write(&inboxes_[number % kInboxes]);
+  bool enqueue(Read& read) {
+    return (!read.bulk && inboxes_.try_drop_off(read.inbox, read, awake_)) || enqueue_slowly(read);
   }
+  void prefetch_inbox(std::uint32_t number) const { inboxes_.expect_drop_off(number); }
   bool awaits_replies() const { return has_work_.load(std::memory_order_relaxed); }
-  bool has_work() const { return !is_dozing() && (awaits_replies() || has_mail()); }
+  bool has_work() const { return !is_dozing() && (awaits_replies() || inboxes_.have_mail()); }
   /// It has had nothing to do for a while, and polls can pass it by.
-  bool is_dozing() const { return dozing_.load(std::memory_order_relaxed); }
+  bool is_dozing() const { return !awake_.is_set(); }
   /// Whether a thread seems to have stopped while it was serving this link.
   bool is_held_up(Instant now) const;
   /// The same, if that has been noticed. It is cheap enough for each read.
@@ -116,16 +119,18 @@ class Link {
   void list_state(PrefetchList& list, Instant now);
   void add_stats(LinkStats& total);
 
-  /// Its lane's list of open links.
-  std::atomic<Link*> next{nullptr};
-
  private:
-  static constexpr std::size_t kInboxes = 8;
   static constexpr std::size_t kSlots = 32;
   static constexpr std::uint32_t kAllSlots = ~std::uint32_t{0};
 
   static constexpr Duration kQueueMemory = std::chrono::milliseconds(20);
   static constexpr Duration kForcedHedgeTime = std::chrono::milliseconds(2);
+
+  template <class T>
+  static void store_if_changed(std::atomic<T>& target, T value) {
+    if (target.load(std::memory_order_relaxed) != value)
+      target.store(value, std::memory_order_relaxed);
+  }
 
   struct Request {
     std::uint64_t id = 0;
@@ -149,17 +154,6 @@ class Link {
     std::uint32_t mean_item_bytes = 0;
     Instant last_sent;
   };
-  /// Where a few threads' ordinary reads are dropped off. It is all that most misses touch of a
-  /// link.
-  struct alignas(kCacheLineBytes) Inbox {
-    SpinLock lock;
-    bool closed = false;
-    std::atomic<std::uint8_t> count{0};
-    std::array<Read*, 15> reads{};
-  };
-  /// The first answers of a long reply need not wait for the last to be installed.
-  static constexpr std::size_t kAnswersAtOnce = 12;
-  using Answers = absl::InlinedVector<Answer, kAnswersAtOnce>;
   using RequestBuffer = std::array<char, protocol::kMaxReadRequestBytes>;
 
   Link(protocol::ServerId server, std::unique_ptr<transport::DatagramClient> socket,
@@ -170,19 +164,16 @@ class Link {
   Instant bulk_may_go_at() const;
   Queue* queue_to_send(Instant now);
   Instant gathered_at(Duration gather_time) const;
-  bool try_drop_off(Inbox& inbox, Read& read);
+  bool enqueue_slowly(Read& read);
   Instant look_at(Pace pace) const;
   bool is_drowsy(Instant now) const;
   void doze();
   bool receive(Instant now);
-  bool has_mail() const;
-  void drain_inboxes();
-  void drain(Inbox& inbox);
   void on_reply(std::string_view reply, Instant now);
   std::span<Read*> settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes,
                                   Instant now, std::span<Read*> room);
   void note_forgotten_reply(Instant now);
-  void judge(Read& read, const protocol::ReadItem& item, Answers& answers);
+  void on_no_answer(Read& read, protocol::ReadStatus status, std::size_t large_bytes);
   void run_timers(Instant now);
   void on_deadline(Request& request, Instant now, Reads& to_reroute);
   Instant hedge_time(const Request& request, Instant now);
@@ -199,12 +190,7 @@ class Link {
   Duration patience() const;
 
   // Read by every poll, and written rarely.
-  std::atomic<bool> dozing_{true};
-  const protocol::ServerId server_;
-  LinkOwner& owner_;
-  ReadSink& sink_;
-  std::unique_ptr<transport::DatagramClient> socket_;  // Reset under both socket locks.
-  std::size_t max_bytes_in_flight_;
+  AwakeFlag awake_;
   std::atomic<Instant> silent_since_{Instant::max()};
   std::atomic<bool> backed_up_{false};
   std::atomic<bool> bad_path_{false};
@@ -213,6 +199,11 @@ class Link {
   std::atomic<Instant> queue_heard_at_{};
   std::atomic<std::uint8_t> busy_percent_{0};
   LaneIndex lane_ = kCommonLane;
+  const protocol::ServerId server_;
+  LinkOwner& owner_;
+  ReadSink& sink_;
+  std::unique_ptr<transport::DatagramClient> socket_;  // Reset under both socket locks.
+  std::size_t max_bytes_in_flight_;
   /// The link whose scans give way to this one's reads, and when they last had cause to.
   Link* scans_link_ = this;
   std::atomic<Instant> shared_at_{Instant::min()};
@@ -232,7 +223,6 @@ class Link {
   std::atomic<Instant> reply_likely_at_{Instant::max()};
   std::atomic<Instant> timers_at_{Instant::max()};
 
-  std::array<Inbox, kInboxes> inboxes_;
   alignas(kCacheLineBytes) DatedLock send_lock_;
 
   alignas(kCacheLineBytes) DatedLock receive_lock_;
@@ -260,6 +250,8 @@ class Link {
   PathTrial trial_;
   LinkStats stats_;
   std::vector<Request> requests_;
+
+  Inboxes inboxes_;  // It has locks of its own, and comes last.
 };
 
 }  // namespace farheap::client
