@@ -30,6 +30,7 @@ farheap_bench_test(MainJobOnLargeValues main-job ${small} ${short} --servers 3 -
 farheap_bench_test(MainJobBesideASlowServer main-job ${small} ${short} --servers 3
                    --rate stutter@2e4,slow-link@2e4)
 farheap_bench_test(BulkLoad bulk-load ${small} --servers 3 --preallocate)
+farheap_bench_test(Chase chase ${small} --servers 3 --seconds 0.5 --rate 2e4)
 farheap_bench_test(LoneMiss lone-miss --data 256KiB --rounds 2)
 farheap_bench_test(LoneMissWithoutUdp lone-miss --data 256KiB --rounds 2 --longest-datagram 0)
 farheap_bench_test(MainJobInRam main-job --store ram ${small} --seconds 0.2 --rate 2e4)

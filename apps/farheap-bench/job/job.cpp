@@ -9,6 +9,7 @@
 
 #include "farheap/errors.hpp"
 #include "farheap/task.hpp"
+#include "job/warm_up.hpp"
 
 namespace farheap::bench {
 namespace {
@@ -84,15 +85,9 @@ std::uint64_t Job::load(const Progress& progress) {
 }
 
 double Job::warm_up(const Mix& mix, std::uint64_t bytes) {
-  constexpr double kNegligibleMissRatio = 0.005;
-  for (std::uint64_t misses = 0;;) {
-    const RunResult slice = run(mix, {.length = std::chrono::seconds(1), .lead_in = {}});
-    misses += slice.counters.misses;
-    if (misses * checker_.mean_value_bytes() >= bytes ||
-        slice.miss_ratio() < kNegligibleMissRatio) {
-      return slice.accesses_per_s();
-    }
-  }
+  return bench::warm_up(
+      [&] { return run(mix, {.length = std::chrono::seconds(1), .lead_in = {}}); },
+      bytes / checker_.mean_value_bytes());
 }
 
 RunResult Job::run(const Mix& mix, RunPlan plan) {
