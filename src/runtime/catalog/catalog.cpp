@@ -193,25 +193,32 @@ void Catalog::reserve_ids(std::uint64_t spent_end) {
   ids_end_ = end;
 }
 
-ObjectId Catalog::new_object_id() {
+ObjectId Catalog::new_object_id(std::size_t value_bytes) {
   objects_.check_open();
   static_cast<void>(pointer_ids());  // The list must come to hold the object's heap ID.
   const std::uint32_t thread = Caller::current().thread_number();
   const auto take_run = [this] { return new_ids(IdRuns::kRunIds); };
+  const auto next = [&] {
+    const auto [id, following] = object_ids_.next(thread, objects_.seed(), value_bytes, take_run);
+    objects_.expect_create(ObjectId{0, following}.key());
+    return id;
+  };
   while (true) {
-    const ObjectId id{heap_.id(),
-                      first_sound_id(objects_, [&] { return object_ids_.next(thread, take_run); })};
+    const ObjectId id{heap_.id(), first_sound_id(objects_, next)};
     // It may come to be shared.
     if (!heap_.lost_shards().any() || !should_avoid(objects_, count_key(id))) return id;
   }
 }
 
+std::uint64_t Catalog::seed_at_making(std::uint64_t id) const {
+  return protocol::container_seed(pointer_ids_.name(id).heap, kObjects);
+}
+
 ObjectId Catalog::make_object(std::string_view bytes) {
-  const ObjectId id = new_object_id();
+  const ObjectId id = new_object_id(bytes.size());
   objects_.wait_for_outbox();
   WritePin pin = objects_.create(id.key(), bytes);
   objects_.save_first(pin);
-  objects_.expect_create(ObjectId{id.heap, id.number + 1}.key());
   return id;
 }
 

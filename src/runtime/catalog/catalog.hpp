@@ -17,9 +17,9 @@
 #include "farheap/ptr.hpp"
 #include "farheap/task.hpp"
 #include "protocol/object.hpp"
-#include "runtime/catalog/id_runs.hpp"
 #include "runtime/catalog/mirrors.hpp"
 #include "runtime/catalog/name_locks.hpp"
+#include "runtime/catalog/object_ids.hpp"
 #include "runtime/catalog/owning_stores.hpp"
 #include "runtime/catalog/pending_frees.hpp"
 #include "runtime/catalog/pointer_ids.hpp"
@@ -113,7 +113,7 @@ class Catalog final : public CatalogHooks {
 
   /// Whether the next ID needs no round trip.
   bool has_ids() const { return next_id_ < ids_end_; }
-  ObjectId new_object_id();
+  ObjectId new_object_id(std::size_t value_bytes);
   ObjectId make_object(std::string_view bytes);
 
   ObjectSpace root_space(std::string_view name, std::string_view tag);
@@ -171,9 +171,10 @@ class Catalog final : public CatalogHooks {
                                                     std::string_view key) const override {
     return mirrors_.recover(space, key);
   }
-  std::uint64_t first_unused_id_near(std::uint64_t number) const override {
-    return object_ids_.first_unused_near(number);
+  std::uint64_t first_unused_near(std::uint64_t position) const override {
+    return object_ids_.first_unused_near(position);
   }
+  std::uint64_t seed_at_making(std::uint64_t id) const override;
 
   NameLock lock_name(std::string_view name);
   /// Zero if nothing has been made in the heap. Throws if the format is too new.
@@ -260,7 +261,7 @@ class Catalog final : public CatalogHooks {
   std::atomic<std::uint64_t> ids_end_{0};
   std::uint64_t ids_taken_ = 0;  // `ids_mutex_` guards it.
   std::atomic<std::uint64_t> first_own_id_{UINT64_MAX};
-  IdRuns object_ids_;
+  ObjectIds object_ids_;
   OwningStores owning_stores_;
 
   std::mutex mutex_;

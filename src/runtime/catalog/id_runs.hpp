@@ -1,5 +1,5 @@
-// Hands out object IDs from a run for each thread. Threads then share no counter, and the objects
-// that one makes have consecutive numbers, which is what lets them be prefetched. Thread-safe.
+// Hands out positions from a run for each thread. Threads then share no counter, and the objects
+// that one makes have consecutive ones, which is what lets them be prefetched. Thread-safe.
 #pragma once
 
 #include <array>

@@ -265,7 +265,7 @@ std::uint64_t OpenGroup::new_id() {
 ObjectId OpenGroup::make_object(std::string_view bytes) {
   const OutsideBody outside(*this);
   Catalog& catalog = catalog_with_ids();
-  const ObjectId id = catalog.new_object_id();
+  const ObjectId id = catalog.new_object_id(bytes.size());
   create(catalog.objects(), id.key(), bytes);
   return id;
 }

@@ -21,7 +21,12 @@ class ObjectWatch {
 
   /// The rest are about the calling thread.
   bool is_on() const { return accesses_left != 0 && enabled_; }
-  void note_miss() const;
+  /// If the object's neighbours are likely to be used, it starts one fetch of it and them. Returns
+  /// whether to call `end_miss` when the object has come, since other tasks may run till then.
+  bool begin_miss(CoreSpace& objects, std::string_view key, Access access) const {
+    return enabled_ && fetch_with_neighbours(objects, key, access);
+  }
+  static void end_miss();
   /// For a caller that does its own placing of this many objects. As many misses start no watch.
   void stop(std::size_t objects = 1) const;
   /// Call it after each access while the watch is on.
@@ -29,6 +34,8 @@ class ObjectWatch {
                      Access access);
 
  private:
+  static bool fetch_with_neighbours(CoreSpace& objects, std::string_view key, Access access);
+
   static constinit thread_local std::uint32_t accesses_left;
   bool enabled_ = false;
 };

@@ -374,9 +374,9 @@ CoreSpace::Pinned CoreSpace::pin_snapshot(PinTable& pins, const Lookup& lookup, 
   AwaitedKeys::Count& waiters = store_.awaited.count_of(lookup.hash, pins.thread().thread_number());
   ++waiters;
   const absl::Cleanup stop_waiting = [&] { --waiters; };
+  const bool is_watched = watch_.begin_miss(*this, lookup.key, access);
   for (std::optional<Patience> patience; pinned.pin == kMissing;
        pinned = pin_resident(pins, lookup, false)) {
-    watch_.note_miss();
     check_open();
     pause_point("object.missed");
     try {
@@ -387,6 +387,7 @@ CoreSpace::Pinned CoreSpace::pin_snapshot(PinTable& pins, const Lookup& lookup, 
     }
     if (engine_.paces_writes()) pace(0);
   }
+  if (is_watched) ObjectWatch::end_miss();
   return pinned;
 }
 

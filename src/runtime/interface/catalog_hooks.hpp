@@ -31,8 +31,11 @@ class CatalogHooks {
   /// What the mirrors say of a record whose shard is lost. Nothing if they cannot tell.
   virtual std::optional<std::optional<std::string>> recover(const Space& space,
                                                             std::string_view key) const = 0;
-  /// The first ID near this one that is known to have no object yet, and so is not worth a fetch.
-  virtual std::uint64_t first_unused_id_near(std::uint64_t number) const = 0;
+  /// The first position near this one in the order of making that is known to have no object yet,
+  /// and so is not worth a fetch.
+  virtual std::uint64_t first_unused_near(std::uint64_t position) const = 0;
+  /// The seed of the objects' container in the heap that made this one, before any import.
+  virtual std::uint64_t seed_at_making(std::uint64_t id) const = 0;
 };
 
 }  // namespace farheap::runtime

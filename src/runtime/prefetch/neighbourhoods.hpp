@@ -17,6 +17,8 @@ class Neighbourhoods {
  public:
   static constexpr std::uint64_t kBlockItems = 64;
 
+  explicit Neighbourhoods(int misses_at_first = 4) : misses_needed_(misses_at_first) {}
+
   /// Call it for each access, with whether that had to wait. It returns what to fetch.
   ItemRange visit(std::uint64_t item, bool missed);
 
@@ -36,7 +38,7 @@ class Neighbourhoods {
 
   std::array<Block, kBlocks> blocks_{};
   std::uint64_t visits_ = 0;
-  int misses_needed_ = 2 * kLeastMisses;
+  int misses_needed_;
 };
 
 }  // namespace farheap::runtime
