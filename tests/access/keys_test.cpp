@@ -61,6 +61,29 @@ TEST_F(KeysTest, AnotherTenantGetsNothingFromAServerEvenKnowingTheRecord) {
             DataStatus::kOk);
 }
 
+TEST_F(KeysTest, OnlyAHeapsOwnTenantCanTakeASnapshotOfIt) {
+  const HandOwner owner(pool().pool(), pool().key_file());
+  const protocol::Hello hello{
+      .server = owner.server(), .heap = owner.record.heap, .owner_token = protocol::kReadersToken};
+  Caller reader(owner.address(), pool().key_file());
+  ASSERT_EQ(Caller::status_of(reader.ask_server(hello)), DataStatus::kOk);
+  EXPECT_EQ(Caller::status_of(reader.ask_server(protocol::Write{})), DataStatus::kBadRequest);
+
+  const std::string other_key = pool().tenant_key_file("other");
+  Caller other(owner.address(), other_key);
+  EXPECT_EQ(Caller::status_of(other.ask_server(hello)), DataStatus::kDenied);
+  other.connection().send(protocol::encode(protocol::DataRequest{1, protocol::Freeze{}}));
+  EXPECT_NE(Caller::status_of(protocol::decode<protocol::DataReply>(*other.receive())->body),
+            DataStatus::kOk);
+
+  EXPECT_THROW(Heap::clone(owner.record.name, "copy", {.key_file = other_key}), NotFound);
+  Caller control(pool().pool(), other_key);
+  EXPECT_FALSE(control.ask_coordinator(protocol::FindHeap{.heap = owner.record.heap}).record);
+  const protocol::NameHeap naming{
+      1, {owner.record.heap, owner.record.owner_epoch}, owner.record.name};
+  EXPECT_NE(control.ask_coordinator(naming).verdict, Verdict::kOk);
+}
+
 TEST_F(KeysTest, AnotherTenantGetsNothingFromACoordinatorEvenKnowingTheRecord) {
   HandOwner owner(pool().pool(), pool().key_file());
   const protocol::Ownership ownership{owner.record.heap, owner.record.owner_epoch};

@@ -182,6 +182,25 @@ TEST_F(Backup, ACopyLivesBesideItsSourceButNotInOneProcess) {
   expect_every_kind(heap());
 }
 
+TEST_F(Backup, EveryKindIsWholeInACloneAndAnExportOfAHeapInUse) {
+  store_every_kind(heap());
+  auto scratch = heap().temporary<Map>();
+  scratch.put(0, "only in a temporary");
+  scratch.ref(0).evict();
+  heap().flush();
+  succeed({"heap", "clone", "test", "clone"});
+  succeed({"heap", "export", "test", path()});
+  EXPECT_EQ(contents_of(path()).find("only in a temporary"), std::string::npos);
+  heap().root<Ptr<Node>>("head").load().free();
+  close_heap();
+  succeed({"heap", "import", path(), "imported"});
+  Heap::clone("clone", "second");
+  for (const char* name : {"clone", "imported", "second"}) {
+    Heap copy = open_small_heap(name);
+    expect_every_kind(copy);
+  }
+}
+
 TEST_F(Backup, AnEmptyHeapGoesToAnotherTenant) {
   heap();
   export_test_heap();

@@ -1,4 +1,5 @@
-// A memory server, asked anything at all by a heap's owner. Every reply must be well-formed.
+// A memory server, asked anything at all by a heap's owner and a reader. Every reply must be
+// well-formed.
 #include "arbitrary.hpp"
 #include "base/units.hpp"
 #include "protocol/checksum.hpp"
@@ -91,18 +92,23 @@ void fuzz(std::string_view input) {
   replica.on_control(first_record());
   replica.on_accept(1, {"blue"});
   replica.on_frame(1, protocol::encode(protocol::DataRequest{0, kHello}));
+  replica.on_accept(2, {"blue"});
+  const protocol::Hello reader{.server = 1, .heap = kHeap, .owner_token = protocol::kReadersToken};
+  replica.on_frame(2, protocol::encode(protocol::DataRequest{0, reader}));
 
   for (Arbitrary arbitrary(input); !arbitrary.exhausted();) {
-    const std::size_t action = arbitrary.below(8);
+    const std::size_t action = arbitrary.below(10);
     if (action == 6) {
       read_by_datagram(holdings, arbitrary);
     } else if (action == 7) {
       while (replica.work()) continue;
     } else {
-      replica.on_frame(1, protocol::encode(make_request(arbitrary)));
+      replica.on_frame(action < 6 ? 1 : 2, protocol::encode(make_request(arbitrary)));
     }
   }
   replica.on_close(1);
+  replica.on_close(2);
+  FARHEAP_CHECK(holdings.store().lent_bytes() == 0);
   while (replica.work()) continue;
 }
 

@@ -6,7 +6,6 @@
 // logged or repaired. Every call needs the copy's lock.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <map>
@@ -29,7 +28,7 @@ enum class SnapshotRead : std::uint8_t {
 
 class ShardSnapshots {
  public:
-  using Tables = absl::InlinedVector<Table*, 4>;
+  using Tables = std::vector<Table*>;
   using Take = absl::FunctionRef<bool(const Object&)>;
 
   ShardSnapshots(Store& store, protocol::HeapId heap, HashRange range)

@@ -1,0 +1,135 @@
+// `Heap::clone` and `farheap heap clone`. tests/sim/hazards/snapshot_test.cpp has more faults.
+#include <csignal>
+#include <future>
+
+#include "base/pause_point.hpp"
+#include "cli/shell.hpp"
+#include "farheap/farheap.hpp"
+#include "support/victim.hpp"
+
+namespace farheap::testing::cloning {
+namespace {
+
+using ::testing::ThrowsMessage;
+
+class Clone : public ShellTest {
+ protected:
+  static constexpr std::uint64_t kValues = 3000;
+
+  /// Runs `event` once the snapshot is taken, and nearly all of it is still to be read.
+  static void clone_beside(const std::function<void()>& event) {
+    bool has_run = false;
+    const PauseAction action("clone.page", [&] {
+      if (!std::exchange(has_run, true)) event();
+    });
+    Heap::clone("test", "clone");
+  }
+  void expect_clone_as_filled() {
+    close_heap();
+    Heap clone = Heap::open("clone", {.create = false});
+    const Map map = clone.root<Map>("map");
+    EXPECT_EQ(map.size(), kValues);
+    for (const auto& [key, value] : map) ASSERT_EQ(value, pattern(key, kValueBytes));
+    EXPECT_EQ(heap_count(), 2U);
+  }
+  std::size_t heap_count() { return farheap({"heap", "list", "--json"}).json().size(); }
+};
+
+TEST_F(Clone, HasNothingThatWasWrittenOrClearedAfterItsInstant) {
+  fill(kValues);
+  clone_beside([&] {
+    Map map = heap().root<Map>("map");
+    for (std::uint64_t key = 0; key < 2 * kValues; key += 2) map.put(key, "later");
+    heap().flush();
+    map.clear();
+    heap().flush();
+  });
+  EXPECT_TRUE(heap().root<Map>("map").empty());
+  expect_clone_as_filled();
+}
+
+TEST_F(Clone, FinishesAGroupThatOnlyItsJournalHolds) {
+  auto balances = heap().root<HashMap<int, int>>("balances");
+  heap().atomically([&](Group& group) {
+    for (int account = 0; account < 100; ++account) group.put(balances, account, 0);
+  });
+  heap().flush();
+  PauseGate journaled("groups.journaled");
+  heap().atomically([&](Group& group) {
+    for (int account = 0; account < 50; ++account) group.erase(balances, account);
+    for (int account = 50; account < 200; ++account) group.put(balances, account, account);
+  });
+  journaled.wait_until_reached();
+  const Outcome outcome = farheap({"heap", "clone", "test", "clone"});
+  journaled.release();
+  ASSERT_EQ(outcome.status, 0) << outcome.output;
+  close_heap();
+  Heap clone = open_small_heap("clone");
+  balances = clone.root<HashMap<int, int>>("balances");
+  EXPECT_EQ(balances.size(), 150U);
+  for (const auto& [account, cents] : balances) EXPECT_EQ(cents, account);
+}
+
+TEST_F(Clone, OutlivesAServerAndTheLeader) {
+  start_pool({.servers = 4});
+  fill(kValues);
+  clone_beside([&] {
+    pool().kill(NodeKind::kServer, 0);
+    pool().restart(NodeKind::kCoordinator, 0);
+  });
+  expect_clone_as_filled();
+}
+
+TEST_F(Clone, StartsAgainIfBothServersOfAShardAreDrained) {
+  start_pool({.servers = 2});
+  fill(kValues);
+  clone_beside([&] {
+    for (int added = 0; added < 2; ++added) pool().add_server();
+    for (const std::size_t index : {0, 1})
+      ASSERT_EQ(farheap({"server", "drain", pool().address(NodeKind::kServer, index)}).status, 0);
+  });
+  expect_clone_as_filled();
+}
+
+TEST_F(Clone, ThatIsRefusedLeavesNothing) {
+  fill(10 * kValues);
+  EXPECT_THROW(Heap::clone("absent", "clone"), NotFound);
+  for (const char* name : {"test", "", "a\tb"})
+    EXPECT_THROW(Heap::clone("test", name), InvalidArgument);
+  const auto reported = [&] { return farheap({"heap", "show", "test", "--json"}).json(); };
+  ASSERT_TRUE(eventually([&] { return reported()["used_bytes"] > 60'000'000; }));
+  ASSERT_EQ(farheap({"tenant", "quota", "default", "100MiB"}).status, 0);
+  EXPECT_THAT([] { Heap::clone("test", "clone"); },
+              ThrowsMessage<PoolFull>(HasSubstr("raise the quota, or export the heap")));
+  EXPECT_EQ(heap_count(), 1U);
+}
+
+TEST_F(Clone, IsRefusedInAFullPoolWhereAnExportWorks) {
+  start_pool({.servers = 3, .server = {.capacity_bytes = 8 * kMiB}});
+  fill_until_full(heap());
+  EXPECT_THROW(Heap::clone("test", "clone"), PoolFull);
+  EXPECT_EQ(heap_count(), 1U);
+  EXPECT_EQ(farheap({"heap", "export", "test", pool().folder() / "export"}).status, 0);
+}
+
+TEST_F(Clone, GivesWayToAHeapThatTookItsNameMeanwhile) {
+  fill(10);
+  EXPECT_THROW(clone_beside([] { open_small_heap("clone").root<int>("mine").store(7); }),
+               InvalidArgument);
+  EXPECT_EQ(heap_count(), 2U);
+  EXPECT_EQ(open_small_heap("clone").root<int>("mine").load(), 7);
+}
+
+const VictimRole kDyingCloner("dying-cloner", [](Progress& /*progress*/, std::uint64_t /*unused*/) {
+  const PauseAction action("clone.page", [] { static_cast<void>(std::raise(SIGKILL)); });
+  Heap::clone("test", "clone");
+});
+
+TEST_F(Clone, WhoseCallerDiesLeavesNothing) {
+  fill(10);
+  EXPECT_EQ(Victim(kDyingCloner, 0).wait(), 128 + SIGKILL);
+  EXPECT_TRUE(eventually([&] { return heap_count() == 1; }));
+}
+
+}  // namespace
+}  // namespace farheap::testing::cloning

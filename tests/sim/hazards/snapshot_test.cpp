@@ -1,0 +1,189 @@
+// Snapshots, which clones and exports read, under chosen faults.
+#include "base/units.hpp"
+#include "sim/hazards/hazard_test.hpp"
+
+namespace farheap::sim {
+namespace {
+
+class Snapshot : public Hazard {
+ protected:
+  void take() {
+    saved.clear();
+    for (Key key = 0; owner != nullptr && key < 2 * kKeys; ++key) {
+      if (const Value value = get(key)) saved[key] = *value;
+    }
+    reader = sim.start_reader();
+    eventually([&] { return reader->taken() != Outcome::kPending; });
+    ASSERT_EQ(reader->taken(), Outcome::kOk) << reader->message();
+  }
+  Outcome read_to_the_end() {
+    reader->read_all();
+    world.run_until([&] { return reader->outcome() != Outcome::kPending; }, 60s);
+    return reader->outcome();
+  }
+  void expect_as_taken() {
+    EXPECT_EQ(read_to_the_end(), Outcome::kOk) << reader->message();
+    EXPECT_TRUE(reader->found() == saved);
+  }
+  /// Overwrites, erases and adds.
+  void change_everything() {
+    for (Key key = 0; key < 2 * kKeys; ++key)
+      ASSERT_EQ(await(owner->write({key % 3 == 0 ? Change{key} : Change{key, 100}})), Outcome::kOk);
+  }
+  std::int64_t lent_bytes() {
+    std::int64_t bytes = 0;
+    for (const auto& server : sim.servers) bytes += server ? server->lent_bytes() : 0;
+    return bytes;
+  }
+  /// Starts a reader that hears no more from servers once it has asked them to freeze.
+  void freeze_and_go_deaf() {
+    sim.network.set_weather({.latency = 0us});
+    sim.network.block("server0", "client-reader1");
+    reader = sim.start_reader();
+    world.run_for(500ms);
+    sim.network.block("*", reader->address());
+    world.run_for(550ms);
+  }
+
+  std::map<Key, std::string> saved;
+  std::unique_ptr<Reader> reader;
+};
+
+TEST_F(Snapshot, ShowsNoLaterWriteOrDropAndFreesWhatItKept) {
+  start({});
+  take();
+  for (Key key = 0; key < kKeys / 2; ++key) put(key);
+  ASSERT_EQ(await(owner->drop(1)), Outcome::kOk);
+  change_everything();
+  ASSERT_EQ(await(owner->drop(1)), Outcome::kOk);
+  EXPECT_GT(lent_bytes(), 0);
+  expect_as_taken();
+  EXPECT_TRUE(eventually([&] { return lent_bytes() == 0; }));
+}
+
+TEST_F(Snapshot, SharesADroppedContainerWithAnotherThatEndsFirst) {
+  start({});
+  take();
+  std::unique_ptr<Reader> first = std::move(reader);
+  change_everything();
+  take();
+  ASSERT_EQ(await(owner->drop(1)), Outcome::kOk);
+  first = nullptr;
+  world.run_for(1s);
+  expect_as_taken();
+}
+
+TEST_F(Snapshot, OutlastsTheOwnerTheLeaderAndAServer) {
+  start({.servers = 4, .coordinators = 2});
+  take();
+  const std::size_t victim = holder(0, 1);
+  owner->write({{0, 100}, {1, 100}});
+  world.run_for(60us);
+  crash_owner();
+  reopen();
+  sim.kill(victim);
+  change_everything();
+  for (auto& coordinator : sim.coordinators) coordinator = nullptr;
+  expect_as_taken();
+}
+
+TEST_F(Snapshot, GoesToTheOtherCopyWhenAServerHangs) {
+  start({});
+  take();
+  sim.servers[holder(0, 1)]->pause();
+  expect_as_taken();
+}
+
+TEST_F(Snapshot, IsTakenOfAHeapWhoseOwnerHasCrashedBesideASilentServer) {
+  start({});
+  sim.servers[holder(0, 0)]->pause();
+  crash_owner();
+  take();
+  EXPECT_EQ(read_to_the_end(), Outcome::kOk);
+  EXPECT_EQ(reader->found().size(), kKeys);
+}
+
+TEST_F(Snapshot, TakesEachObjectFromACopyThatHasItSound) {
+  start({.servers = 2, .shards = 1});
+  take();
+  for (Key key = 0; key < kKeys; ++key) sim.corrupt(key / 2 % 2, key);
+  for (Key key = 0; key < kKeys / 2; ++key) put(key);
+  expect_as_taken();
+}
+
+TEST_F(Snapshot, OfAnObjectThatIsCorruptOnBothCopiesIsDataLost) {
+  start({.servers = 2});
+  take();
+  for (const std::size_t server : {0, 1}) sim.corrupt(server, 0);
+  EXPECT_EQ(read_to_the_end(), Outcome::kDataLost);
+}
+
+TEST_F(Snapshot, FailsAfterAPowerCutAndAnotherSucceeds) {
+  start({.disks = 3});
+  take();
+  change_everything();
+  for (const std::size_t server : {0, 1, 2}) sim.cut_power(server);
+  for (const std::size_t server : {0, 1, 2}) sim.start_server(server);
+  EXPECT_EQ(read_to_the_end(), Outcome::kUnavailable);
+  take();
+  expect_as_taken();
+}
+
+TEST_F(Snapshot, WhoseReaderIsCutOffInTheFreezeHoldsUpSavingOnlyBriefly) {
+  start({});
+  freeze_and_go_deaf();
+  const Ticket write = owner->write({{0, 100}});
+  EXPECT_EQ(await(write, 50ms), Outcome::kPending);
+  EXPECT_EQ(await(write, 300ms), Outcome::kOk);
+  EXPECT_EQ(lent_bytes(), 0);
+  heal();
+  EXPECT_EQ(read_to_the_end(), Outcome::kOk);
+}
+
+TEST_F(Snapshot, WhoseReaderDiesOrHangsIsFreed) {
+  start({});
+  for (const bool dies : {true, false}) {
+    take();
+    change_everything();
+    world.run_for(2 * protocol::kLongestReaderSilence);
+    EXPECT_GT(lent_bytes(), 0);
+    dies ? reader.reset() : static_cast<void>(reader->pause());
+    world.run_for(dies ? 100ms : protocol::kLongestReaderSilence + 100ms);
+    EXPECT_EQ(lent_bytes(), 0);
+  }
+  reader->resume();
+  EXPECT_EQ(read_to_the_end(), Outcome::kUnavailable);
+}
+
+TEST_F(Snapshot, BorrowsTheHeadroomOfAFullPoolAndGivesWayToTheOwner) {
+  start({.servers = 2, .shards = 16, .capacity_bytes = kMiB});
+  Key end = kKeys;
+  while (await(owner->write({{end, 8000}})) == Outcome::kOk) ++end;
+  const auto overwrite = [&](Key count) {
+    for (Key key = kKeys; key < kKeys + count; ++key)
+      ASSERT_EQ(await(owner->write({{key, 8000, /*charged=*/false}})), Outcome::kOk);
+  };
+  take();
+  overwrite(4);
+  EXPECT_EQ(read_to_the_end(), Outcome::kOk);
+  EXPECT_EQ(reader->found().size(), end);
+  take();
+  overwrite(end - kKeys);
+  EXPECT_EQ(read_to_the_end(), Outcome::kPoolFull);
+  EXPECT_EQ(lent_bytes(), 0);
+}
+
+TEST_F(Snapshot, KeepsItsHeapFromBeingEvenedOut) {
+  start({.servers = 2, .shards = 16, .capacity_bytes = kMiB, .rebalance = true});
+  for (Key key = kKeys; key < kKeys + 40; ++key) await(owner->write({{key, 8000}}));
+  take();
+  ASSERT_EQ(await(owner->close(false)), Outcome::kOk);
+  for (int added = 0; added < 2; ++added) sim.add_server(kMiB);
+  world.run_for(20s);
+  EXPECT_EQ(sim.record().servers.size(), 2U);
+  reader = nullptr;
+  EXPECT_TRUE(eventually([&] { return sim.record().servers.size() > 2; }));
+}
+
+}  // namespace
+}  // namespace farheap::sim
