@@ -20,6 +20,10 @@ constexpr Duration kLongestSnapshotStage = 2s;
 constexpr Duration kFirstSnapshotPause = 100ms;
 constexpr Duration kLongestSnapshotPause = 1s;
 
+std::exception_ptr refusal_by_old(const std::string& who_is) {
+  return make_error<NoSnapshots>(who_is + " of release 0.4, so no heap can be cloned, or exported while it is in use; upgrade the pool");
+}
+
 }  // namespace
 
 SnapshotCore::SnapshotCore(SessionIo& io, SnapshotOptions options, Instant now, Done taken)
@@ -39,9 +43,7 @@ void SnapshotCore::find_heap() {
 
 void SnapshotCore::on_found(const protocol::HeapReply& reply) {
   if (reply.message == protocol::FindHeap::kUnknownTo04) {
-    return context_.fail(make_error<InvalidArgument>(
-        "the pool's leader is of release 0.4, which has no snapshots to clone or export from; "
-        "upgrade the pool, or export with the farheap program of 0.4"));
+    return context_.fail(refusal_by_old("the pool's leader is"));
   }
   if (reply.verdict == protocol::Verdict::kRetry) return enter(Stage::kPausing);
   if (reply.verdict == protocol::Verdict::kInUse)
@@ -203,10 +205,7 @@ void SnapshotCore::try_again(ShardIndex uncovered) {
     return too_old_.contains(one.server);
   };
   if (std::ranges::all_of(record_.shards[uncovered].members, is_too_old)) {
-    context_.fail(make_error<InvalidArgument>(fmt::format(
-        "servers of heap '{}' are of release 0.4, which has no snapshots to clone or export from; "
-        "upgrade them, or export with the farheap program of 0.4",
-        record_.name)));
+    context_.fail(refusal_by_old(fmt::format("servers of heap '{}' are", record_.name)));
   }
   trouble_ = fmt::format(
       "no server with a whole copy of shard {} answers in time, or {} clones and exports of the "

@@ -23,6 +23,12 @@ class SnapshotLost : public Unavailable {
   using Unavailable::Unavailable;
 };
 
+/// The leader, or both servers of a shard, are of release 0.4.
+class NoSnapshots : public InvalidArgument {
+ public:
+  using InvalidArgument::InvalidArgument;
+};
+
 struct SnapshotOptions {
   std::vector<std::string> coordinators;
   protocol::FindHeap heap;

@@ -18,21 +18,6 @@ namespace {
 constexpr std::size_t kShardsReadAtOnce = 8;
 constexpr int kMostSnapshotTries = 3;
 
-/// The records that a restart would write again.
-std::string records_in_journal(const protocol::HeapRecord& record,
-                               const std::map<std::string, std::string, std::less<>>& pieces) {
-  if (pieces.empty()) return {};
-  const client::Succession succession = client::Succession::in(record);
-  const auto read_piece = [&](std::string_view key) {
-    const auto found = pieces.find(key);
-    return found == pieces.end() ? std::nullopt : std::optional(found->second);
-  };
-  const auto is_lost = [](protocol::ShardIndex) { return false; };
-  const auto is_kept_after = [&](std::uint64_t owner) { return succession.is_kept_after(owner); };
-  return GroupJournal(record.heap, static_cast<std::uint32_t>(record.shards.size()), 0)
-      .records({read_piece, is_lost, is_kept_after, succession.last_move});
-}
-
 }  // namespace
 
 HeapImage::HeapImage(const HeapOptions& options)
@@ -41,25 +26,59 @@ HeapImage::HeapImage(const HeapOptions& options)
           engine_->background().loop(), client::load_credentials(options.key_file))) {}
 
 // It delegates, so that the destructor runs if this throws.
-HeapImage::HeapImage(protocol::FindHeap heap, const HeapOptions& options) : HeapImage(options) {
+HeapImage::HeapImage(const protocol::FindHeap& heap, const HeapOptions& options) : HeapImage(options) {
   const Pending<protocol::HeapRecord> taken;
-  snapshot_->start({client::coordinators_in(client::pool_or_default(options.pool)), std::move(heap),
+  snapshot_->start({client::coordinators_in(client::pool_or_default(options.pool)), heap,
                     client::checked_timeout(options.timeout)},
                    taken.callback());
-  record_ = taken.take();
+  try {
+    const protocol::HeapRecord record = taken.take();
+    heap_ = record.heap;
+    shard_count_ = static_cast<std::uint32_t>(record.shards.size());
+    succession_ = client::Succession::in(record);
+  } catch (const client::NoSnapshots& refusal) {
+    if (heap.clone_name) throw;
+    own(heap, options, refusal.what());
+  }
   read_records();
 }
 
+// An owner that writes nothing leaves mirrors and journals true, and so counts as a keeper.
+void HeapImage::own(const protocol::FindHeap& heap, const HeapOptions& options, const char* why) {
+  const Pending<std::shared_ptr<client::HeapSession>> opened;
+  client::HeapSession::open(engine_->background().loop(),
+                            {.pool = client::pool_or_default(options.pool),
+                             .key_file = options.key_file,
+                             .heap_name = heap.name,
+                             .create = false,
+                             .is_keeper = true,
+                             .timeout = client::checked_timeout(options.timeout)},
+                            opened.callback());
+  try {
+    owned_ = opened.take();
+  } catch (const HeapInUse&) {
+    throw HeapInUse(why);
+  }
+  heap_ = owned_->heap_id();
+  shard_count_ = owned_->shard_count();
+  succession_ = owned_->succession();
+  if (heap.heap != 0 && heap.heap != heap_) throw NotFound("the heap was removed as the export began");
+}
+
 HeapImage::~HeapImage() {
-  if (record_.heap != 0) snapshot_->post([](client::SnapshotCore& core) { core.close(); });
   const Pending<> closed;
-  engine_->background().loop().post([done = closed.callback()] { done(nullptr); });
+  if (owned_) {
+    owned_->close(closed.callback());
+  } else {
+    if (heap_ != 0) snapshot_->post([](client::SnapshotCore& core) { core.close(); });
+    engine_->background().loop().post([done = closed.callback()] { done(nullptr); });
+  }
   wait_until([&] { return closed.ready(); });
 }
 
 void HeapImage::read_records() {
-  std::map<std::string, std::string, std::less<>> pieces;
-  Catalog::Outline outline(record_.heap);
+  Writes pieces;
+  Catalog::Outline outline(heap_);
   std::vector<protocol::ContainerId> containers = Catalog::Outline::sources();
   containers.push_back(GroupJournal::kContainer);
   scan(containers, false, [&](protocol::ContainerId container, Objects objects) {
@@ -71,8 +90,19 @@ void HeapImage::read_records() {
   pointer_id_ = outline.pointer_id;
   containers_ = std::move(outline.lasting_containers);
   std::erase(containers_, GroupJournal::kContainer);
+  if (!pieces.empty()) read_journal(pieces);
+}
+
+void HeapImage::read_journal(const Writes& pieces) {
+  const auto read_piece = [&](std::string_view key) {
+    const auto found = pieces.find(key);
+    return found == pieces.end() ? std::nullopt : found->second;
+  };
+  const auto is_lost = [](protocol::ShardIndex) { return false; };
+  const auto is_kept_after = [&](std::uint64_t owner) { return succession_.is_kept_after(owner); };
+  const std::string records = GroupJournal(heap_, shard_count_, 0).records({read_piece, is_lost, is_kept_after, succession_.last_move});
   GroupJournal::for_each_write(
-      records_in_journal(record_, pieces), [this](const protocol::WriteRecord& write) {
+      records, [this](const protocol::WriteRecord& write) {
         unfinished_group_[write.container][std::string(write.key)] =
             write.erased ? std::nullopt : std::optional<std::string>(write.value);
       });
@@ -112,8 +142,8 @@ void HeapImage::scan(const std::vector<protocol::ContainerId>& containers, bool 
                      reply = asked.emplace_back(Cursor{shard, container}).page.callback()](
                         client::SnapshotCore& core) { core.scan(request, reply); });
   };
-  for (protocol::ShardIndex begun = 0; begun < record_.shards.size() || !asked.empty();) {
-    while (begun < record_.shards.size() && asked.size() < kShardsReadAtOnce) ask(begun++, 0, 0);
+  for (protocol::ShardIndex begun = 0; begun < shard_count_ || !asked.empty();) {
+    while (begun < shard_count_ && asked.size() < kShardsReadAtOnce) ask(begun++, 0, 0);
     const Cursor at = std::move(asked.front());
     asked.pop_front();
     const client::ScanPage page = at.page.take();

@@ -26,7 +26,8 @@ class HeapImage {
   using Objects = std::span<const client::ScannedObject>;
   using VisitPage = FunctionRef<void(protocol::ContainerId, Objects)>;
 
-  HeapImage(protocol::FindHeap heap, const HeapOptions& options);
+  /// A pool of release 0.4 has no snapshots. There, an image for an export owns the heap instead.
+  HeapImage(const protocol::FindHeap& heap, const HeapOptions& options);
   HeapImage(const HeapImage&) = delete;
   HeapImage& operator=(const HeapImage&) = delete;
   ~HeapImage();
@@ -44,13 +45,18 @@ class HeapImage {
   using Writes = std::map<std::string, std::optional<std::string>, std::less<>>;
 
   explicit HeapImage(const HeapOptions& options);
+  void own(const protocol::FindHeap& heap, const HeapOptions& options, const char* why);
   /// With `is_last`, each shard is given up once it has been read.
   void scan(const std::vector<protocol::ContainerId>& containers, bool is_last, VisitPage visit);
   void read_records();
+  void read_journal(const Writes& pieces);
 
   std::shared_ptr<Engine> engine_;  // For its event loop.
   std::shared_ptr<client::SnapshotDriver> snapshot_;
-  protocol::HeapRecord record_;
+  std::shared_ptr<client::HeapSession> owned_;
+  protocol::HeapId heap_ = 0;
+  std::uint32_t shard_count_ = 0;
+  client::Succession succession_;
   std::uint64_t pointer_id_ = 0;
   std::vector<protocol::ContainerId> containers_;
   std::map<protocol::ContainerId, Writes> unfinished_group_;
