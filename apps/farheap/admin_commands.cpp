@@ -68,10 +68,12 @@ int write_tenant_key(const Access& access, const std::string& tenant, const std:
 int list_tenants(const Access& access) {
   const Json tenants = call(access, "tenant.list");
   if (printed_as_json(access, tenants)) return kExitOk;
-  Table table{{"TENANT", "HEAPS", "USED", "QUOTA"}};
+  Table table{{"TENANT", "HEAPS", "USED", "QUOTA", "READS/S", "WRITES/S", "PAGES/S"}};
   for (const Json& tenant : tenants) {
     table.push_back({text_of(tenant["name"]), text_of(tenant["heaps"]),
                      size_of(tenant["committed_bytes"]), size_of(tenant["quota_bytes"])});
+    for (const char* rate : {"reads_per_s", "writes_per_s", "pages_per_s"})
+      table.back().push_back(text_of(tenant.value(rate, Json())));
   }
   fmt::print("{}", format_table(table));
   return kExitOk;

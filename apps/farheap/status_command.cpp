@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <set>
 #include <thread>
 
 #include "base/units.hpp"
@@ -131,9 +132,29 @@ std::string describe(const Json& status) {
   return format_table(summary) + '\n' + format_table(servers);
 }
 
+/// Empty while the pool is idle.
+std::string describe_load(const Json& status) {
+  constexpr std::size_t kMostHeapsShown = 8;
+  Table table{{"TENANT", "HEAP", "READS/S", "WRITES/S", "PAGES/S"}};
+  const auto add = [&](const Json& tenant, const std::string& heap, const Json& load) {
+    table.push_back({text_of(tenant), heap, text_of(load["reads_per_s"]),
+                     text_of(load["writes_per_s"]), text_of(load["pages_per_s"])});
+  };
+  std::set<Json> tenants;
+  for (const Json& heap : status.value("busiest_heaps", Json::array())) {
+    if (table.size() <= kMostHeapsShown) add(heap["tenant"], text_of(heap["name"]), heap);
+    if (tenants.size() < kMostHeapsShown) tenants.insert(heap["tenant"]);
+  }
+  for (const Json& tenant : status.value("tenants", Json::array())) {
+    if (tenants.contains(tenant["name"])) add(tenant["name"], "(all)", tenant);
+  }
+  return tenants.empty() ? "" : '\n' + format_table(table);
+}
+
 int show_once(const Access& access, const char* lead_in) {
   const Json status = call(access, "status");
-  if (!printed_as_json(access, status)) fmt::print("{}{}", lead_in, describe(status));
+  if (!printed_as_json(access, status))
+    fmt::print("{}{}{}", lead_in, describe(status), describe_load(status));
   if (status["lost_shards"] > 0) return kExitDamaged;
   return status["healthy"] == true ? kExitOk : kExitDegraded;
 }

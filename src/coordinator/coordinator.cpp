@@ -256,6 +256,7 @@ PoolStatus Coordinator::status(Instant now) {
   status.leading = leader_ != nullptr;
   status.etcd_reachable = election_.store_reachable(now);
   if (leader_) status.tenants = leader_->desk().tenants();
+  if (leader_) status.busiest_heaps = leader_->desk().traffic().busiest_heaps();
   return status;
 }
 

@@ -83,6 +83,8 @@ void Leader::from_server(Server& server, protocol::ControlMessage message) {
       }
     }
     if (!load->heaps.empty()) load_spreader_.note(server, std::move(*load));
+  } else if (auto* traffic = std::get_if<protocol::TrafficReport>(&message)) {
+    desk_.traffic().note(server.id(), std::move(*traffic));
   } else if (const auto* digest = std::get_if<protocol::Digest>(&message)) {
     desk_.digest_arrived(server, *digest);
   }

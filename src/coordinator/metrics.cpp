@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "coordinator/operator_json.hpp"
 #include "farheap/errors.hpp"
 #include "transport/metrics_port.hpp"
 
@@ -92,11 +93,28 @@ void add_server(Series& series, const ServerStatus& server) {
   }
 }
 
+void add_traffic(Series& series, const std::string& prefix, const protocol::Traffic& traffic,
+                 const Labels& labels) {
+  series.add(prefix + "_reads_per_second", "Objects read from servers.", traffic.reads, labels);
+  series.add(prefix + "_writes_per_second", "Objects written, over all copies.", traffic.writes,
+             labels);
+  series.add(prefix + "_pages_per_second", "Pages of scans, counts and agent calls.", traffic.pages,
+             labels);
+}
+
+// One label that is not UTF-8 would fail the whole scrape.
+void add_heap(Series& series, const HeapTraffic& heap) {
+  const std::string name = Json::parse(to_text(heap.name));
+  add_traffic(series, "farheap_heap", heap.traffic,
+              {{"tenant", heap.tenant}, {"heap", name}, {"id", heap.id}});
+}
+
 void add_tenant(Series& series, const TenantStatus& tenant) {
   const Labels labels{{"tenant", tenant.name}};
   series.add("farheap_tenant_heaps", "The tenant's heaps.", tenant.heaps, labels);
   series.add("farheap_tenant_committed_bytes", "Its footprint over all copies, with credit.",
              tenant.committed_bytes, labels);
+  add_traffic(series, "farheap_tenant", tenant.traffic, labels);
   if (tenant.quota_bytes) {
     series.add("farheap_tenant_quota_bytes", "Its quota.", *tenant.quota_bytes, labels);
   }
@@ -117,6 +135,7 @@ class Collector : public prometheus::Collectable {
     if (status->leading) add_pool(series, *status);
     for (const ServerStatus& server : status->servers) add_server(series, server);
     for (const TenantStatus& tenant : status->tenants) add_tenant(series, tenant);
+    for (const HeapTraffic& heap : status->busiest_heaps) add_heap(series, heap);
     return series.take();
   }
 

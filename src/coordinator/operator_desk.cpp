@@ -48,7 +48,10 @@ class OperatorDesk::Call {
     if (command == "ping") {
       answer(Json::object());
     } else if (command == "status") {
-      answer(status_json(survey_pool(pool_), leader));
+      Json status = status_json(survey_pool(pool_), leader);
+      status["busiest_heaps"] = busiest_heaps_json(desk_.traffic_.busiest_heaps());
+      status["tenants"] = tenants_json(desk_.tenants());
+      answer(status);
     } else if (command == "pool.init") {
       init_pool();
     } else if (command == "heap.list") {
@@ -407,6 +410,7 @@ std::vector<TenantStatus> OperatorDesk::tenants() const {
   std::map<std::string, TenantStatus> by_name;
   for (const auto& [name, id] : pool_.catalog.names()) ++by_name[name.first].heaps;
   for (const auto& [name, bytes] : pool_.catalog.quotas()) by_name[name].quota_bytes = bytes;
+  for (const auto& [name, traffic] : traffic_.by_tenant()) by_name[name].traffic = traffic;
   std::vector<TenantStatus> tenants;
   for (auto& [name, tenant] : by_name) {
     tenant.name = name;

@@ -9,6 +9,7 @@
 #include "coordinator/pool.hpp"
 #include "coordinator/repair.hpp"
 #include "coordinator/status.hpp"
+#include "coordinator/traffic_board.hpp"
 #include "coordinator/twin_checks.hpp"
 
 namespace farheap::coordinator {
@@ -25,6 +26,7 @@ class OperatorDesk {
   void link_closed(LinkId link) { comparisons_.erase(link); }
 
   std::vector<TenantStatus> tenants() const;
+  TrafficBoard& traffic() { return traffic_; }
 
  private:
   class Call;
@@ -45,6 +47,7 @@ class OperatorDesk {
   Repairer& repairer_;
   Allowances& allowances_;
   TwinChecks twin_checks_;
+  TrafficBoard traffic_{pool_};
   std::map<LinkId, Comparison> comparisons_;
 };
 

@@ -33,6 +33,12 @@ Json server_json(const ServerStatus& server) {
           {"writes_per_s", std::llround(server.writes_per_s)}};
 }
 
+Json traffic_json(const protocol::Traffic& traffic) {
+  return {{"reads_per_s", traffic.reads},
+          {"writes_per_s", traffic.writes},
+          {"pages_per_s", traffic.pages}};
+}
+
 Json seconds_left(const PoolStatus& status) {
   if (status.transfer_bytes_left == 0 || status.transfer_bytes_per_s < 1) return nullptr;
   return std::ceil(static_cast<double>(status.transfer_bytes_left) / status.transfer_bytes_per_s);
@@ -78,6 +84,16 @@ Json tenants_json(const std::vector<TenantStatus>& tenants) {
                     {"heaps", tenant.heaps},
                     {"committed_bytes", tenant.committed_bytes},
                     {"quota_bytes", tenant.quota_bytes ? Json(*tenant.quota_bytes) : Json()}});
+    list.back().update(traffic_json(tenant.traffic));
+  }
+  return list;
+}
+
+Json busiest_heaps_json(const std::vector<HeapTraffic>& heaps) {
+  Json list = Json::array();
+  for (const auto& [tenant, name, id, traffic] : heaps) {
+    set_name(list.emplace_back(Json{{"id", id}, {"tenant", tenant}}), "name", name);
+    list.back().update(traffic_json(traffic));
   }
   return list;
 }

@@ -11,6 +11,7 @@ namespace farheap::coordinator {
 using Json = nlohmann::ordered_json;
 
 Json status_json(const PoolStatus& status, const std::string& leader);
+Json busiest_heaps_json(const std::vector<HeapTraffic>& heaps);
 Json tenants_json(const std::vector<TenantStatus>& tenants);
 Json heap_json(Pool& pool, const Heap& heap);
 Json shards_json(Pool& pool, const Heap& heap);

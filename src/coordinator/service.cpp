@@ -115,7 +115,10 @@ class Service::Driver {
       return;
     }
     const auto* join = std::get_if<protocol::Join>(&*message);
-    if (join != nullptr && links_.at(link)->identity().is_pool()) watch(link, *join);
+    if (join != nullptr && links_.at(link)->identity().is_pool()) {
+      watch(link, *join);
+      links_.at(link)->send(protocol::encode_control(protocol::WantRecord{}));  // For its traffic.
+    }
     machine_.receive(link, std::move(*message), Clock::now());
     act_soon();
   }

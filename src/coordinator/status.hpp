@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "protocol/server_control.hpp"
 
 namespace farheap::coordinator {
 
@@ -42,6 +43,14 @@ struct TenantStatus {
   std::uint64_t heaps = 0;
   std::uint64_t committed_bytes = 0;  // Over both copies, credit included.
   std::optional<std::uint64_t> quota_bytes;
+  protocol::Traffic traffic;
+};
+
+struct HeapTraffic {
+  std::string tenant;
+  std::string name;
+  std::string id;
+  protocol::Traffic traffic;
 };
 
 /// A program of release 0.3 or earlier that had its heap before the pool was upgraded.
@@ -81,6 +90,7 @@ struct PoolStatus {
   bool can_lose_a_domain = true;
   std::vector<ServerStatus> servers;
   std::vector<TenantStatus> tenants;
+  std::vector<HeapTraffic> busiest_heaps;
   std::vector<OldOwner> old_owners;
 
   bool healthy() const {

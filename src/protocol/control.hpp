@@ -17,7 +17,8 @@ using ControlMessage =
     std::variant<Join, Heartbeat, WantRecord, RecordUpdate, Allowance, WantDigest, Digest, OpenHeap,
                  Watch, ReportUnreachable, ReportFull, CloseHeap, HeapReply, OwnerPing,
                  OperatorCall, OperatorReply, Roll, Retired, ReportSlow, LoadReport, ReportBadPath,
-                 SetAside, SavedNothing, Briefing, WaiveCheck, FindHeap, StillReading, NameHeap>;
+                 SetAside, SavedNothing, Briefing, WaiveCheck, FindHeap, StillReading, NameHeap,
+                 TrafficReport>;
 
 /// Whether a server takes it only from the leader that it follows. A deposed leader's orders can
 /// arrive late, and the new one would not know that it must repeat its own.

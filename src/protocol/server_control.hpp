@@ -7,7 +7,9 @@
 // It never stops serving for want of a coordinator.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -121,6 +123,25 @@ struct LoadReport {
   std::uint32_t starved_millicores = 0;
   std::vector<HeapLoad> heaps;  // Only from a server that may count as hot.
   FARHEAP_FIELDS(awake_millicores, starved_millicores, heaps)
+};
+
+/// Objects read and written, and pages of scans, counts and agent calls, in a second.
+struct Traffic {
+  std::uint64_t reads = 0;
+  std::uint64_t writes = 0;
+  std::uint64_t pages = 0;
+
+  bool operator==(const Traffic&) const = default;
+  FARHEAP_FIELDS(reads, writes, pages)
+};
+
+/// Sent each second, of the heaps that had any. A coordinator of 0.4 would hang up on it, so it
+/// goes only to those that have asked, with a `WantRecord` for heap 0.
+struct TrafficReport {
+  static constexpr std::chrono::seconds kInterval{1};
+
+  std::map<HeapId, Traffic> heaps;
+  FARHEAP_FIELDS(heaps)
 };
 
 /// Either way. From a server: a peer has named a heap or an epoch that it does not know. A

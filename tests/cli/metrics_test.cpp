@@ -76,6 +76,26 @@ TEST_F(Metrics, PrometheusScrapesEverySeriesThatTheAlertsUse) {
   EXPECT_TRUE(finds("farheap_pool_used_bytes == scalar(sum(farheap_server_used_bytes)) > 2e6"));
   EXPECT_TRUE(finds(R"(farheap_tenant_quota_bytes{tenant="a\"b\\c"} == 1)"));
   EXPECT_TRUE(finds(R"(farheap_server_read_seconds_bucket{le="+Inf"})"));
+  {
+    Heap busy = Heap::open("caf\xe9 \"\\", {.key_file = pool().tenant_key_file("busy")});
+    const std::jthread load([map = busy.root<Map>("map")](const std::stop_token& stop) mutable {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(10ms)) {
+        map.put(1, map.get(1).value_or("value"));
+        map.ref(1).evict();
+        for (const auto& [key, value] : map) EXPECT_EQ(value, "value");
+      }
+    });
+    for (const std::string kind : {"reads", "writes", "pages"}) {
+      EXPECT_TRUE(finds("farheap_heap_" + kind + R"(_per_second{heap=~"caf. \"\\\\"} > 0)"))
+          << kind;
+      EXPECT_TRUE(finds("farheap_tenant_" + kind + R"(_per_second{tenant="busy"} > 0)")) << kind;
+    }
+    EXPECT_TRUE(finds(R"(farheap_tenant_writes_per_second{tenant="default"} == 0)"));
+    EXPECT_TRUE(eventually([&] {
+      return ::testing::Value(farheap({"status"}).output,
+                              ::testing::ContainsRegex("busy +caf.*busy +.all. +[1-9]"));
+    }));
+  }
   const Words words = absl::StrSplit(contents_of(kRules), absl::ByAnyChar(" \n()["));
   for (const std::string& word : std::set(words.begin(), words.end())) {
     ASSERT_TRUE(!word.starts_with("farheap_") || finds(word)) << word;

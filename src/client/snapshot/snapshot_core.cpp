@@ -21,7 +21,9 @@ constexpr Duration kFirstSnapshotPause = 100ms;
 constexpr Duration kLongestSnapshotPause = 1s;
 
 std::exception_ptr refusal_by_old(const std::string& who_is) {
-  return make_error<NoSnapshots>(who_is + " of release 0.4, so no heap can be cloned, or exported while it is in use; upgrade the pool");
+  return make_error<NoSnapshots>(who_is +
+                                 " of release 0.4, so no heap can be cloned, or exported while it "
+                                 "is in use; upgrade the pool");
 }
 
 }  // namespace

@@ -26,7 +26,8 @@ HeapImage::HeapImage(const HeapOptions& options)
           engine_->background().loop(), client::load_credentials(options.key_file))) {}
 
 // It delegates, so that the destructor runs if this throws.
-HeapImage::HeapImage(const protocol::FindHeap& heap, const HeapOptions& options) : HeapImage(options) {
+HeapImage::HeapImage(const protocol::FindHeap& heap, const HeapOptions& options)
+    : HeapImage(options) {
   const Pending<protocol::HeapRecord> taken;
   snapshot_->start({client::coordinators_in(client::pool_or_default(options.pool)), heap,
                     client::checked_timeout(options.timeout)},
@@ -62,7 +63,8 @@ void HeapImage::own(const protocol::FindHeap& heap, const HeapOptions& options, 
   heap_ = owned_->heap_id();
   shard_count_ = owned_->shard_count();
   succession_ = owned_->succession();
-  if (heap.heap != 0 && heap.heap != heap_) throw NotFound("the heap was removed as the export began");
+  if (heap.heap != 0 && heap.heap != heap_)
+    throw NotFound("the heap was removed as the export began");
 }
 
 HeapImage::~HeapImage() {
@@ -100,12 +102,13 @@ void HeapImage::read_journal(const Writes& pieces) {
   };
   const auto is_lost = [](protocol::ShardIndex) { return false; };
   const auto is_kept_after = [&](std::uint64_t owner) { return succession_.is_kept_after(owner); };
-  const std::string records = GroupJournal(heap_, shard_count_, 0).records({read_piece, is_lost, is_kept_after, succession_.last_move});
-  GroupJournal::for_each_write(
-      records, [this](const protocol::WriteRecord& write) {
-        unfinished_group_[write.container][std::string(write.key)] =
-            write.erased ? std::nullopt : std::optional<std::string>(write.value);
-      });
+  const std::string records =
+      GroupJournal(heap_, shard_count_, 0)
+          .records({read_piece, is_lost, is_kept_after, succession_.last_move});
+  GroupJournal::for_each_write(records, [this](const protocol::WriteRecord& write) {
+    unfinished_group_[write.container][std::string(write.key)] =
+        write.erased ? std::nullopt : std::optional<std::string>(write.value);
+  });
   std::erase_if(unfinished_group_, [this](const auto& entry) {
     return std::ranges::count(containers_, entry.first) == 0;
   });

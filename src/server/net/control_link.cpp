@@ -114,6 +114,9 @@ void ControlLink::receive(Link& link, protocol::ControlMessage message) {
     if (!stop_ || !rolls_.obeys(link.term)) return;
     stop_->answered(*reply);
     follow_stop_request();
+  } else if (const auto* want = std::get_if<protocol::WantRecord>(&message);
+             want != nullptr && want->heap == 0) {
+    link.wants_traffic = true;
   } else if (rolls_.obeys(link.term) || !protocol::is_leaders_order(message)) {
     on_message_(std::move(message));
   }
@@ -145,7 +148,7 @@ void ControlLink::join(Link& link) {
   send(link, protocol::encode_control(reporter_.full_heartbeat()));
   link.term = 0;
   link.joined = ever_joined_ = true;
-  link.complained = link.pinged = false;
+  link.complained = link.pinged = link.wants_traffic = false;
   link.silent_beats = 0;
   ++linked_count_;
 }
@@ -184,6 +187,11 @@ void ControlLink::beat_on_time() {
   broadcast(protocol::encode_control(reporter_.heartbeat(Clock::now(), give_way)));
   if (const auto load = reporter_.load_report(Clock::now(), give_way)) {
     broadcast(protocol::encode_control(*load));
+  }
+  if (const auto traffic = reporter_.traffic_report(Clock::now(), give_way)) {
+    for (Link& link : links_) {
+      if (link.joined && link.wants_traffic) send(link, protocol::encode_control(*traffic));
+    }
   }
   for (Link& link : links_) check_life(link);
   if (!stop_) return;

@@ -57,6 +57,7 @@ class ControlLink {
     unsigned silent_beats = 0;
     bool pinged = false;
     bool joined = false;
+    bool wants_traffic = false;
     bool complained = false;
   };
 

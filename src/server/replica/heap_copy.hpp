@@ -61,6 +61,14 @@ class HeapCopy {
   void note_read(std::size_t objects, std::size_t reply_bytes) {
     read_ns_.fetch_add(kPacketNs + (objects * kObjectNs) + (reply_bytes / kBytesPerNs),
                        std::memory_order_relaxed);
+    count_reads(objects);
+  }
+  void count_reads(std::size_t objects) { reads_.fetch_add(objects, std::memory_order_relaxed); }
+  void count_writes(std::size_t objects) { writes_.fetch_add(objects, std::memory_order_relaxed); }
+  void count_page() { pages_.fetch_add(1, std::memory_order_relaxed); }
+  /// The sums since the last call.
+  protocol::Traffic take_traffic() {
+    return {reads_.exchange(0), writes_.exchange(0), pages_.exchange(0)};
   }
   /// Starts to load what a datagram touches here.
   void prefetch_for_reads() const {
@@ -107,6 +115,9 @@ class HeapCopy {
   mutable std::vector<std::optional<ShardCopy>> shards_;  // All set. In place, to spare a miss.
   std::atomic<bool> active_{false};
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> read_ns_{0};
+  std::atomic<std::uint64_t> reads_{0};
+  std::atomic<std::uint64_t> writes_{0};
+  std::atomic<std::uint64_t> pages_{0};
 
   alignas(kCacheLineBytes) Ledger& ledger_;
   Store& store_;

@@ -116,6 +116,24 @@ std::optional<protocol::LoadReport> Reporter::load_report(Instant now,
   return load;
 }
 
+std::optional<protocol::TrafficReport> Reporter::traffic_report(Instant now,
+                                                                FunctionRef<void()> between_heaps) {
+  if (now - traffic_reported_at_ < protocol::TrafficReport::kInterval) return std::nullopt;
+  const auto elapsed_ms = static_cast<std::uint64_t>(
+      (now - std::exchange(traffic_reported_at_, now)) / std::chrono::milliseconds(1));
+  const auto per_s = [&](std::uint64_t count) {
+    return ((count * 1000) + elapsed_ms - 1) / elapsed_ms;
+  };
+  protocol::TrafficReport report;
+  for (const auto heaps = holdings_.heaps(); const auto& heap : *heaps) {
+    between_heaps();
+    if (const protocol::Traffic sums = heap->take_traffic(); sums != protocol::Traffic{})
+      report.heaps[heap->id()] = {per_s(sums.reads), per_s(sums.writes), per_s(sums.pages)};
+  }
+  if (report.heaps.empty()) return std::nullopt;
+  return report;
+}
+
 protocol::Heartbeat Reporter::totals() const {
   const protocol::Balance balance = holdings_.ledger().server_balance();
   return {.used_bytes = balance.used_bytes,

@@ -22,7 +22,9 @@ class Reporter {
   protocol::Heartbeat full_heartbeat() const;
   /// Covers the time since the last call. Empty if the server was about idle.
   std::optional<protocol::LoadReport> load_report(Instant now, FunctionRef<void()> between_heaps);
-  /// As of the last `heartbeat()`.
+  /// Empty unless one is due, and some heap has been used.
+  std::optional<protocol::TrafficReport> traffic_report(Instant now,
+                                                        FunctionRef<void()> between_heaps);
 
  private:
   struct Reported {
@@ -41,6 +43,7 @@ class Reporter {
   const bool forwarded_;  // See `FillReport::forwarded`.
   std::map<protocol::HeapId, Reported> reported_;
   Instant load_reported_at_;
+  Instant traffic_reported_at_;
   Instant measured_at_;
   std::uint64_t busy_ns_ = 0;
   std::uint64_t awake_ns_ = 0;

@@ -144,6 +144,7 @@ void Replica::dispatch(const Call& call, const Request& request) {
   if (owner.heap) owner.heap->note_owner_activity();
   if constexpr (requires { stretches_of(0, request); }) {
     if (pull_first(call, request)) return;
+    std::is_same_v<Request, protocol::Read> ? owner.heap->count_reads(1) : owner.heap->count_page();
   }
   if constexpr (kIsOneOf<Request, protocol::Freeze, protocol::Thaw, protocol::ReleaseShard>) {
     refuse(call, DataStatus::kDenied);  // They are a reader's.

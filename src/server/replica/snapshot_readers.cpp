@@ -73,6 +73,7 @@ SnapshotReaders::Answer SnapshotReaders::serve(ConnectionId connection,
   if (scan != nullptr && scan->shard < shard_count) {
     if (reader.lacked_room)
       return encode_refusal(id, DataStatus::kStale, protocol::kNoRoomForSnapshot);
+    reader.heap->count_page();
     return std::make_unique<SnapshotJob>(lane_, id, reader.heap, reader.snapshot, *scan,
                                          page_bytes_);
   }

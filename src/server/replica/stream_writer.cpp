@@ -115,6 +115,7 @@ void StreamWriter::apply_run(const Owner& owner, const protocol::Write& write) {
     }
   }
   counts_.objects_written.add(writes.size());
+  owner.heap->count_writes(writes.size());
   stretches_.clear();
   run_.clear();
 }
