@@ -129,6 +129,7 @@ void Engine::revise_pressure() {
   const Pressure eviction = evictor_.pressure();
   publish(eviction_pressure_, eviction);
   publish(sending_pressure_, write_back_.pressure());
+  store_.admission.note_main_full(evictor_.is_main_full());
   pacer_.turn(eviction >= kWritesArePaced && !write_back_.is_empty());
 }
 
@@ -207,7 +208,7 @@ void Engine::follow_memory_limit() {
     arena.set_limit(*budget, limit_.grace_bytes());
     store_.log.follow_limit();
     store_.evicted.follow_limit();
-    store_.probation.follow_limit(*budget);
+    store_.admission.probation.follow_limit(*budget);
     write_back_.follow_limit();
     background_.keep_awake(*this);
   }
@@ -225,6 +226,10 @@ void Engine::follow_memory_limit() {
   background_.set_alarm(now + (is_near_limit ? 5ms : 100ms), [this] { follow_memory_limit(); });
 }
 
+Log::Appender Engine::append_to(Queue queue) {
+  return {store_.log, queue, evicting(thread_number()).home};
+}
+
 Entry* Engine::try_allocate(const Allocation& wanted) {
   const std::uint32_t thread = thread_number();
   const auto from = [&](Queue queue, Urgency urgency) {
@@ -237,8 +242,6 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
     if (is_oversize && wanted.urgency == Urgency::kNormal) return nullptr;
     evictor_.expect_large_object(wanted.value_bytes);
   }
-  if (wanted.queue == Queue::kMain)
-    store_.probation.note_return(store_.hash_of(wanted.space, wanted.key));
   // A writer that takes no turns makes its own room, so that loads scale with their threads.
   if (wanted.urgency == Urgency::kNormal &&
       (duty.owed_bytes += kOwedBytesPerObject + wanted.value_bytes) >= kOwedBytesPerSlice) {

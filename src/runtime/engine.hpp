@@ -44,6 +44,8 @@ class Engine final : public Backlog, private Job {
   /// Returns a write-locked entry, or null. It evicts a little if it must, and never waits. A read
   /// miss that finds no other room gets an entry in the reserve, marked `kBorrowed`.
   Entry* try_allocate(const Allocation& wanted);
+  /// For this thread's part of the log.
+  Log::Appender append_to(Queue queue);
   /// Waits for room. Throws `BudgetExceeded`, or `Unavailable` if the pool is the cause.
   /// `give_up` is polled, and a true result returns null. `asked_at` is for one that has stood in
   /// line.

@@ -14,6 +14,7 @@ constexpr std::size_t kBudgetBytesPerFetch = 64 * kKiB;
 constexpr std::uint32_t kFetchesPerReserve = 64;
 // Heaps beyond this many have only the common fetches.
 constexpr std::size_t kMostReserves = 4096;
+constexpr std::size_t kBudgetBytesPerTrayByte = 64;
 
 }  // namespace
 
@@ -57,8 +58,7 @@ std::span<Fetch> FetchPool::add(std::uint32_t count) {
 std::span<Fetch> FetchPool::take_reserve() {
   const std::lock_guard lock(mutex_);
   if (unused_reserves_.empty()) {
-    const bool fits = bytes() + (kFetchesPerReserve * sizeof(Fetch)) <= memory_.size();
-    return fits ? add(kFetchesPerReserve) : std::span<Fetch>();
+    return has_room_for_reserve() ? add(kFetchesPerReserve) : std::span<Fetch>();
   }
   const std::span reserve = unused_reserves_.back();
   unused_reserves_.pop_back();
@@ -68,6 +68,40 @@ std::span<Fetch> FetchPool::take_reserve() {
 void FetchPool::give_back(std::span<Fetch> reserve) {
   const std::lock_guard lock(mutex_);
   if (!reserve.empty()) unused_reserves_.push_back(reserve);
+}
+
+bool FetchPool::has_room_for_reserve() const {
+  return (count_ + kFetchesPerReserve) * sizeof(Fetch) <= memory_.size();
+}
+
+// Half of the addresses are left for heaps' reserves.
+bool FetchPool::has_more_trays() const {
+  return has_unused_trays_ || (tray_bytes_ < arena_.limit_bytes() / kBudgetBytesPerTrayByte &&
+                               count_ * sizeof(Fetch) < memory_.size() / 2);
+}
+
+std::span<Fetch> FetchPool::take_trays() {
+  const std::lock_guard lock(mutex_);
+  if (!unused_trays_.empty()) {
+    const std::span fetches = unused_trays_.back();
+    unused_trays_.pop_back();
+    has_unused_trays_ = !unused_trays_.empty();
+    return fetches;
+  }
+  if (!has_room_for_reserve()) return {};
+  const std::span trays(trays_.emplace_back(kFetchesPerReserve));
+  const std::span fetches = add(kFetchesPerReserve);
+  for (std::size_t i = 0; i < fetches.size(); ++i) fetches[i].tray = trays[i].bytes.data();
+  tray_bytes_ += trays.size_bytes();
+  arena_.charge(static_cast<std::int64_t>(trays.size_bytes()));
+  return fetches;
+}
+
+void FetchPool::give_back_trays(std::span<Fetch> fetches) {
+  if (fetches.empty()) return;
+  const std::lock_guard lock(mutex_);
+  unused_trays_.push_back(fetches);
+  has_unused_trays_ = true;
 }
 
 }  // namespace farheap::runtime

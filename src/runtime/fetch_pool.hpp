@@ -5,6 +5,7 @@
 // heap whose pool is down holds all of the common ones.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <mutex>
@@ -15,6 +16,7 @@
 #include "base/spin_lock.hpp"
 #include "client/reader/read.hpp"
 #include "runtime/memory/arena.hpp"
+#include "runtime/memory/index.hpp"
 #include "runtime/memory/log.hpp"
 #include "runtime/memory/lookahead.hpp"
 #include "runtime/tasks/watch_board.hpp"
@@ -23,15 +25,33 @@ namespace farheap::runtime {
 
 class CoreSpace;
 
+/// See passing_reads.hpp. It becomes the last only with the fetch's slot locked.
+enum class TrayState : std::uint8_t { kEmpty, kFull, kBeingRead };
+
 struct alignas(kCacheLineBytes) Fetch : client::Read {
+  /// An odd number of lines, so that trays spread over the cache's sets.
+  static constexpr std::size_t kTrayBytes = 17 * kCacheLineBytes;
+
+  bool is_being_read() const { return tray_state.load() == TrayState::kBeingRead; }
+
   CoreSpace* space = nullptr;
   /// A larger value is not worth a stream.
   std::size_t most_bytes = 0;
+  /// Where a value goes that is not worth keeping. Most fetches have none.
+  char* tray = nullptr;
+  std::uint16_t tray_bytes = 0;
+  std::atomic<TrayState> tray_state{TrayState::kEmpty};
+  /// Another caller wants the object too, so it should become an entry.
+  std::atomic<bool> is_joined{false};
+  /// What its ghost said.
+  std::uint8_t leavings = 0;
+  /// It is known once the answer has come.
   Queue queue = Queue::kProbation;
   /// How many earlier fetches of its object were given up because a thread had stopped.
   std::atomic<std::uint8_t> restarts{0};
   FetchEnd end;
 };
+static_assert(sizeof(Fetch) == 2 * kCacheLineBytes);
 
 inline Fetch& as_fetch(client::Read& read) {
   return static_cast<Fetch&>(read);  // NOLINT(*-static-cast-downcast)
@@ -49,6 +69,21 @@ class FetchPool {
 
    private:
     friend class FetchPool;
+    FetchPool& pool_;
+    const std::span<Fetch> fetches_;
+  };
+
+  /// Fetches with trays, for one owner.
+  class Trays {
+   public:
+    explicit Trays(FetchPool& pool) : pool_(pool), fetches_(pool.take_trays()) {}
+    Trays(const Trays&) = delete;
+    Trays& operator=(const Trays&) = delete;
+    ~Trays() { pool_.give_back_trays(fetches_); }
+
+    std::span<Fetch> fetches() const { return fetches_; }
+
+   private:
     FetchPool& pool_;
     const std::span<Fetch> fetches_;
   };
@@ -83,13 +118,23 @@ class FetchPool {
   std::uint32_t number_of(const Fetch& fetch) const {
     return static_cast<std::uint32_t>(&fetch - &at(0));
   }
+  /// What its slot in the index holds.
+  std::uint64_t content_of(const Fetch& fetch) const {
+    return Index::content_of_fetch(number_of(fetch), fetch.hash);
+  }
+  /// Whether the budget allows another `Trays`.
+  bool has_more_trays() const;
   /// For waits on these fetches.
   WatchBoard& board() { return board_; }
   /// No other pool in this process has had it.
   std::uint64_t id() const { return id_; }
-  std::size_t bytes() const { return count_ * sizeof(Fetch); }
+  std::size_t bytes() const { return (count_ * sizeof(Fetch)) + tray_bytes_; }
 
  private:
+  struct alignas(kCacheLineBytes) Tray {
+    std::array<char, Fetch::kTrayBytes> bytes;
+  };
+
   static constexpr std::uint32_t kStretch = 128;
   static inline std::atomic<std::uint64_t> last_id{0};
   static inline constinit thread_local std::uint32_t turn = 0;
@@ -103,6 +148,9 @@ class FetchPool {
   std::span<Fetch> add(std::uint32_t count);
   std::span<Fetch> take_reserve();
   void give_back(std::span<Fetch> reserve);
+  bool has_room_for_reserve() const;
+  std::span<Fetch> take_trays();
+  void give_back_trays(std::span<Fetch> fetches);
 
   const std::uint64_t id_ = ++last_id;
   /// A power of two.
@@ -114,6 +162,10 @@ class FetchPool {
   std::atomic<std::uint32_t> count_{0};
   std::mutex mutex_;
   std::vector<std::span<Fetch>> unused_reserves_;
+  std::vector<std::span<Fetch>> unused_trays_;
+  std::atomic<bool> has_unused_trays_{false};
+  std::vector<std::vector<Tray>> trays_;
+  std::atomic<std::size_t> tray_bytes_{0};
   WatchBoard board_;
 };
 

@@ -1,11 +1,16 @@
 #include "runtime/heap/fetcher.hpp"
 
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <bit>
 #include <cstring>
 #include <utility>
 
 #include "base/pause_point.hpp"
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/heap/upkeep.hpp"
@@ -73,20 +78,24 @@ bool Fetcher::start_and_send(CoreSpace& space, std::span<const Wanted> objects, 
   const std::uint32_t thread = pins.thread().thread_number();
   const bool is_for_keepers = pace.takes_turns && access != Access::kOnce;
   if (is_for_keepers) engine_.roster().attend(thread, now);
-  client::LaneIndex lane = is_for_keepers || access == Access::kOnce
+  const client::LaneIndex lane = is_for_keepers || access == Access::kOnce
                                ? client::kCommonLane
                                : reader_.choose_lane(thread, pace, now);
-  const bool all_started = std::ranges::all_of(objects, [&](const Wanted& object) {
-    if (is_for_keepers) {
-      lane = kept_lane_for(object.hash, thread);
+  bool all_started = true;
+  while (all_started && !objects.empty()) {
+    const std::span some = objects.first(std::min(objects.size(), kStartsAtOnce));
+    std::array<Start, kStartsAtOnce> starts;  // NOLINT(*-member-init)
+    for (std::size_t i = 0; i < some.size(); ++i)
+      starts[i].lane = is_for_keepers ? kept_lane_for(some[i].hash, thread) : lane;
+    start_all(space, some, std::span(starts).first(some.size()), access, now);
+    for (std::size_t i = 0; i < some.size(); ++i) {
+      const auto& [its_lane, outcome, generation, fetch] = starts[i];
+      all_started &= outcome != Outcome::kNoFetchFree;
+      if (outcome != Outcome::kPresent && fetch != nullptr)
+        pins.lookahead().add(engine_.fetches().id(), {some[i].hash, &fetch->end, generation, its_lane});
     }
-    const Started started = start(space, object, access, lane, now);
-    if (started.outcome == Start::kStarted && started.end != nullptr) {
-      pins.lookahead().add(engine_.fetches().id(),
-                           {object.hash, started.end, started.generation, lane});
-    }
-    return started.outcome != Start::kNoFetchFree;
-  });
+    objects = objects.subspan(some.size());
+  }
   if (!is_for_keepers) reader_.send_ready(now, pace, lane);
   return all_started;
 }
@@ -101,16 +110,25 @@ void Fetcher::prefetch(CoreSpace& space, std::span<const Wanted> objects, Access
 }
 
 // An idle thread does not leave a read to another.
-Watch Fetcher::start_in_turn(CoreSpace& space, const Wanted& object, const Turn& turn) {
-  const bool is_idle_guest =
-      turn.is_idle &&
-      (Roster::last_view().kept & only_partition(heap_.deal().of_hash(object.hash))) == 0;
-  const client::LaneIndex lane = is_idle_guest ? client::kept_lane_of(turn.thread_number)
-                                               : kept_lane_for(object.hash, turn.thread_number);
-  const Started started = start(space, object, Access::kNormal, lane, turn.now);
-  if (started.end == nullptr) return {};
+void Fetcher::start_in_turn(CoreSpace& space, std::span<const Wanted> objects, const Turn& turn,
+                            std::span<Watch> watches) {
+  const auto lane_for = [&](std::uint64_t hash) {
+    const bool is_idle_guest =
+        turn.is_idle && (Roster::last_view().kept & only_partition(heap_.deal().of_hash(hash))) == 0;
+    return is_idle_guest ? client::kept_lane_of(turn.thread_number)
+                         : kept_lane_for(hash, turn.thread_number);
+  };
+  for (std::size_t first = 0; first < objects.size(); first += kStartsAtOnce) {
+    const std::span some = objects.subspan(first, std::min(objects.size() - first, kStartsAtOnce));
+    std::array<Start, kStartsAtOnce> starts;  // NOLINT(*-member-init)
+    for (std::size_t i = 0; i < some.size(); ++i) starts[i].lane = lane_for(some[i].hash);
+    start_all(space, some, std::span(starts).first(some.size()), Access::kNormal, turn.now);
+    for (std::size_t i = 0; i < some.size(); ++i) {
+      const Fetch* fetch = starts[i].fetch;
+      watches[first + i] = fetch != nullptr ? Watch{&fetch->end.word(), starts[i].generation} : Watch{};
+    }
+  }
   engine_.background().keep_awake(heap_);  // This may be the thread's last turn.
-  return {&started.end->word(), started.generation};
 }
 
 // Only the first of a keeper's partitions can share another keeper's lane.
@@ -164,15 +182,17 @@ void Fetcher::await(CoreSpace& space, std::string_view key, std::uint64_t hash, 
   const std::uint64_t failures_before = failure_serial_.load();
 
   std::uint64_t content = store_.index.peek(hash);
-  const bool joins = Index::is_fetch(content);
+  const auto fetch_of = [this](std::uint64_t slot) {
+    return Index::is_fetch(slot) ? &engine_.fetches().at(Index::fetch_of(slot)) : nullptr;
+  };
+  const bool joins = Index::is_fetch(content) && fetch_of(content)->tray == nullptr;
   if (!joins) {
     const client::Pace pace = pace_at(now);
     const bool started = start_and_send(space, std::array{Wanted{key, hash}}, access, now, pace);
     if (!pace.takes_turns) heap_.help(now, Helper::kBusy);
     if (!started) {
       const auto retry = [&] {
-        return start(space, {key, hash}, access, client::kCommonLane, Clock::now()).outcome !=
-               Start::kNoFetchFree;
+        return start(space, {key, hash}, access, client::kCommonLane, Clock::now()) != Outcome::kNoFetchFree;
       };
       wait({retry, this, deadline, &heap_});
     }
@@ -180,11 +200,31 @@ void Fetcher::await(CoreSpace& space, std::string_view key, std::uint64_t hash, 
     const Index::Slot* slot = find(home, space, key);
     content = slot != nullptr ? slot->load() : 0;
   }
+  if (!joins && Index::is_fetch(content) && fetch_of(content)->is_being_read()) {
+    wait_for_reader(hash, content, latest);
+    return patience.reset();
+  }
   const auto restart = [&](client::LaneIndex lane, Instant at) {
     return (joins || at != now) && try_restart(space, {key, hash}, access, lane, at);
   };
   if (Index::is_fetch(content)) wait_for_fetch(hash, content, now, deadline, restart);
   if (failure_serial_.load() != failures_before) throw_if_failed(hash, failures_before);
+}
+
+void Fetcher::wait_for_reader(std::uint64_t hash, std::uint64_t content, Instant latest) {
+  const Fetch& fetch = engine_.fetches().at(Index::fetch_of(content));
+  const auto has_ended = [&] { return !fetch.is_being_read() || !store_.index.contains(hash, content); };
+  pause_point("tray.awaited");
+  for (Patience patience(std::max(heap_.timeout(), kLeastPatienceForGuard), Clock::now());
+       !wait({.ready = has_ended, .deadline = std::min(patience.next_look(), latest)});) {
+    const Instant now = Clock::now();
+    if (now >= latest) return;
+    patience.look(now);
+    if (patience.is_spent()) {
+      throw Unavailable(fmt::format("a pipeline's visitor has kept this object for {}",
+                                    format_duration(patience.waited())));
+    }
+  }
 }
 
 // Call it with the fetch's slot locked.
@@ -203,7 +243,8 @@ bool Fetcher::try_restart(CoreSpace& space, const Wanted& object, Access access,
   const bool takes_turns = pace_at(now).takes_turns;
   const auto lane_of = takes_turns ? client::kept_lane_of : client::private_lane_of;
   const client::LaneIndex spare = lane_of(lane_of(thread) == lane ? thread + 1 : thread);
-  if (start(space, object, access, spare, now).outcome != Start::kStarted) return false;
+  const Outcome outcome = start(space, object, access, spare, now);
+  if (outcome == Outcome::kNoFetchFree || outcome == Outcome::kPresent) return false;
   if (!takes_turns) reader_.send_ready(now, {}, spare);
   engine_.background().keep_awake(heap_);
   return true;
@@ -215,7 +256,10 @@ void Fetcher::wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant 
   const Fetch& fetch = engine_.fetches().at(Index::fetch_of(content));
   const std::uint32_t generation = fetch.end.generation();
   const client::LaneIndex lane = fetch.lane.load(std::memory_order_relaxed);
-  if (!store_.index.contains(hash, content) || restart(lane, now)) return;
+  if (fetch.tray_state != TrayState::kEmpty || !store_.index.contains(hash, content) ||
+      restart(lane, now)) {
+    return;
+  }
   const std::span upcoming = Scheduler::pins().lookahead().from(engine_.fetches().id(), hash);
   // A busy thread does best to come back to a task once, when all that it asked for is there.
   if (upcoming.size() > 1 && Scheduler::of_this_thread().has_other_tasks()) {
@@ -271,84 +315,150 @@ Index::Slot* Fetcher::find(const Index::Locked& home, const CoreSpace& space,
   });
 }
 
-Fetcher::Started Fetcher::start(CoreSpace& space, const Wanted& object, Access access,
+Fetcher::Outcome Fetcher::start(CoreSpace& space, const Wanted& object, Access access,
                                 client::LaneIndex lane, Instant now) {
+  Start only{.lane = lane};
+  start_all(space, {&object, 1}, {&only, 1}, access, now);
+  return only.outcome;
+}
+
+// A locked instruction waits for every earlier store, so each step is taken for all of them.
+void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::span<Start> starts,
+                        Access access, Instant now) {
   PinTable& pins = Scheduler::pins();
-  Fetch* fetch = engine_.fetches().try_take(pins.thread().thread_number(), reserve_);
-  if (fetch == nullptr) return {Start::kNoFetchFree};
-  fetch->claimed.store(false, std::memory_order_relaxed);
-  fetch->retries.store(0, std::memory_order_relaxed);
-  fetch->restarts.store(0, std::memory_order_relaxed);
-  fetch->lane.store(lane, std::memory_order_relaxed);
-  fetch->inbox = static_cast<std::uint8_t>(pins.thread().thread_number());
-  fetch->bulk = access == Access::kOnce;
-  fetch->container = space.id();
-  fetch->hash = object.hash;
-  fetch->started = now;
-  assign_key(fetch->key, object.key);
-  fetch->space = &space;
-  fetch->most_bytes = object.most_bytes;
-  fetch->queue = queue_for(object.hash, access);
-  const std::uint32_t generation = fetch->end.generation();
-  const std::uint64_t content =
-      Index::content_of_fetch(engine_.fetches().number_of(*fetch), object.hash);
+  const std::uint32_t thread = pins.thread().thread_number();
+  bool is_any_free = true;
+  for (std::size_t i = 0; i < objects.size(); ++i) {
+    starts[i].outcome = Outcome::kNoFetchFree;
+    starts[i].fetch = objects[i].passing;
+    if (starts[i].fetch != nullptr || !is_any_free) continue;
+    starts[i].fetch = engine_.fetches().try_take(thread, reserve_);
+    is_any_free = starts[i].fetch != nullptr;
+  }
+  for (std::size_t i = 0; i < objects.size(); ++i) {
+    Fetch* const fetch = starts[i].fetch;
+    if (fetch == nullptr) continue;
+    fetch->claimed.store(false, std::memory_order_relaxed);
+    fetch->retries.store(0, std::memory_order_relaxed);
+    fetch->restarts.store(0, std::memory_order_relaxed);
+    fetch->lane.store(starts[i].lane, std::memory_order_relaxed);
+    fetch->tray_state.store(TrayState::kEmpty, std::memory_order_relaxed);
+    fetch->is_joined.store(false, std::memory_order_relaxed);
+    fetch->inbox = static_cast<std::uint8_t>(thread);
+    fetch->bulk = access == Access::kOnce;
+    fetch->container = space.id();
+    fetch->hash = objects[i].hash;
+    fetch->started = now;
+    assign_key(fetch->key, objects[i].key);
+    fetch->space = &space;
+    fetch->most_bytes = objects[i].most_bytes;
+  }
+
+  std::int64_t claimed = 0;
+  std::uint64_t missed = 0;
+  for (Start& start : starts) {
+    if (start.fetch == nullptr) continue;
+    claim_slot(space, start, now);
+    if (start.outcome == Outcome::kPresent) continue;
+    ++claimed;
+    if (store_.evicted.rules_out(store_.record_of(space.index()), start.fetch->hash) &&
+        !heap_.outbox().has_failed()) {
+      start.outcome = Outcome::kAbsent;
+    } else {
+      start.outcome == Outcome::kStarted ? void(++missed) : void(++restarted_);
+    }
+  }
   Counters& counters = space.counters(pins);
-  std::atomic<std::uint64_t>* count = &counters.misses;
+  counters.references += claimed;
+  counters.misses.fetch_add(missed, std::memory_order_relaxed);
+  for (Start& start : starts) {
+    if (start.outcome == Outcome::kStarted || start.outcome == Outcome::kRestarted) {
+      reader_.enqueue(*start.fetch);
+    } else if (start.outcome == Outcome::kAbsent) {
+      answered(std::array{client::Answer{start.fetch, false, {}}}, now);
+      std::exchange(start.fetch, nullptr)->release();
+    }
+  }
+  engine_.grow_index_if_crowded();
+}
+
+[[gnu::always_inline]] inline void Fetcher::claim_slot(CoreSpace& space, Start& start, Instant now) {
+  Fetch& fetch = *start.fetch;
+  const std::uint64_t content = engine_.fetches().content_of(fetch);
+  start.generation = fetch.end.generation();
+  start.outcome = Outcome::kStarted;
   for (;; engine_.grow_index(true)) {
-    Index::Locked home(store_.index, object.hash);
-    Index::Slot* slot = find(home, space, object.key);
+    Index::Locked home(store_.index, fetch.hash);
+    fetch.leavings = static_cast<std::uint8_t>(home.ghosts().leavings_of(fetch.hash));
+    Index::Slot* slot = find(home, space, fetch.key);
     if (slot == nullptr) [[likely]] {
-      if (home.insert(content)) break;
+      if (home.insert(content)) return;
       continue;
     }
     Fetch* earlier =
         Index::is_fetch(*slot) ? &engine_.fetches().at(Index::fetch_of(*slot)) : nullptr;
-    if (earlier == nullptr || !is_held_up(*earlier, now)) {
-      fetch->release();
-      if (earlier == nullptr) return {Start::kPresent};
-      return {Start::kPresent, &earlier->end, earlier->end.generation()};
+    if (earlier != nullptr) {
+      const std::uint32_t generation = earlier->end.generation();  // Its tray is filled first.
+      const TrayState tray = earlier->tray_state;
+      if (tray == TrayState::kFull || (tray == TrayState::kEmpty && is_held_up(*earlier, now))) {
+        if (tray == TrayState::kEmpty) start.outcome = Outcome::kRestarted;
+        fetch.restarts.store(earlier->restarts + 1, std::memory_order_relaxed);
+        fetch.is_joined.store(true, std::memory_order_relaxed);
+        slot->store(content);
+        return earlier->end.announce();
+      }
+      earlier->is_joined.store(true, std::memory_order_relaxed);
+      start.generation = generation;
     }
-    fetch->queue = earlier->queue;
-    fetch->restarts.store(earlier->restarts + 1, std::memory_order_relaxed);
-    slot->store(content);
-    earlier->end.announce();
-    count = &restarted_;
-    break;
+    fetch.release();
+    start.fetch = earlier;
+    start.outcome = Outcome::kPresent;
+    return;
   }
-  ++counters.references;
-  const bool is_absent = store_.evicted.rules_out(store_.record_of(space.index()), object.hash) &&
-                         !heap_.outbox().has_failed();
-  if (is_absent) {
-    answered(std::array{client::Answer{fetch, false, {}}}, now);
-    fetch->release();
-  } else {
-    count->fetch_add(1, std::memory_order_relaxed);
-    reader_.enqueue(*fetch);
-  }
-  engine_.grow_index_if_crowded();
-  return {Start::kStarted, is_absent ? nullptr : &fetch->end, generation};
 }
 
 bool Fetcher::insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint64_t hash) {
   const std::uint64_t content = store_.index.content_of(entry, hash);
   engine_.grow_index_if_crowded();
-  for (;; engine_.grow_index(true)) {
-    Index::Locked home(store_.index, hash);
-    if (!space.admits(entry)) return false;
-    Index::Slot* slot = find(home, space, entry.key());
-    if (slot == nullptr) {
-      if (home.insert(content)) return true;
-      continue;
+  while (true) {
+    std::uint64_t earlier = 0;
+    {
+      Index::Locked home(store_.index, hash);
+      if (!space.admits(entry)) return false;
+      if (Index::Slot* slot = find(home, space, entry.key())) {
+        if (!Index::is_fetch(earlier = *slot)) return false;
+        if (Fetch& fetch = engine_.fetches().at(Index::fetch_of(earlier)); !fetch.is_being_read()) {
+          *slot = content;
+          fetch.end.announce();
+          return true;
+        }
+      } else if (home.insert(content)) {
+        return true;
+      }
     }
-    if (!Index::is_fetch(*slot)) return false;
-    engine_.fetches().at(Index::fetch_of(slot->exchange(content))).end.announce();
-    return true;
+    absl::Cleanup discard = [&] { Store::discard(entry); };
+    earlier != 0 ? wait_for_reader(hash, earlier, Instant::max()) : engine_.grow_index(true);
+    std::move(discard).Cancel();
   }
 }
 
-Queue Fetcher::queue_for(std::uint64_t hash, Access access) {
+Queue Fetcher::queue_for(std::uint64_t hash, Access access, std::size_t entry_bytes) {
   if (access == Access::kOnce) return Queue::kOnce;
-  return store_.index.take_ghost(hash) ? Queue::kMain : Queue::kProbation;
+  Ghosts& ghosts = store_.index.ghosts_of(hash);
+  const Queue queue = store_.admission.queue_for(hash, ghosts.leavings_of(hash), entry_bytes);
+  if (queue == Queue::kMain) ghosts.forget(hash);
+  return queue;
+}
+
+void Fetcher::choose_queue(Fetch& fetch, std::size_t value_bytes) {
+  fetch.queue = fetch.bulk ? Queue::kOnce
+                           : store_.admission.queue_for(fetch.hash, fetch.leavings,
+                                                        Entry::bytes_for(fetch.key.size(), value_bytes));
+}
+
+bool Fetcher::fits_tray(const Fetch& fetch, const client::Answer& answer) {
+  return fetch.tray != nullptr && fetch.queue == Queue::kProbation && answer.exists &&
+         answer.value.size() <= Fetch::kTrayBytes && !fetch.is_joined.load(std::memory_order_relaxed);
 }
 
 Allocation Fetcher::allocation_for(const Fetch& fetch, std::size_t value_bytes) {
@@ -356,67 +466,96 @@ Allocation Fetcher::allocation_for(const Fetch& fetch, std::size_t value_bytes) 
 }
 
 void Fetcher::expect(const client::Read& read) {
-  store_.index.prefetch_change(read.hash);
-  prefetch_for_read(&static_cast<const Fetch&>(read).end);  // NOLINT(*-downcast)
+  const auto& fetch = static_cast<const Fetch&>(read);  // NOLINT(*-downcast)
+  const std::array<const void*, 2> lines = {&store_.index.home_of(read.hash), fetch.tray};
+  prefetch_for_write(&fetch.end);
+  prefetch_for_write(lines[fetch.tray != nullptr ? 1 : 0]);
 }
 
-// A locked instruction waits for every earlier store, so all the copying comes first.
 void Fetcher::answered(std::span<const client::Answer> answers, Instant now) {
-  absl::InlinedVector<Arrival, 32> arrivals;
-  for (const auto& [read, exists, value] : answers) {
-    Fetch& fetch = as_fetch(*read);
+  absl::InlinedVector<Arrival, 32> arrivals(answers.size());
+  // Those that become entries come first.
+  std::size_t entries = 0;
+  std::size_t first_for_tray = answers.size();
+  for (const client::Answer& answer : answers) {
+    Fetch& fetch = as_fetch(*answer.read);
     pause_point("fetch.answered");
-    if (Entry* entry = engine_.try_allocate(allocation_for(fetch, value.size()))) {
-      arrivals.push_back(fill(fetch, *entry, exists, value));
-    } else {
-      keep_until_room(fetch, exists, value, now);
+    choose_queue(fetch, answer.value.size());
+    arrivals[fits_tray(fetch, answer) ? --first_for_tray : entries++] = {&fetch, nullptr, answer.exists, answer.value};
+  }
+  const std::span staying = std::span(arrivals).first(entries);
+  if (entries > 1) {
+    Log::Appender probation = engine_.append_to(Queue::kProbation);
+    for (auto& [fetch, entry, exists, value] : staying) {
+      if (fetch->queue == Queue::kProbation)
+        entry = probation.try_allocate(fetch->space->index(), fetch->key, value.size());
     }
   }
-  put_in_index(arrivals, now);
+  for (auto& [fetch, entry, exists, value] : staying) {
+    if (entry != nullptr) continue;
+    store_.index.prefetch_change(fetch->hash);
+    entry = engine_.try_allocate(allocation_for(*fetch, value.size()));
+    if (entry == nullptr) keep_until_room(*std::exchange(fetch, nullptr), exists, value, now);
+  }
+  deliver({arrivals.begin(), std::ranges::remove(arrivals, nullptr, &Arrival::fetch).begin()}, now);
 }
 
 void Fetcher::install(Fetch& fetch, Entry& entry, bool exists, std::string_view value,
                       Instant now) {
-  put_in_index(std::array{fill(fetch, entry, exists, value)}, now);
+  deliver(std::array{Arrival{&fetch, &entry, exists, value}}, now);
   fetch.release();
 }
 
-Fetcher::Arrival Fetcher::fill(Fetch& fetch, Entry& entry, bool exists, std::string_view value) {
-  heap_.hooks().see(fetch.container, fetch.key, value);
-  value.copy(entry.value_data(), value.size());
-  return {&fetch, &entry, exists, entry.whereabouts()};
-}
-
-// Waiters keep taking a fetch's line away, so those are written after the last locked instruction.
-void Fetcher::put_in_index(std::span<const Arrival> arrivals, Instant now) {
-  PinTable& pins = Scheduler::pins();
-  for (const Arrival& arrival : arrivals) put_in_index(arrival, pins, now);
+// A locked instruction waits for every earlier store, so all the copying comes first. Waiters keep
+// taking a fetch's line away, so those are written last.
+void Fetcher::deliver(std::span<const Arrival> arrivals, Instant now) {
+  for (const auto& [fetch, entry, exists, value] : arrivals) {
+    heap_.hooks().see(fetch->container, fetch->key, value);
+    value.copy(entry != nullptr ? entry->value_data() : fetch->tray, value.size());
+  }
+  const PinTable& pins = Scheduler::pins();
+  for (auto next = arrivals.begin(); next != arrivals.end();) {
+    CoreSpace* const space = next->fetch->space;
+    Counters& counters = space->counters(pins);
+    Duration waited{};
+    std::int64_t not_indexed = 0;
+    const auto end = std::find_if(next, arrivals.end(), [&](const Arrival& each) { return each.fetch->space != space; });
+    for (const Arrival& each : std::span(next, end)) waited += now - each.fetch->started;
+    add_unshared(counters.miss_ns, waited.count());
+    for (; next != end; ++next) {
+      if (next->entry == nullptr || !try_put_in_index(*next, counters)) ++not_indexed;
+    }
+    if (not_indexed != 0) counters.references -= not_indexed;
+  }
   for (const Arrival& arrival : arrivals) prefetch_for_write(&arrival.fetch->end);
-  for (const Arrival& arrival : arrivals) arrival.fetch->end.announce(arrival.whereabouts);
+  for (const auto& [fetch, entry, exists, value] : arrivals) {
+    if (entry == nullptr) {
+      fetch->tray_bytes = static_cast<std::uint16_t>(value.size());
+      fetch->tray_state.store(TrayState::kFull, std::memory_order_release);
+    }
+    const std::size_t bytes = Entry::bytes_for(fetch->key.size(), value.size());
+    fetch->end.announce({entry, static_cast<std::uint32_t>(std::min<std::size_t>(bytes, Whereabouts::kMostBytes))});
+  }
 }
 
-void Fetcher::put_in_index(const Arrival& arrival, PinTable& pins, Instant now) {
+[[gnu::always_inline]] inline bool Fetcher::try_put_in_index(const Arrival& arrival, Counters& counters) {
   const Fetch& fetch = *arrival.fetch;
   Entry& entry = *arrival.entry;
-  Counters& counters = fetch.space->counters(pins);
-  add_unshared(counters.miss_ns, (now - fetch.started).count());
   Index::Locked home(store_.index, fetch.hash);
-  const std::uint32_t number = engine_.fetches().number_of(fetch);
-  Index::Slot* slot = home.find_content(Index::content_of_fetch(number, fetch.hash));
+  Index::Slot* slot = home.find_content(engine_.fetches().content_of(fetch));
   const CoreSpace& space = *fetch.space;
-  if (slot != nullptr &&
-      !(space.admits(entry) && space.drop_gate().admits_fetch_from(fetch.started))) [[unlikely]] {
-    home.erase(*std::exchange(slot, nullptr));
-  }
-  if (slot != nullptr) {
-    const std::uint64_t content = store_.index.content_of(entry, fetch.hash);
-    if (arrival.exists) space.count_resident(counters, entry);
-    entry.change_locked(State::kFresh | (arrival.exists ? 0 : State::kAbsent), State::kWriter);
-    slot->store(content, std::memory_order_release);
-  } else {
+  if (slot == nullptr || !space.admits(entry) || !space.drop_gate().admits_fetch_from(fetch.started))
+      [[unlikely]] {
+    if (slot != nullptr) home.erase(*slot);
     Store::discard(entry);
-    --counters.references;
+    return false;
   }
+  const std::uint64_t content = store_.index.content_of(entry, fetch.hash);
+  if (arrival.exists) space.count_resident(counters, entry);
+  if (fetch.queue == Queue::kMain) home.ghosts().forget(fetch.hash);
+  entry.change_locked(State::kFresh | (arrival.exists ? 0 : State::kAbsent), State::kWriter);
+  slot->store(content, std::memory_order_release);
+  return true;
 }
 
 void Fetcher::fail(Fetch& fetch, std::exception_ptr error) {
@@ -431,8 +570,7 @@ void Fetcher::fail(Fetch& fetch, std::exception_ptr error) {
 void Fetcher::withdraw(Fetch& fetch) {
   {
     Index::Locked home(store_.index, fetch.hash);
-    const std::uint32_t number = engine_.fetches().number_of(fetch);
-    if (Index::Slot* slot = home.find_content(Index::content_of_fetch(number, fetch.hash))) {
+    if (Index::Slot* slot = home.find_content(engine_.fetches().content_of(fetch))) {
       home.erase(*slot);
     }
   }

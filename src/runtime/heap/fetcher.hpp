@@ -22,6 +22,7 @@
 namespace farheap::runtime {
 
 class CoreHeap;
+struct Counters;
 
 class Fetcher final : private client::ReadSink, private ReplySource {
  public:
@@ -29,6 +30,8 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     std::string_view key;
     std::uint64_t hash;
     std::size_t most_bytes = kMaxObjectBytes;
+    /// One of `PassingReads`, or null.
+    Fetch* passing = nullptr;
   };
 
   Fetcher(CoreHeap& heap, Engine& engine);
@@ -37,10 +40,11 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   void expect_start(std::uint64_t hash) const;
   /// Skips what it cannot start at once.
   void prefetch(CoreSpace& space, std::span<const Wanted> objects, Access access);
-  /// For a thread that takes turns: starts the object's fetch, or joins the one under way. It
-  /// leaves with one of this thread's next exchanges. The result changes when it
-  /// is worth looking for the object again, and is empty if that is so now or no fetch is free.
-  Watch start_in_turn(CoreSpace& space, const Wanted& object, const Turn& turn);
+  /// For a thread that takes turns: starts each object's fetch, or joins the one under way. They
+  /// leave with one of this thread's next exchanges. An object's watch changes when it is worth
+  /// looking for it again, and is empty if that is so now or no fetch is free.
+  void start_in_turn(CoreSpace& space, std::span<const Wanted> objects, const Turn& turn,
+                     std::span<Watch> watches);
   /// A stage of a turn: takes in this thread's replies, and sends its reads if those have
   /// gathered for long enough. True if a reply came.
   bool exchange(const Turn& turn);
@@ -52,10 +56,10 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   /// cache.
   void await_prefetched();
   /// Indexes a new entry, and cancels any fetch of it. False if its key has an entry already, or
-  /// the space does not admit it.
+  /// the space does not admit it. If it throws, it has discarded the entry.
   bool insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint64_t hash);
-  /// Where an object that is becoming resident should go.
-  Queue queue_for(std::uint64_t hash, Access access);
+  /// Where an object should go that is becoming resident without a fetch.
+  Queue queue_for(std::uint64_t hash, Access access, std::size_t entry_bytes);
 
   /// Moves along the fetches that nobody seems to have waited for since then.
   bool poll_neglected(Instant now, Instant since) {
@@ -97,9 +101,10 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   };
   struct Arrival {
     Fetch* fetch;
+    /// Null for one that goes to its fetch's tray.
     Entry* entry;
     bool exists;
-    Whereabouts whereabouts;
+    std::string_view value;
   };
   struct LanePoller final : ReplySource {
     client::Polled poll(Instant now, client::Pace pace) override {
@@ -109,13 +114,15 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     Fetcher* fetcher = nullptr;
     client::LaneIndex lane = client::kCommonLane;
   };
-  enum class Start : std::uint8_t { kStarted, kPresent, kNoFetchFree };
-  struct Started {
-    Start outcome;
+  enum class Outcome : std::uint8_t { kNoFetchFree, kPresent, kStarted, kRestarted, kAbsent };
+  struct Start {
+    client::LaneIndex lane;
+    Outcome outcome;
+    std::uint32_t generation;
     /// The object's fetch, if one is under way.
-    const FetchEnd* end = nullptr;
-    std::uint32_t generation = 0;
+    Fetch* fetch;
   };
+  static constexpr std::size_t kStartsAtOnce = 32;
   /// A fetch with this many restarts is left to run.
   static constexpr std::uint8_t kMostRestarts = 3;
 
@@ -131,8 +138,14 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   bool start_and_send(CoreSpace& space, std::span<const Wanted> objects, Access access, Instant now,
                       client::Pace pace);
   void note_miss(CoreSpace& space, std::uint64_t hash, Instant now);
-  Started start(CoreSpace& space, const Wanted& object, Access access, client::LaneIndex lane,
+  /// Each start comes with its lane.
+  void start_all(CoreSpace& space, std::span<const Wanted> objects, std::span<Start> starts,
+                 Access access, Instant now);
+  Outcome start(CoreSpace& space, const Wanted& object, Access access, client::LaneIndex lane,
                 Instant now);
+  void claim_slot(CoreSpace& space, Start& start, Instant now);
+  /// Returns once that slot's value is not being read from its tray.
+  void wait_for_reader(std::uint64_t hash, std::uint64_t content, Instant latest);
   void wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant deadline);
   bool is_held_up(const Fetch& fetch, Instant now);
   bool try_restart(CoreSpace& space, const Wanted& object, Access access, client::LaneIndex lane,
@@ -143,9 +156,11 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   Index::Slot* find(const Index::Locked& home, const CoreSpace& space, std::string_view key);
   Allocation allocation_for(const Fetch& fetch, std::size_t value_bytes);
   void install(Fetch& fetch, Entry& entry, bool exists, std::string_view value, Instant now);
-  Arrival fill(Fetch& fetch, Entry& entry, bool exists, std::string_view value);
-  void put_in_index(std::span<const Arrival> arrivals, Instant now);
-  void put_in_index(const Arrival& arrival, PinTable& pins, Instant now);
+  void choose_queue(Fetch& fetch, std::size_t value_bytes);
+  static bool fits_tray(const Fetch& fetch, const client::Answer& answer);
+  void deliver(std::span<const Arrival> arrivals, Instant now);
+  /// False if its fetch no longer stands there.
+  bool try_put_in_index(const Arrival& arrival, Counters& counters);
   /// Whoever waits for it starts another.
   void withdraw(Fetch& fetch);
   void fail(Fetch& fetch, std::exception_ptr error);

@@ -99,6 +99,7 @@ void Fetcher::read_mirrors(const StreamRead& read, std::exception_ptr loss) {
 void Fetcher::on_stream_reply(const StreamRead& read, std::optional<std::string_view> value) {
   const bool exists = value.has_value();
   const std::string_view bytes = value.value_or(std::string_view());
+  choose_queue(*read.fetch, bytes.size());
   const Allocation wanted = allocation_for(*read.fetch, bytes.size());
   if (Entry* entry = engine_.try_allocate(wanted)) {
     install(*read.fetch, *entry, exists, bytes, Clock::now());

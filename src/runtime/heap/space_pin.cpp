@@ -21,8 +21,6 @@
 namespace farheap::runtime {
 namespace {
 
-// A short timeout is meant for the pool, and not for the program's own guards.
-constexpr Duration kLeastPatienceForGuard = std::chrono::seconds(5);
 // Longer than a thread that waits ever sleeps.
 constexpr Duration kTimeForWriterToWake = std::chrono::milliseconds(60);
 

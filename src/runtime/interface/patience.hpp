@@ -11,6 +11,9 @@
 
 namespace farheap::runtime {
 
+/// A short timeout is meant for the pool, and not for the program's own guards.
+inline constexpr Duration kLeastPatienceForGuard = std::chrono::seconds(5);
+
 /// What a caller has waited in line for a lock. A wait that follows at once goes on from there.
 struct TimeInLine {
   Duration waited{};

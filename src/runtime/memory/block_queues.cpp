@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/units.hpp"
+#include "runtime/memory/pressure.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -14,6 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr std::uint64_t kNoSerial = UINT64_MAX;
 constexpr double kOnceShare = 0.1;
+constexpr double kShortProbationShare = 0.125;
 // Small objects seldom empty a whole block, and counting them would contend.
 constexpr std::size_t kLeastFreedBytes = 4 * kKiB;
 constexpr std::size_t kOnceBlocksInUse = 2;
@@ -217,6 +219,7 @@ Queue BlockQueues::choose_queue(const Request& request, bool once_is_spent) {
     const Fifo* next = next_of(queue, request.partition);
     return next != nullptr && request.now >= next->blocks.front().queued + lifetime;
   };
+  publish(is_probation_short_, !exceeds(Queue::kProbation, kShortProbationShare));
   if (outlived(Queue::kBorrowed, kBorrowedLifetime)) return Queue::kBorrowed;
   if (fifos(Queue::kErased).bytes != 0) return Queue::kErased;
   if (once_is_spent || exceeds(Queue::kOnce, kOnceShare) || outlived(Queue::kOnce, kOnceLifetime))

@@ -69,6 +69,8 @@ class BlockQueues {
   void gather_closing(Block page);
   std::optional<QueuedBlock> pop_closing();
   std::size_t bytes_in(Queue queue);
+  /// Whether it had no memory to spare for the main queue, when a victim was last chosen.
+  bool is_probation_short() const { return is_probation_short_.load(std::memory_order_relaxed); }
 
   /// A partition starts to fill the segment.
   void note_reuse(Block segment, PartitionIndex partition);
@@ -110,6 +112,7 @@ class BlockQueues {
   /// By segment.
   std::vector<std::atomic<std::uint32_t>> waste_;
   std::vector<std::atomic<PartitionIndex>> fillers_;
+  std::atomic<bool> is_probation_short_{false};
   std::atomic<bool> has_closing_{false};
   std::atomic<bool> has_emptied_{false};
   /// Since the last search for emptied blocks.

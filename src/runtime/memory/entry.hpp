@@ -106,7 +106,11 @@ class Entry {
   /// The entry starts write-locked.
   static Entry* create(char* at, SpaceIndex space, std::string_view key, std::size_t value_bytes) {
     auto* entry = new (at) Entry(pack(space, key.size(), value_bytes), State::kWriter);
-    key.copy(at + kHeaderBytes, key.size());
+    if (key.size() == sizeof(std::uint64_t)) [[likely]] {
+      std::memcpy(at + kHeaderBytes, key.data(), sizeof(std::uint64_t));
+    } else {
+      key.copy(at + kHeaderBytes, key.size());
+    }
     return entry;
   }
   static void fill_gap(char* at, std::size_t bytes) {

@@ -106,13 +106,17 @@ Pressure Evictor::eighths_of_slack(std::int64_t bytes) const {
       std::clamp<std::int64_t>(bytes * kFullPressure / slack_bytes(), 0, kFullPressure));
 }
 
+bool Evictor::is_main_full() const {
+  return store_.log.queues().is_probation_short() && lacking_bytes(0) > -slack_bytes();
+}
+
 double Evictor::probation_share() const {
   const double shortest = kShortestProbationSegments *
                           static_cast<double>(store_.arena.segment_bytes()) /
                           static_cast<double>(store_.arena.limit_bytes());
   // From 0, while half of the slack is free, to 1 when none is.
   const double shortage = std::max(0.0, (2.0 * pressure() / kFullPressure) - 1);
-  return std::min(std::max(store_.probation.share(), shortest),
+  return std::min(std::max(store_.admission.probation.share(), shortest),
                   std::lerp(ProbationGauge::kLongestShare, kProbationShareInNeed, shortage));
 }
 

@@ -50,6 +50,8 @@ class Evictor {
   Pressure pressure() const { return eighths_of_slack(lacking_bytes(0)); }
   /// The same, once the blocks that are being swept are free.
   Pressure backlog() const { return eighths_of_slack(lacking_bytes(coming_bytes())); }
+  /// Whether an object can enter the main queue only at another's expense.
+  bool is_main_full() const;
   /// Frees one block of the reserve for read misses. True if there was one.
   bool recycle_borrowed(Instant now, std::uint32_t thread_number);
   /// Returns once each step that was under way has ended.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <mutex>
 
 #include "base/check.hpp"
 
@@ -34,7 +35,6 @@ std::size_t partitions_for(std::size_t budget_bytes) {
 void clear(Index::Bucket* begin, const Index::Bucket* end) {
   for (; begin < end; ++begin) {
     begin->spilled.store(0, std::memory_order_relaxed);
-    for (auto& ghost : begin->ghosts) ghost.store(0, std::memory_order_relaxed);
     for (Index::Slot& slot : begin->slots) slot.store(0, std::memory_order_relaxed);
   }
 }
@@ -80,30 +80,19 @@ Index::Slot& Index::Locked::slot_of(const Entry& entry) const {
   return *slot;
 }
 
-// Other homes spill into these buckets under other locks, so an empty slot has to be claimed.
-bool Index::Locked::insert(std::uint64_t content) {
+// It passes a bucket that is locked, since that one's holder may be spilling too.
+bool Index::Locked::spill(std::uint64_t content) {
   Bucket* bucket = home_;
-  for (std::uint32_t distance = 0; distance < std::min(table_.size, kLongestDistance); ++distance) {
-    for (unsigned bits = slots_with(*bucket, 0); bits != 0; bits &= bits - 1) {
-      std::uint64_t empty = 0;
-      Slot& slot = bucket->slots[static_cast<std::size_t>(std::countr_zero(bits))];
-      if (!slot.compare_exchange_strong(empty, content)) continue;
-      for (Bucket* passed = home_; passed != bucket; passed = table_.after(passed))
-        ++passed->spilled;
-      return true;
-    }
-    if (distance + 1 == kCrowdedDistance && !index_.is_crowded()) index_.crowded_ = true;
+  for (std::uint32_t distance = 1; distance < std::min(table_.size, kLongestDistance); ++distance) {
+    if (distance == kCrowdedDistance && !index_.is_crowded()) index_.crowded_ = true;
     if (bucket->spilled.load(std::memory_order_relaxed) >= kMostSpilled) break;
     bucket = table_.after(bucket);
+    const std::unique_lock lock(bucket->lock, std::try_to_lock);
+    if (!lock || !try_fill(*bucket, content)) continue;
+    for (Bucket* passed = home_; passed != bucket; passed = table_.after(passed)) ++passed->spilled;
+    return true;
   }
   return false;
-}
-
-void Index::Locked::erase(Slot& slot) {
-  slot.store(0, std::memory_order_release);
-  const auto* own = reinterpret_cast<const Bucket*>(reinterpret_cast<std::uintptr_t>(&slot) &
-                                                    ~(sizeof(Bucket) - 1));
-  for (Bucket* passed = home_; passed != own; passed = table_.after(passed)) --passed->spilled;
 }
 
 void Index::replace(std::uint64_t hash, const Entry& old_entry, const Entry& new_entry) {

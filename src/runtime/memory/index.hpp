@@ -19,6 +19,7 @@
 #include "base/mapping.hpp"
 #include "base/spin_lock.hpp"
 #include "runtime/memory/entry.hpp"
+#include "runtime/memory/ghosts.hpp"
 #include "runtime/memory/hazards.hpp"
 
 // ThreadSanitizer would take a vector load of slots for a race.
@@ -44,12 +45,12 @@ class Index {
   static constexpr std::uint32_t kMinPartitionBuckets = 16;
 
   struct alignas(kCacheLineBytes) Bucket {
-    /// Guards every slot whose hash has its home here, wherever that slot is.
+    /// Guards every slot whose hash has its home here, wherever that slot is, and the
+    /// filling of this bucket's empty ones.
     SpinLock lock;
     /// How many entries found this bucket full, and lie beyond it.
     std::atomic<std::uint8_t> spilled;
-    /// Fingerprints of objects that were evicted lately. A newer one overwrites an older one.
-    std::array<std::atomic<std::uint16_t>, 3> ghosts;
+    Ghosts ghosts;
     std::array<Slot, kBucketSlots> slots;
   };
 
@@ -85,13 +86,26 @@ class Index {
     /// The entry must be in the index.
     Slot& slot_of(const Entry& entry) const;
     /// False if there is no room near, and the index must grow first.
-    [[nodiscard]] bool insert(std::uint64_t content);
-    void erase(Slot& slot);
-    void add_ghost() const {
-      ghost_of(*home_, hash_).store(print_of(hash_), std::memory_order_relaxed);
+    [[nodiscard]] bool insert(std::uint64_t content) {
+      return try_fill(*home_, content) || spill(content);
     }
+    void erase(Slot& slot) {
+      slot.store(0, std::memory_order_release);
+      const auto* own = reinterpret_cast<const Bucket*>(  // NOLINT(*-int-to-ptr)
+          reinterpret_cast<std::uintptr_t>(&slot) & ~(sizeof(Bucket) - 1));
+      for (Bucket* passed = home_; passed != own; passed = table_.after(passed)) --passed->spilled;
+    }
+    Ghosts& ghosts() const { return home_->ghosts; }
 
    private:
+    static bool try_fill(Bucket& locked, std::uint64_t content) {
+      const unsigned empty = slots_with(locked, 0);
+      if (empty == 0) return false;
+      locked.slots[static_cast<std::size_t>(std::countr_zero(empty))].store(
+          content, std::memory_order_release);
+      return true;
+    }
+    bool spill(std::uint64_t content);
     bool try_lock() {
       const std::atomic<std::uint64_t>& word = index_.tables_[index_.partition_of(hash_)];
       const std::uint64_t packed = word.load(std::memory_order_acquire);
@@ -188,13 +202,7 @@ class Index {
   void prefetch(std::uint64_t hash) const { prefetch_for_read(&home_of(hash)); }
   void prefetch_change(std::uint64_t hash) const { prefetch_for_write(&home_of(hash)); }
 
-  /// Whether an object with this hash was evicted lately. It forgets that.
-  bool take_ghost(std::uint64_t hash) const {
-    std::atomic<std::uint16_t>& ghost = ghost_of(*table_of(hash).home(tag_of(hash)), hash);
-    const std::uint16_t print = ghost.load(std::memory_order_relaxed);
-    ghost.store(print == print_of(hash) ? 0 : print, std::memory_order_relaxed);
-    return print == print_of(hash);
-  }
+  Ghosts& ghosts_of(std::uint64_t hash) const { return table_of(hash).home(tag_of(hash))->ghosts; }
 
   /// For the holder of the entry's write lock.
   void replace(std::uint64_t hash, const Entry& old_entry, const Entry& new_entry);
@@ -241,12 +249,6 @@ class Index {
   }
   // The pool's shards take the hash's top bits. A tag is never that of an empty slot.
   static std::uint64_t tag_of(std::uint64_t hash) { return (hash & ((1U << kTagBits) - 1)) | 1U; }
-  static std::uint16_t print_of(std::uint64_t hash) {
-    return static_cast<std::uint16_t>(hash >> 40) | 1U;
-  }
-  static std::atomic<std::uint16_t>& ghost_of(Bucket& home, std::uint64_t hash) {
-    return home.ghosts[(hash & 0xff) * home.ghosts.size() >> 8];
-  }
   Table unpack(std::uint64_t packed) const {
     return {first_bucket_ + (packed >> kTagBits),
             static_cast<std::uint32_t>(packed & (kFrozen - 1))};

@@ -9,12 +9,24 @@
 namespace farheap::runtime {
 namespace {
 
-constexpr std::size_t kMaxSharedEntryBytes = 42 * kKiB;
 constexpr std::size_t kWarmBytes = 8 * kKiB;
 // Each partition has a few that are partly filled.
 constexpr std::size_t kLeastSegmentsPerPartition = 48;
 
 }  // namespace
+
+// Far enough ahead for a whole reply's objects.
+Block Log::Lane::next_to_warm(std::size_t taken_bytes) const {
+  if (std::cmp_less(limit - cursor, kWarmBytes)) return {};
+  const std::size_t bytes = std::min(taken_bytes, kWarmBytes);
+  return {cursor + kWarmBytes - bytes, bytes};
+}
+
+Log::Appender::~Appender() {
+  const Block cold = lane_.next_to_warm(static_cast<std::size_t>(lane_.cursor - first_));
+  lane_.lock.unlock();
+  prefetch_bytes(cold.begin, cold.bytes, true);
+}
 
 Log::Log(Arena& arena, std::size_t partitions, std::function<void()> on_taken)
     : arena_(arena),
@@ -85,10 +97,8 @@ Entry* Log::try_allocate(Queue queue, Urgency urgency, std::uint32_t home, Space
     }
     entry = Entry::create(lane.cursor, space, key, value_bytes);
     lane.cursor += bytes;
-    // Far enough ahead for a whole reply's objects.
-    const auto left = static_cast<std::size_t>(lane.limit - lane.cursor);
-    const std::size_t fresh = advanced ? kWarmBytes : std::min(bytes, kWarmBytes / 8);
-    if (left >= kWarmBytes) prefetch_bytes(lane.cursor + kWarmBytes - fresh, fresh, true);
+    const Block cold = lane.next_to_warm(advanced ? kWarmBytes : std::min(bytes, kWarmBytes / 8));
+    prefetch_bytes(cold.begin, cold.bytes, true);
   }
   if (advanced) on_taken_();
   return entry;

@@ -4,9 +4,11 @@
 // and eviction reads memory in order. Every call is thread-safe.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <functional>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "farheap/function_ref.hpp"
@@ -27,7 +29,34 @@ enum class Urgency : std::uint8_t {
 };
 
 class Log {
+  struct Lane;
+
  public:
+  /// Takes room for several entries under one lock, as far as the present segment goes.
+  class Appender {
+   public:
+    Appender(Log& log, Queue queue, std::uint32_t home)
+        : lane_(log.lanes_[log.partition_for(home)][static_cast<std::size_t>(queue)]) {
+      lane_.lock.lock();
+      first_ = lane_.cursor;
+    }
+    Appender(const Appender&) = delete;
+    Appender& operator=(const Appender&) = delete;
+    ~Appender();
+
+    Entry* try_allocate(SpaceIndex space, std::string_view key, std::size_t value_bytes) {
+      const std::size_t bytes = Entry::bytes_for(key.size(), value_bytes);
+      if (bytes > std::min<std::size_t>(lane_.limit - lane_.cursor, kMaxSharedEntryBytes))
+        return nullptr;
+      return Entry::create(std::exchange(lane_.cursor, lane_.cursor + bytes), space, key,
+                           value_bytes);
+    }
+
+   private:
+    Lane& lane_;
+    const char* first_;
+  };
+
   /// `on_taken` is called, with no lock held, after memory is taken from the arena.
   Log(Arena& arena, std::size_t partitions, std::function<void()> on_taken);
 
@@ -71,8 +100,13 @@ class Log {
   std::int64_t demand_bytes() const { return demand_bytes_.load(std::memory_order_relaxed); }
 
  private:
+  static constexpr std::size_t kMaxSharedEntryBytes = std::size_t{42} << 10;
+
   /// Where one partition appends for one queue.
   struct alignas(kCacheLineBytes) Lane {
+    /// What to load into the cache, now that so many bytes have been taken.
+    Block next_to_warm(std::size_t taken_bytes) const;
+
     SpinLock lock;
     Queue queue = Queue::kProbation;
     PartitionIndex partition = 0;

@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <type_traits>
 
 namespace farheap::runtime {
 
@@ -35,10 +36,9 @@ constexpr bool calls_for(Pressure pressure, Helper helper) {
 }
 
 /// Every miss reads the pressure, so its cache line is written only when it changes.
-inline void publish(std::atomic<Pressure>& place, Pressure pressure) {
-  if (place.load(std::memory_order_relaxed) != pressure) {
-    place.store(pressure, std::memory_order_relaxed);
-  }
+template <class Value>
+void publish(std::atomic<Value>& place, std::type_identity_t<Value> value) {
+  if (place.load(std::memory_order_relaxed) != value) place.store(value, std::memory_order_relaxed);
 }
 
 }  // namespace farheap::runtime

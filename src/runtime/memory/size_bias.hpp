@@ -1,7 +1,6 @@
 // How many uses an object needs in order to stay resident, by its size.
 //
 // Misses of small objects cost much the same, so one that takes half the room needs half the uses.
-// Where all sizes are alike, this is plain S3-FIFO.
 #pragma once
 
 #include <algorithm>
@@ -22,28 +21,30 @@ struct KeepRule {
 
   /// For another turn in the main queue.
   std::uint8_t uses;
-  /// Whether it gets a ghost if it leaves.
-  bool remembered;
 };
 
 class SizeBias {
  public:
   /// The room that an entry takes, for each miss that it can save.
   static float weight_of(std::size_t entry_bytes) {
-    const auto bytes = static_cast<float>(entry_bytes);
+    const auto bytes = static_cast<float>(static_cast<std::int64_t>(entry_bytes));
     return bytes / (kBytesWorthOneMiss + bytes);
   }
 
-  /// Uses are whole, so `random` rounds them up or down, to give the right mean.
-  KeepRule rule_for(float weight, std::uint16_t random) const {
-    const float uses =
-        std::clamp(weight / usual_weight_.load(std::memory_order_relaxed), kFewestUses, kMostUses);
-    const float fraction = static_cast<float>(random) * 0x1p-16F;
-    return {static_cast<std::uint8_t>(uses + fraction), fraction * uses < 1};
+  /// A count in proportion to the entry's weight. `random` rounds it up or down, to give the right
+  /// mean.
+  static unsigned scale(float count_per_weight, std::size_t entry_bytes, std::uint16_t random) {
+    return static_cast<unsigned>(std::max(count_per_weight * weight_of(entry_bytes), kLeastCount) +
+                                 (static_cast<float>(random) * 0x1p-16F));
   }
+  KeepRule rule_for(std::size_t entry_bytes, std::uint16_t random) const {
+    return {static_cast<std::uint8_t>(
+        std::min(scale(kUsualUses / usual_weight(), entry_bytes, random), kMostUses))};
+  }
+  float usual_weight() const { return usual_weight_.load(std::memory_order_relaxed); }
   /// Learns what is usual from entries that are new. A lost update does no harm.
   void learn(float total_weight, std::size_t entries) {
-    const float usual = usual_weight_.load(std::memory_order_relaxed);
+    const float usual = usual_weight();
     usual_weight_.store(
         ((usual * kMemoryEntries) + total_weight) / (kMemoryEntries + static_cast<float>(entries)),
         std::memory_order_relaxed);
@@ -52,8 +53,10 @@ class SizeBias {
  private:
   /// Moving this many bytes costs as much as a miss does besides.
   static constexpr float kBytesWorthOneMiss = 2048;
-  static constexpr float kFewestUses = 0.25F;
-  static constexpr float kMostUses = 3;
+  static constexpr float kLeastCount = 0.5F;
+  /// With one, the main queue would go round twice as fast, and lose half as much each time.
+  static constexpr float kUsualUses = 2;
+  static constexpr unsigned kMostUses = 6;
   static constexpr float kMemoryEntries = 512;
 
   std::atomic<float> usual_weight_{0.5F};

@@ -19,7 +19,7 @@ Store::Store(std::size_t budget_bytes, std::function<void()> on_pressure, std::s
       index({arena.whole().begin, arena.whole().bytes}, budget_bytes),
       dirty(arena.whole().begin, arena.whole().bytes, arena.pages()),
       space_rows_(kMaxSpaces * sizeof(SpaceRow), Mapping::Pages::kSmall, Mapping::Use::kAddresses) {
-  probation.follow_limit(budget_bytes);
+  admission.probation.follow_limit(budget_bytes);
 }
 
 Store::~Store() { Snapshots::forget_all_in(arena.whole()); }
@@ -92,9 +92,9 @@ void Store::drop(std::span<const Leaver> leavers) {
       {
         Index::Locked home(index, leaver.hash);
         home.erase(home.slot_of(*leaver.entry));
-        if (leaver.is_remembered) home.add_ghost();
+        if (leaver.is_remembered) home.ghosts().note_leaving(leaver.hash);
       }
-      if (leaver.is_remembered) probation.note_leaving(leaver.hash);
+      if (leaver.is_remembered) admission.probation.note_leaving(leaver.hash);
       discard(*leaver.entry);
     }
     owner.on_dropped(count);

@@ -10,13 +10,13 @@
 #include <vector>
 
 #include "protocol/object.hpp"
+#include "runtime/memory/admission.hpp"
 #include "runtime/memory/arena.hpp"
 #include "runtime/memory/awaited_keys.hpp"
 #include "runtime/memory/dirty_map.hpp"
 #include "runtime/memory/evicted_keys.hpp"
 #include "runtime/memory/index.hpp"
 #include "runtime/memory/log.hpp"
-#include "runtime/memory/probation_gauge.hpp"
 
 namespace farheap::runtime {
 
@@ -26,7 +26,7 @@ struct Resident {
 };
 
 struct Leaver : Resident {
-  /// It skips probation if it comes back soon.
+  /// It may skip probation if it comes back soon.
   bool is_remembered;
   /// It only held the place of an object that stayed in the pool.
   bool was_unread = false;
@@ -102,7 +102,7 @@ class Store {
   DirtyMap dirty;
   EvictedKeys evicted{arena};
   AwaitedKeys awaited;
-  ProbationGauge probation;
+  Admission admission;
 
  private:
   struct SpaceRow {

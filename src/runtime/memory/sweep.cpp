@@ -70,9 +70,8 @@ bool is_hot(const Sweep& sweep, const Sweep::Candidate& resident, std::uint32_t 
          (resident.rule.is_met_by(state) && sweep.victim.queue != Queue::kBorrowed);
 }
 
-bool gets_ghost(const Sweep& sweep, const Sweep::Candidate& resident) {
-  const Queue queue = sweep.victim.queue;
-  return resident.rule.remembered && (queue == Queue::kProbation || queue == Queue::kBorrowed);
+bool leaves_ghosts(const Sweep& sweep) {
+  return sweep.victim.queue == Queue::kProbation || sweep.victim.queue == Queue::kBorrowed;
 }
 
 std::size_t end_of_slice(const Sweep& sweep, std::size_t first) {
@@ -153,17 +152,18 @@ bool BlockSweeper::advance(Sweep& sweep) {
     if (dead) return entry.start() < enough;
     const std::uint64_t hash = store_.hash_of(entry);
     const std::uint32_t state = entry.state.load(std::memory_order_relaxed);
-    const float weight = SizeBias::weight_of(bytes);
-    KeepRule rule = size_bias_.rule_for(weight, static_cast<std::uint16_t>((hash >> 16) + salt));
-    if (sweep.victim.early) rule.uses = 0;
-    if (queue != Queue::kMain || (state & State::kAbsent) != 0) rule.uses = 1;
+    KeepRule rule{1};
+    if (queue != Queue::kMain) {
+      sweep.seen.add(bytes);
+      sweep.seen.used_again += (state & State::kUses) != 0 ? 1 : 0;
+      sweep.unused_bytes += is_unused(state) ? bytes : 0;
+    } else if ((state & State::kAbsent) == 0) {
+      const auto random = static_cast<std::uint16_t>((hash >> 16) + salt);
+      rule = sweep.victim.early ? KeepRule{0} : store_.admission.size_bias.rule_for(bytes, random);
+    }
     const bool may_leave = !std::max(rule.is_met_by(state), (state & State::kDirty) != 0);
     const std::array<const void*, 2> lines = {&sweep, &store_.index.home_of(hash)};
     prefetch_for_write(lines[may_leave ? 1 : 0]);
-    ++sweep.objects;
-    sweep.used_again += (state & State::kUses) != 0 ? 1 : 0;
-    sweep.unused_bytes += is_unused(state) ? bytes : 0;
-    sweep.weight += weight;
     Candidate& listed = sweep.left.emplace_back();
     listed.entry = &entry;
     listed.hash = hash;
@@ -174,8 +174,8 @@ bool BlockSweeper::advance(Sweep& sweep) {
   sweep.walked_to = walk(sweep.walked_to, sweep.victim.last(), list);
   sweep.prepared = sweep.left.size();
   if (queue != Queue::kProbation || sweep.walked_to < sweep.victim.last()) return;
-  size_bias_.learn(sweep.weight, sweep.objects);
-  store_.probation.note_swept(sweep.victim.block.bytes, sweep.objects, sweep.used_again);
+  sweep.seen.bytes = sweep.victim.block.bytes;
+  store_.admission.learn(sweep.seen);
 }
 
 void BlockSweeper::prepare(Sweep& sweep, std::size_t end) const {
@@ -245,7 +245,7 @@ void BlockSweeper::evict_cold(Sweep& sweep, std::span<const Candidate> slice) {
   for (const Candidate& each : rest.all()) {
     const Fate fate = lock_if_cold(sweep, each);
     if (fate == Fate::kLeaving) {
-      leavers[count++] = {{each.entry, each.hash}, gets_ghost(sweep, each)};
+      leavers[count++] = {{each.entry, each.hash}, leaves_ghosts(sweep)};
     } else {
       note_fate(sweep, each, fate);
     }
@@ -304,7 +304,7 @@ Fate BlockSweeper::move(const Sweep& sweep, const Candidate& resident) {
   if (fresh == nullptr) {
     const Fate fate = check_locked(sweep, resident);
     if (fate != Fate::kLeaving) return fate;
-    store_.drop(entry, resident.hash, gets_ghost(sweep, resident));
+    store_.drop(entry, resident.hash, leaves_ghosts(sweep));
     return Fate::kGone;
   }
   value.copy(fresh->value_data(), value.size());

@@ -45,10 +45,8 @@ struct Sweep {
   /// The cache misses of those before this have been started.
   std::size_t prepared = 0;
   /// What the walk has seen.
-  std::size_t objects = 0;
-  std::size_t used_again = 0;
+  Admission::Tally seen;
   std::size_t unused_bytes = 0;
-  float weight = 0;
   bool is_moving = false;
   /// There was room to save its entries when it began or resumed, so they need not ask again.
   bool admitted = false;
@@ -98,7 +96,6 @@ class BlockSweeper {
   /// When the objects that were deferred will no longer count against their limit.
   alignas(kCacheLineBytes) std::atomic<Instant> deferrals_repaid_at_{};
   std::atomic<unsigned> fence_{0};
-  alignas(kCacheLineBytes) SizeBias size_bias_;
 };
 
 }  // namespace farheap::runtime

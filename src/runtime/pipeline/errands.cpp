@@ -48,6 +48,14 @@ Errands::Errands(CoreSpace& space, const Circle::Membership& membership,
       calls_(calls),
       pins_(PinTable::make(thread)) {}
 
+Errands::~Errands() {
+  for (const std::vector<Parked>* list : {&parked_, &at_trays_}) {
+    for (const Parked& each : *list) {
+      if (each.passing != nullptr) passing_.give_back(*each.passing);
+    }
+  }
+}
+
 void Errands::collect(std::uint64_t senders) {
   for_each_bit(senders & circle_.senders_to(own_),
                [this](std::size_t from) { collect_from(static_cast<MemberIndex>(from)); });
@@ -95,14 +103,30 @@ void Errands::find_other_hashes() {
 }
 
 void Errands::collect_arrivals() {
-  // Those that were taken back would pile up during an outage.
+  // Those that were taken back would pile up during an outage. Trays are few in any case.
   const bool forgets = ++turns_ == 0;
-  std::erase_if(parked_, [&](const Parked& parked) {
-    const Errand& errand = parked.errand;
-    if (parked.fetch.is_unchanged()) return forgets && !errand.receipt->is_queued(errand.number);
-    ready_.push_back(errand);
-    return true;
-  });
+  const auto waits = [&](std::size_t place) {
+    const auto& [errand, passing] = parked_[place];
+    return watches_[place].is_unchanged() && (!forgets || passing != nullptr || errand.receipt->is_queued(errand.number));
+  };
+  std::size_t kept = 0;
+  while (kept < watches_.size() && waits(kept)) ++kept;
+  for (std::size_t place = kept; place < watches_.size(); ++place) {
+    const Parked& parked = parked_[place];
+    if (waits(place)) {
+      watches_[kept] = watches_[place];
+      parked_[kept++] = parked;
+    } else if (parked.passing == nullptr) {
+      index_.prefetch(parked.errand.hash);
+      ready_.push_back(parked.errand);
+    } else {
+      index_.prefetch_change(parked.errand.hash);
+      PassingReads::expect_reading(*parked.passing);
+      at_trays_.push_back(parked);
+    }
+  }
+  watches_.resize(kept);
+  parked_.resize(kept);
 }
 
 void Errands::expect_more() const {
@@ -179,7 +203,16 @@ std::size_t Errands::sort_out() {
 }
 
 [[gnu::flatten]] bool Errands::serve(const Turn& turn) {
-  if (ready_.empty()) return false;
+  if (ready_.empty() && at_trays_.empty()) return false;
+  std::size_t next = 0;
+  Parked at_tray{};
+  const auto abandon_running = [&] {
+    if (at_tray.passing != nullptr) passing_.end_reading(*at_tray.passing);
+    abandon(at_tray.passing != nullptr ? at_tray.errand : *hits_[next].errand);
+  };
+  const OnAbandon on_exit(abandon_running);
+  bool worked = !at_trays_.empty();
+  if (worked) read_trays(at_tray);
   std::size_t hits = sort_out();
   const std::span misses = std::span(misses_).first(ready_.size() - hits);
   // It may have spilled into the next bucket.
@@ -203,13 +236,11 @@ std::size_t Errands::sort_out() {
       load(hits_[hits++] = {errand, slot, content});
     } else if (errand->has_long_key() ? errand->try_claim()
                                       : errand->receipt->is_queued(errand->number)) {
-      fetch(*errand, turn, errand->has_long_key());
+      want(*errand);
     }
   }
-  bool worked = !misses.empty();
-  std::size_t next = 0;
-  const auto abandon_running = [&] { abandon(*hits_[next].errand); };
-  const OnAbandon on_exit(abandon_running);
+  if (!wanted_.empty()) start_fetches(turn);
+  worked |= !misses.empty();
   for (; next < hits; ++next) {
     if (next == loaded) load_more();
     worked |= run(hits_[next], turn);
@@ -240,7 +271,9 @@ std::size_t Errands::sort_out() {
   }
   hazard.store(nullptr, std::memory_order_release);
   if (entry == nullptr) [[unlikely]] {
-    fetch(errand, turn, true);
+    if (!errand.has_long_key()) errand.let_go();
+    want(errand);
+    start_fetches(turn);
     return true;
   }
   if (!PinTable::is_pin(pin)) [[unlikely]] {
@@ -277,17 +310,58 @@ std::size_t Errands::sort_out() {
   end(errand, VisitStage::kThrew);
 }
 
-[[gnu::noinline]] void Errands::fetch(Errand& errand, const Turn& turn, bool is_claimed) {
+void Errands::want(Errand& errand) {
   if (space_.heap().is_inherited()) return;  // An earlier visitor has forked.
-  if (errand.fetches++ == kMostFetchesOfAVisit) {
-    if (is_claimed || errand.try_claim()) end(errand, VisitStage::kReturned);
+  if (errand.fetches++ == kMostFetchesOfAVisit) [[unlikely]] {
+    if (errand.has_long_key() || errand.try_claim()) end(errand, VisitStage::kReturned);
     return;
   }
-  const absl::Cleanup let_go = [&] {
-    if (is_claimed) errand.let_go();
+  Fetch* const passing = errand.fetches == 1 && !errand.writes ? passing_.try_take() : nullptr;
+  parked_.push_back({errand, passing});
+  wanted_.push_back({.key = errand.key(), .hash = errand.hash, .passing = passing});
+}
+
+[[gnu::noinline]] void Errands::start_fetches(const Turn& turn) {
+  if (wanted_.empty()) return;
+  watches_.resize(parked_.size());
+  const absl::Cleanup let_go = [this] {
+    for (const Parked& each : std::span(parked_).last(wanted_.size())) {
+      if (each.errand.has_long_key()) each.errand.let_go();
+    }
+    wanted_.clear();
   };
-  parked_.push_back(
-      {space_.heap().fetcher().start_in_turn(space_, {errand.key(), errand.hash}, turn), errand});
+  space_.heap().fetcher().start_in_turn(space_, wanted_, turn, std::span(watches_).last(wanted_.size()));
+}
+
+[[gnu::noinline]] void Errands::read_trays(Parked& running) {
+  for (Parked& each : at_trays_) {
+    running = {each.errand, std::exchange(each.passing, nullptr)};
+    const bool is_claimed = running.errand.try_claim();
+    if (is_claimed && try_read_tray(running.errand, *running.passing)) continue;
+    passing_.give_back(*running.passing);
+    if (!is_claimed) continue;
+    running.errand.let_go();
+    ready_.push_back(running.errand);
+  }
+  running.passing = nullptr;
+  at_trays_.clear();
+}
+
+[[gnu::always_inline]] inline bool Errands::try_read_tray(Errand& errand, Fetch& fetch) {
+  if (!passing_.try_begin_reading(fetch)) return false;
+  space_.count_access(*pins_);
+  VisitStage stage = VisitStage::kVisited;
+  try {
+    call_visitor(calls_, circle_.visitor_of(errand.from), fetch.key, {fetch.tray, fetch.tray_bytes},
+                 false, errand.note, old_value_);
+  } catch (...) {
+    errand.note = note_for(std::current_exception());
+    stage = VisitStage::kThrew;
+  }
+  if (space_.heap().is_inherited()) space_.heap().check_own_process();
+  passing_.end_reading(fetch);
+  end(errand, stage);
+  return true;
 }
 
 }  // namespace farheap::runtime

@@ -12,6 +12,8 @@
 #include <vector>
 
 #include "farheap/detail/pipeline_core.hpp"
+#include "runtime/heap/fetcher.hpp"
+#include "runtime/heap/passing_reads.hpp"
 #include "runtime/memory/index.hpp"
 #include "runtime/partitions/turn.hpp"
 #include "runtime/pipeline/circle.hpp"
@@ -27,6 +29,9 @@ class Errands {
  public:
   Errands(CoreSpace& space, const Circle::Membership& membership, const detail::VisitorCalls& calls,
           ThreadHazards& thread);
+  Errands(const Errands&) = delete;
+  Errands& operator=(const Errands&) = delete;
+  ~Errands();
 
   /// Takes in what these members have sent, and starts to load its buckets.
   void collect(std::uint64_t senders);
@@ -65,8 +70,8 @@ class Errands {
     std::uint64_t content;
   };
   struct Parked {
-    Watch fetch;
     Errand errand;
+    Fetch* passing;
   };
 
   void collect_from(MemberIndex from);
@@ -80,8 +85,12 @@ class Errands {
   void abandon(Errand& errand);
   void end(const Errand& errand, VisitStage stage);
   void send_outcomes();
-  /// One with a long key must be claimed.
-  void fetch(Errand& errand, const Turn& turn, bool is_claimed);
+  /// One with a long key must be claimed, and stays so until `start_fetches`.
+  void want(Errand& errand);
+  void start_fetches(const Turn& turn);
+  /// It keeps `running` at the one whose visitor it calls.
+  void read_trays(Parked& running);
+  bool try_read_tray(Errand& errand, Fetch& fetch);
 
   CoreSpace& space_;
   const Index& index_;
@@ -92,7 +101,13 @@ class Errands {
   const std::shared_ptr<PinTable> pins_;
   std::vector<Errand> ready_;
   std::vector<Errand> put_off_;
+  PassingReads passing_{space_};
   std::vector<Parked> parked_;
+  /// One of these two for each that is parked, in order.
+  std::vector<Watch> watches_;
+  std::vector<Fetcher::Wanted> wanted_;
+  /// Those whose values may be in their trays.
+  std::vector<Parked> at_trays_;
   std::vector<Found> hits_;
   std::vector<Errand*> misses_;
   /// The places in `ready_` of those whose keys are not of the usual length.

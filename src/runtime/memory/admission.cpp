@@ -1,0 +1,50 @@
+#include "runtime/memory/admission.hpp"
+
+#include <algorithm>
+
+#include "runtime/memory/ghosts.hpp"
+#include "runtime/memory/pressure.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+constexpr std::uint32_t kArrivalsPerRevision = 256;
+// Shares of the arrivals that have a ghost. See journal/one-hit-objects.md.
+constexpr float kReturnsWhenStill = 0.18F;
+constexpr float kReturnsWhenMoving = 0.24F;
+constexpr double kLongestProbationToPass = ProbationGauge::kLongestShare / 8;
+
+}  // namespace
+
+Queue Admission::queue_for_returner(std::uint64_t hash, unsigned leavings,
+                                    std::size_t entry_bytes) {
+  probation.note_return(hash);
+  const float usual = is_main_full_.load(std::memory_order_relaxed)
+                          ? leavings_needed_.load(std::memory_order_relaxed)
+                          : 1;
+  const unsigned needed = SizeBias::scale(usual / size_bias.usual_weight(), entry_bytes,
+                                          static_cast<std::uint16_t>(hash >> 16));
+  return leavings >= std::min(needed, Ghosts::kMostLeavings) ? Queue::kMain : Queue::kProbation;
+}
+
+void Admission::count_arrival(bool has_ghost) {
+  std::uint64_t counts = arrivals_ += 1 + (std::uint64_t{has_ghost} << 32);
+  const auto arrivals = static_cast<std::uint32_t>(counts);
+  if (arrivals < kArrivalsPerRevision || !arrivals_.compare_exchange_strong(counts, 0)) return;
+  const float returns = static_cast<float>(counts >> 32) / static_cast<float>(arrivals);
+  const float stillness = (kReturnsWhenMoving - returns) / (kReturnsWhenMoving - kReturnsWhenStill);
+  leavings_needed_ = 1 + std::clamp(stillness, 0.0F, 1.0F);
+}
+
+void Admission::learn(const Tally& tally) {
+  size_bias.learn(tally.weight, tally.objects);
+  probation.note_swept(tally.bytes, tally.objects, tally.used_again);
+  publish(lets_pass_, is_main_full_ && probation.share() < kLongestProbationToPass);
+}
+
+void Admission::note_main_full(bool is_full) {
+  publish(is_main_full_, is_full);
+  publish(lets_pass_, is_full && probation.share() < kLongestProbationToPass);
+}
+
+}  // namespace farheap::runtime

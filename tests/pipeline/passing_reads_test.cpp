@@ -1,0 +1,198 @@
+// Visits to objects that are not worth keeping, which run on their fetches' trays.
+#include <gtest/gtest.h>
+
+#include <array>
+#include <cstdlib>
+#include <functional>
+#include <optional>
+#include <stdexcept>
+#include <thread>
+
+#include "base/pause_point.hpp"
+#include "farheap/pipeline.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/heap/core_space.hpp"
+#include "support/small_heap.hpp"
+#include "support/victim.hpp"
+
+namespace farheap::testing {
+namespace {
+
+struct Sheet {
+  std::uint64_t number = 0;
+  std::array<char, 900> rest{};
+};
+using Sheets = HashMap<std::uint64_t, Sheet>;
+
+struct ReadNumber {
+  using Note = std::uint64_t;
+  void read(std::uint64_t /*key*/, const Sheet& sheet, Note& note) const {
+    if (*first) (*first)();
+    note = sheet.number;
+  }
+
+  const std::function<void()>* first = nullptr;
+};
+using NumberReads = Pipeline<std::uint64_t, Sheet, ReadNumber>;
+
+/// A full cache whose new objects are never used again. Each sheet's number starts as its key.
+class ColdReader {
+ public:
+  explicit ColdReader(Heap& heap) : map(heap.root<Sheets>("sheets")) {}
+
+  void start(std::uint64_t key) {
+    const NumberReads::Visit visit{key};
+    pipeline_.start({&visit, 1}, [this](auto visits, const auto&) { last_ = visits[0]; });
+  }
+  NumberReads::Visit finish() {
+    pipeline_.wait();
+    return last_;
+  }
+  /// Returns the key of a visit whose value has come to its tray, and has not yet been read.
+  std::uint64_t fill_tray() {
+    for (;; finish()) {
+      const std::uint64_t key = keys_++;
+      map.put(key, {key});
+      map.ref(key).evict();
+      make_objects_pass();
+      start(key);
+      pipeline_.poll();
+      const runtime::Fetch* fetch = nullptr;
+      while ((fetch = fetch_of(key)) != nullptr && fetch->tray_state != runtime::TrayState::kFull)
+        std::this_thread::yield();
+      if (fetch != nullptr) return key;
+    }
+  }
+  /// Runs `action` in a visitor whose value is in a tray. A slow thread's visit becomes a task.
+  NumberReads::Visit visit_tray(const std::function<void(std::uint64_t key)>& action) {
+    for (bool has_run = false; !has_run; in_visitor_ = nullptr) {
+      const std::uint64_t key = fill_tray();
+      in_visitor_ = [&] {
+        has_run = fetch_of(key) != nullptr;
+        if (has_run) action(key);
+      };
+      finish();
+    }
+    return last_;
+  }
+
+  Sheets map;
+
+ private:
+  void make_objects_pass() {
+    runtime::Admission& admission = engine_.store().admission;
+    constexpr std::size_t kUnused = 100'000;
+    do {
+      for (int i = 0; i < 100; ++i, ++keys_) {
+        map.put(keys_, {keys_});
+        map.get(keys_);
+      }
+      for (int i = 0; i < 10; ++i) {
+        admission.learn({.objects = kUnused,
+                         .weight = kUnused * runtime::SizeBias::weight_of(sizeof(Sheet))});
+      }
+    } while (!admission.lets_pass());
+  }
+  const runtime::Fetch* fetch_of(std::uint64_t key) const {
+    const std::uint64_t content =
+        engine_.store().index.peek(space_.hash({reinterpret_cast<const char*>(&key), sizeof key}));
+    return runtime::Index::is_fetch(content)
+               ? &engine_.fetches().at(runtime::Index::fetch_of(content))
+               : nullptr;
+  }
+
+  runtime::CoreSpace& space_ = runtime::core_of(map.space());
+  runtime::Engine& engine_ = space_.heap().engine();
+  std::function<void()> in_visitor_;
+  NumberReads pipeline_{map, {&in_visitor_}};
+  NumberReads::Visit last_{};
+  std::uint64_t keys_ = 1;
+};
+
+class PassingReadTest : public SmallHeapTest {};
+
+TEST_F(PassingReadTest, AnObjectIsKeptOnlyOnceItHasComeBack) {
+  ColdReader reader(heap());
+  const NumberReads::Visit first = reader.visit_tray([](std::uint64_t) {});
+  EXPECT_EQ(first.note, first.key);
+  EXPECT_FALSE(reader.map.ref(first.key).is_local());
+  const std::uint64_t misses = heap().stats().total.misses;
+  for (int i = 0; i < 10; ++i) {
+    reader.start(first.key);
+    EXPECT_EQ(reader.finish().note, first.key);
+  }
+  EXPECT_TRUE(reader.map.ref(first.key).is_local());
+  EXPECT_LT(heap().stats().total.misses - misses, 10U);
+}
+
+TEST_F(PassingReadTest, ATrayIsNotReadOnceANewerValueHasComeAndGone) {
+  ColdReader reader(heap());
+  const std::uint64_t key = reader.fill_tray();
+  reader.map.put(key, {0});
+  reader.map.ref(key).evict();
+  EXPECT_EQ(reader.finish().note, 0U);
+}
+
+TEST_F(PassingReadTest, ATrayIsNotReadAfterAClear) {
+  ColdReader reader(heap());
+  reader.fill_tray();
+  reader.map.clear();
+  EXPECT_EQ(reader.finish().outcome, VisitOutcome::kAbsent);
+}
+
+TEST_F(PassingReadTest, APipelineThatStopsPollingKeepsNobodyFromItsTraysObject) {
+  ColdReader reader(heap());
+  const std::uint64_t key = reader.fill_tray();
+  reader.map.update(key, [](Sheet& sheet) { ++sheet.number; });
+  EXPECT_EQ(reader.finish().note, key + 1);
+}
+
+TEST_F(PassingReadTest, WritersWaitForTheVisitor) {
+  ColdReader reader(heap());
+  for (const bool is_blind : {true, false}) {
+    PauseGate waiting("tray.awaited");
+    std::atomic<bool> has_written = false;
+    std::jthread writer;
+    const NumberReads::Visit visit = reader.visit_tray([&](std::uint64_t key) {
+      writer = std::jthread([&, key] {
+        is_blind ? reader.map.put(key, {0})
+                 : void(reader.map.update(key, [](Sheet& sheet) { sheet.number = 0; }));
+        has_written = true;
+      });
+      while (!waiting.reached() && !has_written) std::this_thread::yield();
+      EXPECT_FALSE(has_written) << is_blind;
+      waiting.release();
+    });
+    writer.join();
+    EXPECT_EQ(visit.note, visit.key);
+    EXPECT_EQ(reader.map.get(visit.key)->number, 0U);
+  }
+}
+
+TEST_F(PassingReadTest, AVisitorThatThrowsLeavesItsObjectFree) {
+  ColdReader reader(heap());
+  const NumberReads::Visit visit =
+      reader.visit_tray([](std::uint64_t) { throw std::runtime_error("no"); });
+  EXPECT_EQ(visit.outcome, VisitOutcome::kFailed);
+  EXPECT_EQ(reader.map.get(visit.key)->number, visit.key);
+}
+
+void exit_at_tray(Progress& /*progress*/, std::uint64_t /*argument*/) {
+  static Heap heap = open_small_heap();
+  static ColdReader reader(heap);
+  static std::uint64_t visited = 0;
+  reader.visit_tray([](std::uint64_t key) {
+    visited = key;
+    if (std::atexit([] { reader.map.put(0, *reader.map.get(visited)); }) == 0)
+      std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  });
+}
+const VictimRole kExitsAtTray("exits-at-tray", exit_at_tray);
+
+TEST_F(PassingReadTest, AVisitorThatExitsLeavesItsObjectToExitHandlers) {
+  EXPECT_EQ(Victim(kExitsAtTray, 0).wait(), 0);
+  EXPECT_TRUE(heap().root<Sheets>("sheets").contains(0));
+}
+
+}  // namespace
+}  // namespace farheap::testing
