@@ -122,6 +122,8 @@ class FetchPool {
   std::uint64_t content_of(const Fetch& fetch) const {
     return Index::content_of_fetch(number_of(fetch), fetch.hash);
   }
+  /// It does not touch the fetch.
+  bool may_have_tray(const Fetch& fetch) const { return number_of(fetch) >= common_count_; }
   /// Whether the budget allows another `Trays`.
   bool has_more_trays() const;
   /// For waits on these fetches.

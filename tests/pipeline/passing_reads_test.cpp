@@ -88,8 +88,8 @@ class ColdReader {
         map.get(keys_);
       }
       for (int i = 0; i < 10; ++i) {
-        admission.learn({.objects = kUnused,
-                         .weight = kUnused * runtime::SizeBias::weight_of(sizeof(Sheet))});
+        admission.learn(
+            {.objects = kUnused, .weight = kUnused * runtime::SizeBias::weight_of(sizeof(Sheet))});
       }
     } while (!admission.lets_pass());
   }

@@ -79,8 +79,8 @@ bool Fetcher::start_and_send(CoreSpace& space, std::span<const Wanted> objects, 
   const bool is_for_keepers = pace.takes_turns && access != Access::kOnce;
   if (is_for_keepers) engine_.roster().attend(thread, now);
   const client::LaneIndex lane = is_for_keepers || access == Access::kOnce
-                               ? client::kCommonLane
-                               : reader_.choose_lane(thread, pace, now);
+                                     ? client::kCommonLane
+                                     : reader_.choose_lane(thread, pace, now);
   bool all_started = true;
   while (all_started && !objects.empty()) {
     const std::span some = objects.first(std::min(objects.size(), kStartsAtOnce));
@@ -92,7 +92,8 @@ bool Fetcher::start_and_send(CoreSpace& space, std::span<const Wanted> objects, 
       const auto& [its_lane, outcome, generation, fetch] = starts[i];
       all_started &= outcome != Outcome::kNoFetchFree;
       if (outcome != Outcome::kPresent && fetch != nullptr)
-        pins.lookahead().add(engine_.fetches().id(), {some[i].hash, &fetch->end, generation, its_lane});
+        pins.lookahead().add(engine_.fetches().id(),
+                             {some[i].hash, &fetch->end, generation, its_lane});
     }
     objects = objects.subspan(some.size());
   }
@@ -113,8 +114,8 @@ void Fetcher::prefetch(CoreSpace& space, std::span<const Wanted> objects, Access
 void Fetcher::start_in_turn(CoreSpace& space, std::span<const Wanted> objects, const Turn& turn,
                             std::span<Watch> watches) {
   const auto lane_for = [&](std::uint64_t hash) {
-    const bool is_idle_guest =
-        turn.is_idle && (Roster::last_view().kept & only_partition(heap_.deal().of_hash(hash))) == 0;
+    const bool is_idle_guest = turn.is_idle && (Roster::last_view().kept &
+                                                only_partition(heap_.deal().of_hash(hash))) == 0;
     return is_idle_guest ? client::kept_lane_of(turn.thread_number)
                          : kept_lane_for(hash, turn.thread_number);
   };
@@ -125,7 +126,8 @@ void Fetcher::start_in_turn(CoreSpace& space, std::span<const Wanted> objects, c
     start_all(space, some, std::span(starts).first(some.size()), Access::kNormal, turn.now);
     for (std::size_t i = 0; i < some.size(); ++i) {
       const Fetch* fetch = starts[i].fetch;
-      watches[first + i] = fetch != nullptr ? Watch{&fetch->end.word(), starts[i].generation} : Watch{};
+      watches[first + i] =
+          fetch != nullptr ? Watch{&fetch->end.word(), starts[i].generation} : Watch{};
     }
   }
   engine_.background().keep_awake(heap_);  // This may be the thread's last turn.
@@ -192,7 +194,8 @@ void Fetcher::await(CoreSpace& space, std::string_view key, std::uint64_t hash, 
     if (!pace.takes_turns) heap_.help(now, Helper::kBusy);
     if (!started) {
       const auto retry = [&] {
-        return start(space, {key, hash}, access, client::kCommonLane, Clock::now()) != Outcome::kNoFetchFree;
+        return start(space, {key, hash}, access, client::kCommonLane, Clock::now()) !=
+               Outcome::kNoFetchFree;
       };
       wait({retry, this, deadline, &heap_});
     }
@@ -213,7 +216,9 @@ void Fetcher::await(CoreSpace& space, std::string_view key, std::uint64_t hash, 
 
 void Fetcher::wait_for_reader(std::uint64_t hash, std::uint64_t content, Instant latest) {
   const Fetch& fetch = engine_.fetches().at(Index::fetch_of(content));
-  const auto has_ended = [&] { return !fetch.is_being_read() || !store_.index.contains(hash, content); };
+  const auto has_ended = [&] {
+    return !fetch.is_being_read() || !store_.index.contains(hash, content);
+  };
   pause_point("tray.awaited");
   for (Patience patience(std::max(heap_.timeout(), kLeastPatienceForGuard), Clock::now());
        !wait({.ready = has_ended, .deadline = std::min(patience.next_look(), latest)});) {
@@ -382,7 +387,8 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
   engine_.grow_index_if_crowded();
 }
 
-[[gnu::always_inline]] inline void Fetcher::claim_slot(CoreSpace& space, Start& start, Instant now) {
+[[gnu::always_inline]] inline void Fetcher::claim_slot(CoreSpace& space, Start& start,
+                                                       Instant now) {
   Fetch& fetch = *start.fetch;
   const std::uint64_t content = engine_.fetches().content_of(fetch);
   start.generation = fetch.end.generation();
@@ -451,14 +457,16 @@ Queue Fetcher::queue_for(std::uint64_t hash, Access access, std::size_t entry_by
 }
 
 void Fetcher::choose_queue(Fetch& fetch, std::size_t value_bytes) {
-  fetch.queue = fetch.bulk ? Queue::kOnce
-                           : store_.admission.queue_for(fetch.hash, fetch.leavings,
-                                                        Entry::bytes_for(fetch.key.size(), value_bytes));
+  fetch.queue = fetch.bulk
+                    ? Queue::kOnce
+                    : store_.admission.queue_for(fetch.hash, fetch.leavings,
+                                                 Entry::bytes_for(fetch.key.size(), value_bytes));
 }
 
 bool Fetcher::fits_tray(const Fetch& fetch, const client::Answer& answer) {
   return fetch.tray != nullptr && fetch.queue == Queue::kProbation && answer.exists &&
-         answer.value.size() <= Fetch::kTrayBytes && !fetch.is_joined.load(std::memory_order_relaxed);
+         answer.value.size() <= Fetch::kTrayBytes &&
+         !fetch.is_joined.load(std::memory_order_relaxed);
 }
 
 Allocation Fetcher::allocation_for(const Fetch& fetch, std::size_t value_bytes) {
@@ -467,9 +475,9 @@ Allocation Fetcher::allocation_for(const Fetch& fetch, std::size_t value_bytes) 
 
 void Fetcher::expect(const client::Read& read) {
   const auto& fetch = static_cast<const Fetch&>(read);  // NOLINT(*-downcast)
-  const std::array<const void*, 2> lines = {&store_.index.home_of(read.hash), fetch.tray};
+  const std::array<const void*, 2> lines = {&store_.index.home_of(read.hash), &fetch};
   prefetch_for_write(&fetch.end);
-  prefetch_for_write(lines[fetch.tray != nullptr ? 1 : 0]);
+  prefetch_for_write(lines[engine_.fetches().may_have_tray(fetch) ? 1 : 0]);
 }
 
 void Fetcher::answered(std::span<const client::Answer> answers, Instant now) {
@@ -481,8 +489,11 @@ void Fetcher::answered(std::span<const client::Answer> answers, Instant now) {
     Fetch& fetch = as_fetch(*answer.read);
     pause_point("fetch.answered");
     choose_queue(fetch, answer.value.size());
-    arrivals[fits_tray(fetch, answer) ? --first_for_tray : entries++] = {&fetch, nullptr, answer.exists, answer.value};
+    arrivals[fits_tray(fetch, answer) ? --first_for_tray : entries++] = {
+        &fetch, nullptr, answer.exists, answer.value};
   }
+  for (const Arrival& each : std::span(arrivals).subspan(entries))
+    prefetch_bytes(each.fetch->tray, each.value.size(), true);
   const std::span staying = std::span(arrivals).first(entries);
   if (entries > 1) {
     Log::Appender probation = engine_.append_to(Queue::kProbation);
@@ -519,7 +530,8 @@ void Fetcher::deliver(std::span<const Arrival> arrivals, Instant now) {
     Counters& counters = space->counters(pins);
     Duration waited{};
     std::int64_t not_indexed = 0;
-    const auto end = std::find_if(next, arrivals.end(), [&](const Arrival& each) { return each.fetch->space != space; });
+    const auto end = std::find_if(next, arrivals.end(),
+                                  [&](const Arrival& each) { return each.fetch->space != space; });
     for (const Arrival& each : std::span(next, end)) waited += now - each.fetch->started;
     add_unshared(counters.miss_ns, waited.count());
     for (; next != end; ++next) {
@@ -534,18 +546,20 @@ void Fetcher::deliver(std::span<const Arrival> arrivals, Instant now) {
       fetch->tray_state.store(TrayState::kFull, std::memory_order_release);
     }
     const std::size_t bytes = Entry::bytes_for(fetch->key.size(), value.size());
-    fetch->end.announce({entry, static_cast<std::uint32_t>(std::min<std::size_t>(bytes, Whereabouts::kMostBytes))});
+    fetch->end.announce(
+        {entry, static_cast<std::uint32_t>(std::min<std::size_t>(bytes, Whereabouts::kMostBytes))});
   }
 }
 
-[[gnu::always_inline]] inline bool Fetcher::try_put_in_index(const Arrival& arrival, Counters& counters) {
+[[gnu::always_inline]] inline bool Fetcher::try_put_in_index(const Arrival& arrival,
+                                                             Counters& counters) {
   const Fetch& fetch = *arrival.fetch;
   Entry& entry = *arrival.entry;
   Index::Locked home(store_.index, fetch.hash);
   Index::Slot* slot = home.find_content(engine_.fetches().content_of(fetch));
   const CoreSpace& space = *fetch.space;
-  if (slot == nullptr || !space.admits(entry) || !space.drop_gate().admits_fetch_from(fetch.started))
-      [[unlikely]] {
+  if (slot == nullptr || !space.admits(entry) ||
+      !space.drop_gate().admits_fetch_from(fetch.started)) [[unlikely]] {
     if (slot != nullptr) home.erase(*slot);
     Store::discard(entry);
     return false;

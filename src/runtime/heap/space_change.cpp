@@ -73,7 +73,10 @@ WritePin CoreSpace::overwrite(std::string_view key, std::optional<std::string_vi
       if (is_lost) heap_.charge(*this, lookup.hash, cost);
       if (!value || is_lost || heap_.try_charge(*this, lookup.hash, cost)) {
         absl::Cleanup refund = [&] { heap_.refund(lookup.hash, cost); };
-        const Queue queue = value ? heap_.fetcher().queue_for(lookup.hash, access, Entry::bytes_for(key.size(), value->size())) : Queue::kOnce;
+        const Queue queue =
+            value ? heap_.fetcher().queue_for(lookup.hash, access,
+                                              Entry::bytes_for(key.size(), value->size()))
+                  : Queue::kOnce;
         pin = insert_blind(pins, lookup, value, queue);
         if (pin.table_ == nullptr) continue;
         std::move(refund).Cancel();

@@ -307,11 +307,7 @@ Evictor::SweepPtr Evictor::end_pass(Desk& desk, SweepPtr sweep, Instant now) {
   }
   if (sweep->left.empty() && !sweep->hot.empty()) {
     sweep->start_moving();
-    const std::size_t dense_bytes = block.bytes / 8 * (store_.arena.is_segment(block) ? 7 : 4);
-    if (sweep->bytes_left() < dense_bytes || sweep->victim.queue == Queue::kBorrowed ||
-        store_.arena.closing_page().contains(block.begin)) {
-      return sweep;
-    }
+    if (!sweeper_->is_dense(*sweep, sweep->bytes_left())) return sweep;
     sweeper_->keep_hot_block(*sweep);
   } else if (!sweep->left.empty() && waited > (unsaved ? kUnsavedPatience : kPinnedPatience)) {
     sweep->start_moving();

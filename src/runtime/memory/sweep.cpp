@@ -129,8 +129,10 @@ bool BlockSweeper::advance(Sweep& sweep) {
   // Each step starts the cache misses of the slice that the next one settles.
   if (sweep.walked_to == sweep.victim.first()) {
     prefetch_bytes(sweep.walked_to, kWalkAheadBytes, false);
-    walk_slice(sweep);
+    if (sweep.victim.queue != Queue::kMain) walk_slice(sweep);
   }
+  if (sweep.victim.queue == Queue::kMain && sweep.walked_to < sweep.victim.last())
+    return survey(sweep);
   const std::size_t end = end_of_slice(sweep, sweep.next);
   if (sweep.walked_to < sweep.victim.last()) walk_slice(sweep);
   if (sweep.prepared < sweep.left.size()) prepare(sweep, end_of_slice(sweep, end));
@@ -140,6 +142,23 @@ bool BlockSweeper::advance(Sweep& sweep) {
   sweep.is_moving ? move_all(sweep, slice) : evict_cold(sweep, slice);
   if (end < sweep.left.size() || sweep.walked_to < sweep.victim.last()) return false;
   sweep.left.resize(sweep.kept);
+  return true;
+}
+
+bool BlockSweeper::is_dense(const Sweep& sweep, std::size_t staying_bytes) const {
+  const Block& block = sweep.victim.block;
+  return staying_bytes >= block.bytes / 8 * (store_.arena.is_segment(block) ? 7 : 4) &&
+         sweep.victim.queue != Queue::kBorrowed &&
+         !store_.arena.closing_page().contains(block.begin);
+}
+
+// True if the block is to stay.
+bool BlockSweeper::survey(Sweep& sweep) {
+  constexpr int kSlices = 3;
+  for (int i = 0; i < kSlices; ++i) walk_slice(sweep);
+  sweep.prepared = 0;
+  if (sweep.walked_to < sweep.victim.last() || !is_dense(sweep, sweep.hot_bytes)) return false;
+  sweep.hot.swap(sweep.left);
   return true;
 }
 
@@ -161,13 +180,17 @@ bool BlockSweeper::advance(Sweep& sweep) {
       const auto random = static_cast<std::uint16_t>((hash >> 16) + salt);
       rule = sweep.victim.early ? KeepRule{0} : store_.admission.size_bias.rule_for(bytes, random);
     }
-    const bool may_leave = !std::max(rule.is_met_by(state), (state & State::kDirty) != 0);
+    const bool was_hot = rule.is_met_by(state);
+    const bool may_leave =
+        !std::max({was_hot, (state & State::kDirty) != 0, queue == Queue::kMain});
+    sweep.hot_bytes += was_hot ? bytes : 0;
     const std::array<const void*, 2> lines = {&sweep, &store_.index.home_of(hash)};
     prefetch_for_write(lines[may_leave ? 1 : 0]);
     Candidate& listed = sweep.left.emplace_back();
     listed.entry = &entry;
     listed.hash = hash;
     listed.rule = rule;
+    listed.was_hot = was_hot;
     listed.bytes = static_cast<std::uint32_t>(bytes);
     return sweep.left.size() < most_entries && entry.start() < enough;
   };
@@ -181,7 +204,8 @@ bool BlockSweeper::advance(Sweep& sweep) {
 void BlockSweeper::prepare(Sweep& sweep, std::size_t end) const {
   for (; sweep.prepared < end; ++sweep.prepared) {
     const Candidate& resident = sweep.left[sweep.prepared];
-    store_.index.prefetch_change(resident.hash);
+    const std::array<const void*, 2> lines = {&store_.index.home_of(resident.hash), &sweep};
+    prefetch_for_write(lines[resident.was_hot && !sweep.is_moving ? 1 : 0]);
     prefetch_bytes(resident.entry->start(), sizeof(Entry), true);
     if (!sweep.is_moving) continue;
     Whereabouts{resident.entry, std::min(resident.bytes, Whereabouts::kMostBytes)}.prefetch(false);

@@ -1,8 +1,10 @@
 // Empties one block, a slice at a time: drops what is cold, saves what is also dirty, and moves on
 // what is hot.
 //
-// The first pass walks the block. Later ones go through what could not leave yet, and the last
-// moves the hot entries, so that the room they take is given back at once. Nothing here waits.
+// The first pass walks the block. One of the main queue that is nearly all hot then stays as it is,
+// since its cold objects would free nothing. Later ones go through what could not leave yet, and
+// the last moves the hot entries, so that the room they take is given back at once. Nothing here
+// waits.
 #pragma once
 
 #include <atomic>
@@ -24,6 +26,7 @@ enum class Fate : std::uint8_t { kGone, kLeaving, kHot, kPinned, kUnsaved, kRefu
 struct Sweep {
   struct Candidate : Resident {
     KeepRule rule;
+    bool was_hot;
     std::uint32_t bytes;
   };
 
@@ -47,6 +50,7 @@ struct Sweep {
   /// What the walk has seen.
   Admission::Tally seen;
   std::size_t unused_bytes = 0;
+  std::size_t hot_bytes = 0;
   bool is_moving = false;
   /// There was room to save its entries when it began or resumed, so they need not ask again.
   bool admitted = false;
@@ -66,6 +70,9 @@ class BlockSweeper {
   /// The share of what is left that is still on its way to the pool, from a sample.
   double share_unsaved(const Sweep& sweep) const;
 
+  /// Whether so much would stay that moving it is not worth the rest of the block.
+  bool is_dense(const Sweep& sweep, std::size_t staying_bytes) const;
+
   /// Each of these ends a sweep, after `start_moving`.
   /// Queues a block that is nearly all hot again, as it is.
   void keep_hot_block(const Sweep& sweep);
@@ -78,6 +85,7 @@ class BlockSweeper {
   using Candidate = Sweep::Candidate;
 
   void walk_slice(Sweep& sweep);
+  bool survey(Sweep& sweep);
   void prepare(Sweep& sweep, std::size_t end) const;
   void save(const Sweep& sweep, std::span<const Candidate> dirty);
   void move_all(Sweep& sweep, std::span<const Candidate> slice);

@@ -107,8 +107,10 @@ void Errands::collect_arrivals() {
   const bool forgets = ++turns_ == 0;
   const auto waits = [&](std::size_t place) {
     const auto& [errand, passing] = parked_[place];
-    return watches_[place].is_unchanged() && (!forgets || passing != nullptr || errand.receipt->is_queued(errand.number));
+    return watches_[place].is_unchanged() &&
+           (!forgets || passing != nullptr || errand.receipt->is_queued(errand.number));
   };
+  for (const Watch& watch : watches_) prefetch_for_read(watch.word);
   std::size_t kept = 0;
   while (kept < watches_.size() && waits(kept)) ++kept;
   for (std::size_t place = kept; place < watches_.size(); ++place) {
@@ -330,7 +332,8 @@ void Errands::want(Errand& errand) {
     }
     wanted_.clear();
   };
-  space_.heap().fetcher().start_in_turn(space_, wanted_, turn, std::span(watches_).last(wanted_.size()));
+  space_.heap().fetcher().start_in_turn(space_, wanted_, turn,
+                                        std::span(watches_).last(wanted_.size()));
 }
 
 [[gnu::noinline]] void Errands::read_trays(Parked& running) {
