@@ -61,4 +61,4 @@ The first test of it passed without it: with no owner to vouch, an absent server
 A disk that dies in a power cut leaves its twins with nobody to compare with, and each of its heaps needs `accept-loss`, though nothing is lost. Trusting the last copy unasked would
 turn an old image into wrong answers.
 
-**Open.** In one of the last 6,000 seeds, [power cuts alone](bugs/power-cuts-alone-need-accept-loss.md) left a shard waiting for `accept-loss`, which lost nothing.
+In one of the last 6,000 seeds, [power cuts alone](bugs/power-cuts-alone-need-accept-loss.md) left a shard waiting for `accept-loss`, which lost nothing. That has been fixed.

@@ -91,3 +91,11 @@ five of six runs that offered 11 M/s had a slow verdict, with no fault at all. T
 When writes are the limit, the whole outbox queues at the busiest server, so its answers are always far later than the others'. The rule above should have spared it. Our reading is that it never reported 80%:
 a worker that is behind on writes looks for reads every 4 µs, and a look that finds none is not counted as busy. The mark is now 55%. On another idle machine, three processes that offered 12 M/s for 8 s and then ran flat out had no verdict, and nor had three minutes at 7 M/s. That machine was faster and the overloads shorter, so it is not proof. The price is that a server behind a slow link
 is not replaced while other clients keep it that busy.
+
+## A second slow server
+
+Only one server in 30 s could count as slow, so a second slow link held flushes for 10.6 s in one recorded history. The limit was against a cascade, and what tells a cascade
+from a second fault is that a repair's load passes. So a second server's reports, and those of one that is being filled, are believed once they have lasted a second. At most two servers in 30 s, or an
+eighth of the pool, are. The first try let a run of reports end after a gap of 1 s, and so never believed in a server that is stopped for half of each second: an owner reports only when a late answer comes.
+
+A repair's source still cannot count as slow. It is those shards' last member that serves reads, so writes keep its pace until the repair ends.

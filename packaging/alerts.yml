@@ -55,6 +55,7 @@ groups:
         expr: >-
           max(farheap_pool_degraded_shards) > 0
           unless sum(rate(farheap_server_repaired_bytes_total[2m])) > 0
+          unless max(farheap_pool_server_awaited) > 0
         for: 2m
         labels: {severity: critical}
         annotations:

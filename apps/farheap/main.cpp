@@ -228,6 +228,8 @@ class Program {
     node.add_option("--shards", policy.shard_count, "Shards in a new heap")->check(count);
     add_duration(node, "--server-timeout", policy.server_timeout,
                  "Silence before a server is replaced");
+    add_duration(node, "--restart-wait", policy.restart_wait,
+                 "How long repairs wait for a stopped server that has a disk");
     add_duration(node, "--owner-timeout", policy.owner_timeout,
                  "Silence before a heap can be reopened");
     node.add_option("--rebalance", policy.rebalance, "Whether to even out the servers")

@@ -103,6 +103,7 @@ std::string describe(const Json& status) {
   for (const Json& server : status["servers"]) {
     servers.push_back({text_of(server["address"]), text_of(server["id"]),
                        text_of(server["state"]) + (server["draining"] == true ? ", draining" : "") +
+                           (server.value("awaited", false) ? ", awaited" : "") +
                            (server.value("avoided", false) ? ", avoided" : ""),
                        text_of(server["failure_domain"]), size_of(server["used_bytes"]),
                        percent_of(server["used_bytes"], server["capacity_bytes"]),

@@ -12,7 +12,12 @@
 3. The twin has passed, so `CopyCheck::verdict` gives `kOld`, and the copy is erased at once.
 4. The twin restarts before it has stored a later epoch. Only the erased copy shared its last one, and a missing copy vouches for nobody.
 
-**Fix.** None has been tried. Erasing only when the record says so would narrow the gap and not close it, since the twin can restart before it
-hears of that record. The copy, or its extent, must stay until the twin has stored a later epoch. That needs a new standing in the server and the leader.
+**Fix.** Three steps close the gap, with no new state on a disk or in a record.
 
-**Test.** `Disks.KnownBugPowerCutsDuringRepairsLeaveASoundCopyToAnOperator`, which is expected to fail. It then accepts the loss, and reads every key from each copy.
+1. An old copy stays, and answers comparisons, until the record empties it.
+2. The leader empties it only once the others have reported the shard's epoch, which they do after a sync.
+3. The emptied member's span starts at that epoch, not the next. It was in doubt throughout, so nothing was saved there, and an empty copy holds all of it.
+
+The first alone would leave the twin that restarts before it hears of the record. The server knows that it is to start from empty because the span of a copy in doubt now starts later.
+
+**Tests.** `Disks.PowerCutsDuringRepairsCallForNoOperator`, and for the third step `Disks.ACopyThatHasBeenEmptiedVouchesForATwinThatNeverHeardOfThat`.

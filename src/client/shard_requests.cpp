@@ -83,7 +83,10 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
   if (context_.disputes_loss(request.shard)) return;
   const protocol::Shard& shard = record.shards[request.shard];
   const auto is_shunned = [&](ServerId copy) { return contains(request.shunned, copy); };
-  if (progress->awaits_mend) {
+  // What was corrupt may have been mended from a copy that has gone since.
+  const bool was_mendable = std::exchange(progress->is_mendable, may_be_mended(shard));
+  if (progress->awaits_mend ||
+      (was_mendable && !progress->is_mendable && !request.shunned.empty())) {
     if (may_be_mended(shard) &&
         std::ranges::all_of(shard.members, is_shunned, &protocol::Member::server)) {
       return;

@@ -65,11 +65,12 @@ class ShardRequests {
     ShardRequest request;
     bool ended = false;
     bool awaits_mend = false;
-    ServerSet asked;         // These owe an answer.
-    ServerSet relaying;      // So do these filling members.
-    ServerSet refused;       // These are not asked again before `retry_at`.
-    ServerSet cut_off;       // Their links ended while they owed an answer.
-    ServerSet without_room;  // These hold too much to run a plug-in.
+    bool is_mendable = false;  // The shard had an ousted copy at the last look.
+    ServerSet asked;           // These owe an answer.
+    ServerSet relaying;        // So do these filling members.
+    ServerSet refused;         // These are not asked again before `retry_at`.
+    ServerSet cut_off;         // Their links ended while they owed an answer.
+    ServerSet without_room;    // These hold too much to run a plug-in.
     Instant without_room_since;
     Instant retry_at;
     Instant asked_at;

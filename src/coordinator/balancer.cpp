@@ -94,9 +94,10 @@ void Balancer::tick() {
            std::ranges::count(server->latest.fills, protocol::FillState::kRunning,
                               &protocol::FillReport::state) > 0;
   };
-  // What is even depends on where a drain ends, and on whether its server comes back.
+  // What is even depends on where a drain ends, and on whether a server comes back.
   const auto drains = [](const auto& entry) {
-    return entry.second.assigned.draining && entry.second.assigned.transfers > 0;
+    const Assignment& assigned = entry.second.assigned;
+    return (assigned.draining && assigned.transfers > 0) || assigned.is_substitute;
   };
   if (ranked_.size() < 3 || std::ranges::any_of(ranked_, repairs) ||
       std::ranges::any_of(pool_.roster.servers(), drains)) {

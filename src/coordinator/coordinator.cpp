@@ -98,6 +98,7 @@ void Coordinator::receive(LinkId link, protocol::ControlMessage message, Instant
 void Coordinator::from_node(LinkId id, Link& link, protocol::ControlMessage message) {
   Server* server = roster_.find(link.server);
   if (const auto* call = std::get_if<protocol::OperatorCall>(&message)) {
+    if (server != nullptr && call->command == "server.stop") server->wants_to_stop = true;
     if (auto refused = refusal()) {
       actions_.send(id, std::move(*refused));
     } else {

@@ -27,7 +27,7 @@ const Server* expected_back(Pool& pool, const Server& leaver, bool even_if_stuck
                         !pool.roster.hears_at(server.about.address);
     const bool leaving = server.up() && server.stop_asked_at && server.assigned.draining &&
                          (even_if_stuck || !drain_is_stuck(pool, server));
-    if (absent || leaving) return &server;
+    if (absent || leaving || (server.up() && server.assigned.steps_out)) return &server;
   }
   return nullptr;
 }
@@ -42,7 +42,8 @@ bool pool_can_easily_spare(Pool& pool, const Server& leaver) {
 /// Whether the server has no permission to go: this leader has given it none, and it has gone on
 /// running since it stopped listening to earlier leaders.
 bool will_stay(const Pool& pool, const Server& server, const Server& leaver) {
-  return !server.assigned.let_go && !server.restarting && server.shown_roll.term == pool.term &&
+  return !server.assigned.let_go && !server.assigned.steps_out && !server.restarting &&
+         server.shown_roll.term == pool.term &&
          server.steadily_heard_since(std::max(*leaver.stop_asked_at, server.shown_roll.term_since));
 }
 
@@ -90,6 +91,53 @@ std::size_t count_unchecked_twins(Pool& pool, TwinChecks& checks, const Server& 
   return unchecked;
 }
 
+std::string describe_unchecked(std::size_t shards) {
+  return fmt::format("the other copies of {} shards are not yet known to be free of corruption",
+                     shards);
+}
+
+std::size_t count_memberships(Pool& pool, const Server& server) {
+  std::size_t memberships = 0;
+  for (const auto& [id, copies] : server.assigned.copies_by_heap) {
+    memberships += std::ranges::count_if(
+        pool.catalog.find(id)->record.shards,
+        [&](const protocol::Shard& shard) { return shard.find_member(server.id()) != nullptr; });
+  }
+  return memberships;
+}
+
+/// What keeps a server from giving its places to substitutes, or nothing.
+std::string obstacle_to_stepping_out(Pool& pool, TwinChecks& checks, const Server& leaver) {
+  if (const std::size_t needed = count_needed_copies(pool, leaver, true); needed > 0)
+    return fmt::format("{} of its shards have no other complete copy that is sure to stay", needed);
+  if (const std::size_t unchecked = count_unchecked_twins(pool, checks, leaver); unchecked > 0)
+    return describe_unchecked(unchecked);
+  const Server* awaited = expected_back(pool, leaver, true);
+  if (awaited == nullptr || leaver.assigned.steps_out || pool_can_spare(pool, leaver)) return {};
+  return fmt::format("others have room for its shards once server {} is back, or another joins",
+                     awaited->about.address);
+}
+
+std::string step_out(Pool& pool, Repairer& repairer, TwinChecks& checks, Server& leaver) {
+  Assignment& assigned = leaver.assigned;
+  std::string obstacle = obstacle_to_stepping_out(pool, checks, leaver);
+  const bool had_begun = std::exchange(assigned.steps_out, obstacle.empty());
+  if (!obstacle.empty()) return obstacle;
+  if (!had_begun) {
+    assigned.stepped_out_at = pool.now;
+    leaver.awaited_until = pool.now + pool.policy.restart_wait;
+    repairer.review_heaps_on(leaver);
+  }
+  const std::size_t memberships = count_memberships(pool, leaver);
+  if (memberships > 0 && pool_can_spare(pool, leaver) &&
+      pool.now - assigned.stepped_out_at < kStuckAfter) {
+    return fmt::format("{} shards have yet to get a substitute", memberships);
+  }
+  // That this is stored shows that the leader has not been deposed.
+  if (!std::exchange(assigned.let_go, true)) pool.catalog.store_draining(leaver, false);
+  return {};
+}
+
 }  // namespace
 
 bool pool_can_spare(Pool& pool, const Server& leaver) {
@@ -102,6 +150,9 @@ std::string advance_departure(Pool& pool, Repairer& repairer, TwinChecks& checks
   if (!pool.standstill.empty()) return pool.standstill;
   if (!leaver.reported || leaver.restarting || !pool.has_heard_every_server())
     return "the leader is hearing the servers";
+  if (leaver.has_disk() && !leaver.assigned.draining && pool.policy.restart_wait > Duration{})
+    return step_out(pool, repairer, checks, leaver);
+  leaver.assigned.steps_out = false;
 
   const Server* awaited = expected_back(pool, leaver, /*even_if_stuck=*/!leaver.assigned.draining);
   const bool hands_over = pool_can_spare(pool, leaver) && !drain_is_stuck(pool, leaver);
@@ -113,10 +164,8 @@ std::string advance_departure(Pool& pool, Repairer& repairer, TwinChecks& checks
     repairer.review_heaps_on(leaver);
   }
   if (needed == 0) {
-    if (const std::size_t unchecked = count_unchecked_twins(pool, checks, leaver); unchecked > 0) {
-      return fmt::format("the other copies of {} shards are not yet known to be free of corruption",
-                         unchecked);
-    }
+    if (const std::size_t unchecked = count_unchecked_twins(pool, checks, leaver); unchecked > 0)
+      return describe_unchecked(unchecked);
     leaver.assigned.let_go = true;
     return {};
   }

@@ -1,7 +1,10 @@
 // Decides when a server that has been asked to stop may go.
 //
-// It is drained first, as soon as the others have the room. Only if they never will, because the
-// pool is too small and no server is expected back, does it go with copies, and then only while
+// One with a disk keeps its copies, and substitutes take its places until it is back. It goes once
+// each copy has a complete and sound twin that stays, so a whole failure domain may go together.
+//
+// Any other is drained first, as soon as the others have the room. Only if they never will, because
+// the pool is too small and no server is expected back, does it go with copies, and then only while
 // each of them has a complete and sound twin on a server that no leader has let go.
 #pragma once
 

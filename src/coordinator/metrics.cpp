@@ -78,6 +78,8 @@ void add_server(Series& series, const ServerStatus& server) {
              server.draining || server.let_go, labels);
   series.add("farheap_pool_server_avoided", "Whether it has lately been slow or flapping.",
              server.avoided, labels);
+  series.add("farheap_pool_server_awaited", "Whether repairs are waiting for its return.",
+             server.awaited, labels);
   series.add("farheap_pool_server_has_disk", "Whether it has a data_dir.", server.has_disk, labels);
   series.add("farheap_pool_server_shards", "Copies of shards on it.", server.shards, labels);
   series.add("farheap_pool_server_used_bytes", "Its footprint.", server.used_bytes, labels);

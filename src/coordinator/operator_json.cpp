@@ -19,6 +19,7 @@ Json server_json(const ServerStatus& server) {
           {"disk", server.has_disk},
           {"draining", server.draining},
           {"avoided", server.avoided},
+          {"awaited", server.awaited},
           {"linked_ms", server.linked_for / std::chrono::milliseconds(1)},
           {"workers", server.workers},
           {"capacity_bytes", server.capacity_bytes},
@@ -28,6 +29,7 @@ Json server_json(const ServerStatus& server) {
           {"heaps", server.heaps},
           {"no_datagram_heaps", server.no_datagram_heaps},
           {"small_datagram_heaps", server.small_datagram_heaps},
+          {"repaired_bytes", server.repaired_bytes},
           {"busy_percent", server.busy_percent},
           {"reads_per_s", std::llround(server.reads_per_s)},
           {"writes_per_s", std::llround(server.writes_per_s)}};

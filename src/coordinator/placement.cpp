@@ -154,17 +154,12 @@ class Dealer {
   std::vector<Server*> seconds_;
 };
 
-bool has_too_many_spans(const Shard& shard, ServerId id) {
-  return std::cmp_greater_equal(std::ranges::count(shard.ousted, id, &protocol::OustedCopy::server),
-                                kMostSpansOfAServer);
-}
+}  // namespace
 
 bool has_room(const Server& server, std::uint64_t bytes, bool counting_credit) {
   const std::uint64_t taken = counting_credit ? server.committed_bytes() : server.latest.used_bytes;
   return taken + server.assigned.incoming_bytes + bytes <= server.about.capacity_bytes;
 }
-
-}  // namespace
 
 bool busy_moving(const Server& server) {
   const Assignment& assigned = server.assigned;
@@ -206,6 +201,7 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
   for (auto& [id, server] : pool_.roster.servers()) {
     if (!server.audible || shard.find_member(id) != nullptr || shard.is_set_aside(id) ||
         !has_room(server, bytes, false) || (must_be_empty && shard.holds(id)) ||
+        (server.assigned.steps_out && pool_.roster.at(leaver).up()) ||
         (has_too_many_spans(shard, id) && !pool_.roster.at(leaver).given_up())) {
       continue;
     }

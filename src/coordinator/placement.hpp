@@ -21,6 +21,9 @@ enum class Need : std::uint8_t { kPlanned, kCutOff, kDown };
 /// Whether the server takes part in as many planned moves as it should. Repairs are not limited.
 bool busy_moving(const Server& server);
 
+/// Whether it can take that much beyond what is on its way to it.
+bool has_room(const Server& server, std::uint64_t bytes, bool counting_credit);
+
 /// Lays out a new heap's shards. Needs two servers that take shards.
 void place_new_heap(Pool& pool, Heap& heap);
 

@@ -18,6 +18,9 @@ struct Policy {
   /// The silence after which a server is replaced. It is a quarter of this when a client cannot
   /// reach the server either, and nothing when the server's port refuses connections.
   Duration server_timeout = std::chrono::seconds(3);
+  /// How long the shards of a server with a disk wait for it, once it has been stopped on purpose.
+  /// With zero, it is drained as one with no disk is.
+  Duration restart_wait = std::chrono::minutes(30);
   /// The silence after which a heap's owner can be replaced without `take_over`.
   Duration owner_timeout = std::chrono::seconds(3);
   /// Whether shards move to even out the servers. They always move off a full one.

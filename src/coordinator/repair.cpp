@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "coordinator/catch_up.hpp"
 #include "coordinator/shard_review.hpp"
 #include "coordinator/spans.hpp"
 #include "protocol/released_copy.hpp"
@@ -17,7 +18,10 @@ using protocol::Member;
 using protocol::Shard;
 
 constexpr Duration kSweepInterval = 250ms;
-constexpr Duration kOneSlowServerIn = 30s;
+constexpr Duration kSlownessRememberedFor = 30s;
+constexpr Duration kDoubtfulSlownessLasts = 1s;
+/// An owner reports only when a late answer comes.
+constexpr Duration kLongestGapInSlowReports = 2s;
 
 void count_transfers(Pool& pool, const Heap& heap, ShardIndex index) {
   const Shard& shard = heap.record.shards[index];
@@ -33,6 +37,7 @@ void count_transfers(Pool& pool, const Heap& heap, ShardIndex index) {
     target.assigned.incoming_bytes += bytes - target.bytes_in(heap.id(), index);
     ++target.assigned.transfers;
     if (shard.members.size() == 2 && member.source != 0) target.assigned.repairing = true;
+    if (member.source == 0 && awaits_return(pool, shard)) target.assigned.is_substitute = true;
   }
   // With no complete member, nobody reports how the shard has grown, and these allow for that.
   const bool size_is_known = std::ranges::any_of(shard.members, &Member::complete);
@@ -145,18 +150,38 @@ void Repairer::complain(Heap& heap, Server& server) {
   }
 }
 
-void Repairer::note_slow(Heap& heap, Server& server) {
-  // If several are slow, the cause is likelier to be load, which repairs would add to.
-  const bool another_was = slow_server_ != server.id() && slow_server_ != 0 &&
-                           pool_.now - slow_reported_at_ < kOneSlowServerIn;
-  // The same goes for one that is busy with a repair.
-  const bool in_repair = std::ranges::any_of(heap.record.shards, [&](const Shard& shard) {
-    return shard.members.size() == 2 && !shard.lost && shard.find_member(server.id()) != nullptr &&
-           !std::ranges::all_of(shard.members, &Member::complete);
+// If several are slow, or one that is being filled, the cause may be load, which repairs would add
+// to. So the reports must then last, and only a few servers can be slow together.
+bool Repairer::believes_slow(const Server& server, bool is_being_filled) {
+  std::erase_if(slow_at_, [this](const auto& entry) {
+    return pool_.now - entry.second >= kSlownessRememberedFor;
   });
-  if (another_was || in_repair || pool_.roster.overloaded()) return;
-  slow_server_ = server.id();
-  slow_reported_at_ = pool_.now;
+  Streak& reports = slow_reports_[server.id()];
+  reports.expect_next_within(kLongestGapInSlowReports);
+  const Duration lasted = reports.extend(pool_.now);
+  std::erase_if(slow_reports_,
+                [this](const auto& entry) { return !entry.second.active(pool_.now); });
+  if (!slow_at_.contains(server.id())) {
+    if ((is_being_filled || !slow_at_.empty()) && lasted < kDoubtfulSlownessLasts) return false;
+    if (slow_at_.size() >= std::max<std::size_t>(2, pool_.roster.audible_count() / 8)) return false;
+  }
+  slow_at_[server.id()] = pool_.now;
+  return true;
+}
+
+void Repairer::note_slow(Heap& heap, Server& server) {
+  bool is_source = false;
+  bool is_target = false;
+  for (const Shard& shard : heap.record.shards) {
+    const Member* own = shard.find_member(server.id());
+    if (own == nullptr || shard.members.size() != 2 || shard.lost ||
+        std::ranges::all_of(shard.members, &Member::complete)) {
+      continue;
+    }
+    (own->complete() ? is_source : is_target) = true;
+  }
+  // A repair makes its source slow, and writes could not be freed of that server anyway.
+  if (is_source || pool_.roster.overloaded() || !believes_slow(server, is_target)) return;
   pool_.roster.avoid(server, "is slow");
   heap.slow_reports[server.id()].extend(pool_.now);
   review(heap.id());
@@ -228,7 +253,7 @@ void Repairer::recount_transfers() {
     server.assigned.incoming_bytes = server.assigned.outgoing_bytes = server.assigned.ousted_bytes =
         0;
     server.assigned.transfers = 0;
-    server.assigned.repairing = false;
+    server.assigned.repairing = server.assigned.is_substitute = false;
   }
   for (const HeapId id : pool_.unsettled) {
     const Heap* heap = pool_.catalog.find(id);

@@ -6,6 +6,7 @@
 // cannot reach it.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "coordinator/placement.hpp"
@@ -46,13 +47,14 @@ class Repairer {
   void run();
 
  private:
+  bool believes_slow(const Server& server, bool is_being_filled);
   void recount_transfers();
   void check_domains();
 
   Pool& pool_;
   std::set<HeapId> due_;
-  ServerId slow_server_ = 0;
-  Instant slow_reported_at_;
+  std::map<ServerId, Streak> slow_reports_;
+  std::map<ServerId, Instant> slow_at_;  // When a report was last believed.
   bool recount_due_ = false;
   Instant sweep_at_;
 };

@@ -23,6 +23,8 @@ constexpr Duration kLongestAvoidance = 1h;
 constexpr Duration kSuspectedFor = 2s;
 constexpr Duration kWatchedFor = 1s;
 constexpr Duration kLeastWaitForLoading = 15s;
+/// Its disk most likely still has its copies, so this wait risks no data.
+constexpr Duration kCrashedServerAwaitedFor = 10s;
 /// A dead server's last heartbeats may come late, but not one after another for this long.
 constexpr Duration kSteadyFor = 4 * kHeartbeatInterval;
 /// More servers than one cut-off owner has, and more than a rack.
@@ -148,6 +150,8 @@ void Roster::note_restart(Server& server, Instant now) {
   if (!server.restarting || server.reported) return;
   server.ended_at.reset();
   server.stop_asked_at.reset();
+  server.assigned.steps_out = false;
+  if (std::exchange(server.wants_to_stop, false)) server.avoided_until = {};
   if (server.heaps.empty()) return;
   server.returned_at = now;
   server.others_expected_until =
@@ -298,8 +302,17 @@ void Roster::judge(Server& server, Instant now) {
   }
 }
 
+void Roster::expect_back(Server& server) const {
+  Duration wait = policy_.server_timeout;
+  if (server.has_disk())
+    wait = server.wants_to_stop ? policy_.restart_wait : std::max(wait, kCrashedServerAwaitedFor);
+  // One that keeps failing before its copies have passed must not hold repairs up for ever.
+  if (!server.has_doubts) server.awaited_until = server.heard_at + wait;
+}
+
 void Roster::set_liveness(Server& server, Liveness liveness, const std::string& reason) {
   if (server.liveness == liveness) return;
+  if (server.up()) expect_back(server);
   server.liveness = liveness;
   server.audible = server.audible && server.up();
   changes_.push_back(server.id());

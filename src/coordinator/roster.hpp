@@ -43,7 +43,10 @@ struct Assignment {
   std::uint32_t transfers = 0;       // Fills that it is the target or the source of.
   Instant transferring_at;           // When it last had any.
   bool repairing = false;            // One of those fills is a repair, and has a source.
+  bool is_substitute = false;        // One waits for the server that it has replaced.
   bool draining = false;
+  bool steps_out = false;  // It is giving its places to substitutes, to stop with its copies.
+  Instant stepped_out_at;
   bool let_go = false;  // It has been told that it may stop.
 };
 
@@ -93,6 +96,8 @@ struct Server {
   Instant suspected_until;  // A client has lately failed to reach it.
   Instant watched_until;    // The leader is waiting for it, whether or not it holds copies.
   std::optional<Instant> stop_asked_at;  // It wants to leave.
+  bool wants_to_stop = false;            // The same, which a standby knows too.
+  Instant awaited_until;                 // Its shards' repairs may wait for its return.
   Instant went_down_at;
   Instant avoided_until;   // It has been slow or flapping, and gets shards only in need.
   Duration avoided_for{};  // The last time.
@@ -116,7 +121,9 @@ struct Server {
   /// Whether what it held is certainly gone, and whether that or an operator's word says so.
   bool dead() const { return ended() && !has_disk(); }
   bool given_up() const { return dead() || forgotten; }
-  bool takes_shards() const { return audible && !assigned.draining && !restarting; }
+  bool takes_shards() const {
+    return audible && !assigned.draining && !assigned.steps_out && !restarting;
+  }
   Instant last_heartbeat_at() const { return joined_at != Instant{} ? heard_at : Instant{}; }
   std::uint64_t committed_bytes() const { return latest.used_bytes + latest.credit_bytes; }
   /// What it will store once the transfers under way have ended.
@@ -168,6 +175,7 @@ class Roster {
 
  private:
   void set_liveness(Server& server, Liveness liveness, const std::string& reason);
+  void expect_back(Server& server) const;
   void count_silence(Duration elapsed, Instant now);
   void count_suspects(Instant now);
   static void note_restart(Server& server, Instant now);

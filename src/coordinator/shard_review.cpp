@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "coordinator/catch_up.hpp"
 #include "coordinator/kept_copies.hpp"
 #include "coordinator/placement.hpp"
 #include "coordinator/ration.hpp"
@@ -70,8 +71,10 @@ class Review {
            found->second.length(pool_.now) >= kComplaintsBelievedAfter;
   }
 
+  bool is_absent(ServerId id) const { return !server(id).up() || server(id).assigned.steps_out; }
+
   bool failed(const Member& member) const {
-    return !server(member.server).up() || has_stuck_check(member.server) || slow(member.server) ||
+    return is_absent(member.server) || has_stuck_check(member.server) || slow(member.server) ||
            lasting(heap_.complaints, member.server) ||
            (!member.complete() && lasting(heap_.stalls, member.server));
   }
@@ -93,7 +96,7 @@ class Review {
   }
 
   Need need_to_leave(ServerId id) const {
-    if (!server(id).up()) return Need::kDown;
+    if (is_absent(id)) return Need::kDown;
     return lasting(heap_.complaints, id) ? Need::kCutOff : Need::kPlanned;
   }
 
@@ -107,6 +110,14 @@ class Review {
   /// Whether the other servers can supply every saved write.
   bool others_suffice(const Shard& shard, ServerId leaver) const {
     return covered(shard, [&](ServerId id) { return id != leaver && can_supply(shard, id); });
+  }
+
+  /// The same, of those that have reported that epoch.
+  bool others_suffice(const Shard& shard, ServerId leaver, Epoch epoch) const {
+    return covered(shard, [&](ServerId id) {
+      const protocol::HeapReport* report = server(id).report_on(heap_.id());
+      return id != leaver && can_supply(shard, id) && report != nullptr && report->epoch >= epoch;
+    });
   }
 
   /// A copy that a disk has lost is refilled where it was. Until the others are known to suffice it
@@ -123,11 +134,13 @@ class Review {
         if (!server(id).restarting) heap_.stuck_checks[{id, index}].extend(pool_.now);
         continue;
       }
+      // Should they restart first, they may need its word.
+      if (!shard.lost && !others_suffice(shard, id, shard.epoch)) continue;
       pool_.actions.events.push_back(
           fmt::format("the disk of server {} has an old or damaged copy of shard {} of heap {}, so "
                       "that copy goes",
                       server(id).about.address, index, hex_id(heap_.id())));
-      empty_copy(shard, id, heap_.next_epoch());
+      empty_doubted_copy(shard, id, heap_.next_epoch());
       if (shard.holds(id)) server(id).assigned.incoming_bytes += pool_.shard_bytes(heap_, index);
       if (!shard.has_earliest_writes()) give_up_old_copies(shard);
       pool_.catalog.set_shard(heap_, index, std::move(shard));
@@ -151,7 +164,8 @@ class Review {
     kept.hear_members();
     kept.hear_holders();
     if (!never_written_ && kept.awaits_owner()) return store();
-    for (const Member& member : before.members) {
+    take_back_returned_server(shard, index);
+    for (const Member& member : std::vector(shard.members)) {
       if (failed(*shard.find_member(member.server))) {
         replace(shard, index, member.server);
       } else if (shard.lost && server(member.server).assigned.draining) {
@@ -248,6 +262,30 @@ class Review {
     if (never_written_) std::ranges::find(shard.members, target->id(), &Member::server)->since = 0;
   }
 
+  /// The complete member, if it is well and the other is a substitute. Otherwise null.
+  const Member* survivor_of(const Shard& shard) const {
+    if (shard.members.size() != 2 || shard.lost || may_be_uneven(shard)) return nullptr;
+    const std::size_t place = shard.members[0].complete() ? 0 : 1;
+    const Member& survivor = shard.members[place];
+    const auto complaints = heap_.complaints.find(survivor.server);
+    const bool is_well =
+        survivor.complete() && !failed(survivor) && !is_in_doubt(survivor.server) &&
+        (complaints == heap_.complaints.end() || !complaints->second.active(pool_.now));
+    return is_well && earliest_held(shard, shard.members[1 - place].server) != 0 ? &survivor
+                                                                                 : nullptr;
+  }
+
+  void take_back_returned_server(Shard& shard, ShardIndex index) {
+    const Member* survivor = survivor_of(shard);
+    if (survivor == nullptr || !server(survivor->server).audible) return;
+    Server* returned = find_returned_server(pool_, heap_, index, shard, server(survivor->server));
+    if (returned == nullptr) return;
+    const ServerId substitute = shard.members[survivor == shard.members.data() ? 1 : 0].server;
+    placer().book(substitute, *returned, role_of(shard, substitute),
+                  excess(pool_.shard_bytes(heap_, index), returned->bytes_in(heap_.id(), index)));
+    oust(shard, substitute, returned->id(), heap_.next_epoch());
+  }
+
   /// No server joins an uneven shard with what it held. So when none is spare, one gives that up.
   bool readmit_empty(Shard& shard, ShardIndex index, ServerId leaver) {
     const Need need = need_to_leave(leaver);
@@ -285,13 +323,8 @@ class Review {
   /// which costs nothing, and goes only when a whole copy has been heard from after that.
   bool ready_to_drop(Shard& shard, ServerId leaver) {
     Member& middle = shard.members[1];
-    if (middle.server == leaver) {
-      return covered(shard, [&](ServerId id) {
-        const protocol::HeapReport* report = server(id).report_on(heap_.id());
-        return id != leaver && can_supply(shard, id) && report != nullptr &&
-               report->epoch >= std::max(shard.epoch, heap_.leaver_changed_in);
-      });
-    }
+    if (middle.server == leaver)
+      return others_suffice(shard, leaver, std::max(shard.epoch, heap_.leaver_changed_in));
     if (!failed(middle)) {
       std::swap(middle, *std::ranges::find(shard.members, leaver, &Member::server));
       heap_.leaver_changed_in = heap_.next_epoch();
@@ -333,6 +366,10 @@ class Review {
     const auto usable = [&](ServerId id) {
       return server(id).up() && !shard.is_set_aside(id) && !is_in_doubt(id);
     };
+    if (survivor_of(shard) != nullptr && awaits_return(pool_, shard)) {
+      for (Member& member : shard.members) member.source = 0;
+      return;
+    }
     const ServerId pilot = first_to_fill(shard);
     for (Member& member : shard.members) {
       if (member.complete()) continue;

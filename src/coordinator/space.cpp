@@ -260,7 +260,9 @@ Space measure_space(Roster& roster, const Server* leaver) {
   for (const Server* server : counted_servers(roster)) {
     space.used_bytes += server->latest.used_bytes;
     space.credit_bytes += server->latest.credit_bytes;
-    if (server->assigned.draining || server == leaver) continue;
+    // One that steps out counts until it has gone, unless another would go on the strength of that.
+    const bool goes_too = leaver != nullptr && server->assigned.steps_out;
+    if (server->assigned.draining || server == leaver || goes_too) continue;
     ++space.staying_servers;
     space.capacity_bytes += server->about.capacity_bytes;
     second_largest = std::max(second_largest, std::min(largest, server->about.capacity_bytes));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "base/check.hpp"
 #include "protocol/returned_copy.hpp"
@@ -13,6 +14,11 @@ using protocol::Member;
 using protocol::OustedCopy;
 using protocol::ServerId;
 using protocol::Shard;
+
+bool has_too_many_spans(const Shard& shard, ServerId id) {
+  return std::cmp_greater_equal(std::ranges::count(shard.ousted, id, &OustedCopy::server),
+                                kMostSpansOfAServer);
+}
 
 Epoch held_between(const Shard& shard, const ServerTest& usable, Epoch unused) {
   Epoch since = unused;
@@ -31,15 +37,6 @@ std::set<ServerId> servers_in(const Shard& shard) {
   for (const Member& member : shard.members) holders.insert(member.server);
   for (const OustedCopy& copy : shard.ousted) holders.insert(copy.server);
   return holders;
-}
-
-Epoch earliest_held(const Shard& shard, ServerId id) {
-  const Member* member = shard.find_member(id);
-  Epoch since = member != nullptr ? member->since : std::numeric_limits<Epoch>::max();
-  for (const OustedCopy& copy : shard.ousted) {
-    if (copy.server == id) since = std::min(since, copy.since);
-  }
-  return since;
 }
 
 Epoch held_since(const Shard& shard, const Member& member) {
@@ -159,6 +156,15 @@ void empty_copy(Shard& shard, ServerId server, Epoch epoch) {
   if (member == shard.members.end()) return;
   *member = {server, epoch};
   if (may_be_uneven(shard)) std::rotate(member, member + 1, shard.members.end());
+}
+
+void empty_doubted_copy(Shard& shard, ServerId server, Epoch epoch) {
+  const Epoch idle_since = shard.epoch;
+  // That its span starts later than before is how the server knows.
+  const bool starts_later = idle_since > earliest_held(shard, server);
+  empty_copy(shard, server, epoch);
+  const auto member = std::ranges::find(shard.members, server, &Member::server);
+  if (member != shard.members.end() && starts_later && !shard.lost) member->since = idle_since;
 }
 
 void begin_move(Shard& shard, ServerId from, ServerId to, Epoch epoch) {

@@ -14,6 +14,7 @@ using protocol::ServerTest;
 /// Each span may yet bridge a gap, and a server that comes and goes must not swell the record for
 /// ever. So with this many it is admitted again only in place of a member that is given up.
 inline constexpr std::size_t kMostSpansOfAServer = 8;
+bool has_too_many_spans(const protocol::Shard& shard, protocol::ServerId id);
 
 /// The first epoch from which the copies on servers that pass `usable` hold, between them, every
 /// saved write. Nothing has been saved in the epoch `unused`, or later.
@@ -27,9 +28,6 @@ bool covered(const protocol::Shard& shard, const ServerTest& usable,
 protocol::Epoch held_since(const protocol::Shard& shard, const protocol::Member& member);
 
 std::set<protocol::ServerId> servers_in(const protocol::Shard& shard);
-
-/// The first epoch of any span on the server.
-protocol::Epoch earliest_held(const protocol::Shard& shard, protocol::ServerId id);
 
 /// Nothing was saved in the epochs [since, until), so a span that reaches them covers them too.
 /// Returns whether any has grown.
@@ -74,6 +72,10 @@ void admit_empty(protocol::Shard& shard, protocol::ServerId leaver, protocol::Se
 
 /// Takes all that the server held off the record. If it is a member, it stays one from `epoch` on.
 void empty_copy(protocol::Shard& shard, protocol::ServerId server, protocol::Epoch epoch);
+
+/// The same for a copy that has been in doubt throughout the shard's epoch. Nothing was saved in
+/// that if it is a member, so its new span includes it, and it can vouch for the other members.
+void empty_doubted_copy(protocol::Shard& shard, protocol::ServerId server, protocol::Epoch epoch);
 
 /// Starts a planned move. The leaver goes in the middle of the three members, which is how any
 /// coordinator knows whom to drop, and the newcomer on the side that it is to end up on.

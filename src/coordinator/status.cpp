@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "coordinator/catch_up.hpp"
 #include "coordinator/pool.hpp"
 #include "coordinator/restarts.hpp"
 #include "coordinator/space.hpp"
@@ -26,22 +27,25 @@ const char* state_of(const Server& server, const Pool& pool) {
 }
 
 ServerStatus describe(const Server& server, const Pool& pool) {
-  ServerStatus status{.id = hex_id(server.id()),
-                      .address = server.about.address,
-                      .failure_domain = server.about.failure_domain,
-                      .state = state_of(server, pool),
-                      .has_disk = server.has_disk(),
-                      .draining = server.assigned.draining,
-                      .let_go = server.assigned.let_go,
-                      .avoided = pool.now < server.avoided_until,
-                      .workers = server.about.workers,
-                      .capacity_bytes = server.about.capacity_bytes,
-                      .shards = server.assigned.copies,
-                      .heaps = server.assigned.copies_by_heap.size()};
+  ServerStatus status{
+      .id = hex_id(server.id()),
+      .address = server.about.address,
+      .failure_domain = server.about.failure_domain,
+      .state = state_of(server, pool),
+      .has_disk = server.has_disk(),
+      .draining = server.assigned.draining,
+      .let_go = server.assigned.let_go,
+      .avoided = pool.now < server.avoided_until,
+      .awaited = !server.up() && server.assigned.copies > 0 && is_expected_back(server, pool.now),
+      .workers = server.about.workers,
+      .capacity_bytes = server.about.capacity_bytes,
+      .shards = server.assigned.copies,
+      .heaps = server.assigned.copies_by_heap.size()};
   if (!server.up()) return status;
   if (server.link != 0) status.linked_for = pool.now - server.joined_at;
   status.used_bytes = server.latest.used_bytes;
   status.credit_bytes = server.latest.credit_bytes;
+  status.repaired_bytes = server.latest.repaired_bytes;
   status.busy_percent = server.latest.busy_percent;
   status.reads_per_s = server.rates.reads_per_s;
   status.writes_per_s = server.rates.writes_per_s;

@@ -23,12 +23,14 @@ struct ServerStatus {
   bool draining = false;
   bool let_go = false;   // It asked to stop, and was told that it may.
   bool avoided = false;  // It has lately been slow or flapping.
+  bool awaited = false;  // Its shards' repairs wait for its return.
   std::uint32_t workers = 0;
   std::uint64_t capacity_bytes = 0;
   std::uint64_t used_bytes = 0;
   std::uint64_t credit_bytes = 0;
   std::uint64_t shards = 0;
   std::uint64_t heaps = 0;
+  std::uint64_t repaired_bytes = 0;  // Since it started.
   std::uint32_t busy_percent = 0;
   Duration linked_for{};
   double reads_per_s = 0;

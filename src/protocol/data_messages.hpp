@@ -292,6 +292,18 @@ struct Pull {
 inline constexpr ContainerId kKeptForUndo = (ContainerId{1} << 63) + 1;
 inline constexpr ContainerId kHeldWrites = kKeptForUndo + 1;
 
+/// The same as the pull, but it leaves out the objects and tombstones up to a version, which the
+/// puller has from an earlier span. The source must be at exactly the shard epoch, so a page's
+/// watermark covers no write that was saved after the puller had been ousted.
+struct PullNewer {
+  /// A source that knows this request gives it as `next_container` in its pages of `kHeldWrites`.
+  static constexpr ContainerId kOffer = kHeldWrites + 1;
+
+  Pull from;
+  Version above;
+  FARHEAP_FIELDS(from, above)
+};
+
 /// What a filling member pulls to answer a read: one container's objects and tombstones with a hash
 /// below `until_hash`. The source must be at exactly the shard epoch. The last page's `next` is
 /// `until_hash`.
@@ -349,7 +361,7 @@ struct PullUnchecked {
 struct DataRequest {
   using Body = std::variant<Hello, Ping, Write, AskCredit, Read, Mend, Scan, Count, CallAgent,
                             ReadTail, Pull, SaveNotice, ClaimCredit, PullStretch, AskState,
-                            PullTail, PullUnchecked, Freeze, Thaw, ReleaseShard>;
+                            PullTail, PullUnchecked, Freeze, Thaw, ReleaseShard, PullNewer>;
   std::uint64_t id = 0;
   Body body;
   FARHEAP_FIELDS(id, body)

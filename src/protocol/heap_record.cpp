@@ -1,6 +1,7 @@
 #include "protocol/heap_record.hpp"
 
 #include <algorithm>
+#include <limits>
 
 namespace farheap::protocol {
 namespace {
@@ -114,6 +115,15 @@ Epoch Shard::reach_with_source(const Member& member) const {
 
 bool Shard::source_completes(const Member& member) const {
   return !lost && !member.complete() && member.source != 0 && reach_with_source(member) == 0;
+}
+
+Epoch earliest_held(const Shard& shard, ServerId id) {
+  const Member* member = shard.find_member(id);
+  Epoch since = member != nullptr ? member->since : std::numeric_limits<Epoch>::max();
+  for (const OustedCopy& copy : shard.ousted) {
+    if (copy.server == id) since = std::min(since, copy.since);
+  }
+  return since;
 }
 
 const std::string* HeapRecord::address_of(ServerId server) const {

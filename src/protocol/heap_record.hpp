@@ -109,6 +109,9 @@ struct Shard {
   FARHEAP_FIELDS(epoch, members, ousted, lost)
 };
 
+/// The first epoch of any span on the server.
+Epoch earliest_held(const Shard& shard, ServerId id);
+
 struct ServerAddress {
   ServerId server = 0;
   std::string address;  // host:port of its stream listener.

@@ -24,9 +24,10 @@ inline FillReport unchecked_note(HeapId heap, ShardIndex shard) {
 /// The same goes for every copy that any record gives the server.
 inline FillReport restarting_note() { return unchecked_note(0, 0); }
 
-/// The copy that the record of this epoch gives the server was damaged or old, and is gone.
-inline FillReport missing_note(HeapId heap, ShardIndex shard, Epoch record_epoch) {
-  return {heap, shard, record_epoch, kMissingNoteSource, FillState::kDone};
+/// The copy whose span starts in that epoch was damaged or is old, and will never pass. An old one
+/// stays for others to be compared with, until a record starts its span later.
+inline FillReport missing_note(HeapId heap, ShardIndex shard, Epoch since) {
+  return {heap, shard, since, kMissingNoteSource, FillState::kDone};
 }
 
 /// Every heap that names the server, with the epoch of a record in which each of its shards has got

@@ -42,6 +42,8 @@ farheap_bench_test(DirtyStorm dirty-storm ${small} --servers 2 --seconds 1)
 farheap_bench_test(PausedPool paused-pool ${small} --servers 2 --rate 2e4 --pause 1s)
 farheap_bench_test(FullPool full-pool --data 32MiB --cores 2 --seconds 0.5)
 farheap_bench_test(Failover failover --held-gb 0.04 --cores 2 --workers 1 --rate 2e4)
+farheap_bench_test(CatchUp catch-up --cap 32MiB --data 32MiB --cores 2 --servers 3 --racks 3 --rate
+                   2e4 --disk --absence stop --away 200ms)
 farheap_bench_test(Repair repair --cap 32MiB --data 32MiB --servers 3)
 farheap_bench_test(Clone clone ${small} --servers 3 --rate 2e4 --transfers 2000 --before 100ms)
 farheap_bench_test(Churn churn ${small} --servers 3 --seconds 1 --rate 2e4)

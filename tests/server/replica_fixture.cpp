@@ -170,7 +170,8 @@ std::uint64_t ReplicaTest::tombstones(protocol::ServerId id) {
 
 std::optional<protocol::FillState> ReplicaTest::fill_state(protocol::ServerId id) {
   const auto fills = server(id).reporter.heartbeat(now_).fills;
-  return fills.empty() ? std::nullopt : std::optional(fills.front().state);
+  const auto first = std::ranges::find(fills, record.heap, &protocol::FillReport::heap);
+  return first == fills.end() ? std::nullopt : std::optional(first->state);
 }
 
 void ReplicaTest::publish(const std::vector<protocol::ServerId>& servers) {

@@ -42,6 +42,11 @@ add_test(NAME Simulator.ClonesWithDisks COMMAND farheap-sim --clones --disks --s
 add_test(NAME Simulator.ClonesInAFullPool COMMAND farheap-sim --clones --disks --full-pool --seeds
                                                   ${full_disk_seeds})
 
+math(EXPR absence_seeds "${seeds} / 2")
+add_test(NAME Simulator.Absences COMMAND farheap-sim --absences --seeds ${absence_seeds})
+add_test(NAME Simulator.AbsencesWithDisks COMMAND farheap-sim --absences --disks --seeds
+                                                  ${absence_seeds})
+
 # The first violation of the first seed that fails must be a wrong read.
 foreach(bug one-ack incomplete-read no-levelling)
   add_test(NAME Simulator.Catches.${bug} COMMAND farheap-sim-planted --seeds 1000 --most-failures 1)

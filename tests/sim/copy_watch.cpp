@@ -8,25 +8,25 @@ namespace farheap::sim {
 
 using protocol::Epoch;
 
-bool CopyWatch::is_kept(protocol::Shard shard, Epoch idle_since) const {
+bool CopyWatch::is_kept(protocol::ShardIndex index, protocol::Shard shard, Epoch idle_since) const {
   coordinator::bridge_idle_epochs(shard, idle_since, UINT64_MAX);
-  return idle_since <= 1 || coordinator::covered(shard, runs_);
+  return idle_since <= 1 || coordinator::covered(shard, std::bind_front(keeps_, index));
 }
 
 void CopyWatch::check(const protocol::HeapRecord& before, const protocol::HeapRecord& after) {
   for (protocol::ShardIndex index = 0; index < after.shards.size(); ++index) {
     const auto doubt = doubts_.find(index);
     const bool in_doubt = doubt != doubts_.end();
-    if (coordinator::covered(after.shards[index], runs_)) {
+    if (coordinator::covered(after.shards[index], std::bind_front(keeps_, index))) {
       doubts_.erase(index);
       continue;
     }
     const bool is_new = before.heap != after.heap || before.shards.empty();
     const Epoch idle_since = in_doubt ? doubt->second.since : (is_new ? 1 : before.epoch);
     // A test has killed every copy.
-    if (!is_new && !is_kept(before.shards[index], in_doubt ? idle_since : before.epoch + 1))
+    if (!is_new && !is_kept(index, before.shards[index], in_doubt ? idle_since : before.epoch + 1))
       continue;
-    if (!is_kept(after.shards[index], idle_since)) {
+    if (!is_kept(index, after.shards[index], idle_since)) {
       world_.violate(
           fmt::format("record {} gives up the last whole copy of shard {}", after.epoch, index));
     } else if (!in_doubt && after.owner_token != 0) {

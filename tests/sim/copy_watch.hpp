@@ -16,7 +16,9 @@ namespace farheap::sim {
 
 class CopyWatch {
  public:
-  CopyWatch(World& world, protocol::ServerTest runs) : world_(world), runs_(std::move(runs)) {}
+  /// Whether a server still has its copy of a shard.
+  using Keeps = std::function<bool(protocol::ShardIndex, protocol::ServerId)>;
+  CopyWatch(World& world, Keeps keeps) : world_(world), keeps_(std::move(keeps)) {}
 
   void check(const protocol::HeapRecord& before, const protocol::HeapRecord& after);
   /// Whether this record calls the shard lost while its whole copy is displaced, and the owner who
@@ -32,10 +34,10 @@ class CopyWatch {
   };
 
   /// Whether running servers hold the whole shard, if nothing was saved from that epoch on.
-  bool is_kept(protocol::Shard shard, protocol::Epoch idle_since) const;
+  bool is_kept(protocol::ShardIndex index, protocol::Shard shard, protocol::Epoch idle_since) const;
 
   World& world_;
-  protocol::ServerTest runs_;
+  Keeps keeps_;
   std::map<protocol::ShardIndex, Doubt> doubts_;
 };
 

@@ -54,6 +54,11 @@ bool Simulation::keeps_data(protocol::ServerId id) const {
   return find_server(id) != nullptr;
 }
 
+bool Simulation::keeps_copy(protocol::ShardIndex shard, protocol::ServerId id) const {
+  const ServerNode* server = find_server(id);
+  return keeps_data(id) || (server != nullptr && !server->doubts(shard));
+}
+
 bool Simulation::is_corrupt_beyond_a_restarted_copy(Key key) const {
   const protocol::HeapId heap = record_.heap;
   const auto shard = protocol::shard_of(hash_of(heap, key), shape_.shards);

@@ -15,6 +15,7 @@ int main(int argc, char** argv) {
   bool full_pool = false;
   bool disks = false;
   bool clones = false;
+  bool absences = false;
   CLI::App app("Runs farheap's protocol code under simulated faults.");
   app.footer("With FARHEAP_SIM_TRACE=1 it prints each fault, record, write and read.");
   app.add_option("--seed", first, "The first seed")->capture_default_str();
@@ -23,6 +24,7 @@ int main(int argc, char** argv) {
   app.add_flag("--full-pool", full_pool, "Keep a pool of tiny servers full");
   app.add_flag("--disks", disks, "Give servers disks, cut their power and spoil them");
   app.add_flag("--clones", clones, "Keep taking and reading snapshots of the heap");
+  app.add_flag("--absences", absences, "Keep taking servers away, so that they must catch up");
   CLI11_PARSE(app, argc, argv);
 
   spdlog::set_level(spdlog::level::off);  // Servers log the faults of their disks.
@@ -30,12 +32,15 @@ int main(int argc, char** argv) {
   std::uint64_t failures = 0;
   std::uint64_t faults = 0;
   std::uint64_t reads = 0;
+  std::uint64_t catch_ups = 0;
   std::uint64_t lost_two = 0;
   std::uint64_t needed_operator = 0;
   std::uint64_t snapshots = 0;
   std::uint64_t failed_snapshots = 0;
   for (; seed - first < count && failures < most_failures; ++seed) {
-    const farheap::sim::SeedResult result = farheap::sim::run_seed(seed, full_pool, disks, clones);
+    const farheap::sim::SeedResult result =
+        farheap::sim::run_seed(seed, full_pool, disks, clones, absences);
+    catch_ups += result.catch_ups;
     snapshots += result.snapshots_checked;
     failed_snapshots += result.snapshots_failed;
     lost_two += result.lost_two ? 1 : 0;
@@ -44,16 +49,16 @@ int main(int argc, char** argv) {
     reads += result.reads_checked;
     if (result.violations.empty()) continue;
     ++failures;
-    fmt::print("seed {}: {}\n  replay: FARHEAP_SIM_TRACE=1 farheap-sim --seed {}{}{}{}\n", seed,
+    fmt::print("seed {}: {}\n  replay: FARHEAP_SIM_TRACE=1 farheap-sim --seed {}{}{}{}{}\n", seed,
                result.violations.front(), seed, full_pool ? " --full-pool" : "",
-               disks ? " --disks" : "", clones ? " --clones" : "");
+               disks ? " --disks" : "", clones ? " --clones" : "", absences ? " --absences" : "");
     std::fflush(stdout);
   }
   fmt::print(R"({{"seeds": {}, "failed_seeds": {}, "faults": {}, "reads_checked": {}, )"
              R"("seeds_that_lost_two": {}, "seeds_that_needed_an_operator": {}, )"
-             R"("snapshots_checked": {}, "snapshots_given_up": {}}})"
+             R"("snapshots_checked": {}, "snapshots_given_up": {}, "catch_ups": {}}})"
              "\n",
              seed - first, failures, faults, reads, lost_two, needed_operator, snapshots,
-             failed_snapshots);
+             failed_snapshots, catch_ups);
   return failures == 0 ? 0 : 1;
 }

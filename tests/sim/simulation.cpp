@@ -38,6 +38,16 @@ std::string describe(const protocol::HeapRecord& record) {
   return text;
 }
 
+std::size_t count_catch_ups(const protocol::HeapRecord& record) {
+  std::size_t count = 0;
+  for (const protocol::Shard& shard : record.shards) {
+    count += std::ranges::count_if(shard.members, [&](const protocol::Member& member) {
+      return member.since == record.epoch && earliest_held(shard, member.server) == 0;
+    });
+  }
+  return count;
+}
+
 }  // namespace
 
 void Simulation::start(const Shape& shape) {
@@ -96,9 +106,10 @@ std::size_t Simulation::add_server(std::uint64_t capacity_bytes) {
 void Simulation::start_server(std::size_t index) {
   servers[index] = nullptr;
   try {
-    servers[index] =
-        std::make_unique<ServerNode>(network, server_address(index), capacities_[index],
-                                     shape_.page_bytes, coordinator_addresses_, disk(index));
+    servers[index] = std::make_unique<ServerNode>(
+        network, server_address(index), capacities_[index], shape_.page_bytes,
+        coordinator_addresses_, disk(index),
+        shape_.racks == 0 ? "" : fmt::format("rack{}", index % shape_.racks));
   } catch (const Error& error) {
     // Its disk is full or has failed. systemd would try again too.
     world.trace("{} does not start: {}", server_address(index), error.what());
@@ -119,7 +130,9 @@ void Simulation::stop_server(std::size_t index, std::function<void()> then) {
 
 void Simulation::start_coordinator(std::size_t index) {
   coordinators[index] = nullptr;
-  const coordinator::Policy policy{.shard_count = shape_.shards, .rebalance = shape_.rebalance};
+  const coordinator::Policy policy{.shard_count = shape_.shards,
+                                   .restart_wait = shape_.restart_wait,
+                                   .rebalance = shape_.rebalance};
   coordinators[index] = std::make_unique<CoordinatorNode>(
       network, coordinator_addresses_[index], policy,
       [this](const coordinator::StoreRequest& request) { return apply(request); });
@@ -166,6 +179,7 @@ coordinator::StoreReply Simulation::apply(const coordinator::StoreRequest& reque
     if (world.tracing()) world.trace("{}", describe(*stored));
     if (stored->epoch < record_.epoch) continue;
     copies.check(without_erased_copies(record_), *stored);
+    catch_ups += count_catch_ups(*stored);
     record_ = std::move(*stored);
   }
   return reply;

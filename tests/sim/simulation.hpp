@@ -26,6 +26,8 @@ struct Shape {
   std::size_t page_bytes = 512;
   bool rebalance = false;
   std::size_t disks = 0;  // The first so many servers have one.
+  std::size_t racks = 0;  // Servers are dealt among so many. With none, each has its own.
+  Duration restart_wait = coordinator::Policy{}.restart_wait;
 };
 
 class Simulation {
@@ -100,10 +102,12 @@ class Simulation {
   World world;
   Network network{world};
   Model model{world};
-  CopyWatch copies{world, [this](protocol::ServerId id) { return keeps_data(id); }};
+  CopyWatch copies{world, std::bind_front(&Simulation::keeps_copy, this)};
   testing::MemoryStore etcd;
   /// How often a leader has needed `pool init`.
   std::size_t inits = 0;
+  /// How often a server has become a filling member again with the whole copy that it once had.
+  std::size_t catch_ups = 0;
   std::vector<std::unique_ptr<CoordinatorNode>> coordinators;
   std::vector<std::unique_ptr<ServerNode>> servers;
   std::vector<std::unique_ptr<Owner>> owners;
@@ -120,6 +124,8 @@ class Simulation {
   void note_mended_disks();
   /// Whether the server runs, or could again with all that it had.
   bool keeps_data(protocol::ServerId id) const;
+  /// That, or its copy of this shard has passed since its disk was spoiled.
+  bool keeps_copy(protocol::ShardIndex shard, protocol::ServerId id) const;
   std::uint64_t newest_roll() const;
   coordinator::StoreReply apply(const coordinator::StoreRequest& request);
   protocol::HeapRecord without_erased_copies(protocol::HeapRecord record) const;

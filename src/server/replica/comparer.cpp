@@ -65,9 +65,11 @@ void Comparer::review() {
     follow(copy, index, record);
     if (copy.check) judge(copy, name);
     const Standing standing = shard.standing();
-    if (standing == Standing::kRestored) notes.push_back(protocol::unchecked_note(heap, index));
-    if (standing == Standing::kMissing) {
-      notes.push_back(protocol::missing_note(heap, index, record->epoch));
+    if (standing == Standing::kRestored && !copy.is_old) {
+      notes.push_back(protocol::unchecked_note(heap, index));
+    } else if (standing != Standing::kCurrent) {
+      notes.push_back(protocol::missing_note(
+          heap, index, earliest_held(record->shards[index], holdings_.self())));
       with_missing_copies.insert(heap);
     }
     entry = standing == Standing::kCurrent ? copies_.erase(entry) : std::next(entry);
@@ -85,7 +87,7 @@ void Comparer::follow(Copy& copy, protocol::ShardIndex index,
   ShardCopy& shard = copy.heap->shard(index);
   const auto before = std::exchange(copy.record, std::move(record));
   // A copy that the briefing left out waits for the record that ends it.
-  if (shard.standing() != Standing::kRestored || copy.briefed_in == 0) {
+  if (shard.standing() != Standing::kRestored || copy.briefed_in == 0 || copy.is_old) {
     copy.check.reset();
   } else if (!copy.check || before->shards[index] != copy.record->shards[index]) {
     copy.check.emplace(copy.record->shards[index], holdings_.self(), shard.state(),
@@ -104,7 +106,7 @@ void Comparer::judge(Copy& copy, const Name& name) {
       shard.mark_compared(copies, holdings_.self(), copy.check->extent());
       return copy.check.reset();
     case CopyCheck::Verdict::kOld:
-      copy.heap->book_change(shard.abandon(lane_));
+      copy.is_old = true;
       return copy.check.reset();
     case CopyCheck::Verdict::kOpen:
       break;

@@ -14,8 +14,8 @@ namespace farheap::server {
 
 class Comparer {
  public:
-  Comparer(Holdings& holdings, Lane& lane, Outputs& outputs, PageMerger& merger)
-      : holdings_(holdings), lane_(lane), outputs_(outputs), merger_(merger) {}
+  Comparer(Holdings& holdings, Outputs& outputs, PageMerger& merger)
+      : holdings_(holdings), outputs_(outputs), merger_(merger) {}
 
   void begin(const protocol::Briefing& briefing);
   void waive(const protocol::WaiveCheck& waiver);
@@ -34,6 +34,7 @@ class Comparer {
     protocol::Epoch briefed_in = 0;
     std::shared_ptr<const protocol::HeapRecord> record;
     std::optional<CopyCheck> check;
+    bool is_old = false;
     std::set<protocol::ServerId> asked;
     Instant ask_at;
     Duration pause{};
@@ -65,7 +66,6 @@ class Comparer {
   Links::iterator forget(Links::iterator link);
 
   Holdings& holdings_;
-  Lane& lane_;
   Outputs& outputs_;
   PageMerger& merger_;
   std::map<Name, Copy> copies_;

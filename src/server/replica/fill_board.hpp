@@ -42,6 +42,8 @@ struct Fill {
   // These belong to whoever has claimed it.
   protocol::ContainerId next_container = protocol::kHeldWrites;
   std::uint64_t next_hash = 0;
+  /// The copy lacks nothing up to here. Empty until the source has offered to leave that out.
+  std::optional<protocol::Version> above;
   std::optional<Instant> unanswered_since;
   Instant not_before;
   int timeouts = 0;

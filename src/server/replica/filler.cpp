@@ -33,6 +33,7 @@ protocol::DataRequest::Body next_request(const Fill& fill) {
                       .shard_epoch = fill.asked_in,
                       .from_container = fill.next_container,
                       .from_hash = fill.next_hash};
+  if (fill.damage.empty() && fill.above) return protocol::PullNewer{pull, *fill.above};
   if (fill.damage.empty()) return pull;
   const auto [first, last] = fill.damage.front().hashes;
   pull.from_container = fill.damage.front().container;
@@ -190,6 +191,7 @@ bool Filler::on_frame(ConnectionId connection, std::string_view frame) {
     fill.twins.back().is_unchecked = !fill.twins.back().complete;
   }
   if (refusal != nullptr && (refusal->status == protocol::DataStatus::kBehind ||
+                             refusal->status == protocol::DataStatus::kStale ||
                              refusal->status == protocol::DataStatus::kNoSpace)) {
     retry_later(std::exchange(puller->fill, nullptr));
   } else {
@@ -209,6 +211,8 @@ bool Filler::on_close(ConnectionId connection) {
 void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
   if (!fill->damage.empty()) return take_twins_page(std::move(fill), page);
   if (fill->next_container == protocol::kHeldWrites) return take_held_page(std::move(fill), page);
+  ShardCopy& copy = fill->heap->shard(fill->shard);
+  if (!fill->above) copy.doubt_watermark(page.saved());
   const bool is_kept = fill->next_container == protocol::kKeptForUndo;
   Shortfall shortfall;
   bool has_all = false;
@@ -221,7 +225,6 @@ void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
   if (status != protocol::DataStatus::kOk || !page.finish(next_hash, next_container)) {
     return retry_later(std::move(fill));
   }
-  ShardCopy& copy = fill->heap->shard(fill->shard);
   fill->damage = std::move(shortfall.damage);
   if (shortfall.without_undo != protocol::Version{}) {
     std::ranges::copy(fill->damage, std::back_inserter(fill->awaiting_undo));
@@ -249,6 +252,8 @@ void Filler::take_held_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
     return retry_later(std::move(fill));
   }
   if (!next_hash) fill->next_container = 0;
+  if (!next_hash && next_container == protocol::PullNewer::kOffer)
+    fill->above = fill->heap->shard(fill->shard).whole_through();
   fill->next_hash = next_hash.value_or(0);
   go_on(std::move(fill));
 }

@@ -53,7 +53,9 @@ std::unique_ptr<Job> make_scan_job(Lane& lane, std::uint64_t id, Owner owner,
                                    const std::optional<Pulled>& pulled, std::size_t page_bytes);
 std::unique_ptr<Job> make_pull_job(Lane& lane, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
                                    const protocol::Pull& request, std::size_t page_bytes);
-/// Null if the shard has left the request's epoch.
+/// These two are null if the shard has left the request's epoch.
+std::unique_ptr<Job> make_pull_job(Lane& lane, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+                                   const protocol::PullNewer& request, std::size_t page_bytes);
 std::unique_ptr<Job> make_pull_job(Lane& lane, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
                                    const protocol::PullStretch& request, std::size_t page_bytes);
 std::unique_ptr<Job> make_agent_job(Lane& lane, std::uint64_t id, Owner owner,

@@ -135,6 +135,13 @@ Ledger::Strain Ledger::strain(bool filling) {
               (filling ? -firm_slack() : -spare) < std::max<std::int64_t>(unsold / 2, 0)};
 }
 
+bool Ledger::has_ample_room_for_tombstones() {
+  const std::lock_guard hold(lock_);
+  const std::int64_t unsold = limit_bytes_ - committed_bytes() + overhead();
+  const std::int64_t margin = capped(store_.budget().plan().held_bytes) - capacity_bytes_;
+  return (margin / 8) - firm_slack() < std::max<std::int64_t>(unsold / 4, 0);
+}
+
 std::uint64_t Ledger::overhead_bytes() {
   const std::lock_guard hold(lock_);
   return overhead();

@@ -86,6 +86,8 @@ class Ledger {
   bool needs_lent_room();
   /// While the server is `filling`, tombstones get none of its unused capacity.
   Strain strain(bool filling = false);
+  /// Whether tombstones that are kept for a repair are still well short of their limit.
+  bool has_ample_room_for_tombstones();
   std::uint64_t overhead_bytes();
 
  private:

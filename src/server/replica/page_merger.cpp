@@ -12,12 +12,14 @@ using protocol::DataStatus;
 
 namespace {
 
-/// Whether the twin holds every write that was saved before that epoch.
-bool is_whole_before(const protocol::Shard& shard, const Twin& twin, protocol::Epoch epoch) {
+/// Whether the twin holds every write that was saved before that epoch, alone or with `helper`.
+bool is_whole_before(const protocol::Shard& shard, const Twin& twin, protocol::Epoch epoch,
+                     protocol::ServerId helper = 0) {
   const protocol::Member* member = shard.find_member(twin.server);
   if (member != nullptr && member->complete()) return twin.complete;
   return !may_be_uneven(shard) && !shard.is_set_aside(twin.server) &&
-         shard.reach(epoch, [&](protocol::ServerId id) { return id == twin.server; }) == 0;
+         shard.reach(epoch,
+                     [&](protocol::ServerId id) { return id == twin.server || id == helper; }) == 0;
 }
 
 }  // namespace
@@ -178,15 +180,18 @@ DataStatus PageMerger::give_up_if_unsaved(const Fill& fill,
   if (idle_epoch == 0 || record->removed || !copy.holds_corrupt(damage)) return DataStatus::kOk;
   const protocol::Shard& shard = record->shards[fill.shard];
   if (shard.epoch != fill.asked_in) return DataStatus::kStale;
-  if (!is_whole_before(shard, fill.twins.back(), idle_epoch)) return DataStatus::kOk;
+  if (!is_whole_before(shard, fill.twins.back(), idle_epoch, fill.member.server))
+    return DataStatus::kOk;
+  const bool with_own_spans = !is_whole_before(shard, fill.twins.back(), idle_epoch);
   if (theirs && !run_.add(*fill.heap, fill.shard, write_of(*theirs)))
     return DataStatus::kBadRequest;
   const std::span<const ContainerWrite> writes = run_.prepare();
   const DataStatus status =
-      run_.room().for_any ? book(fill.heap, fill.shard,
-                                 copy.give_up_corrupt(lane_, fill.generation, damage, idle_epoch,
-                                                      writes.empty() ? nullptr : writes.data()))
-                          : DataStatus::kNoSpace;
+      run_.room().for_any
+          ? book(fill.heap, fill.shard,
+                 copy.give_up_corrupt(lane_, fill.generation, damage, idle_epoch,
+                                      writes.empty() ? nullptr : writes.data(), with_own_spans))
+          : DataStatus::kNoSpace;
   run_.clear();
   return status;
 }
@@ -201,6 +206,11 @@ DataStatus PageMerger::apply_run(const std::shared_ptr<HeapCopy>& heap, protocol
   const std::span<const ContainerWrite> writes = run_.prepare_sorted();
   const Applied applied =
       heap->shard(shard).fill(lane_, generation, saved, writes, run_.room(allowed));
+  if (applied.status == DataStatus::kOk) {
+    std::uint64_t bytes = 0;
+    for (const ContainerWrite& pulled : writes) bytes += pulled.write.footprint();
+    counts_.repaired_bytes.add(bytes);
+  }
   run_.clear();
   allowed.undo_bytes -= applied.kept_bytes;
   return book(heap, shard, applied);
@@ -209,7 +219,6 @@ DataStatus PageMerger::apply_run(const std::shared_ptr<HeapCopy>& heap, protocol
 DataStatus PageMerger::book(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
                             const Applied& applied) {
   heap->book_change(applied.growth_bytes);
-  counts_.repaired_bytes.add(std::max<std::int64_t>(applied.growth_bytes, 0));
   if (applied.status == DataStatus::kBehind) upkeep_.offer(heap, shard);
   return applied.status;
 }

@@ -92,6 +92,7 @@ class Replica {
   void serve(const Call& call, const protocol::CallAgent& request);
   void serve(const Call& call, const protocol::ReadTail& request);
   void serve(const Call& call, const protocol::Pull& pull);
+  void serve(const Call& call, const protocol::PullNewer& pull);
   void serve(const Call& call, const protocol::PullStretch& pull, bool may_be_unchecked = false);
   void serve(const Call& call, const protocol::PullUnchecked& request) {
     serve(call, request.pull, true);
@@ -145,7 +146,7 @@ class Replica {
   ReadThrough read_through_;
   SnapshotReaders readers_;
   Releaser releaser_{holdings_, lane_, outputs_};
-  Comparer comparer_{holdings_, lane_, outputs_, merger_};
+  Comparer comparer_{holdings_, outputs_, merger_};
   SyncGate gate_{holdings_.archive()};
   std::optional<Checkpointer> checkpointer_;
   bool follows_restored_heaps_;  // At its first tick.

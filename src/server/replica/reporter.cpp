@@ -6,6 +6,7 @@
 #include "protocol/idle_note.hpp"
 #include "protocol/release_note.hpp"
 #include "protocol/released_copy.hpp"
+#include "protocol/tombstone_note.hpp"
 
 namespace farheap::server {
 namespace {
@@ -85,6 +86,8 @@ protocol::Heartbeat Reporter::full_heartbeat() const {
 
 void Reporter::add_notes(protocol::Heartbeat& beat) const {
   std::ranges::copy(holdings_.doubts(), std::back_inserter(beat.fills));
+  if (!holdings_.ledger().has_ample_room_for_tombstones())
+    beat.fills.push_back(protocol::tombstone_note());
   if (forwarded_) beat.fills.push_back(protocol::FillReport::forwarded());
   for (const auto& [heap, last] : reported_) {
     beat.fills.insert(beat.fills.end(), last.shard_notes.begin(), last.shard_notes.end());

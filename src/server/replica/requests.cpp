@@ -126,7 +126,7 @@ void Replica::dispatch(const Call& call, const Request& request) {
   if (owner.heap && !owner.heap->is_owner(owner.epoch)) {
     status = DataStatus::kFenced;
   } else if constexpr (kIsOneOf<Request, protocol::Pull, protocol::PullStretch, protocol::AskState,
-                                protocol::PullTail, protocol::PullUnchecked>) {
+                                protocol::PullTail, protocol::PullUnchecked, protocol::PullNewer>) {
     if (!call.peer.is_server) status = DataStatus::kDenied;
   } else if constexpr (!std::is_same_v<Request, protocol::Hello> &&
                        !std::is_same_v<Request, protocol::Ping>) {
@@ -427,6 +427,13 @@ void Replica::serve(const Call& call, const protocol::Pull& pull) {
   if (std::shared_ptr<HeapCopy> heap = admit_pull(call, pull)) {
     enqueue(call, make_pull_job(lane_, call.id, std::move(heap), pull, page_bytes_));
   }
+}
+
+void Replica::serve(const Call& call, const protocol::PullNewer& pull) {
+  std::shared_ptr<HeapCopy> heap = admit_pull(call, pull.from);
+  if (!heap) return;
+  auto job = make_pull_job(lane_, call.id, std::move(heap), pull, page_bytes_);
+  job ? enqueue(call, std::move(job)) : refuse(call, DataStatus::kStale);
 }
 
 void Replica::serve(const Call& call, const protocol::PullStretch& pull, bool may_be_unchecked) {

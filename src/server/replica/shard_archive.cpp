@@ -109,15 +109,10 @@ void ShardCopy::end_restoring() {
   set_has_owner(false);
   // It may have been used after the last sync.
   idle_since_ = unwritten_since_ = 0;
-}
-
-std::int64_t ShardCopy::abandon(Lane& lane) {
-  const std::lock_guard hold(lock_);
-  if (!tables_) return 0;
-  standing_ = Standing::kMissing;
-  rollback_ = Rollback::kNone;
-  member_.reset();
-  return -static_cast<std::int64_t>(discard_all(lane));
+  // The log does not say which records it adopted while it was unchecked.
+  whole_through_ = {};
+  newest_before_joining_ = newest_;
+  if (!tables_) earliest_held_ = UINT64_MAX;
 }
 
 }  // namespace farheap::server

@@ -1,7 +1,9 @@
-// What a shard's copy does for the comparison that follows a restart, its own or another holder's.
+// What a shard's copy does for the comparison that follows a restart, its own or another holder's,
+// and how it knows what it has missed.
 #include <algorithm>
 #include <mutex>
 
+#include "protocol/returned_copy.hpp"
 #include "server/replica/shard_copy.hpp"
 
 namespace farheap::server {
@@ -13,6 +15,9 @@ void ShardCopy::follow_span(const protocol::Shard& shard, protocol::ServerId sel
   }
   since = shard.reach(member_ ? member_->since : since,
                       [self](protocol::ServerId id) { return id == self; });
+  if (extent_.since == 0 && saved_ > doubted_watermark_) whole_through_ = saved_;
+  // Its copies may then differ under a watermark too.
+  if (shard.lost || may_be_uneven(shard)) whole_through_ = {};
   extent_.since = is_new ? since : std::min(extent_.since, since);
   extent_.sure_in = shard.epoch;
 }
@@ -22,6 +27,16 @@ void ShardCopy::note_filled(std::uint64_t generation, protocol::Epoch since) {
   if (generation != generation_) return;
   extent_.since = std::min(extent_.since, since);
   log_extent();
+}
+
+protocol::Version ShardCopy::whole_through() {
+  const std::lock_guard hold(lock_);
+  return whole_through_;
+}
+
+void ShardCopy::doubt_watermark(protocol::Version saved) {
+  const std::lock_guard hold(lock_);
+  doubted_watermark_ = std::max(doubted_watermark_, saved);
 }
 
 protocol::CopyState ShardCopy::state() {

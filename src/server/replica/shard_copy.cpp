@@ -59,7 +59,11 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
   // A span that starts after the last record seen here is a new one. The old data may have been
   // dropped in a record that never arrived, and could bring back objects erased since.
   Applied applied;
-  if (!start || *start > previous) {
+  const protocol::Epoch earliest = earliest_held(shard, self);
+  const bool is_emptied = std::exchange(earliest_held_, earliest) < earliest &&
+                          standing_ != Standing::kCurrent && shard.has_earliest_writes();
+  if (is_emptied) member_.reset();
+  if (!start || *start > previous || is_emptied) {
     applied.growth_bytes = -static_cast<std::int64_t>(discard_all(lane));
     standing_ = Standing::kCurrent;
   }
@@ -82,7 +86,10 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
   for (protocol::Epoch* since : {&idle_since_, &unwritten_since_}) {
     if (shard.epoch != epochs_.shard && (*since == 0 || !stayed)) *since = shard.epoch;
   }
-  if (!stayed) newest_sent_ = {};
+  if (!stayed) {
+    newest_sent_ = {};
+    newest_before_joining_ = newest_;
+  }
   member_ = member;
   if (member && !stayed) extent_.first_word_in = 0;
   if (tables_ && standing_ == Standing::kCurrent) follow_span(shard, self, member && !stayed);
@@ -129,7 +136,7 @@ std::uint64_t ShardCopy::discard_all(Lane& lane) {
   TableMap::discard_all(lane, std::move(tables_));
   ++generation_;
   largest_table_bytes_ = 0;
-  saved_ = newest_ = {};
+  saved_ = newest_ = whole_through_ = {};
   extent_ = {};
   free_all_kept(lane);
   tail_.clear();

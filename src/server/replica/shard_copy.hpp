@@ -119,7 +119,7 @@ class ShardCopy {
   Rollback rollback() const { return rollback_; }
 
   Standing standing() const { return standing_; }
-  // These five are in shard_check.cpp.
+  // These seven are in shard_check.cpp.
   protocol::CopyState state();
   /// The last watermark that the owner has sent to it while it was `kRestored`, or zero.
   protocol::Version owners_word();
@@ -127,11 +127,13 @@ class ShardCopy {
                      const protocol::Extent& extent);
   /// A fill has ended, and has taken the span back to that epoch.
   void note_filled(std::uint64_t generation, protocol::Epoch since);
+  /// For a filling member: its watermark when it last held every saved write, or zero.
+  protocol::Version whole_through();
+  /// This watermark may cover writes that were saved after the copy had been ousted.
+  void doubt_watermark(protocol::Version saved);
   /// For `protocol::PullTail`.
   void read_newer(Lane& lane, protocol::Version above, std::optional<std::uint64_t>& cursor,
                   absl::FunctionRef<bool(protocol::ContainerId, const Object&)> take);
-  /// Gives up the copy, which is then `kMissing`. Returns the growth.
-  std::int64_t abandon(Lane& lane);
 
   // These four are in shard_snapshots.cpp.
   /// Returns the shard's epoch, or zero if it takes no snapshot.
@@ -189,9 +191,11 @@ class ShardCopy {
   /// The shard epoch since which this member has taken no write, or zero.
   protocol::Epoch unwritten_since();
   /// For a corrupt write that a copy with every saved one lacks. Takes that copy's object of the
-  /// hash instead, or none, unless a write has come since `idle_epoch`.
+  /// hash instead, or none, unless a write has come since `idle_epoch`. If that copy has them all
+  /// only `with_own_spans`, what this one held before counts too.
   Applied give_up_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage,
-                          protocol::Epoch idle_epoch, const ContainerWrite* theirs);
+                          protocol::Epoch idle_epoch, const ContainerWrite* theirs,
+                          bool with_own_spans);
   /// Goes back to what a corrupt write replaced, if the owner's stream has yet to bring that write
   /// here. The caller must have merged all that the source kept of that key.
   Applied take_back_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage);
@@ -346,6 +350,8 @@ class ShardCopy {
   /// Puts an older state of its key, or none, in the place of `found`.
   Applied put_back(Lane& lane, protocol::ContainerId container, const HashedObject& found,
                    const ContainerWrite* older);
+  Applied put_back_kept(Lane& lane, protocol::ContainerId container, const HashedObject& found,
+                        const Object& kept);
   const Object* find_replaced(protocol::ContainerId container, const Object& newer) const;
 
   // In shard_drops.cpp.
@@ -448,6 +454,10 @@ class ShardCopy {
   /// The newest that a fill has brought unsaved, without what it replaced.
   protocol::Version pulled_unsaved_through_;
   protocol::Version owners_word_;
+  protocol::Epoch earliest_held_ = UINT64_MAX;  // By the last record.
+  protocol::Version newest_before_joining_;
+  protocol::Version whole_through_;
+  protocol::Version doubted_watermark_;
   bool restored_stand_ins_ = false;
 
   SealedLock lock_{&heap_};

@@ -114,12 +114,19 @@ protocol::Epoch ShardCopy::unwritten_since() {
 }
 
 Applied ShardCopy::give_up_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage,
-                                   protocol::Epoch idle_epoch, const ContainerWrite* theirs) {
+                                   protocol::Epoch idle_epoch, const ContainerWrite* theirs,
+                                   bool with_own_spans) {
   const std::lock_guard hold(lock_);
   if (generation != generation_ || idle_epoch != unwritten_since_) return {DataStatus::kStale};
   const std::optional<HashedObject> found = find_corrupt(damage);
   if (!found || found->stray) return {};
   if (theirs != nullptr && theirs->write.key != found->object->key()) return {};
+  if (with_own_spans) {
+    if (damage.version <= std::max(saved_, newest_before_joining_)) return {};
+    const Object* kept = find_replaced(damage.container, *found->object);
+    if (kept != nullptr && (theirs == nullptr || theirs->write.version < kept->version()))
+      return put_back_kept(lane, damage.container, *found, *kept);
+  }
   return put_back(lane, damage.container, *found, theirs);
 }
 
@@ -135,11 +142,16 @@ Applied ShardCopy::take_back_corrupt(Lane& lane, std::uint64_t generation, const
   if (!found || found->stray) return {};
   const Object* kept = find_replaced(damage.container, *found->object);
   if (kept == nullptr) return put_back(lane, damage.container, *found, nullptr);
-  const std::string key(found->object->key());
+  return put_back_kept(lane, damage.container, *found, *kept);
+}
+
+Applied ShardCopy::put_back_kept(Lane& lane, protocol::ContainerId container,
+                                 const HashedObject& found, const Object& kept) {
+  const std::string key(found.object->key());
   std::string scratch;
-  const ContainerWrite older{damage.container, write_again(found->hash, key, *kept, scratch)};
+  const ContainerWrite older{container, write_again(found.hash, key, kept, scratch)};
   if (!is_sound(older.write) || was_dropped(older)) return {};
-  return put_back(lane, damage.container, *found, &older);
+  return put_back(lane, container, found, &older);
 }
 
 const Object* ShardCopy::find_replaced(protocol::ContainerId container, const Object& newer) const {

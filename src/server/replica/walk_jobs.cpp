@@ -127,6 +127,7 @@ class ShardWalk {
   protocol::ContainerId container() const { return container_; }
   /// A repair's pull also gets the objects that an unsaved drop has erased, to take it back with.
   const ShardCopy::UnsavedDrop& drop() const { return drop_; }
+  bool is_stretch() const { return !whole_; }
   const Walk& within() const { return walk_; }
 
  private:
@@ -143,14 +144,15 @@ class ShardWalk {
 class PullJob final : public Job {
  public:
   PullJob(std::uint64_t id, std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard,
-          ShardWalk walk, std::size_t page_bytes)
+          ShardWalk walk, std::size_t page_bytes, std::optional<protocol::Version> above = {})
       : Job(heap->store().budget()),
         id_(id),
         page_bytes_(page_bytes),
         heap_(std::move(heap)),
         shard_(heap_->shard(shard)),
         start_(shard_.progress()),
-        walk_(std::move(walk)) {}
+        walk_(std::move(walk)),
+        above_(above) {}
 
   protocol::Epoch shard_epoch() const { return start_.epoch; }
 
@@ -160,6 +162,10 @@ class PullJob final : public Job {
     if (!may_use(PageEncoder::memory_for(page_bytes_)))
       return encode_refusal(id_, DataStatus::kNoSpace);
     const bool more = walk_.step(*tables, [this](const HashedObject& offered) {
+      if (above_ && offered.object->version() <= *above_) {
+        ++skipped_;
+        return !is_full();
+      }
       const HashedObject found = walk_.with_known_key(offered);
       const Object& object = *found.object;
       if (walk_.drop().table != nullptr) add_drop(walk_.drop());
@@ -173,8 +179,13 @@ class PullJob final : public Job {
       }
       return !page_.holds(page_bytes_);
     });
-    if (more && (!page_.holds(page_bytes_) || !walk_.within().can_stop())) {
+    if (more && (!is_full() || !walk_.within().can_stop())) {
       return std::nullopt;
+    }
+    // Or a stretch would seem to show that this copy never had what an unsaved drop has erased.
+    if (walk_.is_stretch() && tables->find(walk_.container()) == nullptr) {
+      const ShardCopy::UnsavedDrop drop = shard_.find_unsaved_drop(walk_.container());
+      if (drop.table != nullptr) add_drop(drop);
     }
     if (!unsaved_.empty()) {
       shard_.read_replaced(unsaved_, protocol::kPageBytes,
@@ -188,6 +199,12 @@ class PullJob final : public Job {
   }
 
  private:
+  /// A page that skips objects takes about as long as one that does not.
+  bool is_full() const {
+    constexpr std::size_t kBytesPerSkip = 32;
+    return page_.holds(page_bytes_) || skipped_ * kBytesPerSkip >= page_bytes_;
+  }
+
   /// It goes before what it erased, so that the puller never reads that.
   void add_drop(const ShardCopy::UnsavedDrop& drop) {
     if (!unsaved_[protocol::kDropsContainer].emplace(drop.key, drop.version).second) return;
@@ -221,6 +238,8 @@ class PullJob final : public Job {
   ShardCopy& shard_;
   ShardCopy::Progress start_;
   ShardWalk walk_;
+  std::optional<protocol::Version> above_;
+  std::size_t skipped_ = 0;
   ShardCopy::Names unsaved_;
   MemoryBudget::Charge replaced_charge_;
   PageEncoder page_ = PageEncoder::object_page(heap_->store().pages(), id_, start_.saved);
@@ -229,24 +248,27 @@ class PullJob final : public Job {
 class KeptJob final : public Job {
  public:
   KeptJob(std::uint64_t id, std::shared_ptr<HeapCopy> heap, const protocol::Pull& request,
-          std::size_t page_bytes)
+          std::size_t page_bytes, bool needs_same_epoch = false)
       : Job(heap->store().budget()),
         id_(id),
         page_bytes_(page_bytes),
         heap_(std::move(heap)),
-        request_(request) {}
+        request_(request),
+        needs_same_epoch_(needs_same_epoch) {}
 
   std::optional<ReplyFrame> step() override {
     ShardCopy& shard = heap_->shard(request_.shard);
     if (shard.held() == nullptr) return encode_refusal(id_, DataStatus::kNotServed);
     if (!may_use(PageEncoder::memory_for(page_bytes_)))
       return encode_refusal(id_, DataStatus::kNoSpace);
-    PageEncoder page =
-        PageEncoder::object_page(heap_->store().pages(), id_, shard.progress().saved);
+    const ShardCopy::Progress progress = shard.progress();
+    if (needs_same_epoch_ && progress.epoch != request_.shard_epoch)
+      return encode_refusal(id_, DataStatus::kStale);
+    PageEncoder page = PageEncoder::object_page(heap_->store().pages(), id_, progress.saved);
     std::optional<std::uint64_t> cursor = request_.from_hash;
-    request_.from_container == protocol::kHeldWrites ? add_held(shard, cursor, page)
-                                                     : add_kept(shard, cursor, page);
-    return page.finish(cursor, request_.from_container);
+    const bool is_held = request_.from_container == protocol::kHeldWrites;
+    is_held ? add_held(shard, cursor, page) : add_kept(shard, cursor, page);
+    return page.finish(cursor, is_held ? protocol::PullNewer::kOffer : request_.from_container);
   }
 
  private:
@@ -274,6 +296,7 @@ class KeptJob final : public Job {
   std::size_t page_bytes_;
   std::shared_ptr<HeapCopy> heap_;
   protocol::Pull request_;
+  bool needs_same_epoch_;
 };
 
 class DigestJob final : public Job {
@@ -354,6 +377,17 @@ std::unique_ptr<Job> make_pull_job(Lane& lane, std::uint64_t id, std::shared_ptr
   ShardWalk walk(lane, heap->shard(shard), request);
   auto job = std::make_unique<PullJob>(id, std::move(heap), shard, std::move(walk), page_bytes);
   // In a later epoch the copy may have been dropped and begun again, and would look empty.
+  return job->shard_epoch() == request.from.shard_epoch ? std::move(job) : nullptr;
+}
+
+std::unique_ptr<Job> make_pull_job(Lane& lane, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+                                   const protocol::PullNewer& request, std::size_t page_bytes) {
+  if (request.from.from_container == protocol::kKeptForUndo)
+    return std::make_unique<KeptJob>(id, std::move(heap), request.from, page_bytes, true);
+  const protocol::ShardIndex shard = request.from.shard;
+  ShardWalk walk(lane, heap->shard(shard), request.from);
+  auto job = std::make_unique<PullJob>(id, std::move(heap), shard, std::move(walk), page_bytes,
+                                       request.above);
   return job->shard_epoch() == request.from.shard_epoch ? std::move(job) : nullptr;
 }
 

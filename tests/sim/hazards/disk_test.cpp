@@ -1,6 +1,4 @@
 // Servers that restart with their disks, which may be old, empty or damaged.
-#include <gtest/gtest-spi.h>
-
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -112,7 +110,7 @@ TEST_F(Disks, BothServersOfAShardAreWaitedForUntilTheyAreForgotten) {
   read_each_copy();
 }
 
-TEST_F(Disks, KnownBugPowerCutsDuringRepairsLeaveASoundCopyToAnOperator) {
+TEST_F(Disks, PowerCutsDuringRepairsCallForNoOperator) {
   start({.servers = 4, .shards = 1, .disks = 4}, {.timeout = 5s});
   const std::size_t sound = holder(0, 0);
   // Cuts the power of its twin, and returns the server that takes its place.
@@ -147,10 +145,23 @@ TEST_F(Disks, KnownBugPowerCutsDuringRepairsLeaveASoundCopyToAnOperator) {
   world.run_for(2s);
   black_out();
   power_up();
-  const bool is_whole = becomes_whole();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_whole), "is_whole");
+  ASSERT_TRUE(becomes_whole());
+  reopen();
+  read_each_copy();
+}
 
-  sim.accept_loss();
+TEST_F(Disks, ACopyThatHasBeenEmptiedVouchesForATwinThatNeverHeardOfThat) {
+  start({.servers = 2, .shards = 1, .disks = 2});
+  const SimulatedDisk::Image old = sim.disk(0)->image();
+  put_all();
+  world.run_for(1s);
+  crash_owner();
+  go_back(0, old);
+  sim.start_server(0);
+  ASSERT_TRUE(eventually([&] { return !sim.record().shards[0].settled(); }));
+  sim.cut_power(1);
+  world.run_for(1s);
+  sim.start_server(1);
   ASSERT_TRUE(becomes_whole());
   reopen();
   read_each_copy();
@@ -354,7 +365,8 @@ TEST_F(Disks, APoolTurnsThemOnOneServerAtATime) {
 }
 
 TEST_F(Disks, AServerThatWasStoppedTakesShardsAgain) {
-  start_with(3);
+  start({.servers = 3, .shards = 8, .disks = 3, .restart_wait = 0s}, {.timeout = 5s});
+  world.run_for(1s);
   for (std::size_t server = 0; server < 3; ++server) {
     bool is_back = false;
     sim.stop_server(server, [&] {

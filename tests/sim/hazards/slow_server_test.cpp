@@ -49,6 +49,16 @@ TEST_P(StoppedHalfOfTheTime, IsReplacedWithinTwoSecondsAndStaysOut) {
   audit(sim);
 }
 
+TEST_P(StoppedHalfOfTheTime, IsReplacedWithinFourSecondsThoughAnotherJustWas) {
+  start({.servers = 5, .shards = 8});
+  const Duration period = std::chrono::milliseconds(GetParam());
+  write_beside(*sim.servers[0], period, 2s);
+  ASSERT_FALSE(is_member(0));
+  write_beside(*sim.servers[1], period, 4s);
+  EXPECT_FALSE(is_member(1));
+  audit(sim);
+}
+
 TEST_F(SlowServer, IsNotBlamedForOnePause) {
   start(kShape);
   write_beside(*sim.servers[0], 1s, 1s);

@@ -25,9 +25,10 @@ server::Archive* restore(server::Archive* archive, server::Holdings& holdings) {
 
 ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capacity_bytes,
                        std::size_t page_bytes, const std::vector<std::string>& coordinators,
-                       SimulatedDisk* disk)
+                       SimulatedDisk* disk, std::string rack)
     : Process(network, std::move(address)),
       disk_(disk),
+      rack_(rack.empty() ? this->address() : std::move(rack)),
       archive_(open_archive(disk)),
       holdings_(archive_ ? archive_->self() : world().id(), {.capacity_bytes = capacity_bytes}),
       gate_(restore(archive_.get(), holdings_)),
@@ -54,7 +55,7 @@ ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capa
 void ServerNode::join(const std::string& coordinator) {
   const Socket link = network().dial(*this, coordinator);
   coordinator_links_[link] = coordinator;
-  const protocol::Join join{id(), address(), address(), holdings_.capacity_bytes(), 1};
+  const protocol::Join join{id(), address(), rack_, holdings_.capacity_bytes(), 1};
   send_control(link, protocol::encode_control(join));
   if (const auto& roll = rolls_.held()) send_control(link, protocol::encode_control(*roll));
   send_control(link, protocol::encode_control(reporter_.full_heartbeat()));
@@ -186,6 +187,12 @@ std::optional<std::string> ServerNode::answer_datagram(std::uint64_t channel,
 std::optional<protocol::HeapRecord> ServerNode::record(protocol::HeapId heap) {
   const auto copy = holdings_.find(heap);
   return copy ? std::optional(*copy->record()) : std::nullopt;
+}
+
+bool ServerNode::doubts(protocol::ShardIndex shard) const {
+  return std::ranges::any_of(holdings_.doubts(), [&](const protocol::FillReport& note) {
+    return note == protocol::restarting_note() || note.shard == shard;
+  });
 }
 
 bool ServerNode::holds(protocol::HeapId heap, protocol::ShardIndex shard) {

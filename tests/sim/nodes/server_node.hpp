@@ -22,7 +22,7 @@ class ServerNode final : public Process, private server::Outputs {
  public:
   ServerNode(Network& network, std::string address, std::uint64_t capacity_bytes,
              std::size_t page_bytes, const std::vector<std::string>& coordinators,
-             SimulatedDisk* disk = nullptr);
+             SimulatedDisk* disk = nullptr, std::string rack = {});
 
   protocol::ServerId id() const { return holdings_.self(); }
   /// As SIGTERM does. `on_leave` is called, from outside this object, when the process may end.
@@ -50,6 +50,7 @@ class ServerNode final : public Process, private server::Outputs {
   }
   /// Whether any copy from its disk has yet to pass, or to be replaced.
   bool has_doubts() const { return !holdings_.doubts().empty(); }
+  bool doubts(protocol::ShardIndex shard) const;
   bool is_synced() const { return gate_.is_open(); }
   void fail_a_sync();
   std::uint64_t discarded_bytes() { return holdings_.store().discarded_bytes(); }
@@ -76,6 +77,7 @@ class ServerNode final : public Process, private server::Outputs {
   const server::Object* find(protocol::HeapId heap, Key key);
 
   SimulatedDisk* disk_;
+  std::string rack_;
   std::unique_ptr<server::Archive> archive_;
   server::Holdings holdings_;
   server::SyncGate gate_;

@@ -19,6 +19,8 @@ class Nemesis {
 
   /// No fault lasts longer than this.
   static constexpr Duration kLongestFault = 6s;
+  /// From now on about half of the faults take a server away for a few seconds.
+  void favour_absences();
   void stop() { stopped_ = true; }
   std::uint64_t faults() const { return faults_; }
   /// Whether any server has lost what it held. Until then no power cut may call for an operator.
@@ -66,6 +68,9 @@ class Nemesis {
   void restore_recent_image();
   void spoil(std::size_t index, std::uint64_t kind);
   void break_disk();
+  // In absences.cpp.
+  void silence_server();
+  void cut_power_of_one();
 
   Simulation& simulation_;
   World& world_;

@@ -9,7 +9,7 @@
 
 namespace farheap::sim {
 
-SeedResult run_seed(std::uint64_t seed, bool full_pool, bool disks, bool clones) {
+SeedResult run_seed(std::uint64_t seed, bool full_pool, bool disks, bool clones, bool absences) {
   Simulation simulation(seed);
   World& world = simulation.world;
   simulation.network.set_weather({.latency = world.pick<Duration>({50us, 1ms, 10ms}),
@@ -25,6 +25,7 @@ SeedResult run_seed(std::uint64_t seed, bool full_pool, bool disks, bool clones)
     shape.shards = 64;
     shape.capacity_bytes = kMiB;
   }
+  if (absences) shape.servers = std::max<std::size_t>(shape.servers, 3);
   if (disks) shape.disks = world.one_in(4) ? 1 + world.below(shape.servers) : shape.servers;
   simulation.start(shape);
 
@@ -36,6 +37,10 @@ SeedResult run_seed(std::uint64_t seed, bool full_pool, bool disks, bool clones)
   Nemesis nemesis(simulation, workload);
   std::optional<Cloners> cloners;
   if (clones) cloners.emplace(simulation, workload);
+  if (absences) {
+    nemesis.favour_absences();
+    workload.read_every_copy();
+  }
   world.run_for(12s);
   if (cloners) cloners->stop();
   nemesis.stop();
@@ -61,6 +66,7 @@ SeedResult run_seed(std::uint64_t seed, bool full_pool, bool disks, bool clones)
   return {world.violations(),
           nemesis.faults(),
           simulation.model.reads_checked(),
+          simulation.catch_ups,
           simulation.copies.awaits_word(),
           needed_operator,
           world.fingerprint(),

@@ -11,6 +11,7 @@ struct SeedResult {
   std::vector<std::string> violations;
   std::uint64_t faults = 0;
   std::uint64_t reads_checked = 0;
+  std::uint64_t catch_ups = 0;
   /// Both members of a shard died, and so did the owner that knew an older copy to be whole. Only
   /// the reads were audited.
   bool lost_two = false;
@@ -24,6 +25,6 @@ struct SeedResult {
 
 /// With `full_pool` the servers are tiny, and the owners take all the space that they are allowed.
 SeedResult run_seed(std::uint64_t seed, bool full_pool = false, bool disks = false,
-                    bool clones = false);
+                    bool clones = false, bool absences = false);
 
 }  // namespace farheap::sim

@@ -75,6 +75,7 @@ void Workload::make_call(Owner& owner) {
     return;
   }
   const Key key = random_key();
+  if (reads_every_copy_) owner.read_each_copy(key);
   switch (world_.below(16)) {
     case 0:
       owner.scan_around(key);

@@ -13,6 +13,8 @@ class Workload {
   Key random_key() { return static_cast<Key>(world_.below(key_count_)); }
   /// From now on it also writes new keys, for as long as the pool takes them.
   void keep_pool_full();
+  /// From now on each read is made of every copy that would answer it.
+  void read_every_copy() { reads_every_copy_ = true; }
   void write_some(Owner& owner);
   /// The latest owner to have opened the heap. Null if none is running.
   Owner* current() const;
@@ -31,6 +33,7 @@ class Workload {
   Key next_ballast_key_ = 1000;
   Ticket ballast_;
   std::string ballast_owner_;
+  bool reads_every_copy_ = false;
   bool stopped_ = false;
 };
 

@@ -1,0 +1,46 @@
+# Catching up
+
+## The problem
+
+A server that was silent for 2 s cost 250 to 300% of its bytes: the repair copied them all, its own copies were dropped, and evening out filled it again. A rolling restart drained each server, which copied 160% of the pool.
+
+## What to pull, and from whom
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Compare digests of ranges | Two walks, and under random writes nearly every range differs. |
+| A log of changed keys at the survivor | New state on the path of every write, with a limit of its own. |
+| Pull the substitute's span, which holds just what was missed | No walk of the whole shard. But a new owner must wait for any fill from an ousted copy, each substitute in a chain needs a round of its own, and a substitute is likely to be in the rack that stops next. |
+| **Pull from the complete member, above a version** | Every object has its version already, and all else is an ordinary fill. The source walks the shard, but neither copies nor seals what it skips. |
+
+Admitting a server again with its ousted copy was already there, for pools with no spare server. So tombstones, late drops and rollbacks needed nothing new.
+
+The version is the copy's watermark, but not its present one: a filling member's watermark is the owner's, and covers what it has yet to pull. So it is noted as the copy's span breaks.
+Even that was not enough. A member that has been ousted unawares goes on pulling, and pages then raise its watermark over writes that were saved without it. Idle epochs can later join its spans, and the
+watermark would be believed. So `PullNewer` is answered only at the puller's own shard epoch, every fill uses it, and a watermark from a source of 0.4 is not believed.
+
+The noted version is not on the disk. A restart in the middle of catching up costs a whole pull, and the format is unchanged.
+
+## When to repair
+
+The first design started the repair at once, and cancelled it on the return. That meets the target for 5.6 TB, where a second is under 1% of a repair. For a few gigabytes the repair is mostly over by then.
+So the substitute waits. With no disk it waits until `server_timeout`, when a server that nobody complained of would be replaced anyway, so a complaint now hastens the saving and not the copying.
+That adds 2.25 s to the time in which a host that has lost power leaves one copy. A server whose process has ended is not waited for, unless it has a disk.
+
+The wait is worked out afresh at each review, and is nowhere in the record but as a member with no source, which programs and servers of 0.4 understand. That a stop was planned is not stored either.
+Every coordinator hears the request, and one that never did repairs, which is the safe side.
+
+A server steps out as a whole. If it did so shard by shard, two that share shards could each become the last complete member of some, and neither could go.
+
+## What the tests found
+
+| Found by | Cause | Change |
+|---|---|---|
+| `CorruptTailInARepair.*` | A substitute knows that a corrupt write was never saved, since the stream never brought it there. The server that replaced it did not. | It asks the substitute, and counts its own old span with that answer. |
+| Reading that change | A substitute with an unsaved drop would seem never to have had the write. | A stretch names such a drop. |
+| 1 seed of 4,000 | A copy that catches up keeps what it had corrupt. A read that had found the other copy corrupt waited for it, and threw `DataLost`, though the other had been mended meanwhile. | A read tries both again when the last ousted copy goes. |
+| 1 seed of 400 | The simulator counted no copy of a spoiled disk until all had passed, so it took a right order for the loss of the last copy. | It counts each copy once that has passed. |
+
+`farheap_server_repaired_bytes_total` counted growth, so an overwrite was free and any catching up would have looked perfect. It now counts what is pulled.

@@ -1,0 +1,74 @@
+#include "coordinator/catch_up.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "coordinator/placement.hpp"
+#include "coordinator/ration.hpp"
+#include "coordinator/spans.hpp"
+#include "protocol/released_copy.hpp"
+#include "protocol/tombstone_note.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+/// A server that has been heard for longer was ousted for some other fault than its absence.
+constexpr Duration kReturnIsRecentFor = std::chrono::seconds(30);
+/// By then its copies have passed or rolled back, unless they cannot.
+constexpr Duration kReadyAfterReturn = std::chrono::seconds(5);
+
+}  // namespace
+
+bool is_expected_back(const Server& server, Instant now) {
+  if (now >= server.awaited_until || server.given_up() || server.superseded ||
+      server.assigned.draining) {
+    return false;
+  }
+  if (server.audible && server.assigned.steps_out) return true;
+  if (now < server.avoided_until && !server.wants_to_stop) return false;
+  if (server.audible) return now - server.audible_since < kReadyAfterReturn;
+  return server.has_disk() || server.liveness != Liveness::kGone;
+}
+
+Server* find_returned_server(Pool& pool, const Heap& heap, ShardIndex index,
+                             const protocol::Shard& shard, const Server& survivor) {
+  for (const protocol::OustedCopy& copy : shard.ousted) {
+    const ServerId id = copy.server;
+    Server& server = pool.roster.at(id);
+    const Duration back_for = pool.now - server.audible_since;
+    const bool is_back = server.takes_shards() && back_for < kReturnIsRecentFor &&
+                         pool.now >= server.avoided_until &&
+                         !heap.had_trouble_with(id, back_for, pool.now);
+    if (!is_back || copy.since != 0 || shard.find_member(id) != nullptr || shard.is_set_aside(id) ||
+        doubts_copy(server, heap, index) || has_too_many_spans(shard, id) ||
+        pool.too_close(server, survivor)) {
+      continue;
+    }
+    const std::uint64_t growth =
+        excess(pool.shard_bytes(heap, index), server.bytes_in(heap.id(), index));
+    if (has_room(server, growth, true)) return &server;
+  }
+  return nullptr;
+}
+
+bool awaits_return(Pool& pool, const protocol::Shard& shard) {
+  const auto is_short_of_room = [&](const protocol::Member& member) {
+    return pool.roster.at(member.server).note_on(0, 0, protocol::kTombstoneNoteSource) != nullptr;
+  };
+  for (const protocol::OustedCopy& copy : shard.ousted) {
+    Server& server = pool.roster.at(copy.server);
+    if (copy.since != 0 || may_be_erased(copy) || shard.find_member(copy.server) != nullptr ||
+        !is_expected_back(server, pool.now)) {
+      continue;
+    }
+    if (std::ranges::none_of(shard.members, is_short_of_room)) return true;
+    server.awaited_until = {};
+    pool.actions.events.push_back(fmt::format(
+        "the shards of server {} are repaired without it, since their tombstones need the room",
+        server.about.address));
+  }
+  return false;
+}
+
+}  // namespace farheap::coordinator

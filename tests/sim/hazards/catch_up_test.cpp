@@ -1,0 +1,220 @@
+// Servers that come back with their copies, and pull only what they missed.
+#include "sim/hazards/hazard_test.hpp"
+
+namespace farheap::sim {
+namespace {
+
+class CatchUp : public Hazard {
+ protected:
+  static constexpr Key kAllKeys = 2000;
+  static constexpr std::uint64_t kObjectBytes = protocol::footprint(8, 100);
+
+  void load(const Shape& shape) {
+    start(shape);
+    std::vector<Change> changes;
+    for (Key key = kKeys; key < kAllKeys; ++key) changes.push_back({key, 100});
+    ASSERT_EQ(await(owner->write(changes)), Outcome::kOk);
+    world.run_for(2s);
+    placed_ = sim.record().shards;
+  }
+
+  /// Overwrites or erases each of the first `kKeys`.
+  void change_some() {
+    std::vector<Change> changes;
+    for (Key key = 0; key < kKeys; ++key)
+      changes.push_back(key % 4 == 0 ? Change{key} : Change{key, 100});
+    ASSERT_EQ(await(owner->write(changes), 1s), Outcome::kOk);
+  }
+
+  void stop(const std::vector<std::size_t>& servers) {
+    for (const std::size_t server : servers) {
+      copied_by_ended_ += sim.servers[server]->repaired_bytes();
+      sim.stop_server(server);
+    }
+    for (const std::size_t server : servers)
+      ASSERT_TRUE(eventually([&] { return sim.servers[server] == nullptr; }));
+  }
+
+  std::uint64_t copied_bytes() const {
+    std::uint64_t bytes = copied_by_ended_;
+    for (const auto& server : sim.servers) bytes += server ? server->repaired_bytes() : 0;
+    return bytes;
+  }
+
+  void expect_all_back_in_place() {
+    ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+    world.run_for(5s);
+    for (std::size_t index = 0; index < placed_.size(); ++index)
+      EXPECT_EQ(sim.record().shards[index].members, placed_[index].members);
+  }
+
+  void TearDown() override {
+    audit(sim);
+    Hazard::TearDown();
+  }
+
+  static constexpr Shape kInRam{.servers = 4, .shards = 8, .rebalance = true};
+  static constexpr Shape kOnDisk{.servers = 4, .shards = 8, .rebalance = true, .disks = 4};
+
+ private:
+  std::vector<protocol::Shard> placed_;
+  std::uint64_t copied_by_ended_ = 0;
+};
+
+TEST_F(CatchUp, ASilentServerPullsOnlyWhatItMissed) {
+  load(kInRam);
+  world.after(2s, sim.servers[0]->pause());
+  change_some();
+  ASSERT_EQ(await(owner->drop(container_of(1)), 1s), Outcome::kOk);
+  put(1);
+  expect_all_back_in_place();
+  EXPECT_GT(copied_bytes(), 0U);
+  EXPECT_LE(copied_bytes(), kKeys * kObjectBytes);
+}
+
+TEST_F(CatchUp, SoDoesOneThatLostPower) {
+  load(kOnDisk);
+  sim.cut_power(0);
+  change_some();
+  world.run_for(5s);
+  sim.start_server(0);
+  expect_all_back_in_place();
+  EXPECT_LE(copied_bytes(), kKeys * kObjectBytes);
+}
+
+TEST_F(CatchUp, SoDoesOneThatMustFirstTakeBackACrashedOwnersWrite) {
+  load(kOnDisk);
+  const std::size_t absent = holder(1, 0);
+  sim.network.block(owner->address(), server_address(holder(1, 1)));
+  owner->write({{1, 50, false}});
+  world.run_for(50ms);
+  ASSERT_NE(stored(absent, 1), stored(holder(1, 1), 1));
+  crash_owner();
+  sim.cut_power(absent);
+  reopen({.take_over = true});
+  read_all();
+  sim.start_server(absent);
+  expect_all_back_in_place();
+  EXPECT_LE(copied_bytes(), kKeys * kObjectBytes);
+}
+
+TEST_F(CatchUp, AReturnedServerAnswersNothingUntilItHasCaughtUp) {
+  load(kOnDisk);
+  const std::size_t absent = holder(1, 0);
+  stop({absent});
+  put(1);
+  sim.start_server(absent);
+  hold_repairs();
+  ASSERT_TRUE(eventually([&] { return holder(1, 0) == absent; }));
+  world.run_for(1s);
+  EXPECT_FALSE(shard(1).members[0].complete());
+  EXPECT_NE(stored(absent, 1), get(1));
+  owner->read_each_copy(1);
+  heal();
+}
+
+TEST_F(CatchUp, ASecondAbsenceInTheMiddleOfItSkipsNothing) {
+  load({.servers = 3, .shards = 1, .page_bytes = 64, .disks = 3});
+  const std::size_t absent = holder(0, 0);
+  for (int round = 0; round < 2; ++round) {
+    sim.cut_power(absent);
+    round == 0 ? change_some() : put(kKeys);
+    sim.start_server(absent);
+    ASSERT_TRUE(eventually([&] { return sim.servers[absent]->repaired_bytes() > 0; }));
+    put(kKeys + 1);
+    ASSERT_FALSE(shard(0).members[0].complete());
+  }
+  expect_all_back_in_place();
+}
+
+TEST_F(CatchUp, AnOldDiskIsNotTakenBack) {
+  load(kOnDisk);
+  const SimulatedDisk::Image old = sim.disk(0)->image();
+  change_some();
+  world.run_for(1s);
+  stop({0});
+  sim.spoil_disk(0, [&](SimulatedDisk& disk) { disk.restore(old); });
+  sim.start_server(0);
+  EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
+}
+
+TEST_F(CatchUp, RacksRestartInTurnWithNoDrain) {
+  load({.servers = 6, .shards = 24, .rebalance = true, .disks = 6, .racks = 3});
+  for (std::size_t rack = 0; rack < 3; ++rack) {
+    stop({rack, rack + 3});
+    change_some();
+    world.run_for(20s);
+    sim.start_server(rack);
+    sim.start_server(rack + 3);
+  }
+  expect_all_back_in_place();
+  EXPECT_LE(copied_bytes(), 2 * kKeys * kObjectBytes);
+}
+
+TEST_F(CatchUp, ServersThatAreAllAskedToStopNeverLeaveAShardWithoutACopy) {
+  load(kOnDisk);
+  std::size_t restarts = 0;
+  for (std::size_t server = 0; server < 4; ++server) {
+    sim.stop_server(server, [&, server] {
+      world.after(3s, [&, server] {
+        sim.start_server(server);
+        ++restarts;
+      });
+    });
+  }
+  for (int round = 0; round < 200 && restarts < 4; ++round) {
+    change_some();
+    for (Key key = 0; key < kKeys; ++key) ASSERT_EQ(await(owner->read(key), 100ms), Outcome::kOk);
+    world.run_for(200ms);
+  }
+  ASSERT_EQ(restarts, 4U);
+  expect_all_back_in_place();
+}
+
+TEST_F(CatchUp, AStandbyGoesOnWaiting) {
+  load({.servers = 4, .coordinators = 2, .shards = 8, .disks = 4});
+  stop({0});
+  for (const auto& coordinator : sim.coordinators) {
+    world.after(10s, coordinator->pause());
+    world.run_for(15s);
+  }
+  EXPECT_EQ(copied_bytes(), 0U);
+  sim.start_server(0);
+}
+
+TEST_F(CatchUp, TheWaitEndsAtItsLimit) {
+  load({.servers = 4, .shards = 8, .disks = 4, .restart_wait = 30s});
+  stop({0});
+  change_some();
+  world.run_for(25s);
+  EXPECT_EQ(copied_bytes(), 0U);
+  EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
+}
+
+TEST_F(CatchUp, TheWaitEndsWhenTheServerIsForgotten) {
+  load(kOnDisk);
+  const protocol::ServerId absent = sim.servers[0]->id();
+  stop({0});
+  change_some();
+  world.run_for(1s);
+  sim.forget(absent);
+  EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
+}
+
+TEST_F(CatchUp, NothingIsLostIfTheOtherDiskDiesMeanwhile) {
+  load(kOnDisk);
+  const std::size_t absent = holder(1, 0);
+  const std::size_t other = holder(1, 1);
+  const protocol::ServerId dead = sim.servers[other]->id();
+  stop({absent});
+  change_some();
+  sim.give_disk(other);
+  sim.start_server(other);
+  EXPECT_EQ(await(owner->read_by_stream(1), 2min), Outcome::kUnavailable);
+  sim.start_server(absent);
+  read_all();
+  sim.forget(dead);
+}
+
+}  // namespace
+}  // namespace farheap::sim
