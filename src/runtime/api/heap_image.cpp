@@ -141,9 +141,10 @@ void HeapImage::scan(const std::vector<protocol::ContainerId>& containers, bool 
   };
   std::deque<Cursor> asked;
   const auto ask = [&](protocol::ShardIndex shard, std::size_t container, std::uint64_t from_hash) {
-    snapshot_->post([request = client::ScanRequest{containers[container], shard, from_hash},
-                     reply = asked.emplace_back(Cursor{shard, container}).page.callback()](
-                        client::SnapshotCore& core) { core.scan(request, reply); });
+    const client::ScanRequest request{containers[container], shard, from_hash};
+    const auto reply = asked.emplace_back(Cursor{shard, container}).page.callback();
+    if (owned_) return owned_->scan(request, reply);
+    snapshot_->post([=](client::SnapshotCore& core) { core.scan(request, reply); });
   };
   for (protocol::ShardIndex begun = 0; begun < shard_count_ || !asked.empty();) {
     while (begun < shard_count_ && asked.size() < kShardsReadAtOnce) ask(begun++, 0, 0);
@@ -154,7 +155,7 @@ void HeapImage::scan(const std::vector<protocol::ContainerId>& containers, bool 
       ask(at.shard, at.container, *page.next_hash);
     } else if (at.container + 1 < containers.size()) {
       ask(at.shard, at.container + 1, 0);
-    } else if (is_last) {
+    } else if (is_last && !owned_) {
       snapshot_->post([shard = at.shard](client::SnapshotCore& core) { core.release(shard); });
     }
     if (!page.objects.empty()) visit(containers[at.container], page.objects);
