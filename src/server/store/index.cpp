@@ -135,17 +135,33 @@ std::optional<Index::Place> Index::make_room(Lane& lane, std::uint64_t position,
 }
 
 void Index::insert(const Place& place, const Object* object) {
-  Leaf::Counts counts = place.leaf->counts();
-  // A vacant entry must be left to end probes.
-  FARHEAP_CHECK(counts.occupied + 1U < place.capacity);
   Leaf& leaf = *place.leaf;
   std::size_t at = Leaf::home(place.tag, place.capacity);
   while (leaf.read(leaf.entries()[at], place.capacity) > Leaf::kRemoved) {
     if (++at == place.capacity) at = 0;
   }
-  if (leaf.read(leaf.entries()[at], place.capacity) == Leaf::kVacant) ++counts.occupied;
+  insert_at(place, leaf.entries()[at], object);
+}
+
+Leaf::Entry* Index::plain_vacancy(const Place& place) const {
+  Leaf& leaf = *place.leaf;
+  if (leaf.counts().occupied >= limit_of(place.capacity)) return nullptr;
+  Leaf::Entry* const end = leaf.entries() + place.capacity;
+  for (Leaf::Entry* entry = place.home();;) {
+    const std::uint64_t word = leaf.read(*entry, place.capacity);
+    if (word == Leaf::kVacant) return entry;
+    if (word == Leaf::kRemoved || format_.tag_of(word) == place.tag) return nullptr;
+    if (++entry == end) entry = leaf.entries();
+  }
+}
+
+void Index::insert_at(const Place& place, Leaf::Entry& entry, const Object* object) {
+  Leaf::Counts counts = place.leaf->counts();
+  // A vacant entry must be left to end probes.
+  FARHEAP_CHECK(counts.occupied + 1U < place.capacity);
+  if (place.leaf->read(entry, place.capacity) == Leaf::kVacant) ++counts.occupied;
   ++counts.live;
-  replace(place, leaf.entries()[at], object);
+  replace(place, entry, object);
   place.leaf->set_counts(counts);
 }
 
@@ -237,6 +253,7 @@ Index::Path Index::path_to(std::uint64_t position) {
 Index::Words Index::words_of(const Place& place) {
   Words words(place.capacity);
   if (place.leaf == nullptr) return words;
+  prefetch_bytes(place.leaf->entries(), place.capacity * sizeof(Leaf::Entry));
   std::uint64_t* end = words.data();
   for (Leaf::Entry& entry : std::span(place.leaf->entries(), place.capacity)) {
     const std::uint64_t word = place.leaf->read(entry, place.capacity);

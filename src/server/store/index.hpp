@@ -111,6 +111,10 @@ class Index {
   /// Fails only if a tenant has made hundreds of keys with the same hash.
   std::optional<Place> make_room(Lane& lane, std::uint64_t position, PositionOf position_of);
   void insert(const Place& place, const Object* object);
+  /// The usual case of a new key, in one probe: where it would go, if the leaf has room and no other
+  /// entry on the way is removed or has its tag. Otherwise null.
+  Leaf::Entry* plain_vacancy(const Place& place) const;
+  void insert_at(const Place& place, Leaf::Entry& entry, const Object* object);
   void replace(const Place& place, Leaf::Entry& entry, const Object* object) {
     place.leaf->write(entry, place.capacity, format_.entry(place.tag, object, base_));
   }

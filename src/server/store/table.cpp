@@ -54,6 +54,14 @@ std::optional<Index::Place> Table::make_room(Lane& lane, std::uint64_t position)
 }
 
 Table::Change Table::search_and_merge(Lane& lane, const Write& write, bool force) {
+  if (const Lookup* lookup = write.lookup; lookup != nullptr && lookup->table == this &&
+      lookup->place.leaf != nullptr && Index::is_current(lookup->place) && !has_had_strays()) {
+    if (Leaf::Entry* vacancy = index_.plain_vacancy(lookup->place)) {
+      FARHEAP_CHECK(is_intact());
+      index_.insert_at(lookup->place, *vacancy, make_new(lane, write));
+      return {Outcome::kApplied, static_cast<std::int64_t>(write.footprint())};
+    }
+  }
   const std::uint64_t position = position_of(write.hash);
   Index::Place place = index_.place_of(position);
   Found found = search(place, write.key);
@@ -74,12 +82,16 @@ Table::Change Table::search_and_merge(Lane& lane, const Write& write, bool force
 Table::Change Table::insert(Lane& lane, const Write& write, std::uint64_t position) {
   const std::optional<Index::Place> room = make_room(lane, position);
   if (!room) return {Outcome::kTooManyCollisions};
+  index_.insert(*room, make_new(lane, write));
+  return {Outcome::kApplied, static_cast<std::int64_t>(write.footprint())};
+}
+
+const Object* Table::make_new(Lane& lane, const Write& write) {
   const Object* object = Object::make(lane, id_, write);
   count(write.erased, 1);
   footprint_.store(footprint() + write.footprint(), std::memory_order_relaxed);
   note_version(write.version);
-  index_.insert(*room, object);
-  return {Outcome::kApplied, static_cast<std::int64_t>(write.footprint())};
+  return object;
 }
 
 Table::Change Table::merge(Lane& lane, const Write& write, bool force) {

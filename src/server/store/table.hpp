@@ -210,6 +210,8 @@ class Table {
   }
   Change search_and_merge(Lane& lane, const Write& write, bool force);
   Change insert(Lane& lane, const Write& write, std::uint64_t position);
+  /// Makes and counts an object that is about to join the index.
+  const Object* make_new(Lane& lane, const Write& write);
   void remove_locked(Lane& lane, std::uint64_t hash, Found found);
   void note_version(protocol::Version version) {
     if (version <= newest()) return;
