@@ -150,7 +150,8 @@ class Outbox {
     return is_saved(ticket) ||
            !is_after(ticket, saved_by_shard_[shard_of(hash)].load(std::memory_order_acquire));
   }
-  /// Whether a key's shard has yet to save a batch that most others saved a while ago.
+  /// Whether a key's shard has yet to save a batch that most others saved a while ago, or
+  /// that has taken far longer than usual.
   bool is_stalled(std::uint64_t hash) const { return !is_saved(overdue_, hash) && !has_failed(); }
   Ticket saved_ticket() const { return saved_.load(std::memory_order_acquire); }
   Ticket open_ticket() const { return open_.load(); }
@@ -187,6 +188,7 @@ class Outbox {
     std::size_t runs = 0;
     std::vector<Drop> drops;
     std::size_t unsaved_runs = 0;  // A drop counts as one.
+    Instant sent_at;
   };
   /// A run that has left its lane.
   struct Unsaved {
@@ -332,6 +334,8 @@ class Outbox {
   /// A batch that most shards have saved, and since when.
   std::optional<Ticket> watched_;
   Instant watched_since_ = Instant::max();
+  Instant pumped_at_;
+  Duration usual_save_time_{};
   Instant open_since_ = Instant::max();
   /// Or the maximum, once the lanes have given up their pages.
   Instant last_busy_ = Instant::max();
