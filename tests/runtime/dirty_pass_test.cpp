@@ -22,8 +22,11 @@ class DirtyPassTest : public ::testing::Test, public SavedContainer {
     entry.state &= ~State::kDirty;
     ++saved;
   }
-  void save(std::span<const Resident> dirty, Saver saver) override {
-    for (const Resident& each : dirty) save(*each.entry, each.hash, saver, true);
+  bool save(std::span<const Resident> dirty, Saver saver) override {
+    for (const Resident& each : dirty) {
+      if (each.entry != behind_stuck_lane) save(*each.entry, each.hash, saver, true);
+    }
+    return std::ranges::count(dirty, behind_stuck_lane, &Resident::entry) == 0;
   }
   void count_references(std::int64_t /*change*/) override {}
   void mark_unsaved() override {}
@@ -57,6 +60,7 @@ class DirtyPassTest : public ::testing::Test, public SavedContainer {
   int wakes = 0;
   DirtyPass pass{store, this, outbox, 1, [this] { ++wakes; }};
   std::vector<Entry*> entries;
+  const Entry* behind_stuck_lane = nullptr;
   std::size_t saved = 0;
   Instant now = Clock::now();
   Instant began;
@@ -79,6 +83,17 @@ TEST_F(DirtyPassTest, ASmallPassIsNotSpreadOut) {
   start_with_dirty(100);
   while (!pass.is_done()) take_turn(false);
   EXPECT_LT(now - began, 1ms);
+}
+
+TEST_F(DirtyPassTest, WhatAKeeperPassesByIsLeftToTheTask) {
+  start_with_dirty(100);
+  behind_stuck_lane = entries[42];
+  while (!pass.is_done()) take_turn(false);
+  ListedBytes listed(store.arena);
+  ObjectList left(listed);
+  pass.finish(left);
+  ASSERT_EQ(left.objects().size(), 1);
+  EXPECT_EQ(left.pop().key, entries[42]->key());
 }
 
 TEST_F(DirtyPassTest, AnIdleKeeperDoesNotWaitForTheSchedule) {

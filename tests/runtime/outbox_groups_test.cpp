@@ -164,7 +164,8 @@ class OutboxGroupsTest : public ::testing::Test {
         entry.state |= State::kDirty;
         return store.dirty.set(entry);
       case 2:
-        return outbox.save({&copy, 1}, Saver::kEviction, true);
+        outbox.save({&copy, 1}, Saver::kEviction, true);
+        return;
       case 3:
         if (random() % 4 != 0) return;
         if (!entry.has(State::kDirty)) write({.keys = {key}, .may_refer = false});

@@ -68,16 +68,16 @@ class OutboxTest : public ::testing::Test {
   }
   void save(Object& object, Order order) {
     Outbox::Copy copy{{object.entry, object.hash}, &source};
-    order == Order::kFirst ? outbox.save_first(copy)
-                           : outbox.save({&copy, 1}, Saver::kEviction, true);
+    if (order == Order::kFirst) return outbox.save_first(copy);
+    outbox.save({&copy, 1}, Saver::kEviction, true);
   }
-  void write_and_save_together(std::span<Object> some) {
+  bool write_and_save_together(std::span<Object> some, Outbox::IfStuck if_stuck = Outbox::IfStuck::kWait) {
     std::vector<Outbox::Copy> copies;
     for (Object& object : some) {
       write(object, true);
       copies.push_back({{object.entry, object.hash}, &source});
     }
-    outbox.save(copies, Saver::kEviction, true);
+    return outbox.save(copies, Saver::kEviction, true, if_stuck);
   }
 
   template <class Visit>
@@ -279,6 +279,36 @@ TEST_F(OutboxTest, ACopierThatWaitsForOneLaneHoldsNoOther) {
   waiting.join();
   drain();
   for (const Object& object : objects) EXPECT_FALSE(object.entry->has(State::kDirty));
+}
+
+TEST_F(OutboxTest, ALongCopyIsMadeAfterItsLaneWasFoundTaken) {
+  const auto neighbour = std::ranges::find(objects.begin() + 1, objects.end(), shard_of(objects[0]), shard_of);
+  write(*neighbour, true);
+  PauseGate copying("outbox.copying");
+  std::jthread stopped([&] { save(*neighbour, Order::kOrdinary); });
+  copying.wait_until_reached();
+  const PauseAction on_wait("outbox.lane_taken", [&] { copying.release(); });
+  write(objects[0], true);
+  save(objects[0], Order::kOrdinary);
+  EXPECT_FALSE(objects[0].entry->has(State::kDirty));
+  stopped.join();
+  drain();
+}
+
+TEST_F(OutboxTest, ACopierCanPassByALaneWhoseHolderHasStopped) {
+  write(objects[0], true);
+  PauseGate copying("outbox.copying");
+  std::jthread stopped([&] { save(objects[0], Order::kOrdinary); });
+  copying.wait_until_reached();
+
+  EXPECT_FALSE(write_and_save_together(std::span(objects).subspan(1), Outbox::IfStuck::kPassBy));
+  for (const Object& object : objects) {
+    EXPECT_EQ(object.entry->has(State::kDirty), shard_of(object) == shard_of(objects[0]));
+  }
+  copying.release();
+  stopped.join();
+  EXPECT_TRUE(write_and_save_together(objects, Outbox::IfStuck::kPassBy));
+  drain();
 }
 
 TEST_F(OutboxTest, CopiesFromManyThreadsKeepEachKeysOrder) {

@@ -178,10 +178,10 @@ class CoreSpace final : public Space, public SavedContainer {
   bool is_idle();
 
   void save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty) override;
-  void save(std::span<const Resident> dirty, Saver saver) override;
+  bool save(std::span<const Resident> dirty, Saver saver) override;
   bool try_save(std::span<const Resident> dirty, bool admitted) override;
   /// For this container's entries that the caller has changed, and still holds write-locked. If it
-  /// returns true they are copied out, and their writes need not mark them dirty.
+  /// returns true they are copied out or marked dirty, so their writes need do neither.
   bool try_save_changed(std::span<const Resident> changed);
   bool is_saved(const Resident& resident) const override;
   bool is_stalled(std::uint64_t hash) const override;

@@ -40,7 +40,7 @@ void CoreSpace::save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if
   count_copies({&copy, 1});
 }
 
-void CoreSpace::save(std::span<const Resident> dirty, Saver saver) {
+bool CoreSpace::save(std::span<const Resident> dirty, Saver saver) {
   const auto owner_of = [this](const Resident& each) {
     return &static_cast<CoreSpace&>(store_.owner_of(*each.entry));  // NOLINT(*-downcast)
   };
@@ -51,11 +51,12 @@ void CoreSpace::save(std::span<const Resident> dirty, Saver saver) {
     copies[i].source = &owner_of(dirty[i])->source_;
   }
   const WriteBackRoom::Copying copying(engine_.write_back(), saver, dirty);
-  heap_.outbox().save(copies, saver, true);
+  const bool has_all = heap_.outbox().save(copies, saver, true, Outbox::IfStuck::kPassBy);
   for (std::size_t first = 0, end = 0; first < copies.size(); first = end) {
     while (end < copies.size() && copies[end].source == copies[first].source) ++end;
     owner_of(copies[first])->count_copies(std::span(copies).subspan(first, end - first));
   }
+  return has_all;
 }
 
 void CoreSpace::count_copies(std::span<const Outbox::Copy> copies) {
@@ -79,8 +80,7 @@ bool CoreSpace::try_save(std::span<const Resident> dirty, bool admitted) {
   }
   if (admitted ? heap_.outbox().has_failed() : !heap_.outbox().has_room(Saver::kEviction))
     return false;
-  save(dirty, Saver::kEviction);
-  return true;
+  return save(dirty, Saver::kEviction);
 }
 
 bool CoreSpace::try_save_changed(std::span<const Resident> changed) {
@@ -93,7 +93,11 @@ bool CoreSpace::try_save_changed(std::span<const Resident> changed) {
     static_cast<Resident&>(copies[i]) = changed[i];
     copies[i].source = &source_;
   }
-  outbox.save(copies, Saver::kEviction, false);
+  if (!outbox.save(copies, Saver::kEviction, false, Outbox::IfStuck::kPassBy)) {
+    for (const Outbox::Copy& copy : copies) {
+      if (copy.was_passed_by && !copy.entry->has(State::kDirty)) mark_dirty(Scheduler::pins(), *copy.entry);
+    }
+  }
   count_copies(copies);
   mark_unsaved();
   heap_.barrier().note_plain_write();

@@ -205,6 +205,7 @@ std::size_t DirtyPass::save_few(Part& part, std::span<Entry* const> places) {
   std::array<Resident, CardWalk::kFew> shared;  // NOLINT(*-member-init)
   std::size_t count = 0;
   std::size_t seen = 0;
+  const auto leave = [&](const Entry& entry) { part.busy.push_back({&container_of(entry), std::string(entry.key())}); };
   {
     const HazardScope hazard(Scheduler::pins().lookup_slot());
     for (std::size_t bytes = 0; seen < places.size() && bytes < kBytesInAFew; ++seen) {
@@ -215,7 +216,7 @@ std::size_t DirtyPass::save_few(Part& part, std::span<Entry* const> places) {
                                 extra_ == Extra::kNothing;
       if (!is_like_last && !wants(entry)) continue;
       if (!try_share(entry)) {
-        part.busy.push_back({&container_of(entry), std::string(entry.key())});
+        leave(entry);
         continue;
       }
       if (entry.bytes() > Whereabouts::kUsualBytes) entry.whereabouts().prefetch(false);
@@ -224,7 +225,11 @@ std::size_t DirtyPass::save_few(Part& part, std::span<Entry* const> places) {
     }
   }
   const std::span dirty = std::span(shared).first(count);
-  if (count != 0) container_of(*dirty.front().entry).save(dirty, Saver::kBarrier);
+  if (count != 0 && !container_of(*dirty.front().entry).save(dirty, Saver::kBarrier)) {
+    for (const Resident& each : dirty) {
+      if (each.entry->has(State::kDirty)) leave(*each.entry);
+    }
+  }
   for (const Resident& each : dirty) unshare(*each.entry);
   return seen;
 }

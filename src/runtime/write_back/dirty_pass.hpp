@@ -41,7 +41,7 @@ class DirtyPass {
   /// Saves some, if the outbox has room.
   void advance(Duty duty, Instant now);
   bool is_done() const { return unfinished_.load() == 0; }
-  /// Ends the pass, done or not. Lists the objects that it left because they were being written.
+  /// Ends the pass, done or not. Lists the objects that it left because others were in the way.
   void finish(ObjectList& busy);
 
   // For any thread.

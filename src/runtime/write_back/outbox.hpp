@@ -93,6 +93,7 @@ class Outbox {
     Source* source;
     bool was_copied = false;
     bool was_dirty = false;
+    bool was_passed_by = false;
     std::uint32_t checksum = 0;              // Only of a long value.
     std::uint64_t unspent_credit_bytes = 0;  // Of a copy that was discarded.
     /// For `save`: what to copy in place of an entry that a guard is changing.
@@ -100,6 +101,8 @@ class Outbox {
     /// Where its record has yet to be written, before its lane is unlocked.
     char* place = nullptr;
   };
+  /// What to do about a lane whose holder has stopped.
+  enum class IfStuck : std::uint8_t { kWait, kPassBy };
   /// As `HeapSession::drop`, for one container.
   using SendDrop = std::function<void(client::Done)>;
 
@@ -112,7 +115,8 @@ class Outbox {
   bool has_room(Saver saver) const;
   WriteBackRoom& room() const { return room_; }
   /// Copies entries out, and marks them clean. With `only_if_dirty`, it skips clean ones.
-  void save(std::span<Copy> copies, Saver saver, bool only_if_dirty);
+  /// False if it has passed any by, which it leaves as they were.
+  bool save(std::span<Copy> copies, Saver saver, bool only_if_dirty, IfStuck if_stuck = IfStuck::kWait);
   /// The same for one entry that must be saved before every ordinary copy that is made later.
   void save_first(Copy& copy);
   /// Calls `change_index` between two tickets, and `send` once the earlier one has been sent. That
@@ -241,8 +245,8 @@ class Outbox {
   // In outbox_copying.cpp. They add to `counted` what the room must be told.
   /// A bit for each of a few copies.
   using CopySet = std::uint64_t;
-  /// Returns those that it has left. If it `waits` for a lane, it saves at least one.
-  CopySet save_some(std::span<Copy> copies, CopySet wanted, bool waits, Saver saver,
+  /// Returns those that it has left. It unlocks the first one's lane, if the caller `has_first_lane`.
+  CopySet save_some(std::span<Copy> copies, CopySet wanted, bool has_first_lane, Saver saver,
                     bool only_if_dirty, WriteBackRoom::Bytes& counted);
   /// These need the lane's lock. They may only reserve the copy's `place`, unless it is grouped.
   void append(ShardLane& lane, Copy& copy, Saver saver, Order order, Ticket ticket,

@@ -23,40 +23,46 @@ constexpr std::size_t kCopiesMadeTogether = 24;
 // Enough for a partition's shards. Copiers of mixed objects would keep each other waiting with
 // more.
 constexpr std::size_t kMostLockedLanes = 9;
-constexpr std::size_t kPlacesLoadedAhead = 4;
+constexpr std::size_t kPlacesLoadedAhead = 10;
 constexpr std::size_t kBytesCopiedTogether = 16 * kKiB;
 
-/// At most the first is waited for, so they may be taken in any order.
+/// None is waited for, so they may be taken in any order.
 class LockedLanes {
  public:
-  explicit LockedLanes(bool waits) : waits_(waits) {}  // NOLINT(*-member-init)
+  LockedLanes() = default;  // NOLINT(*-member-init)
   LockedLanes(const LockedLanes&) = delete;
   LockedLanes& operator=(const LockedLanes&) = delete;
   ~LockedLanes() {
     for_each_bit(used_, [this](std::size_t slot) { lanes_[slot]->lock().unlock(); });
   }
 
-  bool empty() const { return used_ == 0; }
+  bool has_other_than(protocol::ShardIndex shard) const { return (used_ & ~only_bit(shard % lanes_.size())) != 0; }
   bool try_add(ShardLane& lane, protocol::ShardIndex shard) {
     const std::size_t slot = shard % lanes_.size();
     if ((used_ & only_bit(slot)) != 0) return lanes_[slot] == &lane;
-    if (waits_ && empty()) {
-      lane.lock().lock();
-    } else if (count_ == kMostLockedLanes || !lane.lock().try_lock()) {
-      return false;
-    }
+    if (count_ == kMostLockedLanes || !lane.try_lock()) return false;
+    adopt(lane, shard);
+    return true;
+  }
+  void adopt(ShardLane& lane, protocol::ShardIndex shard) {
+    const std::size_t slot = shard % lanes_.size();
     ++count_;
     used_ |= only_bit(slot);
     lanes_[slot] = &lane;
-    return true;
   }
 
  private:
-  const bool waits_;
   std::size_t count_ = 0;
   std::uint64_t used_ = 0;
   std::array<ShardLane*, 64> lanes_;
 };
+
+bool wait_for(ShardLane& lane, Outbox::IfStuck if_stuck) {
+  pause_point("outbox.lane_taken");
+  if (if_stuck == Outbox::IfStuck::kPassBy) return lane.try_lock_soon();
+  lane.lock().lock();
+  return true;
+}
 
 /// Such a copy gets its checksum under no lock, and is made under its own lane's alone.
 bool is_long(const Outbox::Copy& copy) {
@@ -133,28 +139,41 @@ class ReservedPlaces {
 
 }  // namespace
 
-void Outbox::save(std::span<Copy> copies, Saver saver, bool only_if_dirty) {
+bool Outbox::save(std::span<Copy> copies, Saver saver, bool only_if_dirty, IfStuck if_stuck) {
   for (Copy& copy : copies) {
     lanes_[shard_of(copy.hash)].prefetch(Order::kOrdinary);
     if (only_if_dirty) dirty_.prefetch(*copy.entry);
     if (is_long(copy)) copy.checksum = checksum_of(copy);
   }
   WriteBackRoom::Bytes counted{};
+  bool has_all = true;
   while (!copies.empty()) {
     const std::span few = copies.first(std::min(copies.size(), kCopiesMadeTogether));
     for (CopySet left = only_bit(few.size()) - 1, tried = 0; left != 0;) {
-      const bool waits = std::exchange(tried, left) == left;
-      left = save_some(few, left, waits, saver, only_if_dirty, counted);
+      const bool are_all_taken = std::exchange(tried, left) == left;
+      Copy& first = few[static_cast<std::size_t>(std::countr_zero(left))];
+      if (are_all_taken && !wait_for(lanes_[shard_of(first.hash)], if_stuck)) {
+        first.was_passed_by = true;
+        has_all = false;
+        left &= left - 1;
+      } else {
+        left = save_some(few, left, are_all_taken, saver, only_if_dirty, counted);
+      }
     }
     copies = copies.subspan(few.size());
   }
   count(counted);
+  return has_all;
 }
 
 [[gnu::flatten]] Outbox::CopySet Outbox::save_some(std::span<Copy> copies, CopySet wanted,
-                                                   bool waits, Saver saver, bool only_if_dirty,
+                                                   bool has_first_lane, Saver saver, bool only_if_dirty,
                                                    WriteBackRoom::Bytes& counted) {
-  LockedLanes locked(waits);
+  LockedLanes locked;
+  if (has_first_lane) {
+    const protocol::ShardIndex shard = shard_of(copies[static_cast<std::size_t>(std::countr_zero(wanted))].hash);
+    locked.adopt(lanes_[shard], shard);
+  }
   ReservedPlaces reserved;
   std::size_t bytes = 0;
   for (CopySet rest = wanted; rest != 0 && bytes < kBytesCopiedTogether; rest &= rest - 1) {
@@ -162,7 +181,7 @@ void Outbox::save(std::span<Copy> copies, Saver saver, bool only_if_dirty) {
     Copy& copy = copies[index];
     const protocol::ShardIndex shard = shard_of(copy.hash);
     ShardLane& lane = lanes_[shard];
-    if ((is_long(copy) && !locked.empty()) || !locked.try_add(lane, shard)) continue;
+    if ((is_long(copy) && locked.has_other_than(shard)) || !locked.try_add(lane, shard)) continue;
     wanted &= ~only_bit(index);
     if (only_if_dirty && !copy.entry->has(State::kDirty)) continue;
     if (groups_.load(std::memory_order_relaxed) != nullptr) keep_growth_out_of_journal(lane, copy);

@@ -20,8 +20,9 @@ class SavedContainer : public EntryOwner {
 
   /// Copies a pinned entry to the outbox.
   virtual void save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty) = 0;
-  /// The same for pinned, dirty entries of any of the heap's containers.
-  virtual void save(std::span<const Resident> dirty, Saver saver) = 0;
+  /// The same for pinned, dirty entries of any of the heap's containers. False if it has left
+  /// some dirty, because a thread has stopped in their way.
+  virtual bool save(std::span<const Resident> dirty, Saver saver) = 0;
 
   /// The container must last while this count is above zero.
   virtual void count_references(std::int64_t change) = 0;

@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/clock.hpp"
 #include "base/spin_lock.hpp"
 #include "client/record_run.hpp"
 #include "farheap/function_ref.hpp"
@@ -59,12 +60,30 @@ class ShardLane {
     /// What the room has been told of, by saver, and what it has not.
     std::array<std::uint32_t, kSavers> bytes{};
     std::uint32_t uncounted_bytes = 0;
+    /// A thread has given up waiting for the lock's present holder.
+    std::atomic<bool> is_stuck{false};
     /// A copy of the writer's cursor that needs no lock.
     std::atomic<const char*> end{nullptr};
     client::RunWriter writer;
   };
 
   SpinLock& lock() { return ordinary_.lock; }
+  bool try_lock() {
+    if (!lock().try_lock()) return false;
+    ordinary_.is_stuck.store(false, std::memory_order_relaxed);
+    return true;
+  }
+  /// It waits, but not for a holder that has lost its core.
+  [[gnu::noinline]] bool try_lock_soon() {
+    constexpr Duration kLongestHold = std::chrono::microseconds(20);
+    constexpr int kPausesBetweenLooks = 8;
+    for (const Instant end = Clock::now() + kLongestHold; !try_lock();) {
+      if (ordinary_.is_stuck.load(std::memory_order_relaxed)) return false;
+      if (Clock::now() >= end) ordinary_.is_stuck.store(true, std::memory_order_relaxed);
+      for (int i = 0; i < kPausesBetweenLooks; ++i) cpu_relax();
+    }
+    return true;
+  }
   Part& part(Order order) { return order == Order::kFirst ? first_ : ordinary_; }
 
   /// These need no lock. Each starts the cache misses that the next step needs.
