@@ -71,7 +71,8 @@ class OutboxTest : public ::testing::Test {
     if (order == Order::kFirst) return outbox.save_first(copy);
     outbox.save({&copy, 1}, Saver::kEviction, true);
   }
-  bool write_and_save_together(std::span<Object> some, Outbox::IfStuck if_stuck = Outbox::IfStuck::kWait) {
+  bool write_and_save_together(std::span<Object> some,
+                               Outbox::IfStuck if_stuck = Outbox::IfStuck::kWait) {
     std::vector<Outbox::Copy> copies;
     for (Object& object : some) {
       write(object, true);
@@ -282,7 +283,8 @@ TEST_F(OutboxTest, ACopierThatWaitsForOneLaneHoldsNoOther) {
 }
 
 TEST_F(OutboxTest, ALongCopyIsMadeAfterItsLaneWasFoundTaken) {
-  const auto neighbour = std::ranges::find(objects.begin() + 1, objects.end(), shard_of(objects[0]), shard_of);
+  const auto neighbour =
+      std::ranges::find(objects.begin() + 1, objects.end(), shard_of(objects[0]), shard_of);
   write(*neighbour, true);
   PauseGate copying("outbox.copying");
   std::jthread stopped([&] { save(*neighbour, Order::kOrdinary); });

@@ -95,7 +95,8 @@ bool CoreSpace::try_save_changed(std::span<const Resident> changed) {
   }
   if (!outbox.save(copies, Saver::kEviction, false, Outbox::IfStuck::kPassBy)) {
     for (const Outbox::Copy& copy : copies) {
-      if (copy.was_passed_by && !copy.entry->has(State::kDirty)) mark_dirty(Scheduler::pins(), *copy.entry);
+      if (copy.was_passed_by && !copy.entry->has(State::kDirty))
+        mark_dirty(Scheduler::pins(), *copy.entry);
     }
   }
   count_copies(copies);

@@ -38,7 +38,8 @@ class EntryOwner {
   virtual ~EntryOwner() = default;
 
   /// Queues dirty entries of this owner's group for the pool, unless too much is queued already and
-  /// they were not `admitted` beforehand. False if any is left, as behind a thread that has stopped.
+  /// they were not `admitted` beforehand. False if any is left, as behind a thread that has
+  /// stopped.
   virtual bool try_save(std::span<const Resident> dirty, bool admitted) = 0;
   /// Whether the entry's last copy is on both servers.
   virtual bool is_saved(const Resident& resident) const = 0;

@@ -205,7 +205,9 @@ std::size_t DirtyPass::save_few(Part& part, std::span<Entry* const> places) {
   std::array<Resident, CardWalk::kFew> shared;  // NOLINT(*-member-init)
   std::size_t count = 0;
   std::size_t seen = 0;
-  const auto leave = [&](const Entry& entry) { part.busy.push_back({&container_of(entry), std::string(entry.key())}); };
+  const auto leave = [&](const Entry& entry) {
+    part.busy.push_back({&container_of(entry), std::string(entry.key())});
+  };
   {
     const HazardScope hazard(Scheduler::pins().lookup_slot());
     for (std::size_t bytes = 0; seen < places.size() && bytes < kBytesInAFew; ++seen) {

@@ -26,7 +26,6 @@ constexpr std::size_t kBatchesInAllowance = 12;
 constexpr Duration kIdleTimeBeforeRelease = 10ms;
 // Healthy servers answer one batch within this time of each other, though some are busy with reads.
 constexpr Duration kStallTime = 10ms;
-constexpr int kSavesRemembered = 64;
 constexpr std::size_t kRunsToCollectAtOnce = 24;
 constexpr protocol::ShardIndex kLanesToLoadAhead = 8;
 // After this many, the copier has probably lost its core.
@@ -137,7 +136,6 @@ Ticket Outbox::seal() {
 }
 
 Job::Progress Outbox::pump(Instant now) {
-  pumped_at_ = now;
   close_if_due(now);
   if (has_failed()) {
     while (collected_ + 1 != open_ticket()) {
@@ -148,7 +146,7 @@ Job::Progress Outbox::pump(Instant now) {
   }
   watch_for_stalls(now);
   if (fully_sent_ < collected_ - saved_ticket() && send(batches_[fully_sent_])) {
-    batches_[fully_sent_++].sent_at = now;
+    ++fully_sent_;
     retire_saved();
     last_busy_ = now;
     return Job::Progress::kWorked;
@@ -332,8 +330,6 @@ void Outbox::publish_saved(protocol::ShardIndex shard) {
 
 void Outbox::retire_saved() {
   while (fully_sent_ != 0 && batches_.front().unsaved_runs == 0) {
-    const Duration took = std::min(pumped_at_ - batches_.front().sent_at, usual_save_time_ + kStallTime);
-    usual_save_time_ += (took - usual_save_time_) / kSavesRemembered;
     batches_.pop_front();
     --fully_sent_;
     ++saved_;
@@ -341,9 +337,6 @@ void Outbox::retire_saved() {
 }
 
 void Outbox::watch_for_stalls(Instant now) {
-  if (fully_sent_ != 0 && now - batches_.front().sent_at >= kStallTime + usual_save_time_) {
-    raise(overdue_, saved_ticket() + 1);
-  }
   if (!watched_) return;
   if (!is_saved(*watched_)) {
     watched_since_ = std::min(watched_since_, now);

@@ -116,7 +116,8 @@ class Outbox {
   WriteBackRoom& room() const { return room_; }
   /// Copies entries out, and marks them clean. With `only_if_dirty`, it skips clean ones.
   /// False if it has passed any by, which it leaves as they were.
-  bool save(std::span<Copy> copies, Saver saver, bool only_if_dirty, IfStuck if_stuck = IfStuck::kWait);
+  bool save(std::span<Copy> copies, Saver saver, bool only_if_dirty,
+            IfStuck if_stuck = IfStuck::kWait);
   /// The same for one entry that must be saved before every ordinary copy that is made later.
   void save_first(Copy& copy);
   /// Calls `change_index` between two tickets, and `send` once the earlier one has been sent. That
@@ -154,8 +155,7 @@ class Outbox {
     return is_saved(ticket) ||
            !is_after(ticket, saved_by_shard_[shard_of(hash)].load(std::memory_order_acquire));
   }
-  /// Whether a key's shard has yet to save a batch that most others saved a while ago, or
-  /// that has taken far longer than usual.
+  /// Whether a key's shard has yet to save a batch that most others saved a while ago.
   bool is_stalled(std::uint64_t hash) const { return !is_saved(overdue_, hash) && !has_failed(); }
   Ticket saved_ticket() const { return saved_.load(std::memory_order_acquire); }
   Ticket open_ticket() const { return open_.load(); }
@@ -192,7 +192,6 @@ class Outbox {
     std::size_t runs = 0;
     std::vector<Drop> drops;
     std::size_t unsaved_runs = 0;  // A drop counts as one.
-    Instant sent_at;
   };
   /// A run that has left its lane.
   struct Unsaved {
@@ -245,7 +244,8 @@ class Outbox {
   // In outbox_copying.cpp. They add to `counted` what the room must be told.
   /// A bit for each of a few copies.
   using CopySet = std::uint64_t;
-  /// Returns those that it has left. It unlocks the first one's lane, if the caller `has_first_lane`.
+  /// Returns those that it has left. It unlocks the first one's lane, if the caller
+  /// `has_first_lane`.
   CopySet save_some(std::span<Copy> copies, CopySet wanted, bool has_first_lane, Saver saver,
                     bool only_if_dirty, WriteBackRoom::Bytes& counted);
   /// These need the lane's lock. They may only reserve the copy's `place`, unless it is grouped.
@@ -338,8 +338,6 @@ class Outbox {
   /// A batch that most shards have saved, and since when.
   std::optional<Ticket> watched_;
   Instant watched_since_ = Instant::max();
-  Instant pumped_at_;
-  Duration usual_save_time_{};
   Instant open_since_ = Instant::max();
   /// Or the maximum, once the lanes have given up their pages.
   Instant last_busy_ = Instant::max();

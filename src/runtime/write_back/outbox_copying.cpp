@@ -36,7 +36,9 @@ class LockedLanes {
     for_each_bit(used_, [this](std::size_t slot) { lanes_[slot]->lock().unlock(); });
   }
 
-  bool has_other_than(protocol::ShardIndex shard) const { return (used_ & ~only_bit(shard % lanes_.size())) != 0; }
+  bool has_other_than(protocol::ShardIndex shard) const {
+    return (used_ & ~only_bit(shard % lanes_.size())) != 0;
+  }
   bool try_add(ShardLane& lane, protocol::ShardIndex shard) {
     const std::size_t slot = shard % lanes_.size();
     if ((used_ & only_bit(slot)) != 0) return lanes_[slot] == &lane;
@@ -167,11 +169,13 @@ bool Outbox::save(std::span<Copy> copies, Saver saver, bool only_if_dirty, IfStu
 }
 
 [[gnu::flatten]] Outbox::CopySet Outbox::save_some(std::span<Copy> copies, CopySet wanted,
-                                                   bool has_first_lane, Saver saver, bool only_if_dirty,
+                                                   bool has_first_lane, Saver saver,
+                                                   bool only_if_dirty,
                                                    WriteBackRoom::Bytes& counted) {
   LockedLanes locked;
   if (has_first_lane) {
-    const protocol::ShardIndex shard = shard_of(copies[static_cast<std::size_t>(std::countr_zero(wanted))].hash);
+    const protocol::ShardIndex shard =
+        shard_of(copies[static_cast<std::size_t>(std::countr_zero(wanted))].hash);
     locked.adopt(lanes_[shard], shard);
   }
   ReservedPlaces reserved;

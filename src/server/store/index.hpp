@@ -111,8 +111,8 @@ class Index {
   /// Fails only if a tenant has made hundreds of keys with the same hash.
   std::optional<Place> make_room(Lane& lane, std::uint64_t position, PositionOf position_of);
   void insert(const Place& place, const Object* object);
-  /// The usual case of a new key, in one probe: where it would go, if the leaf has room and no other
-  /// entry on the way is removed or has its tag. Otherwise null.
+  /// The usual case of a new key, in one probe: where it would go, if the leaf has room and no
+  /// other entry on the way is removed or has its tag. Otherwise null.
   Leaf::Entry* plain_vacancy(const Place& place) const;
   void insert_at(const Place& place, Leaf::Entry& entry, const Object* object);
   void replace(const Place& place, Leaf::Entry& entry, const Object* object) {

@@ -55,7 +55,8 @@ std::optional<Index::Place> Table::make_room(Lane& lane, std::uint64_t position)
 
 Table::Change Table::search_and_merge(Lane& lane, const Write& write, bool force) {
   if (const Lookup* lookup = write.lookup; lookup != nullptr && lookup->table == this &&
-      lookup->place.leaf != nullptr && Index::is_current(lookup->place) && !has_had_strays()) {
+                                           lookup->place.leaf != nullptr &&
+                                           Index::is_current(lookup->place) && !has_had_strays()) {
     if (Leaf::Entry* vacancy = index_.plain_vacancy(lookup->place)) {
       FARHEAP_CHECK(is_intact());
       index_.insert_at(lookup->place, *vacancy, make_new(lane, write));
