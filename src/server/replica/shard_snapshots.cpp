@@ -61,6 +61,11 @@ void ShardSnapshots::thaw(SnapshotId id) {
     found->second.is_frozen = false;
 }
 
+std::optional<protocol::Version> ShardSnapshots::cut_of(SnapshotId id) const {
+  const auto found = snapshots_.find(id);
+  return found == snapshots_.end() ? std::nullopt : std::optional(found->second.cut);
+}
+
 bool ShardSnapshots::is_frozen() const {
   return std::ranges::any_of(snapshots_, [](const auto& entry) { return entry.second.is_frozen; });
 }
@@ -131,15 +136,13 @@ std::unique_ptr<Table> ShardSnapshots::offer_dropped(protocol::ContainerId conta
 
 SnapshotRead ShardSnapshots::read(Lane& lane, SnapshotId id, protocol::ContainerId container,
                                   Tables tables, std::optional<std::uint64_t>& cursor, Take take) {
-  const auto snapshot = snapshots_.find(id);
-  if (snapshot == snapshots_.end()) return SnapshotRead::kGone;
-  const auto& parts = snapshot->second.parts;
+  const auto& [cut, is_frozen, parts] = snapshots_.at(id);
   if (const auto part = parts.find(container); part != parts.end()) {
     if (part->second.replaced) tables.push_back(part->second.replaced.get());
     if (part->second.dropped) tables.push_back(part->second.dropped->get());
   }
   const std::uint64_t from_hash = cursor.value_or(0);
-  auto [objects, end] = list_up_to(lane, snapshot->second.cut, tables, from_hash);
+  auto [objects, end] = list_up_to(lane, cut, tables, from_hash);
   if (const auto stray = std::ranges::find_if(objects, &HashedObject::stray);
       stray != objects.end()) {
     if (stray->hash <= from_hash) return SnapshotRead::kBlocked;
@@ -188,11 +191,13 @@ SnapshotRead ShardCopy::read_snapshot(Lane& lane, SnapshotId id, protocol::Conta
                                       std::optional<std::uint64_t>& cursor,
                                       ShardSnapshots::Take take) {
   const std::lock_guard hold(lock_);
-  if (!snapshots_) return SnapshotRead::kGone;
+  const std::optional<protocol::Version> cut = snapshots_ ? snapshots_->cut_of(id) : std::nullopt;
+  if (!cut) return SnapshotRead::kGone;
   ShardSnapshots::Tables tables;
   if (Table* table = tables_->find(container)) tables.push_back(table);
   for (const DroppedTable& dropped : dropped_tables_) {
-    if (dropped.container == container && dropped.table) tables.push_back(dropped.table.get());
+    if (dropped.container == container && dropped.table && dropped.version > *cut)
+      tables.push_back(dropped.table.get());
   }
   return snapshots_->read(lane, id, container, std::move(tables), cursor, take);
 }

@@ -40,6 +40,8 @@ class ShardSnapshots {
   void end(Lane& lane, SnapshotId id);
   void end_all(Lane& lane);
   bool empty() const { return snapshots_.empty(); }
+  /// Empty once it has ended.
+  std::optional<protocol::Version> cut_of(SnapshotId id) const;
   bool is_frozen() const;
 
   /// Call these before the table changes.
@@ -51,7 +53,7 @@ class ShardSnapshots {
                                        std::unique_ptr<Table> table);
 
   /// Offers objects from `cursor` on, for a few microseconds or until `take` returns false, and
-  /// updates the cursor. `tables` are all that the copy itself has of the container.
+  /// updates the cursor. `tables` are the copy's own for the container, as of the cut or later.
   SnapshotRead read(Lane& lane, SnapshotId id, protocol::ContainerId container, Tables tables,
                     std::optional<std::uint64_t>& cursor, Take take);
 

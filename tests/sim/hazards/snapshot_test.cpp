@@ -61,6 +61,16 @@ TEST_F(Snapshot, ShowsNoLaterWriteOrDropAndFreesWhatItKept) {
   EXPECT_TRUE(eventually([&] { return lent_bytes() == 0; }));
 }
 
+TEST_F(Snapshot, HasNothingOfAContainerWhoseDropWasAppliedAndNotYetKnownToBeSaved) {
+  start({});
+  sim.network.block("*", owner->address());
+  ASSERT_EQ(await(owner->drop(1), 10ms), Outcome::kPending);
+  crash_owner();
+  take();
+  EXPECT_EQ(read_to_the_end(), Outcome::kOk);
+  EXPECT_EQ(reader->found().size(), kKeys / 2);
+}
+
 TEST_F(Snapshot, SharesADroppedContainerWithAnotherThatEndsFirst) {
   start({});
   take();
