@@ -69,11 +69,11 @@ class AdmissionTest : public testing::Test {
   Admission admission_;
 };
 
-TEST_F(AdmissionTest, AsksForTwoReturnsOnlyWhileMainIsFullAndFewComeBack) {
+TEST_F(AdmissionTest, AsksForMoreReturnsOnlyWhileMainIsFullAndFewComeBack) {
   EXPECT_GT(admitted(1, 10), 0.95);
   admission_.note_main_full(true);
   EXPECT_LT(admitted(1, 10), 0.05);
-  EXPECT_GT(admitted(2, 10), 0.95);
+  EXPECT_NEAR(admitted(2, 10), 0.5, 0.05);
   EXPECT_GT(admitted(1, 10, kUsualBytes / 4), 0.95);
   EXPECT_LT(admitted(2, 10, kUsualBytes * 4), 0.05);
   EXPECT_GT(admitted(3, 10, kMiB), 0.95);

@@ -37,7 +37,6 @@ Fetch* PassingReads::try_take() {
 }
 
 bool PassingReads::try_begin_reading(Fetch& fetch) {
-  if (fetch.tray_state.load(std::memory_order_acquire) != TrayState::kFull) return false;
   const Index::Locked home(store_.index, fetch.hash);
   if (home.find_content(pool_.content_of(fetch)) == nullptr || !space_.is_open() ||
       !space_.drop_gate().admits_fetch_from(fetch.started)) {

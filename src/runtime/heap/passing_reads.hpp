@@ -24,11 +24,15 @@ class PassingReads {
 
   /// A fetch with a tray, to be started and then given back. Null if its object should be kept.
   Fetch* try_take();
-  static void expect_reading(const Fetch& fetch) {
+  /// For a fetch whose end has come: starts to load its value. False if that is not in its tray.
+  static bool try_load(const Fetch& fetch) {
+    if (fetch.tray_state.load(std::memory_order_acquire) != TrayState::kFull) return false;
     prefetch_bytes(reinterpret_cast<const char*>(&fetch), sizeof fetch, true);
-    prefetch_bytes(fetch.tray, Whereabouts::kUsualBytes, false);
+    prefetch_bytes(fetch.tray, std::max<std::size_t>(fetch.tray_bytes, Whereabouts::kUsualBytes),
+                   false);
+    return true;
   }
-  /// For a fetch whose end has come. False if the object must be looked for in the index.
+  /// After that. False if the object must be looked for in the index.
   bool try_begin_reading(Fetch& fetch);
   /// Gives it back too.
   void end_reading(Fetch& fetch);

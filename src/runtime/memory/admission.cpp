@@ -1,6 +1,7 @@
 #include "runtime/memory/admission.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "runtime/memory/ghosts.hpp"
 #include "runtime/memory/pressure.hpp"
@@ -12,6 +13,7 @@ constexpr std::uint32_t kArrivalsPerRevision = 256;
 // Shares of the arrivals that have a ghost. See journal/one-hit-objects.md.
 constexpr float kReturnsWhenStill = 0.18F;
 constexpr float kReturnsWhenMoving = 0.24F;
+constexpr float kLeavingsNeededWhenStill = 2.5F;
 constexpr double kLongestProbationToPass = ProbationGauge::kLongestShare / 8;
 
 }  // namespace
@@ -33,7 +35,7 @@ void Admission::count_arrival(bool has_ghost) {
   if (arrivals < kArrivalsPerRevision || !arrivals_.compare_exchange_strong(counts, 0)) return;
   const float returns = static_cast<float>(counts >> 32) / static_cast<float>(arrivals);
   const float stillness = (kReturnsWhenMoving - returns) / (kReturnsWhenMoving - kReturnsWhenStill);
-  leavings_needed_ = 1 + std::clamp(stillness, 0.0F, 1.0F);
+  leavings_needed_ = std::lerp(1.0F, kLeavingsNeededWhenStill, std::clamp(stillness, 0.0F, 1.0F));
 }
 
 void Admission::learn(const Tally& tally) {

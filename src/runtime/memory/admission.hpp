@@ -2,8 +2,9 @@
 // is shown to the one who asked for it and forgotten.
 //
 // While popularity stands still, few of the objects that arrive have been here lately, and most of
-// those by chance. An object must then come back twice to displace another. While it moves, many
-// come back, and once is enough. Every call is thread-safe, and a lost update does no harm.
+// those by chance. An object must then come back two or three times to displace another. While it
+// moves, many come back, and once is enough. Every call is thread-safe, and a lost update does no
+// harm.
 #pragma once
 
 #include <atomic>
@@ -56,7 +57,7 @@ class Admission {
 
   alignas(kCacheLineBytes) std::atomic<bool> is_main_full_{false};
   std::atomic<bool> lets_pass_{false};
-  /// For an object of the usual size, from 1 to 2.
+  /// For an object of the usual size.
   std::atomic<float> leavings_needed_{1};
   /// Of the sample: the arrivals in the low half, and those with a ghost in the high one.
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> arrivals_{0};

@@ -85,8 +85,6 @@ void Errands::collect(std::uint64_t senders) {
       prefetch_for_read(errand.key().data());
       unhashed_.push_back(ready_.size() - 1);
     }
-    if (calls_.prefetch != nullptr)
-      calls_.prefetch(circle_.visitor_of(own_), errand.note, errand.writes);
   });
   if (number != first) ring.last_taken.store(number, std::memory_order_release);
 }
@@ -100,6 +98,11 @@ void Errands::find_other_hashes() {
     index_.prefetch(errand.hash);
   }
   unhashed_.clear();
+}
+
+[[gnu::always_inline]] inline void Errands::hint(const Errand& errand) const {
+  if (calls_.prefetch != nullptr)
+    calls_.prefetch(circle_.visitor_of(own_), errand.note, errand.writes);
 }
 
 void Errands::collect_arrivals() {
@@ -118,13 +121,13 @@ void Errands::collect_arrivals() {
     if (waits(place)) {
       watches_[kept] = watches_[place];
       parked_[kept++] = parked;
-    } else if (parked.passing == nullptr) {
+    } else if (parked.passing != nullptr && PassingReads::try_load(*parked.passing)) {
+      index_.prefetch_change(parked.errand.hash);
+      at_trays_.push_back(parked);
+    } else {
       index_.prefetch(parked.errand.hash);
       ready_.push_back(parked.errand);
-    } else {
-      index_.prefetch_change(parked.errand.hash);
-      PassingReads::expect_reading(*parked.passing);
-      at_trays_.push_back(parked);
+      if (parked.passing != nullptr) passing_.give_back(*parked.passing);
     }
   }
   watches_.resize(kept);
@@ -214,12 +217,13 @@ std::size_t Errands::sort_out() {
   };
   const OnAbandon on_exit(abandon_running);
   bool worked = !at_trays_.empty();
-  if (worked) read_trays(at_tray);
+  for (const Parked& each : at_trays_) hint(each.errand);
   std::size_t hits = sort_out();
   const std::span misses = std::span(misses_).first(ready_.size() - hits);
   // It may have spilled into the next bucket.
   for (const Errand* errand : misses) {
     const Index::Bucket& home = index_.home_of(errand->hash);
+    prefetch_for_write(&home);
     prefetch_for_read(&home + (home.spilled.load(std::memory_order_relaxed) != 0 ? 1 : 0));
   }
   std::size_t loaded = 0;
@@ -227,15 +231,15 @@ std::size_t Errands::sort_out() {
     const std::span some =
         std::span(hits_).subspan(loaded, std::min(hits - loaded, kObjectsLoadedTogether));
     for (const Found& found : some) prefetch_for_write(index_.entry_of(found.content));
+    for (const Found& found : some) hint(*found.errand);
     for (const Found& found : some) load(found);
     loaded += some.size();
   };
-  load_more();
   for (Errand* errand : misses) {
     const Index::Slot* slot = index_.likely_slot(errand->hash);
     const std::uint64_t content = slot != nullptr ? slot->load(std::memory_order_relaxed) : 0;
     if (Index::is_entry_for(content, errand->hash)) {
-      load(hits_[hits++] = {errand, slot, content});
+      hits_[hits++] = {errand, slot, content};
     } else if (errand->has_long_key() ? errand->try_claim()
                                       : errand->receipt->is_queued(errand->number)) {
       want(*errand);
@@ -243,6 +247,8 @@ std::size_t Errands::sort_out() {
   }
   if (!wanted_.empty()) start_fetches(turn);
   worked |= !misses.empty();
+  load_more();
+  if (!at_trays_.empty()) read_trays(at_tray);
   for (; next < hits; ++next) {
     if (next == loaded) load_more();
     worked |= run(hits_[next], turn);
@@ -344,7 +350,7 @@ void Errands::want(Errand& errand) {
     passing_.give_back(*running.passing);
     if (!is_claimed) continue;
     running.errand.let_go();
-    ready_.push_back(running.errand);
+    put_off_.push_back(running.errand);
   }
   running.passing = nullptr;
   at_trays_.clear();

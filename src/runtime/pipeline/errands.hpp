@@ -77,6 +77,8 @@ class Errands {
   void collect_from(MemberIndex from);
   void find_other_hashes();
   void load(const Found& found) const;
+  /// Lets the visitor start to load its own data.
+  void hint(const Errand& errand) const;
   /// Fills `hits_` and `misses_`, and returns how many hit.
   std::size_t sort_out();
   bool run(const Found& found, const Turn& turn);
@@ -106,7 +108,7 @@ class Errands {
   /// One of these two for each that is parked, in order.
   std::vector<Watch> watches_;
   std::vector<Fetcher::Wanted> wanted_;
-  /// Those whose values may be in their trays.
+  /// Those whose values are in their trays.
   std::vector<Parked> at_trays_;
   std::vector<Found> hits_;
   std::vector<Errand*> misses_;
