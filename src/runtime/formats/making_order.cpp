@@ -15,9 +15,17 @@ constexpr std::uint64_t kIdsInPage = MakingOrder::kPageIds;
 // A band is a shard of the usual size. An import may change the heap's own number of shards.
 constexpr std::uint32_t kBands = 64;
 
-[[gnu::flatten]] inline std::uint32_t band_of(std::uint64_t seed, std::uint64_t id) {
+// Shards are dealt to servers in turn, so every eighth is mostly on the same one. An order that
+// takes those one after another changes its server less often. This is its own inverse.
+constexpr std::uint32_t transposed(std::uint32_t band) { return (band % 8 * 8) + (band / 8); }
+
+[[gnu::flatten]] inline std::uint32_t usual_shard_of(std::uint64_t seed, std::uint64_t id) {
   return protocol::shard_of(
       protocol::key_hash(seed, {reinterpret_cast<const char*>(&id), sizeof id}), kBands);
+}
+
+inline std::uint32_t band_of(std::uint64_t seed, std::uint64_t id) {
+  return transposed(usual_shard_of(seed, id));
 }
 
 // The order goes through a page once for each band. This counts the IDs that it has passed.
@@ -30,13 +38,13 @@ std::uint64_t passed_before(std::uint64_t seed, std::uint64_t id) {
   const std::uint64_t edge = direction > 0 ? kIdsInPage - 1 : 0;
   const std::uint32_t last_band = direction > 0 ? kBands - 1 : 0;
   const auto step = static_cast<std::uint64_t>(direction);
-  for (std::uint32_t band = band_of(seed, id);;) {
+  for (std::uint32_t shard = usual_shard_of(seed, id);;) {
     if (id % kIdsInPage == edge) [[unlikely]] {
-      if (band != last_band) id -= step * kIdsInPage;
-      band = (band + step) % kBands;
+      if (transposed(shard) != last_band) id -= step * kIdsInPage;
+      shard = transposed((transposed(shard) + step) % kBands);
     }
     id += step;
-    if (band_of(seed, id) == band) return id;
+    if (usual_shard_of(seed, id) == shard) return id;
   }
 }
 

@@ -8,6 +8,7 @@
 #include "runtime/heap/core_space.hpp"
 #include "runtime/heap/neighbours.hpp"
 #include "runtime/heap/walks.hpp"
+#include "runtime/prefetch/attention.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -34,6 +35,7 @@ struct Habits {
     }
   }
 
+  Attention attention;
   InOrder plain{.walks = Walks(Neighbourhoods())};
   /// It starts more warily, or random accesses would waste twice as many fetches.
   InOrder by_shard{.walks = Walks(Neighbourhoods(10))};
@@ -50,14 +52,15 @@ bool ObjectWatch::fetch_with_neighbours(CoreSpace& objects, std::string_view key
     --misses_to_ignore;
     return false;
   }
-  if (key.size() != sizeof(std::uint64_t)) return true;
+  if (key.size() != sizeof(std::uint64_t)) return false;
   Neighbours::Ids ids{Stored<std::uint64_t>::load(key)};
-  per_thread<Habits>().in_each_order(objects, ids.front(),
+  auto& all = per_thread<Habits>();
+  all.in_each_order(objects, ids.front(),
                                      [&](auto& habits, const MakingOrder& order) {
                                        habits.neighbours.list(order, ids.front(), ids);
                                      });
   if (ids.size() > 1) prefetch_ids(objects, ids, access, kLargestNeighbourBytes);
-  return true;
+  return all.attention.heeds_miss_in(ids.front() / MakingOrder::kPageIds);
 }
 
 void ObjectWatch::end_miss() {
@@ -85,7 +88,9 @@ void ObjectWatch::follow(CoreSpace& objects, std::string_view key, std::size_t v
     outcome = habits.walks.visit(objects, order, step);
     if (outcome.is_on_walk) all.plain_is_first = order.is_plain();
   });
-  if (outcome.has_fetched) accesses_left = kAccessesAfterFetch;
+  if (!outcome.has_fetched) return;
+  accesses_left = kAccessesAfterFetch;
+  all.attention.wake();
 }
 
 }  // namespace farheap::runtime

@@ -15,7 +15,7 @@ constexpr ItemRange kAllPositions{MakingOrder::kPageIds, std::uint64_t{1} << 62}
 constexpr std::size_t kMostTimesUsualSize = 4;
 // Random misses would each sort a page for nothing, so they do it only in bursts.
 constexpr std::uint64_t kSortsInBurst = 16;
-constexpr std::uint64_t kMissesPerBurst = 512;
+constexpr std::uint64_t kMissesPerBurst = 128;
 
 }  // namespace
 
