@@ -27,6 +27,7 @@ constexpr std::size_t kMostPrivateLinks = 128;
 constexpr Pace kGuestsPace{.gather_time = std::chrono::microseconds(40)};
 constexpr Duration kLongestDetour = std::chrono::microseconds(15);
 constexpr Duration kTimeToRetryDetour = std::chrono::seconds(1);
+constinit thread_local Instant free_until;
 constexpr Duration kSpillTime = std::chrono::milliseconds(2);
 
 // The kernel hands out the lowest free descriptor, so this leaves the program three quarters.
@@ -367,7 +368,12 @@ bool Reader::has_spilled(LaneIndex lane, Instant now) {
 void Reader::send_ready(Instant now, Pace pace, LaneIndex lane) {
   if (pace.gather_time != Duration::zero() && !seldom_misses_.load(std::memory_order_relaxed))
     return;
-  lanes_[lane].send_now(now);
+  if (lane == kCommonLane) {
+    lanes_[lane].send_now(now);
+  } else {
+    lanes_[lane].send_with_help(now, std::span(offers_).subspan(2 * (lane - 1), 2));
+  }
+  free_until = Clock::now() + std::chrono::microseconds(6);
   if (has_spilled(lane, now)) lanes_[kCommonLane].send_now(now);
 }
 
@@ -394,6 +400,13 @@ Polled Reader::poll_lane(LaneIndex lane, Instant now, Pace pace) {
   if (is_kept(lane)) {
     return kept_.serve_deserted(now, kGuestsPace) ? Polled{true}
                                                   : lanes_[kCommonLane].poll(now, pace);
+  }
+  for (std::size_t i = 0; now < free_until && i < offers_.size(); ++i) {
+    Link* offered = offers_[i] != nullptr ? offers_[i].exchange(nullptr) : nullptr;
+    if (offered == nullptr) continue;
+    offered->expect_poll();
+    offered->send_due(now, {});
+    now = Clock::now();
   }
   const Polled own = lanes_[lane].poll(now, pace);
   const bool looks_further =

@@ -123,6 +123,8 @@ class Reader final : private LinkOwner {
   /// `Instant::max()` until a poll dates it.
   std::array<std::atomic<Instant>, kLanes> spilled_at_{};
   alignas(kCacheLineBytes) std::atomic<Instant> missed_at_{};
+  /// Two for each private lane.
+  alignas(kCacheLineBytes) std::array<std::atomic<Link*>, 2 * (kFirstKeptLane - 1)> offers_{};
   LaneChoice lane_choice_;
   KeptLanes kept_;
 
