@@ -75,23 +75,6 @@ void Lane::send_now(Instant now) {
   for_each_link(Among::kAwake, [&](Link& link) { link.send_due(now, {}); });
 }
 
-void Lane::send_with_help(Instant now, std::span<std::atomic<Link*>> offers) {
-  std::array<Link*, 8> due{};
-  std::size_t count = 0;
-  for_each_link(Among::kAwake, [&](Link& link) {
-    if (count < due.size() && link.is_due_to_send(now, {})) due[count++] = &link;
-  });
-  const std::size_t offered = std::min(offers.size(), count - std::min<std::size_t>(count, 1));
-  for (std::size_t i = 0; i < offered; ++i) {
-    offers[i].store(due[count - 1 - i], std::memory_order_release);
-  }
-  for (std::size_t i = 0; i < count - offered; ++i) due[i]->send_due(now, {});
-  for (std::size_t i = offered; i-- > 0;) {
-    if (Link* link = offers[i].exchange(nullptr)) link->send_due(now, {});
-  }
-  if (count == due.size()) send_now(now);
-}
-
 bool Lane::is_held_up(Instant now) const {
   return any_link(Among::kAll, [&](const Link& link) { return link.is_held_up(now); });
 }

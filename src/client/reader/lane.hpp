@@ -20,8 +20,6 @@ class Lane {
 
   /// Sends what is queued, with no gathering.
   void send_now(Instant now);
-  /// The same, but other threads may take links from `offers` meanwhile, and send for those.
-  void send_with_help(Instant now, std::span<std::atomic<Link*>> offers);
   Instant next_due(Instant now, Pace pace) const;
   /// A hint that `poll` is about to find something to do.
   void expect_poll() const;

@@ -51,8 +51,6 @@ struct Read {
   std::atomic<std::uint8_t> retries{0};
   /// Part of a scan: it gives way to other reads.
   bool bulk = false;
-  /// In a private lane, it goes to the copy that the lane does not prefer.
-  bool diverted = false;
   /// Threads that differ here mostly queue their reads without meeting.
   std::uint8_t inbox = 0;
   /// Whoever waits for the read polls this lane.

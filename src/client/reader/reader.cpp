@@ -9,7 +9,6 @@
 
 #include "base/file_descriptor.hpp"
 #include "base/random_id.hpp"
-#include "client/reader/fewest_servers.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::client {
@@ -25,9 +24,6 @@ constexpr Duration kListLifetime = std::chrono::milliseconds(250);
 constexpr std::size_t kMostPrivateLinks = 128;
 // For a thread that takes no turns, in the lanes of those that do.
 constexpr Pace kGuestsPace{.gather_time = std::chrono::microseconds(40)};
-constexpr Duration kLongestDetour = std::chrono::microseconds(15);
-constexpr Duration kTimeToRetryDetour = std::chrono::seconds(1);
-constinit thread_local Instant free_until;
 constexpr Duration kSpillTime = std::chrono::milliseconds(2);
 
 // The kernel hands out the lowest free descriptor, so this leaves the program three quarters.
@@ -59,7 +55,6 @@ void Reader::set_routes(const ReadRoutes& routes) {
   {
     const std::lock_guard lock(mutex_);
     if (shards_.empty()) shards_ = std::vector<std::atomic<Pair*>>(routes.shards.size());
-    is_narrow_ = routes.servers.size() * kFirstKeptLane <= kMostPrivateLinks * 3 / 4;
     std::vector<Copy*> current;
     for (const ReadServer& server : routes.servers) {
       const auto known = std::ranges::find_if(copies_, [&](const auto& copy) {
@@ -295,38 +290,13 @@ Link* Reader::open_link(Copy& copy, std::size_t channel) {
   return link;
 }
 
-// A thread sends its requests one after another, and each takes about 4 us.
-std::uint32_t Reader::choose_diverted(LaneIndex lane, std::size_t reads,
-                                      FunctionRef<std::uint64_t(std::size_t)> hash_of, Instant now) {
-  if (lane == kCommonLane || is_kept(lane) || reads < 2 || reads > kMostReadsToCombine) return 0;
-  std::array<CopyChoice<const Copy*>, kMostReadsToCombine> choices{};
-  for (std::size_t i = 0; i < reads; ++i) {
-    const std::array copies = in_order(pair_of(hash_of(i)), lane, now);
-    choices[i] = {copies[0], copies[may_divert(copies, lane, now) ? 1 : 0]};
-  }
-  return reads_to_divert<const Copy*>({choices.data(), reads});
-}
-
-bool Reader::may_divert(std::array<Copy*, 2> copies, LaneIndex lane, Instant now) const {
-  if (copies[1] == nullptr) return false;
-  const Link* usual = copies[0]->first_link(lane);
-  const Link* other = copies[1]->first_link(lane);
-  const Link* common = copies[1]->first_link(kCommonLane);
-  if (usual == nullptr || (common != nullptr && common->is_in_trouble())) return false;
-  if (other == nullptr) return may_open_private_links_ && is_narrow_;
-  return !other->is_in_trouble() && !other->has_met_a_queue(now) &&
-         (other->round_trip() < usual->round_trip() + kLongestDetour ||
-          now > other->last_sent() + kTimeToRetryDetour);
-}
-
 // Half of the private lanes prefer the second copy: they share no packets, so spreading them costs
 // nothing. They serve only while all is well. Repeats, and reads of a server that has a queue, go
 // to the common links, which keep to the server's window. Null means those.
 Link* Reader::choose_private(const Read& read) {
   const LaneIndex lane = read.lane.load(std::memory_order_relaxed);
   if (lane == kCommonLane || is_kept(lane)) return nullptr;
-  const auto [usual, other] = in_order(pair_of(read.hash), lane, read.started);
-  Copy* copy = read.diverted && other != nullptr ? other : usual;
+  Copy* copy = in_order(pair_of(read.hash), lane, read.started).front();
   Link* link = nullptr;
   if (copy != nullptr && read.retries.load(std::memory_order_relaxed) == 0) {
     const Link* common = copy->first_link(kCommonLane);
@@ -368,12 +338,7 @@ bool Reader::has_spilled(LaneIndex lane, Instant now) {
 void Reader::send_ready(Instant now, Pace pace, LaneIndex lane) {
   if (pace.gather_time != Duration::zero() && !seldom_misses_.load(std::memory_order_relaxed))
     return;
-  if (lane == kCommonLane) {
-    lanes_[lane].send_now(now);
-  } else {
-    lanes_[lane].send_with_help(now, std::span(offers_).subspan(2 * (lane - 1), 2));
-  }
-  free_until = Clock::now() + std::chrono::microseconds(6);
+  lanes_[lane].send_now(now);
   if (has_spilled(lane, now)) lanes_[kCommonLane].send_now(now);
 }
 
@@ -400,13 +365,6 @@ Polled Reader::poll_lane(LaneIndex lane, Instant now, Pace pace) {
   if (is_kept(lane)) {
     return kept_.serve_deserted(now, kGuestsPace) ? Polled{true}
                                                   : lanes_[kCommonLane].poll(now, pace);
-  }
-  for (std::size_t i = 0; now < free_until && i < offers_.size(); ++i) {
-    Link* offered = offers_[i] != nullptr ? offers_[i].exchange(nullptr) : nullptr;
-    if (offered == nullptr) continue;
-    offered->expect_poll();
-    offered->send_due(now, {});
-    now = Clock::now();
   }
   const Polled own = lanes_[lane].poll(now, pace);
   const bool looks_further =

@@ -15,7 +15,6 @@
 #include "client/reader/lane.hpp"
 #include "client/reader/lane_choice.hpp"
 #include "client/reader/link.hpp"
-#include "farheap/function_ref.hpp"
 
 namespace farheap::client {
 
@@ -34,9 +33,6 @@ class Reader final : private LinkOwner {
   LaneIndex choose_kept_lane(std::uint32_t thread_number, std::uint32_t keeper) const {
     return kept_.choose(kept_lane_of(thread_number), kept_lane_of(keeper));
   }
-  /// A bit for each of the reads that a thread is about to queue, if it should be `diverted`.
-  std::uint32_t choose_diverted(LaneIndex lane, std::size_t reads,
-                                FunctionRef<std::uint64_t(std::size_t)> hash_of, Instant now);
   /// Takes over one reference to the read. It leaves with its lane's next `send_ready` or `poll`.
   void enqueue(Read& read);
   /// A hint that this thread is about to queue a read with this hash.
@@ -106,7 +102,6 @@ class Reader final : private LinkOwner {
   Condition condition_of(Link* link, Instant now) const;
   Link* other_worker(Copy& copy, const Link* avoid);
   Link* open_link(Copy& copy, std::size_t channel);
-  bool may_divert(std::array<Copy*, 2> copies, LaneIndex lane, Instant now) const;
   Link* choose_private(const Read& read);
   Link* open_private_link(Copy& copy, LaneIndex lane);
   bool has_spilled(LaneIndex lane, Instant now);
@@ -115,16 +110,12 @@ class Reader final : private LinkOwner {
   const std::uint64_t steering_salt_;
   std::vector<std::atomic<Pair*>> shards_;
   std::atomic<bool> may_open_private_links_{true};
-  /// Whether every private lane can have a link to every server.
-  std::atomic<bool> is_narrow_{false};
   std::atomic<bool> seldom_misses_{false};
   std::array<Lane, kFirstKeptLane> lanes_;
   /// When one of each other lane's reads last went to a common link. It is
   /// `Instant::max()` until a poll dates it.
   std::array<std::atomic<Instant>, kLanes> spilled_at_{};
   alignas(kCacheLineBytes) std::atomic<Instant> missed_at_{};
-  /// Two for each private lane.
-  alignas(kCacheLineBytes) std::array<std::atomic<Link*>, 2 * (kFirstKeptLane - 1)> offers_{};
   LaneChoice lane_choice_;
   KeptLanes kept_;
 

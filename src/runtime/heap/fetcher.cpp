@@ -332,8 +332,6 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
                         Access access, Instant now) {
   PinTable& pins = Scheduler::pins();
   const std::uint32_t thread = pins.thread().thread_number();
-  const std::uint32_t diverted = starts.empty() ? 0 : reader_.choose_diverted(
-      starts.front().lane, objects.size(), [&](std::size_t i) { return objects[i].hash; }, now);
   bool is_any_free = true;
   for (std::size_t i = 0; i < objects.size(); ++i) {
     starts[i].outcome = Outcome::kNoFetchFree;
@@ -353,7 +351,6 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
     fetch->is_joined.store(false, std::memory_order_relaxed);
     fetch->inbox = static_cast<std::uint8_t>(thread);
     fetch->bulk = access == Access::kOnce;
-    fetch->diverted = diverted != 0 && (diverted >> i & 1) != 0;
     fetch->container = space.id();
     fetch->hash = objects[i].hash;
     fetch->started = now;
