@@ -40,11 +40,22 @@ constexpr Duration kBurstTimePerSource = 4us;
 constexpr client::Pace kPaceOnASharedCore{.gather_time = 36us};
 // A thread whose answer has come may be kept off its core by something else.
 constexpr Duration kLongestGivingWay = 300us;
+constexpr Duration kSpinForReply = 60us;
+constexpr int kTightPolls = 8;
+
+// A reply waits for half of the time between two polls, so most of them do nothing else.
+bool poll_tightly(const Wait& wait) {
+  for (int i = 0; i < kTightPolls; ++i) {
+    wait.replies->poll(Clock::now(), {});
+    if (wait.ready()) return true;
+  }
+  return false;
+}
 
 // Spins at first, then lets other threads have the core, and at last sleeps, for a time that is
 // small beside how long the wait has already been.
 void back_off(Duration idle, bool replies_due, bool shares_core, Duration until_deadline) {
-  if (!shares_core && idle < (replies_due ? 60us : 10us)) {
+  if (!shares_core && idle < (replies_due ? kSpinForReply : 10us)) {
     cpu_relax();
   } else if (idle < (replies_due ? 1ms : 100us) || until_deadline < 100us) {
     sched_yield();
@@ -260,6 +271,10 @@ bool Scheduler::wait_on_thread(const Wait& wait) {
     for (const auto& task : waiting_) deadline = std::min(deadline, task->deadline);
     if (round.replies_due && !waiter) waiter.emplace();
     const bool shares_core = waiter && CoreWaiter::is_core_shared(now);
+    if (!shares_core && waiting_.empty() && wait.replies != nullptr &&
+        now < idle_since + kSpinForReply && poll_tightly(wait)) {
+      return true;
+    }
     back_off(now - idle_since, round.replies_due, shares_core, deadline - now);
     // Its answer has probably come while others had the core. Their packets can wait for them.
     if (shares_core && waiting_.empty() && wait.ready()) return true;
