@@ -35,10 +35,12 @@ struct alignas(kCacheLineBytes) Fetch : client::Read {
   bool is_being_read() const { return tray_state.load() == TrayState::kBeingRead; }
 
   CoreSpace* space = nullptr;
-  /// A larger value is not worth a stream.
-  std::size_t most_bytes = 0;
   /// Where a value goes that is not worth keeping. Most fetches have none.
   char* tray = nullptr;
+  /// A larger value is not worth a stream.
+  std::uint32_t most_bytes = 0;
+  /// For its admission.
+  std::uint16_t luck = 0;
   std::uint16_t tray_bytes = 0;
   std::atomic<TrayState> tray_state{TrayState::kEmpty};
   /// Another caller wants the object too, so it should become an entry.

@@ -356,7 +356,8 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
     fetch->started = now;
     assign_key(fetch->key, objects[i].key);
     fetch->space = &space;
-    fetch->most_bytes = objects[i].most_bytes;
+    fetch->most_bytes = static_cast<std::uint32_t>(std::min(objects[i].most_bytes, kMaxObjectBytes));
+    fetch->luck = Admission::luck_of(objects[i].hash);
   }
 
   std::int64_t claimed = 0;
@@ -372,6 +373,11 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
     } else {
       start.outcome == Outcome::kStarted ? void(++missed) : void(++restarted_);
     }
+  }
+  for (std::size_t i = 1; i < objects.size() && objects[i].is_neighbour; ++i) {
+    if (starts[0].outcome != Outcome::kStarted || starts[i].outcome != Outcome::kStarted) continue;
+    starts[i].fetch->leavings = starts[0].fetch->leavings;
+    starts[i].fetch->luck = starts[0].fetch->luck;
   }
   Counters& counters = space.counters(pins);
   counters.references += claimed;

@@ -32,6 +32,8 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     std::size_t most_bytes = kMaxObjectBytes;
     /// One of `PassingReads`, or null.
     Fetch* passing = nullptr;
+    /// It is admitted as the first object is, since half of a record spares no round trip.
+    bool is_neighbour = false;
   };
 
   Fetcher(CoreHeap& heap, Engine& engine);

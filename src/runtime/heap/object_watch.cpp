@@ -1,6 +1,7 @@
 #include "runtime/heap/object_watch.hpp"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "base/per_thread.hpp"
@@ -43,6 +44,21 @@ struct Habits {
   bool plain_is_first = true;
 };
 
+// The first is the one that missed.
+void fetch_together(CoreSpace& objects, std::span<const std::uint64_t> ids, Access access) {
+  Fetcher& fetcher = objects.heap().fetcher();
+  absl::InlinedVector<Fetcher::Wanted, Neighbours::kReach> wanted;
+  for (const std::uint64_t& id : ids) {
+    const std::string_view key(reinterpret_cast<const char*>(&id), sizeof id);
+    wanted.push_back({.key = key,
+                      .hash = objects.hash(key),
+                      .most_bytes = wanted.empty() ? kMaxObjectBytes : kLargestNeighbourBytes,
+                      .is_neighbour = !wanted.empty()});
+    fetcher.expect_start(wanted.back().hash);
+  }
+  fetcher.prefetch(objects, wanted, access);
+}
+
 }  // namespace
 
 constinit thread_local std::uint32_t ObjectWatch::accesses_left = 0;
@@ -59,7 +75,7 @@ bool ObjectWatch::fetch_with_neighbours(CoreSpace& objects, std::string_view key
                                      [&](auto& habits, const MakingOrder& order) {
                                        habits.neighbours.list(order, ids.front(), ids);
                                      });
-  if (ids.size() > 1) prefetch_ids(objects, ids, access, kLargestNeighbourBytes);
+  if (ids.size() > 1) fetch_together(objects, ids, access);
   return all.attention.heeds_miss_in(ids.front() / MakingOrder::kPageIds);
 }
 

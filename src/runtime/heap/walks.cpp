@@ -17,8 +17,7 @@ constexpr std::size_t kMostTimesUsualSize = 4;
 constexpr std::uint64_t kSortsInBurst = 16;
 constexpr std::uint64_t kMissesPerBurst = 128;
 
-}  // namespace
-
+// Whether any of the first 64 was not resident.
 bool prefetch_ids(CoreSpace& objects, std::span<const std::uint64_t> ids, Access access,
                   std::size_t most_bytes) {
   absl::InlinedVector<std::string_view, 64> keys;
@@ -27,6 +26,8 @@ bool prefetch_ids(CoreSpace& objects, std::span<const std::uint64_t> ids, Access
   }
   return objects.prefetch(keys, access, most_bytes) != 0;
 }
+
+}  // namespace
 
 Walks::Outcome Walks::visit(CoreSpace& objects, const MakingOrder& order, const Step& step) {
   if (!kAllPositions.contains(step.id)) return {};

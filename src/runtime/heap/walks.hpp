@@ -5,7 +5,6 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <span>
 
 #include "farheap/object_space.hpp"
 #include "farheap/prefetcher.hpp"
@@ -15,10 +14,6 @@
 namespace farheap::runtime {
 
 class CoreSpace;
-
-/// Whether any of the first 64 was not resident.
-bool prefetch_ids(CoreSpace& objects, std::span<const std::uint64_t> ids, Access access,
-                  std::size_t most_bytes);
 
 class Walks {
  public:
