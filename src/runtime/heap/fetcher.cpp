@@ -356,7 +356,8 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
     fetch->started = now;
     assign_key(fetch->key, objects[i].key);
     fetch->space = &space;
-    fetch->most_bytes = static_cast<std::uint32_t>(std::min(objects[i].most_bytes, kMaxObjectBytes));
+    fetch->most_bytes =
+        static_cast<std::uint32_t>(std::min(objects[i].most_bytes, kMaxObjectBytes));
     fetch->luck = Admission::luck_of(objects[i].hash);
   }
 

@@ -71,10 +71,9 @@ bool ObjectWatch::fetch_with_neighbours(CoreSpace& objects, std::string_view key
   if (key.size() != sizeof(std::uint64_t)) return false;
   Neighbours::Ids ids{Stored<std::uint64_t>::load(key)};
   auto& all = per_thread<Habits>();
-  all.in_each_order(objects, ids.front(),
-                                     [&](auto& habits, const MakingOrder& order) {
-                                       habits.neighbours.list(order, ids.front(), ids);
-                                     });
+  all.in_each_order(objects, ids.front(), [&](auto& habits, const MakingOrder& order) {
+    habits.neighbours.list(order, ids.front(), ids);
+  });
   if (ids.size() > 1) fetch_together(objects, ids, access);
   return all.attention.heeds_miss_in(ids.front() / MakingOrder::kPageIds);
 }

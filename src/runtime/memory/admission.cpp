@@ -18,14 +18,13 @@ constexpr double kLongestProbationToPass = ProbationGauge::kLongestShare / 8;
 
 }  // namespace
 
-Queue Admission::queue_for_returner(std::uint64_t hash, unsigned leavings,
-                                    std::size_t entry_bytes, std::uint16_t luck) {
+Queue Admission::queue_for_returner(std::uint64_t hash, unsigned leavings, std::size_t entry_bytes,
+                                    std::uint16_t luck) {
   probation.note_return(hash);
   const float usual = is_main_full_.load(std::memory_order_relaxed)
                           ? leavings_needed_.load(std::memory_order_relaxed)
                           : 1;
-  const unsigned needed = SizeBias::scale(usual / size_bias.usual_weight(), entry_bytes,
-                                          luck);
+  const unsigned needed = SizeBias::scale(usual / size_bias.usual_weight(), entry_bytes, luck);
   return leavings >= std::min(needed, Ghosts::kMostLeavings) ? Queue::kMain : Queue::kProbation;
 }
 

@@ -39,12 +39,16 @@ class Admission {
     return queue_for(hash, leavings, entry_bytes, luck_of(hash));
   }
   /// Objects with the same leavings, size and `luck` go to the same queue.
-  Queue queue_for(std::uint64_t hash, unsigned leavings, std::size_t entry_bytes, std::uint16_t luck) {
+  Queue queue_for(std::uint64_t hash, unsigned leavings, std::size_t entry_bytes,
+                  std::uint16_t luck) {
     if (is_sampled(hash)) [[unlikely]]
       count_arrival(leavings != 0);
-    return leavings == 0 ? Queue::kProbation : queue_for_returner(hash, leavings, entry_bytes, luck);
+    return leavings == 0 ? Queue::kProbation
+                         : queue_for_returner(hash, leavings, entry_bytes, luck);
   }
-  static std::uint16_t luck_of(std::uint64_t hash) { return static_cast<std::uint16_t>(hash >> 16); }
+  static std::uint16_t luck_of(std::uint64_t hash) {
+    return static_cast<std::uint16_t>(hash >> 16);
+  }
   /// Whether probation would spare so few misses that an object need not go there.
   bool lets_pass() const { return lets_pass_.load(std::memory_order_relaxed); }
 
@@ -57,7 +61,8 @@ class Admission {
 
  private:
   static bool is_sampled(std::uint64_t hash) { return (hash >> 8) % 64 == 0; }
-  Queue queue_for_returner(std::uint64_t hash, unsigned leavings, std::size_t entry_bytes, std::uint16_t luck);
+  Queue queue_for_returner(std::uint64_t hash, unsigned leavings, std::size_t entry_bytes,
+                           std::uint16_t luck);
   void count_arrival(bool has_ghost);
 
   alignas(kCacheLineBytes) std::atomic<bool> is_main_full_{false};

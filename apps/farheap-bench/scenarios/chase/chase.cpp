@@ -23,6 +23,7 @@ class Chase : public Scenario {
     flags.add("--writes", write_share_, "The share of accesses that rewrite their node");
     flags.add("--seconds", seconds_, "The length of a run");
     flags.add("--threads", crew_.threads, "Query threads; 0 is one for each free core");
+    flags.add("--skip-check", skip_check_, "Leave out the last pass over every record");
     rig_.declare(flags);
   }
 
@@ -64,7 +65,7 @@ class Chase : public Scenario {
       note(fmt::format("chase run: {}", result.summary()));
       runs.push_back(result.report(false));
     }
-    const double check_s = time([&] { records.check_all(crew); });
+    const double check_s = skip_check_ ? 0 : time([&] { records.check_all(crew); });
     Report report = runs.back();
     if (runs.size() > 1) report.set("runs", runs);
     return report.set("records", records.count())
@@ -95,6 +96,7 @@ class Chase : public Scenario {
   CrewOptions crew_;
   std::string rates_ = "3e6";
   bool apart_ = false;
+  bool skip_check_ = false;
   double write_share_ = 0.1;
   double seconds_ = 60;
 };
