@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <bit>
 #include <chrono>
 #include <set>
@@ -32,7 +33,7 @@ TEST(Roster, ThreadsShareThePartitionsOutAndGoRoundOneThatStops) {
   const Roster::View late = look_as(roster, 7, Roster::kLateTime);
   EXPECT_EQ(late.kept, first);
   EXPECT_EQ(late.stood_in_for, second);
-  EXPECT_EQ(late.keeper_of(std::countr_zero(second)), Roster::kNobody);
+  EXPECT_EQ(late.prompt_keepers[1], Roster::kNobody);
   EXPECT_EQ(look_as(roster, 9, Roster::kLateTime).kept, second);
 
   EXPECT_EQ(look_as(roster, 7, Roster::kLateTime + Roster::kGoneTime).kept, 0b1111U);
@@ -66,8 +67,25 @@ TEST(Roster, NobodyIsLateForAStallThatStoppedTheOnlookerToo) {
   Roster roster(2, 2);
   look_as(roster, 9, {});
   roster.attend(7, kRosterStart);
-  EXPECT_EQ(roster.attend(7, kRosterStart + (3 * Roster::kLateTime)).late, 0U);
-  EXPECT_NE(roster.attend(7, kRosterStart + (4 * Roster::kLateTime)).late, 0U);
+  EXPECT_EQ(roster.attend(7, kRosterStart + (3 * Roster::kLateTime)).prompt_keepers[0], 9U);
+  EXPECT_EQ(roster.attend(7, kRosterStart + (4 * Roster::kLateTime)).prompt_keepers[0], Roster::kNobody);
+}
+
+TEST(EvenShares, AreEqualForAnyNumberOfThreadsAndEachHasAPartition) {
+  constexpr std::uint64_t kHashes = 256;
+  for (const std::size_t partitions : {1, 3, 8, 49, 64}) {
+    for (std::size_t threads = 1; threads <= partitions + 1; ++threads) {
+      const EvenShares shares(partitions, threads);
+      std::vector<std::size_t> keys(shares.count());
+      std::set<std::size_t> with_partitions;
+      for (std::size_t partition = 0; partition < partitions; ++partition) {
+        with_partitions.insert(shares.of_partition(partition));
+        for (std::uint64_t hash = 0; hash < kHashes; ++hash) ++keys.at(shares.of_key(partition, hash));
+      }
+      EXPECT_EQ(with_partitions.size(), shares.count());
+      EXPECT_LE(std::ranges::max(keys) - std::ranges::min(keys), partitions % threads == 0 ? 0U : 2U);
+    }
+  }
 }
 
 // By server, the partitions that its shards are in.

@@ -83,6 +83,11 @@ void KeyBatch::look_up(const ObjectSpace& space, std::span<const std::string_vie
     space_->heap().fetcher().expect_start(hashes[i]);
   }
   contended_ = runtime::ContendedKeys::of_this_thread.among({hashes.data(), keys.size()});
+  // Page walks overlap here, but not between visits, whose locked instructions keep them apart.
+  for (std::uint64_t bits = ~(unfound | contended_) & first_bits(keys.size()); bits != 0;) {
+    const auto* entry = index.entry_of(places_[take_lowest(bits)].content);
+    for_write ? prefetch_for_write(entry) : prefetch_for_read(entry);
+  }
   const auto load = [&](std::size_t i) {
     if ((contended_ >> i & 1) == 0) index.whereabouts_of(places_[i].content).prefetch(for_write);
   };

@@ -95,19 +95,24 @@ std::size_t Roster::take_seat(std::uint32_t thread_number, Instant now) {
 
 // A keeper's partitions are neighbours, so that they lead to few servers.
 void Roster::deal(const Roll& roll) const {
-  const auto keepers = static_cast<std::size_t>(std::popcount(roll.present));
+  const auto threads = static_cast<std::size_t>(std::max(std::popcount(roll.present), 1));
   View& view = attendance.view;
-  view = {.revision = view.revision + 1, .fills_cores = roll.fills_cores};
+  view = {.shares = {partitions_, threads}, .revision = view.revision + 1, .fills_cores = roll.fills_cores};
+  const auto seat_of = [&](std::size_t share) {
+    return roll.present != 0 ? nth_seat(roll.present, share * threads / view.shares.count()) : 0;
+  };
   for (std::size_t partition = 0; partition < partitions_; ++partition) {
-    const std::size_t seat =
-        roll.prompt != 0 ? nth_seat(roll.present, partition * keepers / partitions_) : 0;
+    const std::size_t share = view.shares.of_partition(partition);
+    const std::size_t seat = seat_of(share);
+    const bool is_late = (roll.prompt & only_bit(seat)) == 0;
     view.usual_keepers[partition] = seats_[seat].thread_number.load(std::memory_order_relaxed);
-    if ((roll.prompt & only_bit(seat)) == 0) {
-      view.late |= only_bit(partition);
+    view.prompt_keepers[share] = is_late ? kNobody : view.usual_keepers[partition];
+    if (is_late) {
       if (roll.prompt == 0 || nth_seat(roll.prompt, partition) == attendance.seat)
         view.stood_in_for |= only_bit(partition);
     } else if (seat == attendance.seat) {
       view.kept |= only_bit(partition);
+      view.own_share = share;
     }
   }
 }

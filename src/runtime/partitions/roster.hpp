@@ -10,9 +10,9 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "base/bits.hpp"
 #include "base/clock.hpp"
 #include "base/spin_lock.hpp"
+#include "runtime/partitions/even_shares.hpp"
 #include "runtime/partitions/turn.hpp"
 
 namespace farheap::runtime {
@@ -32,16 +32,13 @@ class Roster {
 
   /// What one thread last saw.
   struct View {
-    /// `kNobody` while the usual one is late.
-    std::uint32_t keeper_of(std::size_t partition) const {
-      return (late & only_bit(partition)) != 0 ? kNobody : usual_keepers[partition];
-    }
-
-    /// By partition, its keeper's thread number.
+    /// By partition, its keeper's thread number, whether or not that is late.
     std::array<std::uint32_t, kMostPartitions> usual_keepers{};
+    /// The same by share, with `kNobody` for one that is late.
+    std::array<std::uint32_t, kMostPartitions> prompt_keepers{};
+    EvenShares shares;
+    std::size_t own_share = kMostPartitions;
     PartitionSet kept = 0;
-    /// Those whose keepers are late, and this thread's share of them.
-    PartitionSet late = 0;
     PartitionSet stood_in_for = 0;
     /// It changes when any of the above does.
     std::uint32_t revision = 0;

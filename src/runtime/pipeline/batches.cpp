@@ -57,9 +57,8 @@ detail::VisitBatch* Batches::take_finished() {
 
 Turn Batches::attend() {
   const Instant now = Clock::now();
-  Roster& roster = heap_.engine().roster();
-  const Roster::View& view = roster.attend(thread_number_, now);
-  dispatcher_.follow(view, roster.partitions(), now);
+  const Roster::View& view = heap_.engine().roster().attend(thread_number_, now);
+  dispatcher_.follow(view, now);
   return {now, thread_number_, view.kept | view.stood_in_for, was_idle_};
 }
 

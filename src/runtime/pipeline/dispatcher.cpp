@@ -49,7 +49,7 @@ Dispatcher::Dispatcher(const CoreSpace& space, const ShardDeal& deal,
                        const Circle::Membership& membership)
     : space_(space), deal_(deal), circle_(membership.circle()), own_(membership.index()) {}
 
-void Dispatcher::follow(const Roster::View& view, std::size_t partitions, Instant now) {
+void Dispatcher::follow(const Roster::View& view, Instant now) {
   if (view.revision == view_revision_ && now < follow_at_) return;
   view_revision_ = view.revision;
   follow_at_ = now + kRoutingPeriod;
@@ -59,12 +59,11 @@ void Dispatcher::follow(const Roster::View& view, std::size_t partitions, Instan
       deaf_ &= ~only_bit(member);
   });
   keepers_ = only_bit(own_);
-  for (std::size_t partition = 0; partition < partitions; ++partition) {
-    const MemberIndex keeper = (view.kept & only_bit(partition)) != 0
-                                   ? own_
-                                   : circle_.member_on(view.keeper_of(partition), own_);
-    keeper_of_[partition] = (deaf_ & only_bit(keeper)) != 0 ? own_ : keeper;
-    keepers_ |= only_bit(keeper_of_[partition]);
+  shares_ = view.shares;
+  for (std::size_t share = 0; share < shares_.count(); ++share) {
+    const MemberIndex keeper = share == view.own_share ? own_ : circle_.member_on(view.prompt_keepers[share], own_);
+    keeper_of_[share] = (deaf_ & only_bit(keeper)) != 0 ? own_ : keeper;
+    keepers_ |= only_bit(keeper_of_[share]);
   }
 }
 
@@ -73,7 +72,7 @@ void Dispatcher::follow(const Roster::View& view, std::size_t partitions, Instan
     const std::uint64_t hash = request.key.size() == VisitLine::kShortKeyBytes
                                    ? space_.hash({request.key.data(), VisitLine::kShortKeyBytes})
                                    : space_.hash(request.key);
-    const MemberIndex to = keeper_of_[deal_.of_hash(hash)];
+    const MemberIndex to = keeper_of_[shares_.of_key(deal_.of_hash(hash), hash)];
     queues_[to].push_back(&request);
     queued_for_ |= only_bit(to);
   }
