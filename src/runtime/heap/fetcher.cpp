@@ -287,13 +287,8 @@ void Fetcher::await_prefetched() {
                Clock::now() + kWaitForWholeBatch);
 }
 
-bool Fetcher::await_prefetched_while_busy() {
-  return wait_for_all(Scheduler::pins().lookahead().all(engine_.fetches().id()),
-               Clock::now() + kWaitForWholeBatch, true);
-}
-
-bool Fetcher::wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant deadline, bool ends_in_spare_time) {
-  if (fetches.empty()) return true;
+void Fetcher::wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant deadline) {
+  if (fetches.empty()) return;
   Watch watch;
   const auto all_ended = [&] {
     for (const Lookahead::Fetching& each : fetches) prefetch_for_read(each.end);
@@ -303,8 +298,8 @@ bool Fetcher::wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant
     if (!fetches.empty()) watch = {&fetches.front().end->word(), fetches.front().generation};
     return fetches.empty();
   };
-  return wait({all_ended, &lane_pollers_[std::min(fetches.front().lane, client::kFirstKeptLane)], deadline,
-        &heap_, &watch, &engine_.fetches().board(), ends_in_spare_time});
+  wait({all_ended, &lane_pollers_[std::min(fetches.front().lane, client::kFirstKeptLane)], deadline,
+        &heap_, &watch, &engine_.fetches().board()});
 }
 
 // Another core has probably installed it.

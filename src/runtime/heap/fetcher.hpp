@@ -57,8 +57,6 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   /// Waits a little for what the caller's last prefetch started, and loads it into this core's
   /// cache.
   void await_prefetched();
-  /// The same, but only while the thread has other tasks to start or run. True if all have come.
-  bool await_prefetched_while_busy();
   /// Indexes a new entry, and cancels any fetch of it. False if its key has an entry already, or
   /// the space does not admit it. If it throws, it has discarded the entry.
   bool insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint64_t hash);
@@ -150,7 +148,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   void claim_slot(CoreSpace& space, Start& start, Instant now);
   /// Returns once that slot's value is not being read from its tray.
   void wait_for_reader(std::uint64_t hash, std::uint64_t content, Instant latest);
-  bool wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant deadline, bool ends_in_spare_time = false);
+  void wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant deadline);
   bool is_held_up(const Fetch& fetch, Instant now);
   bool try_restart(CoreSpace& space, const Wanted& object, Access access, client::LaneIndex lane,
                    Instant now);

@@ -6,7 +6,6 @@
 #include <array>
 #include <bit>
 
-#include "base/bits.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/contended_keys.hpp"
 #include "runtime/heap/core_heap.hpp"
@@ -23,7 +22,7 @@ using runtime::Scheduler;
 
 // Loading objects all at once would stall on the processor's queue of misses, and leave hot ones
 // time to be taken back by other cores. So a visit loads the one that comes this much later.
-constexpr std::size_t kKeysLoadedAhead = 5;
+constexpr std::size_t kKeysLoadedAhead = 7;
 
 constexpr std::uint64_t first_bits(std::size_t count) {
   return count >= KeyBatch::kMostKeys ? ~std::uint64_t{0} : (std::uint64_t{1} << count) - 1;
@@ -55,7 +54,7 @@ void KeyBatch::look_up(const ObjectSpace& space, std::span<const std::string_vie
   space_->check_open();
   if (keys.size() > kMostKeys) throw InvalidArgument("a KeyBatch holds at most 64 keys");
   space_->watch().stop(keys.size());
-  find_or_fetch(keys, access, kMaxObjectBytes, 0);
+  find_or_fetch(keys, access, kMaxObjectBytes, kKeysLoadedAhead);
 }
 
 // Each pass starts the cache misses that a later one needs.
@@ -84,6 +83,11 @@ void KeyBatch::look_up(const ObjectSpace& space, std::span<const std::string_vie
     space_->heap().fetcher().expect_start(hashes[i]);
   }
   contended_ = runtime::ContendedKeys::of_this_thread.among({hashes.data(), keys.size()});
+  // Page walks overlap here, but not between visits, whose locked instructions keep them apart.
+  for (std::uint64_t bits = ~(unfound | contended_) & first_bits(keys.size()); bits != 0;) {
+    const auto* entry = index.entry_of(places_[take_lowest(bits)].content);
+    for_write ? prefetch_for_write(entry) : prefetch_for_read(entry);
+  }
   const auto load = [&](std::size_t i) {
     if ((contended_ >> i & 1) == 0) index.whereabouts_of(places_[i].content).prefetch(for_write);
   };
@@ -124,20 +128,7 @@ void KeyBatch::visit(Order order, FunctionRef<void(std::size_t)> visit) const {
   const bool for_write = space_->counters(Scheduler::pins()).writes_often();
   const std::uint64_t local = ~remote_ & first_bits(count_);
   const bool local_first = order == Order::kLocalFirst;
-  // A thread that is behind starts its next tasks' fetches first. Their wait for the core then
-  // overlaps their wait for the pool.
-  runtime::Fetcher& fetcher = space_->heap().fetcher();
-  const bool have_all_come = remote_ == 0 || (local_first && local != 0 && Scheduler::of_this_thread().is_in_busy_task() && fetcher.await_prefetched_while_busy());
-  std::uint64_t unloaded = local & ~contended_;
-  // Page walks overlap here, but not between visits, whose locked instructions keep them apart.
-  for_each_bit(unloaded, [&](std::size_t i) {
-    const auto* entry = index.entry_of(places_[i].content);
-    for_write ? prefetch_for_write(entry) : prefetch_for_read(entry);
-  });
-  const auto load_next = [&] {
-    if (unloaded != 0) index.whereabouts_of(places_[take_lowest(unloaded)].content).prefetch(for_write);
-  };
-  for (std::size_t i = 0; i < kKeysLoadedAhead; ++i) load_next();
+  std::uint64_t unloaded = local & ~first_bits(kKeysLoadedAhead) & ~contended_;
   // All visits to a contended key come together, so that its lines come to this core only once.
   std::uint64_t repeats = 0;
   for (std::uint64_t bits = local_first ? local : first_bits(count_); (bits | repeats) != 0;) {
@@ -147,14 +138,16 @@ void KeyBatch::visit(Order order, FunctionRef<void(std::size_t)> visit) const {
       repeats = same_as(i, bits & contended_);
       bits &= ~repeats;
     }
-    load_next();
+    if (unloaded != 0) {
+      index.whereabouts_of(places_[take_lowest(unloaded)].content).prefetch(for_write);
+    }
     FoundKey::of_this_thread = {(local >> i & 1) != 0 ? space_ : nullptr, places_[i].slot,
                                 places_[i].content};
     visit(i);
   }
   if (!local_first || remote_ == 0) return;
   FoundKey::of_this_thread.space = nullptr;
-  if (!have_all_come) fetcher.await_prefetched();
+  space_->heap().fetcher().await_prefetched();
   for (std::uint64_t bits = remote_; bits != 0;) visit(take_lowest(bits));
 }
 

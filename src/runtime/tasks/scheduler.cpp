@@ -140,7 +140,6 @@ void Scheduler::Task::wait_for(const Wait& next) {
   replies = next.replies;
   backlog = next.backlog;
   deadline = next.deadline;
-  wants_spare_time = next.ends_in_spare_time;
 }
 
 bool Scheduler::Task::may_run(Instant now) {
@@ -237,8 +236,7 @@ bool Scheduler::poll() {
   if (waiting_.empty()) return false;
   const Uncancellable uncancellable;
   const Instant now = Clock::now();
-  Round round = run_round(now, nullptr);
-  round.ran = round.ran || run_in_spare_time();
+  const Round round = run_round(now, nullptr);
   round.help_if_idle(now);
   return round.ran;
 }
@@ -260,8 +258,7 @@ bool Scheduler::wait_on_thread(const Wait& wait) {
     }
     const bool gives_way =
         notice && now < idle_since + kLongestGivingWay && notice->another_can_go_on();
-    Round round = gives_way ? Round{.replies_due = true} : run_round(now, &wait);
-    round.ran = round.ran || run_in_spare_time();
+    const Round round = gives_way ? Round{.replies_due = true} : run_round(now, &wait);
     // One of the tasks has forked, and the child has come back to its parent's wait for the pool.
     if (process.is_inherited() && (wait.replies != nullptr || wait.backlog != nullptr)) {
       throw Forked(kWaitedAcrossFork);
@@ -317,6 +314,7 @@ Scheduler::Round Scheduler::run_round(Instant now, const Wait* own) {
 
 // Oldest first. Tasks that are spawned meanwhile wait for the next round.
 void Scheduler::run_ready_tasks(Instant now, client::Pace pace, Round& round) {
+  bool ended = false;
   bool time_has_passed = false;
   // NOLINTNEXTLINE(modernize-loop-convert): a task that runs may add to the vector.
   for (std::size_t i = 0, count = waiting_.size(); i < count; ++i) {
@@ -329,27 +327,14 @@ void Scheduler::run_ready_tasks(Instant now, client::Pace pace, Round& round) {
       }
     }
     if (!task.may_run(now)) continue;
-    resume(i);
+    run(task);
     round.ran = time_has_passed = true;
+    if (task.group != nullptr) continue;
+    std::unique_ptr<Task> done = std::move(waiting_[i]);
+    if (idle_.size() < kMaxIdleTasks) idle_.push_back(std::move(done));
+    ended = true;
   }
-  if (round.ran) std::erase(waiting_, nullptr);
-}
-
-bool Scheduler::run_in_spare_time() {
-  const auto oldest = std::ranges::find_if(waiting_, &Task::wants_spare_time);
-  if (oldest == waiting_.end()) return false;
-  (*oldest)->timed_out = true;
-  resume(static_cast<std::size_t>(oldest - waiting_.begin()));
-  std::erase(waiting_, nullptr);
-  return true;
-}
-
-void Scheduler::resume(std::size_t place) {
-  Task& task = *waiting_[place];
-  run(task);
-  if (task.group != nullptr) return;
-  std::unique_ptr<Task> done = std::move(waiting_[place]);
-  if (idle_.size() < kMaxIdleTasks) idle_.push_back(std::move(done));
+  if (ended) std::erase(waiting_, nullptr);
 }
 
 }  // namespace farheap::runtime

@@ -43,8 +43,6 @@ struct Wait {
   const Watch* watch = nullptr;
   /// If given, a thread that shares its core shows its watch here.
   WatchBoard* board = nullptr;
-  /// The task has work that can wait, and goes on as soon as its thread has nothing else to run.
-  bool ends_in_spare_time = false;
 };
 
 class Scheduler {
@@ -71,8 +69,6 @@ class Scheduler {
   bool poll();
   client::Pace pace(Instant now) const;
   bool takes_turns() const { return !waiting_.empty() && load_.pace().takes_turns; }
-  /// Whether the caller is one of the tasks of a thread that has little time to spare.
-  bool is_in_busy_task() const { return running_ != nullptr && takes_turns(); }
   bool has_tasks() const { return running_ != nullptr || !waiting_.empty(); }
   bool has_other_tasks() const { return waiting_.size() > 1; }
 
@@ -95,7 +91,6 @@ class Scheduler {
     ReplySource* replies = nullptr;
     Backlog* backlog = nullptr;
     Instant deadline;
-    bool wants_spare_time = false;
 
     Scheduler& scheduler;
     std::size_t stack_bytes;
@@ -131,10 +126,6 @@ class Scheduler {
   void run(Task& task);
   Round run_round(Instant now, const Wait* own);
   void run_ready_tasks(Instant now, client::Pace pace, Round& round);
-  /// After a round that ran nothing: runs the oldest task that wants spare time. True if one did.
-  bool run_in_spare_time();
-  /// Leaves null in its place if it has ended.
-  void resume(std::size_t place);
   bool wait_on_thread(const Wait& wait);
 
   std::shared_ptr<PinTable> own_pins_;
