@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include <algorithm>
 #include <bit>
 #include <chrono>
 #include <set>
@@ -68,24 +67,39 @@ TEST(Roster, NobodyIsLateForAStallThatStoppedTheOnlookerToo) {
   look_as(roster, 9, {});
   roster.attend(7, kRosterStart);
   EXPECT_EQ(roster.attend(7, kRosterStart + (3 * Roster::kLateTime)).prompt_keepers[0], 9U);
-  EXPECT_EQ(roster.attend(7, kRosterStart + (4 * Roster::kLateTime)).prompt_keepers[0], Roster::kNobody);
+  EXPECT_EQ(roster.attend(7, kRosterStart + (4 * Roster::kLateTime)).prompt_keepers[0],
+            Roster::kNobody);
 }
 
-TEST(EvenShares, AreEqualForAnyNumberOfThreadsAndEachHasAPartition) {
-  constexpr std::uint64_t kHashes = 256;
-  for (const std::size_t partitions : {1, 3, 8, 49, 64}) {
-    for (std::size_t threads = 1; threads <= partitions + 1; ++threads) {
-      const EvenShares shares(partitions, threads);
-      std::vector<std::size_t> keys(shares.count());
-      std::set<std::size_t> with_partitions;
-      for (std::size_t partition = 0; partition < partitions; ++partition) {
-        with_partitions.insert(shares.of_partition(partition));
-        for (std::uint64_t hash = 0; hash < kHashes; ++hash) ++keys.at(shares.of_key(partition, hash));
-      }
-      EXPECT_EQ(with_partitions.size(), shares.count());
-      EXPECT_LE(std::ranges::max(keys) - std::ranges::min(keys), partitions % threads == 0 ? 0U : 2U);
+TEST(Shares, FollowTheWeightsWhateverThePartitions) {
+  const auto keys_for = [](std::size_t partitions, const std::vector<Shares::Weight>& weights) {
+    Shares shares;
+    shares.cut(partitions, weights);
+    std::vector<int> keys(weights.size());
+    for (std::size_t partition = 0; partition < partitions; ++partition) {
+      for (std::uint64_t hash = 0; hash < 32; ++hash) ++keys.at(shares.of_key(partition, hash));
     }
-  }
+    return keys;
+  };
+  EXPECT_EQ(keys_for(8, {9, 9, 9, 9, 9, 9, 9}), (std::vector{37, 36, 37, 36, 37, 36, 37}));
+  EXPECT_EQ(keys_for(3, {32, 8, 24}), (std::vector{48, 12, 36}));
+  EXPECT_EQ(keys_for(kMostPartitions, {4}), std::vector{2048});
+}
+
+TEST(Roster, AKeeperHasLessWeightWhileItsTurnsAreLongerThanOthers) {
+  Roster roster(2, 2);
+  Duration time{};
+  const auto weights_after_turns_of = [&](Duration length) {
+    for (int turn = 0; turn < 10'000; ++turn) {
+      if (turn % 100 == 0) look_as(roster, 9, time);
+      roster.attend(7, kRosterStart + (time += length));
+    }
+    return std::pair(Roster::last_view().weights[0], Roster::last_view().weights[1]);
+  };
+  EXPECT_EQ(weights_after_turns_of(std::chrono::microseconds(50)),
+            std::pair(Shares::kFullWeight, Shares::kLeastWeight));
+  EXPECT_EQ(weights_after_turns_of(std::chrono::microseconds(16)),
+            std::pair(Shares::kFullWeight, Shares::kFullWeight));
 }
 
 // By server, the partitions that its shards are in.

@@ -17,6 +17,7 @@ constexpr Duration kRosterLookPeriod = std::chrono::microseconds(16);
 constexpr Duration kLongestWitnessedGap = 3 * kRosterLookPeriod;
 // A steady thread stays so through a stall of nearly this length.
 constexpr Duration kMostSteadiness = std::chrono::milliseconds(10);
+constexpr int kLooksPerWeighing = 256;
 constexpr std::size_t kLeastPartitionBytes = 16 * kMiB;
 
 // It counts round and round.
@@ -45,11 +46,19 @@ void Roster::look(std::uint32_t thread_number, Instant now) {
   const Duration gap = now - last_look;
   attendance.steadiness = std::clamp(attendance.steadiness + (gap < kLapseTime ? gap : -gap),
                                      Duration::zero(), kMostSteadiness);
+  const Duration delay =
+      std::clamp(gap - kRosterLookPeriod, Duration::zero(), kLongestWitnessedGap);
+  attendance.delay += (delay - attendance.delay) / kLooksPerWeighing;
   const std::size_t seat = take_seat(thread_number, now);
   const Roll roll = call_roll(
       now, attendance.roster == id_ ? std::min(now, last_look + kLongestWitnessedGap) : now);
   if (const std::uint64_t gone = taken & ~roll.present; gone != 0) taken_ &= ~gone;
-  if (attendance.roster == id_ && attendance.seat == seat && attendance.roll == roll) return;
+  if (++attendance.looks % kLooksPerWeighing == 0 && roll.present != 0) {
+    attendance.weight = Shares::next_weight(attendance.weight, attendance.delay,
+                                            roll.total_delay / std::popcount(roll.present));
+  }
+  if (attendance.roster == id_ && attendance.seat == seat && attendance.roll.deals_like(roll))
+    return;
   attendance.roster = id_;
   attendance.seat = seat;
   attendance.roll = roll;
@@ -64,7 +73,10 @@ Roster::Roll Roster::call_roll(Instant now, Instant seen_until) const {
     const Instant pulse = seat.pulse.load(std::memory_order_relaxed);
     if (now - pulse >= kGoneTime) return;
     roll.present |= only_bit(index);
-    roll.names = (roll.names * 1'000'003) + seat.thread_number.load(std::memory_order_relaxed);
+    constexpr std::uint64_t kMixer = 1'000'003;
+    roll.digest = (roll.digest * kMixer) + seat.thread_number.load(std::memory_order_relaxed);
+    roll.digest = (roll.digest * kMixer) + seat.weight.load(std::memory_order_relaxed);
+    roll.total_delay += seat.delay.load(std::memory_order_relaxed);
     if (seen_until - pulse < kLateTime && !seat.has_stepped_out.load(std::memory_order_relaxed))
       roll.prompt |= only_bit(index);
     has_steady |= now - pulse < kLapseTime && seat.is_steady.load(std::memory_order_relaxed);
@@ -90,6 +102,8 @@ std::size_t Roster::take_seat(std::uint32_t thread_number, Instant now) {
   seats_[own].pulse.store(now, std::memory_order_relaxed);
   seats_[own].is_steady.store(attendance.steadiness >= kSteadyTime, std::memory_order_relaxed);
   seats_[own].has_stepped_out.store(false, std::memory_order_relaxed);
+  seats_[own].weight.store(attendance.weight, std::memory_order_relaxed);
+  seats_[own].delay.store(attendance.delay, std::memory_order_relaxed);
   return own;
 }
 
@@ -97,16 +111,17 @@ std::size_t Roster::take_seat(std::uint32_t thread_number, Instant now) {
 void Roster::deal(const Roll& roll) const {
   const auto threads = static_cast<std::size_t>(std::max(std::popcount(roll.present), 1));
   View& view = attendance.view;
-  view = {.shares = {partitions_, threads}, .revision = view.revision + 1, .fills_cores = roll.fills_cores};
-  const auto seat_of = [&](std::size_t share) {
-    return roll.present != 0 ? nth_seat(roll.present, share * threads / view.shares.count()) : 0;
-  };
+  view = {.shares = std::min(partitions_, threads),
+          .revision = view.revision + 1,
+          .fills_cores = roll.fills_cores};
   for (std::size_t partition = 0; partition < partitions_; ++partition) {
-    const std::size_t share = view.shares.of_partition(partition);
-    const std::size_t seat = seat_of(share);
+    const std::size_t share = ((2 * partition) + 1) * view.shares / (2 * partitions_);
+    const std::size_t seat =
+        roll.present != 0 ? nth_seat(roll.present, share * threads / view.shares) : 0;
     const bool is_late = (roll.prompt & only_bit(seat)) == 0;
     view.usual_keepers[partition] = seats_[seat].thread_number.load(std::memory_order_relaxed);
     view.prompt_keepers[share] = is_late ? kNobody : view.usual_keepers[partition];
+    view.weights[share] = seats_[seat].weight.load(std::memory_order_relaxed);
     if (is_late) {
       if (roll.prompt == 0 || nth_seat(roll.prompt, partition) == attendance.seat)
         view.stood_in_for |= only_bit(partition);

@@ -12,7 +12,7 @@
 
 #include "base/clock.hpp"
 #include "base/spin_lock.hpp"
-#include "runtime/partitions/even_shares.hpp"
+#include "runtime/partitions/shares.hpp"
 #include "runtime/partitions/turn.hpp"
 
 namespace farheap::runtime {
@@ -36,7 +36,8 @@ class Roster {
     std::array<std::uint32_t, kMostPartitions> usual_keepers{};
     /// The same by share, with `kNobody` for one that is late.
     std::array<std::uint32_t, kMostPartitions> prompt_keepers{};
-    EvenShares shares;
+    std::array<Shares::Weight, kMostPartitions> weights{};
+    std::size_t shares = 0;
     std::size_t own_share = kMostPartitions;
     PartitionSet kept = 0;
     PartitionSet stood_in_for = 0;
@@ -73,15 +74,21 @@ class Roster {
     std::atomic<std::uint32_t> thread_number{kNobody};
     std::atomic<bool> is_steady{false};
     std::atomic<bool> has_stepped_out{false};
+    std::atomic<Shares::Weight> weight{Shares::kFullWeight};
+    std::atomic<Duration> delay{};
   };
   struct Roll {
-    bool operator==(const Roll&) const = default;
+    bool deals_like(const Roll& other) const {
+      return present == other.present && prompt == other.prompt && digest == other.digest &&
+             fills_cores == other.fills_cores;
+    }
 
     /// A bit for each seat whose thread is not gone, and for each whose thread is not late.
     std::uint64_t present = 0;
     std::uint64_t prompt = 0;
-    /// A digest of their thread numbers.
-    std::uint64_t names = 0;
+    /// Of their thread numbers and weights.
+    std::uint64_t digest = 0;
+    Duration total_delay{};
     bool fills_cores = false;
   };
   struct Attendance {
@@ -92,6 +99,10 @@ class Roster {
     std::size_t seat = kSeats;
     /// The time that it has lately attended, less the time that it has been away.
     Duration steadiness{};
+    /// The mean time by which its turns have put a look off. They keep a visit waiting as long.
+    Duration delay{};
+    Shares::Weight weight = Shares::kFullWeight;
+    std::uint32_t looks = 0;
     Roll roll;
     View view;
   };

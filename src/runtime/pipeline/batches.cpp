@@ -57,8 +57,9 @@ detail::VisitBatch* Batches::take_finished() {
 
 Turn Batches::attend() {
   const Instant now = Clock::now();
-  const Roster::View& view = heap_.engine().roster().attend(thread_number_, now);
-  dispatcher_.follow(view, now);
+  Roster& roster = heap_.engine().roster();
+  const Roster::View& view = roster.attend(thread_number_, now);
+  dispatcher_.follow(view, roster.partitions(), now);
   return {now, thread_number_, view.kept | view.stood_in_for, was_idle_};
 }
 

@@ -49,9 +49,10 @@ Dispatcher::Dispatcher(const CoreSpace& space, const ShardDeal& deal,
                        const Circle::Membership& membership)
     : space_(space), deal_(deal), circle_(membership.circle()), own_(membership.index()) {}
 
-void Dispatcher::follow(const Roster::View& view, Instant now) {
+void Dispatcher::follow(const Roster::View& view, std::size_t partitions, Instant now) {
   if (view.revision == view_revision_ && now < follow_at_) return;
-  view_revision_ = view.revision;
+  if (std::exchange(view_revision_, view.revision) != view.revision)
+    shares_.cut(partitions, std::span(view.weights).first(view.shares));
   follow_at_ = now + kRoutingPeriod;
   for_each_bit(deaf_, [this](std::size_t member) {
     const VisitRing& ring = circle_.ring(own_, static_cast<MemberIndex>(member));
@@ -59,9 +60,9 @@ void Dispatcher::follow(const Roster::View& view, Instant now) {
       deaf_ &= ~only_bit(member);
   });
   keepers_ = only_bit(own_);
-  shares_ = view.shares;
-  for (std::size_t share = 0; share < shares_.count(); ++share) {
-    const MemberIndex keeper = share == view.own_share ? own_ : circle_.member_on(view.prompt_keepers[share], own_);
+  for (std::size_t share = 0; share < view.shares; ++share) {
+    const MemberIndex keeper =
+        share == view.own_share ? own_ : circle_.member_on(view.prompt_keepers[share], own_);
     keeper_of_[share] = (deaf_ & only_bit(keeper)) != 0 ? own_ : keeper;
     keepers_ |= only_bit(keeper_of_[share]);
   }

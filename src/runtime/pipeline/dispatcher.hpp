@@ -37,7 +37,7 @@ class Dispatcher {
 
   Dispatcher(const CoreSpace& space, const ShardDeal& deal, const Circle::Membership& membership);
 
-  void follow(const Roster::View& view, Instant now);
+  void follow(const Roster::View& view, std::size_t partitions, Instant now);
   bool has_room() const { return queues_[own_].size() < kMostQueued; }
   /// They leave with the next `send`.
   void queue(std::span<detail::VisitRequest> requests);
@@ -83,7 +83,7 @@ class Dispatcher {
   const ShardDeal& deal_;
   Circle& circle_;
   const MemberIndex own_;
-  EvenShares shares_;
+  Shares shares_;
   /// By share.
   std::array<MemberIndex, kMostPartitions> keeper_of_{};
   std::uint32_t view_revision_ = 0;
