@@ -316,6 +316,20 @@ TEST_F(ReaderTest, ReadsThatGatherDoSoForLongerAtABusyServer) {
   EXPECT_TRUE(leaves_after(1us, 0us));
 }
 
+TEST_F(ReaderTest, APollSaysWhetherItsReplyCameFromABusyServer) {
+  reader.set_routes({.servers = {first.route()}, .shards = {{1, {0}}}});
+  for (const std::uint8_t percent : {40, 80}) {
+    first.busy_percent = percent;
+    start_read();
+    Polled polled;
+    for (const Instant end = Clock::now() + 30s; !polled.replied && Clock::now() < end;) {
+      first.serve();
+      polled = reader.poll_lane(lane, now + kTrip, {});
+    }
+    EXPECT_EQ(polled.met_busy_server, percent == 80);
+  }
+}
+
 TEST(LaneChoiceTest, OfThreadsThatKeepMeetingAllButOneMoveUntilTheyGatherOrAreAlone) {
   LaneChoice choice;
   Instant now = Clock::now();
@@ -481,6 +495,42 @@ TEST_F(KeptLaneTest, ReadsGatherUntilTheirKeeperHasBeenIdleForAsLongAsAnExchange
   while (!turn_of(0, later, false).sent) later += 1us;
   EXPECT_GT(later, 31us);
   EXPECT_LT(later, 45us);
+}
+
+TEST_F(KeptLaneTest, ReadsGatherForLongerAsTheirKeepersTurnsLengthen) {
+  const auto gather_with_turns_of = [&](Duration turn) {
+    for (const Instant end = now + 5ms; now < end; now += turn) turn_of(0, 0us);
+    return std::chrono::round<std::chrono::microseconds>(reader.gather_time_in_turns(0));
+  };
+  EXPECT_EQ(gather_with_turns_of(100us), 56us);
+  EXPECT_EQ(gather_with_turns_of(16us), 32us);
+  EXPECT_EQ(gather_with_turns_of(3us), 20us);
+}
+
+TEST_F(KeptLaneTest, ReadsThatAreQueuedTogetherEachReachTheirOwnServerOnce) {
+  std::deque<Read> reads(90);
+  LoadedServer one(3);
+  LoadedServer other(4);
+  Reader wide(sink());
+  wide.set_routes({.servers = {one.route(), other.route()}, .shards = {{1, {0}}, {1, {1}}}});
+  std::vector<Read*> batch;
+  for (Read& read : reads) {
+    // The first run is more than an inbox holds.
+    read.hash = batch.size() < 50 || batch.size() % 4 == 0 ? 0 : ~std::uint64_t{0};
+    read.lane = lane;
+    read.started = now;
+    read.retain();
+    batch.push_back(&read);
+  }
+  wide.enqueue(batch);
+  for (const Instant end = Clock::now() + 30s; wide.has_work() && Clock::now() < end;) {
+    wide.exchange(0, 0, now, {});
+    one.serve();
+    other.serve();
+  }
+  EXPECT_EQ(one.reads, 60U);
+  EXPECT_EQ(other.reads, 30U);
+  for (const Read& read : reads) EXPECT_TRUE(read.is_claimed() && read.references == 0);
 }
 
 TEST_F(KeptLaneTest, OthersServeItOnlyOnceItsKeeperIsAway) {

@@ -24,18 +24,20 @@ class Inboxes {
   static constexpr std::size_t kFrontBytes = kCount * kCacheLineBytes;
 
   void expect_drop_off(std::size_t number) const { prefetch_for_write(&fronts_[number % kCount]); }
-  /// False if that inbox is full, in use or closed. It sets `awake` with the inbox locked.
-  bool try_drop_off(std::size_t number, Read& read, AwakeFlag awake) {
+  /// Returns how many it took, which is none if that inbox is full, in use or closed. It sets
+  /// `awake` with the inbox locked.
+  std::size_t try_drop_off(std::size_t number, std::span<Read* const> reads, AwakeFlag awake) {
     Front& front = fronts_[number %= kCount];
-    if (!front.lock.try_lock()) return false;
+    if (!front.lock.try_lock()) return 0;
     const std::lock_guard lock(front.lock, std::adopt_lock);
-    const std::uint8_t count = front.count.load(std::memory_order_relaxed);
-    if (front.closed || count == kReadsInAll) return false;
+    if (front.closed) return 0;
     awake.set();
-    place(number, count) = &read;
-    front.count.store(count + 1, std::memory_order_relaxed);
-    prefetch_for_write(&place(number, std::min(count + kReadsInFront / 2, kReadsInAll - 1)));
-    return true;
+    std::size_t count = front.count.load(std::memory_order_relaxed);
+    reads = reads.first(std::min(reads.size(), kReadsInAll - count));
+    for (Read* read : reads) place(number, count++) = read;
+    front.count.store(static_cast<std::uint8_t>(count), std::memory_order_relaxed);
+    prefetch_for_write(&place(number, std::min(count + (kReadsInALine / 2), kReadsInAll - 1)));
+    return reads.size();
   }
 
   bool have_mail() const {

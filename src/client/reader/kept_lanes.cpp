@@ -28,6 +28,11 @@ constexpr Duration kLongestIdleTurn = 2us;
 // It is not zero, so that reads still gather at a busy server.
 constexpr Duration kLeastGather = 1ns;
 
+constexpr Duration kLongestUsualTurn = 50us;
+constexpr Duration kTurnMemory = 250us;
+constexpr Duration kShortestBusyGather = 20us;
+constexpr Duration kLongestBusyGather = 56us;
+
 // With fewer, a lone thread does better to keep them.
 constexpr int kLinksWorthRelieving = 3;
 // It leaves the background thread time for write-back.
@@ -61,8 +66,11 @@ void KeptLanes::pulse(LaneIndex own, LaneIndex shared, Instant now, bool is_busy
 
 Polled KeptLanes::serve_own(LaneIndex own, LaneIndex shared, Instant now, Pace pace) {
   Kept& lane = at(own);
+  const Duration turn = std::clamp(now - lane.last_turn.load(kHint), {}, kLongestUsualTurn);
+  const Duration mean = lane.mean_turn.load(kHint);
+  lane.mean_turn.store(mean + ((turn - mean) * turn.count() / kTurnMemory.count()), kHint);
   Duration idle = lane.idle_since_send.load(kHint);
-  if (!pace.is_busy) idle += std::min(now - lane.last_turn.load(kHint), kLongestIdleTurn);
+  if (!pace.is_busy) idle += std::min(turn, kLongestIdleTurn);
   if (idle >= kExchangeTime) pace.gather_time = std::min(pace.gather_time, kLeastGather);
   // A locked instruction would wait for the pulse's line, so that is written last.
   const bool pulses = now >= lane.pulsed_at.load(kHint) + kPulseGap;
@@ -76,6 +84,11 @@ Polled KeptLanes::serve_own(LaneIndex own, LaneIndex shared, Instant now, Pace p
   lane.last_turn.store(now, kHint);
   lane.idle_since_send.store(polled.sent ? Duration{} : idle, kHint);
   return polled;
+}
+
+// Turns lengthen as their thread runs short of time, and only then are packets worth a long wait.
+Duration KeptLanes::gather_time(LaneIndex own) const {
+  return std::clamp(2 * at(own).mean_turn.load(kHint), kShortestBusyGather, kLongestBusyGather);
 }
 
 bool KeptLanes::is_due_to_look(LaneIndex own, Instant now, Pace pace) const {

@@ -35,6 +35,8 @@ class KeptLanes {
 
   /// For a lane's keeper, in each of its turns. It serves `shared` too, as that one's keeper does.
   Polled serve_own(LaneIndex own, LaneIndex shared, Instant now, Pace pace);
+  /// How long its reads should gather, going by the length of its turns.
+  Duration gather_time(LaneIndex own) const;
   /// Whether that keeper should now call `look_round`.
   bool is_due_to_look(LaneIndex own, Instant now, Pace pace) const;
   /// Notes which other lanes can take reads, and serves the deserted ones. This and the next two
@@ -60,6 +62,8 @@ class KeptLanes {
 
     alignas(kCacheLineBytes) DatedLock serving;
     alignas(kCacheLineBytes) std::atomic<Instant> last_turn{};
+    /// The mean length of the turn that is under way at a random moment.
+    std::atomic<Duration> mean_turn{};
     std::atomic<Instant> pulsed_at{};
     std::atomic<Duration> idle_since_send{};
     std::atomic<Instant> looked_at{};

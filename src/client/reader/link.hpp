@@ -60,8 +60,10 @@ class Link {
   /// Its lane calls this before any other thread has the link.
   void set_flag(AwakeFlag awake) { awake_ = awake; }
   /// Takes over one reference. False if the link is closed.
-  bool enqueue(Read& read) {
-    return (!read.bulk && inboxes_.try_drop_off(read.inbox, read, awake_)) || enqueue_slowly(read);
+  bool enqueue(Read& read) { return try_enqueue(std::array{&read}) != 0 || enqueue_slowly(read); }
+  /// The same for the first few of one thread's reads of one kind. Returns how many, which may be none.
+  std::size_t try_enqueue(std::span<Read* const> reads) {
+    return reads.front()->bulk ? 0 : inboxes_.try_drop_off(reads.front()->inbox, reads, awake_);
   }
   void prefetch_inbox(std::uint32_t number) const { inboxes_.expect_drop_off(number); }
   bool awaits_replies() const { return has_work_.load(std::memory_order_relaxed); }

@@ -24,11 +24,14 @@ struct Polled {
   void add(const Polled& other) {
     replied = replied || other.replied;
     sent = sent || other.sent;
+    met_busy_server = met_busy_server || other.met_busy_server;
     again_at = std::min(again_at, other.again_at);
   }
 
   bool replied = false;
   bool sent = false;
+  /// A reply came from a server that would gain by fewer packets.
+  bool met_busy_server = false;
   /// For a busy caller: when it is next worth polling.
   Instant again_at = Instant::max();
 };

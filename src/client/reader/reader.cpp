@@ -145,21 +145,31 @@ void Reader::prefetch_state(Pair& pair, Instant now) {
   }
 }
 
-// Nearly all of a busy heap's reads take this short way to the link that `choose` would give.
-void Reader::enqueue(Read& read) {
-  if (const LaneIndex lane = read.lane.load(std::memory_order_relaxed); is_kept(lane)) {
-    const Pair& pair = pair_of(read.hash);
-    const Copy* copy = pair.copies.front();
-    Link* link = copy != nullptr ? link_in_use(*copy, lane, read.started) : nullptr;
-    if (link != nullptr && link->lane() == lane && link->is_at_ease(read.started) &&
-        pair.steering[kCommonLane].share() == 0 && link->enqueue(read)) {
-      return;
-    }
-  }
-  reroute(read, nullptr);
+// A short way to the link that `choose` would give, for nearly all of a busy heap's reads. Or null.
+Link* Reader::usual_link(const Read& read) const {
+  const LaneIndex lane = read.lane.load(std::memory_order_relaxed);
+  const Pair& pair = pair_of(read.hash);
+  const Copy* copy = pair.copies.front();
+  if (!is_kept(lane) || copy == nullptr || pair.steering[kCommonLane].share() != 0) return nullptr;
+  Link* link = link_in_use(*copy, lane, read.started);
+  return link != nullptr && link->lane() == lane && link->is_at_ease(read.started) ? link : nullptr;
 }
 
-void Reader::reroute(Read& read, const Link* avoid) {
+[[gnu::flatten]] void Reader::enqueue(std::span<Read* const> reads) {
+  for (Link* next = reads.empty() ? nullptr : usual_link(*reads.front()); !reads.empty();) {
+    Link* const link = next;
+    std::size_t run = 1;
+    for (; run < reads.size(); ++run) {
+      next = usual_link(*reads[run]);
+      if (next != link) break;
+    }
+    const std::size_t taken = link != nullptr ? link->try_enqueue(reads.first(run)) : 0;
+    for (Read* read : reads.first(run).subspan(taken)) reroute(*read, nullptr);
+    reads = reads.subspan(run);
+  }
+}
+
+[[gnu::noinline]] void Reader::reroute(Read& read, const Link* avoid) {
   while (!read.is_claimed()) {
     Link* link =
         read.retries.load(std::memory_order_relaxed) <= kMaxRetries ? choose(read, avoid) : nullptr;
@@ -224,7 +234,7 @@ Link* Reader::link_to(Copy& copy, std::size_t channel, LaneIndex lane, Instant n
   return link_in_use(copy, lane, now);
 }
 
-inline Link* Reader::link_in_use(const Copy& copy, LaneIndex lane, Instant now) {
+Link* Reader::link_in_use(const Copy& copy, LaneIndex lane, Instant now) {
   Link* own = copy.first_link(lane);
   if (!is_kept(lane)) return own;
   Link* common = copy.first_link(kCommonLane);

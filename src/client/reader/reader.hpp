@@ -34,7 +34,9 @@ class Reader final : private LinkOwner {
     return kept_.choose(kept_lane_of(thread_number), kept_lane_of(keeper));
   }
   /// Takes over one reference to the read. It leaves with its lane's next `send_ready` or `poll`.
-  void enqueue(Read& read);
+  void enqueue(Read& read) { enqueue(std::array{&read}); }
+  /// The same for reads that one thread has started together.
+  void enqueue(std::span<Read* const> reads);
   /// A hint that this thread is about to queue a read with this hash.
   void expect(std::uint64_t hash, std::uint32_t thread_number, LaneIndex lane) const;
   /// Call it before each miss or batch of them. A heap that seldom misses has left the CPU's
@@ -46,6 +48,8 @@ class Reader final : private LinkOwner {
   /// A stage of a thread's turn: serves its own lane and its partner's, and now and then any that
   /// is deserted. It may be its own partner.
   Polled exchange(std::uint32_t thread_number, std::uint32_t partner, Instant now, Pace pace);
+  /// For a thread whose every turn has an `exchange`.
+  Duration gather_time_in_turns(std::uint32_t thread_number) const { return kept_.gather_time(kept_lane_of(thread_number)); }
   /// Moves one lane's reads along, unless its keeper is doing so.
   Polled poll_lane(LaneIndex lane, Instant now, Pace pace);
   /// The same for every lane. This and the next two return whether any reply came.
@@ -91,6 +95,7 @@ class Reader final : private LinkOwner {
 
   void reroute(Read& read, const Link* avoid) override;
   Instant all_silent_since(const Read& read, const Link& link) const override;
+  Link* usual_link(const Read& read) const;
   Link* choose(const Read& read, const Link* avoid);
   Link* link_to(Copy& copy, std::size_t channel, LaneIndex lane, Instant now);
   static Link* link_in_use(const Copy& copy, LaneIndex lane, Instant now);

@@ -21,7 +21,6 @@ namespace {
 
 constexpr std::size_t kRememberedFailures = 64;
 constexpr Duration kWaitForWholeBatch = std::chrono::microseconds(150);
-constexpr Duration kGatherInTurns = std::chrono::microseconds(48);
 constexpr Duration kLongestTurnOfTasks = std::chrono::microseconds(16);
 // It is four times as long for each restart, so that a slow host is not made slower.
 constexpr Duration kAgeToRestart = std::chrono::microseconds(100);
@@ -123,6 +122,7 @@ void Fetcher::start_in_turn(CoreSpace& space, std::span<const Wanted> objects, c
     const std::span some = objects.subspan(first, std::min(objects.size() - first, kStartsAtOnce));
     std::array<Start, kStartsAtOnce> starts;  // NOLINT(*-member-init)
     for (std::size_t i = 0; i < some.size(); ++i) starts[i].lane = lane_for(some[i].hash);
+    reader_.expect(some.front().hash, turn.thread_number, starts.front().lane);
     start_all(space, some, std::span(starts).first(some.size()), Access::kNormal, turn.now);
     for (std::size_t i = 0; i < some.size(); ++i) {
       const Fetch* fetch = starts[i].fetch;
@@ -140,7 +140,7 @@ bool Fetcher::exchange(const Turn& turn) {
   const std::uint32_t partner =
       kept != 0 ? sender_for(static_cast<PartitionIndex>(std::countr_zero(kept)))
                 : turn.thread_number;
-  return reader_.exchange(turn.thread_number, partner, turn.now, {kGatherInTurns, !turn.is_idle})
+  return reader_.exchange(turn.thread_number, partner, turn.now, {reader_.gather_time_in_turns(turn.thread_number), !turn.is_idle})
       .replied;
 }
 
@@ -152,7 +152,6 @@ client::Polled Fetcher::poll_lane(client::LaneIndex lane, Instant now, client::P
   }
   const std::uint32_t thread = Scheduler::pins().thread().thread_number();
   const Roster::View& view = engine_.roster().attend(thread, now);
-  pace.gather_time = std::min(pace.gather_time, kGatherInTurns);
   client::Polled polled = reader_.exchange(thread, thread, now, pace);
   if (polled.replied || polled.sent) now = Clock::now();
   polled.again_at = std::min(polled.again_at, now + kLongestTurnOfTasks);
@@ -383,14 +382,17 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
   Counters& counters = space.counters(pins);
   counters.references += claimed;
   counters.misses.fetch_add(missed, std::memory_order_relaxed);
+  std::array<client::Read*, kStartsAtOnce> reads;  // NOLINT(*-member-init)
+  std::size_t count = 0;
   for (Start& start : starts) {
     if (start.outcome == Outcome::kStarted || start.outcome == Outcome::kRestarted) {
-      reader_.enqueue(*start.fetch);
+      reads[count++] = start.fetch;
     } else if (start.outcome == Outcome::kAbsent) {
       answered(std::array{client::Answer{start.fetch, false, {}}}, now);
       std::exchange(start.fetch, nullptr)->release();
     }
   }
+  reader_.enqueue(std::span(reads).first(count));
   engine_.grow_index_if_crowded();
 }
 

@@ -1,7 +1,8 @@
 // How busy a thread is while its tasks wait for replies, and so how long its reads should gather.
 //
 // A packet costs several microseconds on each side, whatever it carries. A thread with time to
-// spare loses nothing by that, but a busy one serves its tasks sooner by sending fewer.
+// spare loses nothing by that, but a busy one serves its tasks sooner by sending fewer. So does
+// a busy server.
 #pragma once
 
 #include <algorithm>
@@ -22,6 +23,7 @@ class LoadMeter {
   void note_work() {
     if (spent_ == Spent::kIdle) spent_ = Spent::kBusy;
   }
+  void note_busy_server(Instant now) { spares_server_until_ = now + kBusyServerMemory; }
   void start_round(Instant now) {
     const Duration step = std::min(now - last_round_, kLongestStep);
     last_round_ = now;
@@ -33,6 +35,7 @@ class LoadMeter {
     // Like the queue that it prevents, gathering grows slowly at first.
     gather_time_ =
         std::chrono::duration_cast<Duration>(client::Pace::kLongestGather * pressure * pressure);
+    if (now < spares_server_until_) gather_time_ = std::max(gather_time_, kGatherToSpareAServer);
     busy_ = busy_ * 3 / 4;
     total_ = total_ * 3 / 4;
   }
@@ -47,11 +50,15 @@ class LoadMeter {
  private:
   static constexpr Duration kLongestStep = std::chrono::microseconds(100);
   static constexpr Duration kWindow = std::chrono::milliseconds(2);
+  static constexpr Duration kBusyServerMemory = std::chrono::milliseconds(250);
+  /// A link lengthens it by how busy its own server is.
+  static constexpr Duration kGatherToSpareAServer = std::chrono::microseconds(16);
   static constexpr double kEasy = 0.3;
   static constexpr double kFull = 0.85;
 
   Spent spent_ = Spent::kElsewhere;
   Instant last_round_;
+  Instant spares_server_until_;
   Duration busy_{};
   Duration total_{};
   Duration gather_time_{};

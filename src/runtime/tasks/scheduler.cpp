@@ -298,6 +298,7 @@ Scheduler::Round Scheduler::run_round(Instant now, const Wait* own) {
   for (ReplySource* source : sources) {
     const client::Polled polled = source->poll(now, round_pace);
     round.replied = round.replied || polled.replied;
+    if (polled.met_busy_server && waiting_.size() > 1) load_.note_busy_server(now);
     if (polled.again_at >= round.poll_again_at) continue;
     round.attended = source;
     round.poll_again_at = polled.again_at;
