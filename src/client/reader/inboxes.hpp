@@ -36,7 +36,7 @@ class Inboxes {
     reads = reads.first(std::min(reads.size(), kReadsInAll - count));
     for (Read* read : reads) place(number, count++) = read;
     front.count.store(static_cast<std::uint8_t>(count), std::memory_order_relaxed);
-    prefetch_for_write(&place(number, std::min(count + (kReadsInALine / 2), kReadsInAll - 1)));
+    prefetch_for_write(address_of(number, std::min(count + (kReadsInALine / 2), kReadsInAll - 1)));
     return reads.size();
   }
 
@@ -59,7 +59,7 @@ class Inboxes {
       const std::size_t count = fronts_[number].count.load(std::memory_order_relaxed);
       if (count != 0) expect_drop_off(number);
       for (std::size_t i = kReadsInFront; i < count; i += kReadsInALine)
-        prefetch_for_read(&place(number, i));
+        prefetch_for_read(address_of(number, i));
     }
     for (std::size_t number = 0; number < kCount; ++number) {
       if (fronts_[number].count.load(std::memory_order_relaxed) != 0) drain(number, into);
@@ -92,6 +92,9 @@ class Inboxes {
   Read*& place(std::size_t number, std::size_t index) {
     return index < kReadsInFront ? fronts_[number].reads[index]
                                  : backs_[number][index - kReadsInFront];
+  }
+  const void* address_of(std::size_t number, std::size_t index) {
+    return static_cast<const void*>(&place(number, index));
   }
   void take(std::size_t number, std::vector<Read*>& into) {
     const std::size_t count = fronts_[number].count.load(std::memory_order_relaxed);

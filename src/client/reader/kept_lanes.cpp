@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // Others read a pulse, so each costs a cache miss.
-constexpr Duration kPulseGap = 8us;
+Duration pulse_gap(Pace pace) { return std::max<Duration>(8us, pace.gather_time * 2 / 7); }
 // A busy thread looks seldom, and serves only a lane that is surely deserted.
 constexpr Duration kBusyLookGap = 32us;
 constexpr Duration kAwayTime = 60us;
@@ -73,7 +73,7 @@ Polled KeptLanes::serve_own(LaneIndex own, LaneIndex shared, Instant now, Pace p
   if (!pace.is_busy) idle += std::min(turn, kLongestIdleTurn);
   if (idle >= kExchangeTime) pace.gather_time = std::min(pace.gather_time, kLeastGather);
   // A locked instruction would wait for the pulse's line, so that is written last.
-  const bool pulses = now >= lane.pulsed_at.load(kHint) + kPulseGap;
+  const bool pulses = now >= lane.pulsed_at.load(kHint) + pulse_gap(pace);
   if (pulses) prefetch_for_write(&lane.pulse);
   Polled polled = serve_in_turn(at(shared), now, pace);
   if (own != shared) polled.add(serve_in_turn(lane, now, pace));

@@ -73,7 +73,8 @@ std::size_t Link::Queue::most_in_a_request() const {
 bool Link::enqueue_slowly(Read& read) {
   for (std::size_t tries = 1;; ++tries) {
     if (lock_.try_lock(Clock::now())) break;
-    if (!read.bulk && inboxes_.try_drop_off(read.inbox + tries, std::array{&read}, awake_) != 0) return true;
+    if (!read.bulk && inboxes_.try_drop_off(read.inbox + tries, std::array{&read}, awake_) != 0)
+      return true;
     if (tries != Inboxes::kCount) continue;
     lock_.lock();
     break;
@@ -145,7 +146,8 @@ Polled Link::poll(Instant now, Pace pace) {
     polled.replied = receive(now);
     // A reply may be waiting behind the ones just taken, so look again before calling it late.
     if (polled.replied) {
-      polled.met_busy_server = busy_percent_.load(std::memory_order_relaxed) >= kBusyPercentForTasksToGather;
+      polled.met_busy_server =
+          busy_percent_.load(std::memory_order_relaxed) >= kBusyPercentForTasksToGather;
       now = Clock::now();
     } else if (const Instant at = timers_at_.load(std::memory_order_relaxed); now >= at) {
       run_timers(now);

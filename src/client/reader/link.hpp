@@ -61,7 +61,8 @@ class Link {
   void set_flag(AwakeFlag awake) { awake_ = awake; }
   /// Takes over one reference. False if the link is closed.
   bool enqueue(Read& read) { return try_enqueue(std::array{&read}) != 0 || enqueue_slowly(read); }
-  /// The same for the first few of one thread's reads of one kind. Returns how many, which may be none.
+  /// The same for the first few of one thread's reads of one kind. Returns how many, which may be
+  /// none.
   std::size_t try_enqueue(std::span<Read* const> reads) {
     return reads.front()->bulk ? 0 : inboxes_.try_drop_off(reads.front()->inbox, reads, awake_);
   }

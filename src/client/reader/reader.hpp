@@ -49,7 +49,9 @@ class Reader final : private LinkOwner {
   /// is deserted. It may be its own partner.
   Polled exchange(std::uint32_t thread_number, std::uint32_t partner, Instant now, Pace pace);
   /// For a thread whose every turn has an `exchange`.
-  Duration gather_time_in_turns(std::uint32_t thread_number) const { return kept_.gather_time(kept_lane_of(thread_number)); }
+  Duration gather_time_in_turns(std::uint32_t thread_number) const {
+    return kept_.gather_time(kept_lane_of(thread_number));
+  }
   /// Moves one lane's reads along, unless its keeper is doing so.
   Polled poll_lane(LaneIndex lane, Instant now, Pace pace);
   /// The same for every lane. This and the next two return whether any reply came.

@@ -140,7 +140,9 @@ bool Fetcher::exchange(const Turn& turn) {
   const std::uint32_t partner =
       kept != 0 ? sender_for(static_cast<PartitionIndex>(std::countr_zero(kept)))
                 : turn.thread_number;
-  return reader_.exchange(turn.thread_number, partner, turn.now, {reader_.gather_time_in_turns(turn.thread_number), !turn.is_idle})
+  return reader_
+      .exchange(turn.thread_number, partner, turn.now,
+                {reader_.gather_time_in_turns(turn.thread_number), !turn.is_idle})
       .replied;
 }
 
