@@ -12,8 +12,10 @@
 #include <set>
 #include <string>
 #include <thread>
+#include <utility>
 #include <vector>
 
+#include "base/pause_point.hpp"
 #include "transport/datagram_server.hpp"
 
 namespace farheap::client {
@@ -559,6 +561,23 @@ TEST_F(KeptLaneTest, AllThreadsTakeTheSameLaneInPlaceOfOneThatHasNoKeeper) {
   }
 }
 
+TEST_F(KeptLaneTest, ItGetsNoReadsWhileAPartnerHasStoppedInItThoughItsKeeperGoesOn) {
+  const auto lanes_chosen_at = [&](Duration later) {
+    for (const std::uint32_t thread : {0, 2}) turn_of(thread, later - kGather);
+    for (const std::uint32_t thread : {0, 2}) turn_of(thread, later);
+    return std::set{reader.choose_kept_lane(0, 0), reader.choose_kept_lane(2, 0)};
+  };
+  bool has_stopped = false;
+  const PauseAction stop("read.sending", [&] {
+    if (std::exchange(has_stopped, true)) return;
+    EXPECT_EQ(lanes_chosen_at(200us), std::set{kept_lane_of(2)});
+  });
+  queue_read();
+  reader.exchange(1, 0, now, {kGather, true});
+  ASSERT_TRUE(has_stopped);
+  EXPECT_EQ(lanes_chosen_at(400us), std::set{kept_lane_of(0)});
+}
+
 TEST_F(KeptLaneTest, AWaiterThatTakesNoTurnsFinishesAReadThatItsKeeperHasLeft) {
   const Read& read = queue_read();
   for (const Instant end = Clock::now() + 30s; !read.is_claimed() && Clock::now() < end;) {
@@ -729,6 +748,20 @@ TEST_F(ReaderTest, RequestsBehindOneThatASilentServerLeftLateAreHedgedWithIt) {
   EXPECT_FALSE(is_hedged_after(55us));
   EXPECT_TRUE(is_hedged_after(70us));
   EXPECT_EQ(reader.stats().hedged_reads, 3U);
+}
+
+TEST_F(ReaderTest, TheRepliesThatOneStallHeldUpDoNotMakeAPathSeemSlow) {
+  share_of_second(10);
+  gap = 5us;
+  now += 1ms;
+  first.reads = 0;
+  for (int i = 0; i < 20; ++i) start_read();
+  for (const Instant end = Clock::now() + 30s; first.reads < 20 && Clock::now() < end;) first.serve();
+  for (const Instant end = Clock::now() + 30s; reader.stats().replies < 30 && Clock::now() < end;) {
+    reader.poll(now + 1ms);
+  }
+  EXPECT_GT(reader.round_trip(), kTrip);
+  EXPECT_LT(reader.round_trip(), kTrip * 5 / 4);
 }
 
 TEST_F(ReaderTest, ASaturatedServerGetsLongerBeforeAHedge) {

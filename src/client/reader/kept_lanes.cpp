@@ -60,7 +60,8 @@ void KeptLanes::pulse(LaneIndex own, LaneIndex shared, Instant now, bool is_busy
   if (is_busy) busy_cores_.note(sched_getcpu(), now);
   Kept& lane = at(own);
   lane.pulsed_at.store(now, kHint);
-  lane.served.store(only_bit(own) | only_bit(shared), kHint);
+  const auto bit_if_moving = [&](LaneIndex each) { return is_held_up(each, now) ? 0 : only_bit(each); };
+  lane.served.store(bit_if_moving(own) | bit_if_moving(shared), kHint);
   lane.pulse.store(now, kHint);
 }
 
@@ -98,15 +99,15 @@ bool KeptLanes::is_due_to_look(LaneIndex own, Instant now, Pace pace) const {
 }
 
 bool KeptLanes::look_round(LaneIndex own, Instant now, Pace pace) {
-  const std::uint64_t others = used_.load(kHint) & ~only_bit(own);
+  const std::uint64_t used = used_.load(kHint);
   std::uint64_t usable = 0;
   bool stands_in = false;
-  for_each_bit(others, [&](std::size_t lane) { prefetch_for_read(&at(lane).pulse); });
-  for_each_bit(others, [&](std::size_t lane) {
+  for_each_bit(used, [&](std::size_t lane) { prefetch_for_read(&at(lane).pulse); });
+  for_each_bit(used, [&](std::size_t lane) {
     const Duration silence = now - at(lane).pulse.load(kHint);
-    if (silence >= kAwayTime &&
-        (silence >= kGoneTime || is_held_up(static_cast<LaneIndex>(lane), now)))
-      return;
+    // The thread that has stopped in a lane need not be its keeper.
+    const bool is_doubtful = silence >= kAwayTime || (at(lane).served.load(kHint) & only_bit(lane)) == 0;
+    if (silence >= kGoneTime || (is_doubtful && is_held_up(static_cast<LaneIndex>(lane), now))) return;
     usable |= only_bit(lane);
     stands_in = stands_in || silence >= kAwayTime;
   });

@@ -28,7 +28,8 @@ class KeptLanes {
   /// `wanted`, unless it was held up or long unused when the keeper of `own` last looked. Then it
   /// is the next one that was not, so that all threads' reads still share requests.
   LaneIndex choose(LaneIndex own, LaneIndex wanted) const {
-    const std::uint64_t usable = at(own).usable.load(kHint) | only_bit(own);
+    const std::uint64_t usable = at(own).usable.load(kHint);
+    if (usable == 0) return own;
     const std::uint64_t onward = usable & ~(only_bit(wanted) - 1);
     return static_cast<LaneIndex>(std::countr_zero(onward != 0 ? onward : usable));
   }
@@ -55,7 +56,7 @@ class KeptLanes {
   struct Kept {
     /// Other keepers read this line.
     alignas(kCacheLineBytes) std::atomic<Instant> pulse{};
-    /// A bit for each lane that the keeper was serving then.
+    /// A bit for each lane that the keeper was serving then, and found not held up.
     std::atomic<std::uint64_t> served{0};
     alignas(kCacheLineBytes) Lane links;
     std::atomic<Instant> relieved_at{};

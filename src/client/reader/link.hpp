@@ -185,7 +185,7 @@ class Link {
   void start_trial(const Request& request, Instant now);
   void forget(Request& request, Instant now);
   void send_probe(std::string_view request);
-  void note_trip(Duration trip, bool follows_a_pause);
+  void note_trip(Duration trip, bool follows_a_pause, Instant now);
   Condition last_condition() const;
   void leave_window(const Request& request);
   void take_queued(Reads& out);
@@ -247,6 +247,7 @@ class Link {
   Duration fastest_trip_{};
   Duration mean_gap_ = std::chrono::microseconds(200);  // Between ordinary requests.
   Instant last_reply_;
+  Instant clipped_at_;
   Instant slowed_at_;
   Instant forgotten_sent_at_;
   Instant report_at_;

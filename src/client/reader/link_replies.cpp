@@ -101,7 +101,7 @@ std::span<Read*> Link::settle_request(const protocol::ReadReplyParser& reply, st
     const std::size_t item_bytes = bytes / reads.size();
     queue.mean_item_bytes =
         static_cast<std::uint32_t>((queue.mean_item_bytes * 3 + item_bytes) / 4);
-    note_trip(std::clamp<Duration>(now - request.sent, 1us, kLongestRoundTrip), follows_a_pause);
+    note_trip(std::clamp<Duration>(now - request.sent, 1us, kLongestRoundTrip), follows_a_pause, now);
   } else if (reply.count() != 0 && reply.id() != PathTrial::kRequestId) {
     note_forgotten_reply(now);
   }
@@ -109,13 +109,18 @@ std::span<Read*> Link::settle_request(const protocol::ReadReplyParser& reply, st
   return reads;
 }
 
-// A sample is clipped, because a stall or a late poll says little about the next trip. A link that
-// has been left alone may have been slow only then.
-void Link::note_trip(Duration trip, bool follows_a_pause) {
+// A sample is clipped, because a stall or a late poll says little about the next trip, and all the
+// replies that one stall held up count once. A link that has been left alone may have been slow
+// only then.
+void Link::note_trip(Duration trip, bool follows_a_pause, Instant now) {
   const Duration mean = round_trip();
-  const bool afresh = !measured_ || (follows_a_pause && trip < mean);
-  round_trip_.store(afresh ? trip : mean + (std::min(trip, 2 * mean) - mean) / 8,
-                    std::memory_order_relaxed);
+  const Duration longest = 2 * mean;
+  if (!measured_ || (follows_a_pause && trip < mean)) {
+    round_trip_.store(trip, std::memory_order_relaxed);
+  } else if (trip <= longest || now >= clipped_at_ + longest) {
+    if (trip > longest) clipped_at_ = now;
+    round_trip_.store(mean + (std::min(trip, longest) - mean) / 8, std::memory_order_relaxed);
+  }
   fastest_trip_ = measured_ ? std::min(trip, fastest_trip_ + fastest_trip_ / 256) : trip;
   hedges_.note_trip(trip);
   measured_ = true;
