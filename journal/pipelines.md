@@ -66,4 +66,4 @@ from three runs on an idle one without AVX-512, with all seven switched at rando
   Query threads now evict and flush even when the background thread has a core, and a keeper that is slow for 60 µs draws others to its lane.
 - A query waits for a turn at each of its steps: out to the keeper, the reply, and back. A receive or a slice of sending takes 10 to 30 µs, and that is the 20 µs by which its median passes a task's.
 - On the busy machine, 3% of visits were taken back from keepers that seemed late.
-- Untried: running a visit on the reply with no entry; write-backs riding with the reads; all eight servers taking reads; fewer arrivals for a busy keeper; and pins with no table for visits.
+- Untried: running a visit on the reply with no entry; write-backs riding with the reads; fewer arrivals for a busy keeper; and pins with no table for visits.

@@ -73,7 +73,9 @@ So the server's tail is not its own, and gathering is the part that can be cut.
 | A turn's reads are queued under one lock | +1% | Kept |
 | A request is full at 64 reads, in place of 32 | 0 to +1% | Kept |
 | Requests behind an overdue one are hedged with it | With each server stopped for 400 µs 50 times a second, 4.4% of tasks' queries late against 5.7% | Kept |
-| Hedging 45 to 60 µs sooner | Within noise either way, with or without those stalls | Dropped |
+| A lane is avoided [whoever has stopped in it](bugs/stopped-partner-holds-up-a-lane.md) | With a thread stopped for 2 ms 43 times a second, 2.6% of pipelines' queries late against 5.2%, and 2.1% of tasks' against 2.7% | Kept |
+| The replies that one stall held up count as one slow trip | Within noise. A log of slow reads had shown one stall take the mean trip from 110 to 683 µs, which puts off hedges and starts steering. | Kept |
+| Hedging 40 to 60 µs sooner | Within noise either way, with or without those stalls | Dropped |
 | Sending before receiving; all links sending at the same instants; 32 answers at once, in place of 12 | Nothing | Dropped |
 | Tasks gather for up to 64 µs | +1% flat out, and 5 µs more at 11 M/s | Dropped |
 | Both partners serve a lane among tasks | −7% | Dropped again |

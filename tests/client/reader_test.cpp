@@ -756,7 +756,8 @@ TEST_F(ReaderTest, TheRepliesThatOneStallHeldUpDoNotMakeAPathSeemSlow) {
   now += 1ms;
   first.reads = 0;
   for (int i = 0; i < 20; ++i) start_read();
-  for (const Instant end = Clock::now() + 30s; first.reads < 20 && Clock::now() < end;) first.serve();
+  for (const Instant end = Clock::now() + 30s; first.reads < 20 && Clock::now() < end;)
+    first.serve();
   for (const Instant end = Clock::now() + 30s; reader.stats().replies < 30 && Clock::now() < end;) {
     reader.poll(now + 1ms);
   }

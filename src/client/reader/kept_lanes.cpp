@@ -60,7 +60,9 @@ void KeptLanes::pulse(LaneIndex own, LaneIndex shared, Instant now, bool is_busy
   if (is_busy) busy_cores_.note(sched_getcpu(), now);
   Kept& lane = at(own);
   lane.pulsed_at.store(now, kHint);
-  const auto bit_if_moving = [&](LaneIndex each) { return is_held_up(each, now) ? 0 : only_bit(each); };
+  const auto bit_if_moving = [&](LaneIndex each) {
+    return is_held_up(each, now) ? 0 : only_bit(each);
+  };
   lane.served.store(bit_if_moving(own) | bit_if_moving(shared), kHint);
   lane.pulse.store(now, kHint);
 }
@@ -106,8 +108,10 @@ bool KeptLanes::look_round(LaneIndex own, Instant now, Pace pace) {
   for_each_bit(used, [&](std::size_t lane) {
     const Duration silence = now - at(lane).pulse.load(kHint);
     // The thread that has stopped in a lane need not be its keeper.
-    const bool is_doubtful = silence >= kAwayTime || (at(lane).served.load(kHint) & only_bit(lane)) == 0;
-    if (silence >= kGoneTime || (is_doubtful && is_held_up(static_cast<LaneIndex>(lane), now))) return;
+    const bool is_doubtful =
+        silence >= kAwayTime || (at(lane).served.load(kHint) & only_bit(lane)) == 0;
+    if (silence >= kGoneTime || (is_doubtful && is_held_up(static_cast<LaneIndex>(lane), now)))
+      return;
     usable |= only_bit(lane);
     stands_in = stands_in || silence >= kAwayTime;
   });

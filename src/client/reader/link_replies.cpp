@@ -101,7 +101,8 @@ std::span<Read*> Link::settle_request(const protocol::ReadReplyParser& reply, st
     const std::size_t item_bytes = bytes / reads.size();
     queue.mean_item_bytes =
         static_cast<std::uint32_t>((queue.mean_item_bytes * 3 + item_bytes) / 4);
-    note_trip(std::clamp<Duration>(now - request.sent, 1us, kLongestRoundTrip), follows_a_pause, now);
+    note_trip(std::clamp<Duration>(now - request.sent, 1us, kLongestRoundTrip), follows_a_pause,
+              now);
   } else if (reply.count() != 0 && reply.id() != PathTrial::kRequestId) {
     note_forgotten_reply(now);
   }
