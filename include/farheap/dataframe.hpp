@@ -1,10 +1,12 @@
-// A far table of typed, nullable columns. Rows are added at its end and never change.
+// A far table of typed, nullable columns. Rows are added at its end, are dropped from its
+// front, and never change.
 //
 // A handle is cheap to copy and thread-safe, and frame_view.hpp has its queries. Each append is
 // atomic: a query, or a restart after a crash, sees all of its rows or none, and if it throws, the
 // frame is as it was. Appends to one frame take turns, and do not hold up queries.
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <vector>
@@ -30,6 +32,13 @@ class DataFrame : public FrameView {
   /// Much slower for each row than a batch of thousands.
   void append_row(const std::vector<Cell>& cells);
   void append_row(detail::PassedCells cells) { append_row(detail::cells_of(cells)); }
+
+  /// Drops the rows whose `row_number()` is below `row`, as atomically as an append adds them. The
+  /// others keep their numbers. Queries that are running still see the rows, whose room returns
+  /// after those have ended. Throws `InvalidArgument` if the frame has not had so many rows.
+  void drop_rows_before(std::uint64_t row);
+  /// The number of the first row, which is how many have been dropped.
+  std::uint64_t first_row() const;
 
   FrameView select(const std::vector<std::string>& names) const& {
     return FrameView::select(names);

@@ -7,6 +7,7 @@
 // ISO 8601 text.
 #pragma once
 
+#include <chrono>
 #include <concepts>
 #include <cstdint>
 #include <memory>
@@ -28,6 +29,22 @@ struct ExprNode;
 }
 
 struct Aggregate;
+
+namespace detail {
+
+/// Any `std::chrono` duration of whole microseconds.
+struct TimeSpan {
+  template <class Rep, class Period>
+  TimeSpan(std::chrono::duration<Rep, Period> time)  // NOLINT(google-explicit-constructor)
+      : microseconds(Saturating<Timestamp::duration>(time).count()) {
+    static_assert(Period::num % std::chrono::months::period::num != 0,
+                  "months and years have no one length; use days, or year() and month()");
+  }
+
+  std::int64_t microseconds;
+};
+
+}  // namespace detail
 
 class Expr {
  public:
@@ -71,22 +88,35 @@ class Expr {
   Expr weekday() const;
   Expr hour() const;
   Expr minute() const;
+  /// Rounds a timestamp down to a multiple of `step` from 1970, as in `floor(15min)`.
+  Expr floor(detail::TimeSpan step) const;
+  /// Moves a timestamp by a number of seconds, to the nearest microsecond.
+  Expr add_seconds(const Expr& seconds) const;
+  /// From microseconds since 1970. It undoes `to_int`.
+  Expr to_timestamp() const;
 
   /// Of a string, in bytes.
   Expr length() const;
   Expr starts_with(const Expr& prefix) const;
   Expr contains(const Expr& part) const;
 
-  /// These skip nulls. Over no values, `count` and `sum` are 0 and the others are null.
+  /// These skip nulls. Over no values, the counts and `sum` are 0 and the others are null.
   Aggregate count() const;
   Aggregate sum() const;
   Aggregate mean() const;
   Aggregate min() const;
   Aggregate max() const;
+  /// These three are exact, and take several passes. A quantile's `fraction` is from 0 to 1, and
+  /// it interpolates between the two nearest values.
+  Aggregate count_distinct() const;
+  Aggregate quantile(double fraction) const;
+  Aggregate median() const;
 
   friend Expr operator+(const Expr& a, const Expr& b);
   /// Two timestamps give seconds, in floating point.
   friend Expr operator-(const Expr& a, const Expr& b);
+  friend Expr operator+(const Expr& time, detail::TimeSpan span);
+  friend Expr operator-(const Expr& time, detail::TimeSpan span);
   friend Expr operator*(const Expr& a, const Expr& b);
   /// Always in floating point.
   friend Expr operator/(const Expr& a, const Expr& b);
@@ -125,16 +155,18 @@ class Expr {
 };
 
 Expr col(std::string name);
-/// A row's position in the frame or vector that it is stored in.
+/// A row's position in the frame or vector that it is stored in. Dropped rows count.
 Expr row_number();
 /// A null condition counts as false.
 Expr if_else(const Expr& condition, const Expr& then, const Expr& otherwise);
 
 struct Aggregate {
-  enum class Kind : std::uint8_t { kCount, kSum, kMean, kMin, kMax };
+  enum class Kind : std::uint8_t { kCount, kSum, kMean, kMin, kMax, kCountDistinct, kQuantile };
 
   Kind kind;
   Expr input;
+  /// Of a quantile.
+  double fraction = 0;
 };
 
 /// Counts rows, whatever nulls they hold.

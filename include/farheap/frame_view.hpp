@@ -113,7 +113,7 @@ class FrameView {
   /// These copy rows into ordinary memory.
   Batch head(std::uint64_t rows) const;
   Batch to_batch() const { return head(UINT64_MAX); }
-  /// The rows at these positions, which may repeat. Not for a map or a filtered view.
+  /// The rows with these `row_number()`s, which may repeat. Not for a map or a filtered view.
   Batch gather(std::span<const std::uint64_t> rows) const;
 
   /// For the library's own use.

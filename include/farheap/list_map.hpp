@@ -5,6 +5,7 @@
 // call is thread-safe and atomic for its key, across a crash too.
 #pragma once
 
+#include <concepts>
 #include <cstdint>
 #include <initializer_list>
 #include <ranges>
@@ -63,14 +64,22 @@ class ListMap {
   /// All of them go in, together, or none does.
   template <std::ranges::input_range Range>
   void append(Key key, Range&& values) {
-    std::string scratch;
-    std::string run;
-    std::uint64_t count = 0;
-    for (const V& value : values) {
-      kFormat.add(run, Stored<V>::bytes(value, scratch));
-      ++count;
+    if constexpr (Flat<V> && std::ranges::contiguous_range<Range> &&
+                  std::ranges::sized_range<Range> &&
+                  std::same_as<std::ranges::range_value_t<Range>, V>) {
+      const std::span<const V> all(values);
+      lists_->append(KeyBytes(key), {reinterpret_cast<const char*>(all.data()), all.size_bytes()},
+                     all.size());
+    } else {
+      std::string scratch;
+      std::string run;
+      std::uint64_t count = 0;
+      for (const V& value : values) {
+        kFormat.add(run, Stored<V>::bytes(value, scratch));
+        ++count;
+      }
+      lists_->append(KeyBytes(key), run, count);
     }
-    lists_->append(KeyBytes(key), run, count);
   }
   void append(Key key, std::initializer_list<V> values) { append(key, std::span(values)); }
   /// Adds the value to each key's list. It overlaps the misses, and is not atomic as a group.

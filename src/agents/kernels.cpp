@@ -277,6 +277,8 @@ void run_kernel(Op op, const Operands& operands, Column& out) {
     case Op::kToFloat:
       return map(out.floats, std::identity(), a.ints);
     case Op::kToInt:
+    case Op::kMicroseconds:
+    case Op::kToTimestamp:
       return to_int(out, a);
     case Op::kEqual:
       return compare(out, a, b, std::equal_to());

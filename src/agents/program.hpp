@@ -61,7 +61,9 @@ enum class Op : std::uint8_t {
   kStartsWith,
   kContains,
   kIsIn,  // The values are in `text`: see value_set.hpp.
-  kLast = kIsIn,
+  kMicroseconds,
+  kToTimestamp,
+  kLast = kToTimestamp,
 };
 
 /// As the `number` of an operation on integers. With any other, they wrap.

@@ -36,7 +36,7 @@ constexpr int kMostSparedInARow = 1024;
 // So that a store of a large value does not wait long for the recount. Later stores make up for it.
 constexpr int kMostRecountStepsPerStore = 16;
 // Below this mean size, an entry comes sooner than a server's answer about it.
-constexpr std::uint64_t kLeastUnfetchedBytes = 8192;
+constexpr std::uint64_t kLeastUnfetchedBytes = 16384;
 
 struct CacheSummary {
   std::uint64_t entries = 0;

@@ -71,6 +71,31 @@ def summarise(trips: Any, keys: list[str], value: str) -> Any:
     return trips.groupby(keys, dropna=False)[value].agg(folds).reset_index().sort_values(keys)
 
 
+def rank(trips: Any, keys: list[str]) -> Any:
+    groups = trips.assign(everything=0).groupby(keys, dropna=False)
+    ranked = groups.agg(
+        median=("tip_amount", "median"),
+        flags=("store_and_fwd_flag", "nunique"),
+        most=("fare_amount", "max"),
+        p90=("tip_amount", lambda tips: tips.quantile(0.9)),
+        riders=("passenger_count", lambda riders: riders.quantile(0.25)),
+        fares=("fare_amount", "nunique"),
+    )
+    return ranked.reset_index().sort_values(keys)
+
+
+def move_times(trips: Any) -> Any:
+    time = trips.pickup_datetime
+    return pd.DataFrame(
+        {
+            "later": time + pd.Timedelta(minutes=90),
+            "earlier": time - pd.Timedelta(days=400),
+            "quarter": time.dt.floor("15min"),
+            "tipped": time + pd.to_timedelta(-trips.tip_amount, "s").dt.round("us"),
+        }
+    )
+
+
 def compute(trips: Any) -> Any:
     time = trips.pickup_datetime.dt
     seconds = (trips.dropoff_datetime - trips.pickup_datetime).dt.total_seconds()
@@ -101,6 +126,11 @@ def answer(trips: Any) -> dict[str, Any]:
         "all": trips,
         "filter": trips[dear & (trips.pickup_datetime < "2019-01-20")],
         "computed": compute(trips),
+        "times": move_times(trips),
+        "ranked": rank(trips, ["everything"]).drop(columns="everything"),
+        "ranked_by_place": rank(trips, ["pickup_location_id", "vendor_id"]),
+        "ranked_by_distance": rank(trips[trips.trip_distance < 0.05], ["trip_distance", flag]),
+        "window": pd.concat([trips, trips]).iloc[len(trips) * 2 // 3:],
         "by_passengers": summarise(trips, ["passenger_count"], "trip_distance"),
         "by_flag": summarise(trips, [flag, "vendor_id"], "congestion_surcharge"),
         "by_route": summarise(trips, ["pickup_location_id", "dropoff_location_id"], "tip_amount"),

@@ -37,6 +37,28 @@ FrameView computed(const FrameView& trips) {
                "surcharge", "size"});
 }
 
+FrameView moved_times(const FrameView& trips) {
+  const Expr time = col("pickup_datetime");
+  return trips.with_column("later", time + std::chrono::minutes(90))
+      .with_column("earlier", time - std::chrono::days(400))
+      .with_column("quarter", time.floor(std::chrono::minutes(15)))
+      .with_column("tipped", time.add_seconds(-col("tip_amount")))
+      .select({"later", "earlier", "quarter", "tipped"});
+}
+
+std::vector<NamedAggregate> ranks() {
+  return {{"median", col("tip_amount").median()},
+          {"flags", col("store_and_fwd_flag").count_distinct()},
+          {"most", col("fare_amount").max()},
+          {"p90", col("tip_amount").quantile(0.9)},
+          {"riders", col("passenger_count").quantile(0.25)},
+          {"fares", col("fare_amount").count_distinct()}};
+}
+
+DataFrame ranked(const FrameView& trips, const std::vector<std::string>& keys) {
+  return trips.group_by(keys, ranks()).sort({keys.begin(), keys.end()});
+}
+
 DataFrame summary(const FrameView& trips, const std::vector<std::string>& keys, const char* value) {
   return trips.group_by(keys, all_aggregates(value)).sort({keys.begin(), keys.end()});
 }
@@ -53,6 +75,13 @@ class PandasTest : public SmallHeapTest {
     compare(frame.with_options({Placement::kLocal}));
     close_heap();
     compare(heap().root<DataFrame>("trips").with_options({Placement::kServers}));
+
+    frame = heap().root<DataFrame>("trips");
+    auto window = heap().root<DataFrame>("window");
+    window.append(frame);
+    window.drop_rows_before(frame.size() * 2 / 3);
+    window.append(frame);
+    expect("window", window);
   }
 
  private:
@@ -63,6 +92,13 @@ class PandasTest : public SmallHeapTest {
     expect("by_route", summary(trips, {"pickup_location_id", "dropoff_location_id"}, "tip_amount"));
     expect("top", trips.top_k(25, {descending("fare_amount")}));
     expect("computed", computed(trips));
+    expect("times", moved_times(trips));
+    auto overall = heap().temporary<DataFrame>();
+    overall.append(trips.aggregate(ranks()));
+    expect("ranked", overall);
+    expect("ranked_by_place", ranked(trips, {"pickup_location_id", "vendor_id"}));
+    expect("ranked_by_distance", ranked(trips.filter(col("trip_distance") < 0.05),
+                                        {"trip_distance", "store_and_fwd_flag"}));
     expect("filter", trips.filter((col("fare_amount") > 20 || col("tip_amount") >= 5) &&
                                   col("pickup_datetime") < "2019-01-20"));
     expect("distinct", trips.select({"store_and_fwd_flag", "passenger_count"})

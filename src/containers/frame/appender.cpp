@@ -11,49 +11,19 @@
 #include "runtime/interface/abandoned_calls.hpp"
 
 namespace farheap::frame {
-namespace {
 
 void pay_for_mirrors(const ObjectSpace& frame, FunctionRef<std::size_t(std::size_t)> header_bytes) {
   runtime::Space& space = unwrap(frame);
   space.heap().catalog().mirrors().pay(space, kHeaderKey, header_bytes);
 }
 
-}  // namespace
-
-struct AppendState final : SpaceAttachment {
-  void before_removal() override {
-    std::unique_lock lock(readers_mutex);
-    const std::vector<std::weak_ptr<FrameReader>> waiting = readers;
-    lock.unlock();
-    for (const std::weak_ptr<FrameReader>& each : waiting) {
-      if (const std::shared_ptr<FrameReader> reader = each.lock()) reader->let_go();
-    }
-  }
-
-  std::mutex readers_mutex;
-  std::vector<std::weak_ptr<FrameReader>> readers;
-  Mutex turn;
-  /// Whether nothing is left of an append that did not end. False while one runs.
-  bool swept = false;
-};
-
 namespace {
 
 using agents::Columns;
 
-/// While a long append runs, this object says how far its groups may reach.
-constexpr std::string_view kReservationKey = "r";
 constexpr std::uint64_t kReserveGroups = 64;
 constexpr std::size_t kMaxHeaderBytes = 2 * kMaxChunkBytes;
 constexpr std::size_t kMaxTailAppendRows = 256;
-
-std::shared_ptr<AppendState> state_of(const ObjectSpace& space) {
-  unwrap(space).tell_own_writes_by([](const protocol::WriteRecord& record) {
-    return record.erased || record.key == kReservationKey;
-  });
-  return std::static_pointer_cast<AppendState>(
-      space.attachment([] { return std::make_shared<AppendState>(); }));
-}
 
 /// Adds a group to the tail, and returns the bytes that go after the rest of it.
 std::string extend_tail(Header& header, agents::EncodedGroup& group) {
@@ -67,8 +37,11 @@ std::string extend_tail(Header& header, agents::EncodedGroup& group) {
 }  // namespace
 
 Appender::Appender(const ObjectSpace& space, const Schema& schema)
-    : space_(space), state_(state_of(space)), turn_(runtime::AbandonedCalls::lock(state_->turn)) {
+    : space_(space),
+      state_(FrameState::for_writer(space)),
+      turn_(runtime::AbandonedCalls::lock(state_->turn)) {
   check_schema(schema);
+  state_->free_unkept_rows();
   const Source now = snapshot_table(space_, &header_);
   if (now.schema.empty()) {
     for (const Field& field : schema) header_.names.push_back(field.name);
@@ -166,9 +139,12 @@ void Appender::commit() {
   if (writer_->stored().objects > header_.stored.objects) put_index_page();
   require_sound_shards();
 
-  Header header{.stored = writer_->stored(), .names = header_.names, .types = header_.types};
+  Header header{.stored = writer_->stored(),
+                .names = header_.names,
+                .types = header_.types,
+                .dropped = header_.dropped};
   const std::string tail = extend_tail(header, last);
-  const std::string bytes = protocol::encode(header) + encode_long_rows(header.stored) + tail;
+  const std::string bytes = encode_header(header) + tail;
   pay_for_mirrors(space_, [&](std::size_t) { return bytes.size(); });
   space_.put(kHeaderKey, bytes);
   committed_ = state_->swept = true;
@@ -186,7 +162,7 @@ bool try_append_to_tail(const ObjectSpace& space, const Batch& rows) {
       agents::GroupEncoder().encode_next(agents::borrow(rows.columns), 0, rows.size());
   if (group.rows < rows.size()) return false;
 
-  const std::shared_ptr<AppendState> state = state_of(space);
+  const std::shared_ptr<FrameState> state = FrameState::for_writer(space);
   const auto turn = runtime::AbandonedCalls::lock(state->turn);
   pay_for_mirrors(space, [&](std::size_t bytes) { return bytes + group.bytes.size(); });
   WritePin pin = space.write(kHeaderKey);
@@ -206,13 +182,6 @@ bool try_append_to_tail(const ObjectSpace& space, const Batch& rows) {
   return true;
 }
 
-void finish_before_removal(const ObjectSpace& frame, std::weak_ptr<FrameReader> reader) {
-  const std::shared_ptr<AppendState> state = state_of(frame);
-  const std::scoped_lock lock(state->readers_mutex);
-  std::erase_if(state->readers, [](const auto& other) { return other.expired(); });
-  state->readers.push_back(std::move(reader));
-}
-
 ObjectSpace make_result(const Job& job, const Schema& schema, FunctionRef<void(Appender&)> fill) {
   ObjectSpace space = job.source.space.make_temporary();
   if (!schema.empty()) fill_result(job, space, schema, fill);
@@ -221,7 +190,7 @@ ObjectSpace make_result(const Job& job, const Schema& schema, FunctionRef<void(A
 
 void fill_result(const Job& job, const ObjectSpace& space, const Schema& schema,
                  FunctionRef<void(Appender&)> fill) {
-  state_of(space)->swept = true;
+  FrameState::for_writer(space)->swept = true;
   Appender appender(space, schema);
   job.source.explain_budget_errors([&] {
     fill(appender);

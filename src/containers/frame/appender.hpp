@@ -8,14 +8,13 @@
 #include <optional>
 #include <vector>
 
+#include "containers/frame/frame_state.hpp"
 #include "containers/frame/group_writer.hpp"
 #include "containers/frame/job.hpp"
 #include "containers/frame/table.hpp"
 #include "farheap/task.hpp"
 
 namespace farheap::frame {
-
-struct AppendState;
 
 class Appender {
  public:
@@ -38,7 +37,7 @@ class Appender {
   void require_sound_shards() const;
 
   ObjectSpace space_;
-  std::shared_ptr<AppendState> state_;
+  std::shared_ptr<FrameState> state_;
   std::unique_lock<Mutex> turn_;
   Header header_;
 
@@ -54,20 +53,8 @@ class Appender {
 /// having done nothing, if they do not fit there or the frame does not have this schema.
 bool try_append_to_tail(const ObjectSpace& space, const Batch& rows);
 
-/// Work that has yet to read a frame.
-class FrameReader {
- public:
-  FrameReader() = default;
-  FrameReader(const FrameReader&) = delete;
-  FrameReader& operator=(const FrameReader&) = delete;
-  virtual ~FrameReader() = default;
-
-  /// The frame is about to be removed. If this throws, it stays.
-  virtual void let_go() = 0;
-};
-
-/// If the frame's root is removed while the reader lives, the reader lets go of it first.
-void finish_before_removal(const ObjectSpace& frame, std::weak_ptr<FrameReader> reader);
+/// For a header that is about to change. `header_bytes` gives its new size from its old.
+void pay_for_mirrors(const ObjectSpace& frame, FunctionRef<std::size_t(std::size_t)> header_bytes);
 
 /// A new temporary frame beside the job's source, with the rows that `fill` adds.
 ObjectSpace make_result(const Job& job, const Schema& schema, FunctionRef<void(Appender&)> fill);

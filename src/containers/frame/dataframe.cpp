@@ -8,6 +8,7 @@
 #include "containers/frame/bulk_rows.hpp"
 #include "containers/frame/check_batch.hpp"
 #include "containers/frame/deferred_join.hpp"
+#include "containers/frame/operators.hpp"
 
 namespace farheap {
 namespace {
@@ -85,6 +86,12 @@ void DataFrame::append(const FrameView& rows) {
   appender.add(job);
   appender.commit();
 }
+
+void DataFrame::drop_rows_before(std::uint64_t row) {
+  frame::drop_rows_before(space(), row, unwrap(*this).options);
+}
+
+std::uint64_t DataFrame::first_row() const { return frame::snapshot_table(space()).dropped.rows; }
 
 void DataFrame::append_row(const std::vector<Cell>& cells) {
   Batch row(frame::read_schema(space()));

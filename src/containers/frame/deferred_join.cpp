@@ -84,7 +84,7 @@ std::shared_ptr<DeferredJoin> DeferredJoin::announced(std::shared_ptr<DeferredJo
   // No other thread knows of the join until the first announcement.
   const Sides sides = join->sides_.value();
   for (const View* side : {&sides.left, &sides.right}) {
-    if (!side->join) finish_before_removal(side->snapshot().space, join);
+    if (!side->join) FrameState::for_reader(side->snapshot().space)->finish_before_removal(join);
   }
   return join;
 }

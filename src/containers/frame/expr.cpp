@@ -92,6 +92,19 @@ Expr Expr::day() const { return node(Op::kDay, {*this}); }
 Expr Expr::weekday() const { return node(Op::kWeekday, {*this}); }
 Expr Expr::hour() const { return node(Op::kHour, {*this}); }
 Expr Expr::minute() const { return node(Op::kMinute, {*this}); }
+Expr Expr::floor(detail::TimeSpan step) const {
+  if (step.microseconds <= 0) throw InvalidArgument("floor() needs a step that is above zero");
+  const Expr time = node(Op::kMicroseconds, {*this});
+  return (time - time % step.microseconds).to_timestamp();
+}
+// A double lacks the digits for a long time in microseconds, so the whole seconds go apart.
+Expr Expr::add_seconds(const Expr& seconds) const {
+  constexpr std::int64_t kSecond = 1'000'000;
+  const Expr whole = seconds.floor();
+  const Expr rest = ((seconds - whole) * kSecond + 0.5).to_int();
+  return (node(Op::kMicroseconds, {*this}) + whole.to_int() * kSecond + rest).to_timestamp();
+}
+Expr Expr::to_timestamp() const { return node(Op::kToTimestamp, {*this}); }
 Expr Expr::length() const { return node(Op::kLength, {*this}); }
 Expr Expr::starts_with(const Expr& prefix) const { return node(Op::kStartsWith, {*this, prefix}); }
 Expr Expr::contains(const Expr& part) const { return node(Op::kContains, {*this, part}); }
@@ -103,7 +116,18 @@ Aggregate Expr::sum() const { return {Aggregate::Kind::kSum, *this}; }
 Aggregate Expr::mean() const { return {Aggregate::Kind::kMean, *this}; }
 Aggregate Expr::min() const { return {Aggregate::Kind::kMin, *this}; }
 Aggregate Expr::max() const { return {Aggregate::Kind::kMax, *this}; }
+Aggregate Expr::count_distinct() const { return {Aggregate::Kind::kCountDistinct, *this}; }
+Aggregate Expr::quantile(double fraction) const {
+  return {Aggregate::Kind::kQuantile, *this, fraction};
+}
+Aggregate Expr::median() const { return quantile(0.5); }
 
+Expr operator+(const Expr& time, detail::TimeSpan span) {
+  return (node(Op::kMicroseconds, {time}) + span.microseconds).to_timestamp();
+}
+Expr operator-(const Expr& time, detail::TimeSpan span) {
+  return (node(Op::kMicroseconds, {time}) - span.microseconds).to_timestamp();
+}
 Expr operator+(const Expr& a, const Expr& b) { return node(Op::kAdd, {a, b}); }
 Expr operator-(const Expr& a, const Expr& b) { return node(Op::kSubtract, {a, b}); }
 Expr operator*(const Expr& a, const Expr& b) { return node(Op::kMultiply, {a, b}); }

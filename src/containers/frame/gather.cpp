@@ -77,7 +77,12 @@ Batch gather(const Job& job, std::span<const std::uint64_t> rows, std::size_t li
   Batch result(job.schema);
   if (rows.empty()) return result;
   const Wanted wanted(rows);
-  if (wanted.rows.back() >= job.source.extent.rows) {
+  const std::uint64_t first = job.source.dropped.rows;
+  if (wanted.rows.front() < first) {
+    throw InvalidArgument(fmt::format("row {} has been dropped, and the first is now {}",
+                                      wanted.rows.front(), first));
+  }
+  if (wanted.rows.back() - first >= job.source.extent.rows) {
     throw InvalidArgument(fmt::format("there is no row {} among {} rows", wanted.rows.back(),
                                       job.source.extent.rows));
   }

@@ -12,6 +12,7 @@
 #include "containers/frame/binder.hpp"
 #include "containers/frame/operators.hpp"
 #include "containers/frame/partitions.hpp"
+#include "containers/frame/ranked_aggregates.hpp"
 #include "containers/frame/reduction.hpp"
 
 namespace farheap::frame {
@@ -34,9 +35,9 @@ class Grouping {
     for (const std::string& key : keys) {
       schema_.push_back({key, binder.type_of(outputs_.emplace_back(binder.bind(col(key))))});
     }
-    for (const auto& [name, aggregate] : aggregates) {
-      schema_.push_back({name, add_folds(binder, name, aggregate)});
-      kinds_.push_back(aggregate.kind);
+    for (const NamedAggregate& named : aggregates) {
+      schema_.push_back({named.name, add_folds(binder, named)});
+      kinds_.push_back(named.aggregate.kind);
     }
     check_schema(schema_);
     job.plan.outputs = outputs_;
@@ -101,29 +102,21 @@ class Grouping {
   }
 
  private:
-  ColumnType add_folds(Binder& binder, const std::string& name, const Aggregate& aggregate) {
-    const Expr& input = aggregate.input;
+  ColumnType add_folds(Binder& binder, const NamedAggregate& named) {
+    const Expr& input = named.aggregate.input;
     const ColumnType type = binder.type_of(binder.bind(input));
+    const ColumnType result = aggregate_type(named, type);
     const auto add = [&](Fold fold, const Expr& value) {
       folds_.push_back(fold);
-      return binder.type_of(outputs_.emplace_back(binder.bind(value)));
+      outputs_.push_back(binder.bind(value));
     };
-    if (aggregate.kind == Kind::kMin) return add(Fold::kMin, input);
-    if (aggregate.kind == Kind::kMax) return add(Fold::kMax, input);
-    if (aggregate.kind == Kind::kCount) {
-      add(Fold::kCount, input);
-      return ColumnType::kInt64;
-    }
-    if (type == ColumnType::kString || type == ColumnType::kTimestamp) {
-      throw InvalidArgument(
-          fmt::format("{:?} adds up a column of type {}; it needs numbers", name, type_name(type)));
-    }
-    if (aggregate.kind == Kind::kSum) {
-      return add(Fold::kSum, type == ColumnType::kBool ? input.to_int() : input);
-    }
-    add(Fold::kSum, input.to_float());
-    add(Fold::kCount, input);
-    return ColumnType::kFloat64;
+    const Kind kind = named.aggregate.kind;
+    if (kind == Kind::kMin) add(Fold::kMin, input);
+    if (kind == Kind::kMax) add(Fold::kMax, input);
+    if (kind == Kind::kSum) add(Fold::kSum, type == ColumnType::kBool ? input.to_int() : input);
+    if (kind == Kind::kMean) add(Fold::kSum, input.to_float());
+    if (kind == Kind::kMean || kind == Kind::kCount) add(Fold::kCount, input);
+    return result;
   }
 
   /// The group-by whose input is states.
@@ -148,7 +141,35 @@ class Grouping {
 
 }  // namespace
 
+ColumnType aggregate_type(const NamedAggregate& named, ColumnType input) {
+  const Kind kind = named.aggregate.kind;
+  if (kind == Kind::kCount || kind == Kind::kCountDistinct) return ColumnType::kInt64;
+  if (kind == Kind::kMin || kind == Kind::kMax) return input;
+  if (kind == Kind::kQuantile) {
+    const double fraction = named.aggregate.fraction;
+    if (std::isnan(fraction) || fraction < 0 || fraction > 1) {
+      throw InvalidArgument(
+          fmt::format("a quantile lies between 0 and 1, and {} does not", fraction));
+    }
+    if (input == ColumnType::kString || input == ColumnType::kBool) {
+      throw InvalidArgument(
+          fmt::format("{:?} is a quantile of a column of type {}; it needs numbers or timestamps",
+                      named.name, type_name(input)));
+    }
+    return input == ColumnType::kTimestamp ? input : ColumnType::kFloat64;
+  }
+  if (input == ColumnType::kString || input == ColumnType::kTimestamp) {
+    throw InvalidArgument(fmt::format("{:?} adds up a column of type {}; it needs numbers",
+                                      named.name, type_name(input)));
+  }
+  return kind == Kind::kSum && input != ColumnType::kFloat64 ? ColumnType::kInt64
+                                                             : ColumnType::kFloat64;
+}
+
 Batch aggregate(const View& view, const std::vector<NamedAggregate>& aggregates) {
+  if (std::ranges::any_of(aggregates, needs_every_value)) {
+    return DataFrame(group_with_every_value(view, {}, aggregates)).to_batch();
+  }
   std::optional<Grouping> grouping;
   Job job = view.open_unordered(
       [&](Job& rows) { grouping.emplace(rows, std::vector<std::string>(), aggregates); });
@@ -161,6 +182,9 @@ Batch aggregate(const View& view, const std::vector<NamedAggregate>& aggregates)
 ObjectSpace group_by(const View& view, const std::vector<std::string>& keys,
                      const std::vector<NamedAggregate>& aggregates) {
   if (keys.empty()) throw InvalidArgument("group_by needs a key; with none, call aggregate");
+  if (std::ranges::any_of(aggregates, needs_every_value)) {
+    return group_with_every_value(view, keys, aggregates);
+  }
   std::optional<Grouping> grouping;
   Job job = view.open_unordered([&](Job& rows) { grouping.emplace(rows, keys, aggregates); });
   allot_resources(job, view.options);

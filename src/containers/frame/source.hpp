@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -33,15 +34,34 @@ struct Extent {
 
     static std::uint32_t bit_of(std::size_t column) { return std::uint32_t{1} << (column % 32); }
   } long_rows;
+  /// This many of the first objects have other keys. A header does not store these two.
+  std::uint64_t copies = 0;
+  std::uint64_t first_copy_key = 0;
 
   bool may_be_long(std::size_t column) const {
     return long_rows.columns == 0 || (long_rows.columns & LongRows::bit_of(column)) != 0;
   }
-  std::string key(std::uint64_t object) const { return protocol::encode(first_key + object); }
+  std::string key(std::uint64_t object) const {
+    return protocol::encode((object < copies ? first_copy_key : first_key) + object);
+  }
   /// Not below `objects` if the key is no object's.
   std::uint64_t object_of(std::string_view key) const {
-    return protocol::decode<std::uint64_t>(key).value_or(first_key + objects) - first_key;
+    const std::uint64_t number = protocol::decode<std::uint64_t>(key).value_or(first_key + objects);
+    return number - (number - first_copy_key < copies ? first_copy_key : first_key);
   }
+};
+
+/// What has gone from a frame's front. The rest of the last group that has gone is in *copies*.
+struct Dropped {
+  static constexpr std::uint64_t kLeastCopyKey = std::uint64_t{1} << 63;
+
+  std::uint64_t rows = 0;
+  std::uint64_t groups = 0;
+  /// The first row of each copy.
+  std::vector<std::uint64_t> copy_starts;
+  FARHEAP_FIELDS(rows, groups, copy_starts)
+
+  std::uint64_t first_copy_key() const { return kLeastCopyKey + (rows << 13); }
 };
 
 using VisitObject = FunctionRef<void(std::string_view key, std::string_view value)>;
@@ -54,6 +74,10 @@ struct Source {
   Extent extent;
   /// A frame's newest rows, as row groups that are numbered after its objects.
   std::vector<std::string> tail;
+  /// The extent leaves these out, and row numbers count them.
+  Dropped dropped;
+  /// Keeps a frame's objects in the pool, whatever is dropped later.
+  std::shared_ptr<const void> keeper;
 
   bool is_map() const { return layout.shape == agents::Shape::kEntries; }
   std::uint64_t parts() const { return extent.objects + tail.size(); }

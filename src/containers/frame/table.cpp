@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "agents/row_group.hpp"
+#include "containers/frame/frame_state.hpp"
 #include "farheap/codec.hpp"
 
 namespace farheap::frame {
@@ -19,7 +20,8 @@ namespace {
 /// Finds the parts that hold rows, reading each index page once if the rows ascend.
 class RowLocator {
  public:
-  explicit RowLocator(const Source& source) : source_(source) {
+  explicit RowLocator(const Source& source)
+      : source_(source), page_(first_index_page(source.dropped)) {
     for (const std::string& group : source.tail) {
       tail_starts_.push_back(agents::RowGroup(group).first_row());
     }
@@ -31,7 +33,10 @@ class RowLocator {
     if (!tail_starts_.empty() && row >= tail_starts_[0])
       return groups + last_start(tail_starts_, row);
     if (starts_.empty() || row >= page_end_row_) turn_to(row);
-    return page_ * kPageGroups + last_start(starts_, row);
+    const std::uint64_t group = page_ * kPageGroups + last_start(starts_, row);
+    const Dropped& dropped = source_.dropped;
+    return group < dropped.groups ? last_start(dropped.copy_starts, row)
+                                  : group - dropped.groups + dropped.copy_starts.size();
   }
 
   /// Starts fetching the pages that these rows are likely to be in.
@@ -54,12 +59,15 @@ class RowLocator {
   static std::uint64_t last_start(const std::vector<std::uint64_t>& starts, std::uint64_t row) {
     return static_cast<std::uint64_t>(std::ranges::upper_bound(starts, row) - starts.begin()) - 1;
   }
-  std::uint64_t pages() const { return (source_.extent.objects + kPageGroups - 1) / kPageGroups; }
+  std::uint64_t end_group() const { return source_.extent.first_key + source_.extent.objects; }
+  std::uint64_t pages() const { return (end_group() + kPageGroups - 1) / kPageGroups; }
   /// It is right if groups have about equal numbers of rows.
   std::uint64_t likely_page(std::uint64_t row) const {
-    const double share = static_cast<double>(row) / static_cast<double>(source_.extent.rows);
+    const double share =
+        static_cast<double>(row - source_.dropped.rows) / static_cast<double>(source_.extent.rows);
     const double group = share * static_cast<double>(source_.extent.objects);
-    return std::min(static_cast<std::uint64_t>(group) / kPageGroups, pages() - 1);
+    return std::min((source_.dropped.groups + static_cast<std::uint64_t>(group)) / kPageGroups,
+                    pages() - 1);
   }
   std::uint64_t first_row_of(std::uint64_t page) const {
     if (page == pages()) return UINT64_MAX;
@@ -76,7 +84,7 @@ class RowLocator {
       page_ += static_cast<std::uint64_t>(std::ranges::partition_point(later, is_reached) -
                                           later.begin());
     }
-    starts_ = read_index_page(source_.space, page_, source_.extent.objects);
+    starts_ = read_index_page(source_.space, page_, end_group());
     page_end_row_ = first_row_of(page_ + 1);
   }
 
@@ -102,9 +110,13 @@ Header parse_header(protocol::WireReader& input) {
   return header;
 }
 
-std::string encode_long_rows(const Extent& stored) {
-  if (stored.long_rows.bytes == 0) return {};
-  return protocol::encode(protocol::encode(stored.long_rows));
+std::string encode_header(const Header& header) {
+  std::string bytes = protocol::encode(header);
+  const Extent::LongRows& long_rows = header.stored.long_rows;
+  if (long_rows.bytes != 0) bytes += protocol::encode(protocol::encode(long_rows));
+  if (header.dropped.rows != 0)
+    bytes += protocol::encode(std::string()) + protocol::encode(header.dropped);
+  return bytes;
 }
 
 Schema read_schema(const ObjectSpace& space) {
@@ -115,11 +127,15 @@ Schema read_schema(const ObjectSpace& space) {
 }
 
 Source snapshot_table(const ObjectSpace& space, Header* header) {
+  std::shared_ptr<const void> keeper = FrameState::for_reader(space)->keep_rows();
   const ReadPin pin = space.read(kHeaderKey);
   if (!pin) return {.space = space};
   protocol::WireReader input(pin.bytes());
   Header parsed = parse_header(input);
-  Source source{.space = space, .schema = parsed.schema(), .extent = parsed.stored};
+  Source source{.space = space,
+                .schema = parsed.schema(),
+                .extent = parsed.stored,
+                .keeper = std::move(keeper)};
   source.extent.rows += parsed.tail_rows;
   source.extent.decoded_bytes += parsed.tail_decoded_bytes;
   while (!input.rest().empty()) {
@@ -129,12 +145,25 @@ Source snapshot_table(const ObjectSpace& space, Header* header) {
                                    ? protocol::decode<Extent::LongRows>(entry)
                                    : std::nullopt) {
       source.extent.long_rows = parsed.stored.long_rows = *long_rows;
-    } else {
+    } else if (!entry.empty()) {
       source.tail.push_back(std::move(entry));
+    } else if (!input.get(parsed.dropped)) {
+      throw_not_a_frame();
     }
   }
+  const Dropped& dropped = source.dropped = parsed.dropped;
+  source.extent.copies = dropped.copy_starts.size();
+  source.extent.first_copy_key = dropped.first_copy_key();
+  source.extent.first_key = dropped.groups - source.extent.copies;
+  source.extent.objects -= source.extent.first_key;
+  source.extent.rows -= dropped.rows;
   if (header != nullptr) *header = std::move(parsed);
   return source;
+}
+
+// A copy's rows are found through the group that they came from.
+std::uint64_t first_index_page(const Dropped& dropped) {
+  return dropped.groups == 0 ? 0 : (dropped.groups - 1) / kPageGroups;
 }
 
 std::string index_page_key(std::uint64_t page) { return "i" + protocol::encode(page); }

@@ -16,32 +16,36 @@
 namespace farheap::frame {
 
 inline constexpr std::string_view kHeaderKey = "h";
+/// While a long append runs, this object says how far its groups may reach.
+inline constexpr std::string_view kReservationKey = "r";
 /// An index page holds the first row of each of this many groups.
 inline constexpr std::uint64_t kPageGroups = 1024;
 inline constexpr std::size_t kMaxColumns = 2048;
 
 /// The tail's groups follow it in the same object, each as a string. A string of 8 bytes among them
-/// is no group, but `stored.long_rows`.
+/// is no group, but `stored.long_rows`. An empty one is followed by `dropped`.
 struct Header {
-  /// The rows in groups of their own.
+  /// The rows in groups of their own. All but its bytes count those that were dropped.
   Extent stored;
   std::uint64_t tail_rows = 0;
   std::uint64_t tail_decoded_bytes = 0;
   std::vector<std::string> names;
   agents::Types types;
   FARHEAP_FIELDS(stored, tail_rows, tail_decoded_bytes, names, types)
+  Dropped dropped;
 
   Schema schema() const;
 };
 
 /// Leaves the tail in `input`.
 Header parse_header(protocol::WireReader& input);
-/// What goes between the header and its tail.
-std::string encode_long_rows(const Extent& stored);
+/// All that comes before the tail.
+std::string encode_header(const Header& header);
 /// A frame with no header has no columns.
 Schema read_schema(const ObjectSpace& space);
 Source snapshot_table(const ObjectSpace& space, Header* header = nullptr);
 
+std::uint64_t first_index_page(const Dropped& dropped);
 std::string index_page_key(std::uint64_t page);
 /// The entries of a page for the first `groups` groups of the frame.
 std::vector<std::uint64_t> read_index_page(const ObjectSpace& space, std::uint64_t page,

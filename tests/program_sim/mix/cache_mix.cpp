@@ -114,8 +114,8 @@ class CacheMix final : public KeyedMix {
 
 const ListedMix<CacheMix<true>> kRoomyCache("roomy-cache");
 const ListedMix<CacheMix<false>> kSmallCache("small-cache");
-const ListedMix<CacheMix<true, 10'000>> kRoomyCacheOfPages("roomy-cache-of-pages");
-const ListedMix<CacheMix<false, 10'000>> kSmallCacheOfPages("small-cache-of-pages");
+const ListedMix<CacheMix<true, 20'000>> kRoomyCacheOfPages("roomy-cache-of-pages");
+const ListedMix<CacheMix<false, 20'000>> kSmallCacheOfPages("small-cache-of-pages");
 
 }  // namespace
 }  // namespace farheap::sim

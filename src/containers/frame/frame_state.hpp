@@ -1,0 +1,68 @@
+// What all of a frame's handles share. Thread-safe.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "containers/frame/source.hpp"
+#include "farheap/task.hpp"
+
+namespace farheap::frame {
+
+/// Work that has yet to read a frame.
+class FrameReader {
+ public:
+  FrameReader() = default;
+  FrameReader(const FrameReader&) = delete;
+  FrameReader& operator=(const FrameReader&) = delete;
+  virtual ~FrameReader() = default;
+
+  /// The frame is about to be removed. If this throws, it stays.
+  virtual void let_go() = 0;
+};
+
+class FrameState final : public SpaceAttachment {
+ public:
+  using SpaceAttachment::SpaceAttachment;
+  static std::shared_ptr<FrameState> for_reader(const ObjectSpace& frame);
+  static std::shared_ptr<FrameState> for_writer(const ObjectSpace& frame);
+
+  /// If the frame's root is removed while the reader lives, the reader lets go of it first.
+  void finish_before_removal(std::weak_ptr<FrameReader> reader);
+  void before_removal() override;
+
+  /// While the result lives, rows that are dropped from now on stay in the pool.
+  std::shared_ptr<const void> keep_rows();
+  /// The header has gone from the first to the second.
+  void note_drop(Dropped before, Dropped after);
+  /// False if some are left for a later call.
+  bool free_unkept_rows(std::uint64_t most_groups = UINT64_MAX);
+  void before_flush() override;
+
+  /// Appends and drops hold this. It guards the next two.
+  Mutex turn;
+  /// Whether nothing is left of an append that did not end. False while one runs.
+  bool swept = false;
+  /// The same for the rows that earlier owners dropped.
+  bool swept_dropped = false;
+
+ private:
+  struct Drop {
+    std::weak_ptr<const void> keeper;
+    std::uint64_t next_group = 0;
+    Dropped before;
+    Dropped after;
+  };
+
+  bool try_free(Drop& drop, std::uint64_t& most_groups) const;
+
+  /// It is never held while waiting.
+  std::mutex mutex_;
+  std::vector<std::weak_ptr<FrameReader>> readers_;
+  std::weak_ptr<const void> keeper_;
+  std::deque<Drop> drops_;
+};
+
+}  // namespace farheap::frame
