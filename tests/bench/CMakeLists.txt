@@ -74,6 +74,7 @@ farheap_bench_test(Containers containers --cap 128MiB --data 64MiB --cores 2 --s
                    --elements 65536 --threads 2)
 farheap_bench_test(Transfers transfers --cap 32MiB --data 24MiB --cores 2 --servers 2 --threads 2
                    --tasks 4 --seconds 0.2 --rounds 1)
+farheap_bench_test(ServiceCalls service-calls --data 1MiB --budget 8MiB --terms 1000 --cores 2)
 farheap_bench_test(OrderedMap ordered-map --data 1MiB --budget 8MiB --lookups 5000 --cores 2)
 farheap_bench_test(DataFrame dataframe --cap 64MiB --data 48MiB --cores 2 --servers 3 --passes 1)
 farheap_bench_test(DataFrameSpilling dataframe --spill --cap 64MiB --data 16MiB --cores 2 --servers 3

@@ -44,7 +44,7 @@ class CacheMix final : public KeyedMix {
   static constexpr std::size_t kValueBytes = kIsRoomy ? SIZE_MAX : 600;
 
   static std::string text(Tag tag) {
-    return std::string(kPaddingBytes, ' ') + text_of(tag, kValueBytes);
+    return text_of(tag, kValueBytes).insert(0, kPaddingBytes, ' ');
   }
   static Tag tag_of(const std::optional<std::string>& value) {
     return value ? tag_in(std::string_view(*value).substr(kPaddingBytes), kValueBytes) : kAbsent;
