@@ -180,9 +180,6 @@ class CoreSpace final : public Space, public SavedContainer {
   void save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty) override;
   bool save(std::span<const Resident> dirty, Saver saver) override;
   bool try_save(std::span<const Resident> dirty, bool admitted) override;
-  /// For this container's entries that the caller has changed, and still holds write-locked. If it
-  /// returns true they are copied out or marked dirty, so their writes need do neither.
-  bool try_save_changed(std::span<const Resident> changed);
   bool is_saved(const Resident& resident) const override;
   bool is_stalled(std::uint64_t hash) const override;
   void on_leaving(std::span<const Leaver> leavers) override;

@@ -83,28 +83,6 @@ bool CoreSpace::try_save(std::span<const Resident> dirty, bool admitted) {
   return save(dirty, Saver::kEviction);
 }
 
-bool CoreSpace::try_save_changed(std::span<const Resident> changed) {
-  Outbox& outbox = heap_.outbox();
-  if (WriteBackRoom::Copying::large_bytes(changed) != 0 || !outbox.has_room(Saver::kEviction)) {
-    return false;
-  }
-  absl::InlinedVector<Outbox::Copy, 32> copies(changed.size());
-  for (std::size_t i = 0; i < changed.size(); ++i) {
-    static_cast<Resident&>(copies[i]) = changed[i];
-    copies[i].source = &source_;
-  }
-  if (!outbox.save(copies, Saver::kEviction, false, Outbox::IfStuck::kPassBy)) {
-    for (const Outbox::Copy& copy : copies) {
-      if (copy.was_passed_by && !copy.entry->has(State::kDirty))
-        mark_dirty(Scheduler::pins(), *copy.entry);
-    }
-  }
-  count_copies(copies);
-  mark_unsaved();
-  heap_.barrier().note_plain_write();
-  return true;
-}
-
 // A mirror may have to stand in as soon as the entry has gone.
 bool CoreSpace::is_saved(const Resident& resident) const {
   if (source_.mirrors(resident.entry->key()))

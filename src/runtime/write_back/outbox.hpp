@@ -93,7 +93,6 @@ class Outbox {
     Source* source;
     bool was_copied = false;
     bool was_dirty = false;
-    bool was_passed_by = false;
     std::uint32_t checksum = 0;              // Only of a long value.
     std::uint64_t unspent_credit_bytes = 0;  // Of a copy that was discarded.
     /// For `save`: what to copy in place of an entry that a guard is changing.

@@ -153,9 +153,8 @@ bool Outbox::save(std::span<Copy> copies, Saver saver, bool only_if_dirty, IfStu
     const std::span few = copies.first(std::min(copies.size(), kCopiesMadeTogether));
     for (CopySet left = only_bit(few.size()) - 1, tried = 0; left != 0;) {
       const bool are_all_taken = std::exchange(tried, left) == left;
-      Copy& first = few[static_cast<std::size_t>(std::countr_zero(left))];
+      const Copy& first = few[static_cast<std::size_t>(std::countr_zero(left))];
       if (are_all_taken && !wait_for(lanes_[shard_of(first.hash)], if_stuck)) {
-        first.was_passed_by = true;
         has_all = false;
         left &= left - 1;
       } else {
