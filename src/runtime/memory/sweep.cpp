@@ -4,12 +4,9 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <chrono>
-#include <numeric>
 #include <utility>
 
-#include "base/bits.hpp"
 #include "base/units.hpp"
 #include "runtime/memory/pin_table.hpp"
 #include "runtime/memory/snapshots.hpp"
@@ -77,30 +74,6 @@ bool leaves_ghosts(const Sweep& sweep) {
   return sweep.victim.queue == Queue::kProbation || sweep.victim.queue == Queue::kBorrowed;
 }
 
-// A shard is a range of hashes, so ranges will do for any heap's.
-constexpr int kHashRangeBits = 6;
-std::size_t hash_range_of(std::uint64_t hash) { return hash >> (64 - kHashRangeBits); }
-
-// As in a block of a loader's puts. Saved in this order, each would fetch another of the outbox's
-// lanes from another core.
-bool is_dirty_and_of_mixed_shards(std::span<const Sweep::Candidate> sample) {
-  std::uint64_t ranges = 0;
-  for (const Sweep::Candidate& each : sample) {
-    if (each.entry->has(State::kDirty)) ranges |= only_bit(hash_range_of(each.hash));
-  }
-  return std::cmp_greater(2 * std::popcount(ranges), kEntriesPerSlice);
-}
-
-// It starts at a random shard, so that sweeps seldom meet.
-void sort_by_shard(Sweep& sweep) {
-  const std::uint64_t origin = std::uint64_t{hash_range_of(sweep.left.front().hash)} << (64 - kHashRangeBits);
-  std::array<std::size_t, std::size_t{1} << kHashRangeBits> places{};
-  for (const Sweep::Candidate& each : sweep.left) ++places[hash_range_of(each.hash - origin)];
-  std::partial_sum(places.begin(), places.end(), places.begin());
-  const std::vector<Sweep::Candidate> unsorted = sweep.left;
-  for (const Sweep::Candidate& each : unsorted) sweep.left[--places[hash_range_of(each.hash - origin)]] = each;
-}
-
 std::size_t end_of_slice(const Sweep& sweep, std::size_t first) {
   const std::size_t most = std::min(first + kEntriesPerSlice, sweep.left.size());
   for (std::size_t bytes = 0; first < most && bytes < kBytesPerSlice; ++first) {
@@ -157,9 +130,8 @@ bool BlockSweeper::advance(Sweep& sweep) {
   if (sweep.walked_to == sweep.victim.first()) {
     prefetch_bytes(sweep.walked_to, kWalkAheadBytes, false);
     if (sweep.victim.queue != Queue::kMain) walk_slice(sweep);
-    sweep.goes_by_shard = is_dirty_and_of_mixed_shards(sweep.left);
   }
-  if ((sweep.victim.queue == Queue::kMain || sweep.goes_by_shard) && sweep.walked_to < sweep.victim.last())
+  if (sweep.victim.queue == Queue::kMain && sweep.walked_to < sweep.victim.last())
     return survey(sweep);
   const std::size_t end = end_of_slice(sweep, sweep.next);
   if (sweep.walked_to < sweep.victim.last()) walk_slice(sweep);
@@ -184,10 +156,6 @@ bool BlockSweeper::is_dense(const Sweep& sweep, std::size_t staying_bytes) const
 bool BlockSweeper::survey(Sweep& sweep) {
   constexpr int kSlices = 3;
   for (int i = 0; i < kSlices; ++i) walk_slice(sweep);
-  if (sweep.goes_by_shard) {
-    if (sweep.walked_to >= sweep.victim.last()) sort_by_shard(sweep);
-    return false;
-  }
   sweep.prepared = 0;
   if (sweep.walked_to < sweep.victim.last() || !is_dense(sweep, sweep.hot_bytes)) return false;
   sweep.hot.swap(sweep.left);

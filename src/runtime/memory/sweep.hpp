@@ -52,8 +52,6 @@ struct Sweep {
   std::size_t unused_bytes = 0;
   std::size_t hot_bytes = 0;
   bool is_moving = false;
-  /// It is walked whole, and then swept shard by shard.
-  bool goes_by_shard = false;
   /// There was room to save its entries when it began or resumed, so they need not ask again.
   bool admitted = false;
   /// The last pass left entries that are on their way to the pool.
