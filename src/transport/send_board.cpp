@@ -9,7 +9,8 @@ namespace farheap::transport {
 
 void SendBoard::list(const std::shared_ptr<Sender>& sender) {
   if (!sender->can_send() || sender->is_listed_.exchange(true)) return;
-  const ThreadSet regular = sender->regular_.load(std::memory_order_relaxed);
+  const ThreadSet regular =
+      sender->has_little_queued() ? 0 : sender->regular_.load(std::memory_order_relaxed);
   const Instant open_at = regular != 0 ? Clock::now() + kWaitForRegular : Instant();
   const bool goes_first = sender->has_sealed_slice();
   const std::lock_guard lock(lock_);

@@ -53,7 +53,8 @@ bool Sender::try_send(std::size_t most_bytes, std::vector<char>& buffer, SendSte
     drop_queued();
   } else if (wire_->has_room() && (steps == SendSteps::kAll || !was_sealed)) {
     seal(most_bytes, buffer);
-    if (steps == SendSteps::kAll && has_sealed_slice()) buffer = write_sealed();
+    if (has_sealed_slice() && (steps == SendSteps::kAll || has_little_queued()))
+      buffer = write_sealed();
   }
   if (on_kernel_full_ && wire_->is_kernel_full()) on_kernel_full_();
   return true;

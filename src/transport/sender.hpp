@@ -48,6 +48,8 @@ class Sender {
 
   /// Whether there is anything to seal.
   bool refill();
+  /// Then it goes at once, from any thread: somebody may be waiting for the answer.
+  bool has_little_queued() const { return queued_bytes() < kRecordBytes; }
   bool has_sealed_slice() const { return sealed_text_bytes_.load(std::memory_order_relaxed) != 0; }
   void seal(std::size_t most_bytes, std::vector<char>& buffer);
   /// Returns the buffer.

@@ -65,6 +65,17 @@ TEST_F(SharedSendingTest, OthersWriteWhatARegularHasSealedAndLeft) {
   EXPECT_TRUE(server.frames == std::vector{frame});
 }
 
+TEST_F(SharedSendingTest, AShortFrameTakesOneStepOfAnyThread) {
+  auto [client, server] = open_link(kShared);
+  const Instant start = Clock::now();
+  for (const std::size_t thread : {1, 2}) {
+    client.connection->send("short");
+    loop.run_briefly();
+    EXPECT_TRUE(loop.take_sending_step(kKiB, thread, start));
+    EXPECT_EQ(client.connection->queued_bytes(), 0);
+  }
+}
+
 TEST_F(SharedSendingTest, TheLoopGoesOnWhereAnotherThreadFoundTheKernelFull) {
   auto [client, server] = open_link(kShared);
   const std::string frame = random_bytes(48 * kMiB);
