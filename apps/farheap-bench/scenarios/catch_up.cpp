@@ -20,7 +20,7 @@ enum class Absence : std::uint8_t { kPause, kCrash, kStop };
 class Absences {
  public:
   Absences(LocalCluster& pool, Absence kind, Duration length)
-      : pool_(pool), kind_(kind), length_(length) {}
+      : pool_(pool), kind_(kind), length_(length), copied_before_(copied_once_still()) {}
 
   void take_away(const std::vector<std::size_t>& servers) {
     const auto [held, others_held] = sum("used_bytes", servers);
@@ -41,8 +41,7 @@ class Absences {
   Report report() const {
     // Evening out would begin within this time, and its moves count too.
     std::this_thread::sleep_for(std::chrono::seconds(3));
-    pool_.wait_until([](const auto& status) { return status.moving_shards == 0; }, kPatience);
-    const double copied = copied_by_ended_ + sum("repaired_bytes", {}).second;
+    const double copied = copied_once_still() + copied_by_ended_ - copied_before_;
     return Report()
         .set("held_mb", held_bytes_ / 1e6)
         .set("taken_by_others_mb", missed_bytes_ / 1e6)
@@ -53,6 +52,11 @@ class Absences {
 
  private:
   static constexpr Duration kPatience = std::chrono::minutes(10);
+
+  double copied_once_still() const {
+    pool_.wait_until([](const auto& status) { return status.moving_shards == 0; }, kPatience);
+    return sum("repaired_bytes", {}).second;
+  }
 
   void leave(const std::vector<std::size_t>& servers) {
     for (const std::size_t server : servers) {
@@ -84,6 +88,7 @@ class Absences {
   LocalCluster& pool_;
   Absence kind_;
   Duration length_;
+  double copied_before_;  // By moves while the heap was loaded.
   double held_bytes_ = 0;
   double missed_bytes_ = 0;
   double copied_by_ended_ = 0;
