@@ -41,6 +41,23 @@ A server steps out as a whole. If it did so shard by shard, two that share shard
 | `CorruptTailInARepair.*` | A substitute knows that a corrupt write was never saved, since the stream never brought it there. The server that replaced it did not. | It asks the substitute, and counts its own old span with that answer. |
 | Reading that change | A substitute with an unsaved drop would seem never to have had the write. | A stretch names such a drop. |
 | 1 seed of 4,000 | A copy that catches up keeps what it had corrupt. A read that had found the other copy corrupt waited for it, and threw `DataLost`, though the other had been mended meanwhile. | A read tries both again when the last ousted copy goes. |
+| 4 seeds of 3,000, with snapshots | [A missed drop came back](bugs/missed-drop-comes-back-in-a-rollback.md). | A late drop reaches what unsaved changes keep. |
+| 2 seeds of 12,000 | Evening out sent a pool's one shard to and fro, since a crashed owner's unsaved writes made its server look fuller than the next would be. No open could level it meanwhile. | A server's only copy does not move to one that is no larger. |
 | 1 seed of 400 | The simulator counted no copy of a spoiled disk until all had passed, so it took a right order for the loss of the last copy. | It counts each copy once that has passed. |
 
 `farheap_server_repaired_bytes_total` counted growth, so an overwrite was free and any catching up would have looked perfect. It now counts what is pulled.
+
+The benchmark at first counted the moves made while the heap was loading. Two runs of `crash` gave 38 and 103 MB so, and one without them 26. The first of those also had nine bad seconds of 13, with a p99 of 0.4 s,
+for no cause that was found, on a machine that was also building. The other two were within budget over the run. The figures for `pause` and `stop` still include such moves.
+
+## Repairs at peak: still missed
+
+Nothing was changed here. These ran on 16 vCPUs while the other 16 were busy.
+
+| Command | Result | Target |
+|---|---|---|
+| `main-job --seconds 12 --rate failure@8e6` | 4, 8 and 5 bad seconds. Where each second was kept, some before the kill were bad too. | 2 |
+| `main-job --seconds 14 --rate pause@8e6` | 5 | 2 |
+| `failover --held-gb 6 --cores 4 --workers 3 --rate 1e6` | 4.1 s and no bad second. In proportion, `--held-gb 30` on four workers would take 15 s. | 14 s |
+
+The survivors' profile in that repair is flat: no function has over 6%. Not tried: a throttle at the source, which has the doubled reads. Only targets hold back today.

@@ -28,6 +28,8 @@ bool evens_out(const Server& source, const Server& target, std::uint64_t bytes) 
   const auto amount = static_cast<double>(bytes);
   // Reports lag, so small shards would go back and forth for ever across a smaller gap.
   const double least_gap = std::min(kLeastGapBytes / source.capacity(), kLeastGapShare);
+  // What is kept for a crashed owner's writes would go along, and the target be as full.
+  if (source.assigned.copies == 1 && target.capacity() <= source.capacity()) return false;
   return bytes > 0 && !busy_moving(target) && fullness(source) - fullness(target) >= least_gap &&
          fullness(target, amount) <= fullness(source, -amount / 2);
 }

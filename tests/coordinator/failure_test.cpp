@@ -134,6 +134,18 @@ TEST_F(Failure, AnOustedCopyFinishesTheRepairWhenTheSurvivorDies) {
   EXPECT_TRUE(status().healthy());
 }
 
+TEST_F(Failure, ASilentServerIsAwaitedOnlyWhileTombstonesHaveRoom) {
+  policy.server_timeout = 8s;
+  start_one_shard(4);
+  server(first).state = State::kPaused;
+  complain_for(4s, {first});
+  ASSERT_EQ(shard().find_member(first), nullptr);
+  EXPECT_EQ(readable_members(shard()), std::vector{second});
+  server(second).has_room_for_tombstones = false;
+  run_for(2s);
+  EXPECT_EQ(readable_members(shard()).size(), 2U);
+}
+
 TEST_F(Failure, ASlowServerIsReplacedOnlyOnceAnotherMemberServesReads) {
   start_long_repair();
   const auto report_slow = [&] {

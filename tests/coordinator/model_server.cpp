@@ -1,5 +1,7 @@
 #include "coordinator/model_server.hpp"
 
+#include "protocol/tombstone_note.hpp"
+
 #include <algorithm>
 
 #include "protocol/released_copy.hpp"
@@ -87,6 +89,7 @@ Heartbeat ModelServer::heartbeat(const ShardSizes& sizes,
     }
     if (told[heap] != report) beat.heaps.push_back(told[heap] = report);
   }
+  if (!has_room_for_tombstones) beat.fills.push_back(protocol::tombstone_note());
   return beat;
 }
 

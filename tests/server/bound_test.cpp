@@ -9,6 +9,7 @@
 #include "cluster/scratch.hpp"
 #include "farheap/errors.hpp"
 #include "protocol/seen_note.hpp"
+#include "protocol/tombstone_note.hpp"
 #include "server/machine_memory.hpp"
 #include "server/replica_fixture.hpp"
 #include "server/store_fixture.hpp"
@@ -140,6 +141,20 @@ TEST_F(Bound, TombstonesLeaveHalfOfTheRoomToOthers) {
   publish({1});
   owner.hang_up();
   EXPECT_EQ(owner_at(1).write(1, {{"levelled", std::nullopt}}), DataStatus::kOk);
+}
+
+TEST_F(Bound, TheLeaderHearsOfTombstonesBeforeAnErasureIsRefused) {
+  set_members({{1}, filling(3, 0)});
+  publish({1});
+  TestOwner owner = owner_at(1);
+  std::uint64_t first_noted = 0;
+  const std::uint64_t end = write_until_refused(owner, true, [&](std::uint64_t number) {
+    const auto notes = server(1).reporter.full_heartbeat().fills;
+    if (std::ranges::count(notes, protocol::tombstone_note()) == 0) first_noted = number + 1;
+    return Change{long_key(number), std::nullopt};
+  });
+  EXPECT_GT(first_noted, end / 4);
+  EXPECT_LT(first_noted, end * 7 / 8);
 }
 
 TEST_F(Bound, ALostShardSaysWhenTombstonesChokeItAndForgetsThemOnceNoCopyCanReturn) {

@@ -136,7 +136,7 @@ std::uint64_t ShardCopy::discard_all(Lane& lane) {
   TableMap::discard_all(lane, std::move(tables_));
   ++generation_;
   largest_table_bytes_ = 0;
-  saved_ = newest_ = whole_through_ = {};
+  saved_ = newest_ = whole_through_ = newest_at_sweep_ = {};
   extent_ = {};
   free_all_kept(lane);
   tail_.clear();

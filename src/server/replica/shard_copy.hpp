@@ -316,7 +316,9 @@ class ShardCopy {
   /// Logs a write that a table has been offered, and keeps the version that lost if need be.
   void follow_change(Lane& lane, const ContainerWrite& change, const Table::Change& made,
                      Merging& merging);
-  bool may_forget() const { return settled_ && !in_checkpoint_ && !saved_tombstones_.empty(); }
+  bool may_forget() const {
+    return settled_ && !in_checkpoint_ && !saved_tombstones_.empty() && saved_ >= newest_at_sweep_;
+  }
   bool needs_upkeep() const { return !sweeps_.empty() || may_forget(); }
   void publish_readable();
   void offer_upkeep();
@@ -359,6 +361,7 @@ class ShardCopy {
   void apply_drop(Lane& lane, const protocol::ContainerDrop& drop, const Write& write,
                   Merging& merging);
   void forget_drop(const protocol::ContainerDrop& drop);
+  Table* find_table(const Sweep& sweep);
   void sweep_some(Lane& lane, Applied& applied);
 
   // In shard_watermark.cpp.
@@ -456,6 +459,9 @@ class ShardCopy {
   protocol::Version owners_word_;
   protocol::Epoch earliest_held_ = UINT64_MAX;  // By the last record.
   protocol::Version newest_before_joining_;
+  /// Writes up to here may keep objects that a late drop has erased. Its tombstone must outlast
+  /// them.
+  protocol::Version newest_at_sweep_;
   protocol::Version whole_through_;
   protocol::Version doubted_watermark_;
   bool restored_stand_ins_ = false;

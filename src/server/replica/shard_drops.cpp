@@ -3,7 +3,9 @@
 // Usually the whole table goes at once, and once the drop is saved it is freed in the background.
 // If it already has newer objects, as when a repair brings the drop late, it is swept for the older
 // ones. Until that ends, the drop is not acknowledged and the repair does not finish, so nobody
-// reads what is left.
+// reads what is left. The same goes for a table that a later, unsaved drop has taken.
+#include <algorithm>
+
 #include "server/replica/shard_copy.hpp"
 
 namespace farheap::server {
@@ -18,6 +20,16 @@ void ShardCopy::apply_drop(Lane& lane, const protocol::ContainerDrop& drop, cons
                            Merging& merging) {
   const protocol::Version version = write.version;
   protocol::Version& through = dropped_through_[drop.container];
+  for (DroppedTable& later : dropped_tables_) {
+    if (later.container != drop.container || later.version <= version ||
+        later.earlier_through >= drop.through) {
+      continue;
+    }
+    later.earlier_through = drop.through;
+    sweeps_.push_back({drop.container, drop.through});
+    no_undo_through_ = std::max(no_undo_through_, version);
+    offer_upkeep();
+  }
   if (drop.through <= through) return;
   DroppedTable dropped{version, drop.container, std::exchange(through, drop.through)};
   const Table* table = tables_->find(drop.container);
@@ -42,21 +54,33 @@ void ShardCopy::forget_drop(const protocol::ContainerDrop& drop) {
   }
 }
 
+Table* ShardCopy::find_table(const Sweep& sweep) {
+  const DroppedTable* next = nullptr;
+  for (const DroppedTable& later : dropped_tables_) {
+    if (later.container != sweep.container || later.earlier_through < sweep.through) continue;
+    if (next == nullptr || later.version < next->version) next = &later;
+  }
+  return next != nullptr ? next->table.get() : tables_->find(sweep.container);
+}
+
 void ShardCopy::sweep_some(Lane& lane, Applied& applied) {
   Sweep& sweep = sweeps_.back();
   std::optional<std::uint64_t> next;
-  if (Table* table = tables_->find(sweep.container)) {
+  if (Table* table = find_table(sweep)) {
+    const bool is_in_use = table == tables_->find(sweep.container);
     std::vector<HashedObject> listed;
     next = table->scan(sweep.next_hash, listed);
     for (const auto& [hash, object, stray] : listed) {
       if (object->version() > sweep.through) continue;
       if (snapshots_) snapshots_->before_removal(lane, sweep.container, {hash, object, stray});
-      count_growth(-static_cast<std::int64_t>(object->footprint()), applied);
+      const std::int64_t growth = -static_cast<std::int64_t>(object->footprint());
+      is_in_use ? count_growth(growth, applied) : store_.count_as_discarded(growth);
       table->remove(lane, hash, object->key());
     }
-    if (table->empty()) lane.discard(take_table(lane, sweep.container, applied));
+    if (is_in_use && table->empty()) lane.discard(take_table(lane, sweep.container, applied));
   }
   sweep.next_hash = next.value_or(0);
+  newest_at_sweep_ = newest_;
   if (!next) sweeps_.pop_back();
 }
 

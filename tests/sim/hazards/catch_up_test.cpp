@@ -127,6 +127,48 @@ TEST_F(CatchUp, ASecondAbsenceInTheMiddleOfItSkipsNothing) {
   expect_all_back_in_place();
 }
 
+/// A server misses a drop. Before it has pulled that, it alone takes a change to the container,
+/// which it must later take back.
+class MissedDrop : public CatchUp {
+ protected:
+  void expect_no_return_after(const std::function<void()>& change) {
+    start({.shards = 1});
+    const std::size_t absent = holder(1, 0);
+    const std::string other = server_address(holder(1, 1));
+    hold_repairs();
+    world.after(2s, sim.servers[absent]->pause());
+    put(0);
+    ASSERT_EQ(await(owner->drop(container_of(1))), Outcome::kOk);
+    ASSERT_TRUE(eventually([&] { return holder(1, 0) == absent; }));
+    put(0);
+    world.run_for(100ms);
+    sim.network.block(owner->address(), other);
+    const Value dropped = stored(absent, 1);
+    change();
+    world.run_for(50ms);
+    ASSERT_NE(stored(absent, 1), dropped);
+    crash_owner();
+    sim.network.reset_streams(other);
+    heal();
+    ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+    world.run_for(6min);  // Or it would count as flapping.
+    sim.servers[absent]->pause();
+    reopen();
+    ASSERT_EQ(get(1), std::nullopt);
+    sim.servers[absent]->resume();
+    ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+    EXPECT_EQ(stored(absent, 1), std::nullopt);
+  }
+};
+
+TEST_F(MissedDrop, OutlastsTheRollbackOfAWrite) {
+  expect_no_return_after([&] { owner->write({{1, 100, false}}); });
+}
+
+TEST_F(MissedDrop, OutlastsTheRollbackOfAnotherDrop) {
+  expect_no_return_after([&] { owner->drop(container_of(1)); });
+}
+
 TEST_F(CatchUp, AnOldDiskIsNotTakenBack) {
   load(kOnDisk);
   const SimulatedDisk::Image old = sim.disk(0)->image();
