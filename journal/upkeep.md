@@ -32,16 +32,18 @@ So the tail is backlog, and what counts is how fast one is worked off. The recor
 |---|---|---|---|
 | The background thread evicts while it has a core | Tasks 12.3 to 13.4 M/s | 11.7 to 3.7% at 11 M/s | Kept |
 | A busy keeper rests after upkeep, on eight threads | Pipelines 14.9 to 15.3 | Tasks 10.5 to 7.5% at 10 M/s; pipelines 19.6 to 17.7% at 12 | Kept |
+| One that only helps rests two to ten times as long, and up to a pressure of 6 (switched every 2 s, for 8 and 12 s) | Tasks 16.6 to 16.9; pipelines 22.5 to 22.7; `all-writes` 8.9 both ways | Pipelines 1.8 to 1.1% at 13 M/s | Kept |
 | Equal shares of the keys for seven threads | Pipelines 18.4 to 20.7, but 13.8 to 14.0 in a noisy run | 4.1 to 3.1% at 14 M/s | Kept |
 | A smaller share for a keeper with longer turns | Pipelines 17.9 to 18.6 | No change at 14 M/s | Kept |
-| A batch touches each object's first line before any visit | Tasks +1 to 2%, in four runs of five | | Kept |
+| A batch touches each object's first line before any visit | Tasks +1 to 2%, in most runs | | Kept |
 | A stall of all threads makes no keeper late | Nothing | Better in one run, and worse in another | Kept, for the visits that it does not take back |
 | A busy thread starts new tasks' fetches before older tasks' local visits | Tasks −12% | No better at 9 or 11 M/s | Committed as "Start a backlog's fetches before its local visits", and removed by the next commit |
-| The background thread's flush keeps to the keepers' schedule | Either way | Either way, in six runs. A flush took 700 ms in place of 300. | Dropped |
+| The background thread's flush keeps to the keepers' schedule | Either way | Nothing in 12 s. Shorter runs had seemed to gain, since each run's first second is its worst. A flush took 700 ms in place of 300. | Dropped |
 | Checking all waiting tasks, and loading their stacks, before running any | Nothing | | Dropped |
 | Loading contended keys just ahead, or counting fewer keys as contended | Nothing | | Dropped |
 | Loading a value's later lines only for reading | −2% | | Dropped |
 | A round every 6 µs in a burst of spawns, in place of 16 | −2% | 3 µs off the mean | Dropped |
+| Repeating a read after about 75 µs, in place of 150 | Nothing | No better | Dropped |
 | Pulses and looks a third as often | Under 1% | | Dropped |
 
 **Upkeep is cheaper on a core of its own.** With tasks at 10 M/s it took 0.8 of a core there, and 1.4 when eight keepers shared it, mostly since sending finds its caches cold.
@@ -50,6 +52,13 @@ So the tail is backlog, and what counts is how fast one is worked off. The recor
 
 - Storms of repeated reads, or of threads serving a slow keeper's lane. There were about 100 repeats and restarts a second. Making idle threads wait twice as long to help changed nothing.
 - That a query's wait for the core could hide in its wait for the pool. It takes one more switch and one more round for each query, which is capacity that a backlog needs.
+
+## Still missed
+
+`dependent-batches` had a p99 of about 300 µs at both 4 and 6 M/s. A tenth of its queries make four trips, and a trip takes 40 to 50 µs, of which about 26 are between the send and the receive.
+No switch of gathering or polling moved its mean by more than 2 µs.
+
+With a keeper on every core, the background thread still wakes about 330 times a second, 200 of them to read the process's size, and takes 20 ms of each second.
 
 ## One pulse fewer
 
