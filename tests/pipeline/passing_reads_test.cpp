@@ -2,11 +2,12 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <atomic>
 #include <cstdlib>
 #include <functional>
-#include <optional>
 #include <stdexcept>
 #include <thread>
+#include <vector>
 
 #include "base/pause_point.hpp"
 #include "farheap/pipeline.hpp"
@@ -76,22 +77,25 @@ class ColdReader {
     return last_;
   }
 
+  void report_no_reuse() const {
+    constexpr std::size_t kUnused = 100'000;
+    for (int i = 0; i < 10; ++i) {
+      engine_.store().admission.learn(
+          {.objects = kUnused, .weight = kUnused * runtime::SizeBias::weight_of(sizeof(Sheet))});
+    }
+  }
+
   Sheets map;
 
  private:
   void make_objects_pass() {
-    runtime::Admission& admission = engine_.store().admission;
-    constexpr std::size_t kUnused = 100'000;
     do {
       for (int i = 0; i < 100; ++i, ++keys_) {
         map.put(keys_, {keys_});
         map.get(keys_);
       }
-      for (int i = 0; i < 10; ++i) {
-        admission.learn(
-            {.objects = kUnused, .weight = kUnused * runtime::SizeBias::weight_of(sizeof(Sheet))});
-      }
-    } while (!admission.lets_pass());
+      report_no_reuse();
+    } while (!engine_.store().admission.lets_pass());
   }
   const runtime::Fetch* fetch_of(std::uint64_t key) const {
     const std::uint64_t content =
@@ -175,6 +179,38 @@ TEST_F(PassingReadTest, AVisitorThatThrowsLeavesItsObjectFree) {
       reader.visit_tray([](std::uint64_t) { throw std::runtime_error("no"); });
   EXPECT_EQ(visit.outcome, VisitOutcome::kFailed);
   EXPECT_EQ(reader.map.get(visit.key)->number, visit.key);
+}
+
+struct CheckNumber {
+  /// What the number must be, for as long as the sheet is guarded.
+  using Note = const std::uint64_t*;
+  static void read(std::uint64_t key, const Sheet& sheet, Note& note) {
+    EXPECT_EQ(sheet.number, *note) << key;
+  }
+};
+
+TEST_F(PassingReadTest, ThreadsThatMeetAtColdObjectsSeeTheNewestValues) {
+  constexpr std::uint64_t kFirstKey = 1'000'000'000;
+  ColdReader reader(heap());
+  std::vector<std::uint64_t> numbers(3000);
+  for (std::uint64_t i = 0; i < numbers.size(); ++i) reader.map.put(kFirstKey + i, {});
+  reader.visit_tray([](std::uint64_t) {});
+  std::atomic<std::uint64_t> step = 0;
+  on_threads(3, [&](unsigned thread) {
+    using Checks = Pipeline<std::uint64_t, Sheet, CheckNumber>;
+    Checks pipeline(reader.map);
+    Dice dice(thread);
+    for (std::uint64_t i = 0; (i = step++ / 3) < numbers.size();) {
+      const Checks::Visit visit{kFirstKey + i, &numbers[i]};
+      pipeline.start({&visit, 1}, [](auto, const auto& error) { EXPECT_FALSE(error); });
+      pipeline.poll();
+      if (dice.one_in(4))
+        reader.map.update(visit.key, [&](Sheet& sheet) { sheet.number = ++numbers[i]; });
+      pipeline.wait(8);
+      reader.report_no_reuse();
+    }
+    pipeline.wait();
+  });
 }
 
 void exit_at_tray(Progress& /*progress*/, std::uint64_t /*argument*/) {

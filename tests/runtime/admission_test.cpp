@@ -80,6 +80,14 @@ TEST_F(AdmissionTest, AsksForMoreReturnsOnlyWhileMainIsFullAndFewComeBack) {
   EXPECT_GT(admitted(1, 2), 0.95);
 }
 
+TEST_F(AdmissionTest, AsksForOneReturnWhileMuchOfMainIsCold) {
+  admission_.note_main_full(true);
+  admission_.note_main_swept(100'000, 80'000);
+  EXPECT_GT(admitted(1, 10), 0.95);
+  admission_.note_main_swept(100'000, 10'000);
+  EXPECT_LT(admitted(1, 10), 0.05);
+}
+
 TEST_F(AdmissionTest, LetsObjectsPassOnlyWhileMainIsFullAndProbationSparesNothing) {
   EXPECT_FALSE(admission_.lets_pass());
   admission_.note_main_full(true);

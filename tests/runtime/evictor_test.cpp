@@ -70,7 +70,7 @@ class EvictorTest : public testing::Test {
   }
   std::uint64_t add_unsealed(std::uint64_t count, std::uint32_t partition, std::uint32_t state) {
     for (std::uint64_t key = keys_; key < keys_ + count; ++key) {
-      Entry& entry = *store_.log.try_allocate(Queue::kProbation, Urgency::kNormal, partition,
+      Entry& entry = *store_.log.try_allocate(queue_, Urgency::kNormal, partition,
                                               space_, bytes_of_key(key), kValueBytes);
       entry.state = state;
       if (entry.has(State::kDirty)) store_.dirty.set(entry);
@@ -90,6 +90,7 @@ class EvictorTest : public testing::Test {
   Evictor evictor_{store_, room_};
   EvictedOwner owner_{store_};
   SpaceIndex space_ = store_.add_space(owner_, &owner_, 1);
+  Queue queue_ = Queue::kProbation;
   std::uint64_t keys_ = 0;
   Instant now_ = Clock::now();
 };
@@ -114,6 +115,18 @@ TEST_F(EvictorTest, AHotObjectStaysInItsPartitionWhoeverMovesIt) {
   ASSERT_NE(find(hot), nullptr);
   EXPECT_NE(find(hot), before);
   EXPECT_EQ(store_.log.partition_of(find(hot)->start()), 1);
+}
+
+TEST_F(EvictorTest, ColdObjectsOfTheMainQueueLeaveOnlyIfThatFreesTheirSegment) {
+  store_.admission.size_bias.learn(1e6F * SizeBias::weight_of(kValueBytes), 1'000'000);
+  queue_ = Queue::kMain;
+  add_unsealed(kObjectsInASegment - 1, 0, State::kUses);
+  const std::uint64_t among_hot = add(1, 0);
+  const std::uint64_t among_cold = add(10 * kObjectsInASegment, 0);
+  crowd_budget();
+  evict(0, Reach::kAny);
+  EXPECT_NE(find(among_hot), nullptr);
+  EXPECT_EQ(find(among_cold), nullptr);
 }
 
 TEST_F(EvictorTest, DirtyObjectsStayUntilSavedAndAnotherThreadThenDropsThem) {

@@ -13,6 +13,10 @@ constexpr std::uint32_t kArrivalsPerRevision = 256;
 // Shares of the arrivals that have a ghost. See journal/one-hit-objects.md.
 constexpr float kReturnsWhenStill = 0.18F;
 constexpr float kReturnsWhenMoving = 0.24F;
+// Shares of the main queue that leave in one turn.
+constexpr float kColdWhenStill = 0.25F;
+constexpr float kColdWhenMoving = 0.5F;
+constexpr float kObjectsInColdShare = 8192;
 constexpr float kLeavingsNeededWhenStill = 2.5F;
 constexpr double kLongestProbationToPass = ProbationGauge::kLongestShare / 8;
 
@@ -33,7 +37,8 @@ void Admission::count_arrival(bool has_ghost) {
   const auto arrivals = static_cast<std::uint32_t>(counts);
   if (arrivals < kArrivalsPerRevision || !arrivals_.compare_exchange_strong(counts, 0)) return;
   const float returns = static_cast<float>(counts >> 32) / static_cast<float>(arrivals);
-  const float stillness = (kReturnsWhenMoving - returns) / (kReturnsWhenMoving - kReturnsWhenStill);
+  const float stillness = std::min((kReturnsWhenMoving - returns) / (kReturnsWhenMoving - kReturnsWhenStill),
+ (kColdWhenMoving - cold_share_) / (kColdWhenMoving - kColdWhenStill));
   leavings_needed_ = std::lerp(1.0F, kLeavingsNeededWhenStill, std::clamp(stillness, 0.0F, 1.0F));
 }
 
@@ -41,6 +46,11 @@ void Admission::learn(const Tally& tally) {
   size_bias.learn(tally.weight, tally.objects);
   probation.note_swept(tally.bytes, tally.objects, tally.used_again);
   publish(lets_pass_, is_main_full_ && probation.share() < kLongestProbationToPass);
+}
+
+void Admission::note_main_swept(std::size_t objects, std::size_t cold) {
+  cold_share_ = ((cold_share_ * kObjectsInColdShare) + static_cast<float>(cold)) /
+                (kObjectsInColdShare + static_cast<float>(objects));
 }
 
 void Admission::note_main_full(bool is_full) {

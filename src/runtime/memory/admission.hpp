@@ -2,9 +2,10 @@
 // is shown to the one who asked for it and forgotten.
 //
 // While popularity stands still, few of the objects that arrive have been here lately, and most of
-// those by chance. An object must then come back two or three times to displace another. While it
-// moves, many come back, and once is enough. Every call is thread-safe, and a lost update does no
-// harm.
+// those by chance. An object must then come back two or three times to displace another. Once is
+// enough while many come back, or much of the main queue is cold.
+//
+// Every call is thread-safe, and a lost update does no harm.
 #pragma once
 
 #include <atomic>
@@ -53,6 +54,8 @@ class Admission {
   bool lets_pass() const { return lets_pass_.load(std::memory_order_relaxed); }
 
   void learn(const Tally& tally);
+  /// A block of the main queue has had its turn, and so many of its objects have not earned another.
+  void note_main_swept(std::size_t objects, std::size_t cold);
   /// Tells it whether the main queue has all the memory that it can get.
   void note_main_full(bool is_full);
 
@@ -71,6 +74,7 @@ class Admission {
   std::atomic<float> leavings_needed_{1};
   /// Of the sample: the arrivals in the low half, and those with a ghost in the high one.
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> arrivals_{0};
+  std::atomic<float> cold_share_{0};
 };
 
 }  // namespace farheap::runtime

@@ -157,7 +157,12 @@ bool BlockSweeper::survey(Sweep& sweep) {
   constexpr int kSlices = 3;
   for (int i = 0; i < kSlices; ++i) walk_slice(sweep);
   sweep.prepared = 0;
-  if (sweep.walked_to < sweep.victim.last() || !is_dense(sweep, sweep.hot_bytes)) return false;
+  if (sweep.walked_to < sweep.victim.last()) return false;
+  if (!sweep.victim.early) {
+    const auto cold = std::ranges::count(sweep.left, false, &Candidate::was_hot);
+    store_.admission.note_main_swept(sweep.left.size(), static_cast<std::size_t>(cold));
+  }
+  if (!is_dense(sweep, sweep.hot_bytes)) return false;
   sweep.hot.swap(sweep.left);
   return true;
 }
