@@ -20,6 +20,10 @@ constexpr float kObjectsInColdShare = 8192;
 constexpr float kLeavingsNeededWhenStill = 2.5F;
 constexpr double kLongestProbationToPass = ProbationGauge::kLongestShare / 8;
 
+float place_between(float value, float low, float high) {
+  return std::clamp((value - low) / (high - low), 0.0F, 1.0F);
+}
+
 }  // namespace
 
 Queue Admission::queue_for_returner(std::uint64_t hash, unsigned leavings, std::size_t entry_bytes,
@@ -28,7 +32,7 @@ Queue Admission::queue_for_returner(std::uint64_t hash, unsigned leavings, std::
   const float usual = is_main_full_.load(std::memory_order_relaxed)
                           ? leavings_needed_.load(std::memory_order_relaxed)
                           : 1;
-  const unsigned needed = SizeBias::scale(usual / size_bias.usual_weight(), entry_bytes, luck);
+  const unsigned needed = size_bias.scale(usual, entry_bytes, luck);
   return leavings >= std::min(needed, Ghosts::kMostLeavings) ? Queue::kMain : Queue::kProbation;
 }
 
@@ -37,9 +41,12 @@ void Admission::count_arrival(bool has_ghost) {
   const auto arrivals = static_cast<std::uint32_t>(counts);
   if (arrivals < kArrivalsPerRevision || !arrivals_.compare_exchange_strong(counts, 0)) return;
   const float returns = static_cast<float>(counts >> 32) / static_cast<float>(arrivals);
-  const float stillness = std::min((kReturnsWhenMoving - returns) / (kReturnsWhenMoving - kReturnsWhenStill),
- (kColdWhenMoving - cold_share_) / (kColdWhenMoving - kColdWhenStill));
-  leavings_needed_ = std::lerp(1.0F, kLeavingsNeededWhenStill, std::clamp(stillness, 0.0F, 1.0F));
+  const float returning = place_between(returns, kReturnsWhenStill, kReturnsWhenMoving);
+  const float cooling = place_between(cold_share_, kColdWhenStill, kColdWhenMoving);
+  leavings_needed_ = std::lerp(kLeavingsNeededWhenStill, 1.0F, std::max(returning, cooling));
+  // With two, the main queue goes round half as often, and forgets sooner. But objects that came in
+  // easily then stay too long, unless those that they displace are cold.
+  uses_needed_ = 1 + std::max(1 - returning, cooling);
 }
 
 void Admission::learn(const Tally& tally) {

@@ -50,6 +50,11 @@ class Admission {
   static std::uint16_t luck_of(std::uint64_t hash) {
     return static_cast<std::uint16_t>(hash >> 16);
   }
+  /// For another turn in the main queue.
+  KeepRule rule_for(std::size_t entry_bytes, std::uint16_t random) const {
+    const float usual = uses_needed_.load(std::memory_order_relaxed);
+    return {static_cast<std::uint8_t>(size_bias.scale(usual, entry_bytes, random))};
+  }
   /// Whether probation would spare so few misses that an object need not go there.
   bool lets_pass() const { return lets_pass_.load(std::memory_order_relaxed); }
 
@@ -72,6 +77,7 @@ class Admission {
   std::atomic<bool> lets_pass_{false};
   /// For an object of the usual size.
   std::atomic<float> leavings_needed_{1};
+  std::atomic<float> uses_needed_{1};
   /// Of the sample: the arrivals in the low half, and those with a ghost in the high one.
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> arrivals_{0};
   std::atomic<float> cold_share_{0};

@@ -33,13 +33,9 @@ class SizeBias {
 
   /// A count in proportion to the entry's weight. `random` rounds it up or down, to give the right
   /// mean.
-  static unsigned scale(float count_per_weight, std::size_t entry_bytes, std::uint16_t random) {
-    return static_cast<unsigned>(std::max(count_per_weight * weight_of(entry_bytes), kLeastCount) +
-                                 (static_cast<float>(random) * 0x1p-16F));
-  }
-  KeepRule rule_for(std::size_t entry_bytes, std::uint16_t random) const {
-    return {static_cast<std::uint8_t>(
-        std::min(scale(kUsualUses / usual_weight(), entry_bytes, random), kMostUses))};
+  unsigned scale(float usual_count, std::size_t entry_bytes, std::uint16_t random) const {
+    const float factor = std::clamp(weight_of(entry_bytes) / usual_weight(), kLeastFactor, kMostFactor);
+    return static_cast<unsigned>((usual_count * factor) + (static_cast<float>(random) * 0x1p-16F));
   }
   float usual_weight() const { return usual_weight_.load(std::memory_order_relaxed); }
   /// Learns what is usual from entries that are new. A lost update does no harm.
@@ -53,10 +49,8 @@ class SizeBias {
  private:
   /// Moving this many bytes costs as much as a miss does besides.
   static constexpr float kBytesWorthOneMiss = 2048;
-  static constexpr float kLeastCount = 0.5F;
-  /// With one, the main queue would go round twice as fast, and lose half as much each time.
-  static constexpr float kUsualUses = 2;
-  static constexpr unsigned kMostUses = 6;
+  static constexpr float kLeastFactor = 0.25F;
+  static constexpr float kMostFactor = 3;
   static constexpr float kMemoryEntries = 512;
 
   std::atomic<float> usual_weight_{0.5F};

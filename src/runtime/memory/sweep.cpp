@@ -183,7 +183,7 @@ bool BlockSweeper::survey(Sweep& sweep) {
       sweep.unused_bytes += is_unused(state) ? bytes : 0;
     } else if ((state & State::kAbsent) == 0) {
       const auto random = static_cast<std::uint16_t>((hash >> 16) + salt);
-      rule = sweep.victim.early ? KeepRule{0} : store_.admission.size_bias.rule_for(bytes, random);
+      rule = sweep.victim.early ? KeepRule{0} : store_.admission.rule_for(bytes, random);
     }
     const bool was_hot = rule.is_met_by(state);
     const bool may_leave =
