@@ -1,0 +1,140 @@
+// What becomes of the answers to fetches: each is made an entry, or left in its fetch's tray.
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/pause_point.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/heap/core_space.hpp"
+#include "runtime/heap/fetcher.hpp"
+#include "runtime/tasks/scheduler.hpp"
+
+namespace farheap::runtime {
+
+Queue Fetcher::queue_for(std::uint64_t hash, Access access, std::size_t entry_bytes) {
+  if (access == Access::kOnce) return Queue::kOnce;
+  Ghosts& ghosts = store_.index.ghosts_of(hash);
+  const Queue queue = store_.admission.queue_for(hash, ghosts.leavings_of(hash), entry_bytes);
+  if (queue == Queue::kMain) ghosts.forget(hash);
+  return queue;
+}
+
+void Fetcher::choose_queue(Fetch& fetch, std::size_t value_bytes) {
+  fetch.queue = fetch.bulk
+                    ? Queue::kOnce
+                    : store_.admission.queue_for(fetch.hash, fetch.leavings,
+                                                 Entry::bytes_for(fetch.key.size(), value_bytes));
+}
+
+bool Fetcher::fits_tray(const Fetch& fetch, const client::Answer& answer) {
+  return fetch.tray != nullptr && fetch.queue == Queue::kProbation && answer.exists &&
+         answer.value.size() <= Fetch::kTrayBytes &&
+         !fetch.is_joined.load(std::memory_order_relaxed);
+}
+
+Allocation Fetcher::allocation_for(const Fetch& fetch, std::size_t value_bytes) {
+  return {fetch.queue, Urgency::kReadMiss, fetch.space->index(), fetch.key, value_bytes};
+}
+
+void Fetcher::expect(const client::Read& read) {
+  const auto& fetch = static_cast<const Fetch&>(read);  // NOLINT(*-downcast)
+  const std::array<const void*, 2> lines = {&store_.index.home_of(read.hash), &fetch};
+  prefetch_for_write(&fetch.end);
+  prefetch_for_write(lines[engine_.fetches().may_have_tray(fetch) ? 1 : 0]);
+}
+
+void Fetcher::answered(std::span<const client::Answer> answers, Instant now) {
+  absl::InlinedVector<Arrival, 32> arrivals(answers.size());
+  // Those that become entries come first.
+  std::size_t entries = 0;
+  std::size_t first_for_tray = answers.size();
+  for (const client::Answer& answer : answers) {
+    Fetch& fetch = as_fetch(*answer.read);
+    pause_point("fetch.answered");
+    choose_queue(fetch, answer.value.size());
+    arrivals[fits_tray(fetch, answer) ? --first_for_tray : entries++] = {
+        &fetch, nullptr, answer.exists, answer.value};
+  }
+  for (const Arrival& each : std::span(arrivals).subspan(entries))
+    prefetch_bytes(each.fetch->tray, each.value.size(), true);
+  const std::span staying = std::span(arrivals).first(entries);
+  if (entries > 1) {
+    Log::Appender probation = engine_.append_to(Queue::kProbation);
+    for (auto& [fetch, entry, exists, value] : staying) {
+      if (fetch->queue == Queue::kProbation)
+        entry = probation.try_allocate(fetch->space->index(), fetch->key, value.size());
+    }
+  }
+  for (auto& [fetch, entry, exists, value] : staying) {
+    if (entry != nullptr) continue;
+    store_.index.prefetch_change(fetch->hash);
+    entry = engine_.try_allocate(allocation_for(*fetch, value.size()));
+    if (entry == nullptr) keep_until_room(*std::exchange(fetch, nullptr), exists, value, now);
+  }
+  deliver({arrivals.begin(), std::ranges::remove(arrivals, nullptr, &Arrival::fetch).begin()}, now);
+}
+
+void Fetcher::install(Fetch& fetch, Entry& entry, bool exists, std::string_view value,
+                      Instant now) {
+  deliver(std::array{Arrival{&fetch, &entry, exists, value}}, now);
+  fetch.release();
+}
+
+// A locked instruction waits for every earlier store, so all the copying comes first. Waiters keep
+// taking a fetch's line away, so those are written last.
+void Fetcher::deliver(std::span<const Arrival> arrivals, Instant now) {
+  for (const auto& [fetch, entry, exists, value] : arrivals) {
+    heap_.hooks().see(fetch->container, fetch->key, value);
+    value.copy(entry != nullptr ? entry->value_data() : fetch->tray, value.size());
+  }
+  const PinTable& pins = Scheduler::pins();
+  for (auto next = arrivals.begin(); next != arrivals.end();) {
+    CoreSpace* const space = next->fetch->space;
+    Counters& counters = space->counters(pins);
+    Duration waited{};
+    std::int64_t not_indexed = 0;
+    const auto end = std::find_if(next, arrivals.end(),
+                                  [&](const Arrival& each) { return each.fetch->space != space; });
+    for (const Arrival& each : std::span(next, end)) waited += now - each.fetch->started;
+    add_unshared(counters.miss_ns, waited.count());
+    for (; next != end; ++next) {
+      if (next->entry == nullptr || !try_put_in_index(*next, counters)) ++not_indexed;
+    }
+    if (not_indexed != 0) counters.references -= not_indexed;
+  }
+  for (const Arrival& arrival : arrivals) prefetch_for_write(&arrival.fetch->end);
+  for (const auto& [fetch, entry, exists, value] : arrivals) {
+    if (entry == nullptr) {
+      fetch->tray_bytes = static_cast<std::uint16_t>(value.size());
+      fetch->tray_state.store(TrayState::kFull, std::memory_order_release);
+    }
+    const std::size_t bytes = Entry::bytes_for(fetch->key.size(), value.size());
+    fetch->end.announce(
+        {entry, static_cast<std::uint32_t>(std::min<std::size_t>(bytes, Whereabouts::kMostBytes))});
+  }
+}
+
+[[gnu::always_inline]] inline bool Fetcher::try_put_in_index(const Arrival& arrival,
+                                                             Counters& counters) {
+  const Fetch& fetch = *arrival.fetch;
+  Entry& entry = *arrival.entry;
+  Index::Locked home(store_.index, fetch.hash);
+  Index::Slot* slot = home.find_content(engine_.fetches().content_of(fetch));
+  const CoreSpace& space = *fetch.space;
+  if (slot == nullptr || !space.admits(entry) ||
+      !space.drop_gate().admits_fetch_from(fetch.started)) [[unlikely]] {
+    if (slot != nullptr) home.erase(*slot);
+    Store::discard(entry);
+    return false;
+  }
+  const std::uint64_t content = store_.index.content_of(entry, fetch.hash);
+  if (arrival.exists) space.count_resident(counters, entry);
+  if (fetch.queue == Queue::kMain) home.ghosts().forget(fetch.hash);
+  entry.change_locked(State::kFresh | (arrival.exists ? 0 : State::kAbsent), State::kWriter);
+  slot->store(content, std::memory_order_release);
+  return true;
+}
+
+}  // namespace farheap::runtime
