@@ -70,8 +70,8 @@ class EvictorTest : public testing::Test {
   }
   std::uint64_t add_unsealed(std::uint64_t count, std::uint32_t partition, std::uint32_t state) {
     for (std::uint64_t key = keys_; key < keys_ + count; ++key) {
-      Entry& entry = *store_.log.try_allocate(queue_, Urgency::kNormal, partition,
-                                              space_, bytes_of_key(key), kValueBytes);
+      Entry& entry = *store_.log.try_allocate(queue_, Urgency::kNormal, partition, space_,
+                                              bytes_of_key(key), kValueBytes);
       entry.state = state;
       if (entry.has(State::kDirty)) store_.dirty.set(entry);
       Index::Locked home(store_.index, hash_of(key));

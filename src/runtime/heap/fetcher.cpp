@@ -122,7 +122,7 @@ void Fetcher::start_in_turn(CoreSpace& space, std::span<const Wanted> objects, c
     const std::span some = objects.subspan(first, std::min(objects.size() - first, kStartsAtOnce));
     std::array<Start, kStartsAtOnce> starts;  // NOLINT(*-member-init)
     for (std::size_t i = 0; i < some.size(); ++i) starts[i].lane = lane_for(some[i].hash);
-    reader_.expect(some.front().hash, turn.thread_number, starts.front().lane);
+    reader_.expect(some.front().hash, turn.thread_number, lane_for(some.front().hash));
     start_all(space, some, std::span(starts).first(some.size()), Access::kNormal, turn.now);
     for (std::size_t i = 0; i < some.size(); ++i) {
       const Fetch* fetch = starts[i].fetch;

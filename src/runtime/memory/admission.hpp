@@ -59,7 +59,8 @@ class Admission {
   bool lets_pass() const { return lets_pass_.load(std::memory_order_relaxed); }
 
   void learn(const Tally& tally);
-  /// A block of the main queue has had its turn, and so many of its objects have not earned another.
+  /// A block of the main queue has had its turn, and so many of its objects have not earned
+  /// another.
   void note_main_swept(std::size_t objects, std::size_t cold);
   /// Tells it whether the main queue has all the memory that it can get.
   void note_main_full(bool is_full);

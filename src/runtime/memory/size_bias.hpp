@@ -34,7 +34,8 @@ class SizeBias {
   /// A count in proportion to the entry's weight. `random` rounds it up or down, to give the right
   /// mean.
   unsigned scale(float usual_count, std::size_t entry_bytes, std::uint16_t random) const {
-    const float factor = std::clamp(weight_of(entry_bytes) / usual_weight(), kLeastFactor, kMostFactor);
+    const float factor =
+        std::clamp(weight_of(entry_bytes) / usual_weight(), kLeastFactor, kMostFactor);
     return static_cast<unsigned>((usual_count * factor) + (static_cast<float>(random) * 0x1p-16F));
   }
   float usual_weight() const { return usual_weight_.load(std::memory_order_relaxed); }
