@@ -9,3 +9,6 @@
 **Fix.** None yet. [The docs](../../docs/cli.md#backups) say to raise the quota.
 
 **Test.** `tests/known_bugs/backup-does-not-fit-its-own-quota`, which is expected to fail.
+
+**Tried.** Most of the gap is the leader's rule that the last 0.8% of a quota counts as none. Waiving that for unfinished heaps took a 26.7 MB import from
+108 KB short of its quota to 1 KB short. It then fitted with 60 KB to spare, and not with 8 KB, probably because some credit stays on other servers. Closing the rest needs writes past the quota, so nothing was kept.
