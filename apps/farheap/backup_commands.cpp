@@ -39,12 +39,12 @@ void print_totals(const Access& access, std::FILE* stream, std::string_view verb
 
 }  // namespace
 
-int clone_heap(const Access& access, const HeapName& name, const std::string& clone_name) {
+int clone_heap(const Access& access, const HeapName& name, const std::string& clone_name, std::uint64_t most_bytes_per_s) {
   Original original(look_up_heap(access, name));
   original.heap.clone_name = clone_name;
   const TenantAccess tenant(access, original.tenant);
   runtime::outlast_lost_snapshots([&] {
-    CopyProgress progress(original.footprint_bytes);
+    CopyProgress progress(original.footprint_bytes, most_bytes_per_s);
     runtime::clone_once(original.heap, tenant.options(),
                         [&](auto, HeapImage::Objects objects) { progress.add(objects); });
     progress.erase();
@@ -53,12 +53,12 @@ int clone_heap(const Access& access, const HeapName& name, const std::string& cl
   return kExitOk;
 }
 
-int export_heap(const Access& access, const HeapName& name, const std::string& path) {
+int export_heap(const Access& access, const HeapName& name, const std::string& path, std::uint64_t most_bytes_per_s) {
   const Original original(look_up_heap(access, name));
   const TenantAccess tenant(access, original.tenant);
   const auto write_file = [&] {
     NewFile file(path);
-    CopyProgress progress(original.footprint_bytes);
+    CopyProgress progress(original.footprint_bytes, most_bytes_per_s);
     HeapImage image(original.heap, tenant.options());
     ExportWriter writer(file.get(), path,
                         {original.heap.name, image.pointer_id(), original.footprint_bytes});

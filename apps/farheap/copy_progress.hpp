@@ -8,6 +8,7 @@
 #include <chrono>
 #include <cstdio>
 #include <span>
+#include <thread>
 
 #include "base/clock.hpp"
 #include "base/units.hpp"
@@ -17,7 +18,8 @@ namespace farheap::cli {
 
 class CopyProgress {
  public:
-  explicit CopyProgress(std::uint64_t footprint_bytes) : total_footprint_(footprint_bytes) {}
+  /// Unless `most_bytes_per_s` is zero, `add` sleeps to keep to that.
+  explicit CopyProgress(std::uint64_t footprint_bytes, std::uint64_t most_bytes_per_s = 0) : total_footprint_(footprint_bytes), most_bytes_per_s_(most_bytes_per_s) {}
   CopyProgress(const CopyProgress&) = delete;
   CopyProgress& operator=(const CopyProgress&) = delete;
   ~CopyProgress() { erase(); }
@@ -28,11 +30,17 @@ class CopyProgress {
 
   void add(std::span<const ExportedObject> objects) {
     objects_ += objects.size();
+    const std::uint64_t bytes_before = bytes_;
     for (const auto& [key, value] : objects) {
       bytes_ += key.size() + value.size();
       footprint_ += protocol::footprint(key.size(), value.size());
     }
     using namespace std::chrono_literals;
+    if (most_bytes_per_s_ != 0) {
+      // A stall earns no burst.
+      next_page_at_ = std::max<Instant>(next_page_at_, Clock::now() - 2ms) + std::chrono::nanoseconds((bytes_ - bytes_before) * 1'000'000'000 / most_bytes_per_s_);
+      std::this_thread::sleep_until(next_page_at_);
+    }
     if (Clock::now() - shown_at_ < (on_terminal_ ? 200ms : 2s)) return;
     shown_at_ = Clock::now();
     const std::uint64_t percent = 100 * footprint_ / std::max(total_footprint_, footprint_ + 1);
@@ -49,8 +57,10 @@ class CopyProgress {
  private:
   const bool on_terminal_ = isatty(STDERR_FILENO) != 0;
   const std::uint64_t total_footprint_;
+  const std::uint64_t most_bytes_per_s_;
   const Instant start_ = Clock::now();
   Instant shown_at_ = start_;
+  Instant next_page_at_ = start_;
   std::uint64_t objects_ = 0;
   std::uint64_t bytes_ = 0;
   std::uint64_t footprint_ = 0;

@@ -291,14 +291,16 @@ class Program {
 
     CLI::App& cloner =
         operator_command(parent, "clone", "Copy a heap at one instant, while it serves",
-                         [this] { return clone_heap(access_, heap_, clone_name_); });
+                         [this] { return clone_heap(access_, heap_, clone_name_, copy_rate_); });
     add_heap_name(cloner);
     cloner.add_option("clone", clone_name_, "The new heap's name")->required();
     CLI::App& exporter =
         operator_command(parent, "export", "Write a heap to a file, while it serves",
-                         [this] { return export_heap(access_, heap_, file_); });
+                         [this] { return export_heap(access_, heap_, file_, copy_rate_); });
     add_heap_name(exporter);
     exporter.add_option("file", file_, "It must not exist; - is standard output")->required();
+    for (CLI::App* copier : {&cloner, &exporter})
+      add_size(*copier, "--rate", copy_rate_, "The most to copy in a second, to spare the owner");
     CLI::App& importer = operator_command(parent, "import", "Make a new heap from such a file",
                                           [this] { return import_heap(access_, heap_, file_); });
     importer.add_option("file", file_, "- is standard input")->required();
@@ -366,6 +368,7 @@ class Program {
   std::string settings_file_;
   std::string tenant_;
   std::string clone_name_;
+  std::uint64_t copy_rate_ = 0;
   std::string file_;
   std::string quota_;
   bool foreground_ = false;

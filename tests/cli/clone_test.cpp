@@ -120,6 +120,12 @@ TEST_F(Clone, GivesWayToAHeapThatTookItsNameMeanwhile) {
   EXPECT_EQ(open_small_heap("clone").root<int>("mine").load(), 7);
 }
 
+TEST_F(Clone, KeepsToItsRate) {
+  fill(kValues);
+  const Outcome outcome = farheap({"heap", "clone", "test", "clone", "--rate", "3MB", "--json"});
+  EXPECT_GT(nlohmann::json::parse(outcome.output.substr(outcome.output.find('{')))["seconds"], 1);
+}
+
 const VictimRole kDyingCloner("dying-cloner", [](Progress& /*progress*/, std::uint64_t /*unused*/) {
   const PauseAction action("clone.page", [] { static_cast<void>(std::raise(SIGKILL)); });
   Heap::clone("test", "clone");

@@ -21,23 +21,24 @@ class Clone : public Scenario {
     rig_.declare(flags);
     flags.add("--rate", rate_, "Accesses a second");
     flags.add("--transfers", transfers_per_s_, "Grouped transfers a second");
+    flags.add_bytes("--clone-rate", clone_rate_, "The command's --rate; zero is no limit");
     flags.add("--before", before_, "How long the same load is timed with no clone");
   }
 
   Report run() override {
     return rig_.run({
         .measure = [&](Parent& parent) { return measure(parent); },
-        .answer = [](cluster::LocalCluster& pool, const std::string&) { return run_command(pool); },
+        .answer = [&](cluster::LocalCluster& pool, const std::string&) { return run_command(pool); },
         .shape_pool = [](cluster::ClusterOptions& pool) { pool.server.capacity_bytes *= 2; },
         .bookkeeping_bytes = 2 * Bookkeeping::bytes_for(rig_.data_bytes),
     });
   }
 
-  static Report run_command(cluster::LocalCluster& pool) {
+  Report run_command(cluster::LocalCluster& pool) const {
     const Instant began = Clock::now();
     cluster::ChildProcess command(
         {.command = {cluster::sibling_program("farheap"), "heap", "clone", "main-job", "clone",
-                     "--pool", pool.pool(), "--secret-file", pool.secret_file()},
+                     "--pool", pool.pool(), "--secret-file", pool.secret_file(), "--rate", std::to_string(clone_rate_)},
          .log_file = "/dev/stderr"});
     if (command.wait() != 0) throw Error("the clone failed");
     return Report().set("clone_s", to_seconds(Clock::now() - began));
@@ -121,6 +122,7 @@ class Clone : public Scenario {
   Rig rig_;
   double rate_ = 3.5e6;
   double transfers_per_s_ = 100;
+  std::uint64_t clone_rate_ = 0;
   Duration before_ = std::chrono::seconds(5);
 };
 

@@ -184,7 +184,10 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
     owners_word_ = std::max(owners_word_, saved);
     return {DataStatus::kNotServed};
   }
-  if (snapshots_ && snapshots_->is_frozen()) return {DataStatus::kNotServed};
+  if (snapshots_) [[unlikely]] {
+    if (snapshots_->is_frozen()) return {DataStatus::kNotServed};
+    snapshots_->prefetch(writes);
+  }
   extent_.note_watermark(saved, epochs.shard);
   if (!writes.empty()) {
     extent_.written_in = epochs.shard;

@@ -88,6 +88,19 @@ void ShardSnapshots::discard(Lane& lane, std::unique_ptr<Table> table) {
   lane.discard(std::move(table));
 }
 
+void ShardSnapshots::prefetch(std::span<const ContainerWrite> writes) const {
+  std::vector<Lookup> lookups;
+  lookups.reserve(writes.size());
+  for (const auto& [id, snapshot] : snapshots_) {
+    lookups.clear();
+    for (const auto& [container, write] : writes) {
+      if (const auto part = snapshot.parts.find(container); part != snapshot.parts.end())
+        lookups.push_back({part->second.replaced.get(), write.hash, kCacheLineBytes});
+    }
+    look_up(lookups, LookupFor::kReplacing);
+  }
+}
+
 void ShardSnapshots::before_write(Lane& lane, protocol::ContainerId container, const Table& table,
                                   const Write& write) {
   const Object* old = table.find_or_stray(write.hash, write.key);

@@ -11,11 +11,14 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "server/store/table.hpp"
 
 namespace farheap::server {
+
+struct ContainerWrite;
 
 /// Unique within a server, and never zero.
 using SnapshotId = std::uint64_t;
@@ -44,7 +47,9 @@ class ShardSnapshots {
   std::optional<protocol::Version> cut_of(SnapshotId id) const;
   bool is_frozen() const;
 
-  /// Call these before the table changes.
+  /// Lets the cache misses of `before_write` overlap.
+  void prefetch(std::span<const ContainerWrite> writes) const;
+  /// Call these two before the table changes.
   void before_write(Lane& lane, protocol::ContainerId container, const Table& table,
                     const Write& write);
   void before_removal(Lane& lane, protocol::ContainerId container, const HashedObject& found);
