@@ -39,7 +39,8 @@ void print_totals(const Access& access, std::FILE* stream, std::string_view verb
 
 }  // namespace
 
-int clone_heap(const Access& access, const HeapName& name, const std::string& clone_name, std::uint64_t most_bytes_per_s) {
+int clone_heap(const Access& access, const HeapName& name, const std::string& clone_name,
+               std::uint64_t most_bytes_per_s) {
   Original original(look_up_heap(access, name));
   original.heap.clone_name = clone_name;
   const TenantAccess tenant(access, original.tenant);
@@ -53,7 +54,8 @@ int clone_heap(const Access& access, const HeapName& name, const std::string& cl
   return kExitOk;
 }
 
-int export_heap(const Access& access, const HeapName& name, const std::string& path, std::uint64_t most_bytes_per_s) {
+int export_heap(const Access& access, const HeapName& name, const std::string& path,
+                std::uint64_t most_bytes_per_s) {
   const Original original(look_up_heap(access, name));
   const TenantAccess tenant(access, original.tenant);
   const auto write_file = [&] {

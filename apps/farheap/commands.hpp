@@ -55,8 +55,10 @@ int show_heap(const Access& access, const HeapName& name);
 int remove_heap(const Access& access, const HeapName& name, bool force);
 int accept_loss(const Access& access, const HeapName& name);
 int verify_heap(const Access& access, const HeapName& name);
-int clone_heap(const Access& access, const HeapName& name, const std::string& clone_name, std::uint64_t most_bytes_per_s);
-int export_heap(const Access& access, const HeapName& name, const std::string& path, std::uint64_t most_bytes_per_s);
+int clone_heap(const Access& access, const HeapName& name, const std::string& clone_name,
+               std::uint64_t most_bytes_per_s);
+int export_heap(const Access& access, const HeapName& name, const std::string& path,
+                std::uint64_t most_bytes_per_s);
 /// An empty name means the one in the file.
 int import_heap(const Access& access, const HeapName& wanted, const std::string& path);
 /// Every heap of the pool, unless one is named.

@@ -19,7 +19,8 @@ namespace farheap::cli {
 class CopyProgress {
  public:
   /// Unless `most_bytes_per_s` is zero, `add` sleeps to keep to that.
-  explicit CopyProgress(std::uint64_t footprint_bytes, std::uint64_t most_bytes_per_s = 0) : total_footprint_(footprint_bytes), most_bytes_per_s_(most_bytes_per_s) {}
+  explicit CopyProgress(std::uint64_t footprint_bytes, std::uint64_t most_bytes_per_s = 0)
+      : total_footprint_(footprint_bytes), most_bytes_per_s_(most_bytes_per_s) {}
   CopyProgress(const CopyProgress&) = delete;
   CopyProgress& operator=(const CopyProgress&) = delete;
   ~CopyProgress() { erase(); }
@@ -38,7 +39,9 @@ class CopyProgress {
     using namespace std::chrono_literals;
     if (most_bytes_per_s_ != 0) {
       // A stall earns no burst.
-      next_page_at_ = std::max<Instant>(next_page_at_, Clock::now() - 2ms) + std::chrono::nanoseconds((bytes_ - bytes_before) * 1'000'000'000 / most_bytes_per_s_);
+      next_page_at_ =
+          std::max<Instant>(next_page_at_, Clock::now() - 2ms) +
+          std::chrono::nanoseconds((bytes_ - bytes_before) * 1'000'000'000 / most_bytes_per_s_);
       std::this_thread::sleep_until(next_page_at_);
     }
     if (Clock::now() - shown_at_ < (on_terminal_ ? 200ms : 2s)) return;

@@ -21,7 +21,8 @@
 namespace farheap::protocol {
 
 inline constexpr std::uint64_t kReadersToken = UINT64_MAX;
-/// After either, a server ends the snapshot. Safety rests on neither.
+/// After either, a server ends the snapshot, though the first counts only while an owner is
+/// connected. Safety rests on neither.
 inline constexpr std::chrono::milliseconds kLongestFreeze{200};
 inline constexpr std::chrono::seconds kLongestReaderSilence{30};
 /// Of one shard at a time.

@@ -28,7 +28,8 @@ class Clone : public Scenario {
   Report run() override {
     return rig_.run({
         .measure = [&](Parent& parent) { return measure(parent); },
-        .answer = [&](cluster::LocalCluster& pool, const std::string&) { return run_command(pool); },
+        .answer = [&](cluster::LocalCluster& pool,
+                      const std::string&) { return run_command(pool); },
         .shape_pool = [](cluster::ClusterOptions& pool) { pool.server.capacity_bytes *= 2; },
         .bookkeeping_bytes = 2 * Bookkeeping::bytes_for(rig_.data_bytes),
     });
@@ -38,7 +39,8 @@ class Clone : public Scenario {
     const Instant began = Clock::now();
     cluster::ChildProcess command(
         {.command = {cluster::sibling_program("farheap"), "heap", "clone", "main-job", "clone",
-                     "--pool", pool.pool(), "--secret-file", pool.secret_file(), "--rate", std::to_string(clone_rate_)},
+                     "--pool", pool.pool(), "--secret-file", pool.secret_file(), "--rate",
+                     std::to_string(clone_rate_)},
          .log_file = "/dev/stderr"});
     if (command.wait() != 0) throw Error("the clone failed");
     return Report().set("clone_s", to_seconds(Clock::now() - began));

@@ -99,8 +99,10 @@ void SnapshotReaders::tick(Instant now) {
   for (auto& [connection, reader] : readers_) {
     if (reader.snapshot == 0) continue;
     reader.lacked_room = holdings_.ledger().needs_lent_room();
+    const bool holds_up_owner = now - reader.frozen_at.value_or(now) >= protocol::kLongestFreeze &&
+                                reader.heap->report().owner_connected;
     if (reader.lacked_room || now - reader.heard_at >= protocol::kLongestReaderSilence ||
-        now - reader.frozen_at.value_or(now) >= protocol::kLongestFreeze) {
+        holds_up_owner) {
       end(reader);
     }
   }

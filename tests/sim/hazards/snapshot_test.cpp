@@ -150,6 +150,16 @@ TEST_F(Snapshot, WhoseReaderIsCutOffInTheFreezeHoldsUpSavingOnlyBriefly) {
   EXPECT_EQ(read_to_the_end(), Outcome::kOk);
 }
 
+TEST_F(Snapshot, OfAHeapThatIsNotInUseWaitsForADistantReader) {
+  start({});
+  crash_owner();
+  freeze_and_go_deaf();
+  world.run_for(2 * protocol::kLongestFreeze);
+  heal();
+  world.run_for(50ms);
+  EXPECT_EQ(reader->taken(), Outcome::kOk);
+}
+
 TEST_F(Snapshot, WhoseReaderDiesOrHangsIsFreed) {
   start({});
   for (const bool dies : {true, false}) {
