@@ -152,7 +152,9 @@ bool Background::run_own_work(Instant now) {
     std::exchange(alarm_, nullptr)();
   }
   worked = chores_.poll() || worked;
-  return jobs_.step(now) || worked;
+  if (!jobs_.step(now)) return worked;
+  jobs_worked_at_.store(now, std::memory_order_relaxed);
+  return true;
 }
 
 bool Background::run_errands() {

@@ -42,6 +42,8 @@ class Background {
   transport::EventLoop& loop() { return streams_.loop(); }
   /// Whether this thread's work now takes time from queries.
   bool is_relieved() const { return is_relieved_.load(std::memory_order_relaxed); }
+  /// When a plain job, such as eviction, last did anything.
+  Instant jobs_worked_at() const { return jobs_worked_at_.load(std::memory_order_relaxed); }
 
   /// Makes sure that the job is stepped within a few milliseconds. Nearly free if it already is.
   void keep_awake(Job& job) {
@@ -106,6 +108,7 @@ class Background {
 
   // The thread's own.
   JobList jobs_;
+  std::atomic<Instant> jobs_worked_at_{};
   TaskGroup chores_;
   Actions calls_;
   Instant alarm_at_ = Instant::max();

@@ -108,6 +108,14 @@ TEST_F(DirtyPassTest, AKeeperWithLongTurnsTakesLargerSlices) {
   EXPECT_LT(now - began, 760ms);
 }
 
+TEST_F(DirtyPassTest, TheTaskCanKeepToTheSchedule) {
+  start_with_dirty(200'000);
+  while (!pass.is_done()) {
+    pass.advance(Duty::kWhatIsDue, now += 100us);
+    ASSERT_NEAR(static_cast<double>(saved) / 200'000, (now - began) / 680.0ms, 0.03);
+  }
+}
+
 TEST_F(DirtyPassTest, TheTaskTakesOverFromAKeeperThatLeaves) {
   start_with_dirty(20'000);
   for (int turn = 0; turn < 1'000; ++turn) take_turn(false);

@@ -30,6 +30,10 @@ constexpr Duration kLongestHold = 60s;
 constexpr std::size_t kBudgetBytesPerHeldByte = 32;
 constexpr std::size_t kEntriesPerTurn = 512;
 constexpr std::size_t kObjectsToWarm = 16;
+// A pass at full speed leaves eviction to the program's threads. So while that goes on, a long pass
+// keeps to its schedule, unless erasures are piling up behind it.
+constexpr Duration kLongestBurst = 20ms;
+constexpr Duration kLullInEviction = 1ms;
 constexpr Duration kLongestCallersSleep = 100ms;
 
 }  // namespace
@@ -286,9 +290,10 @@ void Barrier::pass_over_dirty(const SavedContainer* only, ObjectList& unsaved,
       const std::lock_guard lock(lock_);
       unsaved.swap(moved_);
     };
-    const auto duty = [this] {
-      return background_.is_relieved() ? DirtyPass::Duty::kOnlyNeglected
-                                       : DirtyPass::Duty::kEverything;
+    const auto duty = [this, started = Clock::now()] {
+      if (background_.is_relieved()) return DirtyPass::Duty::kOnlyNeglected;
+      const bool program_goes_on = background_.jobs_worked_at() >= std::max(started + kLongestBurst, Clock::now() - kLullInEviction);
+      return program_goes_on && held_.bytes() == 0 ? DirtyPass::Duty::kWhatIsDue : DirtyPass::Duty::kEverything;
     };
     while (true) {
       pass_.advance(duty(), Clock::now());

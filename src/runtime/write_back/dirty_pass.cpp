@@ -25,6 +25,7 @@ constexpr Duration kLagPerStep = 20ms;
 constexpr std::int64_t kMostStepsInATurn = 5;
 constexpr std::size_t kStepsToHelpWith = 2;
 constexpr std::size_t kStepsOfTheTask = 32;
+constexpr std::size_t kStepsOfTheTaskOnSchedule = 8;
 // Between queries, a keeper may get only so far ahead. To fill every gap would send the whole flush
 // in one burst, at the expense of their reads. After a lull as long, it goes at full speed.
 constexpr Duration kLongestLead = 5ms;
@@ -126,6 +127,7 @@ DirtyPass::Part* DirtyPass::most_due(Duty duty, Instant now) {
     Part& part = parts_[index];
     const bool is_neglected = now >= part.kept_at.load() + kLongestNeglect ||
                               now >= part.late_at.load() + (kMostStepsInATurn * kLagPerStep);
+    if (duty == Duty::kWhatIsDue && now < part.due_at.load()) return;
     if (duty == Duty::kOnlyNeglected && !is_neglected) return;
     if (found != nullptr && found->late_at.load() <= part.late_at.load()) return;
     if (const std::unique_lock is_free(part.lock, std::try_to_lock); is_free) found = &part;
@@ -134,7 +136,10 @@ DirtyPass::Part* DirtyPass::most_due(Duty duty, Instant now) {
 }
 
 void DirtyPass::advance(Duty duty, Instant now) {
-  if (Part* part = most_due(duty, now)) try_advance(*part, kStepsOfTheTask);
+  Part* const part = most_due(duty, now);
+  if (part == nullptr) return;
+  const bool has_time = duty == Duty::kWhatIsDue && now < part->late_at.load() + kLagPerStep;
+  try_advance(*part, has_time ? kStepsOfTheTaskOnSchedule : kStepsOfTheTask);
 }
 
 bool DirtyPass::save_if_due(const Turn& turn) {

@@ -2,7 +2,7 @@
 //
 // It deals the dirty cards out by partition. Each partition's keeper saves its part in short
 // slices, on an even schedule. The barrier's own task saves whatever no keeper does: all of it, at
-// full speed, unless that would take a core from the program.
+// full speed, unless that would take a core from the program, or hold up eviction for long.
 #pragma once
 
 #include <atomic>
@@ -25,7 +25,7 @@ class DirtyPass {
   /// What it also saves of the containers that it is not for, where no guard is in the way.
   enum class Extra : std::uint8_t { kNothing, kErasures };
   /// What the barrier's task takes on.
-  enum class Duty : std::uint8_t { kEverything, kOnlyNeglected };
+  enum class Duty : std::uint8_t { kEverything, kWhatIsDue, kOnlyNeglected };
 
   /// `group` is the heap's in the store. Its entries' owners are all `SavedContainer`s. `wake_task`
   /// is called if the pass is ended by any but the barrier's task.
