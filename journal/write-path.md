@@ -54,12 +54,26 @@ The last row is a cost. It keeps steps near 10 and 14 µs with full segments, in
 
 With everything in the cache, values of mixed sizes take 34 ns to checksum and copy with ISA-L and `memcpy`, and 22 in one loop. Reads use the same loop, at 21 for 30.
 
+## Pacing the background thread's flush
+
+With a core of its own, the barrier's task saved everything in 300 to 500 ms. That filled the thread, so query threads had to evict. It now keeps to the keepers' schedule while eviction goes on, and such a flush takes 700 ms.
+These are pairs of 3 s runs in one process, on 7 threads.
+
+| | At full speed | Paced |
+|---|---|---|
+| Tasks flat out, M/s | 15.8, 16.5, 14.6 | 16.4, 17.7, 15.4 |
+| Pipelines flat out, M/s | 19.4 | 21.0 |
+| Tasks at 13 M/s: p99, µs | 1,713, 2,116, 1,811 | 409, 1,342, 153 |
+| Pipelines at 13, 14 and 14 M/s: p99, µs | 209, 1,448, 644 | 2,904, 163, 223 |
+
+Pumping a whole batch in each of that thread's rounds, sending one slice in a round, and keeping loans for a second each moved `all-writes` by under 4%, and were left out.
+
 ## What failed, and wrong guesses
 
 - The first guess was that small pages made sealing slow. Huge ones gained 9 ns of 135.
 - [An earlier trial](stream-roles.md) found that copying before sealing gains nothing, and the mock found that loading ahead does harm. In the job both gain: without loading ahead, sealing took 94 ns for 86.
 - Holding up to 24 lanes at once made loaders spin for 140 ns an object, since their segments mix all shards. A copier now holds nine, and waits only when it can take none.
-- Batches of twice the size gained 12 to 25 ns, but nothing on the background thread. They would double the time for which a small budget's segments wait, so they were left out.
+- Batches of twice the size gained 12 to 25 ns, but nothing on the background thread. They would double the time for which a small budget's segments wait, and one of three such runs at 13 M/s was overloaded, so they were left out.
 - Polling the loop a quarter as often gained 3 ns.
 - A first version of passing a stuck lane by never made a long copy whose lane it had waited for. The program simulator hung in 3 seeds of 200.
 
@@ -72,6 +86,9 @@ A guard takes about 110 ns, and the largest parts are the first touch of the obj
 
 A server inserted a key by searching from the root, descending again for room, and probing again. It now probes once, in the leaf that its lookup found, and loads a leaf whole before rebuilding it.
 Those functions went from 157 to 90 ns. A loader's `put` still waits 210 ns for its bucket, and copying out costs it 220, since all loaders share all lanes.
+
+`bulk-load --preallocate` went from 4.0 M/s, with only the first changes and under `perf`, to 5.6 and 5.8. Sweeping a loader's segment shard by shard (8867c28e) took copying from 220 to 76 ns, but loaded 5.3 and 5.7 M/s, so it was removed.
+Allocating while the bucket loads gave 5.7. The servers take about 550 ns for an insert, so they would stop at about 7 M/s.
 
 ## Disks: no gain
 

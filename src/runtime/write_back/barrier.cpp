@@ -292,8 +292,11 @@ void Barrier::pass_over_dirty(const SavedContainer* only, ObjectList& unsaved,
     };
     const auto duty = [this, started = Clock::now()] {
       if (background_.is_relieved()) return DirtyPass::Duty::kOnlyNeglected;
-      const bool program_goes_on = background_.jobs_worked_at() >= std::max(started + kLongestBurst, Clock::now() - kLullInEviction);
-      return program_goes_on && held_.bytes() == 0 ? DirtyPass::Duty::kWhatIsDue : DirtyPass::Duty::kEverything;
+      const bool program_goes_on =
+          background_.jobs_worked_at() >=
+          std::max(started + kLongestBurst, Clock::now() - kLullInEviction);
+      return program_goes_on && held_.bytes() == 0 ? DirtyPass::Duty::kWhatIsDue
+                                                   : DirtyPass::Duty::kEverything;
     };
     while (true) {
       pass_.advance(duty(), Clock::now());
