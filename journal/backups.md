@@ -32,6 +32,8 @@ The file is checked as it is read, not beforehand. That lets it be a pipe, and t
 
 ## Speed
 
+This is the first version. Both now share the code of [clones](clones.md).
+
 Export reads pages straight from the servers, eight at a time, and keeps nothing resident. Import uses blind puts on up
 to four threads. Each figure is one run on a machine with a load average near 50 on 32 cores, with four servers over
 loopback, so only their sizes mean anything. Every value was checked afterwards.
