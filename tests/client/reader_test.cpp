@@ -10,6 +10,7 @@
 #include <deque>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <thread>
 #include <utility>
@@ -517,14 +518,15 @@ TEST_F(KeptLaneTest, ReadsThatAreQueuedTogetherEachReachTheirOwnServerOnce) {
   wide.set_routes({.servers = {one.route(), other.route()}, .shards = {{1, {0}}, {1, {1}}}});
   std::vector<Read*> batch;
   for (Read& read : reads) {
-    // The first run is more than an inbox holds.
-    read.hash = batch.size() < 50 || batch.size() % 4 == 0 ? 0 : ~std::uint64_t{0};
+    // The last run is more than an inbox holds.
+    read.hash = batch.size() >= 40 || batch.size() % 4 == 0 ? 0 : ~std::uint64_t{0};
     read.lane = lane;
     read.started = now;
     read.retain();
     batch.push_back(&read);
   }
-  wide.enqueue(batch);
+  wide.enqueue(std::span(batch).first(2));  // These open the links.
+  wide.enqueue(std::span(batch).subspan(2));
   for (const Instant end = Clock::now() + 30s; wide.has_work() && Clock::now() < end;) {
     wide.exchange(0, 0, now, {});
     one.serve();
