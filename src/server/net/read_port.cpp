@@ -17,10 +17,6 @@ constexpr std::size_t kMaxWaiting = 512;
 /// About a full turn. A stand-in finds nothing of the port in its cache, so helping sooner costs a
 /// busy server more than it saves.
 constexpr Duration kLongestAbsence = std::chrono::microseconds(35);
-/// Streams fall to workers by chance. One that they make this busy, and so much busier than an idle
-/// neighbour, is helped at once.
-constexpr int kOverworkedPercent = 85;
-constexpr int kUnevenPercent = 8;
 
 }  // namespace
 
@@ -74,12 +70,7 @@ bool ReadPort::serve(Instant now) {
 }
 
 bool ReadPort::stand_in(ReadPort& other, Instant now) {
-  const int level = std::max(kOverworkedPercent, busy_percent_.load(std::memory_order_relaxed) + kUnevenPercent);
-  const bool is_overworked = other.busy_percent_.load(std::memory_order_relaxed) >= level;
-  const auto is_due = [&] {
-    const Instant look_by = other.look_by_.load(std::memory_order_relaxed);
-    return now >= look_by || (is_overworked && look_by != Instant::max());
-  };
+  const auto is_due = [&] { return now >= other.look_by_.load(std::memory_order_relaxed); };
   if (!is_due() || !other.lock_.try_lock()) return false;
   bool found = false;
   if (is_due()) {

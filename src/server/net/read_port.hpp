@@ -38,7 +38,7 @@ class ReadPort {
   void set_busy_percent(std::uint8_t percent);
   /// Answers a few requests, and sends what is due. Returns whether there was any request.
   bool serve(Instant now);
-  /// The same for another worker's port, if nobody has looked at it lately or that worker is overworked.
+  /// The same for another worker's port, if nobody has looked at it lately.
   bool stand_in(ReadPort& other, Instant now);
   /// Before the worker sleeps. Nobody stands in until the next serve().
   /// False if requests are still queued.
