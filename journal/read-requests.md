@@ -102,3 +102,23 @@ Plain threads never do. Two runs each, in turn, with the level at 50%, of `hot-s
 | Their p99 | 154; 147 | 139; 91 |
 
 At 50% it also caught the main job on two servers, whose requests already had three reads. That saved no packets, and took the p99 from 85 to 132 µs. So the level was raised.
+
+## A server of many heaps
+
+With 1,000 heaps, a request keeps a worker busy for 10 µs. By its profile, the send takes 4.9, finding the object 1.5, and finding the channel 0.5. The object is four or five cache misses away. Overlapping one more
+of them would save about 3% of a request, and was not built.
+
+In `server-cores` at half size, one worker is always saturated, and the other often is not. So an idle worker was made to stand in at once for one that is 85% busy, in "Let an idle worker answer at once
+for an overworked one". In five alternate runs each, the server took 92, 63, 104, 110 and 43% of the offered writes, against 89, 96, 100, 74 and 71% without. The next commit removes it.
+
+## What a miss costs now
+
+**The aim is missed.** By profiles of pipelines flat out on eight threads, at 14 to 15 M/s, a miss still costs about 490 ns. Those two are an hour apart, on a host whose speed drifts by a fifth.
+
+| | ns |
+|---|---|
+| The send; the receive | 135; 95 |
+| Opening, joining and sealing; the checksum | 50; 35 |
+| The reader | 175 |
+
+The reader's part is spread over some thirty functions, with none over 25 ns.
