@@ -25,10 +25,10 @@ server::Archive* restore(server::Archive* archive, server::Holdings& holdings) {
 
 ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capacity_bytes,
                        std::size_t page_bytes, const std::vector<std::string>& coordinators,
-                       SimulatedDisk* disk, std::string rack)
+                       SimulatedDisk* disk, const std::string& rack)
     : Process(network, std::move(address)),
       disk_(disk),
-      rack_(rack.empty() ? this->address() : std::move(rack)),
+      rack_(rack.empty() ? this->address() : rack),
       archive_(open_archive(disk)),
       holdings_(archive_ ? archive_->self() : world().id(), {.capacity_bytes = capacity_bytes}),
       gate_(restore(archive_.get(), holdings_)),

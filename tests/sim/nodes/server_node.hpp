@@ -22,7 +22,7 @@ class ServerNode final : public Process, private server::Outputs {
  public:
   ServerNode(Network& network, std::string address, std::uint64_t capacity_bytes,
              std::size_t page_bytes, const std::vector<std::string>& coordinators,
-             SimulatedDisk* disk = nullptr, std::string rack = {});
+             SimulatedDisk* disk = nullptr, const std::string& rack = {});
 
   protocol::ServerId id() const { return holdings_.self(); }
   /// As SIGTERM does. `on_leave` is called, from outside this object, when the process may end.
