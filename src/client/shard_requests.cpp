@@ -31,11 +31,6 @@ bool contains(const ServerSet& servers, ServerId server) {
   return std::ranges::find(servers, server) != servers.end();
 }
 
-/// Whether the leader keeps an ousted copy from which a member may yet mend its corrupt objects.
-bool may_be_mended(const protocol::Shard& shard) {
-  return !shard.lost && !std::ranges::all_of(shard.ousted, protocol::is_released);
-}
-
 bool is_long(const protocol::DataRequest::Body& request) {
   return std::holds_alternative<protocol::CallAgent>(request) ||
          std::holds_alternative<protocol::Scan>(request);

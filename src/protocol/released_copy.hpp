@@ -7,6 +7,8 @@
 // has it.
 #pragma once
 
+#include <algorithm>
+
 #include "protocol/heap_record.hpp"
 
 namespace farheap::protocol {
@@ -22,6 +24,11 @@ inline bool may_be_erased(const OustedCopy& copy) {
 
 inline bool is_released(const OustedCopy& copy) {
   return may_be_erased(copy) && copy.cutoff == kReleasedCutoff;
+}
+
+/// Whether the leader keeps an ousted copy from which a member may yet mend its corrupt objects.
+inline bool may_be_mended(const Shard& shard) {
+  return !shard.lost && !std::ranges::all_of(shard.ousted, is_released);
 }
 
 }  // namespace farheap::protocol

@@ -8,6 +8,7 @@
 #include "client/snapshot/snapshot_core.hpp"
 #include "protocol/checksum.hpp"
 #include "protocol/corrupt_key.hpp"
+#include "protocol/released_copy.hpp"
 
 namespace farheap::client {
 namespace {
@@ -71,6 +72,11 @@ bool SnapshotCore::advance_read(PageRead& read) {
 }
 
 std::exception_ptr SnapshotCore::reason_for_no_copy(const PageRead& read) const {
+  if (read.corrupt.size() > 1 && may_be_mended(record_.shards[read.request.shard])) {
+    return make_error<Unavailable>(fmt::format(
+        "an object in heap '{}' is corrupt, and may yet be mended; try again after its repair",
+        record_.name));
+  }
   if (read.corrupt.size() > 1) {
     return make_error<DataLost>(
         fmt::format("every copy of an object in heap '{}' is corrupt", record_.name));

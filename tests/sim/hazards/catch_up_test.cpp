@@ -169,6 +169,20 @@ TEST_F(MissedDrop, OutlastsTheRollbackOfAnotherDrop) {
   expect_no_return_after([&] { owner->drop(container_of(1)); });
 }
 
+TEST_F(CatchUp, ASnapshotCallsNothingLostThatTheAbsentServerCanMend) {
+  start({.shards = 1});
+  const std::size_t absent = holder(1, 0);
+  ASSERT_TRUE(sim.servers[holder(1, 1)]->corrupt(sim.record().heap, 1));
+  sim.servers[absent]->pause();
+  put(0);
+  ASSERT_TRUE(eventually([&] { return shard(1).members[0].complete(); }));
+  const auto reader = sim.start_reader();
+  reader->read_all();
+  ASSERT_TRUE(eventually([&] { return reader->outcome() != Outcome::kPending; }));
+  EXPECT_EQ(reader->outcome(), Outcome::kUnavailable);
+  sim.servers[absent]->resume();
+}
+
 TEST_F(CatchUp, AnOldDiskIsNotTakenBack) {
   load(kOnDisk);
   const SimulatedDisk::Image old = sim.disk(0)->image();
