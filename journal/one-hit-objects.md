@@ -39,7 +39,8 @@ Each row was switched at random every 17 or 33 ms, within runs of 8 or 15 s. Dif
 | Saving a written one-hit object as its visit ends, with no dirty mark | −2.3, −2.2% | Dropped. We had expected a gain, since it is still in the L1 cache. A sweep saves many more at once. |
 | The same for a turn's worth together | −2.1, −1.5% | Dropped |
 | One lock on the log for a reply; warming it 2 KiB ahead in place of 8; walking a segment with write prefetches | Noise | The first is kept |
-| A socket for each keeper | 0 for pipelines, where it had lost 6%. Tasks lose 12%. | Dropped |
+| Leaving a fetch's line shared until it is announced; loading arrivals' buckets in one loop; a fixed count of lines for each tray | Noise | Dropped |
+| A socket for each keeper | 0 to −4% for pipelines, where it had lost 6%. Tasks lose 12%. | Dropped |
 
 ## Admission
 
@@ -71,7 +72,7 @@ Two faults showed only in the real thing.
 | Before, % | 21.74 | 48.02 | 25.52 | 39.74 | 33.46 | 26.10 | 11.46 | 20.60 |
 | After, % | 21.58 | 47.12 | 25.16 | 39.41 | 33.77 | 26.31 | 11.55 | 20.77 |
 
-The last four are worse by just under a hundredth. That was accepted for half the sweeping, and for the main job, which settles at 18.5% where it had reached 19.3.
+The last four are worse by just under a hundredth. That was accepted for half the sweeping, and for the main job, which misses 18.8% in its first 100 to 200 million accesses, against 19.3, and settles near 18.6.
 
 ## Where the memory goes
 
