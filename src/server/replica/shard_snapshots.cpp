@@ -41,8 +41,8 @@ Listing list_up_to(Lane& lane, protocol::Version cut, const ShardSnapshots::Tabl
 
 // A mend can put an object back in its table after it has been copied aside.
 bool repeats_earlier_key(const std::vector<HashedObject>& objects, std::size_t index) {
-  for (std::size_t other = index; other-- > 0 && objects[other].hash == objects[index].hash;) {
-    if (objects[other].object->key() == objects[index].object->key()) return true;
+  for (std::size_t end = index; end > 0 && objects[end - 1].hash == objects[index].hash; --end) {
+    if (objects[end - 1].object->key() == objects[index].object->key()) return true;
   }
   return false;
 }
