@@ -4,6 +4,7 @@
 
 #include "farheap/ptr.hpp"
 #include "runtime/catalog/object_ids.hpp"
+#include "runtime/heap/core_space.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/interface/space.hpp"
 #include "support/small_heap.hpp"
@@ -30,9 +31,9 @@ class MadeTogetherTest : public SmallHeapTest {
     return objects.heap().shard_of(objects.hash(pointer.key()));
   }
   std::uint64_t fetches_for(std::size_t i) {
-    const std::uint64_t before = heap().stats().total.misses;
+    const std::uint64_t before = runtime::core_of(heap().objects()).stats().misses;
     EXPECT_EQ(numbers_.at(i).load(), i);
-    return heap().stats().total.misses - before;
+    return runtime::core_of(heap().objects()).stats().misses - before;
   }
   /// Far from each other, and in no line.
   static std::size_t start_of_record(std::size_t record) {

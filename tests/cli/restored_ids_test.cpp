@@ -11,6 +11,7 @@
 #include "runtime/catalog/id_blocks.hpp"
 #include "runtime/catalog/spare_copies.hpp"
 #include "runtime/heap/core_heap.hpp"
+#include "runtime/heap/core_space.hpp"
 #include "runtime/interface/open_heap.hpp"
 
 namespace farheap::testing::restored_ids {
@@ -81,6 +82,18 @@ TEST_F(RestoredIds, CollectFollowsThePointersOfEveryLife) {
             2U);
   EXPECT_EQ(Heap::collect("test"), 1U);
   EXPECT_EQ(objects(), live);
+}
+
+TEST_F(RestoredIds, ObjectsAreStillFetchedAheadInTheOrderOfTheirMaking) {
+  std::vector<Ptr<int>> made(8000);
+  for (Ptr<int>& each : made) each = heap().make<int>(7);
+  start_next_life();
+  heap();
+  for (std::size_t i = 5000; i < 7000; i += 100) ASSERT_EQ(made[i].load(), 7);
+  static_cast<void>(made[0].is_local());  // It stops further guesses.
+  const std::uint64_t fetches = runtime::core_of(heap().objects()).stats().misses;
+  EXPECT_EQ(made[7000].load(), 7);
+  EXPECT_EQ(runtime::core_of(heap().objects()).stats().misses, fetches);
 }
 
 TEST_F(RestoredIds, AnOwnerFreesTheObjectsOfEveryLifeAsItsOwnHeaps) {
