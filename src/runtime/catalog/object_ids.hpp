@@ -26,8 +26,7 @@ class ObjectIds {
 
   /// `seed` is that of the objects' container, and `take_run` is as for `IdRuns`.
   Next next(std::uint32_t thread, std::uint64_t seed, std::size_t value_bytes, auto take_run) {
-    const bool is_plain = value_bytes > kLargestNeighbourBytes ||
-                          (scattered_ < kScatteredObjects && scattered_++ < kScatteredObjects);
+    const bool is_plain = value_bytes > kLargestNeighbourBytes || try_scatter();
     const MakingOrder order = is_plain ? MakingOrder::plain() : MakingOrder::by_shard(seed);
     const std::uint64_t position = (is_plain ? plain_ : by_shard_).next(thread, take_run);
     return {order.id_at(position), order.id_at(position + 1)};
@@ -39,6 +38,10 @@ class ObjectIds {
 
  private:
   static_assert(IdRuns::kRunIds % MakingOrder::kPageIds == 0, "a page must have one order");
+
+  bool try_scatter() {
+    return scattered_ < kScatteredObjects && scattered_.fetch_add(1) < kScatteredObjects;
+  }
 
   IdRuns plain_;
   IdRuns by_shard_;

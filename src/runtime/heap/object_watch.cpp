@@ -99,9 +99,12 @@ void ObjectWatch::follow(CoreSpace& objects, std::string_view key, std::size_t v
   Walks::Outcome outcome;
   all.in_each_order(objects, step.id, [&](auto& habits, const MakingOrder& order) {
     if (outcome.is_on_walk) return;
-    habits.neighbours.visit(order, step.id, value_bytes, step.missed);
     outcome = habits.walks.visit(objects, order, step);
-    if (outcome.is_on_walk) all.plain_is_first = order.is_plain();
+    if (outcome.is_on_walk) {
+      all.plain_is_first = order.is_plain();
+    } else {
+      habits.neighbours.visit(order, step.id, value_bytes, step.missed);
+    }
   });
   if (!outcome.has_fetched) return;
   accesses_left = kAccessesAfterFetch;
