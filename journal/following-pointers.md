@@ -57,8 +57,25 @@ So the kernel and the wire take four fifths of a batch, and all of the library's
 
 A lone miss's median runs from 9.6 to 12.6 µs between runs of one binary, and from 9.2 to 12.1 with 0.4.0, probably with the host's placing of the cores. So a few runs cannot compare two versions.
 
+## On an idle machine
+
+Full size, 32 vCPUs, three runs of each version in turn, of 3 to 7 s. Version 0.4.0 was given the scenario.
+
+| | 0.4.0 | After |
+|---|---|---|
+| `chase` flat out, M/s | 1.07, 1.07, 1.08 | 3.58, 3.45, 3.37 |
+| At 3 M/s: p99 in µs (bad seconds of 7) | | 198 (3), 197 (2), 335 (7) |
+| `plain-threads` flat out, M/s | 3.13, 2.89, 2.74 | 3.00, 3.09, 2.96 |
+| At 3 M/s | | Overloaded |
+| `lone-miss`, median of 15 medians (range), µs | 12.2 (10.6 to 17.4) | 12.6 (10.9 to 13.0) |
+| Its bare round trips, likewise | 7.2 | 8.9 |
+
+**Neither target of 3 M/s is met.** `chase` keeps its threads 85% busy there, and its miss ratio was still falling, at 22.7%. Untried: loading a resident record's neighbours into the CPU's cache
+at its first hit, and an eighth query thread.
+
 ## Wrong guesses
 
 - **That the watch is cheap.** It had been, since it ended 64 accesses after a miss. At one miss in 16 it never ends.
 - **That objects which come and go together stay together.** Ghosts are displaced at random, and admission rounds by each key's hash.
+- **That every miss should bring neighbours.** One on a neighbour whose reply was still to come fetched the next record. A test that counts fetches failed now and then, and showed it.
 - **That a batch's serial sends were there to be won.** They are 10 µs of 35, and two designs won about 1 µs between them.

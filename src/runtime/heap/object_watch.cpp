@@ -44,6 +44,11 @@ struct Habits {
   bool plain_is_first = true;
 };
 
+// Such an object is probably a neighbour itself, and its own lie beyond the record.
+bool is_on_its_way(const CoreSpace& objects, std::string_view key) {
+  return Index::is_fetch(objects.heap().engine().store().index.peek(objects.hash(key)));
+}
+
 // The first is the one that missed.
 void fetch_together(CoreSpace& objects, std::span<const std::uint64_t> ids, Access access) {
   Fetcher& fetcher = objects.heap().fetcher();
@@ -74,7 +79,7 @@ bool ObjectWatch::fetch_with_neighbours(CoreSpace& objects, std::string_view key
   all.in_each_order(objects, ids.front(), [&](auto& habits, const MakingOrder& order) {
     habits.neighbours.list(order, ids.front(), ids);
   });
-  if (ids.size() > 1) fetch_together(objects, ids, access);
+  if (ids.size() > 1 && !is_on_its_way(objects, key)) fetch_together(objects, ids, access);
   return all.attention.heeds_miss_in(ids.front() / MakingOrder::kPageIds);
 }
 
