@@ -22,7 +22,8 @@ should still serve its walks. That was not timed. A larger page would split fewe
 Shards are dealt to servers in turn, so a split record nearly always took two requests: 1.15 for each miss. The order now takes every eighth shard in a row. Packets for each access fell from 0.177 to 0.153, in separate runs.
 
 We first meant to record which ranges of IDs have which order. But 0.4.0 may write between two owners, and the record's shard may be lost. Watching in both orders needs no record.
-It doubled the blocks that random accesses fetch by chance, which an old test caught, so the new order starts more warily.
+It doubled the blocks that random accesses fetch by chance, which an old test caught, so the new order starts more warily. That test then still failed once in 100, as IDs now vary with
+the heap. So a fetched block raises the misses that the next needs at once, by three, and no longer by one after it has gone unused.
 
 ## How many to fetch
 

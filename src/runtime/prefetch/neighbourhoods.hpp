@@ -1,7 +1,7 @@
 // Finds the blocks of numbers that a thread is going through in no regular order, as a walk over a
 // tree does with nodes that were made together.
 //
-// A block is fetched whole after a few misses in it. If such blocks then go mostly unused, later
+// A block is fetched whole after a few misses in it. Until much of it has been used, later
 // ones need more misses first. Not thread-safe.
 #pragma once
 
@@ -32,6 +32,7 @@ class Neighbourhoods {
     std::uint64_t items = 0;
     std::uint64_t last_visit = 0;
     bool fetched = false;
+    bool has_paid = false;
   };
 
   Block& start(std::uint64_t number);
