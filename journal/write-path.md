@@ -90,6 +90,11 @@ Those functions went from 157 to 90 ns. A loader's `put` still waits 210 ns for 
 `bulk-load --preallocate` went from 4.0 M/s, with only the first changes and under `perf`, to 5.6 and 5.8. Sweeping a loader's segment shard by shard (8867c28e) took copying from 220 to 76 ns, but loaded 5.3 and 5.7 M/s, so it was removed.
 Allocating while the bucket loads gave 5.7. The servers take about 550 ns for an insert, so they would stop at about 7 M/s.
 
+## The companions
+
+The rest of the runtime changed meanwhile, and the machine's speed drifted by a sixth. `all-writes` went from 6.1 M/s under `perf` to between 6.6 and 7.8, against an aim of 10. `--value 2KiB --rate 2e6` had a p99 of 136 µs in one run of 4 s.
+`churn` flat out made 4.2 and 4.4 M/s, against 4.7 and 4.3. Its median went from 190 to 240 µs, and its flush from 230 to 400 ms or more, before flushes were paced. The cause was not found.
+
 ## Disks: no gain
 
 When all servers share a disk, a hitch stalls them together, and no shard counts as stalled. 22d65c3a also counted a batch that took 10 ms longer than usual, so that eviction moved dirty objects aside.
