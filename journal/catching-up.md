@@ -39,11 +39,15 @@ A server steps out as a whole. If it did so shard by shard, two that share shard
 | Found by | Cause | Change |
 |---|---|---|
 | `CorruptTailInARepair.*` | A substitute knows that a corrupt write was never saved, since the stream never brought it there. The server that replaced it did not. | It asks the substitute, and counts its own old span with that answer. |
-| Reading that change | A substitute with an unsaved drop would seem never to have had the write. | A stretch names such a drop. |
+| 1 seed of 10,000 | A server that joined twice counted what it had only pulled as part of its old span. A snapshot also called that key lost while a mend was due. | It counts what owners and ended fills brought. The snapshot throws `Unavailable`. |
+| Reading the first change | A substitute with an unsaved drop would seem never to have had the write. | A stretch names such a drop. |
 | 1 seed of 4,000 | A copy that catches up keeps what it had corrupt. A read that had found the other copy corrupt waited for it, and threw `DataLost`, though the other had been mended meanwhile. | A read tries both again when the last ousted copy goes. |
 | 4 seeds of 3,000, with snapshots | [A missed drop came back](bugs/missed-drop-comes-back-in-a-rollback.md). | A late drop reaches what unsaved changes keep. |
 | 2 seeds of 12,000 | Evening out sent a pool's one shard to and fro, since a crashed owner's unsaved writes made its server look fuller than the next would be. No open could level it meanwhile. | A server's only copy does not move to one that is no larger. |
 | 1 seed of 400 | The simulator counted no copy of a spoiled disk until all had passed, so it took a right order for the loss of the last copy. | It counts each copy once that has passed. |
+
+If a crashed owner's last write is corrupt at the source, and the server that was catching up is then replaced by a third, that key throws `DataLost` until it is overwritten, as when a repair's target dies.
+Only two ousted copies together could show that the write was never saved, and a fill weighs one at a time.
 
 `farheap_server_repaired_bytes_total` counted growth, so an overwrite was free and any catching up would have looked perfect. It now counts what is pulled.
 

@@ -26,6 +26,7 @@ void ShardCopy::note_filled(std::uint64_t generation, protocol::Epoch since) {
   const std::lock_guard hold(lock_);
   if (generation != generation_) return;
   extent_.since = std::min(extent_.since, since);
+  if (since != 0) newest_in_own_spans_ = newest_;
   log_extent();
 }
 
@@ -55,6 +56,7 @@ void ShardCopy::mark_compared(const protocol::Shard& shard, protocol::ServerId s
   if (standing_ != Standing::kRestored) return;
   standing_ = Standing::kCurrent;
   extent_ = extent;
+  newest_in_own_spans_ = newest_;
   follow_span(shard, self, true);
   log_extent();
   // If the disk was old, it has been used in epochs that it has only just heard of.

@@ -87,8 +87,9 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
     if (shard.epoch != epochs_.shard && (*since == 0 || !stayed)) *since = shard.epoch;
   }
   if (!stayed) {
+    newest_in_own_spans_ =
+        std::max(newest_in_own_spans_, extent_.since == 0 ? newest_ : newest_sent_);
     newest_sent_ = {};
-    newest_before_joining_ = newest_;
   }
   member_ = member;
   if (member && !stayed) extent_.first_word_in = 0;

@@ -458,7 +458,8 @@ class ShardCopy {
   protocol::Version pulled_unsaved_through_;
   protocol::Version owners_word_;
   protocol::Epoch earliest_held_ = UINT64_MAX;  // By the last record.
-  protocol::Version newest_before_joining_;
+  /// A write that is newer than this and `newest_sent_` was only pulled, into none of its spans.
+  protocol::Version newest_in_own_spans_;
   /// Writes up to here may keep objects that a late drop has erased. Its tombstone must outlast
   /// them.
   protocol::Version newest_at_sweep_;

@@ -122,7 +122,7 @@ Applied ShardCopy::give_up_corrupt(Lane& lane, std::uint64_t generation, const D
   if (!found || found->stray) return {};
   if (theirs != nullptr && theirs->write.key != found->object->key()) return {};
   if (with_own_spans) {
-    if (damage.version <= std::max(saved_, newest_before_joining_)) return {};
+    if (damage.version <= std::max({saved_, newest_in_own_spans_, newest_sent_})) return {};
     const Object* kept = find_replaced(damage.container, *found->object);
     if (kept != nullptr && (theirs == nullptr || theirs->write.version < kept->version()))
       return put_back_kept(lane, damage.container, *found, *kept);

@@ -104,6 +104,28 @@ TEST_F(CorruptTailInARepair, GivesWayThoughANewOwnerComesFirst) {
   expect_the_saved_values();
 }
 
+TEST_F(CorruptTailInARepair, GivesWayThoughTheServerThatCatchesUpJoinsTwice) {
+  start({.shards = 1});
+  const std::size_t sleeper = holder(0, 1);
+  sim.servers[sleeper]->pause();
+  put(1);
+  strike();
+  sim.network.reset_streams(server_address(behind));
+  sim.network.block(server_address(sleeper), server_address(behind));
+  sim.servers[sleeper]->resume();
+  ASSERT_TRUE(eventually([&] { return sim.servers[sleeper]->has_corrupt(sim.record().heap, 0); }));
+  hold_repairs();
+  for (const std::size_t silent : {sleeper, behind}) {
+    ServerNode& server = *sim.servers[silent];
+    server.pause();
+    ASSERT_TRUE(
+        eventually([&] { return sim.record().shards[0].find_member(server.id()) == nullptr; }));
+    server.resume();
+  }
+  heal();
+  expect_the_saved_values();
+}
+
 TEST_F(CorruptTailInARepair, IsNotTakenBackIfItMayHaveBeenSaved) {
   start({.shards = 1});
   hold_repairs();
