@@ -91,8 +91,9 @@ These were found in profiles, and not timed apart:
 
 ## Idle threads and a busy server
 
-Threads with time to spare sent every read at once, however busy the server. Now a thread with two or more waiting tasks gathers for the next 250 ms when a reply says that its server is 60% busy.
-Plain threads never do. Two runs each, in turn, with the level at 50%, of `hot-server --clients 2 --cores 10 --rate 2.2e5 --workers 1 --second-workers 1 --background-cores 2 --data 256MiB`:
+Threads with time to spare sent every read at once, however busy the server. Now a thread with two or more waiting tasks gathers for the next 50 ms when a reply says that its server is 60% busy,
+if that link is not a kept one and has under 1.5 reads in a request.
+Plain threads never do. Two runs each, in turn, with the first version of that rule, of `hot-server --clients 2 --cores 10 --rate 2.2e5 --workers 1 --second-workers 1 --background-cores 2 --data 256MiB`:
 
 | | At once | Gathered |
 |---|---|---|
@@ -101,7 +102,8 @@ Plain threads never do. Two runs each, in turn, with the level at 50%, of `hot-s
 | The clients' median, µs | 27; 23 | 37; 36 |
 | Their p99 | 154; 147 | 139; 91 |
 
-At 50% it also caught the main job on two servers, whose requests already had three reads. That saved no packets, and took the p99 from 85 to 132 µs. So the level was raised.
+That version took 50%, 250 ms and any link. It also caught the main job on two servers, whose requests already had three reads. That saved no packets, and took the median at 2 M/s from 32 to 52 µs.
+Raising the level did not help. Nor did counting reads alone, probably because little-used kept links held the rule on. As it is now, that median was 41 and 34 µs, and one run of the table's case had 0.67 cores and a p99 of 92 µs.
 
 ## A server of many heaps
 
@@ -121,4 +123,4 @@ for an overworked one". In five alternate runs each, the server took 92, 63, 104
 | Opening, joining and sealing; the checksum | 50; 35 |
 | The reader | 175 |
 
-The reader's part is spread over some thirty functions, with none over 25 ns.
+The reader's part is spread over some thirty functions, with none over 25 ns. Its hottest instructions read or lock lines that another keeper wrote.

@@ -319,9 +319,9 @@ TEST_F(ReaderTest, ReadsThatGatherDoSoForLongerAtABusyServer) {
   EXPECT_TRUE(leaves_after(1us, 0us));
 }
 
-TEST_F(ReaderTest, APollSaysWhetherItsReplyCameFromABusyServer) {
+TEST_F(ReaderTest, APollSaysWhetherLoneReadsGoToABusyServer) {
   reader.set_routes({.servers = {first.route()}, .shards = {{1, {0}}}});
-  for (const std::uint8_t percent : {40, 80}) {
+  const auto says_so_at = [&](std::uint8_t percent) {
     first.busy_percent = percent;
     start_read();
     Polled polled;
@@ -329,8 +329,13 @@ TEST_F(ReaderTest, APollSaysWhetherItsReplyCameFromABusyServer) {
       first.serve();
       polled = reader.poll_lane(lane, now + kTrip, {});
     }
-    EXPECT_EQ(polled.met_busy_server, percent == 80);
-  }
+    return polled.met_busy_server;
+  };
+  EXPECT_FALSE(says_so_at(40));
+  EXPECT_TRUE(says_so_at(80));
+  reads_at_once = 3;
+  share_of_second(50);
+  EXPECT_FALSE(says_so_at(80));
 }
 
 TEST(LaneChoiceTest, OfThreadsThatKeepMeetingAllButOneMoveUntilTheyGatherOrAreAlone) {

@@ -19,6 +19,8 @@ constexpr Duration kSecondLook = 3us;
 constexpr Duration kLongestLookGap = 30us;
 constexpr int kBusyPercentToGather = 30;
 constexpr int kBusyPercentForTasksToGather = 60;
+// With more in a request, an idle thread's reads would wait and save few packets.
+constexpr float kReadsWorthGathering = 1.5F;
 constexpr Duration kGatherPerPercent = 1us;
 constexpr Duration kLongestGap = 200us;
 constexpr std::size_t kFullRequestReads = 64;
@@ -147,6 +149,7 @@ Polled Link::poll(Instant now, Pace pace) {
     // A reply may be waiting behind the ones just taken, so look again before calling it late.
     if (polled.replied) {
       polled.met_busy_server =
+          sends_lone_reads_.load(std::memory_order_relaxed) &&
           busy_percent_.load(std::memory_order_relaxed) >= kBusyPercentForTasksToGather;
       now = Clock::now();
     } else if (const Instant at = timers_at_.load(std::memory_order_relaxed); now >= at) {
@@ -315,6 +318,7 @@ void Link::publish_state() {
                                    bulk_.size() != 0 ? bulk_may_go_at() : Instant::max());
   const std::size_t queued = urgent_.size() + bulk_.size();
   store_if_changed(sends_often_, mean_gap_ < kLongestGap * 3 / 4);
+  store_if_changed(sends_lone_reads_, !is_kept(lane_) && mean_reads_ < kReadsWorthGathering);
   store_if_changed(has_gathered_, urgent_.size() != 0);
   store_if_changed(receive_at_, std::min(receive_at, timers_at));
   store_if_changed(reply_likely_at_, std::min(likely_at, timers_at));

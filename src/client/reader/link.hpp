@@ -215,6 +215,7 @@ class Link {
   alignas(kCacheLineBytes) std::atomic<bool> has_work_{false};
   std::atomic<bool> expects_several_{false};
   std::atomic<bool> sends_often_{false};
+  std::atomic<bool> sends_lone_reads_{false};
   /// Ordinary reads have left the inboxes, and are still gathering.
   std::atomic<bool> has_gathered_{false};
   std::atomic<Instant> send_at_{Instant::max()};

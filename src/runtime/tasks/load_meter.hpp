@@ -50,7 +50,7 @@ class LoadMeter {
  private:
   static constexpr Duration kLongestStep = std::chrono::microseconds(100);
   static constexpr Duration kWindow = std::chrono::milliseconds(2);
-  static constexpr Duration kBusyServerMemory = std::chrono::milliseconds(250);
+  static constexpr Duration kBusyServerMemory = std::chrono::milliseconds(50);
   /// A link lengthens it by how busy its own server is.
   static constexpr Duration kGatherToSpareAServer = std::chrono::microseconds(16);
   static constexpr double kEasy = 0.3;
