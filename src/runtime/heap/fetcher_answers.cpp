@@ -22,10 +22,10 @@ Queue Fetcher::queue_for(std::uint64_t hash, Access access, std::size_t entry_by
 }
 
 void Fetcher::choose_queue(Fetch& fetch, std::size_t value_bytes) {
-  fetch.queue = fetch.bulk
-                    ? Queue::kOnce
-                    : store_.admission.queue_for(fetch.hash, fetch.leavings,
-                                                 Entry::bytes_for(fetch.key.size(), value_bytes));
+  fetch.queue = fetch.bulk ? Queue::kOnce
+                           : store_.admission.queue_for(
+                                 fetch.hash, fetch.leavings,
+                                 Entry::bytes_for(fetch.key.size(), value_bytes), fetch.luck);
 }
 
 bool Fetcher::fits_tray(const Fetch& fetch, const client::Answer& answer) {
