@@ -301,3 +301,12 @@ The test then killed those, and lost a block with its twin. With a delay of 3 s 
 
 The program got `DataLost`, which is all that is promised once both copies of a shard are gone. The leader cannot keep twins apart: a twin is in the next shard on another pair, so among three servers
 nearly every move would be forbidden, and during a drain there is only one pair. So the tests of lost shards now run in a pool that does not even out, with the same assertions, and the promises name the case, as they did for mirrors.
+
+## Clones
+
+A model that did not write these read them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Backup.AnExportThatFailsLeavesNoFileAndReplacesNone` | It no longer expects the export of a heap in use to fail. | As strict, for the new promise. Its last step still fails after the partial file is made, and `EveryKindIsWholeInACloneAndAnExportOfAHeapInUse` checks the export that now succeeds. |
+| Simulator: `Cloners::audit` | The last snapshot must give `NotFound` if no owner ever made the heap. | As strict. Each case allows one outcome, and the simulator's record chooses the case, not the reader. |

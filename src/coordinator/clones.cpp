@@ -8,6 +8,7 @@
 #include "coordinator/imports.hpp"
 #include "coordinator/ownership.hpp"
 #include "coordinator/space.hpp"
+#include "protocol/unfinished_name.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -74,6 +75,10 @@ HeapReply look_up(Pool& pool, const std::string& tenant, const protocol::FindHea
   const Heap& heap = *heaps.front();
   if (std::string doubt = reason_to_doubt(pool, heap); !doubt.empty())
     return {.verdict = Verdict::kRetry, .message = std::move(doubt)};
+  if (protocol::is_unfinished_name(heap.record.name)) {
+    return {.verdict = Verdict::kInvalid,
+            .message = "the heap is unfinished; wait for the import or clone that is filling it"};
+  }
   HeapReply reply;
   if (request.clone_name) reply = check_new_name(pool, tenant, *request.clone_name);
   if (request.clone_name && reply.verdict == Verdict::kOk) reply = check_room_for_clone(pool, heap);

@@ -1,10 +1,12 @@
 // `Heap::clone` and `farheap heap clone`. tests/sim/hazards/snapshot_test.cpp has more faults.
 #include <csignal>
+#include <cstdlib>
 #include <future>
 
 #include "base/pause_point.hpp"
 #include "cli/shell.hpp"
 #include "farheap/farheap.hpp"
+#include "protocol/object.hpp"
 #include "support/victim.hpp"
 
 namespace farheap::testing::cloning {
@@ -34,6 +36,31 @@ class Clone : public ShellTest {
   }
   std::size_t heap_count() { return farheap({"heap", "list", "--json"}).json().size(); }
 };
+
+const VictimRole kEagerAnalyst("eager-analyst", [](Progress& /*progress*/, std::uint64_t /*unused*/) {
+  Heap::open("clone", {.create = false, .take_over = true}).close();
+  std::_Exit(0);
+});
+
+constexpr const char* kFaultsOfPool = "FAULTS_OF_POOL";
+
+// If a sleep is too short, the copies agree, and the test passes more easily.
+const VictimRole kCutOffRemover("cut-off-remover", [](Progress& /*progress*/, std::uint64_t server) {
+  const PauseAction cut_off("root.marked", [server] {
+    const std::string file = std::getenv(kFaultsOfPool);
+    std::ofstream(file + ".new") << "from=remover to=coordinator-0 block\n"
+                                 << "from=remover to=server-" << server << " block\n";
+    std::filesystem::rename(file + ".new", file);
+    std::this_thread::sleep_for(200ms);
+    std::thread([] {
+      std::this_thread::sleep_for(200ms);
+      static_cast<void>(std::raise(SIGKILL));
+    }).detach();
+  });
+  Heap heap = open_small_heap();
+  heap.remove_root("map");
+  heap.flush();
+});
 
 TEST_F(Clone, HasNothingThatWasWrittenOrClearedAfterItsInstant) {
   fill(kValues);
@@ -118,6 +145,57 @@ TEST_F(Clone, GivesWayToAHeapThatTookItsNameMeanwhile) {
                InvalidArgument);
   EXPECT_EQ(heap_count(), 2U);
   EXPECT_EQ(open_small_heap("clone").root<int>("mine").load(), 7);
+}
+
+TEST_F(Clone, ThatIsUnfinishedCanBeNeitherClonedNorExported) {
+  fill(kValues);
+  clone_beside([&] {
+    for (const auto& listed : farheap({"heap", "list", "--json"}).json()) {
+      if (listed["name"] == "test") continue;
+      for (const char* command : {"clone", "export"}) {
+        EXPECT_THAT(farheap({"heap", command, listed["id"], pool().folder() / "half"}).output,
+                    HasSubstr("is unfinished"));
+      }
+    }
+    EXPECT_EQ(heap_count(), 2U);
+  });
+  expect_clone_as_filled();
+}
+
+TEST_F(Clone, SucceedsThoughAProgramTakesItOverAsSoonAsItHasItsName) {
+  fill(kValues);
+  close_heap();
+  const PauseAction action("clone.named", [] { EXPECT_EQ(Victim(kEagerAnalyst, 0).wait(), 0); });
+  EXPECT_NO_THROW(Heap::clone("test", "clone"));
+  expect_clone_as_filled();
+}
+
+TEST_F(Clone, HasARootWholeOrNotAtAllThoughOnlyOneServerHadItsRemoval) {
+  const cluster::ScratchFolder folder;
+  const std::string faults = folder.path() / "faults";
+  start_pool({.servers = 4, .environment = {"FARHEAP_FAULTS=" + faults}});
+  fill(kValues);
+  close_heap();
+  const nlohmann::json about = farheap({"heap", "show", "test", "--json"}).json();
+  constexpr protocol::ContainerId kRoots = 2;
+  const std::uint64_t seed =
+      protocol::container_seed(std::stoull(about["id"].get<std::string>(), nullptr, 16), kRoots);
+  const protocol::ShardIndex shard = protocol::shard_of(
+      protocol::key_hash(seed, "map"), static_cast<std::uint32_t>(about["shards"].size()));
+  const auto holder = [&](std::size_t copy) {
+    const std::string address = about["shards"][shard]["copies"][copy]["address"];
+    std::size_t index = 0;
+    while (pool().address(NodeKind::kServer, index) != address) ++index;
+    return index;
+  };
+  ::setenv("FARHEAP_NAME", "remover", 1);
+  ::setenv(kFaultsOfPool, faults.c_str(), 1);
+  EXPECT_EQ(Victim(kCutOffRemover, holder(0)).wait(), 128 + SIGKILL);
+  ::unsetenv("FARHEAP_NAME");
+
+  clone_beside([&] { pool().kill(NodeKind::kServer, holder(1)); });
+  Heap clone = Heap::open("clone", {.create = false});
+  for (const std::string& name : clone.root_names()) EXPECT_EQ(clone.root<Map>(name).size(), kValues);
 }
 
 TEST_F(Clone, KeepsToItsRate) {

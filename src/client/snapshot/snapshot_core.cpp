@@ -47,21 +47,25 @@ void SnapshotCore::on_found(const protocol::HeapReply& reply) {
   if (reply.message == protocol::FindHeap::kUnknownTo04) {
     return context_.fail(refusal_by_old("the pool's leader is"));
   }
-  if (reply.verdict == protocol::Verdict::kRetry) return enter(Stage::kPausing);
+  if (reply.verdict == protocol::Verdict::kRetry) return pause();
   if (reply.verdict == protocol::Verdict::kInUse)
     return context_.fail(make_error<InvalidArgument>(reply.message));
   if (reply.verdict != protocol::Verdict::kOk) return context_.fail(error_in(reply));
   if (!reply.record) return find_heap();
   record_ = *reply.record;
   wanted_ = {.name = record_.name, .heap = record_.heap};
-  if (const auto lost = std::ranges::count_if(record_.shards, &protocol::Shard::lost)) {
+  const auto lost = std::ranges::count_if(record_.shards, &protocol::Shard::lost);
+  if (loss_ && (lost > 0 || record_.owner_epoch != closed_by_)) return context_.fail(loss_);
+  if (lost > 0) {
     return context_.fail(
         make_error<DataLost>(fmt::format("every copy of {} of the {} shards of heap '{}' is gone, "
                                          "and their keys would read as absent in a copy",
                                          lost, record_.shards.size(), record_.name)));
   }
   is_confirmed_ = stage_ == Stage::kThawing;
-  if (stage_ == Stage::kFinding) greet();
+  if (stage_ != Stage::kFinding) return;
+  closed_by_ = record_.owner_token == 0 ? record_.owner_epoch : 0;
+  greet();
 }
 
 void SnapshotCore::greet() {
@@ -171,12 +175,12 @@ void SnapshotCore::advance_stage() {
   if (stage_ == Stage::kFinding) return;
   if (stage_ == Stage::kTaken) {
     keep_alive();
-    reads_.remove_if([this](PageRead& read) { return advance_read(read); });
+    reads_.remove_if([this](PageRead& read) { return stage_ == Stage::kTaken && advance_read(read); });
     return;
   }
   if (stage_ == Stage::kPausing) {
-    const Duration pause = std::min(kFirstSnapshotPause * (1 + attempts_), kLongestSnapshotPause);
-    if (!context_.due(stage_began_ + pause)) return;
+    const Duration rest = std::min(kFirstSnapshotPause * (1 + attempts_), kLongestSnapshotPause);
+    if (!context_.due(stage_began_ + rest)) return;
     enter(Stage::kFinding);
     return coordinator_.ask(protocol::Watch{}, [this](const auto& reply) { on_found(reply); });
   }
@@ -213,9 +217,21 @@ void SnapshotCore::try_again(ShardIndex uncovered) {
       "no server with a whole copy of shard {} answers in time, or {} clones and exports of the "
       "heap are under way already",
       uncovered, protocol::kMostSnapshots);
-  while (!peers_.empty()) forget(peers_.begin()->first);
   ++attempts_;
+  pause();
+}
+
+void SnapshotCore::pause() {
+  while (!peers_.empty()) forget(peers_.begin()->first);
   enter(Stage::kPausing);
+}
+
+void SnapshotCore::take_again(std::exception_ptr loss, Instant deadline) {
+  loss_ = std::move(loss);
+  waiter_ = [](const std::exception_ptr& /*error*/) {};
+  deadline_ = deadline;
+  for (PageRead& read : reads_) read.asked = 0;
+  pause();
 }
 
 void SnapshotCore::name_heap(protocol::NameHeap request, Done done) {

@@ -1,7 +1,9 @@
 // The reader's side of protocol/snapshot.hpp, with no I/O, clock, thread or randomness.
 //
 // It is driven as a `SessionCore` is. Each shard is read from any copy that took the snapshot, so
-// it outlasts the owner, the leader and either server. Callbacks must not call back into it.
+// it outlasts the owner, the leader and either server. Every snapshot of a closed heap is the same
+// until that is opened, so there it outlasts both, by taking another. Callbacks must not call back
+// into it.
 #pragma once
 
 #include <list>
@@ -92,6 +94,8 @@ class SnapshotCore {
   void on_stage_answer(protocol::ServerId server, const protocol::DataReply::Body& answer);
   void advance_stage();
   void try_again(protocol::ShardIndex uncovered);
+  void pause();
+  void take_again(std::exception_ptr loss, Instant deadline);
   /// Those that have passed the stage, and are complete members as far as it shows.
   std::vector<protocol::ServerId> copies_of(protocol::ShardIndex shard, Stage stage) const;
   void forget(protocol::ServerId server);
@@ -99,9 +103,11 @@ class SnapshotCore {
 
   // Reading it, in snapshot_reads.cpp.
   void keep_alive();
-  /// Both return whether the read has been called back.
+  /// These three return whether the read has been called back.
   bool advance_read(PageRead& read);
   bool on_page(PageRead& read, const protocol::DataReply::Body& answer, std::string_view frame);
+  bool on_no_copy(const PageRead& read);
+  /// Null if another snapshot may do better.
   std::exception_ptr reason_for_no_copy(const PageRead& read) const;
 
   SessionContext context_;
@@ -114,6 +120,10 @@ class SnapshotCore {
   Instant stage_began_;
   int attempts_ = 0;
   bool is_confirmed_ = false;
+  /// The last owner's epoch, if it had closed the heap before the freeze.
+  protocol::Epoch closed_by_ = 0;
+  /// Why the snapshot has had to be taken again.
+  std::exception_ptr loss_;
   std::set<protocol::ServerId> too_old_;
   std::string trouble_;
   /// Of the taking, and later of the naming.

@@ -24,6 +24,7 @@ void SnapshotCore::scan(const ScanRequest& request, Reply<ScanPage> reply) {
 }
 
 void SnapshotCore::release(protocol::ShardIndex shard) {
+  if (stage_ != Stage::kTaken) return;
   const protocol::DataRequest request{0, protocol::ReleaseShard{shard}};
   for (const auto& [server, peer] : peers_) {
     if (peer.shard_epochs.at(shard) != 0) context_.send(peer.link, protocol::encode(request));
@@ -47,10 +48,7 @@ void SnapshotCore::keep_alive() {
 bool SnapshotCore::advance_read(PageRead& read) {
   std::vector<protocol::ServerId> copies = copies_of(read.request.shard, Stage::kThawing);
   std::erase_if(copies, [&](protocol::ServerId server) { return read.corrupt.contains(server); });
-  if (copies.empty()) {
-    read.reply(reason_for_no_copy(read), {});
-    return true;
-  }
+  if (copies.empty()) return on_no_copy(read);
   if (context_.has_passed(read.deadline)) {
     read.reply(make_error<Unavailable>(fmt::format(
                    "no server answered for shard {} of heap '{}' within {}", read.request.shard,
@@ -87,10 +85,18 @@ std::exception_ptr SnapshotCore::reason_for_no_copy(const PageRead& read) const 
         "changed since the copy began; add a server, or try again when it writes less",
         record_.name));
   }
-  return make_error<SnapshotLost>(
+  return nullptr;
+}
+
+bool SnapshotCore::on_no_copy(const PageRead& read) {
+  const std::exception_ptr reason = reason_for_no_copy(read);
+  const std::exception_ptr loss = make_error<SnapshotLost>(
       fmt::format("every server that had the snapshot of shard {} of heap '{}' has failed, or has "
                   "handed that shard on; try again",
                   read.request.shard, record_.name));
+  const bool gives_up = reason || closed_by_ == 0;
+  gives_up ? read.reply(reason ? reason : loss, {}) : take_again(loss, read.deadline);
+  return gives_up;
 }
 
 bool SnapshotCore::on_page(PageRead& read, const protocol::DataReply::Body& answer,

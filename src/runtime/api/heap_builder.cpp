@@ -109,7 +109,12 @@ void HeapBuilder::finish(std::uint64_t pointer_id,
                          "; the new heap either exists and is whole, or will be removed");
   }
   is_open_ = false;
-  handle_.close();
+  pause_point("clone.named");
+  try {
+    handle_.close();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    // The heap is whole and has its name, so a program may have taken it over already.
+  }
 }
 
 void clone_once(const protocol::FindHeap& heap, const HeapOptions& options,

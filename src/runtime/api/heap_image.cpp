@@ -16,6 +16,7 @@ namespace farheap::runtime {
 namespace {
 
 constexpr std::size_t kShardsReadAtOnce = 8;
+constexpr std::size_t kDecidedPageBytes = 256 * kKiB;
 constexpr int kMostSnapshotTries = 3;
 
 }  // namespace
@@ -78,21 +79,28 @@ HeapImage::~HeapImage() {
   wait_until([&] { return closed.ready(); });
 }
 
+// The two copies of a shard may differ in a write that was in flight, and any page may come from
+// either. So the records that decide what is copied are read only once.
 void HeapImage::read_records() {
+  std::vector<protocol::ContainerId> sources = Catalog::Outline::sources();
+  sources.push_back(GroupJournal::kContainer);
   Writes pieces;
-  Catalog::Outline outline(heap_);
-  std::vector<protocol::ContainerId> containers = Catalog::Outline::sources();
-  containers.push_back(GroupJournal::kContainer);
-  scan(containers, false, [&](protocol::ContainerId container, Objects objects) {
-    for (const auto& [key, value] : objects) {
-      if (container == GroupJournal::kContainer) pieces.emplace(key, value);
-      outline.add(container, key, value);
-    }
+  scan(sources, false, [&](protocol::ContainerId container, Objects objects) {
+    Writes& records = container == GroupJournal::kContainer ? pieces : decided_[container];
+    for (const auto& [key, value] : objects) records.emplace(key, value);
   });
+  if (!pieces.empty()) read_journal(pieces);
+  Catalog::Outline outline(heap_);
+  for (const auto& [container, records] : decided_) {
+    for (const auto& [key, value] : records) {
+      if (value) outline.add(container, key, *value);
+    }
+  }
   pointer_id_ = outline.pointer_id;
   containers_ = std::move(outline.lasting_containers);
-  std::erase(containers_, GroupJournal::kContainer);
-  if (!pieces.empty()) read_journal(pieces);
+  std::erase_if(decided_,
+                [this](const auto& entry) { return std::ranges::count(containers_, entry.first) == 0; });
+  for (const protocol::ContainerId source : sources) std::erase(containers_, source);
 }
 
 void HeapImage::read_journal(const Writes& pieces) {
@@ -106,29 +114,32 @@ void HeapImage::read_journal(const Writes& pieces) {
       GroupJournal(heap_, shard_count_, 0)
           .records({read_piece, is_lost, is_kept_after, succession_.last_move});
   GroupJournal::for_each_write(records, [this](const protocol::WriteRecord& write) {
-    unfinished_group_[write.container][std::string(write.key)] =
+    decided_[write.container][std::string(write.key)] =
         write.erased ? std::nullopt : std::optional<std::string>(write.value);
-  });
-  std::erase_if(unfinished_group_, [this](const auto& entry) {
-    return std::ranges::count(containers_, entry.first) == 0;
   });
 }
 
 void HeapImage::for_each_page(VisitPage visit) {
   std::vector<client::ScannedObject> page;
   scan(containers_, true, [&](protocol::ContainerId container, Objects objects) {
-    const auto writes = unfinished_group_.find(container);
-    if (writes == unfinished_group_.end()) return visit(container, objects);
+    const auto writes = decided_.find(container);
+    if (writes == decided_.end()) return visit(container, objects);
     page.assign(objects.begin(), objects.end());
     std::erase_if(page, [&](const auto& object) { return writes->second.contains(object.key); });
     visit(container, page);
   });
-  for (const auto& [container, writes] : unfinished_group_) {
+  for (const auto& [container, writes] : decided_) {
     page.clear();
+    std::size_t bytes = 0;
     for (const auto& [key, value] : writes) {
-      if (value) page.push_back({key, *value});
+      if (!value) continue;
+      page.push_back({key, *value});
+      bytes += key.size() + value->size();
+      if (bytes < kDecidedPageBytes) continue;
+      visit(container, std::exchange(page, {}));
+      bytes = 0;
     }
-    visit(container, page);
+    if (!page.empty()) visit(container, page);
   }
 }
 

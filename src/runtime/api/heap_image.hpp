@@ -58,8 +58,9 @@ class HeapImage {
   std::uint32_t shard_count_ = 0;
   client::Succession succession_;
   std::uint64_t pointer_id_ = 0;
-  std::vector<protocol::ContainerId> containers_;
-  std::map<protocol::ContainerId, Writes> unfinished_group_;
+  std::vector<protocol::ContainerId> containers_;  // Those that are still to be read.
+  /// The catalog's records and the unfinished group's writes. They hide whatever a scan finds.
+  std::map<protocol::ContainerId, Writes> decided_;
 };
 
 /// Calls `copy` again, a few times, while it loses its snapshot.

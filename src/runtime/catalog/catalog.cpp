@@ -339,7 +339,8 @@ void Catalog::remove_container(std::string_view name, Space& space, FunctionRef<
   if (const auto attachment = space.attachment()) attachment->before_removal();
   put_first_unpaid(unwrap(garbage_), bytes_of(space.id()), name);  // Freeing works in a full pool.
   heap_.save_queued();  // A mark on a named root means nothing.
-  unname();             // The last step that may fail.
+  pause_point("root.marked");
+  unname();  // The last step that may fail.
   pause_point("root.unnamed");
   free_container(space);
 }

@@ -8,13 +8,28 @@ namespace {
 class Snapshot : public Hazard {
  protected:
   void take() {
+    note_saved();
+    start_reader();
+  }
+  void note_saved() {
     saved.clear();
     for (Key key = 0; owner != nullptr && key < 2 * kKeys; ++key) {
       if (const Value value = get(key)) saved[key] = *value;
     }
+  }
+  void start_reader() {
     reader = sim.start_reader();
     eventually([&] { return reader->taken() != Outcome::kPending; });
     ASSERT_EQ(reader->taken(), Outcome::kOk) << reader->message();
+  }
+  void close_and_take() {
+    note_saved();
+    ASSERT_EQ(await(owner->close(false)), Outcome::kOk);
+    start_reader();
+  }
+  void cut_all_power() {
+    for (const std::size_t server : {0, 1, 2}) sim.cut_power(server);
+    for (const std::size_t server : {0, 1, 2}) sim.start_server(server);
   }
   Outcome read_to_the_end() {
     reader->read_all();
@@ -132,11 +147,53 @@ TEST_F(Snapshot, FailsAfterAPowerCutAndAnotherSucceeds) {
   start({.disks = 3});
   take();
   change_everything();
-  for (const std::size_t server : {0, 1, 2}) sim.cut_power(server);
-  for (const std::size_t server : {0, 1, 2}) sim.start_server(server);
+  cut_all_power();
   EXPECT_EQ(read_to_the_end(), Outcome::kUnavailable);
   take();
   expect_as_taken();
+}
+
+TEST_F(Snapshot, OfAClosedHeapGoesOnAfterEachPowerCut) {
+  start({.disks = 3});
+  close_and_take();
+  reader->read_all(5s);
+  for (int cuts = 0; cuts < 4; ++cuts) {
+    cut_all_power();
+    world.run_for(3s);
+  }
+  eventually([&] { return reader->outcome() != Outcome::kPending; });
+  EXPECT_EQ(reader->outcome(), Outcome::kOk) << reader->message();
+  EXPECT_TRUE(reader->found() == saved);
+}
+
+TEST_F(Snapshot, OfAClosedHeapFollowsItsShardsToOtherServers) {
+  start({.servers = 2, .capacity_bytes = kMiB});
+  close_and_take();
+  for (int added = 0; added < 2; ++added) sim.add_server(kMiB);
+  world.run_for(1s);
+  for (const std::size_t server : {0, 1}) sim.drain(server, true);
+  world.run_for(20s);
+  for (const std::size_t server : {0, 1}) sim.kill(server);
+  expect_as_taken();
+}
+
+TEST_F(Snapshot, OfAClosedHeapDoesNotGoOnOnceThatHasBeenOpened) {
+  start({.disks = 3});
+  close_and_take();
+  reopen();
+  change_everything();
+  ASSERT_EQ(await(owner->close(false)), Outcome::kOk);
+  cut_all_power();
+  EXPECT_EQ(read_to_the_end(), Outcome::kUnavailable);
+}
+
+TEST_F(Snapshot, OfAHeapThatWasClosedOnlyLaterDoesNotGoOn) {
+  start({.disks = 3});
+  take();
+  change_everything();
+  ASSERT_EQ(await(owner->close(false)), Outcome::kOk);
+  cut_all_power();
+  EXPECT_EQ(read_to_the_end(), Outcome::kUnavailable);
 }
 
 TEST_F(Snapshot, WhoseReaderIsCutOffInTheFreezeHoldsUpSavingOnlyBriefly) {
