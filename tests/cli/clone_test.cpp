@@ -37,15 +37,17 @@ class Clone : public ShellTest {
   std::size_t heap_count() { return farheap({"heap", "list", "--json"}).json().size(); }
 };
 
-const VictimRole kEagerAnalyst("eager-analyst", [](Progress& /*progress*/, std::uint64_t /*unused*/) {
-  Heap::open("clone", {.create = false, .take_over = true}).close();
-  std::_Exit(0);
-});
+const VictimRole kEagerAnalyst("eager-analyst",
+                               [](Progress& /*progress*/, std::uint64_t /*unused*/) {
+                                 Heap::open("clone", {.create = false, .take_over = true}).close();
+                                 std::_Exit(0);
+                               });
 
 constexpr const char* kFaultsOfPool = "FAULTS_OF_POOL";
 
 // If a sleep is too short, the copies agree, and the test passes more easily.
-const VictimRole kCutOffRemover("cut-off-remover", [](Progress& /*progress*/, std::uint64_t server) {
+const VictimRole kCutOffRemover("cut-off-remover", [](Progress& /*progress*/,
+                                                      std::uint64_t server) {
   const PauseAction cut_off("root.marked", [server] {
     const std::string file = std::getenv(kFaultsOfPool);
     std::ofstream(file + ".new") << "from=remover to=coordinator-0 block\n"
@@ -195,7 +197,8 @@ TEST_F(Clone, HasARootWholeOrNotAtAllThoughOnlyOneServerHadItsRemoval) {
 
   clone_beside([&] { pool().kill(NodeKind::kServer, holder(1)); });
   Heap clone = Heap::open("clone", {.create = false});
-  for (const std::string& name : clone.root_names()) EXPECT_EQ(clone.root<Map>(name).size(), kValues);
+  for (const std::string& name : clone.root_names())
+    EXPECT_EQ(clone.root<Map>(name).size(), kValues);
 }
 
 TEST_F(Clone, KeepsToItsRate) {

@@ -1,7 +1,8 @@
-// A snapshot beside writes that arrive out of order, as they do after a refusal.
+// A snapshot beside writes that arrive out of order, as they do after a refusal, and corrupt keys.
 #include <gmock/gmock.h>
 
 #include "protocol/container_drop.hpp"
+#include "protocol/corrupt_key.hpp"
 #include "replica_fixture.hpp"
 
 namespace farheap::server {
@@ -22,6 +23,12 @@ class SnapshotTest : public ReplicaTest {
   Change drop_through(std::uint64_t number) const {
     protocol::ContainerDrop drop{kContainer, {record.owner_epoch, number}};
     return {drop.key_in(kHeap, 0, 1), std::nullopt, protocol::kDropsContainer};
+  }
+  /// As failing memory would. A mask of one bit can be guessed.
+  void spoil_key(std::string_view key, char mask) {
+    const Table& table = *server(1).holdings.find(kHeap)->shard(0).held()->find(kContainer);
+    const std::string_view stored = table.find(table.hash_of(key), key)->key();
+    *const_cast<char*>(stored.data()) ^= mask;  // NOLINT(*-const-cast)
   }
   void expect_as_frozen() {
     std::vector<std::string_view> values;
@@ -48,6 +55,27 @@ TEST_F(SnapshotTest, KeepsWhatALateDropSweepsOut) {
   run_for(std::chrono::milliseconds(100));
   ASSERT_EQ(owner.read("a"), std::nullopt);
   expect_as_frozen();
+}
+
+TEST_F(SnapshotTest, GuessesAKeyWithOneFlippedBitInADroppedTable) {
+  spoil_key("a", 0x10);
+  owner.write(3, {drop_through(2)});
+  owner.write(4, {}, 3);
+  expect_as_frozen();
+}
+
+TEST_F(SnapshotTest, DoesNotPassOverACorruptKey) {
+  spoil_key("a", 0x55);
+  auto reply = reader.ask(protocol::Scan{0, kContainer});
+  if (const auto* page = std::get_if<protocol::ScanResult>(&reply))
+    reply = reader.ask(protocol::Scan{0, kContainer, page->next_hash.value_or(0)});
+  EXPECT_EQ(std::get<protocol::Refusal>(reply).reason, protocol::kCorruptKeyReason);
+}
+
+TEST_F(SnapshotTest, EndsWhenAWriteReplacesAnObjectWithACorruptKey) {
+  spoil_key("a", 0x55);
+  EXPECT_EQ(owner.write(3, {{"a", "later"}}), Status::kOk);
+  EXPECT_EQ(reader.status_of(protocol::Scan{0, kContainer}), Status::kStale);
 }
 
 }  // namespace

@@ -175,7 +175,8 @@ void SnapshotCore::advance_stage() {
   if (stage_ == Stage::kFinding) return;
   if (stage_ == Stage::kTaken) {
     keep_alive();
-    reads_.remove_if([this](PageRead& read) { return stage_ == Stage::kTaken && advance_read(read); });
+    reads_.remove_if(
+        [this](PageRead& read) { return stage_ == Stage::kTaken && advance_read(read); });
     return;
   }
   if (stage_ == Stage::kPausing) {

@@ -98,8 +98,9 @@ void HeapImage::read_records() {
   }
   pointer_id_ = outline.pointer_id;
   containers_ = std::move(outline.lasting_containers);
-  std::erase_if(decided_,
-                [this](const auto& entry) { return std::ranges::count(containers_, entry.first) == 0; });
+  std::erase_if(decided_, [this](const auto& entry) {
+    return std::ranges::count(containers_, entry.first) == 0;
+  });
   for (const protocol::ContainerId source : sources) std::erase(containers_, source);
 }
 
