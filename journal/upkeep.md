@@ -38,7 +38,7 @@ So the tail is backlog, and what counts is how fast one is worked off. The recor
 | A batch touches each object's first line before any visit | Tasks +1 to 2%, in most runs | | Kept |
 | A stall of all threads makes no keeper late | Nothing | Better in one run, and worse in another | Kept, for the visits that it does not take back |
 | A busy thread starts new tasks' fetches before older tasks' local visits | Tasks −12% | No better at 9 or 11 M/s | Committed as "Start a backlog's fetches before its local visits", and removed by the next commit |
-| The background thread's flush keeps to the keepers' schedule | Either way | Nothing in 12 s. Shorter runs had seemed to gain, since each run's first second is its worst. A flush took 700 ms in place of 300. | Dropped |
+| The background thread's flush keeps to the keepers' schedule | Either way | Nothing in 12 s. Shorter runs had seemed to gain, since each run's first second is its worst. A flush took 700 ms in place of 300. | Dropped here. A later form, "Keep a long flush to its schedule while eviction goes on", gained and is kept. |
 | Checking all waiting tasks, and loading their stacks, before running any | Nothing | | Dropped |
 | Loading contended keys just ahead, or counting fewer keys as contended | Nothing | | Dropped |
 | Loading a value's later lines only for reading | −2% | | Dropped |
@@ -53,7 +53,26 @@ So the tail is backlog, and what counts is how fast one is worked off. The recor
 - Storms of repeated reads, or of threads serving a slow keeper's lane. There were about 100 repeats and restarts a second. Making idle threads wait twice as long to help changed nothing.
 - That a query's wait for the core could hide in its wait for the pool. It takes one more switch and one more round for each query, which is capacity that a backlog needs.
 
+## On a machine that ran nothing else
+
+Its host was in slow spells for most of these runs, which lasted 5 s each. Switching within each run confirmed the cause.
+
+| Tasks, three runs | Keepers evict | The background thread evicts |
+|---|---|---|
+| Flat out, M/s | 8.7, 7.7, 8.6 | 9.6, 8.5, 9.4 |
+| Queries of 200 to 400 µs at 8 M/s, % | 29.2, 1.4, 12.6 | 15.6, 1.0, 6.1 |
+
+The two versions then differ by less than the host does. These are two comparisons, each of three runs in turn.
+
+| Tasks | 0.4.0 | This version |
+|---|---|---|
+| Flat out, M/s | 11.4, 5.6, 11.9; 8.4, 8.6, 12.0 | 10.2, 10.3, 9.0; 9.6, 8.5, 9.4 |
+| p99 at 7 M/s, µs | 178, overloaded, 142; 423, 211, 188 | 236, 15,806, 8,277; 289, 1,293, 243 |
+
 ## Still missed
+
+**Tasks are not shown to have their slack back.** Their p99 at 7 M/s was worse than that of 0.4.0 in four pairs of six, and never within 200 µs. On the shared machine they made 13.1 to 17.2 M/s flat out,
+against 14.3 to 15.0, where the aim was 1.4 times. With stalls at 10 M/s, the best of three runs had a p99 of 222 µs with tasks, and 201 with pipelines.
 
 `dependent-batches` had a p99 of about 300 µs at both 4 and 6 M/s. A tenth of its queries make four trips, and a trip takes 40 to 50 µs, of which about 26 are between the send and the receive.
 No switch of gathering or polling moved its mean by more than 2 µs.
