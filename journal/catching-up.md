@@ -46,8 +46,8 @@ A server steps out as a whole. If it did so shard by shard, two that share shard
 | 2 seeds of 12,000 | Evening out sent a pool's one shard to and fro, since a crashed owner's unsaved writes made its server look fuller than the next would be. No open could level it meanwhile. | A server's only copy does not move to one that is no larger. |
 | 1 seed of 400 | The simulator counted no copy of a spoiled disk until all had passed, so it took a right order for the loss of the last copy. | It counts each copy once that has passed. |
 
-If a crashed owner's last write is corrupt at the source, and the server that was catching up is then replaced by a third, that key throws `DataLost` until it is overwritten, as when a repair's target dies.
-Only two ousted copies together could show that the write was never saved, and a fill weighs one at a time.
+A model that did not write this ran 8,000 fresh seeds with `--absences`, and four failed. They and a reading led to three more fixes: [a corrupt unsaved write](bugs/corrupt-unsaved-write-costs-the-saved-value.md#when-no-one-copy-knows),
+[a forgotten mend](bugs/put-off-mend-is-forgotten.md) and [a sound disk that was taken for an old one](bugs/sound-disk-is-taken-for-an-old-one.md).
 
 `farheap_server_repaired_bytes_total` counted growth, so an overwrite was free and any catching up would have looked perfect. It now counts what is pulled.
 

@@ -41,3 +41,15 @@ Nothing was taken back if the source could not pass the older value in the same 
 **Test.** `CorruptTailInARepair.GivesWayThoughBothValuesExceedAFrame`.
 
 **Tried and failed.** Taking a write back as soon as one older value arrives was ruled out on reading. A later page may bring a newer one.
+
+## When no one copy knows
+
+A returning server displaces its substitute, which alone knew that the write was unsaved. If it then died or was replaced, the next member asked each ousted copy, found none that was whole, and the key was lost.
+A server that was whole by itself lost it too, if there was no other copy to ask (one seed of 8,000).
+
+**Fix.** A fill adds up the epochs in which the write cannot have been saved: the spans of each copy that lacks it, its own included, and every epoch before an owner sent one of them a lower watermark.
+If those reach the epoch since which this member has taken no write, it goes back to the value that the source kept. This replaces the rule for its own span and one twin's.
+
+**Test.** `CorruptTailInACatchUp.*`.
+
+**Tried and failed.** Spans alone, with the newest of the twins' values, were ruled out on reading. That needs the returned server's word, and it may be dead, or have pulled the corrupt write itself.

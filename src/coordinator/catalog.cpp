@@ -10,6 +10,7 @@
 #include "base/check.hpp"
 #include "coordinator/spans.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/disk_id.hpp"
 #include "protocol/handed_record.hpp"
 
 namespace farheap::coordinator {
@@ -331,6 +332,12 @@ StoreEntry Catalog::seal(Heap& heap) {
           std::ranges::any_of(shard.members, serves)) {
         detach_released_copies(shard);
       }
+      // A disk is old if it lacks a write of a shard epoch that began within its span.
+      const auto outlasts_epoch = [&](const protocol::OustedCopy& copy) {
+        return protocol::has_disk(copy.server) && copy.until > shard.epoch;
+      };
+      if (record.owner_token != 0 && std::ranges::any_of(shard.ousted, outlasts_epoch))
+        shard.epoch = record.epoch;
       for_each_holder(shard, [&](ServerId id) { named.insert(id); });
     }
     std::erase_if(heap.unseen_since,

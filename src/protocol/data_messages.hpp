@@ -308,6 +308,10 @@ struct PullNewer {
 /// below `until_hash`. The source must be at exactly the shard epoch. The last page's `next` is
 /// `until_hash`.
 struct PullStretch {
+  /// A page's `next_container` is this plus a shard epoch: its watermark covers every write that
+  /// was saved before that epoch. A server of release 0.4 gives less.
+  static constexpr ContainerId kEpochMark = ContainerId{3} << 62;
+
   Pull from;
   std::optional<std::uint64_t> until_hash;  // Empty for the end of the shard.
   FARHEAP_FIELDS(from, until_hash)

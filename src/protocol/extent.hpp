@@ -20,14 +20,15 @@ struct Extent {
   /// No write under its watermark was saved, and none at all was taken, in a later shard epoch.
   std::uint64_t saved_in = 0;
   std::uint64_t written_in = 0;
-  /// The first watermark that an owner sent it as a member. It covers all earlier epochs.
+  /// The first watermark that an owner sent it as a member, or since its twin was ousted, and the
+  /// last epoch in which it was sent. It covers all earlier epochs.
   std::uint64_t first_word_in = 0;
   Version first_word;
 
   /// For a watermark from the owner, before the writes that came with it.
   void note_watermark(Version saved, std::uint64_t shard_epoch) {
     if (saved.owner_epoch == 0) return;
-    if (first_word_in == 0) {
+    if (first_word_in == 0 || saved == first_word) {
       first_word_in = shard_epoch;
       first_word = saved;
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/damage_note.hpp"
+#include "protocol/returned_copy.hpp"
 
 namespace farheap::server {
 
@@ -12,25 +13,30 @@ bool FillBoard::follow(const std::shared_ptr<HeapCopy>& heap, const protocol::He
   bool began = false;
   for (protocol::ShardIndex index = 0; index < heap->shard_count(); ++index) {
     const std::uint64_t generation = heap->shard(index).progress().generation;
-    std::deque<Damage> put_off;
-    if (const auto running = fills_.find({record.heap, index}); running != fills_.end()) {
+    const Name name{record.heap, index};
+    if (const auto running = fills_.find(name); running != fills_.end()) {
       if (running->second->generation == generation) continue;
       running->second->ended = true;
       // No worker claims a fill that is done.
-      if (running->second->state == protocol::FillState::kDone) put_off = running->second->put_off;
+      if (running->second->state == protocol::FillState::kDone) {
+        for (const Damage& damage : running->second->put_off) unmended_[name].push_back(damage);
+      }
       fills_.erase(running);
     }
     const protocol::Member* member =
         record.removed ? nullptr : record.shards[index].find_member(self);
-    if (member == nullptr || heap->shard(index).held() == nullptr) continue;
+    const bool is_held = !record.removed && heap->shard(index).held() != nullptr;
+    const bool is_complete = member != nullptr && member->complete();
+    // An uneven shard may never be complete unless a server gives up its copy.
+    if (!is_held || (!is_complete && may_be_uneven(record.shards[index]))) unmended_.erase(name);
+    if (member == nullptr || !is_held) continue;
     const std::string* address = record.address_of(member->source);
-    if (member->complete() ? put_off.empty() : address == nullptr) continue;
+    if (is_complete ? !unmended_.contains(name) : address == nullptr) continue;
     Fill& fill = *waiting_.emplace_back(
         new Fill{heap, index, *member, address != nullptr ? *address : "", generation});
-    fill.only_mends = fill.pulled_all = member->complete();
-    fill.has_put_off = !put_off.empty();
-    fill.put_off = std::move(put_off);
-    fills_[{record.heap, index}] = waiting_.back();
+    fill.only_mends = fill.pulled_all = is_complete;
+    if (is_complete) fill.put_off = unmended_.at(name);
+    fills_[name] = waiting_.back();
     began = true;
   }
   std::erase_if(waiting_, [](const auto& fill) { return fill->ended.load(); });
@@ -48,7 +54,9 @@ void FillBoard::add(std::shared_ptr<Fill> fill) {
 
 void FillBoard::remove(const Fill& fill) {
   const std::lock_guard hold(mutex_);
-  if (!fill.ended) fills_.erase({fill.heap->id(), fill.shard});
+  if (fill.ended) return;
+  fills_.erase({fill.heap->id(), fill.shard});
+  unmended_.erase({fill.heap->id(), fill.shard});
   any_ = !fills_.empty();
 }
 
@@ -82,8 +90,11 @@ std::vector<protocol::FillReport> FillBoard::reports() const {
       reports.push_back(
           {name.first, name.second, fill->member.since, fill->member.source, fill->state});
     }
-    if (fill->has_put_off) reports.push_back(protocol::damage_note(name.first, name.second));
+    if (fill->has_put_off && !unmended_.contains(name))
+      reports.push_back(protocol::damage_note(name.first, name.second));
   }
+  for (const auto& [name, damage] : unmended_)
+    reports.push_back(protocol::damage_note(name.first, name.second));
   return reports;
 }
 

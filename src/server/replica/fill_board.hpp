@@ -27,6 +27,9 @@ struct Twin {
   bool is_unchecked = false;
 };
 
+/// Each is the shard epochs from the first up to, and without, the second.
+using EpochSpans = std::set<std::pair<protocol::Epoch, protocol::Epoch>>;
+
 /// One attempt to complete a shard. A record that changes its `since` or source ends it.
 struct Fill {
   std::shared_ptr<HeapCopy> heap;
@@ -57,6 +60,7 @@ struct Fill {
   std::deque<Damage> damage;
   std::vector<Twin> twins;  // Still to be asked about the first, the next one last.
   std::optional<std::uint64_t> twin_next_hash;
+  EpochSpans unsaved_in;         // By the word of those that have been asked.
   protocol::Epoch asked_in = 0;  // The shard epoch of the last request.
   std::set<protocol::ServerId> silent_twins;
   /// What only they could mend. It is asked for again once the copy is complete.
@@ -89,8 +93,12 @@ class FillBoard {
   std::vector<protocol::FillReport> reports() const;
 
  private:
+  using Name = std::pair<protocol::HeapId, protocol::ShardIndex>;
+
   mutable std::mutex mutex_;
-  std::map<std::pair<protocol::HeapId, protocol::ShardIndex>, std::shared_ptr<Fill>> fills_;
+  std::map<Name, std::shared_ptr<Fill>> fills_;
+  /// What finished fills have put off. It outlasts later ones, which may not pull it again.
+  std::map<Name, std::deque<Damage>> unmended_;
   std::deque<std::shared_ptr<Fill>> waiting_;
   std::atomic<bool> any_{false};
 };

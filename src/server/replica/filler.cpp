@@ -71,7 +71,8 @@ void note_filled(const Fill& fill) {
 }
 
 /// For the first damage, which every twin that answers has failed to mend.
-void put_off_or_drop(Fill& fill) {
+void put_off_or_drop(Fill& fill, PageMerger& merger) {
+  merger.take_back_if_unsaved(fill);
   const auto record = fill.heap->record();
   const auto is_on_record = [&](protocol::ServerId twin) {
     return !record->removed && record->shards[fill.shard].holds(twin);
@@ -82,6 +83,7 @@ void put_off_or_drop(Fill& fill) {
     fill.has_put_off = true;
   }
   fill.damage.pop_front();
+  fill.unsaved_in.clear();
 }
 
 }  // namespace
@@ -234,7 +236,11 @@ void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
   fill->next_hash = next_hash.value_or(0);
   if (is_kept && !has_all) copy.note_pulled_without_undo(fill->without_undo);
   if (is_kept && (!has_all || !next_hash)) {
-    if (has_all) merger_.take_back(fill->heap, fill->shard, fill->generation, fill->awaiting_undo);
+    if (has_all) {
+      merger_.take_back(fill->heap, fill->shard, fill->generation, fill->awaiting_undo);
+      std::ranges::copy_if(fill->awaiting_undo, std::back_inserter(fill->damage),
+                           [&](const Damage& damage) { return copy.holds_corrupt(damage); });
+    }
     fill->awaiting_undo.clear();
     fill->without_undo = {};
   }
@@ -277,15 +283,16 @@ void Filler::take_twins_page(std::shared_ptr<Fill> fill, const PageDecoder& page
 void Filler::choose_twins(Fill& fill) const {
   if (fill.damage.empty()) return;
   fill.twin_next_hash.reset();
+  fill.unsaved_in.clear();
   fill.twins = twins_of(fill, self_);
-  while (fill.twins.empty() && !fill.damage.empty()) put_off_or_drop(fill);
+  while (fill.twins.empty() && !fill.damage.empty()) put_off_or_drop(fill, merger_);
 }
 
 void Filler::next_twin(Fill& fill) const {
   fill.twin_next_hash.reset();
   fill.twins.pop_back();
   if (!fill.twins.empty()) return;
-  put_off_or_drop(fill);
+  put_off_or_drop(fill, merger_);
   choose_twins(fill);
 }
 

@@ -13,13 +13,27 @@ using protocol::DataStatus;
 namespace {
 
 /// Whether the twin holds every write that was saved before that epoch, alone or with `helper`.
-bool is_whole_before(const protocol::Shard& shard, const Twin& twin, protocol::Epoch epoch,
-                     protocol::ServerId helper = 0) {
+bool is_whole_before(const protocol::Shard& shard, const Twin& twin, protocol::Epoch epoch) {
   const protocol::Member* member = shard.find_member(twin.server);
   if (member != nullptr && member->complete()) return twin.complete;
   return !may_be_uneven(shard) && !shard.is_set_aside(twin.server) &&
-         shard.reach(epoch,
-                     [&](protocol::ServerId id) { return id == twin.server || id == helper; }) == 0;
+         shard.reach(epoch, [&](protocol::ServerId id) { return id == twin.server; }) == 0;
+}
+
+/// For a holder that lacks a write, which was therefore saved in none of its spans.
+void add_spans_of(protocol::ServerId holder, const protocol::Shard& shard, EpochSpans& spans) {
+  if (may_be_uneven(shard) || shard.is_set_aside(holder)) return;
+  for (const protocol::OustedCopy& copy : shard.ousted) {
+    if (copy.server == holder) spans.emplace(copy.since, copy.until);
+  }
+}
+
+protocol::Epoch first_epoch_outside(const EpochSpans& spans) {
+  protocol::Epoch first = 0;
+  for (const auto& [since, until] : spans) {
+    if (since <= first) first = std::max(first, until);
+  }
+  return first;
 }
 
 }  // namespace
@@ -131,8 +145,7 @@ DataStatus PageMerger::merge_held(const Fill& fill, PageDecoder& page) {
 
 // Any copy's sound object of that version is the same write. A complete member that has none, and
 // nothing corrupt there, has the saved state of those hashes.
-DataStatus PageMerger::mend(const Fill& fill, PageDecoder page,
-                            std::optional<std::uint64_t>& next_hash) {
+DataStatus PageMerger::mend(Fill& fill, PageDecoder page, std::optional<std::uint64_t>& next_hash) {
   const Damage& damage = fill.damage.front();
   ShardCopy& copy = fill.heap->shard(fill.shard);
   PageDecoder whole = page;
@@ -160,7 +173,11 @@ DataStatus PageMerger::mend(const Fill& fill, PageDecoder page,
   if (!page.finish(next_hash, next_container)) return DataStatus::kBadRequest;
   if (next_hash > damage.hashes.last) next_hash.reset();
   if (!decides || next_hash) return DataStatus::kOk;
-  if (fill.only_mends || !fill.twins.back().complete) return give_up_if_unsaved(fill, newest);
+  if (fill.only_mends || !fill.twins.back().complete) {
+    if (next_container > protocol::PullStretch::kEpochMark && page.saved() < damage.version)
+      fill.unsaved_in.emplace(0, next_container - protocol::PullStretch::kEpochMark);
+    return give_up_if_unsaved(fill, newest);
+  }
   book(fill.heap, fill.shard, copy.remove_corrupt(lane_, fill.generation, damage));
   Shortfall shortfall;
   const DataStatus status = merge(fill.heap, fill.shard, fill.generation, whole, &shortfall);
@@ -171,7 +188,7 @@ DataStatus PageMerger::mend(const Fill& fill, PageDecoder page,
 // A member that has taken no write since some epoch knows that nothing has been saved since, and
 // that nothing will be unless it is sent here again. So a write that a twin lacks, which was whole
 // then, is unsaved.
-DataStatus PageMerger::give_up_if_unsaved(const Fill& fill,
+DataStatus PageMerger::give_up_if_unsaved(Fill& fill,
                                           const std::optional<protocol::StoredObject>& theirs) {
   ShardCopy& copy = fill.heap->shard(fill.shard);
   const Damage& damage = fill.damage.front();
@@ -180,20 +197,36 @@ DataStatus PageMerger::give_up_if_unsaved(const Fill& fill,
   if (idle_epoch == 0 || record->removed || !copy.holds_corrupt(damage)) return DataStatus::kOk;
   const protocol::Shard& shard = record->shards[fill.shard];
   if (shard.epoch != fill.asked_in) return DataStatus::kStale;
-  if (!is_whole_before(shard, fill.twins.back(), idle_epoch, fill.member.server))
+  if (!is_whole_before(shard, fill.twins.back(), idle_epoch)) {
+    if (!theirs || theirs->version < damage.version)
+      add_spans_of(fill.twins.back().server, shard, fill.unsaved_in);
+    take_back_if_unsaved(fill);
     return DataStatus::kOk;
-  const bool with_own_spans = !is_whole_before(shard, fill.twins.back(), idle_epoch);
+  }
   if (theirs && !run_.add(*fill.heap, fill.shard, write_of(*theirs)))
     return DataStatus::kBadRequest;
   const std::span<const ContainerWrite> writes = run_.prepare();
   const DataStatus status =
-      run_.room().for_any
-          ? book(fill.heap, fill.shard,
-                 copy.give_up_corrupt(lane_, fill.generation, damage, idle_epoch,
-                                      writes.empty() ? nullptr : writes.data(), with_own_spans))
-          : DataStatus::kNoSpace;
+      run_.room().for_any ? book(fill.heap, fill.shard,
+                                 copy.give_up_corrupt(lane_, fill.generation, damage, idle_epoch,
+                                                      writes.empty() ? nullptr : writes.data()))
+                          : DataStatus::kNoSpace;
   run_.clear();
   return status;
+}
+
+void PageMerger::take_back_if_unsaved(Fill& fill) {
+  ShardCopy& copy = fill.heap->shard(fill.shard);
+  const Damage& damage = fill.damage.front();
+  const protocol::Epoch idle_epoch = copy.unwritten_since();
+  const auto record = fill.heap->record();
+  if (idle_epoch == 0 || record->removed || damage.version <= fill.without_undo) return;
+  const protocol::Shard& shard = record->shards[fill.shard];
+  fill.unsaved_in.emplace(0, copy.progress().word_in);
+  if (copy.has_only_pulled(damage.version))
+    add_spans_of(fill.member.server, shard, fill.unsaved_in);
+  if (may_be_uneven(shard) || first_epoch_outside(fill.unsaved_in) < idle_epoch) return;
+  book(fill.heap, fill.shard, copy.take_back_unsaved(lane_, fill.generation, damage, idle_epoch));
 }
 
 Room PageMerger::allowed() const {

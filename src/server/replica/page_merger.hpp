@@ -38,11 +38,13 @@ class PageMerger {
   protocol::DataStatus merge_held(const Fill& fill, PageDecoder& page);
   /// Takes what mends the fill's first damage from a twin's page of those hashes. If they go on
   /// beyond the page, it sets `next_hash`.
-  protocol::DataStatus mend(const Fill& fill, PageDecoder page,
-                            std::optional<std::uint64_t>& next_hash);
+  protocol::DataStatus mend(Fill& fill, PageDecoder page, std::optional<std::uint64_t>& next_hash);
+  /// Takes back the fill's first damage, if this copy and the twins that have answered show between
+  /// them that it was never saved.
+  void take_back_if_unsaved(Fill& fill);
 
  private:
-  protocol::DataStatus give_up_if_unsaved(const Fill& fill,
+  protocol::DataStatus give_up_if_unsaved(Fill& fill,
                                           const std::optional<protocol::StoredObject>& theirs);
   Room allowed() const;
   protocol::DataStatus apply_run(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "protocol/disk_id.hpp"
 #include "protocol/returned_copy.hpp"
 #include "server/replica/shard_copy.hpp"
 
@@ -20,6 +21,20 @@ void ShardCopy::follow_span(const protocol::Shard& shard, protocol::ServerId sel
   if (shard.lost || may_be_uneven(shard)) whole_through_ = {};
   extent_.since = is_new ? since : std::min(extent_.since, since);
   extent_.sure_in = shard.epoch;
+  const auto twin = std::ranges::find_if(shard.ousted, [self](const protocol::OustedCopy& copy) {
+    return copy.server != self && copy.since == 0 && protocol::has_disk(copy.server);
+  });
+  const bool is_wanted = member_ && member_->complete() && !may_be_uneven(shard) &&
+                         twin != shard.ousted.end() && twin->until <= shard.epoch;
+  word_wanted_in_ = is_wanted ? twin->until : 0;
+}
+
+// A new owner's watermark is beyond the reach of a copy that left before it came. A complete copy
+// knows which write was the last.
+void ShardCopy::renew_first_word(protocol::Version saved) {
+  if (saved.owner_epoch == 0) return;
+  extent_.first_word_in = epochs_.shard;
+  extent_.first_word = std::min(saved, std::max({saved_, newest_, extent_.through}));
 }
 
 void ShardCopy::note_filled(std::uint64_t generation, protocol::Epoch since) {

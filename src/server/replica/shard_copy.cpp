@@ -92,7 +92,8 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
     newest_sent_ = {};
   }
   member_ = member;
-  if (member && !stayed) extent_.first_word_in = 0;
+  if (member && !stayed)
+    earlier_word_in_ = std::max(earlier_word_in_, std::exchange(extent_.first_word_in, 0));
   if (tables_ && standing_ == Standing::kCurrent) follow_span(shard, self, member && !stayed);
   if (!member || record.owner_epoch != epochs_.owner) note_refusal({}, 0);
   // A new owner rewrites the tail before it raises the watermark.
@@ -139,6 +140,7 @@ std::uint64_t ShardCopy::discard_all(Lane& lane) {
   largest_table_bytes_ = 0;
   saved_ = newest_ = whole_through_ = newest_at_sweep_ = {};
   extent_ = {};
+  earlier_word_in_ = word_wanted_in_ = 0;
   free_all_kept(lane);
   tail_.clear();
   saved_tombstones_.clear();
@@ -160,7 +162,8 @@ std::optional<protocol::ContainerId> ShardCopy::first_container_from(
 
 ShardCopy::Progress ShardCopy::progress() {
   const std::lock_guard hold(lock_);
-  return {saved_, newest_, generation_, epochs_.shard};
+  return {saved_, newest_, generation_, epochs_.shard,
+          std::max(earlier_word_in_, extent_.first_word_in)};
 }
 
 protocol::Epoch ShardCopy::idle_since() {
@@ -189,6 +192,8 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
     if (snapshots_->is_frozen()) return {DataStatus::kNotServed};
     snapshots_->prefetch(writes);
   }
+  if (extent_.first_word_in < word_wanted_in_) [[unlikely]]
+    renew_first_word(saved);
   extent_.note_watermark(saved, epochs.shard);
   if (!writes.empty()) {
     extent_.written_in = epochs.shard;

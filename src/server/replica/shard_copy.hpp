@@ -83,6 +83,8 @@ class ShardCopy {
     /// Changes whenever the copy is emptied, or its fill starts over or ends.
     std::uint64_t generation = 0;
     protocol::Epoch epoch = 0;
+    /// An owner sent a watermark in this shard epoch, so `saved` covers the earlier ones.
+    protocol::Epoch word_in = 0;
   };
 
   /// It adds the growth of the write that it last had no room for to `refused_bytes`.
@@ -191,11 +193,15 @@ class ShardCopy {
   /// The shard epoch since which this member has taken no write, or zero.
   protocol::Epoch unwritten_since();
   /// For a corrupt write that a copy with every saved one lacks. Takes that copy's object of the
-  /// hash instead, or none, unless a write has come since `idle_epoch`. If that copy has them all
-  /// only `with_own_spans`, what this one held before counts too.
+  /// hash instead, or none, unless a write has come since `idle_epoch`.
   Applied give_up_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage,
-                          protocol::Epoch idle_epoch, const ContainerWrite* theirs,
-                          bool with_own_spans);
+                          protocol::Epoch idle_epoch, const ContainerWrite* theirs);
+  /// Whether this version can only have been pulled, and so was saved in none of its spans.
+  bool has_only_pulled(protocol::Version version);
+  /// Goes back to what a corrupt write replaced, if that is known. The write must not have been
+  /// saved before `idle_epoch`.
+  Applied take_back_unsaved(Lane& lane, std::uint64_t generation, const Damage& damage,
+                            protocol::Epoch idle_epoch);
   /// Goes back to what a corrupt write replaced, if the owner's stream has yet to bring that write
   /// here. The caller must have merged all that the source kept of that key.
   Applied take_back_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage);
@@ -343,6 +349,7 @@ class ShardCopy {
   // In shard_check.cpp.
   /// Brings the extent up to a record. A span that `is_new` does not go on from the last.
   void follow_span(const protocol::Shard& shard, protocol::ServerId self, bool is_new);
+  void renew_first_word(protocol::Version saved);
 
   // In shard_damage.cpp.
   std::vector<HashedObject> list_objects(protocol::ContainerId container, HashRange hashes) const;
@@ -352,8 +359,7 @@ class ShardCopy {
   /// Puts an older state of its key, or none, in the place of `found`.
   Applied put_back(Lane& lane, protocol::ContainerId container, const HashedObject& found,
                    const ContainerWrite* older);
-  Applied put_back_kept(Lane& lane, protocol::ContainerId container, const HashedObject& found,
-                        const Object& kept);
+  Applied put_back_replaced(Lane& lane, const Damage& damage);
   const Object* find_replaced(protocol::ContainerId container, const Object& newer) const;
 
   // In shard_drops.cpp.
@@ -435,6 +441,7 @@ class ShardCopy {
   protocol::Version saved_;
   protocol::Version newest_;
   protocol::Extent extent_;
+  protocol::Epoch word_wanted_in_ = 0;  // Where the span of an ousted twin's disk ends.
   protocol::Version refused_;
   std::int64_t refused_bytes_ = 0;
   std::size_t usual_log_bytes_ = 0;  // Logs beyond this are long.
@@ -457,6 +464,7 @@ class ShardCopy {
   /// The newest that a fill has brought unsaved, without what it replaced.
   protocol::Version pulled_unsaved_through_;
   protocol::Version owners_word_;
+  protocol::Epoch earlier_word_in_ = 0;         // `Extent::first_word_in` of an earlier membership.
   protocol::Epoch earliest_held_ = UINT64_MAX;  // By the last record.
   /// A write that is newer than this and `newest_sent_` was only pulled, into none of its spans.
   protocol::Version newest_in_own_spans_;

@@ -114,20 +114,28 @@ protocol::Epoch ShardCopy::unwritten_since() {
 }
 
 Applied ShardCopy::give_up_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage,
-                                   protocol::Epoch idle_epoch, const ContainerWrite* theirs,
-                                   bool with_own_spans) {
+                                   protocol::Epoch idle_epoch, const ContainerWrite* theirs) {
   const std::lock_guard hold(lock_);
   if (generation != generation_ || idle_epoch != unwritten_since_) return {DataStatus::kStale};
   const std::optional<HashedObject> found = find_corrupt(damage);
   if (!found || found->stray) return {};
   if (theirs != nullptr && theirs->write.key != found->object->key()) return {};
-  if (with_own_spans) {
-    if (damage.version <= std::max({saved_, newest_in_own_spans_, newest_sent_})) return {};
-    const Object* kept = find_replaced(damage.container, *found->object);
-    if (kept != nullptr && (theirs == nullptr || theirs->write.version < kept->version()))
-      return put_back_kept(lane, damage.container, *found, *kept);
-  }
   return put_back(lane, damage.container, *found, theirs);
+}
+
+bool ShardCopy::has_only_pulled(protocol::Version version) {
+  const std::lock_guard hold(lock_);
+  return version > std::max(newest_in_own_spans_, newest_sent_);
+}
+
+Applied ShardCopy::take_back_unsaved(Lane& lane, std::uint64_t generation, const Damage& damage,
+                                     protocol::Epoch idle_epoch) {
+  const std::lock_guard hold(lock_);
+  if (generation != generation_ || idle_epoch != unwritten_since_ ||
+      damage.version <= std::max(saved_, pulled_unsaved_through_)) {
+    return {};
+  }
+  return put_back_replaced(lane, damage);
 }
 
 // A stream is saved in order. So a write that follows one which was sent to this member cannot be
@@ -138,20 +146,19 @@ Applied ShardCopy::take_back_corrupt(Lane& lane, std::uint64_t generation, const
       damage.version <= std::max(newest_sent_, saved_)) {
     return {};
   }
+  return put_back_replaced(lane, damage);
+}
+
+Applied ShardCopy::put_back_replaced(Lane& lane, const Damage& damage) {
   const std::optional<HashedObject> found = find_corrupt(damage);
   if (!found || found->stray) return {};
   const Object* kept = find_replaced(damage.container, *found->object);
   if (kept == nullptr) return put_back(lane, damage.container, *found, nullptr);
-  return put_back_kept(lane, damage.container, *found, *kept);
-}
-
-Applied ShardCopy::put_back_kept(Lane& lane, protocol::ContainerId container,
-                                 const HashedObject& found, const Object& kept) {
-  const std::string key(found.object->key());
+  const std::string key(found->object->key());
   std::string scratch;
-  const ContainerWrite older{container, write_again(found.hash, key, kept, scratch)};
+  const ContainerWrite older{damage.container, write_again(found->hash, key, *kept, scratch)};
   if (!is_sound(older.write) || was_dropped(older)) return {};
-  return put_back(lane, container, found, &older);
+  return put_back(lane, damage.container, *found, &older);
 }
 
 const Object* ShardCopy::find_replaced(protocol::ContainerId container, const Object& newer) const {

@@ -195,7 +195,9 @@ class PullJob final : public Job {
     if (shard_.progress().generation != start_.generation) {
       return encode_refusal(id_, DataStatus::kStale);
     }
-    return page_.finish(walk_.within().cursor(), walk_.container());
+    return page_.finish(walk_.within().cursor(),
+                        walk_.is_stretch() ? protocol::PullStretch::kEpochMark + start_.word_in
+                                           : walk_.container());
   }
 
  private:

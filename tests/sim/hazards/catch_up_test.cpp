@@ -183,6 +183,82 @@ TEST_F(CatchUp, ASnapshotCallsNothingLostThatTheAbsentServerCanMend) {
   sim.servers[absent]->resume();
 }
 
+TEST_F(CatchUp, AReturnedServerStillAsksForWhatItPulledCorrupt) {
+  start({.servers = 4, .shards = 1});
+  const std::size_t sound = holder(1, 0);
+  ASSERT_TRUE(sim.servers[holder(1, 1)]->corrupt(sim.record().heap, 1));
+  sim.servers[sound]->pause();
+  put(0);
+  ASSERT_TRUE(eventually([&] { return shard(1).members[0].complete(); }));
+  const std::size_t absent = holder(1, 0);
+  world.after(2s, sim.servers[absent]->pause());
+  put(0);
+  world.run_for(10s);
+  ASSERT_EQ(holder(1, 0), absent);
+  sim.servers[sound]->resume();
+  EXPECT_EQ(await(owner->read_by_stream(1)), Outcome::kOk);
+}
+
+/// A server stops while the heap is closed, and a program then opens the heap and changes it.
+class OpenedInAnAbsence : public CatchUp {
+ protected:
+  void SetUp() override {
+    load({.servers = 4, .shards = 1, .disks = 4});
+    absent = holder(0, 0);
+    other = holder(0, 1);
+    old = sim.disk(absent)->image();
+    put(kKeys);
+    ASSERT_EQ(await(owner->close(false)), Outcome::kOk);
+    crash_owner();
+    stop({absent});
+    reopen();
+    change_some();
+    world.run_for(1s);
+  }
+
+  std::size_t absent = 0;
+  std::size_t other = 0;
+  SimulatedDisk::Image old;
+};
+
+TEST_F(OpenedInAnAbsence, TheServerPullsOnlyWhatItMissed) {
+  sim.start_server(absent);
+  expect_all_back_in_place();
+  EXPECT_LE(copied_bytes(), kKeys * kObjectBytes);
+}
+
+TEST_F(OpenedInAnAbsence, AcceptingTheLossOfTheOtherDiskLosesNothing) {
+  sim.give_disk(other);
+  sim.start_server(other);
+  sim.start_server(absent);
+  sim.give_up_lost_disks();
+  read_all();
+}
+
+TEST_F(OpenedInAnAbsence, AnOldDiskStillDoesNotPass) {
+  sim.spoil_disk(absent, [&](SimulatedDisk& disk) { disk.restore(old); });
+  sim.start_server(absent);
+  ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+  EXPECT_NE(holder(0, 0), absent);
+}
+
+TEST_F(CatchUp, ADiskPassesThoughIdleEpochsHaveLengthenedItsSpan) {
+  load({.servers = 4, .shards = 1, .disks = 4});
+  const std::size_t absent = holder(0, 0);
+  sim.cut_power(absent);
+  world.run_for(1s);
+  sim.start_server(absent);
+  hold_repairs();
+  world.run_for(1s);
+  sim.cut_power(absent);
+  change_some();
+  world.run_for(100ms);
+  heal();
+  sim.start_server(absent);
+  expect_all_back_in_place();
+  EXPECT_LE(copied_bytes(), kKeys * kObjectBytes);
+}
+
 TEST_F(CatchUp, AnOldDiskIsNotTakenBack) {
   load(kOnDisk);
   const SimulatedDisk::Image old = sim.disk(0)->image();

@@ -126,6 +126,54 @@ TEST_F(CorruptTailInARepair, GivesWayThoughTheServerThatCatchesUpJoinsTwice) {
   expect_the_saved_values();
 }
 
+/// The sleeper has taken its place back from the only server that knew the writes to be unsaved.
+class CorruptTailInACatchUp : public CorruptTail {
+ protected:
+  void SetUp() override {
+    start({.servers = 4, .shards = 1});
+    hold_repairs();
+    sleeper = holder(0, 1);
+    sim.servers[sleeper]->pause();
+    put(0);
+    strike();
+    sim.network.reset_streams(server_address(behind));
+    sim.servers[sleeper]->resume();
+    ASSERT_TRUE(eventually([&] { return is_member(sleeper); }));
+  }
+
+  bool is_member(std::size_t server) {
+    return sim.record().shards[0].find_member(sim.servers[server]->id()) != nullptr;
+  }
+
+  void replace_the_sleeper() {
+    sim.servers[sleeper]->pause();
+    ASSERT_TRUE(eventually([&] { return !is_member(sleeper); }));
+    world.after(5s, [&] { sim.servers[sleeper]->resume(); });
+    heal();
+  }
+
+  std::size_t sleeper = 0;
+};
+
+TEST_F(CorruptTailInACatchUp, GivesWayThoughAThirdServerTakesOver) {
+  replace_the_sleeper();
+  expect_the_saved_values();
+}
+
+TEST_F(CorruptTailInACatchUp, GivesWayThoughTheSleeperHadPulledIt) {
+  heal();
+  sim.network.block(server_address(sleeper), server_address(behind));
+  ASSERT_TRUE(eventually([&] { return sim.servers[sleeper]->has_corrupt(sim.record().heap, 0); }));
+  replace_the_sleeper();
+  expect_the_saved_values();
+}
+
+TEST_F(CorruptTailInACatchUp, GivesWayThoughTheSleeperDies) {
+  sim.servers[sleeper] = nullptr;
+  heal();
+  expect_the_saved_values();
+}
+
 TEST_F(CorruptTailInARepair, IsNotTakenBackIfItMayHaveBeenSaved) {
   start({.shards = 1});
   hold_repairs();
