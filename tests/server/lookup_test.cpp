@@ -64,5 +64,38 @@ TEST_F(LookupTest, AWriteDoesNotTakeAnEntryThatItsKeyHasLeft) {
   expect_overwrites_to_count();
 }
 
+TEST_F(LookupTest, ANewKeyIsNotLostInALeafThatHasShrunk) {
+  add_keys(40);
+  keys_ += 10;
+  look_up_all();
+  for (int key = 0; key < 40; ++key) stored_.erase(std::to_string(key));
+  expect_overwrites_to_count();
+}
+
+// Each run's lookups are stale by the time of its later writes, which repeat keys and fill leaves.
+TEST_F(LookupTest, NewKeysAreEachInsertedOnceAsTheirLeavesGrowAndSplit) {
+  constexpr std::size_t kKeysInARun = 40;
+  for (; keys_ < 20'000; keys_ += kKeysInARun) {
+    const auto key_of = [&](std::size_t i) { return std::to_string(keys_ + (i % kKeysInARun)); };
+    lookups_.clear();
+    for (std::size_t i = 0; i < 2 * kKeysInARun; ++i) {
+      lookups_.push_back({&table(), table().hash_of(key_of(i)), kCacheLineBytes});
+    }
+    look_up(lookups_, LookupFor::kReplacing);
+    for (std::size_t i = 0; i < lookups_.size(); ++i) {
+      table().merge(stored_.lane(), {.hash = lookups_[i].hash,
+                                     .key = key_of(i),
+                                     .value = i < kKeysInARun ? "old" : "new",
+                                     .version = {1, ++stored_.number},
+                                     .lookup = &lookups_[i]});
+    }
+    stored_.erase(key_of(0));
+  }
+  EXPECT_EQ(table().live_count(), keys_ - (keys_ / kKeysInARun));
+  for (std::size_t key = 0; key < keys_; ++key) {
+    ASSERT_EQ(stored_.get(std::to_string(key)).value_or(""), key % kKeysInARun != 0 ? "new" : "");
+  }
+}
+
 }  // namespace
 }  // namespace farheap::server
