@@ -44,6 +44,7 @@ class Background {
   bool is_relieved() const { return is_relieved_.load(std::memory_order_relaxed); }
   /// When a plain job, such as eviction, last did anything.
   Instant jobs_worked_at() const { return jobs_worked_at_.load(std::memory_order_relaxed); }
+  const Roster& roster() const { return roster_; }
 
   /// Makes sure that the job is stepped within a few milliseconds. Nearly free if it already is.
   void keep_awake(Job& job) {

@@ -53,7 +53,7 @@ class DirtyPassTest : public ::testing::Test, public SavedContainer {
     pass.take_turn({.now = now += after, .partitions = only_partition(0), .is_idle = is_idle});
   }
 
-  Store store{32 * kMiB, [] {}};
+  Store store{64 * kMiB, [] {}};
   const SpaceIndex space = store.add_space(*this, this, 0);
   WriteBackRoom room{store.arena};
   Outbox outbox{1, store.dirty, room, {}};
@@ -109,11 +109,17 @@ TEST_F(DirtyPassTest, AKeeperWithLongTurnsTakesLargerSlices) {
 }
 
 TEST_F(DirtyPassTest, TheTaskCanKeepToTheSchedule) {
-  start_with_dirty(200'000);
+  start_with_dirty(700'000);
   while (!pass.is_done()) {
     pass.advance(Duty::kWhatIsDue, now += 100us);
-    ASSERT_NEAR(static_cast<double>(saved) / 200'000, (now - began) / 680.0ms, 0.03);
+    ASSERT_NEAR(static_cast<double>(saved) / 700'000, (now - began) / 680.0ms, 0.03);
   }
+}
+
+TEST_F(DirtyPassTest, TheTaskDoesNotSpreadAModestPassOverTheWholeSchedule) {
+  start_with_dirty(100'000);
+  while (!pass.is_done()) pass.advance(Duty::kWhatIsDue, now += 10us);
+  EXPECT_NEAR((now - began) / 1.0ms, 100, 5);
 }
 
 TEST_F(DirtyPassTest, TheTaskTakesOverFromAKeeperThatLeaves) {

@@ -30,8 +30,8 @@ constexpr Duration kLongestHold = 60s;
 constexpr std::size_t kBudgetBytesPerHeldByte = 32;
 constexpr std::size_t kEntriesPerTurn = 512;
 constexpr std::size_t kObjectsToWarm = 16;
-// A pass at full speed leaves eviction to the program's threads. So while that goes on, a long pass
-// keeps to its schedule, unless erasures are piling up behind it.
+// A pass at full speed leaves eviction to the program's threads. So while that goes on, and they are
+// busy enough to take turns, a long pass keeps to its schedule, unless erasures pile up behind it.
 constexpr Duration kLongestBurst = 20ms;
 constexpr Duration kLullInEviction = 1ms;
 constexpr Duration kLongestCallersSleep = 100ms;
@@ -290,8 +290,11 @@ void Barrier::pass_over_dirty(const SavedContainer* only, ObjectList& unsaved,
       const std::lock_guard lock(lock_);
       unsaved.swap(moved_);
     };
-    const auto duty = [this, started = Clock::now()] {
+    const Instant started = Clock::now();
+    const bool has_keepers = background_.roster().has_keepers(started);
+    const auto duty = [&] {
       if (background_.is_relieved()) return DirtyPass::Duty::kOnlyNeglected;
+      if (!has_keepers) return DirtyPass::Duty::kEverything;
       const bool program_goes_on =
           background_.jobs_worked_at() >=
           std::max(started + kLongestBurst, Clock::now() - kLullInEviction);

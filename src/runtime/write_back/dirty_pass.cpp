@@ -20,6 +20,8 @@ constexpr Duration kPassSchedule = 680ms;
 constexpr Duration kMostLag = 200ms;
 // A small pass is not spread over the whole schedule.
 constexpr Duration kLongestTimePerStep = 120us;
+// The task has a core of its own, so it slows to no less than about half of its full speed.
+constexpr Duration kLongestTimePerStepOfTheTask = 16us;
 // A keeper's slice has one more step for each such lag. At the last, the barrier's task joins in.
 constexpr Duration kLagPerStep = 20ms;
 constexpr std::int64_t kMostStepsInATurn = 5;
@@ -45,7 +47,7 @@ DirtyPass::DirtyPass(Store& store, const void* group, const Outbox& outbox, std:
 void DirtyPass::start(const SavedContainer* only, Extra extra, Instant now) {
   only_ = only;
   extra_ = extra;
-  started_ = now;
+  started_ = task_rests_until_ = now;
   stage_ = Stage::kStarting;
   deal_cards();
   PartitionSet unfinished = 0;
@@ -127,7 +129,7 @@ DirtyPass::Part* DirtyPass::most_due(Duty duty, Instant now) {
     Part& part = parts_[index];
     const bool is_neglected = now >= part.kept_at.load() + kLongestNeglect ||
                               now >= part.late_at.load() + (kMostStepsInATurn * kLagPerStep);
-    if (duty == Duty::kWhatIsDue && now < part.due_at.load()) return;
+    if (duty == Duty::kWhatIsDue && now < std::min(part.due_at.load(), task_rests_until_)) return;
     if (duty == Duty::kOnlyNeglected && !is_neglected) return;
     if (found != nullptr && found->late_at.load() <= part.late_at.load()) return;
     if (const std::unique_lock is_free(part.lock, std::try_to_lock); is_free) found = &part;
@@ -139,7 +141,9 @@ void DirtyPass::advance(Duty duty, Instant now) {
   Part* const part = most_due(duty, now);
   if (part == nullptr) return;
   const bool has_time = duty == Duty::kWhatIsDue && now < part->late_at.load() + kLagPerStep;
-  try_advance(*part, has_time ? kStepsOfTheTaskOnSchedule : kStepsOfTheTask);
+  const std::size_t steps = has_time ? kStepsOfTheTaskOnSchedule : kStepsOfTheTask;
+  if (try_advance(*part, steps))
+    task_rests_until_ += static_cast<std::int64_t>(steps) * kLongestTimePerStepOfTheTask;
 }
 
 bool DirtyPass::save_if_due(const Turn& turn) {

@@ -104,6 +104,9 @@ class DirtyPass {
   std::atomic<Instant> started_{};
   /// A bit for each part.
   std::atomic<PartitionSet> unfinished_{0};
+
+  /// The task's own. From then on it saves more, even ahead of the schedule.
+  alignas(kCacheLineBytes) Instant task_rests_until_;
 };
 
 }  // namespace farheap::runtime
