@@ -66,6 +66,8 @@ These are pairs of 3 s runs in one process, on 7 threads.
 | Tasks at 13 M/s: p99, µs | 1,713, 2,116, 1,811 | 409, 1,342, 153 |
 | Pipelines at 13, 14 and 14 M/s: p99, µs | 209, 1,448, 644 | 2,904, 163, 223 |
 
+That schedule [was too slow for smaller flushes](bugs/modest-flush-takes-the-whole-schedule.md), so it is now bounded.
+
 Pumping a whole batch in each of that thread's rounds, sending one slice in a round, and keeping loans for a second each moved `all-writes` by under 4%, and were left out.
 
 ## What failed, and wrong guesses
@@ -94,6 +96,7 @@ Allocating while the bucket loads gave 5.7. The servers take about 550 ns for an
 
 The rest of the runtime changed meanwhile, and the machine's speed drifted by a sixth. `all-writes` went from 6.1 M/s under `perf` to between 6.6 and 7.8, against an aim of 10. `--value 2KiB --rate 2e6` had a p99 of 136 µs in one run of 4 s.
 `churn` flat out made 4.2 and 4.4 M/s, against 4.7 and 4.3. Its median went from 190 to 240 µs, and its flush from 230 to 400 ms or more, before flushes were paced. The cause was not found.
+It did not show later with `--data 3GiB --rate 2e6 --seconds 5`: in three alternating runs, the longest flush took 164 to 217 ms, against 269 to 301 for 0.4.0.
 
 ## Disks: no gain
 

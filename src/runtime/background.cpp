@@ -111,8 +111,9 @@ void Background::run() {
   Duration nap_time = kShortestNap;
   for (Instant now = Clock::now(); !stopping_;) {
     const Instant start = now;
-    if (const bool is_full = roster_.fills_cores(now); is_full != is_relieved())
-      is_relieved_ = is_full;
+    // Tasks that only prefetch attend the roster too, but do no upkeep.
+    const bool others_do_it = roster_.fills_cores(now) && streams_.is_served(now);
+    if (others_do_it != is_relieved()) is_relieved_ = others_do_it;
     const auto needs_loop = [this] { return !calls_.empty() || streams_.has_long_work(); };
     bool worked = (!is_relieved() || needs_loop()) && try_run_streams();
     for (int slice = 0; slice < kSlicesPerRound && !is_relieved(); ++slice) {

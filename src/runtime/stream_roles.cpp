@@ -22,6 +22,8 @@ constexpr std::size_t kLoopStackBytes = 512 * kKiB;
 constexpr std::array kStreamSliceBytes{63 * kKiB, 126 * kKiB};
 
 constexpr Duration kStreamPulsePeriod = 100us;
+// The roster's lapse, a pulse and a rest from upkeep.
+constexpr Duration kLapseInTurns = 700us;
 
 constexpr Duration kLoopPollPeriod = 30us;
 constexpr Duration kBusyKeeperDelay = 40us;
@@ -55,7 +57,13 @@ StreamRoles::StreamRoles(std::function<void()> on_long_work)
 
 StreamRoles::~StreamRoles() = default;
 
-bool StreamRoles::take_turn(const Turn& turn) { return try_run_loop(turn) || try_send(turn); }
+bool StreamRoles::is_served(Instant now) const { return now < turn_pulse_.load() + kLapseInTurns; }
+
+bool StreamRoles::take_turn(const Turn& turn) {
+  if (turn.now >= turn_pulse_.load(std::memory_order_relaxed) + kStreamPulsePeriod)
+    turn_pulse_.store(turn.now, std::memory_order_relaxed);
+  return try_run_loop(turn) || try_send(turn);
+}
 
 bool StreamRoles::try_send(const Turn& turn) {
   auto& [rest_until, caught_up_at] = sending_pace;

@@ -36,6 +36,8 @@ class StreamRoles {
   /// A longer slice costs less for each byte. They keep a thread for about 25 and 50 µs.
   enum class Slice : std::uint8_t { kShort, kLong };
   bool send(Slice slice, std::uint32_t thread_number);
+  /// Whether any thread has taken a turn here lately.
+  bool is_served(Instant now) const;
   bool has_long_work() const { return has_long_work_; }
 
   transport::EventLoop& loop() { return loop_; }
@@ -56,6 +58,7 @@ class StreamRoles {
 
   /// Every turn reads this line.
   alignas(kCacheLineBytes) std::atomic<Instant> loop_pulse_{};
+  std::atomic<Instant> turn_pulse_{};
   /// The thread that ran the loop last.
   std::atomic<std::uint32_t> keeper_{0};
 

@@ -83,6 +83,16 @@ TEST_F(StreamRolesTest, ChoresGoOnBesideAThreadThatHasStalledInTheLoop) {
   background_.call([&] { EXPECT_TRUE(has_run); });
 }
 
+TEST_F(StreamRolesTest, ThreadsThatAttendButDoNoUpkeepRelieveNobody) {
+  using namespace std::chrono_literals;
+  Instant ahead = Clock::now() + 1h;  // So their attendance never lapses.
+  while (!roster_.attend(0, ahead += 20us).fills_cores) {
+  }
+  for (int round = 0; round < 2; ++round) background_.call([] {});
+  ASSERT_TRUE(roster_.fills_cores(Clock::now()));
+  EXPECT_FALSE(background_.is_relieved());
+}
+
 TEST_F(StreamRolesTest, LongWorkIsLeftToTheBackgroundThread) {
   transport::EventLoop& loop = background_.loop();
   const std::jthread thread = take_turns();
