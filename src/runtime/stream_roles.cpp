@@ -105,8 +105,8 @@ bool StreamRoles::try_run_loop(const Turn& turn) {
     loop_pulse_.store(now, std::memory_order_relaxed);
     keeper_.store(turn.thread_number, std::memory_order_relaxed);
   }
-  // One step often leads to another.
-  loop_due_at_.store(now + (worked ? -kBusyKeeperDelay : kLoopPollPeriod),
+  // One step often leads to another. But for long work, the background thread must find a gap.
+  loop_due_at_.store(now + (worked && !has_long_work_ ? -kBusyKeeperDelay : kLoopPollPeriod),
                      std::memory_order_relaxed);
   role.unlock();
   if (is_news) on_long_work_();

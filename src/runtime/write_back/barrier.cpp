@@ -30,8 +30,9 @@ constexpr Duration kLongestHold = 60s;
 constexpr std::size_t kBudgetBytesPerHeldByte = 32;
 constexpr std::size_t kEntriesPerTurn = 512;
 constexpr std::size_t kObjectsToWarm = 16;
-// A pass at full speed leaves eviction to the program's threads. So while that goes on, and they are
-// busy enough to take turns, a long pass keeps to its schedule, unless erasures pile up behind it.
+// A pass at full speed leaves eviction to the program's threads. So while that goes on, and they
+// are busy enough to take turns, a long pass keeps to its schedule, unless erasures pile up behind
+// it.
 constexpr Duration kLongestBurst = 20ms;
 constexpr Duration kLullInEviction = 1ms;
 constexpr Duration kLongestCallersSleep = 100ms;
