@@ -25,10 +25,11 @@ std::string health_of(const Json& status) {
   if (has_old_server && status["healthy"] == false) {
     return "DEGRADED: servers of 0.3 or earlier are refused; upgrade the pool to 0.4 first";
   }
-  if (status["servers_up"] < 2) return "DEGRADED: nothing can be saved with fewer than two servers";
+  // This comes first, since no server that has loaded a disk is up until the wait ends.
   if (const Json reason = status.value("standstill", Json()); !reason.is_null()) {
     return "WAITING: " + text_of(reason);
   }
+  if (status["servers_up"] < 2) return "DEGRADED: nothing can be saved with fewer than two servers";
   if (const int offline = status.value("offline_shards", 0); offline > 0) {
     return fmt::format(
         "UNAVAILABLE: {} shards wait for servers to return with their disks; `farheap server "

@@ -31,6 +31,17 @@ TEST_F(FirstStart, AnEmptyEtcdWaitsForPoolInit) {
   fill(10);
 }
 
+// Servers with disks are not up until the wait has ended, and that must not hide its reason.
+TEST_F(FirstStart, APoolWithDisksSaysThatItWaitsForPoolInit) {
+  start_pool({.servers = 2, .server = {.disk = true}});
+  for (std::size_t server = 0; server < 2; ++server) pool().kill(NodeKind::kServer, server);
+  empty_etcd_and_restart_coordinator();
+  for (std::size_t server = 0; server < 2; ++server) pool().restart(NodeKind::kServer, server);
+  ASSERT_TRUE(status_says("farheap pool init"));
+  EXPECT_EQ(farheap({"pool", "init"}).status, 0);
+  fill(10);
+}
+
 TEST_F(FirstStart, ASecretThatHasJustBeenMadeNeedsNoInitOnce) {
   const cluster::ScratchFolder folder;
   const std::string secret = folder.path() / "secret";
