@@ -20,6 +20,12 @@ constexpr Duration kSetAsideRetryPause = 100ms;
 constexpr std::size_t kMostKeptBytes = 4 * kMiB;
 constexpr std::size_t kMostBusyBytes = 4 * kMiB;
 
+bool is_catching_up(const protocol::Shard& copies) {
+  return std::ranges::any_of(copies.members, [&](const protocol::Member& member) {
+    return copies.source_completes(member) && copies.find_ousted(member.server) != nullptr;
+  });
+}
+
 }  // namespace
 
 void Leveller::follow_record() {
@@ -182,7 +188,9 @@ bool Leveller::settle_doubts(ShardIndex shard, const std::shared_ptr<Survey>& su
       survey->doubts.erase(entry);
     } else if (other == readable.end()) {
       // An ousted copy may have it sound, and would take it back if it were set aside.
-      if (survey->provisional && protocol::needs_levelling(doubt.version, survey->saved)) continue;
+      // One that is catching up can tell that it was unsaved, but only until it is written to.
+      const bool may_be_mended = survey->provisional || is_catching_up(copies);
+      if (may_be_mended && protocol::needs_levelling(doubt.version, survey->saved)) continue;
       // It may have been saved, so no older version may replace it.
       if (is_known) survey->objects.erase(known);
       survey->doubts.erase(entry);

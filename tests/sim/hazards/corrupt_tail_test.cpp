@@ -71,6 +71,22 @@ TEST_F(CorruptTail, GivesWayToAnOustedCopyThatANewOwnerWaitsFor) {
   expect_the_saved_values();
 }
 
+TEST_F(CorruptTail, GivesWayToAReturnedServerThatANewOwnerWaitsFor) {
+  start({.shards = 1});
+  hold_repairs();
+  sim.network.block(owner->address(), server_address(holder(0, 1)));
+  owner->write({{1, 100}});
+  strike();
+  // The new owner sees a record without the sleeper, which therefore has to catch up.
+  world.after(2s, sim.servers[behind]->pause());
+  world.after(3s, [&] {
+    sim.network.reset_streams(server_address(behind));
+    heal();
+  });
+  reopen({.take_over = true});
+  expect_the_saved_values();
+}
+
 /// The strike comes during a repair, and its new member has taken a write.
 class CorruptTailInARepair : public CorruptTail {
  protected:
