@@ -12,6 +12,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -64,6 +65,8 @@ class ListMap {
   /// All of them go in, together, or none does.
   template <std::ranges::input_range Range>
   void append(Key key, Range&& values) {
+    static_assert(!std::is_same_v<std::decay_t<Range>, const char*>,
+                  "a string literal ends in a zero, which would be appended; pass a string_view");
     if constexpr (Flat<V> && std::ranges::contiguous_range<Range> &&
                   std::ranges::sized_range<Range> &&
                   std::same_as<std::ranges::range_value_t<Range>, V>) {

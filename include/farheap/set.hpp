@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <initializer_list>
 #include <span>
 #include <string>
 #include <utility>
@@ -38,6 +39,14 @@ class SetOf {
   static std::string type_tag() { return Map::type_tag() + "[set]"; }
 
   Inserted insert(Key key) { return {{}, map_.insert(key, "")}; }
+  /// One after another. Without this, `{"a", "b"}` would pass for one range of chars.
+  void insert(std::initializer_list<K> keys) {
+    run_in_steps([&](auto stepped) {
+      for (const K& key : keys) {
+        if (insert(key)) stepped();
+      }
+    });
+  }
   template <class... Arguments>
     requires std::is_constructible_v<K, Arguments...>
   Inserted emplace(Arguments&&... arguments) {

@@ -80,6 +80,18 @@ TEST_F(StandardCallsTest, MapsAndSetsAgreeWithTheStandardOnes) {
   EXPECT_THROW((heap().root<HashMap<int, std::string>>("hashed")), TypeMismatch);
 }
 
+TEST_F(StandardCallsTest, TwoLiteralsInBracesAreNoRangeOfChars) {
+  auto colours = heap().temporary<HashSet<std::string>>();
+  colours.insert({"red", "green"});
+  EXPECT_EQ(std::set(colours.begin(), colours.end()), (std::set<std::string>{"red", "green"}));
+  auto capitals = heap().temporary<OrderedMap<std::string, std::string>>();
+  capitals.insert({{"Peru", "Lima"}, {"Mali", "Bamako"}});
+  EXPECT_TRUE(capitals.insert({"Fiji", "Suva"}).second);
+  EXPECT_EQ(capitals.size(), 3);
+  EXPECT_EQ(capitals.get("Peru"), "Lima");
+  EXPECT_EQ(capitals.get("Mali"), "Bamako");
+}
+
 TEST_F(StandardCallsTest, AnIncrementIsAtomic) {
   auto counts = heap().temporary<HashMap<int, int>>();
   on_threads(4, [&](unsigned) {

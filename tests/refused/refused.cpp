@@ -166,6 +166,8 @@ void use(farheap::Heap& heap) {
   return void(map.find(1) != map.end());
 #elif defined(REFERENCE_FROM_FIND)
   const int& count = farheap::OrderedMap<int, int>().find(1)->second;
+#elif defined(APPENDED_LITERAL)
+  farheap::ListMap<int, char>().append(1, "abc");
 #elif defined(NESTED)
   heap.root<farheap::HashMap<int, std::optional<Owning>>>("a");
 #endif

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <initializer_list>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -64,6 +65,14 @@ class StandardMapCalls {
 
   Inserted insert(const std::pair<K, V>& entry) {
     return {{}, map().insert(entry.first, entry.second)};
+  }
+  /// One after another. Without this, `{{"a", "b"}, {"c", "d"}}` would pass for two ranges of chars.
+  void insert(std::initializer_list<std::pair<K, V>> entries) {
+    run_in_steps([&](auto stepped) {
+      for (const std::pair<K, V>& entry : entries) {
+        if (insert(entry)) stepped();
+      }
+    });
   }
   /// It leaves the arguments alone if the key is present, unless another thread has just added it.
   template <class... Arguments>
