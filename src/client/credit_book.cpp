@@ -141,7 +141,7 @@ void CreditBook::tally() {
     }
   }
   for (auto& [server, account] : accounts_) {
-    account.issued += journal_bytes_on(account);
+    account.issued += journal_bytes_on(account, journal_);
     if (account.claim_due || account.claiming) continue;
     account.unlanded_share =
         account.balance >= account.issued
@@ -298,10 +298,12 @@ void CreditBook::claim_if_needed(ServerId server, Account& account) {
 
 // A claim may have covered writes that had landed already. Once they are saved, that would be
 // credit that the pool never sold. So where credit is short, all that is spare is returned and
-// bought again.
+// bought again. So is the room for a journal that has yet to be covered.
 void CreditBook::return_overclaim(ServerId server, Account& account) {
   account.asking = true;
-  account.wanted = account.issued;
+  const std::uint64_t uncovered =
+      journal_bytes_on(account, journal_) - journal_bytes_on(account, covered_journal_);
+  account.wanted = account.issued - std::min(account.issued, uncovered);
   account.balance = std::min(account.balance, account.wanted);
   links_.request(server, protocol::AskCredit{0, account.wanted}, [this, server](const auto*) {
     if (const auto found = accounts_.find(server); found != accounts_.end())

@@ -38,7 +38,7 @@ class CreditBook {
   void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done, ChargeName name);
   /// These six are as `HeapSession`'s.
   void hurry(ChargeName name);
-  void expect_journal(JournalFootprint journal) { journal_ = journal; }
+  void expect_journal(JournalFootprint journal);
   void pledge(const std::vector<std::uint64_t>& bytes, Done heard);
   void cover(bool may_wait, Reply<bool> reply);
   void end_cover();
@@ -175,7 +175,7 @@ class CreditBook {
                     const protocol::CreditGrant& grant);
 
   // In credit_loans.cpp.
-  std::uint64_t journal_bytes_on(const Account& account) const;
+  std::uint64_t journal_bytes_on(const Account& account, const JournalFootprint& journal) const;
   void announce(Done heard);
   Backing pursue(Cover& cover, protocol::ServerId server, Account& account);
   bool try_finish(Cover& cover);
@@ -205,6 +205,7 @@ class CreditBook {
   std::list<Cover> covers_;
   int open_covers_ = 0;
   JournalFootprint journal_;
+  JournalFootprint covered_journal_;  // The part of it that may be written.
   Instant shrink_at_ = Instant::max();
   Instant thrifty_until_;
   Instant counted_at_ = Instant::min();  // Of the leader's last answer, if it could count the room.

@@ -23,13 +23,18 @@ constexpr Duration kHastyCoverTime = std::chrono::milliseconds(50);
 
 // A server holds the pieces of its own shards, and may get every twin and every share. A heap on
 // one pair of servers writes neither of those.
-std::uint64_t CreditBook::journal_bytes_on(const Account& account) const {
-  if (journal_.copy_bytes == 0) return 0;
+std::uint64_t CreditBook::journal_bytes_on(const Account& account, const JournalFootprint& journal) const {
+  if (journal.copy_bytes == 0) return 0;
   const std::uint64_t own =
-      std::min(journal_.copy_bytes,
-               (journal_.copy_bytes * account.shards / budgets_.size()) + journal_.piece_bytes);
-  return own + (accounts_.size() > 2 ? 2 * journal_.copy_bytes : 0) +
-         (account.shards * journal_.bytes_per_shard);
+      std::min(journal.copy_bytes,
+               (journal.copy_bytes * account.shards / budgets_.size()) + journal.piece_bytes);
+  return own + (accounts_.size() > 2 ? 2 * journal.copy_bytes : 0) +
+         (account.shards * journal.bytes_per_shard);
+}
+
+void CreditBook::expect_journal(JournalFootprint journal) {
+  journal_ = journal;
+  if (journal.copy_bytes < covered_journal_.copy_bytes) covered_journal_ = journal;
 }
 
 void CreditBook::pledge(const std::vector<std::uint64_t>& bytes, Done heard) {
@@ -108,6 +113,7 @@ bool CreditBook::try_finish(Cover& cover) {
   }
   const bool is_awaited = awaited_since != Instant::max();
   if (is_backed && !is_awaited) {
+    if (cover.aim != Cover::Aim::kAnnounce) covered_journal_ = journal_;
     cover.reply(nullptr, is_borrowed);
     return true;
   }

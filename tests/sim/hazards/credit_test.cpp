@@ -75,6 +75,20 @@ TEST_F(Credit, AFullPoolKeepsItsLimitThoughServersRestartAtOnce) {
   EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
 }
 
+TEST_F(Credit, ALoanThatTheNextJournalTakesOverIsStillReturned) {
+  constexpr std::uint64_t kJournalBytes = 64 * kKiB;
+  start({.servers = 2, .shards = 4, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  for (int round = 0; round < 6; ++round) {
+    for (int journal = 0; journal < 2; ++journal) {
+      ASSERT_EQ(await(owner->cover_journal(kJournalBytes)), Outcome::kOk) << "round " << round;
+      owner->end_journal();
+    }
+    ASSERT_EQ(fill(), Outcome::kPoolFull);
+    EXPECT_LE(sim.heap_bytes(), sim.limit_bytes()) << "round " << round;
+  }
+}
+
 // Expected to fail: journal/bugs/whole-shards-do-not-fit-the-repair-headroom.md.
 TEST_F(Credit, KnownBugAFullPoolOfLargeShardsHasNoRoomToRepair) {
   start({.servers = 4, .shards = 4, .capacity_bytes = kMiB, .rebalance = true});

@@ -123,6 +123,20 @@ Ticket Owner::count(protocol::ContainerId container) {
   return ticket;
 }
 
+Ticket Owner::cover_journal(std::uint64_t bytes) {
+  Ticket ticket = begin();
+  core().expect_journal({.copy_bytes = bytes});
+  core().cover(/*may_wait=*/true, [=, this](const std::exception_ptr& error, bool /*is_borrowed*/) {
+    finish(ticket, outcome_of(error));
+  });
+  return ticket;
+}
+
+void Owner::end_journal() {
+  core().expect_journal({});
+  core().end_cover();
+}
+
 Ticket Owner::close(bool destroy) {
   Ticket ticket = begin();
   core().close(destroy,

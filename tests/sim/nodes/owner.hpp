@@ -48,6 +48,9 @@ class Owner final : public SessionNode {
   Ticket scan_around(Key key);
   Ticket call_agent_around(Key key);
   Ticket count(protocol::ContainerId container);
+  /// Gets room for a journal as the runtime does, and gives it back.
+  Ticket cover_journal(std::uint64_t bytes);
+  void end_journal();
   Ticket close(bool destroy);
 
   protocol::ShardIndex shard_of(Key key) const;
