@@ -22,7 +22,7 @@ The same work found four smaller faults:
 **Test.** `LostRecords.*`.
 
 **Cost.** A heap takes 20 KB more in the pool. A root takes about 1 KB more in the pool for each small record, and a frame's header or a tree's inner root is stored and sent five
-times. Those of frames' headers and of new roots are prepaid. An opening takes one more round trip, and a root's first use one for each mirrored key of its container.
+times. Those of frames' headers, of trees' inner roots and of new roots are prepaid. An opening takes one more round trip, and a root's first use one for each mirrored key of its container.
 `root_names()` scans the mirrors too. Saving a header waits for four more shards. The first opening after 0.3.0 rewrites every root's records in the background, and closing waits for that.
 
 **Tried and failed.** Keeping the mirrors in the first four shards. A new heap's first shards go to the emptiest servers, so on a real pool all four

@@ -78,6 +78,27 @@ TEST_F(FullPool, IsNotOverfilledByTheMirrorsOfFrames) {
   EXPECT_LE(pool().status().used_bytes, 2 * kCapacity);
 }
 
+TEST_F(FullPool, RefusesSplitsOfTreesWhoseMirrorsHaveNoRoom) {
+  using Tree = OrderedMap<int, std::string>;
+  constexpr int kTrees = 100;  // Their new leaves take 0.9 MB, and their roots' mirrors 1.7 MB.
+  start(2, kCapacity);
+  Heap roomy = Heap::open("test", {.runtime = Runtime({.budget_bytes = 64 * kMiB})});
+  std::vector<Tree> trees;
+  for (int i = 0; i < kTrees; ++i) trees.emplace_back(roomy.root<Tree>(std::to_string(i))).put(0, "");
+  auto ballast = roomy.root<HashMap<int, std::string>>("ballast");
+  EXPECT_THROW(for (int key = 0;; ++key) ballast.put(key, std::string(10'000, 'x')), PoolFull);
+  roomy.flush();
+  for (int key = 0; key < 150; ++key) ballast.erase(key);
+  roomy.flush();
+  const auto split_all = [&](Group& group) {
+    for (Tree& tree : trees) {
+      for (int key = 0; key < 12; ++key) group.put(tree, key, std::string(400, 'x'));
+    }
+  };
+  ASSERT_THROW(roomy.atomically(split_all), PoolFull);
+  EXPECT_EQ(trees.back().size(), 1);
+}
+
 TEST_F(FullPool, IsNotOverfilledByTheMirrorsOfRoots) {
   start(3, kCapacity);
   Heap roomy = Heap::open("test", {.runtime = Runtime({.budget_bytes = 256 * kMiB})});

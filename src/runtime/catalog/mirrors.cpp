@@ -184,15 +184,22 @@ void Mirrors::pay(Space& space, std::string_view key,
                   FunctionRef<std::size_t(std::size_t)> new_size) const {
   if (!space.has_mirrors(key)) return;
   const std::size_t old_bytes = space.read(key, Access::kNormal).bytes().size();
-  const std::size_t new_bytes = new_size(old_bytes);
+  for (const auto [hash, bytes] : costs_of_growth(space, key, old_bytes, new_size(old_bytes))) {
+    space_.charge(hash, bytes);
+    heap_.note_deposit(heap_.shard_of(hash), bytes);
+  }
+}
+
+std::vector<Mirrors::Cost> Mirrors::costs_of_growth(const Space& space, std::string_view key, std::size_t old_bytes,
+                             std::size_t new_bytes) const {
+  std::vector<Cost> costs;
   const std::size_t paid_bytes = are_complete_ ? old_bytes : 0;
-  if (new_bytes <= paid_bytes) return;
+  if (new_bytes <= paid_bytes) return costs;
   const std::uint64_t cost = protocol::footprint(0, new_bytes) - protocol::footprint(0, paid_bytes);
   for (const std::string& mirror_key : format_.keys_of({space.id(), key})) {
-    const std::uint64_t hash = space_.hash(mirror_key);
-    space_.charge(hash, cost);
-    heap_.note_deposit(heap_.shard_of(hash), cost);
+    costs.push_back({space_.hash(mirror_key), cost});
   }
+  return costs;
 }
 
 ReadPin Mirrors::read(Space& space, std::string_view key) const {

@@ -55,6 +55,14 @@ class Mirrors {
   /// large calls this with its new size, given the old. Throws `PoolFull`.
   void pay(Space& space, std::string_view key,
            FunctionRef<std::size_t(std::size_t)> new_size) const;
+  /// For a caller that pays by itself, to `space()`, and notes the deposits once it has written.
+  struct Cost {
+    std::uint64_t hash = 0;
+    std::uint64_t bytes = 0;
+  };
+  std::vector<Cost> costs_of_growth(const Space& space, std::string_view key, std::size_t old_bytes,
+                                    std::size_t new_bytes) const;
+  Space& space() const { return space_; }
   /// Reads a record, and mends it unless it was resident. Nobody may write it meanwhile.
   ReadPin read(Space& space, std::string_view key) const;
   /// Makes the record and its mirrors agree with what the caller reads, before any later write.

@@ -22,6 +22,11 @@ bool changes_size(const Member& member) {
 
 }  // namespace
 
+struct OpenGroup::MirrorRoom {
+  std::vector<Mirrors::Cost> paid;
+  std::size_t journal_bytes = 0;
+};
+
 bool OpenGroup::try_admit() {
   may_wait_for_pool_ = false;
   is_admitted_ =
@@ -38,22 +43,49 @@ void OpenGroup::commit() {
     wait_unpinned([this] { members_.begin()->space->wait_for_group_room(); });
   }
   const bool holds_frees = must_hold_frees();
+  MirrorRoom mirrors;
+  const absl::Cleanup refund = [&] {
+    for (const auto [hash, bytes] : mirrors.paid) heap_.catalog().mirrors().space().refund(hash, bytes);
+  };
+  gather_mirror_room(mirrors);
   Headrooms headrooms;
   gather_headroom(headrooms);
-  const JournalRoom::Admission admission = gather_journal_room(headrooms);
+  const JournalRoom::Admission admission = gather_journal_room(headrooms, changed_bytes_ + mirrors.journal_bytes);
   if (holds_frees) list_held_frees();
   enter_gates();
   const absl::Cleanup leave = [this] { leave_gates(used_spaces_.size()); };
   if (is_cleared()) restart();
   apply(headrooms);
+  // Only now, since a wait for other credit may settle deposits.
+  for (const auto [hash, bytes] : std::exchange(mirrors.paid, {})) heap_.note_deposit(heap_.shard_of(hash), bytes);
   run_actions(/*committed=*/true);
 }
 
-JournalRoom::Admission OpenGroup::gather_journal_room(Headrooms& headrooms) {
+// A tree's root has whole mirrors once it has children, and they go through the journal too.
+void OpenGroup::gather_mirror_room(MirrorRoom& room) {
+  for (const Member& member : members_) {
+    if (member.change != Member::Change::kPut || !member.space->has_mirrors(member.key)) continue;
+    const auto mirrored_bytes = [&](std::string_view value) {
+      return member.space->mirrored()->is_mere_data(value) ? 0 : value.size();
+    };
+    const Mirrors& mirrors = heap_.catalog().mirrors();
+    const std::size_t new_bytes = mirrored_bytes({member.value.data(), member.value.size()});
+    room.journal_bytes += new_bytes * mirrors.format().count();
+    if (is_unpaid(member)) continue;
+    for (const Mirrors::Cost cost : mirrors.costs_of_growth(*member.space, member.key, mirrored_bytes(member.pin.view()), new_bytes)) {
+      if (!mirrors.space().try_charge(cost.hash, cost.bytes)) {
+        wait_unpinned([&] { mirrors.space().charge(cost.hash, cost.bytes); });
+      }
+      room.paid.push_back(cost);
+    }
+  }
+}
+
+JournalRoom::Admission OpenGroup::gather_journal_room(Headrooms& headrooms, std::size_t bytes) {
   JournalRoom& room = heap_.journal_room();
-  std::optional<JournalRoom::Admission> admission = room.try_admit(changed_bytes_);
+  std::optional<JournalRoom::Admission> admission = room.try_admit(bytes);
   if (!admission) [[unlikely]] {
-    wait_unpinned([&] { admission.emplace(room.admit(changed_bytes_, may_wait_for_pool_)); });
+    wait_unpinned([&] { admission.emplace(room.admit(bytes, may_wait_for_pool_)); });
     gather_headroom(headrooms);
   }
   return *std::move(admission);

@@ -132,8 +132,10 @@ class OpenGroup final : public GroupHooks {
   void pin_all();
 
   void commit();
+  struct MirrorRoom;
+  void gather_mirror_room(MirrorRoom& room);
   void gather_headroom(Headrooms& headrooms);
-  JournalRoom::Admission gather_journal_room(Headrooms& headrooms);
+  JournalRoom::Admission gather_journal_room(Headrooms& headrooms, std::size_t bytes);
   bool is_free(const Member& member) const;
   bool must_hold_frees();
   void list_held_frees();
