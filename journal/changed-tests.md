@@ -302,6 +302,15 @@ The test then killed those, and lost a block with its twin. With a delay of 3 s 
 The program got `DataLost`, which is all that is promised once both copies of a shard are gone. The leader cannot keep twins apart: a twin is in the next shard on another pair, so among three servers
 nearly every move would be forbidden, and during a drain there is only one pair. So the tests of lost shards now run in a pool that does not even out, with the same assertions, and the promises name the case, as they did for mirrors.
 
+**An independent, model-run check: the test was right, and the change is not as strict.** It read the code and the documents, and did not repeat the 40 runs.
+
+- The test asserted what the promises then said: losing a block and its twin "takes three servers, or two in a pool with no room for twins". A pool with default settings broke that with two. So it had found a bug, and the promise was lowered to fit.
+- The assertions are the same, and they catch every mistake in making or reading twins that they caught before. But no test of lost shards now runs with the default settings, although one suite failed, and none shows the case that the promise now leaves out.
+- The harm is bounded: it takes the loss of both copies of a shard, and the answer is `DataLost`, never a wrong element. Since the old test met a move only by luck, holding the shards still is a fair way to test the rest.
+- That the leader cannot keep twins apart does not show that nobody can. The owner hears of each move, and could write a twin again while it lives.
+
+So the case is now an [open bug](bugs/move-brings-a-block-and-its-twin-together.md), with a test that forces the moves.
+
 ## Clones
 
 A model that did not write these read them.

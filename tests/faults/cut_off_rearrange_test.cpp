@@ -123,6 +123,45 @@ TEST_P(LossInRearrange, TakesOnlyTheLostElementsOfOtherKinds) {
 
 INSTANTIATE_TEST_SUITE_P(WithACrash, LossInRearrange, ::testing::Bool());
 
+class MovesInRearrange : public LostShardsTest {
+  void SetUp() override {
+    start(3);
+    reopen();
+  }
+};
+
+// Expected to fail: journal/bugs/move-brings-a-block-and-its-twin-together.md.
+TEST_F(MovesInRearrange, KnownBugLeaveABlockAndItsTwinOnTwoServers) {
+  constexpr std::uint64_t kChunks = 120;
+  auto far = own_heap().root<Ints>("sequence");
+  for (int i = 0; far.size() < kChunks * Ints::kChunkElements; ++i) far.push_back(i);
+  std::optional<Heap> crashed;
+  const auto change = [&] {
+    std::ranges::reverse(far);
+    own_heap().flush();
+    stage().start_draining(server(2));
+    pool().drain(2);
+    wait_until_whole();  // It ends the drain, so the pool evens out.
+    pool().wait_until([&](const cluster::ClusterStatus& status) {
+      return status.moving_shards == 0 && summary_of(2).shards >= 16;
+    });
+    lose_shards();
+    crashed = take_over();
+  };
+  EXPECT_THROW(far.rearrange(change), Fenced);
+
+  int sound_but_refused = 0;
+  meets_loss([&] {
+    const auto after = own_heap().root<Ints>("sequence");
+    for (std::uint64_t chunk = 0; chunk < kChunks; ++chunk) {
+      if (is_lost(after.space(), number_key(chunk))) continue;
+      const std::uint64_t at = chunk * Ints::kChunkElements;
+      sound_but_refused += meets_loss([&] { EXPECT_EQ(after.at(at), static_cast<int>(at)); }) ? 1 : 0;
+    }
+  });
+  if (sound_but_refused == 0) GTEST_SKIP() << "the bug did not show; if it never does, require that";
+}
+
 /// Crashes in a rearrangement whose blocks have no twins, as if those were lost too.
 class LossOfUndoBlocks : public LostShardsTest {
  protected:
