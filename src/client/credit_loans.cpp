@@ -23,7 +23,8 @@ constexpr Duration kHastyCoverTime = std::chrono::milliseconds(50);
 
 // A server holds the pieces of its own shards, and may get every twin and every share. A heap on
 // one pair of servers writes neither of those.
-std::uint64_t CreditBook::journal_bytes_on(const Account& account, const JournalFootprint& journal) const {
+std::uint64_t CreditBook::journal_bytes_on(const Account& account,
+                                           const JournalFootprint& journal) const {
   if (journal.copy_bytes == 0) return 0;
   const std::uint64_t own =
       std::min(journal.copy_bytes,

@@ -156,10 +156,12 @@ TEST_F(MovesInRearrange, KnownBugLeaveABlockAndItsTwinOnTwoServers) {
     for (std::uint64_t chunk = 0; chunk < kChunks; ++chunk) {
       if (is_lost(after.space(), number_key(chunk))) continue;
       const std::uint64_t at = chunk * Ints::kChunkElements;
-      sound_but_refused += meets_loss([&] { EXPECT_EQ(after.at(at), static_cast<int>(at)); }) ? 1 : 0;
+      sound_but_refused +=
+          meets_loss([&] { EXPECT_EQ(after.at(at), static_cast<int>(at)); }) ? 1 : 0;
     }
   });
-  if (sound_but_refused == 0) GTEST_SKIP() << "the bug did not show; if it never does, require that";
+  if (sound_but_refused == 0)
+    GTEST_SKIP() << "the bug did not show; if it never does, require that";
 }
 
 /// Crashes in a rearrangement whose blocks have no twins, as if those were lost too.

@@ -84,7 +84,8 @@ TEST_F(FullPool, RefusesSplitsOfTreesWhoseMirrorsHaveNoRoom) {
   start(2, kCapacity);
   Heap roomy = Heap::open("test", {.runtime = Runtime({.budget_bytes = 64 * kMiB})});
   std::vector<Tree> trees;
-  for (int i = 0; i < kTrees; ++i) trees.emplace_back(roomy.root<Tree>(std::to_string(i))).put(0, "");
+  for (int i = 0; i < kTrees; ++i)
+    trees.emplace_back(roomy.root<Tree>(std::to_string(i))).put(0, "");
   auto ballast = roomy.root<HashMap<int, std::string>>("ballast");
   EXPECT_THROW(for (int key = 0;; ++key) ballast.put(key, std::string(10'000, 'x')), PoolFull);
   roomy.flush();

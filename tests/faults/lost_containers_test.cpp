@@ -30,6 +30,28 @@ class LostContainers : public LostShardsTest {
   }
 };
 
+TEST_F(LostContainers, AListWithALostPartCanBeErasedAndBegunAgain) {
+  auto lists = own_heap().root<ListMap<int, int>>("lists");
+  const std::vector<int> elements(200, 7);
+  for (int key = 0; key < kContainers; ++key) {
+    lists.append(key, elements);
+    lists.evict(key);
+  }
+  own_heap().flush();
+  lose_shards();
+  int begun_again = 0;
+  for (int key = 0; key < kContainers; ++key) {
+    if (!meets_loss([&] { EXPECT_EQ(lists.get(key), elements); })) continue;
+    if (meets_loss([&] { EXPECT_TRUE(lists.erase(key)); })) continue;
+    lists.push_back(key, 1);
+    EXPECT_EQ(lists.get(key), std::vector{1});
+    ++begun_again;
+  }
+  EXPECT_GT(begun_again, 0);
+  EXPECT_NO_THROW(own_heap().flush());
+  EXPECT_THROW(lists.size(), DataLost);
+}
+
 TEST_F(LostContainers, AFlushSavesTheRestAndThrowsOnceIfTheChunkOfStagedElementsIsLost) {
   make_each<Longs>([](Longs& vector) { vector.push_back(1); });
   own_heap().flush();

@@ -75,6 +75,32 @@ TEST_F(LostMoves, AnAppendKeepsTheFramesRows) {
                      });
 }
 
+TEST_F(LostMoves, ADropKeepsTheRestOfTheGroupThatItCuts) {
+  Batch rows({{"n", ColumnType::kInt64}});
+  for (std::int64_t n = 0; n < 6000; ++n) rows.push_back({n * n * n * 7919});
+  const auto frame = [&](const std::string& name) { return own_heap().root<DataFrame>(name); };
+  const auto is_whole = [&](const std::string& name) {
+    return frame(name).gather(std::vector<std::uint64_t>{1})["n"].ints.at(0) == 7919;
+  };
+  expect_whole_after([&](const std::string& name) { frame(name).append(rows); }, is_whole,
+                     [&](const std::string& name) {
+                       frame(name).drop_rows_before(1);
+                       EXPECT_NO_THROW(own_heap().flush());
+                     });
+}
+
+TEST_F(LostMoves, AnAppendKeepsAListsEnd) {
+  const auto lists = [&](const std::string& name) {
+    return own_heap().root<ListMap<int, int>>(name);
+  };
+  expect_whole_after([&](const std::string& name) { lists(name).push_back(0, 7); },
+                     [&](const std::string& name) { return lists(name).get(0).at(0) == 7; },
+                     [&](const std::string& name) {
+                       lists(name).append(0, std::vector(200, 8));
+                       EXPECT_NO_THROW(own_heap().flush());
+                     });
+}
+
 TEST_F(LostMoves, ARefusedSortLeavesTheVectorFitToOpen) {
   expect_whole_after(
       [&](const std::string& name) { own_heap().root<Longs>(name).append({2, 1}); },

@@ -66,7 +66,8 @@ class StandardMapCalls {
   Inserted insert(const std::pair<K, V>& entry) {
     return {{}, map().insert(entry.first, entry.second)};
   }
-  /// One after another. Without this, `{{"a", "b"}, {"c", "d"}}` would pass for two ranges of chars.
+  /// One after another. Without this, `{{"a", "b"}, {"c", "d"}}` would pass for two ranges of
+  /// chars.
   void insert(std::initializer_list<std::pair<K, V>> entries) {
     run_in_steps([&](auto stepped) {
       for (const std::pair<K, V>& entry : entries) {

@@ -190,8 +190,9 @@ void Mirrors::pay(Space& space, std::string_view key,
   }
 }
 
-std::vector<Mirrors::Cost> Mirrors::costs_of_growth(const Space& space, std::string_view key, std::size_t old_bytes,
-                             std::size_t new_bytes) const {
+std::vector<Mirrors::Cost> Mirrors::costs_of_growth(const Space& space, std::string_view key,
+                                                    std::size_t old_bytes,
+                                                    std::size_t new_bytes) const {
   std::vector<Cost> costs;
   const std::size_t paid_bytes = are_complete_ ? old_bytes : 0;
   if (new_bytes <= paid_bytes) return costs;

@@ -45,19 +45,22 @@ void OpenGroup::commit() {
   const bool holds_frees = must_hold_frees();
   MirrorRoom mirrors;
   const absl::Cleanup refund = [&] {
-    for (const auto [hash, bytes] : mirrors.paid) heap_.catalog().mirrors().space().refund(hash, bytes);
+    for (const auto [hash, bytes] : mirrors.paid)
+      heap_.catalog().mirrors().space().refund(hash, bytes);
   };
   gather_mirror_room(mirrors);
   Headrooms headrooms;
   gather_headroom(headrooms);
-  const JournalRoom::Admission admission = gather_journal_room(headrooms, changed_bytes_ + mirrors.journal_bytes);
+  const JournalRoom::Admission admission =
+      gather_journal_room(headrooms, changed_bytes_ + mirrors.journal_bytes);
   if (holds_frees) list_held_frees();
   enter_gates();
   const absl::Cleanup leave = [this] { leave_gates(used_spaces_.size()); };
   if (is_cleared()) restart();
   apply(headrooms);
   // Only now, since a wait for other credit may settle deposits.
-  for (const auto [hash, bytes] : std::exchange(mirrors.paid, {})) heap_.note_deposit(heap_.shard_of(hash), bytes);
+  for (const auto [hash, bytes] : std::exchange(mirrors.paid, {}))
+    heap_.note_deposit(heap_.shard_of(hash), bytes);
   run_actions(/*committed=*/true);
 }
 
@@ -72,7 +75,8 @@ void OpenGroup::gather_mirror_room(MirrorRoom& room) {
     const std::size_t new_bytes = mirrored_bytes({member.value.data(), member.value.size()});
     room.journal_bytes += new_bytes * mirrors.format().count();
     if (is_unpaid(member)) continue;
-    for (const Mirrors::Cost cost : mirrors.costs_of_growth(*member.space, member.key, mirrored_bytes(member.pin.view()), new_bytes)) {
+    for (const Mirrors::Cost cost : mirrors.costs_of_growth(
+             *member.space, member.key, mirrored_bytes(member.pin.view()), new_bytes)) {
       if (!mirrors.space().try_charge(cost.hash, cost.bytes)) {
         wait_unpinned([&] { mirrors.space().charge(cost.hash, cost.bytes); });
       }

@@ -17,6 +17,7 @@ class FrameMix final : public Mix {
     add_step(1, [this] { call("read", digest, [&] { return digest(read_all()); }); });
     add_step(2, [this] { drop(); });
     add_step(1, [this] { count_appends(); });
+    add_step(1, [this] { count_by_time(); });
   }
 
  private:
@@ -85,6 +86,11 @@ class FrameMix final : public Mix {
                                               {"mean", row_number().mean()}});
           return row["median"].at(0) == row["mean"].at(0) ? row["appends"].ints[0] : kTorn;
         });
+  }
+  void count_by_time() {
+    const Expr time = col("tag").to_timestamp();
+    const Expr always = (time + 1h).floor(1h) == time.floor(1h).add_seconds(3600);
+    call("time arithmetic", count_rows, [&] { return frame_.filter(always).size(); });
   }
   void append(Tag tag) {
     constexpr std::size_t kMostAppends = 80;  // Each read takes them all.

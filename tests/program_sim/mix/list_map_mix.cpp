@@ -16,6 +16,7 @@ class ListMapMix final : public KeyedMix {
     add_step(2, [this] { count(any_key()); });
     add_step(4, [this] { erase(any_key()); });
     add_step(1, [this] { check_count([&] { return lists_.size(); }); });
+    add_lone_step(1, [this] { clear(); });
     add_step(4, [this] {
       const Key key = any_key();
       check_evict(key, [&] { lists_.evict(key); });
@@ -88,6 +89,22 @@ class ListMapMix final : public KeyedMix {
   }
   void erase(Key key) {
     call(fmt::format("erase {}", key), erases(key), [&]() -> Answer { return lists_.erase(key); });
+  }
+  // It is a call for each list, and may stop between them.
+  void clear() {
+    const States states = history().since(next_moment());
+    std::vector<Moment> calls;
+    for (Key key = 0; key < keys(); ++key) {
+      if (std::ranges::all_of(states, [&](const State& state) { return state[key] == kAbsent; }))
+        continue;
+      calls.push_back(history().begin(erases(key)));
+    }
+    model().world().trace("clear");
+    const bool is_done = attempt("clear", [&] { lists_.clear(); });
+    std::set<Answer> allowed;
+    for (const Moment each : calls) {
+      is_done ? void(history().end(each, std::nullopt, allowed)) : history().end_in_doubt(each);
+    }
   }
 
   ListMap<Key, std::string> lists_;
