@@ -319,3 +319,16 @@ A model that did not write these read them.
 |---|---|---|
 | `Backup.AnExportThatFailsLeavesNoFileAndReplacesNone` | It no longer expects the export of a heap in use to fail. | As strict, for the new promise. Its last step still fails after the partial file is made, and `EveryKindIsWholeInACloneAndAnExportOfAHeapInUse` checks the export that now succeeds. |
 | Simulator: `Cloners::audit` | The last snapshot must give `NotFound` if no owner ever made the heap. | As strict. Each case allows one outcome, and the simulator's record chooses the case, not the reader. |
+
+## Tests of the write path
+
+A model that did not write these changes read them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `GcmTest.SealsATextInPartsAsItDoesWhole` | Removed with the calls that it tested | Nothing is lost. |
+| `SharedSendingTest.FramesArriveWholeAndInOrder` | A third helper takes single steps | Stricter. |
+| `OutboxTest`, `OutboxGroupsTest` | Follow a new return type | As strict. |
+| `StreamRolesAloneTest.AreLeftToTheBackgroundThreadWhileItHasACore` | Replaced by a test of `Roster::fills_cores` | Looser: the rule is tested, but not that `do_upkeep` follows it. Only speed depends on that. |
+
+The reader then raised `DirtyPassTest.TheTaskCanKeepToTheSchedule` from 200,000 objects to 700,000, with the same bounds, since [a smaller pass now ends sooner](bugs/modest-flush-takes-the-whole-schedule.md).
