@@ -332,3 +332,10 @@ A model that did not write these changes read them.
 | `StreamRolesAloneTest.AreLeftToTheBackgroundThreadWhileItHasACore` | Replaced by a test of `Roster::fills_cores` | Looser: the rule is tested, but not that `do_upkeep` follows it. Only speed depends on that. |
 
 The reader then raised `DirtyPassTest.TheTaskCanKeepToTheSchedule` from 200,000 objects to 700,000, with the same bounds, since [a smaller pass now ends sooner](bugs/modest-flush-takes-the-whole-schedule.md).
+
+## Threads that meet at cold objects
+
+`PassingReadTest.ThreadsThatMeetAtColdObjectsSeeTheNewestValues` had not failed, but [seldom reached a tray](program-simulator.md#pipelines). It keeps its threads and objects, and adds blind puts, evictions and visitors that linger.
+After an update, a visitor must still see exactly the newest number. Only while a blind put is under way may it see either of two, since the test cannot tell when that takes effect.
+
+The changes to the evictor's and the reader's tests that came with trays only add cases. The roster's first test asks the same of a renamed field.

@@ -68,3 +68,19 @@ got no `PoolFull`. That still fails a seed. And a heap passed the pool's limit b
   With a freeze forced into half of the clears, the old rule failed 21 of 150 seeds, and the new one none.
 - A `sort` that throws may leave the new order.
 - An open can get `HeapInUse` just after a crash, while the dead owner's packets are still arriving.
+
+## Pipelines
+
+The mix `pipeline` adds visits to a map's other calls. Its map never fills the budget, so it tells admission that the cache is full just before a visit, and the read then runs on its fetch's tray.
+The first version passed every seed with three bugs planted, for two reasons.
+
+- A new pipeline's first miss gets no tray. Each visit now follows one for a key that does not exist.
+- A stale tray is no wrong *answer*: its value was the newest at some instant of the call. But a visitor is promised a guarded value. So as each visitor ends, its value must still be one that the key may hold.
+
+| Planted bug | Seeds that fail, of 60 | Runs of `ThreadsThatMeetAtColdObjectsSeeTheNewestValues` that fail, of 8 |
+|---|---|---|
+| A tray is read though its slot has gone | 14 | 8 |
+| A blind put does not wait for the visitor | 4 | 8 |
+| A miss takes the slot from under the visitor | 11 | 8 |
+
+That test had a like fault. Its objects left ghosts as they were loaded, and so were kept when they came back: about 30 of 3,700 misses used a tray. Now about 500 do, and a visitor invites a writer.

@@ -1,11 +1,17 @@
 // Visits to objects that are not worth keeping, which run on their fetches' trays.
 #include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
+#include <chrono>
 #include <cstdlib>
 #include <functional>
+#include <mutex>
+#include <span>
 #include <stdexcept>
+#include <string>
 #include <thread>
 #include <vector>
 
@@ -181,36 +187,102 @@ TEST_F(PassingReadTest, AVisitorThatThrowsLeavesItsObjectFree) {
   EXPECT_EQ(reader.map.get(visit.key)->number, visit.key);
 }
 
+TEST_F(PassingReadTest, ATrayIsNotReadAfterTheHeapHasClosed) {
+  ColdReader reader(heap());
+  reader.fill_tray();
+  close_heap();
+  EXPECT_EQ(reader.finish().outcome, VisitOutcome::kFailed);
+}
+
+/// The writes to one sheet, which take turns. Each stores its own number.
+struct SheetWrites {
+  std::mutex turn;
+  std::atomic<std::uint64_t> begun = 0;
+  std::atomic<std::uint64_t> stored = 0;
+};
+
 struct CheckNumber {
-  /// What the number must be, for as long as the sheet is guarded.
-  using Note = const std::uint64_t*;
-  static void read(std::uint64_t key, const Sheet& sheet, Note& note) {
-    EXPECT_EQ(sheet.number, *note) << key;
+  using Note = const SheetWrites*;
+  void read(std::uint64_t key, const Sheet& sheet, Note& writes) const {
+    if (key % 16 == 0) {
+      *invited = key;  // A writer who failed to wait would end first.
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    }
+    EXPECT_GE(sheet.number, writes->stored) << key;
+    EXPECT_LE(sheet.number, writes->begun) << key;
   }
+
+  std::atomic<std::uint64_t>* invited = nullptr;
 };
 
 TEST_F(PassingReadTest, ThreadsThatMeetAtColdObjectsSeeTheNewestValues) {
   constexpr std::uint64_t kFirstKey = 1'000'000'000;
+  constexpr std::uint64_t kInProgress = 4;
   ColdReader reader(heap());
-  std::vector<std::uint64_t> numbers(3000);
-  for (std::uint64_t i = 0; i < numbers.size(); ++i) reader.map.put(kFirstKey + i, {});
+  std::vector<SheetWrites> writes(3000);
+  // These leave no ghosts, for which they would be kept when they came back.
+  for (std::uint64_t i = 0; i < writes.size(); ++i)
+    reader.map.put(kFirstKey + i, {}, Access::kOnce);
   reader.visit_tray([](std::uint64_t) {});
-  std::atomic<std::uint64_t> step = 0;
+  heap().flush();
+  for (std::uint64_t i = 0; i < writes.size(); ++i) reader.map.ref(kFirstKey + i).evict();
+
+  std::atomic<std::uint64_t> next = 2 * kInProgress;
+  const auto write = [&](std::uint64_t i, Dice& dice) {
+    SheetWrites& its = writes[i];
+    const std::lock_guard turn(its.turn);
+    if (dice.one_in(2)) {
+      reader.map.put(kFirstKey + i, {++its.begun}, Access::kOnce);
+      ++its.stored;
+    } else {
+      reader.map.update(kFirstKey + i,
+                        [&](Sheet& sheet) { its.stored = sheet.number = ++its.begun; });
+    }
+    if (dice.one_in(2)) reader.map.ref(kFirstKey + i).evict();
+  };
+  std::atomic<std::uint64_t> invited = 0;
+  const std::jthread guest([&](const std::stop_token& stop) {
+    for (Dice dice(3); !stop.stop_requested();) {
+      if (const std::uint64_t key = invited.exchange(0)) write(key - kFirstKey, dice);
+      std::this_thread::sleep_for(std::chrono::microseconds(100));
+    }
+  });
   on_threads(3, [&](unsigned thread) {
     using Checks = Pipeline<std::uint64_t, Sheet, CheckNumber>;
-    Checks pipeline(reader.map);
+    Checks pipeline(reader.map, {&invited});
     Dice dice(thread);
-    for (std::uint64_t i = 0; (i = step++ / 3) < numbers.size();) {
-      const Checks::Visit visit{kFirstKey + i, &numbers[i]};
-      pipeline.start({&visit, 1}, [](auto, const auto& error) { EXPECT_FALSE(error); });
+    for (std::uint64_t i = 0; (i = next++) < writes.size();) {
+      const Checks::Visit visit{kFirstKey + i, &writes[i]};
+      const std::array twice{visit, visit};
+      pipeline.start(std::span(twice).first(dice.one_in(4) ? 2 : 1), [](auto visits, const auto&) {
+        for (const auto& each : visits) EXPECT_EQ(each.outcome, VisitOutcome::kVisited);
+      });
       pipeline.poll();
-      if (dice.one_in(4))
-        reader.map.update(visit.key, [&](Sheet& sheet) { sheet.number = ++numbers[i]; });
-      pipeline.wait(8);
+      if (dice.one_in(2)) write(i - dice.below(2 * kInProgress), dice);
+      pipeline.wait(kInProgress);
       reader.report_no_reuse();
     }
     pipeline.wait();
   });
+}
+
+void fork_at_tray(Progress& /*progress*/, std::uint64_t /*argument*/) {
+  Heap heap = open_small_heap();
+  pid_t child = -1;
+  try {
+    ColdReader reader(heap);
+    const NumberReads::Visit visit = reader.visit_tray([&](std::uint64_t) { child = fork(); });
+    int status = -1;
+    if (child > 0) waitpid(child, &status, 0);
+    std::_Exit(status == 0 && visit.note == visit.key ? 0 : 1);
+  } catch (const Forked&) {
+    std::_Exit(child == 0 ? 0 : 1);
+  }
+}
+const VictimRole kForksAtTray("forks-at-tray", fork_at_tray);
+
+TEST_F(PassingReadTest, AVisitorThatForksGoesOnOnlyInTheParent) {
+  EXPECT_EQ(Victim(kForksAtTray, 0).wait(), 0);
 }
 
 void exit_at_tray(Progress& /*progress*/, std::uint64_t /*argument*/) {

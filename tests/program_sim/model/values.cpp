@@ -4,12 +4,20 @@
 #include <cstring>
 
 namespace farheap::sim {
+namespace {
+
+std::uint64_t hash_of_tag(Tag tag) { return (tag * 0x9E3779B97F4A7C15ULL) >> 32; }
+
+}  // namespace
+
+std::size_t length_of_text(Tag tag, std::size_t most_bytes) {
+  const std::uint64_t hash = hash_of_tag(tag);
+  const std::size_t bound = hash % 32 == 0 ? 120'000 : (hash % 4 == 0 ? 6000 : 200);
+  return sizeof tag + ((hash >> 8) % std::min(bound, most_bytes));
+}
 
 std::string text_of(Tag tag, std::size_t most_bytes) {
-  const std::uint64_t hash = (tag * 0x9E3779B97F4A7C15ULL) >> 32;
-  const std::size_t bound = hash % 32 == 0 ? 120'000 : (hash % 4 == 0 ? 6000 : 200);
-  std::string text(sizeof tag + ((hash >> 8) % std::min(bound, most_bytes)),
-                   static_cast<char>(hash >> 5));
+  std::string text(length_of_text(tag, most_bytes), static_cast<char>(hash_of_tag(tag) >> 5));
   std::memcpy(text.data(), &tag, sizeof tag);
   return text;
 }

@@ -27,6 +27,7 @@ struct Block {
 
 /// Mostly short, but now and then too long for a segment or a datagram.
 std::string text_of(Tag tag, std::size_t most_bytes = SIZE_MAX);
+std::size_t length_of_text(Tag tag, std::size_t most_bytes = SIZE_MAX);
 Block block_of(Tag tag);
 Tag tag_in(std::string_view text, std::size_t most_bytes = SIZE_MAX);
 Tag tag_in(const Block& block);
