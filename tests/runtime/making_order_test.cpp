@@ -2,8 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <array>
 #include <set>
+
+#include "protocol/object.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -21,6 +24,19 @@ TEST(MakingOrderTest, UsesEachIdOfAPageOnce) {
       ASSERT_TRUE(ids.at(seed).insert(id).second);
       ASSERT_EQ(MakingOrder::by_shard(seed).position_of(id), position);
     }
+  }
+}
+
+// Such as the header of each batch, which may be all that is busy or all that is kept.
+TEST(MakingOrderTest, ObjectsAtEvenIntervalsAreSpreadOverTheShards) {
+  for (const std::uint64_t interval : {256, 1024, 4096, 65'536}) {
+    std::array<int, 64> objects{};
+    for (std::uint64_t i = 0; i < 10 * objects.size(); ++i) {
+      const std::uint64_t id = MakingOrder::by_shard(7).id_at(kFirstPosition + (i * interval));
+      ++objects.at(protocol::shard_of(
+          protocol::key_hash(7, {reinterpret_cast<const char*>(&id), sizeof id}), objects.size()));
+    }
+    EXPECT_LE(std::ranges::max(objects), 25) << interval;
   }
 }
 

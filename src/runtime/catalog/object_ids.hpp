@@ -14,8 +14,7 @@ namespace farheap::runtime {
 
 class ObjectIds {
  public:
-  /// An owner's first objects get plain IDs. Otherwise owners that each make a few would put them
-  /// all in the first shards.
+  /// An owner's first objects get plain IDs. Otherwise a small heap would lie in a few shards.
   static constexpr std::uint64_t kScatteredObjects = 4 * MakingOrder::kPageIds;
 
   struct Next {

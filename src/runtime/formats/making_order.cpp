@@ -24,8 +24,17 @@ constexpr std::uint32_t transposed(std::uint32_t band) { return (band % 8 * 8) +
       protocol::key_hash(seed, {reinterpret_cast<const char*>(&id), sizeof id}), kBands);
 }
 
+// Each page starts with a shard of its own, or every 1,024th object would lie in the same one.
+inline std::uint32_t rotation_of_page(std::uint64_t seed, std::uint64_t id) {
+  return usual_shard_of(seed, id / kIdsInPage);
+}
+
+inline std::uint32_t band_of(std::uint64_t seed, std::uint64_t id, std::uint32_t rotation) {
+  return (transposed(usual_shard_of(seed, id)) + rotation) % kBands;
+}
+
 inline std::uint32_t band_of(std::uint64_t seed, std::uint64_t id) {
-  return transposed(usual_shard_of(seed, id));
+  return band_of(seed, id, rotation_of_page(seed, id));
 }
 
 // The order goes through a page once for each band. This counts the IDs that it has passed.
@@ -40,8 +49,9 @@ std::uint64_t passed_before(std::uint64_t seed, std::uint64_t id) {
   const auto step = static_cast<std::uint64_t>(direction);
   for (std::uint32_t shard = usual_shard_of(seed, id);;) {
     if (id % kIdsInPage == edge) [[unlikely]] {
-      if (transposed(shard) != last_band) id -= step * kIdsInPage;
-      shard = transposed((transposed(shard) + step) % kBands);
+      const std::uint32_t band = (transposed(shard) + rotation_of_page(seed, id)) % kBands;
+      if (band != last_band) id -= step * kIdsInPage;
+      shard = transposed((band + step - rotation_of_page(seed, id + step)) % kBands);
     }
     id += step;
     if (usual_shard_of(seed, id) == shard) return id;
@@ -52,8 +62,9 @@ struct SortedPage {
   [[gnu::flatten]] void sort(std::uint64_t seed, std::uint64_t first_id) {
     std::array<std::uint8_t, kIdsInPage> bands{};
     starts = {};
+    const std::uint32_t rotation = rotation_of_page(seed, first_id);
     for (std::size_t i = 0; i < kIdsInPage; ++i) {
-      bands[i] = static_cast<std::uint8_t>(band_of(seed, first_id + i));
+      bands[i] = static_cast<std::uint8_t>(band_of(seed, first_id + i, rotation));
       ++starts[bands[i]];
     }
     std::partial_sum(starts.begin(), starts.end(), starts.begin());
