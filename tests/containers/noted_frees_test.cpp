@@ -66,8 +66,6 @@ const VictimRole kFreeing("freeing", [](Progress& progress, std::uint64_t) {
   roots.vector.push_back(chain(4));
   roots.single.write()->next = chain(5);
   const Ptr<int> groups = heap.root<int>("groups");
-  // Far enough from the others that no fetch of those takes it along.
-  for (int i = 0; i < 200; ++i) heap.make<int>().free();
   chain(-1);
   heap.flush();
 
@@ -186,6 +184,70 @@ TEST_F(NotedFreesTest, AreFinishedBeforeCollectAsksWhatToKeep) {
   EXPECT_EQ(Heap::collect("test", {}, [](ObjectId, std::string_view) { return true; }), 0U);
   EXPECT_EQ(tags(), linked());
 }
+
+constexpr int kRows = 60;
+constexpr int kInRow = 64;
+constexpr int kFreedInRow = 20;
+
+const VictimRole kThinning("thinning", [](Progress& progress, std::uint64_t) {
+  Heap heap = open_small_heap();
+  auto kept = heap.root<Vector<Ptr<int>>>("kept");
+  const Ptr<char> groups = heap.root<char>("groups");
+  std::vector<Ptr<int>> freed;
+  for (int i = 0; i < kRows * kInRow; ++i) {
+    Ptr<int> object = heap.make<int>(i);
+    if (i % kInRow == kFreedInRow) freed.push_back(std::exchange(object, nullptr));
+    kept.push_back(object);
+  }
+  heap.flush();
+
+  const PauseAction no_barrier("flush.started", [] { wait_until([] { return false; }); });
+  kept.push_back(nullptr);
+  heap.atomically([&](Group& group) {
+    ++group.write(groups);
+    for (const Ptr<int> object : freed) group.free(object);
+  });
+  groups.evict();
+  await_death(progress);
+});
+
+/// The parameter is where the pass waits while the program reads.
+class NotedFreesAndGuessesTest : public CrashTest,
+                                 public ::testing::WithParamInterface<std::string> {};
+
+TEST_P(NotedFreesAndGuessesTest, ReadingTheObjectsAroundThemKeepsNone) {
+  Victim(kThinning, 0).kill_when([](const Progress& now) { return now.flushed != 0; });
+  std::atomic<bool> is_held{false};
+  std::atomic<bool> done{false};
+  const PauseAction hold(GetParam().c_str(), [&] {
+    is_held = true;
+    wait_until([&] { return done.load(); });
+  });
+  const auto kept = heap().root<Vector<Ptr<int>>>("kept");
+  wait_until([&] { return is_held.load(); });
+  const auto read = [&](int i) {
+    if (const Ptr<int> object = kept[i]) {
+      EXPECT_EQ(object.load(), i);
+    }
+  };
+  // Pairs, so that a miss comes to bring the next object, and then a stream.
+  for (int row = 12; row < kRows; ++row) {
+    for (const int i : {0, 1}) read((row * kInRow) + (row * row % 17) + i);
+  }
+  read((10 * kInRow) + kFreedInRow - 1);
+  for (int i = 0; i < 4 * kInRow; ++i) read(i);
+  done = true;
+
+  std::vector<int> stayed;
+  heap().for_each_object([&](ObjectId, std::string_view bytes) {
+    if (bytes.size() == sizeof(int) && Stored<int>::load(bytes) % kInRow == kFreedInRow)
+      stayed.push_back(Stored<int>::load(bytes) / kInRow);
+  });
+  EXPECT_EQ(stayed, std::vector<int>());
+}
+
+INSTANTIATE_TEST_SUITE_P(During, NotedFreesAndGuessesTest,
+                         ::testing::Values("collector.started", "collector.read_root"));
 
 }  // namespace
 }  // namespace farheap::testing::noted_frees

@@ -167,6 +167,7 @@ class Catalog final : public CatalogHooks {
   void see(protocol::ContainerId container, std::string_view key, std::string_view value) override {
     collector_.see(container, key, value);
   }
+  bool may_guess(std::uint64_t id) override { return !collector_.may_free(id); }
   std::optional<std::optional<std::string>> recover(const Space& space,
                                                     std::string_view key) const override {
     return mirrors_.recover(space, key);

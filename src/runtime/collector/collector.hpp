@@ -34,6 +34,11 @@ class Collector {
     if (CollectorPass* pass = running_pass_.load(std::memory_order_acquire)) [[unlikely]]
       pass->see(container, key, value);
   }
+  /// Whether the running pass may yet free this object, unless it is shown it.
+  bool may_free(std::uint64_t object) {
+    CollectorPass* const pass = running_pass_.load(std::memory_order_acquire);
+    return pass != nullptr && pass->may_free(object);
+  }
 
   /// Tells later programs of this one's codecs that may hide a pointer. The records are queued.
   void record_program_codecs();

@@ -55,6 +55,11 @@ void CollectorPass::see(protocol::ContainerId container, std::string_view key,
   see_pointers(value);
 }
 
+bool CollectorPass::may_free(std::uint64_t object) {
+  return object < heap_.catalog().first_own_id() &&
+         (!knows_all_candidates_ || table_.is_unreached_candidate(object));
+}
+
 void CollectorPass::see_pointers(std::string_view bytes) {
   for (const PointerIds::Entry& entry : pointer_ids_.entries()) {
     see_pointers_that_hold(entry.heap, bytes);

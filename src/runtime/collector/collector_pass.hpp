@@ -37,6 +37,7 @@ class CollectorPass {
 
   /// The rest are thread-safe. This one is for an object that has come from the pool.
   void see(protocol::ContainerId container, std::string_view key, std::string_view value);
+  bool may_free(std::uint64_t object);
   /// It frees nothing that it has not yet found to be unreachable.
   void stop() { is_stopping_ = true; }
   /// It no longer rests between its steps.

@@ -97,16 +97,19 @@ std::vector<std::uint64_t> ReachTable::take_reached(std::size_t wanted) {
 
 void ReachTable::take_unreached(std::size_t shard_number, FunctionRef<void(std::uint64_t)> visit) {
   std::vector<std::pair<std::uint64_t, std::uint64_t>> taken;
+  Shard& shard = shards_.at(shard_number);
   {
-    Shard& shard = shards_.at(shard_number);
     const std::lock_guard lock(shard.lock);
-    for (auto& [number, word] : shard.words) {
+    for (const auto& [number, word] : shard.words) {
       const std::uint64_t unreached = word.candidates & ~word.reached;
       if (unreached != 0) taken.emplace_back(number, unreached);
-      word.candidates &= word.reached;
     }
   }
-  for (const auto& [number, bits] : taken) for_each_id(number, bits, visit);
+  for (const auto& [number, bits] : taken) {
+    for_each_id(number, bits, visit);
+    const std::lock_guard lock(shard.lock);
+    shard.words.at(number).candidates &= ~bits;
+  }
 }
 
 void ReachTable::close() {

@@ -37,7 +37,7 @@ class ReachTable {
 
   /// Takes about this many of the candidates that have been reached. They are candidates no more.
   std::vector<std::uint64_t> take_reached(std::size_t wanted);
-  /// Takes all of one shard's other candidates. `visit` may wait.
+  /// Takes all of one shard's other candidates, each after its `visit`, which may wait.
   void take_unreached(std::size_t shard, FunctionRef<void(std::uint64_t object)> visit);
 
   /// Gives the memory back. Later calls record nothing.

@@ -54,6 +54,7 @@ void fetch_together(CoreSpace& objects, std::span<const std::uint64_t> ids, Acce
   Fetcher& fetcher = objects.heap().fetcher();
   absl::InlinedVector<Fetcher::Wanted, Neighbours::kReach> wanted;
   for (const std::uint64_t& id : ids) {
+    if (!wanted.empty() && !objects.heap().hooks().may_guess(id)) continue;
     const std::string_view key(reinterpret_cast<const char*>(&id), sizeof id);
     wanted.push_back({.key = key,
                       .hash = objects.hash(key),

@@ -28,6 +28,8 @@ class CatalogHooks {
   /// Must be shown every object that comes from the pool, before the program is.
   virtual void see(protocol::ContainerId container, std::string_view key,
                    std::string_view value) = 0;
+  /// Whether to fetch this object on a guess, which `see` cannot tell from the program's own read.
+  virtual bool may_guess(std::uint64_t id) = 0;
   /// What the mirrors say of a record whose shard is lost. Nothing if they cannot tell.
   virtual std::optional<std::optional<std::string>> recover(const Space& space,
                                                             std::string_view key) const = 0;
