@@ -15,7 +15,7 @@ namespace {
 class MadeTogetherTest : public SmallHeapTest {
  protected:
   using Number = Ptr<std::uint64_t>;
-  static constexpr std::size_t kObjects = 30'000;
+  static constexpr std::size_t kObjects = 51'000;
 
   void SetUp() override {
     SmallHeapTest::SetUp();
@@ -41,13 +41,14 @@ class MadeTogetherTest : public SmallHeapTest {
     for (std::size_t i = 0; i < record; ++i) place = place * 200 % 461;
     return (place * 64) + (record * record % 53);
   }
-  /// Returns the first object of a record that has not been used.
-  std::size_t use_records(std::size_t objects_in_each) {
+  /// A guess in the wrong order fetches objects that depend on the heap's random ID. These are
+  /// beyond any block or stream that the other records can seem to form.
+  static std::size_t start_of_lone_record(std::size_t record) { return 46'000 + (record * 1100); }
+  void use_records(std::size_t objects_in_each) {
     for (int i = 0; i < 60; ++i) {
       const std::size_t first = start_of_record(records_++);
       for (std::size_t j = 0; j < objects_in_each; ++j) fetches_for(first + j);
     }
-    return start_of_record(records_++);
   }
 
   std::vector<Number> numbers_;
@@ -69,33 +70,40 @@ TEST_F(MadeTogetherTest, SmallObjectsShareShardsAndLargeOnesDoNot) {
 }
 
 TEST_F(MadeTogetherTest, AMissBringsAsManyNeighboursAsGetUsed) {
+on_new_thread([&] {
   reopen();
   for (const std::size_t objects : {4, 2, 1}) {
-    const std::size_t first = use_records(objects);
+    use_records(objects);
+    const std::size_t first = start_of_lone_record(objects);
     EXPECT_EQ(fetches_for(first), objects);
     if (objects > 1) {
       EXPECT_EQ(fetches_for(first + objects - 1), 0U);
     }
   }
+});
 }
 
 TEST_F(MadeTogetherTest, ANeighbourThatHasChangedKeepsItsChange) {
+on_new_thread([&] {
   reopen();
-  const std::size_t first = start_of_record(records_++);
+  const std::size_t first = start_of_lone_record(0);
   numbers_[first + 1].store(7);
   numbers_[first + 2].free();
   use_records(4);
   EXPECT_EQ(fetches_for(first), 2U);
   EXPECT_EQ(numbers_[first + 1].load(), 7U);
   EXPECT_FALSE(numbers_[first + 2].exists());
+});
 }
 
 TEST_F(MadeTogetherTest, StreamsAreFoundAtAnyStride) {
   for (const std::size_t stride : {1, 7, 1100}) {
     reopen();
+on_new_thread([&] {
     for (std::size_t step = 0; step < 20; ++step) fetches_for(step * stride);
     static_cast<void>(numbers_[0].is_local());  // It stops further guesses.
     EXPECT_EQ(fetches_for(20 * stride), 0U) << stride;
+});
   }
 }
 

@@ -79,6 +79,9 @@ void on_threads(unsigned count, Body body) {
   for (unsigned index = 0; index < count; ++index) threads.emplace_back(body, index);
 }
 
+/// Such a thread has learnt nothing from earlier accesses about what to fetch ahead.
+void on_new_thread(auto body) { std::jthread(body).join(); }
+
 /// A type that needs a `Codec`.
 struct Person {
   std::string name;
