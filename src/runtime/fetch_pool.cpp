@@ -35,8 +35,8 @@ FetchPool::~FetchPool() {
 }
 
 // The reserve comes first, because it is quick to search.
-Fetch* FetchPool::try_take_beyond(const Fetch& stretch, const Reserve& reserve) {
-  for (Fetch& fetch : reserve.fetches_) {
+Fetch* FetchPool::try_take_beyond(const Fetch& stretch, const Reserve* reserve) {
+  for (Fetch& fetch : reserve != nullptr ? reserve->fetches_ : std::span<Fetch>()) {
     if (try_claim(fetch)) return &fetch;
   }
   for (std::uint32_t offset = kStretch; offset < common_count_; ++offset) {

@@ -96,8 +96,8 @@ class FetchPool {
   FetchPool& operator=(const FetchPool&) = delete;
   ~FetchPool();
 
-  /// Returns a fetch with one reference, or null if none was found free.
-  Fetch* try_take(std::uint32_t thread_number, const Reserve& reserve) {
+  /// Returns a fetch with one reference, or null if none was found free. `reserve` may be null.
+  Fetch* try_take(std::uint32_t thread_number, const Reserve* reserve) {
     // Each thread goes round its own stretch, and only then looks further.
     Fetch* const stretch = &at(thread_number * kStretch & (common_count_ - 1));
     const Fetch& later = stretch[(turn + 8) % kStretch];
@@ -148,7 +148,7 @@ class FetchPool {
     return fetch.references.load(std::memory_order_relaxed) == 0 &&
            fetch.references.compare_exchange_strong(free, 1, std::memory_order_acquire);
   }
-  Fetch* try_take_beyond(const Fetch& stretch, const Reserve& reserve);
+  Fetch* try_take_beyond(const Fetch& stretch, const Reserve* reserve);
   std::span<Fetch> add(std::uint32_t count);
   std::span<Fetch> take_reserve();
   void give_back(std::span<Fetch> reserve);

@@ -70,40 +70,40 @@ TEST_F(MadeTogetherTest, SmallObjectsShareShardsAndLargeOnesDoNot) {
 }
 
 TEST_F(MadeTogetherTest, AMissBringsAsManyNeighboursAsGetUsed) {
-on_new_thread([&] {
-  reopen();
-  for (const std::size_t objects : {4, 2, 1}) {
-    use_records(objects);
-    const std::size_t first = start_of_lone_record(objects);
-    EXPECT_EQ(fetches_for(first), objects);
-    if (objects > 1) {
-      EXPECT_EQ(fetches_for(first + objects - 1), 0U);
+  on_new_thread([&] {
+    reopen();
+    for (const std::size_t objects : {4, 2, 1}) {
+      use_records(objects);
+      const std::size_t first = start_of_lone_record(objects);
+      EXPECT_EQ(fetches_for(first), objects);
+      if (objects > 1) {
+        EXPECT_EQ(fetches_for(first + objects - 1), 0U);
+      }
     }
-  }
-});
+  });
 }
 
 TEST_F(MadeTogetherTest, ANeighbourThatHasChangedKeepsItsChange) {
-on_new_thread([&] {
-  reopen();
-  const std::size_t first = start_of_lone_record(0);
-  numbers_[first + 1].store(7);
-  numbers_[first + 2].free();
-  use_records(4);
-  EXPECT_EQ(fetches_for(first), 2U);
-  EXPECT_EQ(numbers_[first + 1].load(), 7U);
-  EXPECT_FALSE(numbers_[first + 2].exists());
-});
+  on_new_thread([&] {
+    reopen();
+    const std::size_t first = start_of_lone_record(0);
+    numbers_[first + 1].store(7);
+    numbers_[first + 2].free();
+    use_records(4);
+    EXPECT_EQ(fetches_for(first), 2U);
+    EXPECT_EQ(numbers_[first + 1].load(), 7U);
+    EXPECT_FALSE(numbers_[first + 2].exists());
+  });
 }
 
 TEST_F(MadeTogetherTest, StreamsAreFoundAtAnyStride) {
   for (const std::size_t stride : {1, 7, 1100}) {
     reopen();
-on_new_thread([&] {
-    for (std::size_t step = 0; step < 20; ++step) fetches_for(step * stride);
-    static_cast<void>(numbers_[0].is_local());  // It stops further guesses.
-    EXPECT_EQ(fetches_for(20 * stride), 0U) << stride;
-});
+    on_new_thread([&] {
+      for (std::size_t step = 0; step < 20; ++step) fetches_for(step * stride);
+      static_cast<void>(numbers_[0].is_local());  // It stops further guesses.
+      EXPECT_EQ(fetches_for(20 * stride), 0U) << stride;
+    });
   }
 }
 

@@ -39,37 +39,37 @@ class PtrStreamTest : public SmallHeapTest {
 };
 
 TEST_F(PtrStreamTest, ObjectsUsedInTheOrderOfTheirMakingAreFetchedAhead) {
-on_new_thread([&] {
-  const auto numbers = make_numbers();
-  reopen();
-  for (std::size_t i = 0; i < kObjects / 2; ++i) ASSERT_EQ((*numbers[i].write())++, i);
-  EXPECT_TRUE(arrives(numbers[kObjects / 2]));
-  reopen();
-  for (std::size_t i = kObjects / 2; i > 300; i -= 3) ASSERT_EQ(numbers[i - 1].load(), i);
-  EXPECT_TRUE(arrives(numbers[299]));
-  EXPECT_FALSE(numbers[298].is_local());
-  EXPECT_LT(heap().stats().total.misses, kObjects / 4);
-});
+  on_new_thread([&] {
+    const auto numbers = make_numbers();
+    reopen();
+    for (std::size_t i = 0; i < kObjects / 2; ++i) ASSERT_EQ((*numbers[i].write())++, i);
+    EXPECT_TRUE(arrives(numbers[kObjects / 2]));
+    reopen();
+    for (std::size_t i = kObjects / 2; i > 300; i -= 3) ASSERT_EQ(numbers[i - 1].load(), i);
+    EXPECT_TRUE(arrives(numbers[299]));
+    EXPECT_FALSE(numbers[298].is_local());
+    EXPECT_LT(heap().stats().total.misses, kObjects / 4);
+  });
 }
 
 TEST_F(PtrStreamTest, AFewMissesAmongObjectsMadeTogetherFetchTheRest) {
-on_new_thread([&] {
-  const auto numbers = make_numbers();
-  reopen();
-  for (const std::size_t i : {645, 671, 650, 699}) ASSERT_EQ(numbers[i].load(), i);
-  EXPECT_TRUE(arrives(numbers[660]));
-  EXPECT_LE(heap().stats().total.misses, 70U);
-});
+  on_new_thread([&] {
+    const auto numbers = make_numbers();
+    reopen();
+    for (const std::size_t i : {645, 671, 650, 699}) ASSERT_EQ(numbers[i].load(), i);
+    EXPECT_TRUE(arrives(numbers[660]));
+    EXPECT_LE(heap().stats().total.misses, 70U);
+  });
 }
 
 TEST_F(PtrStreamTest, RandomAccessesFetchLittleElse) {
-on_new_thread([&] {
-  auto numbers = make_numbers();
-  reopen();
-  Dice dice(1);
-  for (int i = 0; i < 1000; ++i) numbers[dice.below(kObjects)].load();
-  EXPECT_LT(heap().stats().total.misses, 1050U);
-});
+  on_new_thread([&] {
+    auto numbers = make_numbers();
+    reopen();
+    Dice dice(1);
+    for (int i = 0; i < 1000; ++i) numbers[dice.below(kObjects)].load();
+    EXPECT_LT(heap().stats().total.misses, 1050U);
+  });
 }
 
 TEST_F(PtrStreamTest, ACallerWhoAsksWhereObjectsAreIsLeftAlone) {

@@ -1,5 +1,11 @@
 // A server that has stopped, and is not yet replaced, holds up only its own shards.
+#include <future>
+#include <nlohmann/json.hpp>
+#include <vector>
+
 #include "faults/fault_test.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::faults {
 namespace {
@@ -28,6 +34,37 @@ TEST_F(StalledShard, LeavesRoomForManyTimesWhatTheOutboxHolds) {
   constexpr Keys kEvictedDuringTheStall{20'000, 25'000};
   insist([&] { values.push_out(kEvictedDuringTheStall); });
   EXPECT_EQ(values.tally(kEvictedDuringTheStall), all(kEvictedDuringTheStall, 2));
+}
+
+// A guess keeps its fetch until it times out, which here is never.
+TEST_F(StalledShard, GuessesThatWaitForItLeaveFetchesForOtherShards) {
+  constexpr std::size_t kObjects = 4000;
+  start({.servers = 3, .coordinator_flags = {"--rebalance=false"}});
+  Heap patient =
+      Heap::open("test", {.timeout = 1h, .runtime = Runtime({.budget_bytes = 8 * kMiB})});
+  std::vector<Ptr<std::size_t>> numbers(kObjects);
+  for (std::size_t i = 0; i < kObjects; ++i) numbers[i] = patient.make<std::size_t>(i);
+  patient.flush();
+  for (const auto number : numbers) number.evict();
+  const std::string survivor = '"' + summary_of(2).address + '"';
+  const auto shards =
+      nlohmann::json::parse(pool().call("heap.show", R"({"heap": "test"})")).at("shards");
+  const auto can_be_read = [&](std::size_t i) {
+    const runtime::Space& objects = unwrap(numbers[i].space());
+    const auto shard = objects.heap().shard_of(objects.hash(numbers[i].key()));
+    return shards.at(shard).dump().find(survivor) != std::string::npos;
+  };
+
+  for (const std::size_t index : {0, 1}) stage().pause(server(index));
+  auto reader = std::async(std::launch::async, [&] {
+    for (std::size_t i = 0; i < kObjects; ++i) {
+      if (!can_be_read(i)) continue;
+      EXPECT_EQ(numbers[i].load(), i);
+    }
+  });
+  EXPECT_EQ(reader.wait_for(60s), std::future_status::ready);
+  stage().heal();
+  reader.get();
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ class CoreSpace final : public Space, public SavedContainer {
   std::optional<ReadPin> try_read(std::string_view key) override;
   bool is_local(std::string_view key) override;
   std::uint64_t prefetch(std::span<const std::string_view> keys, Access access,
-                         std::size_t most_bytes = kMaxObjectBytes) override;
+                         std::size_t most_bytes = SIZE_MAX) override;
   void await_local(std::string_view key, Instant deadline) override;
   bool is_wholly_resident() const override {
     return EvictedKeys::has_none_left(store_.record_of(index()));

@@ -338,7 +338,9 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
     starts[i].outcome = Outcome::kNoFetchFree;
     starts[i].fetch = objects[i].passing;
     if (starts[i].fetch != nullptr || !is_any_free) continue;
-    starts[i].fetch = engine_.fetches().try_take(thread, reserve_);
+    // Guesses can pile up in a shard that does not answer, since nobody waits for them.
+    starts[i].fetch =
+        engine_.fetches().try_take(thread, objects[i].is_guess() ? nullptr : &reserve_);
     is_any_free = starts[i].fetch != nullptr;
   }
   for (std::size_t i = 0; i < objects.size(); ++i) {

@@ -27,9 +27,12 @@ struct Counters;
 class Fetcher final : private client::ReadSink, private ReplySource {
  public:
   struct Wanted {
+    bool is_guess() const { return most_bytes != SIZE_MAX; }
+
     std::string_view key;
     std::uint64_t hash;
-    std::size_t most_bytes = kMaxObjectBytes;
+    /// Only a guess has a limit.
+    std::size_t most_bytes = SIZE_MAX;
     /// One of `PassingReads`, or null.
     Fetch* passing = nullptr;
     /// It is admitted as the first object is, since half of a record spares no round trip.

@@ -54,7 +54,7 @@ void KeyBatch::look_up(const ObjectSpace& space, std::span<const std::string_vie
   space_->check_open();
   if (keys.size() > kMostKeys) throw InvalidArgument("a KeyBatch holds at most 64 keys");
   space_->watch().stop(keys.size());
-  find_or_fetch(keys, access, kMaxObjectBytes, kKeysLoadedAhead);
+  find_or_fetch(keys, access, SIZE_MAX, kKeysLoadedAhead);
 }
 
 // Each pass starts the cache misses that a later one needs.

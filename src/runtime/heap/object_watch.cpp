@@ -58,7 +58,7 @@ void fetch_together(CoreSpace& objects, std::span<const std::uint64_t> ids, Acce
     const std::string_view key(reinterpret_cast<const char*>(&id), sizeof id);
     wanted.push_back({.key = key,
                       .hash = objects.hash(key),
-                      .most_bytes = wanted.empty() ? kMaxObjectBytes : kLargestNeighbourBytes,
+                      .most_bytes = wanted.empty() ? SIZE_MAX : kLargestNeighbourBytes,
                       .is_neighbour = !wanted.empty()});
     fetcher.expect_start(wanted.back().hash);
   }

@@ -22,7 +22,8 @@ bool prefetch_ids(CoreSpace& objects, std::span<const std::uint64_t> ids, Access
                   std::size_t most_bytes) {
   absl::InlinedVector<std::string_view, 64> keys;
   for (const std::uint64_t& id : ids) {
-    if (objects.heap().hooks().may_guess(id)) keys.emplace_back(reinterpret_cast<const char*>(&id), sizeof id);
+    if (objects.heap().hooks().may_guess(id))
+      keys.emplace_back(reinterpret_cast<const char*>(&id), sizeof id);
   }
   return objects.prefetch(keys, access, most_bytes) != 0;
 }

@@ -57,7 +57,7 @@ class Space {
   virtual bool is_local(std::string_view key) = 0;
   /// As `ObjectSpace::prefetch`. It gives up on a value that needs a stream and is over the size.
   virtual std::uint64_t prefetch(std::span<const std::string_view> keys, Access access,
-                                 std::size_t most_bytes = kMaxObjectBytes) = 0;
+                                 std::size_t most_bytes = SIZE_MAX) = 0;
   /// Fetches the object, and waits for it no longer than the deadline.
   virtual void await_local(std::string_view key, Instant deadline) = 0;
   /// Whether every object that it has is resident. Once false, it stays so until it is emptied.
