@@ -49,6 +49,11 @@ A server steps out as a whole. If it did so shard by shard, two that share shard
 A model that did not write this ran 8,000 fresh seeds with `--absences`, and four failed. They and a reading led to three more fixes: [a corrupt unsaved write](bugs/corrupt-unsaved-write-costs-the-saved-value.md#when-no-one-copy-knows),
 [a forgotten mend](bugs/put-off-mend-is-forgotten.md) and [a sound disk that was taken for an old one](bugs/sound-disk-is-taken-for-an-old-one.md).
 
+25,000 more showed that a new owner did not wait for that mend, and that [two unsaved drops could cost a whole shard](bugs/missed-drop-comes-back-in-a-rollback.md#the-fix-could-cost-a-whole-shard).
+
+On real processes, a checked load on 15 containers met 41 absences: stops of racks, kills, pauses and old disks, with crashes of the program and restarts of the coordinator. Some were in a full pool, and some had servers and a program of 0.4.0.
+After each, another server was destroyed and everything read, or the copies were compared. No answer was wrong. Nor was one in four runs of `farheap-chaos`, with 141 faults and 5.8 million calls.
+
 `farheap_server_repaired_bytes_total` counted growth, so an overwrite was free and any catching up would have looked perfect. It now counts what is pulled.
 
 The benchmark at first counted the moves made while the heap was loading. Two runs of `crash` gave 38 and 103 MB so, and one without them 26. The first of those also had nine bad seconds of 13, with a p99 of 0.4 s,

@@ -10,3 +10,10 @@ If that change is rolled back, or a snapshot looks behind it, the dropped object
 **Fix.** A late drop sweeps whichever table has the older objects, in use or taken by a later drop. Tombstones stay until the writes from before a sweep's end are saved, so a rollback finds the kept object dropped.
 
 **Tests.** `MissedDrop.*`
+
+## The fix could cost a whole shard
+
+A fill or a checkpoint brings drops in the order of their hashes. If two drops of one container were both unsaved, the earlier could come late and sweep, so the copy could no longer roll back.
+Once set aside, it was given up, and the shard was lost if the other server had died. Two seeds of 33,000 showed it.
+
+An unsaved late drop now takes over the later one's table, as if they had come in order (`Drop.TwoThatCameOutOfOrderAreTakenBackInOrder`).

@@ -285,6 +285,20 @@ TEST_F(Drop, ThatOvertookEarlierWritesIsTakenBackToThem) {
   EXPECT_EQ(count(owner), kObjects - 2);
 }
 
+TEST_F(Drop, TwoThatCameOutOfOrderAreTakenBackInOrder) {
+  TestOwner owner = owner_at(2);
+  fill(owner);
+  owner.write(kObjects + 2, {drop_through(kObjects + 1)}, kObjects);
+  owner.write(kObjects + 1, {drop_through(kObjects)});
+  for (const std::uint64_t cutoff : {kObjects + 1, kObjects}) {
+    ASSERT_TRUE(set_aside_second_server(cutoff));
+    set_members({{1}, {2}});
+    shard().ousted.clear();
+    publish();
+    EXPECT_EQ(count(owner), cutoff > kObjects ? 0 : kObjects - 1);
+  }
+}
+
 TEST_F(Drop, ARepairAlsoBringsTheLargeValuesThatUnsavedWritesReplaced) {
   TestOwner source = owner_at(1);
   const std::string large(300 * kKiB, 'v');
