@@ -339,3 +339,13 @@ The reader then raised `DirtyPassTest.TheTaskCanKeepToTheSchedule` from 200,000 
 After an update, a visitor must still see exactly the newest number. Only while a blind put is under way may it see either of two, since the test cannot tell when that takes effect.
 
 The changes to the evictor's and the reader's tests that came with trays only add cases. The roster's first test asks the same of a renamed field.
+
+## Catching up
+
+A model that did not write these read them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Simulator: `CopyWatch` | A spoiled disk's copy counts once it has passed, not once all have. | As strict. It trusts the same verdict, sooner, and also guards that copy sooner. Reads are checked as before. |
+| `Disks.AServerThatWasStoppedTakesShardsAgain` | It sets `restart_wait` to zero, which is the old drain. | As strict. `CatchUp.RacksRestartInTurnWithNoDrain` covers the new default. |
+| `ReplicaTest::fill_state` | It skips notes that name no heap. | As strict. |

@@ -28,7 +28,8 @@ void ShardCopy::apply_drop(Lane& lane, const protocol::ContainerDrop& drop, cons
     const protocol::Version earlier_through = std::exchange(later.earlier_through, drop.through);
     if (version > saved_ && (!later.table || later.table->newest() <= drop.through)) {
       // As if the two had come in order, so that both can be taken back.
-      dropped_tables_.push_back({version, drop.container, earlier_through, std::move(later.table), std::string(write.key)});
+      dropped_tables_.push_back({version, drop.container, earlier_through, std::move(later.table),
+                                 std::string(write.key)});
       return;
     }
     sweeps_.push_back({drop.container, drop.through});
