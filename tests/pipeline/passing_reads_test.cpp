@@ -17,6 +17,7 @@
 
 #include "base/pause_point.hpp"
 #include "farheap/pipeline.hpp"
+#include "farheap/task.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "support/small_heap.hpp"
@@ -185,6 +186,32 @@ TEST_F(PassingReadTest, AVisitorThatThrowsLeavesItsObjectFree) {
       reader.visit_tray([](std::uint64_t) { throw std::runtime_error("no"); });
   EXPECT_EQ(visit.outcome, VisitOutcome::kFailed);
   EXPECT_EQ(reader.map.get(visit.key)->number, visit.key);
+}
+
+TEST_F(PassingReadTest, PutsThatWaitForTheVisitorHoldNoMemory) {
+  constexpr unsigned kPuts = 256;
+  const std::string large(2 * kSmallBudgetBytes / kPuts, 'x');
+  ColdReader reader(heap());
+  const ObjectSpace space = reader.map.space();
+  std::atomic<unsigned> waiting_or_ended = 0;
+  const PauseAction count("tray.awaited", [&] { ++waiting_or_ended; });
+  const auto put = [&](std::uint64_t key) {
+    EXPECT_NO_THROW(space.put({reinterpret_cast<const char*>(&key), sizeof key}, large));
+    ++waiting_or_ended;
+  };
+  std::jthread writer;
+  reader.visit_tray([&](std::uint64_t key) {
+    writer = std::jthread([&, key] {
+      TaskGroup tasks;
+      for (unsigned i = 0; i < kPuts; ++i) {
+        tasks.spawn([&] { put(key); });
+        // A put that finds no credit fetches its object first, and so takes no memory anyway.
+        sleep_for(std::chrono::milliseconds(1));
+      }
+      tasks.wait();
+    });
+    while (waiting_or_ended < kPuts) std::this_thread::yield();
+  });
 }
 
 TEST_F(PassingReadTest, ATrayIsNotReadAfterTheHeapHasClosed) {

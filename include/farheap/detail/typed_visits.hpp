@@ -67,7 +67,7 @@ class TypedVisits {
   static std::uint64_t pack(Note& note) {
     if constexpr (kNoteTravels) {
       std::uint64_t word = 0;
-      std::memcpy(&word, static_cast<const void*>(std::addressof(note)), sizeof note);
+      std::memcpy(&word, static_cast<const void*>(std::addressof(note)), sizeof(Note));
       return word;
     } else {
       return reinterpret_cast<std::uintptr_t>(std::addressof(note));

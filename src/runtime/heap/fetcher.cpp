@@ -200,11 +200,9 @@ void Fetcher::await(CoreSpace& space, std::string_view key, std::uint64_t hash, 
       };
       wait({retry, this, deadline, &heap_});
     }
-    const Index::Locked home(store_.index, hash);
-    const Index::Slot* slot = find(home, space, key);
-    content = slot != nullptr ? slot->load() : 0;
+    content = content_for(space, key, hash);
   }
-  if (!joins && Index::is_fetch(content) && fetch_of(content)->is_being_read()) {
+  if (!joins && is_being_read(content)) {
     wait_for_reader(hash, content, latest);
     return patience.reset();
   }
@@ -215,10 +213,25 @@ void Fetcher::await(CoreSpace& space, std::string_view key, std::uint64_t hash, 
   if (failure_serial_.load() != failures_before) throw_if_failed(hash, failures_before);
 }
 
+std::uint64_t Fetcher::content_for(const CoreSpace& space, std::string_view key,
+                                   std::uint64_t hash) {
+  const Index::Locked home(store_.index, hash);
+  const Index::Slot* slot = find(home, space, key);
+  return slot != nullptr ? slot->load() : 0;
+}
+
+bool Fetcher::is_being_read(std::uint64_t content) const {
+  return Index::is_fetch(content) && engine_.fetches().at(Index::fetch_of(content)).is_being_read();
+}
+
+void Fetcher::await_reader(const CoreSpace& space, std::string_view key, std::uint64_t hash) {
+  const std::uint64_t content = content_for(space, key, hash);
+  if (is_being_read(content)) wait_for_reader(hash, content, Instant::max());
+}
+
 void Fetcher::wait_for_reader(std::uint64_t hash, std::uint64_t content, Instant latest) {
-  const Fetch& fetch = engine_.fetches().at(Index::fetch_of(content));
   const auto has_ended = [&] {
-    return !fetch.is_being_read() || !store_.index.contains(hash, content);
+    return !is_being_read(content) || !store_.index.contains(hash, content);
   };
   pause_point("tray.awaited");
   for (Patience patience(std::max(heap_.timeout(), kLeastPatienceForGuard), Clock::now());
@@ -440,23 +453,18 @@ bool Fetcher::insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint6
   const std::uint64_t content = store_.index.content_of(entry, hash);
   engine_.grow_index_if_crowded();
   while (true) {
-    std::uint64_t earlier = 0;
     {
       Index::Locked home(store_.index, hash);
       if (!space.admits(entry)) return false;
       if (Index::Slot* slot = find(home, space, entry.key())) {
-        if (!Index::is_fetch(earlier = *slot)) return false;
-        if (Fetch& fetch = engine_.fetches().at(Index::fetch_of(earlier)); !fetch.is_being_read()) {
-          *slot = content;
-          fetch.end.announce();
-          return true;
-        }
-      } else if (home.insert(content)) {
+        if (!Index::is_fetch(*slot) || is_being_read(*slot)) return false;
+        engine_.fetches().at(Index::fetch_of(slot->exchange(content))).end.announce();
         return true;
       }
+      if (home.insert(content)) return true;
     }
     absl::Cleanup discard = [&] { Store::discard(entry); };
-    earlier != 0 ? wait_for_reader(hash, earlier, Instant::max()) : engine_.grow_index(true);
+    engine_.grow_index(true);
     std::move(discard).Cancel();
   }
 }

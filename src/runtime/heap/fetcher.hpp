@@ -60,8 +60,11 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   /// Waits a little for what the caller's last prefetch started, and loads it into this core's
   /// cache.
   void await_prefetched();
-  /// Indexes a new entry, and cancels any fetch of it. False if its key has an entry already, or
-  /// the space does not admit it. If it throws, it has discarded the entry.
+  /// Returns once the object is not being read from a tray.
+  void await_reader(const CoreSpace& space, std::string_view key, std::uint64_t hash);
+  /// Indexes a new entry, and cancels any fetch of it. False if its key has an entry already or is
+  /// being read from a tray, or if the space does not admit it. If it throws, it has discarded the
+  /// entry.
   bool insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint64_t hash);
   /// Where an object should go that is becoming resident without a fetch.
   Queue queue_for(std::uint64_t hash, Access access, std::size_t entry_bytes);
@@ -149,6 +152,9 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   Outcome start(CoreSpace& space, const Wanted& object, Access access, client::LaneIndex lane,
                 Instant now);
   void claim_slot(CoreSpace& space, Start& start, Instant now);
+  /// What the key's slot holds, or zero.
+  std::uint64_t content_for(const CoreSpace& space, std::string_view key, std::uint64_t hash);
+  bool is_being_read(std::uint64_t content) const;
   /// Returns once that slot's value is not being read from its tray.
   void wait_for_reader(std::uint64_t hash, std::uint64_t content, Instant latest);
   void wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant deadline);

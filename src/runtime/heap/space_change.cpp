@@ -78,7 +78,11 @@ WritePin CoreSpace::overwrite(std::string_view key, std::optional<std::string_vi
                                               Entry::bytes_for(key.size(), value->size()))
                   : Queue::kOnce;
         pin = insert_blind(pins, lookup, value, queue);
-        if (pin.table_ == nullptr) continue;
+        if (pin.table_ == nullptr) {
+          std::move(refund).Invoke();
+          heap_.fetcher().await_reader(*this, key, lookup.hash);
+          continue;
+        }
         std::move(refund).Cancel();
         return pin;
       }
@@ -148,7 +152,8 @@ void CoreSpace::leave_unread(WritePin& pin) noexcept {
   std::exchange(pin.table_, nullptr)->end_write(pin.slot_);
 }
 
-// Returns an empty pin if another thread made the object resident first, or dropped the container.
+// Returns an empty pin if another thread made the object resident first, is reading it from a tray,
+// or dropped the container.
 WritePin CoreSpace::insert_blind(PinTable& pins, const Lookup& lookup,
                                  std::optional<std::string_view> value, Queue queue,
                                  Headroom* gathered) {
