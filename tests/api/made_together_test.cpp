@@ -2,6 +2,7 @@
 #include <set>
 #include <vector>
 
+#include "base/pause_point.hpp"
 #include "farheap/ptr.hpp"
 #include "runtime/catalog/object_ids.hpp"
 #include "runtime/heap/core_space.hpp"
@@ -80,6 +81,17 @@ TEST_F(MadeTogetherTest, AMissBringsAsManyNeighboursAsGetUsed) {
         EXPECT_EQ(fetches_for(first + objects - 1), 0U);
       }
     }
+  });
+}
+
+TEST_F(MadeTogetherTest, AnObjectThatArrivesJustAfterItsMissBringsNone) {
+  on_new_thread([&] {
+    reopen();
+    use_records(4);
+    const std::size_t first = start_of_lone_record(0);
+    const PauseAction arrive("object.has_neighbours",
+                             [&] { on_new_thread([&] { numbers_[first].load(); }); });
+    EXPECT_EQ(fetches_for(first), 1U);
   });
 }
 

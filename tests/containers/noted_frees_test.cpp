@@ -219,7 +219,7 @@ TEST_P(NotedFreesAndGuessesTest, ReadingTheObjectsAroundThemKeepsNone) {
   Victim(kThinning, 0).kill_when([](const Progress& now) { return now.flushed != 0; });
   std::atomic<bool> is_held{false};
   std::atomic<bool> done{false};
-  const PauseAction hold(GetParam().c_str(), [&] {
+  const PauseAction hold(GetParam(), [&] {
     is_held = true;
     wait_until([&] { return done.load(); });
   });

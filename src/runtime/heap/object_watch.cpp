@@ -4,6 +4,7 @@
 #include <span>
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "base/per_thread.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
@@ -45,8 +46,9 @@ struct Habits {
 };
 
 // Such an object is probably a neighbour itself, and its own lie beyond the record.
-bool is_on_its_way(const CoreSpace& objects, std::string_view key) {
-  return Index::is_fetch(objects.heap().engine().store().index.peek(objects.hash(key)));
+bool was_asked_for(const CoreSpace& objects, std::string_view key) {
+  pause_point("object.has_neighbours");
+  return objects.heap().engine().store().index.peek(objects.hash(key)) != 0;
 }
 
 // The first is the one that missed.
@@ -80,7 +82,7 @@ bool ObjectWatch::fetch_with_neighbours(CoreSpace& objects, std::string_view key
   all.in_each_order(objects, ids.front(), [&](auto& habits, const MakingOrder& order) {
     habits.neighbours.list(order, ids.front(), ids);
   });
-  if (ids.size() > 1 && !is_on_its_way(objects, key)) fetch_together(objects, ids, access);
+  if (ids.size() > 1 && !was_asked_for(objects, key)) fetch_together(objects, ids, access);
   return all.attention.heeds_miss_in(ids.front() / MakingOrder::kPageIds);
 }
 
