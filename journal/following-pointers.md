@@ -80,3 +80,15 @@ at its first hit, and an eighth query thread.
 - **That objects which come and go together stay together.** Ghosts are displaced at random, and admission rounds by each key's hash.
 - **That every miss should bring neighbours.** One on a neighbour whose reply was still to come fetched the next record. A test that counts fetches failed now and then, and showed it.
 - **That a batch's serial sends were there to be won.** They are 10 µs of 35, and two designs won about 1 µs between them.
+
+## Tests that count fetches
+
+A second, model-run reading found that `MadeTogetherTest` still depended on chance. Its assertions are unchanged.
+
+| Cause | Now |
+|---|---|
+| The watch in the wrong order now and then fetches a block, whose objects depend on the heap's ID. The measured object was already there in 3 heaps of 371. | The measured records lie beyond the reach of any such guess. |
+| A reply that came between a miss and its guess still brought the next record. | Any slot in the index stops the guess. A pause point forces that. |
+| A thread keeps its habits from one heap or stride to the next. | Each case has a new thread. |
+
+A model of the watch ran `RandomAccessesFetchLittleElse` for 100,000 heap IDs, and always fetched under 1,030 objects, against a limit of 1,050. Passing that takes a third block, and a second came in 0.4% of them.
