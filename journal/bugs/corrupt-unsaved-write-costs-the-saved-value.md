@@ -55,3 +55,5 @@ A new owner must write nothing meanwhile. It waited only for copies that were no
 **Test.** `CorruptTailInACatchUp.*`, `CorruptTail.GivesWayToAReturnedServerThatANewOwnerWaitsFor`.
 
 **Tried and failed.** Spans alone, with the newest of the twins' values, were ruled out on reading. That needs the returned server's word, and it may be dead, or have pulled the corrupt write itself.
+
+A restarted copy merges a twin's tail without what that replaced, so it takes none of those writes back in this way. Marking them as pulled without undo also stopped its rollback, and lost a shard in one seed of 2,500.

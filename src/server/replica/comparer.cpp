@@ -165,13 +165,11 @@ void Comparer::take_answer(const Request& request, protocol::ServerId holder,
     copy.check->hear(holder, *state);
   } else {
     std::optional<PageDecoder> page = PageDecoder::open(frame);
-    Shortfall shortfall;
     if (!page || !copy.check->wanted_tail(holder) ||
-        merger_.merge(copy.heap, index, shard.progress().generation, *page, &shortfall) !=
+        merger_.merge(copy.heap, index, shard.progress().generation, *page) !=
             protocol::DataStatus::kOk) {
       return;
     }
-    shard.note_pulled_without_undo(shortfall.without_undo);
     const std::optional<std::uint64_t> next = std::get<protocol::ObjectPage>(answer).next;
     if (!next) {
       copy.check->note_pulled(holder);

@@ -71,7 +71,7 @@ void ShardCopy::mark_compared(const protocol::Shard& shard, protocol::ServerId s
   if (standing_ != Standing::kRestored) return;
   standing_ = Standing::kCurrent;
   extent_ = extent;
-  newest_in_own_spans_ = newest_;
+  newest_in_own_spans_ = newest_compared_ = newest_;
   follow_span(shard, self, true);
   log_extent();
   // If the disk was old, it has been used in epochs that it has only just heard of.

@@ -471,6 +471,8 @@ class ShardCopy {
   /// Writes up to here may keep objects that a late drop has erased. Its tombstone must outlast
   /// them.
   protocol::Version newest_at_sweep_;
+  /// Writes up to here may have come from a twin's tail, without what they replaced there.
+  protocol::Version newest_compared_;
   protocol::Version whole_through_;
   protocol::Version doubted_watermark_;
   bool restored_stand_ins_ = false;

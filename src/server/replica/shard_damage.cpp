@@ -132,7 +132,7 @@ Applied ShardCopy::take_back_unsaved(Lane& lane, std::uint64_t generation, const
                                      protocol::Epoch idle_epoch) {
   const std::lock_guard hold(lock_);
   if (generation != generation_ || idle_epoch != unwritten_since_ ||
-      damage.version <= std::max(saved_, pulled_unsaved_through_)) {
+      damage.version <= std::max({saved_, pulled_unsaved_through_, newest_compared_})) {
     return {};
   }
   return put_back_replaced(lane, damage);

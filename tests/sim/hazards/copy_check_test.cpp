@@ -1,6 +1,7 @@
 // Orders of answers that the comparison of a restarted copy must not be misled by.
 #include "server/replica/copy_check.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace farheap::server {
@@ -29,6 +30,22 @@ TEST(CopyCheck, ATailCountsOnlyIfNoWatermarkHadShortenedIt) {
     check.hear(2, state_with(saved_afterwards, 6));
     EXPECT_EQ(check.verdict(), verdict);
   }
+}
+
+// The substitute was sent nothing. The member dates what it pulled by its own joining.
+TEST(SubstitutesCheck, KnownBugAPulledWatermarkMakesAnUnusedDiskSeemOld) {
+  protocol::Shard shard;
+  shard.epoch = 20;
+  shard.members = {{1, 10}, {3, 12}};
+  shard.ousted = {{1, 0, 7}, {2, 7, 10}};
+  server::CopyCheck check(shard, 2, {.extent = {.since = 7, .sure_in = 7}}, 19);
+  const protocol::Version pulled{1, 5};
+  protocol::CopyState member{.saved = pulled, .newest = pulled, .is_checked = true};
+  member.extent.note_page(pulled, 10);
+  check.hear(1, member);
+  check.waive();
+  const bool passes = check.verdict() == server::CopyCheck::Verdict::kSound;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(passes), "passes");
 }
 
 }  // namespace
