@@ -50,6 +50,7 @@ A server that was whole by itself lost it too, if there was no other copy to ask
 **Fix.** A fill adds up the epochs in which the write cannot have been saved: the spans of each copy that lacks it, its own included, and every epoch before an owner sent one of them a lower watermark.
 If those reach the epoch since which this member has taken no write, it goes back to the value that the source kept. This replaces the rule for its own span and one twin's.
 
+A substitute that has only pulled the write says so, and its span counts too (three seeds of 6,000).
 A new owner must write nothing meanwhile. It waited only for copies that were no members, so it now waits for one that is catching up too (one seed of 12,000).
 
 **Test.** `CorruptTailInACatchUp.*`, `CorruptTail.GivesWayToAReturnedServerThatANewOwnerWaitsFor`.

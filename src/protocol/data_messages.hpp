@@ -311,6 +311,8 @@ struct PullStretch {
   /// A page's `next_container` is this plus a shard epoch: its watermark covers every write that
   /// was saved before that epoch. A server of release 0.4 gives less.
   static constexpr ContainerId kEpochMark = ContainerId{3} << 62;
+  /// Added to that if the page's newest object was saved in none of the sender's ousted spans.
+  static constexpr ContainerId kOnlyPulled = ContainerId{1} << 61;
 
   Pull from;
   std::optional<std::uint64_t> until_hash;  // Empty for the end of the shard.

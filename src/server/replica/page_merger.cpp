@@ -149,7 +149,8 @@ DataStatus PageMerger::mend(Fill& fill, PageDecoder page, std::optional<std::uin
   const Damage& damage = fill.damage.front();
   ShardCopy& copy = fill.heap->shard(fill.shard);
   PageDecoder whole = page;
-  bool decides = !fill.twin_next_hash && !fill.twins.back().is_unchecked;
+  const bool is_whole_answer = !fill.twin_next_hash && !fill.twins.back().is_unchecked;
+  bool decides = is_whole_answer;
   std::optional<protocol::StoredObject> newest;
   while (page.has_objects()) {
     protocol::StoredObject object;
@@ -172,10 +173,19 @@ DataStatus PageMerger::mend(Fill& fill, PageDecoder page, std::optional<std::uin
   protocol::ContainerId next_container = 0;
   if (!page.finish(next_hash, next_container)) return DataStatus::kBadRequest;
   if (next_hash > damage.hashes.last) next_hash.reset();
+  using protocol::PullStretch;
+  const std::uint64_t marks =
+      std::max(next_container, PullStretch::kEpochMark) - PullStretch::kEpochMark;
+  if (is_whole_answer && !next_hash && (marks & PullStretch::kOnlyPulled) != 0 && newest &&
+      newest->version == damage.version) {
+    const auto record = fill.heap->record();
+    if (!record->removed && record->shards[fill.shard].epoch == fill.asked_in)
+      add_spans_of(fill.twins.back().server, record->shards[fill.shard], fill.unsaved_in);
+  }
   if (!decides || next_hash) return DataStatus::kOk;
   if (fill.only_mends || !fill.twins.back().complete) {
-    if (next_container > protocol::PullStretch::kEpochMark && page.saved() < damage.version)
-      fill.unsaved_in.emplace(0, next_container - protocol::PullStretch::kEpochMark);
+    if (page.saved() < damage.version)
+      fill.unsaved_in.emplace(0, marks & ~PullStretch::kOnlyPulled);
     return give_up_if_unsaved(fill, newest);
   }
   book(fill.heap, fill.shard, copy.remove_corrupt(lane_, fill.generation, damage));

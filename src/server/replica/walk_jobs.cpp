@@ -168,6 +168,7 @@ class PullJob final : public Job {
       }
       const HashedObject found = walk_.with_known_key(offered);
       const Object& object = *found.object;
+      newest_ = std::max(newest_, object.version());
       if (walk_.drop().table != nullptr) add_drop(walk_.drop());
       if (found.stray) {
         page_.add_stray(walk_.container(), object, shard_.range().cell_of(found.hash));
@@ -196,11 +197,15 @@ class PullJob final : public Job {
       return encode_refusal(id_, DataStatus::kStale);
     }
     return page_.finish(walk_.within().cursor(),
-                        walk_.is_stretch() ? protocol::PullStretch::kEpochMark + start_.word_in
-                                           : walk_.container());
+                        walk_.is_stretch() ? stretch_marks() : walk_.container());
   }
 
  private:
+  protocol::ContainerId stretch_marks() const {
+    return protocol::PullStretch::kEpochMark + start_.word_in +
+           (shard_.has_only_pulled(newest_) ? protocol::PullStretch::kOnlyPulled : 0);
+  }
+
   /// A page that skips objects takes about as long as one that does not.
   bool is_full() const {
     constexpr std::size_t kBytesPerSkip = 32;
@@ -242,6 +247,7 @@ class PullJob final : public Job {
   ShardWalk walk_;
   std::optional<protocol::Version> above_;
   std::size_t skipped_ = 0;
+  protocol::Version newest_;
   ShardCopy::Names unsaved_;
   MemoryBudget::Charge replaced_charge_;
   PageEncoder page_ = PageEncoder::object_page(heap_->store().pages(), id_, start_.saved);

@@ -87,6 +87,20 @@ TEST_F(CorruptTail, GivesWayToAReturnedServerThatANewOwnerWaitsFor) {
   expect_the_saved_values();
 }
 
+TEST_F(CorruptTail, GivesWayToAReturnedServerThoughItsSubstituteHadPulledIt) {
+  start({.shards = 1});
+  strike();
+  sim.servers[behind]->pause();
+  // It reads the tails, and never tells the leader that it has saved nothing.
+  Owner& next = sim.start_owner({.take_over = true});
+  ServerNode& substitute = *sim.servers[3 - ahead - behind];
+  ASSERT_TRUE(eventually([&] { return substitute.has_corrupt(sim.record().heap, 0); }));
+  sim.crash(next);
+  world.after(100ms, substitute.pause());
+  sim.servers[behind]->resume();
+  expect_the_saved_values();
+}
+
 /// The strike comes during a repair, and its new member has taken a write.
 class CorruptTailInARepair : public CorruptTail {
  protected:
