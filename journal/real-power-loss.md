@@ -24,7 +24,9 @@ The faults come in this order, under that load:
 2. Two in different racks, which share shards of the busy heaps, lose it for 15 s.
 3. A rack is restarted on purpose. Then a busy heap is cloned.
 4. A rack loses power for 45 s, with an etcd member and a coordinator. The heap is cloned again meanwhile.
-5. Every machine loses power, the programs' too.
+5. Every machine loses power, the programs' too, perhaps while shards are moving back. That is repeated once nothing moves, for the time.
+
+In faults 1 and 4 the machines are silent meanwhile. In the others they refuse connections.
 
 Last, all heaps and both clones are read, and `farheap verify` compares their copies.
 
@@ -46,7 +48,7 @@ Processors differ by up to twice between machines, so a time of up to twice the 
 
 ## The rehearsal
 
-The same steps ran on four cores of that machine, with 24 servers of 192 MiB that held 49 MiB each, and SIGKILL for power loss. There was no violation. Times count from when the status first showed the fault, or in the last row from the start.
+The faults first ran over loopback, on four cores of that machine, with 24 servers of 192 MiB that held 49 MiB each, and SIGKILL for power loss. There was no violation. Times count from when the status first showed the fault, or in the last row from the start.
 
 | Fault | All up; healthy | Copied | Longest flush |
 |---|---|---|---|
@@ -56,7 +58,10 @@ The same steps ran on four cores of that machine, with 24 servers of 192 MiB tha
 | A rack | 47.8; 51.5 s. It was healthy without the rack after 12 s. | 897 MiB, with moves back | 0.57 s |
 | Everything | 2.2; 2.2 s | Under 1 MiB | |
 
-It found [one bug](bugs/status-hid-the-wait.md), in the status of a new pool. The check failed, as it must, on each of five planted losses: a write, an erasure, a pipelined update, a part of a group, and every disk put back to an earlier image.
+Three more runs gave each node a network namespace, two of them with silent failures, and had no violation either. A silent server held up a flush for up to 1.0 s, and a silent rack for 3.5 s.
+In one, servers held four times as much, and the whole pool lost power before it had evened out. It was healthy after 7.0 s, of which loading took 6.7, and went on to copy 638 MiB. Moves cannot be told from repairs in that figure, hence the second cut.
+
+The rehearsal found [one bug](bugs/status-hid-the-wait.md), in the status of a new pool. The check failed, as it must, on each of five planted losses: a write, an erasure, a pipelined update, a part of a group, and every disk put back to an earlier image.
 
 ## What the run cannot show
 
