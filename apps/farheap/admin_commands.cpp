@@ -60,7 +60,7 @@ int new_secret(const std::string& file) {
 }
 
 int write_tenant_key(const Access& access, const std::string& tenant, const std::string& file) {
-  load_secret(access).for_tenant(tenant).save(file);
+  load_keys(access).newest_key(tenant).save(file);
   fmt::print("Wrote {}. Programs with FARHEAP_KEY_FILE set to it open {}'s heaps.\n", file, tenant);
   return kExitOk;
 }

@@ -67,6 +67,17 @@ int upgrade_heaps(const Access& access, const std::optional<HeapName>& only);
 int drain_server(const Access& access, const DrainOptions& options);
 int forget_server(const Access& access, const std::string& server);
 
+struct RotationOptions {
+  std::string tenant;  // Empty: the pool's secret.
+  bool skips_silent = false;
+  bool force = false;
+};
+int rotate_key(const Access& access, const RotationOptions& options);
+int switch_secret(const Access& access, const RotationOptions& options);
+int retire_key(const Access& access, const RotationOptions& options);
+int reload_keys(const Access& access, const RotationOptions& options);
+int show_keys(const Access& access);
+
 int new_secret(const std::string& file);
 int write_tenant_key(const Access& access, const std::string& tenant, const std::string& file);
 int list_tenants(const Access& access);

@@ -71,7 +71,7 @@ class Program {
     add_status();
     add_heap(group("heap", "List, inspect, remove, export or import heaps"));
     add_verify();
-    add_key(group("key", "Make the pool's secret"));
+    add_key(group("key", "Make or rotate the pool's secret"));
     add_tenant(group("tenant", "Manage tenants' keys and quotas"));
   }
 
@@ -339,6 +339,26 @@ class Program {
     command(parent, "new", "Write a new pool secret", [this] { return new_secret(file_); })
         .add_option("file", file_, "Where to; it must not exist")
         ->required();
+    operator_command(parent, "status", "Show each node's keys, and who uses an old one",
+                     [this] { return show_keys(access_); });
+    rotation_command(parent, "rotate", "Add a new secret beside the old one", rotate_key);
+    rotation_command(parent, "switch", "Have nodes connect with the new secret", switch_secret);
+    add_retire(parent);
+    rotation_command(parent, "reload", "Have every node read its secret file", reload_keys);
+  }
+
+  CLI::App& rotation_command(CLI::App& parent, const std::string& name, const std::string& help,
+                             int (*action)(const Access&, const RotationOptions&)) {
+    CLI::App& added =
+        operator_command(parent, name, help, [this, action] { return action(access_, rotation_); });
+    added.add_flag("--skip-silent", rotation_.skips_silent, "Go on without nodes that are down");
+    return added;
+  }
+
+  CLI::App& add_retire(CLI::App& parent) {
+    CLI::App& retire = rotation_command(parent, "retire", "End a rotation", retire_key);
+    retire.add_flag("--force", rotation_.force, "Even if the old key is in use");
+    return retire;
   }
 
   void add_tenant(CLI::App& parent) {
@@ -347,6 +367,13 @@ class Program {
     key.add_option("tenant", tenant_, "Its name")->required();
     key.add_option("file", file_, "Where to; it must not exist")->required();
     add_secret(key);
+    CLI::App& rotate =
+        rotation_command(parent, "rotate", "Add a new key beside the old one", rotate_key);
+    for (CLI::App* step : {&rotate, &add_retire(parent)}) {
+      step->add_option("tenant", rotation_.tenant, "Its name")
+          ->required()
+          ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
+    }
     operator_command(parent, "list", "List tenants that have heaps or quotas",
                      [this] { return list_tenants(access_); });
     CLI::App& quota = operator_command(parent, "quota", "Limit a tenant's bytes, over both copies",
@@ -365,6 +392,7 @@ class Program {
   HeapName heap_;
   bool all_ = false;
   DrainOptions drain_;
+  RotationOptions rotation_;
   std::string settings_file_;
   std::string tenant_;
   std::string clone_name_;

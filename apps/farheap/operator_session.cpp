@@ -13,22 +13,21 @@
 #include "farheap/errors.hpp"
 
 namespace farheap::cli {
-namespace {
 
-transport::Credentials read_secret(const Access& access) {
-  if (!access.secret_file.empty()) return transport::Credentials::load(access.secret_file);
-  const std::filesystem::path local = cluster::Layout{kClusterFolder}.secret_file();
-  if (std::filesystem::exists(local)) return transport::Credentials::load(local);
+std::filesystem::path find_secret_file(const Access& access) {
+  if (!access.secret_file.empty()) return access.secret_file;
+  std::filesystem::path local = cluster::Layout{kClusterFolder}.secret_file();
+  if (std::filesystem::exists(local)) return local;
   throw InvalidArgument("no pool secret was given: use --secret-file, or set FARHEAP_SECRET_FILE");
 }
 
-}  // namespace
-
 // A process runs one command, and a pipe can be read only once.
-transport::Credentials load_secret(const Access& access) {
-  static const transport::Credentials kSecret = read_secret(access);
-  return kSecret;
+const transport::PoolKeys& load_keys(const Access& access) {
+  static const transport::PoolKeys kKeys = transport::PoolKeys::load(find_secret_file(access));
+  return kKeys;
 }
+
+transport::Credentials load_secret(const Access& access) { return load_keys(access).in_use(); }
 
 std::string find_pool(const Access& access) {
   std::string pool = access.pool;

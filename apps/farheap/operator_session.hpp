@@ -6,7 +6,7 @@
 
 #include "commands.hpp"
 #include "coordinator/json_names.hpp"
-#include "transport/credentials.hpp"
+#include "transport/pool_keys.hpp"
 
 namespace farheap::cli {
 
@@ -15,6 +15,8 @@ using coordinator::Json;
 using coordinator::set_name;
 
 /// With no secret or pool given, both are those of a `cluster up` in the current folder.
+std::filesystem::path find_secret_file(const Access& access);
+const transport::PoolKeys& load_keys(const Access& access);
 transport::Credentials load_secret(const Access& access);
 std::string find_pool(const Access& access);
 /// For `longest_work`, see `OperatorClient::call`.

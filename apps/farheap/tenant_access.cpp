@@ -19,7 +19,7 @@ constexpr std::size_t kCopyBudgetBytes = 384 * kMiB;
 
 TenantAccess::TenantAccess(const Access& access, const std::string& tenant)
     : key_(memfd_create("tenant-key", MFD_CLOEXEC)) {
-  const std::string text = load_secret(access).for_tenant(tenant).to_text();
+  const std::string text = load_keys(access).settled_key(tenant).to_text();
   if (!key_ || write(key_.get(), text.data(), text.size()) != std::ssize(text)) {
     throw_errno("cannot hold the tenant's key");
   }

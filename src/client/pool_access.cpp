@@ -25,9 +25,11 @@ std::vector<std::string> coordinators_in(const std::string& pool) {
   return coordinators;
 }
 
-transport::Credentials load_credentials(const std::string& key_file) {
-  return key_file.empty() ? transport::Credentials::from_environment()
-                          : transport::Credentials::load(key_file);
+ProgramKey load_credentials(const std::string& key_file) {
+  const std::filesystem::path file = key_file.empty() ? transport::default_key_file() : key_file;
+  transport::Credentials key = transport::Credentials::load(file);
+  std::error_code no_current_folder;
+  return ProgramKey(std::move(key), std::filesystem::absolute(file, no_current_folder));
 }
 
 LinkEnd to_link_end(const transport::CloseReason& reason) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "client/program_key.hpp"
 #include "client/session_io.hpp"
 #include "transport/connection.hpp"
 
@@ -11,7 +12,7 @@ namespace farheap::client {
 
 /// For an empty argument, these two go by the environment.
 std::string pool_or_default(const std::string& pool);
-transport::Credentials load_credentials(const std::string& key_file);
+ProgramKey load_credentials(const std::string& key_file);
 
 /// These three throw `InvalidArgument`.
 std::vector<std::string> coordinators_in(const std::string& pool);

@@ -25,9 +25,9 @@ bool has_answer(std::string_view frame) {
 
 }  // namespace
 
-SessionDriver::SessionDriver(transport::EventLoop& loop, transport::Credentials credentials,
+SessionDriver::SessionDriver(transport::EventLoop& loop, ProgramKey key,
                              std::function<void(const ReadRoutes&)> on_routes)
-    : loop_(loop), credentials_(std::move(credentials)), on_routes_(std::move(on_routes)) {}
+    : loop_(loop), key_(std::move(key)), on_routes_(std::move(on_routes)) {}
 
 void SessionDriver::start(CoreOptions options, Done opened) {
   self_ = shared_from_this();
@@ -89,12 +89,9 @@ void SessionDriver::dial(LinkId link, const std::string& address) {
                           (loop_.is_brief() && has_answer<protocol::Written>(frame));
     (can_wait ? wake_without_hurry() : wake()).on_frame(link, frame);
   };
-  handlers.on_close = [this, link](const transport::CloseReason& reason) {
-    wake().on_end(link, to_link_end(reason));
-  };
+  const auto on_end = [this, link](const LinkEnd& end) { wake().on_end(link, end); };
   try {
-    auto connection = transport::Connection::connect(
-        loop_, transport::Address(address), credentials_, std::move(handlers), kLinkOptions);
+    auto connection = key_.connect(loop_, address, std::move(handlers), on_end, kLinkOptions);
     links_[link].connection = std::move(connection);
   } catch (const Error& error) {
     post([link, end = LinkEnd{.message = error.what()}](SessionCore& core) {

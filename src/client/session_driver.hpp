@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "client/heap_session.hpp"
+#include "client/program_key.hpp"
 #include "client/session_core.hpp"
 #include "transport/connection.hpp"
 
@@ -17,7 +18,7 @@ namespace farheap::client {
 
 class SessionDriver final : public SessionIo, public std::enable_shared_from_this<SessionDriver> {
  public:
-  SessionDriver(transport::EventLoop& loop, transport::Credentials credentials,
+  SessionDriver(transport::EventLoop& loop, ProgramKey key,
                 std::function<void(const ReadRoutes&)> on_routes);
 
   void start(CoreOptions options, Done opened);
@@ -62,7 +63,7 @@ class SessionDriver final : public SessionIo, public std::enable_shared_from_thi
   void advance();
 
   transport::EventLoop& loop_;
-  transport::Credentials credentials_;
+  ProgramKey key_;
   std::function<void(const ReadRoutes&)> on_routes_;
 
   std::shared_ptr<SessionDriver> self_;

@@ -17,6 +17,7 @@
 #include "cluster/operator_client.hpp"
 #include "cluster/scratch.hpp"
 #include "farheap/errors.hpp"
+#include "transport/pool_keys.hpp"
 
 namespace farheap::cluster {
 namespace {
@@ -77,10 +78,10 @@ class LocalCluster::Nodes {
     if (options.keeps_folder && holds_kept_pool(options.folder)) {
       layout.folder = std::filesystem::absolute(options.folder);
       addresses_ = recall_kept_pool(options);
-      secret = transport::Credentials::load(layout.secret_file());
+      keys = transport::PoolKeys::load(layout.secret_file());
     } else {
       layout.folder = new_folder_.emplace(options.folder).path();
-      secret.save(layout.secret_file());
+      keys.in_use().save(layout.secret_file());
       if (options.etcd_tls) write_etcd_certificates(layout.folder);
     }
     for (std::size_t i = 0; i < options.etcd_members; ++i) {
@@ -165,7 +166,7 @@ class LocalCluster::Nodes {
   }
 
   ClusterOptions options;
-  transport::Credentials secret = transport::Credentials::generate_pool_secret();
+  transport::PoolKeys keys{transport::Credentials::generate_pool_secret()};
   Layout layout;
 
  private:
@@ -225,7 +226,7 @@ std::vector<std::string> LocalCluster::client_environment() const {
 }
 
 std::string LocalCluster::tenant_key_file(const std::string& tenant) const {
-  const transport::Credentials key = nodes_->secret.for_tenant(tenant);
+  const transport::Credentials key = nodes_->keys.settled_key(tenant);
   const std::filesystem::path path = folder() / ("tenant-" + tenant + ".key");
   if (!std::filesystem::exists(path)) key.save(path);
   return path;
@@ -364,7 +365,7 @@ void LocalCluster::drain(std::size_t server, Duration timeout) const {
 
 std::string LocalCluster::call(const std::string& command, const std::string& arguments,
                                Duration timeout) const {
-  return OperatorClient(pool(), nodes_->secret).call(command, arguments, timeout);
+  return OperatorClient(pool(), nodes_->keys.in_use()).call(command, arguments, timeout);
 }
 
 }  // namespace farheap::cluster

@@ -22,13 +22,13 @@ bool is_from_old_server(const protocol::DataReply::Body& answer) {
 }  // namespace
 
 Lifeline::Lifeline(transport::EventLoop& loop, protocol::ServerId server,
-                   const transport::Endpoint& address, const transport::Credentials& secret,
-                   std::function<bool()> is_wanted, std::function<void()> on_ended,
-                   std::function<void()> on_too_old)
+                   const transport::Endpoint& address,
+                   std::function<transport::Credentials()> secret, std::function<bool()> is_wanted,
+                   std::function<void()> on_ended, std::function<void()> on_too_old)
     : loop_(loop),
       server_(server),
       address_(address),
-      secret_(secret),
+      secret_(std::move(secret)),
       is_wanted_(std::move(is_wanted)),
       on_ended_(std::move(on_ended)),
       on_too_old_(std::move(on_too_old)),
@@ -38,7 +38,7 @@ Lifeline::Lifeline(transport::EventLoop& loop, protocol::ServerId server,
 
 void Lifeline::dial() {
   connection_ = transport::Connection::connect(
-      loop_, address_, secret_,
+      loop_, address_, secret_(),
       {.on_open =
            [this] {
              open_ = true;

@@ -18,10 +18,10 @@ namespace farheap::coordinator {
 
 class Lifeline {
  public:
-  /// `secret` must outlive it. A broken connection is made again while `is_wanted()`.
+  /// A broken connection is made again while `is_wanted()`.
   /// `on_too_old` runs if the server is of release 0.3 or earlier.
   Lifeline(transport::EventLoop& loop, protocol::ServerId server,
-           const transport::Endpoint& address, const transport::Credentials& secret,
+           const transport::Endpoint& address, std::function<transport::Credentials()> secret,
            std::function<bool()> is_wanted, std::function<void()> on_ended,
            std::function<void()> on_too_old);
 
@@ -37,7 +37,7 @@ class Lifeline {
   transport::EventLoop& loop_;
   const protocol::ServerId server_;
   const transport::Endpoint address_;
-  const transport::Credentials& secret_;
+  const std::function<transport::Credentials()> secret_;
   const std::function<bool()> is_wanted_;
   const std::function<void()> on_ended_;
   const std::function<void()> on_too_old_;

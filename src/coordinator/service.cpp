@@ -61,16 +61,17 @@ class Service::Driver {
  public:
   explicit Driver(const ServiceOptions& options)
       : etcd_(options.etcd),
-        secret_(transport::Credentials::load(options.secret_file)),
+        keyring_(options.secret_file),
         memo_(options.state_dir.empty() ? std::filesystem::path(options.secret_file).parent_path()
                                         : std::filesystem::path(options.state_dir),
-              secret_, options.etcd.prefix, options.listen),
-        first_start_(options.secret_file, secret_),
-        listener_(loop_, Endpoint::parse(options.listen), secret_,
+              keyring_.keys()->first(), options.etcd.prefix, options.listen),
+        first_start_(options.secret_file, keyring_.in_use()),
+        listener_(loop_, Endpoint::parse(options.listen), keyring_.in_use(),
                   [this](std::unique_ptr<Connection> connection) { accept(std::move(connection)); },
                   {.stream = {.max_frame_bytes = kMaxMessageBytes},
                    .max_handshakes = 8192,
-                   .on_refused = [this](const auto& reason) { peer_log_.warn(reason.message); }}),
+                   .on_refused = [this](const auto& reason) { peer_log_.warn(reason.message); },
+                   .keyring = &keyring_}),
         machine_(options.policy, name_of(listener_.endpoint()), random_id(), Clock::now()) {
     machine_.recall_servers(memo_.load());
     if (!options.metrics_listen.empty()) {
@@ -174,7 +175,7 @@ class Service::Driver {
     if (std::exchange(watched.server, join.server) == join.server && watched.lifeline) return;
     try {
       watched.lifeline.emplace(
-          loop_, join.server, Endpoint::parse(join.address), secret_,
+          loop_, join.server, Endpoint::parse(join.address), [this] { return keyring_.in_use(); },
           [this, &watched] { return links_.contains(watched.link); },
           [this, id = join.server] {
             machine_.server_ended(id, Clock::now());
@@ -229,7 +230,7 @@ class Service::Driver {
   EtcdClient etcd_;
   Throttle peer_log_;
   Throttle store_log_;
-  const transport::Credentials secret_;
+  transport::Keyring keyring_;
   const ServerMemo memo_;
   const FirstStartMark first_start_;
   transport::Listener listener_;

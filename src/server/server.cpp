@@ -118,7 +118,7 @@ struct Server::Parts {
         holdings(archive ? archive->self() : random_id(), store_options(options)),
         group{holdings,
               agents,
-              transport::Credentials::load(options.key_file),
+              transport::Keyring(options.key_file),
               faults_for(options, own_faults),
               Trimmer(holdings.store().pages(), options.preallocated_bytes),
               !options.metrics_listen.empty()} {
@@ -134,7 +134,7 @@ struct Server::Parts {
           });
     }
     if (archive) restore(options.data_dir);
-    Endpoint listening = unused_address(options, group.secret);
+    Endpoint listening = unused_address(options, group.keyring.in_use());
     for (std::size_t index = 0; index < options.workers; ++index) {
       group.workers.push_back(
           std::make_unique<Worker>(group, index, listening, datagram_port(options, index)));
@@ -149,7 +149,7 @@ struct Server::Parts {
 
     protocol::Join join{holdings.self(), address, options.failure_domain, holdings.capacity_bytes(),
                         options.workers};
-    control.emplace(holdings, coordinators, group.secret, std::move(join),
+    control.emplace(holdings, coordinators, group.keyring, std::move(join),
                     !is_direct(reached_at, listening),
                     [this](auto message) { group.workers.front()->deliver(std::move(message)); });
     group.control = &*control;

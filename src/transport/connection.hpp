@@ -45,6 +45,8 @@ struct StreamOptions {
   /// For the end that connects: all but small amounts are sent by whichever threads call
   /// `EventLoop::send_slice`, or else by the loop. Such a connection cannot rely on `on_drained`.
   bool shares_sending = false;
+  /// For the end that connects: it speaks to the node's `Keyring`.
+  bool asks_about_keys = false;
 };
 
 struct CloseReason {

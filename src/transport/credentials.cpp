@@ -4,7 +4,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -42,7 +42,12 @@ Credentials::Key Credentials::derive(std::string_view purpose) const {
   return hmac_sha256(key, purpose);
 }
 
-Credentials Credentials::for_tenant(std::string_view tenant) const {
+std::string Credentials::fingerprint(std::string_view text) const {
+  const Key sum = derive(fmt::format("fingerprint {}", text));
+  return fmt::format("{:02x}", fmt::join(std::span(sum).first(16), ""));
+}
+
+Credentials Credentials::for_tenant(std::string_view tenant, std::uint64_t generation) const {
   if (!is_valid_name(tenant)) {
     throw InvalidArgument(fmt::format(
         "\"{}\" is not a tenant's name: use 1 to 64 letters, digits, '.', '_' and '-'", tenant));
@@ -52,7 +57,8 @@ Credentials Credentials::for_tenant(std::string_view tenant) const {
                                    identity.tenant, tenant));
   }
   if (!identity.is_pool()) return *this;
-  return {{std::string(tenant)}, derive(fmt::format("tenant {}", tenant))};
+  const std::string suffix = generation == 0 ? "" : fmt::format(" {}", generation);
+  return {{std::string(tenant)}, derive(fmt::format("tenant {}{}", tenant, suffix))};
 }
 
 Credentials Credentials::parse(std::string_view text) {
@@ -73,28 +79,44 @@ Credentials Credentials::parse(std::string_view text) {
   return parsed;
 }
 
-Credentials Credentials::load(const std::filesystem::path& path) {
+std::string read_key_file(const std::filesystem::path& path, std::size_t most_bytes) {
   const Uncancellable uncancellable;
   const std::string failure = "cannot read the key file " + path.string();
-  std::array<char, kMaxFileBytes> text{};
+  std::string text(most_bytes, '\0');
   const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "re"), std::fclose);
   if (!file) throw_errno<InvalidArgument>(failure);
-  const std::size_t length = std::fread(text.data(), 1, text.size(), file.get());
+  text.resize(std::fread(text.data(), 1, text.size(), file.get()));
   if (std::ferror(file.get()) != 0) throw_errno<InvalidArgument>(failure);
-  try {
-    return parse({text.data(), length});
-  } catch (const InvalidArgument& error) {
-    throw InvalidArgument(failure + ": " + error.what());
+  return text;
+}
+
+void sync_key_file(const std::filesystem::path& path) {
+  const std::filesystem::path target = std::filesystem::canonical(path);
+  for (const std::filesystem::path& part : {target, target.parent_path()}) {
+    // The folder need not be readable, nor the file system writable.
+    const FileDescriptor file(open(part.c_str(), O_RDONLY | O_CLOEXEC));
+    if (file && fsync(file.get()) != 0 && errno != EINVAL && errno != EROFS) {
+      throw_errno<InvalidArgument>("cannot sync the key file " + path.string());
+    }
   }
 }
 
-Credentials Credentials::from_environment() {
+Credentials Credentials::load(const std::filesystem::path& path) {
+  const std::string text = read_key_file(path, kMaxFileBytes);
+  try {
+    return parse(text);
+  } catch (const InvalidArgument& error) {
+    throw InvalidArgument("cannot read the key file " + path.string() + ": " + error.what());
+  }
+}
+
+std::string default_key_file() {
   const char* path = std::getenv("FARHEAP_KEY_FILE");
   if (path == nullptr || *path == '\0') {
     throw InvalidArgument(
         "no key was given: set FARHEAP_KEY_FILE to a key file (`farheap cluster up` prints one)");
   }
-  return load(path);
+  return path;
 }
 
 std::string Credentials::to_text() const {

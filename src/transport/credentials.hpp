@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -23,21 +24,27 @@ struct Identity {
 /// 1 to 64 letters, digits, '.', '_' and '-'.
 bool is_valid_name(std::string_view name);
 
+/// The file that FARHEAP_KEY_FILE names. Throws InvalidArgument if it names none.
+std::string default_key_file();
+/// These throw InvalidArgument. The second puts the file and its name on disk.
+std::string read_key_file(const std::filesystem::path& path, std::size_t most_bytes);
+void sync_key_file(const std::filesystem::path& path);
+
 struct Credentials {
   using Key = std::array<unsigned char, 32>;
 
   static Credentials generate_pool_secret();
   /// Throws AccessDenied if these are another tenant's, and InvalidArgument for a bad name.
-  Credentials for_tenant(std::string_view tenant) const;
+  Credentials for_tenant(std::string_view tenant, std::uint64_t generation = 0) const;
 
   /// A key for one purpose, which reveals nothing about this one.
   Key derive(std::string_view purpose) const;
+  /// A short public name for this key, or for a text that its holder wrote.
+  std::string fingerprint(std::string_view text = {}) const;
 
   /// These throw InvalidArgument.
   static Credentials parse(std::string_view text);
   static Credentials load(const std::filesystem::path& path);
-  /// Loads the file that FARHEAP_KEY_FILE names.
-  static Credentials from_environment();
 
   std::string to_text() const;
   /// Creates a file that only its owner can read. Never replaces one: that could lose a secret.

@@ -90,23 +90,41 @@ class Listener::Acceptor {
   void start_handshake(FileDescriptor socket, const Endpoint& peer, std::shared_ptr<void> memory) {
     auto stream =
         std::make_shared<Stream>(loop_, peer, TlsSession::Role::kServer, secret_, options_.stream);
+    if (options_.keyring != nullptr) stream->accept_keys(options_.keyring->keys());
     stream->accept(std::move(socket), *options_.faults);
     const auto entry = handshakes_.insert(
         handshakes_.end(), {Clock::now(), std::make_unique<Connection>(stream), std::move(memory)});
     // Each callback is copied first, because it may destroy the listener.
-    stream->set_handlers({.on_open =
-                              [this, entry] {
-                                auto connection = std::move(entry->connection);
-                                handshakes_.erase(entry);
-                                connection->set_handlers({});
-                                const OnAccept on_accept = on_accept_;
-                                on_accept(std::move(connection));
-                              },
-                          .on_close =
-                              [this, entry](const CloseReason& reason) {
-                                handshakes_.erase(entry);
-                                if (const auto on_refused = options_.on_refused) on_refused(reason);
-                              }});
+    stream->set_handlers(
+        {.on_open = [this, entry, &opened = *stream] { hand_over(entry, opened); },
+         .on_frame = [this, entry, &asker = *stream](
+                         std::string_view request) { answer_about_keys(entry, asker, request); },
+         .on_close =
+             [this, entry](const CloseReason& reason) {
+               handshakes_.erase(entry);
+               if (const auto on_refused = options_.on_refused) on_refused(reason);
+             }});
+  }
+
+  void hand_over(std::list<Handshake>::iterator entry, Stream& stream) {
+    // An operator who asks about keys stays among the handshakes, whose number is bounded.
+    if (stream.tls().asks_about_keys() && stream.tls().identity().is_pool()) return;
+    auto connection = std::move(entry->connection);
+    handshakes_.erase(entry);
+    if (stream.tls().asks_about_keys()) return;
+    if (options_.keyring != nullptr && !stream.enrol(*options_.keyring)) return;
+    connection->set_handlers({});
+    const OnAccept on_accept = on_accept_;
+    on_accept(std::move(connection));
+  }
+
+  void answer_about_keys(std::list<Handshake>::iterator entry, const Stream& stream,
+                         std::string_view request) {
+    if (options_.keyring->keys()->accepts({}, stream.tls().client_key().fingerprint())) {
+      entry->connection->send(options_.keyring->answer(request).to_text());
+    } else {
+      handshakes_.erase(entry);
+    }
   }
 
   EventLoop& loop_;

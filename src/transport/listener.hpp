@@ -9,6 +9,7 @@
 
 #include "transport/connection.hpp"
 #include "transport/fault_injector.hpp"
+#include "transport/keyring.hpp"
 
 namespace farheap::transport {
 
@@ -24,6 +25,8 @@ struct ListenerOptions {
   std::function<std::shared_ptr<void>()> reserve_handshake;
   /// Hears of each peer that was turned away, for logs and metrics.
   std::function<void(const CloseReason&)> on_refused;
+  /// Says which keys work, in place of the one secret. It must outlive every connection.
+  Keyring* keyring = nullptr;
 };
 
 class Listener {

@@ -36,7 +36,7 @@ Stream::Stream(EventLoop& loop, const Endpoint& peer, TlsSession::Role role,
       peer_(peer),
       options_(options),
       handlers_(std::make_shared<Connection::Handlers>()),
-      tls_(role, credentials),
+      tls_(role, credentials, options.asks_about_keys ? kKeysProtocol : kProtocolVersion),
       reader_(options.max_frame_bytes),
       turn_timer_(loop, [this] { turn(false); }),
       deadline_timer_(loop, [this] { check_deadlines(); }) {}
@@ -84,6 +84,19 @@ void Stream::follow_lookup() {
 void Stream::accept(FileDescriptor socket, FaultInjector& faults) {
   unapplied_faults_ = &faults;
   attach(std::move(socket));
+}
+
+bool Stream::enrol(Keyring& keyring) {
+  const auto end = [weak = weak_from_this()] {
+    if (const auto self = weak.lock(); self && !self->closed()) {
+      self->failure_ = {Kind::kClosed, "was cut off for its old key"};
+      self->schedule_turn();
+    }
+  };
+  enrolment_ = keyring.admit({tls_.identity().tenant, tls_.client_key().fingerprint(),
+                              tls_.client_name(), peer_.to_string()},
+                             [&loop = loop_, end] { loop.post(end); });
+  return enrolment_ != nullptr;
 }
 
 void Stream::attach(FileDescriptor socket) {
@@ -338,6 +351,7 @@ void Stream::release() {
   wire_.reset();
   sender_.reset();
   handlers_.reset();
+  enrolment_.reset();
 }
 
 }  // namespace farheap::transport

@@ -9,6 +9,7 @@
 
 #include "transport/connection.hpp"
 #include "transport/frame_reader.hpp"
+#include "transport/keyring.hpp"
 #include "transport/sender.hpp"
 #include "transport/tls_session.hpp"
 #include "transport/wire.hpp"
@@ -24,6 +25,10 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void connect();
   void look_up_and_connect(const Address& peer);
   void accept(FileDescriptor socket, FaultInjector& faults);
+
+  void accept_keys(std::shared_ptr<const PoolKeys> keys) { tls_.accept_keys(std::move(keys)); }
+  /// Lets the keyring list and end this open stream. False if its key has just been retired.
+  bool enrol(Keyring& keyring);
 
   void set_handlers(Connection::Handlers handlers);
   void send(std::span<const SharedBytes> parts);
@@ -90,6 +95,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   StallMeter input_stall_;
   StallMeter output_stall_;
   std::optional<CloseReason> failure_;  ///< Found outside a turn, and reported in the next.
+  std::shared_ptr<void> enrolment_;
   bool opened_ = false;
   bool paused_ = false;
   bool owes_drained_ = false;

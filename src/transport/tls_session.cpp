@@ -10,6 +10,7 @@
 #include "base/fork.hpp"
 #include "farheap/errors.hpp"
 #include "transport/fault_injector.hpp"
+#include "transport/keyring.hpp"
 
 namespace farheap::transport {
 namespace {
@@ -17,6 +18,10 @@ namespace {
 using Kind = CloseReason::Kind;
 
 constexpr std::array<unsigned char, 2> kCipherSuite = {0x13, 0x01};  // TLS_AES_128_GCM_SHA256
+
+std::string protocol_list(std::string_view protocol) {
+  return static_cast<char>(protocol.size()) + std::string(protocol);
+}
 
 SSL_SESSION* make_psk(SSL* ssl, const Credentials& credentials) {
   const Credentials::Key key = credentials.derive("tls");
@@ -31,11 +36,12 @@ SSL_SESSION* make_psk(SSL* ssl, const Credentials& credentials) {
 CloseReason explain_handshake_error(unsigned long error, std::string_view version) {
   switch (ERR_GET_REASON(error)) {
     case SSL_R_BINDER_DOES_NOT_VERIFY:
-      return {Kind::kWrongKey, "offered a key that is not from this pool"};
+      return {Kind::kWrongKey, "offered a key that is not from this pool, or was retired"};
     // OpenSSL's alert for a wrong key differs among its releases.
     case SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER:
     case SSL_R_TLSV1_ALERT_DECRYPT_ERROR:
-      return {Kind::kWrongKey, "refused the key: check that the key file is from this pool"};
+      return {Kind::kWrongKey,
+              "refused the key: check that the key file is from this pool, and was not retired"};
     case SSL_R_NO_APPLICATION_PROTOCOL:
     case SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL:
       return {Kind::kWrongVersion,
@@ -96,13 +102,21 @@ struct TlsSession::Callbacks {
     // OpenSSL verifies the first key that this returns, and tries no other.
     self.identity_.tenant = tenant;
     self.client_name_ = name;
-    *psk = make_psk(ssl, tenant.empty() ? self.credentials_ : self.credentials_.for_tenant(tenant));
+    const std::vector<Credentials> keys =
+        self.keys_ ? self.keys_->accepted(tenant) : PoolKeys(self.credentials_).accepted(tenant);
+    if (self.keys_tried_ >= keys.size()) return 0;
+    self.client_key_ = keys[self.keys_tried_];
+    self.has_untried_key_ = self.keys_tried_ + 1 < keys.size();
+    *psk = make_psk(ssl, self.client_key_);
     return *psk != nullptr ? 1 : 0;
   }
 
   static int select_version(SSL* ssl, const unsigned char** chosen, unsigned char* chosen_length,
                             const unsigned char* offered, unsigned offered_length, void* /*data*/) {
-    const std::string& ours = of(ssl).protocols_;
+    TlsSession& self = of(ssl);
+    const std::string_view offer(reinterpret_cast<const char*>(offered), offered_length);
+    self.asks_about_keys_ = self.keys_ && offer == protocol_list(kKeysProtocol);
+    const std::string_view ours = self.asks_about_keys_ ? offer : self.protocols_;
     const int result =
         SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_length,
                               as_unsigned(ours.data()), ours.size(), offered, offered_length);
@@ -160,8 +174,12 @@ TlsSession::TlsSession(Role role, Credentials credentials, std::string_view vers
     : role_(role),
       records_per_key_(records_per_key),
       credentials_(std::move(credentials)),
-      protocols_(static_cast<char>(version.size()) + std::string(version)) {
+      protocols_(protocol_list(version)) {
   const NoFork no_fork;
+  start_handshake();
+}
+
+void TlsSession::start_handshake() {
   static SSL_CTX* const context = Callbacks::make_context();
   static const BIO_METHOD* const method = Callbacks::make_method();
   ssl_.reset(SSL_new(context));
@@ -194,10 +212,28 @@ void TlsSession::note_error(int result) {
   ERR_clear_error();
 }
 
+// A hello does not say which of a tenant's keys made it, so a server starts afresh with each.
+int TlsSession::shake_with_each_key() {
+  if (!keys_ || has_answered_) return SSL_do_handshake(ssl_.get());
+  hello_ += input_;
+  int result = SSL_do_handshake(ssl_.get());
+  while (result != 1 && std::exchange(has_untried_key_, false) &&
+         ERR_GET_REASON(ERR_peek_error()) == SSL_R_BINDER_DOES_NOT_VERIFY) {
+    ERR_clear_error();
+    ++keys_tried_;
+    start_handshake();
+    output_.clear();
+    input_ = hello_;
+    result = SSL_do_handshake(ssl_.get());
+  }
+  has_answered_ = !output_.empty();
+  return result;
+}
+
 void TlsSession::advance_handshake() {
   const NoFork no_fork;
   ERR_clear_error();  // The host program may have left errors on this thread.
-  if (const int result = SSL_do_handshake(ssl_.get()); result != 1) {
+  if (const int result = shake_with_each_key(); result != 1) {
     note_error(result);
     return;
   }

@@ -14,6 +14,7 @@
 #include "transport/connection.hpp"
 #include "transport/credentials.hpp"
 #include "transport/openssl.hpp"
+#include "transport/pool_keys.hpp"
 #include "transport/tls_records.hpp"
 
 namespace farheap::transport {
@@ -35,6 +36,9 @@ class TlsSession {
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
 
+  /// Before any input: makes a server accept each of these keys, and questions about them.
+  void accept_keys(std::shared_ptr<const PoolKeys> keys) { keys_ = std::move(keys); }
+
   /// Consumes `input`, advancing the handshake, and returns the plain bytes that it put in `plain`.
   /// That must have room for the input and one more record. A client starts with no input.
   std::string_view decrypt(std::string_view input, std::span<char> plain);
@@ -51,11 +55,15 @@ class TlsSession {
   /// These are claims until the session is established.
   const Identity& identity() const { return identity_; }
   const std::string& client_name() const { return client_name_; }
+  const Credentials& client_key() const { return client_key_; }
+  bool asks_about_keys() const { return asks_about_keys_; }
   void export_secret(std::string_view context, std::span<unsigned char> secret) const;
 
  private:
   struct Callbacks;
 
+  void start_handshake();
+  int shake_with_each_key();
   void advance_handshake();
   void note_error(int result);
   void start_records();
@@ -63,6 +71,13 @@ class TlsSession {
   Role role_;
   std::uint64_t records_per_key_;
   Credentials credentials_;
+  std::shared_ptr<const PoolKeys> keys_;
+  Credentials client_key_;
+  std::size_t keys_tried_ = 0;
+  bool has_untried_key_ = false;
+  bool asks_about_keys_ = false;
+  bool has_answered_ = false;
+  std::string hello_;      ///< What a server was sent before its first answer.
   std::string protocols_;  ///< The version, in ALPN's encoding.
   std::string psk_identity_;
   Identity identity_;

@@ -23,8 +23,8 @@ class LifelineTest : public ::testing::Test {
           accepted->set_handlers({.on_frame = [this](std::string_view) { greeted = true; }});
         });
     lifeline.emplace(
-        loop, 1, listener->endpoint(), secret, [] { return false; }, [this] { ended = true; },
-        [this] { is_too_old = true; });
+        loop, 1, listener->endpoint(), [this] { return secret; }, [] { return false; },
+        [this] { ended = true; }, [this] { is_too_old = true; });
     ASSERT_TRUE(run_until([&] { return greeted; }));
   }
 

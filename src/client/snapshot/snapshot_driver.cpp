@@ -37,12 +37,9 @@ SnapshotCore& SnapshotDriver::wake() {
 void SnapshotDriver::dial(LinkId link, const std::string& address) {
   transport::Connection::Handlers handlers;
   handlers.on_frame = [this, link](std::string_view frame) { wake().on_frame(link, frame); };
-  handlers.on_close = [this, link](const transport::CloseReason& reason) {
-    wake().on_end(link, to_link_end(reason));
-  };
+  const auto on_end = [this, link](const LinkEnd& end) { wake().on_end(link, end); };
   try {
-    links_[link] = transport::Connection::connect(loop_, transport::Address(address), credentials_,
-                                                  std::move(handlers));
+    links_[link] = key_.connect(loop_, address, std::move(handlers), on_end);
   } catch (const Error& error) {
     post([link, end = LinkEnd{.message = error.what()}](SnapshotCore& core) {
       core.on_end(link, end);

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 
+#include "client/program_key.hpp"
 #include "client/snapshot/snapshot_core.hpp"
 #include "transport/connection.hpp"
 
@@ -15,8 +16,7 @@ namespace farheap::client {
 class SnapshotDriver final : private SessionIo,
                              public std::enable_shared_from_this<SnapshotDriver> {
  public:
-  SnapshotDriver(transport::EventLoop& loop, transport::Credentials credentials)
-      : loop_(loop), credentials_(std::move(credentials)) {}
+  SnapshotDriver(transport::EventLoop& loop, ProgramKey key) : loop_(loop), key_(std::move(key)) {}
 
   // Both are for any thread, and take effect on the loop's, in order.
   void start(SnapshotOptions options, Reply<protocol::HeapRecord> taken);
@@ -36,7 +36,7 @@ class SnapshotDriver final : private SessionIo,
   SnapshotCore& wake();
 
   transport::EventLoop& loop_;
-  transport::Credentials credentials_;
+  ProgramKey key_;
   std::shared_ptr<SnapshotDriver> self_;
   std::unique_ptr<SnapshotCore> core_;
   std::map<LinkId, std::unique_ptr<transport::Connection>> links_;

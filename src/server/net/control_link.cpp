@@ -33,9 +33,9 @@ ControlLink::Link::Link(ControlLink& owner, const transport::Address& address)
       gate(owner.archive_) {}
 
 ControlLink::ControlLink(Holdings& holdings, const std::vector<transport::Address>& coordinators,
-                         transport::Credentials secret, protocol::Join join, bool forwarded,
+                         const transport::Keyring& keyring, protocol::Join join, bool forwarded,
                          OnMessage on_message)
-    : secret_(std::move(secret)),
+    : keyring_(keyring),
       join_(std::move(join)),
       on_message_(std::move(on_message)),
       archive_(holdings.archive()),
@@ -135,7 +135,7 @@ void ControlLink::dial(Link& link) {
           },
       .on_close = [this,
                    &link](const transport::CloseReason& reason) { lose(link, reason.message); }};
-  link.connection = transport::Connection::connect(loop_, link.coordinator, secret_,
+  link.connection = transport::Connection::connect(loop_, link.coordinator, keyring_.in_use(),
                                                    std::move(handlers), kControlStreamOptions);
 }
 

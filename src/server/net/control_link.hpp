@@ -16,6 +16,7 @@
 #include "server/replica/reporter.hpp"
 #include "server/replica/stop_request.hpp"
 #include "transport/connection.hpp"
+#include "transport/keyring.hpp"
 
 namespace farheap::server {
 
@@ -25,7 +26,7 @@ class ControlLink {
   using OnMessage = std::function<void(protocol::ControlMessage)>;
 
   ControlLink(Holdings& holdings, const std::vector<transport::Address>& coordinators,
-              transport::Credentials secret, protocol::Join join, bool forwarded,
+              const transport::Keyring& keyring, protocol::Join join, bool forwarded,
               OnMessage on_message);
   ~ControlLink();
   ControlLink(const ControlLink&) = delete;
@@ -73,7 +74,7 @@ class ControlLink {
   void broadcast(const std::string& frame);
   void send(Link& link, std::string frame);
 
-  const transport::Credentials secret_;
+  const transport::Keyring& keyring_;
   const protocol::Join join_;
   const OnMessage on_message_;
   Archive* const archive_;

@@ -37,7 +37,7 @@ Worker::Worker(WorkerGroup& group, std::size_t index, const transport::Endpoint&
       trims_(index == 0),
       lane_(group.holdings.store().lane(index)),
       counts_(group.holdings.counts(index)),
-      listener_(loop_, address, group.secret, std::bind_front(&Worker::accept, this),
+      listener_(loop_, address, group.keyring.in_use(), std::bind_front(&Worker::accept, this),
                 listener_options()),
       port_(address.with_port(read_port), group.faults, counts_),
       read_port_(port_.socket().endpoint().port()),
@@ -217,7 +217,8 @@ transport::ListenerOptions Worker::listener_options() {
             if (std::has_single_bit(counts_.refused_connections.get())) {
               spdlog::warn("refused a connection: {}", reason.message);
             }
-          }};
+          },
+      .keyring = &group_.keyring};
 }
 
 void Worker::accept(std::unique_ptr<transport::Connection> connection) {
@@ -278,9 +279,9 @@ ConnectionId Worker::dial(protocol::ServerId /*server*/, const std::string& addr
     pacer_.end_repair(Clock::now());
   };
   try {
-    auto connection =
-        transport::Connection::connect(loop_, transport::Endpoint::parse(address), group_.secret,
-                                       std::move(handlers), kStreamOptions);
+    auto connection = transport::Connection::connect(loop_, transport::Endpoint::parse(address),
+                                                     group_.keyring.in_use(), std::move(handlers),
+                                                     kStreamOptions);
     add_link(id, std::move(connection));
   } catch (const Error& error) {
     // The filler treats it as a source that does not answer.

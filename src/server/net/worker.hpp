@@ -32,7 +32,7 @@ class Worker;
 struct WorkerGroup {
   Holdings& holdings;
   const agents::Registry& agents;
-  transport::Credentials secret;
+  transport::Keyring keyring;
   transport::FaultInjector& faults;
   Trimmer trimmer;  // The first worker's.
   bool times_reads = false;

@@ -25,7 +25,8 @@ void PauseAction::run(std::string_view /*name*/) {
 
 namespace transport {
 
-Credentials Credentials::from_environment() { return {}; }
+std::string default_key_file() { return {}; }
+Credentials Credentials::load(const std::filesystem::path& /*path*/) { return {}; }
 
 Address::Address(std::string_view text) : text_(text) {}
 

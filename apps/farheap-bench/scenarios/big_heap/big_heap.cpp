@@ -11,6 +11,7 @@
 #include "harness/histogram.hpp"
 #include "harness/rig.hpp"
 #include "scenarios/big_heap/steps.hpp"
+#include "transport/pool_keys.hpp"
 
 namespace farheap::bench::big_heap {
 namespace {
@@ -88,7 +89,7 @@ class BigHeap : public Scenario {
   }
 
   Report serve_on_named_pool() const {
-    const cluster::OperatorClient client(pool_, transport::Credentials::load(secret_file_));
+    const cluster::OperatorClient client(pool_, transport::PoolKeys::load(secret_file_).in_use());
     const Ledger ledger = Ledger::create(ledger_path_, objects_, value_bytes_);
     const MemoryCap cap(rig_.cap_bytes);
     ChildProcess child(capped(cap, [&](Parent& parent) {

@@ -1,0 +1,237 @@
+// Rotates the keys of a real pool with disks, while a program checks every answer.
+#include <set>
+
+#include "cli/shell.hpp"
+
+namespace farheap::testing {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Rewrites and reads more than its budget holds, until it is destroyed.
+class CheckedLoad {
+ public:
+  using Map = HashMap<std::uint64_t, std::string>;
+  static constexpr std::uint64_t kKeys = 3000;
+
+  CheckedLoad(Heap& heap, std::vector<std::uint64_t>& seeds) : map_(heap.root<Map>("load")) {
+    for (; seeds.size() < kKeys; seeds.push_back(0)) map_.put(seeds.size(), value(0));
+    thread_ = std::jthread(
+        [&](const std::stop_token& stop) { EXPECT_NO_THROW(work(heap, seeds, stop)); });
+  }
+
+  static std::string value(std::uint64_t seed) { return pattern(seed, 4000); }
+
+ private:
+  void work(Heap& heap, std::vector<std::uint64_t>& seeds, const std::stop_token& stop) {
+    Dice dice(1);
+    // The last round starts after the last step.
+    for (bool is_last = false; !is_last; std::this_thread::sleep_for(5ms)) {
+      is_last = stop.stop_requested();
+      for (int i = 0; i < 20; ++i) {
+        const std::uint64_t key = dice.below(kKeys);
+        ASSERT_TRUE(map_.get(key) == value(seeds[key])) << key;
+        map_.put(key, value(seeds[key] = dice()));
+      }
+      heap.flush();
+    }
+  }
+
+  Map map_;
+  std::jthread thread_;
+};
+
+/// Each node has its own copy of the secret file, as on a machine of its own.
+class Rotation : public ShellTest {
+ protected:
+  cluster::ClusterOptions pool_options() const override {
+    const auto give_own_copy = [this](cluster::Launch& launch) {
+      constexpr std::string_view kFlag = "--secret-file=";
+      for (std::string& word : launch.command) {
+        if (!word.starts_with(kFlag)) continue;
+        const fs::path own = file_of(launch.kind, launch.index);
+        if (!fs::exists(own)) fs::copy_file(word.substr(kFlag.size()), own);
+        word = std::string(kFlag) + own.string();
+      }
+    };
+    return {.coordinators = 2, .server = {.disk = true}, .before_launch = give_own_copy};
+  }
+
+  std::string scratch(const std::string& name) const { return folder_.path() / name; }
+  fs::path file_of(NodeKind kind, std::size_t index) const {
+    return scratch((kind == NodeKind::kServer ? "server" : "coordinator") + std::to_string(index));
+  }
+  void for_each_node(auto action) {
+    for (const NodeKind kind : {NodeKind::kCoordinator, NodeKind::kServer}) {
+      for (std::size_t index = 0; index < pool().count(kind); ++index) action(kind, index);
+    }
+  }
+  static void copy(const fs::path& from, const fs::path& to) {
+    fs::copy_file(from, to, fs::copy_options::overwrite_existing);
+  }
+
+  void succeeds(const Words& command) {
+    const Outcome outcome = farheap(command);
+    EXPECT_EQ(outcome.status, 0) << outcome.output;
+  }
+  void is_refused(const Words& command, const std::string& reason) {
+    const std::string before = contents_of(pool().secret_file());
+    const Outcome outcome = farheap(command);
+    EXPECT_NE(outcome.status, 0);
+    EXPECT_THAT(outcome.output, HasSubstr(reason));
+    EXPECT_EQ(contents_of(pool().secret_file()), before);
+  }
+  void spread() {
+    for_each_node([&](NodeKind kind, auto i) { copy(pool().secret_file(), file_of(kind, i)); });
+    succeeds({"key", "reload"});
+  }
+  void step(const Words& command) {
+    succeeds(command);
+    spread();
+  }
+  void give_program_its_new_key() {
+    copy(pool().key_file(), scratch("old.key"));
+    succeeds({"tenant", "key", "default", scratch("new.key")});
+    fs::rename(scratch("new.key"), pool().key_file());
+  }
+  static bool opens(const std::string& key_file) try {
+    Heap::open("probe", {.key_file = key_file}).close();
+    return true;
+  } catch (const AccessDenied&) {
+    return false;
+  }
+  void wait_for_health() {
+    EXPECT_TRUE(eventually([&] {
+      const Outcome status = farheap({"status", "--json"});
+      return status.status == 0 && status.json()["healthy"] == true &&
+             farheap({"key", "reload"}).status == 0;
+    }));
+  }
+  void restart_every_node() {
+    for_each_node([&](NodeKind kind, auto index) { pool().kill(kind, index); });
+    for_each_node([&](NodeKind kind, auto index) { pool().restart(kind, index); });
+    wait_for_health();
+  }
+  void expect_load_saved() {
+    close_heap();
+    const auto map = heap().root<CheckedLoad::Map>("load");
+    for (std::uint64_t key = 0; key < CheckedLoad::kKeys; ++key) {
+      ASSERT_TRUE(map.get(key) == CheckedLoad::value(seeds[key])) << key;
+    }
+  }
+  std::set<fs::path> notes_of_servers() const {
+    std::set<fs::path> notes;
+    for (const fs::path& file : fs::directory_iterator(folder_.path())) {
+      if (file.extension() == ".servers") notes.insert(file.stem().string().substr(0, 24));
+    }
+    return notes;
+  }
+
+  std::vector<std::uint64_t> seeds;
+
+ private:
+  cluster::ScratchFolder folder_;
+};
+
+TEST_F(Rotation, ATenantsKeyChangesUnderAnOpenHeap) {
+  const std::string others = pool().tenant_key_file("other");
+  {
+    const CheckedLoad load(heap(), seeds);
+    step({"tenant", "rotate", "default"});
+    const nlohmann::json users = farheap({"key", "status", "--json"}).json()["old_key_users"];
+    ASSERT_EQ(users.size(), 1U);
+    EXPECT_EQ(users[0]["tenant"], "default");
+    give_program_its_new_key();
+    EXPECT_TRUE(opens(pool().key_file()));
+    EXPECT_TRUE(opens(scratch("old.key")));
+    step({"tenant", "retire", "default"});
+    EXPECT_FALSE(opens(scratch("old.key")));
+    EXPECT_TRUE(opens(others));
+  }
+  expect_load_saved();
+  succeeds({"heap", "export", "test", scratch("export")});
+}
+
+TEST_F(Rotation, AKeyInUseIsRetiredOnlyByForceWhichEndsItsConnections) {
+  fill(10);
+  step({"tenant", "rotate", "default"});
+  // A wrong key in its file must leave the program with the one that works.
+  std::ofstream(pool().key_file()) << "farheap-key-1 tenant default " << std::string(64, '0');
+  is_refused({"tenant", "retire", "default"}, "-" + std::to_string(getpid()));
+  fill(20);
+  step({"tenant", "retire", "default", "--force"});
+  EXPECT_TRUE(eventually(
+      [&] { return farheap({"key", "status", "--json"}).json()["old_key_users"].empty(); }));
+  EXPECT_THROW(fill(30), AccessDenied);
+}
+
+TEST_F(Rotation, ThePoolsSecretChangesUnderAnOpenHeap) {
+  copy(pool().secret_file(), scratch("old.secret"));
+  {
+    const CheckedLoad load(heap(), seeds);
+    step({"key", "rotate"});
+    give_program_its_new_key();
+    step({"key", "switch"});
+    succeeds({"heap", "list", "--secret-file", scratch("old.secret")});
+    EXPECT_TRUE(opens(scratch("old.key")));
+    step({"key", "retire"});
+  }
+  is_refused({"heap", "list", "--secret-file", scratch("old.secret")}, "retired");
+  EXPECT_FALSE(opens(scratch("old.key")));
+  expect_load_saved();
+}
+
+TEST_F(Rotation, EveryNodeCanCrashWithAStepHalfCopied) {
+  fill(1000);
+  close_heap();
+  succeeds({"heap", "export", "test", scratch("export")});
+  ASSERT_TRUE(eventually([&] { return !notes_of_servers().empty(); }));
+  const auto notes = notes_of_servers();
+  for (const char* name : {"rotate", "switch", "retire"}) {
+    succeeds({"key", name});
+    copy(pool().secret_file(), file_of(NodeKind::kServer, 0));
+    copy(pool().secret_file(), file_of(NodeKind::kCoordinator, 0));
+    for_each_node([&](NodeKind kind, auto index) { pool().kill(kind, index); });
+    for_each_node([&](NodeKind kind, auto index) { pool().restart(kind, index); });
+    expect_filled(1000);
+    close_heap();
+    for_each_node([&](NodeKind kind, auto i) { copy(pool().secret_file(), file_of(kind, i)); });
+    wait_for_health();
+    if (name == std::string_view("rotate")) give_program_its_new_key();
+  }
+  restart_every_node();
+  EXPECT_FALSE(opens(scratch("old.key")));
+  EXPECT_EQ(notes_of_servers(), notes);
+  succeeds({"heap", "remove", "test"});
+  succeeds({"heap", "import", scratch("export")});
+  expect_filled(1000);
+}
+
+TEST_F(Rotation, AWrongStepIsExplainedAndChangesNothing) {
+  is_refused({"key", "switch"}, "`farheap key rotate` first");
+  is_refused({"key", "retire"}, "not being rotated");
+  is_refused({"tenant", "retire", "default"}, "not being rotated");
+  is_refused({"tenant", "rotate", "a b"}, "not a tenant's name");
+  is_refused({"tenant", "rotate", ""}, "empty");
+  copy(pool().secret_file(), scratch("old.secret"));
+  succeeds({"key", "rotate"});
+  is_refused({"key", "rotate"}, "already");
+  is_refused({"key", "retire"}, "`farheap key switch` first");
+  is_refused({"key", "switch"}, "is at step 0");
+  spread();
+
+  const fs::path servers = file_of(NodeKind::kServer, 0);
+  fs::resize_file(servers, contents_of(servers).find("old-in-use"));
+  is_refused({"key", "switch"}, "cut short");
+  copy(scratch("old.secret"), servers);
+  is_refused({"key", "reload", "--secret-file", scratch("old.secret")}, "does not go back");
+  spread();
+
+  pool().kill(NodeKind::kCoordinator, 1);
+  pool().status();
+  is_refused({"key", "switch"}, "--skip-silent");
+  succeeds({"key", "switch", "--skip-silent"});
+}
+
+}  // namespace
+}  // namespace farheap::testing
