@@ -91,6 +91,7 @@ std::string read_key_file(const std::filesystem::path& path, std::size_t most_by
 }
 
 void sync_key_file(const std::filesystem::path& path) {
+  const Uncancellable uncancellable;
   const std::filesystem::path target = std::filesystem::canonical(path);
   for (const std::filesystem::path& part : {target, target.parent_path()}) {
     // The folder need not be readable, nor the file system writable.

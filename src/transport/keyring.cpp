@@ -5,12 +5,13 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/plain_text.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::transport {
 
 KeyReport KeyReport::parse(std::string_view text) {
-  std::istringstream lines{std::string(text)};
+  std::istringstream lines = plain_stream(std::string(text));
   KeyReport report;
   std::getline(lines, report.error) >> report.step >> report.fingerprint;
   for (KeyUser user; lines >> user.tenant >> user.key >> user.name >> user.address;) {

@@ -11,8 +11,10 @@
 #include <sstream>
 
 #include "base/file_descriptor.hpp"
+#include "base/plain_text.hpp"
 #include "base/random_id.hpp"
 #include "base/system_error.hpp"
+#include "base/uncancellable.hpp"
 #include "base/units.hpp"
 
 namespace farheap::transport {
@@ -29,7 +31,7 @@ std::string name_of_key(std::string_view tenant) {
 
 PoolKeys PoolKeys::parse(std::string_view text) {
   if (!text.starts_with(kRotatedFileTag)) return PoolKeys(Credentials::parse(text));
-  std::istringstream words{std::string(text.substr(kRotatedFileTag.size()))};
+  std::istringstream words = plain_stream(std::string(text.substr(kRotatedFileTag.size())));
   const auto next_word = [&] {
     std::string word;
     words >> word;
@@ -93,6 +95,7 @@ std::string PoolKeys::to_text() const {
 }
 
 void PoolKeys::replace(const std::filesystem::path& path) const {
+  const Uncancellable uncancellable;
   const std::string failure = "cannot replace the key file " + path.string();
   const std::string text = to_text();
   if (text.size() > kMaxSecretFileBytes) throw InvalidArgument(failure + ": too many tenants");

@@ -153,16 +153,25 @@ TEST_F(Rotation, ATenantsKeyChangesUnderAnOpenHeap) {
 }
 
 TEST_F(Rotation, AKeyInUseIsRetiredOnlyByForceWhichEndsItsConnections) {
-  fill(10);
+  Heap held = Heap::open("test", {.timeout = 10s});
+  Map map = held.root<Map>("map");
   step({"tenant", "rotate", "default"});
   // A wrong key in its file must leave the program with the one that works.
   std::ofstream(pool().key_file()) << "farheap-key-1 tenant default " << std::string(64, '0');
   is_refused({"tenant", "retire", "default"}, "-" + std::to_string(getpid()));
-  fill(20);
+  map.put(1, "saved");
+  map.put(2, "an older value");
+  held.flush();
   step({"tenant", "retire", "default", "--force"});
   EXPECT_TRUE(eventually(
       [&] { return farheap({"key", "status", "--json"}).json()["old_key_users"].empty(); }));
-  EXPECT_THROW(fill(30), AccessDenied);
+  map.put(2, "unsaved");
+  EXPECT_THAT([&] { held.flush(); },
+              ::testing::ThrowsMessage<Unavailable>(HasSubstr("this program's key")));
+  give_program_its_new_key();
+  held.close();
+  EXPECT_EQ(heap().root<Map>("map").get(1), "saved");
+  EXPECT_EQ(heap().root<Map>("map").get(2), "unsaved");
 }
 
 TEST_F(Rotation, ThePoolsSecretChangesUnderAnOpenHeap) {
