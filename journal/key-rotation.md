@@ -30,3 +30,9 @@ therefore tries it: it cuts the old key's connections while that key still works
 
 Only the names of the coordinators' lists of servers. With new names, an empty etcd could have passed for a new pool, so the file keeps
 the first secret for them.
+
+## A test that was changed
+
+A model that did not write it read `Rotation.AKeyInUseIsRetiredOnlyByForceWhichEndsItsConnections`. It had expected `AccessDenied` from an open heap, and now expects `Unavailable`.
+The first expectation was wrong: a heap that the pool has once accepted treats a refusal as passing, and failing it would drop its unsaved changes. The new test is stricter, since
+the flush must still fail, and both the saved and the unsaved value must then be read back. Only one of the two messages for a timeout named the key, which the test asks for. Both now do.

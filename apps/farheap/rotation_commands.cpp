@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 #include <thread>
@@ -21,7 +22,7 @@ using transport::PoolKeys;
 
 /// Peers are back on one node before the next one cuts them off.
 constexpr auto kPauseBetweenCuts = std::chrono::milliseconds(500);
-/// Longer than any running peer waits to dial again.
+/// Longer than any running peer waits to dial again, so that each heap of a process shows its key.
 constexpr auto kTimeToReturn = std::chrono::seconds(2);
 
 struct KeyedNode {
@@ -105,13 +106,17 @@ void reload_nodes(const Access& access, KeyedNodes& nodes, const RotationOptions
       fmt::format("not every node has your secret file, at step {}:{}", keys.step(), troubles));
 }
 
+/// Its tenant, host and name.
+std::array<std::string, 3> process_of(const KeyUser& user) {
+  return {user.tenant, user.address.substr(0, user.address.rfind(':')), user.name};
+}
+
 /// One entry for each key, host and process name.
 Json users_where(const KeyedNodes& nodes, const std::function<bool(const KeyUser&)>& is_wanted) {
   std::map<std::array<std::string, 3>, std::size_t> connections;
   for (const KeyedNode& node : nodes) {
     for (const KeyUser& user : node.report.users) {
-      if (!is_wanted(user)) continue;
-      ++connections[{user.tenant, user.address.substr(0, user.address.rfind(':')), user.name}];
+      if (is_wanted(user)) ++connections[process_of(user)];
     }
   }
   Json users = Json::array();
@@ -133,13 +138,36 @@ std::string table_of_users(const Json& users) {
   return format_table(table);
 }
 
-/// Makes those whom `next` would shut out connect again, and throws if any comes with the same key.
+/// Those who used a key that `next` refuses `before`, and have not shown yet which key they hold.
+Json users_not_back(const KeyedNodes& before, const KeyedNodes& now, const PoolKeys& next) {
+  std::set<std::array<std::string, 3>> cut;
+  for (const KeyedNode& node : before) {
+    for (const KeyUser& user : node.report.users) {
+      if (!next.accepts(user.tenant, user.key)) cut.insert({node.address, user.address, user.key});
+    }
+  }
+  std::set<std::array<std::string, 3>> connected;
+  std::set<std::array<std::string, 3>> yet_to_be_cut;
+  for (const KeyedNode& node : now) {
+    for (const KeyUser& user : node.report.users) {
+      const bool lingers = cut.contains({node.address, user.address, user.key});
+      (lingers ? yet_to_be_cut : connected).insert(process_of(user));
+    }
+  }
+  return users_where(before, [&](const KeyUser& user) {
+    return !next.accepts(user.tenant, user.key) &&
+           (yet_to_be_cut.contains(process_of(user)) || !connected.contains(process_of(user)));
+  });
+}
+
+/// Makes those whom `next` would shut out connect again, and throws unless all come with a new key.
 void move_users_on(const Access& access, KeyedNodes& nodes, const PoolKeys& next,
                    const RotationOptions& options) {
   const auto is_shut_out = [&](const KeyUser& user) {
     return !next.accepts(user.tenant, user.key);
   };
   if (users_where(nodes, is_shut_out).empty()) return;
+  const KeyedNodes before = nodes;
   for (KeyedNode& node : nodes) {
     std::set<std::string> old_keys;
     for (const KeyUser& user : node.report.users) {
@@ -150,10 +178,19 @@ void move_users_on(const Access& access, KeyedNodes& nodes, const PoolKeys& next
   }
   std::this_thread::sleep_for(kTimeToReturn);
   reload_nodes(access, nodes, options);
-  const Json users = users_where(nodes, is_shut_out);
-  if (users.empty()) return;
-  throw Error("the old key is still in use, so it stays:\n" + table_of_users(users) +
-              "Replace their key files, and restart programs of 0.4. --force shuts them out.");
+  const Instant deadline = Clock::now() + access.timeout;
+  while (!users_not_back(before, nodes, next).empty() && Clock::now() < deadline) {
+    std::this_thread::sleep_for(kPauseBetweenCuts);
+    reload_nodes(access, nodes, options);
+  }
+  if (const Json users = users_where(nodes, is_shut_out); !users.empty()) {
+    throw Error("the old key is still in use, so it stays:\n" + table_of_users(users) +
+                "Replace their key files, and restart programs of 0.4. --force shuts them out.");
+  }
+  if (const Json users = users_not_back(before, nodes, next); !users.empty()) {
+    throw Error("these used the old key and have not connected again, so it stays:\n" +
+                table_of_users(users) + "If they have ended, run this command again.");
+  }
 }
 
 int take_step(const Access& access, const RotationOptions& options, const PoolKeys& next,

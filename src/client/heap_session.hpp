@@ -41,7 +41,8 @@ using Done = std::function<void(std::exception_ptr error)>;
 template <class Result>
 using Reply = std::function<void(std::exception_ptr error, Result result)>;
 
-inline constexpr std::string_view kNoLeaderClause = ", and no coordinator leads or can be reached";
+inline constexpr std::string_view kNoLeaderClause =
+    ", and no coordinator leads or can be reached with this program's key";
 
 /// Tells a waiting charge from all others.
 using ChargeName = const void*;

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "cli/shell.hpp"
+#include "transport/connection.hpp"
 
 namespace farheap::testing {
 namespace {
@@ -172,6 +173,22 @@ TEST_F(Rotation, AKeyInUseIsRetiredOnlyByForceWhichEndsItsConnections) {
   held.close();
   EXPECT_EQ(heap().root<Map>("map").get(1), "saved");
   EXPECT_EQ(heap().root<Map>("map").get(2), "unsaved");
+}
+
+TEST_F(Rotation, AUserOfTheOldKeyThatIsSlowToReturnIsNamed) {
+  step({"tenant", "rotate", "default"});
+  transport::EventLoop loop;
+  bool is_open = false;
+  const auto never_redials = transport::Connection::connect(
+      loop, transport::Endpoint::parse(pool().address(NodeKind::kServer, 0)),
+      transport::Credentials::load(pool().key_file()), {.on_open = [&] { is_open = true; }});
+  ASSERT_TRUE(eventually([&] {
+    loop.run_once(10ms);
+    return is_open && !farheap({"key", "status", "--json"}).json()["old_key_users"].empty();
+  }));
+  is_refused({"tenant", "retire", "default"}, "-" + std::to_string(getpid()));
+  step({"tenant", "retire", "default"});
+  EXPECT_FALSE(opens(pool().key_file()));
 }
 
 TEST_F(Rotation, ThePoolsSecretChangesUnderAnOpenHeap) {

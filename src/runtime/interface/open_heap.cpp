@@ -14,9 +14,7 @@ void OpenHeap::throw_unavailable() const {
                   "status` and try "
                   "again",
                   name(), format_duration(timeout()),
-                  !is_closed() && session().is_leaderless()
-                      ? std::string(client::kNoLeaderClause) + " with this program's key"
-                      : ""));
+                  !is_closed() && session().is_leaderless() ? client::kNoLeaderClause : ""));
 }
 
 }  // namespace farheap::runtime
