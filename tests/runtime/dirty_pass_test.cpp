@@ -50,7 +50,7 @@ class DirtyPassTest : public ::testing::Test, public SavedContainer {
     pass.start(nullptr, DirtyPass::Extra::kNothing, began = now);
   }
   void take_turn(bool is_idle, Duration after = 10us) {
-    pass.take_turn({.now = now += after, .partitions = only_partition(0), .is_idle = is_idle});
+    pass.take_turn({.now = now += after, .partitions = only_bit(0), .is_idle = is_idle});
   }
 
   Store store{64 * kMiB, [] {}};

@@ -35,7 +35,7 @@ void ShardDeal::follow(const client::ReadRoutes& routes) {
       by_shard_[shards[i]].store(static_cast<PartitionIndex>(first + (i % count)),
                                  std::memory_order_relaxed);
     }
-    for (std::size_t i = 1; i < count; i += 2) paired |= only_partition(first + i);
+    for (std::size_t i = 1; i < count; i += 2) paired |= only_bit(first + i);
   }
   paired_.store(paired, std::memory_order_relaxed);
 }

@@ -5,10 +5,10 @@
 // so any thread may do any of the work at any time, and two may differ on whose it is.
 #pragma once
 
-#include <bit>
 #include <cstddef>
 #include <cstdint>
 
+#include "base/bits.hpp"
 #include "base/clock.hpp"
 
 namespace farheap::runtime {
@@ -18,14 +18,6 @@ inline constexpr std::size_t kMostPartitions = 64;
 
 /// A bit for each partition.
 using PartitionSet = std::uint64_t;
-constexpr PartitionSet only_partition(std::size_t partition) {
-  return PartitionSet{1} << partition;
-}
-
-template <class Visit>
-void for_each_partition(PartitionSet set, Visit visit) {
-  for (; set != 0; set &= set - 1) visit(static_cast<PartitionIndex>(std::countr_zero(set)));
-}
 
 /// A busy thread takes one every few microseconds. Each stage does a slice of what is due, and
 /// never waits.

@@ -54,7 +54,7 @@ void DirtyPass::start(const SavedContainer* only, Extra extra, Instant now) {
   for (std::size_t index = 0; index < parts_.size(); ++index) {
     Part& part = parts_[index];
     if (part.walk.is_over()) continue;
-    unfinished |= only_partition(index);
+    unfinished |= only_bit(index);
     part.steps = 0;
     part.due_at = part.late_at = now;
     part.kept_at = has_had_turn_ && &part != &parts_.back() ? now : Instant();
@@ -109,7 +109,7 @@ bool DirtyPass::awaits(const Entry& entry, const SavedContainer& container) cons
 
 void DirtyPass::revise_pressure(Instant now) {
   Duration lag{};
-  for_each_partition(unfinished_, [&](PartitionIndex index) {
+  for_each_bit(unfinished_, [&](std::size_t index) {
     lag = std::max(lag, now - parts_[index].late_at.load(std::memory_order_relaxed));
   });
   set_pressure(static_cast<Pressure>(std::min(lag, kMostLag) * kFullPressure / kMostLag));
@@ -125,7 +125,7 @@ void DirtyPass::set_pressure(Pressure next) {
 
 DirtyPass::Part* DirtyPass::most_due(Duty duty, Instant now) {
   Part* found = nullptr;
-  for_each_partition(unfinished_, [&](PartitionIndex index) {
+  for_each_bit(unfinished_, [&](std::size_t index) {
     Part& part = parts_[index];
     const bool is_neglected = now >= part.kept_at.load() + kLongestNeglect ||
                               now >= part.late_at.load() + (kMostStepsInATurn * kLagPerStep);
@@ -150,7 +150,7 @@ bool DirtyPass::save_if_due(const Turn& turn) {
   const PartitionSet own = turn.partitions & kept_parts();
   if (own == 0) return false;
   Part* next = nullptr;
-  for_each_partition(own & unfinished_, [&](PartitionIndex index) {
+  for_each_bit(own & unfinished_, [&](std::size_t index) {
     Part& part = parts_[index];
     part.kept_at.store(turn.now, std::memory_order_relaxed);
     if (next == nullptr || part.due_at.load() < next->due_at.load()) next = &part;
@@ -188,7 +188,7 @@ bool DirtyPass::try_help_with(Part& part, std::size_t steps) {
 }
 
 bool DirtyPass::try_advance(Part& part, std::size_t steps) {
-  const PartitionSet itself = only_partition(static_cast<std::size_t>(&part - parts_.data()));
+  const PartitionSet itself = only_bit(static_cast<std::size_t>(&part - parts_.data()));
   const auto may_go_on = [&] {
     return (unfinished_ & itself) != 0 && outbox_.has_room(Saver::kBarrier);
   };

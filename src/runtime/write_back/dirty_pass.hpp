@@ -78,7 +78,7 @@ class DirtyPass {
 
   void deal_cards();
   /// All but the last, which has the large blocks. Those take too long for a turn.
-  PartitionSet kept_parts() const { return only_partition(parts_.size() - 1) - 1; }
+  PartitionSet kept_parts() const { return only_bit(parts_.size() - 1) - 1; }
   Part* most_due(Duty duty, Instant now);
   void set_pressure(Pressure next);
   bool wants(const SavedContainer& container) const;
