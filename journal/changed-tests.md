@@ -311,6 +311,8 @@ nearly every move would be forbidden, and during a drain there is only one pair.
 
 So the case is now an [open bug](bugs/move-brings-a-block-and-its-twin-together.md), with a test that forces the moves.
 
+**The change was then taken back.** The tests run with default settings again, and the promise has its old words. The claim that the leader cannot keep twins apart was wrong: with a fixed partner for each shard, only half of the moves are forbidden.
+
 ## Clones
 
 A model that did not write these read them.

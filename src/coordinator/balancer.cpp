@@ -34,6 +34,14 @@ bool evens_out(const Server& source, const Server& target, std::uint64_t bytes) 
          fullness(target, amount) <= fullness(source, -amount / 2);
 }
 
+bool joins_partner(const Heap& heap, ShardIndex index, const Server& source, const Server& target) {
+  const std::vector<Shard>& shards = heap.record.shards;
+  const Shard& partner = shards[protocol::partner_of(index, shards.size())];
+  return std::ranges::all_of(shards[index].members, [&](const protocol::Member& member) {
+    return partner.find_member(member.server == source.id() ? target.id() : member.server) != nullptr;
+  });
+}
+
 std::vector<ShardIndex> movable_shards(Pool& pool, const Heap& heap, const Server& source) {
   std::vector<ShardIndex> shards;
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
@@ -233,10 +241,14 @@ bool Balancer::move_singly(Server& source, Heap& heap, const std::vector<ShardIn
       return std::tuple(fills_up, placer.widening(server, role),
                         placer.spread().is_overweight(server.id(), role), fullness(server));
     };
+    const auto is_harmless = [&](const Server& server) {
+      return placer.widening(server, role) == 0 &&
+             (urgent || !joins_partner(heap, index, source, server));
+    };
     Server* best = nullptr;
     for (Server* server : ranked_) {
       if (evens_out(source, *server, bytes) &&
-          (pass == Pass::kWidening || placer.widening(*server, role) == 0) &&
+          (pass == Pass::kWidening || is_harmless(*server)) &&
           (best == nullptr || rank(*server) < rank(*best)) &&
           placer.suits(*server, shard, source.id(), bytes)) {
         best = server;

@@ -34,6 +34,12 @@ constexpr ShardIndex shard_of(std::uint64_t hash, std::uint32_t shard_count) {
   return static_cast<ShardIndex>(((hash >> 32) * shard_count) >> 32);
 }
 
+/// Evening out never brings a shard onto the same two servers as its partner. So the partner is the
+/// place for what must outlast the shard. An odd last shard is its own.
+constexpr ShardIndex partner_of(ShardIndex shard, std::size_t shard_count) {
+  return (shard ^ 1U) < shard_count ? shard ^ 1U : shard;
+}
+
 /// The bytes of credit that one copy of an object costs. It covers a server's header, index entry
 /// and rounding, which for larger objects grows with their size.
 constexpr std::uint64_t footprint(std::size_t key_bytes, std::size_t value_bytes) {

@@ -116,6 +116,21 @@ TEST_F(Placement, ANewServerTakesItsShareWithNeverFewerThanTwoCopies) {
   EXPECT_LT(imbalance(), 1.1);
 }
 
+TEST_F(Placement, EveningOutKeepsPartnersOnDifferentPairs) {
+  start(2);
+  const HeapId heap = open("a", kMiB);
+  const ServerId added = add_server();
+  run_for(20s);
+  EXPECT_LT(imbalance(), 1.15);
+  const std::vector<Shard> shards = record(heap).shards;
+  for (ShardIndex index = 0; index < shards.size(); ++index) {
+    if (!shards[index].holds(added)) continue;
+    const Shard& partner = shards[partner_of(index, shards.size())];
+    const auto is_shared = [&](const Member& member) { return partner.holds(member.server); };
+    EXPECT_FALSE(std::ranges::all_of(shards[index].members, is_shared)) << index;
+  }
+}
+
 TEST_F(Placement, UnevenHeapsEndWithinFifteenPercentOfTheMeanAndThenStayPut) {
   start(40);
   std::vector<HeapId> heaps;

@@ -123,12 +123,7 @@ TEST_P(LossInRearrange, TakesOnlyTheLostElementsOfOtherKinds) {
 
 INSTANTIATE_TEST_SUITE_P(WithACrash, LossInRearrange, ::testing::Bool());
 
-class MovesInRearrange : public LostShardsTest {
-  void SetUp() override {
-    start(3);
-    reopen();
-  }
-};
+using MovesInRearrange = LostShardsTest;
 
 // Expected to fail: journal/bugs/move-brings-a-block-and-its-twin-together.md.
 TEST_F(MovesInRearrange, KnownBugLeaveABlockAndItsTwinOnTwoServers) {

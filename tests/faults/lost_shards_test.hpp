@@ -33,10 +33,7 @@ class LostShardsTest : public FaultTest {
   static constexpr int kContainers = 120;
 
   void SetUp() override {
-    // A move could bring a record's twin or mirrors onto its own two servers.
-    start({.servers = 3,
-           .server = {.capacity_bytes = 256 * kMiB},
-           .coordinator_flags = {"--rebalance=false"}});
+    start(3);
     reopen();
   }
   void TearDown() override {

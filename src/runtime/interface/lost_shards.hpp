@@ -73,6 +73,11 @@ class LostShards {
     }
     return furthest;
   }
+  /// The same, but its partner if that is on another pair, since evening out keeps it so.
+  std::optional<protocol::ShardIndex> kept_apart_from(protocol::ShardIndex shard) const {
+    const std::array both{shard, protocol::partner_of(shard, holders_.size())};
+    return count_servers(both) > std::tuple_size_v<Holders> ? both[1] : furthest_from(shard);
+  }
   /// How many servers have complete copies of these shards.
   std::size_t count_servers(std::span<const protocol::ShardIndex> shards) const {
     std::set<protocol::ServerId> servers;
