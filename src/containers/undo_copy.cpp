@@ -245,8 +245,8 @@ void UndoCopy::make_twins() {
     if (block % kBlocksAhead == 0) {
       prefetch(area, {block, std::min(block + (2 * kBlocksAhead), blocks_in_[area])});
     }
-    const auto shard =
-        heap.lost_shards().kept_apart_from(heap.shard_of(unwrap(space_).hash(BlockKey(area, block))));
+    const auto shard = heap.lost_shards().kept_apart_from(
+        heap.shard_of(unwrap(space_).hash(BlockKey(area, block))));
     twin_shards_.push_back(shard.value_or(kNoTwin));
     if (!shard) continue;
     const std::string bytes(read_block(area, block).bytes());

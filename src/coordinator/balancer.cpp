@@ -38,7 +38,8 @@ bool joins_partner(const Heap& heap, ShardIndex index, const Server& source, con
   const std::vector<Shard>& shards = heap.record.shards;
   const Shard& partner = shards[protocol::partner_of(index, shards.size())];
   return std::ranges::all_of(shards[index].members, [&](const protocol::Member& member) {
-    return partner.find_member(member.server == source.id() ? target.id() : member.server) != nullptr;
+    return partner.find_member(member.server == source.id() ? target.id() : member.server) !=
+           nullptr;
   });
 }
 
@@ -247,8 +248,7 @@ bool Balancer::move_singly(Server& source, Heap& heap, const std::vector<ShardIn
     };
     Server* best = nullptr;
     for (Server* server : ranked_) {
-      if (evens_out(source, *server, bytes) &&
-          (pass == Pass::kWidening || is_harmless(*server)) &&
+      if (evens_out(source, *server, bytes) && (pass == Pass::kWidening || is_harmless(*server)) &&
           (best == nullptr || rank(*server) < rank(*best)) &&
           placer.suits(*server, shard, source.id(), bytes)) {
         best = server;

@@ -113,8 +113,8 @@ void Fetcher::prefetch(CoreSpace& space, std::span<const Wanted> objects, Access
 void Fetcher::start_in_turn(CoreSpace& space, std::span<const Wanted> objects, const Turn& turn,
                             std::span<Watch> watches) {
   const auto lane_for = [&](std::uint64_t hash) {
-    const bool is_idle_guest = turn.is_idle && (Roster::last_view().kept &
-                                                only_bit(heap_.deal().of_hash(hash))) == 0;
+    const bool is_idle_guest =
+        turn.is_idle && (Roster::last_view().kept & only_bit(heap_.deal().of_hash(hash))) == 0;
     return is_idle_guest ? client::kept_lane_of(turn.thread_number)
                          : kept_lane_for(hash, turn.thread_number);
   };
