@@ -351,3 +351,19 @@ A model that did not write these read them.
 | Simulator: `CopyWatch` | A spoiled disk's copy counts once it has passed, not once all have. | As strict. It trusts the same verdict, sooner, and also guards that copy sooner. Reads are checked as before. |
 | `Disks.AServerThatWasStoppedTakesShardsAgain` | It sets `restart_wait` to zero, which is the old drain. | As strict. `CatchUp.RacksRestartInTurnWithNoDrain` covers the new default. |
 | `ReplicaTest::fill_state` | It skips notes that name no heap. | As strict. |
+
+## Pacing, neighbours, trays and mixes
+
+A model that did not write these changes read them, and ran nothing.
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| `DirtyPassTest.TheTaskCanKeepToTheSchedule` | Yes: it required 200,000 objects to take 680 ms, which was the bug. | As strict. At 1 µs an object, the schedule now binds only above 680,000. The bounds are the same, and a new test holds 100,000 to 100 ms, though not to an even pace. |
+| `MadeTogetherTest.*` | Partly: it counted chores' reads, and an earlier guess could fetch the measured object. Another failure was a real race, which was fixed and is now forced. | The exact counts are the same. Slightly narrower: each stride has a new thread, so it no longer tests a change of stride. |
+| `PtrStreamTest.*` | Only in that a thread kept its habits from earlier tests in the process. | As strict. Three bodies moved to new threads, with the same bounds. |
+| `NotedFreesTest.*` | Yes: its 200 spare IDs kept guesses from an object, and so avoided a bug. | Stricter. They are gone, and a new test makes such guesses. |
+| `ThreadsThatMeetAtColdObjectsSeeTheNewestValues` | No, but it seldom reached a tray. | Stricter about writers and outcomes, and still exact after an update. **Looser about readers:** three threads used to visit each key, and now one does. Readers meet only within one pipeline, so ThreadSanitizer no longer sees two threads visit one object here. |
+| The program simulator's mixes | No. | No check of an old mix is weaker. **The coverage is thinner:** the same 400 seeds pick among 23 mixes, not 14, so each old mix gets about 39% fewer runs. It would take about 660 to make that up. Earlier seed numbers, such as 360, no longer replay their cases. |
+| `Disks.PowerCutsDuringRepairsCallForNoOperator` | It was the expected failure of a bug that is fixed. | Stricter: the pool must become whole without `accept_loss`. |
+| The server's fuzzer | No. | Stricter: it adds a reader and a check for leaks. It picks among ten actions, not eight, so an earlier input plays differently. |
+| `StreamRolesTest.*` | No. It follows a rule that moved to the roster. | The assertions are the same. Its thread now takes turns only while the roster finds it steady by the real clock. |
