@@ -367,3 +367,5 @@ A model that did not write these changes read them, and ran nothing.
 | `Disks.PowerCutsDuringRepairsCallForNoOperator` | It was the expected failure of a bug that is fixed. | Stricter: the pool must become whole without `accept_loss`. |
 | The server's fuzzer | No. | Stricter: it adds a reader and a check for leaks. It picks among ten actions, not eight, so an earlier input plays differently. |
 | `StreamRolesTest.*` | No. It follows a rule that moved to the roster. | The assertions are the same. Its thread now takes turns only while the roster finds it steady by the real clock. |
+
+Both of the looser changes were then made up for, as the reader advised. The test of cold objects also runs with three readers for each key, and the program simulator runs 700 seeds.

@@ -242,7 +242,11 @@ struct CheckNumber {
   std::atomic<std::uint64_t>* invited = nullptr;
 };
 
-TEST_F(PassingReadTest, ThreadsThatMeetAtColdObjectsSeeTheNewestValues) {
+/// The parameter is how many threads in a row visit each key.
+class ColdObjectTest : public PassingReadTest, public ::testing::WithParamInterface<unsigned> {};
+INSTANTIATE_TEST_SUITE_P(Readers, ColdObjectTest, ::testing::Values(1, 3));
+
+TEST_P(ColdObjectTest, ThreadsThatMeetAtColdObjectsSeeTheNewestValues) {
   constexpr std::uint64_t kFirstKey = 1'000'000'000;
   constexpr std::uint64_t kInProgress = 4;
   ColdReader reader(heap());
@@ -254,7 +258,7 @@ TEST_F(PassingReadTest, ThreadsThatMeetAtColdObjectsSeeTheNewestValues) {
   heap().flush();
   for (std::uint64_t i = 0; i < writes.size(); ++i) reader.map.ref(kFirstKey + i).evict();
 
-  std::atomic<std::uint64_t> next = 2 * kInProgress;
+  std::atomic<std::uint64_t> next = 2 * kInProgress * GetParam();
   const auto write = [&](std::uint64_t i, Dice& dice) {
     SheetWrites& its = writes[i];
     const std::lock_guard turn(its.turn);
@@ -278,7 +282,7 @@ TEST_F(PassingReadTest, ThreadsThatMeetAtColdObjectsSeeTheNewestValues) {
     using Checks = Pipeline<std::uint64_t, Sheet, CheckNumber>;
     Checks pipeline(reader.map, {&invited});
     Dice dice(thread);
-    for (std::uint64_t i = 0; (i = next++) < writes.size();) {
+    for (std::uint64_t i = 0; (i = next++ / GetParam()) < writes.size();) {
       const Checks::Visit visit{kFirstKey + i, &writes[i]};
       const std::array twice{visit, visit};
       pipeline.start(std::span(twice).first(dice.one_in(4) ? 2 : 1), [](auto visits, const auto&) {

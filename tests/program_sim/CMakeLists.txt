@@ -27,7 +27,7 @@ if(FARHEAP_SANITIZE AND CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   cmake_path(GET runtime PARENT_PATH runtime_folder)
   target_link_options(farheap-program-sim PRIVATE -shared-libsan LINKER:-rpath,${runtime_folder})
 endif()
-foreach(first RANGE 1 400 100)
+foreach(first RANGE 1 700 100)
   add_test(NAME ProgramSimulator.SeedsFrom${first}
            COMMAND farheap-program-sim --seed ${first} --seeds ${seeds})
   set_tests_properties(ProgramSimulator.SeedsFrom${first} PROPERTIES COST 60)
