@@ -67,3 +67,23 @@ from three runs on an idle one without AVX-512, with all seven switched at rando
 - A query waits for a turn at each of its steps: out to the keeper, the reply, and back. A receive or a slice of sending takes 10 to 30 µs, and that is the 20 µs by which its median passes a task's.
 - On the busy machine, 3% of visits were taken back from keepers that seemed late.
 - Untried: running a visit on the reply with no entry; write-backs riding with the reads; fewer arrivals for a busy keeper; and pins with no table for visits.
+
+## A second look
+
+Much of that list was then tried: [upkeep and the keepers' shares](upkeep.md), [visits on the reply](one-hit-objects.md), [eight servers for reads](read-requests.md) and [the path of a write](write-path.md).
+Before those, the profile was flat: the kernel 15%, hits 17, carrying visits 13, the benchmark 12, fetches 9, the reader 7, ciphers and checksums 6, eviction 6 and saving 4.
+The prototype spent about 120 ns on the hits, the carrying and the benchmark, where we spent 235. A load that missed the L2 cache took 120 to 180 ns, but prefetches overlapped to 4 ns each, with or without locked instructions between them.
+
+These were switched at random within three runs on the busy Zen 5, with eight threads.
+
+| Change | Flat out | |
+|---|---|---|
+| The checker prefetches its counter for writing | +1 to 3% | Kept for writes, as tasks already did. It is the benchmark's gain, and not the library's. |
+| The visitor's hint comes with the object's loads, and not at collection | +2 to 4% | Kept |
+| Loading eight objects at a time, six ahead | −6 to +1% | Dropped |
+| Loading buckets in a loop of their own | 0 to +3% | Dropped |
+| One `serve` in a turn, in place of two | −1 to 0% | Dropped |
+| No yield when idle | −2 to +1% | Dropped |
+| 64 queries in progress on a thread, in place of 32 | +10 to 15% | Not taken. It changes only the benchmark's closed loop, and did nothing for the tail at 11 M/s. It shows that a turn's fixed costs matter. |
+
+A build with link-time optimization and `-march=x86-64-v3` did not end in 15 minutes on 32 cores. The guess is that `[[gnu::flatten]]` then reaches across files.
