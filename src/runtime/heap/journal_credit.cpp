@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <chrono>
+#include <cmath>
 #include <mutex>
 #include <utility>
 
@@ -25,9 +26,20 @@ constexpr std::size_t kLeastJournalBytes = 16 * kKiB;
 // An idle heap keeps this much, so that a small group seldom waits for the session's thread.
 constexpr std::size_t kKeptJournalBytes = 64 * kKiB;
 constexpr Duration kTurnWithALoan = std::chrono::milliseconds(100);
-// How long other heaps' loans are waited for, and the longest pause between two tries.
+// How long other heaps' loans are waited for.
 constexpr Duration kPatienceForALoan = std::chrono::seconds(3);
-constexpr Duration kLongestLoanPause = std::chrono::milliseconds(20);
+constexpr Duration kFirstLoanPause = std::chrono::milliseconds(240);
+constexpr Duration kLoanPauseHalvesIn = std::chrono::milliseconds(400);
+constexpr Duration kRivalsRememberedFor = std::chrono::seconds(1);
+
+// A loan goes to whoever asks first once it is free, so the longest waiter asks most often. The
+// pause is random, or heaps that each got a part of their room would meet again.
+void pause_for_loan(Duration waited) {
+  const double share = std::exp2(-(1.0 * waited) / kLoanPauseHalvesIn) *
+                       static_cast<double>(32 + (random_id() % 32)) / 64;
+  wait_no_later_than(Clock::now() + std::chrono::round<Duration>(kFirstLoanPause * share),
+                     [] { return false; });
+}
 
 }  // namespace
 
@@ -53,20 +65,23 @@ JournalRoom::Admission JournalCredit::admit(std::size_t bytes, bool may_wait) {
   if (!may_wait && (!lock || turn_ends_at_ != Instant::max()))
     throw Unavailable("the room for a group's journal is not at hand");
   const auto needed = [&] { return journal_bytes_with(admitted_bytes_ + bytes); };
-  std::optional<Instant> last_try_at;
+  std::optional<Instant> refused_at;
+  const auto waited = [&] { return refused_at ? Clock::now() - *refused_at : Duration{}; };
   while (needed() > open_bytes_) {
     const std::size_t ample = std::max(std::bit_ceil(needed()), kLeastJournalBytes);
-    if (last_try_at || turn_ends_at_ != Instant::max()) drain();
+    if (refused_at || turn_ends_at_ != Instant::max()) drain();
+    if (may_wait && Clock::now() < has_rivals_until_) pause_for_loan(waited());
     try {
-      hold(last_try_at ? needed() : ample, may_wait);
-      continue;
+      hold(refused_at ? needed() : ample, may_wait);
     } catch (const PoolFull&) {
-      if (!last_try_at) last_try_at = Clock::now() + kPatienceForALoan;
-      if (!may_wait || Clock::now() >= *last_try_at) throw;
+      if (!may_wait || waited() >= kPatienceForALoan) {
+        has_rivals_until_ = {};
+        throw;
+      }
+      // The first try asks for more than it needs, so its refusal shows nothing.
+      if (refused_at) has_rivals_until_ = Clock::now() + kRivalsRememberedFor;
+      refused_at = refused_at.value_or(Clock::now());
     }
-    // Heaps that each got a part of their room must not meet again.
-    const Duration pause = kLongestLoanPause * static_cast<int>(random_id() % 64) / 64;
-    wait_no_later_than(Clock::now() + pause, [] { return false; });
   }
   admitted_bytes_ += bytes;
   return {*this, bytes};
