@@ -51,7 +51,7 @@ A model that did not write this ran 8,000 fresh seeds with `--absences`, and fou
 
 25,000 more showed that a new owner did not wait for that mend, and that [two unsaved drops could cost a whole shard](bugs/missed-drop-comes-back-in-a-rollback.md#the-fix-could-cost-a-whole-shard).
 
-About one seed in 5,000 still fails with `--absences`. One cause is [known](bugs/sound-disk-is-taken-for-an-old-one.md#still-open-a-substitute-that-was-sent-nothing). These have not been diagnosed, and replay only on the commit that added this:
+About one seed in 5,000 still fails with `--absences`. One cause was [a pulled watermark](bugs/sound-disk-is-taken-for-an-old-one.md#a-substitute-that-was-sent-nothing). These have not been diagnosed, and replay only on the commit that added this:
 
 | Seed | Shows |
 |---|---|

@@ -18,12 +18,20 @@ If that member is gone too, only the substitute has heard the new owner. The sha
 
 **Test.** `OpenedInAnAbsence.*`, `CatchUp.ADiskPassesThoughIdleEpochsHaveLengthenedItsSpan`.
 
-## Still open: a substitute that was sent nothing
+## A substitute that was sent nothing
 
-A member dates a watermark that it has pulled to the epoch before it joined. That is only an upper bound, but `CopyCheck::is_behind` takes it for proof. So a restarted substitute that no owner ever wrote to
-seems to lack writes of its span. If the complete disk has died, `accept-loss` empties it, and the gap loses the shard. One seed of about 20,000 with disks showed it.
+A member dated a watermark that it had pulled to the epoch before it joined. That is only an upper bound, but `CopyCheck::is_behind` takes it for proof. So a restarted substitute that no owner ever wrote to
+seemed to lack writes of its span. If the complete disk had died, `accept-loss` emptied it, and the gap lost the shard. One seed of about 20,000 with disks showed it.
 
-The disk looks just like one from before its first write, so passing it could give stale answers. Dating a page only if it raises the watermark was ruled out on reading: an owner's watermark may have raised it first, under too early a date.
-A fix must have the source send the true date.
+**Fix.** A source sends its own date with its offer of `PullNewer`, and the puller takes that. What a read pulls gets no date, since it adds nothing to the span.
+The upper bound remains for a source of 0.4, and for a watermark that has passed into the source's tail.
 
-**Test.** `SubstitutesCheck.KnownBugAPulledWatermarkMakesAnUnusedDiskSeemOld`.
+The same reading showed a date that was too early. A page could bring the watermark for a write of the puller's own epoch before the owner did, and an old twin without that write then passed.
+
+**Tried and failed.** These were ruled out on reading.
+
+- Passing such a disk: it looks just like one from before its first write.
+- Dating a page only if it raises the watermark: an owner's watermark may have raised it first, under too early a date.
+- Taking the earliest date among the answers: the source may be the disk that died.
+
+**Test.** `CatchUp.AcceptingALossKeepsASubstituteThatWasSentNothing`, `SubstitutesCheck.*`, `CopyCheck.AWatermarkThatAPageBringsFirstStillShowsAnOldDisk`.

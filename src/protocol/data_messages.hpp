@@ -296,8 +296,19 @@ inline constexpr ContainerId kHeldWrites = kKeptForUndo + 1;
 /// puller has from an earlier span. The source must be at exactly the shard epoch, so a page's
 /// watermark covers no write that was saved after the puller had been ousted.
 struct PullNewer {
-  /// A source that knows this request gives it as `next_container` in its pages of `kHeldWrites`.
-  static constexpr ContainerId kOffer = kHeldWrites + 1;
+  static constexpr ContainerId kLeastOffer = kHeldWrites + 1;
+
+  /// A source that knows this request gives this as `next_container` in its pages of `kHeldWrites`.
+  /// If the date has a limit, that must be the page's watermark.
+  static ContainerId offer(const SaveDate& date) {
+    return kLeastOffer + (2 * date.epoch) + (date.up_to ? 1 : 0);
+  }
+  /// Empty if the page makes no offer.
+  static std::optional<SaveDate> date_in(ContainerId next_container, Version saved) {
+    if (next_container < kLeastOffer) return std::nullopt;
+    const std::uint64_t code = next_container - kLeastOffer;
+    return SaveDate{code / 2, code % 2 != 0 ? std::optional(saved) : std::nullopt};
+  }
 
   Pull from;
   Version above;

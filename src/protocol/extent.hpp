@@ -3,10 +3,17 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "protocol/version.hpp"
 
 namespace farheap::protocol {
+
+/// The word of a fill's source: no write of its spans was saved after that shard epoch.
+struct SaveDate {
+  std::uint64_t epoch = 0;
+  std::optional<Version> up_to;  // If set, it says nothing of newer writes.
+};
 
 struct Extent {
   /// The first epoch from which the copy has every saved write, counting fills that have ended.
@@ -48,11 +55,14 @@ struct Extent {
   }
 
   /// For a page of a fill, by a member that joined in that epoch.
-  void note_page(Version saved, std::uint64_t joined_in) {
+  void note_page(Version saved, std::uint64_t joined_in, const SaveDate& date) {
+    // The page has overtaken the owner's watermark for a write that was sent here.
+    if (saved > last_saved && saved.number != 0 && written_in >= joined_in) saved_in = written_in;
     last_saved = std::max(last_saved, saved);
     through = std::max(through, saved);
-    saved_in = std::max(saved_in, joined_in - 1);
-    written_in = std::max(written_in, saved_in);
+    const bool is_dated = last_saved <= date.up_to.value_or(last_saved);
+    saved_in = std::max(saved_in, is_dated ? std::min(date.epoch, joined_in - 1) : joined_in - 1);
+    written_in = std::max(written_in, joined_in - 1);
   }
 
   bool operator==(const Extent&) const = default;

@@ -257,9 +257,13 @@ void Filler::take_held_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
       !page.finish(next_hash, next_container)) {
     return retry_later(std::move(fill));
   }
-  if (!next_hash) fill->next_container = 0;
-  if (!next_hash && next_container == protocol::PullNewer::kOffer)
-    fill->above = fill->heap->shard(fill->shard).whole_through();
+  if (!next_hash) {
+    ShardCopy& copy = fill->heap->shard(fill->shard);
+    const auto date = protocol::PullNewer::date_in(next_container, page.saved());
+    copy.date_pages(fill->generation, date.value_or(protocol::SaveDate{.epoch = UINT64_MAX}));
+    if (date) fill->above = copy.whole_through();
+    fill->next_container = 0;
+  }
   fill->next_hash = next_hash.value_or(0);
   go_on(std::move(fill));
 }

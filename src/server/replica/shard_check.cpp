@@ -45,6 +45,17 @@ void ShardCopy::note_filled(std::uint64_t generation, protocol::Epoch since) {
   log_extent();
 }
 
+protocol::SaveDate ShardCopy::save_date() const {
+  if (extent_.saved_in < extent_.written_in && saved_ <= extent_.last_saved)
+    return {extent_.saved_in, saved_};
+  return {extent_.written_in};
+}
+
+void ShardCopy::date_pages(std::uint64_t generation, const protocol::SaveDate& date) {
+  const std::lock_guard hold(lock_);
+  if (generation == generation_) date_of_pages_ = date;
+}
+
 protocol::Version ShardCopy::whole_through() {
   const std::lock_guard hold(lock_);
   return whole_through_;

@@ -80,7 +80,10 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
 
   const protocol::Member* found = is_missing ? nullptr : shard.find_member(self);
   const auto member = found != nullptr ? std::optional(*found) : std::nullopt;
-  if (member != member_) ++generation_;
+  if (member != member_) {
+    ++generation_;
+    date_of_pages_ = {};
+  }
   // In records that never arrived, it may have been out of the shard while writes were saved.
   const bool stayed = member_ && member && member->since <= previous;
   for (protocol::Epoch* since : {&idle_since_, &unwritten_since_}) {
@@ -162,8 +165,12 @@ std::optional<protocol::ContainerId> ShardCopy::first_container_from(
 
 ShardCopy::Progress ShardCopy::progress() {
   const std::lock_guard hold(lock_);
-  return {saved_, newest_, generation_, epochs_.shard,
-          std::max(earlier_word_in_, extent_.first_word_in)};
+  return {saved_,
+          newest_,
+          generation_,
+          epochs_.shard,
+          std::max(earlier_word_in_, extent_.first_word_in),
+          save_date()};
 }
 
 protocol::Epoch ShardCopy::idle_since() {
@@ -266,7 +273,7 @@ Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version 
   const std::lock_guard hold(lock_);
   if (generation != generation_) return {DataStatus::kStale};
   if (standing_ == Standing::kCurrent && member_ && !member_->complete())
-    extent_.note_page(saved, member_->since);
+    extent_.note_page(saved, member_->since, date_of_pages_);
   raise_watermark(lane, saved);
   Merging merging{.undo_bytes = room.undo_bytes, .is_fill = true};
   Applied& applied = merging.applied;

@@ -85,6 +85,7 @@ class ShardCopy {
     protocol::Epoch epoch = 0;
     /// An owner sent a watermark in this shard epoch, so `saved` covers the earlier ones.
     protocol::Epoch word_in = 0;
+    protocol::SaveDate date;
   };
 
   /// It adds the growth of the write that it last had no room for to `refused_bytes`.
@@ -121,7 +122,7 @@ class ShardCopy {
   Rollback rollback() const { return rollback_; }
 
   Standing standing() const { return standing_; }
-  // These seven are in shard_check.cpp.
+  // These eight are in shard_check.cpp.
   protocol::CopyState state();
   /// The last watermark that the owner has sent to it while it was `kRestored`, or zero.
   protocol::Version owners_word();
@@ -129,6 +130,8 @@ class ShardCopy {
                      const protocol::Extent& extent);
   /// A fill has ended, and has taken the span back to that epoch.
   void note_filled(std::uint64_t generation, protocol::Epoch since);
+  /// For what a fill is about to pull.
+  void date_pages(std::uint64_t generation, const protocol::SaveDate& date);
   /// For a filling member: its watermark when it last held every saved write, or zero.
   protocol::Version whole_through();
   /// This watermark may cover writes that were saved after the copy had been ousted.
@@ -350,6 +353,7 @@ class ShardCopy {
   /// Brings the extent up to a record. A span that `is_new` does not go on from the last.
   void follow_span(const protocol::Shard& shard, protocol::ServerId self, bool is_new);
   void renew_first_word(protocol::Version saved);
+  protocol::SaveDate save_date() const;
 
   // In shard_damage.cpp.
   std::vector<HashedObject> list_objects(protocol::ContainerId container, HashRange hashes) const;
@@ -475,6 +479,8 @@ class ShardCopy {
   protocol::Version newest_compared_;
   protocol::Version whole_through_;
   protocol::Version doubted_watermark_;
+  /// Zero until a fill begins. What a read pulls adds nothing to the span, and so needs no date.
+  protocol::SaveDate date_of_pages_;
   bool restored_stand_ins_ = false;
 
   SealedLock lock_{&heap_};

@@ -276,7 +276,8 @@ class KeptJob final : public Job {
     std::optional<std::uint64_t> cursor = request_.from_hash;
     const bool is_held = request_.from_container == protocol::kHeldWrites;
     is_held ? add_held(shard, cursor, page) : add_kept(shard, cursor, page);
-    return page.finish(cursor, is_held ? protocol::PullNewer::kOffer : request_.from_container);
+    return page.finish(
+        cursor, is_held ? protocol::PullNewer::offer(progress.date) : request_.from_container);
   }
 
  private:

@@ -259,6 +259,34 @@ TEST_F(CatchUp, ADiskPassesThoughIdleEpochsHaveLengthenedItsSpan) {
   EXPECT_LE(copied_bytes(), kKeys * kObjectBytes);
 }
 
+TEST_F(CatchUp, AcceptingALossKeepsASubstituteThatWasSentNothing) {
+  load({.servers = 3, .shards = 1, .page_bytes = 64, .disks = 3});
+  const std::size_t absent = holder(0, 0);
+  const std::size_t other = holder(0, 1);
+  const std::size_t substitute = 3 - absent - other;
+  sim.network.block(owner->address(), server_address(substitute));
+  sim.cut_power(absent);
+  ASSERT_TRUE(eventually([&] { return holder(0, 0) == substitute; }));
+  world.run_for(50ms);
+  // The other member takes this, so it cannot vouch that the substitute's span was idle.
+  ASSERT_EQ(await(owner->write({{0}}), 200ms), Outcome::kPending);
+  ASSERT_EQ(stored(other, 0), std::nullopt);
+  crash_owner();
+  sim.cut_power(substitute);
+  sim.start_server(absent);
+  const auto first_member = [&] { return sim.record().shards[0].members[0]; };
+  ASSERT_TRUE(eventually([&] { return first_member().server == sim.servers[absent]->id(); }));
+  world.run_for(50ms);
+  ASSERT_FALSE(first_member().complete());
+  sim.give_disk(other);
+  sim.start_server(other);
+  sim.start_server(substitute);
+  world.run_for(5s);
+  sim.give_up_lost_disks();
+  reopen();
+  read_all();
+}
+
 TEST_F(CatchUp, AnOldDiskIsNotTakenBack) {
   load(kOnDisk);
   const SimulatedDisk::Image old = sim.disk(0)->image();

@@ -1,7 +1,6 @@
 // Orders of answers that the comparison of a restarted copy must not be misled by.
 #include "server/replica/copy_check.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace farheap::server {
@@ -32,20 +31,43 @@ TEST(CopyCheck, ATailCountsOnlyIfNoWatermarkHadShortenedIt) {
   }
 }
 
-// The substitute was sent nothing. The member dates what it pulled by its own joining.
-TEST(SubstitutesCheck, KnownBugAPulledWatermarkMakesAnUnusedDiskSeemOld) {
+/// The verdict of `accept-loss` on a substitute with no write, whose span is 7 to 10.
+CopyCheck::Verdict judge_empty_substitute(const protocol::Extent& of_member) {
   protocol::Shard shard;
   shard.epoch = 20;
   shard.members = {{1, 10}, {3, 12}};
   shard.ousted = {{1, 0, 7}, {2, 7, 10}};
-  server::CopyCheck check(shard, 2, {.extent = {.since = 7, .sure_in = 7}}, 19);
-  const protocol::Version pulled{1, 5};
-  protocol::CopyState member{.saved = pulled, .newest = pulled, .is_checked = true};
-  member.extent.note_page(pulled, 10);
-  check.hear(1, member);
+  CopyCheck check(shard, 2, {.extent = {.since = 7, .sure_in = 7}}, 19);
+  check.hear(1, {of_member, of_member.last_saved, of_member.last_saved, true});
   check.waive();
-  const bool passes = check.verdict() == server::CopyCheck::Verdict::kSound;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(passes), "passes");
+  return check.verdict();
+}
+
+TEST(SubstitutesCheck, APulledWatermarkCountsOnlyIfItWasSavedInTheSpan) {
+  for (const auto& [saved_in, verdict] :
+       {std::pair(6U, CopyCheck::Verdict::kSound), std::pair(7U, CopyCheck::Verdict::kOld)}) {
+    protocol::Extent member;
+    member.note_page({1, 5}, 10, {saved_in, protocol::Version{1, 5}});
+    EXPECT_EQ(judge_empty_substitute(member), verdict);
+  }
+}
+
+TEST(SubstitutesCheck, TheSourcesDateDoesNotCoverItsTail) {
+  protocol::Extent member;
+  member.note_watermark({1, 6}, 10);
+  member.note_page({1, 5}, 10, {6, protocol::Version{1, 5}});
+  EXPECT_EQ(judge_empty_substitute(member), CopyCheck::Verdict::kOld);
+}
+
+TEST(CopyCheck, AWatermarkThatAPageBringsFirstStillShowsAnOldDisk) {
+  protocol::CopyState puller = state_with(5, 6);
+  puller.extent.written_in = 2;
+  puller.extent.note_page({1, 6}, 2, {1});
+  protocol::CopyState old = state_with(5, 5);
+  old.extent.sure_in = 2;
+  CopyCheck check({.epoch = 3, .members = {{1}, {2}}}, 1, old, 3);
+  check.hear(2, puller);
+  EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kOld);
 }
 
 }  // namespace
