@@ -35,3 +35,12 @@ The same reading showed a date that was too early. A page could bring the waterm
 - Taking the earliest date among the answers: the source may be the disk that died.
 
 **Test.** `CatchUp.AcceptingALossKeepsASubstituteThatWasSentNothing`, `SubstitutesCheck.*`, `CopyCheck.AWatermarkThatAPageBringsFirstStillShowsAnOldDisk`.
+
+## A lengthened span looked like a forgotten fill
+
+A server joined a shard twice, and idle epochs then lengthened its earlier span into the later one. Its disk remembered only the later start, so the record seemed to credit it with a fill that it had forgotten.
+Any write of the earlier span then made it old, and `accept-loss` lost the shard. One seed showed it.
+
+**Fix.** The doubt about a span ends where the server's next span starts. A span that is listed later but starts earlier did come from a fill, and must still be remembered.
+
+**Test.** `CopyCheck.ASpanThatIdleEpochsLengthenedIsNoForgottenFill`, `CopyCheck.AFillAfterALentSpanMustBeRemembered`.

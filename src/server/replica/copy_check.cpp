@@ -1,6 +1,7 @@
 #include "server/replica/copy_check.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace farheap::server {
@@ -13,9 +14,16 @@ CopyCheck::CopyCheck(protocol::Shard shard, ServerId self, const protocol::CopyS
                      Epoch briefed_in)
     : shard_(std::move(shard)), self_(self), own_(own) {
   const Epoch end = std::min(briefed_in, shard_.epoch);
-  if (const protocol::Member* member = shard_.find_member(self)) add_doubt(member->since, end);
-  for (const protocol::OustedCopy& copy : shard_.ousted) {
-    if (copy.server == self) add_doubt(copy.since, std::min(copy.until, end));
+  Epoch next_since = end;
+  if (const protocol::Member* member = shard_.find_member(self)) {
+    add_doubt(member->since, end);
+    next_since = member->since;
+  }
+  // Idle epochs can lengthen a span into the server's next one, which answers for those epochs.
+  for (const protocol::OustedCopy& copy : std::views::reverse(shard_.ousted)) {
+    if (copy.server != self) continue;
+    add_doubt(copy.since, std::min({copy.until, end, copy.since < next_since ? next_since : end}));
+    next_since = copy.since;
   }
 }
 

@@ -70,5 +70,34 @@ TEST(CopyCheck, AWatermarkThatAPageBringsFirstStillShowsAnOldDisk) {
   EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kOld);
 }
 
+/// The verdict of `accept-loss` on server 1, whose disk remembers joining in epoch 15.
+CopyCheck::Verdict judge_rejoined_disk(const protocol::Shard& shard) {
+  protocol::CopyState state = state_with(5, 5);
+  state.extent.saved_in = state.extent.written_in = 13;
+  const protocol::CopyState twin = state;
+  state.extent.since = state.extent.sure_in = 15;
+  CopyCheck check(shard, 1, state, shard.epoch);
+  check.hear(2, twin);
+  check.waive();
+  return check.verdict();
+}
+
+TEST(CopyCheck, ASpanThatIdleEpochsLengthenedIsNoForgottenFill) {
+  EXPECT_EQ(judge_rejoined_disk(
+                {.epoch = 20, .members = {{1, 15}, {3, 20}}, .ousted = {{1, 13, 17}, {2, 0, 17}}}),
+            CopyCheck::Verdict::kSound);
+  EXPECT_EQ(judge_rejoined_disk({.epoch = 20,
+                                 .members = {{4, 20}, {3, 20}},
+                                 .ousted = {{1, 13, 17}, {2, 0, 17}, {1, 15, 20}}}),
+            CopyCheck::Verdict::kSound);
+}
+
+TEST(CopyCheck, AFillAfterALentSpanMustBeRemembered) {
+  EXPECT_EQ(judge_rejoined_disk({.epoch = 20,
+                                 .members = {{1, 18}, {3, 20}},
+                                 .ousted = {{1, 15, 17}, {1, 13, 17}, {2, 0, 17}}}),
+            CopyCheck::Verdict::kOld);
+}
+
 }  // namespace
 }  // namespace farheap::server
