@@ -55,7 +55,6 @@ About one seed in 5,000 still fails with `--absences`. One cause was [a pulled w
 
 | Seed | Shows |
 |---|---|
-| `1120325 --clones` | `DataLost` for a key that was corrupt on one server, after the other had caught up |
 | `1141148 --disks --clones` | Power cuts during catching up need `accept-loss`, though every disk is sound |
 
 On real processes, a checked load on 15 containers met 41 absences: stops of racks, kills, pauses and old disks, with crashes of the program and restarts of the coordinator. Some were in a full pool, and some had servers and a program of 0.4.0.

@@ -58,3 +58,12 @@ A new owner must write nothing meanwhile. It waited only for copies that were no
 **Tried and failed.** Spans alone, with the newest of the twins' values, were ruled out on reading. That needs the returned server's word, and it may be dead, or have pulled the corrupt write itself.
 
 A restarted copy merges a twin's tail without what that replaced, so it takes none of those writes back in this way. Marking them as pulled without undo also stopped its rollback, and lost a shard in one seed of 2,500.
+
+## When the substitute's fill ended unheard
+
+A substitute finished its fill, but was displaced before the leader had recorded that. It took itself for a complete copy, and no longer said that it had only pulled the write.
+So its span was missing from the sum, and the key was lost. One seed showed it.
+
+**Fix.** What a copy has pulled counts as its own only if the record gives it a span from the first epoch.
+
+**Test.** `CorruptTail.GivesWayThoughTheSubstitutesFillEndedUnheard`.

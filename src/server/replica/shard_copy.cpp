@@ -90,8 +90,9 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
     if (shard.epoch != epochs_.shard && (*since == 0 || !stayed)) *since = shard.epoch;
   }
   if (!stayed) {
-    newest_in_own_spans_ =
-        std::max(newest_in_own_spans_, extent_.since == 0 ? newest_ : newest_sent_);
+    // A fill that the record never credited has added nothing to its spans.
+    const bool was_complete = extent_.since == 0 && earliest == 0;
+    newest_in_own_spans_ = std::max(newest_in_own_spans_, was_complete ? newest_ : newest_sent_);
     newest_sent_ = {};
   }
   member_ = member;

@@ -101,6 +101,25 @@ TEST_F(CorruptTail, GivesWayToAReturnedServerThoughItsSubstituteHadPulledIt) {
   expect_the_saved_values();
 }
 
+TEST_F(CorruptTail, GivesWayThoughTheSubstitutesFillEndedUnheard) {
+  start({.shards = 1});
+  strike();
+  sim.servers[behind]->pause();
+  Owner& next = sim.start_owner({.take_over = true});
+  const std::size_t substitute = 3 - ahead - behind;
+  ASSERT_TRUE(
+      eventually([&] { return sim.servers[substitute]->has_corrupt(sim.record().heap, 0); }));
+  sim.crash(next);
+  sim.network.block(server_address(substitute), coordinator_address(0));
+  world.run_for(5s);
+  sim.servers[behind]->resume();
+  sim.network.block(server_address(behind), server_address(ahead));
+  ASSERT_TRUE(eventually(
+      [&] { return sim.record().shards[0].find_member(sim.servers[behind]->id()) != nullptr; }));
+  heal();
+  expect_the_saved_values();
+}
+
 /// The strike comes during a repair, and its new member has taken a write.
 class CorruptTailInARepair : public CorruptTail {
  protected:
