@@ -51,11 +51,9 @@ A model that did not write this ran 8,000 fresh seeds with `--absences`, and fou
 
 25,000 more showed that a new owner did not wait for that mend, and that [two unsaved drops could cost a whole shard](bugs/missed-drop-comes-back-in-a-rollback.md#the-fix-could-cost-a-whole-shard).
 
-About one seed in 5,000 still fails with `--absences`. One cause was [a pulled watermark](bugs/sound-disk-is-taken-for-an-old-one.md#a-substitute-that-was-sent-nothing). These have not been diagnosed, and replay only on the commit that added this:
-
-| Seed | Shows |
-|---|---|
-| `1141148 --disks --clones` | Power cuts during catching up need `accept-loss`, though every disk is sound |
+About one seed in 5,000 then still failed with `--absences`. The four had four causes: [a pulled watermark](bugs/sound-disk-is-taken-for-an-old-one.md#a-substitute-that-was-sent-nothing),
+[a lengthened span](bugs/sound-disk-is-taken-for-an-old-one.md#a-lengthened-span-looked-like-a-forgotten-fill), [a fill that ended unheard](bugs/corrupt-unsaved-write-costs-the-saved-value.md#when-the-substitutes-fill-ended-unheard)
+and [two members that never passed](bugs/filling-members-never-pass.md). The guess that the first two shared a cause was wrong.
 
 On real processes, a checked load on 15 containers met 41 absences: stops of racks, kills, pauses and old disks, with crashes of the program and restarts of the coordinator. Some were in a full pool, and some had servers and a program of 0.4.0.
 After each, another server was destroyed and everything read, or the copies were compared. No answer was wrong. Nor was one in four runs of `farheap-chaos`, with 141 faults and 5.8 million calls.

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "protocol/returned_copy.hpp"
+
 namespace farheap::server {
 
 using protocol::Epoch;
@@ -73,8 +75,12 @@ std::optional<Version> CopyCheck::wanted_tail(ServerId holder) const {
   // has levelled the members without them.
   const protocol::Member* own = shard_.find_member(self_);
   if (own == nullptr || !answers_.contains(holder)) return std::nullopt;
+  // With no complete member, the shard may be unable to do without a filling one.
+  const bool is_needed =
+      own->complete() || (!shard_.lost && !may_be_uneven(shard_) &&
+                          std::ranges::none_of(shard_.members, &protocol::Member::complete));
   if (shard_.find_member(holder) == nullptr &&
-      !(own->complete() && shard_.may_hold_unsaved(*shard_.find_ousted(holder), 0))) {
+      !(is_needed && shard_.may_hold_unsaved(*shard_.find_ousted(holder), 0))) {
     return std::nullopt;
   }
   const Answer& answer = answers_.at(holder);

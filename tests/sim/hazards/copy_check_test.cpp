@@ -99,5 +99,26 @@ TEST(CopyCheck, AFillAfterALentSpanMustBeRemembered) {
             CopyCheck::Verdict::kOld);
 }
 
+TEST(CopyCheck, WithNoCompleteMemberAFillingOneMergesAnOustedTail) {
+  protocol::Shard shard{.epoch = 9, .members = {{1, 5}, {2, 6}}, .ousted = {{3, 0, 6}}};
+  protocol::CopyState ousted = state_with(5, 6);
+  ousted.extent.written_in = 5;
+  const auto compare = [&] {
+    CopyCheck check(shard, 1, {}, 9);
+    check.hear(2, {});
+    check.hear(3, ousted);
+    return check;
+  };
+  CopyCheck check = compare();
+  EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kOpen);
+  ASSERT_TRUE(check.wanted_tail(3));
+  check.note_pulled(3);
+  check.hear(3, ousted);
+  EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kSound);
+
+  shard.ousted[0].state = protocol::OustedCopy::State::kSetAside;
+  EXPECT_FALSE(compare().wanted_tail(3));
+}
+
 }  // namespace
 }  // namespace farheap::server
