@@ -353,6 +353,11 @@ void ShardCopy::forget_some(Lane& lane, Applied& applied) {
       if (drop && table->find(hash, entry.key) == nullptr) forget_drop(*drop);
       if (table->empty()) lane.discard(take_table(lane, entry.container, applied));
     }
+    // A rollback would bring such a table back.
+    for (const DroppedTable& dropped : dropped_tables_) {
+      if (dropped.container == entry.container && dropped.table)
+        dropped.table->forget(lane, dropped.table->hash_of(entry.key), entry.key, entry.version);
+    }
     saved_tombstones_.pop();
   }
   saved_tombstones_.free_if_empty();

@@ -293,7 +293,9 @@ void ShardCopy::restore_tables(Lane& lane, protocol::Version cutoff, Applied& ap
     if (tables_->find(dropped.container) != nullptr) {
       lane.discard(take_table(lane, dropped.container, applied));
     }
-    if (auto table = reclaim_table(dropped)) {
+    if (auto table = reclaim_table(dropped); table && table->empty()) {
+      lane.discard(std::move(table));
+    } else if (table) {
       add_table(lane, dropped.container, std::move(table), applied);
     }
     dropped_through_[dropped.container] = dropped.earlier_through;

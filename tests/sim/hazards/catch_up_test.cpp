@@ -169,6 +169,34 @@ TEST_F(MissedDrop, OutlastsTheRollbackOfAnotherDrop) {
   expect_no_return_after([&] { owner->drop(container_of(1)); });
 }
 
+TEST_F(CatchUp, ADropThatIsTakenBackLeavesNoTombstone) {
+  start({.shards = 1});
+  const std::size_t absent = holder(1, 0);
+  const std::string other = server_address(holder(1, 1));
+  // No tombstone is forgotten until it has caught up, and by then the drop has taken the table.
+  hold_repairs();
+  world.after(2s, sim.servers[absent]->pause());
+  put(0);
+  ASSERT_TRUE(eventually([&] { return holder(1, 0) == absent; }));
+  ASSERT_EQ(await(owner->write({{1}})), Outcome::kOk);
+  world.run_for(100ms);
+  sim.network.block(owner->address(), other);
+  owner->drop(container_of(1));
+  world.run_for(50ms);
+  crash_owner();
+  sim.network.reset_streams(other);
+  heal();
+  ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+  world.run_for(6min);  // Or it would count as flapping.
+  sim.servers[absent]->pause();
+  reopen();
+  sim.servers[absent]->resume();
+  ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+  ASSERT_EQ(holder(1, 0), absent);
+  EXPECT_TRUE(
+      eventually([&] { return !sim.servers[absent]->has_tombstone(sim.record().heap, 1); }));
+}
+
 TEST_F(CatchUp, ASnapshotCallsNothingLostThatTheAbsentServerCanMend) {
   start({.shards = 1});
   const std::size_t absent = holder(1, 0);
