@@ -44,3 +44,12 @@ Any write of the earlier span then made it old, and `accept-loss` lost the shard
 **Fix.** The doubt about a span ends where the server's next span starts. A span that is listed later but starts earlier did come from a fill, and must still be remembered.
 
 **Test.** `CopyCheck.ASpanThatIdleEpochsLengthenedIsNoForgottenFill`, `CopyCheck.AFillAfterALentSpanMustBeRemembered`.
+
+## Still open: a member that was made complete unawares
+
+Idle epochs can join a member's spans, and the leader then makes it complete with no fill. If it loses power before it sees that record, its disk looks like one from before a fill, and never passes.
+`accept-loss` calls it old and empties it. In seed `2103495 --disks --clones --absences` the other copies sufficed. Without them the shard would be lost.
+
+The record does not tell the two cases apart. The leader could wait until the server has stored the lengthened span, both in `complete_from_own_spans` and when `oust` admits it.
+
+**Test.** `CopyCheck.KnownBugADiskThatWasMadeCompleteUnawaresSeemsOld`.

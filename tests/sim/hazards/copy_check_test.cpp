@@ -1,6 +1,7 @@
 // Orders of answers that the comparison of a restarted copy must not be misled by.
 #include "server/replica/copy_check.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace farheap::server {
@@ -118,6 +119,18 @@ TEST(CopyCheck, WithNoCompleteMemberAFillingOneMergesAnOustedTail) {
 
   shard.ousted[0].state = protocol::OustedCopy::State::kSetAside;
   EXPECT_FALSE(compare().wanted_tail(3));
+}
+
+// Idle epochs joined its spans, and it lost power before it saw the record that made it complete.
+TEST(CopyCheck, KnownBugADiskThatWasMadeCompleteUnawaresSeemsOld) {
+  protocol::CopyState own = state_with(5, 5);
+  own.extent.since = own.extent.sure_in = 14;
+  CopyCheck check({.epoch = 20, .members = {{1}, {2, 15}}, .ousted = {{1, 0, 15}, {2, 9, 15}}}, 1,
+                  own, 20);
+  check.hear(2, state_with(5, 5));
+  check.waive();
+  const bool passes = check.verdict() == CopyCheck::Verdict::kSound;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(passes), "passes");
 }
 
 }  // namespace
