@@ -1,4 +1,6 @@
 // A crashed owner's write that is still in a tail, and corrupt there.
+#include <gtest/gtest-spi.h>
+
 #include "base/units.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
@@ -221,6 +223,45 @@ TEST_F(CorruptTailInACatchUp, GivesWayThoughTheSleeperDies) {
   sim.servers[sleeper] = nullptr;
   heal();
   expect_the_saved_values();
+}
+
+/// The same with disks. The substitute cannot compare its copy with the one that is ahead.
+class CorruptTailOnDisks : public CorruptTail {
+ protected:
+  void SetUp() override {
+    start({.servers = 3, .shards = 1, .disks = 3});
+    hold_repairs();
+    ServerNode& sleeper = *sim.servers[holder(0, 1)];
+    sleeper.pause();
+    put(0);
+    strike();
+    sim.network.reset_streams(server_address(behind));
+    sleeper.resume();
+    ASSERT_TRUE(
+        eventually([&] { return sim.record().shards[0].find_member(sleeper.id()) != nullptr; }));
+  }
+
+  Outcome read_after_catching_up() {
+    heal();
+    sim.network.block(server_address(behind), server_address(ahead));
+    world.run_for(5s);
+    heal();
+    EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
+    reopen();
+    return await(owner->read_by_stream(0));
+  }
+};
+
+TEST_F(CorruptTailOnDisks, GivesWayOnTheSubstitutesWord) {
+  EXPECT_EQ(read_after_catching_up(), Outcome::kOk);
+}
+
+TEST_F(CorruptTailOnDisks, KnownBugAnUncheckedSubstituteIsNotWaitedFor) {
+  sim.cut_power(behind);
+  sim.start_server(behind);
+  sim.model.excuse_loss(0);
+  const Outcome outcome = read_after_catching_up();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kDataLost), "kDataLost");
 }
 
 TEST_F(CorruptTailInARepair, IsNotTakenBackIfItMayHaveBeenSaved) {
