@@ -56,9 +56,9 @@ About one seed in 5,000 then still failed with `--absences`. The four had four c
 and [two members that never passed](bugs/filling-members-never-pass.md). The guess that the first two shared a cause was wrong.
 
 Of 8,000 fresh seeds with disks and absences, two failed, as they did before those fixes: [a tombstone that stayed](bugs/rolled-back-drop-keeps-tombstones.md), and
-[a sound disk that still seems old](bugs/sound-disk-is-taken-for-an-old-one.md#still-open-a-member-that-was-made-complete-unawares).
+[a sound disk that seemed old](bugs/sound-disk-is-taken-for-an-old-one.md#a-member-that-was-made-complete-unawares).
 
-`2301479 --disks` also fails, before and after. An unsaved write was corrupt, and the substitute had restarted and was still unchecked when it was asked, so its span did not count.
+`2301479 --disks` also fails, before and after. An unsaved write was corrupt, and the substitute had restarted and was [still unchecked](bugs/unchecked-substitute-is-not-waited-for.md) when it was asked, so its span did not count.
 The [promises](../docs/promises.md#with-disks) allow `DataLost` for a write that was in flight to a restarted server, but the simulator does not excuse this one.
 
 On real processes, a checked load on 15 containers met 41 absences: stops of racks, kills, pauses and old disks, with crashes of the program and restarts of the coordinator. Some were in a full pool, and some had servers and a program of 0.4.0.

@@ -369,3 +369,5 @@ A model that did not write these changes read them, and ran nothing.
 | `StreamRolesTest.*` | No. It follows a rule that moved to the roster. | The assertions are the same. Its thread now takes turns only while the roster finds it steady by the real clock. |
 
 Both of the looser changes were then made up for, as the reader advised. The test of cold objects also runs with three readers for each key, and the program simulator runs 700 seeds.
+
+| `SubstitutesCheck.KnownBugAPulledWatermarkMakesAnUnusedDiskSeemOld` | Replaced by `APulledWatermarkCountsOnlyIfItWasSavedInTheSpan`, whose page has a date | Stricter for a dated page: the same disk must pass, and must be old if the date is one epoch later. `CatchUp.AcceptingALossKeepsASubstituteThatWasSentNothing` covers the sending of the date. It dropped the undated page, which still fails, so the reader restored that as `KnownBugAnUndatedWatermarkMakesAnUnusedDiskSeemOld`. |

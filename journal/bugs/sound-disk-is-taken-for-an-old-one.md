@@ -45,11 +45,18 @@ Any write of the earlier span then made it old, and `accept-loss` lost the shard
 
 **Test.** `CopyCheck.ASpanThatIdleEpochsLengthenedIsNoForgottenFill`, `CopyCheck.AFillAfterALentSpanMustBeRemembered`.
 
-## Still open: a member that was made complete unawares
+## A member that was made complete unawares
 
-Idle epochs can join a member's spans, and the leader then makes it complete with no fill. If it loses power before it sees that record, its disk looks like one from before a fill, and never passes.
-`accept-loss` calls it old and empties it. In seed `2103495 --disks --clones --absences` the other copies sufficed. Without them the shard would be lost.
+Idle epochs can join a member's spans, and the leader then makes it complete with no fill. If it lost power before it saw them joined, its disk looked like one from before a fill, and never passed.
+`accept-loss` called it old and emptied it. In the seed that showed it, the other copies sufficed. Without them the shard would have been lost.
 
-The record does not tell the two cases apart. The leader could wait until the server has stored the lengthened span, both in `complete_from_own_spans` and when `oust` admits it.
+**Fix.** The record does not tell the two cases apart. So `complete_from_own_spans` waits until the server has reported a record in which its spans are joined.
 
-**Test.** `CopyCheck.KnownBugADiskThatWasMadeCompleteUnawaresSeemsOld`.
+**Test.** `CatchUp.ADiskPassesThoughItNeverHeardThatItsSpansWereJoined`. The seed, `2103495 --disks --clones --absences`, passes on the commit before the fix too, and so proves nothing.
+
+## Still open
+
+`oust` admits a server as complete if its ousted spans are joined, and `Repairer::note_idle` completes a member that joined before anything was saved. Neither waits for the server.
+That was found by reading, and no run has shown it. `CopyCheck.KnownBugADiskThatWasMadeCompleteUnawaresSeemsOld` shows the verdict on such a disk.
+
+A watermark with no date can still make an unused substitute seem old (`SubstitutesCheck.KnownBugAnUndatedWatermarkMakesAnUnusedDiskSeemOld`).

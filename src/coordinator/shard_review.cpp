@@ -394,10 +394,22 @@ class Review {
     if (may_be_uneven(shard)) return;
     for (const Member& member : std::vector(shard.members)) {
       if (!member.complete() && member.source == 0 && protocol::has_disk(member.server) &&
-          can_supply(shard, member.server) && held_since(shard, member) == 0) {
+          can_supply(shard, member.server) && held_since(shard, member) == 0 &&
+          knows_it_is_whole(member.server)) {
         finish_fill(shard, member.server, member.since, 0, heap_.next_epoch());
       }
     }
+  }
+
+  /// Whether its disk has a record in which its spans are joined. Without one, a complete member
+  /// that restarts would seem to have forgotten a fill.
+  bool knows_it_is_whole(ServerId id) const {
+    const protocol::HeapReport* report = server(id).report_on(heap_.id());
+    if (report == nullptr || !heap_.published || report->epoch != heap_.published->epoch)
+      return false;
+    const Shard& known = heap_.published->shards[index_];
+    const Member* member = known.find_member(id);
+    return member != nullptr && held_since(known, *member) == 0;
   }
 
   Server* misplaced_member(const Shard& shard) const {

@@ -287,6 +287,43 @@ TEST_F(CatchUp, ADiskPassesThoughIdleEpochsHaveLengthenedItsSpan) {
   EXPECT_LE(copied_bytes(), kKeys * kObjectBytes);
 }
 
+TEST_F(CatchUp, ADiskPassesThoughItNeverHeardThatItsSpansWereJoined) {
+  load({.servers = 6, .shards = 1, .disks = 6});
+  const std::size_t absent = holder(0, 0);
+  const std::size_t other = holder(0, 1);
+  const protocol::ServerId id = sim.servers[absent]->id();
+  const auto is_member = [&] { return sim.record().shards[0].find_member(id) != nullptr; };
+  hold_repairs();
+  sim.servers[absent]->pause();
+  ASSERT_TRUE(eventually([&] { return !is_member(); }));
+  world.run_for(1s);
+  sim.servers[absent]->resume();
+  // It stores the record that admits it, but not the next, which says that it has missed nothing.
+  sim.network.block(server_address(other), coordinator_address(0));
+  sim.network.block(server_address(holder(0, 0)), coordinator_address(0));
+  sim.network.block(owner->address(), coordinator_address(0));
+  ASSERT_TRUE(eventually(is_member));
+  world.run_for(50ms);
+  heal();
+  hold_repairs();
+  sim.network.block(coordinator_address(0), server_address(absent));
+  ASSERT_TRUE(eventually([&] {
+    const protocol::Shard& now = sim.record().shards[0];
+    return now.ousted[0].until >= now.members[0].since;
+  }));
+  ASSERT_FALSE(shard(0).members[0].complete());
+  sim.cut_power(other);
+  world.run_until([&] { return shard(0).members[0].complete(); }, 1s);
+  sim.cut_power(absent);
+  heal();
+  sim.start_server(absent);
+  sim.start_server(other);
+  world.run_for(5s);
+  ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+  EXPECT_TRUE(is_member());
+  EXPECT_LE(sim.servers[absent]->repaired_bytes(), kKeys * kObjectBytes);
+}
+
 TEST_F(CatchUp, AcceptingALossKeepsASubstituteThatWasSentNothing) {
   load({.servers = 3, .shards = 1, .page_bytes = 64, .disks = 3});
   const std::size_t absent = holder(0, 0);

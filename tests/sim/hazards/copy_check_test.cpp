@@ -53,6 +53,14 @@ TEST(SubstitutesCheck, APulledWatermarkCountsOnlyIfItWasSavedInTheSpan) {
   }
 }
 
+// A source of 0.4 sends no date.
+TEST(SubstitutesCheck, KnownBugAnUndatedWatermarkMakesAnUnusedDiskSeemOld) {
+  protocol::Extent member;
+  member.note_page({1, 5}, 10, {.epoch = UINT64_MAX});
+  const bool passes = judge_empty_substitute(member) == CopyCheck::Verdict::kSound;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(passes), "passes");
+}
+
 TEST(SubstitutesCheck, TheSourcesDateDoesNotCoverItsTail) {
   protocol::Extent member;
   member.note_watermark({1, 6}, 10);
@@ -121,7 +129,7 @@ TEST(CopyCheck, WithNoCompleteMemberAFillingOneMergesAnOustedTail) {
   EXPECT_FALSE(compare().wanted_tail(3));
 }
 
-// Idle epochs joined its spans, and it lost power before it saw the record that made it complete.
+// Idle epochs joined its spans, and it lost power before it saw that it was admitted as complete.
 TEST(CopyCheck, KnownBugADiskThatWasMadeCompleteUnawaresSeemsOld) {
   protocol::CopyState own = state_with(5, 5);
   own.extent.since = own.extent.sure_in = 14;
