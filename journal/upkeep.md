@@ -83,3 +83,8 @@ With a keeper on every core, the background thread still wakes about 330 times a
 
 The streams had their own pulse and count of threads, and eviction a third test. The roster now answers for both. A thread that only waits for room no longer counts as a keeper, which
 [had gained nothing](stream-roles.md). A lane keeps its own pulse, because that says something else: a thread can be on time in the roster while it serves another heap.
+
+## Later runs of 60 s
+
+On a quieter host, c289e82a held 7 M/s in three runs of three, and 0.4.0 in two. At 9 M/s it had 5, 9 and 17 bad seconds, against 31, 54 and 16. So the slack is back.
+Flat out, e2620515 made about 1.1 times the rate of 0.4.0 with tasks, and 1.25 times with pipelines, by the medians. [performance.md](../docs/performance.md#the-main-job) has each run.
