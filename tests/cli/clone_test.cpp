@@ -114,6 +114,7 @@ TEST_F(Clone, StartsAgainIfBothServersOfAShardAreDrained) {
   fill(kValues);
   clone_beside([&] {
     for (int added = 0; added < 2; ++added) pool().add_server();
+    pool().wait_until([](const cluster::ClusterStatus& status) { return status.servers_up == 4; });
     for (const std::size_t index : {0, 1})
       ASSERT_EQ(farheap({"server", "drain", pool().address(NodeKind::kServer, index)}).status, 0);
   });
