@@ -371,3 +371,8 @@ A model that did not write these changes read them, and ran nothing.
 Both of the looser changes were then made up for, as the reader advised. The test of cold objects also runs with three readers for each key, and the program simulator runs 700 seeds.
 
 | `SubstitutesCheck.KnownBugAPulledWatermarkMakesAnUnusedDiskSeemOld` | Replaced by `APulledWatermarkCountsOnlyIfItWasSavedInTheSpan`, whose page has a date | Stricter for a dated page: the same disk must pass, and must be old if the date is one epoch later. `CatchUp.AcceptingALossKeepsASubstituteThatWasSentNothing` covers the sending of the date. It dropped the undated page, which still fails, so the reader restored that as `KnownBugAnUndatedWatermarkMakesAnUnusedDiskSeemOld`. |
+
+## A drain before its servers had joined
+
+`Clone.StartsAgainIfBothServersOfAShardAreDrained` failed 4 runs of 12. It asked for a drain before its two new servers had joined, and a pool of two rightly refuses that. It now waits for them.
+A second reader agreed that the test was wrong, and that it is as strict.

@@ -70,11 +70,14 @@ JournalRoom::Admission JournalCredit::admit(std::size_t bytes, bool may_wait) {
   while (needed() > open_bytes_) {
     const std::size_t ample = std::max(std::bit_ceil(needed()), kLeastJournalBytes);
     if (refused_at || turn_ends_at_ != Instant::max()) drain();
-    if (may_wait && Clock::now() < has_rivals_until_) pause_for_loan(waited());
+    // A loan cannot be given back during the pause, so its holder's is short.
+    if (may_wait && Clock::now() < has_rivals_until_)
+      pause_for_loan(turn_ends_at_ != Instant::max() ? kPatienceForALoan / 2 : waited());
     try {
       hold(refused_at ? needed() : ample, may_wait);
     } catch (const PoolFull&) {
-      if (!may_wait || waited() >= kPatienceForALoan) {
+      if (!may_wait) throw;
+      if (waited() >= kPatienceForALoan) {
         has_rivals_until_ = {};
         throw;
       }
