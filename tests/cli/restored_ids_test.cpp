@@ -88,7 +88,10 @@ TEST_F(RestoredIds, ObjectsAreStillFetchedAheadInTheOrderOfTheirMaking) {
   std::vector<Ptr<int>> made(8000);
   for (Ptr<int>& each : made) each = heap().make<int>(7);
   start_next_life();
-  heap();
+  // Nothing is guessed until the opening has looked for unfinished frees.
+  auto& hooks = runtime::core_of(heap().objects()).heap().hooks();
+  ASSERT_TRUE(eventually(
+      [&] { return hooks.may_guess(Stored<std::uint64_t>::load(made[7000].id().key())); }));
   for (std::size_t i = 5000; i < 7000; i += 100) ASSERT_EQ(made[i].load(), 7);
   static_cast<void>(made[0].is_local());  // It stops further guesses.
   const std::uint64_t fetches = runtime::core_of(heap().objects()).stats().misses;
