@@ -1,4 +1,4 @@
-# The short way in, on Debian 12. CMake does the real work: see docs/install.md.
+# The short way in, on Debian 12. CMake does the real work: see docs/operating/install.md.
 BUILD ?= build
 CORES := $(shell nproc)
 # A test keeps one core busy on average. The last quarter of the cores is for bursts.

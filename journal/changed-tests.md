@@ -74,7 +74,7 @@ The table lists the reversals and lost checks that have not been mended since.
 Three more changes followed failures on a loaded machine:
 
 - `GroupCrashTest`'s `check_accounts` waits for noted frees before it reads. Its exact count had raced that background pass. In 146 probed
-  openings, the count was high twice while the pass ran, and one or two objects stayed in nine, as docs/groups.md allows for an object that
+  openings, the count was high twice while the pass ran, and one or two objects stayed in nine, as docs/guides/groups.md allows for an object that
   is fetched meanwhile. That a prefetch fetched them is inferred. The accounts are no longer read beside the pass.
 - `Names.*` start with no servers, in place of two that they killed at once. Those could still be witnesses when the coordinator moved.
   No assertion or limit changed.

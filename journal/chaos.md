@@ -102,7 +102,7 @@ damaged receive buffers and never the store. Its twin, which corrupts both copie
 | The same, for 5.4 s, with every coordinator down | `slow_miss`, twice in release 0.1.0 | A write held its key while it waited for a leader. A `put` no longer does. An `update` still can, if its heap has not been refused lately. |
 | `HashMap::clear()` erased a key twice, and so a value written after the key had been seen absent | `stale_read`, 86 times with seed 14026 on 99825aa, and 20 times on cd028a6 | No workload had called it. 1e2797b fixed it, and that seed then had none. |
 
-Apart from that, no run has seen a lost, stale or torn value without a planted bug. The [simulator](../docs/simulator.md)
+Apart from that, no run has seen a lost, stale or torn value without a planted bug. The [simulator](../docs/internals/simulator.md)
 ran first and had already found the protocol's faults, which it reaches thousands of times faster.
 What real processes added was the runtime: memory, guards and threads under stalls.
 

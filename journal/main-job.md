@@ -1,7 +1,7 @@
 # The main job, its generator and its checker
 
 A far-memory library can look fast in many ways that no user would see. We fixed one job before
-writing the runtime, and judge each design by it. [docs/benchmarks.md](../docs/benchmarks.md)
+writing the runtime, and judge each design by it. [docs/internals/benchmarks.md](../docs/internals/benchmarks.md)
 defines it.
 
 ## Why this job

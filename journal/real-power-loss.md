@@ -10,13 +10,13 @@ says it has not synced, but that trusts the server's own account. It leaves etcd
 ## The method
 
 Each server has a virtual machine, a core and a disk of its own, and a capacity of 2 GiB. In three racks, one of them has a second core, with an etcd member and a coordinator. A 25th machine runs the programs.
-With fewer machines, servers would share a disk and a power supply again. The pool is deployed by [the manual's steps](../docs/operations.md#deploying-on-several-machines), with TLS for etcd, but without the package and systemd.
+With fewer machines, servers would share a disk and a power supply again. The pool is deployed by [the manual's steps](../docs/operating/operations.md#deploying-on-several-machines), with TLS for etcd, but without the package and systemd.
 
 | Load | What is checked |
 |---|---|
 | 24 heaps of 1.3 M values, of 128 to 512 B. Each server then holds about 1 GiB. | Every value, after the last fault |
 | Four heaps take up to 25 rounds a second. A round is 256 puts and erasures, 256 pipelined updates, 8 groups, 16 reads and a flush. | Each write follows from its number, and a synced record says which rounds were sent and flushed. Every read must give the latest write. A restart or a clone must have all flushed rounds, at most one round in part, and exactly the first so many groups. |
-| `farheap-chaos work`, on two heaps | [Its histories](../docs/chaos.md#the-result), with a last reading of both heaps. Delays are excused only while several servers have failed. |
+| `farheap-chaos work`, on two heaps | [Its histories](../docs/internals/chaos.md#the-result), with a last reading of both heaps. Delays are excused only while several servers have failed. |
 
 The faults come in this order, under that load:
 
@@ -66,7 +66,7 @@ The rehearsal found [one bug](bugs/status-hid-the-wait.md), in the status of a n
 ## What the run cannot show
 
 Servers write with `O_DIRECT`, and a virtual disk may keep such writes whether or not they were synced, and tear no block. So a missing sync of the log, and torn writes, are still tested only by the simulator and by chaos.
-Nor does one worker with 1 GiB show that [loading scales to 16 cores](../docs/sizing.md#disks).
+Nor does one worker with 1 GiB show that [loading scales to 16 cores](../docs/operating/sizing.md#disks).
 
 ## The result
 

@@ -1,7 +1,7 @@
 # The real size
 
 Figures are single runs on virtual machines of AMD EPYC with 8 vCPUs and 32 GiB. Between machines the network is a
-software tunnel: a round trip takes 2 to 6 ms, and one machine moves about 0.45 GB/s. [Sizing](../docs/sizing.md) has the
+software tunnel: a round trip takes 2 to 6 ms, and one machine moves about 0.45 GB/s. [Sizing](../docs/operating/sizing.md) has the
 figures of the full run, which was made at 661fa97.
 
 ## The problem

@@ -1,4 +1,4 @@
-# Prometheus alert rules for a farheap pool. docs/operations.md says what to do for each.
+# Prometheus alert rules for a farheap pool. docs/operating/operations.md says what to do for each.
 # They assume one pool for each Prometheus; for several, add your pool's label to each aggregation.
 groups:
   - name: farheap

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks every #include against the tables under "Folders" in docs/architecture.md.
+"""Checks every #include against the tables under "Folders" in docs/internals/architecture.md.
 
 Usage: scripts/check_layers.py [SOURCE_TREE]
 """
@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-PAGE = "docs/architecture.md"
+PAGE = "docs/internals/architecture.md"
 CHECKED_FOLDERS = ["apps", "include", "src"]
 INCLUDE = re.compile(r'^\s*#\s*include\s*["<](.+?)[">]', re.MULTILINE)
 

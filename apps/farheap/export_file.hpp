@@ -1,5 +1,5 @@
-// The file that `farheap heap export` writes, as docs/export-format.md describes it. Both ends
-// stream, so it may be a pipe.
+// The file that `farheap heap export` writes, as docs/internals/export-format.md describes it. Both
+// ends stream, so it may be a pipe.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// The `farheap` program: its commands and their options. docs/cli.md describes them.
+// The `farheap` program: its commands and their options. docs/operating/cli.md describes them.
 #include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>

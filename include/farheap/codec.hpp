@@ -24,9 +24,10 @@ namespace farheap {
 /// - `load(bytes)` makes a copy, from bytes of any alignment.
 template <class T>
 struct Stored {
-  static_assert(Storable<T>,
-                "this type needs a farheap::Codec: it holds a view or a raw pointer, or cannot be "
-                "taken apart. See docs/types.md, which also shows how to store addresses anyway");
+  static_assert(
+      Storable<T>,
+      "this type needs a farheap::Codec: it holds a view or a raw pointer, or cannot be "
+      "taken apart. See docs/reference/types.md, which also shows how to store addresses anyway");
 };
 
 namespace detail {

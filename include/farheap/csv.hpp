@@ -1,7 +1,7 @@
 // CSV in and out of dataframes, as a stream: neither the file nor the frame has to fit in memory.
 //
 // Reading either appends every row of the file, or throws `InvalidArgument` with the line and the
-// cause and leaves the frame as it was. docs/csv.md gives the rules.
+// cause and leaves the frame as it was. docs/reference/csv.md gives the rules.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Declares enumerations that a root can hold. docs/types.md has the rules.
+// Declares enumerations that a root can hold. docs/reference/types.md has the rules.
 //
 // C++20 cannot list an enumeration's names, so a root could not tell that a new program has
 // renumbered them. These macros declare the same type as the plain form does, and list them too:

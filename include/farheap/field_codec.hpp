@@ -1,4 +1,4 @@
-// Stores a value part by part. docs/heap-format.md gives the bytes.
+// Stores a value part by part. docs/internals/heap-format.md gives the bytes.
 //
 // Types that need it get it unasked. Ask for it to leave the padding out of a key:
 //

@@ -1,5 +1,5 @@
-// An atomic group of writes, as `Heap::atomically` hands it to its body. docs/groups.md is the
-// guide.
+// An atomic group of writes, as `Heap::atomically` hands it to its body. docs/guides/groups.md is
+// the guide.
 //
 // A group keeps its changes to itself until the body returns. They then appear together, and a
 // restart sees all or none of them. If the body throws, nothing changes.

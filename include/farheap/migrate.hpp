@@ -1,4 +1,4 @@
-// Moves a root to a new layout of its types. docs/types.md has an example.
+// Moves a root to a new layout of its types. docs/reference/types.md has an example.
 #pragma once
 
 #include <cstdint>

@@ -2,8 +2,8 @@
 // progress, with no task for each.
 //
 // Give each thread a pipeline of the same type. They share the keys out, and each visit runs on the
-// thread that has its object in cache. A thread that stops polling is passed by. docs/pipelines.md
-// has an example.
+// thread that has its object in cache. A thread that stops polling is passed by.
+// docs/guides/pipelines.md has an example.
 #pragma once
 
 #include <algorithm>

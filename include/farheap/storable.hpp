@@ -1,4 +1,5 @@
-// Which types can be stored in far objects, and in which way. docs/types.md has the rules.
+// Which types can be stored in far objects, and in which way. docs/reference/types.md has the
+// rules.
 //
 // Trivially copyable types, `std::string` and vectors of trivially copyable types are stored as
 // they are, and read in place. Plain structs and the standard library's pairs, tuples, optionals,

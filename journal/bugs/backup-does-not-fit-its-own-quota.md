@@ -6,7 +6,7 @@
 
 **Cause.** An imported heap has a few more records than its original, and lies on the servers differently.
 
-**Fix.** None yet. [The docs](../../docs/cli.md#backups) say to raise the quota.
+**Fix.** None yet. [The docs](../../docs/operating/cli.md#backups) say to raise the quota.
 
 **Test.** `tests/known_bugs/backup-does-not-fit-its-own-quota`, which is expected to fail.
 

@@ -6,4 +6,4 @@
 were killed, and etcd was restarted. In four runs of four, a program that had its heap open saved its next writes. New
 connections wait in the kernel until there is room, so `farheap status` timed out meanwhile.
 
-**Verdict.** No promise is broken: only servers have a memory bound. The limit stays in docs/security.md.
+**Verdict.** No promise is broken: only servers have a memory bound. The limit stays in docs/operating/security.md.

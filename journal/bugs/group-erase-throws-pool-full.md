@@ -2,7 +2,7 @@
 
 **Found by** an independent, model-run test of groups and the ordered map.
 
-**How it showed.** An OrderedMap is used as a queue, as docs/groups.md suggests. Once the pool is full, group.erase of
+**How it showed.** An OrderedMap is used as a queue, as docs/guides/groups.md suggests. Once the pool is full, group.erase of
 its first entry throws PoolFull however often it is tried, so the consumer can never free any room.
 
 **Cause**, with lines as in 0.3.0: the erasure merges leaves in the caller's group

@@ -8,7 +8,7 @@ undo record and first undo block did not open, though it had never been sorted.
 
 **Cause.** A root's record, a header and a first node each lay in one shard.
 
-**Fix.** Those records have [mirrors](../../docs/heap-format.md#mirrors) in four shards on different servers. The outbox writes them with the record, in the same order
+**Fix.** Those records have [mirrors](../../docs/internals/heap-format.md#mirrors) in four shards on different servers. The outbox writes them with the record, in the same order
 or journal, and a fetch that meets a loss reads them, so no container knows of them. An owner mends a record's mirrors before it relies
 on it. Their container is listed as garbage, so 0.3.0, which would leave them stale, frees them.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Only of the message, which now names IPv6, and of the docs. Such an address still does not work with that library.
 
-**Test.** `Metrics.AnIpv6AddressThatCannotBeServedIsRefusedWithAHint`. The refusal is clear, so `docs/metrics.md` gives it as a limit.
+**Test.** `Metrics.AnIpv6AddressThatCannotBeServedIsRefusedWithAHint`. The refusal is clear, so `docs/operating/metrics.md` gives it as a limit.
 
 **Cost.** None.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-run test of the installed release.
 
-**How it showed.** The servers of `docs/sizing.md`, of 6.7 TB, refused to start. With no `--capacity`, so did any on such a machine.
+**How it showed.** The servers of `docs/operating/sizing.md`, of 6.7 TB, refused to start. With no `--capacity`, so did any on such a machine.
 
 **Cause.** An index entry is one word: 24 bits of tag, 39 of offset in steps of 16 B, and parity. The store reserves twice its capacity.
 

@@ -1,4 +1,4 @@
-// The stored form of one column of one row group. docs/dataframe-format.md describes it.
+// The stored form of one column of one row group. docs/internals/dataframe-format.md describes it.
 //
 // Every value comes back bit for bit. Decoding checks all that it reads, because a server decodes
 // whatever a tenant has stored.

@@ -152,7 +152,7 @@ class LocalCluster {
   ClusterStatus wait_until_healthy(Duration timeout = std::chrono::seconds(60)) const;
   /// Moves every shard off a server, and returns when it holds none.
   void drain(std::size_t server, Duration timeout = std::chrono::seconds(60)) const;
-  /// Makes any operator call (see docs/control-protocol.md), with JSON in and out.
+  /// Makes any operator call (see docs/internals/control-protocol.md), with JSON in and out.
   std::string call(const std::string& command, const std::string& arguments = "{}",
                    Duration timeout = std::chrono::seconds(20)) const;
 

@@ -1,4 +1,5 @@
-// Serves a coordinator's view of the pool to Prometheus. docs/metrics.md lists the series.
+// Serves a coordinator's view of the pool to Prometheus. docs/operating/metrics.md lists the
+// series.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// Answers the command line's calls. docs/control-protocol.md lists them.
+// Answers the command line's calls. docs/internals/control-protocol.md lists them.
 #pragma once
 
 #include <map>

@@ -1,4 +1,5 @@
-// A datagram channel's identity, keys and limits. docs/datagram-format.md gives the packet layout.
+// A datagram channel's identity, keys and limits. docs/internals/datagram-format.md gives the
+// packet layout.
 #pragma once
 
 #include <array>

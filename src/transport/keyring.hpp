@@ -1,7 +1,7 @@
 // The keys that a running node accepts, and who is connected with each. Thread-safe.
 //
 // An operator asks about them under a protocol of its own, which every listener of a node answers.
-// No key crosses the network. docs/security.md gives the requests.
+// No key crosses the network. docs/operating/security.md gives the requests.
 #pragma once
 
 #include <functional>

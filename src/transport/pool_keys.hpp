@@ -1,4 +1,5 @@
-// What a pool's secret file says: which keys open the pool. docs/security.md gives its format.
+// What a pool's secret file says: which keys open the pool. docs/operating/security.md gives its
+// format.
 //
 // A rotation is a series of steps, and nodes that are one step apart can always reach each other.
 #pragma once

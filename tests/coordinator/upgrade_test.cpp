@@ -1,4 +1,4 @@
-// A rolling restart of a whole fleet, at the sizes of docs/sizing.md.
+// A rolling restart of a whole fleet, at the sizes of docs/operating/sizing.md.
 #include <fmt/core.h>
 
 #include "coordinator/model_pool.hpp"

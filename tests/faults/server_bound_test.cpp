@@ -1,4 +1,4 @@
-// Real servers stay within the bound that docs/server.md states, and go on working there.
+// Real servers stay within the bound that docs/internals/server.md states, and go on working there.
 #include <deque>
 
 #include "faults/fault_test.hpp"

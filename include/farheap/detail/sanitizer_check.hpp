@@ -9,5 +9,6 @@
 
 #if (defined(__SANITIZE_THREAD__) || defined(FARHEAP_UNDER_CLANG_TSAN)) && \
     !defined(FARHEAP_BUILT_FOR_TSAN)
-#error "for -fsanitize=thread, build farheap with -DFARHEAP_SANITIZE=thread: see docs/install.md"
+#error \
+    "for -fsanitize=thread, build farheap with -DFARHEAP_SANITIZE=thread: see docs/operating/install.md"
 #endif

@@ -1,5 +1,5 @@
 // Describes a stored type, and every type that it reaches, so that a root can remember them.
-// docs/types.md says what is seen, and docs/heap-format.md gives the text.
+// docs/reference/types.md says what is seen, and docs/internals/heap-format.md gives the text.
 #pragma once
 
 #include <cstddef>

@@ -49,7 +49,7 @@ class TypedVisits {
 
   static_assert(kReads || kUpdates,
                 "a pipeline's visitor needs `read(key, value, Note&) const` or `update(key, value, "
-                "Note&) const`; see docs/pipelines.md");
+                "Note&) const`; see docs/guides/pipelines.md");
   static_assert(!kUpdates || Flat<V> || Sequence<V>,
                 "a pipeline changes values in place, which this type does not allow; use "
                 "HashMap::update_many");

@@ -1,4 +1,4 @@
-// How a dataframe lies in its container. docs/dataframe-format.md describes the objects.
+// How a dataframe lies in its container. docs/internals/dataframe-format.md describes the objects.
 //
 // The header is the one object that changes, and it alone says which rows exist. Row groups and
 // index pages are saved before any header that counts them, so a crash at any instant leaves the

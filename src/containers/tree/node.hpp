@@ -1,4 +1,4 @@
-// The bytes of one node of a B+tree. docs/heap-format.md gives the layout.
+// The bytes of one node of a B+tree. docs/internals/heap-format.md gives the layout.
 //
 // A node names the range of keys that it covers. So a search holds one pin at a time, and knows at
 // the end whether a split or a merge has misled it. An inner node's values are its children's IDs,

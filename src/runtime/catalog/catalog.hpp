@@ -1,5 +1,5 @@
 // A heap's own records: its roots, the IDs that it has issued, and containers that are to be freed.
-// docs/heap-format.md gives their layout.
+// docs/internals/heap-format.md gives their layout.
 #pragma once
 
 #include <atomic>

@@ -1,4 +1,5 @@
-// The record of which blocks of IDs a heap's owners have taken. docs/heap-format.md explains it.
+// The record of which blocks of IDs a heap's owners have taken. docs/internals/heap-format.md
+// explains it.
 #pragma once
 
 #include <cstdint>

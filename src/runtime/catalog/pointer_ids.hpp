@@ -1,7 +1,8 @@
 // The heap IDs that a heap's pointers hold.
 //
 // A copy of a heap inherits the IDs of its original, and names its new objects with its own. So no
-// two heaps ever give out the same pointer. docs/heap-format.md gives the record's layout.
+// two heaps ever give out the same pointer. docs/internals/heap-format.md gives the record's
+// layout.
 #pragma once
 
 #include <algorithm>

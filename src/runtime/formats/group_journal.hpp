@@ -1,4 +1,5 @@
-// The journal that makes one batch of grouped copies atomic. docs/heap-format.md gives its layout.
+// The journal that makes one batch of grouped copies atomic. docs/internals/heap-format.md gives
+// its layout.
 //
 // It is written before any of the copies is sent, and erased before any later batch is. So if a
 // restart finds all of it, nothing in the pool is newer, and writing the copies again is right. If

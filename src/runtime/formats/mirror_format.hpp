@@ -1,4 +1,4 @@
-// Where a record's mirrors lie, and what they hold. docs/heap-format.md gives the layout.
+// Where a record's mirrors lie, and what they hold. docs/internals/heap-format.md gives the layout.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,5 @@
-// What a heap keeps about its objects besides their bytes. docs/heap-format.md gives the layout.
+// What a heap keeps about its objects besides their bytes. docs/internals/heap-format.md gives the
+// layout.
 #pragma once
 
 #include <string>

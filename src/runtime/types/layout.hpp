@@ -1,5 +1,5 @@
 // A stored type and every type that it reaches, as a table that can be saved and compared.
-// docs/heap-format.md gives its text.
+// docs/internals/heap-format.md gives its text.
 #pragma once
 
 #include <cstddef>

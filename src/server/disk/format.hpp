@@ -1,4 +1,5 @@
-// What a server's files hold. docs/disk-format.md describes it, and every later release reads it.
+// What a server's files hold. docs/internals/disk-format.md describes it, and every later release
+// reads it.
 #pragma once
 
 #include <array>

@@ -1,5 +1,5 @@
-// `farheap-bench chase`: plain threads follow pointers, with no hints. docs/benchmarks.md defines
-// it.
+// `farheap-bench chase`: plain threads follow pointers, with no hints. docs/internals/benchmarks.md
+// defines it.
 #include <fmt/format.h>
 
 #include <string>

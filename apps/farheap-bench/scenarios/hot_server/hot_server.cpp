@@ -260,7 +260,7 @@ class HotServer : public Scenario {
   Cpus spare_cpus_;
 };
 
-/// One server's share of the pool in docs/sizing.md.
+/// One server's share of the pool in docs/operating/sizing.md.
 class ServerCores : public HotServer {
   void declare(Flags& flags) override {
     load_ = {

@@ -1,4 +1,5 @@
-// `farheap-bench main-job` and `bulk-load`: their options. docs/benchmarks.md defines the job.
+// `farheap-bench main-job` and `bulk-load`: their options. docs/internals/benchmarks.md defines the
+// job.
 #include <fmt/format.h>
 #include <algorithm>
 #include <string>
