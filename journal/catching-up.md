@@ -59,7 +59,7 @@ Of 8,000 fresh seeds with disks and absences, two failed, as they did before tho
 [a sound disk that seemed old](bugs/sound-disk-is-taken-for-an-old-one.md#a-member-that-was-made-complete-unawares).
 
 `2301479 --disks` also fails, before and after. An unsaved write was corrupt, and the substitute had restarted and was [still unchecked](bugs/unchecked-substitute-is-not-waited-for.md) when it was asked, so its span did not count.
-The [promises](../docs/promises.md#with-disks) allow `DataLost` for a write that was in flight to a restarted server, but the simulator does not excuse this one.
+The [promises](../docs/reference/failures.md#with-disks) allow `DataLost` for a write that was in flight to a restarted server, but the simulator does not excuse this one.
 
 On real processes, a checked load on 15 containers met 41 absences: stops of racks, kills, pauses and old disks, with crashes of the program and restarts of the coordinator. Some were in a full pool, and some had servers and a program of 0.4.0.
 After each, another server was destroyed and everything read, or the copies were compared. No answer was wrong. Nor was one in four runs of `farheap-chaos`, with 141 faults and 5.8 million calls.

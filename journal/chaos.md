@@ -395,3 +395,27 @@ has a crash every few seconds, not thousands a second. It also misses these outr
 - Time bounds during overlapping faults, which are not promised.
 - Corruption. The fault tests force it, but chaos does not.
 - A `PoolFull` that comes too soon in a pool that stays full for the whole run.
+
+## The runs for 0.3 in summary
+
+All runs used virtual machines. "Shared" is one of 32 vCPUs (AMD EPYC) with other work, at a load average of up to about 100, and "alone" is one of 8 vCPUs.
+[A section above](#the-last-runs-for-03) lists each run.
+
+| Options | Machine | Seeds | Seconds | Faults | Calls | Longest miss | Longest flush | Violations |
+|---|---|---|---|---|---|---|---|---|
+| None | Shared | 22001, 22002 | 1500, 1260 | 901 | 91 M | 1.4 s | 5.1 s | None |
+| `--rate 60000` | Alone | 22110 | 270 | 87 | 27 M | 1.0 s | 4.7 s | None |
+| `--rate 8000 --scenario single --capacity 10MiB --only map` | Shared | 15161 | 900 | 187 | 8.7 M | 0.99 s | 2.6 s | None |
+| `--capacity 28MiB` | Shared | 22003 | 900 | 235 | 13 M | 0.04 s | 5.6 s | One `over_limit` |
+| `--servers 3 --lose-two` | Shared | 22004 | 840 | 303 | 29 M | 0.76 s | 2.1 s | Only after the double loss |
+| `--clients 1 --bulk 2GiB --bulk-rate 3000000 --bulk-threads 6`, some with one `--scenario` | Alone | Eight | 180 or 240 each | 456 | 1,267 M | 1.3 s | 9.0 s | None |
+| `work --rate 3000`, twice at once | [Nine](../docs/internals/chaos.md#on-a-pool-of-your-own) | 22121, 22122 | 490 | 16 of the pool, 53 of clients | 11 M | 0.28 s | 2.6 s | None |
+
+- **The full pool** once held 100.03% of its limit. That is within the [64th of a server](../docs/internals/simulator.md) that the simulator allows, and this check allows nothing.
+- **After two servers were lost at once**, caches answered 137 reads with a miss, and two imported heaps could not follow their stored pointers.
+  That run was of version 0.3.0. `LostCache.*` and `LostSettings.*` check that both give `DataLost` for the lost keys alone.
+- **The bulk runs fell short of the rate offered.** The pool shared their 8 vCPUs, and each run's best second had 1.7 to 2.6
+  million calls. Under a limit of 3,434 MiB, servers peaked at 3,138.
+- **The nine machines** were one for the clients, five servers with no memory limit, and three with etcd and a
+  coordinator, at MTU 1500 and a round trip of 2 ms or more. They met power loss, pauses, SIGTERM, packet loss, partitions one way
+  and both, and two destroyed servers, one at a time. No delay was excused for those.

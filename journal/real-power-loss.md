@@ -2,7 +2,7 @@
 
 ## The question
 
-Do 24 servers in four racks, with real disks and real power loss, keep every [promise](../docs/promises.md#with-disks), and come back in the time that one machine predicts?
+Do 24 servers in four racks, with real disks and real power loss, keep every [promise](../docs/reference/failures.md#with-disks), and come back in the time that one machine predicts?
 
 One machine cannot say. Its servers share a disk and a few cores, so they do not load side by side. And a killed process keeps the page cache. `farheap-chaos --disk` drops what a server
 says it has not synced, but that trusts the server's own account. It leaves etcd's files and the coordinators' notes alone, and has no racks.
@@ -10,7 +10,7 @@ says it has not synced, but that trusts the server's own account. It leaves etcd
 ## The method
 
 Each server has a virtual machine, a core and a disk of its own, and a capacity of 2 GiB. In three racks, one of them has a second core, with an etcd member and a coordinator. A 25th machine runs the programs.
-With fewer machines, servers would share a disk and a power supply again. The pool is deployed by [the manual's steps](../docs/operating/operations.md#deploying-on-several-machines), with TLS for etcd, but without the package and systemd.
+With fewer machines, servers would share a disk and a power supply again. The pool is deployed by [the manual's steps](../docs/operating/deploying.md), with TLS for etcd, but without the package and systemd.
 
 | Load | What is checked |
 |---|---|

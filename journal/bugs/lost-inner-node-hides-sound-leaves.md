@@ -18,7 +18,7 @@ parent is back. An erasure in a group also threw `DataLost` if it emptied a soun
 **Cost.** The first such call reads the whole map, and about 100 B of the budget stay taken for each leaf that it finds. A put that
 changes the size of a grown leaf writes all of it, in a group.
 
-**Tried and failed.** Two gaps stay, as [typed errors](../../docs/promises.md#what-a-lost-shard-can-take-with-it) with tests in `LostRecords.*`.
+**Tried and failed.** Two gaps stay, as [typed errors](../../docs/reference/failures.md#what-a-lost-shard-can-take-with-it) with tests in `LostRecords.*`.
 
 - Such a leaf cannot pass 64 KiB, which is 16 or 32 times its usual size, nor be found first under a write guard. The call changes nothing.
   The first throws `DataLost`. So did the second, though its key was sound and a program might have given it up. It now throws `UsageError`, as any scan does there.

@@ -32,7 +32,7 @@ were lost together. Paying for no mirror: small frames then filled a pool to 160
 ## What no fix can reach
 
 A heap that 0.3.0 opened or imported last has no mirrors and no spare `pointer-id`. Both gaps give `DataLost`, as
-[the promises](../../docs/promises.md#what-a-lost-shard-can-take-with-it) say. No later release can help once the shard is lost, because two heaps that need
+[the promises](../../docs/reference/failures.md#what-a-lost-shard-can-take-with-it) say. No later release can help once the shard is lost, because two heaps that need
 different answers then have the same bytes in every sound shard.
 
 | Lost record | Two such heaps |

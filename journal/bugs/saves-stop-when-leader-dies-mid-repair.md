@@ -26,4 +26,4 @@ waits for a leader. Nothing is lost. `MissedRepair.DelaysTheSavesOfAnOwnerThatNo
 To the leader, that owner looks just like one that has crashed. Either it may save without a leader, or the leader may conclude that it
 has saved nothing, and both together would pass a stale copy off as whole. That conclusion is what saves a crashed owner's shard if both
 members die before they have vouched for the ousted copy. So ending the stall would widen
-[a loss](whole-copy-is-not-used-after-its-owner-ends.md#why-it-stays-open).
+[a loss](whole-copy-is-not-used-after-its-owner-ends.md).

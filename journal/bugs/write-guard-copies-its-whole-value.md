@@ -8,6 +8,6 @@ budget is sent to the pool again at each guard instead.
 **Cause.** Each guard keeps the old value, so that [an exit under it](exit-under-guard-on-large-value-loses-put.md) loses no write.
 
 **Fix.** None: it is the cost of that fix, and is kept. One guard for many changes copies once, and `append` and `WritePin::bytes()`
-copy nothing. [The guide](../../docs/reference/library.md#how-a-heap-ends) says so.
+copy nothing. [The guide](../../docs/reference/process.md#how-a-heap-ends) says so.
 
 **Test.** None, since it is a matter of speed.

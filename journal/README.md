@@ -1,0 +1,156 @@
+# The design journal
+
+Each entry is one decision: the problem, the options with their numbers, what failed, and why one was chosen. Figures are those of the entry's time.
+[The manual](../docs/README.md) describes the present, and [bugs/](bugs/) has a file for each bug.
+
+## What to measure
+
+| Decision | Entry |
+|---|---|
+| Which limit of earlier far-memory systems must we avoid? | [aifm](aifm.md) |
+| Which one job judges every design? | [main-job](main-job.md) |
+| What makes the benchmark as strict as its claims? | [benchmarks](benchmarks.md) |
+| What is the baseline? | [first-working](first-working.md) |
+| How did the secondary figures change in 0.3? | [remeasuring](remeasuring.md) |
+| What did the fixes of 0.4 cost? | [cost-of-the-fixes](cost-of-the-fixes.md) |
+| Where were newcomers' programs slow? | [ordinary-programs](ordinary-programs.md) |
+| What breaks at billions of objects? | [real-size](real-size.md) |
+| What breaks at 4,000 heaps? | [fleet](fleet.md) |
+
+## Local memory and threads
+
+| Decision | Entry |
+|---|---|
+| How are local objects laid out and evicted? | [local-memory](local-memory.md) |
+| What must an access cost, and what could go? | [access-path](access-path.md) |
+| How does a process stay inside its memory limit? | [budget](budget.md) |
+| What happens when many threads want a few keys? | [hot-keys](hot-keys.md) |
+| Which costs grew with threads and heaps? | [many-threads-and-heaps](many-threads-and-heaps.md) |
+| Where does the runtime's core end? | [core-interface](core-interface.md) |
+| Should work travel to the core that has its object? | [pipelines](pipelines.md) |
+| Who evicts when every core is busy? | [partitioned-memory](partitioned-memory.md) |
+| How cheap can an object that is wanted once be? | [one-hit-objects](one-hit-objects.md) |
+| Who does background work, and what makes a query late? | [upkeep](upkeep.md) |
+
+## Misses
+
+| Decision | Entry |
+|---|---|
+| How do misses share packets, with no thread sleeping? | [misses](misses.md) |
+| Where does a miss wait? | [miss-latency](miss-latency.md) |
+| Whose socket does a read use? | [kept-lanes](kept-lanes.md) |
+| How many servers should a program ask? | [read-requests](read-requests.md) |
+| How is a scan noticed with no hints? | [prefetching](prefetching.md) |
+| How can a chain of pointers cost one round trip? | [following-pointers](following-pointers.md) |
+| What if a path loses datagrams? | [bad-paths](bad-paths.md) |
+| How are retries kept from feeding an overload? | [overload](overload.md) |
+
+## Saving
+
+| Decision | Entry |
+|---|---|
+| In what order are changes saved, so that a crash is safe? | [write-back](write-back.md) |
+| What does a write-back cost from end to end? | [write-path](write-path.md) |
+| What limits write-heavy traffic? | [cleaning-ahead](cleaning-ahead.md) |
+| Who flushes when every core is busy? | [partitioned-saving](partitioned-saving.md) |
+| Who runs the connections? | [stream-roles](stream-roles.md) |
+| What if the pool is slower than the writes? | [pacing](pacing.md) |
+| Who waits behind a write that waits? | [waiting-writes](waiting-writes.md) |
+| How does a full pool fail the write, and not the save? | [credit](credit.md) |
+| May any write go without credit? | [paid-writes](paid-writes.md) |
+| How do several writes survive a crash together? | [atomic-groups](atomic-groups.md) |
+| What if a part of a group may be lost? | [groups-in-doubt](groups-in-doubt.md) |
+| How is a large container cleared at once? | [dropping](dropping.md) |
+
+## The API and containers
+
+| Decision | Entry |
+|---|---|
+| How do iterators work without holding a guard? | [iterators](iterators.md) |
+| How do their copies avoid hiding or undoing a write? | [private-copies](private-copies.md) |
+| What does `auto x = v[i]` mean? | [named-elements](named-elements.md) |
+| What may an unnamed guard or element give out? | [temporaries](temporaries.md) |
+| Which calls of the standard maps can be offered? | [standard-calls](standard-calls.md) |
+| May a guard cross a `co_await`? | [travelling-guards](travelling-guards.md) |
+| What happens at a fork, a takeover or an exit? | [life-cycle](life-cycle.md) |
+| What may an owner that is cut off read? | [cut-off-owners](cut-off-owners.md) |
+| How does a root notice a changed type? | [stored-types](stored-types.md) |
+| What about types whose insides cannot be seen? | [seen-or-vouched-for](seen-or-vouched-for.md) |
+| What if a key's `==` disagrees with its bytes? | [equality-of-keys](equality-of-keys.md) |
+| Which copy of a field owns the object? | [owning-fields](owning-fields.md) |
+| How is what a crash leaks freed? | [collecting](collecting.md) |
+| How does a container stay valid at any instant? | [container-crashes](container-crashes.md) |
+| How does a B+tree, without a group for each write? | [ordered-map](ordered-map.md) |
+| How does a cache choose with no local state? | [cache-policy](cache-policy.md) |
+| Which calls moved far more than they needed? | [moving-less](moving-less.md) |
+
+## Dataframes
+
+| Decision | Entry |
+|---|---|
+| Row groups, or an object for each column? | [dataframe-layout](dataframe-layout.md) |
+| How do sort, group-by and join run? | [dataframe-operators](dataframe-operators.md) |
+| When does a join run? | [dataframe-deferred-joins](dataframe-deferred-joins.md) |
+| How do long rows stay within the budget? | [dataframe-long-rows](dataframe-long-rows.md) |
+| Are quantiles exact, and how do old rows go? | [dataframe-analytics](dataframe-analytics.md) |
+| How does a CSV cell get its type? | [csv-readings](csv-readings.md) |
+| How near to RAM can a query on the servers come? | [agents](agents.md) |
+
+## Transport and keys
+
+| Decision | Entry |
+|---|---|
+| How are streams secured? | [streams](streams.md) |
+| How are datagrams? | [sealing-datagrams](sealing-datagrams.md) |
+| Whose AES-GCM? | [cipher](cipher.md) |
+| How does a key change while the pool runs? | [key-rotation](key-rotation.md) |
+
+## Servers
+
+| Decision | Entry |
+|---|---|
+| How does a server keep objects? | [server-store](server-store.md) |
+| How cheap can its write be? | [server-writes](server-writes.md) |
+| What does a read wait for there? | [server-tail](server-tail.md) |
+| How is its memory bounded? | [server-bound](server-bound.md) |
+| How does one serve a thousand clients? | [hot-server](hot-server.md) |
+| Why do those wait longer than ten? | [many-light-clients](many-light-clients.md) |
+| What goes to disk, and when? | [server-disks](server-disks.md) |
+
+## Failures and the coordinator
+
+| Decision | Entry |
+|---|---|
+| Who drives replication? | [replication](replication.md) |
+| How is one leader ensured? | [coordinator](coordinator.md) |
+| How many servers should a heap use? | [placement](placement.md) |
+| How does it stay on few in a full pool? | [width](width.md) |
+| What is done about a slow server, or a hot one? | [slow-and-hot-servers](slow-and-hot-servers.md) |
+| What is a replaced copy still good for? | [ousted-copies](ousted-copies.md) |
+| When may a server stop? | [stopping](stopping.md) |
+| What does a returning server copy? | [catching-up](catching-up.md) |
+| How is a disk that may be old trusted? | [restarts-from-disk](restarts-from-disk.md) |
+| Does that hold on real machines? | [real-power-loss](real-power-loss.md) |
+| How is a restored etcd noticed? | [witnesses](witnesses.md) |
+| How is a new pool told from a lost etcd? | [first-starts](first-starts.md) |
+
+## Backups and releases
+
+| Decision | Entry |
+|---|---|
+| How do pointers stay valid in a restored heap? | [backups](backups.md) |
+| How do two copies of a heap avoid each other's IDs? | [pointer-ids](pointer-ids.md) |
+| How is a heap copied while it serves? | [clones](clones.md) |
+| Why are releases up to 0.3 refused? | [old-releases](old-releases.md) |
+| What do shared objects, host names and CPU quotas need? | [deployments](deployments.md) |
+
+## Testing
+
+| Decision | Entry |
+|---|---|
+| How are the promises checked from outside? | [chaos](chaos.md) |
+| How are whole programs made repeatable? | [program-simulator](program-simulator.md) |
+| Does the code use its libraries as they document? | [dependencies](dependencies.md) |
+| How does CI stay short? | [build-time](build-time.md) |
+| Which tests were eased before 0.3, and were they right to be? | [eased-tests](eased-tests.md) |
+| Which have changed since? | [changed-tests](changed-tests.md) |
