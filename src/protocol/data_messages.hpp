@@ -370,6 +370,9 @@ struct PullTail {
 struct PullUnchecked {
   /// The reason with which such a copy refuses any other pull.
   static constexpr std::string_view kOffer = "the copy is unchecked";
+  /// Added to a page's marks if the other holders' word cannot make the copy pass. Without it, the
+  /// copy is worth asking again.
+  static constexpr ContainerId kCannotPass = ContainerId{1} << 60;
 
   PullStretch pull;
   FARHEAP_FIELDS(pull)

@@ -60,10 +60,11 @@ void Comparer::review() {
   for (auto entry = copies_.begin(); entry != copies_.end();) {
     auto& [name, copy] = *entry;
     const auto [heap, index] = name;
-    const ShardCopy& shard = copy.heap->shard(index);
+    ShardCopy& shard = copy.heap->shard(index);
     if (!record || record->heap != heap) record = copy.heap->record();
     follow(copy, index, record);
     if (copy.check) judge(copy, name);
+    shard.set_cannot_pass(copy.is_old || (copy.check && copy.check->has_heard_every_holder()));
     const Standing standing = shard.standing();
     if (standing == Standing::kRestored && !copy.is_old) {
       notes.push_back(protocol::unchecked_note(heap, index));

@@ -146,12 +146,21 @@ bool CopyCheck::is_replaceable() const {
   });
 }
 
+bool CopyCheck::has_nothing_to_add(ServerId holder) const {
+  return holder == self_ || shard_.is_set_aside(holder) ||
+         (answers_.contains(holder) && !wanted_tail(holder));
+}
+
+bool CopyCheck::has_heard_every_holder() const {
+  const auto is_heard = [this](const auto& copy) { return has_nothing_to_add(copy.server); };
+  return std::ranges::all_of(shard_.members, is_heard) &&
+         std::ranges::all_of(shard_.ousted, is_heard);
+}
+
 bool CopyCheck::has_heard_every_twin() const {
   const auto is_heard = [&](const auto& copy) {
     const auto is_shared = [&](const Doubt& doubt) { return shares_epochs(doubt, copy.server); };
-    return copy.server == self_ || shard_.is_set_aside(copy.server) ||
-           std::ranges::none_of(doubts_, is_shared) ||
-           (answers_.contains(copy.server) && !wanted_tail(copy.server));
+    return has_nothing_to_add(copy.server) || std::ranges::none_of(doubts_, is_shared);
   };
   return std::ranges::all_of(shard_.members, is_heard) &&
          std::ranges::all_of(shard_.ousted, is_heard);

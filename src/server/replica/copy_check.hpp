@@ -38,6 +38,8 @@ class CopyCheck {
   void waive() { is_waived_ = true; }
 
   Verdict verdict() const;
+  /// If so, an open verdict stays open until an owner or the leader acts.
+  bool has_heard_every_holder() const;
   /// The copy's own, with the tails that it has merged.
   protocol::Extent extent() const;
 
@@ -67,6 +69,7 @@ class CopyCheck {
   /// Whether copies that have passed can refill it, and no answer that is still to come could save
   /// it.
   bool is_replaceable() const;
+  bool has_nothing_to_add(protocol::ServerId holder) const;
   bool has_heard_every_twin() const;
 
   protocol::Shard shard_;

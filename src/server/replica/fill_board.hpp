@@ -61,9 +61,11 @@ struct Fill {
   std::vector<Twin> twins;  // Still to be asked about the first, the next one last.
   std::optional<std::uint64_t> twin_next_hash;
   EpochSpans unsaved_in;         // By the word of those that have been asked.
+  bool awaits_check = false;     // One of those is unchecked, and may yet pass.
   protocol::Epoch asked_in = 0;  // The shard epoch of the last request.
   std::set<protocol::ServerId> silent_twins;
-  /// What only they could mend. It is asked for again once the copy is complete.
+  /// What only they, or twins that have yet to pass, could mend. It is asked for again once the
+  /// copy is complete.
   std::deque<Damage> put_off;
   std::atomic<bool> has_put_off{false};
 

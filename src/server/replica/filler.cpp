@@ -77,7 +77,7 @@ void put_off_or_drop(Fill& fill, PageMerger& merger) {
   const auto is_on_record = [&](protocol::ServerId twin) {
     return !record->removed && record->shards[fill.shard].holds(twin);
   };
-  if (std::ranges::any_of(fill.silent_twins, is_on_record) &&
+  if ((fill.awaits_check || std::ranges::any_of(fill.silent_twins, is_on_record)) &&
       fill.heap->shard(fill.shard).holds_corrupt(fill.damage.front())) {
     fill.put_off.push_back(fill.damage.front());
     fill.has_put_off = true;
@@ -288,6 +288,7 @@ void Filler::choose_twins(Fill& fill) const {
   if (fill.damage.empty()) return;
   fill.twin_next_hash.reset();
   fill.unsaved_in.clear();
+  fill.awaits_check = false;
   fill.twins = twins_of(fill, self_);
   while (fill.twins.empty() && !fill.damage.empty()) put_off_or_drop(fill, merger_);
 }

@@ -176,6 +176,8 @@ DataStatus PageMerger::mend(Fill& fill, PageDecoder page, std::optional<std::uin
   using protocol::PullStretch;
   const std::uint64_t marks =
       std::max(next_container, PullStretch::kEpochMark) - PullStretch::kEpochMark;
+  constexpr std::uint64_t kCannotPass = protocol::PullUnchecked::kCannotPass;
+  if (fill.twins.back().is_unchecked && (marks & kCannotPass) == 0) fill.awaits_check = true;
   if (is_whole_answer && !next_hash && (marks & PullStretch::kOnlyPulled) != 0 && newest &&
       newest->version == damage.version) {
     const auto record = fill.heap->record();
@@ -185,7 +187,7 @@ DataStatus PageMerger::mend(Fill& fill, PageDecoder page, std::optional<std::uin
   if (!decides || next_hash) return DataStatus::kOk;
   if (fill.only_mends || !fill.twins.back().complete) {
     if (page.saved() < damage.version)
-      fill.unsaved_in.emplace(0, marks & ~PullStretch::kOnlyPulled);
+      fill.unsaved_in.emplace(0, marks & ~(PullStretch::kOnlyPulled | kCannotPass));
     return give_up_if_unsaved(fill, newest);
   }
   book(fill.heap, fill.shard, copy.remove_corrupt(lane_, fill.generation, damage));

@@ -122,6 +122,9 @@ class ShardCopy {
   Rollback rollback() const { return rollback_; }
 
   Standing standing() const { return standing_; }
+  /// It is `kRestored`, and the other holders' word has not sufficed.
+  bool cannot_pass() const { return cannot_pass_; }
+  void set_cannot_pass(bool cannot_pass) { cannot_pass_ = cannot_pass; }
   // These eight are in shard_check.cpp.
   protocol::CopyState state();
   /// The last watermark that the owner has sent to it while it was `kRestored`, or zero.
@@ -489,6 +492,7 @@ class ShardCopy {
   std::atomic<bool> upkeep_due_{false};
   std::atomic<Rollback> rollback_{Rollback::kNone};
   std::atomic<Standing> standing_{Standing::kCurrent};
+  std::atomic<bool> cannot_pass_{false};
   std::atomic<std::uint64_t> bytes_{0};
 };
 

@@ -125,7 +125,9 @@ Applied ShardCopy::give_up_corrupt(Lane& lane, std::uint64_t generation, const D
 
 bool ShardCopy::has_only_pulled(protocol::Version version) {
   const std::lock_guard hold(lock_);
-  return version > std::max(newest_in_own_spans_, newest_sent_);
+  // After a restart, only the extent can tell.
+  const bool has_unwritten_spans = extent_.written_in < earliest_held_;
+  return has_unwritten_spans || version > std::max(newest_in_own_spans_, newest_sent_);
 }
 
 Applied ShardCopy::take_back_unsaved(Lane& lane, std::uint64_t generation, const Damage& damage,

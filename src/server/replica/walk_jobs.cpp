@@ -203,7 +203,8 @@ class PullJob final : public Job {
  private:
   protocol::ContainerId stretch_marks() const {
     return protocol::PullStretch::kEpochMark + start_.word_in +
-           (shard_.has_only_pulled(newest_) ? protocol::PullStretch::kOnlyPulled : 0);
+           (shard_.has_only_pulled(newest_) ? protocol::PullStretch::kOnlyPulled : 0) +
+           (shard_.cannot_pass() ? protocol::PullUnchecked::kCannotPass : 0);
   }
 
   /// A page that skips objects takes about as long as one that does not.

@@ -1,6 +1,4 @@
 // A crashed owner's write that is still in a tail, and corrupt there.
-#include <gtest/gtest-spi.h>
-
 #include "base/units.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
@@ -122,6 +120,26 @@ TEST_F(CorruptTail, GivesWayThoughTheSubstitutesFillEndedUnheard) {
   expect_the_saved_values();
 }
 
+TEST_F(CorruptTail, GivesWayThoughItsSubstituteHadPulledItAndRestarts) {
+  start({.servers = 3, .shards = 1, .disks = 3});
+  strike();
+  sim.servers[behind]->pause();
+  Owner& next = sim.start_owner({.take_over = true});
+  const std::size_t substitute = 3 - ahead - behind;
+  ASSERT_TRUE(
+      eventually([&] { return sim.servers[substitute]->has_corrupt(sim.record().heap, 0); }));
+  sim.crash(next);
+  sim.network.block(server_address(substitute), server_address(behind));
+  sim.network.block(server_address(behind), server_address(ahead));
+  sim.servers[behind]->resume();
+  world.run_for(1s);
+  ASSERT_EQ(sim.record().shards[0].find_member(sim.servers[substitute]->id()), nullptr);
+  sim.cut_power(substitute);
+  sim.start_server(substitute);
+  heal();
+  expect_the_saved_values();
+}
+
 /// The strike comes during a repair, and its new member has taken a write.
 class CorruptTailInARepair : public CorruptTail {
  protected:
@@ -225,20 +243,30 @@ TEST_F(CorruptTailInACatchUp, GivesWayThoughTheSleeperDies) {
   expect_the_saved_values();
 }
 
-/// The same with disks. The substitute cannot compare its copy with the one that is ahead.
+/// The same with disks.
 class CorruptTailOnDisks : public CorruptTail {
  protected:
   void SetUp() override {
     start({.servers = 3, .shards = 1, .disks = 3});
     hold_repairs();
-    ServerNode& sleeper = *sim.servers[holder(0, 1)];
-    sleeper.pause();
+    sleeper = sim.servers[holder(0, 1)].get();
+    sleeper->pause();
     put(0);
-    strike();
+  }
+
+  void wake_the_sleeper() {
     sim.network.reset_streams(server_address(behind));
-    sleeper.resume();
+    sleeper->resume();
     ASSERT_TRUE(
-        eventually([&] { return sim.record().shards[0].find_member(sleeper.id()) != nullptr; }));
+        eventually([&] { return sim.record().shards[0].find_member(sleeper->id()) != nullptr; }));
+  }
+
+  /// Its disk then shows that it has all that it ever acknowledged.
+  void cut_the_substitutes_power_after_its_span() {
+    strike();
+    wake_the_sleeper();
+    world.run_for(1s);
+    sim.cut_power(behind);
   }
 
   Outcome read_after_catching_up() {
@@ -250,18 +278,59 @@ class CorruptTailOnDisks : public CorruptTail {
     reopen();
     return await(owner->read_by_stream(0));
   }
+
+  ServerNode* sleeper = nullptr;
 };
 
 TEST_F(CorruptTailOnDisks, GivesWayOnTheSubstitutesWord) {
+  strike();
+  wake_the_sleeper();
   EXPECT_EQ(read_after_catching_up(), Outcome::kOk);
 }
 
-TEST_F(CorruptTailOnDisks, KnownBugAnUncheckedSubstituteIsNotWaitedFor) {
+TEST_F(CorruptTailOnDisks, GivesWayOnceARestartedSubstituteHasPassed) {
+  cut_the_substitutes_power_after_its_span();
+  heal();
+  sim.network.block(server_address(behind), coordinator_address(0));
+  sim.start_server(behind);
+  world.run_for(5s);
+  heal();
+  expect_the_saved_values();
+}
+
+TEST_F(CorruptTailOnDisks, GivesWayThoughTheSubstituteRestartsAfterTheFill) {
+  cut_the_substitutes_power_after_its_span();
+  heal();
+  world.run_for(15s);
+  sim.network.block(server_address(behind), coordinator_address(0));
+  sim.start_server(behind);
+  world.after(3s, [&] { heal(); });
+  reopen();
+  expect_the_saved_values();
+}
+
+// In these two, the substitute's disk ends within its span and lacks the write. Only the owner knew
+// whether that was saved.
+TEST_F(CorruptTailOnDisks, IsDataLostIfTheSubstitutesDiskMayBeOld) {
+  strike();
+  wake_the_sleeper();
   sim.cut_power(behind);
   sim.start_server(behind);
   sim.model.excuse_loss(0);
-  const Outcome outcome = read_after_catching_up();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kDataLost), "kDataLost");
+  EXPECT_EQ(read_after_catching_up(), Outcome::kDataLost);
+}
+
+TEST_F(CorruptTailOnDisks, IsNotTakenBackOnTheWordOfAnOldDisk) {
+  ahead = holder(0, 0);
+  behind = holder(0, 1);
+  const SimulatedDisk::Image image = sim.disk(behind)->image();
+  put(0);
+  crash_owner();
+  ASSERT_TRUE(sim.corrupt(ahead, 0));
+  wake_the_sleeper();
+  sim.spoil_disk(behind, [&](SimulatedDisk& disk) { disk.restore(image); });
+  sim.start_server(behind);
+  EXPECT_EQ(read_after_catching_up(), Outcome::kDataLost);
 }
 
 TEST_F(CorruptTailInARepair, IsNotTakenBackIfItMayHaveBeenSaved) {
