@@ -74,8 +74,13 @@ bool Simulation::is_corrupt_beyond_a_restarted_copy(Key key) const {
   };
   if (!record_.shards.empty() && std::ranges::any_of(record_.shards[shard].members, can_mend))
     return false;
+  // A disk that has never heard of its span looks just like an old one.
+  const auto is_holder = [&](ServerNode& server) {
+    return server.holds(heap, shard) ||
+           (!record_.shards.empty() && record_.shards[shard].holds(server.id()));
+  };
   return std::ranges::any_of(servers, [&](const auto& server) {
-    return server && server->has_doubts() && server->holds(heap, shard) &&
+    return server && server->has_doubts() && is_holder(*server) &&
            server->version(heap, key) < corrupt;
   });
 }
