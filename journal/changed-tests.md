@@ -376,3 +376,7 @@ Both of the looser changes were then made up for, as the reader advised. The tes
 
 `Clone.StartsAgainIfBothServersOfAShardAreDrained` failed 4 runs of 12. It asked for a drain before its two new servers had joined, and a pool of two rightly refuses that. It now waits for them.
 A second reader agreed that the test was wrong, and that it is as strict.
+
+## A substitute that can never pass
+
+`CorruptTailOnDisks.KnownBugAnUncheckedSubstituteIsNotWaitedFor` asked for [a value that could be stale](bugs/unchecked-substitute-is-not-waited-for.md#what-no-fix-can-reach). Its history is now `IsDataLostIfTheSubstitutesDiskMayBeOld`, and three new tests require the value where the substitute can pass. The model's excuse for that case now also covers a holder whose disk has nothing of the shard, which is looser. Both await a second reader.

@@ -1,13 +1,31 @@
-# An unchecked substitute is not waited for
+# An unchecked substitute was not waited for
 
-**Still open. Found by** the simulator, in seed `2301479 --disks`.
+**Found by** the simulator, in seed `2301479 --disks`.
 
-**How it shows.** A key throws `DataLost`, though its saved value survives. No answer is wrong.
+**How it showed.** A key threw `DataLost`, though its saved value survived. No answer was wrong.
 
-**Cause.** An owner crashes with an unsaved write on one member, where it becomes corrupt. A returning server [takes it back](corrupt-unsaved-write-costs-the-saved-value.md#when-no-one-copy-knows) only if the substitute lacks it too.
-If the substitute has restarted and has yet to pass, what it lacks proves nothing. The fill ends without its word, and nobody asks again.
+**Cause.** An owner crashes with an unsaved write on one member, where it becomes corrupt. A returning server [takes it back](corrupt-unsaved-write-costs-the-saved-value.md#when-no-one-copy-knows) only if the substitute never acknowledged it.
+A substitute that had restarted could not say so, for two reasons.
 
-**Options.** Counting the unchecked copy could give a stale value, since its disk may be old. The fill cannot simply wait, since an ousted copy may never pass.
-A fix would have to keep that copy and ask again once it has passed.
+- Until it has passed, what it lacks proves nothing. The fill ended without its word, and nobody asked again.
+- If it had pulled the write, it forgot that no owner had sent it.
 
-**Test.** `CorruptTailOnDisks.KnownBugAnUncheckedSubstituteIsNotWaitedFor`. Without the restart the key survives (`GivesWayOnTheSubstitutesWord`).
+**Fix.** An unchecked copy is treated like a silent one: the leader keeps it, a new owner waits, and the member asks again. That ends when the copy passes, or when it has heard every other holder and
+still cannot, which it marks in its answer. A copy that has passed also knows from its extent if it took no write in any of its spans.
+
+**Test.** `CorruptTailOnDisks.GivesWayOnceARestartedSubstituteHasPassed`, `GivesWayThoughTheSubstituteRestartsAfterTheFill` and `CorruptTail.GivesWayThoughItsSubstituteHadPulledItAndRestarts`. Each failed before.
+
+**Tried and failed.** The last two were ruled out on reading.
+
+- Counting the unchecked copy's word gave a stale value in `IsNotTakenBackOnTheWordOfAnOldDisk`.
+- Waiting until it passes: it may need a new owner's word for that, and the owner waits for the mend.
+- Refusing every pull during the comparison: a sound object on that disk would be out of reach for as long as some third holder is away.
+
+## What no fix can reach
+
+The first guess was that the seed's substitute, and that of the expected-failure test, would pass if they were given time. Neither can. Both lost power before they had stored the end of their spans.
+
+Such a disk is the same as an old image of a substitute that went on to acknowledge the write, and only the dead owner knew which it is. So the key throws `DataLost`, as the promises already said of a write in flight to a server that restarts.
+`IsDataLostIfTheSubstitutesDiskMayBeOld` and `IsNotTakenBackOnTheWordOfAnOldDisk` are the two histories.
+
+The model excused that case only if the disk held something of the shard. The seed's had never heard of it.
