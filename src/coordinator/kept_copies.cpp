@@ -195,8 +195,7 @@ void KeptCopies::drop_needless() {
       if ((copy.state == OustedCopy::State::kAsOusted || may_be_erased(copy)) &&
           shard_.reach(copy.since, is_own) == 0 && may_be_whole(copy)) {
         std::erase_if(kept, [&](const OustedCopy& earlier) { return is_own(earlier.server); });
-        kept.push_back(
-            {copy.server, 0, copy.until, OustedCopy::State::kSetAside, protocol::kReleasedCutoff});
+        list_as_released(shard_, copy, kept);
       }
     }
   }

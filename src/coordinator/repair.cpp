@@ -124,7 +124,8 @@ void Repairer::note_fills(const Server& server) {
     const Member* member = shard.find_member(server.id());
     if (member == nullptr || *member != Member{server.id(), fill.since, fill.source}) continue;
     if (fill.state == FillState::kDone && pool_.confirmed(*heap)) {
-      finish_fill(shard, server.id(), fill.since, fill.source, heap->next_epoch());
+      finish_fill(shard, server.id(), fill.since, fill.source, heap->next_epoch(),
+                  server.recorded_since(fill.heap, fill.shard));
       pool_.catalog.set_shard(*heap, fill.shard, std::move(shard));
       review(fill.heap);
     } else if (const Server* source = pool_.roster.find(fill.source);
@@ -208,7 +209,7 @@ void Repairer::note_idle(Heap& heap, const protocol::IdleEpochs& idle) {
   Shard shard = heap.record.shards[idle.shard];
   bridge_idle_epochs(shard, idle.since, idle.until);
   for (Member& member : shard.members) {
-    // Nothing had ever been saved when it joined.
+    // Nothing had ever been saved when it joined. A disk learns that with its first write.
     if (idle.since <= 1 && member.since <= idle.until) member = {member.server};
   }
   if (const auto asked = heap.questions.find(idle.shard); asked != heap.questions.end() &&

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/units.hpp"
+#include "protocol/span_note.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -73,6 +74,11 @@ const protocol::FillReport* Server::note_on(HeapId heap, protocol::ShardIndex sh
   const auto fills = fills_of(heap, shard);
   const auto found = std::ranges::find(fills, source, &protocol::FillReport::source);
   return found == fills.end() ? nullptr : &*found;
+}
+
+protocol::Epoch Server::recorded_since(HeapId heap, protocol::ShardIndex shard) const {
+  const protocol::FillReport* note = note_on(heap, shard, protocol::kSpanNoteSource);
+  return note != nullptr ? note->since : 0;
 }
 
 std::uint64_t Server::credit_per_shard(HeapId heap) const {

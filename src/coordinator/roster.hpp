@@ -134,6 +134,8 @@ struct Server {
   bool shares_domain(const Server& other) const;
   const protocol::HeapReport* report_on(HeapId heap) const;
   std::span<const protocol::FillReport> fills_of(HeapId heap, protocol::ShardIndex shard) const;
+  /// How far back a fill that is done may take its span (protocol/span_note.hpp).
+  protocol::Epoch recorded_since(HeapId heap, protocol::ShardIndex shard) const;
   /// The one of those that names this source, or null.
   const protocol::FillReport* note_on(HeapId heap, protocol::ShardIndex shard,
                                       ServerId source) const;

@@ -222,7 +222,8 @@ class Review {
       if (member.source == 0 || server(member.source).up()) continue;
       for (const protocol::FillReport& fill : server(member.server).fills_of(heap_.id(), index)) {
         if (fill.state != protocol::FillState::kDone) continue;
-        finish_fill(shard, member.server, fill.since, fill.source, heap_.next_epoch());
+        finish_fill(shard, member.server, fill.since, fill.source, heap_.next_epoch(),
+                    server(member.server).recorded_since(heap_.id(), index));
       }
     }
   }

@@ -346,8 +346,10 @@ void add_pending(Pool& pool, const Heap& heap, PendingBytes& pending) {
 
 void add_released(Pool& pool, const Heap& heap, std::map<ServerId, std::uint64_t>& bytes) {
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
-    for (const protocol::OustedCopy& copy : heap.record.shards[index].ousted) {
-      if (protocol::is_released(copy)) bytes[copy.server] += pool.held_on(copy.server, heap, index);
+    const protocol::Shard& shard = heap.record.shards[index];
+    for (const protocol::OustedCopy& copy : shard.ousted) {
+      if (protocol::is_released(copy) && shard.find_ousted(copy.server) == &copy)
+        bytes[copy.server] += pool.held_on(copy.server, heap, index);
     }
   }
 }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "protocol/disk_id.hpp"
 #include "protocol/returned_copy.hpp"
 
 namespace farheap::coordinator {
@@ -14,6 +15,22 @@ using protocol::Member;
 using protocol::OustedCopy;
 using protocol::ServerId;
 using protocol::Shard;
+
+namespace {
+
+/// Where the span starts of a server that joins in that epoch.
+Epoch start_on_joining(const Shard& shard, ServerId server, Epoch epoch) {
+  if (!protocol::has_disk(server))
+    return shard.reach(epoch, [&](ServerId id) { return id == server; });
+  // It knows of its last span, but may not have heard that earlier ones have joined that.
+  Epoch since = epoch;
+  for (const OustedCopy& copy : shard.ousted) {
+    if (copy.server == server) since = copy.until >= epoch ? copy.since : epoch;
+  }
+  return since;
+}
+
+}  // namespace
 
 bool has_too_many_spans(const Shard& shard, ServerId id) {
   return std::cmp_greater_equal(std::ranges::count(shard.ousted, id, &OustedCopy::server),
@@ -65,6 +82,17 @@ void detach_released_copies(Shard& shard) {
   for (OustedCopy& copy : shard.ousted) copy.until = std::min(copy.until, latest_end(shard, copy));
 }
 
+void list_as_released(const Shard& shard, const OustedCopy& whole, protocol::OustedCopies& list) {
+  const auto add = [&](Epoch since, Epoch until) {
+    list.push_back(
+        {whole.server, since, until, OustedCopy::State::kSetAside, protocol::kReleasedCutoff});
+  };
+  if (!protocol::has_disk(whole.server)) return add(0, whole.until);
+  for (const OustedCopy& span : shard.ousted) {
+    if (span.server == whole.server) add(span.since, std::max(span.until, whole.until));
+  }
+}
+
 void lend_span(Shard& shard, const Member& lender, Epoch epoch) {
   shard.ousted.push_back({lender.server, lender.since, epoch});
 }
@@ -90,11 +118,16 @@ ServerId best_source(const Shard& shard, const Member& member, const ServerTest&
   return best;
 }
 
-void finish_fill(Shard& shard, ServerId server, Epoch since, ServerId source, Epoch epoch) {
+void finish_fill(Shard& shard, ServerId server, Epoch since, ServerId source, Epoch epoch,
+                 Epoch recorded_since) {
   const auto member = std::ranges::find(shard.members, server, &Member::server);
   if (member == shard.members.end() || *member != Member{server, since, source}) return;
-  *member = {server, shard.reach_with_source(*member)};
-  if (shard.find_ousted(server) == nullptr) return;
+  const bool had_ousted_copy = shard.find_ousted(server) != nullptr;
+  const Epoch reached = shard.reach_with_source(*member);
+  *member = {server, std::max(reached, recorded_since)};
+  if (reached < held_since(shard, *member))
+    shard.ousted.insert(shard.ousted.begin(), OustedCopy{server, reached, member->since});
+  if (!had_ousted_copy) return;
   // Others may have pulled from its ousted copy, and must not be credited with what it has now.
   // A later `since` starts a fill over, and the span that it leaves out stays on record.
   for (Member& other : shard.members) {
@@ -112,7 +145,7 @@ void oust(Shard& shard, ServerId server, ServerId replacement, Epoch epoch) {
     shard.members.erase(member);
     return;
   }
-  *member = {replacement, shard.reach(epoch, [&](ServerId id) { return id == replacement; })};
+  *member = {replacement, start_on_joining(shard, replacement, epoch)};
   if (may_be_uneven(shard)) std::rotate(member, member + 1, shard.members.end());
 }
 

@@ -1,5 +1,8 @@
 // The arithmetic of a shard's copies: which of them add up to a complete one, and what to merge
 // next. protocol/heap_record.hpp says what a copy's span is.
+//
+// A disk whose span starts earlier than it remembers is taken for an old one. So a member's `since`
+// goes back only as far as its disk has recorded, and the rest stays among its ousted spans.
 #pragma once
 
 #include <limits>
@@ -39,6 +42,10 @@ void detach_released_copies(protocol::Shard& shard);
 /// How far the copy's span may go by that rule.
 protocol::Epoch latest_end(const protocol::Shard& shard, const protocol::OustedCopy& copy);
 
+/// Adds the server's copy to the list. A disk's spans each keep their start.
+void list_as_released(const protocol::Shard& shard, const protocol::OustedCopy& whole,
+                      protocol::OustedCopies& list);
+
 /// Puts on record what `lender`, which is filling, holds so far, so that it can be a source.
 void lend_span(protocol::Shard& shard, const protocol::Member& lender, protocol::Epoch epoch);
 
@@ -48,9 +55,10 @@ protocol::ServerId best_source(const protocol::Shard& shard, const protocol::Mem
                                const ServerTest& usable);
 
 /// Extends a member's span by its source's as of `epoch`, if the report is about the fill under
-/// way.
+/// way. `recorded_since` is where the span starts by its disk's word (protocol/span_note.hpp).
 void finish_fill(protocol::Shard& shard, protocol::ServerId server, protocol::Epoch since,
-                 protocol::ServerId source, protocol::Epoch epoch);
+                 protocol::ServerId source, protocol::Epoch epoch,
+                 protocol::Epoch recorded_since = 0);
 
 /// Takes a member out as of `epoch`, keeping its copy. `replacement`, unless zero, gets its place.
 /// If that has an ousted copy it keeps it, which may yet turn out to be the last of what it holds.

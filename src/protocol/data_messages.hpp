@@ -301,13 +301,14 @@ struct PullNewer {
   /// A source that knows this request gives this as `next_container` in its pages of `kHeldWrites`.
   /// If the date has a limit, that must be the page's watermark.
   static ContainerId offer(const SaveDate& date) {
-    return kLeastOffer + (2 * date.epoch) + (date.up_to ? 1 : 0);
+    return kLeastOffer + (4 * date.epoch) + (date.is_exact ? 2 : 0) + (date.up_to ? 1 : 0);
   }
   /// Empty if the page makes no offer.
   static std::optional<SaveDate> date_in(ContainerId next_container, Version saved) {
     if (next_container < kLeastOffer) return std::nullopt;
     const std::uint64_t code = next_container - kLeastOffer;
-    return SaveDate{code / 2, code % 2 != 0 ? std::optional(saved) : std::nullopt};
+    return SaveDate{code / 4, (code & 1) != 0 ? std::optional(saved) : std::nullopt,
+                    (code & 2) != 0};
   }
 
   Pull from;

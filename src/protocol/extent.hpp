@@ -13,6 +13,7 @@ namespace farheap::protocol {
 struct SaveDate {
   std::uint64_t epoch = 0;
   std::optional<Version> up_to;  // If set, it says nothing of newer writes.
+  bool is_exact = false;         // The last write under its watermark was saved in that very epoch.
 };
 
 struct Extent {
@@ -31,10 +32,20 @@ struct Extent {
   /// last epoch in which it was sent. It covers all earlier epochs.
   std::uint64_t first_word_in = 0;
   Version first_word;
+  /// Zero if `last_saved` was saved in `saved_in` itself. Otherwise the copy knows only that this
+  /// happened before this epoch.
+  std::uint64_t undated_before = 0;
+  /// Its spans before `since` hold no newer write.
+  Version earlier_newest;
+  /// The first owner that has sent it a write since it last joined, or zero.
+  std::uint64_t first_writer = 0;
 
   /// For a watermark from the owner, before the writes that came with it.
   void note_watermark(Version saved, std::uint64_t shard_epoch) {
     if (saved.owner_epoch == 0) return;
+    // Nothing has ever been saved, so the leader may make it complete with no fill.
+    if (saved == Version{1, 0}) since = 0;
+    const bool predates_joining = first_word_in == 0 && first_writer == 0;
     if (first_word_in == 0 || saved == first_word) {
       first_word_in = shard_epoch;
       first_word = saved;
@@ -45,6 +56,13 @@ struct Extent {
     last_saved = last;
     through = std::max(through, last);
     saved_in = written_in;
+    undated_before = predates_joining ? std::max(std::min(since, shard_epoch), written_in + 1) : 0;
+  }
+
+  /// For writes that the owner has sent, applied or not.
+  void note_sent(std::uint64_t owner_epoch, std::uint64_t shard_epoch) {
+    written_in = shard_epoch;
+    if (first_writer == 0) first_writer = owner_epoch;
   }
 
   /// For writes of the owner's that have been applied. They may follow some that were refused.
@@ -56,18 +74,27 @@ struct Extent {
 
   /// For a page of a fill, by a member that joined in that epoch.
   void note_page(Version saved, std::uint64_t joined_in, const SaveDate& date) {
-    // The page has overtaken the owner's watermark for a write that was sent here.
-    if (saved > last_saved && saved.number != 0 && written_in >= joined_in) saved_in = written_in;
-    last_saved = std::max(last_saved, saved);
+    if (saved > last_saved) {
+      // A page can overtake the owner's watermark.
+      const bool was_sent_here =
+          saved.number != 0 && written_in >= joined_in && saved.owner_epoch >= first_writer;
+      if (was_sent_here) saved_in = written_in;
+      undated_before = was_sent_here ? 0 : joined_in;
+      last_saved = saved;
+    }
     through = std::max(through, saved);
-    const bool is_dated = last_saved <= date.up_to.value_or(last_saved);
-    saved_in = std::max(saved_in, is_dated ? std::min(date.epoch, joined_in - 1) : joined_in - 1);
     written_in = std::max(written_in, joined_in - 1);
+    if (undated_before == 0) return;
+    const std::uint64_t latest = undated_before - 1;
+    const bool is_covered = last_saved <= date.up_to.value_or(last_saved);
+    saved_in = std::max(saved_in, is_covered ? std::min(date.epoch, latest) : latest);
+    if (date.is_exact && is_covered && saved == last_saved && saved_in == date.epoch)
+      undated_before = 0;
   }
 
   bool operator==(const Extent&) const = default;
   FARHEAP_FIELDS(since, sure_in, through, last_saved, saved_in, written_in, first_word_in,
-                 first_word)
+                 first_word, undated_before, earlier_newest, first_writer)
 };
 
 }  // namespace farheap::protocol

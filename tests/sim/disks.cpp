@@ -1,4 +1,6 @@
 // The part of Simulation that gives servers disks, cuts their power and spoils them.
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "protocol/disk_id.hpp"
@@ -87,6 +89,26 @@ bool Simulation::is_corrupt_beyond_a_restarted_copy(Key key) const {
 
 void Simulation::accept_loss() {
   call("heap.accept_loss", fmt::format(R"({{"id": "{:016x}"}})", record_.heap));
+}
+
+void Simulation::check_spans_of_disks(const protocol::HeapRecord& record) {
+  for (const auto& [index, drive] : drives_) {
+    ServerNode* server = servers[index].get();
+    if (server == nullptr) continue;
+    for (protocol::ShardIndex shard = 0; shard < record.shards.size(); ++shard) {
+      protocol::Epoch since = UINT64_MAX;
+      for (const protocol::OustedCopy& copy : record.shards[shard].ousted) {
+        if (copy.server == drive.id) since = copy.since;
+      }
+      if (const auto* member = record.shards[shard].find_member(drive.id)) since = member->since;
+      const protocol::Extent known = server->extent(record.heap, shard);
+      if (since < known.since && known.last_saved.number != 0 && !server->doubts(shard)) {
+        world.violate(
+            fmt::format("record {} has shard {} on server {} since epoch {}, and its disk since {}",
+                        record.epoch, shard, index, since, known.since));
+      }
+    }
+  }
 }
 
 bool Simulation::give_up_lost_disks() {

@@ -179,6 +179,7 @@ coordinator::StoreReply Simulation::apply(const coordinator::StoreRequest& reque
     if (world.tracing()) world.trace("{}", describe(*stored));
     if (stored->epoch < record_.epoch) continue;
     copies.check(without_erased_copies(record_), *stored);
+    check_spans_of_disks(*stored);
     catch_ups += count_catch_ups(*stored);
     record_ = std::move(*stored);
   }

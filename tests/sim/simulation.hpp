@@ -122,6 +122,8 @@ class Simulation {
   /// unsaved.
   bool is_corrupt_beyond_a_restarted_copy(Key key) const;
   void note_mended_disks();
+  /// It is a violation for a disk's last span to start earlier on record than the disk knows.
+  void check_spans_of_disks(const protocol::HeapRecord& record);
   /// Whether the server runs, or could again with all that it had.
   bool keeps_data(protocol::ServerId id) const;
   /// That, or its copy of this shard has passed since its disk was spoiled.

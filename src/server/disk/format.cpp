@@ -53,8 +53,8 @@ Identity decode_identity(std::string_view file) {
 }
 
 ExtentChange::ExtentChange(const protocol::Extent& from, const protocol::Extent& to) {
-  const auto old_words = std::bit_cast<Words>(from);
-  const auto words = std::bit_cast<Words>(to);
+  const auto old_words = std::bit_cast<ExtentWords>(from);
+  const auto words = std::bit_cast<ExtentWords>(to);
   Mask changed = 0;
   char* at = bytes_.data() + sizeof changed;
   for (std::size_t index = 0; index < words.size(); ++index) {
@@ -67,11 +67,27 @@ ExtentChange::ExtentChange(const protocol::Extent& from, const protocol::Extent&
 }
 
 bool ExtentChange::apply(protocol::WireReader& reader, protocol::Extent& extent) {
-  auto words = std::bit_cast<Words>(extent);
+  auto words = std::bit_cast<ExtentWords>(extent);
   Mask changed = 0;
   if (!reader.get(changed) || changed >> words.size() != 0) return false;
   for (; changed != 0; changed &= changed - 1) {
     if (!reader.get(words[std::countr_zero(changed)])) return false;
+  }
+  extent = std::bit_cast<protocol::Extent>(words);
+  return true;
+}
+
+void CheckpointStart::put_to(protocol::WireWriter& out) const {
+  out.put(adopted);
+  out.put(marks);
+  out.put(extent);
+}
+
+bool CheckpointStart::get_from(protocol::WireReader& in) {
+  if (!in.get(adopted) || !in.get(marks)) return false;
+  ExtentWords words{};
+  for (std::uint64_t& word : words) {
+    if (!in.rest().empty() && !in.get(word)) return false;
   }
   extent = std::bit_cast<protocol::Extent>(words);
   return true;

@@ -130,6 +130,8 @@ struct Adopted {
   FARHEAP_FIELDS(record_epoch, previous_epoch, owner_epoch, shard)
 };
 
+using ExtentWords = std::array<std::uint64_t, sizeof(protocol::Extent) / sizeof(std::uint64_t)>;
+
 /// The words of a copy's extent that differ from the last one logged, after a bit for each.
 class ExtentChange {
  public:
@@ -139,9 +141,8 @@ class ExtentChange {
 
  private:
   using Mask = std::uint32_t;
-  using Words = std::array<std::uint64_t, sizeof(protocol::Extent) / sizeof(std::uint64_t)>;
 
-  std::array<char, sizeof(Mask) + sizeof(Words)> bytes_{};
+  std::array<char, sizeof(Mask) + sizeof(ExtentWords)> bytes_{};
   std::size_t size_ = 0;
 };
 
@@ -185,8 +186,10 @@ struct Marks {
 struct CheckpointStart {
   Adopted adopted;
   Marks marks;
-  protocol::Extent extent;
-  FARHEAP_FIELDS(adopted, marks, extent)
+  protocol::Extent extent;  // Words that the entry ends before are zero.
+
+  void put_to(protocol::WireWriter& out) const;
+  [[nodiscard]] bool get_from(protocol::WireReader& in);
 };
 
 struct CheckpointEnd {

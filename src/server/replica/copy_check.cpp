@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 #include <utility>
 
+#include "protocol/disk_id.hpp"
 #include "protocol/returned_copy.hpp"
 
 namespace farheap::server {
@@ -16,16 +18,17 @@ CopyCheck::CopyCheck(protocol::Shard shard, ServerId self, const protocol::CopyS
                      Epoch briefed_in)
     : shard_(std::move(shard)), self_(self), own_(own) {
   const Epoch end = std::min(briefed_in, shard_.epoch);
-  Epoch next_since = end;
+  std::set<Epoch> later_starts;
   if (const protocol::Member* member = shard_.find_member(self)) {
     add_doubt(member->since, end);
-    next_since = member->since;
+    later_starts.insert(member->since);
   }
   // Idle epochs can lengthen a span into the server's next one, which answers for those epochs.
   for (const protocol::OustedCopy& copy : std::views::reverse(shard_.ousted)) {
     if (copy.server != self) continue;
-    add_doubt(copy.since, std::min({copy.until, end, copy.since < next_since ? next_since : end}));
-    next_since = copy.since;
+    const auto next = later_starts.upper_bound(copy.since);
+    add_doubt(copy.since, std::min({copy.until, end, next != later_starts.end() ? *next : end}));
+    later_starts.insert(copy.since);
   }
 }
 
@@ -33,8 +36,8 @@ void CopyCheck::add_doubt(Epoch since, Epoch until) {
   const protocol::Extent& own = own_.extent;
   if (std::max(since, own.sure_in) >= until) return;
   if (since < own.since) {
-    // The record credits it with a fill that it does not remember.
-    doubts_.push_back({since, until});
+    // The record credits it with a fill that it does not remember. Earlier spans may rest on that.
+    doubts_.push_back({span_before(self_, since), until});
   } else {
     doubts_.push_back({std::max(since, own.sure_in), until, std::max(own.through, own_.saved)});
   }
@@ -113,20 +116,77 @@ bool CopyCheck::is_settled(const Doubt& doubt) const {
   return until <= doubt.from;
 }
 
-bool CopyCheck::is_behind() const {
+bool CopyCheck::seems_behind() const {
+  return is_behind_owner() || std::ranges::any_of(doubts_, [&](const Doubt& doubt) {
+           return std::ranges::any_of(answers_, [&](const auto& entry) {
+             const protocol::Extent& other = entry.second.state.extent;
+             return other.last_saved.number != 0 && other.saved_in < doubt.until &&
+                    !has_all_under_watermark(doubt, other);
+           });
+         });
+}
+
+bool CopyCheck::is_behind_owner() const {
+  if (!is_complete() || owners_word_.number == 0) return false;
   // Until an owner has sent it a watermark, it does not know how much of a pulled tail was saved.
   const bool knows_its_reach = own_.extent.first_word_in != 0;
   return std::ranges::any_of(doubts_, [&](const Doubt& doubt) {
-    return std::ranges::any_of(answers_,
-                               [&](const auto& entry) {
-                                 const protocol::Extent& other = entry.second.state.extent;
-                                 return other.last_saved.number != 0 &&
-                                        other.saved_in < doubt.until &&
-                                        !has_all_under_watermark(doubt, other);
-                               }) ||
-           (is_complete() && owners_word_.number != 0 &&
-            (knows_its_reach ? doubt.reach : std::max(doubt.reach, own_.newest)) < owners_word_);
+    return (knows_its_reach ? doubt.reach : std::max(doubt.reach, own_.newest)) < owners_word_;
   });
+}
+
+Epoch CopyCheck::end_of_other_span(ServerId holder, Epoch before) const {
+  Epoch last = 0;
+  const auto consider = [&](Epoch since, Epoch until) {
+    if (since < span_before(self_, until)) last = std::max(last, until);
+  };
+  if (const protocol::Member* member = shard_.find_member(holder)) consider(member->since, before);
+  for (const protocol::OustedCopy& copy : shard_.ousted) {
+    if (copy.server == holder) consider(copy.since, std::min(copy.until, before));
+  }
+  return last;
+}
+
+CopyCheck::Verdict CopyCheck::weigh_watermark(const Doubt& doubt,
+                                              const protocol::Extent& other) const {
+  if (other.last_saved.number == 0 || has_all_under_watermark(doubt, other)) return Verdict::kSound;
+  if (other.undated_before != 0)
+    return is_settled(doubt) ? Verdict::kSound : weigh_undated(doubt, other);
+  return other.saved_in < doubt.until ? Verdict::kOld : Verdict::kSound;
+}
+
+CopyCheck::Verdict CopyCheck::weigh_undated(const Doubt& doubt,
+                                            const protocol::Extent& other) const {
+  const auto word_of = [&](ServerId holder) {
+    const Epoch end = end_of_other_span(holder, other.undated_before);
+    if (end == 0) return Verdict::kOld;
+    const auto answer = answers_.find(holder);
+    // A server of 0.4 never answers, so it is awaited only if this copy is the likelier place.
+    if (answer == answers_.end()) {
+      return protocol::has_disk(holder) || other.saved_in < doubt.until ? Verdict::kOpen
+                                                                        : Verdict::kSound;
+    }
+    const protocol::CopyState& state = answer->second.state;
+    const Version newest = end > state.extent.since ? std::max(state.newest, state.extent.through)
+                                                    : state.extent.earlier_newest;
+    return newest >= other.last_saved ? Verdict::kSound : Verdict::kOld;
+  };
+  Verdict best = Verdict::kOld;
+  for (const protocol::Member& member : shard_.members)
+    best = std::min(best, word_of(member.server));
+  for (const protocol::OustedCopy& copy : shard_.ousted)
+    best = std::min(best, word_of(copy.server));
+  return best;
+}
+
+CopyCheck::Verdict CopyCheck::verdict_when_waived() const {
+  if (!has_heard_every_twin()) return Verdict::kOpen;
+  Verdict worst = is_behind_owner() ? Verdict::kOld : Verdict::kSound;
+  for (const Doubt& doubt : doubts_) {
+    for (const auto& [holder, answer] : answers_)
+      worst = std::max(worst, weigh_watermark(doubt, answer.state.extent));
+  }
+  return worst;
 }
 
 bool CopyCheck::is_complete() const {
@@ -142,7 +202,7 @@ bool CopyCheck::is_replaceable() const {
   };
   return std::ranges::any_of(shard_.members, [&](const protocol::Member& other) {
     return has_passed(other.server) &&
-           (other.complete() || (is_behind() && shard_.reach(other.since, has_passed) == 0));
+           (other.complete() || (seems_behind() && shard_.reach(other.since, has_passed) == 0));
   });
 }
 
@@ -171,8 +231,7 @@ CopyCheck::Verdict CopyCheck::verdict() const {
   if (std::ranges::all_of(doubts_, settled)) return Verdict::kSound;
   // An old copy stays until another has passed, which may need its word to do so.
   if (is_replaceable() && shard_.find_member(self_) != nullptr) return Verdict::kOld;
-  if (!is_waived_ || !has_heard_every_twin()) return Verdict::kOpen;
-  return is_behind() ? Verdict::kOld : Verdict::kSound;
+  return is_waived_ ? verdict_when_waived() : Verdict::kOpen;
 }
 
 protocol::Extent CopyCheck::extent() const {

@@ -17,7 +17,8 @@ namespace farheap::server {
 
 class CopyCheck {
  public:
-  enum class Verdict : std::uint8_t { kOpen, kSound, kOld };
+  /// From the best to the worst.
+  enum class Verdict : std::uint8_t { kSound, kOpen, kOld };
 
   /// The copy has taken nothing in the epoch `briefed_in`, or since.
   CopyCheck(protocol::Shard shard, protocol::ServerId self, const protocol::CopyState& own,
@@ -64,7 +65,18 @@ class CopyCheck {
   protocol::Epoch span_before(protocol::ServerId holder, protocol::Epoch until) const;
   bool shares_epochs(const Doubt& doubt, protocol::ServerId holder) const;
   bool is_settled(const Doubt& doubt) const;
-  bool is_behind() const;
+  /// Whether it lacks a watermark that may have been saved in one of its spans.
+  bool seems_behind() const;
+  bool is_behind_owner() const;
+  /// The end of the holder's last span in which a write can have been saved before that epoch, and
+  /// without this copy. Zero if it has none.
+  protocol::Epoch end_of_other_span(protocol::ServerId holder, protocol::Epoch before) const;
+  /// What the other's watermark proves about a doubt: `kSound` if nothing.
+  Verdict weigh_watermark(const Doubt& doubt, const protocol::Extent& other) const;
+  /// Every saved write is in the span of its epoch. So one with no date belongs to this copy's
+  /// spans unless another holder accounts for it.
+  Verdict weigh_undated(const Doubt& doubt, const protocol::Extent& other) const;
+  Verdict verdict_when_waived() const;
   bool is_complete() const;
   /// Whether copies that have passed can refill it, and no answer that is still to come could save
   /// it.

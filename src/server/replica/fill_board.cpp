@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "protocol/damage_note.hpp"
+#include "protocol/disk_id.hpp"
 #include "protocol/returned_copy.hpp"
+#include "protocol/span_note.hpp"
 
 namespace farheap::server {
 
@@ -90,6 +92,8 @@ std::vector<protocol::FillReport> FillBoard::reports() const {
       reports.push_back(
           {name.first, name.second, fill->member.since, fill->member.source, fill->state});
     }
+    if (fill->recorded_since != 0 && protocol::has_disk(fill->member.server))
+      reports.push_back(protocol::span_note(name.first, name.second, fill->recorded_since));
     if (fill->has_put_off && !unmended_.contains(name))
       reports.push_back(protocol::damage_note(name.first, name.second));
   }

@@ -68,6 +68,7 @@ struct Fill {
   /// copy is complete.
   std::deque<Damage> put_off;
   std::atomic<bool> has_put_off{false};
+  std::atomic<protocol::Epoch> recorded_since{0};  // For protocol/span_note.hpp, once it is done.
 
   protocol::ServerId next_server() const {
     return damage.empty() ? member.source : twins.back().server;

@@ -63,11 +63,11 @@ std::vector<Twin> twins_of(const Fill& fill, protocol::ServerId self) {
 
 // The record may credit the fill before this server hears of it, and the disk must then bear it
 // out.
-void note_filled(const Fill& fill) {
+void note_filled(Fill& fill) {
   const auto record = fill.heap->record();
   if (record->removed) return;
-  fill.heap->shard(fill.shard)
-      .note_filled(fill.generation, record->shards[fill.shard].reach_with_source(fill.member));
+  fill.recorded_since = record->shards[fill.shard].reach_with_source(fill.member);
+  fill.heap->shard(fill.shard).note_filled(fill.generation, fill.recorded_since);
 }
 
 /// For the first damage, which every twin that answers has failed to mend.

@@ -19,6 +19,8 @@ void ShardCopy::follow_span(const protocol::Shard& shard, protocol::ServerId sel
   if (extent_.since == 0 && saved_ > doubted_watermark_) whole_through_ = saved_;
   // Its copies may then differ under a watermark too.
   if (shard.lost || may_be_uneven(shard)) whole_through_ = {};
+  if (is_new && since > extent_.since && extent_.written_in >= extent_.since)
+    extent_.earlier_newest = std::max(newest_, extent_.through);
   extent_.since = is_new ? since : std::min(extent_.since, since);
   extent_.sure_in = shard.epoch;
   const auto twin = std::ranges::find_if(shard.ousted, [self](const protocol::OustedCopy& copy) {
@@ -41,14 +43,18 @@ void ShardCopy::note_filled(std::uint64_t generation, protocol::Epoch since) {
   const std::lock_guard hold(lock_);
   if (generation != generation_) return;
   extent_.since = std::min(extent_.since, since);
-  if (since != 0) newest_in_own_spans_ = newest_;
+  if (since != 0) {
+    newest_in_own_spans_ = newest_;
+    extent_.earlier_newest = std::max(newest_, extent_.through);
+  }
   log_extent();
 }
 
 protocol::SaveDate ShardCopy::save_date() const {
-  if (extent_.saved_in < extent_.written_in && saved_ <= extent_.last_saved)
-    return {extent_.saved_in, saved_};
-  return {extent_.written_in};
+  if (saved_ > extent_.last_saved) return {extent_.written_in};
+  const bool has_later_writes = extent_.saved_in < extent_.written_in;
+  return {extent_.saved_in, has_later_writes ? std::optional(saved_) : std::nullopt,
+          extent_.undated_before == 0};
 }
 
 void ShardCopy::date_pages(std::uint64_t generation, const protocol::SaveDate& date) {

@@ -96,8 +96,10 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
     newest_sent_ = {};
   }
   member_ = member;
-  if (member && !stayed)
+  if (member && !stayed) {
     earlier_word_in_ = std::max(earlier_word_in_, std::exchange(extent_.first_word_in, 0));
+    extent_.first_writer = 0;
+  }
   if (tables_ && standing_ == Standing::kCurrent) follow_span(shard, self, member && !stayed);
   if (!member || record.owner_epoch != epochs_.owner) note_refusal({}, 0);
   // A new owner rewrites the tail before it raises the watermark.
@@ -204,7 +206,7 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
     renew_first_word(saved);
   extent_.note_watermark(saved, epochs.shard);
   if (!writes.empty()) {
-    extent_.written_in = epochs.shard;
+    extent_.note_sent(epochs.owner, epochs.shard);
     idle_since_ = unwritten_since_ = 0;
     newest_sent_ = std::max(newest_sent_, writes.back().write.version);
   }

@@ -1,8 +1,12 @@
 // Orders of answers that the comparison of a restarted copy must not be misled by.
 #include "server/replica/copy_check.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include <array>
+
+#include "coordinator/spans.hpp"
+#include "protocol/disk_id.hpp"
 
 namespace farheap::server {
 namespace {
@@ -53,12 +57,74 @@ TEST(SubstitutesCheck, APulledWatermarkCountsOnlyIfItWasSavedInTheSpan) {
   }
 }
 
-// A source of 0.4 sends no date.
-TEST(SubstitutesCheck, KnownBugAnUndatedWatermarkMakesAnUnusedDiskSeemOld) {
-  protocol::Extent member;
-  member.note_page({1, 5}, 10, {.epoch = UINT64_MAX});
-  const bool passes = judge_empty_substitute(member) == CopyCheck::Verdict::kSound;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(passes), "passes");
+/// A source of 0.4 sends no date.
+constexpr protocol::SaveDate kNoDate{.epoch = UINT64_MAX};
+
+/// A member that has joined again in epoch 10, and had taken writes up to that one before epoch 7.
+protocol::Extent rejoined_with(std::uint64_t newest) {
+  return {.since = 10,
+          .through = {1, newest},
+          .last_saved = {1, 4},
+          .saved_in = 6,
+          .written_in = 6,
+          .earlier_newest = {1, newest}};
+}
+
+constexpr std::array kVerdictsByNewest{std::pair(5U, CopyCheck::Verdict::kSound),
+                                       std::pair(4U, CopyCheck::Verdict::kOld)};
+
+TEST(SubstitutesCheck, AnUndatedWatermarkCountsOnlyIfNoOtherSpanHasItsWrite) {
+  for (const auto& [newest, verdict] : kVerdictsByNewest) {
+    protocol::Extent member = rejoined_with(newest);
+    member.note_page({1, 5}, 10, kNoDate);
+    EXPECT_EQ(judge_empty_substitute(member), verdict);
+  }
+}
+
+TEST(SubstitutesCheck, SoDoesAWatermarkForAWriteInTheSourcesTail) {
+  for (const auto& [newest, verdict] : kVerdictsByNewest) {
+    protocol::Extent member = rejoined_with(newest);
+    member.note_page({1, 4}, 10, {6, protocol::Version{1, 4}, true});
+    member.note_watermark({1, 5}, 10);
+    EXPECT_EQ(judge_empty_substitute(member), verdict);
+  }
+}
+
+/// The check of that substitute, when a second came after it, and then the member.
+CopyCheck check_first_of_two_substitutes(const protocol::Extent& of_member) {
+  const protocol::ServerId second = protocol::id_with_disk(0);
+  CopyCheck check({.epoch = 20,
+                   .members = {{1, 13}, {3, 15}},
+                   .ousted = {{1, 0, 7}, {2, 7, 10}, {second, 10, 13}}},
+                  2, {.extent = {.since = 7, .sure_in = 7}}, 19);
+  check.hear(1, {of_member, of_member.last_saved, of_member.through, true});
+  check.waive();
+  return check;
+}
+
+TEST(SubstitutesCheck, AnUndatedWatermarkShowsAnOldDiskThoughAnotherSpanCameAfterIt) {
+  for (const auto& [newest, verdict] : kVerdictsByNewest) {
+    protocol::Extent member{.since = 13};
+    member.note_page({1, 5}, 13, kNoDate);
+    CopyCheck check = check_first_of_two_substitutes(member);
+    EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kOpen);
+    check.hear(protocol::id_with_disk(0), {.extent = {.since = 10}, .newest = {1, newest}});
+    EXPECT_EQ(check.verdict(), verdict);
+  }
+}
+
+TEST(SubstitutesCheck, AnUndatedPageLeavesAKnownDateAlone) {
+  protocol::Extent member{.since = 13};
+  member.note_page({1, 5}, 13, {.epoch = 8, .is_exact = true});
+  member.note_page({1, 5}, 13, kNoDate);
+  EXPECT_EQ(check_first_of_two_substitutes(member).verdict(), CopyCheck::Verdict::kOld);
+}
+
+TEST(SubstitutesCheck, ANewOwnersLevellingDoesNotDateTheLastOwnersWatermark) {
+  protocol::Extent member = rejoined_with(4);
+  member.note_sent(2, 10);
+  member.note_page({1, 5}, 10, {.epoch = 8, .is_exact = true});
+  EXPECT_EQ(judge_empty_substitute(member), CopyCheck::Verdict::kOld);
 }
 
 TEST(SubstitutesCheck, TheSourcesDateDoesNotCoverItsTail) {
@@ -129,16 +195,41 @@ TEST(CopyCheck, WithNoCompleteMemberAFillingOneMergesAnOustedTail) {
   EXPECT_FALSE(compare().wanted_tail(3));
 }
 
-// Idle epochs joined its spans, and it lost power before it saw that it was admitted as complete.
-TEST(CopyCheck, KnownBugADiskThatWasMadeCompleteUnawaresSeemsOld) {
+constexpr protocol::ServerId kRejoined = protocol::id_with_disk(0);
+
+/// The verdict of `accept-loss` on a disk that has joined again in epoch 9, and heard no more.
+CopyCheck::Verdict judge_unaware_disk(protocol::Shard shard) {
   protocol::CopyState own = state_with(5, 5);
-  own.extent.since = own.extent.sure_in = 14;
-  CopyCheck check({.epoch = 20, .members = {{1}, {2, 15}}, .ousted = {{1, 0, 15}, {2, 9, 15}}}, 1,
-                  own, 20);
-  check.hear(2, state_with(5, 5));
+  own.extent.since = own.extent.sure_in = 9;
+  shard.epoch = 20;
+  CopyCheck check(shard, kRejoined, own, 20);
+  check.hear(1, state_with(5, 5));
+  check.hear(3, {});
   check.waive();
-  const bool passes = check.verdict() == CopyCheck::Verdict::kSound;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(passes), "passes");
+  return check.verdict();
+}
+
+TEST(CopyCheck, ADiskFromBeforeTheEndOfItsFillIsOld) {
+  EXPECT_EQ(judge_unaware_disk({.members = {{1}, {kRejoined}}}), CopyCheck::Verdict::kOld);
+  EXPECT_EQ(judge_unaware_disk({.members = {{1}, {kRejoined, 5}}, .ousted = {{kRejoined, 0, 5}}}),
+            CopyCheck::Verdict::kOld);
+}
+
+TEST(CopyCheck, ADiskPassesThoughItsSourcesSpansWereJoinedAfterItsFill) {
+  protocol::Shard shard{.members = {{kRejoined, 12, 1}, {3, 12}},
+                        .ousted = {{1, 0, 5}, {1, 9, 12}}};
+  const protocol::Epoch recorded = shard.reach_with_source(shard.members[0]);
+  coordinator::bridge_idle_epochs(shard, 5, 15);
+  coordinator::finish_fill(shard, kRejoined, 12, 1, 15, recorded);
+  EXPECT_EQ(coordinator::held_since(shard, shard.members[0]), 0U);
+  EXPECT_EQ(judge_unaware_disk(shard), CopyCheck::Verdict::kSound);
+}
+
+TEST(CopyCheck, ALentSpanThatIdleEpochsLengthenedIsNoForgottenFill) {
+  EXPECT_EQ(judge_rejoined_disk({.epoch = 20,
+                                 .members = {{1, 15}, {3, 20}},
+                                 .ousted = {{1, 13, 17}, {1, 13, 17}, {2, 0, 17}}}),
+            CopyCheck::Verdict::kSound);
 }
 
 }  // namespace

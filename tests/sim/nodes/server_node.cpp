@@ -200,6 +200,11 @@ bool ServerNode::holds(protocol::HeapId heap, protocol::ShardIndex shard) {
   return copy && copy->shard(shard).held() != nullptr;
 }
 
+protocol::Extent ServerNode::extent(protocol::HeapId heap, protocol::ShardIndex shard) {
+  return holds(heap, shard) ? holdings_.find(heap)->shard(shard).state().extent
+                            : protocol::Extent{};
+}
+
 std::uint64_t ServerNode::shard_bytes(protocol::HeapId heap, protocol::ShardIndex shard) {
   return holds(heap, shard) ? holdings_.find(heap)->shard(shard).bytes() : 0;
 }

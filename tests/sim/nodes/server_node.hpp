@@ -43,6 +43,7 @@ class ServerNode final : public Process, private server::Outputs {
   /// Puts off scans, agent calls and other long requests.
   void keep_busy(Duration duration) { busy_until_ = world().now() + duration; }
   bool holds(protocol::HeapId heap, protocol::ShardIndex shard);
+  protocol::Extent extent(protocol::HeapId heap, protocol::ShardIndex shard);
   std::uint64_t shard_bytes(protocol::HeapId heap, protocol::ShardIndex shard);
   protocol::Balance balance() { return holdings_.ledger().server_balance(); }
   std::uint64_t repaired_bytes() const {
