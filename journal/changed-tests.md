@@ -380,3 +380,7 @@ A second reader agreed that the test was wrong, and that it is as strict.
 ## A substitute that can never pass
 
 `CorruptTailOnDisks.KnownBugAnUncheckedSubstituteIsNotWaitedFor` asked for [a value that could be stale](bugs/unchecked-substitute-is-not-waited-for.md#what-no-fix-can-reach). Its history is now `IsDataLostIfTheSubstitutesDiskMayBeOld`, and three new tests require the value where the substitute can pass. The model's excuse for that case now also covers a holder whose disk has nothing of the shard, which is looser. Both await a second reader.
+
+## Disks that seemed old
+
+Both `KnownBug` tests of `copy_check_test.cpp` built a state that an old disk gives too, so passing it could give old values. `KnownBugADiskThatWasMadeCompleteUnawaresSeemsOld` is now `UnawareDisk.*`, where the real leader makes the record, and `ADiskFromBeforeTheEndOfItsFillIsOld`. `KnownBugAnUndatedWatermarkMakesAnUnusedDiskSeemOld` is now `AnUndatedWatermarkCountsOnlyIfNoOtherSpanHasItsWrite`, whose member remembers its earlier span, and which requires both verdicts. These await a second reader.

@@ -54,9 +54,36 @@ Idle epochs can join a member's spans, and the leader then makes it complete wit
 
 **Test.** `CatchUp.ADiskPassesThoughItNeverHeardThatItsSpansWereJoined`. The seed, `2103495 --disks --clones --absences`, passes on the commit before the fix too, and so proves nothing.
 
-## Still open
+## Four more ways to be made complete unawares
 
-`oust` admits a server as complete if its ousted spans are joined, and `Repairer::note_idle` completes a member that joined before anything was saved. Neither waits for the server.
-That was found by reading, and no run has shown it. `CopyCheck.KnownBugADiskThatWasMadeCompleteUnawaresSeemsOld` shows the verdict on such a disk.
+Reading found that `oust`, `Repairer::note_idle`, the release of a copy and `finish_fill` could each move a span's start to where its disk had never heard of.
 
-A watermark with no date can still make an unused substitute seem old (`SubstitutesCheck.KnownBugAnUndatedWatermarkMakesAnUnusedDiskSeemOld`).
+**Fix.** One rule: a disk's last span starts on record no earlier than the disk has put it. The simulator checks that at every record.
+
+| Path | Now |
+|---|---|
+| Admitted with its spans joined | It is a member from its last span's start, and is completed in the usual way. |
+| Released with its spans joined | Each span keeps its start. |
+| Its source's spans were joined after its fill | It reports how far the fill took it (`span_note.hpp`). The rest becomes an ousted span of its own. |
+| It joined before anything was saved | The first owner's first watermark tells the disk so, with the first write. |
+
+A lent span and the membership that it came from have the same start, which defeated the fix for lengthened spans above. A doubt now ends at the first later start.
+
+**Ruled out on reading.** Crediting a fill with less would lose a shard whose source then died. Making `note_idle` wait would leave a lost shard with no complete member, and so uneven.
+The check cannot tell by itself: such a disk is the same as an old picture of one in the middle of a fill.
+
+**Test.** `UnawareDisk.*`, `CopyCheck.ADiskPassesThoughItsSourcesSpansWereJoinedAfterItsFill`, `CopyCheck.ADiskFromBeforeTheEndOfItsFillIsOld`, `CopyCheck.ALentSpan*`.
+
+## A bound was taken for a date
+
+A watermark from a source of 0.4, or for a write in the source's tail, has only an upper bound for its date. Inside a sound disk's span, the bound lost the shard. Beyond an old disk's span, it hid the old disk.
+`note_page` also replaced a known date by a bound, and dated the last owner's watermark by the next owner's levelling.
+
+**Fix.** The extent says whether its date is exact. If not, `accept-loss` asks who has the write. The holders that are left cover every epoch, so one of their spans has each saved write.
+If no other span has it, the disk is old. A copy keeps the newest write of its earlier spans, so that what it has pulled since does not count.
+
+Simply passing a disk when the date is unknown would have given old values where the shard was rightly lost before.
+
+**Test.** `SubstitutesCheck.*`. With every page's date removed, `CatchUp.AcceptingALossKeepsASubstituteThatWasSentNothing` fails under the old rule and passes under this one.
+
+**Limit.** A running holder of 0.4 answers no comparison. If only its span could have the write, the disk stays unchecked and keeps its data, as it does beside a twin of 0.4.
