@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <new>
 #include <utility>
 
 #include "base/pause_point.hpp"
@@ -382,7 +383,7 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
   for (Start& start : starts) {
     if (start.fetch == nullptr) continue;
     claim_slot(space, start, now);
-    if (start.outcome == Outcome::kPresent) continue;
+    if (start.outcome == Outcome::kPresent || start.fetch == nullptr) continue;
     ++claimed;
     if (store_.evicted.rules_out(store_.record_of(space.index()), start.fetch->hash) &&
         !heap_.outbox().has_failed()) {
@@ -414,7 +415,8 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
 }
 
 [[gnu::always_inline]] inline void Fetcher::claim_slot(CoreSpace& space, Start& start,
-                                                       Instant now) {
+                                                       Instant now) try {
+  pause_point("fetch.claiming");
   Fetch& fetch = *start.fetch;
   const std::uint64_t content = engine_.fetches().content_of(fetch);
   start.generation = fetch.end.generation();
@@ -447,6 +449,10 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
     start.outcome = Outcome::kPresent;
     return;
   }
+} catch (const std::bad_alloc&) {
+  // The index could not grow. Those that have their slots must still be sent.
+  std::exchange(start.fetch, nullptr)->release();
+  start.outcome = Outcome::kNoFetchFree;
 }
 
 bool Fetcher::insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint64_t hash) {
