@@ -94,6 +94,7 @@ struct Stored<T> : detail::ShowsOwningFields<T> {
     } else {
       FieldCodec<T>::encode(value, scratch);
     }
+    detail::check_for_unlisted_fields(value, scratch);
     return scratch;
   }
   static void check(std::string_view /*bytes*/) {}

@@ -4,8 +4,11 @@
 #include <algorithm>
 #include <bit>
 #include <cstddef>
+#include <cstdint>
 #include <ranges>
+#include <string_view>
 #include <type_traits>
+#include <typeinfo>
 
 #include "farheap/storable.hpp"
 
@@ -77,6 +80,53 @@ consteval bool hides_owning_field() {
     }
   }
   return false;
+}
+
+/// What a type says of owning fields in memory that its classes allocate, where no compiler looks.
+/// Of two parts' answers, the later one here holds for the whole.
+enum class Unlisted : std::uint8_t { kNone, kPossible, kAllowed };
+
+template <class T, class... Outer>
+consteval Unlisted unlisted_fields() {
+  if constexpr (!MayHaveParts<T> || (std::is_same_v<T, Outer> || ...)) {
+    return Unlisted::kNone;
+  } else if constexpr (LeavesOwnedToCollect<T>) {
+    return Unlisted::kAllowed;
+  } else {
+    Unlisted found = Unlisted::kNone;
+    if constexpr (HasOwnCodec<T>) {
+      if (may_hold_far_pointers<T>()) found = Unlisted::kPossible;
+    }
+    if constexpr (kFormOf<T> != Form::kWhole) {
+      const Unlisted in_parts = []<class... Types>(TypeList<Types...>) {
+        return std::max(
+            {Unlisted::kNone, unlisted_fields<std::remove_cv_t<Types>, T, Outer...>()...});
+      }(PartsOf<T>{});
+      found = std::max(found, in_parts);
+    }
+    return ListsOwned<T> && found == Unlisted::kPossible ? Unlisted::kNone : found;
+  }
+}
+
+/// Throws `UsageError` if a value's bytes have a field that is yet to hand over its claim.
+void refuse_unlisted_fields(std::string_view bytes, const std::type_info& type);
+
+/// owning_fields.hpp defines it, and comes with the fields.
+template <class T, class Visit>
+void for_each_owning_field(const T& value, const Visit& visit);
+
+/// A store takes the tickets of all listed fields before it encodes, so any that is left is hidden.
+template <class T>
+void check_for_unlisted_fields([[maybe_unused]] const T& value,
+                               [[maybe_unused]] std::string_view bytes) {
+  if constexpr (unlisted_fields<T>() == Unlisted::kPossible) {
+    bool is_only_copied = false;
+    if constexpr (HoldsClaims<T>) {
+      for_each_owning_field(
+          value, [&](const auto& field) { is_only_copied |= *field.content != field.claim.id; });
+    }
+    if (!is_only_copied) refuse_unlisted_fields(bytes, typeid(T));
+  }
 }
 
 /// A base of each `Stored`.
