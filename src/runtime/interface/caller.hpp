@@ -53,7 +53,8 @@ class Caller {
     add_unshared(writes_begun_, ~0U);
     if (reasons_to_look_.load(std::memory_order_relaxed) != 0) run_due_actions();
   }
-  /// Runs `action` when the last of the present write pins ends, on the thread that ends it.
+  /// Runs `action` once the present write pins have ended, on a thread that ends a write. Later
+  /// write guards may be open then, but no other write is.
   virtual void after_writes(std::function<void()> action) = 0;
   /// Other threads may add such actions only between these two.
   void expect_actions() { ++reasons_to_look_; }
