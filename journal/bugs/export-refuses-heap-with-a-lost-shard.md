@@ -15,3 +15,10 @@ Leaving the lost shards out would turn `DataLost` into wrong answers in the impo
 
 A fix would export the settings and roots from their mirrors, mark every object as never to be freed by its owners, and keep only the kinds of
 container that can do without some keys. That was not tried.
+
+Two more ways were weighed by reading:
+
+| Way | Why not |
+|---|---|
+| The import records the original's ID and lost shards, and a key that is absent and hashes into one throws `DataLost` | It is sound, and the way to go. But scans, counts, agents and later copies need the same rule, both formats change, and 26 files take a loss to be a set of this heap's own shards. |
+| Import under the original's ID, with the same shards lost | Servers hash with the ID, and the pool relies on never using one again. |

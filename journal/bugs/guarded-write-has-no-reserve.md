@@ -8,6 +8,7 @@ after 450 ms, and the old value stays. 0.4.0 promised an overdraft of 4 MiB.
 **Cause.** A [reserve](../paid-writes.md#guarded-writes) replaced the overdraft, which could stop a pool's saves. A server sells the full reserve only from an eighth of its spare room,
 and a heap goes without for a minute after a recall.
 
-**Why it stays open.** Full reserves for all would let idle heaps fill a small pool.
+**Why it stays open.** Full reserves for all would let idle heaps fill a small pool. Readers could be shown the old value while an `update` waits, but a waiting writer could not.
+To accept the write unpaid, and keep it out of the stream until credit comes, would let a refusal stop every later flush.
 
 **Test.** `LargeOverdraft.KnownBugIsNotGivenByASmallPoolThatHasRoom`.

@@ -20,3 +20,5 @@ another container throws `BudgetExceeded`, and those that are open go on working
 |---|---|
 | Free the state once no handle is left | A sequence's iterators, references and scans point to it and hold no handle, and 0.3.0 lets them outlast the handles. Nothing tells when the last has gone. The other three kinds could be freed after a barrier. |
 | Charge it to the budget | A program with no cap and a small budget, which works now, would start to throw. |
+| Free it, and have an iterator's lifeline bring it back | A lifeline is checked and not counted, so the state could go in the midst of another thread's access. Counting would slow each element's read. |
+| Make a cache's 256 slots for pending puts only as they are needed | That is about 25 KB of the 35. It moves the bound, and does not remove it. |

@@ -36,3 +36,5 @@ of one object, and now has 20 objects. Its stored and unstored fields had equal 
 
 **What stays misuse.** A store must accept a repeating ticket, so it cannot always refuse a spent copy, and a refused temporary counts as stored and dropped.
 Nor can an `Owned` notice that its own field was replaced by a spent copy with the same bytes.
+
+**Why the leak stays open.** A field with a repeating ticket has the same bytes as a spent copy, and freeing for both frees live objects. Only a field that is not trivially copyable could tell them apart.

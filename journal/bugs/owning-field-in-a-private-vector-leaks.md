@@ -7,8 +7,15 @@ Nothing is lost: `Heap::collect` frees those, and keeps the ones that a stored v
 
 **Cause.** The compiler finds a hidden field by the class's layout, and a vector's elements are not in that.
 
-**Fix.** None. Give the class `for_each_owned`.
+**Fix.** Storing such a value throws `UsageError`, and its fields keep their claims. A store takes the tickets of all listed fields before it encodes,
+so a good ticket in the encoded bytes belongs to a hidden one. Values that 0.4 stored have no good ticket, and are read and rewritten as before.
 
-**Test.** `UnstoredFieldsTest.KnownBugOneInAPrivateVectorIsFreedOnlyByCollect`.
+**Test.** `UnstoredFieldsTest.OneInAPrivateVector*`.
 
-**Rejected.** To refuse every class with a `Codec` and private members would refuse nearly every use of a `Codec`.
+**Cost.** A program that relied on `Heap::collect` must now say `kLeavesOwnedToCollect`. Each encoding of a type that could hide a field is searched with `memmem`,
+once for each heap in which the process has made one. That was not timed. Other types pay nothing. A `Codec` that scrambles a field's bytes hides it from this, as it does from `Heap::collect`.
+
+| Rejected | Why |
+|---|---|
+| Refuse every class with a `Codec` and private members | That is nearly every use of a `Codec`. |
+| Adopt the fields that are found | The bytes do not give an object's type, so what it owns would leak. A program that stores copies in several places would have live objects freed. |
