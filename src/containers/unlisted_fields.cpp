@@ -6,10 +6,10 @@
 #include <string_view>
 #include <typeinfo>
 
+#include "base/demangled.hpp"
 #include "containers/loose_claims.hpp"
 #include "farheap/detail/owning_types.hpp"
 #include "farheap/errors.hpp"
-#include "runtime/types/layout.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -34,7 +34,7 @@ void refuse_unlisted_fields(std::string_view bytes, const std::type_info& type) 
   throw UsageError(fmt::format(
       "a class in {} hides an owning field, whose object would never be freed; list its fields "
       "with `void for_each_owned(auto visit) const {{ visit(fields_); }}`",
-      runtime::demangled(type.name())));
+      demangled(type.name())));
 }
 
 }  // namespace farheap::detail

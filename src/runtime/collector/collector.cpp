@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/demangled.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/catalog/lost_keys.hpp"

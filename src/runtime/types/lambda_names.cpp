@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "runtime/types/layout.hpp"
+#include "base/demangled.hpp"
 
 namespace farheap::runtime {
 namespace {

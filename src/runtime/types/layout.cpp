@@ -3,14 +3,12 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <cxxabi.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
-#include <cstdlib>
-#include <memory>
 
+#include "base/demangled.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/field_codec.hpp"
 
@@ -102,12 +100,6 @@ Layout::Type parse_layout_line(const std::string& line) {
 }
 
 }  // namespace
-
-std::string demangled(const std::string& mangled) {
-  const std::unique_ptr<char, decltype(&std::free)> plain(
-      abi::__cxa_demangle(mangled.c_str(), nullptr, nullptr, nullptr), &std::free);
-  return plain ? plain.get() : mangled;
-}
 
 Layout::Layout(Shape::Maker root) {
   std::vector<Shape::Maker> makers{root};
@@ -234,5 +226,5 @@ std::string Layout::spell(std::size_t type, int depth) const {
 void farheap::detail::throw_undecodable(const std::type_info& type) {
   throw TypeMismatch(
       fmt::format("a far object does not hold a {}; use the type and the Codec that made it",
-                  runtime::demangled(type.name())));
+                  demangled(type.name())));
 }

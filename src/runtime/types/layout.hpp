@@ -17,9 +17,6 @@ namespace farheap::runtime {
 /// Whether two classes may be taken for the same although their names differ.
 enum class Renaming : bool { kRefused, kAllowed };
 
-/// The name as the program spells it.
-std::string demangled(const std::string& mangled);
-
 class Layout {
  public:
   using Kind = detail::Shape::Kind;

@@ -7,6 +7,7 @@
 #include <set>
 #include <tuple>
 
+#include "base/demangled.hpp"
 #include "runtime/types/lambda_names.hpp"
 #include "runtime/types/layout.hpp"
 
