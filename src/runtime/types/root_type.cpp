@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/demangled.hpp"
 #include "runtime/types/lambda_names.hpp"
 
 namespace farheap::runtime {
