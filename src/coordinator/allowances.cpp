@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/packing.hpp"
+#include "protocol/heap_allowance.hpp"
+
 namespace farheap::coordinator {
 namespace {
 
@@ -72,12 +75,16 @@ void Allowances::run() {
 
 // Those bytes now lie on another server, so the leaver must not sell the room that they leave.
 void Allowances::follow_drops() {
-  for (const auto& [id, by_tenant] : std::exchange(pool_.dropping, {})) {
+  for (const auto& [id, by_heap] : std::exchange(pool_.dropping, {})) {
     std::uint64_t bytes = 0;
-    for (const auto& [tenant, tenants_bytes] : by_tenant) {
-      bytes += tenants_bytes;
-      const auto ration = tenant_rations_.find(tenant);
-      if (ration != tenant_rations_.end()) ration->second.lower(id, tenants_bytes);
+    for (const auto& [heap_id, heaps_bytes] : by_heap) {
+      bytes += heaps_bytes;
+      const Heap* heap = pool_.catalog.find(heap_id);
+      if (heap == nullptr) continue;
+      for (const Scope& scope : scopes_of(*heap)) {
+        if (const auto cap = caps_.find(scope); cap != caps_.end())
+          cap->second.ration.lower(id, heaps_bytes);
+      }
     }
     Server& leaver = pool_.roster.at(id);
     leaver.assigned.outgoing_bytes = excess(leaver.assigned.outgoing_bytes, bytes);
@@ -100,7 +107,7 @@ void Allowances::tick() {
     return server == nullptr || !server->up();
   });
   divide_pool();
-  divide_quotas();
+  divide_caps();
   for (const auto& [id, server] : pool_.roster.servers()) {
     if (server.audible) send_allowance(server);
   }
@@ -123,45 +130,65 @@ void Allowances::divide_pool() {
                              pending.incoming + unsold + space_.used_bytes + space_.credit_bytes);
 }
 
-void Allowances::divide_quotas() {
-  const auto& quotas = pool_.catalog.quotas();
-  std::erase_if(tenant_rations_, [&](const auto& entry) { return !quotas.contains(entry.first); });
-  tenants_most_spare_bytes_.clear();
-  std::map<std::string_view, PendingBytes> pending;
-  std::map<std::string_view, std::map<ServerId, std::uint64_t>> releases;
+void Allowances::revise_caps() {
+  if (pool_.now >= packing_due_at_) {
+    packing_limits_ = packing_limits(pool_);
+    packing_due_at_ = pool_.now + (kInterval / 2);
+  }
+  std::map<Scope, Cap> earlier = std::exchange(caps_, {});
+  const auto keep = [&](const Scope& scope, std::uint64_t bytes) {
+    caps_.insert(earlier.extract(scope));
+    caps_[scope].bytes = bytes;
+  };
+  for (const auto& [tenant, quota] : pool_.catalog.quotas()) keep(tenant, quota);
+  for (const auto& [heap, bytes] : packing_limits_) {
+    if (bytes < space_.limit_bytes()) keep(heap, bytes);
+  }
+}
+
+void Allowances::divide_caps() {
+  revise_caps();
+  std::map<Scope, PendingBytes> pending;
+  std::map<Scope, std::map<ServerId, std::uint64_t>> releases;
   for (const HeapId id : pool_.unsettled) {
     const Heap* heap = pool_.catalog.find(id);
-    if (heap != nullptr && quotas.contains(heap->record.tenant)) {
-      add_pending(pool_, *heap, pending[heap->record.tenant]);
-      add_released(pool_, *heap, releases[heap->record.tenant]);
+    if (heap == nullptr) continue;
+    for (const Scope& scope : scopes_of(*heap)) {
+      if (!caps_.contains(scope)) continue;
+      add_pending(pool_, *heap, pending[scope]);
+      add_released(pool_, *heap, releases[scope]);
     }
   }
-  for (const auto& [tenant, quota] : quotas) {
+  for (auto& [scope, cap] : caps_) {
     std::vector<Ration::Demand> demands;
     std::uint64_t committed = 0;
     std::uint64_t dropped = 0;
     for (const auto& [id, account] : accounts_) {
-      const auto found = account.tenants.find(tenant);
-      if (found == account.tenants.end()) continue;
+      const Usage* usage = account.find(scope);
+      if (usage == nullptr) continue;
       // A limit that covered a copy which has gone since the last report would sell its room.
-      const std::uint64_t released = pool_.now < account.dropping_until ? releases[tenant][id] : 0;
-      const std::uint64_t kept = excess(found->second.committed_bytes, released);
-      committed += found->second.committed_bytes;
-      dropped += found->second.committed_bytes - kept;
-      demands.push_back({id, kept, quota});
+      const std::uint64_t released = pool_.now < account.dropping_until ? releases[scope][id] : 0;
+      const std::uint64_t kept = excess(usage->committed_bytes, released);
+      committed += usage->committed_bytes;
+      dropped += usage->committed_bytes - kept;
+      demands.push_back({id, kept, cap.bytes});
     }
-    const std::uint64_t most = quota + std::min(pending[tenant].outgoing, UINT64_MAX - quota);
-    tenant_rations_[tenant].divide(excess(most, pending[tenant].incoming + dropped), demands,
-                                   pool_.now);
-    tenants_most_spare_bytes_[tenant] =
-        excess(most, pending[tenant].incoming - pending[tenant].guessed + committed);
+    const PendingBytes& change = pending[scope];
+    const std::uint64_t most = cap.bytes + std::min(change.outgoing, UINT64_MAX - cap.bytes);
+    cap.ration.divide(excess(most, change.incoming + dropped), demands, pool_.now);
+    cap.most_spare_bytes = excess(most, change.incoming - change.guessed + committed);
   }
 }
 
 void Allowances::send_allowance(const Server& server) {
   protocol::Allowance allowance{pool_ration_.limit(server.id())};
-  for (const auto& [tenant, ration] : tenant_rations_) {
-    allowance.tenants.push_back({tenant, ration.limit(server.id())});
+  for (const auto& [scope, cap] : caps_) {
+    const std::uint64_t limit = cap.ration.limit(server.id());
+    if (const auto* tenant = std::get_if<std::string>(&scope)) {
+      allowance.tenants.push_back({*tenant, limit});
+    } else if (accounts_[server.id()].find(scope) != nullptr) {
+      allowance.tenants.push_back({protocol::allowance_name(std::get<HeapId>(scope)), limit});
+    }
   }
   accounts_[server.id()].left_bytes = excess(allowance.limit_bytes, server.committed_bytes());
   std::optional<protocol::Allowance>& sent = accounts_[server.id()].sent;
@@ -207,22 +234,22 @@ Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std:
     return spare_bytes / copies < bytes || spare_bytes / 2 < budget / 256;
   };
   const std::uint64_t own_credit = pool_.heap_credit(heap);
-  const std::string& tenant = heap.record.tenant;
-  const auto quota = pool_.catalog.quotas().find(tenant);
-  if (quota != pool_.catalog.quotas().end()) {
-    if (!tenant_rations_.contains(tenant)) divide_quotas();
-    Ration& ration = tenant_rations_[tenant];
-    if (exhausted(ration.spare_bytes(), quota->second)) {
-      const Usage usage = usage_of(tenant);
-      if (worth_recalling(usage.credit_bytes, quota->second)) recall_.from_tenant(tenant);
-      if (!exhausted(tenants_most_spare_bytes_[tenant], quota->second)) return {.uncounted = true};
-      return {fmt::format("tenant '{}' has used {} of its quota of {} bytes, counting both copies; "
-                          "free some objects, or raise the quota",
-                          tenant, usage.committed_bytes, quota->second),
-              worth_recalling(excess(usage.credit_bytes, own_credit), quota->second)};
+  const auto obstacle_in = [&](const Scope& scope) -> std::optional<Obstacle> {
+    const auto found = caps_.find(scope);
+    if (found == caps_.end()) return std::nullopt;
+    Cap& cap = found->second;
+    if (!exhausted(cap.ration.spare_bytes(), cap.bytes)) {
+      cap.ration.want(server.id(), bytes, pool_.now);
+      return std::nullopt;
     }
-    ration.want(server.id(), bytes, pool_.now);
-  }
+    const std::uint64_t credit = usage_of(scope).credit_bytes;
+    if (worth_recalling(credit, cap.bytes)) recall_.from_tenant(heap.record.tenant);
+    if (!exhausted(cap.most_spare_bytes, cap.bytes)) return Obstacle{.uncounted = true};
+    return Obstacle{describe_full(scope), worth_recalling(excess(credit, own_credit), cap.bytes)};
+  };
+  const std::string& tenant = heap.record.tenant;
+  if (pool_.catalog.quotas().contains(tenant) != caps_.contains(tenant)) divide_caps();
+  if (auto quota = obstacle_in(tenant)) return *std::move(quota);
   const std::uint64_t budget = space_.limit_bytes();
   if (exhausted(pool_ration_.spare_bytes(), budget)) {
     if (std::ranges::any_of(pool_.roster.servers(), is_unheard)) return {.uncounted = true};
@@ -233,6 +260,10 @@ Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std:
                         "free some objects, or add a server",
                         space_.used_bytes + space_.credit_bytes, budget),
             worth_recalling(excess(space_.credit_bytes, moving_ ? 0 : own_credit), budget)};
+  }
+  if (auto packing = obstacle_in(heap.id())) {
+    if (std::ranges::any_of(pool_.roster.servers(), is_unheard)) return {.uncounted = true};
+    return *std::move(packing);
   }
   if (room_on(server) < bytes) {
     const protocol::HeapReport* own = server.report_on(heap.id());
@@ -252,13 +283,37 @@ Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std:
   return {};
 }
 
-Allowances::Usage Allowances::usage_of(const std::string& tenant) const {
+std::string Allowances::describe_full(const Scope& scope) const {
+  const std::uint64_t used = usage_of(scope).committed_bytes;
+  if (const auto* tenant = std::get_if<std::string>(&scope)) {
+    return fmt::format(
+        "tenant '{}' has used {} of its quota of {} bytes, counting both copies; free some "
+        "objects, or raise the quota",
+        *tenant, used, pool_.catalog.quotas().at(*tenant));
+  }
+  return fmt::format(
+      "the heap has used {} of the {} bytes at which a repair still finds room for its shards; "
+      "free "
+      "some objects, add a server, or use a heap with more shards",
+      used, caps_.at(scope).bytes);
+}
+
+const Allowances::Usage* Allowances::Account::find(const Scope& scope) const {
+  if (const auto* tenant = std::get_if<std::string>(&scope)) {
+    const auto found = tenants.find(*tenant);
+    return found != tenants.end() ? &found->second : nullptr;
+  }
+  const auto found = heaps.find(std::get<HeapId>(scope));
+  return found != heaps.end() ? &found->second.second : nullptr;
+}
+
+Allowances::Usage Allowances::usage_of(const Scope& scope) const {
   Usage sum;
   for (const auto& [id, account] : accounts_) {
-    const auto found = account.tenants.find(tenant);
-    if (found == account.tenants.end()) continue;
-    sum.committed_bytes += found->second.committed_bytes;
-    sum.credit_bytes += found->second.credit_bytes;
+    const Usage* usage = account.find(scope);
+    if (usage == nullptr) continue;
+    sum.committed_bytes += usage->committed_bytes;
+    sum.credit_bytes += usage->credit_bytes;
   }
   return sum;
 }

@@ -2,10 +2,13 @@
 // loss of any one server, and each tenant keeps within its quota.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <unordered_map>
+#include <variant>
 
 #include "coordinator/balancer.hpp"
 #include "coordinator/pool.hpp"
@@ -48,6 +51,16 @@ class Allowances {
     std::uint64_t credit_bytes = 0;
   };
 
+  /// A tenant or a heap.
+  using Scope = std::variant<std::string, HeapId>;
+
+  /// A tenant's quota, or the limit of a heap with large shards.
+  struct Cap {
+    std::uint64_t bytes = 0;
+    std::uint64_t most_spare_bytes = 0;  // If the shards of unknown size were empty.
+    Ration ration;
+  };
+
   struct Obstacle {
     std::string reason;      // Empty if room can be made.
     bool recalling = false;  // Credit that other heaps give back may yet remove it.
@@ -60,12 +73,19 @@ class Allowances {
     std::optional<protocol::Allowance> sent;
     std::uint64_t left_bytes = 0;  // Of the allowance, at the last round.
     Instant dropping_until;        // Till then, its released copies are taken to be gone.
+
+    const Usage* find(const Scope& scope) const;
   };
 
   void divide_pool();
-  void divide_quotas();
+  static std::array<Scope, 2> scopes_of(const Heap& heap) {
+    return {heap.record.tenant, heap.id()};
+  }
+  void revise_caps();
+  void divide_caps();
+  std::string describe_full(const Scope& scope) const;
   void send_allowance(const Server& server);
-  Usage usage_of(const std::string& tenant) const;
+  Usage usage_of(const Scope& scope) const;
   Obstacle obstacle(const Heap& heap, Server& server, std::uint64_t bytes);
 
   Pool& pool_;
@@ -75,12 +95,13 @@ class Allowances {
   Space space_;  // As of the last round.
   /// What would be spare if the shards of unknown size were empty.
   std::uint64_t most_spare_bytes_ = 0;
-  std::map<std::string, std::uint64_t> tenants_most_spare_bytes_;
   /// Copies that still count as used, because the order to drop them is waiting for etcd.
   std::uint64_t undropped_bytes_ = 0;
   bool moving_ = false;  // Some credit is then held on three members, and will come back by itself.
   Ration pool_ration_;
-  std::map<std::string, Ration> tenant_rations_;
+  std::map<Scope, Cap> caps_;
+  std::map<HeapId, std::uint64_t> packing_limits_;
+  Instant packing_due_at_;
   Streak removal_;
   bool joined_ = false;
   Instant due_at_;

@@ -49,8 +49,8 @@ struct Pool {
   Streak stranded;
   /// The same for a member that is down, alone.
   Streak repair_stranded;
-  /// The bytes that servers are about to drop of each tenant's, as moves and repairs end.
-  std::map<ServerId, std::map<std::string, std::uint64_t>> dropping;
+  /// The bytes that servers are about to drop of each heap's, as moves and repairs end.
+  std::map<ServerId, std::map<HeapId, std::uint64_t>> dropping;
 
   /// The last answer of `two_copies_bytes()`, and when it was worked out.
   std::pair<std::uint64_t, Instant> two_copies;
@@ -64,7 +64,7 @@ struct Pool {
 
   /// The server is about to drop its copy, and the owner to return the credit that it holds for it.
   void note_drop(ServerId server, const Heap& heap, ShardIndex index) {
-    dropping[server][heap.record.tenant] += held_on(server, heap, index);
+    dropping[server][heap.id()] += held_on(server, heap, index);
   }
   /// The server's copy of the shard, and its share of the owner's credit there.
   std::uint64_t held_on(ServerId server, const Heap& heap, ShardIndex index) const {

@@ -17,7 +17,7 @@ HeapCopy::HeapCopy(Store& store, Ledger& ledger, const protocol::HeapRecord& fir
       ledger_(ledger),
       store_(store),
       charge_(store.budget().charge_lasting(bare_bytes(first.shards.size()))),
-      account_(ledger.open(first.tenant)),
+      account_(ledger.open(first.tenant, first.heap)),
       record_(std::make_shared<protocol::HeapRecord>()),
       record_checksum_(crc32c(protocol::encode(*record_))),
       notice_checksum_(crc32c(protocol::encode(save_notice_))) {

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/check.hpp"
+#include "protocol/heap_allowance.hpp"
 
 namespace farheap::server {
 namespace {
@@ -29,9 +30,9 @@ protocol::Balance balance_of(const Ledger::Totals& totals) {
 Ledger::Ledger(Store& store, std::uint64_t capacity_bytes)
     : store_(store), capacity_bytes_(capped(capacity_bytes)), limit_bytes_(capacity_bytes_) {}
 
-Ledger::Account Ledger::open(const std::string& tenant) {
+Ledger::Account Ledger::open(const std::string& tenant, protocol::HeapId heap) {
   const std::lock_guard hold(lock_);
-  return {.tenant_totals = &tenant_totals_[tenant], .tenant = tenant};
+  return {.tenant_totals = &tenant_totals_[tenant], .tenant = tenant, .heap = heap};
 }
 
 void Ledger::allow(const protocol::Allowance& allowance) {
@@ -42,6 +43,7 @@ void Ledger::allow(const protocol::Allowance& allowance) {
 }
 
 protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& request) {
+  const std::string heap_name = protocol::allowance_name(account.heap);
   const std::lock_guard hold(lock_);
   const std::int64_t held = account.totals.credit_bytes;
   const std::int64_t needed = capped(request.needed_bytes);
@@ -61,6 +63,8 @@ protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& r
     if (quota_room < room) others_credit = tenant.credit_bytes - held;
     room = std::min(room, quota_room);
   }
+  if (const auto limit = tenant_limits_.find(heap_name); limit != tenant_limits_.end())
+    room = std::min(room, limit->second - account.totals.used_bytes - held);
   if (room > 0) account.debt_bytes = 0;
   const std::int64_t available = held + room;
   const std::int64_t met = needed <= available ? needed : 0;

@@ -1,7 +1,7 @@
 // Who uses, and who has been promised, how much of the server's space. Thread-safe.
 //
 // All amounts are footprints. Credit is granted only while used bytes plus credit stay within the
-// allowance, for the server and for the tenant.
+// allowance, for the server, the tenant and the heap.
 //
 // Real memory can outgrow the footprints: tails, tombstones, heaps and connections have none. What
 // the server's margin cannot absorb of that is overhead, and counts as used.
@@ -34,6 +34,7 @@ class Ledger {
   struct Account {
     Totals* tenant_totals = nullptr;
     std::string tenant;
+    protocol::HeapId heap = 0;
     Totals totals;
     std::int64_t wanted_bytes = 0;
     /// Growth beyond the credit. Frees repay it first, or a full server would creep ever fuller.
@@ -67,7 +68,7 @@ class Ledger {
   /// repairs leave the room, and the pool moves shards to make it.
   std::atomic<std::int64_t>& refused_bytes() { return refused_bytes_; }
 
-  Account open(const std::string& tenant);
+  Account open(const std::string& tenant, protocol::HeapId heap);
   void allow(const protocol::Allowance& allowance);
 
   protocol::CreditGrant ask(Account& account, const protocol::AskCredit& request);

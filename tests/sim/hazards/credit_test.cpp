@@ -89,13 +89,11 @@ TEST_F(Credit, ALoanThatTheNextJournalTakesOverIsStillReturned) {
   }
 }
 
-// Expected to fail: journal/bugs/whole-shards-do-not-fit-the-repair-headroom.md.
-TEST_F(Credit, KnownBugAFullPoolOfLargeShardsHasNoRoomToRepair) {
+TEST_F(Credit, AFullPoolOfLargeShardsHasRoomToRepair) {
   start({.servers = 4, .shards = 4, .capacity_bytes = kMiB, .rebalance = true});
   ASSERT_EQ(fill(), Outcome::kPoolFull);
   sim.servers[0] = nullptr;
-  const bool repaired = eventually([&] { return sim.healthy(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repaired), "repaired");
+  EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
 }
 
 TEST_F(Credit, ThatOneMemberHasGrantedIsKeptUntilTheOtherHas) {
