@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/units.hpp"
+#include "coordinator/imports.hpp"
 #include "coordinator/packing.hpp"
 #include "protocol/heap_allowance.hpp"
+#include "protocol/unfinished_name.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -25,6 +28,11 @@ constexpr Duration kDroppedWithin = 2s;
 
 bool worth_recalling(std::uint64_t credit_bytes, std::uint64_t budget_bytes) {
   return credit_bytes > budget_bytes / 32;
+}
+
+/// The end of a quota is kept for imports, which have a few more records than their originals.
+std::uint64_t kept_for_imports(std::uint64_t quota) {
+  return std::min<std::uint64_t>(quota / 128, kMiB);
 }
 
 /// A new leader knows of such a server from records alone, and so not of its capacity.
@@ -140,7 +148,8 @@ void Allowances::revise_caps() {
     caps_.insert(earlier.extract(scope));
     caps_[scope].bytes = bytes;
   };
-  for (const auto& [tenant, quota] : pool_.catalog.quotas()) keep(tenant, quota);
+  for (const auto& [tenant, quota] : pool_.catalog.quotas())
+    keep(tenant, is_importing(pool_, tenant) ? quota : quota - kept_for_imports(quota));
   for (const auto& [heap, bytes] : packing_limits_) {
     if (bytes < space_.limit_bytes()) keep(heap, bytes);
   }
@@ -238,14 +247,18 @@ Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std:
     const auto found = caps_.find(scope);
     if (found == caps_.end()) return std::nullopt;
     Cap& cap = found->second;
-    if (!exhausted(cap.ration.spare_bytes(), cap.bytes)) {
+    // An import is worth nothing until it is whole, so it waits for far smaller remainders.
+    const bool is_import = protocol::is_unfinished_name(heap.record.name);
+    const std::uint64_t scale = is_import ? 8 * kept_for_imports(cap.bytes) : cap.bytes;
+    const std::uint64_t credit = usage_of(scope).credit_bytes;
+    if (!exhausted(cap.ration.spare_bytes(), scale)) {
       cap.ration.want(server.id(), bytes, pool_.now);
       return std::nullopt;
     }
-    const std::uint64_t credit = usage_of(scope).credit_bytes;
-    if (worth_recalling(credit, cap.bytes)) recall_.from_tenant(heap.record.tenant);
-    if (!exhausted(cap.most_spare_bytes, cap.bytes)) return Obstacle{.uncounted = true};
-    return Obstacle{describe_full(scope), worth_recalling(excess(credit, own_credit), cap.bytes)};
+    if (worth_recalling(credit, scale)) recall_.from_tenant(heap.record.tenant);
+    if (!exhausted(cap.most_spare_bytes, scale)) return Obstacle{.uncounted = true};
+    return Obstacle{describe_full(scope),
+                    worth_recalling(excess(credit, is_import ? 0 : own_credit), scale)};
   };
   const std::string& tenant = heap.record.tenant;
   if (pool_.catalog.quotas().contains(tenant) != caps_.contains(tenant)) divide_caps();

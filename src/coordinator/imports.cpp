@@ -68,4 +68,11 @@ bool remove_abandoned_imports(Pool& pool) {
   return !abandoned.empty();
 }
 
+bool is_importing(const Pool& pool, const std::string& tenant) {
+  const auto& names = pool.catalog.names();
+  const auto first = names.lower_bound({tenant, std::string(protocol::kUnfinishedPrefix)});
+  return first != names.end() && first->first.first == tenant &&
+         protocol::is_unfinished_name(first->first.second);
+}
+
 }  // namespace farheap::coordinator

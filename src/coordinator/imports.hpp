@@ -19,4 +19,7 @@ protocol::HeapReply name_unfinished_heap(Pool& pool, Heap& heap, const std::stri
 /// Call it at each tick. True if it removed any.
 bool remove_abandoned_imports(Pool& pool);
 
+/// Whether an import or a clone is filling one of the tenant's heaps.
+bool is_importing(const Pool& pool, const std::string& tenant);
+
 }  // namespace farheap::coordinator

@@ -260,6 +260,25 @@ TEST_F(Backup, AnImportThatDoesNotFitLeavesNothing) {
   EXPECT_EQ(heap_count(), 1U);
 }
 
+TEST_F(Backup, OfAHeapThatFilledItsQuotaFitsThatQuota) {
+  succeed({"tenant", "quota", "default", "16MiB"});
+  int count = 0;
+  // One run stops a little short.
+  for (int run = 0; run < 3; ++run) {
+    Heap heap = Heap::open("test");
+    auto orders = heap.root<HashMap<int, std::string>>("orders");
+    EXPECT_THROW(for (;; ++count) orders.put(count, pattern(count, 3000)), PoolFull);
+    heap.close();
+  }
+  export_test_heap();
+  succeed({"heap", "remove", "test"});
+  succeed({"heap", "import", path()});
+  Heap heap = Heap::open("test");
+  const auto orders = heap.root<HashMap<int, std::string>>("orders");
+  EXPECT_GT(count, 2500);
+  for (int key = 0; key < count; ++key) ASSERT_EQ(orders.get(key), pattern(key, 3000));
+}
+
 TEST_F(Backup, AnImportThatIsKilledOrHangsLeavesNothing) {
   fill(3000);
   export_test_heap();
