@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/units.hpp"
@@ -116,6 +117,7 @@ void Allowances::tick() {
   });
   divide_pool();
   divide_caps();
+  note_sizes();
   for (const auto& [id, server] : pool_.roster.servers()) {
     if (server.audible) send_allowance(server);
   }
@@ -159,6 +161,7 @@ void Allowances::divide_caps() {
   revise_caps();
   std::map<Scope, PendingBytes> pending;
   std::map<Scope, std::map<ServerId, std::uint64_t>> releases;
+  std::set<std::string> partly_unheard;
   for (const HeapId id : pool_.unsettled) {
     const Heap* heap = pool_.catalog.find(id);
     if (heap == nullptr) continue;
@@ -167,6 +170,11 @@ void Allowances::divide_caps() {
       add_pending(pool_, *heap, pending[scope]);
       add_released(pool_, *heap, releases[scope]);
     }
+    if (is_of_unknown_size(pool_, *heap)) partly_unheard.insert(heap->record.tenant);
+  }
+  for (const std::string& tenant : partly_unheard) {
+    pending[tenant].incoming += pool_.sizes.most_growth(tenant);
+    pending[tenant].guessed += pool_.sizes.most_growth(tenant);
   }
   for (auto& [scope, cap] : caps_) {
     std::vector<Ration::Demand> demands;
@@ -187,6 +195,27 @@ void Allowances::divide_caps() {
     cap.ration.divide(excess(most, change.incoming + dropped), demands, pool_.now);
     cap.most_spare_bytes = excess(most, change.incoming - change.guessed + committed);
   }
+}
+
+void Allowances::note_sizes() {
+  if (pool_.now < sizes_due_at_) return;
+  sizes_due_at_ = pool_.now + (kInterval / 2);
+  std::map<std::string, SizeNotes::Sizes> tenants;
+  const auto& names = pool_.catalog.names();
+  for (const auto& [tenant, quota] : pool_.catalog.quotas()) {
+    SizeNotes::Sizes& sizes = tenants[tenant] = {.quota_bytes = quota};
+    sizes.unsold_bytes = caps_.at(tenant).ration.unsold_bytes();
+    for (auto named = names.lower_bound({tenant, ""});
+         named != names.end() && named->first.first == tenant; ++named) {
+      const Heap& heap = *pool_.catalog.find(named->second);
+      std::optional<std::uint64_t>& bytes = sizes.heap_bytes[heap.id()];
+      if (is_of_unknown_size(pool_, heap)) continue;
+      PendingBytes pending;
+      if (pool_.unsettled.contains(heap.id())) add_pending(pool_, heap, pending);
+      bytes = pool_.heap_bytes(heap) + pool_.heap_credit(heap) + pending.incoming;
+    }
+  }
+  pool_.sizes.revise(tenants, pool_.now);
 }
 
 void Allowances::send_allowance(const Server& server) {

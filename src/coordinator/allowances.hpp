@@ -83,6 +83,7 @@ class Allowances {
   }
   void revise_caps();
   void divide_caps();
+  void note_sizes();
   std::string describe_full(const Scope& scope) const;
   void send_allowance(const Server& server);
   Usage usage_of(const Scope& scope) const;
@@ -102,6 +103,7 @@ class Allowances {
   std::map<Scope, Cap> caps_;
   std::map<HeapId, std::uint64_t> packing_limits_;
   Instant packing_due_at_;
+  Instant sizes_due_at_;
   Streak removal_;
   bool joined_ = false;
   Instant due_at_;

@@ -11,6 +11,7 @@
 #include "coordinator/catalog.hpp"
 #include "coordinator/policy.hpp"
 #include "coordinator/roster.hpp"
+#include "coordinator/size_notes.hpp"
 #include "coordinator/stray_copies.hpp"
 
 namespace farheap::coordinator {
@@ -40,6 +41,7 @@ struct Pool {
   bool awaits_init = false;
   bool has_init = false;
   StrayCopies strays;
+  SizeNotes sizes;
   /// Whether the servers that are up and staying lie in more than one failure domain.
   bool spans_domains = false;
   /// The most that it may hold, so that it can lose a failure domain. Zero until it has been within

@@ -53,6 +53,9 @@ void Ration::divide(std::uint64_t budget_bytes, const std::vector<Demand>& deman
       share.claimed = std::max(share.claimed, share.limit);
     }
   }
+  unsold_bytes_ = 0;
+  for (const Demand& demand : demands)
+    unsold_bytes_ += excess(limit(demand.server), demand.committed_bytes);
 }
 
 void Ration::want(protocol::ServerId server, std::uint64_t bytes, Instant now) {

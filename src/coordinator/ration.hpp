@@ -32,6 +32,8 @@ class Ration {
   std::uint64_t limit(protocol::ServerId server) const;
   /// The budget less what is committed, as of the last division.
   std::uint64_t spare_bytes() const { return spare_bytes_; }
+  /// The part of that which the limits let servers grant.
+  std::uint64_t unsold_bytes() const { return unsold_bytes_; }
 
  private:
   struct Share {
@@ -44,6 +46,7 @@ class Ration {
 
   std::map<protocol::ServerId, Share> shares_;
   std::uint64_t spare_bytes_ = 0;
+  std::uint64_t unsold_bytes_ = 0;
 };
 
 /// `a - b`, or zero if that would be negative.

@@ -145,6 +145,7 @@ void RollCall::check_catalog(Pool& pool, bool thorough) {
   }
   step_ = Step::kFirstRollDue;
   pool.strays.learn_from(heard_, pool.now);
+  pool.sizes.learn_from(heard_);
   pool.domain_limit_bytes = catalog_check(pool).newest().note(Roll::Note::kDomainLimit);
   if (!catalog_check(pool).etcd_went_back()) return;
   const bool whole = catalog_check(pool).catalog_matches() ||
@@ -192,7 +193,7 @@ std::optional<Stamp> RollCall::stamp(Pool& pool, bool has_writes) {
     // An init is in etcd, as those witnesses, before anyone is told that it has worked.
     if (pool.has_init && witnesses_.present.empty()) choose(pool);
     draw_up(pool);
-  } else if (step_ == Step::kIdle && (has_writes || witnesses_change_)) {
+  } else if (step_ == Step::kIdle && (has_writes || witnesses_change_ || pool.sizes.has_news())) {
     draw_up(pool);
   } else {
     return std::nullopt;
@@ -233,6 +234,7 @@ void RollCall::stored(Pool& pool) {
     pool.catalog.settings().attach_to(offered_);
     pool.strays.update(pool.roster, pool.catalog, pool.now);
     pool.strays.attach_to(offered_);
+    pool.sizes.attach_to(offered_);
     step_ = Step::kWitnessing;
   } else {
     return;

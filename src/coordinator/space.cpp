@@ -166,7 +166,8 @@ Estimate bytes_to_replace(Pool& pool, const Heap& heap, const Server& server,
 /// top of whatever has been written since.
 class SilentShards {
  public:
-  SilentShards(Pool& pool, const Heap& heap) : pool_(pool), heap_(heap) {}
+  SilentShards(Pool& pool, const Heap& heap, std::uint64_t most_bytes = UINT64_MAX)
+      : pool_(pool), heap_(heap), most_bytes_(most_bytes) {}
 
   /// One copy's last known size, or a guess. Zero for any other shard.
   Estimate size_of(ShardIndex index) {
@@ -186,7 +187,8 @@ class SilentShards {
   }
 
  private:
-  /// With no other shard to go by, the heap is taken to fill its silent servers.
+  /// With no other shard to go by, the heap is taken to fill its silent servers, up to
+  /// `most_bytes_`.
   std::uint64_t guess() {
     if (!guess_) guess_ = likely_shard_bytes(pool_, heap_);
     if (guess_) return *guess_;
@@ -194,12 +196,13 @@ class SilentShards {
       const Server& server = pool_.roster.at(named.server);
       return !server.up() || !server.reported;
     });
-    return guess_.emplace(largest_capacity(pool_.roster) * std::max<std::uint64_t>(silent, 2) /
-                          (2 * heap_.record.shards.size()));
+    const std::uint64_t room = largest_capacity(pool_.roster) * std::max<std::uint64_t>(silent, 2);
+    return guess_.emplace(std::min(room, most_bytes_) / (2 * heap_.record.shards.size()));
   }
 
   Pool& pool_;
   const Heap& heap_;
+  std::uint64_t most_bytes_;
   std::optional<std::uint64_t> guess_;
 };
 
@@ -314,13 +317,20 @@ void revise_domain_limit(Pool& pool) {
   }
 }
 
+bool is_of_unknown_size(Pool& pool, const Heap& heap) {
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    if (size_is_known(pool, heap, index)) return false;
+  }
+  return !std::ranges::all_of(heap.record.shards, &protocol::Shard::lost);
+}
+
 void add_pending(Pool& pool, const Heap& heap, PendingBytes& pending) {
   const auto is_whole = [&](const protocol::Member& member) {
     const Server& server = pool.roster.at(member.server);
     return member.complete() && server.up() && server.reported && !server.has_doubts &&
            !heap.had_trouble_with(member.server, kComplaintsFreshFor, pool.now);
   };
-  SilentShards silent(pool, heap);
+  SilentShards silent(pool, heap, pool.sizes.most_bytes(heap.record).value_or(UINT64_MAX));
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     const protocol::Shard& shard = heap.record.shards[index];
     const auto whole_copies = std::ranges::count_if(shard.members, is_whole);

@@ -51,6 +51,8 @@ struct PendingBytes {
 
 PendingBytes measure_pending(Pool& pool);
 
+/// Whether it has shards that are not lost, and this leader has heard the size of none.
+bool is_of_unknown_size(Pool& pool, const Heap& heap);
 /// Adds what the heap lacks of two copies of each shard, and what it takes beyond them.
 void add_pending(Pool& pool, const Heap& heap, PendingBytes& pending);
 /// Adds what each server last reported of the heap's released copies, with their share of credit.

@@ -35,6 +35,7 @@ struct Roll {
   };
   static constexpr Attachment kSettings{8, std::uint64_t{1} << 16};
   static constexpr Attachment kStrayCopies{10, std::uint64_t{1} << 32};
+  static constexpr Attachment kSizes{14, std::uint64_t{1} << 40};
 
   std::uint64_t term = 0;              // Random for each leader.
   std::uint64_t number = 0;            // etcd has held this number, which only rises.

@@ -361,8 +361,7 @@ TEST_F(Credit, OneLargeValueIsNotTakenToLieInEachSilentShard) {
   EXPECT_EQ(await(late.write({{2 * kOtherKeys, kMiB}})), Outcome::kOk);
 }
 
-// Expected to fail: journal/bugs/quota-leaves-out-a-shard-on-two-silent-servers.md.
-TEST_F(Credit, KnownBugATinyHeapOnSilentServersStopsItsTenantUnderANewLeader) {
+TEST_F(Credit, ATinyHeapOnSilentServersLetsItsTenantGrowUnderANewLeader) {
   start({.servers = 6, .shards = 1}, {.timeout = 5s});
   set_quota(64 * kMiB);
   for (const protocol::Member& member : start_other_heap(1, 100).record().shards[0].members) {
@@ -372,9 +371,33 @@ TEST_F(Credit, KnownBugATinyHeapOnSilentServersStopsItsTenantUnderANewLeader) {
   world.run_for(10s);
   sim.start_coordinator(0);
   world.run_for(10s);
-  const Outcome outcome = fill(4 * kMiB);
-  ASSERT_NE(outcome, Outcome::kPoolFull);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kOk), "outcome");
+  EXPECT_EQ(fill(4 * kMiB), Outcome::kOk);
+}
+
+TEST_F(Credit, AQuotaCountsWhatASilentHeapGainedBetweenLeaders) {
+  constexpr std::uint64_t kQuotaBytes = 16 * kMiB;
+  start({.servers = 6, .shards = 1}, {.timeout = 5s});
+  set_quota(kQuotaBytes);
+  Owner& other = start_other_heap(1, 2 * kMiB);
+  world.run_for(5s);
+  sim.coordinators[0] = nullptr;
+  ASSERT_EQ(await(other.write({{kOtherKeys + 1, kMiB * 3 / 4}})), Outcome::kOk);
+  const std::vector<protocol::Member> members = other.record().shards[0].members;
+  for (const protocol::Member& member : members) {
+    ASSERT_EQ(owner->record().shards[0].find_member(member.server), nullptr);
+    sim.find_server(member.server)->pause();
+  }
+  for (int leader = 0; leader < 2; ++leader) {
+    sim.start_coordinator(0);
+    world.run_for(10s);
+  }
+  EXPECT_EQ(fill(kMiB), Outcome::kOk);
+  EXPECT_EQ(fill(), Outcome::kUnavailable);
+  for (const protocol::Member& member : members) sim.find_server(member.server)->resume();
+  world.run_for(10s);
+  EXPECT_LE(sim.balance().used_bytes, kQuotaBytes);
+  EXPECT_EQ(fill(), Outcome::kPoolFull);
+  EXPECT_GT(sim.balance().used_bytes, kQuotaBytes * 9 / 10);
 }
 
 // Expected to fail: journal/bugs/forgotten-server-returns-to-a-full-pool.md.
