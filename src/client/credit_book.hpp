@@ -186,6 +186,7 @@ class CreditBook {
   bool refuse_again(Waiter& waiter);
   void refuse(const Waiter& waiter);
   bool leader_is_late(const Waiter& waiter);
+  bool loan_is_overdue(const Account& account, const Waiter& waiter);
   bool try_draw_on_reserve(const Waiter& waiter);
   bool refuse_in_a_hurry(Waiter& waiter);
   bool try_finish(Waiter& waiter, bool settled);

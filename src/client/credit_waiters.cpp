@@ -28,6 +28,7 @@ constexpr Duration kFullRememberedFor = 30s;
 constexpr Duration kCountStandsFor = 3s;
 constexpr Duration kTimeToRepeat = 100ms;
 constexpr Duration kRefusalStandsFor = 200ms;
+constexpr Duration kPatienceWithALoan = 3s;
 // A program that is refused, makes room and tries again gets a fresh answer.
 constexpr int kRefusalsBeforeRepeating = 8;
 // For a write that others wait for. It is long enough for the leader to find a pool full.
@@ -88,6 +89,13 @@ bool CreditBook::leader_is_late(const Waiter& waiter) {
   if (full_because_.empty() || waiter.since > full_at_ + kFullRememberedFor) return false;
   const bool fresh = still_full_ && waiter.since < full_at_ + kFullFor;
   return context_.due(waiter.fresh_from + (fresh ? kTimeToRepeat : kFullFor));
+}
+
+// A server that lends seems to grant what cannot be issued. The borrower may be waiting for the
+// caller, so in the end that counts as a refusal.
+bool CreditBook::loan_is_overdue(const Account& account, const Waiter& waiter) {
+  return account.lends && context_.due(std::max(waiter.since + kPatienceWithALoan,
+                                                waiter.fresh_from + kTimeToRepeat));
 }
 
 // Credit outlasts a broken link, so the reserve on a member that is out of reach is good too.
@@ -166,7 +174,7 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
     }
     if (account->awaited == 0) account->first_awaited = price(waiter);
     account->awaited += price(waiter);
-    if (account->refused_ask < waiter.fresh_from) continue;
+    if (account->refused_ask < waiter.fresh_from && !loan_is_overdue(*account, waiter)) continue;
     if (waiter.refusal.empty()) waiter.refusal = "a server is full, and no coordinator answers";
     if (settled || waiter.is_hurried() || context_.due(waiter.since + kSettlingTime)) {
       report_full(server, waiter.shard, waiter.bytes);

@@ -89,6 +89,14 @@ TEST_F(Credit, ALoanThatTheNextJournalTakesOverIsStillReturned) {
   }
 }
 
+TEST_F(Credit, AnAllocationInAFullPoolDoesNotWaitOutALoanThatLasts) {
+  start({.servers = 2, .shards = 4, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  ASSERT_EQ(await(owner->cover_journal(64 * kKiB)), Outcome::kOk);
+  ASSERT_EQ(await(owner->write({{kKeys}})), Outcome::kOk);
+  EXPECT_EQ(await(owner->write({{next, 100}}), 5s), Outcome::kPoolFull);
+}
+
 TEST_F(Credit, AFullPoolOfLargeShardsHasRoomToRepair) {
   start({.servers = 4, .shards = 4, .capacity_bytes = kMiB, .rebalance = true});
   ASSERT_EQ(fill(), Outcome::kPoolFull);

@@ -1,0 +1,14 @@
+# A put and a borrower wait for each other
+
+**Found by** the program simulator, once another change had shifted its schedules.
+
+**How it showed.** In a full pool, a put beside a group and a `size()` threw `Unavailable` after 30 s, where it should throw `PoolFull`.
+
+**Cause.** Nothing is issued from a server while it [lends](../paid-writes.md#journals). Its balance covered the put all the same, so the put was neither served
+nor refused. The group that held the loan did not end meanwhile, probably because it waited for the `size()`, and that for the put.
+
+**Fix.** After 3 s, a loan in an allocation's way counts as that server's refusal, and the leader is asked.
+
+**Test.** `Credit.AnAllocationInAFullPoolDoesNotWaitOutALoanThatLasts`.
+
+**Not tried.** By reading, if room has appeared since the loan, the leader does not say "full", and such a put still waits for its timeout. No run has shown that.
