@@ -6,9 +6,13 @@
 
 **Cause.** An imported heap has a few more records than its original, and lies on the servers differently.
 
-**Fix.** None yet. [The docs](../../docs/operating/cli.md#backups) say to raise the quota.
+**Fix.** The last 128th of a quota, up to 1 MiB, is sold only while the tenant has an unfinished heap. For that heap, the leader also recalls and waits for remainders at least 16 times smaller than usual.
 
-**Test.** `tests/known_bugs/backup-does-not-fit-its-own-quota`, which is expected to fail.
+**Cost.** Other heaps get `PoolFull` that much sooner. A heap that has taken that part, under 0.4 or beside an import, may still need a larger quota, as one does whose quota was lowered.
 
-**Tried.** Most of the gap is the leader's rule that the last 0.8% of a quota counts as none. Waiving that for unfinished heaps took a 26.7 MB import from
-108 KB short of its quota to 1 KB short. It then fitted with 60 KB to spare, and not with 8 KB, probably because some credit stays on other servers. Closing the rest needs writes past the quota, so nothing was kept.
+**Test.** `Backup.OfAHeapThatFilledItsQuotaFitsThatQuota`.
+
+**Tried and failed.**
+
+- Only waiving, for unfinished heaps, the rule that the last 0.8% of a quota counts as none. A 26.7 MB import then fitted with 60 KB to spare, and not with 8 KB.
+- Recalling every last byte for an import. One that could never fit took 10 s to fail, against 5.

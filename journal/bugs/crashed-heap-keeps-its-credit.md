@@ -10,3 +10,6 @@ A repair still finds room. Opening or removing the crashed heap returns the cred
 **Why it stays open.** A lapse after some time would sell a cut-off owner's room twice again, unless the owner stopped spending by then, and its dirty objects are paid for already.
 
 **Test.** `CreditOfABusyCrash.KnownBugGivesOthersAnEarlyPoolFull`.
+
+**Weighed, and not built.** Proof that the owner's process has ended would not cover the death of its machine. Making an owner that returns after a lapse buy its credit again
+would stop its saves in a full pool, which is worse than this.

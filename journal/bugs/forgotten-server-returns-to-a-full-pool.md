@@ -11,3 +11,6 @@ with them. Nothing is lost, but the pool is past its limit, so a repair can lack
 Until objects are freed or a server is added, allocations throw `PoolFull`.
 
 **Test.** `Credit.KnownBugForgottenServersThatReturnTakeThePoolPastItsLimit`, which is expected to fail.
+
+**Weighed, and not built.** Holding the room until `heap accept-loss`. After a real loss, every heap in the pool could then be refused until each damaged one had been given up,
+and a new leader knows neither the forgotten servers' capacities nor what they held.

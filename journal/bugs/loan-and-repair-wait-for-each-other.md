@@ -13,3 +13,7 @@ The pool must keep room for loans apart from that for repairs. A sort borrows in
 
 **Test.** `BorrowedRoom.KnownBugLeavesARepairNoRoom`. A group of 1.2 MB stalled in 5 of 9 runs, and the test's 2.8 MB in 23 of 24. What decides that was not found,
 so a run with no stall is skipped, after the check of recovery.
+
+**Weighed, and not built.** The largest journal takes 24 MiB, with its twin, its shares and their second copies, and the eighth covers that only on servers of 192 MiB.
+Keeping it apart would halve a pool of three 24 MiB servers. Lending only the eighth would refuse the large groups that a full pool now takes, and needs a new request, since a server
+cannot tell a loan from the claim that follows a moved shard. A smaller journal would need a new format.

@@ -12,7 +12,19 @@ shard held. When they wake, the tenant is over its quota.
 
 **Test.** `SilentShard.CountsTowardItsQuota` and `.CountsTowardAQuotaThatWasFullAlready`. Without the fix, a tenant with a quota of 8.4 MB ends with 12.8 MB.
 
-**Cost.** If a new leader has heard of none of a heap's shards, it guesses whole servers. A tenant with a smaller quota then cannot grow, and gets
-`Unavailable`, until those servers return, are proved dead or are forgotten. 0.4.0 let it grow.
-`Credit.KnownBugATinyHeapOnSilentServersStopsItsTenantUnderANewLeader` is expected to fail. That leader cannot tell a heap of 100 B from
-one that fills the quota, so a cure needs sizes that outlast it. With the default of 64 shards, it takes a heap that lies on two servers, or the silence of nearly all that it has.
+## A heap of which a new leader hears nothing
+
+At first that leader guessed whole servers, so a heap of 100 B stopped a tenant with a smaller quota from growing at all. Each roll now carries
+bounds on the heaps of tenants with quotas (`SizeNotes`).
+
+| Option | Verdict |
+|---|---|
+| Sizes under a key in etcd | A coordinator of 0.4 refuses keys that it does not know. Not built. |
+| Each server's last allowance for each tenant | It grows with tenants times servers, and counts the tenant's other heaps twice. Not built. |
+| Each heap's size alone | A heap grows with no leader too, so the tenant could pass its quota. |
+| That, and the sum of the tenant's unsold allowances | Chosen |
+
+**Cost.** A roll, and so a write to etcd, each time that such a heap grows by an eighth. Until the servers return, the tenant can use only about half of its spare room, since the silent heap may have taken the rest.
+The bounds do not rise while etcd is out.
+
+**Test.** `Credit.ATinyHeapOnSilentServersLetsItsTenantGrowUnderANewLeader` and `.AQuotaCountsWhatASilentHeapGainedBetweenLeaders`.
