@@ -94,7 +94,9 @@ void Simulation::accept_loss() {
 void Simulation::check_spans_of_disks(const protocol::HeapRecord& record) {
   for (const auto& [index, drive] : drives_) {
     ServerNode* server = servers[index].get();
-    if (server == nullptr) continue;
+    const auto held = server != nullptr ? server->record(record.heap) : std::nullopt;
+    // A record that is rebuilt for a restored etcd can be older than the disk's.
+    if (!held || held->epoch > record.epoch) continue;
     for (protocol::ShardIndex shard = 0; shard < record.shards.size(); ++shard) {
       protocol::Epoch since = UINT64_MAX;
       for (const protocol::OustedCopy& copy : record.shards[shard].ousted) {
