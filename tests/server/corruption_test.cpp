@@ -167,6 +167,21 @@ TEST_F(Damaged, ARepairTakesSoundObjectsFromAnOustedCopyButNoOlderOnes) {
   EXPECT_EQ(verdict(3, "key9"), "corrupt");
 }
 
+TEST_F(Damaged, AKeyIsNotAbsentOnTheWordOfAMemberThatHasSinceBeenEmptied) {
+  spoil_value(2, "key7");
+  server(1).paused = true;
+  shard().ousted = {{2, 0, record.epoch + 1}};
+  set_members({{1}, filling(3, 2)});
+  publish();
+  run_for(1s);
+  ASSERT_EQ(fill_state(3), FillState::kRunning);
+  set_members({filling(1, 0), shard().members[1]});
+  publish();
+  server(1).paused = false;
+  finish_fill();
+  EXPECT_EQ(verdict(3, "key7"), "corrupt");
+}
+
 TEST_F(Damaged, ARepairWithNoSoundCopyCarriesTheDamage) {
   spoil_value(2, "key7");
   spoil_key(2, "key8");

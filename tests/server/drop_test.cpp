@@ -316,6 +316,26 @@ TEST_F(Drop, ThatSweptAContainerCannotBeTakenBackAndTheServerSaysSo) {
   EXPECT_FALSE(set_aside_second_server(kObjects));
 }
 
+TEST_F(Drop, HidesWhatAFillingMemberHasPulledFromACopyThatMissedIt) {
+  for (const protocol::ServerId id : {1, 2}) {
+    ASSERT_EQ(owner_at(id).write(1, {{"key", "value"}}), DataStatus::kOk);
+    owner_at(id).write(0, {}, 1);
+  }
+  shard().ousted = {{2, 0, record.epoch + 1}};
+  set_members({{1}, filling(4, 0)});
+  publish();
+  ASSERT_EQ(owner_at(1).write(2, {drop_through(1)}, 1), DataStatus::kOk);
+  owner_at(1).write(0, {}, 2);
+  shard().ousted.push_back({1, 0, record.epoch + 1});
+  set_members({filling(3, 2), shard().members[1]});
+  publish();
+  run_for(std::chrono::seconds(2));
+  ASSERT_EQ(fill_state(3), protocol::FillState::kDone);
+  shard().members[0].source = 1;
+  publish();
+  EXPECT_EQ(owner_at(3).read("key"), std::nullopt);
+}
+
 TEST_F(Drop, ThatIsMalformedOrReachesAheadOfItselfIsRefused) {
   TestOwner owner = owner_at(1);
   EXPECT_EQ(owner.write(1, {{"key", std::nullopt, protocol::kDropsContainer}}),

@@ -61,6 +61,14 @@ std::vector<Twin> twins_of(const Fill& fill, protocol::ServerId self) {
   return twins;
 }
 
+/// The twin may have been emptied or ousted since it was chosen.
+bool asks_complete_member(const Fill& fill) {
+  const auto record = fill.heap->record();
+  if (record->removed || record->shards[fill.shard].epoch != fill.asked_in) return false;
+  const protocol::Member* twin = record->shards[fill.shard].find_member(fill.next_server());
+  return twin != nullptr && twin->complete();
+}
+
 // The record may credit the fill before this server hears of it, and the disk must then bear it
 // out.
 void note_filled(Fill& fill) {
@@ -154,6 +162,7 @@ bool Filler::pull_next() {
     return true;
   }
   fill->asked_in = fill->heap->shard(fill->shard).progress().epoch;
+  if (!fill->damage.empty()) fill->twins.back().complete = asks_complete_member(*fill);
   const protocol::DataRequest request{kPullId, next_request(*fill)};
   Puller& puller = free_puller_for(*fill);
   puller.fill = std::move(fill);

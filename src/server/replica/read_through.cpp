@@ -29,8 +29,9 @@ bool ReadThrough::begin(Request request, const std::shared_ptr<HeapCopy>& heap,
   if (self == nullptr || !copies.source_completes(*self)) return false;
   const std::string* address = record->address_of(self->source);
   if (address == nullptr) return false;
-  // What it kept from an earlier span may be of a container that was dropped while it was out.
-  if (copies.find_ousted(self->server) != nullptr) stretches.push_back({protocol::kDropsContainer});
+  // An earlier span or source may have missed the drop of a container.
+  if (copies.find_ousted(self->server) != nullptr || heap->shard(shard).had_other_source())
+    stretches.push_back({protocol::kDropsContainer});
 
   Source& source = source_for(self->source, *address);
   auto charge = holdings_.store().budget().try_charge(request.frame.size() +

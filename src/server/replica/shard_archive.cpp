@@ -111,6 +111,7 @@ void ShardCopy::end_restoring() {
   idle_since_ = unwritten_since_ = 0;
   // The log does not say which records it adopted while it was unchecked.
   whole_through_ = {};
+  had_other_source_ = true;
   newest_in_own_spans_ = newest_;
   if (!tables_) earliest_held_ = UINT64_MAX;
 }

@@ -83,6 +83,7 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
   if (member != member_) {
     ++generation_;
     date_of_pages_ = {};
+    if (member_ && member_->source != 0) had_other_source_ = true;
   }
   // In records that never arrived, it may have been out of the shard while writes were saved.
   const bool stayed = member_ && member && member->since <= previous;
@@ -146,6 +147,7 @@ std::uint64_t ShardCopy::discard_all(Lane& lane) {
   largest_table_bytes_ = 0;
   saved_ = newest_ = whole_through_ = newest_at_sweep_ = {};
   extent_ = {};
+  had_other_source_ = false;
   earlier_word_in_ = word_wanted_in_ = 0;
   free_all_kept(lane);
   tail_.clear();

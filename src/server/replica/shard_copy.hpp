@@ -151,6 +151,9 @@ class ShardCopy {
   SnapshotRead read_snapshot(Lane& lane, SnapshotId id, protocol::ContainerId container,
                              std::optional<std::uint64_t>& cursor, ShardSnapshots::Take take);
 
+  /// Whether it may hold what it pulled before its present fill.
+  bool had_other_source() const { return had_other_source_; }
+
   /// For protocol/idle_note.hpp. Zero if there is nothing to say.
   protocol::Epoch idle_since();
 
@@ -488,6 +491,7 @@ class ShardCopy {
 
   SealedLock lock_{&heap_};
   std::atomic<bool> choked_{false};
+  std::atomic<bool> had_other_source_{false};
   std::atomic<bool> may_be_idle_{false};  // So that a heartbeat need not lock every copy.
   std::atomic<bool> upkeep_due_{false};
   std::atomic<Rollback> rollback_{Rollback::kNone};
