@@ -31,6 +31,12 @@ class OutcomeUnknown : public Unavailable {
   using Unavailable::Unavailable;
 };
 
+/// The deadline of one of a `Loop`'s operations came first. What had not run by then never will.
+class DeadlinePassed : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
 /// Every copy of the object is gone or corrupt.
 class DataLost : public Error {
  public:

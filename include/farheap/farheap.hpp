@@ -12,6 +12,7 @@
 #include "farheap/heap.hpp"
 #include "farheap/list.hpp"
 #include "farheap/list_map.hpp"
+#include "farheap/loop.hpp"
 #include "farheap/migrate.hpp"
 #include "farheap/ordered_map.hpp"
 #include "farheap/owned.hpp"

@@ -63,15 +63,7 @@ class Pipeline {
   /// on this thread, in a later `poll` or `wait`, and may make any call.
   void start(std::span<const Visit> visits, Done done) {
     if (!done) throw InvalidArgument("a pipeline's batch needs a function to call when it is done");
-    if (idle_.empty()) {
-      if (idle_.capacity() <= all_.size()) idle_.reserve((2 * all_.size()) + 1);
-      idle_.push_back(all_.emplace_back(std::make_unique<Batch>()).get());
-    }
-    Batch& batch = *idle_.back();
-    batch.fill(visits);
-    core_.start(batch);
-    batch.done = std::move(done);
-    idle_.pop_back();
+    start_batch(visits, std::move(done));
   }
 
   /// Moves this thread's batches along, and runs visits for other threads. It never waits. Call it
@@ -79,11 +71,7 @@ class Pipeline {
   /// was anything to do.
   bool poll() {
     core_.settle();
-    bool finished = false;
-    for (detail::VisitBatch* batch = nullptr; (batch = core_.take_finished()) != nullptr;) {
-      finish(static_cast<Batch&>(*batch));
-      finished = true;
-    }
+    const bool finished = finish_batches();
     return core_.take_turn() || finished;
   }
 
@@ -97,6 +85,9 @@ class Pipeline {
   std::size_t in_progress() const { return core_.in_progress(); }
 
  private:
+  template <class, class, class>
+  friend class LoopPipeline;
+
   struct Batch : detail::VisitBatch {
     void fill(std::span<const Visit> given) {
       visits.assign(given.begin(), given.end());
@@ -122,6 +113,26 @@ class Pipeline {
     Visitor object;
   };
 
+  Batch& start_batch(std::span<const Visit> visits, Done done) {
+    if (idle_.empty()) {
+      if (idle_.capacity() <= all_.size()) idle_.reserve((2 * all_.size()) + 1);
+      idle_.push_back(all_.emplace_back(std::make_unique<Batch>()).get());
+    }
+    Batch& batch = *idle_.back();
+    batch.fill(visits);
+    core_.start(batch);
+    batch.done = std::move(done);
+    idle_.pop_back();
+    return batch;
+  }
+  bool finish_batches() {
+    bool finished = false;
+    for (detail::VisitBatch* batch = nullptr; (batch = core_.take_finished()) != nullptr;) {
+      finish(static_cast<Batch&>(*batch));
+      finished = true;
+    }
+    return finished;
+  }
   void finish(Batch& batch) {
     for (std::size_t i = 0; i < batch.visits.size(); ++i) {
       batch.visits[i].outcome = batch.untyped[i].outcome;

@@ -74,6 +74,19 @@ void CreditBook::hurry(ChargeName name) {
   }
 }
 
+// One stays for each shard, so that the pool is asked to make room however soon callers give up.
+void CreditBook::withdraw(ChargeName name) {
+  const auto waiter = std::ranges::find_if(
+      waiters_, [&](const Waiter& each) { return each.name == name && each.done; });
+  if (waiter == waiters_.end()) return;
+  const bool another_stays = std::ranges::any_of(
+      waiters_, [&](const Waiter& each) { return each.shard == waiter->shard && !each.done; });
+  const Done done = std::exchange(waiter->done, nullptr);
+  waiter->name = nullptr;
+  if (another_stays) waiters_.erase(waiter);
+  done(links_.unavailable("cannot allocate"));
+}
+
 void CreditBook::settle(ShardIndex shard, std::uint64_t charged_bytes) {
   budgets_[shard].issued -= std::min(budgets_[shard].issued, charged_bytes);
   for (const auto& [server, account] : budgets_[shard].accounts) {

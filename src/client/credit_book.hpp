@@ -36,8 +36,9 @@ class CreditBook {
   std::uint64_t pool_bytes() const { return pool_bytes_.load(std::memory_order_relaxed); }
 
   void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done, ChargeName name);
-  /// These six are as `HeapSession`'s.
+  /// These seven are as `HeapSession`'s.
   void hurry(ChargeName name);
+  void withdraw(ChargeName name);
   void expect_journal(JournalFootprint journal);
   void pledge(const std::vector<std::uint64_t>& bytes, Done heard);
   void cover(bool may_wait, Reply<bool> reply);

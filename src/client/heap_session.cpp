@@ -52,6 +52,7 @@ class PostingSession final : public HeapSession {
     call(&SessionCore::charge, shard, bytes, std::move(done), name);
   }
   void hurry(ChargeName name) override { call(&SessionCore::hurry, name); }
+  void withdraw(ChargeName name) override { call(&SessionCore::withdraw, name); }
   void expect_journal(JournalFootprint journal) override {
     call(&SessionCore::expect_journal, journal);
   }

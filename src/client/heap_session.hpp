@@ -157,6 +157,8 @@ class HeapSession {
   /// Lets that charge draw on the heap's reserve. If that is too little, it fails within half a
   /// second.
   virtual void hurry(ChargeName name) = 0;
+  /// Fails that charge with `Unavailable`, unless it has ended.
+  virtual void withdraw(ChargeName name) = 0;
   /// Sets aside room for one journal at a time, in place of what the last call did.
   virtual void expect_journal(JournalFootprint journal) = 0;
   /// Charges, by shard, what erasures are about to free. Once `heard`, servers sell none of that.

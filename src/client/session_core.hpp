@@ -53,6 +53,7 @@ class SessionCore {
   void charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done,
               ChargeName name = nullptr);
   void hurry(ChargeName name) { credit_.hurry(name); }
+  void withdraw(ChargeName name) { credit_.withdraw(name); }
   void expect_journal(JournalFootprint journal) { credit_.expect_journal(journal); }
   void pledge(const std::vector<std::uint64_t>& bytes, Done heard);
   void cover(bool may_wait, Reply<bool> reply);

@@ -326,6 +326,7 @@ Entry* Engine::allocate(Allocation wanted, Duration timeout, FunctionRef<bool()>
     Entry* entry = nullptr;
     const auto ready = [&] { return (entry = try_allocate(wanted)) != nullptr || give_up(); };
     if (wait({.ready = ready, .deadline = Clock::now() + 20ms, .backlog = this})) return entry;
+    Caller::current().check_not_cut_short();
     const Instant now = Clock::now();
     with_pool.look(now);
     with_guards.look(now);

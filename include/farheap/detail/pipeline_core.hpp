@@ -24,6 +24,8 @@ enum class VisitOutcome : std::uint8_t {
   kVisited,
   /// The key is not in the map, so the visitor was not called.
   kAbsent,
+  /// Its batch's deadline came first, so the visitor was not called, and never will be.
+  kExpired,
 };
 
 namespace detail {
@@ -41,13 +43,16 @@ struct VisitRequest {
 
 struct VisitBatch {
   void note_error(std::exception_ptr thrown) {
-    if (!error) error = std::move(thrown);
+    if (std::exchange(error_is_deadline, false) || !error) error = std::move(thrown);
   }
 
   std::span<VisitRequest> requests;
   std::exception_ptr error;
   std::size_t unfinished = 0;
   bool has_timed_out = false;
+  bool has_expired = false;
+  /// Such an error gives way to any other, since the outcomes tell of it too.
+  bool error_is_deadline = false;
 };
 
 /// There is one for each type of pipeline.
@@ -77,6 +82,12 @@ class PipelineCore {
   bool rest();
   /// Tells the other threads that this one may be away for a while.
   void step_out();
+  /// The same for a thread that will make no call at all, so that others send its reads too.
+  void fall_asleep();
+  /// From the next `try_withdraw_expired`, none of the batch's visits begins.
+  void expire(VisitBatch& batch);
+  /// Call it until those batches have finished. False if they never can, as during `exit`.
+  bool try_withdraw_expired();
   std::size_t in_progress() const { return in_progress_; }
 
  private:

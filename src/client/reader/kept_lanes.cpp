@@ -89,6 +89,11 @@ Polled KeptLanes::serve_own(LaneIndex own, LaneIndex shared, Instant now, Pace p
   return polled;
 }
 
+void KeptLanes::leave(LaneIndex own, Instant now) {
+  at(own).pulsed_at.store({}, kHint);
+  at(own).pulse.store(now - kGoneTime, kHint);
+}
+
 // Turns lengthen as their thread runs short of time, and only then are packets worth a long wait.
 Duration KeptLanes::gather_time(LaneIndex own) const {
   return std::clamp(2 * at(own).mean_turn.load(kHint), kShortestBusyGather, kLongestBusyGather);

@@ -36,6 +36,8 @@ class KeptLanes {
 
   /// For a lane's keeper, in each of its turns. It serves `shared` too, as that one's keeper does.
   Polled serve_own(LaneIndex own, LaneIndex shared, Instant now, Pace pace);
+  /// Until its keeper's next turn, others serve it, and give it no more of their reads.
+  void leave(LaneIndex own, Instant now);
   /// How long its reads should gather, going by the length of its turns.
   Duration gather_time(LaneIndex own) const;
   /// Whether that keeper should now call `look_round`.

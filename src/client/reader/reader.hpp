@@ -48,6 +48,10 @@ class Reader final : private LinkOwner {
   /// A stage of a thread's turn: serves its own lane and its partner's, and now and then any that
   /// is deserted. It may be its own partner.
   Polled exchange(std::uint32_t thread_number, std::uint32_t partner, Instant now, Pace pace);
+  /// For such a thread, before it sleeps: until its next turn, others serve its lane.
+  void leave_lane(std::uint32_t thread_number, Instant now) {
+    kept_.leave(kept_lane_of(thread_number), now);
+  }
   /// For a thread whose every turn has an `exchange`.
   Duration gather_time_in_turns(std::uint32_t thread_number) const {
     return kept_.gather_time(kept_lane_of(thread_number));

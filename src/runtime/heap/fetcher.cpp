@@ -179,6 +179,7 @@ void Fetcher::await(CoreSpace& space, std::string_view key, std::uint64_t hash, 
   }
   patience->look(now);
   if (patience->is_spent()) {
+    Caller::current().check_not_cut_short();
     engine_.throw_if_pinned();
     heap_.throw_unavailable();
   }
@@ -291,7 +292,8 @@ void Fetcher::wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant 
     if (own.front().has_ended()) return;
     now = Clock::now();
     // A waiter polls for itself, so the background thread is needed only once it gives up.
-    if (now >= deadline) return engine_.background().keep_awake(heap_);
+    if (now >= deadline || Caller::current().is_cut_short())
+      return engine_.background().keep_awake(heap_);
     if (restart(lane, now)) return;
   }
 }

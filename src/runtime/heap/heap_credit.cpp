@@ -63,8 +63,14 @@ void HeapCredit::buy(protocol::ShardIndex shard, std::uint64_t bytes) {
   const Pending<> granted;
   session_.charge(shard, bytes, granted.callback(), &granted);
   GuardedWait guarded;
-  wait_until([&] { return granted.ready() || guarded.must_end(); });
+  const Caller& caller = Caller::current();
+  wait_until([&] { return granted.ready() || caller.is_cut_short() || guarded.must_end(); });
   if (granted.ready()) return static_cast<void>(granted.take());
+  if (caller.is_cut_short()) {
+    session_.withdraw(&granted);
+    request_settling();  // Callers with short deadlines may never hear a refusal.
+    return static_cast<void>(granted.take());
+  }
   session_.hurry(&granted);
   granted.take();
   guarded.resume_later([alive = needs_.keep_alive(), &session = session_, shard] {

@@ -13,6 +13,15 @@ void Caller::check_may_flush() const {
       "iteration or remove_root(), which flush; release the guard first");
 }
 
+std::exception_ptr deadline_error() {
+  return std::make_exception_ptr(
+      DeadlinePassed("the deadline has passed; what had not run by then never will"));
+}
+
+void Caller::check_not_cut_short() const {
+  if (is_cut_short_) std::rethrow_exception(deadline_error());
+}
+
 void Caller::throw_inside_group() {
   throw UsageError(
       "the body of atomically() can write only through its Group, and only to objects, hash maps "

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <exception>
 #include <functional>
 #include <memory>
 
@@ -72,6 +73,13 @@ class Caller {
   GuardWaits* guard_waits() const { return guard_waits_; }
   void set_guard_waits(GuardWaits* waits) { guard_waits_ = waits; }
 
+  /// Whether the deadline of this task's operation has passed. Each of its waits then ends as it
+  /// would at the heap's timeout.
+  bool is_cut_short() const { return is_cut_short_; }
+  void set_cut_short(bool is_cut_short) { is_cut_short_ = is_cut_short; }
+  /// Throws `DeadlinePassed` if it is.
+  void check_not_cut_short() const;
+
   /// For what the containers keep about its open writes. Only it sets this.
   std::shared_ptr<void>& open_claims() { return open_claims_; }
 
@@ -90,10 +98,14 @@ class Caller {
   [[noreturn]] static void throw_inside_group();
   virtual void run_due_actions() = 0;
 
+  bool is_cut_short_ = false;
   GroupHooks* group_ = nullptr;
   GuardWaits* guard_waits_ = nullptr;
   std::shared_ptr<void> open_claims_;
 };
+
+/// A `DeadlinePassed`.
+std::exception_ptr deadline_error();
 
 /// As `farheap::wait_until`, but it returns false if the deadline comes first. The scheduler
 /// defines it.

@@ -8,6 +8,7 @@
 #include <chrono>
 
 #include "base/clock.hpp"
+#include "runtime/interface/caller.hpp"
 
 namespace farheap::runtime {
 
@@ -35,13 +36,17 @@ class Patience {
   }
   void note_progress() { waited_ = {}; }
   Duration waited() const { return waited_; }
-  bool is_spent() const { return waited_ >= timeout_; }
+  bool is_spent() const {
+    return waited_ >= timeout_ || (caller_ != nullptr && caller_->is_cut_short());
+  }
 
  private:
   static constexpr Duration kMostLateness = std::chrono::milliseconds(100);
 
   Duration slice() const { return timeout_ / 16; }
 
+  /// A wait's condition may be polled outside its task.
+  const Caller* caller_ = running_caller;
   Duration timeout_;
   Instant looked_at_;
   Duration waited_{};

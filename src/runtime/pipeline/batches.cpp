@@ -30,7 +30,7 @@ void Batches::start(detail::VisitBatch& batch) {
       check_sizes(request.key, 0);
   }
   batch.unfinished = batch.requests.size();
-  batch.has_timed_out = false;
+  batch.has_timed_out = batch.has_expired = false;
   batch.requests.empty() ? settled_.batches.push_back(&batch) : unsent_.push_back(batch.requests);
 }
 
@@ -46,6 +46,19 @@ void Batches::give_up_all() {
   for (; !unsent_.empty(); unsent_.pop_front()) {
     for (detail::VisitRequest& request : unsent_.front()) settled_.given_up.push_back(&request);
   }
+}
+
+void Batches::expire(detail::VisitBatch& batch) {
+  batch.has_expired = true;
+  stragglers_.cut_short(batch);
+}
+
+void Batches::withdraw_expired() {
+  std::erase_if(unsent_, [this](std::span<detail::VisitRequest> requests) {
+    return std::ranges::all_of(requests, [this](auto& each) { return settled_.try_expire(each); });
+  });
+  dispatcher_.withdraw_expired(settled_);
+  settled_.drop_expired(settled_.given_up);
 }
 
 detail::VisitBatch* Batches::take_finished() {
@@ -122,5 +135,10 @@ bool Batches::rest() {
 }
 
 void Batches::step_out() { heap_.engine().roster().step_out(Clock::now()); }
+
+void Batches::fall_asleep() {
+  step_out();
+  heap_.fetcher().reader().leave_lane(thread_number_, Clock::now());
+}
 
 }  // namespace farheap::runtime

@@ -38,6 +38,9 @@ class Batches {
   bool take_turn();
   bool rest();
   void step_out();
+  void fall_asleep();
+  void expire(detail::VisitBatch& batch);
+  void withdraw_expired();
 
  private:
   Turn attend();

@@ -9,6 +9,7 @@
 
 #include "base/bits.hpp"
 #include "runtime/heap/core_space.hpp"
+#include "runtime/interface/caller.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -44,6 +45,20 @@ bool is_near_receiver(VisitRing& ring) {
 }
 
 }  // namespace
+
+bool Dispatcher::Settled::try_expire(VisitRequest& request) {
+  if (!request.batch->has_expired) return false;
+  if (!request.batch->error) {
+    request.batch->error = deadline_error();
+    request.batch->error_is_deadline = true;
+  }
+  finish(request, VisitOutcome::kExpired);
+  return true;
+}
+
+void Dispatcher::Settled::drop_expired(std::vector<VisitRequest*>& requests) {
+  std::erase_if(requests, [this](VisitRequest* request) { return try_expire(*request); });
+}
 
 Dispatcher::Dispatcher(const CoreSpace& space, const ShardDeal& deal,
                        const Circle::Membership& membership)
@@ -159,6 +174,18 @@ void Dispatcher::settle(Instant now, bool gives_up_all, Settled& settled) {
     settled.given_up.insert(settled.given_up.end(), queues_[to].begin(), queues_[to].end());
     queues_[to].clear();
   });
+}
+
+void Dispatcher::withdraw_expired(Settled& settled) {
+  for_each_bit(awaited_, [&](std::size_t to) {
+    Route& route = *routes_[to];
+    for (Route::Sent& sent : route.places) {
+      if (sent.request == nullptr || !sent.request->batch->has_expired) continue;
+      route.ring.receipt(sent.number).try_claim(sent.number, VisitStage::kTakenBack);
+      end_by_receipt(route, sent, true, settled);
+    }
+  });
+  for_each_bit(queued_for_, [&](std::size_t to) { settled.drop_expired(queues_[to]); });
 }
 
 void Dispatcher::check(MemberIndex to, Instant now, Settled& settled) {

@@ -30,6 +30,9 @@ class Dispatcher {
       request.outcome = outcome;
       if (--request.batch->unfinished == 0) batches.push_back(request.batch);
     }
+    /// For visits that have not begun: these finish those whose batch has expired.
+    bool try_expire(detail::VisitRequest& request);
+    void drop_expired(std::vector<detail::VisitRequest*>& requests);
 
     std::vector<detail::VisitBatch*> batches;
     std::vector<detail::VisitRequest*> given_up;
@@ -44,6 +47,8 @@ class Dispatcher {
   void send();
   /// With `gives_up_all`, it keeps only those that are running.
   void settle(Instant now, bool gives_up_all, Settled& settled);
+  /// Ends the visits of expired batches, but for those that are running.
+  void withdraw_expired(Settled& settled);
   /// Starts to load what the next `settle` will read.
   void expect_outcomes() const;
   bool is_empty() const { return (awaited_ | queued_for_) == 0; }

@@ -79,4 +79,21 @@ bool PipelineCore::rest() { return of_this_thread().rest(); }
 
 void PipelineCore::step_out() { of_this_thread().step_out(); }
 
+void PipelineCore::fall_asleep() { of_this_thread().fall_asleep(); }
+
+// Like the destructor, these two may run on another thread once the batches' own has ended.
+void PipelineCore::expire(VisitBatch& batch) {
+  if (batches_->has_tasks() &&
+      batches_->thread_number() != runtime::Caller::current().thread_number()) {
+    throw_busy_elsewhere();
+  }
+  batches_->expire(batch);
+}
+
+bool PipelineCore::try_withdraw_expired() {
+  if (batches_->is_in_turn()) return false;
+  batches_->withdraw_expired();
+  return true;
+}
+
 }  // namespace farheap::detail

@@ -21,7 +21,7 @@ void Stragglers::take_on() {
   std::vector<detail::VisitBatch*> fresh;
   for (detail::VisitRequest* request : std::exchange(settled_.given_up, {})) {
     const auto [place, is_new] = waiting_.try_emplace(request->batch);
-    place->second.push_back(request);
+    place->second.requests.push_back(request);
     if (is_new) fresh.push_back(request->batch);
   }
   for (detail::VisitBatch* batch : fresh) {
@@ -29,10 +29,25 @@ void Stragglers::take_on() {
   }
 }
 
+void Stragglers::cut_short(detail::VisitBatch& batch) {
+  const auto found = waiting_.find(&batch);
+  if (found == waiting_.end()) return;
+  const auto& [requests, next, task] = found->second;
+  if (any()) {
+    if (task != nullptr) Scheduler::of_this_thread().cut_short(*task);
+    return;
+  }
+  // The task has ended with its thread.
+  for (detail::VisitRequest* each : std::span(requests).subspan(next)) settled_.try_expire(*each);
+  waiting_.erase(found);
+}
+
 // After one timeout the rest fail too, and do not each wait as long again.
 void Stragglers::serve(detail::VisitBatch& batch) {
-  const std::vector<detail::VisitRequest*>& requests = waiting_.at(&batch);
-  for (std::size_t i = 0; i < requests.size(); ++i) {
+  auto& [requests, i, task] = waiting_.at(&batch);
+  task = &Caller::current();
+  for (; i < requests.size(); ++i) {
+    if (settled_.try_expire(*requests[i])) continue;
     VisitOutcome outcome = VisitOutcome::kFailed;
     try {
       if (!batch.has_timed_out) {
@@ -40,6 +55,7 @@ void Stragglers::serve(detail::VisitBatch& batch) {
         outcome = visit(*requests[i]);
       }
     } catch (const Unavailable&) {
+      if (settled_.try_expire(*requests[i])) continue;
       batch.has_timed_out = true;
       batch.note_error(std::current_exception());
     } catch (...) {

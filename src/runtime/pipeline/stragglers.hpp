@@ -6,6 +6,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <cstddef>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -13,6 +14,7 @@
 #include "farheap/detail/pipeline_core.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/task.hpp"
+#include "runtime/interface/caller.hpp"
 #include "runtime/pipeline/dispatcher.hpp"
 
 namespace farheap::runtime {
@@ -29,8 +31,17 @@ class Stragglers {
     if (any()) tasks_.poll();
   }
   bool any() const { return tasks_.running() != 0; }
+  /// For a batch that has expired: ends the wait of its task, if it has one.
+  void cut_short(detail::VisitBatch& batch);
 
  private:
+  struct Waiting {
+    std::vector<detail::VisitRequest*> requests;
+    /// The first that has no outcome.
+    std::size_t next = 0;
+    Caller* task = nullptr;
+  };
+
   void take_on();
   void serve(detail::VisitBatch& batch);
   void prefetch(std::span<detail::VisitRequest* const> requests) const;
@@ -42,7 +53,7 @@ class Stragglers {
   const void* const visitor_;
   Dispatcher::Settled& settled_;
   /// A batch is here while it has a task.
-  absl::node_hash_map<detail::VisitBatch*, std::vector<detail::VisitRequest*>> waiting_;
+  absl::node_hash_map<detail::VisitBatch*, Waiting> waiting_;
   TaskGroup tasks_;
 };
 

@@ -139,7 +139,7 @@ void Scheduler::Task::wait_for(const Wait& next) {
   watch = next.watch != nullptr ? *next.watch : Watch{};
   replies = next.replies;
   backlog = next.backlog;
-  deadline = next.deadline;
+  deadline = pins->is_cut_short() && next.deadline != Instant::max() ? Instant() : next.deadline;
 }
 
 bool Scheduler::Task::may_run(Instant now) {
@@ -159,12 +159,14 @@ void Scheduler::task_main(void* argument) noexcept {
   --std::exchange(task.group, nullptr)->running_;
 }
 
+bool Scheduler::has_stack() const {
+  return !idle_.empty() || waiting_.size() < kTasksAlwaysAllowed ||
+         StackRoom::of_this_process().has_room();
+}
+
 void Scheduler::wait_for_stack() {
-  const auto has_stack = [this] {
-    return !idle_.empty() || waiting_.size() < kTasksAlwaysAllowed ||
-           StackRoom::of_this_process().has_room();
-  };
-  if (has_stack() || wait({.ready = has_stack, .deadline = Clock::now() + kLongestWaitForStack})) {
+  const auto ready = [this] { return has_stack(); };
+  if (ready() || wait({.ready = ready, .deadline = Clock::now() + kLongestWaitForStack})) {
     return;
   }
   throw BudgetExceeded(fmt::format(
@@ -184,6 +186,7 @@ void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {
     task = std::make_unique<Task>(*this, group.stack_bytes_);
   }
   task->group = &group;
+  task->pins->set_cut_short(false);
   task->unheard_scopes = unheard_scopes;
   task->body = std::move(body);
   ++group.running_;
@@ -194,7 +197,15 @@ void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {
   if (const Instant now = Clock::now(); now >= next_round_in_burst_) run_round(now, nullptr);
 }
 
+void Scheduler::cut_short(Caller& task) {
+  task.set_cut_short(true);
+  const auto found = std::ranges::find_if(
+      waiting_, [&](const auto& each) { return each && each->pins.get() == &task; });
+  if (found != waiting_.end() && (*found)->suspended) (*found)->wait_for(*(*found)->wait);
+}
+
 void Scheduler::run(Task& task) {
+  ++runs_;
   load_.note_work();
   task.outer = std::exchange(running_, &task);
   Caller* const outer_pins = std::exchange(running_caller, task.pins.get());

@@ -62,11 +62,17 @@ class Scheduler {
   /// Returns false if the deadline came first. Other tasks run meanwhile.
   bool wait(const Wait& wait);
   void yield();
+  /// Whether memory allows another task.
+  bool has_stack() const;
   /// Waits until a task has ended, if memory allows no new stack. Throws `BudgetExceeded`.
   void wait_for_stack();
   void spawn(TaskGroup& group, std::function<void()> body);
   /// Runs each task that can go on, once. True if any did.
   bool poll();
+  /// Ends the timed waits of one of this thread's tasks, from now until it ends.
+  void cut_short(Caller& task);
+  /// How many times a task has run.
+  std::uint64_t runs() const { return runs_; }
   client::Pace pace(Instant now) const;
   bool takes_turns() const { return !waiting_.empty() && load_.pace().takes_turns; }
   bool has_tasks() const { return running_ != nullptr || !waiting_.empty(); }
@@ -132,6 +138,7 @@ class Scheduler {
   LoadMeter load_;
   Instant next_round_in_burst_;
   Task* running_ = nullptr;
+  std::uint64_t runs_ = 0;
   std::vector<std::unique_ptr<Task>> waiting_;
   std::vector<std::unique_ptr<Task>> idle_;
 };

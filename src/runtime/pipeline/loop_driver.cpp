@@ -1,0 +1,255 @@
+#include "runtime/pipeline/loop_driver.hpp"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <chrono>
+#include <exception>
+#include <vector>
+
+#include "farheap/errors.hpp"
+#include "runtime/tasks/scheduler.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+// Most replies come within this time, and a thread takes about as long to wake.
+constexpr Duration kAwakeAfterWork = std::chrono::microseconds(60);
+// A nap is this share of how long nothing has moved, so it adds little to any wait.
+constexpr int kWaitPerNap = 8;
+constexpr Duration kShortestLoopNap = std::chrono::microseconds(20);
+constexpr Duration kLongestLoopNap = std::chrono::milliseconds(2);
+
+[[noreturn]] void throw_loop_is_elsewhere() {
+  throw UsageError(
+      "this loop has operations in progress on another thread; give each thread its own");
+}
+
+// A call that is cut short fails as it would at the heap's timeout, and says so.
+std::exception_ptr blame_deadline(const std::exception_ptr& error) try {
+  std::rethrow_exception(error);
+} catch (const OutcomeUnknown&) {
+  return error;
+} catch (const Unavailable&) {
+  return deadline_error();
+} catch (...) {
+  return error;
+}
+
+}  // namespace
+
+void LoopDriver::enter() {
+  if (process_.is_inherited())
+    throw Forked("this loop was made before fork(); a child needs one of its own");
+  if (is_closed_) throw UsageError("this pipeline's or operation's loop has been destroyed");
+  const Caller& caller = Caller::current();
+  caller.check_outside_group();
+  if (caller.thread_number() == thread_number_) return;
+  if (!in_progress_.empty()) throw_loop_is_elsewhere();
+  thread_number_ = caller.thread_number();
+}
+
+void LoopDriver::add(detail::LoopMember pipeline) {
+  enter();
+  pipelines_.push_back({std::move(pipeline)});
+}
+
+LoopDriver::Member& LoopDriver::member_for(const detail::PipelineCore* pipeline) {
+  return *std::ranges::find(pipelines_, pipeline, &Member::core);
+}
+
+void LoopDriver::admit(const std::shared_ptr<Work>& work, Instant deadline) {
+  work->loop_ = shared_from_this();
+  work->place_ = {deadline, ++last_serial_};
+  in_progress_.emplace_hint(in_progress_.end(), work->place_, work);
+  has_new_work_ = true;
+  alarm_.ring();
+}
+
+void LoopDriver::start_call(const std::shared_ptr<Work>& work, Instant deadline,
+                            bool may_be_cut_short) {
+  enter();
+  work->may_be_cut_short_ = may_be_cut_short;
+  admit(work, deadline);
+  calls_to_begin_.push_back(work);
+}
+
+void LoopDriver::start_batch(const std::shared_ptr<Work>& work, Instant deadline,
+                             detail::PipelineCore& pipeline,
+                             FunctionRef<detail::VisitBatch*()> start) {
+  enter();
+  admit(work, deadline);
+  absl::Cleanup refuse = [&] { in_progress_.erase(work->place_); };
+  work->batch_ = start();
+  work->pipeline_ = &pipeline;
+  std::move(refuse).Cancel();
+}
+
+void LoopDriver::set_waiter(Work& work, std::function<void()> waiter) {
+  enter();
+  if (!waiter) throw InvalidArgument("when_done needs a function to call");
+  if (work.waiter_) throw UsageError("something is already waiting for this operation");
+  work.waiter_ = std::move(waiter);
+  if (!work.is_done) return;
+  to_resume_.push_back(work.shared_from_this());
+  alarm_.ring();
+}
+
+void LoopDriver::finish(Work& work) {
+  if (work.batch_ != nullptr && work.batch_->has_expired) --member_for(work.pipeline_).expired;
+  work.is_done = true;
+  to_resume_.push_back(std::move(in_progress_.extract(work.place_).mapped()));
+  alarm_.ring();
+}
+
+void LoopDriver::expire(Work& work) {
+  auto listed = in_progress_.extract(work.place_);
+  work.place_.first = listed.key().first = Instant::max();
+  in_progress_.insert(std::move(listed));
+  if (work.batch_ != nullptr) {
+    if (work.batch_->has_expired) return;
+    work.pipeline_->expire(*work.batch_);
+    ++member_for(work.pipeline_).expired;
+  } else if (work.task_ == nullptr) {
+    work.error = deadline_error();
+    finish(work);
+  } else if (calls_.running() != 0) {  // Otherwise its thread has ended, and its task with it.
+    if (Caller::current().thread_number() != thread_number_) throw_loop_is_elsewhere();
+    if (work.may_be_cut_short_) Scheduler::of_this_thread().cut_short(*work.task_);
+  }
+}
+
+void LoopDriver::await_expired(Work& work) {
+  for (; !work.is_done; yield()) {
+    if (work.batch_ == nullptr) {
+      if (calls_.running() == 0 || !work.may_be_cut_short_) return;
+    } else {
+      if (!work.pipeline_->try_withdraw_expired()) return;
+      member_for(work.pipeline_).finish_batches();
+      if (work.is_done) return;
+    }
+  }
+}
+
+void LoopDriver::abandon(Work& work) {
+  const auto waiter = std::exchange(work.waiter_, nullptr);
+  if (work.is_done || process_.is_inherited() || !in_progress_.contains(work.place_)) return;
+  expire(work);
+  await_expired(work);
+}
+
+void LoopDriver::end_now_if(FunctionRef<bool(const Work&)> test) {
+  std::vector<std::shared_ptr<Work>> ending;
+  for (const auto& [place, work] : in_progress_) {
+    if (test(*work)) ending.push_back(work);
+  }
+  for (const auto& work : ending) expire(*work);
+  for (const auto& work : ending) await_expired(*work);
+}
+
+void LoopDriver::remove(detail::PipelineCore& pipeline) {
+  if (process_.is_inherited()) return;
+  const auto is_its_own = [&](const Work& work) { return work.pipeline_ == &pipeline; };
+  end_now_if(is_its_own);
+  // Any that are left were cut short by `exit`.
+  std::erase_if(in_progress_, [&](const auto& listed) { return is_its_own(*listed.second); });
+  std::erase_if(pipelines_, [&](const Member& member) { return member.core == &pipeline; });
+}
+
+void LoopDriver::close() {
+  if (process_.is_inherited()) return;
+  is_closed_ = true;
+  end_now_if([](const Work&) { return true; });
+  calls_.wait();
+  for (auto& [place, work] : std::exchange(in_progress_, {})) to_resume_.push_back(std::move(work));
+  calls_to_begin_.clear();
+  // A waiter may own its coroutine, and so its operation.
+  for (const auto& work : std::exchange(to_resume_, {})) abandon(*work);
+}
+
+bool LoopDriver::poll() {
+  enter();
+  if (is_polling_) throw UsageError("a loop cannot be polled from inside its own poll");
+  is_polling_ = true;
+  const absl::Cleanup end_poll = [this] { is_polling_ = false; };
+  Scheduler& scheduler = Scheduler::of_this_thread();
+  const std::uint64_t task_runs = scheduler.runs();
+
+  const Instant now = Clock::now();
+  expire_overdue(now);
+  begin_calls();
+  if (calls_.running() != 0) scheduler.poll();
+  bool moved = poll_pipelines();
+  moved |= resume_waiters();
+  if (is_closed_ || process_.is_inherited()) return false;
+
+  if (std::exchange(has_new_work_, false) || moved || scheduler.runs() != task_runs)
+    moved_at_ = Clock::now();
+  const bool stays_awake = now < moved_at_ + kAwakeAfterWork;
+  stays_awake ? alarm_.ring() : sleep(now);
+  return stays_awake;
+}
+
+void LoopDriver::expire_overdue(Instant now) {
+  while (!in_progress_.empty() && in_progress_.begin()->first.first <= now) {
+    expire(*in_progress_.begin()->second);
+  }
+}
+
+// While memory allows no new stack, they stay in line.
+void LoopDriver::begin_calls() {
+  Scheduler& scheduler = Scheduler::of_this_thread();
+  for (std::size_t left = calls_to_begin_.size(); left != 0 && !calls_to_begin_.empty(); --left) {
+    if (!calls_to_begin_.front()->is_done && !scheduler.has_stack()) return;
+    const std::shared_ptr<Work> work = std::move(calls_to_begin_.front());
+    calls_to_begin_.pop_front();
+    if (work->is_done) continue;
+    try {
+      scheduler.spawn(calls_, [this, &call = *work] { run_call(call); });
+    } catch (const std::exception&) {
+      if (work->task_ != nullptr) throw;
+      work->error = std::current_exception();
+      finish(*work);
+    }
+  }
+}
+
+void LoopDriver::run_call(Work& work) {
+  work.task_ = &Caller::current();
+  work.run();
+  if (work.error && work.task_->is_cut_short()) work.error = blame_deadline(work.error);
+  finish(work);
+}
+
+// What an idle pipeline does for other threads does not keep this one awake.
+bool LoopDriver::poll_pipelines() {
+  bool moved = false;
+  for (const Member& member : pipelines_) {
+    if (member.expired != 0) member.core->try_withdraw_expired();
+    const bool has_batches = member.core->in_progress() != 0;
+    moved |= member.poll() && has_batches;
+  }
+  return moved;
+}
+
+// Those that become ready meanwhile wait for the next poll, so that this one ends.
+bool LoopDriver::resume_waiters() {
+  const std::size_t ready = to_resume_.size();
+  for (std::size_t i = 0; i < ready && !to_resume_.empty() && !process_.is_inherited(); ++i) {
+    const auto waiter = std::exchange(to_resume_.front()->waiter_, nullptr);
+    const std::shared_ptr<Work> work = std::move(to_resume_.front());
+    to_resume_.pop_front();
+    if (waiter) waiter();
+  }
+  return ready != 0;
+}
+
+void LoopDriver::sleep(Instant now) {
+  for (const Member& member : pipelines_) member.core->fall_asleep();
+  if (in_progress_.empty()) return alarm_.set(Instant::max());
+  const Duration nap =
+      std::clamp((now - moved_at_) / kWaitPerNap, kShortestLoopNap, kLongestLoopNap);
+  alarm_.set(std::min(Clock::now() + nap, in_progress_.begin()->first.first));
+}
+
+}  // namespace farheap::runtime
