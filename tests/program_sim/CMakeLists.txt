@@ -33,6 +33,9 @@ foreach(first RANGE 1 700 100)
   set_tests_properties(ProgramSimulator.SeedsFrom${first} PROPERTIES COST 60)
 endforeach()
 
+add_test(NAME ProgramSimulator.EventLoops COMMAND farheap-program-sim --mix loop --seeds ${seeds})
+set_tests_properties(ProgramSimulator.EventLoops PROPERTIES COST 60)
+
 math(EXPR disk_seeds "${seeds} / 4")
 add_test(NAME ProgramSimulator.Disks COMMAND farheap-program-sim --disks --seeds ${disk_seeds})
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -34,6 +35,8 @@ class Machine {
   Threads threads;
   /// It reads its disk ahead on a thread, which must run at once: no event of the world can wait.
   bool is_starting_a_server = false;
+  /// When each timer's descriptor turns readable.
+  std::map<int, Instant> alarms;
 
  private:
   static inline Machine* instance = nullptr;

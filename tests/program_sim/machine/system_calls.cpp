@@ -229,6 +229,12 @@ WRAPS(eventfd_write, int, (int descriptor, eventfd_t)) {
   Machine::get().host()->signal(descriptor);
   return 0;
 }
+WRAPS(timerfd_settime, int, (int descriptor, int, const itimerspec* setting, itimerspec*)) {
+  const Shield shield;
+  const Instant time(duration_of(setting->it_value));
+  Machine::get().alarms[descriptor] = time == Instant() ? Instant::max() : time;
+  return 0;
+}
 WRAPS(epoll_wait, int, (int epoll, epoll_event* events, int, int timeout_ms)) {
   const Instant deadline = the_world().now() + std::chrono::milliseconds(timeout_ms);
   return poll_host(epoll, events, timeout_ms < 0 ? Instant::max() : deadline);

@@ -104,6 +104,9 @@ class Mix {
   bool is_reserved_ = false;
 };
 
+/// No seed picks this mix by itself, since that would change what every seed picks.
+inline constexpr const char* kMixOnlyByName = "loop";
+
 template <class Kind>
 struct ListedMix {
   explicit ListedMix(const char* name) noexcept {

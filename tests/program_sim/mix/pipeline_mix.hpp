@@ -1,4 +1,6 @@
 // Pipelines' visits, among all of a map's other calls.
+#pragma once
+
 #include <algorithm>
 #include <array>
 #include <exception>
@@ -13,7 +15,6 @@
 #include "runtime/heap/core_space.hpp"
 
 namespace farheap::sim {
-namespace {
 
 struct RunNote {
   using Note = const std::function<void(std::span<char> value)>*;
@@ -23,7 +24,7 @@ struct RunNote {
   static void update(std::uint64_t /*key*/, std::span<char> value, Note& note) { (*note)(value); }
 };
 
-class PipelineMix final : public HashMapMix<std::string> {
+class PipelineMix : public HashMapMix<std::string> {
  public:
   explicit PipelineMix(const MixSetting& setting) : HashMapMix(setting) {
     add_step(20, [this] { read(any_key()); });
@@ -31,9 +32,35 @@ class PipelineMix final : public HashMapMix<std::string> {
     add_step(2, [this] { change_and_throw(any_key()); });
   }
 
- private:
+ protected:
   using Visits = Pipeline<Key, std::string, RunNote>;
+  using Visit = Visits::Visit;
 
+  /// Returns the last one's outcome.
+  virtual VisitOutcome run(std::span<const Visit> visits, std::exception_ptr& error) {
+    VisitOutcome outcome = VisitOutcome::kFailed;
+    Visits pipeline(map());
+    pipeline.start(visits, [&](std::span<Visit> done, const std::exception_ptr& why) {
+      outcome = done.back().outcome;
+      error = why;
+    });
+    if (!one_in(4)) let_pass(visits.back().key);
+    pipeline.poll();
+    if (one_in(2)) linger();
+    pipeline.wait();
+    return outcome;
+  }
+  /// For a moment, its read would run on its fetch's tray, as in a full cache with no reuse.
+  void let_pass(Key key) {
+    runtime::CoreSpace& space = runtime::core_of(map().space());
+    runtime::Store& store = space.heap().engine().store();
+    const std::uint64_t hash = space.hash({reinterpret_cast<const char*>(&key), sizeof key});
+    store.index.ghosts_of(hash).forget(hash);
+    for (int i = 0; i < 10; ++i) store.admission.probation.note_swept(0, 100'000, 0);
+    store.admission.note_main_full(true);
+  }
+
+ private:
   static Tag tag_of(std::span<const char> value) {
     return tag_in(std::string_view(value.data(), value.size()));
   }
@@ -90,18 +117,10 @@ class PipelineMix final : public HashMapMix<std::string> {
       require(may_still_hold(key, found), "a write ended before a visitor of the old value did");
     };
     // A pipeline's first miss gets no tray, so that is for a key which the map never has.
-    const std::array visits{Visits::Visit{new_tag(), &note}, Visits::Visit{key, &note, writes}};
-    VisitOutcome outcome = VisitOutcome::kFailed;
+    const std::array visits{Visit{new_tag(), &note}, Visit{key, &note, writes}};
     std::exception_ptr error;
-    Visits pipeline(map());
-    pipeline.start(visits, [&](std::span<Visits::Visit> done, const std::exception_ptr& why) {
-      outcome = done.back().outcome;
-      error = why;
-    });
-    if (!one_in(4)) let_pass(key);
-    pipeline.poll();
-    if (one_in(2)) linger();
-    pipeline.wait();
+    const VisitOutcome outcome = run(visits, error);
+    if (outcome == VisitOutcome::kExpired && found == kAbsent) return kNotMade;
     if (outcome == VisitOutcome::kFailed) std::rethrow_exception(error);
     require(outcome == (found == kAbsent ? VisitOutcome::kAbsent : VisitOutcome::kVisited),
             "a visit has the wrong outcome");
@@ -119,18 +138,6 @@ class PipelineMix final : public HashMapMix<std::string> {
     if (one_in(2)) return;
     Machine::get().threads.sleep(std::chrono::microseconds(below(one_in(4) ? 10'000 : 200)));
   }
-  /// For a moment, its read would run on its fetch's tray, as in a full cache with no reuse.
-  void let_pass(Key key) {
-    runtime::CoreSpace& space = runtime::core_of(map().space());
-    runtime::Store& store = space.heap().engine().store();
-    const std::uint64_t hash = space.hash({reinterpret_cast<const char*>(&key), sizeof key});
-    store.index.ghosts_of(hash).forget(hash);
-    for (int i = 0; i < 10; ++i) store.admission.probation.note_swept(0, 100'000, 0);
-    store.admission.note_main_full(true);
-  }
 };
 
-const ListedMix<PipelineMix> kPipeline("pipeline");
-
-}  // namespace
 }  // namespace farheap::sim

@@ -1,0 +1,162 @@
+// Coroutines, pipelines, loops and threads that end while operations are in progress.
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <memory>
+#include <optional>
+
+#include "pipeline/loop_test.hpp"
+#include "support/small_heap.hpp"
+#include "support/victim.hpp"
+
+namespace farheap::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+template <class T>
+Coroutine await_in_vain(Operation<T> operation) {
+  co_await operation;
+  ADD_FAILURE() << "it was resumed";
+}
+
+/// For so long that a visit which cannot run is left to a task.
+void poll_a_while(Loop& loop) {
+  for (int polls = 0; polls < 30; ++polls) {
+    loop.poll();
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+TEST_F(LoopTest, ADestroyedCoroutinesCallsNeverRun) {
+  const Tabs map = fill(0, 3);
+  Loop loop;
+  Additions pipeline(loop, map);
+  pause_pool();
+  {
+    const Coroutine in_task = await_in_vain(pipeline.visit(additions(0, 1)));
+    const Coroutine erasing = await_in_vain(loop.erase(map, 1));
+    poll_a_while(loop);
+    const Coroutine sent = await_in_vain(pipeline.visit(additions(2, 1)));
+    loop.poll();
+    const Coroutine unsent = await_in_vain(pipeline.visit(additions(2, 1)));
+    const Coroutine not_begun = await_in_vain(loop.put(map, 2, {.total = 7}));
+  }
+  EXPECT_EQ(loop.in_progress(), 0U);
+  resume_pool();
+  const auto done = result_of(loop, pipeline.visit(additions(0, 3)));
+  for (const auto& visit : done.visits) EXPECT_EQ(visit.note, 1U);
+}
+
+TEST_F(LoopTest, ADestroyedPipelinesWaitersGetTheirOutcomes) {
+  const Tabs map = fill(1, 1);
+  Loop loop;
+  std::optional<Additions> pipeline(std::in_place, loop, map);
+  pause_pool();
+  auto visits = pipeline->visit(additions(0, 2));
+  bool is_resumed = false;
+  visits.when_done([&] { is_resumed = true; });
+  poll_a_while(loop);
+  pipeline.reset();
+  EXPECT_FALSE(is_resumed);
+  run_until(loop, [&] { return is_resumed; });
+  const auto done = visits.take();
+  EXPECT_EQ(done.visits.at(0).outcome, VisitOutcome::kVisited);
+  EXPECT_EQ(done.visits.at(1).outcome, VisitOutcome::kExpired);
+  resume_pool();
+  EXPECT_EQ(total(map, 1), 0U);
+}
+
+TEST_F(LoopTest, ADestroyedLoopEndsItsOperationsAndFreesTheirWaiters) {
+  const Tabs map = fill(0, 1);
+  std::optional<Loop> loop(std::in_place);
+  Additions pipeline(*loop, map);
+  pause_pool();
+  const Coroutine visiting = await_in_vain(pipeline.visit(additions(0, 1)));
+  // As in Asio, the waiter owns the operation.
+  const auto erasure = std::make_shared<Operation<bool>>(loop->erase(map, 0));
+  erasure->when_done([erasure] { ADD_FAILURE() << "it was resumed"; });
+  poll_a_while(*loop);
+  auto last = pipeline.visit({});
+  last.when_done([&] { loop.reset(); });
+  while (loop) loop->poll();
+  EXPECT_EQ(erasure.use_count(), 1);
+  EXPECT_THROW(erasure->take(), DeadlinePassed);
+  EXPECT_THROW((void)pipeline.visit({}), UsageError);
+  resume_pool();
+  EXPECT_EQ(total(map, 0), 0U);
+}
+
+TEST_F(LoopTest, ACallThatHasBegunOutlivesItsOperation) {
+  Tabs map = fill(0, 1);
+  Loop loop;
+  pause_pool();
+  {
+    const auto call = loop.call([map]() mutable { map.update(0, [](Tab& tab) { ++tab.total; }); });
+    loop.poll();
+  }
+  resume_pool();
+  run_until(loop, [&] { return loop.in_progress() == 0; });
+  EXPECT_EQ(total(map, 0), 1U);
+}
+
+TEST_F(LoopTest, ItMayBeDestroyedOnceItsThreadHasEnded) {
+  const Tabs map = fill(0, 2);
+  pause_pool();
+  Operation<Additions::Result> visits;
+  {
+    Loop loop;
+    Additions pipeline(loop, map);
+    Operation<bool> erasure;
+    on_new_thread([&] {
+      visits = pipeline.visit(additions(0, 1));
+      erasure = loop.erase(map, 1);
+      poll_a_while(loop);
+    });
+  }
+  EXPECT_EQ(visits.take().visits.at(0).outcome, VisitOutcome::kExpired);
+  resume_pool();
+  EXPECT_EQ(total(map, 0) + total(map, 1), 0U);
+}
+
+TEST_F(LoopTest, AChildCannotUseItsParentsLoop) {
+  const Tabs map = fill(1);
+  pid_t child = -1;
+  bool was_refused = false;
+  {
+    Loop loop;
+    Additions pipeline(loop, map);
+    auto visit = pipeline.visit(additions(0, 1));
+    child = fork();
+    try {
+      loop.poll();
+      EXPECT_EQ(result_of(loop, std::move(visit)).visits.at(0).note, 1U);
+    } catch (const Forked&) {
+      was_refused = true;
+    }
+  }
+  if (child == 0) _exit(was_refused ? 0 : 1);
+  EXPECT_FALSE(was_refused);
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+}
+
+const VictimRole kExitsInLoop("exits-in-loop", [](Progress& /*progress*/, std::uint64_t) {
+  static Heap heap = open_small_heap();
+  static Tabs map = heap.root<Tabs>("tabs");
+  map.put(0, {.total = 5});
+  static Loop loop;
+  static Additions pipeline(loop, map, {[] { std::exit(0); }});  // NOLINT(concurrency-mt-unsafe)
+  static const auto visits = pipeline.visit(additions(0, 2));
+  run_until(loop, [] { return false; });
+});
+
+TEST_F(LoopTest, AnExitInAVisitorSavesTheEarlierWrite) {
+  EXPECT_EQ(Victim(kExitsInLoop, 0).wait(), 0);
+  EXPECT_EQ(total(heap().root<Tabs>("tabs"), 0), 5U);
+}
+
+}  // namespace
+}  // namespace farheap::testing
