@@ -24,7 +24,7 @@ set(short --seconds 1 --turnovers 0.5)
 farheap_bench_test(MainJob main-job ${small} ${short} --servers 3
                    --rate 2e4,max,dependent-tasks@2e4,plain-threads@2e4,far@2e4,failure@2e4)
 farheap_bench_test(MainJobInPipelines main-job ${small} ${short} --servers 3 --threads 2
-                   --rate pipelines@max,stalled-pipelines@2e4,stalls@2e4)
+                   --rate pipelines@max,stalled-pipelines@2e4,stalls@2e4,event-loops@2e4)
 farheap_bench_test(MainJobOnLargeValues main-job ${small} ${short} --servers 3 --value 2KiB
                    --rate all-writes@2e4,dependent-batches@2e4,sleeping-threads@2e4,pause@2e4)
 farheap_bench_test(MainJobBesideASlowServer main-job ${small} ${short} --servers 3

@@ -17,11 +17,15 @@ void pin_process(const Cpus& cpus) {
   }
 }
 
-double thread_cpu_s() {
+static double seconds_on(clockid_t clock) {
   timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  ::clock_gettime(clock, &time);
   return static_cast<double>(time.tv_sec) + (static_cast<double>(time.tv_nsec) / 1e9);
 }
+
+double thread_cpu_s() { return seconds_on(CLOCK_THREAD_CPUTIME_ID); }
+
+double process_cpu_s() { return seconds_on(CLOCK_PROCESS_CPUTIME_ID); }
 
 void keep_awake(const std::stop_token& stop, int cpu) {
   pin_thread({cpu});

@@ -13,6 +13,7 @@ void pin_process(const Cpus& cpus);
 
 /// The CPU time that the calling thread has used.
 double thread_cpu_s();
+double process_cpu_s();
 
 /// Spins at the lowest priority, so that a server that sleeps never pays for waking an idle core.
 void keep_awake(const std::stop_token& stop, int cpu);

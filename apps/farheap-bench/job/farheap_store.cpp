@@ -2,6 +2,7 @@
 
 #include "harness/histogram.hpp"
 
+#include "job/event_loop_queries.hpp"
 #include "job/pipelined_queries.hpp"
 
 namespace farheap::bench {
@@ -24,8 +25,9 @@ void FarheapStore::serve(Batch& batch, Checker& checker) {
   }
 }
 
-std::unique_ptr<QueryLine> FarheapStore::open_line(const Traffic& traffic,
+std::unique_ptr<QueryLine> FarheapStore::open_line(const Traffic& traffic, Workers workers,
                                                    const QueryLine::Done& done) {
+  if (workers == Workers::kEventLoops) return open_event_loop(table_, traffic, done);
   return std::make_unique<PipelinedQueries>(table_, traffic, done);
 }
 

@@ -22,7 +22,7 @@ class FarheapStore : public Store {
 
   void load(std::uint64_t key, std::string_view value) override { table_.put(key, value); }
   void serve(Batch& batch, Checker& checker) override;
-  std::unique_ptr<QueryLine> open_line(const Traffic& traffic,
+  std::unique_ptr<QueryLine> open_line(const Traffic& traffic, Workers workers,
                                        const QueryLine::Done& done) override;
   void flush() override { heap_.flush(); }
 

@@ -93,7 +93,9 @@ double Job::warm_up(const Mix& mix, std::uint64_t bytes) {
 RunResult Job::run(const Mix& mix, RunPlan plan) {
   const Traffic traffic(store_, checker_, mix);
   plan.query = [&traffic](std::uint64_t seed) { traffic.query(seed); };
-  plan.open_line = [&](const QueryLine::Done& done) { return store_.open_line(traffic, done); };
+  plan.open_line = [&](const QueryLine::Done& done) {
+    return store_.open_line(traffic, mix.workers, done);
+  };
   plan.workers = mix.workers;
   plan.flush = mix.flush;
   plan.stalls = mix.stalls;

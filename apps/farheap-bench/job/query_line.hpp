@@ -26,6 +26,10 @@ class QueryLine {
   /// Starts the query that `seed` picks. Its `Done` comes in a later `poll` or `wait`.
   virtual void start(std::uint64_t seed, const QueryTimes& times) = 0;
   virtual bool poll() = 0;
+  /// It may sleep meanwhile.
+  virtual void run_until(Instant time) {
+    while (Clock::now() < time) poll();
+  }
   virtual void wait() = 0;
   virtual std::size_t in_progress() const = 0;
 };

@@ -15,6 +15,7 @@ constexpr std::array kCompanions{
     // It is a tenth faster flat out, but has a longer tail. The main job should use it once it
     // holds a higher rate than tasks do: see journal/pipelines.md.
     Companion{.name = "pipelines", .mix = {.workers = Workers::kPipelines}},
+    Companion{.name = "event-loops", .mix = {.workers = Workers::kEventLoops}},
     Companion{.name = "flat", .mix = {.zipf = 0.8}},
     Companion{.name = "all-writes", .mix = {.zipf = 0.8, .write_share = 1}},
     Companion{.name = "dependent", .mix = {.shape = Mix::Shape::kDependent}},

@@ -35,6 +35,7 @@ Report RunResult::report(bool each_second) const {
       .set("write_backs_per_access", per_access(counters.write_backs))
       .set("packets_per_access", per_access(packets))
       .set("bytes_per_access", per_access(counters.bytes))
+      .set("cores_used", cpu_s / to_seconds(elapsed))
       .set("hedged_reads", counters.hedged_reads)
       .set("paced_ms", counters.paced_s * 1e3);
   if (each_second) {

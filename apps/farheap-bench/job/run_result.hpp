@@ -29,6 +29,8 @@ struct RunResult {
   StoreCounters counters;
   /// As a wire with MTU 1500 would carry them.
   std::uint64_t packets = 0;
+  /// Of all the process's threads.
+  double cpu_s = 0;
   /// It was cut short, because the budget could no longer hold.
   bool lost = false;
 };

@@ -62,6 +62,7 @@ struct StoreCounters {
 };
 
 class Traffic;
+enum class Workers : std::uint8_t;
 
 class Store {
  public:
@@ -79,7 +80,7 @@ class Store {
   virtual void load(std::uint64_t key, std::string_view value) = 0;
   virtual void serve(Batch& batch, Checker& checker) = 0;
   /// For the calling thread, or null if the store has no pipelines.
-  virtual std::unique_ptr<QueryLine> open_line(const Traffic& /*traffic*/,
+  virtual std::unique_ptr<QueryLine> open_line(const Traffic& /*traffic*/, Workers /*workers*/,
                                                const QueryLine::Done& /*done*/) {
     return nullptr;
   }

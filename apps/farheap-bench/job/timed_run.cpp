@@ -56,6 +56,8 @@ class alignas(64) QueryThread {
       switch (stage_.workers) {
         case Workers::kPipelines:
           return run_in_line();
+        case Workers::kEventLoops:
+          return run_in_event_loop();
         case Workers::kTasks:
           return run_in_tasks();
         case Workers::kPlainThreads:
@@ -98,6 +100,20 @@ class alignas(64) QueryThread {
         tally_.most_in_progress = std::max(tally_.most_in_progress, line->in_progress());
       }
       if (!line->poll()) rest();
+    }
+    line->wait();
+  }
+
+  // Like a sleeping thread, it takes the next arrival however far off that is.
+  void run_in_event_loop() {
+    const std::unique_ptr<QueryLine> line =
+        stage_.plan.open_line([this](const QueryTimes& times) { record(times); });
+    if (!line) return run_in_tasks();
+    while (!over(Clock::now()) && admit(open_loop() ? Instant::max() : Clock::now())) {
+      line->run_until(due_);
+      line->start(random_.next(), {due_, Clock::now()});
+      tally_.most_in_progress = std::max(tally_.most_in_progress, line->in_progress());
+      while (line->in_progress() >= stage_.crew.tasks) line->poll();
     }
     line->wait();
   }
@@ -279,6 +295,7 @@ RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan) {
   queries.wait_until(stage.start);
   const StoreCounters before = store.counters();
   const std::uint64_t packets_before = wire_packets();
+  const double cpu_s_before = process_cpu_s();
   const bool lost = watch(stage, threads, queries);
   queries.get();
 
@@ -287,6 +304,7 @@ RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan) {
                    .elapsed = finished - stage.start,
                    .counters = since(before, store.counters()),
                    .packets = wire_packets() - packets_before,
+                   .cpu_s = process_cpu_s() - cpu_s_before,
                    .lost = lost};
   threads.front()->record_backlog(finished);
   for (const auto& thread : threads) result.tally.merge(thread->tally());

@@ -18,7 +18,7 @@ namespace farheap::bench {
 struct RunPlan {
   /// Makes the query that a seed picks. Thread-safe.
   std::function<void(std::uint64_t seed)> query;
-  /// For `Workers::kPipelines`. If it gives null, the thread uses tasks or makes queries in turn.
+  /// For pipelines and event loops. With null, the thread uses tasks or makes queries in turn.
   std::function<std::unique_ptr<QueryLine>(const QueryLine::Done&)> open_line;
   /// Zero is flat out: each query starts as soon as there is room for it.
   double accesses_per_s = 0;
