@@ -13,11 +13,12 @@
 namespace farheap::runtime {
 namespace {
 
-// Most replies come within this time, and a thread takes about as long to wake.
+// To sleep and wake costs about as much.
 constexpr Duration kAwakeAfterWork = std::chrono::microseconds(60);
+// By then a reply has come, even from a server that was asleep.
+constexpr Duration kAwakeForReply = std::chrono::microseconds(250);
 // A nap is this share of how long nothing has moved, so it adds little to any wait.
 constexpr int kWaitPerNap = 8;
-constexpr Duration kShortestLoopNap = std::chrono::microseconds(20);
 constexpr Duration kLongestLoopNap = std::chrono::milliseconds(2);
 
 [[noreturn]] void throw_loop_is_elsewhere() {
@@ -185,8 +186,9 @@ bool LoopDriver::poll() {
 
   if (std::exchange(has_new_work_, false) || moved || scheduler.runs() != task_runs)
     moved_at_ = Clock::now();
-  const bool stays_awake = now < moved_at_ + kAwakeAfterWork;
-  stays_awake ? alarm_.ring() : sleep(now);
+  const bool stays_awake =
+      now < moved_at_ + (in_progress_.empty() ? kAwakeAfterWork : kAwakeForReply);
+  stays_awake ? alarm_.ring() : fall_asleep(now);
   return stays_awake;
 }
 
@@ -244,11 +246,10 @@ bool LoopDriver::resume_waiters() {
   return ready != 0;
 }
 
-void LoopDriver::sleep(Instant now) {
+void LoopDriver::fall_asleep(Instant now) {
   for (const Member& member : pipelines_) member.core->fall_asleep();
   if (in_progress_.empty()) return alarm_.set(Instant::max());
-  const Duration nap =
-      std::clamp((now - moved_at_) / kWaitPerNap, kShortestLoopNap, kLongestLoopNap);
+  const Duration nap = std::min((now - moved_at_) / kWaitPerNap, kLongestLoopNap);
   alarm_.set(std::min(Clock::now() + nap, in_progress_.begin()->first.first));
 }
 

@@ -67,7 +67,7 @@ class LoopDriver : public std::enable_shared_from_this<LoopDriver> {
   /// These two return whether any of this loop's operations may have moved.
   bool poll_pipelines();
   bool resume_waiters();
-  void sleep(Instant now);
+  void fall_asleep(Instant now);
 
   const ProcessMark process_;
   Alarm alarm_;
