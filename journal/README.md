@@ -72,6 +72,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | What may an unnamed guard or element give out? | [temporaries](temporaries.md) |
 | Which calls of the standard maps can be offered? | [standard-calls](standard-calls.md) |
 | May a guard cross a `co_await`? | [travelling-guards](travelling-guards.md) |
+| When is an object freed while write guards keep overlapping? | [frees-among-guards](frees-among-guards.md) |
 | What happens at a fork, a takeover or an exit? | [life-cycle](life-cycle.md) |
 | What may an owner that is cut off read? | [cut-off-owners](cut-off-owners.md) |
 | How does a root notice a changed type? | [stored-types](stored-types.md) |
