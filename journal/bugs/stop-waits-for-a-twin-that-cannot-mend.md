@@ -9,6 +9,9 @@ That server is asked to stop, and is still there two minutes later. It leaves as
 corrupt value, so it counts none, and the twin counts one. The twin asks for a sound copy of the saved version, and there is none.
 The leader then changes the shard's epoch every 3 s, to no effect.
 
-**Fix.** None, and none was tried. The check would have to leave out a key whose saved version is corrupt on the leaver too.
+**Fix.** The twin takes the leaver's newer write, erasure or drop. The owner had sent that to both, so it only arrives late, and the key is saved too.
+The twin already took another copy's state of a key, but not from a page with anything corrupt in it, and the replaced value came in the same page.
 
-**Test.** `CorruptCopy.KnownBugHoldsUpTheStopOfAServerWithAnUnsavedOverwrite`, which is expected to fail. If only the twin's copy is corrupt, the server stops.
+**Tried and failed.** Counting replaced values in the digest was ruled out on reading. A twin with such a value could not mend it either, and would hold up the other server's stop.
+
+**Test.** `CorruptUnderAChange.*`. Each failed before.

@@ -150,15 +150,19 @@ DataStatus PageMerger::mend(Fill& fill, PageDecoder page, std::optional<std::uin
   ShardCopy& copy = fill.heap->shard(fill.shard);
   PageDecoder whole = page;
   const bool is_whole_answer = !fill.twin_next_hash && !fill.twins.back().is_unchecked;
-  bool decides = is_whole_answer;
+  bool is_all_sound = true;
   std::optional<protocol::StoredObject> newest;
+  bool has_sound_successor = false;
   while (page.has_objects()) {
     protocol::StoredObject object;
     if (!page.next(object)) return DataStatus::kBadRequest;
     if (object.version == protocol::Version{}) continue;
     const bool sound = run_.add(*fill.heap, fill.shard, write_of(object)) && is_sound(run_.last());
-    decides = decides && sound;
-    if (!newest || object.version > newest->version) newest = object;
+    is_all_sound = is_all_sound && sound;
+    if (!newest || object.version > newest->version) {
+      newest = object;
+      has_sound_successor = sound && object.version > damage.version;
+    }
     DataStatus status = DataStatus::kOk;
     if (sound && object.version == damage.version) {
       const ContainerWrite& write = run_.prepare().front();
@@ -184,7 +188,9 @@ DataStatus PageMerger::mend(Fill& fill, PageDecoder page, std::optional<std::uin
     if (!record->removed && record->shards[fill.shard].epoch == fill.asked_in)
       add_spans_of(fill.twins.back().server, record->shards[fill.shard], fill.unsaved_in);
   }
-  if (!decides || next_hash) return DataStatus::kOk;
+  // The owner has sent that write to this member too, so it may as well arrive now.
+  const bool is_superseded = fill.only_mends && fill.twins.back().complete && has_sound_successor;
+  if (!is_whole_answer || next_hash || !(is_all_sound || is_superseded)) return DataStatus::kOk;
   if (fill.only_mends || !fill.twins.back().complete) {
     if (page.saved() < damage.version)
       fill.unsaved_in.emplace(0, marks & ~(PullStretch::kOnlyPulled | kCannotPass));
@@ -215,6 +221,8 @@ DataStatus PageMerger::give_up_if_unsaved(Fill& fill,
     take_back_if_unsaved(fill);
     return DataStatus::kOk;
   }
+  const bool is_drop = theirs && theirs->container != damage.container;
+  if (is_drop && !fill.twins.back().complete) return DataStatus::kOk;
   if (theirs && !run_.add(*fill.heap, fill.shard, write_of(*theirs)))
     return DataStatus::kBadRequest;
   const std::span<const ContainerWrite> writes = run_.prepare();

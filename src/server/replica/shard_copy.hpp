@@ -201,8 +201,8 @@ class ShardCopy {
 
   /// The shard epoch since which this member has taken no write, or zero.
   protocol::Epoch unwritten_since();
-  /// For a corrupt write that a copy with every saved one lacks. Takes that copy's object of the
-  /// hash instead, or none, unless a write has come since `idle_epoch`.
+  /// For a corrupt write that a copy with every saved one lacks or has replaced. Takes that copy's
+  /// object or drop instead, or none, unless a write has come since `idle_epoch`.
   Applied give_up_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage,
                           protocol::Epoch idle_epoch, const ContainerWrite* theirs);
   /// Whether this version can only have been pulled, and so was saved in none of its spans.

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "protocol/checksum.hpp"
+#include "protocol/container_drop.hpp"
 #include "server/replica/shard_copy.hpp"
 
 namespace farheap::server {
@@ -26,6 +27,12 @@ std::vector<HashedObject> list_within(const Table* table, HashRange hashes) {
     }
   }
   return within;
+}
+
+bool replaces(const ContainerWrite& change, protocol::ContainerId container, const Object& object) {
+  if (const auto drop = protocol::ContainerDrop::of(change.container, change.write.key))
+    return drop->container == container && object.version() <= drop->through;
+  return change.write.key == object.key();
 }
 
 }  // namespace
@@ -119,7 +126,7 @@ Applied ShardCopy::give_up_corrupt(Lane& lane, std::uint64_t generation, const D
   if (generation != generation_ || idle_epoch != unwritten_since_) return {DataStatus::kStale};
   const std::optional<HashedObject> found = find_corrupt(damage);
   if (!found || found->stray) return {};
-  if (theirs != nullptr && theirs->write.key != found->object->key()) return {};
+  if (theirs != nullptr && !replaces(*theirs, damage.container, *found->object)) return {};
   return put_back(lane, damage.container, *found, theirs);
 }
 

@@ -1,6 +1,4 @@
 // One corrupt copy costs nothing beside a stop, a pause or an owner's crash.
-#include <gtest/gtest-spi.h>
-
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -37,19 +35,39 @@ TEST_F(CorruptCopy, OnBothServersHoldsNoStopUpAndCostsNoOtherKey) {
   read_all();
 }
 
-// Expected to fail: journal/bugs/stop-waits-for-a-twin-that-cannot-mend.md.
-TEST_F(CorruptCopy, KnownBugHoldsUpTheStopOfAServerWithAnUnsavedOverwrite) {
-  start({.servers = 2, .shards = 1});
-  for (const std::size_t server : {0, 1}) corrupt(server, 0);
-  sim.network.block(owner->address(), server_address(0));
-  ASSERT_EQ(await(owner->write({{0, 100}}), 10ms), Outcome::kPending);
-  crash_owner();
-  sim.stop_server(1);
-  const auto has_left = [&] { return sim.servers[1] == nullptr; };
-  const bool left = world.run_until(has_left, 120s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(left), "left");
-  reopen();
-  EXPECT_TRUE(eventually(has_left));
+/// A key is corrupt on both servers, and an unsaved change of it reaches only the one that stops.
+class CorruptUnderAChange : public CorruptCopy {
+ protected:
+  /// Returns the value that the server left with.
+  Value stop_after(const std::function<Ticket()>& change) {
+    start({.servers = 2, .shards = 1});
+    for (const std::size_t server : {0, 1}) corrupt(server, 0);
+    sim.network.block(owner->address(), server_address(0));
+    EXPECT_EQ(await(change(), 10ms), Outcome::kPending);
+    crash_owner();
+    Value changed = stored(1, 0);
+    restart_gently(1);
+    reopen();
+    return changed;
+  }
+};
+
+TEST_F(CorruptUnderAChange, TheTwinTakesTheOverwriteAndTheServerStops) {
+  const Value changed = stop_after([&] { return owner->write({{0, 100}}); });
+  EXPECT_EQ(get(0), changed);
+  read_all();
+}
+
+TEST_F(CorruptUnderAChange, TheTwinTakesTheErasureAndTheServerStops) {
+  stop_after([&] { return owner->write({{0, std::nullopt}}); });
+  EXPECT_EQ(get(0), std::nullopt);
+  read_all();
+}
+
+TEST_F(CorruptUnderAChange, TheTwinTakesTheDropAndTheServerStops) {
+  stop_after([&] { return owner->drop(container_of(0)); });
+  EXPECT_EQ(get(0), std::nullopt);
+  read_all();
 }
 
 TEST_F(CorruptCopy, IsNoLossWhileTheSoundOneIsPausedAndOusted) {
