@@ -34,21 +34,16 @@ bool evens_out(const Server& source, const Server& target, std::uint64_t bytes) 
          fullness(target, amount) <= fullness(source, -amount / 2);
 }
 
-bool joins_partner(const Heap& heap, ShardIndex index, const Server& source, const Server& target) {
-  const std::vector<Shard>& shards = heap.record.shards;
-  const Shard& partner = shards[protocol::partner_of(index, shards.size())];
-  return std::ranges::all_of(shards[index].members, [&](const protocol::Member& member) {
-    return partner.find_member(member.server == source.id() ? target.id() : member.server) !=
-           nullptr;
-  });
-}
-
+/// Those that a move would part from their partners come first.
 std::vector<ShardIndex> movable_shards(Pool& pool, const Heap& heap, const Server& source) {
   std::vector<ShardIndex> shards;
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     const Shard& shard = heap.record.shards[index];
     if (shard.holds(source.id()) && is_movable(pool, shard)) shards.push_back(index);
   }
+  std::ranges::stable_partition(shards, [&](ShardIndex index) {
+    return shares_pair_with_partner(heap.record.shards, index);
+  });
   return shards;
 }
 
@@ -180,14 +175,15 @@ bool Balancer::may_relieve_soon(const Server& server) const {
 }
 
 double Balancer::goal_of(Pass pass, bool urgent) const {
-  return pass == Pass::kWidening && !urgent ? levels_.comfortable() : levels_.mean;
+  return pass >= Pass::kWidening && !urgent ? levels_.comfortable() : levels_.mean;
 }
 
 bool Balancer::unload(Server& source, bool urgent) {
   const bool may_widen = urgent || fullness(source) > levels_.crowded();
   const auto heaps = heaps_by_size(source);
   bool moved = false;
-  for (const Pass pass : {Pass::kGroups, Pass::kWithinHomes, Pass::kWidening}) {
+  for (const Pass pass :
+       {Pass::kGroups, Pass::kWithinHomes, Pass::kWidening, Pass::kJoiningPartners}) {
     if (pass == Pass::kWidening && !may_widen) break;
     for (const auto& [bytes, id] : heaps) {
       if (fullness(source) <= goal_of(pass, urgent) || busy_moving(source)) break;
@@ -217,7 +213,7 @@ bool Balancer::move_group(Server& source, Heap& heap, const std::vector<ShardInd
   Placer placer(pool_, heap);
   const auto target = std::ranges::find_if(ranked_, [&](const Server* server) {
     const auto suits = [&](ShardIndex index) {
-      return placer.suits(*server, heap.record.shards[index], source.id(), bytes);
+      return placer.suits(*server, index, source.id(), bytes);
     };
     return fullness(*server, amount) <= (levels_.mean + levels_.balanced()) / 2 &&
            evens_out(source, *server, bytes) && !placer.uses(*server) &&
@@ -231,6 +227,7 @@ bool Balancer::move_group(Server& source, Heap& heap, const std::vector<ShardInd
 bool Balancer::move_singly(Server& source, Heap& heap, const std::vector<ShardIndex>& shards,
                            Pass pass, bool urgent) {
   Placer placer(pool_, heap, urgent);
+  if (pass == Pass::kJoiningPartners) placer.let_partners_meet();
   bool moved = false;
   for (const ShardIndex index : shards) {
     if (fullness(source) <= goal_of(pass, urgent) || busy_moving(source)) break;
@@ -242,15 +239,12 @@ bool Balancer::move_singly(Server& source, Heap& heap, const std::vector<ShardIn
       return std::tuple(fills_up, placer.widening(server, role),
                         placer.spread().is_overweight(server.id(), role), fullness(server));
     };
-    const auto is_harmless = [&](const Server& server) {
-      return placer.widening(server, role) == 0 &&
-             (urgent || !joins_partner(heap, index, source, server));
-    };
     Server* best = nullptr;
     for (Server* server : ranked_) {
-      if (evens_out(source, *server, bytes) && (pass == Pass::kWidening || is_harmless(*server)) &&
+      if (evens_out(source, *server, bytes) &&
+          (pass >= Pass::kWidening || placer.widening(*server, role) == 0) &&
           (best == nullptr || rank(*server) < rank(*best)) &&
-          placer.suits(*server, shard, source.id(), bytes)) {
+          placer.suits(*server, index, source.id(), bytes)) {
         best = server;
       }
     }

@@ -30,7 +30,7 @@ class Balancer {
 
  private:
   /// The kinds of move, from the most to the least welcome.
-  enum class Pass : std::uint8_t { kGroups, kWithinHomes, kWidening };
+  enum class Pass : std::uint8_t { kGroups, kWithinHomes, kWidening, kJoiningPartners };
 
   void even_out();
   /// Returns whether the source was relieved of anything. With `urgent`, somebody waits for it.

@@ -11,16 +11,15 @@ constexpr std::size_t kHeapsInOneRun = 256;
 /// A load that has only paused would have to widen its heap again.
 constexpr Duration kCalmBeforeGathering = std::chrono::seconds(30);
 
-Server* emptiest_home(Pool& pool, const Placer& placer, const protocol::Shard& shard,
+Server* emptiest_home(Pool& pool, const Placer& placer, ShardIndex index, Role role,
                       const Server& stray, std::uint64_t bytes) {
-  const Role role = role_of(shard, stray.id());
   Server* best = nullptr;
   for (const auto& [id, copies] : placer.spread().copies(role)) {
     Server& home = pool.roster.at(id);
     if (placer.spread().is_home(id, role) && !busy_moving(home) &&
         fullness(home, static_cast<double>(bytes)) <= placer.levels().comfortable() &&
         (best == nullptr || fullness(home) < fullness(*best)) &&
-        placer.suits(home, shard, stray.id(), bytes)) {
+        placer.suits(home, index, stray.id(), bytes)) {
       best = &home;
     }
   }
@@ -36,7 +35,7 @@ void gather(Pool& pool, Heap& heap, Placer& placer, Role role) {
     if (role == Role::kPreferred && placer.spread().is_home(shard.members[1].server, role)) {
       swap_copies(pool, placer, heap, index);
     } else if (Server* home =
-                   emptiest_home(pool, placer, shard, stray, pool.shard_bytes(heap, index))) {
+                   emptiest_home(pool, placer, index, role, stray, pool.shard_bytes(heap, index))) {
       move_copy(pool, placer, heap, index, stray, *home);
     }
   }

@@ -142,7 +142,7 @@ bool LoadSpreader::move_preferred_copies(Server& server, Heap& heap, double shar
   Server* coolest = nullptr;
   for (auto& [id, other] : pool_.roster.servers()) {
     const auto suits = [&, &other = other](ShardIndex index) {
-      return placer.suits(other, heap.record.shards[index], server.id(), bytes);
+      return placer.suits(other, index, server.id(), bytes);
     };
     // One that is being filled has load on its way that it cannot measure yet.
     if ((coolest == nullptr || other.rates.busy_share < coolest->rates.busy_share) &&

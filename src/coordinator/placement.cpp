@@ -59,6 +59,29 @@ void shuffle(std::size_t count, std::mt19937_64& random, Swap swap) {
   for (std::size_t i = 1; i < count; ++i) swap(i, random() % (i + 1));
 }
 
+/// By where they will be once their moves have ended.
+bool have_one_pair(const Shard& first, const Shard& second) {
+  const auto pair_of = [](const Shard& shard) {
+    return std::minmax({shard.members.front().server, shard.members.back().server});
+  };
+  return pair_of(first) == pair_of(second);
+}
+
+/// Swaps whole pairs of servers, so each server keeps its share.
+void part_partners(std::vector<Shard>& shards) {
+  for (ShardIndex index = 0; index < shards.size(); ++index) {
+    if (!shares_pair_with_partner(shards, index)) continue;
+    for (ShardIndex other = 0; other < shards.size(); ++other) {
+      if (have_one_pair(shards[index], shards[other]) ||
+          have_one_pair(shards[index], shards[protocol::partner_of(other, shards.size())])) {
+        continue;
+      }
+      std::swap(shards[index].members, shards[other].members);
+      break;
+    }
+  }
+}
+
 /// Deals out the shards of one new heap.
 class Dealer {
  public:
@@ -167,12 +190,18 @@ bool busy_moving(const Server& server) {
   return assigned.transfers >= (small ? kMostSmallTransfers : kMostTransfers);
 }
 
+bool shares_pair_with_partner(const std::vector<Shard>& shards, ShardIndex index) {
+  const ShardIndex partner = protocol::partner_of(index, shards.size());
+  return partner != index && have_one_pair(shards[index], shards[partner]);
+}
+
 void place_new_heap(Pool& pool, Heap& heap) {
   Dealer dealer(pool);
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     pool.catalog.set_shard(heap, index, dealer.deal(heap));
   }
   dealer.mix_pairs(heap);
+  part_partners(pool.catalog.edit(heap).shards);
 }
 
 Placer::Placer(Pool& pool, const Heap& heap, bool urgent)
@@ -181,13 +210,15 @@ Placer::Placer(Pool& pool, const Heap& heap, bool urgent)
       pressed_(urgent || pool.stranded.active(pool.now)),
       nominal_bytes_(nominal_shard_bytes(pool.roster)),
       levels_(pool.roster),
-      spread_(pool, heap, levels_) {
+      spread_(pool, heap, levels_),
+      keeps_partners_apart_(pool.policy.read_width > 1 || pool.policy.scatter_width > 1) {
   uses_whole_pool_ = std::ranges::all_of(pool.roster.servers(), [&](const auto& entry) {
     return !entry.second.takes_shards() || uses(entry.second);
   });
 }
 
-Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes, Need need) const {
+Server* Placer::choose(ShardIndex index, const Shard& shard, ServerId leaver, std::uint64_t bytes,
+                       Need need) const {
   const Role role = role_of(shard, leaver);
   const auto group_bytes =
       static_cast<double>(bytes * pool_.roster.at(leaver).assigned.copies_by_heap.at(heap_.id()));
@@ -197,7 +228,7 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
         return member.server != leaver && !pool_.roster.at(member.server).dead();
       });
   Server* best = nullptr;
-  std::optional<std::tuple<bool, bool, bool, bool, int, bool, double>> best_rank;
+  std::optional<std::tuple<bool, bool, bool, bool, Meeting, int, bool, double>> best_rank;
   for (auto& [id, server] : pool_.roster.servers()) {
     if (!server.audible || shard.find_member(id) != nullptr || shard.is_set_aside(id) ||
         !has_room(server, bytes, false) || (must_be_empty && shard.holds(id)) ||
@@ -205,7 +236,7 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
         (has_too_many_spans(shard, id) && !pool_.roster.at(leaver).given_up())) {
       continue;
     }
-    const bool compromise = !suits(server, shard, leaver, bytes);
+    const bool compromise = !can_take(server, shard, leaver, bytes);
     const bool crowded = fullness(server, static_cast<double>(bytes)) > levels_.crowded();
     // Roles are kept apart where there is a choice. A repair without one is spread all the same.
     const bool mixes_roles =
@@ -220,7 +251,8 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
         excess(server.assigned.incoming_bytes, need == Need::kPlanned ? kSmallRoundBytes : 0);
     const double load = load_of(server, nominal_bytes_) +
                         (kIncomingWeight * static_cast<double>(queued) / server.capacity());
-    const std::tuple rank(compromise, is_doubted(server), shard.holds(id), crowded, widens,
+    const std::tuple rank(compromise, is_doubted(server), shard.holds(id), crowded,
+                          meeting_with_partner(server, index, shard, leaver), widens,
                           need == Need::kPlanned && busy_moving(server), load);
     const bool will_do =
         !compromise || need == Need::kDown ||
@@ -233,8 +265,32 @@ Server* Placer::choose(const Shard& shard, ServerId leaver, std::uint64_t bytes,
   return best;
 }
 
-bool Placer::suits(const Server& server, const Shard& shard, ServerId leaver,
+bool Placer::suits(const Server& server, ShardIndex index, ServerId leaver,
                    std::uint64_t bytes) const {
+  const Shard& shard = heap_.record.shards[index];
+  return can_take(server, shard, leaver, bytes) &&
+         meeting_with_partner(server, index, shard, leaver) == Meeting::kNone;
+}
+
+Placer::Meeting Placer::meeting_with_partner(const Server& server, ShardIndex index,
+                                             const Shard& shard, ServerId leaver) const {
+  const std::vector<Shard>& shards = heap_.record.shards;
+  const ShardIndex partner = protocol::partner_of(index, shards.size());
+  if (!keeps_partners_apart_ || partner == index) return Meeting::kNone;
+  const std::vector<Member>& theirs = shards[partner].members;
+  Meeting meeting = Meeting::kLasting;
+  for (const Member& member : shard.members) {
+    const Member* shared =
+        shards[partner].find_member(member.server == leaver ? server.id() : member.server);
+    if (shared == nullptr) return Meeting::kNone;
+    if (shared != &theirs.front() && shared != &theirs.back())
+      meeting = Meeting::kUntilPartnerHasMoved;
+  }
+  return meeting;
+}
+
+bool Placer::can_take(const Server& server, const Shard& shard, ServerId leaver,
+                      std::uint64_t bytes) const {
   // Whoever waits for room cannot also wait for old trouble to be forgotten.
   const bool shunned = pressed_
                            ? heap_.had_trouble_with(server.id(), kComplaintsFreshFor, pool_.now)

@@ -2,9 +2,12 @@
 //
 // A heap's preferred copies sit on a few servers, so that its misses share packets, and its second
 // copies on a few others. Within that, servers fill in proportion to their capacity.
+//
+// A shard and its partner are kept on different pairs of servers, wherever there is a choice.
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "coordinator/heap_spread.hpp"
 #include "coordinator/pool.hpp"
@@ -24,6 +27,8 @@ bool busy_moving(const Server& server);
 /// Whether it can take that much beyond what is on its way to it.
 bool has_room(const Server& server, std::uint64_t bytes, bool counting_credit);
 
+bool shares_pair_with_partner(const std::vector<protocol::Shard>& shards, ShardIndex index);
+
 /// Lays out a new heap's shards. Needs two servers that take shards.
 void place_new_heap(Pool& pool, Heap& heap);
 
@@ -35,11 +40,13 @@ class Placer {
 
   /// The best server to take over from `leaver`, or null. While saving waits, a server in the same
   /// domain, one that has drawn complaints or one with an ousted copy is better than none.
-  Server* choose(const protocol::Shard& shard, ServerId leaver, std::uint64_t bytes,
-                 Need need) const;
-  /// Whether `server` could take over from `leaver` with no such compromise.
-  bool suits(const Server& server, const protocol::Shard& shard, ServerId leaver,
-             std::uint64_t bytes) const;
+  Server* choose(ShardIndex index, const protocol::Shard& shard, ServerId leaver,
+                 std::uint64_t bytes, Need need) const;
+  /// Whether `server` could take over from `leaver` with no such compromise, and without putting
+  /// the shard on its partner's pair.
+  bool suits(const Server& server, ShardIndex index, ServerId leaver, std::uint64_t bytes) const;
+  /// Drops the latter condition, for when room cannot be made otherwise.
+  void let_partners_meet() { keeps_partners_apart_ = false; }
   /// Zero if a copy there would be no stray, one if it would join other strays, and otherwise two.
   int widening(const Server& server, Role role) const;
   bool uses(const Server& server) const;
@@ -51,6 +58,12 @@ class Placer {
   const PoolFullness& levels() const { return levels_; }
 
  private:
+  enum class Meeting : std::uint8_t { kNone, kUntilPartnerHasMoved, kLasting };
+
+  bool can_take(const Server& server, const protocol::Shard& shard, ServerId leaver,
+                std::uint64_t bytes) const;
+  Meeting meeting_with_partner(const Server& server, ShardIndex index, const protocol::Shard& shard,
+                               ServerId leaver) const;
   /// Whether the server has lately been out of the owner's reach, slow or flapping.
   bool is_doubted(const Server& server) const;
   bool shares_domain(const Server& server, const protocol::Shard& shard, ServerId leaver) const;
@@ -62,6 +75,7 @@ class Placer {
   PoolFullness levels_;
   HeapSpread spread_;
   bool uses_whole_pool_;
+  bool keeps_partners_apart_;
 };
 
 }  // namespace farheap::coordinator

@@ -24,13 +24,14 @@ std::vector<PlannedMove> plan_to_free(Pool& pool, const Server& from, std::uint6
   for (const auto& [id, copies] : from.assigned.copies_by_heap) {
     Heap& heap = *pool.catalog.find(id);
     if (!pool.confirmed(heap)) continue;
-    const Placer placer(pool, heap, true);
+    Placer placer(pool, heap, true);
+    placer.let_partners_meet();
     for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
       const protocol::Shard& shard = heap.record.shards[index];
       const std::uint64_t bytes = from.bytes_in(id, index);
       if (bytes == 0 || !shard.holds(from.id()) || !is_movable(pool, shard)) continue;
       for (auto& [to, server] : pool.roster.servers()) {
-        if (!placer.suits(server, shard, from.id(), booked_bytes[to] + bytes)) continue;
+        if (!placer.suits(server, index, from.id(), booked_bytes[to] + bytes)) continue;
         booked_bytes[to] += bytes;
         moves.push_back({&heap, index, &server});
         wanted_bytes = excess(wanted_bytes, bytes);

@@ -249,7 +249,7 @@ class Review {
       return;
     }
     const std::uint64_t bytes = pool_.shard_bytes(heap_, index);
-    Server* target = placer().choose(shard, leaver, bytes, need_to_leave(leaver));
+    Server* target = placer().choose(index, shard, leaver, bytes, need_to_leave(leaver));
     // With nowhere to go, the member stays: should it come back, nothing needs repair.
     if (target == nullptr) {
       if (readmit_empty(shard, index, leaver)) return;
@@ -301,7 +301,7 @@ class Review {
       std::erase_if(without.ousted, [&](const auto& span) { return span.server == holder; });
       const std::uint64_t growth =
           excess(pool_.shard_bytes(heap_, index), server(holder).bytes_in(heap_.id(), index));
-      if (placer().choose(without, leaver, growth, need) != &server(holder)) continue;
+      if (placer().choose(index, without, leaver, growth, need) != &server(holder)) continue;
       placer().book(leaver, server(holder), role_of(shard, leaver), growth);
       admit_empty(shard, leaver, holder, heap_.next_epoch());
       return true;
@@ -313,7 +313,7 @@ class Review {
   /// returns. So the leaver is ousted, and kept until the others have pulled from it.
   void hand_over(Shard& shard, ShardIndex index, ServerId leaver) {
     const std::uint64_t bytes = server(leaver).bytes_in(heap_.id(), index);
-    Server* target = placer().choose(shard, leaver, bytes, Need::kPlanned);
+    Server* target = placer().choose(index, shard, leaver, bytes, Need::kPlanned);
     if (target == nullptr) return;
     placer().book(leaver, *target, role_of(shard, leaver), bytes);
     oust(shard, leaver, target->id(), heap_.next_epoch());
@@ -427,7 +427,7 @@ class Review {
     if (!leaver.assigned.draining && busy_moving(leaver)) return;
     const Shard& shard = heap_.record.shards[index];
     const std::uint64_t bytes = pool_.shard_bytes_with_credit(heap_, index);
-    Server* target = placer().choose(shard, leaver.id(), bytes, Need::kPlanned);
+    Server* target = placer().choose(index, shard, leaver.id(), bytes, Need::kPlanned);
     if (target != nullptr) {
       if (!busy_moving(*target)) move_copy(pool_, placer(), heap_, index, leaver, *target);
     } else if (leaver.assigned.draining) {

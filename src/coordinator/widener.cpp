@@ -44,7 +44,12 @@ void Widener::tick() {
   if (surges.empty()) return;
   forecast(surges);
   for (const Surge& surge : surges) {
-    if (pool_.confirmed(*surge.heap)) widen(surge);
+    if (!pool_.confirmed(*surge.heap)) continue;
+    Placer placer(pool_, *surge.heap);
+    widen(surge, placer);
+    // A server that would still be crowded comes first.
+    placer.let_partners_meet();
+    widen(surge, placer);
   }
 }
 
@@ -117,9 +122,8 @@ bool Widener::is_much_emptier(const Server& target, const Server& source) const 
          kMostFullnessOfTarget * forecast_.at(source.id()).now / source.capacity();
 }
 
-void Widener::widen(const Surge& surge) {
+void Widener::widen(const Surge& surge, Placer& placer) {
   Heap& heap = *surge.heap;
-  Placer placer(pool_, heap);
   PoolFullness levels = placer.levels();
   levels.mean = std::min(expected_mean_, 1.0);
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
@@ -143,7 +147,7 @@ void Widener::widen(const Surge& surge) {
       if (server.takes_shards() && !busy_moving(server) && is_much_emptier(server, source) &&
           outlook(server, surge.shard.expected) < outlook(source, -surge.shard.expected / 2) &&
           (best == nullptr || rank(server) < rank(*best)) &&
-          placer.suits(server, shard, source.id(), bytes)) {
+          placer.suits(server, index, source.id(), bytes)) {
         best = &server;
       }
     }

@@ -45,7 +45,7 @@ class Widener {
 
   std::vector<Surge> find_surges(Duration since_last_look);
   void forecast(const std::vector<Surge>& surges);
-  void widen(const Surge& surge);
+  void widen(const Surge& surge, Placer& placer);
   /// The share of its capacity that the server is expected to use.
   double outlook(const Server& server, double more_bytes = 0) const;
   bool is_much_emptier(const Server& target, const Server& source) const;
