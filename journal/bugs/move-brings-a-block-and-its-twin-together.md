@@ -6,7 +6,18 @@
 
 **Cause.** A twin's shard is chosen once, when the copy is armed. The leader knows nothing of twins.
 
-**Fix.** In part. A twin now goes to its shard's fixed partner, and evening out keeps partners on different pairs (`EveningOutKeepsPartnersOnDifferentPairs`). That was the case that the slow run met.
-A drain or a repair can leave only one pair, and a crowded server comes first. Gathering and widening do not check, and partners that already share a pair are no help. For those, nothing has been tried. While the copy is armed, the owner could write a twin again whenever a new record has put it beside its block. That would leave the time between a crash and the next opening.
+**Fix.** In part. A twin goes to its shard's fixed partner, and `Placer` keeps partners on different pairs.
 
-**Test.** `MovesInRearrange.KnownBugLeaveABlockAndItsTwinOnTwoServers`, which is expected to fail. It showed the bug in 4 runs of 5, and is skipped otherwise.
+| Placement | Rule |
+|---|---|
+| A new heap | Partners start apart, unless one pair has over half of the shards. |
+| Gathering, and evening out | Never join partners. Evening out first moves those that share a pair, which parts them all when a pool of two with even shards grows. |
+| Widening, and relieving a crowded server | Join them only after the other moves have left the server crowded. |
+| A drain or a repair | Prefers a target that keeps them apart to a narrow heap, but not to another domain or to room. |
+| Clearing room for a stranded repair | Ignores partners. |
+
+**Still open.** A drain or a repair with one suitable target must take it. Partners then share a pair until later moves happen to part them, and a twin that is written meanwhile goes to another shard, of which the leader knows nothing.
+The same holds for an odd last shard, which has no partner. Moves made only to part partners have not been tried. Nor has writing a twin again after a move, which would leave the time between a crash and the next opening.
+
+**Test.** `Partners.*` and `PartnersInAPool.*`. Those of drains, repairs and widening failed before.
+`MovesInRearrange.KnownBugLeaveABlockAndItsTwinOnTwoServers` drains a pool down to two servers and lets it grow again. It shows the bug in 1 run of 8, down from 4 of 5, and is skipped otherwise.
