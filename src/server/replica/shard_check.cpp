@@ -11,8 +11,11 @@ namespace farheap::server {
 
 void ShardCopy::follow_span(const protocol::Shard& shard, protocol::ServerId self, bool is_new) {
   protocol::Epoch since = 0;
+  protocol::Epoch until = 0;
   for (const protocol::OustedCopy& copy : shard.ousted) {
-    if (copy.server == self) since = copy.since;
+    if (copy.server != self) continue;
+    since = copy.since;
+    until = std::max(until, copy.until);
   }
   since = shard.reach(member_ ? member_->since : since,
                       [self](protocol::ServerId id) { return id == self; });
@@ -22,7 +25,8 @@ void ShardCopy::follow_span(const protocol::Shard& shard, protocol::ServerId sel
   if (is_new && since > extent_.since && extent_.written_in >= extent_.since)
     extent_.earlier_newest = std::max(newest_, extent_.through);
   extent_.since = is_new ? since : std::min(extent_.since, since);
-  extent_.sure_in = shard.epoch;
+  // An ousted copy lacks what was saved after its span, and a later record may credit it with that.
+  extent_.sure_in = member_ ? shard.epoch : std::min(shard.epoch, until);
   const auto twin = std::ranges::find_if(shard.ousted, [self](const protocol::OustedCopy& copy) {
     return copy.server != self && copy.since == 0 && protocol::has_disk(copy.server);
   });

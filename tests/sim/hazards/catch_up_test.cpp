@@ -441,5 +441,29 @@ TEST_F(CatchUp, NothingIsLostIfTheOtherDiskDiesMeanwhile) {
   sim.forget(dead);
 }
 
+TEST_F(Hazard, ADiskFromBeforeACatchUpIsOldThoughItSawLaterEpochs) {
+  start({.servers = 3, .shards = 1, .disks = 3});
+  const std::size_t away = holder(0, 0);
+  sim.cut_power(away);
+  put(0);
+  // It passes, and the leader does not hear of that yet.
+  hold_repairs();
+  sim.start_server(away);
+  world.run_for(300ms);
+  heal();
+  sim.network.block(server_address(away), coordinator_address(0));
+  world.run_for(2s);
+  ASSERT_FALSE(sim.servers[away]->has_doubts());
+  const SimulatedDisk::Image image = sim.disk(away)->image();
+  heal();
+  ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+  sim.spoil_disk(away, [&](SimulatedDisk& disk) { disk.restore(image); });
+  sim.start_server(away);
+  world.run_for(5s);
+  ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+  EXPECT_EQ(stored(holder(0, 0), 0), stored(holder(0, 1), 0));
+  read_all();
+}
+
 }  // namespace
 }  // namespace farheap::sim
