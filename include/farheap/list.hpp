@@ -123,9 +123,13 @@ class List {
   bool empty() const { return size() == 0; }
 
   /// These throw `std::out_of_range` if the list is empty.
-  reference front() { return reference(begin().place_, Side::kNext); }
+  reference front(const detail::Expression& call = {}) {
+    return reference(begin().place_, Side::kNext, &call);
+  }
   const_reference front() const { return Place::find(*nodes_, Side::kNext); }
-  reference back() { return reference((--end()).place_, Side::kPrevious); }
+  reference back(const detail::Expression& call = {}) {
+    return reference((--end()).place_, Side::kPrevious, &call);
+  }
   const_reference back() const { return Place::find(*nodes_, Side::kPrevious); }
 
   iterator begin() { return ++end(); }
@@ -247,12 +251,15 @@ class List<T>::Iterator {
     return Iterator<false>(place_);
   }
 
-  reference operator*() const {
-    if constexpr (kMutable) {
-      return reference(place_);
-    } else {
-      return place_.load();
-    }
+  reference operator*() const
+    requires(!kMutable)
+  {
+    return place_.load();
+  }
+  friend reference operator*(detail::Dereferenced<Iterator> at)
+    requires kMutable
+  {
+    return reference(at.iterator->place_, at.call);
   }
   pointer operator->() const { return pointer(place_); }
   Iterator& operator++() { return step(Side::kNext); }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <ranges>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -249,6 +250,18 @@ TEST_F(ElementRefTest, AViewCopiesWhatItsFunctionRefersTo) {
   const std::string other;
   expect_name(holding<Vector<std::string>>({"a", "b"}),
               [&](const auto& word) -> const std::string& { return word == "a" ? name : other; });
+}
+
+TEST_F(ElementRefTest, AProjectionMayReferIntoWhatItsStandInKeeps) {
+  auto orders = holding<Vector<Order>>({{std::string(40, 'b'), {}}, {std::string(40, 'a'), {}}});
+  const auto least_by = [&](auto projection) {
+    return std::ranges::min_element(orders, {}, projection) - orders.begin();
+  };
+  EXPECT_EQ(least_by([](const auto& order) -> std::string_view { return order->name; }), 1);
+  EXPECT_EQ(least_by([](const auto& order) -> const std::string& { return name_of(*order); }), 1);
+  EXPECT_EQ(least_by([](const auto& order) { return name_of(order); }), 1);
+  EXPECT_EQ(least_by(std::mem_fn(&Order::name)), 1);
+  EXPECT_EQ(least_by(&Order::name), 1);
 }
 
 TEST_F(ElementRefTest, AViewLeavesOtherResultsAlone) {

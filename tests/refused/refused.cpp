@@ -43,6 +43,8 @@ class Opaque {
   int cells_[4];
 };
 
+const std::vector<int>& items_of(const Order& order);
+
 void use(farheap::Heap& heap) {
 #if defined(MAP_KEY)
   heap.root<farheap::HashMap<Named, int>>("a");
@@ -102,6 +104,10 @@ void use(farheap::Heap& heap) {
   for (int item : heap.temporary<farheap::Vector<Order>>()[0]->items) (void)item;
 #elif defined(LOOP_IN_DEREFERENCED_ELEMENT)
   for (int item : (*heap.temporary<farheap::List<Order>>().front()).items) (void)item;
+#elif defined(LOOP_IN_DEREFERENCED_ITERATOR)
+  for (int item : (**heap.temporary<farheap::Vector<Order>>().begin()).items) (void)item;
+#elif defined(LOOP_IN_DEREFERENCED_ADAPTOR)
+  for (int item : (**heap.temporary<farheap::List<Order>>().rbegin()).items) (void)item;
 #elif defined(LOOP_IN_ITERATOR)
   for (int item : heap.temporary<farheap::List<Order>>().cbegin()->items) (void)item;
 #elif defined(LOOP_IN_MAP_ITERATOR)
@@ -153,6 +159,17 @@ void use(farheap::Heap& heap) {
   auto points = heap.temporary<farheap::Vector<Point>>();
   int xs[9];
   std::ranges::transform(points, xs, [](const Point& p) -> const int& { return p.x; });
+#elif defined(GENERIC_VIEW_PROJECTION)
+  auto orders = heap.temporary<farheap::Vector<Order>>();
+  const auto items = [](const auto& o) -> std::span<const int> { return items_of(o); };
+  std::ranges::count_if(orders, std::ranges::empty, items);
+#elif defined(GENERIC_REFERENCE_PROJECTION)
+  auto orders = heap.temporary<farheap::List<Order>>();
+  std::ranges::max_element(orders, {}, [](auto&& o) -> const auto& { return items_of(o); });
+#elif defined(GENERIC_TRANSFORMED_REFERENCE)
+  auto orders = heap.temporary<farheap::Vector<Order>>();
+  std::vector<int> all[9];
+  std::ranges::transform(orders, all, [](const auto& o) -> const auto& { return items_of(o); });
 #elif defined(KEPT_ENTRY)
   auto count = farheap::HashMap<int, int>()[1];
   return void(count + 1);

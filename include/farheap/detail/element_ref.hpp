@@ -11,6 +11,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "farheap/detail/call_site.hpp"
 #include "farheap/detail/element_comparisons.hpp"
 #include "farheap/detail/first_value.hpp"
 #include "farheap/detail/lent_copies.hpp"
@@ -31,6 +32,10 @@ refuse_copy() noexcept;
 template <class T>
 concept ArrayOrCollection = kFormOf<T> == Form::kArray || kFormOf<T> == Form::kCollection;
 
+/// Whether a loop could outlast what `*` gives on a temporary stand-in.
+template <class T>
+concept LoopMayDangleInStar = LoopMayDangleIn<T> && !ArrayOrCollection<T>;
+
 /// Converts to `T`, and takes assignments, each of which is atomic. Once its container has ended, a
 /// call that needs that throws `UsageError`. `Place` names the element, and does the work.
 ///
@@ -39,25 +44,36 @@ concept ArrayOrCollection = kFormOf<T> == Form::kArray || kFormOf<T> == Form::kC
 /// the element had then, and an operator that would change the element does not compile.
 ///
 /// A constant one with a name may be `const auto x` or `auto&& x`. Once anyone has changed the
-/// element by another path, those would read differently, so it throws. An rvalue is taken for the
-/// temporary in `T x = v[i]`, which must not throw beside a writer, and shows others' writes.
+/// element by another path, those would read differently, so it throws. An rvalue that is not known
+/// to have a name is taken for the temporary in `T x = v[i]`, which must not throw beside a writer,
+/// and shows others' writes.
 template <class T, class Place>
 class ElementRef : public ElementRefBase {
+  struct Projected {
+    // NOLINTNEXTLINE(google-explicit-constructor)
+    Projected(const ElementRef&& temporary, OnlyInInvoke /*site*/ = FARHEAP_CALLER(OnlyInInvoke))
+        : element(&temporary) {}
+
+    const ElementRef* element;
+  };
+
  public:
   using Base = ElementRef;
   using Element = T;
 
-  [[gnu::always_inline]] explicit ElementRef(Place place) : place_(place), first_(place) {}
+  [[gnu::always_inline]] explicit ElementRef(Place place, const Expression* made_in = nullptr)
+      : place_(place), first_(place), naming_(made_in) {}
   /// For an element that was asked for by its distance from an end. Another thread may remove it
   /// before the caller's expression has read it, and the temporary then reads its successor there.
-  ElementRef(Place place, typename Place::FromEnd asked)
-      : place_(place), first_(place), asked_(asked) {}
+  ElementRef(Place place, typename Place::FromEnd asked, const Expression* made_in)
+      : place_(place), first_(place), asked_(asked), naming_(made_in) {}
   // NOLINTBEGIN(*-noexcept-move-*,*-exception-escape,*-constructor-init)
   ElementRef(ElementRef& other) : ElementRef(other, other.copy_reads_first_value()) {}
   ElementRef(ElementRef&& other) : ElementRef(other) {}
   ElementRef(const ElementRef& other)
       : ElementRef(other, other.is_value(Writers::kAnyone), other.copy_reads_first_value()) {}
-  ElementRef(const ElementRef&& other) : ElementRef(other, other.is_value(Writers::kCaller)) {
+  ElementRef(const ElementRef&& other)
+      : ElementRef(other, other.is_value(other.writers_of_rvalue())) {
     other.is_moved_out_ = is_source_replaced_ = std::make_shared<std::atomic<bool>>(false);
   }
   // NOLINTEND(*-noexcept-move-*,*-exception-escape,*-constructor-init)
@@ -81,7 +97,7 @@ class ElementRef : public ElementRefBase {
         return std::bit_cast<T>(first_.copy());
       }
     }
-    if (is_value(Writers::kCaller)) return load_first_value();
+    if (is_value(writers_of_rvalue())) return load_first_value();
     return asked_ ? Place(place_).load_or_find(*asked_) : place_.load();
   }
   /// A copy of one field. That of an array is a `std::array`.
@@ -131,9 +147,18 @@ class ElementRef : public ElementRefBase {
   [[gnu::always_inline]] operator T() const&& { return std::move(*this).load(); }
   /// These read a copy, which lasts as long as this reference. They make projections work.
   const T& operator*() & { return lend(copy_reads_first_value()); }
-  const T& operator*() const& { return lend(reads_first_value()); }
-  const T& operator*() const&& FARHEAP_LIFETIME_BOUND {
+  /// Unlike `const&`, this takes no temporary.
+  const T& operator*() const volatile& {
+    const auto& self = const_cast<const ElementRef&>(*this);  // NOLINT(*-const-cast)
+    return self.lend(self.reads_first_value());
+  }
+  const T& operator*() const&& FARHEAP_LIFETIME_BOUND
+    requires(!LoopMayDangleInStar<T> && !ArrayOrCollection<T>)
+  {
     return copies_.lend(std::move(*this).load());
+  }
+  friend const T& operator*(Projected temporary) {
+    return temporary.element->copies_.lend(std::move(*temporary.element).load());
   }
   /// A string or container comes by value, so that a loop keeps it.
   ConstCopy<T> operator*() const&&
@@ -262,6 +287,7 @@ class ElementRef : public ElementRefBase {
   ElementRef(const ElementRef& other, bool as_value, bool has_same_first = false)
       : place_(other.place_),
         first_(as_value || has_same_first ? other.first_ : FirstValue<T, Place>(place_)),
+        naming_(other.naming_),
         use_(as_value ? Use::kValue : Use::kUnknown) {}
 
   // A call that writes through it shows that it is meant as a reference.
@@ -270,6 +296,9 @@ class ElementRef : public ElementRefBase {
   }
   [[gnu::always_inline]] bool reads_first_value() const {
     return is_value(Writers::kAnyone) || copy_reads_first_value();
+  }
+  [[gnu::always_inline]] Writers writers_of_rvalue() const {
+    return naming_.is_named() ? Writers::kAnyone : Writers::kCaller;
   }
   // Whether only the first value can be meant. Throws if either can, and `by` has made them differ.
   [[gnu::always_inline]] bool is_value(Writers by) const {
@@ -349,6 +378,7 @@ class ElementRef : public ElementRefBase {
   FirstValue<T, Place> first_;
   std::optional<typename Place::FromEnd> asked_;
   mutable LentCopies<T> copies_;
+  [[no_unique_address]] mutable Naming naming_;
   mutable std::atomic<Use> use_{Use::kUnknown};
   /// One flag that a move's two ends share. It is set when the source is then written, as by
   /// `std::exchange`, which shows that the move was meant to keep the value.
@@ -356,7 +386,7 @@ class ElementRef : public ElementRefBase {
   mutable std::shared_ptr<std::atomic<bool>> is_moved_out_;
 };
 
-/// Projections need `*` on the temporary that an iterator gives. On any other it can be refused.
+/// Projections need `*` on the temporary that an iterator gives. On any other it is always refused.
 template <class T, class Place>
 class GuardedRef : public ElementRef<T, Place> {
  public:
@@ -379,8 +409,8 @@ class GuardedRef : public ElementRef<T, Place> {
 
 /// What `[]`, `front` and `back` give.
 template <class T, class Place>
-using PickedRef = std::conditional_t<LoopMayDangleIn<T> && !ArrayOrCollection<T>,
-                                     GuardedRef<T, Place>, ElementRef<T, Place>>;
+using PickedRef =
+    std::conditional_t<LoopMayDangleInStar<T>, GuardedRef<T, Place>, ElementRef<T, Place>>;
 
 template <class U>
 concept NamedCopy =

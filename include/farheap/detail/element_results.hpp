@@ -198,6 +198,35 @@ struct RefusedProjection {
                 "Return a value, such as a std::string or std::tuple(a, b), or pass &T::member");
 };
 
+template <class Ref>
+struct Unconverted : Ref {
+  FARHEAP_REFUSED(
+      "this function's result may point into a copy of the element, which ends first. Return a "
+      "value, or pass the element on as `*element`")
+  operator typename Ref::Element() const;  // NOLINT(google-explicit-constructor)
+};
+
+/// Whether a generic function converts its stand-in shows only in its body. To deduce the result of
+/// this, the compiler compiles that body for a stand-in that refuses to convert.
+template <class Function, class Ref>
+auto refuse_conversions([[maybe_unused]] std::remove_reference_t<Function>* function,
+                        [[maybe_unused]] const Unconverted<Ref>* element) {
+  if constexpr (requires { (*function)(std::move(*element)); }) {
+    static_cast<void>((*function)(std::move(*element)));
+  }
+  return std::false_type();
+}
+
+/// It is false, or an error.
+template <class Function, class Ref, class Plain = std::remove_cvref_t<Ref>>
+concept DanglesInItsBody =
+    !NotElementRef<Plain> && std::is_class_v<typename Plain::Base::Element> &&
+    std::is_class_v<std::remove_cvref_t<Function>> &&
+    !converts_its_argument<std::remove_cvref_t<Function>>() &&
+    NotElementRef<std::remove_cvref_t<typename CallResult<Function, Ref>::type>> &&
+    may_refer_into<typename CallResult<Function, Ref>::type, typename Plain::Element>() &&
+    decltype(refuse_conversions<Function, Plain>(nullptr, nullptr))::value;
+
 }  // namespace farheap::detail
 
 // NOLINTBEGIN(cert-dcl58-cpp)
@@ -224,8 +253,22 @@ struct std::invoke_result<Function, const Ref>
     : std::type_identity<farheap::detail::DanglingResult<Function>> {};
 
 template <class Function, class Ref>
-  requires farheap::detail::DanglesInInvoke<Function, Ref>
+  requires farheap::detail::DanglesInInvoke<Function, Ref> ||
+           farheap::detail::DanglesInItsBody<Function, const Ref>
 struct std::invoke_result<Function, const Ref&&> : farheap::detail::RefusedProjection<Function> {};
+
+// Every algorithm asks for these traits of its projection.
+#if _GLIBCXX_RELEASE < 14
+template <class Iterator, class Function>
+  requires farheap::detail::DanglesInItsBody<Function&, std::iter_reference_t<Iterator>>
+struct std::indirectly_readable_traits<std::projected<Iterator, Function>> {};
+#else
+template <class Projected>
+  requires farheap::detail::DanglesInItsBody<
+      typename Projected::__projected_Proj&,
+      std::iter_reference_t<typename Projected::__projected_Iter>>
+struct std::indirectly_readable_traits<Projected> {};
+#endif
 
 template <class Result, class Function>
 struct std::common_type<Result, farheap::detail::DanglingResult<Function>>

@@ -151,15 +151,13 @@ class SequenceIterator {
     return SequenceIterator<T, false>(place_);
   }
 
-  [[gnu::always_inline]] reference operator*() const {
-    if constexpr (kMutable) {
-      return reference(place_);
-    } else {
-      return place_.load();
-    }
+  [[gnu::always_inline]] friend reference operator*(Dereferenced<SequenceIterator> at) {
+    return at.iterator->element(at.call);
   }
   pointer operator->() const { return pointer(place_); }
-  reference operator[](difference_type n) const { return *(*this + n); }
+  reference operator[](Subscript<difference_type> n) const {
+    return (*this + n.value).element(n.call);
+  }
 
   SequenceIterator& operator+=(difference_type n) {
     place_.position += static_cast<std::uint64_t>(n);
@@ -184,6 +182,14 @@ class SequenceIterator {
   }
 
  private:
+  [[gnu::always_inline]] reference element([[maybe_unused]] const Expression* call) const {
+    if constexpr (kMutable) {
+      return reference(place_, call);
+    } else {
+      return place_.load();
+    }
+  }
+
   SequencePlace<T> place_;
 };
 

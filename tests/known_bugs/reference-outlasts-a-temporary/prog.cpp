@@ -1,20 +1,23 @@
-#include <algorithm>
 #include <farheap/farheap.hpp>
 #include <iostream>
+#include <ranges>
 #include <string>
 #include <string_view>
 #include <type_traits>
-#include <vector>
 
 struct Price {
   int cents = 0;
 };
-struct Order {
-  std::string name;
-  std::vector<int> items;
-};
 
-const std::string& name_of(const Order& order) { return order.name; }
+template <class Text>
+class Label {
+ public:
+  explicit Label(const std::string& text) : text_(text) {}
+  bool is(const std::string& text) const { return text_ == text; }
+
+ private:
+  Text text_;
+};
 
 /// `Number` and `Text` are references and views, or values.
 template <class Number, class Text>
@@ -36,21 +39,8 @@ int count_wrong(farheap::Heap& heap) {
   const Text first = names.at(0);
   check("string_view first = names.at(0)", first == name);
 
-  auto orders = heap.temporary<farheap::Vector<Order>>();
-  for (const char letter : {'c', 'a', 'b'}) {
-    orders.push_back({std::string(100, letter), std::vector(100, 1)});
-  }
-  long sum = 0;
-  if constexpr (std::is_reference_v<Number>) {
-    for (const int item : (**orders.begin()).items) sum += item;
-  } else {
-    for (const int item : (*orders.begin()).load().items) sum += item;
-  }
-  check("a loop over (**it).items", sum == 100);
-
-  const auto least = std::ranges::min_element(
-      orders, {}, [](const auto& order) -> Text { return name_of(order); });
-  check("a generic projection that passes its element on", least == orders.begin() + 1);
+  const auto label = [](const std::string& text) { return Label<Text>(text); };
+  check("a view in a private field", (names | std::views::transform(label)).front().is(name));
   return wrong;
 }
 
