@@ -40,14 +40,40 @@ This was first taken to show that no fix exists, since an exception is unwelcome
 So a constant lvalue now gives its first value if the element still has it or is gone, and throws otherwise. The line's version, or a watch that no writer has served, spares most reads the comparison.
 The price is that `for (const auto& x : v)` and `EXPECT_EQ(v[i], 3)` can throw if that very element is written between the making and the read.
 
-## The limit
+## Moves
 
 The same three programs can be written with rvalues: `return before`, `std::forward<X>(x)` under a lock, and `T x = v[0]` beside a writer. An exception in the third would end
-the promise that elements can be read beside writers, so an rvalue gives the new value, which is wrong for the first.
+the promise that elements can be read beside writers, so an rvalue gave the new value, which is wrong for the first.
+
+But the third is read before its full expression ends. So `[]`, `*`, `front` and `back` take a temporary argument, whose destructor tells a stand-in that is still alive that it has a name.
+One that is copied or moved from another, such as a lambda's capture, has one too. Those throw when they are moved, as when they are read.
+
+A reverse iterator or a view returns its `*it`, so `T x = *rit` would throw beside a writer. `*` therefore learns its caller's file from a default argument, and ignores expressions in the standard library.
+The argument and the stand-in point to each other without a lock, so `new auto(v[0])` must not be handed to another thread within that same expression.
+
+Nanoseconds for an element of a resident `Vector<long>`, the best of 61 passes in seven or nine alternate runs, from a loop that was not kept. Each cell has GCC 12 and then Clang 19, at `-O2`.
+The first row's figures moved by up to 0.3 from one series to the next.
+
+| | `v[i]` | `for (long x : v)` | `for (const auto& x : v)` | `std::accumulate` | `as_const(v)` |
+|---|---|---|---|---|---|
+| Before | 3.7, 3.7 | 3.4, 3.4 | 3.6, 3.6 | 3.4, 3.3 | 0.9, 1.0 |
+| The argument holds the index or iterator too, which puts that in memory | 4.5, 4.7 | 4.6, 4.3 | 4.0, 4.0 | 3.6, 3.9 | 1.0, 1.1 |
+| It is a temporary of its own | 4.0, 4.1 | 3.8, 3.8 | 3.8, 3.9 | 3.3, 3.6 | 0.9, 1.0 |
+| Kept: also two stores fewer in `FirstValue`, which gained nothing that showed | 4.1, 4.3 | 3.7, 4.0 | 3.6, 4.1 | 3.3, 3.7 | 1.0, 1.1 |
+
+## The limit
+
+Two kinds of `const auto` still pass for a temporary. Each makes the calls of its twin, in the same order, and the twin must not throw beside a writer.
+
+| Needs the old value | Its twin | Also its twin, and needs the new value |
+|---|---|---|
+| `f(v[0])`, where `f` moves its `const auto` parameter after a join | `T x = v[0]` | The same `f` with an `auto&&` parameter |
+| `const auto x = *v.rbegin()`, moved after a join | `T x = *v.rbegin()` | `auto&& x = *v.rbegin()`, which `return x` also moves |
 
 | Option, not built | Why not |
 |---|---|
-| Give `[]` an argument whose destructor tells the stand-in that its expression has ended | It would catch `return before` after `v[0]`, but not after `*it`, which a reverse iterator also returns, nor for a by-value parameter. And it gives out the stand-in's address on the hit path. |
+| Heed the standard library's expressions too | It ends the second row, but `for (T x : v \| views::reverse)` could throw beside a writer. |
+| Return a reference to a made-up address that encodes the element, so that each `auto` runs a copy constructor | It tells copies from references exactly. But `auto&& order` would have nowhere to keep what `->` gives, and a life and a position do not fit in an address. |
 | Give `volatile` stand-ins, so that `auto`, `const auto` and a temporary have three types | `const auto&` cannot bind to one. |
 | Throw after the library's own `join` of a task | It misses threads, futures and atomics. |
 

@@ -38,11 +38,27 @@ It took three edits in the benchmarks, and none in the examples. A function that
 `span<const E> s(*p.read())` still compiled, since a span's constructor from any range is an exact match. libstdc++ turns that constructor off for what it takes to be a span, so the view
 claims to be one, through the private `__is_span`, and its own conversions decide. The public ways cost more. An assertion in `enable_borrowed_range` also stops `ranges::copy(*p.read(), out)`, and iterators that are not contiguous lose `memmove`.
 
+## Two proofs that were wrong
+
+Each of these was said to make the same calls as a safe twin. They do, but the compiler knows more than the calls.
+
+**`for (x : (**it).items)`** has the twin `std::invoke(&Order::items, *it)`, but the two apply `*` in different files. The operand of `*` now converts to a type whose default argument
+is a `consteval` check of `__builtin_FILE()`, which passes only in the standard library. That also refuses `(**it).cents`, as `(*orders[i]).cents` already was.
+
+- A private `*` with `std::__invoke_impl` as a friend works with GCC 12 and Clang 19. GCC 16 checks `invocable` in a built-in, which can be nobody's friend.
+- Clang 19 and GCC 12 need different forms of that default argument, and give the declaration's own file for the other. That file passes, so a compiler that differs again refuses nothing.
+
+**The projection `[](const auto& o) -> string_view { return name_of(o); }`** has the twin `return o->name`, but only the first converts its stand-in. So the body of a generic projection whose result may refer into a class
+is compiled once more, for a stand-in that refuses to convert. That also refuses `return labels[rank_of(o)]`, as it is refused in a projection that is not generic. `*o` serves in both.
+Numbers are left out, since `return weights[i]` converts too, and is far more likely than a function that returns a reference to its number.
+
+A named stand-in that converts to a reference to a copy that it keeps would make that projection right. It was not built, since `const Order& o = std::max(v[0], v[1])`, which is right today, would dangle.
+
 ## What stays
 
 These are [open](bugs/reference-outlasts-a-temporary.md). A reference or view that a program binds to a temporary makes the same calls as a use within the expression: `const auto& c = p->cents` against `f(p->cents)`,
-and `string_view s = names.at(i)` against `f(names.at(i))`. Refusing those would refuse `->` and every copy. `for (x : (**it).items)` stays too, since projections need that `*`.
-Clang warns of the first and the last through `lifetimebound`.
+and `string_view s = names.at(i)` against `f(names.at(i))`. Refusing those would refuse `->` and every copy.
+Clang warns of the first through `lifetimebound`.
 
 The proof is the same for each. The library runs code only up to the temporary's destructor, and until then the unsafe form and its safe twin select the same overloads with the same arguments.
 Afterwards the program has a plain pointer, whose use runs no code of the library's. So a form can be refused only with its twin, and made right only by keeping every copy for ever.
@@ -51,11 +67,10 @@ Afterwards the program has a plain pointer, whose use runs no code of the librar
 |---|---|---|
 | `const auto& c = p->cents` | `f(p->cents)` | Every `->` |
 | `string_view s = names.at(i)` | `f(names.at(i))` | A `std::string` from `at()`. The conversion is `std::string`'s own. A class derived from it could refuse that, but not `const std::string&` on the way, and it would break `std::max(names.at(0), text)`. |
-| `for (x : (**it).items)` | `std::invoke(&Order::items, *it)` | Projections by member |
-| The projection `[](const auto& o) -> string_view { return name_of(o); }` | The same with `return o->name` | Every generic projection that returns a view |
+| A `views::transform` that returns a class with a private view | One that returns a class with two private numbers | Every opaque class as a result. A search of its bytes for addresses would also find stale ones in its padding. |
 
-Two partial ways were not built. A `*` that takes its stand-in by value could tell `**it` from a projection, since only the second moves it. But it could only throw when it runs, and for `(**it).cents` too.
-A named stand-in could convert to a reference to a copy that it keeps, which would make that projection right. But threads could then no longer share one, and each conversion after a write would [keep another copy](../tests/known_bugs/stand-in-keeps-each-changed-string/case.sh).
+Keeping copies within a bound does not help. A ring of the latest makes a short test pass, and a `vector<string_view>` of every name still dangle, where a sanitizer would have shown the first.
+Keeping each until its element changes, and throwing at a bound, would make the safe `for (i...) f(names.at(i))` throw. And no copy lets `c` show a later write, as a reference would.
 
 ## A crash in a standard algorithm
 

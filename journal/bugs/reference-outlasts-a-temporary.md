@@ -10,14 +10,14 @@
 - `for (int item : (**it).items)`
 - the projection `[](const auto& order) -> std::string_view { return name_of(order); }`, whose conversion to `Order` ends inside it
 
-By reading, so does a class with a private view that `views::transform` returns.
+So does a class with a private view that `views::transform` returns.
 
 **Cause.** The guard, copy or stand-in ends with the expression. A standard container or pointer gives a reference that lasts.
 
-**Fix.** The span [no longer compiles](../temporaries.md#the-view-of-a-temporary-guard). The rest is open. Take a value.
+**Fix.** [The span](../temporaries.md#the-view-of-a-temporary-guard), [the loop and the projection](../temporaries.md#two-proofs-that-were-wrong) no longer compile. The rest is open. Take a value.
 
-**Test.** `Refused.SPAN_MADE_FROM_GUARD` and `SPAN_DEDUCED_FROM_GUARD`. For the rest, `tests/known_bugs/reference-outlasts-a-temporary`, which is expected to fail.
+**Test.** `Refused.SPAN_MADE_FROM_GUARD`, `SPAN_DEDUCED_FROM_GUARD`, `LOOP_IN_DEREFERENCED_*` and `GENERIC_*`. For the rest, `tests/known_bugs/reference-outlasts-a-temporary`, which is expected to fail.
 
-**Rejected.** Each makes the same calls as a safe use. To refuse them is to refuse every `->`, a `std::string` from `at()`, `&Order::name` as a projection,
-every generic projection that returns a reference, and every class with private fields as a view's result. To keep the copies would take memory with no bound.
+**Rejected.** Each makes the same calls as a safe use. To refuse them is to refuse every `->`, a `std::string` from `at()`,
+and every class with private fields as a view's result. To keep the copies would take memory with no bound.
 [The proof](../temporaries.md#what-stays) has each form's twin.

@@ -15,3 +15,6 @@ bit-fields, or one that is no struct, that is every version.
 
 **Tried and failed.** One copy for each stand-in, as in 0.3.0, [frees what a loop is reading](second-arrow-frees-what-the-first-gave.md).
 `->` gives a plain pointer, so the stand-in cannot tell when a version is out of use, and a limit on versions would do the same, only later.
+
+**Not built.** Overwriting a string or vector in place, and keeping only the buffers that it outgrows, would bound the memory and free nothing. But 0.4.0's manual says that the old copy
+is kept, so a loop over `order->items` that erases items and reads `order->total` is safe today, and would skip some.
