@@ -28,9 +28,12 @@ bool shows_good_ticket(std::string_view bytes, std::uint64_t heap) {
 
 }  // namespace
 
-void refuse_unlisted_fields(std::string_view bytes, const std::type_info& type) {
+bool shows_loose_field(std::string_view bytes) {
   const auto is_shown = [&](std::uint64_t heap) { return shows_good_ticket(bytes, heap); };
-  if (!containers::any_heap_with_tickets(is_shown)) return;
+  return containers::any_heap_with_tickets(is_shown);
+}
+
+void throw_unlisted_field(const std::type_info& type) {
   throw UsageError(fmt::format(
       "a class in {} hides an owning field, whose object would never be freed; list its fields "
       "with `void for_each_owned(auto visit) const {{ visit(fields_); }}`",

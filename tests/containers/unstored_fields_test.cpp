@@ -55,6 +55,15 @@ struct PartlyHidden {
   std::optional<HiddenInVector> hidden;
 };
 
+struct OptionalField {
+  std::optional<UniqueField<int>> field;
+};
+
+struct BesideCodecs {
+  OptionalField shown;
+  std::vector<HiddenInVector> hidden;
+};
+
 struct Pair {
   UniqueField<int> own;
   SharedField<int> common;
@@ -178,6 +187,18 @@ TEST_F(UnstoredFieldsTest, OneInAPrivateVectorIsToldFromThoseBesideIt) {
   EXPECT_NO_THROW(Stored<PartlyHidden>::bytes(value, scratch));
   map.put(2, value);
   EXPECT_EQ(map.get(2).value().shown.load(), 1);
+}
+
+TEST_F(UnstoredFieldsTest, TheBytesThatOneLeavesInAnOptionalAreNotRefused) {
+  auto map = heap().temporary<HashMap<int, BesideCodecs>>();
+  BesideCodecs from{{UniqueField<int>(make_unique<int>(heap(), 7))}, {HiddenInVector()}};
+  const BesideCodecs to = from;
+  from.shown.field = std::nullopt;
+  EXPECT_NO_THROW(map.put(1, from));
+  from.hidden.emplace_back(to.shown.field.value());
+  EXPECT_THROW(map.put(1, from), UsageError);
+  map.put(2, to);
+  EXPECT_EQ(map.get(2).value().shown.field.value().load(), 7);
 }
 
 TEST_F(UnstoredFieldsTest, OneInAPrivateVectorCanBeLeftToCollect) {

@@ -6,10 +6,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <ranges>
+#include <string>
 #include <string_view>
 #include <type_traits>
 #include <typeinfo>
 
+#include "farheap/field_codec.hpp"
 #include "farheap/storable.hpp"
 
 namespace farheap::detail {
@@ -108,8 +110,30 @@ consteval Unlisted unlisted_fields() {
   }
 }
 
-/// Throws `UsageError` if a value's bytes have a field that is yet to hand over its claim.
-void refuse_unlisted_fields(std::string_view bytes, const std::type_info& type);
+/// Whether the bytes have a field that is yet to hand over its claim.
+bool shows_loose_field(std::string_view bytes);
+[[noreturn]] void throw_unlisted_field(const std::type_info& type);
+
+/// Other parts can show a field that has left them, as an emptied `optional` in a struct does.
+template <class T>
+bool any_codec_shows_loose_field([[maybe_unused]] const T& value) {
+  if constexpr (unlisted_fields<T>() != Unlisted::kPossible) {
+    return false;
+  } else if constexpr (HasOwnCodec<T>) {
+    std::string bytes;
+    encode_with_codec(value, bytes);
+    return shows_loose_field(bytes);
+  } else {
+    bool is_shown = false;
+    const auto enter = [&](const auto& part) { is_shown |= any_codec_shows_loose_field(part); };
+    if constexpr (kFormOf<T> == Form::kCollection) {
+      for (const auto& element : value) enter(element);
+    } else {
+      for_each_inline_part(value, enter);
+    }
+    return is_shown;
+  }
+}
 
 /// owning_fields.hpp defines it, and comes with the fields.
 template <class T, class Visit>
@@ -125,7 +149,9 @@ void check_for_unlisted_fields([[maybe_unused]] const T& value,
       for_each_owning_field(
           value, [&](const auto& field) { is_only_copied |= *field.content != field.claim.id; });
     }
-    if (!is_only_copied) refuse_unlisted_fields(bytes, typeid(T));
+    if (!is_only_copied && shows_loose_field(bytes) && any_codec_shows_loose_field(value)) {
+      throw_unlisted_field(typeid(T));
+    }
   }
 }
 
