@@ -372,6 +372,16 @@ Both of the looser changes were then made up for, as the reader advised. The tes
 
 | `SubstitutesCheck.KnownBugAPulledWatermarkMakesAnUnusedDiskSeemOld` | Replaced by `APulledWatermarkCountsOnlyIfItWasSavedInTheSpan`, whose page has a date | Stricter for a dated page: the same disk must pass, and must be old if the date is one epoch later. `CatchUp.AcceptingALossKeepsASubstituteThatWasSentNothing` covers the sending of the date. It dropped the undated page, which still fails, so the reader restored that as `KnownBugAnUndatedWatermarkMakesAnUnusedDiskSeemOld`. |
 
+## Hidden fields, overlapping guards and guesses
+
+A second reader, a model that wrote none of these, compared each with the test that it replaced.
+
+| Test | Verdict |
+| --- | --- |
+| `KnownBugOfStrayGuards.FreesWaitForAsLongAsTheHoldersGuardsOnOwnersOverlap` | As strict. Both assertions stay, over 100 guards in place of one. `OverlappingGuardsTest` requires the free among guards with no owning field. |
+| The three `UnstoredFieldsTest.OneInAPrivateVector*` | As strict. `CanBeLeftToCollect` keeps every old assertion, and the others add the refusal. The old test's class, which 0.4 allowed, must now say `kLeavesOwnedToCollect`. |
+| `RestoredIds.ObjectsAreStillFetchedAheadInTheOrderOfTheirMaking` | As strict. The reads and assertions are the same. It first waits until guesses are allowed, and fails if they never are. |
+
 ## A drain before its servers had joined
 
 `Clone.StartsAgainIfBothServersOfAShardAreDrained` failed 4 runs of 12. It asked for a drain before its two new servers had joined, and a pool of two rightly refuses that. It now waits for them.

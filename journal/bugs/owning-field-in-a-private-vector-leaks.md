@@ -13,7 +13,7 @@ so a good ticket in the encoded bytes belongs to a hidden one. Values that 0.4 s
 **Test.** `UnstoredFieldsTest.OneInAPrivateVector*`.
 
 **Cost.** A program that relied on `Heap::collect` must now say `kLeavesOwnedToCollect`. Each encoding of a type that could hide a field is searched with `memmem`,
-once for each heap in which the process has made one. That was not timed. Other types pay nothing. A `Codec` that scrambles a field's bytes hides it from this, as it does from `Heap::collect`.
+once for each heap in which the process has made one. In one run on a busy machine, that took a local `put` from 0.29 to 0.97 µs at 4 KiB, and from 85 to 169 µs at 1 MiB. A find counts only in what a `Codec` wrote, since an emptied `optional` beside it keeps its field's bytes. Other types pay nothing. A `Codec` that scrambles a field's bytes hides it from this, as it does from `Heap::collect`.
 
 | Rejected | Why |
 |---|---|
