@@ -10,13 +10,13 @@ says it has not synced, but that trusts the server's own account. It leaves etcd
 ## The method
 
 Each server has a virtual machine, a core and a disk of its own, and a capacity of 2 GiB. In three racks, one of them has a second core, with an etcd member and a coordinator. A 25th machine runs the programs.
-With fewer machines, servers would share a disk and a power supply again. The pool is deployed by [the manual's steps](../docs/operating/deploying.md), with TLS for etcd, but without the package and systemd.
+With fewer machines, servers would share a disk and a power supply again. The pool is deployed by [the manual's steps](../docs/operating/deploying.md), with TLS for etcd's clients, but without the package and systemd.
 
 | Load | What is checked |
 |---|---|
 | 24 heaps of 1.3 M values, of 128 to 512 B. Each server then holds about 1 GiB. | Every value, after the last fault |
 | Four heaps take up to 25 rounds a second. A round is 256 puts and erasures, 256 pipelined updates, 8 groups, 16 reads and a flush. | Each write follows from its number, and a synced record says which rounds were sent and flushed. Every read must give the latest write. A restart or a clone must have all flushed rounds, at most one round in part, and exactly the first so many groups. |
-| `farheap-chaos work`, on two heaps | [Its histories](../docs/internals/chaos.md#the-result), with a last reading of both heaps. Delays are excused only while several servers have failed. |
+| `farheap-chaos work`, on two heaps | [Its histories](../docs/internals/chaos.md#the-result), through faults 1 to 4. Delays are excused only while several servers have failed. |
 
 The faults come in this order, under that load:
 
@@ -24,7 +24,7 @@ The faults come in this order, under that load:
 2. Two in different racks, which share shards of the busy heaps, lose it for 15 s.
 3. A rack is restarted on purpose. Then a busy heap is cloned.
 4. A rack loses power for 45 s, with an etcd member and a coordinator. The heap is cloned again meanwhile.
-5. Every machine loses power, the programs' too, perhaps while shards are moving back. That is repeated once nothing moves, for the time.
+5. Every machine loses power, the programs' too. That is repeated 2 s into the drain of two servers.
 
 In faults 1 and 4 the machines are silent meanwhile. In the others they refuse connections.
 
@@ -70,4 +70,25 @@ Nor does one worker with 1 GiB show that [loading scales to 16 cores](../docs/op
 
 ## The result
 
-The run on real machines has not been made yet.
+**Nothing saved was lost, and no answer was wrong. The pool came back in 6.3 s, where 3 to 4 were predicted.** That counts as agreeing, but only just.
+
+This is one run, of 1bb3aa80, on 25 virtual machines with a round trip of 2 ms or more. Some or all had no AVX-512, and their networking used their own cores. The pool held 22.7 GiB.
+The load was written again after the rehearsal. Only one planted loss, of two flushed rounds, was tried on the new one.
+
+| Fault | Loading | Healthy, from the last start | Copied | Longest flush of a busy heap |
+|---|---|---|---|---|
+| One server | 3.7 s | 4.1 s | 3 MiB | 0.52 s |
+| Two servers | 5.4 and 5.6 s | 6.8 s | 1.6 GiB, and 3.1 to even out afterwards | 22 s for the heap with offline shards, and 0.21 s for the others |
+| A planned restart of a rack | | 7 s from the signal | 6 MiB, or 0.1% of the rack | Under 0.15 s |
+| A rack, with the leader | | 22 s after the cut, without it | 5.8 GiB, and 9.4 to even out afterwards | 5.7 s |
+| Everything | 2.9 to 6.3 s | 6.3 s | Under 1 MiB | |
+| Everything, in a drain | | 6.5 s | 3.6 GiB, with the moves | |
+
+The four busy heaps made 14,394 rounds, and were right at both restarts and at the end. So were both clones and all 31 million filled values, and all 32 heaps' copies agreed.
+Chaos recorded 2.0 million calls. It reported nine slow misses and one `Unavailable`, and none once the 23 s in which two servers were away had been marked, as the method says.
+
+- **The wrong guess was the speed of loading:** about 280 MiB of files a second, against 700. So single servers missed their predicted 2 s. In the planned restart, one loaded at 550 MiB/s. We did not measure the disks, so we cannot say whether they or the cores were the limit.
+- The protocol did as predicted. The whole pool was healthy 0.3 s after its slowest server had loaded.
+- A rack that takes the leader with it holds up saves for about 6 s, of which the election is 4.
+- Evening out copies more than it must: 9.4 GiB to give a rack back its 5.8, and 8 GiB while the pool was filled.
+- Twice the status showed degraded shards for a second, with every server up and no fault. The cause is not known.
