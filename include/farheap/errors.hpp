@@ -49,6 +49,12 @@ class Fenced : public Error {
   using Error::Error;
 };
 
+/// Another process has asked for the heap, and has it now. Every write that returned is saved.
+class HandedOver : public Fenced {
+ public:
+  using Fenced::Fenced;
+};
+
 /// The heap has an owner that still answers.
 class HeapInUse : public Error {
  public:

@@ -38,13 +38,23 @@ struct HeapOptions {
   std::string key_file;
   /// Whether to make the heap if it does not exist, or throw `NotFound`.
   bool create = true;
-  /// Whether to fence an owner that still answers, or throw `HeapInUse`.
+  /// As `ask_for_handover`, but it fences an owner that cannot hand the heap over, or has not
+  /// within `wait_for_owner`. That one's writes since its last flush may then be lost.
   bool take_over = false;
   /// How long a call waits for the pool before it throws `Unavailable`. A call that waits for
   /// saves, such as a large flush, counts from the last one that the pool confirmed. Over a year
   /// counts as a year.
   Milliseconds timeout = std::chrono::seconds(30);
   std::optional<Runtime> runtime;
+  /// Whether to ask an owner that still answers to save all of its writes, pass on its hot keys and
+  /// let go. If it has not within `wait_for_owner`, it goes on serving, and this throws
+  /// `HeapInUse`.
+  bool ask_for_handover = false;
+  /// How long to wait for an owner that still answers to close the heap, or hand it over. Unless it
+  /// is set, that is `timeout` with `ask_for_handover` or `take_over`, and otherwise no time.
+  std::optional<Milliseconds> wait_for_owner;
+  /// Starts a flush this often, unless the last is still running. Zero means never.
+  Milliseconds flush_interval{0};
 };
 
 /// A handle to objects in an `ObjectSpace`, which can therefore be a root.
@@ -159,6 +169,9 @@ class Heap {
   /// may still exist.
   void destroy();
 
+  /// Whether another process has asked for the heap and been given it. Calls then throw
+  /// `HandedOver`, and all that is left to do is `close()`.
+  bool is_handed_over() const;
   const std::string& name() const;
   HeapStats stats() const;
   /// Takes time in proportion to what is resident.

@@ -81,6 +81,10 @@ void CoordinatorLink::on_frame(std::string_view frame) {
 
 void CoordinatorLink::on_reply(const protocol::HeapReply& reply) {
   if (reply.recalls_credit()) context_.credit_recalled = true;
+  if (reply.is_handover_notice() && context_.hands_over) {
+    context_.handover_requested = true;
+    context_.send(link_, protocol::encode_control(protocol::HandingOver{.owner = ownership()}));
+  }
   const auto found = pending_.find(reply.request);
   if (found == pending_.end()) return;
   if (reply.verdict == Verdict::kNotLeader) {

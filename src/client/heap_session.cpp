@@ -28,7 +28,8 @@ class PostingSession final : public HeapSession {
         purse_(driver_->core().purse()),
         heap_(driver_->core().record().heap),
         shard_count_(static_cast<std::uint32_t>(driver_->core().record().shards.size())),
-        succession_(Succession::in(driver_->core().record())) {}
+        succession_(Succession::in(driver_->core().record())),
+        was_handed_over_(driver_->core().was_handed_over()) {}
   PostingSession(const PostingSession&) = delete;
   PostingSession& operator=(const PostingSession&) = delete;
   ~PostingSession() override {
@@ -38,6 +39,7 @@ class PostingSession final : public HeapSession {
   protocol::HeapId heap_id() const override { return heap_; }
   std::uint32_t shard_count() const override { return shard_count_; }
   Succession succession() const override { return succession_; }
+  bool was_handed_over() const override { return was_handed_over_; }
   std::uint64_t record_epoch() const override { return driver_->core().record_epoch(); }
   bool is_leaderless() const override { return driver_->core().is_leaderless(); }
 
@@ -111,11 +113,20 @@ class PostingSession final : public HeapSession {
   void on_recall(std::function<void()> recalled) override {
     call(&SessionCore::on_recall, std::move(recalled));
   }
+  void on_handover_request(std::function<void()> asked) override {
+    call(&SessionCore::on_handover_request, std::move(asked));
+  }
+  void repeat(Duration interval, std::function<void()> action) override {
+    call(&SessionCore::repeat, interval, std::move(action));
+  }
 
   SessionStats stats() const override { return driver_->stats(); }
 
   void close(Done done) override { end(false, std::move(done)); }
   void destroy(Done done) override { end(true, std::move(done)); }
+  void let_go(std::exception_ptr reason, Done done) override {
+    end(false, std::move(done), std::move(reason));
+  }
 
  private:
   template <class Method, class... Argument>
@@ -125,13 +136,16 @@ class PostingSession final : public HeapSession {
     });
   }
 
-  void end(bool destroy, Done done) { call(&SessionCore::close, destroy, std::move(done)); }
+  void end(bool destroy, Done done, std::exception_ptr reason = nullptr) {
+    call(&SessionCore::close, destroy, std::move(done), std::move(reason));
+  }
 
   std::shared_ptr<SessionDriver> driver_;
   Purse& purse_;
   protocol::HeapId heap_;
   std::uint32_t shard_count_;
   Succession succession_;
+  bool was_handed_over_;
 };
 
 std::string owner_label() {
@@ -149,7 +163,9 @@ CoreOptions to_core_options(const SessionOptions& options) {
                    .token = random_id(),
                    .label = options.is_keeper ? protocol::keepers_label(owner_label())
                                               : protocol::bare_sessions_label(owner_label())},
-          .timeout = options.timeout};
+          .timeout = options.timeout,
+          .manner = {options.wait_for_owner, options.ask_for_handover},
+          .hands_over = options.is_keeper};
 }
 
 }  // namespace

@@ -53,7 +53,10 @@ struct SessionOptions {
   std::string heap_name;
   bool create = true;
   bool take_over = false;
-  /// The caller is a keeper: see protocol/owner_label.hpp.
+  /// As in `HeapOptions`, but `take_over` implies neither.
+  bool ask_for_handover = false;
+  Duration wait_for_owner{};
+  /// The caller is a keeper (see protocol/owner_label.hpp), and heeds requests for a handover.
   bool is_keeper = false;
   Duration timeout = std::chrono::seconds(30);
   /// Called before the open completes, and whenever the copies to read from change.
@@ -138,6 +141,8 @@ class HeapSession {
   virtual protocol::HeapId heap_id() const = 0;
   virtual std::uint32_t shard_count() const = 0;
   virtual Succession succession() const = 0;
+  /// Whether the last owner was handing the heap over while this one opened it.
+  virtual bool was_handed_over() const = 0;
   /// Of the newest record that this owner follows.
   virtual std::uint64_t record_epoch() const = 0;
   virtual bool is_leaderless() const = 0;
@@ -198,12 +203,18 @@ class HeapSession {
   virtual void on_fenced(Done fenced) = 0;
   /// `recalled` runs each time that the leader asks for the credit that this heap is not using.
   virtual void on_recall(std::function<void()> recalled) = 0;
+  /// `asked` runs every few milliseconds, for as long as another process asks for the heap.
+  virtual void on_handover_request(std::function<void()> asked) = 0;
+  /// Runs `action` this often until the session ends. There can be only one.
+  virtual void repeat(Duration interval, std::function<void()> action) = 0;
 
   virtual SessionStats stats() const = 0;
 
   /// Both fail every outstanding request and write, and make no callback after `done`.
   virtual void close(Done done) = 0;
   virtual void destroy(Done done) = 0;
+  /// As `close`, but requests fail with `reason`.
+  virtual void let_go(std::exception_ptr reason, Done done) = 0;
 };
 
 }  // namespace farheap::client

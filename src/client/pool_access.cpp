@@ -52,7 +52,13 @@ void check_heap_name(std::string_view name) {
 Duration checked_timeout(std::chrono::milliseconds timeout) {
   if (timeout <= std::chrono::milliseconds::zero())
     throw InvalidArgument("HeapOptions::timeout must be positive");
-  return std::min<std::chrono::milliseconds>(timeout, std::chrono::years(1));
+  return checked_duration("timeout", timeout);
+}
+
+Duration checked_duration(std::string_view option, std::chrono::milliseconds time) {
+  if (time < std::chrono::milliseconds::zero())
+    throw InvalidArgument("HeapOptions::" + std::string(option) + " must not be negative");
+  return std::min<std::chrono::milliseconds>(time, std::chrono::years(1));
 }
 
 }  // namespace farheap::client

@@ -18,6 +18,8 @@ ProgramKey load_credentials(const std::string& key_file);
 std::vector<std::string> coordinators_in(const std::string& pool);
 void check_heap_name(std::string_view name);
 Duration checked_timeout(std::chrono::milliseconds timeout);
+/// The same for an option that may be zero.
+Duration checked_duration(std::string_view option, std::chrono::milliseconds time);
 
 LinkEnd to_link_end(const transport::CloseReason& reason);
 

@@ -102,6 +102,9 @@ struct SessionContext {
   std::atomic<bool> is_leaderless{false};
   bool record_is_stale = false;
   bool credit_recalled = false;
+  /// Whether this owner can hand its heap over, and whether it has just been asked to.
+  bool hands_over = false;
+  bool handover_requested = false;
   bool routes_changed = false;
   /// Until the open completes, a lack of descriptors is fatal. Later it is one more outage.
   bool opening = true;

@@ -35,9 +35,9 @@ SessionCore::SessionCore(SessionIo& io, CoreOptions options, Instant now, Done o
       stage_done_(std::move(opened)) {
   context_.now = now;
   context_.record.name = options.open.name;
-  stage_deadline_ = context_.deadline();
-  coordinator_.insist(std::move(options.open),
-                      [this](const protocol::HeapReply& reply) { on_open_reply(reply); });
+  context_.hands_over = options.hands_over;
+  opening_.emplace(context_, coordinator_, std::move(options.open), options.manner,
+                   [this](const protocol::HeapReply& reply) { on_open_reply(reply); });
 }
 
 void SessionCore::on_frame(LinkId link, std::string_view frame) {
@@ -145,9 +145,26 @@ void SessionCore::work() {
     if (is_leaderless) show_life_to_servers();
     links_.watch();
     if (context_.routes_changed) publish_routes();
+    run_due_callbacks();
   }
+  opening_->advance();
   coordinator_.advance();
   if (stage_ == Stage::kOpening) check_open();
+}
+
+void SessionCore::run_due_callbacks() {
+  if (std::exchange(context_.handover_requested, false) && handover_requested_)
+    handover_requested_();
+  if (!repeated_ || !context_.due(repeat_at_)) return;
+  repeat_at_ = context_.now + repeat_interval_;
+  context_.due(repeat_at_);
+  repeated_();
+}
+
+void SessionCore::repeat(Duration interval, std::function<void()> action) {
+  repeated_ = std::move(action);
+  repeat_interval_ = interval;
+  repeat_at_ = context_.now + interval;
 }
 
 // A leader that cannot ask the owner takes the servers' word for whether it lives.
@@ -160,8 +177,8 @@ void SessionCore::show_life_to_servers() {
 
 void SessionCore::check_open() {
   const protocol::HeapRecord& record = context_.record;
-  bool ready =
-      record.heap != 0 && (!credit_.awaits_first_grant() || context_.has_passed(stage_deadline_));
+  bool ready = record.heap != 0 &&
+               (!credit_.awaits_first_grant() || context_.has_passed(opening_->deadline()));
   for (protocol::ShardIndex index = 0; ready && index < record.shards.size(); ++index) {
     // A shard with no copy to read may stay so for good, and must not keep the rest closed.
     ready = replicator_.stream(index).flowing() || record.shards[index].lost ||
@@ -171,13 +188,13 @@ void SessionCore::check_open() {
     stage_ = Stage::kOpen;
     context_.opening = false;
     std::exchange(stage_done_, nullptr)(nullptr);
-  } else if (context_.has_passed(stage_deadline_)) {
+  } else if (context_.has_passed(opening_->deadline())) {
     const std::string what = "cannot open heap '" + record.name + "'";
     context_.fail(record.heap != 0 ? links_.unavailable(what) : coordinator_.unavailable(what));
   }
 }
 
-void SessionCore::close(bool destroy, Done done) {
+void SessionCore::close(bool destroy, Done done, const std::exception_ptr& reason) {
   if (context_.failure) {
     if (stage_ == Stage::kOpen) end(context_.failure);
     done(destroy ? context_.failure : nullptr);
@@ -186,12 +203,14 @@ void SessionCore::close(bool destroy, Done done) {
   replicator_.send_watermarks();
   save_notifier_.close();
   credit_.return_all();
-  context_.fail(make_error<UsageError>("heap '" + context_.record.name + "' has been closed"));
+  context_.fail(
+      reason ? reason
+             : make_error<UsageError>("heap '" + context_.record.name + "' has been closed"));
   fail_requests();
   stage_ = Stage::kClosing;
   stage_done_ = std::move(done);
   destroying_ = destroy;
-  stage_deadline_ = destroy ? context_.deadline() : context_.deadline(kClosePatience);
+  close_deadline_ = destroy ? context_.deadline() : context_.deadline(kClosePatience);
   coordinator_.forget_requests();
   coordinator_.insist(
       protocol::CloseHeap{.owner = coordinator_.ownership(), .destroy = destroy},
@@ -199,7 +218,7 @@ void SessionCore::close(bool destroy, Done done) {
 }
 
 void SessionCore::check_close() {
-  if (!context_.has_passed(stage_deadline_)) {
+  if (!context_.has_passed(close_deadline_)) {
     coordinator_.advance();
   } else if (destroying_) {
     end(coordinator_.unavailable("cannot destroy heap '" + context_.record.name + "'"));

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "client/dropper.hpp"
 #include "client/idle_witness.hpp"
 #include "client/leveller.hpp"
+#include "client/opening.hpp"
 #include "client/save_notifier.hpp"
 #include "client/stream_reader.hpp"
 #include "client/upload_watch.hpp"
@@ -24,6 +26,8 @@ struct CoreOptions {
   Duration timeout{};
   /// Runs on a thread that spends credit, to ask for an `advance`.
   std::function<void()> on_low_credit;
+  Opening::Manner manner;
+  bool hands_over = false;
 };
 
 class SessionCore {
@@ -42,6 +46,7 @@ class SessionCore {
 
   // The rest is for a session that has opened.
   const protocol::HeapRecord& record() const { return context_.record; }
+  bool was_handed_over() const { return opening_->was_heeded(); }
   /// These six are thread-safe.
   protocol::Epoch record_epoch() const { return context_.record_epoch; }
   bool is_leaderless() const { return context_.is_leaderless; }
@@ -72,7 +77,9 @@ class SessionCore {
   void call_agent(AgentRequest request, const Reply<AgentPage>& reply);
   void on_fenced(Done fenced);
   void on_recall(std::function<void()> recalled) { credit_.on_recall(std::move(recalled)); }
-  void close(bool destroy, Done done);
+  void on_handover_request(std::function<void()> asked) { handover_requested_ = std::move(asked); }
+  void repeat(Duration interval, std::function<void()> action);
+  void close(bool destroy, Done done, const std::exception_ptr& reason = nullptr);
 
  private:
   enum class Stage : std::uint8_t { kOpening, kOpen, kClosing, kEnded };
@@ -83,6 +90,7 @@ class SessionCore {
   void publish_routes();
 
   void work();
+  void run_due_callbacks();
   void show_life_to_servers();
   void check_open();
   void check_close();
@@ -108,11 +116,16 @@ class SessionCore {
   IdleWitness idle_witness_{context_, coordinator_, replicator_};
   ShardRequests requests_;
   StreamReader reader_;
+  std::optional<Opening> opening_;
 
   Stage stage_ = Stage::kOpening;
   Done stage_done_;  // Of the open, and later of the close.
   Done fenced_;
-  Instant stage_deadline_;
+  std::function<void()> handover_requested_;
+  std::function<void()> repeated_;
+  Duration repeat_interval_{};
+  Instant repeat_at_;
+  Instant close_deadline_;
   Instant show_life_at_;
   bool destroying_ = false;
 };

@@ -128,6 +128,7 @@ class OpenCache final : public CacheCore,
   }
   void erase_expired() override { settled().erase_expired(); }
   void clear(const ObjectSpace& handle) override {
+    const runtime::ChangeInSteps steps(unwrap(space()));
     cut_off();
     pause_point("cache.cut_off");
     const auto finish_later = [&] {
@@ -209,6 +210,8 @@ class OpenCache final : public CacheCore,
   void cut_off() {
     require_outside_group();
     recovered();
+    clears_begun_ += 0;  // The fence for the next line.
+    unwrap(space()).admit_change();
     // None of these waits, so what is stored while the rest runs is kept.
     ++clears_begun_;
     flights_.supersede_all();

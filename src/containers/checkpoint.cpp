@@ -31,7 +31,8 @@ CheckpointRecord read_checkpoint_record(const ObjectSpace& space, std::string_vi
 
 }  // namespace
 
-Checkpoint::Change::Change(Checkpoint& checkpoint) : checkpoint_(checkpoint) {
+Checkpoint::Change::Change(Checkpoint& checkpoint)
+    : steps_(unwrap(checkpoint.space_)), checkpoint_(checkpoint) {
   // Either `save` sees this change, or this sees that the mark is going.
   ++checkpoint.changes_;
   if (checkpoint.marked_) return;

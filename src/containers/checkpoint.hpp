@@ -17,6 +17,7 @@
 #include "farheap/object_space.hpp"
 #include "farheap/task.hpp"
 #include "runtime/interface/own_writes.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::containers {
 
@@ -31,6 +32,7 @@ class Checkpoint {
     ~Change() { --checkpoint_.changes_; }
 
    private:
+    const runtime::ChangeInSteps steps_;
     Checkpoint& checkpoint_;
   };
 

@@ -34,12 +34,14 @@ bool PendingPuts::try_add(std::string_view key, std::string_view value, std::int
                           FunctionRef<void()> added) {
   if (key.size() > kMaxKeyBytes || value.size() > kMaxChunkBytes) return false;
   const std::size_t bytes = key.size() + value.size();
+  const runtime::ChangeInSteps steps(space_, runtime::WritePause::Stage::kLocks);
   std::unique_lock lock(add_mutex_);
   while (!has_room(bytes)) {
     lock.unlock();
     apply_before(std::min(applied_ + kLookupBatch / 4, added_.load()));
     lock.lock();
   }
+  space_.admit_change();
   slots_.resize(kMostPuts);
   Slot& next = slot(added_);
   next.put.key = key;

@@ -100,6 +100,7 @@ class ChunkedSequence::WritableRun {
   }
   // It counts as a write pin, so a flush under it is refused, and owners' frees wait for its end.
   void use_stage() {
+    unwrap(sequence_.space()).admit_change();
     offset_ = (wanted_.begin - sequence_.stored_end()) * sequence_.packing_.element_bytes;
     bytes_ = bytes_before(sequence_.end());
     sequence_.stage_writer_.store(&runtime::Caller::current(), std::memory_order_relaxed);

@@ -137,8 +137,11 @@ std::unique_lock<Mutex> ChunkedSequence::lock_after_flush() {
 // The lock is not fair, and a flush must finish however busy the sequence is.
 std::unique_lock<Mutex> ChunkedSequence::lock_for_undo() {
   require_open();
+  unwrap(space()).wait_out_pause(runtime::WritePause::Stage::kLocks);
   containers::wait_with_deadline(space(), [this] { return !flush_waits_; });
-  return containers::lock_with_deadline(space(), mutex_);
+  std::unique_lock lock = containers::lock_with_deadline(space(), mutex_);
+  unwrap(space()).admit_change();
+  return lock;
 }
 
 std::unique_lock<Mutex> ChunkedSequence::lock_after_rearranging() {

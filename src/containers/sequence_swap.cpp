@@ -8,6 +8,7 @@
 #include "containers/pinned_together.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::detail {
 
@@ -80,6 +81,7 @@ bool ChunkedSequence::try_swap_packed(const std::array<Element, 2>& pair, Take m
       if (position < sequence->stored_end() || !sequence->positions().contains(position)) {
         return false;
       }
+      unwrap(sequence->space()).admit_change();
       bytes[i] = sequence->staged(position, packing);
       sequence->stage_was_written_.store(true, std::memory_order_relaxed);
     } else {

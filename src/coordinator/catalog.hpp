@@ -71,6 +71,9 @@ struct Heap {
   Epoch leaver_changed_in = 0;  // The last in which a move was told to drop another member.
   Streak contest;               // Someone keeps asking for the heap.
   bool owner_answered = false;
+  Streak answers;  // It keeps doing so, as it does while someone waits for it.
+  Streak handover_requests;
+  Streak handing_over;                      // The owner keeps saying so.
   Streak refusals;                          // The owner keeps being refused credit.
   std::uint64_t refused_bytes = 0;          // The least that it has been refused in that time.
   Streak found_full;                        // It has been told that there is no room.

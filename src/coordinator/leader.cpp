@@ -170,6 +170,7 @@ Heap* Leader::owned(LinkId link, const std::string& tenant, const Request& reque
 }
 
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::OpenHeap& request) {
+  if (request.is_handover_request()) return pass_on_handover_request(pool_, link, tenant, request);
   Heap* heap = open_heap(pool_, link, tenant, request);
   if (heap == nullptr) return;
   if (heap->owner_link != link && heap->owner_link != 0) {
@@ -285,6 +286,13 @@ void Leader::serve(LinkId link, const std::string& tenant, const protocol::Close
   if (request.destroy) allowances_.note_removal();
   heaps_by_link_[link].erase(heap->id());
   close_heap(pool_, link, *heap, request);
+}
+
+void Leader::serve(LinkId /*link*/, const std::string& tenant,
+                   const protocol::HandingOver& request) {
+  if (check_owner(pool_, tenant, request.owner).verdict == Verdict::kOk) {
+    pool_.catalog.find(request.owner.heap)->handing_over.extend(pool_.now);
+  }
 }
 
 void Leader::serve(LinkId /*link*/, const std::string& tenant, const protocol::OwnerPing& request) {

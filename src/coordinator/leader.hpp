@@ -60,6 +60,7 @@ class Leader {
   void serve(LinkId link, const std::string& tenant, const protocol::SavedNothing& request);
   void serve(LinkId link, const std::string& tenant, const protocol::CloseHeap& request);
   void serve(LinkId link, const std::string& tenant, const protocol::OwnerPing& request);
+  void serve(LinkId link, const std::string& tenant, const protocol::HandingOver& request);
 
   Pool pool_;
   Repairer repairer_{pool_};

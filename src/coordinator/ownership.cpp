@@ -89,7 +89,7 @@ HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& reque
     case OwnerState::kNotYetKnown:
       break;
   }
-  return refusal(Verdict::kRetry, "the heap's last owner is being given time to answer");
+  return refusal(Verdict::kRetry, protocol::OpenHeap::kOwnerIsAsked);
 }
 
 HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::OpenHeap& request) {
@@ -128,7 +128,7 @@ void make_owner(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   record.owner_label =
       valid_name(request.label) ? request.label : protocol::keepers_label("an unnamed process");
   protocol::set_kept_since(record, kept_since);
-  heap.contest = heap.refusals = {};
+  heap.contest = heap.answers = heap.handing_over = heap.refusals = {};
   heap.complaints.clear();
 }
 
@@ -169,12 +169,18 @@ OwnerState contest_owner(Pool& pool, Heap& heap) {
   }
   if (!heap.contest.active(pool.now)) heap.owner_answered = false;
   if (std::exchange(heap.owner_answered, false)) {
+    heap.answers.extend(pool.now);
     heap.contest = {};
     return OwnerState::kAnswering;
   }
   pool.actions.send(heap.owner_link, protocol::OwnerPing{{heap.id(), heap.record.owner_epoch}});
   const Sightings seen = sightings_of_owner(pool, heap);
-  if (heap.owner_link == 0 && seen.any_witness && !seen.connected) return OwnerState::kAbsent;
+  // One who keeps asking would otherwise win the heap at the first reset of the owner's
+  // connections.
+  const bool may_redial =
+      heap.handover_requests.active(pool.now) || heap.answers.length(pool.now) != Duration::zero();
+  if (heap.owner_link == 0 && seen.any_witness && !seen.connected && !may_redial)
+    return OwnerState::kAbsent;
   if (heap.contest.extend(pool.now) < pool.policy.owner_timeout) return OwnerState::kNotYetKnown;
   if (!seen.active) {
     return heap.owner_link == 0 && seen.connected ? OwnerState::kOutOfReach : OwnerState::kAbsent;
@@ -210,6 +216,17 @@ Heap* open_heap(Pool& pool, LinkId link, const std::string& tenant,
     pool.actions.send(link, std::move(answer));
   });
   return &heap;
+}
+
+void pass_on_handover_request(Pool& pool, LinkId link, const std::string& tenant,
+                              const protocol::OpenHeap& request) {
+  const std::vector<Heap*> heaps = pool.catalog.named(tenant, request.name);
+  for (Heap* heap : heaps) heap->handover_requests.extend(pool.now);
+  // An owner must not let go of a heap that the other could not then open.
+  const bool may_pass = heaps.size() == 1 && reason_to_doubt(pool, *heaps.front()).empty();
+  if (may_pass) pool.actions.send(heaps.front()->owner_link, HeapReply::handover_notice());
+  const bool is_heeded = may_pass && heaps.front()->handing_over.active(pool.now);
+  pool.actions.send(link, HeapReply{request.request, is_heeded ? Verdict::kOk : Verdict::kInUse});
 }
 
 HeapReply check_owner(Pool& pool, const std::string& tenant, const protocol::Ownership& owner) {

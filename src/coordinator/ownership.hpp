@@ -27,6 +27,10 @@ OwnerState contest_owner(Pool& pool, Heap& heap);
 Heap* open_heap(Pool& pool, LinkId link, const std::string& tenant,
                 const protocol::OpenHeap& request);
 
+/// It changes no record, so a new leader needs to know nothing of it.
+void pass_on_handover_request(Pool& pool, LinkId link, const std::string& tenant,
+                              const protocol::OpenHeap& request);
+
 /// Why the heap is not the caller's, or `kOk`.
 protocol::HeapReply check_owner(Pool& pool, const std::string& tenant,
                                 const protocol::Ownership& owner);

@@ -38,12 +38,22 @@ struct Ownership {
 /// Takes ownership of the link's tenant's heap, and starts a `Watch`. The answer is `kRetry` while
 /// the last owner is being given time to answer, or while the pool has too few servers.
 struct OpenHeap {
+  static constexpr const char* kOwnerIsAsked =
+      "the heap's last owner is being given time to answer";
+
   std::uint64_t request = 0;
   std::string name;
   bool create = true;
   bool take_over = false;
   std::uint64_t token = 0;  // Random, not zero, and the same in each repeat of one open.
   std::string label;        // Such as "host:pid", for operators.
+
+  /// Opens nothing, but asks the owner to hand the heap over. Repeat it for as long as that is
+  /// wanted. `kOk` says that the owner is at it. With no token, it is invalid to a leader of 0.4.
+  static OpenHeap handover_request(const std::string& name) {
+    return {.name = name, .create = false, .take_over = true};
+  }
+  bool is_handover_request() const { return token == 0 && take_over && !create; }
   FARHEAP_FIELDS(request, name, create, take_over, token, label)
 };
 
@@ -199,7 +209,17 @@ struct HeapReply {
   /// no request, and so a client that does not know of recalls ignores it.
   static HeapReply credit_recall() { return {.verdict = Verdict::kPoolFull}; }
   bool recalls_credit() const { return request == 0 && verdict == Verdict::kPoolFull; }
+  /// Sent to the owner for each handover request. One of 0.4 ignores it in the same way.
+  static HeapReply handover_notice() { return {.verdict = Verdict::kInUse}; }
+  bool is_handover_notice() const { return request == 0 && verdict == Verdict::kInUse; }
   FARHEAP_FIELDS(request, verdict, message, record)
+};
+
+/// An owner's answer to each handover notice that it heeds. It gets no reply.
+struct HandingOver {
+  std::uint64_t request = 0;
+  Ownership owner;
+  FARHEAP_FIELDS(request, owner)
 };
 
 /// Someone else wants the heap. An owner that still has it open sends the same message back.

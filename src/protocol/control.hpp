@@ -18,7 +18,7 @@ using ControlMessage =
                  Watch, ReportUnreachable, ReportFull, CloseHeap, HeapReply, OwnerPing,
                  OperatorCall, OperatorReply, Roll, Retired, ReportSlow, LoadReport, ReportBadPath,
                  SetAside, SavedNothing, Briefing, WaiveCheck, FindHeap, StillReading, NameHeap,
-                 TrafficReport>;
+                 TrafficReport, HandingOver>;
 
 /// Whether a server takes it only from the leader that it follows. A deposed leader's orders can
 /// arrive late, and the new one would not know that it must repeat its own.

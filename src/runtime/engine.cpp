@@ -396,6 +396,11 @@ std::shared_ptr<void> Engine::reserve(std::size_t bytes, Duration timeout) {
   return held;
 }
 
+void Engine::release_memory_beyond(std::size_t resident_bytes) {
+  const std::size_t kept_bytes = resident_bytes + (resident_bytes / 4) + (evictable_bytes() / 16);
+  if (kept_bytes < evictable_bytes()) reserve(evictable_bytes() - kept_bytes, kPinnedTime);
+}
+
 std::shared_ptr<void> Engine::reserve_for_read(std::size_t bytes, std::size_t object_bytes,
                                                Duration timeout, Instant asked_at) {
   const std::size_t evictable = evictable_bytes();

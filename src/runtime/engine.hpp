@@ -62,6 +62,8 @@ class Engine final : public Backlog, private Job {
   /// The same for a miss's buffers, but only as much as still lets its object in.
   std::shared_ptr<void> reserve_for_read(std::size_t bytes, std::size_t object_bytes,
                                          Duration timeout, Instant asked_at);
+  /// Gives the kernel all memory but what objects of this size need. The budget stays as it is.
+  void release_memory_beyond(std::size_t resident_bytes);
   /// Memory from the budget, or null. It evicts if it must, and never waits. All that is lent may
   /// take a quarter of the budget.
   std::shared_ptr<char> try_lend(std::size_t bytes);

@@ -68,7 +68,7 @@ TEST_F(HeapTest, AHeapHasOneOwnerAtATime) {
   heap().flush();
   EXPECT_THROW(open_small_heap(), HeapInUse);
 
-  Heap usurper = Heap::open("test", {.take_over = true});
+  Heap usurper = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
   EXPECT_THROW(old_map.put(1, 11), Fenced);
   EXPECT_THROW(heap().flush(), Fenced);
   EXPECT_EQ(usurper.root<Numbers>("map").get(1), 10U);

@@ -53,7 +53,7 @@ TEST_F(OrderingTest, AFlushEndsAndCoversObjectsThatKeepMovingUnderConstantEvicti
     std::ranges::copy(sizes, covered.begin());
     heap().flush();
   }
-  Heap successor = Heap::open("test", {.take_over = true});
+  Heap successor = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
   const auto saved = successor.root<decltype(map)>("growing");
   for (std::uint64_t key = 0; key < kKeys; ++key) {
     ASSERT_GE(saved.get(key).value_or("").size(), covered[key]);
@@ -79,13 +79,13 @@ TEST_F(OrderingTest, ObjectsThatManyThreadsMakeAreSavedBeforeWhatRefersToThem) {
   constexpr unsigned kThreads = 4;
   using Latest = HashMap<unsigned, Ptr<std::uint64_t>>;
   for (int round = 0; round < 4; ++round) {
-    Heap owner = Heap::open("test", {.take_over = true});
+    Heap owner = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
     auto latest = owner.root<Latest>("latest");
     for (const auto& [thread, pointer] : latest) ASSERT_EQ(pointer.load(), thread);
     std::atomic<int> saves{0};
     std::jthread usurper([&] {
       wait_until([&] { return saves > 200; });
-      Heap::open("test", {.take_over = true}).close();
+      Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)}).close();
     });
     on_threads(kThreads, [&](unsigned thread) {
       try {
@@ -128,7 +128,7 @@ TEST_F(OrderingTest, AFlushCoversAnErasureThatALaterWriteCancels) {
     space.erase_last("key");
     heap().flush();
   }
-  Heap successor = Heap::open("test", {.take_over = true});
+  Heap successor = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
   EXPECT_NE(space_of(successor).read("key").bytes(), "old");
 }
 
@@ -171,7 +171,7 @@ TEST_F(OrderingTest, AFreeDuringABarriersAttachmentsWaitsForTheNextBarrier) {
   const auto eraser = std::make_shared<Eraser>(space);
   space.attachment([&]() -> std::shared_ptr<SpaceAttachment> { return eraser; });
   heap().flush();
-  Heap successor = Heap::open("test", {.take_over = true});
+  Heap successor = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
   EXPECT_FALSE(space_of(successor).read("own"));
   EXPECT_TRUE(space_of(successor).read("theirs"));
   eraser->released = true;
@@ -206,7 +206,7 @@ TEST_F(OrderingTest, AHeapThatEndsUnderItsOwnWriteGuardSavesTheRestAtOnce) {
     guard = space_of(ending).write("guarded");
   }
   std::jthread([] {
-    Heap successor = Heap::open("other", {.take_over = true});
+    Heap successor = Heap::open("other", {.take_over = true, .wait_for_owner = Milliseconds(0)});
     EXPECT_EQ(space_of(successor).read("plain").bytes(), "old");
   }).join();
 }

@@ -129,6 +129,23 @@ TEST_F(CgroupTest, ADefaultBudgetMakesRoomForSocketsNeighboursAndALowerLimit) {
   EXPECT_NEAR(gib_after(20s), 2.5, 0.2);
 }
 
+TEST_F(CgroupTest, ADefaultBudgetAtOnceTakesWhatAnEarlierProcessGivesUp) {
+  using namespace std::chrono_literals;
+  enter_version_2();
+  write("cg/a/memory.max", std::to_string(4 * kGiB));
+  runtime::MemoryLimit limit({}, root);
+  std::size_t budget = limit.most_bytes();
+  Instant now = Clock::now();
+  const auto gib_beside = [&](std::size_t others_gib) {
+    write("cg/a/memory.stat", fmt::format("anon {}", others_gib * kGiB));
+    budget = limit.revise(budget, 0, now += 100ms).value_or(budget);
+    return static_cast<double>(budget) / kGiB;
+  };
+  EXPECT_NEAR(gib_beside(3), 0.4, 0.2);
+  EXPECT_NEAR(gib_beside(2), 1.4, 0.2);
+  EXPECT_NEAR(gib_beside(0), 3.3, 0.2);
+}
+
 TEST_F(CgroupTest, ADefaultBudgetFollowsALimitThatIsSetLaterOrInAnotherGroup) {
   using namespace std::chrono_literals;
   enter_version_2();

@@ -37,11 +37,12 @@ class Clone : public ShellTest {
   std::size_t heap_count() { return farheap({"heap", "list", "--json"}).json().size(); }
 };
 
-const VictimRole kEagerAnalyst("eager-analyst",
-                               [](Progress& /*progress*/, std::uint64_t /*unused*/) {
-                                 Heap::open("clone", {.create = false, .take_over = true}).close();
-                                 std::_Exit(0);
-                               });
+const VictimRole kEagerAnalyst("eager-analyst", [](Progress& /*progress*/,
+                                                   std::uint64_t /*unused*/) {
+  Heap::open("clone", {.create = false, .take_over = true, .wait_for_owner = Milliseconds(0)})
+      .close();
+  std::_Exit(0);
+});
 
 constexpr const char* kFaultsOfPool = "FAULTS_OF_POOL";
 

@@ -118,7 +118,7 @@ TEST_F(RestoredIds, NoBlockOfASortsCopyEndsInsideAPointerOfAnyLife) {
   const auto empty_and_be_replaced = [&] {
     std::fill(vector.begin(), vector.end(), Labelled{});
     heap().flush();
-    EXPECT_EQ(Heap::collect("test", {.take_over = true}), 0U);
+    EXPECT_EQ(Heap::collect("test", {.take_over = true, .wait_for_owner = Milliseconds(0)}), 0U);
   };
   EXPECT_THROW(vector.rearrange(empty_and_be_replaced), Fenced);
 }
@@ -226,7 +226,7 @@ TEST_F(RestoredIds, AnImportOutlastsACrashAtEachStepOfItsFirstObject) {
       has_crashed = false;
     } catch (const Fenced&) {  // NOLINT(bugprone-empty-catch)
     }
-    Heap next = Heap::open("test", {.take_over = true});
+    Heap next = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
     const Ptr<int> made = next.make<int>(1);
     next.close();
     EXPECT_THROW(doomed.close(), Fenced);

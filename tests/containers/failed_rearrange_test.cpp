@@ -26,11 +26,11 @@ class FailedRearrangeTest : public SmallHeapTest {
     EXPECT_THROW(ints.rearrange([&] { std::ranges::reverse(ints); }), OutcomeUnknown);
   }
   bool a_successor_sees_it_as_it_was() const {
-    Heap successor = Heap::open("test", {.take_over = true});
+    Heap successor = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
     return is_as_it_was(successor.root<Ints>("ints"));
   }
   bool a_successor_sees_it_reversed() const {
-    Heap successor = Heap::open("test", {.take_over = true});
+    Heap successor = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
     return std::ranges::equal(successor.root<Ints>("ints").scan(), model_ | std::views::reverse);
   }
 
@@ -62,7 +62,7 @@ TEST_F(FailedRearrangeTest, ACopyThatCannotBeWrittenBackFailsNoFlush) {
     const PauseAction fail("undo.written", [] { throw BudgetExceeded("planted"); });
     heap().flush();
   }
-  Heap successor = Heap::open("test", {.take_over = true});
+  Heap successor = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
   EXPECT_EQ(successor.root<Ints>("other").size(), 1U);
   EXPECT_TRUE(is_as_it_was(successor.root<Ints>("ints")));
 }
@@ -83,7 +83,7 @@ TEST_F(FailedRearrangeTest, AnOpeningThatIsRetriedFinishesTheUndo) {
   const auto reverse_and_be_replaced = [&] {
     std::ranges::reverse(ints);
     heap().flush();
-    successor = Heap::open("test", {.take_over = true});
+    successor = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
   };
   EXPECT_THROW(ints.rearrange(reverse_and_be_replaced), Error);
   {

@@ -94,7 +94,7 @@ TEST_F(RearrangeTest, AWriteAfterASortIsNotUndone) {
   far.sort();
   far[0] = 7;
   far[0].evict();
-  Heap successor = Heap::open("test", {.take_over = true});
+  Heap successor = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
   EXPECT_EQ(contents(successor.root<Vector<int>>("sequence")), (std::vector{7, 2, 3}));
 }
 

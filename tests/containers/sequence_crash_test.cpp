@@ -172,7 +172,7 @@ TEST_F(SequenceCrashTest, PushesAndPopsDuringAFlushNeitherWaitNorShowUnsaved) {
     words.append({"later", "later"});
     saving.release();
   }
-  Heap successor = Heap::open("test", {.take_over = true});
+  Heap successor = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
   EXPECT_TRUE(
       std::ranges::equal(successor.root<Words>("words"), std::vector<std::string>{"b", "c"}));
 }
@@ -192,7 +192,7 @@ TEST_F(SequenceCrashTest, AFlushThatASortOvertakesKeepsTheSortsEnds) {
     heap().flush();
   }
   sorter.reset();
-  Heap successor = Heap::open("test", {.take_over = true});
+  Heap successor = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
   EXPECT_TRUE(std::ranges::equal(successor.root<Words>("words"),
                                  std::vector<std::string>{"a", "b", "c", "d"}));
 }
@@ -208,7 +208,7 @@ TEST_F(SequenceCrashTest, OpeningFreesUnflushedChunksWithoutListingTheRest) {
     words.push_back("unflushed");
     if (i % 10 == 9) words.front().evict(), words.back().evict();
   }
-  Heap successor = Heap::open("test", {.take_over = true});
+  Heap successor = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
   const std::uint64_t at_open = successor.stats().bytes_received;
   const auto found = successor.root<Words>("words");
   EXPECT_LT(successor.stats().bytes_received - at_open, kSize);

@@ -47,7 +47,7 @@ class WholeCallsTest : public SmallHeapTest {
     const PauseAction fail(pause_point, fail_at_visit(2));
     EXPECT_THROW(add_twos(), Unavailable);
     ints()[0].evict();
-    Heap next = Heap::open("test", {.take_over = true});
+    Heap next = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
     EXPECT_THROW(close_heap(), Fenced);
     EXPECT_EQ(std::ranges::count(next.root<Ints>("ints").scan(), 2), 0);
   }

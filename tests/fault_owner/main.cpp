@@ -1,7 +1,7 @@
 // An owner for tests to kill, pause and cut off. It opens the heap "test", and obeys the lines that
 // are added to the file named by its first argument. After each it prints "done", "fenced" or
-// "unavailable". The second argument is the heap's timeout in milliseconds. The third is "open" or
-// "take-over".
+// "unavailable". The second argument is the heap's timeout in milliseconds. The third is "open",
+// "ask", or "take-over", which fences at once.
 //
 //   write BEGIN END VERSION     flush     evict BEGIN END     make BEGIN END     clear
 //   read BEGIN END              count
@@ -96,8 +96,12 @@ void obey(const std::string& line, Heap& heap, Table& table) {
   if (verb == "static") static_heap = std::move(heap);
 }
 
-void serve(const char* commands, std::chrono::milliseconds timeout, bool take_over) {
-  Heap heap = open_heap({.take_over = take_over, .timeout = timeout});
+void serve(const char* commands, std::chrono::milliseconds timeout, const std::string& opening) {
+  HeapOptions options{.take_over = opening == "take-over",
+                      .timeout = timeout,
+                      .ask_for_handover = opening == "ask"};
+  if (options.take_over) options.wait_for_owner = Milliseconds(0);
+  Heap heap = open_heap(options);
   Table table(heap);
   std::ifstream file(commands);
   for (std::string line;;) {
@@ -123,8 +127,7 @@ void serve(const char* commands, std::chrono::milliseconds timeout, bool take_ov
 
 int main(int argc, char** argv) try {
   if (argc != 4) return 1;
-  farheap::faults::serve(argv[1], std::chrono::milliseconds(std::stoi(argv[2])),
-                         std::string(argv[3]) == "take-over");
+  farheap::faults::serve(argv[1], std::chrono::milliseconds(std::stoi(argv[2])), argv[3]);
   return 0;
 } catch (const std::exception& error) {
   std::cout << error.what() << '\n';

@@ -41,7 +41,7 @@ TEST_F(CutOffRearrange, ARestartSeesWhatTheNextFlushConfirmed) {
   const std::vector<int> model = reverse_while_cut_off(500'000);
   insist([&] { heap().flush(); });
   insist([&] { EXPECT_TRUE(std::ranges::equal(ints().scan(), model)); });
-  Heap successor = open_heap({.take_over = true});
+  Heap successor = open_heap({.take_over = true, .wait_for_owner = Milliseconds(0)});
   EXPECT_TRUE(std::ranges::equal(successor.root<Ints>("ints").scan(), model));
 }
 

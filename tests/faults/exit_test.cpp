@@ -107,25 +107,25 @@ TEST_P(AnyExit, FailsIfThePoolDoesNotSaveThem) {
 TEST_P(AnyExit, FailsIfATakeoverLostThem) {
   owner().run({"write 0 10 2"});
   const std::string ending = prepare_ending();
-  open({.take_over = true});
+  open({.take_over = true, .wait_for_owner = Milliseconds(0)});
   expect_failure_from(ending);
 }
 
 TEST_P(AnyExit, SucceedsAfterATakeoverThatLostNothing) {
   const std::string ending = prepare_ending();
-  open({.take_over = true});
+  open({.take_over = true, .wait_for_owner = Milliseconds(0)});
   expect_success_from(ending);
 }
 
 TEST_F(Exit, FailsIfATakeoverLostAPush) {
   owner().run({"push 1 2"});
-  open({.take_over = true});
+  open({.take_over = true, .wait_for_owner = Milliseconds(0)});
   expect_failure_from("return");
 }
 
 TEST_F(Exit, SucceedsIfTheProgramWasThrownFenced) {
   owner().run({"write 0 10 2"});
-  open({.take_over = true});
+  open({.take_over = true, .wait_for_owner = Milliseconds(0)});
   owner().start("write 0 10 3");
   EXPECT_EQ(owner().answer(), "fenced");
   expect_success_from("return");

@@ -40,7 +40,7 @@ TEST_F(Fencing, RefusesACrashedOwnersLatePackets) {
   OtherOwner other(pool());
   strand_writes(other);
   other.kill();
-  open({.take_over = true});
+  open({.take_over = true, .wait_for_owner = Milliseconds(0)});
   write_then_deliver();
   expect_no_trace_of_them();
 }
@@ -64,7 +64,7 @@ TEST_F(Fencing, AnOwnerThatAnswersKeepsItsHeapUnlessTakenOver) {
   EXPECT_THROW(open_heap(), HeapInUse);
   other.run({"write 0 2000 2", "flush"});
 
-  open({.take_over = true});
+  open({.take_over = true, .wait_for_owner = Milliseconds(0)});
   other.start("churn 0 2000");
   EXPECT_EQ(other.answer(), "fenced");
   EXPECT_EQ(table().tally(kKeys), all(kKeys, 2));
@@ -75,7 +75,7 @@ TEST_F(Fencing, ReachesEveryCallOfTheOldOwnerBeforeTheNewOpenReturns) {
   open();
   testing::OneOfEach handles(heap());
   WriteGuard<int> guard = heap().make<int>(1).write();
-  std::jthread([] { open_heap({.take_over = true}); }).join();
+  std::jthread([] { open_heap({.take_over = true, .wait_for_owner = Milliseconds(0)}); }).join();
   EXPECT_THROW(guard.assign(2), Fenced);
   guard.reset();
   EXPECT_TRUE(handles.all_throw<Fenced>());
@@ -87,7 +87,7 @@ TEST_F(Fencing, WaitsForAnOldOwnerThatIsSlowToHear) {
   table().write(kKeys, 1);
   heap().flush();
   const PauseAction slow("heap.fenced", [] { std::this_thread::sleep_for(300ms); });
-  const Heap usurper = open_heap({.take_over = true});
+  const Heap usurper = open_heap({.take_over = true, .wait_for_owner = Milliseconds(0)});
   EXPECT_THROW(table().map().get(0), Fenced);
 }
 
@@ -100,7 +100,7 @@ TEST_F(Fencing, ReachesAnOldOwnerThatHearsOnlyTheServers) {
   // A leader that never had a link to the old owner does not wait for it, so only servers do.
   pool().restart(NodeKind::kCoordinator, 0);
   const PauseAction slow("heap.fenced", [] { std::this_thread::sleep_for(50ms); });
-  OtherOwner other(pool(), "client-other", 30s, /*take_over=*/true);
+  OtherOwner other(pool(), "client-other", 30s, OtherOwner::Opening::kFenceAtOnce);
   other.run({"flush"});
   EXPECT_THROW(table().map().get(0), Fenced);
 }
@@ -111,7 +111,7 @@ TEST_F(Fencing, AnOwnerThatIsCutOffSeesOnlyItsOwnWritesAndSavesNone) {
   table().write(kKeys, 1);
   table().push_out({0, 1});
   network().partition(kMe, "*");
-  OtherOwner other(pool(), "client-other", 30s, /*take_over=*/true);
+  OtherOwner other(pool(), "client-other", 30s, OtherOwner::Opening::kFenceAtOnce);
   other.run({"write 0 2000 2", "flush"});
   table().write({1, 2}, 3);
   EXPECT_EQ(table().read({0, 3}), (std::vector<Version>{kUnreachable, 3, 1}));

@@ -52,7 +52,9 @@ class GroupInDoubt : public FaultTest {
     pool().wait_until([](const cluster::ClusterStatus& status) { return status.lost_shards != 0; });
   }
 
-  Heap open_next() { return open_heap({.take_over = true}, "heap"); }
+  Heap open_next() {
+    return open_heap({.take_over = true, .wait_for_owner = Milliseconds(0)}, "heap");
+  }
 
   void expect_no_opening() {
     for (int opening = 0; opening < 2; ++opening) {

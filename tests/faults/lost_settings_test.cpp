@@ -27,7 +27,8 @@ class LostSettings : public LostShardsTest {
   }
 
   Heap open_numbered(std::size_t number) {
-    return Heap::open(std::to_string(number), {.take_over = true, .runtime = runtime_});
+    return Heap::open(std::to_string(number),
+                      {.take_over = true, .runtime = runtime_, .wait_for_owner = Milliseconds(0)});
   }
 
   static constexpr protocol::ContainerId kValues = 100;
@@ -153,7 +154,7 @@ TEST_F(LostSettings, TheJournalOfGroupsKeepsOutOfLostShards) {
     });
     unwrap(space).heap().start_flush();
     journaled.wait_until_reached();
-    next = open_heap({.take_over = true}, "0");
+    next = open_heap({.take_over = true, .wait_for_owner = Milliseconds(0)}, "0");
   }
   const Texts recovered(inside(*next).open_space(id, "texts"));
   for (const std::uint64_t key : sound) ASSERT_EQ(recovered.get(key), value);
@@ -209,7 +210,7 @@ TEST_F(LostSettings, AGroupThatFollowsARepairIsFinishedAfterAFailedOpenOfAnEarli
   ASSERT_TRUE(eventually([&] { return journaled.reached(); }));
   write_as_earlier_release(
       "0", [&](client::WriteBatch& batch) { batch.erase(other_shard, kValues, number_key(0)); });
-  Heap next = open_heap({.take_over = true}, "0");
+  Heap next = open_heap({.take_over = true, .wait_for_owner = Milliseconds(0)}, "0");
   EXPECT_EQ(Texts(inside(next).open_space(unwrap(space).id(), "texts")).get(0), "second");
 }
 
@@ -228,7 +229,7 @@ TEST_F(LostSettings, AGroupIsFinishedThoughAShardWithItsJournalIsLostAfterTheCra
   ASSERT_TRUE(eventually([&] { return journaled.reached(); }));
   lose_shards();
 
-  Heap next = open_heap({.take_over = true}, "0");
+  Heap next = open_heap({.take_over = true, .wait_for_owner = Milliseconds(0)}, "0");
   const ObjectSpace recovered = inside(next).open_space(unwrap(space).id(), "texts");
   for (std::uint64_t key = 0; key < kEntries; ++key) {
     if (is_lost(recovered, number_key(key))) continue;

@@ -49,7 +49,7 @@ class LostShardsTest : public FaultTest {
   /// The same, and it returns the old owner.
   std::optional<Heap> take_over() {
     std::optional<Heap> next;
-    insist([&] { next = open_heap({.take_over = true}); });
+    insist([&] { next = open_heap({.take_over = true, .wait_for_owner = Milliseconds(0)}); });
     return std::exchange(own_heap_, std::move(next));
   }
 

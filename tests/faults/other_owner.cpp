@@ -1,6 +1,7 @@
 #include "faults/other_owner.hpp"
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <fstream>
 
@@ -12,23 +13,25 @@ namespace {
 cluster::ChildOptions plan(const cluster::LocalCluster& pool, const std::string& name,
                            const std::filesystem::path& commands,
                            const std::filesystem::path& output, std::chrono::milliseconds timeout,
-                           bool take_over) {
+                           OtherOwner::Opening opening) {
+  constexpr std::array kOpenings{"open", "take-over", "ask"};
   const std::ofstream empty(commands);
   std::vector<std::string> environment = pool.client_environment();
   environment.push_back("FARHEAP_NAME=" + name);
-  return {.command = {cluster::sibling_program("fault_test_owner"), commands,
-                      std::to_string(timeout.count()), take_over ? "take-over" : "open"},
-          .environment = environment,
-          .log_file = output};
+  return {
+      .command = {cluster::sibling_program("fault_test_owner"), commands,
+                  std::to_string(timeout.count()), kOpenings.at(static_cast<std::size_t>(opening))},
+      .environment = environment,
+      .log_file = output};
 }
 
 }  // namespace
 
 OtherOwner::OtherOwner(const cluster::LocalCluster& pool, const std::string& name,
-                       std::chrono::milliseconds timeout, bool take_over)
+                       std::chrono::milliseconds timeout, Opening opening)
     : commands_(pool.folder() / (name + ".commands")),
       output_(pool.folder() / (name + ".output")),
-      process_(plan(pool, name, commands_, output_, timeout, take_over)) {}
+      process_(plan(pool, name, commands_, output_, timeout, opening)) {}
 
 void OtherOwner::start(const std::string& command) {
   std::ofstream(commands_, std::ios::app) << command + "\n";

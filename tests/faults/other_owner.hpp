@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -13,10 +14,12 @@ namespace farheap::faults {
 
 class OtherOwner {
  public:
+  enum class Opening : std::uint8_t { kIfFree, kFenceAtOnce, kAsk };
+
   /// The network knows it by `name`.
   explicit OtherOwner(const cluster::LocalCluster& pool, const std::string& name = "client-other",
                       std::chrono::milliseconds timeout = std::chrono::seconds(30),
-                      bool take_over = false);
+                      Opening opening = Opening::kIfFree);
 
   /// Starts a command, and does not wait.
   void start(const std::string& command);

@@ -137,7 +137,7 @@ TEST_P(CrashInFlush, LeavesBothCopiesAlike) {
   other.kill();
   ASSERT_EQ(other.output().size(), 4) << "the flush ended without both acknowledgements";
 
-  open({.take_over = true});
+  open({.take_over = true, .wait_for_owner = Milliseconds(0)});
   const std::vector<Version> first = table().read(kKeys);
   EXPECT_THAT(std::span(first).first(1000), Each(AnyOf(1, 2)));
   EXPECT_THAT(std::span(first).subspan(1000, 500), Each(AnyOf(1, kAbsent)));

@@ -58,11 +58,12 @@ TEST_F(Surroundings, AnOpenThatLacksDescriptorsSaysSo) {
   for (std::size_t spare = 0; spare <= 4; ++spare) {
     const DescriptorShortage shortage(spare);
     // An open that waited for the servers would hang the test.
-    EXPECT_THAT([] { open_heap({.take_over = true, .timeout = 1h}); },
-                ThrowsMessage<Error>(HasSubstr("file descriptor")))
+    EXPECT_THAT(
+        [] { open_heap({.take_over = true, .timeout = 1h, .wait_for_owner = Milliseconds(0)}); },
+        ThrowsMessage<Error>(HasSubstr("file descriptor")))
         << spare;
   }
-  open_with(kKeys, {.take_over = true});
+  open_with(kKeys, {.take_over = true, .wait_for_owner = Milliseconds(0)});
   EXPECT_EQ(table().tally(kKeys), all(kKeys, 1));
 }
 

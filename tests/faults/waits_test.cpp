@@ -194,7 +194,7 @@ TEST_F(Waits, WritesAreSavedAroundAGuardThatAnEarlierFlushWaitsFor) {
   pushed.push_back(5);
   runtime::core_of(later.space()).heap().barrier().flush_unguarded(60s);
 
-  Heap next = open_heap({.take_over = true});
+  Heap next = open_heap({.take_over = true, .wait_for_owner = Milliseconds(0)});
   EXPECT_EQ(next.root<Counts>("later").get(1), 4);
   EXPECT_EQ(next.root<Vector<int>>("pushed").size(), 1);
   guard.reset();
@@ -291,7 +291,7 @@ TEST_P(ALoopOfUpdates, DoesNotStarveAFlush) {
     heap().flush();
   }
 
-  Heap next = open_heap({.take_over = true});
+  Heap next = open_heap({.take_over = true, .wait_for_owner = Milliseconds(0)});
   EXPECT_GE(GetParam() == "key" ? next.root<Counts>("counts").get(1).value_or(0)
                                 : next.root<Vector<int>>("numbers").at(index),
             flushed);

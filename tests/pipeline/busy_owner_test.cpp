@@ -25,7 +25,7 @@ class BusyOwnerTest : public PoolTest {
     pool().wait_until_healthy();
   }
   static void audit(const Progress& progress) {
-    Heap heap = BusyOwner::open({.take_over = true});
+    Heap heap = BusyOwner::open({.take_over = true, .wait_for_owner = Milliseconds(0)});
     BusyOwner::audit(heap, progress);
   }
 };
@@ -70,7 +70,7 @@ TEST_F(BusyOwnerTest, ATakeoverStopsItAndKeepsWhatWasFlushed) {
   BusyOwner owner(heap, progress);
   owner.await_steps(2 * kStepsBetweenFaults);
   owner.flush();
-  Heap next = BusyOwner::open({.take_over = true});
+  Heap next = BusyOwner::open({.take_over = true, .wait_for_owner = Milliseconds(0)});
   EXPECT_THROW(owner.await_steps(100 * kStepsBetweenFaults), Fenced);
   EXPECT_THROW(owner.stop(), Fenced);
   BusyOwner::audit(next, progress);

@@ -38,6 +38,8 @@ set_tests_properties(ProgramSimulator.EventLoops PROPERTIES COST 60)
 
 math(EXPR disk_seeds "${seeds} / 4")
 add_test(NAME ProgramSimulator.Disks COMMAND farheap-program-sim --disks --seeds ${disk_seeds})
+add_test(NAME ProgramSimulator.Handovers
+         COMMAND farheap-program-sim --handovers --seeds ${disk_seeds})
 
 math(EXPR replayed_seeds "${seeds} / 3")
 add_test(NAME ProgramSimulator.ASeedGivesOneHistory

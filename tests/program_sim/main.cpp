@@ -23,6 +23,8 @@
 
 namespace {
 
+using farheap::sim::Extras;
+
 constexpr const char* kAsChild = "--in-this-process";
 constexpr unsigned kStuckAfterSeconds = 300;
 
@@ -31,13 +33,13 @@ struct Result {
   std::string failure;  // Empty if it passed.
 };
 
-[[noreturn]] void run_here(const char* seed, const char* mix, bool disks) {
+[[noreturn]] void run_here(const char* seed, const char* mix, Extras extras) {
   // It always traces, since to do so moves addresses, and with them the order of hash tables.
   setenv("FARHEAP_SIM_TRACE", "1", 1);  // NOLINT(concurrency-mt-unsafe)
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   farheap::pin_thread({sched_getcpu()});  // Threads take turns fastest on one core.
   alarm(kStuckAfterSeconds);
-  farheap::sim::run_seed_and_exit(std::strtoull(seed, nullptr, 10), mix, disks);
+  farheap::sim::run_seed_and_exit(std::strtoull(seed, nullptr, 10), mix, extras);
 }
 
 std::string describe_failure(const std::string& history, int status) {
@@ -51,17 +53,21 @@ std::string describe_failure(const std::string& history, int status) {
   return fmt::format("it ended with wait status {}", status);
 }
 
-Result run_in_child(std::uint64_t seed, const std::string& mix, bool disks) {
+Result run_in_child(std::uint64_t seed, const std::string& mix, Extras extras) {
   const farheap::FileDescriptor output(memfd_create("history", MFD_CLOEXEC));
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   for (const int to : {STDOUT_FILENO, STDERR_FILENO}) {
     posix_spawn_file_actions_adddup2(&actions, output.get(), to);
   }
-  std::array<std::string, 5> words{"/proc/self/exe", kAsChild, std::to_string(seed), mix,
-                                   "--disks"};
-  std::array<char*, 6> arguments{words[0].data(), words[1].data(), words[2].data(), words[3].data(),
-                                 disks ? words[4].data() : nullptr};
+  std::array<std::string, 6> words{"/proc/self/exe",
+                                   kAsChild,
+                                   std::to_string(seed),
+                                   mix,
+                                   extras.disks ? "--disks" : "",
+                                   extras.handovers ? "--handovers" : ""};
+  std::array<char*, words.size() + 1> arguments{};
+  for (std::size_t i = 0; i < words.size(); ++i) arguments[i] = words[i].data();
   pid_t child = 0;
   FARHEAP_CHECK(posix_spawn(&child, arguments[0], &actions, nullptr, arguments.data(), environ) ==
                 0);
@@ -80,7 +86,8 @@ Result run_in_child(std::uint64_t seed, const std::string& mix, bool disks) {
 
 // NOLINTNEXTLINE(bugprone-exception-escape): an exception is a failed run, with its own message.
 int main(int argc, char** argv) {
-  if (argc >= 4 && std::strcmp(argv[1], kAsChild) == 0) run_here(argv[2], argv[3], argc > 4);
+  if (argc == 6 && std::strcmp(argv[1], kAsChild) == 0)
+    run_here(argv[2], argv[3], {*argv[4] != '\0', *argv[5] != '\0'});
 
   std::uint64_t first = 1;
   std::uint64_t count = 1;
@@ -88,14 +95,15 @@ int main(int argc, char** argv) {
   std::string mix;
   bool traces = false;
   bool twice = false;
-  bool disks = false;
+  Extras extras;
   CLI::App app("Runs farheap's runtime and containers over a simulated pool.");
   app.add_option("--seed", first, "The first seed")->capture_default_str();
   app.add_option("--seeds", count, "How many to run")->capture_default_str();
   app.add_option("--most-failures", most_failures, "Stop after this many")->capture_default_str();
   app.add_option("--mix", mix, "Use only this container")
       ->check(CLI::IsMember(&farheap::sim::Mix::makers()));
-  app.add_flag("--disks", disks, "Give the servers disks, and cut their power");
+  app.add_flag("--disks", extras.disks, "Give the servers disks, and cut their power");
+  app.add_flag("--handovers", extras.handovers, "End runs with a handover, in place of a crash");
   app.add_flag("--trace", traces, "Print each call, answer and fault");
   app.add_flag("--twice", twice, "Run each seed again, and fail it if its history differs");
   CLI11_PARSE(app, argc, argv);
@@ -106,14 +114,15 @@ int main(int argc, char** argv) {
   std::uint64_t seed = first;
   std::uint64_t failures = 0;
   for (; seed - first < count && failures < most_failures; ++seed) {
-    Result result = run_in_child(seed, mix, disks);
+    Result result = run_in_child(seed, mix, extras);
     if (traces) fmt::print("{}", result.history);
-    if (twice && run_in_child(seed, mix, disks).history != result.history)
+    if (twice && run_in_child(seed, mix, extras).history != result.history)
       result.failure = "it does not replay";
     if (result.failure.empty()) continue;
     ++failures;
-    fmt::print("seed {0}: {1}\n  replay: farheap-program-sim --trace --seed {0}{2}{3}\n", seed,
-               result.failure, mix.empty() ? "" : " --mix " + mix, disks ? " --disks" : "");
+    fmt::print("seed {0}: {1}\n  replay: farheap-program-sim --trace --seed {0}{2}{3}{4}\n", seed,
+               result.failure, mix.empty() ? "" : " --mix " + mix, extras.disks ? " --disks" : "",
+               extras.handovers ? " --handovers" : "");
     std::fflush(stdout);
   }
   fmt::print("{{\"seeds\": {}, \"failed_seeds\": {}}}\n", seed - first, failures);

@@ -85,11 +85,11 @@ class Client {
 
  private:
   Heap open() const {
-    return Heap::open(options_.heap,
-                      {.create = options_.create,
-                       .take_over = options_.take_over,
-                       .timeout = kClientDeadline,
-                       .runtime = Runtime({.budget_bytes = options_.budget_bytes()})});
+    return Heap::open(options_.heap, {.create = options_.create,
+                                      .take_over = options_.take_over,
+                                      .timeout = kClientDeadline,
+                                      .runtime = Runtime({.budget_bytes = options_.budget_bytes()}),
+                                      .wait_for_owner = Milliseconds(0)});
   }
 
   /// Calls `exit(0)`, or returns to have the heap destroyed.

@@ -190,7 +190,8 @@ class ChunkedSequence final : public SharedState {
     const std::unique_lock lock(mutex_, std::try_to_lock);
     if (!lock || begin() == end() || kept_end_.load(std::memory_order_relaxed) != 0) return false;
     const std::uint64_t position = side == End::kFront ? begin() : end() - 1;
-    if (packing_.chunk_offset(position) == 0) return false;
+    // The first after a flush takes the slow way, as a push does, where a handover can hold it up.
+    if (packing_.chunk_offset(position) == 0 || !has_noted_removal_) return false;
     // It takes no pin, so it is only for a sequence whose elements nobody writes.
     const std::unique_lock stage(stage_mutex_, std::try_to_lock);
     if (!stage || has_had_writer_.load(std::memory_order_relaxed)) return false;

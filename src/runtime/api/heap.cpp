@@ -10,7 +10,9 @@
 #include "base/uncancellable.hpp"
 #include "client/pool_access.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/api/handover.hpp"
 #include "runtime/api/heap_builder.hpp"
+#include "runtime/api/hot_keys.hpp"
 #include "runtime/api/open_heaps.hpp"
 #include "runtime/api/process_heaps.hpp"
 #include "runtime/catalog/catalog.hpp"
@@ -99,6 +101,7 @@ std::size_t Runtime::budget_bytes() const { return engine()->store().arena.limit
 
 Heap Heap::open(std::string_view name, const HeapOptions& options) {
   const Uncancellable uncancellable;
+  const Duration interval = client::checked_duration("flush_interval", options.flush_interval);
   const Runtime runtime = options.runtime ? *options.runtime : Runtime::process_default();
   auto opened =
       make_shared_in_process<CoreHeap>(runtime.engine(), name, options, &runtime::Catalog::make);
@@ -110,6 +113,10 @@ Heap Heap::open(std::string_view name, const HeapOptions& options) {
     throw;
   }
   runtime::list_open_heap(opened);
+  runtime::hand_over_when_asked(*opened);
+  if (interval != Duration::zero()) runtime::flush_at_interval(*opened, interval);
+  if (opened->session().was_handed_over())
+    opened->catalog().spawn_chore([&heap = *opened] { runtime::load_hot_keys(heap); });
   return Heap(std::move(opened));
 }
 
@@ -168,6 +175,7 @@ void Heap::close() {
   try {
     await_frees(owned(), [&] { owned().catalog().finish(); });
     save_writes_and_frees(owned());
+  } catch (const HandedOver&) {  // NOLINT(bugprone-empty-catch): all is saved.
   } catch (const Fenced&) {
     end(heap_, CoreHeap::Ending::kKeep);
     throw;
@@ -176,13 +184,14 @@ void Heap::close() {
     throw;
   }
   const std::shared_ptr<OpenHeap> closed = heap_;
-  closed->catalog().end_live_temporaries();
+  if (!is_handed_over()) closed->catalog().end_live_temporaries();
   end(heap_, CoreHeap::Ending::kKeep);
   closed->catalog().pending_frees().report_failures(closed->name());
 }
 
 void Heap::destroy() {
   check_no_guards(opened());
+  if (is_handed_over()) std::rethrow_exception(heap_->write_pause().refusal());
   try {
     end(heap_, CoreHeap::Ending::kDestroy);
   } catch (const Unavailable& cause) {
@@ -273,6 +282,8 @@ void Heap::clone(std::string_view name, std::string_view clone_name, const HeapO
   const protocol::FindHeap heap{.name = std::string(name), .clone_name = std::string(clone_name)};
   runtime::outlast_lost_snapshots([&] { runtime::clone_once(heap, options, [](auto, auto) {}); });
 }
+
+bool Heap::is_handed_over() const { return opened().write_pause().is_sealed(); }
 
 const std::string& Heap::name() const { return opened().name(); }
 

@@ -118,7 +118,8 @@ bool Catalog::is_read_on_adoption(protocol::ContainerId container) {
 
 Catalog::Outline::Outline(protocol::HeapId heap) : pointer_id(heap) {
   for (protocol::ContainerId id = 0; id < kFixedContainers; ++id) {
-    if (id != kGarbage && id != MirrorFormat::kContainer) lasting_containers.push_back(id);
+    if (id != kGarbage && id != MirrorFormat::kContainer && id != kHotKeysContainer)
+      lasting_containers.push_back(id);
   }
 }
 

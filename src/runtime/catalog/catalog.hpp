@@ -63,6 +63,8 @@ class Catalog final : public CatalogHooks {
   /// Starts nothing more.
   void stop() override { stopped_ = true; }
   bool is_stopped() const { return stopped_; }
+  /// Whether a close is waiting for the chores to end.
+  bool is_finishing() const { return is_finishing_; }
   /// Runs it in the background. Closing waits for it.
   void spawn_chore(std::function<void()> chore);
   /// Repeats background work for as long as it throws `Unavailable`, and the heap is open.

@@ -179,6 +179,7 @@ std::vector<std::shared_ptr<Space>> Catalog::live_owning_temporaries() {
 void Catalog::finish() {
   collector_.stop_pass();
   is_finishing_ = true;
+  const absl::Cleanup stop_waiting = [this] { is_finishing_ = false; };
   heap_.wait_for_pool([this] { return is_idle(); });
   for (const Space* space : recycler_.take_all()) {
     garbage_.erase(ObjectId{heap_.id(), space->id()}.key());

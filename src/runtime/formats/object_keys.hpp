@@ -16,6 +16,8 @@ inline constexpr protocol::ContainerId kNotesContainer = 6;
 inline constexpr protocol::ContainerId kCodecsContainer = 7;
 /// Its values name the other heaps whose fields have owned an object of this one.
 inline constexpr protocol::ContainerId kOwningHeapsContainer = 10;
+/// Pages of the keys that a handover passes on.
+inline constexpr protocol::ContainerId kHotKeysContainer = 11;
 
 /// Whether it is one of the library's containers, other than those of the objects and the roots.
 constexpr bool is_bookkeeping(protocol::ContainerId id) { return id == 0 || (id >= 3 && id < 16); }

@@ -59,6 +59,10 @@ CoreHeap::CoreHeap(std::shared_ptr<Engine> engine, std::string_view name,
 }
 
 std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options) {
+  const bool asks = options.ask_for_handover || options.take_over;
+  Duration wait = asks ? timeout_ : Duration::zero();
+  if (options.wait_for_owner)
+    wait = client::checked_duration("wait_for_owner", *options.wait_for_owner);
   const Pending<std::shared_ptr<client::HeapSession>> opened;
   client::HeapSession::open(engine_->background().loop(),
                             {.pool = client::pool_or_default(options.pool),
@@ -66,6 +70,8 @@ std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options
                              .heap_name = name_,
                              .create = options.create,
                              .take_over = options.take_over,
+                             .ask_for_handover = asks,
+                             .wait_for_owner = wait,
                              .is_keeper = true,
                              .timeout = timeout_,
                              .on_routes =
@@ -127,6 +133,7 @@ void CoreHeap::make_unusable(std::exception_ptr error) {
 }
 
 void CoreHeap::disown_in_child() {
+  write_pause().set_stage(WritePause::Stage::kNone);
   catalog_->stop();
   spaces_.refuse_calls_in_child();
 }

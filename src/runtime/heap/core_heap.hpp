@@ -116,6 +116,11 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   bool has_told_of_loss();
   bool was_fenced_with_unsaved_writes();
 
+  /// Both are for a chore.
+  void pause_writes(WritePause::Stage stage);
+  /// Once the pause is sealed: refuses all calls, gives up ownership, and frees its memory.
+  void let_go();
+
   SpaceTable& spaces() { return spaces_; }
   std::shared_ptr<CoreHeap> shared() { return {shared_from_this(), this}; }
   /// Its `Heap` has ended, under a guard that `exit` had abandoned.
@@ -163,6 +168,8 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   enum class Standing : std::uint8_t { kOwned, kFenced, kClosed };
 
   void fence(std::exception_ptr error);
+  /// Returns the bytes that stay resident in the runtime.
+  std::size_t drop_residents();
   void for_each_resident(FunctionRef<void(const Entry&)> visit);
   Progress step(Instant now) override;
   bool holds_guard(const Space* only) const;

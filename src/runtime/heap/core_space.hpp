@@ -163,7 +163,9 @@ class CoreSpace final : public Space, public SavedContainer {
   }
   bool is_stale(const Entry& entry) const { return entry.space() != index_.load(); }
   /// Whether a new entry may take its slot. Ask with that locked.
-  bool admits(const Entry& entry) const { return !is_stale(entry) && !closed_.load(); }
+  bool admits(const Entry& entry) const {
+    return !is_stale(entry) && gate_.load() != Gate::kClosed;
+  }
   /// For an entry that has begun to exist, while it or its slot is locked.
   void count_resident(Counters& lane, const Entry& entry) const {
     lane.objects_added.add_one(entry.space(), index_);
@@ -195,6 +197,8 @@ class CoreSpace final : public Space, public SavedContainer {
   /// The version, if every copy so far is saved.
   std::optional<std::uint64_t> saved_version() const;
 
+  /// Whether its writers ask the heap's `WritePause`.
+  void set_paused(bool is_paused);
   /// As `close`, with the heap's own error, while other threads may be in calls.
   void refuse_calls();
   /// The same in the child of a fork, where a lock may belong to a thread that is gone.

@@ -37,6 +37,8 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     Fetch* passing = nullptr;
     /// It is admitted as the first object is, since half of a record spares no round trip.
     bool is_neighbour = false;
+    /// The heap's last owner had it resident, so it skips probation. It goes for the whole call.
+    bool was_hot = false;
   };
 
   Fetcher(CoreHeap& heap, Engine& engine);
@@ -65,7 +67,8 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   /// Indexes a new entry, and cancels any fetch of it. False if its key has an entry already or is
   /// being read from a tray, or if the space does not admit it. If it throws, it has discarded the
   /// entry.
-  bool insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint64_t hash);
+  bool insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint64_t hash,
+                         const Caller& writer);
   /// Where an object should go that is becoming resident without a fetch.
   Queue queue_for(std::uint64_t hash, Access access, std::size_t entry_bytes);
 

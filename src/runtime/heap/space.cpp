@@ -317,20 +317,25 @@ void CoreSpace::detach() {
 }
 
 void CoreSpace::close() {
-  closed_ = true;
+  gate_ = Gate::kClosed;
   store_.evicted.stop(store_.record_of(index()));
   roster_.stop();
   dirty_keys_.give_up();
 }
 
+void CoreSpace::set_paused(bool is_paused) {
+  Gate from = is_paused ? Gate::kOpen : Gate::kPaused;
+  if (is_flushed()) gate_.compare_exchange_strong(from, is_paused ? Gate::kPaused : Gate::kOpen);
+}
+
 void CoreSpace::refuse_calls() {
-  closed_ = true;
+  gate_ = Gate::kClosed;
   const std::lock_guard lock(attachment_lock_);
   if (attachment_) attachment_->refuse_calls();
 }
 
 void CoreSpace::refuse_calls_in_child() {
-  closed_ = true;
+  gate_ = Gate::kClosed;
   if (attachment_) attachment_->refuse_calls();
 }
 

@@ -165,14 +165,20 @@ WritePin CoreSpace::insert_blind(PinTable& pins, const Lookup& lookup,
   if (gathered != nullptr) entry.set_space(index());  // A drop may have come since.
   if (value) value->copy(entry.value_data(), value->size());
   entry.change_locked(value ? State::kCharged : State::kAbsent, 0);
-  if (!heap_.fetcher().insert_over_fetch(*this, entry, lookup.hash)) {
+  // The pin comes first, so that a handover cannot overlook a writer that has been admitted.
+  const PinTable::Pin held = pins.adopt_write(entry);
+  absl::Cleanup give_up = [&] { pins.end_write(held); };
+  if (!heap_.fetcher().insert_over_fetch(*this, entry, lookup.hash, pins)) {
     Store::discard(entry);
+    std::move(give_up).Invoke();
+    wait_out_pause(WritePause::Stage::kAllWrites);
     return {};
   }
+  std::move(give_up).Cancel();
   count_references(1);
   if (value) count_new_object(pins, {&entry, lookup.hash});
   heap_.expect_credit_back();
-  WritePin pin = make_write_pin(pins, {&entry, pins.adopt_write(entry)});
+  WritePin pin = make_write_pin(pins, {&entry, held});
   pin.mark_changed();
   return pin;
 }

@@ -47,6 +47,7 @@ std::string_view key_bytes(const std::uint64_t& number) {
   Entry* entry = store_.index.protect_if(
       lookup.hash, hazard.slot(), [&](const Entry& any) { return is_entry_of(any, lookup.key); });
   if (entry == nullptr) return {nullptr, kMissing};
+  if (lookup.for_write && !admits_writer(pins)) return {entry, PinTable::kBusy};
   if (is_stale(*entry) && !pins.is_writing(*entry)) [[unlikely]]
     return pin_stale(pins, lookup, *entry, insist);
   const PinTable::Pin pin = lookup.for_write ? pins.try_write(*entry, lookup.counts_as_use, insist)
@@ -110,7 +111,7 @@ template <class Key>
                                                                     Access access, Entry*& entry) {
   PinTable::Pin pin = PinTable::kBusy;
   entry = protect_likely(space, index, key, pins.lookup_slot());
-  if (entry != nullptr && entry->is(space.index(), key)) [[likely]]
+  if (entry != nullptr && entry->is(space.index(), key) && space.admits_writer(pins)) [[likely]]
     pin = pins.try_write(*entry, access == Access::kNormal, false);
   pins.lookup_slot().store(nullptr, std::memory_order_release);
   return pin;
@@ -269,7 +270,8 @@ CoreSpace::Pinned CoreSpace::wait_for_pin(PinTable& pins, const Lookup& lookup) 
   const auto is_wanted = [&](const Entry& entry) { return shows(entry, *pinned.entry); };
   // A heap that closes waits for the library's tasks, and the guard may never end.
   const auto must_end = [&] {
-    return pins.guard_waits() != nullptr && heap_.is_closed() && !is_open();
+    return !is_open() && (heap_.write_pause().is_sealed() ||
+                          (pins.guard_waits() != nullptr && heap_.is_closed()));
   };
   // The guard may have come to this very thread, with a coroutine. Whoever waits for one of the
   // library's tasks keeps the time for it.

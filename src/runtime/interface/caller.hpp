@@ -54,6 +54,15 @@ class Caller {
     add_unshared(writes_begun_, ~0U);
     if (reasons_to_look_.load(std::memory_order_relaxed) != 0) run_due_actions();
   }
+  /// Between these two it makes one change with several pins in turn, which a handover waits for.
+  void begin_steps() { add_unshared(changes_in_steps_, 1U); }
+  void end_steps() { add_unshared(changes_in_steps_, ~0U); }
+  /// Any thread may ask, so the counts are read in the order in which they could hide a change.
+  bool is_mid_change(std::uint32_t pins_to_ignore = 0) const {
+    if (changes_in_steps_ != 0) return true;
+    const std::uint32_t ended = writes_ended_by_visitors_;
+    return writes_begun_ - ended != pins_to_ignore;
+  }
   /// Runs `action` once the present write pins have ended, on a thread that ends a write. Later
   /// write guards may be open then, but no other write is.
   virtual void after_writes(std::function<void()> action) = 0;
@@ -99,6 +108,7 @@ class Caller {
   virtual void run_due_actions() = 0;
 
   bool is_cut_short_ = false;
+  std::atomic<std::uint32_t> changes_in_steps_{0};
   GroupHooks* group_ = nullptr;
   GuardWaits* guard_waits_ = nullptr;
   std::shared_ptr<void> open_claims_;

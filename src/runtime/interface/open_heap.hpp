@@ -29,6 +29,7 @@
 #include "runtime/interface/lost_shards.hpp"
 #include "runtime/interface/patience.hpp"
 #include "runtime/interface/space.hpp"
+#include "runtime/interface/write_pause.hpp"
 
 namespace farheap::runtime {
 
@@ -56,6 +57,7 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap> {
   /// While the heap opens. It can then only be closed or destroyed, and other calls throw `error`.
   virtual void make_unusable(std::exception_ptr error) = 0;
   virtual bool is_closed() const = 0;
+  WritePause& write_pause() { return write_pause_; }
 
   // Containers.
 
@@ -139,6 +141,8 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap> {
  private:
   virtual CatalogHooks& hooks() const = 0;
   virtual Duration timeout() const = 0;
+
+  WritePause write_pause_;
 };
 
 }  // namespace farheap::runtime

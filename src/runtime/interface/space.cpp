@@ -8,6 +8,12 @@
 
 namespace farheap::runtime {
 
+WritePause& Space::write_pause() const { return heap().write_pause(); }
+
+bool Space::admits_writer_at_gate(const Caller& writer, std::uint32_t new_pins) const {
+  return write_pause().try_admit(writer.is_mid_change(new_pins));
+}
+
 void Space::throw_closed() const {
   heap().check_owned();
   throw UsageError(fmt::format("\"{}\" is used after it was removed or its heap \"{}\" was closed",

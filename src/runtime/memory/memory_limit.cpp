@@ -135,8 +135,14 @@ std::optional<std::size_t> MemoryLimit::revise(std::size_t budget_bytes,
   // Most programs are still growing when they start a runtime, and giving back splits huge pages.
   const bool first = last_needed_ == Instant{};
   if (first || budget_bytes + band >= allowed || budget_bytes >= most_bytes_) last_needed_ = now;
-  if (!first && budget_bytes <= allowed && now < last_needed_ + kWaitToGrow) return std::nullopt;
-  const std::size_t spare = (first ? 3 * band : 0) + (band / 2);
+  // Room that others have held from the start, as a heap's last owner does, was no burst.
+  const std::size_t share_bytes = share_ ? share_->bytes : 0;
+  const bool is_new_room =
+      first || (share_bytes > largest_share_bytes_ + band && allowed > budget_bytes + (4 * band));
+  if (!is_new_room && budget_bytes <= allowed && now < last_needed_ + kWaitToGrow)
+    return std::nullopt;
+  largest_share_bytes_ = std::max(largest_share_bytes_, share_ ? share_bytes : ceiling);
+  const std::size_t spare = (is_new_room ? 3 * band : 0) + (band / 2);
   return std::min(std::max(allowed, kMinBudgetBytes + spare) - spare, most_bytes_);
 }
 

@@ -63,6 +63,8 @@ class MemoryLimit {
   bool is_default_ = false;
   bool started_limited_ = false;
   std::optional<Share> share_;
+  /// Of those that a budget has been worked out from.
+  std::size_t largest_share_bytes_ = 0;
   Room room_;
   Instant next_look_;
   Instant last_needed_;

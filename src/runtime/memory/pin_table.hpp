@@ -47,6 +47,7 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   static constexpr bool is_pin(Pin pin) { return pin < kOwnWrite; }
 
   static std::shared_ptr<PinTable> make(ThreadHazards& thread);
+  static std::vector<std::shared_ptr<PinTable>> all();
   ~PinTable() override;
 
   ThreadHazards& thread() const { return thread_; }
@@ -201,7 +202,6 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
 
   PinTable(ThreadHazards& thread, std::uint64_t serial) : thread_(thread), serial_(serial) {}
   void add_to_list();
-  static std::vector<std::shared_ptr<PinTable>> all();
   void wait_for_onlooker() const;
 
   Held& place(Pin pin) { return places_[pin]; }

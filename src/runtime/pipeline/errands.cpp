@@ -275,7 +275,11 @@ std::size_t Errands::sort_out() {
   }
   PinTable::Pin pin = PinTable::kBusy;
   if (entry != nullptr) [[likely]] {
-    pin = errand.writes ? pins_->try_write(*entry, true, false) : pins_->try_read(*entry, true);
+    if (!errand.writes) {
+      pin = pins_->try_read(*entry, true);
+    } else if (space_.admits_writer(*pins_)) {
+      pin = pins_->try_write(*entry, true, false);
+    }
   }
   hazard.store(nullptr, std::memory_order_release);
   if (entry == nullptr) [[unlikely]] {

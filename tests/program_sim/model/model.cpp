@@ -20,6 +20,8 @@ bool ProgramModel::attempt(std::string_view what, FunctionRef<void()> calls) {
     const InLibrary interruptible(true);
     calls();
     return true;
+  } catch (const HandedOver& error) {
+    if (!may_be_handed_over) fail(fmt::format("{} threw: {}", what, error.what()));
   } catch (const std::exception& error) {
     const bool is_excused =
         (may_be_unavailable && dynamic_cast<const Unavailable*>(&error) != nullptr) ||
@@ -29,6 +31,7 @@ bool ProgramModel::attempt(std::string_view what, FunctionRef<void()> calls) {
     may_have_leaked = true;
     return false;
   }
+  while (true) rest(std::chrono::hours(1));
 }
 
 void ProgramModel::rest(Duration duration) {

@@ -41,6 +41,8 @@ class ProgramModel {
   bool next_linger_is_long = false;
   bool may_be_unavailable = false;
   bool may_be_full = false;
+  /// A call that throws `HandedOver` then never ends, as if a crash had cut it short.
+  bool may_be_handed_over = false;
   /// Only a crash or a failed call excuses an object that nothing reaches.
   bool may_have_leaked = false;
 

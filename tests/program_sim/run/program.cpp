@@ -5,6 +5,8 @@
 
 #include "farheap/hash_map.hpp"
 #include "farheap/task.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/interface/pending.hpp"
 
 namespace farheap::sim {
 namespace {
@@ -54,11 +56,18 @@ void Program::work(std::uint64_t steps, std::optional<std::uint64_t> crash_at_st
   options_.runtime = Runtime({.budget_bytes = plan_.budget_bytes});
   steps_left_ = steps;
   crash_at_step_ = crash_at_step;
-  if (crash_at_step && world_.one_in(6)) faults_.crash_soon();  // It may be finishing a recovery.
+  if (crash_at_step && !plan_.hands_over && world_.one_in(6))
+    faults_.crash_soon();  // It may be finishing a recovery.
   open(/*reads_all=*/false);
+  if (plan_.hands_over) {
+    persist("finding the loop", [&] {
+      loop_ = &runtime::core_of(heap_->objects()).heap().engine().background().loop();
+    });
+  }
   if (plan_.fills_pool && world_.one_in(2)) fill_or_empty_pool();
   std::vector<std::thread> threads(plan_.races ? 2 + world_.below(2) : 1 + world_.below(4));
   for (std::thread& thread : threads) thread = std::thread([this] { work_on_thread(); });
+  if (crash_at_step && plan_.hands_over) ask_for_heap();
   for (std::thread& thread : threads) thread.join();
   close();
 }
@@ -88,7 +97,7 @@ void Program::work_on_thread() {
 void Program::take_steps() {
   const InLibrary as_model(false);
   while (steps_left_ != 0) {
-    if (--steps_left_ == crash_at_step_) crash();
+    if (--steps_left_ == crash_at_step_ && !plan_.hands_over) crash();
     if (chance(plan_.fault_odds)) faults_.strike_soon();
     if (chance(plan_.flush_odds)) {
       flush();
@@ -127,6 +136,34 @@ void Program::crash() {
   ProgramModel::await([&] { return steps_left_ == 0 || world_.now() > enough; });
   flush();
   faults_.crash_after(world_.one_in(2) ? 0us : world_.up_to(2ms));
+}
+
+// A bare session stands in for the other process, and closes the heap as soon as it has it.
+void Program::ask_for_heap() {
+  ProgramModel::await([this] { return steps_left_ <= crash_at_step_; });
+  if (steps_left_ != 0) steps_left_ += 150;
+  longest_rest_ = world_.pick<Duration>({100us, 1ms, 5ms});
+  std::shared_ptr<client::HeapSession> session;
+  persist("asking for the heap", [&] {
+    const runtime::Pending<std::shared_ptr<client::HeapSession>> opened;
+    client::HeapSession::open(*loop_,
+                              {.pool = options_.pool,
+                               .heap_name = "heap",
+                               .ask_for_handover = true,
+                               .wait_for_owner = 1h,
+                               .is_keeper = true},
+                              opened.callback());
+    session = opened.take();
+  });
+  if (!heap_->is_handed_over()) model_.fail("the heap was taken from an owner that answers");
+  world_.trace("the heap is handed over");
+  const runtime::Pending<> closed;
+  session->close(closed.callback());
+  ProgramModel::await([&] { return closed.ready(); });
+  ProgramModel::rest(100ms);
+  model_.note_saved(next_moment());
+  faults_.crash_after(0us);
+  ProgramModel::rest(1h);
 }
 
 // More than the budget goes through a temporary, so the evictor runs.

@@ -9,6 +9,7 @@
 #include "farheap/heap.hpp"
 #include "program_sim/mix/mix.hpp"
 #include "program_sim/run/faults.hpp"
+#include "transport/event_loop.hpp"
 
 namespace farheap::sim {
 
@@ -23,6 +24,7 @@ struct Plan {
   bool fills_pool = false;
   /// Several threads make a few kinds of call on a few elements, and do not rest.
   bool races = false;
+  bool hands_over = false;
 };
 
 class Program {
@@ -43,6 +45,7 @@ class Program {
   bool chance(std::uint64_t odds) { return odds != 0 && world_.one_in(odds); }
   void flush();
   void crash();
+  void ask_for_heap();
   void press_on_budget();
   void fill_or_empty_pool();
 
@@ -52,6 +55,7 @@ class Program {
   Faults& faults_;
   HeapOptions options_ = plan_.options;
   std::optional<Heap> heap_;
+  transport::EventLoop* loop_ = nullptr;
   std::vector<std::unique_ptr<Mix>> mixes_;
   std::uint64_t steps_left_ = 0;
   std::optional<std::uint64_t> crash_at_step_;

@@ -60,16 +60,17 @@ void start_pool(Simulation& pool, const Plan& plan, bool disks) {
   world.run_for(3s);
 }
 
-void run_programs(Machine& machine, const char* only_mix, bool disks) {
+void run_programs(Machine& machine, const char* only_mix, Extras extras) {
   const InLibrary as_model(false);
   World& world = machine.world;
   ProgramModel model(world);
   Plan plan = choose_plan(world, only_mix);
-  while (disks && plan.fault_odds == 0) plan = choose_plan(world, only_mix);
+  while (extras.disks && plan.fault_odds == 0) plan = choose_plan(world, only_mix);
+  plan.hands_over = model.may_be_handed_over = extras.handovers;
   world.trace("mixes {}{}", plan.mixes, plan.races ? ", racing" : "");
   {
     const Shield in_pool;
-    start_pool(machine.pool, plan, disks);
+    start_pool(machine.pool, plan, extras.disks);
   }
   if (plan.races) machine.threads.use_breakpoints(world.pick<int>({1, 3}));
   model.may_be_unavailable = plan.fault_odds != 0;
@@ -106,11 +107,11 @@ void run_programs(Machine& machine, const char* only_mix, bool disks) {
 
 }  // namespace
 
-void run_seed_and_exit(std::uint64_t seed, const char* only_mix, bool disks) {
+void run_seed_and_exit(std::uint64_t seed, const char* only_mix, Extras extras) {
   const PauseAction so_that_pause_points_call("any", [] {});
   Machine machine(seed);
   machine.threads.run([&] {
-    run_programs(machine, only_mix, disks);
+    run_programs(machine, only_mix, extras);
     std::fflush(stdout);
     std::_Exit(EXIT_SUCCESS);
   });

@@ -5,8 +5,15 @@
 
 namespace farheap::sim {
 
+struct Extras {
+  /// Servers have disks, and lose power too.
+  bool disks = false;
+  /// A run that would have crashed hands its heap over instead.
+  bool handovers = false;
+};
+
 /// Prints the history, and ends the process with status 0 if it broke no promise. Unless `only_mix`
-/// is empty, the program uses no other container. With `disks`, servers lose power too.
-[[noreturn]] void run_seed_and_exit(std::uint64_t seed, const char* only_mix, bool disks);
+/// is empty, the program uses no other container.
+[[noreturn]] void run_seed_and_exit(std::uint64_t seed, const char* only_mix, Extras extras);
 
 }  // namespace farheap::sim

@@ -1,0 +1,144 @@
+#include "runtime/api/handover.hpp"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <atomic>
+#include <chrono>
+#include <memory>
+
+#include "base/pause_point.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/api/hot_keys.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/interface/pending.hpp"
+#include "runtime/memory/changes_in_progress.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+// How long a pause lasts with nothing being saved. It doubles with each try that fails.
+constexpr Duration kFirstStall = std::chrono::milliseconds(50);
+constexpr Duration kLongestStall = std::chrono::milliseconds(1600);
+// It outlasts a change of leader, most times. If not, the handover starts again.
+constexpr Duration kSilenceOfGoneAsker = std::chrono::seconds(3);
+
+void save_as_flush_does(OpenHeap& heap) {
+  heap.catalog().unfinished_clears().await_all();
+  heap.catalog().await_pending_frees();
+  heap.save_all();  // A loss is left for the program's own flush to report.
+}
+
+class Handover : public std::enable_shared_from_this<Handover> {
+ public:
+  explicit Handover(CoreHeap& heap) : heap_(heap), catalog_(heap.catalog()) {}
+
+  void note_request() {
+    ++requests_;
+    if (catalog_.is_finishing() || is_running_.exchange(true)) return;
+    catalog_.spawn_chore([self = shared_from_this()] {
+      const absl::Cleanup end = [&] { self->is_running_ = false; };
+      self->run();
+    });
+  }
+
+ private:
+  void run() {
+    save_as_flush_does(heap_);
+    write_hot_keys(heap_);
+    for (Duration stall = kFirstStall; is_asked_again(kSilenceOfGoneAsker);
+         stall = std::min(2 * stall, kLongestStall)) {
+      save_as_flush_does(heap_);
+      pause_point("handover.flushed");
+      if (try_seal(stall)) return heap_.let_go();
+      pause_point("handover.called_off");
+      waits_for(2 * stall, [] { return false; });
+    }
+    forget_hot_keys(heap_);
+  }
+
+  bool try_seal(Duration stall) {
+    absl::Cleanup resume = [this] { heap_.pause_writes(WritePause::Stage::kNone); };
+    heap_.pause_writes(WritePause::Stage::kLocks);
+    if (!try_save(stall)) return false;
+    heap_.pause_writes(WritePause::Stage::kAllWrites);
+    pause_point("handover.paused");
+    // Changes that were in progress are admitted, so the count is read once those have ended.
+    if (!try_outlast_changes(stall)) return false;
+    const std::uint64_t admitted = heap_.write_pause().admitted();
+    if (!try_outlast_changes(stall) || !try_save(stall)) return false;
+    pause_point("handover.saved");
+    if (!is_asked_again(stall) || !heap_.write_pause().try_seal(admitted, refusal())) return false;
+    std::move(resume).Cancel();
+    pause_point("handover.sealed");
+    return true;
+  }
+
+  bool try_outlast_changes(Duration longest) {
+    ChangesInProgress changes;
+    return waits_for(longest, [&] { return changes.have_ended(); });
+  }
+
+  // The flush goes on if this gives up on it.
+  bool try_save(Duration stall) {
+    const Pending<bool> saved;
+    catalog_.spawn_chore([&heap = heap_, done = saved.callback()] {
+      bool is_saved = false;
+      const absl::Cleanup report = [&] { done(nullptr, is_saved); };
+      save_as_flush_does(heap);
+      is_saved = true;
+    });
+    while (true) {
+      const Ticket before = heap_.outbox().saved_ticket();
+      if (waits_for(stall, [&] { return saved.ready(); })) return saved.take();
+      if (heap_.outbox().saved_ticket() == before || heap_.barrier().guard_waits().is_held_up())
+        return false;
+    }
+  }
+
+  bool is_asked_again(Duration within) {
+    const std::uint64_t before = requests_;
+    waits_for(within, [&] { return requests_ != before || catalog_.is_finishing(); });
+    return requests_ != before;
+  }
+
+  bool waits_for(Duration longest, FunctionRef<bool()> ready) const {
+    return wait_no_later_than(Clock::now() + longest,
+                              [&] { return catalog_.is_stopped() || ready(); }) &&
+           !catalog_.is_stopped();
+  }
+
+  std::exception_ptr refusal() const {
+    return std::make_exception_ptr(HandedOver(
+        fmt::format("heap \"{}\" was handed over to another process, with every write that had "
+                    "returned; stop using this handle",
+                    heap_.name())));
+  }
+
+  CoreHeap& heap_;
+  Catalog& catalog_;
+  std::atomic<std::uint64_t> requests_{0};
+  std::atomic<bool> is_running_{false};
+};
+
+}  // namespace
+
+void hand_over_when_asked(CoreHeap& heap) {
+  heap.session().on_handover_request(
+      [handover = std::make_shared<Handover>(heap)] { handover->note_request(); });
+}
+
+void flush_at_interval(CoreHeap& heap, Duration interval) {
+  heap.session().repeat(interval, [&heap, is_running = std::make_shared<std::atomic<bool>>()] {
+    if (heap.catalog().is_finishing() || is_running->exchange(true)) return;
+    heap.catalog().spawn_chore([&heap, is_running] {
+      const absl::Cleanup end = [&] { *is_running = false; };
+      save_as_flush_does(heap);
+      pause_point("interval.flushed");
+    });
+  });
+}
+
+}  // namespace farheap::runtime
