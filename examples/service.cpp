@@ -10,7 +10,10 @@
 //
 // Any request may get "error" and a reason instead. It has then changed nothing.
 //
+// To redeploy it, start another. This one then refuses requests, and ends with its connections.
+//
 // Prints: ok 5; ok 7; ok 7 none; ok; error usage
+#include <atomic>
 #include <charconv>
 #include <chrono>
 #include <csignal>
@@ -191,11 +194,22 @@ class Service {
     const auto counters = heap.root<Counters>("counters");
     while (workers_.size() < threads) workers_.emplace_back(heap, counters);
     asio::co_spawn(io, accept(), asio::detached);
+    asio::co_spawn(io, stop_after_handover(io, heap), asio::detached);
   }
 
   tcp::endpoint address() const { return acceptor_.local_endpoint(); }
 
  private:
+  // Each client hears which of its requests was the first to be refused.
+  awaitable<void> stop_after_handover(asio::io_context& io, const farheap::Heap& heap) {
+    for (asio::steady_timer pause(io); acceptor_.is_open() || connections_ != 0;) {
+      pause.expires_after(100ms);
+      co_await pause.async_wait(use_awaitable);
+      if (heap.is_handed_over()) acceptor_.close();
+    }
+    io.stop();
+  }
+
   awaitable<void> accept() {
     asio::steady_timer pause(acceptor_.get_executor());
     acceptor_.non_blocking(true);
@@ -204,7 +218,9 @@ class Service {
       Worker& worker = workers_[turn % workers_.size()];
       boost::system::error_code error;
       if (tcp::socket socket = acceptor_.accept(worker.io(), error); !error) {
-        asio::co_spawn(worker.io(), worker.serve(std::move(socket)), asio::detached);
+        ++connections_;
+        asio::co_spawn(worker.io(), worker.serve(std::move(socket)),
+                       [this](const std::exception_ptr& /*error*/) { --connections_; });
         continue;
       }
       pause.expires_after(10ms);  // Descriptors may have run out.
@@ -213,6 +229,7 @@ class Service {
   }
 
   tcp::acceptor acceptor_;
+  std::atomic<unsigned> connections_{0};
   std::deque<Worker> workers_;
 };
 
@@ -235,7 +252,7 @@ int main(int argc, char** argv) try {
   if (argc > 3 || threads == 0)
     throw std::invalid_argument("usage: example-service PORT [THREADS]");
 
-  auto heap = farheap::Heap::open("service");
+  auto heap = farheap::Heap::open("service", {.ask_for_handover = true});
   {
     asio::io_context io;
     asio::signal_set signals(io, SIGINT, SIGTERM);

@@ -1,0 +1,2 @@
+farheap_test(service_test farheap_test_support)
+add_dependencies(service_test example-service)
