@@ -378,7 +378,7 @@ A second reader, a model that wrote none of these, compared each with the test t
 
 | Test | Verdict |
 | --- | --- |
-| `KnownBugOfStrayGuards.FreesWaitForAsLongAsTheHoldersGuardsOnOwnersOverlap` | As strict. Both assertions stay, over 100 guards in place of one. `OverlappingGuardsTest` requires the free among guards with no owning field. |
+| `KnownBugOfStrayGuards.FreesWaitForAsLongAsTheHoldersGuardsOnOwnersOverlap` | As strict, but its fix [lost data and was reverted](frees-among-guards.md). The old test is back unchanged, and the three of `OverlappingGuardsTest` that required the early free went with the fix. |
 | The three `UnstoredFieldsTest.OneInAPrivateVector*` | As strict. `CanBeLeftToCollect` keeps every old assertion, and the others add the refusal. The old test's class, which 0.4 allowed, must now say `kLeavesOwnedToCollect`. |
 | `RestoredIds.ObjectsAreStillFetchedAheadInTheOrderOfTheirMaking` | As strict. The reads and assertions are the same. It first waits until guesses are allowed, and fails if they never are. |
 

@@ -9,7 +9,7 @@
 | How it showed | Why it stays open |
 |---|---|
 | The holder reads half of a change that another thread is making. | It looks the same as a read under one's own write guard, which 0.4 allowed. Only the first `*guard` calls the library, and two coroutines on one thread never differ at all. |
-| While a holder's write guards on values with owning fields keep overlapping, what its writes drop is not freed, and [its list grows](frees-under-one-guard-outgrow-budget.md). | It looks the same as a walk, hand over hand, that carries a field to a later value. [Frees among overlapping guards](../frees-among-guards.md) says what was fixed. |
+| While a holder's write guards keep overlapping, what its writes drop is not freed, and [its list grows](frees-under-one-guard-outgrow-budget.md). | It looks the same as a walk, hand over hand, that carries a field to a later value. [Frees among overlapping guards](../frees-among-guards.md) has a fix that lost data and was reverted. |
 
 **Test.** `KnownBugOfStrayGuards.*`, which pass while the bugs show.
 

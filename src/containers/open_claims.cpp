@@ -61,13 +61,6 @@ runtime::OpenHeap& heap_with_id(std::uint64_t heap) {
   return unwrap(detail::objects_of(heap)).heap();
 }
 
-// A migration's claims must end while it lasts.
-bool is_being_migrated(std::uint64_t heap) noexcept try {
-  return OwnerMarks::of_heap(heap).carried().is_migrating();
-} catch (const std::exception&) {
-  return false;  // It is not open.
-}
-
 void open_change_in_place(OwnerMarks& marks, std::uint64_t object) {
   try {
     return marks.open_change(object);
@@ -224,20 +217,8 @@ void OpenClaims::finish_unless_open() noexcept {
   holder_.caller.after_writes([this] {
     const Locked locked(*this);
     waits_for_pins_ = false;
-    values_.empty() && holder_.caller.write_pins() != 0 ? set_aside() : finish_unless_open();
+    finish_unless_open();
   });
-}
-
-// The guards that are open now came later, and have no owning field that could get a claim back.
-// They may still hold a pointer, so these wait for them, but for none after them.
-void OpenClaims::set_aside() noexcept {
-  holder_.open = nullptr;
-  is_set_aside_ = true;
-  holder_.caller.after_writes([this] {
-    const Locked locked(*this);
-    next_due_ = std::exchange(holder_.due, this);
-  });
-  holder_.caller.stop_expecting_actions();
 }
 
 // The frees take write pins of their own, and so start another of these.
@@ -249,20 +230,15 @@ void OpenClaims::finish() noexcept {
     // An object that was taken and then dropped in a write that was undone is back as it was.
     if (!cancel_release(claim)) try_add_extra_owner(claim);
   }
-  // Under a guard, a free that needs the pool would be put off again.
-  const bool is_under_guard =
-      std::exchange(is_set_aside_, false) && runtime::Caller::current().write_pins() != 0;
-  const auto leave_to_background = [&](const auto& items) {
+  const auto leave_foreign = [this](const auto& items) {
     for (std::size_t i = 0; i < items.size();) {
-      const std::uint64_t heap = items[i].id.heap;
-      has_holder_outside(heap) || (is_under_guard && !is_being_migrated(heap))
-          ? leave_until_holders_are_saved(heap)
-          : void(++i);
+      has_holder_outside(items[i].id.heap) ? leave_until_holders_are_saved(items[i].id.heap)
+                                           : void(++i);
     }
   };
-  leave_to_background(marked_);
-  leave_to_background(marked_for_extras_);
-  leave_to_background(releases_);
+  leave_foreign(marked_);
+  leave_foreign(marked_for_extras_);
+  leave_foreign(releases_);
   close_marks(marked_, releases_);
   // In pieces, since each is copied.
   for (std::span left(releases_); !left.empty();) {

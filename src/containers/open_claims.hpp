@@ -4,8 +4,6 @@
 // So nothing that such a field could get back is freed before then, by any task, and no mark is
 // released.
 //
-// Guards that keep overlapping hold that up only while one of them has owning fields.
-//
 // A heap's barriers order only its own writes. So if a value is in another heap than its object,
 // that waits too until the value's heap has been flushed.
 //
@@ -123,7 +121,6 @@ class OpenClaims {
     const runtime::OpenHeap* opening;
   };
 
-  void set_aside() noexcept;
   void finish() noexcept;
   /// Adds the claims that have waited for these moves to `releases`.
   static void close_marks(std::vector<Marked>& marked,
@@ -138,8 +135,6 @@ class OpenClaims {
   std::atomic<bool> is_spare_{true};
   OpenClaims* next_due_ = nullptr;
   bool waits_for_pins_ = false;
-  /// It takes nothing more, and the holder may have another open.
-  bool is_set_aside_ = false;
   bool has_moves_ = false;
   std::vector<OpenValue*> values_;
   std::vector<Holder> holders_;

@@ -1,12 +1,11 @@
 // A thread whose write guards keep overlapping, as those of its coroutines do.
-#include <array>
 #include <cstdlib>
 #include <deque>
 #include <future>
 #include <mutex>
 #include <random>
 #include <thread>
-#include <vector>
+#include <utility>
 
 #include "farheap/farheap.hpp"
 #include "support/small_heap.hpp"
@@ -46,32 +45,6 @@ bool exists_once_settled(auto pointer) {
   return std::async(std::launch::async, [&] { return pointer.exists(); }).get();
 }
 
-TEST_F(OverlappingGuardsTest, WhatIsDroppedAmongThemIsFreedThoughItIsRemote) {
-  auto map = heap().root<HashMap<int, UniqueField<Box>>>("map");
-  map.put(1, make_unique<Box>(heap(), Box{make_unique<int>(heap(), 1)}));
-  const Ptr<Box> box = map.get(1).value().get();
-  const Ptr<int> content = box.load().content.get();
-  box.evict();
-  Relay relay(heap());
-  map.erase(1);
-  relay.step(kEnoughSteps);
-  EXPECT_FALSE(exists_once_settled(content));
-  EXPECT_FALSE(exists_once_settled(box));
-}
-
-TEST_F(OverlappingGuardsTest, AFreeWaitsForEachGuardThatWasOpenThen) {
-  const auto box = heap().make<Box>(Box{make_unique<int>(heap(), 1)});
-  const Ptr<int> content = box.load().content.get();
-  Relay relay(heap());
-  auto earlier = heap().make<int>(0).write();
-  box.store({});
-  relay.step(kEnoughSteps);
-  EXPECT_TRUE(exists_once_settled(content));
-  std::thread([&] { earlier.reset(); }).join();
-  relay.step(kEnoughSteps);
-  EXPECT_FALSE(exists_once_settled(content));
-}
-
 TEST_F(OverlappingGuardsTest, AFreeWaitsForAnUpdateAroundThem) {
   const auto box = heap().make<Box>(Box{make_unique<int>(heap(), 1)});
   const Ptr<int> content = box.load().content.get();
@@ -96,28 +69,44 @@ TEST_F(OverlappingGuardsTest, AFieldCanBeCarriedAlongGuardsOnOwners) {
   EXPECT_EQ(last.load().content.load(), 7);
 }
 
+TEST_F(OverlappingGuardsTest, AFieldCanBeCarriedAlongGuardsOnPlainValues) {
+  auto guard = heap().make<Box>(Box{make_unique<int>(heap(), 7)}).write();
+  const Box carried = std::exchange(*guard, Box{});
+  const auto last = heap().make<Box>();
+  {
+    Relay relay(heap());
+    guard.reset();
+    relay.step(kEnoughSteps);
+    EXPECT_TRUE(exists_once_settled(carried.content));
+    *last.write() = carried;
+  }
+  heap().flush();
+  ASSERT_TRUE(last.load().content);
+  EXPECT_EQ(last.load().content.load(), 7);
+}
+
 // Its guards are in another heap, so the flush does not wait for them.
 const VictimRole kFreeingAmongGuards("freeing-among-guards", [](Progress&, std::uint64_t) {
   Heap heap = Heap::open("freeing");
   Heap guarded = Heap::open("guarded");
-  const std::array objects{heap.make<int>(0), heap.make<int>(1)};
+  const auto holder = guarded.root<Ptr<int>>("holder");
+  holder.store(heap.make<int>(7));
   heap.flush();
+  guarded.flush();
   Relay relay(guarded);
-  objects[0].free();
+  holder.load().free();
   relay.step(kEnoughSteps);
-  const auto may_hold_the_pointer = guarded.make<int>(0).write();
-  objects[1].free();
-  relay.step(kEnoughSteps);
+  auto unlinking = holder.write();
+  *unlinking = {};
   std::thread([&] { heap.flush(); }).join();
   std::_Exit(0);
 });
 
-TEST_F(OverlappingGuardsTest, AFreeIsSavedOnceTheGuardsThatWereOpenHaveEnded) {
+TEST_F(OverlappingGuardsTest, AFreeIsNotSavedBeforeALaterGuardRemovesThePointer) {
   ASSERT_EQ(Victim(kFreeingAmongGuards, 0).wait(), 0);
-  std::vector<int> left;
-  Heap::open("freeing").for_each_object(
-      [&](ObjectId, std::string_view bytes) { left.push_back(Stored<int>::load(bytes)); });
-  EXPECT_EQ(left, std::vector{1});
+  const Heap freeing = Heap::open("freeing");
+  Heap guarded = Heap::open("guarded");
+  EXPECT_EQ(guarded.root<Ptr<int>>("holder").load().load(), 7);
 }
 
 TEST_F(OverlappingGuardsTest, ThreadsThatEndEachOthersFreeAllThatIsDroppedAndNoMore) {

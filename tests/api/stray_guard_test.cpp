@@ -278,20 +278,18 @@ TEST_F(KnownBugOfStrayGuards, TheHolderReadsHalfOfAnotherThreadsChange) {
   on_a_new_thread([&] { (*guard)[1] = 1; });
 }
 
-TEST_F(KnownBugOfStrayGuards, FreesWaitForAsLongAsTheHoldersGuardsOnOwnersOverlap) {
+TEST_F(KnownBugOfStrayGuards, FreesWaitForAsLongAsTheHoldersWriteGuardsOverlap) {
   struct Box {
     UniqueField<int> content;
   };
-  auto guard = heap().make<Box>(Box{make_unique<int>(heap(), 1)}).write();
-  const Ptr<int> replaced = guard->content.get();
-  guard->content = make_unique<int>(heap(), 2);
-  for (int i = 0; i < 100; ++i) {
-    auto next = heap().make<Box>().write();
-    on_a_new_thread([&] { guard.reset(); });
-    guard = std::move(next);
-  }
-  on_a_new_thread([&] { EXPECT_TRUE(replaced.exists()); });
-  guard.reset();
+  const auto box = heap().make<Box>(Box{make_unique<int>(heap(), 1)});
+  auto first = box.write();
+  const Ptr<int> replaced = first->content.get();
+  first->content = make_unique<int>(heap(), 2);
+  auto second = heap().make<int>(0).write();
+  on_a_new_thread([&] { first.reset(); });
+  EXPECT_TRUE(replaced.exists());
+  second.reset();
   EXPECT_FALSE(replaced.exists());
 }
 

@@ -30,7 +30,6 @@ runtime::CoreSpace& WritePin::open_space() const {
 void WritePin::become_guard() noexcept {
   const runtime::WriteVisit visit(*this);
   is_guard_ = true;
-  if (table_ != nullptr && !visit.is_revoked()) table_->note_guard(slot_);
 }
 
 void WritePin::copy_old_value() {

@@ -63,8 +63,7 @@ class Caller {
     const std::uint32_t ended = writes_ended_by_visitors_;
     return writes_begun_ - ended != pins_to_ignore;
   }
-  /// Runs `action` once the present write pins have ended, on a thread that ends a write. Later
-  /// write guards may be open then, but no other write is.
+  /// Runs `action` when the last of the present write pins ends, on the thread that ends it.
   virtual void after_writes(std::function<void()> action) = 0;
   /// Other threads may add such actions only between these two.
   void expect_actions() { ++reasons_to_look_; }

@@ -22,7 +22,6 @@ PinTable::Pin PinTable::remember(Entry& entry, bool write) {
   held.write = write;
   held.changed = false;
   held.fate = Fate::kOpen;
-  held.era = kNoEra;
   held.set(&entry);
   return pin;
 }

@@ -7,13 +7,9 @@
 // They hold the table's lock and touch only their pin's place, so the holder's usual calls need no
 // lock. A table that still has pins outlasts its holder.
 //
-// The write guards of coroutines may overlap for ever. So each belongs to one of two *eras*.
-// Waiting actions close the present era, and are due once its guards have ended.
-//
 // `fork` and `exit` cannot tell which thread has a guard now, so they go through every table.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -90,10 +86,6 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
     begin_unpinned_write();
     return remember(entry, true);
   }
-  /// The program has this write pin, and may keep it while it takes others.
-  void note_guard(Pin pin) {
-    if (place(pin).era == kNoEra) ++guards_begun_[place(pin).era = era_];
-  }
   void move_write(Pin pin, Entry& entry) { place(pin).set(&entry); }
   void note_change(Pin pin) { place(pin).changed = true; }
   bool is_changed(Pin pin) { return place(pin).changed; }
@@ -118,14 +110,13 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   bool try_drop_lent_values();
   /// Forgets a write lock, which the caller has released.
   void end_write(Pin pin) {
-    if (const Era era = place(pin).era; era != kNoEra) --guards_begun_[era];
     forget(pin);
     end_unpinned_write();
   }
   void after_writes(std::function<void()> action) override {
     defer(&Actions::first, std::move(action));
   }
-  /// Runs after all of those actions, whenever they were added, and with no write open.
+  /// As `after_writes`, but after all of those actions, whenever they were added.
   void last_after_writes(std::function<void()> action) { defer(&Actions::last, std::move(action)); }
 
   // For visitors.
@@ -174,8 +165,6 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
 
  private:
   enum class Fate : std::uint8_t { kOpen, kKept, kRevoked };
-  using Era = std::uint8_t;
-  static constexpr Era kNoEra = 2;
   struct Held {
     Entry* get() const { return std::atomic_ref(entry).load(std::memory_order_acquire); }
     void set(Entry* next) { std::atomic_ref(entry).store(next, std::memory_order_release); }
@@ -189,13 +178,11 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
     bool changed = false;
     /// Only in an abandoned table.
     Fate fate = Fate::kOpen;
-    Era era = kNoEra;
   };
   using ActionList = std::vector<std::function<void()>>;
   struct Actions {
-    bool empty() const { return of_closed_era.empty() && first.empty() && last.empty(); }
+    bool empty() const { return first.empty() && last.empty(); }
 
-    ActionList of_closed_era;
     ActionList first;
     ActionList last;
   };
@@ -218,9 +205,8 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
 
   void defer(ActionList Actions::* list, std::function<void()> action);
   void run_due_actions() override;
-  /// Call these five under the lock. The second is for the holder.
+  /// Call these four under the lock.
   Actions take_due_actions();
-  Actions take_actions_of_ended_era();
   bool try_keep(Pin pin);
   bool try_undo(Pin pin);
   /// Returns the table, if that is to end once it is unlocked.
@@ -246,10 +232,7 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   /// No later place is in use.
   Pin used_ = 0;
   std::vector<Pin> holes_;
-  /// By era, less those that the holder has ended itself.
-  std::array<std::uint32_t, 2> guards_begun_{};
   std::uint32_t streak_draw_ = 0;
-  Era era_ = 0;
   const Entry* upgrading_ = nullptr;
   /// By pin.
   std::vector<OldValue> old_values_;
@@ -262,7 +245,6 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   mutable SpinLock lock_;
   bool is_abandoned_ = false;
   Actions actions_;
-  std::array<std::uint32_t, 2> guards_ended_by_visitors_{};
   /// They become holes when the holder runs out of places.
   std::vector<Pin> ended_by_visitors_;
   /// Set once the holder has left.

@@ -68,17 +68,14 @@ void PinTable::end_lent_write(Pin pin, PinTable& visitor) {
   std::shared_ptr<PinTable> self = shared_from_this();
   std::unique_lock lock(lock_);
   ++writes_ended_by_visitors_;
-  if (const Era era = place(pin).era; era != kNoEra) ++guards_ended_by_visitors_[era];
   const std::shared_ptr<PinTable> last = note_ended_by_visitor(pin);
   Actions due = take_due_actions();
   lock.unlock();
 
   if (due.empty()) return;
-  for (auto& action : due.of_closed_era) visitor.after_writes(std::move(action));
   for (auto& action : due.first) visitor.after_writes(std::move(action));
   for (auto& action : due.last) visitor.last_after_writes(std::move(action));
-  visitor.defer(due.last.empty() ? &Actions::first : &Actions::last,
-                [used_by_those = std::move(self)] {});
+  visitor.last_after_writes([used_by_those = std::move(self)] {});
 }
 
 std::shared_ptr<PinTable> PinTable::note_ended_by_visitor(Pin pin) {
@@ -119,24 +116,11 @@ PinTable::Actions PinTable::take_due_actions() {
   return std::exchange(actions_, {});
 }
 
-PinTable::Actions PinTable::take_actions_of_ended_era() {
-  const auto guards_of = [this](Era era) {
-    return guards_begun_[era] - guards_ended_by_visitors_[era];
-  };
-  Actions due;
-  if (write_pins() != guards_of(era_) || actions_.empty() || is_abandoned_) return due;
-  due.of_closed_era = std::exchange(actions_.of_closed_era, std::exchange(actions_.first, {}));
-  if (!actions_.of_closed_era.empty()) era_ ^= 1;
-  if (actions_.empty()) stop_expecting_actions();
-  return due;
-}
-
 // An action may itself write.
 void PinTable::run_due_actions() {
   std::unique_lock lock(lock_);
-  const Actions due = write_pins() == 0 ? take_due_actions() : take_actions_of_ended_era();
+  const Actions due = take_due_actions();
   lock.unlock();
-  for (const auto& action : due.of_closed_era) action();
   for (const auto& action : due.first) action();
   for (const auto& action : due.last) action();
 }
