@@ -94,7 +94,6 @@ struct Stored<T> : detail::ShowsOwningFields<T> {
     } else {
       FieldCodec<T>::encode(value, scratch);
     }
-    detail::check_for_unlisted_fields(value, scratch);
     return scratch;
   }
   static void check(std::string_view /*bytes*/) {}

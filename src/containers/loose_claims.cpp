@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -47,20 +46,6 @@ constexpr std::size_t kTicketShards = 61;
 
 std::size_t ticket_shard_number(ObjectId field) {
   return detail::without_ticket(field).number / SpilledTickets::kObjectsPerPage % kTicketShards;
-}
-
-// The first few heaps that have had tickets in this process, and then zeros.
-using TicketedHeaps = std::array<std::atomic<std::uint64_t>, 8>;
-TicketedHeaps& ticketed_heaps() {
-  alignas(kCacheLineBytes) static constinit TicketedHeaps heaps{};
-  return heaps;
-}
-
-void note_ticketed(std::uint64_t heap) {
-  for (std::atomic<std::uint64_t>& place : ticketed_heaps()) {
-    std::uint64_t seen = place.load();
-    if ((seen == 0 && place.compare_exchange_strong(seen, heap)) || seen == heap) return;
-  }
 }
 
 // The child of a fork keeps it, as it does its parent's copies of fields.
@@ -125,7 +110,6 @@ struct alignas(kCacheLineBytes) TicketShard {
     return fresh->next(id.number, limit);
   }
   ObjectId next_ticket(ObjectId id, Serials serials) {
-    note_ticketed(id.heap);
     const detail::SerialBits* const bits = serial_bits_of(id);
     if (bits == nullptr) return {id.heap, id.number | kLooseBit};
     const std::uint64_t flagged = id.number | kLooseBit | bits->flag;
@@ -285,12 +269,6 @@ detail::WatchedField issue_watched_ticket(const detail::AnyOwningField& field) {
       shard.next_ticket(field.claim.id, is_unique ? Serials::kAny : Serials::kOdd), field.content};
   shard.start_watch(watched, /*has_claim=*/true);
   return watched;
-}
-
-bool any_heap_with_tickets(FunctionRef<bool(std::uint64_t heap)> matches) {
-  const TicketedHeaps& heaps = ticketed_heaps();
-  if (heaps.back() != 0) return std::ranges::any_of(runtime::registered_heaps(), matches);
-  return std::ranges::any_of(heaps, [&](std::uint64_t heap) { return heap != 0 && matches(heap); });
 }
 
 bool has_one_off_ticket(ObjectId field) {

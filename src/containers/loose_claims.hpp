@@ -11,7 +11,6 @@
 #include <optional>
 
 #include "farheap/detail/claims.hpp"
-#include "farheap/function_ref.hpp"
 #include "farheap/object_id.hpp"
 
 namespace farheap::containers {
@@ -22,8 +21,6 @@ enum class Redemption : std::uint8_t { kGood, kVoid, kMaybeSpilled };
 ObjectId issue_ticket(ObjectId id, detail::Sharing sharing);
 /// The same, for a field of an `Owned`.
 detail::WatchedField issue_watched_ticket(const detail::AnyOwningField& field);
-/// Tries every open heap that has had a ticket, and perhaps others.
-bool any_heap_with_tickets(FunctionRef<bool(std::uint64_t heap)> matches);
 /// Whether its ticket is issued only once, so that no copy that was spent earlier can have it too.
 bool has_one_off_ticket(ObjectId field);
 /// Whether the field's ticket was good. It no longer is. A spilled one may need the pool.

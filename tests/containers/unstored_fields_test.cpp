@@ -4,12 +4,10 @@
 
 #include <algorithm>
 #include <list>
-#include <optional>
 #include <vector>
 
 #include "base/units.hpp"
 #include "farheap/hash_map.hpp"
-#include "farheap/queue.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"
 #include "support/small_heap.hpp"
@@ -26,42 +24,17 @@ class Hidden {
   UniqueField<int> field_;
 };
 
-enum class Told : std::uint8_t { kNothing, kList, kLeave };
-
-template <Told kTold>
-class InVector {
+class HiddenInVector {
  public:
-  InVector() = default;
-  explicit InVector(UniqueField<int> field) { add(field); }
-  void add(UniqueField<int> field) { fields_.push_back(field); }
+  explicit HiddenInVector(UniquePtr<int> owned) { fields_.emplace_back(std::move(owned)); }
   int load() const { return fields_.at(0).load(); }
-  void for_each_owned(auto visit) const
-    requires(kTold == Told::kList)
-  {
-    visit(fields_);
-  }
 
  private:
-  friend Codec<InVector>;
+  friend Codec<HiddenInVector>;
   using Fields = std::vector<UniqueField<int>>;
-  explicit InVector(Fields fields) : fields_(std::move(fields)) {}
+  explicit HiddenInVector(Fields fields) : fields_(std::move(fields)) {}
 
   Fields fields_;
-};
-using HiddenInVector = InVector<Told::kNothing>;
-
-struct PartlyHidden {
-  UniqueField<int> shown;
-  std::optional<HiddenInVector> hidden;
-};
-
-struct OptionalField {
-  std::optional<UniqueField<int>> field;
-};
-
-struct BesideCodecs {
-  OptionalField shown;
-  std::vector<HiddenInVector> hidden;
 };
 
 struct Pair {
@@ -76,19 +49,16 @@ struct farheap::Codec<farheap::testing::unstored_fields::Hidden> {
   static constexpr bool kLeavesOwnedToCollect = true;
 };
 
-template <farheap::testing::unstored_fields::Told kTold>
-struct farheap::Codec<farheap::testing::unstored_fields::InVector<kTold>> {
-  using Value = testing::unstored_fields::InVector<kTold>;
-  using Fields = Stored<typename Value::Fields>;
+template <>
+struct farheap::Codec<farheap::testing::unstored_fields::HiddenInVector> {
+  using Value = testing::unstored_fields::HiddenInVector;
   static constexpr bool kShowsPointers = true;
-  static constexpr bool kLeavesOwnedToCollect = kTold == decltype(kTold)::kLeave;
 
-  // The first byte leaves the fields unaligned.
   static void encode(const Value& value, std::string& out) {
     std::string scratch;
-    out.append("v").append(Fields::bytes(value.fields_, scratch));
+    out += Stored<Value::Fields>::bytes(value.fields_, scratch);
   }
-  static Value decode(std::string_view bytes) { return Value(Fields::load(bytes.substr(1))); }
+  static Value decode(std::string_view bytes) { return Value(Stored<Value::Fields>::load(bytes)); }
 };
 
 namespace farheap::testing::unstored_fields {
@@ -160,51 +130,11 @@ TEST_F(UnstoredFieldsTest, AResizeFreesATemporaryThatItDoesNotStore) {
   EXPECT_EQ(objects(), 2U);
 }
 
-TEST_F(UnstoredFieldsTest, OneInAPrivateVectorIsRefusedAndKeepsItsClaim) {
-  const UniqueField<int> field = make_unique<int>(heap(), 7);
-  auto hiding = heap().root<HashMap<int, HiddenInVector>>("hiding");
-  auto queue = heap().root<Queue<HiddenInVector>>("queue");
-  EXPECT_THROW(hiding.put(1, HiddenInVector(field)), UsageError);
-  EXPECT_THROW(hiding.update(1, [&](HiddenInVector& value) { value.add(field); }), UsageError);
-  EXPECT_THROW(queue.push_back(HiddenInVector(field)), UsageError);
-  EXPECT_THROW(heap().make<HiddenInVector>(field), UsageError);
-  EXPECT_TRUE(hiding.empty() && queue.empty());
-
-  auto listing = heap().root<HashMap<int, InVector<Told::kList>>>("listing");
-  listing.put(1, InVector<Told::kList>(field));
-  EXPECT_EQ(listing.get(1).value().load(), 7);
-  listing.erase(1);
-  heap().flush();
-  EXPECT_EQ(objects(), 0U);
-}
-
-TEST_F(UnstoredFieldsTest, OneInAPrivateVectorIsToldFromThoseBesideIt) {
-  auto map = heap().root<HashMap<int, PartlyHidden>>("map");
-  PartlyHidden value{make_unique<int>(heap(), 1), HiddenInVector(make_unique<int>(heap(), 2))};
-  EXPECT_THROW(map.put(1, value), UsageError);
-  value.hidden.emplace();
-  std::string scratch;
-  EXPECT_NO_THROW(Stored<PartlyHidden>::bytes(value, scratch));
-  map.put(2, value);
-  EXPECT_EQ(map.get(2).value().shown.load(), 1);
-}
-
-TEST_F(UnstoredFieldsTest, TheBytesThatOneLeavesInAnOptionalAreNotRefused) {
-  auto map = heap().temporary<HashMap<int, BesideCodecs>>();
-  BesideCodecs from{{UniqueField<int>(make_unique<int>(heap(), 7))}, {HiddenInVector()}};
-  const BesideCodecs to = from;
-  from.shown.field = std::nullopt;
-  EXPECT_NO_THROW(map.put(1, from));
-  from.hidden.emplace_back(to.shown.field.value());
-  EXPECT_THROW(map.put(1, from), UsageError);
-  map.put(2, to);
-  EXPECT_EQ(map.get(2).value().shown.field.value().load(), 7);
-}
-
-TEST_F(UnstoredFieldsTest, OneInAPrivateVectorCanBeLeftToCollect) {
-  using Map = HashMap<int, InVector<Told::kLeave>>;
+// The type should not compile, or the erasure should free the object.
+TEST_F(UnstoredFieldsTest, KnownBugOneInAPrivateVectorIsFreedOnlyByCollect) {
+  using Map = HashMap<int, HiddenInVector>;
   for (const int key : {1, 2}) {
-    heap().root<Map>("map").put(key, InVector<Told::kLeave>(make_unique<int>(heap(), key)));
+    heap().root<Map>("map").put(key, HiddenInVector(make_unique<int>(heap(), key)));
   }
   heap().root<Map>("map").erase(1);
   heap().flush();

@@ -4,14 +4,9 @@
 #include <algorithm>
 #include <bit>
 #include <cstddef>
-#include <cstdint>
 #include <ranges>
-#include <string>
-#include <string_view>
 #include <type_traits>
-#include <typeinfo>
 
-#include "farheap/field_codec.hpp"
 #include "farheap/storable.hpp"
 
 namespace farheap::detail {
@@ -82,77 +77,6 @@ consteval bool hides_owning_field() {
     }
   }
   return false;
-}
-
-/// What a type says of owning fields in memory that its classes allocate, where no compiler looks.
-/// Of two parts' answers, the later one here holds for the whole.
-enum class Unlisted : std::uint8_t { kNone, kPossible, kAllowed };
-
-template <class T, class... Outer>
-consteval Unlisted unlisted_fields() {
-  if constexpr (!MayHaveParts<T> || (std::is_same_v<T, Outer> || ...)) {
-    return Unlisted::kNone;
-  } else if constexpr (LeavesOwnedToCollect<T>) {
-    return Unlisted::kAllowed;
-  } else {
-    Unlisted found = Unlisted::kNone;
-    if constexpr (HasOwnCodec<T>) {
-      if (may_hold_far_pointers<T>()) found = Unlisted::kPossible;
-    }
-    if constexpr (kFormOf<T> != Form::kWhole) {
-      const Unlisted in_parts = []<class... Types>(TypeList<Types...>) {
-        return std::max(
-            {Unlisted::kNone, unlisted_fields<std::remove_cv_t<Types>, T, Outer...>()...});
-      }(PartsOf<T>{});
-      found = std::max(found, in_parts);
-    }
-    return ListsOwned<T> && found == Unlisted::kPossible ? Unlisted::kNone : found;
-  }
-}
-
-/// Whether the bytes have a field that is yet to hand over its claim.
-bool shows_loose_field(std::string_view bytes);
-[[noreturn]] void throw_unlisted_field(const std::type_info& type);
-
-/// Other parts can show a field that has left them, as an emptied `optional` in a struct does.
-template <class T>
-bool any_codec_shows_loose_field([[maybe_unused]] const T& value) {
-  if constexpr (unlisted_fields<T>() != Unlisted::kPossible) {
-    return false;
-  } else if constexpr (HasOwnCodec<T>) {
-    std::string bytes;
-    encode_with_codec(value, bytes);
-    return shows_loose_field(bytes);
-  } else {
-    bool is_shown = false;
-    const auto enter = [&](const auto& part) { is_shown |= any_codec_shows_loose_field(part); };
-    if constexpr (kFormOf<T> == Form::kCollection) {
-      for (const auto& element : value) enter(element);
-    } else {
-      for_each_inline_part(value, enter);
-    }
-    return is_shown;
-  }
-}
-
-/// owning_fields.hpp defines it, and comes with the fields.
-template <class T, class Visit>
-void for_each_owning_field(const T& value, const Visit& visit);
-
-/// A store takes the tickets of all listed fields before it encodes, so any that is left is hidden.
-template <class T>
-void check_for_unlisted_fields([[maybe_unused]] const T& value,
-                               [[maybe_unused]] std::string_view bytes) {
-  if constexpr (unlisted_fields<T>() == Unlisted::kPossible) {
-    bool is_only_copied = false;
-    if constexpr (HoldsClaims<T>) {
-      for_each_owning_field(
-          value, [&](const auto& field) { is_only_copied |= *field.content != field.claim.id; });
-    }
-    if (!is_only_copied && shows_loose_field(bytes) && any_codec_shows_loose_field(value)) {
-      throw_unlisted_field(typeid(T));
-    }
-  }
 }
 
 /// A base of each `Stored`.
