@@ -123,13 +123,9 @@ class List {
   bool empty() const { return size() == 0; }
 
   /// These throw `std::out_of_range` if the list is empty.
-  reference front(const detail::Expression& call = {}) {
-    return reference(begin().place_, Side::kNext, &call);
-  }
+  reference front() { return reference(begin().place_, Side::kNext); }
   const_reference front() const { return Place::find(*nodes_, Side::kNext); }
-  reference back(const detail::Expression& call = {}) {
-    return reference((--end()).place_, Side::kPrevious, &call);
-  }
+  reference back() { return reference((--end()).place_, Side::kPrevious); }
   const_reference back() const { return Place::find(*nodes_, Side::kPrevious); }
 
   iterator begin() { return ++end(); }
@@ -251,15 +247,12 @@ class List<T>::Iterator {
     return Iterator<false>(place_);
   }
 
-  reference operator*() const
-    requires(!kMutable)
-  {
-    return place_.load();
-  }
-  friend reference operator*(detail::Dereferenced<Iterator> at)
-    requires kMutable
-  {
-    return reference(at.iterator->place_, at.call);
+  reference operator*() const {
+    if constexpr (kMutable) {
+      return reference(place_);
+    } else {
+      return place_.load();
+    }
   }
   pointer operator->() const { return pointer(place_); }
   Iterator& operator++() { return step(Side::kNext); }

@@ -20,7 +20,7 @@ struct JustTaken {};
 /// It has the calls of `std::optional`. Those that move the value out also hand over what it owns,
 /// which the caller must then store, or give to another `Owned`. It must go before its heap closes.
 /// If the program gives it a field that it cannot tell from a stored copy, it leaves that object to
-/// `Heap::collect`. That takes thousands of moves or shares: see docs/reference/containers.md.
+/// `Heap::collect`. That takes thousands of moves or shares: see docs/reference/owning-pointers.md.
 template <class T>
 class Owned {
  public:

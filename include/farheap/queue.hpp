@@ -28,12 +28,10 @@ class Queue : public detail::Indexed<T> {
   static std::string type_tag() { return "Queue<" + farheap::type_tag<T>() + ">"; }
 
   // These hide a vector's, which rely on a front that never moves.
-  typename detail::Indexed<T>::reference operator[](detail::Subscript<std::uint64_t> index) {
-    return this->reference_from_front(index.value, *index.call);
+  typename detail::Indexed<T>::reference operator[](std::uint64_t index) {
+    return this->reference_from_front(index);
   }
-  detail::ConstCopy<T> operator[](detail::Subscript<std::uint64_t> index) const {
-    return at(index.value);
-  }
+  detail::ConstCopy<T> operator[](std::uint64_t index) const { return at(index); }
   detail::ConstCopy<T> at(std::uint64_t index) const {
     return this->nth(detail::End::kFront, index);
   }

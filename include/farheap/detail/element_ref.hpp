@@ -44,9 +44,8 @@ concept LoopMayDangleInStar = LoopMayDangleIn<T> && !ArrayOrCollection<T>;
 /// the element had then, and an operator that would change the element does not compile.
 ///
 /// A constant one with a name may be `const auto x` or `auto&& x`. Once anyone has changed the
-/// element by another path, those would read differently, so it throws. An rvalue that is not known
-/// to have a name is taken for the temporary in `T x = v[i]`, which must not throw beside a writer,
-/// and shows others' writes.
+/// element by another path, those would read differently, so it throws. An rvalue is taken for the
+/// temporary in `T x = v[i]`, which must not throw beside a writer, and shows others' writes.
 template <class T, class Place>
 class ElementRef : public ElementRefBase {
   struct Projected {
@@ -61,19 +60,17 @@ class ElementRef : public ElementRefBase {
   using Base = ElementRef;
   using Element = T;
 
-  [[gnu::always_inline]] explicit ElementRef(Place place, const Expression* made_in = nullptr)
-      : place_(place), first_(place), naming_(made_in) {}
+  [[gnu::always_inline]] explicit ElementRef(Place place) : place_(place), first_(place) {}
   /// For an element that was asked for by its distance from an end. Another thread may remove it
   /// before the caller's expression has read it, and the temporary then reads its successor there.
-  ElementRef(Place place, typename Place::FromEnd asked, const Expression* made_in)
-      : place_(place), first_(place), asked_(asked), naming_(made_in) {}
+  ElementRef(Place place, typename Place::FromEnd asked)
+      : place_(place), first_(place), asked_(asked) {}
   // NOLINTBEGIN(*-noexcept-move-*,*-exception-escape,*-constructor-init)
   ElementRef(ElementRef& other) : ElementRef(other, other.copy_reads_first_value()) {}
   ElementRef(ElementRef&& other) : ElementRef(other) {}
   ElementRef(const ElementRef& other)
       : ElementRef(other, other.is_value(Writers::kAnyone), other.copy_reads_first_value()) {}
-  ElementRef(const ElementRef&& other)
-      : ElementRef(other, other.is_value(other.writers_of_rvalue())) {
+  ElementRef(const ElementRef&& other) : ElementRef(other, other.is_value(Writers::kCaller)) {
     other.is_moved_out_ = is_source_replaced_ = std::make_shared<std::atomic<bool>>(false);
   }
   // NOLINTEND(*-noexcept-move-*,*-exception-escape,*-constructor-init)
@@ -97,7 +94,7 @@ class ElementRef : public ElementRefBase {
         return std::bit_cast<T>(first_.copy());
       }
     }
-    if (is_value(writers_of_rvalue())) return load_first_value();
+    if (is_value(Writers::kCaller)) return load_first_value();
     return asked_ ? Place(place_).load_or_find(*asked_) : place_.load();
   }
   /// A copy of one field. That of an array is a `std::array`.
@@ -287,7 +284,6 @@ class ElementRef : public ElementRefBase {
   ElementRef(const ElementRef& other, bool as_value, bool has_same_first = false)
       : place_(other.place_),
         first_(as_value || has_same_first ? other.first_ : FirstValue<T, Place>(place_)),
-        naming_(other.naming_),
         use_(as_value ? Use::kValue : Use::kUnknown) {}
 
   // A call that writes through it shows that it is meant as a reference.
@@ -296,9 +292,6 @@ class ElementRef : public ElementRefBase {
   }
   [[gnu::always_inline]] bool reads_first_value() const {
     return is_value(Writers::kAnyone) || copy_reads_first_value();
-  }
-  [[gnu::always_inline]] Writers writers_of_rvalue() const {
-    return naming_.is_named() ? Writers::kAnyone : Writers::kCaller;
   }
   // Whether only the first value can be meant. Throws if either can, and `by` has made them differ.
   [[gnu::always_inline]] bool is_value(Writers by) const {
@@ -378,7 +371,6 @@ class ElementRef : public ElementRefBase {
   FirstValue<T, Place> first_;
   std::optional<typename Place::FromEnd> asked_;
   mutable LentCopies<T> copies_;
-  [[no_unique_address]] mutable Naming naming_;
   mutable std::atomic<Use> use_{Use::kUnknown};
   /// One flag that a move's two ends share. It is set when the source is then written, as by
   /// `std::exchange`, which shows that the move was meant to keep the value.

@@ -57,14 +57,13 @@ class FirstValue {
     Copy copy;
   };
 
-  explicit FirstValue(const Place& place)
-    requires(Place::kCachedBytes == 0)
-      : watch_(start_watch(place.name())) {}
-  [[gnu::always_inline]] explicit FirstValue(const Place& place)
-    requires(Place::kCachedBytes != 0)
-      : version_(&place.version()), copied_at_(version_->load(std::memory_order_acquire)) {
-    if (place.try_copy_cached(copy_)) [[likely]]
-      return;
+  [[gnu::always_inline]] explicit FirstValue(const Place& place) {
+    if constexpr (Place::kCachedBytes != 0) {
+      version_ = &place.version();
+      copied_at_ = version_->load(std::memory_order_acquire);
+      if (place.try_copy_cached(copy_)) [[likely]]
+        return;
+    }
     watch_ = WatchHandle(start_watch(place.name()));
   }
   FirstValue(const FirstValue&) = default;

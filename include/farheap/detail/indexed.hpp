@@ -51,17 +51,14 @@ class Indexed {
   size_type size() const { return sequence_->size(); }
   bool empty() const { return size() == 0; }
 
-  [[gnu::always_inline]] reference operator[](Subscript<size_type> index) {
-    return reference(place(index.value), index.call);
-  }
-  const_reference operator[](Subscript<size_type> index) const { return at(index.value); }
+  [[gnu::always_inline]] reference operator[](size_type index) { return reference(place(index)); }
+  const_reference operator[](size_type index) const { return at(index); }
   const_reference at(size_type index) const { return place(index).load(); }
-  reference front(const Expression& call = {}) { return reference_from_front(0, call); }
+  reference front() { return reference_from_front(0); }
   const_reference front() const { return nth(End::kFront, 0); }
-  reference back(const Expression& call = {}) {
+  reference back() {
     const ItemRange all = sequence_->positions();
-    return reference({sequence_.get(), all.empty() ? all.end : all.end - 1}, {End::kBack, 0},
-                     &call);
+    return reference({sequence_.get(), all.empty() ? all.end : all.end - 1}, {End::kBack, 0});
   }
   const_reference back() const { return nth(End::kBack, 0); }
 
@@ -194,8 +191,8 @@ class Indexed {
   T nth(End side, size_type index) const {
     return SequencePlace<T>::find(*sequence_, {side, index});
   }
-  reference reference_from_front(size_type index, const Expression& call) {
-    return reference(place(index), {End::kFront, index}, &call);
+  reference reference_from_front(size_type index) {
+    return reference(place(index), {End::kFront, index});
   }
   Taken<T> pop(End side) {
     if constexpr (Packed<T> && !HoldsClaims<T>) {

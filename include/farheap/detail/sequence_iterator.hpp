@@ -151,13 +151,15 @@ class SequenceIterator {
     return SequenceIterator<T, false>(place_);
   }
 
-  [[gnu::always_inline]] friend reference operator*(Dereferenced<SequenceIterator> at) {
-    return at.iterator->element(at.call);
+  [[gnu::always_inline]] reference operator*() const {
+    if constexpr (kMutable) {
+      return reference(place_);
+    } else {
+      return place_.load();
+    }
   }
   pointer operator->() const { return pointer(place_); }
-  reference operator[](Subscript<difference_type> n) const {
-    return (*this + n.value).element(n.call);
-  }
+  reference operator[](difference_type n) const { return *(*this + n); }
 
   SequenceIterator& operator+=(difference_type n) {
     place_.position += static_cast<std::uint64_t>(n);
@@ -182,14 +184,6 @@ class SequenceIterator {
   }
 
  private:
-  [[gnu::always_inline]] reference element([[maybe_unused]] const Expression* call) const {
-    if constexpr (kMutable) {
-      return reference(place_, call);
-    } else {
-      return place_.load();
-    }
-  }
-
   SequencePlace<T> place_;
 };
 
