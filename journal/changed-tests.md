@@ -379,8 +379,17 @@ A second reader, a model that wrote none of these, compared each with the test t
 | Test | Verdict |
 | --- | --- |
 | `KnownBugOfStrayGuards.FreesWaitForAsLongAsTheHoldersGuardsOnOwnersOverlap` | As strict, but its fix [lost data and was reverted](frees-among-guards.md). The old test is back unchanged, and the three of `OverlappingGuardsTest` that required the early free went with the fix. |
-| The three `UnstoredFieldsTest.OneInAPrivateVector*` | As strict. `CanBeLeftToCollect` keeps every old assertion, and the others add the refusal. The old test's class, which 0.4 allowed, must now say `kLeavesOwnedToCollect`. |
+| The three `UnstoredFieldsTest.OneInAPrivateVector*` | As strict, but the refusal [was reverted](bugs/owning-field-in-a-private-vector-leaks.md), and its tests with it. `KnownBugOneInAPrivateVectorIsFreedOnlyByCollect` is back unchanged. |
 | `RestoredIds.ObjectsAreStillFetchedAheadInTheOrderOfTheirMaking` | As strict. The reads and assertions are the same. It first waits until guesses are allowed, and fails if they never are. |
+
+## Moved stand-ins and dangling forms
+
+A second reader, a model that did not write e1c2b65a, compared its two tests with those that they replaced.
+
+| Test | Verdict |
+| --- | --- |
+| `NamedElementTest.KnownBugAConstantCopyThatPassesForATemporaryShowsAnotherThreadsWrite` | As strict, but its fix [was reverted](named-elements.md#moves), with it and the three tests that required an exception. `KnownBugAConstantCopyThatIsMovedShowsAnotherThreadsWrite` is back unchanged. |
+| `known_bugs/reference-outlasts-a-temporary` | As strict. The two forms that it dropped are now `Refused.LOOP_IN_DEREFERENCED_*` and `Refused.GENERIC_*`, and it gains the view in a private field. |
 
 ## A drain before its servers had joined
 

@@ -45,7 +45,7 @@ The price is that `for (const auto& x : v)` and `EXPECT_EQ(v[i], 3)` can throw i
 The same three programs can be written with rvalues: `return before`, `std::forward<X>(x)` under a lock, and `T x = v[0]` beside a writer. An exception in the third would end
 the promise that elements can be read beside writers, so an rvalue gave the new value, which is wrong for the first.
 
-But the third is read before its full expression ends. So `[]`, `*`, `front` and `back` take a temporary argument, whose destructor tells a stand-in that is still alive that it has a name.
+But the third is read before its full expression ends. So in e1c2b65a, `[]`, `*`, `front` and `back` take a temporary argument, whose destructor tells a stand-in that is still alive that it has a name.
 One that is copied or moved from another, such as a lambda's capture, has one too. Those throw when they are moved, as when they are read.
 
 A reverse iterator or a view returns its `*it`, so `T x = *rit` would throw beside a writer. `*` therefore learns its caller's file from a default argument, and ignores expressions in the standard library.
@@ -59,11 +59,15 @@ The first row's figures moved by up to 0.3 from one series to the next.
 | Before | 3.7, 3.7 | 3.4, 3.4 | 3.6, 3.6 | 3.4, 3.3 | 0.9, 1.0 |
 | The argument holds the index or iterator too, which puts that in memory | 4.5, 4.7 | 4.6, 4.3 | 4.0, 4.0 | 3.6, 3.9 | 1.0, 1.1 |
 | It is a temporary of its own | 4.0, 4.1 | 3.8, 3.8 | 3.8, 3.9 | 3.3, 3.6 | 0.9, 1.0 |
-| Kept: also two stores fewer in `FirstValue`, which gained nothing that showed | 4.1, 4.3 | 3.7, 4.0 | 3.6, 4.1 | 3.3, 3.7 | 1.0, 1.1 |
+| As committed: also two stores fewer in `FirstValue`, which gained nothing that showed | 4.1, 4.3 | 3.7, 4.0 | 3.6, 4.1 | 3.3, 3.7 | 1.0, 1.1 |
+
+**It was reverted,** since a stand-in that any function returns has outlived its expression too. A model that had not written it found four correct reads that threw `UsageError` beside a writer,
+with GCC 12 and Clang 19: `(v | views::take(3))[2]`, `subrange(first, last)[2]`, `*boost::make_reverse_iterator(v.end())`, and a program's `reference at(int i) { return v[i]; }`.
+No list of files can cover the last. `NamedElementTest.ATemporaryThatAProgramsFunctionReturnsShowsAnotherThreadsWrite` holds that case.
 
 ## The limit
 
-Two kinds of `const auto` still pass for a temporary. Each makes the calls of its twin, in the same order, and the twin must not throw beside a writer.
+A moved `const auto` passes for a temporary. Even with that change, two kinds would still pass for a temporary. Each makes the calls of its twin, in the same order, and the twin must not throw beside a writer.
 
 | Needs the old value | Its twin | Also its twin, and needs the new value |
 |---|---|---|

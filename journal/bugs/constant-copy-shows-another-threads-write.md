@@ -7,9 +7,9 @@
 
 **Cause.** Both have the type of `const auto& x = v[0]`, which must give the new value.
 
-**Fix.** A read of a constant stand-in by its name throws `UsageError` if anyone has changed the element. So does a move, as by `return before`, of one that [is known to have a name](../named-elements.md#moves).
-It stays open for a moved parameter, and for one from a standard adaptor. Write `T before`.
+**Fix.** A read of a constant stand-in by its name throws `UsageError` if anyone has changed the element. It stays open for one that is moved, as by `return before`. Write `T before = v[0]`.
 
-**Test.** `NamedElementTest.AConstantOneThrowsOnceAnotherThreadOrTaskHasChangedItsElement` and the three after it. For what is open, `KnownBugAConstantCopyThatPassesForATemporaryShowsAnotherThreadsWrite`.
+**Test.** `NamedElementTest.AConstantOneThrowsOnceAnotherThreadOrTaskHasChangedItsElement`. For what is open, `KnownBugAConstantCopyThatIsMovedShowsAnotherThreadsWrite`.
 
-**Rejected.** To throw for every moved one would make `T x = v[0]` throw beside a writer. [Both are constant rvalues](../named-elements.md#the-limit).
+**Rejected.** To throw for a moved one would make `T x = v[0]` throw beside a writer. [Both are constant rvalues](../named-elements.md#the-limit).
+Telling them apart by the end of the expression [was tried and reverted](../named-elements.md#moves).

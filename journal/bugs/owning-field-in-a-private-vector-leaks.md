@@ -7,15 +7,15 @@ Nothing is lost: `Heap::collect` frees those, and keeps the ones that a stored v
 
 **Cause.** The compiler finds a hidden field by the class's layout, and a vector's elements are not in that.
 
-**Fix.** Storing such a value throws `UsageError`, and its fields keep their claims. A store takes the tickets of all listed fields before it encodes,
-so a good ticket in the encoded bytes belongs to a hidden one. Values that 0.4 stored have no good ticket, and are read and rewritten as before.
+**Fix.** None. Give the class `for_each_owned`.
 
-**Test.** `UnstoredFieldsTest.OneInAPrivateVector*`.
+**Test.** `UnstoredFieldsTest.KnownBugOneInAPrivateVectorIsFreedOnlyByCollect`.
 
-**Cost.** A program that relied on `Heap::collect` must now say `kLeavesOwnedToCollect`. Each encoding of a type that could hide a field is searched with `memmem`,
-once for each heap in which the process has made one. In one run on a busy machine, that took a local `put` from 0.29 to 0.97 µs at 4 KiB, and from 85 to 169 µs at 1 MiB. A find counts only in what a `Codec` wrote, since an emptied `optional` beside it keeps its field's bytes. Other types pay nothing. A `Codec` that scrambles a field's bytes hides it from this, as it does from `Heap::collect`.
+**Rejected.** To refuse every class with a `Codec` and private members would refuse nearly every use of a `Codec`.
+Adopting fields that are found in the encoded bytes would free live objects of a program that stores copies in several places.
 
-| Rejected | Why |
-|---|---|
-| Refuse every class with a `Codec` and private members | That is nearly every use of a `Codec`. |
-| Adopt the fields that are found | The bytes do not give an object's type, so what it owns would leak. A program that stores copies in several places would have live objects freed. |
+**Tried and reverted.** d093f1a0 searched each encoding for a good ticket, and threw `UsageError` if it found one.
+
+- It turned a leak that `Heap::collect` mends, and that 0.4's manual allowed, into an exception at run time.
+- It could refuse correct values, since stale bytes can hold a ticket. 291615e9 mended one such case, an emptied `optional`.
+- In one run on a busy machine, a local `put` went from 0.29 to 0.97 µs at 4 KiB, and from 85 to 169 µs at 1 MiB.
