@@ -87,3 +87,20 @@ These were switched at random within three runs on the busy Zen 5, with eight th
 | 64 queries in progress on a thread, in place of 32 | +10 to 15% | Not taken. It changes only the benchmark's closed loop, and did nothing for the tail at 11 M/s. It shows that a turn's fixed costs matter. |
 
 A build with link-time optimization and `-march=x86-64-v3` did not end in 15 minutes on 32 cores. The guess is that `[[gnu::flatten]]` then reaches across files.
+
+## The order of a turn
+
+A query waits for a turn at each step, so six changes to a turn's order were switched at random every 8 ms. This was the half-size job on the busy Zen 5, in one run of 8 s flat out and one at 12 M/s.
+Flat out it made 17.7 M/s, and a difference has a standard error of 0.5%. At 12 M/s, 9.6% of queries took over 150 µs, and a difference has a standard error of 0.9 points.
+
+| Change | Flat out | Over 150 µs, points |
+|---|---|---|
+| Sending one's own visits before collecting others' | +0.3% | 0.0 |
+| Collecting visits again after the receive | −1.7% | +1.4 |
+| No upkeep in a turn that had replies, for up to two turns in a row | +1.4% | −0.5 |
+| Loading the hits before starting the fetches | −0.3% | +2.0 |
+| Taking the outcomes' lines before the hits run | −0.6% | 0.0 |
+| Sending outcomes after every 64 hits | +1.1% | −0.2 |
+
+None was kept, since none shortened the tail beyond the noise. The two gains of about 1% were not repeated, and the one that puts upkeep off was not tried with `all-writes`.
+We had guessed that a second collection would shorten a visit's wait. It added 5 µs to the mean query, counting none as over 300.
