@@ -40,6 +40,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Where does a miss wait? | [miss-latency](miss-latency.md) |
 | Whose socket does a read use? | [kept-lanes](kept-lanes.md) |
 | How many servers should a program ask? | [read-requests](read-requests.md) |
+| Where do the slowest misses wait? | [slowest-misses](slowest-misses.md) |
 | How is a scan noticed with no hints? | [prefetching](prefetching.md) |
 | How can a chain of pointers cost one round trip? | [following-pointers](following-pointers.md) |
 | What if a path loses datagrams? | [bad-paths](bad-paths.md) |
