@@ -28,6 +28,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Which costs grew with threads and heaps? | [many-threads-and-heaps](many-threads-and-heaps.md) |
 | Where does the runtime's core end? | [core-interface](core-interface.md) |
 | Should work travel to the core that has its object? | [pipelines](pipelines.md) |
+| How does an event loop sleep, and what does a deadline do? | [event-loops](event-loops.md) |
 | Who evicts when every core is busy? | [partitioned-memory](partitioned-memory.md) |
 | How cheap can an object that is wanted once be? | [one-hit-objects](one-hit-objects.md) |
 | Who does background work, and what makes a query late? | [upkeep](upkeep.md) |
