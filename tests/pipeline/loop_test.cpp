@@ -1,5 +1,7 @@
 #include "pipeline/loop_test.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <atomic>
 #include <future>
@@ -11,6 +13,7 @@
 #include "base/cpus.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
+#include "runtime/tasks/stack_room.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {
@@ -132,6 +135,39 @@ TEST_F(LoopTest, InAnOutageEachCallEndsAtItsDeadlineAndNeverRunsLater) {
   result_of(loop, loop.flush(heap()));
   const auto done = result_of(loop, pipeline.visit(additions(1, kKeys - 1)));
   for (const auto& visit : done.visits) ASSERT_EQ(visit.note, visit.key == 1 ? 2U : 1U);
+}
+
+// With a stack for each, a backlog of 32,000 would leave the process no mapping, even for `new`.
+TEST_F(LoopTest, ABacklogStaysInLineOnceStacksHaveHalfOfTheMappings) {
+  constexpr std::size_t kStacksElsewhere = 16'384;
+  constexpr std::uint64_t kKeys = 200;
+  const Tabs map = fill(0, kKeys);
+  runtime::StackRoom& room = runtime::StackRoom::of_this_process();
+  for (std::size_t i = 0; i < kStacksElsewhere; ++i) room.add_stack(0);
+  const absl::Cleanup give_back = [&] {
+    for (std::size_t i = 0; i < kStacksElsewhere; ++i) room.remove_stack();
+  };
+  const std::size_t stacks_before = room.stacks();
+  Loop loop;
+  Additions pipeline(loop, map);
+  pause_pool();
+  auto first_in_line = pipeline.visit(additions(0, 1), 100ms);
+  std::vector<Operation<Additions::Result>> visits(kKeys);
+  std::vector<Operation<bool>> inserts(kKeys);
+  for (std::uint64_t key = 0; key < kKeys; ++key) {
+    visits[key] = pipeline.visit(additions(key, 1));
+    inserts[key] = loop.insert(map, key, {});
+  }
+  for (int hasty = 0; hasty < 5; ++hasty) {
+    EXPECT_EQ(result_of(loop, pipeline.visit(additions(0, 1), 20ms)).visits.at(0).outcome,
+              VisitOutcome::kExpired);
+    EXPECT_THROW(result_of(loop, loop.erase(map, 0, 20ms)), DeadlinePassed);
+  }
+  EXPECT_TRUE(result_of(loop, std::move(first_in_line)).error);
+  EXPECT_LT(room.stacks(), stacks_before + (kKeys / 2));
+  resume_pool();
+  for (auto& visit : visits) EXPECT_EQ(result_of(loop, std::move(visit)).visits.at(0).note, 1U);
+  for (auto& insert : inserts) EXPECT_FALSE(result_of(loop, std::move(insert)));
 }
 
 TEST_F(LoopTest, APutThatNeedsCreditOrRoomEndsAtItsDeadline) {

@@ -198,11 +198,12 @@ void LoopDriver::expire_overdue(Instant now) {
   }
 }
 
-// While memory allows no new stack, they stay in line.
+// While there is no room for a new stack, they stay in line.
 void LoopDriver::begin_calls() {
   Scheduler& scheduler = Scheduler::of_this_thread();
   for (std::size_t left = calls_to_begin_.size(); left != 0 && !calls_to_begin_.empty(); --left) {
-    if (!calls_to_begin_.front()->is_done && !scheduler.has_stack()) return;
+    const bool has_room = scheduler.has_stack() && scheduler.has_spare_mappings();
+    if (!calls_to_begin_.front()->is_done && !has_room) return;
     const std::shared_ptr<Work> work = std::move(calls_to_begin_.front());
     calls_to_begin_.pop_front();
     if (work->is_done) continue;

@@ -18,14 +18,25 @@ constexpr std::size_t kStragglersFetchedTogether = 16;
 }  // namespace
 
 void Stragglers::take_on() {
-  std::vector<detail::VisitBatch*> fresh;
   for (detail::VisitRequest* request : std::exchange(settled_.given_up, {})) {
     const auto [place, is_new] = waiting_.try_emplace(request->batch);
     place->second.requests.push_back(request);
-    if (is_new) fresh.push_back(request->batch);
+    if (is_new) in_line_.push_back(request->batch);
   }
-  for (detail::VisitBatch* batch : fresh) {
-    Scheduler::of_this_thread().spawn(tasks_, [this, batch] { serve(*batch); });
+  start_tasks();
+}
+
+// While a batch is in line there is always a task, which goes on to it when its own has ended.
+void Stragglers::start_tasks() {
+  Scheduler& scheduler = Scheduler::of_this_thread();
+  while (!in_line_.empty() && (!any() || scheduler.has_spare_mappings())) {
+    scheduler.spawn(tasks_, [this] {
+      while (!in_line_.empty()) {
+        detail::VisitBatch& batch = *in_line_.front();
+        in_line_.pop_front();
+        serve(batch);
+      }
+    });
   }
 }
 
@@ -33,11 +44,9 @@ void Stragglers::cut_short(detail::VisitBatch& batch) {
   const auto found = waiting_.find(&batch);
   if (found == waiting_.end()) return;
   const auto& [requests, next, task] = found->second;
-  if (any()) {
-    if (task != nullptr) Scheduler::of_this_thread().cut_short(*task);
-    return;
-  }
-  // The task has ended with its thread.
+  if (task != nullptr && any()) return Scheduler::of_this_thread().cut_short(*task);
+  // It is in line, or its task has ended with its thread.
+  if (task == nullptr) in_line_.erase(std::ranges::find(in_line_, &batch));
   for (detail::VisitRequest* each : std::span(requests).subspan(next)) settled_.try_expire(*each);
   waiting_.erase(found);
 }
@@ -46,6 +55,7 @@ void Stragglers::cut_short(detail::VisitBatch& batch) {
 void Stragglers::serve(detail::VisitBatch& batch) {
   auto& [requests, i, task] = waiting_.at(&batch);
   task = &Caller::current();
+  task->set_cut_short(false);  // Its last batch may have expired.
   for (; i < requests.size(); ++i) {
     if (settled_.try_expire(*requests[i])) continue;
     VisitOutcome outcome = VisitOutcome::kFailed;

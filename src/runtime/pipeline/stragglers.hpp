@@ -7,6 +7,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <cstddef>
+#include <deque>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -27,7 +28,7 @@ class Stragglers {
 
   /// Takes on those that were given up, and lets its tasks run.
   void poll() {
-    if (!settled_.given_up.empty()) take_on();
+    if (!settled_.given_up.empty() || !in_line_.empty()) take_on();
     if (any()) tasks_.poll();
   }
   bool any() const { return tasks_.running() != 0; }
@@ -43,6 +44,7 @@ class Stragglers {
   };
 
   void take_on();
+  void start_tasks();
   void serve(detail::VisitBatch& batch);
   void prefetch(std::span<detail::VisitRequest* const> requests) const;
   VisitOutcome visit(detail::VisitRequest& request) const;
@@ -52,8 +54,9 @@ class Stragglers {
   const detail::VisitorCalls& calls_;
   const void* const visitor_;
   Dispatcher::Settled& settled_;
-  /// A batch is here while it has a task.
+  /// A batch is here while it has a task, or is in line for one.
   absl::node_hash_map<detail::VisitBatch*, Waiting> waiting_;
+  std::deque<detail::VisitBatch*> in_line_;
   TaskGroup tasks_;
 };
 

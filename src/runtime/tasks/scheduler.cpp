@@ -159,9 +159,16 @@ void Scheduler::task_main(void* argument) noexcept {
   --std::exchange(task.group, nullptr)->running_;
 }
 
+bool Scheduler::needs_no_room() const {
+  return !idle_.empty() || waiting_.size() < kTasksAlwaysAllowed;
+}
+
 bool Scheduler::has_stack() const {
-  return !idle_.empty() || waiting_.size() < kTasksAlwaysAllowed ||
-         StackRoom::of_this_process().has_room();
+  return needs_no_room() || StackRoom::of_this_process().has_room();
+}
+
+bool Scheduler::has_spare_mappings() const {
+  return needs_no_room() || StackRoom::of_this_process().has_spare_mappings();
 }
 
 void Scheduler::wait_for_stack() {

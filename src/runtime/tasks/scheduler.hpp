@@ -64,6 +64,8 @@ class Scheduler {
   void yield();
   /// Whether memory allows another task.
   bool has_stack() const;
+  /// Whether work that could stay in line may have a task. With no mapping left, even `new` fails.
+  bool has_spare_mappings() const;
   /// Waits until a task has ended, if memory allows no new stack. Throws `BudgetExceeded`.
   void wait_for_stack();
   void spawn(TaskGroup& group, std::function<void()> body);
@@ -129,6 +131,7 @@ class Scheduler {
   };
 
   static void task_main(void* argument) noexcept;
+  bool needs_no_room() const;
   void run(Task& task);
   Round run_round(Instant now, const Wait* own);
   void run_ready_tasks(Instant now, client::Pace pace, Round& round);

@@ -24,6 +24,10 @@ class StackRoom {
     unmeasured_bytes_ += bytes;
   }
   void remove_stack() { --stacks_; }
+  /// The child of a `fork()` may end stacks that it never counted.
+  std::size_t stacks() const {
+    return static_cast<std::size_t>(std::max<std::int64_t>(stacks_, 0));
+  }
   bool has_unmeasured() const { return unmeasured_bytes_ != 0; }
   /// Page tables and mappings, which the process's own size leaves out.
   std::size_t kernel_bytes() const { return stacks() * kKernelBytes; }
@@ -39,16 +43,14 @@ class StackRoom {
   bool has_room() const {
     return stacks() < most_stacks_ && unmeasured_bytes_ < most_unmeasured_bytes_;
   }
+  bool has_spare_mappings() const { return stacks() < kStacksInHalfOfMappings; }
 
  private:
+  /// Each takes two, and Linux allows 65,530 by default.
+  static constexpr std::size_t kStacksInHalfOfMappings = 16'384;
   /// How deep a miss touches a stack. As much again is kept for each, since it may yet go deeper.
   static constexpr std::size_t kUsualBytes = 16 * kKiB;
   static constexpr std::size_t kKernelBytes = 2 * kKiB;
-
-  /// The child of a `fork()` may end stacks that it never counted.
-  std::size_t stacks() const {
-    return static_cast<std::size_t>(std::max<std::int64_t>(stacks_, 0));
-  }
 
   std::atomic<std::int64_t> stacks_{0};
   std::atomic<std::size_t> most_stacks_{SIZE_MAX};
