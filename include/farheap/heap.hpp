@@ -183,6 +183,8 @@ class Heap {
   ObjectSpace objects() const;
 
  private:
+  friend class Loop;
+
   explicit Heap(std::shared_ptr<runtime::OpenHeap> heap);
   /// Both throw unless this process has the heap open, and `owned` also if it has been fenced.
   runtime::OpenHeap& opened() const;

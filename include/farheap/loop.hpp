@@ -41,10 +41,8 @@ class Loop {
   std::size_t in_progress() const { return core_.in_progress(); }
 
   /// As `Heap::flush`, for the operations that are done. After `DeadlinePassed` nothing is lost,
-  /// but nothing more is known to be saved. The heap must stay open, and in place, until it ends.
-  Operation<void> flush(Heap& heap, Deadline deadline = {}) {
-    return start([&heap] { heap.flush(); }, deadline, true);
-  }
+  /// but nothing more is known to be saved. No other thread may close the heap until it ends.
+  Operation<void> flush(Heap& heap, Deadline deadline = {});
 
   /// As the map's own calls. One that throws `DeadlinePassed` has changed nothing, and never will.
   template <class K, class V>

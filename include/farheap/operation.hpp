@@ -73,7 +73,10 @@ class [[nodiscard]] Operation {
     if (!is_done()) throw UsageError("this operation is not done; co_await it, or use when_done");
     const auto ended = std::exchange(work_, nullptr);
     ended->abandon();
-    if (ended->error) std::rethrow_exception(ended->error);
+    if (ended->error) {
+      ended->note_error_told();
+      std::rethrow_exception(ended->error);
+    }
     if constexpr (!std::is_void_v<T>) return std::move(*ended->result);
   }
 

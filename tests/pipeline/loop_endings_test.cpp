@@ -7,6 +7,8 @@
 #include <optional>
 
 #include "pipeline/loop_test.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/space.hpp"
 #include "support/small_heap.hpp"
 #include "support/victim.hpp"
 
@@ -99,6 +101,35 @@ TEST_F(LoopTest, ACallThatHasBegunOutlivesItsOperation) {
   resume_pool();
   run_until(loop, [&] { return loop.in_progress() == 0; });
   EXPECT_EQ(total(map, 0), 1U);
+}
+
+TEST_F(LoopTest, AFlushWhoseErrorNobodyTakesLeavesALossForTheNextToReport) {
+  const Tabs map = fill(1);
+  Loop loop;
+  unwrap(map.space()).heap().note_lost_write();
+  {
+    const auto unheard = loop.flush(heap());
+    run_until(loop, [&] { return unheard.is_done(); });
+  }
+  EXPECT_THROW(result_of(loop, loop.flush(heap())), DataLost);
+  EXPECT_NO_THROW(result_of(loop, loop.flush(heap())));
+}
+
+TEST_F(LoopTest, AFlushKeepsToItsHeapWhateverBecomesOfTheHandle) {
+  Tabs map = fill(1);
+  Loop loop;
+  pause_pool();
+  map.put(0, {.total = 1});
+  auto begun = loop.flush(heap());
+  loop.poll();
+  Heap moved = std::move(heap());
+  resume_pool();
+  EXPECT_NO_THROW(result_of(loop, std::move(begun)));
+
+  auto not_begun = loop.flush(moved);
+  moved.destroy();
+  moved = open_small_heap("other");
+  EXPECT_THROW(result_of(loop, std::move(not_begun)), UsageError);
 }
 
 TEST_F(LoopTest, ItMayBeDestroyedOnceItsThreadHasEnded) {

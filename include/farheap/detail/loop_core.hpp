@@ -35,6 +35,8 @@ class Work : public std::enable_shared_from_this<Work> {
   void finish();
   /// Nobody waits for it any more.
   void abandon() noexcept;
+  /// The program is about to get its error.
+  virtual void note_error_told() {}
 
   bool is_done = false;
   std::exception_ptr error;

@@ -10,6 +10,7 @@
 #include "base/uncancellable.hpp"
 #include "client/pool_access.hpp"
 #include "farheap/errors.hpp"
+#include "farheap/loop.hpp"
 #include "runtime/api/handover.hpp"
 #include "runtime/api/heap_builder.hpp"
 #include "runtime/api/hot_keys.hpp"
@@ -46,6 +47,41 @@ void save_writes_and_frees(OpenHeap& heap) {
   heap.check_owned();
   heap.flush();
 }
+
+// A loss is reported once, so it counts as told only when the program takes this one's error.
+class FlushWork final : public detail::WorkFor<void> {
+ public:
+  explicit FlushWork(OpenHeap& heap) : heap_(core_of(heap).shared()) {}
+
+  void note_error_told() override {
+    if (was_fenced_) heap_->note_told_fenced();
+    heap_->note_told_losses(losses_);
+  }
+
+ private:
+  void run() override {
+    keep_result_of([this] {
+      save();
+      heap_->catalog().pending_frees().report_failures(heap_->name());
+    });
+  }
+  void save() try {
+    if (heap_->is_closed()) throw UsageError("this heap was closed before its flush began");
+    const runtime::ErrorsUnheard until_taken;
+    heap_->check_owned();
+    save_writes_and_frees(*heap_);
+  } catch (const DataLost&) {
+    losses_ = heap_->is_closed() ? 0 : heap_->lost_writes();
+    throw;
+  } catch (const Fenced&) {
+    was_fenced_ = true;
+    throw;
+  }
+
+  const std::shared_ptr<CoreHeap> heap_;
+  std::uint64_t losses_ = 0;
+  bool was_fenced_ = false;
+};
 
 void end(std::shared_ptr<OpenHeap>& handle, CoreHeap::Ending ending) {
   const std::shared_ptr<OpenHeap> heap = std::move(handle);
@@ -213,6 +249,12 @@ OpenHeap& Heap::owned() const {
 void Heap::flush() {
   save_writes_and_frees(owned());
   heap_->catalog().pending_frees().report_failures(heap_->name());
+}
+
+Operation<void> Loop::flush(Heap& heap, Deadline deadline) {
+  auto work = std::make_shared<FlushWork>(heap.opened());
+  core_.start_call(work, deadline.time(), /*may_be_cut_short=*/true);
+  return Operation<void>(std::move(work));
 }
 
 ObjectSpace Heap::root_space(std::string_view name, std::string_view tag) {

@@ -386,6 +386,7 @@ Duration CoreHeap::wait_patiently(FunctionRef<bool()> ready, Backlog* backlog) {
 void CoreHeap::flush() {
   const std::uint64_t told = told_losses_;
   barrier_.flush();
+  if (!session_) std::rethrow_exception(outbox_.failure());  // It closed while this task waited.
   const std::uint64_t losses = lost_writes();
   if (losses == told) return;
   if (!ErrorsUnheard::on_this_thread()) told_losses_ = losses;

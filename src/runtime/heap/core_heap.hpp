@@ -114,6 +114,11 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   bool is_unusable() const { return is_unusable_; }
   /// Whether the program has been thrown `Fenced`, or has not used the heap since a failed close.
   bool has_told_of_loss();
+  /// These two are for errors that were thrown under `ErrorsUnheard`, and are heard after all.
+  void note_told_fenced() { told_fenced_ = true; }
+  void note_told_losses(std::uint64_t losses) {
+    if (losses > told_losses_) told_losses_ = losses;
+  }
   bool was_fenced_with_unsaved_writes();
 
   /// Both are for a chore.
