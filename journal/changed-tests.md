@@ -398,8 +398,20 @@ A second reader agreed that the test was wrong, and that it is as strict.
 
 ## A substitute that can never pass
 
-`CorruptTailOnDisks.KnownBugAnUncheckedSubstituteIsNotWaitedFor` asked for [a value that could be stale](bugs/unchecked-substitute-is-not-waited-for.md#what-no-fix-can-reach). Its history is now `IsDataLostIfTheSubstitutesDiskMayBeOld`, and three new tests require the value where the substitute can pass. The model's excuse for that case now also covers a holder whose disk has nothing of the shard, which is looser. Both await a second reader.
+`CorruptTailOnDisks.KnownBugAnUncheckedSubstituteIsNotWaitedFor` asked for [a value that could be stale](bugs/unchecked-substitute-is-not-waited-for.md#what-no-fix-can-reach). Its history is now `IsDataLostIfTheSubstitutesDiskMayBeOld`, and three new tests require the value where the substitute can pass. The model's excuse for that case now also covers a holder whose disk has nothing of the shard, which is looser.
+
+A second reader upheld both. The promises at 499a7529 already had this limit. With the unchecked copy's word counted, the old history reads its value,
+and `IsNotTakenBackOnTheWordOfAnOldDisk` reads a stale one. The model's excuse is wider than the limit, as it was before: it also covers a copy that passes later. Only the three new tests check that case.
 
 ## Disks that seemed old
 
-Both `KnownBug` tests of `copy_check_test.cpp` built a state that an old disk gives too, so passing it could give old values. `KnownBugADiskThatWasMadeCompleteUnawaresSeemsOld` is now `UnawareDisk.*`, where the real leader makes the record, and `ADiskFromBeforeTheEndOfItsFillIsOld`. `KnownBugAnUndatedWatermarkMakesAnUnusedDiskSeemOld` is now `AnUndatedWatermarkCountsOnlyIfNoOtherSpanHasItsWrite`, whose member remembers its earlier span, and which requires both verdicts. These await a second reader.
+Both `KnownBug` tests of `copy_check_test.cpp` built a state that an old disk gives too, so passing it could give old values. `KnownBugADiskThatWasMadeCompleteUnawaresSeemsOld` is now `UnawareDisk.*`, where the real leader makes the record, and `ADiskFromBeforeTheEndOfItsFillIsOld`. `KnownBugAnUndatedWatermarkMakesAnUnusedDiskSeemOld` is now `AnUndatedWatermarkCountsOnlyIfNoOtherSpanHasItsWrite`, whose member remembers its earlier span, and which requires both verdicts.
+
+A second reader upheld both. `check_spans_of_disks` was narrowed to records at least as new as the disk's after seed 7521432. That check is new, so nothing that was checked before is lost.
+
+Seed `9103599 --disks` failed before the leader's count of rejoined copies changed: `CopyWatch` objects when the simulator's own `accept-loss` gives up a shard that it had already found beyond telling. The check seems wrong, and is unchanged.
+
+## Full pools and quotas
+
+A second reader found `Credit.AFullPoolOfLargeShardsHasRoomToRepair` and `Credit.ATinyHeapOnSilentServersLetsItsTenantGrowUnderANewLeader` as strict as their `KnownBug` forms, with the same histories.
+`Backup.OfAHeapThatFilledItsQuotaFitsThatQuota` had halved the quota of the case that it replaced. It has 32 MiB again.

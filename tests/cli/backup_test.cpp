@@ -261,7 +261,7 @@ TEST_F(Backup, AnImportThatDoesNotFitLeavesNothing) {
 }
 
 TEST_F(Backup, OfAHeapThatFilledItsQuotaFitsThatQuota) {
-  succeed({"tenant", "quota", "default", "16MiB"});
+  succeed({"tenant", "quota", "default", "32MiB"});
   int count = 0;
   // One run stops a little short.
   for (int run = 0; run < 3; ++run) {
@@ -275,7 +275,7 @@ TEST_F(Backup, OfAHeapThatFilledItsQuotaFitsThatQuota) {
   succeed({"heap", "import", path()});
   Heap heap = Heap::open("test");
   const auto orders = heap.root<HashMap<int, std::string>>("orders");
-  EXPECT_GT(count, 2500);
+  EXPECT_GT(count, 5000);
   for (int key = 0; key < count; ++key) ASSERT_EQ(orders.get(key), pattern(key, 3000));
 }
 
