@@ -25,3 +25,8 @@ at half of a quota.
 ## Credit that lapsed
 
 An owner that is cut off looks like one that has crashed, and its credit was sold again. It now lasts until the heap is closed, opened or removed. See [No write without credit](../paid-writes.md).
+
+## Still open
+
+- A paused server takes the writes that were in flight, and the owner then claims their credit again (seed `9502000 --full-pool`). `Credit.KnownBugWritesThatAPausedServerTookAreClaimedAgain`.
+- An old disk sells, under its stored allowance, the room of what it lacks (seed `9402712 --full-pool --disks`). `Credit.KnownBugAnOldDiskSellsTheRoomOfWhatItLacks`.

@@ -11,4 +11,4 @@ nor refused. The group that held the loan did not end meanwhile, probably becaus
 
 **Test.** `Credit.AnAllocationInAFullPoolDoesNotWaitOutALoanThatLasts`.
 
-**Not tried.** By reading, if room has appeared since the loan, the leader does not say "full", and such a put still waits for its timeout. No run has shown that.
+**Still open.** If room has appeared since the loan, such a put is not served until the loan ends: `Credit.KnownBugAnAllocationWaitsOutALoanThoughRoomHasAppeared`.

@@ -40,6 +40,15 @@ class Credit : public Hazard {
     return other;
   }
 
+  void borrow_and_then_free_half() {
+    start({.servers = 2, .shards = 4, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
+    ASSERT_EQ(fill(), Outcome::kPoolFull);
+    ASSERT_EQ(await(owner->cover_journal(64 * kKiB)), Outcome::kOk);
+    for (Key key = kKeys; key < next; key += 2)
+      ASSERT_EQ(await(owner->write({{key}})), Outcome::kOk);
+    world.run_for(2s);
+  }
+
   Key next = kKeys;
 };
 
@@ -95,6 +104,48 @@ TEST_F(Credit, AnAllocationInAFullPoolDoesNotWaitOutALoanThatLasts) {
   ASSERT_EQ(await(owner->cover_journal(64 * kKiB)), Outcome::kOk);
   ASSERT_EQ(await(owner->write({{kKeys}})), Outcome::kOk);
   EXPECT_EQ(await(owner->write({{next, 100}}), 5s), Outcome::kPoolFull);
+}
+
+// Expected to fail: journal/bugs/put-and-borrower-wait-for-each-other.md.
+TEST_F(Credit, KnownBugAnAllocationWaitsOutALoanThoughRoomHasAppeared) {
+  borrow_and_then_free_half();
+  const Outcome outcome = await(owner->write({{next, kValueBytes}}), 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kOk), "outcome");
+}
+
+// Expected to fail: journal/bugs/claimed-credit-passes-the-limit.md.
+TEST_F(Credit, KnownBugWritesThatAPausedServerTookAreClaimedAgain) {
+  start({.servers = 2, .shards = 1, .capacity_bytes = kMiB});
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  for (Key key = kKeys; key < kKeys + 10; ++key)
+    ASSERT_EQ(await(owner->write({{key}})), Outcome::kOk);
+  ASSERT_EQ(fill(6 * kValueBytes), Outcome::kOk);
+  sim.servers[1]->pause();
+  sim.servers[0] = nullptr;
+  for (int count = 0; count < 4; ++count) owner->write({{next++, kValueBytes}});
+  world.run_for(3s);
+  sim.servers[1]->resume();
+  world.run_for(1s);
+  const protocol::Balance held = sim.servers[1]->balance();
+  const std::uint64_t promised = 2 * (held.used_bytes + held.credit_bytes);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(promised, sim.limit_bytes()), "promised");
+}
+
+// Expected to fail: journal/bugs/claimed-credit-passes-the-limit.md.
+TEST_F(Credit, KnownBugAnOldDiskSellsTheRoomOfWhatItLacks) {
+  start({.servers = 2, .shards = 1, .capacity_bytes = kMiB, .disks = 2});
+  ASSERT_EQ(fill(700 * kKiB), Outcome::kOk);
+  world.run_for(2s);
+  const SimulatedDisk::Image image = sim.disk(1)->image();
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  sim.coordinators[0] = nullptr;
+  sim.spoil_disk(1, [&](SimulatedDisk& disk) { disk.restore(image); });
+  sim.start_server(1);
+  world.run_for(2s);
+  owner->write({{next, 8 * kValueBytes}});
+  world.run_for(50ms);
+  const std::uint64_t promised = sim.heap_bytes() + sim.servers[1]->balance().credit_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(promised, sim.limit_bytes()), "promised");
 }
 
 TEST_F(Credit, AFullPoolOfLargeShardsHasRoomToRepair) {
