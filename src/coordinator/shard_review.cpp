@@ -147,6 +147,16 @@ class Review {
     }
   }
 
+  /// They were counted as room that the repair would give back, which must not be sold any more.
+  void count_rejoined_copies(const Shard& before, const Shard& after, ShardIndex index) {
+    for (const Member& member : after.members) {
+      if (!before.holds(member.server) || before.find_member(member.server) != nullptr) continue;
+      Server& holder = server(member.server);
+      holder.assigned.ousted_bytes =
+          excess(holder.assigned.ousted_bytes, holder.bytes_in(heap_.id(), index));
+    }
+  }
+
   void mend(ShardIndex index) {
     hear_doubts(index);
     Shard shard = heap_.record.shards[index];
@@ -156,6 +166,7 @@ class Review {
     const Shard before = shard;
     const auto store = [&] {
       if (shard == before) return;
+      count_rejoined_copies(before, shard, index);
       if (bridged && heap_.owner_link == 0) heap_.owner_resumes_at = heap_.next_epoch();
       pool_.catalog.set_shard(heap_, index, std::move(shard));
     };
@@ -258,7 +269,8 @@ class Review {
       KeptCopies(pool_, heap_, index, shard).make_way(leaver);
       return;
     }
-    placer().book(leaver, *target, role_of(shard, leaver), bytes);
+    placer().book(leaver, *target, role_of(shard, leaver),
+                  excess(bytes, target->bytes_in(heap_.id(), index)));
     oust(shard, leaver, target->id(), heap_.next_epoch());
     if (never_written_) std::ranges::find(shard.members, target->id(), &Member::server)->since = 0;
   }
@@ -284,6 +296,7 @@ class Review {
     const ServerId substitute = shard.members[survivor == shard.members.data() ? 1 : 0].server;
     placer().book(substitute, *returned, role_of(shard, substitute),
                   excess(pool_.shard_bytes(heap_, index), returned->bytes_in(heap_.id(), index)));
+    server(substitute).assigned.ousted_bytes += server(substitute).bytes_in(heap_.id(), index);
     oust(shard, substitute, returned->id(), heap_.next_epoch());
   }
 

@@ -84,6 +84,32 @@ TEST_F(Credit, AFullPoolKeepsItsLimitThoughServersRestartAtOnce) {
   EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
 }
 
+TEST_F(Credit, AFullPoolDoesNotSellTheRoomOfACopyThatRejoins) {
+  start({.servers = 3, .shards = 1, .capacity_bytes = kMiB});
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  ServerNode& sleeper = *sim.servers[holder(0, 0)];
+  const std::size_t survivor = holder(0, 1);
+  const auto is_member = [&] {
+    return sim.record().shards[0].find_member(sleeper.id()) != nullptr;
+  };
+  hold_repairs();
+  sleeper.pause();
+  ASSERT_TRUE(eventually([&] { return !is_member(); }));
+  sim.kill(3 - survivor - sim.index_of(sleeper.id()));
+  // It is taken back only once the complaints about the survivor have lapsed.
+  sim.network.block(owner->address(), server_address(survivor));
+  owner->write({{0}});
+  world.run_for(600ms);
+  sleeper.resume();
+  world.run_for(100ms);
+  ASSERT_FALSE(is_member());
+  heal();
+  hold_repairs();
+  for (const Instant end = world.now() + 5s; world.now() < end; world.run_for(5ms)) fill();
+  ASSERT_TRUE(is_member());
+  EXPECT_LE(sim.heap_bytes(), sim.limit_bytes());
+}
+
 TEST_F(Credit, ALoanThatTheNextJournalTakesOverIsStillReturned) {
   constexpr std::uint64_t kJournalBytes = 64 * kKiB;
   start({.servers = 2, .shards = 4, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
