@@ -12,3 +12,5 @@ nor refused. The group that held the loan did not end meanwhile, probably becaus
 **Test.** `Credit.AnAllocationInAFullPoolDoesNotWaitOutALoanThatLasts`.
 
 **Still open.** If room has appeared since the loan, such a put is not served until the loan ends: `Credit.KnownBugAnAllocationWaitsOutALoanThoughRoomHasAppeared`.
+
+**A fault of the fix.** The overdue loan also let an old verdict of "full" refuse the put, with half of the pool free. Only a server's own refusal does so now: `Credit.AnAllocationBehindALoanIsNotRefusedOnAnOldVerdict`.

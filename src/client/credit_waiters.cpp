@@ -92,7 +92,7 @@ bool CreditBook::leader_is_late(const Waiter& waiter) {
 }
 
 // A server that lends seems to grant what cannot be issued. The borrower may be waiting for the
-// caller, so in the end that counts as a refusal.
+// caller, so in the end the leader is asked.
 bool CreditBook::loan_is_overdue(const Account& account, const Waiter& waiter) {
   return account.lends && context_.due(std::max(waiter.since + kPatienceWithALoan,
                                                 waiter.fresh_from + kTimeToRepeat));
@@ -174,12 +174,13 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
     }
     if (account->awaited == 0) account->first_awaited = price(waiter);
     account->awaited += price(waiter);
-    if (account->refused_ask < waiter.fresh_from && !loan_is_overdue(*account, waiter)) continue;
+    const bool has_refused = account->refused_ask >= waiter.fresh_from;
+    if (!has_refused && !loan_is_overdue(*account, waiter)) continue;
     if (waiter.refusal.empty()) waiter.refusal = "a server is full, and no coordinator answers";
     if (settled || waiter.is_hurried() || context_.due(waiter.since + kSettlingTime)) {
       report_full(server, waiter.shard, waiter.bytes);
     }
-    if (leader_is_late(waiter)) {
+    if (has_refused && leader_is_late(waiter)) {
       full_at_ = context_.now;
       still_full_ = true;
       waiter.refusal = full_because_;

@@ -132,6 +132,14 @@ TEST_F(Credit, AnAllocationInAFullPoolDoesNotWaitOutALoanThatLasts) {
   EXPECT_EQ(await(owner->write({{next, 100}}), 5s), Outcome::kPoolFull);
 }
 
+TEST_F(Credit, AnAllocationBehindALoanIsNotRefusedOnAnOldVerdict) {
+  borrow_and_then_free_half();
+  const Ticket allocation = owner->write({{next, kValueBytes}});
+  world.run_for(10s);
+  owner->end_journal();
+  EXPECT_EQ(await(allocation), Outcome::kOk);
+}
+
 // Expected to fail: journal/bugs/put-and-borrower-wait-for-each-other.md.
 TEST_F(Credit, KnownBugAnAllocationWaitsOutALoanThoughRoomHasAppeared) {
   borrow_and_then_free_half();
