@@ -138,6 +138,44 @@ TEST_F(IndexFitterTest, ARunFromOneHomeEndsBeforeItsCountOverflows) {
   while (count != 0) ASSERT_NE(home.find_content(content(--count)), nullptr);
 }
 
+TEST_F(IndexFitterTest, NeighbouringHashesSurviveAShrinkingThatGivesThemOneHome) {
+  for (std::uint32_t number = 0; number < 200'000; ++number) insert(number);
+  for (std::uint32_t number = 0; number < 200'000; ++number) ASSERT_TRUE(erase(number));
+  constexpr std::uint32_t kCount = 1000;
+  const auto hash = [](std::uint32_t i) { return std::uint64_t{i} * 2048; };
+  const auto content = [&](std::uint32_t i) { return Index::content_of_fetch(i, hash(i)); };
+  for (std::uint32_t i = 0; i < kCount; ++i)
+    ASSERT_TRUE(Index::Locked(store_.index, hash(i)).insert(content(i)));
+  const std::size_t slots = store_.index.slots();
+  settle();
+  settle();
+  EXPECT_LT(store_.index.slots(), slots / 4);
+  for (std::uint32_t i = 0; i < kCount; ++i) {
+    Index::Locked home(store_.index, hash(i));
+    Index::Slot* slot = home.find_content(content(i));
+    ASSERT_NE(slot, nullptr) << i;
+    home.erase(*slot);
+  }
+}
+
+TEST_F(IndexFitterTest, AnInsertDoesNotWaitForATableThatCannotGrow) {
+  constexpr std::uint64_t kHash = 1;
+  constexpr std::uint32_t kCount = 1000;
+  int steps = 0;
+  for (std::uint32_t i = 0; i < kCount; ++i) {
+    while (!Index::Locked(store_.index, kHash).insert(Index::content_of_fetch(i, kHash))) {
+      ASSERT_LT(++steps, 10'000) << i;
+      fitter_.help(true);
+    }
+  }
+  for (std::uint32_t i = 0; i < kCount; ++i) {
+    Index::Locked home(store_.index, kHash);
+    Index::Slot* slot = home.find_content(Index::content_of_fetch(i, kHash));
+    ASSERT_NE(slot, nullptr) << i;
+    home.erase(*slot);
+  }
+}
+
 TEST_F(IndexFitterTest, NoSlotIsLostOrLeftBehindWhileTheTableGrowsAndShrinksUnderChanges) {
   std::atomic<bool> done{false};
   const std::jthread fitting([&] {

@@ -4,7 +4,6 @@
 #include <sched.h>
 
 #include <algorithm>
-#include <limits>
 #include <mutex>
 
 #include "base/check.hpp"
@@ -20,9 +19,8 @@ constexpr std::size_t kSmallestEntryBytes = Entry::bytes_for(0, 0);
 // gives up waits for a resize, so that must not happen by chance. See journal/real-size.md.
 constexpr std::uint32_t kCrowdedDistance = 4;
 constexpr std::uint32_t kLongestDistance = 128;
-// It also gives up at a bucket that this many have passed. One insert for each home may be racing.
+// It also gives up at a bucket that this many have passed.
 constexpr std::uint32_t kMostSpilled = 128;
-static_assert(kMostSpilled + kLongestDistance - 1 <= std::numeric_limits<std::uint8_t>::max());
 // A partition never shrinks to fewer buckets than give each this many entries.
 constexpr std::size_t kMostEntriesPerBucket = 5;
 
@@ -83,13 +81,17 @@ Index::Slot& Index::Locked::slot_of(const Entry& entry) const {
 // It passes a bucket that is locked, since that one's holder may be spilling too.
 bool Index::Locked::spill(std::uint64_t content) {
   Bucket* bucket = home_;
-  for (std::uint32_t distance = 1; distance < std::min(table_.size, kLongestDistance); ++distance) {
+  const bool can_grow = table_.size < index_.most_partition_buckets_;
+  for (std::uint32_t distance = 1; distance < table_.size; ++distance) {
     if (distance == kCrowdedDistance && !index_.is_crowded()) index_.crowded_ = true;
-    if (bucket->spilled.load(std::memory_order_relaxed) >= kMostSpilled) break;
+    const bool is_far = distance >= kLongestDistance ||
+                        bucket->spilled.load(std::memory_order_relaxed) >= kMostSpilled;
+    if (is_far && can_grow) break;
     bucket = table_.after(bucket);
     const std::unique_lock lock(bucket->lock, std::try_to_lock);
     if (!lock || !try_fill(*bucket, content)) continue;
-    for (Bucket* passed = home_; passed != bucket; passed = table_.after(passed)) ++passed->spilled;
+    for (Bucket* passed = home_; passed != bucket; passed = table_.after(passed))
+      passed->count_spilled(1);
     return true;
   }
   return false;
@@ -177,7 +179,7 @@ std::size_t Index::move(std::size_t partition, std::size_t first_bucket, std::ui
   for (const std::uint64_t content : moving_) {
     Bucket* bucket = to.home(content >> kTagShift);
     for (; bucket->slots.back().load(std::memory_order_relaxed) != 0; bucket = to.after(bucket)) {
-      FARHEAP_CHECK(++bucket->spilled != std::numeric_limits<std::uint8_t>::max());
+      bucket->count_spilled(1);
     }
     bucket->slots[static_cast<std::size_t>(std::countr_zero(slots_with(*bucket, 0)))].store(
         content, std::memory_order_release);

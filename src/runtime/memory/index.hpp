@@ -45,10 +45,19 @@ class Index {
   static constexpr std::uint32_t kMinPartitionBuckets = 16;
 
   struct alignas(kCacheLineBytes) Bucket {
+    static constexpr std::uint8_t kCountless = 255;
+    void count_spilled(int change) {
+      std::uint8_t count = spilled.load(std::memory_order_relaxed);
+      while (count != kCountless &&
+             !spilled.compare_exchange_weak(count, static_cast<std::uint8_t>(count + change))) {
+      }
+    }
+
     /// Guards every slot whose hash has its home here, wherever that slot is, and the
     /// filling of this bucket's empty ones.
     SpinLock lock;
-    /// How many entries found this bucket full, and lie beyond it.
+    /// How many entries found this bucket full, and lie beyond it. Once it is `kCountless`, it
+    /// stays so until the partition is moved.
     std::atomic<std::uint8_t> spilled;
     Ghosts ghosts;
     std::array<Slot, kBucketSlots> slots;
@@ -93,7 +102,8 @@ class Index {
       slot.store(0, std::memory_order_release);
       const auto* own = reinterpret_cast<const Bucket*>(  // NOLINT(*-int-to-ptr)
           reinterpret_cast<std::uintptr_t>(&slot) & ~(sizeof(Bucket) - 1));
-      for (Bucket* passed = home_; passed != own; passed = table_.after(passed)) --passed->spilled;
+      for (Bucket* passed = home_; passed != own; passed = table_.after(passed))
+        passed->count_spilled(-1);
     }
     Ghosts& ghosts() const { return home_->ghosts; }
 
