@@ -10,7 +10,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Which limit of earlier far-memory systems must we avoid? | [aifm](aifm.md) |
 | Which one job judges every design? | [main-job](main-job.md) |
 | What makes the benchmark as strict as its claims? | [benchmarks](benchmarks.md) |
-| What is the baseline? | [first-working](first-working.md) |
+| What is the baseline? | [first-working](first-working.md), with [its chart](latency-0.2.svg) |
 | How did the secondary figures change in 0.3? | [remeasuring](remeasuring.md) |
 | What did the fixes of 0.4 cost? | [cost-of-the-fixes](cost-of-the-fixes.md) |
 | Where were newcomers' programs slow? | [ordinary-programs](ordinary-programs.md) |
@@ -76,6 +76,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | May a guard cross a `co_await`? | [travelling-guards](travelling-guards.md) |
 | When is an object freed while write guards keep overlapping? | [frees-among-guards](frees-among-guards.md) |
 | What happens at a fork, a takeover or an exit? | [life-cycle](life-cycle.md) |
+| How does a new process take a heap from a running one? | [handover](handover.md) |
 | What may an owner that is cut off read? | [cut-off-owners](cut-off-owners.md) |
 | How does a root notice a changed type? | [stored-types](stored-types.md) |
 | What about types whose insides cannot be seen? | [seen-or-vouched-for](seen-or-vouched-for.md) |
