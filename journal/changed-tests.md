@@ -415,3 +415,7 @@ Seed `9103599 --disks` failed before the leader's count of rejoined copies chang
 
 A second reader found `Credit.AFullPoolOfLargeShardsHasRoomToRepair` and `Credit.ATinyHeapOnSilentServersLetsItsTenantGrowUnderANewLeader` as strict as their `KnownBug` forms, with the same histories.
 `Backup.OfAHeapThatFilledItsQuotaFitsThatQuota` had halved the quota of the case that it replaced. It has 32 MiB again.
+
+## Takeovers that stand for a crash
+
+`take_over` now asks for a [handover](handover.md) first, so tests and chaos clients that use it as a crash pass `wait_for_owner = 0`. A second reader judged them as strict: with no wait, the open sends the same request as before and asks for no handover, and no assertion changed. No use was missed. Bare sessions, as in the pool's simulator, wait for no time by default, and the upgrade fixtures' writer ends by `_exit` for its crash. The other uses, in `keys_test.cpp` and `forks.cpp`, stand for no crash.
