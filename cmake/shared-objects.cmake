@@ -5,3 +5,6 @@ target_compile_options(farheap PRIVATE -fno-semantic-interposition)
 
 # The library's threads, and its handlers for fork and exit, must outlast a dlclose.
 target_link_options(farheap INTERFACE LINKER:-z,nodelete)
+
+# With link-time optimization, GCC's link never ends. See journal/bugs/lto-link-never-ends.md.
+target_compile_options(farheap PRIVATE -fno-lto)
