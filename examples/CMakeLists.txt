@@ -6,6 +6,8 @@ foreach(source ${examples})
   cmake_path(GET source STEM name)
   add_executable(example-${name} ${source})
   add_dependencies(examples example-${name})
+  # A unity build would include the file, and GCC would then warn of it as of a header.
+  set_target_properties(example-${name} PROPERTIES UNITY_BUILD OFF)
   target_link_libraries(example-${name} PRIVATE farheap::farheap)
   target_compile_options(example-${name} PRIVATE -Wall -Wextra -Wno-missing-field-initializers)
 
