@@ -419,3 +419,8 @@ A second reader found `Credit.AFullPoolOfLargeShardsHasRoomToRepair` and `Credit
 ## Takeovers that stand for a crash
 
 `take_over` now asks for a [handover](handover.md) first, so tests and chaos clients that use it as a crash pass `wait_for_owner = 0`. A second reader judged them as strict: with no wait, the open sends the same request as before and asks for no handover, and no assertion changed. No use was missed. Bare sessions, as in the pool's simulator, wait for no time by default, and the upgrade fixtures' writer ends by `_exit` for its crash. The other uses, in `keys_test.cpp` and `forks.cpp`, stand for no crash.
+
+## Three reverts
+
+A second reader confirmed that none of the twelve tests that 35247a75, e63a39c9 and 0990fb8f removed or renamed is in 499a7529.
+Against that commit their four files have only added lines, so its suite is no weaker.
