@@ -12,3 +12,7 @@ and a heap goes without for a minute after a recall.
 To accept the write unpaid, and keep it out of the stream until credit comes, would let a refusal stop every later flush.
 
 **Test.** `LargeOverdraft.KnownBugIsNotGivenByASmallPoolThatHasRoom`.
+
+**With no fault.** A nearly full pool can give the same error where `PoolFull` is due. The leader says "full" after 300 ms of unbroken refusals, and the write waits only 450 ms.
+In a traced run of the program simulator, one copy's server granted the credit, the leader saw room for 60 ms and began its count again, and the write gave up just before the verdict.
+It happened in 4 of 1,614 runs that fill the pool with no fault, and in 3 of the same runs at 499a7529. No test forces it.
