@@ -101,7 +101,7 @@ class LoopMix final : public PipelineMix {
   }
 };
 
-const ListedMix<LoopMix> kLoop(kMixOnlyByName);
+const ListedMix<LoopMix> kLoop("loop");
 
 }  // namespace
 }  // namespace farheap::sim

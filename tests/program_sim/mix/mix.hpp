@@ -4,6 +4,7 @@
 // `ListedMix`. A mix lasts for one run of the program, and its history for the whole seed.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -104,8 +105,8 @@ class Mix {
   bool is_reserved_ = false;
 };
 
-/// No seed picks this mix by itself, since that would change what every seed picks.
-inline constexpr const char* kMixOnlyByName = "loop";
+/// No seed picks these by itself, since that would change what every seed picks.
+inline constexpr std::array kMixesOnlyByName = {"loop", "insight"};
 
 template <class Kind>
 struct ListedMix {

@@ -1,0 +1,1 @@
+farheap_test(insight_test farheap_test_support)
