@@ -10,7 +10,6 @@
 #include "farheap/group.hpp"
 #include "farheap/hash_map.hpp"
 #include "farheap/heap.hpp"
-#include "farheap/insight.hpp"
 #include "farheap/list.hpp"
 #include "farheap/list_map.hpp"
 #include "farheap/loop.hpp"

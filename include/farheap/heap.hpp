@@ -20,7 +20,6 @@
 #include "farheap/detail/sanitizer_check.hpp"
 #include "farheap/duration.hpp"
 #include "farheap/group.hpp"
-#include "farheap/insight.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/ptr.hpp"
 #include "farheap/runtime.hpp"
@@ -177,9 +176,6 @@ class Heap {
   HeapStats stats() const;
   /// Takes time in proportion to what is resident.
   Residency residency() const;
-  /// The miss ratio at other budgets, each container's memory and misses, and the times of fetches.
-  /// It never waits for the pool, and no access waits for it.
-  Insight insight() const;
 
   /// What typed roots and pointers are built on.
   ObjectSpace root_space(std::string_view name, std::string_view tag);

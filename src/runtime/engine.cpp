@@ -277,7 +277,7 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
 }
 
 std::size_t Engine::evictable_bytes() const {
-  const std::size_t fixed = index_fitter_.bytes() + fetches_.bytes() + models_.bytes() +
+  const std::size_t fixed = index_fitter_.bytes() + fetches_.bytes() +
                             write_back_.allowance_bytes() +
                             static_cast<std::size_t>(store_.log.reserve_bytes(Urgency::kNormal));
   return store_.arena.limit_bytes() - std::min(fixed, store_.arena.limit_bytes());

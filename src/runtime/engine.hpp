@@ -12,7 +12,6 @@
 #include "farheap/runtime.hpp"
 #include "runtime/background.hpp"
 #include "runtime/fetch_pool.hpp"
-#include "runtime/insight/budget_models.hpp"
 #include "runtime/memory/evictor.hpp"
 #include "runtime/memory/growth_brake.hpp"
 #include "runtime/memory/index_fitter.hpp"
@@ -100,7 +99,6 @@ class Engine final : public Backlog, private Job {
   Roster& roster() { return roster_; }
   Store& store() { return store_; }
   FetchPool& fetches() { return fetches_; }
-  BudgetModels& models() { return models_; }
   Background& background() { return background_; }
   bool is_inherited() const { return process_.is_inherited(); }
 
@@ -137,7 +135,6 @@ class Engine final : public Backlog, private Job {
   alignas(kCacheLineBytes) std::atomic<Pressure> eviction_pressure_{0};
   std::atomic<Pressure> sending_pressure_{0};
   alignas(kCacheLineBytes) FetchPool fetches_;
-  BudgetModels models_{store_.arena, limit_.most_bytes()};
   alignas(kCacheLineBytes) std::atomic<std::int64_t> overdrawn_bytes_{0};
   std::atomic<std::size_t> lent_bytes_{0};
   /// When an allocation last found no room with nothing left to save, and when one gave up so.

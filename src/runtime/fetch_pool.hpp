@@ -51,7 +51,6 @@ struct alignas(kCacheLineBytes) Fetch : client::Read {
   Queue queue = Queue::kProbation;
   /// How many earlier fetches of its object were given up because a thread had stopped.
   std::atomic<std::uint8_t> restarts{0};
-  bool is_prefetch = false;
   FetchEnd end;
 };
 static_assert(sizeof(Fetch) == 2 * kCacheLineBytes);

@@ -36,10 +36,6 @@ endforeach()
 add_test(NAME ProgramSimulator.EventLoops COMMAND farheap-program-sim --mix loop --seeds ${seeds})
 set_tests_properties(ProgramSimulator.EventLoops PROPERTIES COST 60)
 
-math(EXPR insight_seeds "${seeds} / 3")
-add_test(NAME ProgramSimulator.Insight
-         COMMAND farheap-program-sim --mix insight --seeds ${insight_seeds})
-
 math(EXPR disk_seeds "${seeds} / 4")
 add_test(NAME ProgramSimulator.Disks COMMAND farheap-program-sim --disks --seeds ${disk_seeds})
 add_test(NAME ProgramSimulator.Handovers

@@ -21,7 +21,6 @@
 #include "runtime/heap/journal_credit.hpp"
 #include "runtime/heap/space_table.hpp"
 #include "runtime/heap/written_shards.hpp"
-#include "runtime/insight/heap_meters.hpp"
 #include "runtime/interface/lost_shards.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
@@ -166,7 +165,6 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   }
   Engine& engine() const { return *engine_; }
   const ShardDeal& deal() const { return deal_; }
-  HeapMeters& meters() { return meters_; }
   Fetcher& fetcher() { return fetcher_; }
   Outbox& outbox() { return outbox_; }
   Barrier& barrier() { return barrier_; }
@@ -210,7 +208,6 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   const std::string name_;
   const Duration timeout_;
   ShardDeal deal_{engine_->roster().partitions()};
-  HeapMeters meters_{engine_->store().arena};
   Fetcher fetcher_;
   LostShards lost_shards_;
   std::shared_ptr<client::HeapSession> session_;

@@ -373,7 +373,6 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
     fetch->container = space.id();
     fetch->hash = objects[i].hash;
     fetch->started = now;
-    fetch->is_prefetch = objects[i].is_ahead || objects[i].is_neighbour || objects[i].was_hot;
     assign_key(fetch->key, objects[i].key);
     fetch->space = &space;
     fetch->most_bytes =

@@ -39,8 +39,6 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     bool is_neighbour = false;
     /// The heap's last owner had it resident, so it skips probation. It goes for the whole call.
     bool was_hot = false;
-    /// No access needs it yet.
-    bool is_ahead = false;
   };
 
   Fetcher(CoreHeap& heap, Engine& engine);

@@ -90,10 +90,6 @@ void Fetcher::deliver(std::span<const Arrival> arrivals, Instant now) {
     value.copy(entry != nullptr ? entry->value_data() : fetch->tray, value.size());
   }
   const PinTable& pins = Scheduler::pins();
-  HeapMeters::Arrivals times(heap_.meters(), pins.thread().thread_number());
-  for (const Arrival& each : arrivals)
-    times.add(now - each.fetch->started, each.fetch->is_prefetch);
-  times.end_run();
   for (auto next = arrivals.begin(); next != arrivals.end();) {
     CoreSpace* const space = next->fetch->space;
     Counters& counters = space->counters(pins);

@@ -23,8 +23,6 @@ using runtime::Scheduler;
 // Loading objects all at once would stall on the processor's queue of misses, and leave hot ones
 // time to be taken back by other cores. So a visit loads the one that comes this much later.
 constexpr std::size_t kKeysLoadedAhead = 7;
-// No visits follow it.
-constexpr std::size_t kKeysLoadedByPrefetch = KeyBatch::kMostKeys;
 
 constexpr std::uint64_t first_bits(std::size_t count) {
   return count >= KeyBatch::kMostKeys ? ~std::uint64_t{0} : (std::uint64_t{1} << count) - 1;
@@ -44,7 +42,7 @@ std::uint64_t runtime::CoreSpace::prefetch(std::span<const std::string_view> key
     KeyBatch batch;
     const std::size_t count = std::min(keys.size() - at, KeyBatch::kMostKeys);
     batch.space_ = this;
-    batch.find_or_fetch(keys.subspan(at, count), access, most_bytes, kKeysLoadedByPrefetch);
+    batch.find_or_fetch(keys.subspan(at, count), access, most_bytes, count);
     if (at == 0) first_remote = batch.remote_;
   }
   return first_remote;
@@ -109,10 +107,7 @@ void KeyBatch::look_up(const ObjectSpace& space, std::span<const std::string_vie
     }
     remote_ |= std::uint64_t{1} << i;
     if (slot == nullptr && keys[i].size() <= kMaxKeyBytes)
-      missing.push_back({.key = keys[i],
-                         .hash = hashes[i],
-                         .most_bytes = most_bytes,
-                         .is_ahead = loaded_keys == kKeysLoadedByPrefetch});
+      missing.push_back({keys[i], hashes[i], most_bytes});
   }
   if (!missing.empty()) space_->heap().fetcher().prefetch(*space_, missing, access);
 }

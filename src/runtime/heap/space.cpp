@@ -339,11 +339,6 @@ void CoreSpace::refuse_calls_in_child() {
   if (attachment_) attachment_->refuse_calls();
 }
 
-[[gnu::noinline]] void CoreSpace::play_sample(std::uint64_t hash, std::size_t entry_bytes,
-                                              Touch touch) noexcept {
-  engine_.models().play(hash, entry_bytes, touch, heap_.meters().modelled_misses());
-}
-
 ContainerStats CoreSpace::stats() const {
   ContainerStats stats{.name = name_, .write_backs = counters_.sum(&Counters::write_backs)};
   stats.accesses = counters_.sum(&Counters::accesses);

@@ -63,7 +63,6 @@ WritePin CoreSpace::overwrite(std::string_view key, std::optional<std::string_vi
     WritePin pin;
     if (pinned.pin != kMissing) {
       pin = make_write_pin(pins, pinned);
-      sample(lookup.hash, *pinned.entry, Touch::kStore);
       const bool moves =
           value ? must_move(pins, *pinned.entry) : pins.has_readers_of(*pinned.entry);
       if (moves && !move_or_let_go(pin)) continue;
@@ -106,7 +105,6 @@ WritePin CoreSpace::put(Headroom& headroom, std::string_view value) {
   count_access(pins);
   if (const Pinned pinned = pin_resident(pins, lookup, false); pinned.pin != kMissing) {
     WritePin pin = make_write_pin(pins, pinned);
-    sample(lookup.hash, *pinned.entry, Touch::kStore);
     if (!must_move(pins, *pinned.entry) && try_resize(pin, headroom, value)) return pin;
   } else if (WritePin pin = insert_blind(pins, lookup, value, Queue::kProbation, &headroom);
              pin.is_held()) {
@@ -179,7 +177,6 @@ WritePin CoreSpace::insert_blind(PinTable& pins, const Lookup& lookup,
   std::move(give_up).Cancel();
   count_references(1);
   if (value) count_new_object(pins, {&entry, lookup.hash});
-  if (value) sample(lookup.hash, entry, Touch::kStore);
   heap_.expect_credit_back();
   WritePin pin = make_write_pin(pins, {&entry, held});
   pin.mark_changed();
@@ -262,10 +259,8 @@ std::optional<WritePin> CoreSpace::write_if_local(std::string_view key, Access a
   check_open();
   PinTable& pins = Scheduler::pins();
   if (pins.group() != nullptr) return std::nullopt;
-  const Lookup lookup{key, hash(key), access == Access::kNormal, true};
-  const Pinned pinned = pin_resident(pins, lookup, true);
+  const Pinned pinned = pin_resident(pins, {key, hash(key), access == Access::kNormal, true}, true);
   if (pinned.pin == kMissing) return std::nullopt;
-  sample(lookup.hash, *pinned.entry, Touch::kStore);
   count_access(pins);
   counters(pins).count_write();
   WritePin pin = make_write_pin(pins, pinned);
@@ -279,7 +274,6 @@ void CoreSpace::move_to(WritePin& pin, Entry& fresh, std::uint64_t hash) {
   fresh.set_space(old.space());  // A drop may have come between their allocations.
   store_.supersede(old, fresh, hash, pin.table_->has_readers_of(old));
   pin.table_->move_write(pin.slot_, fresh);
-  sample(hash, fresh, Touch::kResize);
   pin.bytes_ = {fresh.value_data(), pin.exists_ ? fresh.value_bytes() : 0};
 }
 
@@ -379,7 +373,6 @@ void CoreSpace::erase(WritePin& pin) {
   }
   store_.log.note_waste(entry, entry.bytes());
   entry.resize_in_place(0);
-  sample(hash(entry.key()), entry, Touch::kErase);
   counters(*pin.table_).objects_removed.add_one(entry.space(), index_);
   heap_.expect_credit_back();
   entry.change_locked(State::kAbsent, State::kCharged | State::kUses | State::kBorrowed);

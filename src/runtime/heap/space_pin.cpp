@@ -92,21 +92,15 @@ WritePin CoreSpace::make_write_pin(PinTable& pins, Pinned pinned) {
   return pin;
 }
 
-// It normally finds no key that is sampled, so the usual paths have nothing to tell the models.
-template <bool kFindsSampled = false, class Key>
+template <class Key>
 [[gnu::always_inline]] static inline Entry* protect_likely(const CoreSpace& space,
                                                            const Index& index, const Key& key,
                                                            HazardSlot& hazard) {
   if (FoundKey& found = FoundKey::of_this_thread; found.space == &space) {
     found.space = nullptr;
-    if (!kFindsSampled && space.is_sampled(Index::tag_in(found.content))) [[unlikely]]
-      return nullptr;
     if (Entry* entry = index.protect_again(*found.slot, found.content, hazard)) return entry;
   }
-  const std::uint64_t hash = space.hash(key_bytes(key));
-  if (!kFindsSampled && space.is_sampled(hash)) [[unlikely]]
-    return nullptr;
-  return index.protect_likely(hash, hazard);
+  return index.protect_likely(space.hash(key_bytes(key)), hazard);
 }
 
 // The usual case of a write. Any other comes back as busy.
@@ -124,7 +118,7 @@ template <bool kFindsSampled = false, class Key>
 }
 
 // The usual cases of a read, with nothing that has to be kept across a call.
-template <bool kIsSampled, class Key>
+template <class Key>
 [[gnu::always_inline]] inline ReadPin CoreSpace::read_any(Key key, Access access) {
   auto* pins = static_cast<PinTable*>(running_caller);
   if (pins == nullptr || !is_open() || watch_.is_on()) [[unlikely]]
@@ -132,25 +126,17 @@ template <bool kIsSampled, class Key>
   HazardSlot* hazard = pins->free_slot();
   if (hazard == nullptr) [[unlikely]]
     return read_surely(key, access);
-  Entry* entry = protect_likely<kIsSampled>(*this, store_.index, key, *hazard);
+  Entry* entry = protect_likely(*this, store_.index, key, *hazard);
   if (entry == nullptr || !entry->is(index(), key_bytes(key))) [[unlikely]] {
     hazard->store(nullptr, std::memory_order_release);
-    return kIsSampled ? read_surely(key, access) : read_unfound(key, access);
+    return read_surely(key, access);
   }
-  if constexpr (kIsSampled)
-    sample(hash(key_bytes(key)), *entry, use_or_once(access == Access::kNormal));
   const std::uint32_t state = entry->state.load();
   if (!pins->try_read_biased(state, *hazard)) return read_counted(key, access, *entry, *hazard);
   count_access(*pins);
   if ((state & State::kAbsent) == 0) return make_biased_pin(*entry, key_bytes(key).size(), *hazard);
   hazard->store(nullptr, std::memory_order_release);
   return {};
-}
-
-// A sampled key may be popular, so its readers too must be able to write nothing.
-template <class Key>
-[[gnu::flatten, gnu::noinline]] ReadPin CoreSpace::read_unfound(Key key, Access access) {
-  return is_sampled(hash(key_bytes(key))) ? read_any<true>(key, access) : read_surely(key, access);
 }
 
 template <class Key>
@@ -234,10 +220,8 @@ std::optional<ReadPin> CoreSpace::read_if_resident(std::string_view key) {
   PinTable& pins = Scheduler::pins();
   Pinned pinned{};
   pinned.pin = try_write_likely(*this, store_.index, pins, key, Access::kNormal, pinned.entry);
-  if (pinned.pin >= kMissing) [[unlikely]] {
-    const Lookup lookup{key, hash(key), true, true};
-    pinned = sampled(lookup, try_pin_soon(pins, lookup));
-  }
+  if (pinned.pin >= kMissing) [[unlikely]]
+    pinned = try_pin_soon(pins, {key, hash(key), true, true});
   if (pinned.pin >= kMissing) return {};
   count_access(pins);
   counters(pins).count_write();
@@ -254,7 +238,7 @@ std::optional<ReadPin> CoreSpace::try_read(std::string_view key) {
   if (pinned.pin == PinTable::kOwnWrite) pinned = pin_snapshot(pins, lookup, *pinned.entry);
   if (pinned.pin >= kMissing) return std::nullopt;
   count_access(pins);
-  return make_read_pin(pins, sampled(lookup, pinned));
+  return make_read_pin(pins, pinned);
 }
 
 [[gnu::always_inline]] inline CoreSpace::Pinned CoreSpace::try_pin_soon(PinTable& pins,
@@ -386,7 +370,7 @@ CoreSpace::Pinned CoreSpace::pin_snapshot(PinTable& pins, const Lookup& lookup, 
                                                            Access access) {
   check_sizes(lookup.key, 0);
   Pinned pinned = pin_resident(pins, lookup, false);
-  if (pinned.pin != kMissing) return sampled(lookup, pinned);
+  if (pinned.pin != kMissing) return pinned;
   AwaitedKeys::Count& waiters = store_.awaited.count_of(lookup.hash, pins.thread().thread_number());
   ++waiters;
   const absl::Cleanup stop_waiting = [&] { --waiters; };
@@ -404,7 +388,7 @@ CoreSpace::Pinned CoreSpace::pin_snapshot(PinTable& pins, const Lookup& lookup, 
     if (engine_.paces_writes()) pace(0);
   }
   if (is_watched) ObjectWatch::end_miss();
-  return sampled(lookup, pinned);
+  return pinned;
 }
 
 bool CoreSpace::is_local(std::string_view key) {

@@ -303,7 +303,6 @@ std::size_t Errands::sort_out() {
 [[gnu::always_inline]] inline VisitStage Errands::visit(Errand& errand, Entry& entry) {
   if (entry.has(State::kBorrowed) && errand.writes) return VisitStage::kReturned;
   space_.count_access(*pins_);
-  space_.sample(errand.hash, entry, Touch::kUse);
   if (entry.has(State::kAbsent)) return VisitStage::kAbsent;
   try {
     call_visitor(calls_, circle_.visitor_of(errand.from), entry.key(),
@@ -364,9 +363,6 @@ void Errands::want(Errand& errand) {
 [[gnu::always_inline]] inline bool Errands::try_read_tray(Errand& errand, Fetch& fetch) {
   if (!passing_.try_begin_reading(fetch)) return false;
   space_.count_access(*pins_);
-  if (space_.is_sampled(errand.hash)) [[unlikely]]
-    space_.play_sample(errand.hash, Entry::bytes_for(fetch.key.size(), fetch.tray_bytes),
-                       Touch::kUse);
   VisitStage stage = VisitStage::kVisited;
   try {
     call_visitor(calls_, circle_.visitor_of(errand.from), fetch.key, {fetch.tray, fetch.tray_bytes},

@@ -101,7 +101,7 @@ class LoopMix final : public PipelineMix {
   }
 };
 
-const ListedMix<LoopMix> kLoop("loop");
+const ListedMix<LoopMix> kLoop(kMixOnlyByName);
 
 }  // namespace
 }  // namespace farheap::sim

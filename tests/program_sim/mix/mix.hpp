@@ -4,7 +4,6 @@
 // `ListedMix`. A mix lasts for one run of the program, and its history for the whole seed.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -105,8 +104,8 @@ class Mix {
   bool is_reserved_ = false;
 };
 
-/// No seed picks these by itself, since that would change what every seed picks.
-inline constexpr std::array kMixesOnlyByName = {"loop", "insight"};
+/// No seed picks this mix by itself, since that would change what every seed picks.
+inline constexpr const char* kMixOnlyByName = "loop";
 
 template <class Kind>
 struct ListedMix {

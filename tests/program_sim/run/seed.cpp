@@ -38,7 +38,7 @@ Plan choose_plan(World& world, const char* only_mix) {
   if (plan.fault_odds == 0) plan.options.timeout = 30s;
   const auto names = std::views::keys(Mix::makers());
   std::vector<std::string> all(names.begin(), names.end());
-  for (const char* name : kMixesOnlyByName) std::erase(all, name);
+  std::erase(all, kMixOnlyByName);
   std::set<std::string> chosen;
   for (int left = plan.races ? 1 : world.pick<int>({1, 1, 2, 4}); left != 0; --left)
     chosen.insert(world.pick(all));

@@ -1,13 +1,11 @@
 // `farheap-bench miss-ratio`: the product's misses on a real pool, beside S3-FIFO's on the same
 // accesses in the same order.
 #include <absl/strings/str_split.h>
-#include <fmt/format.h>
 #include <algorithm>
 #include <span>
 
 #include "farheap/hash_map.hpp"
 #include "farheap/heap.hpp"
-#include "farheap/insight.hpp"
 #include "harness/rig.hpp"
 #include "job/checker.hpp"
 #include "job/traffic.hpp"
@@ -94,16 +92,15 @@ Report compare(const Workload& workload, std::uint64_t budget_bytes) {
   Player player(workload, budget_bytes);
   const Steps counted = Steps(workload.steps).subspan(workload.first_counted);
   player.play(Steps(workload.steps).first(workload.first_counted));
-  const Insight before = player.heap().insight();
+  const std::uint64_t misses_before = player.heap().stats().total.misses;
   std::uint64_t resident_bytes = 0;
   for (std::size_t sample = 0; sample < kSamples; ++sample) {
     const std::size_t begin = counted.size() * sample / kSamples;
     player.play(counted.subspan(begin, (counted.size() * (sample + 1) / kSamples) - begin));
     resident_bytes += player.heap().residency().value_bytes / kSamples;
   }
-  const Insight insight = player.heap().insight().since(before);
-  const double ratio =
-      static_cast<double>(insight.total.misses) / static_cast<double>(counted.size());
+  const double ratio = static_cast<double>(player.heap().stats().total.misses - misses_before) /
+                       static_cast<double>(counted.size());
   player.heap().destroy();
 
   const double reference = reference_miss_ratio(workload, resident_bytes);
@@ -116,8 +113,6 @@ Report compare(const Workload& workload, std::uint64_t budget_bytes) {
       .set("resident_share",
            static_cast<double>(resident_bytes) / static_cast<double>(budget_bytes))
       .set("wrong", player.wrong());
-  for (const CurvePoint& point : insight.miss_ratio_curve())
-    report.set(fmt::format("expected_at_{}x", point.factor), point.miss_ratio);
   note(report.json());
   return report;
 }

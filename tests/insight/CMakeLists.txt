@@ -1,1 +1,0 @@
-farheap_test(insight_test farheap_test_support)
