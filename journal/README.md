@@ -31,6 +31,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How does an event loop sleep, and what does a deadline do? | [event-loops](event-loops.md) |
 | Who evicts when every core is busy? | [partitioned-memory](partitioned-memory.md) |
 | How cheap can an object that is wanted once be? | [one-hit-objects](one-hit-objects.md) |
+| What would another budget do? | [insight](insight.md) |
 | Who does background work, and what makes a query late? | [upkeep](upkeep.md) |
 
 ## Misses
