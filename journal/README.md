@@ -11,7 +11,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Which one job judges every design? | [main-job](main-job.md) |
 | What makes the benchmark as strict as its claims? | [benchmarks](benchmarks.md) |
 | What is the baseline? | [first-working](first-working.md), with [its chart](latency-0.2.svg) |
-| How did the secondary figures change in 0.3? | [remeasuring](remeasuring.md) |
+| How did the secondary figures change in 0.3, and the main job's during 0.5? | [remeasuring](remeasuring.md) |
 | What did the fixes of 0.4 cost? | [cost-of-the-fixes](cost-of-the-fixes.md) |
 | Where were newcomers' programs slow? | [ordinary-programs](ordinary-programs.md) |
 | What breaks at billions of objects? | [real-size](real-size.md) |
