@@ -29,14 +29,6 @@ class DatedLock {
       is_stuck(now) ? void(sched_yield()) : cpu_relax();
     }
   }
-  /// Waits for a holder, unless it seems to have stopped.
-  bool lock_unless_stuck(Instant now) {
-    for (; !try_lock(now); now = Clock::now()) {
-      if (is_stuck(now)) return false;
-      cpu_relax();
-    }
-    return true;
-  }
   /// For the holder, as it begins another piece of work.
   void renew(Instant now) { taken_at_.store(now, std::memory_order_relaxed); }
   void unlock() { taken_at_.store(kFree, std::memory_order_release); }

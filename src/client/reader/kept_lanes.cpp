@@ -41,19 +41,18 @@ constexpr Duration kReliefTime = 60us;
 
 }  // namespace
 
-Polled KeptLanes::try_serve(Kept& lane, Instant now, Pace pace, Role role) {
+Polled KeptLanes::try_serve(Kept& lane, Instant now, Pace pace) {
   if (const Instant due = lane.links.next_due(now, pace); due > now) return {.again_at = due};
-  DatedLock& seat = role == Role::kKeeper && lane.seat.is_held() ? lane.keepers_seat : lane.seat;
-  if (seat.is_held()) return {};
+  if (lane.serving.is_held()) return {};
   lane.links.expect_poll();
-  if (!seat.try_lock(now)) return {};
-  const std::lock_guard lock(seat, std::adopt_lock);
+  if (!lane.serving.try_lock(now)) return {};
+  const std::lock_guard lock(lane.serving, std::adopt_lock);
   return lane.links.poll(now, pace);
 }
 
 Polled KeptLanes::serve_in_turn(Kept& lane, Instant now, Pace pace) {
   const bool is_relieved = pace.is_busy && now < lane.relieved_at.load(kHint) + kReliefTime;
-  return is_relieved ? Polled{} : try_serve(lane, now, pace, Role::kKeeper);
+  return is_relieved ? Polled{} : try_serve(lane, now, pace);
 }
 
 void KeptLanes::pulse(LaneIndex own, LaneIndex shared, Instant now, bool is_busy) {

@@ -1,9 +1,8 @@
 // The lanes of the threads that take turns, and who serves one whose keeper is away.
 //
 // A keeper's lane carries the reads of its partitions, so they fill one request, and the socket,
-// the cipher and the fetched objects stay in one cache. A lane has two seats, so that one keeper
-// can send while its partner takes in a reply. No thread waits for a seat. Everything else here is
-// a hint, so races are harmless.
+// the cipher and the fetched objects stay in one cache. One thread at a time serves a lane, and no
+// other waits for it. Everything else here is a hint, so races are harmless.
 #pragma once
 
 #include <array>
@@ -52,14 +51,10 @@ class KeptLanes {
   bool relieve(Instant now);
 
   bool has_work() const;
-  bool is_held_up(LaneIndex lane, Instant now) const {
-    return at(lane).seat.is_stuck(now) || at(lane).keepers_seat.is_stuck(now);
-  }
+  bool is_held_up(LaneIndex lane, Instant now) const { return at(lane).serving.is_stuck(now); }
   Duration shortest_round_trip() const;
 
  private:
-  enum class Role : std::uint8_t { kKeeper, kGuest };
-
   struct Kept {
     /// Other keepers read this line.
     alignas(kCacheLineBytes) std::atomic<Instant> pulse{};
@@ -68,9 +63,7 @@ class KeptLanes {
     alignas(kCacheLineBytes) Lane links;
     std::atomic<Instant> relieved_at{};
 
-    alignas(kCacheLineBytes) DatedLock seat;
-    /// For a keeper that finds the other one taken.
-    DatedLock keepers_seat;
+    alignas(kCacheLineBytes) DatedLock serving;
     alignas(kCacheLineBytes) std::atomic<Instant> last_turn{};
     /// The mean length of the turn that is under way at a random moment.
     std::atomic<Duration> mean_turn{};
@@ -88,7 +81,7 @@ class KeptLanes {
   const Kept& at(std::size_t lane) const { return lanes_[lane - kFirstKeptLane]; }
   static Polled serve_in_turn(Kept& lane, Instant now, Pace pace);
   void pulse(LaneIndex own, LaneIndex shared, Instant now, bool is_busy);
-  static Polled try_serve(Kept& lane, Instant now, Pace pace, Role role = Role::kGuest);
+  static Polled try_serve(Kept& lane, Instant now, Pace pace);
 
   std::atomic<std::uint64_t> used_{0};
   BusyCores busy_cores_;

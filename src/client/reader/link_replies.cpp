@@ -73,12 +73,7 @@ void Link::on_no_answer(Read& read, ReadStatus status, std::size_t large_bytes) 
 // Returns the request's reads, or none if it is not known.
 std::span<Read*> Link::settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes,
                                       Instant now, std::span<Read*> room) {
-  // A keeper does not wait for a partner that has stopped. The reply counts as lost.
-  if (!is_kept(lane_)) {
-    lock_.lock(now);
-  } else if (!lock_.lock_unless_stuck(now)) {
-    return {};
-  }
+  lock_.lock(now);
   const std::lock_guard lock(lock_, std::adopt_lock);
   ++stats_.replies;
   stats_.bytes_received += bytes;
