@@ -46,4 +46,4 @@ In the worst spell, over half of all queries were late for 0.6 s. Steering did n
 **A wrong guess,** once more, was that smaller slices of writes would help.
 
 The first variant is the one clear gain, but it is not safe as it was timed. A thread that stops with a link's lock would hold up a partner in `settle_request`, and one that stops without the lane's lock
-would not mark the lane as held up. It needs a second dated lock on the lane, and a receiver that gives a reply up when the link's lock is stuck. That form has not been tested.
+would not mark the lane as held up. It needs a second dated lock on the lane, and a receiver that gives a reply up when the link's lock is stuck. That form is in 4396345f, and the next commit takes it out, untested and untimed. By reading, it can discard a good reply, or hedge one that has arrived.
