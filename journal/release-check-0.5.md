@@ -1,0 +1,39 @@
+# The release check of 0.5
+
+`farheap-chaos` does not record the calls that 0.5 adds. So a model that wrote none of the code listed the promises,
+wrote a recording client and an offline checker of its own, and ran them beside the existing checks. The final commit is ceb9b453.
+
+## Promises
+
+They come from [Promises](../docs/promises.md), [Failures](../docs/reference/failures.md), [Handover](../docs/reference/handover.md),
+[Services](../docs/guides/services.md), [Pipelines](../docs/guides/pipelines.md) and [Clones](../docs/operating/clones.md).
+
+| Promise | What the record must show |
+|---|---|
+| P1: losing a server loses nothing saved | No `DataLost`, absent key or torn value. `farheap verify` passes at the end. |
+| P2: the latest write is read | A call sees every write that ended before it began, and no two updates replace one version. |
+| P3: a flush survives a crash, awaited or not | The next owner's value descends from each write that ended before a completed flush began. |
+| A restart is never older than a fetch | It also descends from the value that the last owner found. |
+| A visit or a change runs exactly once, or never | No version is skipped. Nothing that expired, failed or threw `HandedOver` is ever seen. |
+| A handover or a close saves every write that returned | As for a flush after the last write |
+| A replaced owner saves nothing | Each owner finds one starting value for a key. |
+| `flush_interval` limits the loss | With 200 ms on a healthy pool, a kill loses nothing older than 2 s. |
+| A group is whole | Transfers sum to zero in each clone, and at the end. |
+| A clone is a restart at one instant | It has all that was flushed before the call, and nothing begun after it. |
+| P4, P5, other containers, pointers, forks and exits | Left to `farheap-chaos` and the bug cases |
+
+## Method
+
+An owner with an 8 MiB budget works on 46,000 unevenly chosen keys with values of 512 B. Two threads have pipelines, two have event loops with deadlines from 5 µs to 2 s,
+one makes plain calls and groups, and one flushes. Each write has a unique ID, and each call is noted in a mapped file before it starts and when it ends.
+
+The pool has four servers, two coordinators and etcd. Each step pairs a fault of the pool with one of the owner, and then waits for health.
+Nodes are killed and restarted, paused or cut off, or links lose packets. With disks, two servers or all nodes are also killed at once.
+The owner is killed, paused, cut off, cloned, asked for a handover or taken over, or one side of a handover is killed.
+
+As a planted loss, the client confirmed awaited flushes without making them. The checker found 8,558 violations in 8 s.
+
+## Results
+
+On 72091591, which differs only in two build settings, `tests/upgrade/run` passed for all four releases and their examples.
+Nothing else has finished yet.
