@@ -36,4 +36,25 @@ As a planted loss, the client confirmed awaited flushes without making them. The
 ## Results
 
 On 72091591, which differs only in two build settings, `tests/upgrade/run` passed for all four releases and their examples.
-Nothing else has finished yet.
+The rest is of ceb9b453.
+
+| Run | Faults | Calls | Violations |
+|---|---|---|---|
+| The new calls with no disks, for 80 s | 19 steps | 2.0 M | None |
+| The same with disks | 17 steps | 2.0 M | None |
+| `farheap-chaos` | 51 | 5.0 M | None |
+| `farheap-chaos --disk` | 50 | 5.8 M | None |
+
+The first try of both recorded runs had no wrong answer, but stopped early. The script had killed the only etcd, and then waited for an open, which gave the documented `Unavailable`.
+A second model made it restart etcd after 1 s, and ran the same seeds again, for 80 s in place of 150. Its kills keep the page cache, so only chaos tested power loss.
+
+Of 146 scripts for earlier bugs, 135 hold as they are, and two more once their enumerations are declared. One long one had not ended. These are the other eight:
+
+| Cases | Result |
+|---|---|
+| Two with programs of 0.2 | Refused, as intended |
+| A key with unnamed bit-fields; `=` on an element with owning fields | Refused, as intended. The adapted copies were refused too, so the right forms were not checked. |
+| ThreadSanitizer on an ordinary build | A clear `#error` |
+| A rack lost from a pool that is 84% full | The load now gets `PoolFull` before that, so the fault was not reached. |
+| `-fno-rtti` | The headers still do not compile. |
+| Exporting a heap with a lost shard | Still a [known issue](../docs/known-issues.md) |
