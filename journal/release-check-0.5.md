@@ -48,7 +48,7 @@ The rest is of ceb9b453.
 The first try of both recorded runs had no wrong answer, but stopped early. The script had killed the only etcd, and then waited for an open, which gave the documented `Unavailable`.
 A second model made it restart etcd after 1 s, and ran the same seeds again, for 80 s in place of 150. Its kills keep the page cache, so only chaos tested power loss.
 
-Of 146 scripts for earlier bugs, 135 hold as they are, and two more once their enumerations are declared. One long one had not ended. These are the other eight:
+Of 146 scripts for earlier bugs, 136 hold as they are, and two more once their enumerations are declared. These are the other eight:
 
 | Cases | Result |
 |---|---|
