@@ -31,30 +31,41 @@ The pool has four servers, two coordinators and etcd. Each step pairs a fault of
 Nodes are killed and restarted, paused or cut off, or links lose packets. With disks, two servers or all nodes are also killed at once.
 The owner is killed, paused, cut off, cloned, asked for a handover or taken over, or one side of a handover is killed.
 
-As a planted loss, the client confirmed awaited flushes without making them. The checker found 8,558 violations in 8 s.
+As a planted loss, the client confirmed awaited flushes without making them. The checker found 8,558 violations in 8 s. It also found one stale read and one expired write that ran, each edited into a record.
 
 ## Results
 
-On 72091591, which differs only in two build settings, `tests/upgrade/run` passed for all four releases and their examples.
-The rest is of ceb9b453.
+All are from ceb9b453, built with GCC 12. None showed a loss or a wrong answer.
 
-| Run | Faults | Calls | Violations |
-|---|---|---|---|
-| The new calls with no disks, for 80 s | 19 steps | 2.0 M | None |
-| The same with disks | 17 steps | 2.0 M | None |
-| `farheap-chaos` | 51 | 5.0 M | None |
-| `farheap-chaos --disk` | 50 | 5.8 M | None |
+| Check | What ran | Result |
+|---|---|---|
+| Recorded, no disks, seed 90911, 150 s | 3.4 M calls, 34 steps, 11 handovers, 6 clones, 412 awaited flushes, 368,947 expiries | No violation |
+| Recorded, disks, seed 90912, 150 s | 3.3 M calls, 30 steps, 11 handovers, 4 clones, 272 awaited flushes, 338,159 expiries | No violation |
+| `farheap-chaos --seed 90913 --seconds 180` | 5.0 M calls and 51 faults. The longest miss took 869 ms. | No violation |
+| `farheap-chaos --seed 90914 --seconds 180 --disk` | 5.8 M calls and 50 faults. The longest miss took 481 ms. | No violation |
+| `tests/upgrade/run` | The pools and examples of 0.1 to 0.4 | Passed |
+| The 146 cases that reproduce earlier bugs | Against an installed copy | 136 hold as written, and the other ten are below. |
 
-The first try of both recorded runs had no wrong answer, but stopped early. The script had killed the only etcd, and then waited for an open, which gave the documented `Unavailable`.
-A second model made it restart etcd after 1 s, and ran the same seeds again, for 80 s in place of 150. Its kills keep the page cache, so only chaos tested power loss.
+**The first two recorded runs failed, by a mistake in the driver.** It killed the only etcd member, and waited for a heap to open before restarting it.
+No heap opens without etcd, so each open threw `Unavailable`, as promised. Their 1.3 M calls showed nothing else. The driver now restarts etcd after 3 s,
+and ran once more with the same seeds, load and checker, but on 32 idle cores instead of 6 busy ones. That change has had no second reader.
+Three of the 136 cases also ran twice, since `nft` was not installed the first time.
 
-Of 146 scripts for earlier bugs, 136 hold as they are, and two more once their enumerations are declared. These are the other eight:
-
-| Cases | Result |
+| Case that does not hold as written | Why |
 |---|---|
-| Two with programs of 0.2 | Refused, as intended |
-| A key with unnamed bit-fields; `=` on an element with owning fields | Refused, as intended. The adapted copies were refused too, so the right forms were not checked. |
-| ThreadSanitizer on an ordinary build | A clear `#error` |
-| A rack lost from a pool that is 84% full | The load now gets `PoolFull` before that, so the fault was not reached. |
-| `-fno-rtti` | The headers still do not compile. |
-| Exporting a heap with a lost shard | Still a [known issue](../docs/known-issues.md) |
+| `export-refuses-heap-with-a-lost-shard` | It is an open [known issue](../docs/known-issues.md). |
+| `enum-alias-hides-a-moved-enumerator`, `moved-enumerator-passes-after-a-rollback` | They no longer compile. With `FARHEAP_ENUM` they hold. |
+| `equal-keys-with-unnamed-bit-fields-differ` | The same, with `FARHEAP_EXACT_EQUALITY` and `AsBytes`. |
+| `pop-loses-concurrent-update` | `=` on an element with owning fields now throws `UsageError`. With `store()` it holds. |
+| `rack-loss-stops-saving` | The pool keeps room for a rack, so the load gets `PoolFull`. Loaded up to that, it holds. |
+| `headers-need-rtti`, `thread-sanitizer-reports-races-in-library` | The headers refuse those flags with an `#error` that says what to do. |
+| Both `old-release-*` cases | The pool refuses programs of 0.2, [by design](old-releases.md). |
+
+## Not checked
+
+- Pipelines, loops, handovers and clones in a power cut that drops unsynced writes. The driver only kills processes, and chaos cuts power under the older calls.
+- The same calls in a full pool, with corrupt copies or old disks, or at full speed: the client made about 22,000 calls a second.
+- How promptly deadlines end operations, and P5's bounds for the new calls.
+- `flush_interval` apart from background saving, which may by itself have met the 2 s.
+- The Debian package, installing from a git URL, and `make demo` and `make test` in a fresh clone.
+- More than one machine, or more than one seed of each kind. The client and the checker are not in the repository.
