@@ -114,6 +114,8 @@ ItemRange ChunkedSequence::take_snapshot() {
       unwrap(space()).heap().note_lost_write();
     }
   }
+  // The next push and the next pop take the slow way, where they can be held up.
+  stage_limit_ = 0;
   has_noted_removal_ = false;
   return intact_since_snapshot_ = {begin(), std::max(begin(), stored_end())};
 }
