@@ -3,6 +3,8 @@
 #include <numeric>
 
 #include "faults/fault_test.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/heap/core_space.hpp"
 
 namespace farheap::faults {
 namespace {
@@ -56,6 +58,20 @@ TEST_F(SharedRuntime, AHeapWhosePoolIsDownLeavesFetchesForTheOthers) {
   EXPECT_EQ(well_->tally(kKeys), all(kKeys, 1));
   stage().heal();
   EXPECT_EQ(stuck_->tally(kManyKeys), all(kManyKeys, 1));
+}
+
+TEST_F(SharedRuntime, AMissDoesNotJoinAStuckFetchWhoseHashLooksAlike) {
+  const auto map = well_heap_->root<HashMap<std::string, int>>("empty");
+  pause_the_pool();
+  std::vector<std::uint32_t> keys(kManyKeys.size());
+  std::iota(keys.begin(), keys.end(), 0);
+  stuck_->map().prefetch(keys);
+
+  const runtime::CoreSpace& space = runtime::core_of(map.space());
+  const runtime::Index& index = space.heap().engine().store().index;
+  std::uint64_t number = 0;
+  while (!runtime::Index::is_fetch(index.peek(space.hash(std::to_string(number))))) ++number;
+  EXPECT_EQ(map.get(std::to_string(number)), std::nullopt);
 }
 
 TEST_F(SharedRuntime, AHeapWhosePoolIsDownLeavesWriteBackRoomForTheOthers) {

@@ -186,7 +186,9 @@ void Fetcher::await(CoreSpace& space, std::string_view key, std::uint64_t hash, 
   const Instant deadline = std::min(patience->next_look(), latest);
   const std::uint64_t failures_before = failure_serial_.load();
 
-  std::uint64_t content = store_.index.peek(hash);
+  // `peek` compares only a part of the hash, so it may give another heap's fetch.
+  std::uint64_t content =
+      Index::is_fetch(store_.index.peek(hash)) ? content_for(space, key, hash) : 0;
   const auto fetch_of = [this](std::uint64_t slot) {
     return Index::is_fetch(slot) ? &engine_.fetches().at(Index::fetch_of(slot)) : nullptr;
   };
