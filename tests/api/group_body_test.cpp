@@ -27,16 +27,17 @@ TEST_F(GroupBodyTest, TwoThatEachReadTheOthersObjectPlainlyBothEnd) {
   EXPECT_EQ(accounts[0].load() + accounts[1].load(), 22);
 }
 
-TEST_F(GroupBodyTest, MayLoopOverAMapThatIsNotResident) {
+TEST_F(GroupBodyTest, MayLoopOverAListMapThatIsNotResident) {
   auto map = heap().root<HashMap<int, int>>("map");
-  for (int key = 0; key < 10; ++key) map.put(key, 1);
-  map.ref(0).evict();
-  map.put(1, 2);
+  auto lists = heap().root<ListMap<int, int>>("lists");
+  for (int key = 0; key < 10; ++key) lists.push_back(key, 1);
+  lists.evict(0);
+  lists.push_back(1, 2);
   heap().atomically([&](Group& group) {
     group.put(map, 1, 100);
-    int sum = 0;
-    for (const auto& [key, value] : map) sum += value;
-    group.put(map, 10, sum + static_cast<int>(map.size()));
+    std::uint64_t sum = 0;
+    lists.for_each_key([&](int key) { sum += lists.count(key); });
+    group.put(map, 10, static_cast<int>(sum + lists.size()));
   });
   EXPECT_EQ(map.get(10), 21);
   EXPECT_EQ(map.get(1), 100);

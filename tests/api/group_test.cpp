@@ -48,7 +48,7 @@ TEST_F(GroupTest, SeesItsOwnChangesWhichOthersSeeOnlyAtTheEnd) {
     EXPECT_EQ(group.get(texts, 2), std::nullopt);
     EXPECT_FALSE(group.exists(doomed));
     EXPECT_THROW(group.load(doomed), NotFound);
-    EXPECT_EQ(number.load(), 5);
+    EXPECT_EQ(number.load(), 6);
     EXPECT_EQ(texts.get(2), "two");
     return person;
   });

@@ -22,6 +22,7 @@
 #include "containers/tree/entry_count.hpp"
 #include "containers/tree/leaf_walk.hpp"
 #include "containers/tree/tree_editor.hpp"
+#include "farheap/detail/plain_reads.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/groups/open_group.hpp"
@@ -91,6 +92,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
 
   std::uint64_t size() const override {
     require_open();
+    detail::check_may_read_whole(space());
     if (!recount_.is_complete()) {
       throw DataLost("an ordered map cannot be counted, since a part is lost");
     }
@@ -100,6 +102,11 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   }
 
   bool get(std::string_view key, Access access, Take take) const override {
+    require_open();
+    if (runtime::OpenGroup* const open = runtime::OpenGroup::around_read_of(unwrap(space()))) {
+      Group group(*open);
+      return get(group, key, take);
+    }
     bool present = false;
     find_leaf(TreePlace::at(key), [&](NodeId id) {
       const ReadPin pin = space().read(bytes_of(id), access);
@@ -316,7 +323,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
         note_changes_if_committed(group);
         TreeEditor(group, space(), shape_, finder_).merge_if_small(place, 0);
       });
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    } catch (...) {  // NOLINT(bugprone-empty-catch): a key's `operator<` may throw anything.
       // A small leaf only wastes space.
     }
   }

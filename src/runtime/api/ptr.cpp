@@ -11,9 +11,11 @@
 #include <vector>
 
 #include "base/fork.hpp"
+#include "farheap/detail/plain_reads.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/api/open_heaps.hpp"
 #include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/caller.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -159,7 +161,13 @@ ObjectSpace detail::objects_of(ObjectId id) {
 
 ObjectSpace detail::objects_of(std::uint64_t heap) { return objects_of(ObjectId{heap, 0}); }
 
+[[gnu::noinline]] static ReadPin read_in_body(ObjectId id, Access access) {
+  return detail::read_plainly(detail::objects_of(id), id.key(), access);
+}
+
 ReadPin detail::read_object(ObjectId id, Access access) {
+  if (may_be_in_group() && runtime::Caller::current().group() != nullptr) [[unlikely]]
+    return read_in_body(id, access);
   runtime::Space* space = recall(id);
   return space != nullptr ? space->read_numbered(id.number, access) : look_up_and_read(id, access);
 }
@@ -173,7 +181,7 @@ bool detail::object_exists(ObjectId id) {
                                   (frees.may_free(id) || !objects.read_if_resident(id.key())))) {
     catalog.await_pending_frees();
   }
-  return static_cast<bool>(objects.read_numbered(id.number, Access::kNormal));
+  return static_cast<bool>(read_object(id, Access::kNormal));
 }
 
 void detail::prefetch_objects(FunctionRef<bool(ObjectId&)> next, Access access) {

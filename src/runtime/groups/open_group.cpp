@@ -52,6 +52,13 @@ OpenGroup::~OpenGroup() {
   caller_.end_unpinned_write();
 }
 
+OpenGroup* OpenGroup::around_read_of(const Space& space) {
+  auto* const group = static_cast<OpenGroup*>(Caller::current().group());
+  if (group == nullptr || &group->heap_ != &space.heap()) return nullptr;
+  // A destructor may read while the body unwinds to start again.
+  return group->is_overtaken_ && std::uncaught_exceptions() != 0 ? nullptr : group;
+}
+
 void OpenGroup::run(FunctionRef<void()> body) {
   while (!try_once(body)) {
     members_.clear();

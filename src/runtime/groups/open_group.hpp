@@ -62,6 +62,9 @@ class OpenGroup final : public GroupHooks {
   OpenGroup& operator=(const OpenGroup&) = delete;
   ~OpenGroup() override;
 
+  /// The caller's group, if a plain read of this space must take part in it. Otherwise null.
+  static OpenGroup* around_read_of(const Space& space);
+
   void run(FunctionRef<void()> body);
   bool has_held_frees() const { return !held_frees_.empty(); }
 

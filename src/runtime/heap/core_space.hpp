@@ -44,6 +44,7 @@ class CoreSpace final : public Space, public SavedContainer {
   ReadPin read_numbered(std::uint64_t number, Access access) override;
   std::optional<ReadPin> read_if_resident(std::string_view key) override;
   std::optional<ReadPin> try_read(std::string_view key) override;
+  ReadPin pin_copy(std::string_view key, std::string_view value) override;
   bool is_local(std::string_view key) override;
   std::uint64_t prefetch(std::span<const std::string_view> keys, Access access,
                          std::size_t most_bytes = SIZE_MAX) override;

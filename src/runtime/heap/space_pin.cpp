@@ -366,6 +366,16 @@ CoreSpace::Pinned CoreSpace::pin_snapshot(PinTable& pins, const Lookup& lookup, 
   return pinned;
 }
 
+ReadPin CoreSpace::pin_copy(std::string_view key, std::string_view value) {
+  Entry& copy = *allocate({Queue::kOnce, Urgency::kReadMiss, index(), key, value.size()});
+  store_.log.note_waste(copy, copy.bytes());
+  value.copy(copy.value_data(), value.size());
+  copy.state = State::kSnapshot + 1;
+  Snapshots::add_of_no_object(copy);
+  PinTable& pins = Scheduler::pins();
+  return make_read_pin(pins, {&copy, pins.adopt_read(copy)});
+}
+
 [[gnu::noinline]] CoreSpace::Pinned CoreSpace::pin_fetched(PinTable& pins, Lookup lookup,
                                                            Access access) {
   check_sizes(lookup.key, 0);

@@ -72,6 +72,8 @@ class Space {
   virtual std::optional<ReadPin> read_if_resident(std::string_view key) = 0;
   /// Gives nothing where it would wait at all, even for another holder.
   virtual std::optional<ReadPin> try_read(std::string_view key) = 0;
+  /// A pin on a private copy of these bytes. It holds no object.
+  virtual ReadPin pin_copy(std::string_view key, std::string_view value) = 0;
   virtual bool is_local(std::string_view key) = 0;
   /// As `ObjectSpace::prefetch`. It gives up on a value that needs a stream and is over the size.
   virtual std::uint64_t prefetch(std::span<const std::string_view> keys, Access access,

@@ -59,6 +59,11 @@ void Snapshots::add(Entry& snapshot, Entry& current) {
       [&](SnapshotItems& items) { items.push_back({&snapshot, &current}); });
 }
 
+void Snapshots::add_of_no_object(Entry& snapshot) {
+  SnapshotList::of_process().use(
+      [&](SnapshotItems& items) { items.push_back({&snapshot, nullptr}); });
+}
+
 void Snapshots::follow(const Entry& old, const Entry& fresh) {
   use_snapshots_if_any([&](SnapshotItems& items) {
     for (SnapshotList::Item& item : items) {

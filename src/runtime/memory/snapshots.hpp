@@ -16,6 +16,8 @@ class Snapshots {
  public:
   /// `snapshot` has its pins and `State::kSnapshot`. The caller has `current` write-locked.
   static void add(Entry& snapshot, Entry& current);
+  /// Its pins count on no other entry.
+  static void add_of_no_object(Entry& snapshot);
   /// For a write-locked entry that has moved, or has changed its space.
   static void follow(const Entry& old, const Entry& fresh);
   /// Whether `matches` accepts any snapshot of the entry that is still pinned.

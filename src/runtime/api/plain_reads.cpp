@@ -1,0 +1,24 @@
+#include "farheap/detail/plain_reads.hpp"
+
+#include "farheap/errors.hpp"
+#include "runtime/groups/open_group.hpp"
+#include "runtime/interface/space.hpp"
+
+namespace farheap::detail {
+
+ReadPin read_plainly_slowly(const ObjectSpace& space, std::string_view key, Access access) {
+  runtime::OpenGroup* const group = runtime::OpenGroup::around_read_of(unwrap(space));
+  if (group == nullptr) return space.read(key, access);
+  const auto bytes = group->read(unwrap(space), key);
+  return bytes ? unwrap(space).pin_copy(key, *bytes) : ReadPin();
+}
+
+void check_may_read_whole(const ObjectSpace& space) {
+  if (runtime::OpenGroup::around_read_of(unwrap(space)) == nullptr) return;
+  throw UsageError(
+      "the body of atomically() cannot count a map or iterate over it, since that would be no part "
+      "of the "
+      "group; do so before it, and read the entries that matter again in the body");
+}
+
+}  // namespace farheap::detail
