@@ -8,6 +8,8 @@
 #include <set>
 
 #include "base/check.hpp"
+#include "coordinator/cover.hpp"
+#include "coordinator/pool.hpp"
 #include "coordinator/spans.hpp"
 #include "farheap/errors.hpp"
 #include "protocol/disk_id.hpp"
@@ -141,6 +143,14 @@ void Catalog::rename(Heap& heap, std::string name) {
 }
 
 void Catalog::set_shard(Heap& heap, ShardIndex index, Shard shard) {
+  const ServerId holder = Cover(roster_, heap, index, shard).find_squandered_copy();
+  if (holder == 0) return force_shard(heap, index, std::move(shard));
+  actions_.events.push_back(
+      fmt::format("{}: shard {} of heap {} cannot spare its copy on server {}, and stays as it is",
+                  kRefusedChange, index, hex_id(heap.id()), hex_id(holder)));
+}
+
+void Catalog::force_shard(Heap& heap, ShardIndex index, Shard shard) {
   if (shard == heap.record.shards[index]) return;
   HeapRecord& record = edit(heap);
   Shard& current = record.shards[index];
@@ -151,6 +161,12 @@ void Catalog::set_shard(Heap& heap, ShardIndex index, Shard shard) {
   if (!same_members(shard, current) || shard.pulls_from_ousted() != current.pulls_from_ousted()) {
     shard.epoch = record.epoch;
   }
+  std::erase_if(heap.merges, [&](const Merge& merge) {
+    return merge.shard == index &&
+           (shard.find_member(merge.member) == nullptr ||
+            earliest_held(shard, merge.member) > earliest_held(current, merge.member) ||
+            shard.find_member(merge.source) != nullptr || !shard.holds(merge.source));
+  });
   count_copies(heap.id(), shard, 1);
   count_copies(heap.id(), current, -1);
   current = std::move(shard);
@@ -195,6 +211,7 @@ Heap& Catalog::install(HeapRecord record, Instant now) {
   heap.seen_through = heap.owner_seen_through = heap.record.epoch;
   heap.owner_resumes_at = 0;
   heap.unseen_since.clear();
+  heap.merges.clear();
   for (const auto& named : heap.record.servers) roster_.mention(named, now);
   for (const Shard& shard : heap.record.shards) count_copies(heap.id(), shard, 1);
   if (!heap.record.removed) {
@@ -321,15 +338,17 @@ StoreEntry Catalog::seal(Heap& heap) {
   HeapRecord& record = heap.record;
   if (heap.draft) {
     std::set<ServerId> named;
-    const auto serves = [&](const Member& member) {
-      return member.complete() && !roster_.at(member.server).dead();
-    };
-    for (Shard& shard : record.shards) {
+    for (ShardIndex index = 0; index < record.shards.size(); ++index) {
+      Shard& shard = record.shards[index];
+      const auto may_be_read = [&](const Member& member) {
+        const Server& server = roster_.at(member.server);
+        return member.complete() && !server.dead() && !lacks_copy(server, heap, index);
+      };
       if (bridge_idle_epochs(shard, heap.ownerless_since(), record.epoch)) {
         heap.owner_resumes_at = record.epoch;
       }
       if (record.owner_token != 0 && !shard.ousted.empty() &&
-          std::ranges::any_of(shard.members, serves)) {
+          std::ranges::any_of(shard.members, may_be_read)) {
         detach_released_copies(shard);
       }
       // A disk is old if it lacks a write of a shard epoch that began within its span.

@@ -12,7 +12,9 @@
 #include <map>
 #include <optional>
 #include <random>
+#include <set>
 #include <string>
+#include <string_view>
 #include <unordered_map>
 #include <utility>
 #include <variant>
@@ -27,6 +29,9 @@ namespace farheap::coordinator {
 using protocol::Epoch;
 using protocol::HeapRecord;
 using protocol::ShardIndex;
+
+/// Starts the log's line for a change that the leader should never have drafted.
+inline constexpr std::string_view kRefusedChange = "internal error";
 
 /// A run of events, each within a second of the last unless that said otherwise.
 class Streak {
@@ -50,6 +55,15 @@ struct Question {
   Epoch epoch = 0;  // In which it was put.
   bool answered = false;
   bool never_written = false;
+};
+
+/// A member has pulled all that an ousted copy holds, unsaved writes included.
+struct Merge {
+  ShardIndex shard = 0;
+  ServerId member = 0;
+  ServerId source = 0;
+
+  auto operator<=>(const Merge&) const = default;
 };
 
 struct Heap {
@@ -86,7 +100,8 @@ struct Heap {
   /// Members that have restarted, and get no answer from holders that the leader hears.
   std::map<std::pair<ServerId, ShardIndex>, Streak> stuck_checks;
   std::map<ShardIndex, Question> questions;
-  Instant released_at;  // When a copy last was.
+  std::set<Merge> merges;  // In uneven shards. Each ends when either copy changes its part.
+  Instant released_at;     // When a copy last was.
   /// For servers that are gone: the first epoch that they were not sent, and their last word.
   std::map<ServerId, std::pair<Epoch, Instant>> unseen_since;
 
@@ -119,7 +134,10 @@ class Catalog {
   /// For changes to anything but the name and the shards.
   HeapRecord& edit(Heap& heap);
   void rename(Heap& heap, std::string name);
+  /// Changes nothing, and logs why, if the shard would lose a copy that it cannot spare.
   void set_shard(Heap& heap, ShardIndex index, protocol::Shard shard);
+  /// The same without that check, for copies that an operator has given up.
+  void force_shard(Heap& heap, ShardIndex index, protocol::Shard shard);
   /// From then on, no acknowledgement of an unsaved write counts.
   void end_epoch(Heap& heap, ShardIndex index);
   void remove(Heap& heap);

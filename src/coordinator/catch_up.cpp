@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/cover.hpp"
 #include "coordinator/placement.hpp"
 #include "coordinator/ration.hpp"
 #include "coordinator/spans.hpp"
@@ -33,6 +34,7 @@ bool is_expected_back(const Server& server, Instant now) {
 
 Server* find_returned_server(Pool& pool, const Heap& heap, ShardIndex index,
                              const protocol::Shard& shard, const Server& survivor) {
+  const Cover cover(pool.roster, heap, index, shard);
   for (const protocol::OustedCopy& copy : shard.ousted) {
     const ServerId id = copy.server;
     Server& server = pool.roster.at(id);
@@ -40,9 +42,8 @@ Server* find_returned_server(Pool& pool, const Heap& heap, ShardIndex index,
     const bool is_back = server.takes_shards() && back_for < kReturnIsRecentFor &&
                          pool.now >= server.avoided_until &&
                          !heap.had_trouble_with(id, back_for, pool.now);
-    if (!is_back || copy.since != 0 || shard.find_member(id) != nullptr || shard.is_set_aside(id) ||
-        doubts_copy(server, heap, index) || has_too_many_spans(shard, id) ||
-        pool.too_close(server, survivor)) {
+    if (!is_back || copy.since != 0 || shard.find_member(id) != nullptr || !cover.is_at_hand(id) ||
+        has_too_many_spans(shard, id) || pool.too_close(server, survivor)) {
       continue;
     }
     const std::uint64_t growth =
@@ -52,7 +53,15 @@ Server* find_returned_server(Pool& pool, const Heap& heap, ShardIndex index,
   return nullptr;
 }
 
-bool awaits_return(Pool& pool, const protocol::Shard& shard) {
+bool awaits_return(Pool& pool, const Heap& heap, ShardIndex index, const protocol::Shard& shard) {
+  const Cover cover(pool.roster, heap, index, shard);
+  const auto is_second_copy = [&](ServerId id) {
+    const Server& server = pool.roster.at(id);
+    const protocol::Member* member = shard.find_member(id);
+    if ((member != nullptr && member->complete()) || lacks_copy(server, heap, index)) return false;
+    return is_expected_back(server, pool.now) || (cover.is_sound(id) && !server.assigned.draining);
+  };
+  if (!covered(shard, is_second_copy, heap.next_epoch())) return false;
   const auto is_short_of_room = [&](const protocol::Member& member) {
     return pool.roster.at(member.server).note_on(0, 0, protocol::kTombstoneNoteSource) != nullptr;
   };

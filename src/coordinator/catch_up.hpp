@@ -16,8 +16,8 @@ bool is_expected_back(const Server& server, Instant now);
 Server* find_returned_server(Pool& pool, const Heap& heap, ShardIndex index,
                              const protocol::Shard& shard, const Server& survivor);
 
-/// Whether there may soon be one. It gives that hope up if a member runs short of room for
-/// tombstones.
-bool awaits_return(Pool& pool, const protocol::Shard& shard);
+/// Whether there may soon be one, and each saved write would then be on two servers. It gives that
+/// hope up if a member runs short of room for tombstones.
+bool awaits_return(Pool& pool, const Heap& heap, ShardIndex index, const protocol::Shard& shard);
 
 }  // namespace farheap::coordinator

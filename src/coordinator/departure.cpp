@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <vector>
 
+#include "coordinator/cover.hpp"
 #include "coordinator/space.hpp"
 #include "coordinator/spans.hpp"
 
@@ -47,48 +49,62 @@ bool will_stay(const Pool& pool, const Server& server, const Server& leaver) {
          server.steadily_heard_since(std::max(*leaver.stop_asked_at, server.shown_roll.term_since));
 }
 
+/// The other members that are at hand, will stay, and hold all that the leaver does.
+std::vector<const Server*> heirs_of(Pool& pool, const Server& leaver, const Heap& heap,
+                                    ShardIndex index) {
+  const protocol::Shard& shard = heap.record.shards[index];
+  const Cover cover(pool.roster, heap, index);
+  std::vector<const Server*> heirs;
+  for (const protocol::Member& member : shard.members) {
+    const Server& other = pool.roster.at(member.server);
+    const bool holds_all =
+        member.complete() ||
+        (shard.lost && held_since(shard, member) <= earliest_held(shard, leaver.id()));
+    if (&other != &leaver && holds_all && cover.is_at_hand(member.server) &&
+        will_stay(pool, other, leaver)) {
+      heirs.push_back(&other);
+    }
+  }
+  return heirs;
+}
+
+/// Counts those of the server's shards that pass `test(heap, index)`.
+template <class Test>
+std::size_t count_held_shards(Pool& pool, const Server& server, Test test) {
+  std::size_t count = 0;
+  for (const auto& [id, copies] : server.assigned.copies_by_heap) {
+    const Heap& heap = *pool.catalog.find(id);
+    for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+      if (heap.record.shards[index].holds(server.id()) && test(heap, index)) ++count;
+    }
+  }
+  return count;
+}
+
 /// The shards that keep the leaver from going. A lost one does too, unless its gap is beyond doubt.
 std::size_t count_needed_copies(Pool& pool, const Server& leaver, bool twin_suffices) {
-  const auto has_twin = [&](const protocol::Shard& shard) {
-    return std::ranges::any_of(shard.members, [&](const protocol::Member& member) {
-      const Server& other = pool.roster.at(member.server);
-      return &other != &leaver && will_stay(pool, other, leaver) &&
-             (member.complete() ||
-              (shard.lost && held_since(shard, member) <= earliest_held(shard, leaver.id())));
-    });
-  };
   const auto may_return = [&](ServerId id) { return !pool.roster.at(id).dead(); };
-  std::size_t needed = 0;
-  for (const auto& [id, copies] : leaver.assigned.copies_by_heap) {
-    const Heap& heap = *pool.catalog.find(id);
-    const bool confirmed = pool.confirmed(heap);
-    needed += std::ranges::count_if(heap.record.shards, [&](const protocol::Shard& shard) {
-      const bool spare =
-          (shard.lost && !covered(shard, may_return)) || (twin_suffices && has_twin(shard));
-      return shard.holds(leaver.id()) && !(confirmed && spare);
-    });
-  }
-  return needed;
+  return count_held_shards(pool, leaver, [&](const Heap& heap, ShardIndex index) {
+    const protocol::Shard& shard = heap.record.shards[index];
+    const bool spare = (shard.lost && !covered(shard, may_return)) ||
+                       (twin_suffices && !heirs_of(pool, leaver, heap, index).empty());
+    return !spare || !pool.confirmed(heap);
+  });
 }
 
 /// The shards whose twins may yet have corrupt what the leaver has sound.
 std::size_t count_unchecked_twins(Pool& pool, TwinChecks& checks, const Server& leaver) {
-  std::size_t unchecked = 0;
-  for (const auto& [id, copies] : leaver.assigned.copies_by_heap) {
-    const std::vector<protocol::Shard>& shards = pool.catalog.find(id)->record.shards;
-    for (ShardIndex index = 0; index < shards.size(); ++index) {
-      const protocol::Shard shard = shards[index];  // A check may replace the record's own.
-      const protocol::Member* own = shard.find_member(leaver.id());
-      if (own == nullptr || !own->complete() || shard.lost) continue;
-      const auto is_sound_twin = [&](const protocol::Member& member) {
-        const Server& other = pool.roster.at(member.server);
-        return &member != own && member.complete() && will_stay(pool, other, leaver) &&
-               checks.has_passed(leaver, other, id, index);
-      };
-      unchecked += std::ranges::any_of(shard.members, is_sound_twin) ? 0 : 1;
-    }
-  }
-  return unchecked;
+  const bool keeps_copies = leaver.has_disk() && !leaver.assigned.draining;
+  return count_held_shards(pool, leaver, [&](const Heap& heap, ShardIndex index) {
+    const protocol::Shard& shard = heap.record.shards[index];
+    const protocol::Member* own = shard.find_member(leaver.id());
+    // The record keeps such a copy until a fill has read the twin's.
+    if (keeps_copies && (own == nullptr || !own->complete())) return false;
+    return !shard.lost &&
+           std::ranges::none_of(heirs_of(pool, leaver, heap, index), [&](const Server* heir) {
+             return checks.has_passed(leaver, *heir, heap.id(), index);
+           });
+  });
 }
 
 std::string describe_unchecked(std::size_t shards) {
@@ -97,13 +113,9 @@ std::string describe_unchecked(std::size_t shards) {
 }
 
 std::size_t count_memberships(Pool& pool, const Server& server) {
-  std::size_t memberships = 0;
-  for (const auto& [id, copies] : server.assigned.copies_by_heap) {
-    memberships += std::ranges::count_if(
-        pool.catalog.find(id)->record.shards,
-        [&](const protocol::Shard& shard) { return shard.find_member(server.id()) != nullptr; });
-  }
-  return memberships;
+  return count_held_shards(pool, server, [&](const Heap& heap, ShardIndex index) {
+    return heap.record.shards[index].find_member(server.id()) != nullptr;
+  });
 }
 
 /// What keeps a server from giving its places to substitutes, or nothing.
@@ -113,7 +125,10 @@ std::string obstacle_to_stepping_out(Pool& pool, TwinChecks& checks, const Serve
   if (const std::size_t unchecked = count_unchecked_twins(pool, checks, leaver); unchecked > 0)
     return describe_unchecked(unchecked);
   const Server* awaited = expected_back(pool, leaver, true);
-  if (awaited == nullptr || leaver.assigned.steps_out || pool_can_spare(pool, leaver)) return {};
+  if (awaited == nullptr || leaver.assigned.steps_out || leaver.assigned.copies == 0 ||
+      pool_can_spare(pool, leaver)) {
+    return {};
+  }
   return fmt::format("others have room for its shards once server {} is back, or another joins",
                      awaited->about.address);
 }

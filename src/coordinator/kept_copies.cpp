@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "coordinator/spans.hpp"
-#include "protocol/damage_note.hpp"
+#include "coordinator/twin_checks.hpp"
 #include "protocol/idle_note.hpp"
 #include "protocol/released_copy.hpp"
 
@@ -99,12 +99,6 @@ bool KeptCopies::may_be_whole(const OustedCopy& copy) const {
           !std::ranges::all_of(shard_.members, has_spoken));
 }
 
-bool KeptCopies::awaits_mend() const {
-  return std::ranges::any_of(shard_.members, [&](const Member& member) {
-    return report_from(member.server, protocol::kDamageNoteSource) != nullptr;
-  });
-}
-
 void KeptCopies::hear_members() {
   const Epoch ownerless_since = heap_.ownerless_since();
   bool worth_asking = false;
@@ -146,9 +140,6 @@ void KeptCopies::hear_set_aside(const OustedCopy& copy) {
 
 void KeptCopies::hear_released(const OustedCopy& copy) {
   const Server& holder = server(copy.server);
-  const auto serves = [&](const Member& one) {
-    return one.complete() && server(one.server).up() && !is_in_doubt(one.server);
-  };
   const auto heard = [&](const Member& one) { return server(one.server).audible; };
   if (holder.audible && holder.reported && !is_listed_by(copy.server)) {
     erase(copy.server);
@@ -159,10 +150,10 @@ void KeptCopies::hear_released(const OustedCopy& copy) {
     if (keeps_its_copy(copy.server) && (no_owner_since || is_last_resort(copy.server))) {
       mark(copy.server, OustedCopy::State::kAsOusted, {});
     }
-  } else if (std::ranges::count_if(shard_.members, serves) < 2 || awaits_mend()) {
+  } else if (cover_.count_serving() < 2 || cover_.awaits_mend()) {
     mark(copy.server, OustedCopy::State::kSetAside, protocol::kRecalledCutoff);
     shard_.epoch = heap_.next_epoch();
-  } else if (std::ranges::all_of(shard_.members, heard)) {
+  } else if (std::ranges::all_of(shard_.members, heard) && cover_.can_spare(copy.server)) {
     const bool overdue =
         is_current(copy.server) && pool_.now - heap_.released_at >= kReleaseEndsAfter;
     // Not in the same record as the release, which may wait for etcd while the members die.
@@ -172,15 +163,15 @@ void KeptCopies::hear_released(const OustedCopy& copy) {
 }
 
 void KeptCopies::drop_needless() {
-  if (!server(shard_.members.front().server).audible ||
-      !server(shard_.members.back().server).audible || has_member_in_doubt()) {
+  if (!cover_.is_at_hand(shard_.members.front().server) ||
+      !cover_.is_at_hand(shard_.members.back().server) || has_member_in_doubt()) {
     return;
   }
   if (!std::ranges::all_of(shard_.members, &Member::complete)) {
     drop_covered_spans();
     return give_up_for_good();
   }
-  if (awaits_mend()) {
+  if (cover_.awaits_mend()) {
     std::erase_if(shard_.ousted,
                   [&](const OustedCopy& copy) { return server(copy.server).given_up(); });
     return;
@@ -212,6 +203,7 @@ void KeptCopies::drop_covered_spans() {
     held_by_all = std::max(held_by_all, held_since(shard_, member));
   }
   const protocol::Shard before = shard_;
+  const Cover cover(pool_.roster, heap_, index_, before);
   std::erase_if(shard_.ousted, [&](const OustedCopy& copy) {
     if (const Member* own = before.find_member(copy.server)) {
       return copy.since >= std::max(held_by_all, own->since);
@@ -221,9 +213,7 @@ void KeptCopies::drop_covered_spans() {
       return true;
     }
     // A server's spans share one memory, so they go together.
-    return std::ranges::all_of(before.ousted, [&](const OustedCopy& other) {
-      return other.server != copy.server || other.since >= held_by_all;
-    });
+    return earliest_held(before, copy.server) >= held_by_all && cover.can_spare(copy.server);
   });
 }
 
@@ -266,31 +256,35 @@ void KeptCopies::give_up_for_good() {
 
 // Servers that die together are not missed together.
 bool KeptCopies::outlives(ServerId id, ServerId leaver) const {
-  return !is_in_doubt(id) && server(id).steadily_heard_since(
-                                 server(leaver).audible ? Instant{} : server(leaver).heard_at);
+  return cover_.is_at_hand(id) && server(id).steadily_heard_since(
+                                      server(leaver).audible ? Instant{} : server(leaver).heard_at);
 }
 
 void KeptCopies::make_way(ServerId leaver) {
-  const auto suffices = [&](const Member& member) {
+  const auto heir = std::ranges::find_if(shard_.members, [&](const Member& member) {
     return member.complete() && is_current(member.server) && outlives(member.server, leaver);
-  };
-  if (std::ranges::none_of(shard_.members, suffices)) return;
+  });
+  if (heir == shard_.members.end() || cover_.is_being_mended()) return;
   for (const OustedCopy& copy : protocol::OustedCopies(shard_.ousted)) {
     if (copy.state != OustedCopy::State::kSetAside || !server(copy.server).audible) continue;
     const protocol::FillReport* rollback = rollback_of(copy.server);
     const bool lacks_values = rollback != nullptr && rollback->state != protocol::FillState::kDone;
     const bool stays_recalled = may_be_erased(copy) && !is_released(copy) &&
                                 keeps_its_copy(copy.server) && server(copy.server).takes_shards();
-    if (lacks_values || stays_recalled) erase(copy.server);
+    if ((lacks_values || stays_recalled) &&
+        TwinChecks(pool_).has_passed(server(copy.server), server(heir->server), heap_.id(),
+                                     index_)) {
+      erase(copy.server);
+    }
   }
 }
 
 bool KeptCopies::can_do_without(ServerId holder, ServerId leaver, bool counting_ousted) const {
   const auto counts = [&](ServerId id) {
-    return id != holder && id != leaver && outlives(id, leaver) && !shard_.is_set_aside(id) &&
+    return id != holder && id != leaver && outlives(id, leaver) &&
            (counting_ousted || shard_.find_member(id) != nullptr);
   };
-  return !awaits_mend() && held_between(shard_, counts) <= earliest_held(shard_, holder);
+  return !cover_.awaits_mend() && cover_.holds_since(earliest_held(shard_, holder), counts);
 }
 
 void KeptCopies::mark(ServerId id, OustedCopy::State state, protocol::Version cutoff) {

@@ -1,12 +1,13 @@
 // What becomes of one shard's ousted copies.
 //
-// No guess about a server ever costs a copy, or the record of one. A copy goes only when members
-// that are being heard hold all that it does and more, or when its own server says that it has
-// erased it or has no use for it.
+// No guess about a server ever costs a copy, or the record of one. A copy goes only when the
+// shard can spare it (cover.hpp), or when its own server says that it has erased it or has no use
+// for it.
 // The one exception is a shard that is lost by proof or by an operator's word, and would otherwise
 // take no more writes.
 #pragma once
 
+#include "coordinator/cover.hpp"
 #include "coordinator/pool.hpp"
 
 namespace farheap::coordinator {
@@ -29,7 +30,7 @@ class KeptCopies {
   void hear_holders();
   void drop_needless();
   /// Frees the server of a copy that has not taken back every write, so that it can join anew in
-  /// place of `leaver`.
+  /// place of `leaver`. The member that is left first mends from it whatever it has corrupt.
   void make_way(ServerId leaver);
   /// Whether servers that have outlived `leaver` hold all that `holder` does.
   bool can_do_without(ServerId holder, ServerId leaver, bool counting_ousted) const;
@@ -50,8 +51,6 @@ class KeptCopies {
   bool is_vouched_for(const protocol::OustedCopy& copy) const;
   /// Whether the copy may exist, and have missed no write.
   bool may_be_whole(const protocol::OustedCopy& copy) const;
-  /// Whether a member has corrupt objects that an ousted copy may have sound.
-  bool awaits_mend() const;
   const protocol::FillReport* report_from(ServerId id, ServerId source) const;
   const protocol::FillReport* rollback_of(ServerId id) const { return report_from(id, id); }
   void hear_set_aside(const protocol::OustedCopy& copy);
@@ -65,6 +64,7 @@ class KeptCopies {
   Heap& heap_;
   const ShardIndex index_;
   protocol::Shard& shard_;
+  const Cover cover_{pool_.roster, heap_, index_, shard_};
 };
 
 }  // namespace farheap::coordinator

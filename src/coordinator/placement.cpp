@@ -218,7 +218,7 @@ Placer::Placer(Pool& pool, const Heap& heap, bool urgent)
 }
 
 Server* Placer::choose(ShardIndex index, const Shard& shard, ServerId leaver, std::uint64_t bytes,
-                       Need need) const {
+                       Need need, ServerId only) const {
   const Role role = role_of(shard, leaver);
   const auto group_bytes =
       static_cast<double>(bytes * pool_.roster.at(leaver).assigned.copies_by_heap.at(heap_.id()));
@@ -230,6 +230,7 @@ Server* Placer::choose(ShardIndex index, const Shard& shard, ServerId leaver, st
   Server* best = nullptr;
   std::optional<std::tuple<bool, bool, bool, bool, Meeting, int, bool, double>> best_rank;
   for (auto& [id, server] : pool_.roster.servers()) {
+    if (only != 0 && id != only) continue;
     if (!server.audible || shard.find_member(id) != nullptr || shard.is_set_aside(id) ||
         !has_room(server, bytes, false) || (must_be_empty && shard.holds(id)) ||
         (server.assigned.steps_out && pool_.roster.at(leaver).up()) ||

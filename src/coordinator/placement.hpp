@@ -40,8 +40,9 @@ class Placer {
 
   /// The best server to take over from `leaver`, or null. While saving waits, a server in the same
   /// domain, one that has drawn complaints or one with an ousted copy is better than none.
+  /// `only`, unless zero, is the one candidate.
   Server* choose(ShardIndex index, const protocol::Shard& shard, ServerId leaver,
-                 std::uint64_t bytes, Need need) const;
+                 std::uint64_t bytes, Need need, ServerId only = 0) const;
   /// Whether `server` could take over from `leaver` with no such compromise, and without putting
   /// the shard on its partner's pair.
   bool suits(const Server& server, ShardIndex index, ServerId leaver, std::uint64_t bytes) const;

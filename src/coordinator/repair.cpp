@@ -8,6 +8,7 @@
 #include "coordinator/shard_review.hpp"
 #include "coordinator/spans.hpp"
 #include "protocol/released_copy.hpp"
+#include "protocol/returned_copy.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -37,7 +38,8 @@ void count_transfers(Pool& pool, const Heap& heap, ShardIndex index) {
     target.assigned.incoming_bytes += bytes - target.bytes_in(heap.id(), index);
     ++target.assigned.transfers;
     if (shard.members.size() == 2 && member.source != 0) target.assigned.repairing = true;
-    if (member.source == 0 && awaits_return(pool, shard)) target.assigned.is_substitute = true;
+    if (member.source == 0 && awaits_return(pool, heap, index, shard))
+      target.assigned.is_substitute = true;
   }
   // With no complete member, nobody reports how the shard has grown, and these allow for that.
   const bool size_is_known = std::ranges::any_of(shard.members, &Member::complete);
@@ -124,6 +126,11 @@ void Repairer::note_fills(const Server& server) {
     const Member* member = shard.find_member(server.id());
     if (member == nullptr || *member != Member{server.id(), fill.since, fill.source}) continue;
     if (fill.state == FillState::kDone && pool_.confirmed(*heap)) {
+      if (may_be_uneven(shard) && shard.find_member(fill.source) == nullptr &&
+          std::ranges::count(shard.ousted, fill.source, &protocol::OustedCopy::server) == 1) {
+        // A source with a second span may have been a member, and taken writes, during the fill.
+        heap->merges.insert({fill.shard, server.id(), fill.source});
+      }
       finish_fill(shard, server.id(), fill.since, fill.source, heap->next_epoch(),
                   server.recorded_since(fill.heap, fill.shard));
       pool_.catalog.set_shard(*heap, fill.shard, std::move(shard));

@@ -11,6 +11,8 @@ namespace farheap::coordinator {
 namespace {
 
 constexpr Duration kBriefingRepeatedAfter = std::chrono::seconds(1);
+/// A server that was heard for longer than this after another fell silent did not fail with it.
+constexpr Duration kPowerFailsWithin = std::chrono::seconds(10);
 
 bool is_at_hand(const Server& server, const Heap& heap, ShardIndex index) {
   return server.audible && !lacks_copy(server, heap, index);
@@ -73,7 +75,10 @@ bool is_probably_loading(Pool& pool, const Server& absent) {
   std::size_t restarted = 0;
   Instant until;
   for (const auto& [id, server] : pool.roster.servers()) {
-    if (!server.audible || server.returned_at <= absent.last_heartbeat_at()) continue;
+    if (!server.audible || server.returned_at <= absent.last_heartbeat_at() ||
+        absent.last_heartbeat_at() > server.left_at + kPowerFailsWithin) {
+      continue;
+    }
     ++restarted;
     until = std::max(until, server.others_expected_until);
   }
@@ -101,7 +106,7 @@ void waive_check(Pool& pool, Heap& heap, ShardIndex index) {
         fmt::format("an operator has given up the copy of shard {} of heap {} on server {}", index,
                     hex_id(heap.id()), hex_id(id)));
   }
-  pool.catalog.set_shard(heap, index, shard);
+  pool.catalog.force_shard(heap, index, shard);
   pool.catalog.when_stored([&pool, holders = servers_in(shard),
                             waiver = protocol::WaiveCheck{heap.id(), index, shard.epoch}] {
     for (const ServerId id : holders) {

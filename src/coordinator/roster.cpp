@@ -158,8 +158,9 @@ void Roster::note_restart(Server& server, Instant now) {
   server.stop_asked_at.reset();
   server.assigned.steps_out = false;
   if (std::exchange(server.wants_to_stop, false)) server.avoided_until = {};
-  if (server.heaps.empty()) return;
+  if (server.heaps.empty() || server.assigned.let_go) return;
   server.returned_at = now;
+  server.left_at = now - server.was_away_for;
   server.others_expected_until =
       now + std::clamp(server.was_away_for / 2, kLeastWaitForLoading, kExpectedBackFor);
 }

@@ -10,6 +10,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <tuple>
 #include <unordered_map>
 #include <vector>
 
@@ -32,6 +33,22 @@ enum class Liveness : std::uint8_t {
   kGone,  // Its port refuses connections, or another server has it. It may yet be alive.
 };
 
+/// What one copy's digests have shown.
+struct Walks {
+  LinkId asked_on = 0;  // While one is awaited.
+  Instant ask_at;
+  std::optional<std::uint64_t> corrupt;
+  Instant first_at;  // When that count was first given, and last.
+  Instant last_at;
+};
+
+/// The walks that come before one server gives up its copies (twin_checks.hpp).
+struct PartingWalks {
+  std::map<std::tuple<ServerId, HeapId, protocol::ShardIndex>, Walks> by_copy;
+  Instant round_at;
+  std::size_t asked_in_round = 0;
+};
+
 /// What the leader has put on a server.
 struct Assignment {
   std::map<HeapId, std::uint32_t> copies_by_heap;
@@ -48,6 +65,7 @@ struct Assignment {
   bool steps_out = false;  // It is giving its places to substitutes, to stop with its copies.
   Instant stepped_out_at;
   bool let_go = false;  // It has been told that it may stop.
+  PartingWalks walks;
 };
 
 struct Rates {
@@ -85,7 +103,9 @@ struct Server {
   bool written_off = false;
   bool restarting = false;  // It has started from its disk, and awaits its briefing.
   bool has_doubts = false;  // That, or some copy is still unchecked or missing.
-  Instant returned_at;      // When it last began to, with heaps to load.
+  /// When it last began to after a crash, with heaps to load, and when it had fallen silent.
+  Instant returned_at;
+  Instant left_at;
   /// Servers that lost power along with it may take until then to load theirs.
   Instant others_expected_until;
   std::optional<Instant> ended_at;  // Its lifeline has. That is proof once its link has too.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "coordinator/catch_up.hpp"
+#include "coordinator/cover.hpp"
 #include "coordinator/kept_copies.hpp"
 #include "coordinator/placement.hpp"
 #include "coordinator/ration.hpp"
@@ -46,6 +47,8 @@ class Review {
   Server& server(ServerId id) const { return pool_.roster.at(id); }
   bool gone(ServerId id) const { return server(id).liveness == Liveness::kGone; }
 
+  Cover cover(const Shard& shard) const { return {pool_.roster, heap_, index_, shard}; }
+
   Placer& placer() {
     if (!placer_) placer_.emplace(pool_, heap_);
     return *placer_;
@@ -82,8 +85,7 @@ class Review {
   /// An ousted copy serves no reads, so without this member they would wait for a whole fill.
   bool is_needed_for_reads(const Shard& shard, ServerId id) const {
     const auto answers = [&](const Member& member) {
-      return member.complete() && server(member.server).up() && !is_in_doubt(member.server) &&
-             !lasting(heap_.complaints, member.server);
+      return cover(shard).serves(member) && !lasting(heap_.complaints, member.server);
     };
     const Member& own = *shard.find_member(id);
     // Clients may well hear a server that the coordinator does not.
@@ -109,14 +111,14 @@ class Review {
 
   /// Whether the other servers can supply every saved write.
   bool others_suffice(const Shard& shard, ServerId leaver) const {
-    return covered(shard, [&](ServerId id) { return id != leaver && can_supply(shard, id); });
+    return cover(shard).holds_since(0, [&](ServerId id) { return id != leaver; });
   }
 
   /// The same, of those that have reported that epoch.
   bool others_suffice(const Shard& shard, ServerId leaver, Epoch epoch) const {
-    return covered(shard, [&](ServerId id) {
+    return cover(shard).holds_since(0, [&](ServerId id) {
       const protocol::HeapReport* report = server(id).report_on(heap_.id());
-      return id != leaver && can_supply(shard, id) && report != nullptr && report->epoch >= epoch;
+      return id != leaver && report != nullptr && report->epoch >= epoch;
     });
   }
 
@@ -239,11 +241,6 @@ class Review {
     }
   }
 
-  /// Whether the server is heard, and its copy could be pulled from.
-  bool can_supply(const Shard& shard, ServerId id) const {
-    return server(id).audible && !shard.is_set_aside(id) && !is_in_doubt(id);
-  }
-
   void replace(Shard& shard, ShardIndex index, ServerId leaver) {
     if (is_probably_loading(pool_, server(leaver))) return;
     // Without proof of its end it stays, or writes would be saved to a shard that may prove lost.
@@ -263,7 +260,7 @@ class Review {
     Server* target = placer().choose(index, shard, leaver, bytes, need_to_leave(leaver));
     // With nowhere to go, the member stays: should it come back, nothing needs repair.
     if (target == nullptr) {
-      if (readmit_empty(shard, index, leaver)) return;
+      if (readmit(shard, index, leaver)) return;
       if (!slow(leaver)) pool_.stranded.extend(pool_.now);
       if (!server(leaver).up()) pool_.repair_stranded.extend(pool_.now);
       KeptCopies(pool_, heap_, index, shard).make_way(leaver);
@@ -300,26 +297,46 @@ class Review {
     oust(shard, substitute, returned->id(), heap_.next_epoch());
   }
 
-  /// No server joins an uneven shard with what it held. So when none is spare, one gives that up.
-  bool readmit_empty(Shard& shard, ShardIndex index, ServerId leaver) {
+  /// For an uneven shard with no spare server. One may join with what it held only if the other
+  /// member has pulled all that. Otherwise it must give its copy up, and if that would leave a
+  /// single one, an operator must first have forgotten the leaver.
+  bool readmit(Shard& shard, ShardIndex index, ServerId leaver) {
     const Need need = need_to_leave(leaver);
     if (!may_be_uneven(shard) || need == Need::kPlanned) return false;
     // The other member should have it all first, but pulls nothing while that is the leaver's task.
     const bool cannot_wait = first_to_fill(shard) == leaver && server(leaver).given_up();
+    const ServerId heir = shard.members[shard.members[0].server == leaver ? 1 : 0].server;
     const KeptCopies kept(pool_, heap_, index, shard);
-    for (const protocol::OustedCopy& copy : shard.ousted) {
-      const ServerId holder = copy.server;
-      if (!kept.can_do_without(holder, leaver, cannot_wait)) continue;
-      Shard without = shard;
-      std::erase_if(without.ousted, [&](const auto& span) { return span.server == holder; });
-      const std::uint64_t growth =
-          excess(pool_.shard_bytes(heap_, index), server(holder).bytes_in(heap_.id(), index));
-      if (placer().choose(index, without, leaver, growth, need) != &server(holder)) continue;
-      placer().book(leaver, server(holder), role_of(shard, leaver), growth);
-      admit_empty(shard, leaver, holder, heap_.next_epoch());
-      return true;
+    for (const bool keeps_copy : {true, false}) {
+      for (const ServerId holder : servers_in(shard)) {
+        const bool may_join =
+            keeps_copy ? heap_.merges.contains({index, heir, holder}) && !shard.is_set_aside(holder)
+                       : cover(shard).can_spare(holder) || server(leaver).forgotten;
+        if (!may_join || !kept.can_do_without(holder, leaver, cannot_wait) ||
+            !book_return(shard, leaver, holder, need)) {
+          continue;
+        }
+        (keeps_copy ? admit_merged : admit_empty)(shard, leaver, holder, heap_.next_epoch());
+        return true;
+      }
     }
     return false;
+  }
+
+  /// It is filled even if it has missed no saved write, since the other member may have more.
+  static void admit_merged(Shard& shard, ServerId leaver, ServerId holder, Epoch epoch) {
+    oust(shard, leaver, holder, epoch);
+    std::ranges::find(shard.members, holder, &Member::server)->since = epoch;
+  }
+
+  /// Returns whether `holder` could take the leaver's place, but for its ousted copy.
+  bool book_return(Shard shard, ServerId leaver, ServerId holder, Need need) {
+    std::erase_if(shard.ousted, [&](const auto& span) { return span.server == holder; });
+    const std::uint64_t growth =
+        excess(pool_.shard_bytes(heap_, index_), server(holder).bytes_in(heap_.id(), index_));
+    if (placer().choose(index_, shard, leaver, growth, need, holder) == nullptr) return false;
+    placer().book(leaver, server(holder), role_of(shard, leaver), growth);
+    return true;
   }
 
   /// A lost shard has no whole copy to move, but what its members hold may yet complete one that
@@ -349,8 +366,8 @@ class Review {
   /// Returns whether it has ousted the leaver.
   bool end_move(Shard& shard) {
     if (shard.members.size() == 2 || !std::ranges::all_of(shard.members, &Member::complete) ||
-        !server(shard.members.front().server).audible ||
-        !server(shard.members.back().server).audible ||
+        !cover(shard).is_at_hand(shard.members.front().server) ||
+        !cover(shard).is_at_hand(shard.members.back().server) ||
         !ready_to_drop(shard, shard.members[1].server)) {
       return false;
     }
@@ -378,9 +395,9 @@ class Review {
 
   void choose_sources(Shard& shard) const {
     const auto usable = [&](ServerId id) {
-      return server(id).up() && !shard.is_set_aside(id) && !is_in_doubt(id);
+      return cover(shard).is_sound(id) && !shard.is_set_aside(id);
     };
-    if (survivor_of(shard) != nullptr && awaits_return(pool_, shard)) {
+    if (survivor_of(shard) != nullptr && awaits_return(pool_, heap_, index_, shard)) {
       for (Member& member : shard.members) member.source = 0;
       return;
     }
@@ -408,7 +425,7 @@ class Review {
     if (may_be_uneven(shard)) return;
     for (const Member& member : std::vector(shard.members)) {
       if (!member.complete() && member.source == 0 && protocol::has_disk(member.server) &&
-          can_supply(shard, member.server) && held_since(shard, member) == 0 &&
+          cover(shard).is_at_hand(member.server) && held_since(shard, member) == 0 &&
           knows_it_is_whole(member.server)) {
         finish_fill(shard, member.server, member.since, 0, heap_.next_epoch());
       }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "coordinator/catch_up.hpp"
+#include "coordinator/cover.hpp"
 #include "coordinator/pool.hpp"
 #include "coordinator/restarts.hpp"
 #include "coordinator/space.hpp"
@@ -82,14 +83,14 @@ std::vector<OldOwner> list_old_owners(Catalog& catalog) {
 ShardCounts count_shards(Pool& pool, const Heap& heap) {
   const auto answers = [&](const protocol::Member& member) {
     const auto complaint = heap.complaints.find(member.server);
-    return member.complete() && answering(pool.roster.at(member.server), pool) &&
+    return answering(pool.roster.at(member.server), pool) &&
            (complaint == heap.complaints.end() || !complaint->second.active(pool.now));
   };
   ShardCounts counts;
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     const protocol::Shard& shard = heap.record.shards[index];
     const auto sound = [&](const protocol::Member& member) {
-      return answers(member) && !doubts_copy(pool.roster.at(member.server), heap, index);
+      return answers(member) && Cover(pool.roster, heap, index).serves(member);
     };
     if (shard.lost) {
       ++counts.lost;

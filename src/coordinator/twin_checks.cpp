@@ -2,45 +2,57 @@
 
 #include <utility>
 
+#include "coordinator/cover.hpp"
+
 namespace farheap::coordinator {
 namespace {
 
 constexpr Duration kWalkPause = std::chrono::milliseconds(200);
 /// A twin whose count stays the same for this long has mended all that it can.
 constexpr Duration kMendedAfter = std::chrono::seconds(3);
+constexpr Duration kWalksCountFor = std::chrono::seconds(2);
 constexpr std::size_t kMostAwaited = 256;
 
 }  // namespace
 
 bool TwinChecks::has_passed(const Server& leaver, const Server& twin, HeapId heap,
                             ShardIndex index) {
-  std::map<Copy, Walks>& copies = by_leaver_[leaver.id()];
-  Walks& twins = copies[{twin.id(), heap, index}];
+  PartingWalks& walks = pool_.roster.at(leaver.id()).assigned.walks;
+  Walks& twins = walks.by_copy[{twin.id(), heap, index}];
   if (twins.corrupt == 0) return true;
   if (twins.corrupt) {
-    Walks& own = copies[{leaver.id(), heap, index}];
-    if (own.corrupt && twins.last_at - twins.first_at >= kMendedAfter) {
+    Heap& checked = *pool_.catalog.find(heap);
+    const Cover cover(pool_.roster, checked, index);
+    const protocol::Member* member = checked.record.shards[index].find_member(leaver.id());
+    const bool can_be_walked = member != nullptr && cover.serves(*member);
+    const Walks& own = walks.by_copy[{leaver.id(), heap, index}];
+    const bool has_settled = twins.last_at - twins.first_at >= kMendedAfter;
+    // Had the leaver left a mend unanswered, the twin would have said so by now.
+    if (has_settled && !can_be_walked && !cover.is_being_mended()) return true;
+    if (has_settled && own.corrupt) {
       if (own.corrupt >= twins.corrupt) return true;
       // The twin can give up a corrupt write that the leaver lacks only once its acknowledgement of
       // it no longer counts.
-      pool_.catalog.end_epoch(*pool_.catalog.find(heap), index);
+      pool_.catalog.end_epoch(checked, index);
       twins.first_at = twins.last_at;
     }
-    ask(leaver, heap, index, own);
+    if (can_be_walked) ask(walks, leaver, heap, index);
   }
-  ask(twin, heap, index, twins);
+  ask(walks, twin, heap, index);
   return false;
 }
 
-void TwinChecks::ask(const Server& server, HeapId heap, ShardIndex index, Walks& walks) {
-  if (std::exchange(round_at_, pool_.now) != pool_.now) asked_in_round_ = 0;
-  if (server.link == 0 || pool_.now < walks.ask_at || ++asked_in_round_ > kMostAwaited) return;
+void TwinChecks::ask(PartingWalks& round, const Server& server, HeapId heap, ShardIndex index) {
+  Walks& walks = round.by_copy[{server.id(), heap, index}];
+  if (std::exchange(round.round_at, pool_.now) != pool_.now) round.asked_in_round = 0;
+  if (server.link == 0 || pool_.now < walks.ask_at || ++round.asked_in_round > kMostAwaited) return;
   if (std::exchange(walks.asked_on, server.link) == server.link) return;
   pool_.actions.send(server.link, protocol::WantDigest{heap, index});
 }
 
 void TwinChecks::digest_arrived(const Server& server, const protocol::Digest& digest) {
-  for (auto& [leaver, copies] : by_leaver_) {
+  for (auto& [id, leaver] : pool_.roster.servers()) {
+    auto& copies = leaver.assigned.walks.by_copy;
     const auto found = copies.find({server.id(), digest.heap, digest.shard});
     if (found == copies.end()) continue;
     Walks& walks = found->second;
@@ -54,10 +66,11 @@ void TwinChecks::digest_arrived(const Server& server, const protocol::Digest& di
 }
 
 void TwinChecks::tick() {
-  std::erase_if(by_leaver_, [this](const auto& entry) {
-    const Server* leaver = pool_.roster.find(entry.first);
-    return leaver == nullptr || !leaver->up();
-  });
+  for (auto& [id, leaver] : pool_.roster.servers()) {
+    PartingWalks& walks = leaver.assigned.walks;
+    const bool is_leaving = leaver.stop_asked_at || pool_.now - walks.round_at < kWalksCountFor;
+    if (!leaver.up() || !is_leaving) walks.by_copy.clear();
+  }
 }
 
 }  // namespace farheap::coordinator

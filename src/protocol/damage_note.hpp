@@ -1,5 +1,5 @@
-// A member's word that it holds corrupt objects which an ousted copy may yet mend: one that is
-// silent, or is still being compared after a restart.
+// A member's word that it holds corrupt objects which an ousted copy may yet mend: one that it has
+// yet to ask, or that is silent, or is still being compared after a restart.
 //
 // It lists this among its fills, and goes on asking for them. Meanwhile the leader keeps the
 // shard's ousted copies. No server has the source that it names.

@@ -94,7 +94,7 @@ std::vector<protocol::FillReport> FillBoard::reports() const {
     }
     if (fill->recorded_since != 0 && protocol::has_disk(fill->member.server))
       reports.push_back(protocol::span_note(name.first, name.second, fill->recorded_since));
-    if (fill->has_put_off && !unmended_.contains(name))
+    if ((fill->has_put_off || fill->only_mends) && !unmended_.contains(name))
       reports.push_back(protocol::damage_note(name.first, name.second));
   }
   for (const auto& [name, damage] : unmended_)

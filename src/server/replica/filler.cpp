@@ -54,7 +54,8 @@ std::vector<Twin> twins_of(const Fill& fill, protocol::ServerId self) {
     if (server == self || server == fill.member.source || !shard.holds(server)) continue;
     const protocol::Member* member = shard.find_member(server);
     const bool complete = member != nullptr && member->complete();
-    if (complete || !fill.silent_twins.contains(server))
+    // A fill waits for a complete member. A mend goes on to the others, and comes back to it.
+    if ((complete && !fill.only_mends) || !fill.silent_twins.contains(server))
       twins.push_back({server, address, complete});
   }
   std::ranges::stable_sort(twins, {}, &Twin::complete);
@@ -357,7 +358,7 @@ void Filler::retry_later(std::shared_ptr<Fill> fill) {
   note_silence(*fill);
   fill->not_before = now_ + kRetryPause;
   if (!fill->damage.empty() && now_ - fill->unanswered_since.value_or(now_) >= kStalledAfter) {
-    // The record may have changed. A complete member is asked again, silent or not.
+    // The record may have changed.
     fill->silent_twins.insert(fill->next_server());
     choose_twins(*fill);
     return go_on(std::move(fill));

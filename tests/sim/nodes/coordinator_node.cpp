@@ -1,5 +1,6 @@
 #include "sim/nodes/coordinator_node.hpp"
 
+#include "coordinator/catalog.hpp"
 #include "sim/nodes/names.hpp"
 
 namespace farheap::sim {
@@ -51,7 +52,10 @@ void CoordinatorNode::on_close(Socket socket) {
 
 void CoordinatorNode::act() {
   coordinator::Actions actions = machine_.take_actions();
-  for (const std::string& event : actions.events) world().trace("{}: {}", address(), event);
+  for (const std::string& event : actions.events) {
+    world().trace("{}: {}", address(), event);
+    if (event.starts_with(coordinator::kRefusedChange)) world().violate(event);
+  }
   for (const auto& [link, message] : actions.sends) {
     network().send(link, protocol::encode_control(message));
   }

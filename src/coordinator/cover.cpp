@@ -1,0 +1,97 @@
+#include "coordinator/cover.hpp"
+
+#include <algorithm>
+
+#include "coordinator/pool.hpp"
+#include "coordinator/spans.hpp"
+#include "protocol/damage_note.hpp"
+#include "protocol/released_copy.hpp"
+
+namespace farheap::coordinator {
+
+using protocol::Member;
+using protocol::Shard;
+
+namespace {
+
+bool has_released_copy(const Shard& shard, ServerId id) {
+  const protocol::OustedCopy* copy = shard.find_ousted(id);
+  return copy != nullptr && is_released(*copy);
+}
+
+}  // namespace
+
+bool Cover::is_sound(ServerId id) const {
+  return server(id).up() && !doubts_copy(server(id), heap_, index_);
+}
+
+bool Cover::is_at_hand(ServerId id) const {
+  return server(id).audible && is_sound(id) && !shard_.is_set_aside(id);
+}
+
+bool Cover::serves(const Member& member) const {
+  return member.complete() && is_sound(member.server);
+}
+
+std::size_t Cover::count_serving() const {
+  return std::ranges::count_if(shard_.members, [&](const Member& one) { return serves(one); });
+}
+
+bool Cover::reports_damage(ServerId id) const {
+  return server(id).note_on(heap_.id(), index_, protocol::kDamageNoteSource) != nullptr;
+}
+
+bool Cover::awaits_mend() const {
+  return std::ranges::any_of(shard_.members,
+                             [&](const Member& one) { return reports_damage(one.server); });
+}
+
+bool Cover::is_being_mended() const {
+  return std::ranges::any_of(shard_.members, [&](const Member& one) {
+    return server(one.server).up() && reports_damage(one.server);
+  });
+}
+
+bool Cover::holds_since(Epoch since, const protocol::ServerTest& counts) const {
+  const auto usable = [&](ServerId id) { return counts(id) && is_at_hand(id); };
+  return held_between(shard_, usable) <= since;
+}
+
+bool Cover::can_spare(ServerId holder, Epoch since) const {
+  if (awaits_mend() && !server(holder).given_up()) return false;
+  return std::ranges::all_of(servers_in(shard_), [&](ServerId next_to_fail) {
+    const auto is_left = [&](ServerId id) {
+      return id != holder && id != next_to_fail && is_at_hand(id);
+    };
+    return held_between(shard_, is_left, heap_.next_epoch()) <= since;
+  });
+}
+
+bool Cover::may_give_up(ServerId holder) const {
+  const Shard& before = heap_.record.shards[index_];
+  const Epoch since = earliest_held(before, holder);
+  if (server(holder).given_up() || lacks_copy(server(holder), heap_, index_) ||
+      can_spare(holder, since)) {
+    return true;
+  }
+  if (before.is_set_aside(holder) && server(holder).note_on(heap_.id(), index_, holder) == nullptr)
+    return server(holder).reported;  // It has erased the copy, or cannot roll it back.
+  // What is left makes way in a pool with no spare server, and leaves a single copy.
+  const auto is_forgotten = [&](const Member& one) { return server(one.server).forgotten; };
+  return (before.is_set_aside(holder) || std::ranges::any_of(before.members, is_forgotten)) &&
+         !Cover(roster_, heap_, index_).is_being_mended() &&
+         holds_since(since, [&](ServerId id) { return id != holder; });
+}
+
+ServerId Cover::find_squandered_copy() const {
+  const Shard& before = heap_.record.shards[index_];
+  if (before.lost && shard_.ousted.empty() && shard_.lost) return 0;  // It is lost for good.
+  for (const ServerId id : servers_in(before)) {
+    const bool goes = earliest_held(shard_, id) > earliest_held(before, id) ||
+                      (has_released_copy(shard_, id) && !has_released_copy(before, id));
+    if (goes && !may_give_up(id)) return id;
+  }
+  return 0;
+}
+
+}  // namespace farheap::coordinator

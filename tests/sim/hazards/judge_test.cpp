@@ -1,0 +1,239 @@
+// No copy is dropped, let go or awaited on the strength of one that is dead, corrupt or in doubt.
+#include "protocol/released_copy.hpp"
+#include "sim/hazards/last_copy_test.hpp"
+
+namespace farheap::sim {
+namespace {
+
+class Judge : public LastCopy {
+ protected:
+  protocol::ServerId id_of(std::size_t server) const { return sim.servers[server]->id(); }
+  bool is_member(std::size_t server) const {
+    return only_shard().find_member(id_of(server)) != nullptr;
+  }
+  bool is_complete(std::size_t server) const {
+    return is_member(server) && only_shard().find_member(id_of(server))->complete();
+  }
+  std::size_t add_server() { return sim.add_server(Shape{}.capacity_bytes); }
+  /// Unlike `Simulation::corrupt`, it never excuses the key's loss.
+  void corrupt(std::size_t server, Key key) {
+    ASSERT_TRUE(sim.servers[server]->corrupt(sim.record().heap, key));
+  }
+  void stop(std::size_t server) {
+    sim.stop_server(server);
+    ASSERT_TRUE(eventually([&] { return sim.servers[server] == nullptr; }));
+  }
+  /// Ends the server for good, disk and all.
+  void destroy(std::size_t server) {
+    const protocol::ServerId id = id_of(server);
+    sim.give_disk(server);
+    world.run_for(1s);
+    sim.forget(id);
+  }
+};
+
+/// Server 0 sleeps with a released copy. Server 1 then has a corrupt value.
+class RecalledSoundCopy : public Judge {
+ protected:
+  void SetUp() override {
+    start({.servers = 2, .shards = 1});
+    world.run_for(1s);
+    sim.servers[0]->pause();
+    replacement = add_server();
+    ASSERT_TRUE(eventually([&] { return is_complete(replacement); }));
+    world.run_for(1s);
+    ASSERT_TRUE(is_released(only_shard().ousted.at(0)));
+    corrupt(1, 0);
+  }
+
+  std::size_t replacement = 0;
+};
+
+TEST_F(RecalledSoundCopy, DoesNotMakeWayWhileAMendWaitsForIt) {
+  sim.kill(replacement);
+  const std::size_t filled = add_server();
+  ASSERT_TRUE(eventually([&] { return is_complete(filled); }));
+  sim.servers[filled]->pause();
+  world.run_for(5s);
+  sim.servers[0]->resume();
+  world.run_for(10s);
+  expect_everything_back();
+}
+
+TEST_F(RecalledSoundCopy, MakesWayOnlyOnceItHasMendedTheSurvivor) {
+  sim.servers[replacement]->pause();
+  world.run_for(5s);
+  sim.servers[0]->resume();
+  ASSERT_TRUE(eventually([&] { return is_member(0); }));
+  sim.start_server(replacement);
+  expect_everything_back();
+}
+
+TEST_F(Judge, ASoundCopyStaysBesideAReturnedServerThatIsCorrupt) {
+  start({.servers = 3, .shards = 1});
+  world.run_for(1s);
+  const auto [returned, sound] = members();
+  corrupt(returned, 0);
+  hold_repairs();
+  sim.servers[returned]->pause();
+  ASSERT_TRUE(eventually([&] { return !is_member(returned); }));
+  world.run_for(500ms);
+  sim.servers[returned]->resume();
+  ASSERT_TRUE(eventually([&] { return is_member(returned); }));
+  sim.servers[sound]->pause();
+  heal();
+  world.run_for(10s);
+  expect_everything_back();
+}
+
+TEST_F(Judge, AServerWithNoDiskStaysWhileTheCompleteMemberIsInDoubt) {
+  start({.servers = 2, .shards = 1, .disks = 1});
+  const std::size_t substitute = add_server();
+  sim.give_disk(substitute);
+  sim.start_server(substitute);
+  world.run_for(2s);
+  hold_repairs();
+  sim.servers[1]->pause();
+  put(0);
+  close_heap();
+  sim.cut_power(substitute);
+  sim.spoil_disk(0, [](SimulatedDisk& disk) { disk.corrupt("log"); });
+  for (const std::size_t server : {std::size_t{0}, substitute}) sim.start_server(server);
+  sim.servers[1]->resume();
+  world.run_for(3s);
+  sim.stop_server(1);
+  world.run_for(1min);
+  ASSERT_NE(sim.servers[1], nullptr);
+  heal();
+  sim.give_up_lost_disks();
+  reopen();
+  read_all();
+}
+
+TEST_F(Judge, AnOustedCopyMendsTheMemberBeforeItsServerStops) {
+  start({.servers = 2, .shards = 1});
+  const std::size_t substitute = add_server();
+  world.run_for(1s);
+  corrupt(0, 0);
+  for (const std::size_t source : {0, 1})
+    sim.network.block(server_address(substitute), server_address(source));
+  sim.network.block(owner->address(), server_address(1));
+  put(1);
+  sim.stop_server(1);
+  ASSERT_TRUE(world.run_until([&] { return sim.servers[1] == nullptr; }, 1min));
+  heal();
+  read_all();
+}
+
+TEST_F(Judge, AStoppedServerIsNotAwaitedOnceItsSubstituteHasDied) {
+  start({.servers = 5, .shards = 1, .disks = 5});
+  const auto [stopped, survivor] = members();
+  stop(stopped);
+  for (Key key = 0; key < kKeys; ++key) put(key);
+  destroy(member(0));
+  ASSERT_TRUE(eventually([&] { return sim.can_lose(id_of(survivor)); }));
+  destroy(survivor);
+  read_all();
+}
+
+TEST_F(Judge, NorOnceItsSubstituteHasCrashedAndStayedAway) {
+  start({.servers = 5, .shards = 1, .disks = 5});
+  stop(member(0));
+  put(0);
+  sim.cut_power(member(0));
+  EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
+}
+
+/// Server 0 returns to a lost shard with its last copy. One new member, the heir, pulls it all. The
+/// other is paused, and no server is spare.
+class ReturnedLastCopy : public Judge {
+ protected:
+  void SetUp() override {
+    start({.servers = 2, .shards = 1});
+    close_heap();
+    sim.servers[0]->pause();
+    sim.kill(1);
+    world.run_for(1s);
+    heir = add_server();
+    world.run_for(4s);
+    sim.forget(id_of(0));
+    world.run_for(1s);
+    sleeper = add_server();
+    ASSERT_TRUE(eventually([&] { return is_member(heir) && is_member(sleeper); }));
+    world.run_for(1s);
+    sim.servers[sleeper]->pause();
+    world.run_for(5s);
+    sim.servers[0]->resume();
+    ASSERT_TRUE(eventually([&] { return is_complete(heir); }));
+    hold_repairs();
+  }
+
+  std::size_t heir = 0;
+  std::size_t sleeper = 0;
+};
+
+TEST_F(ReturnedLastCopy, JoinsWithItsDataAndOutlivesItsHeir) {
+  ASSERT_TRUE(eventually([&] { return is_member(0); }));
+  world.run_for(500ms);
+  sim.start_server(heir);
+  expect_everything_back();
+}
+
+TEST_F(ReturnedLastCopy, IsKeptByALeaderThatDidNotSeeTheHeirPullIt) {
+  sim.start_coordinator(0);
+  world.run_for(20s);
+  sim.start_server(heir);
+  expect_everything_back();
+}
+
+TEST_F(ReturnedLastCopy, MakesWayUnderSuchALeaderOnAnOperatorsWord) {
+  sim.start_coordinator(0);
+  heal();
+  world.run_for(5s);
+  sim.forget(id_of(sleeper));
+  reopen();
+  put(0);
+  read_all();
+}
+
+TEST_F(Judge, ServersWithDisksThatHoldNothingAllStop) {
+  sim.start({.servers = 3, .disks = 3});
+  world.run_for(2s);
+  for (std::size_t server = 0; server < 3; ++server) sim.stop_server(server);
+  EXPECT_TRUE(eventually([&] { return !sim.servers[0] && !sim.servers[1] && !sim.servers[2]; }));
+}
+
+TEST_F(Judge, SoDoTheyOnceTheirHeapIsRemoved) {
+  start({.servers = 3, .disks = 3});
+  ASSERT_EQ(await(owner->close(true)), Outcome::kOk);
+  for (std::size_t server = 0; server < 3; ++server) stop(server);
+}
+
+/// Server 0 has been away, and server 1 dies just before it is back.
+class NoPowerCut : public Judge {
+ protected:
+  void SetUp() override { start({.servers = 3, .shards = 8, .disks = 3}); }
+
+  void expect_saves_after(Duration absence) {
+    world.run_for(absence);
+    sim.cut_power(1);
+    world.run_for(1s);
+    sim.start_server(0);
+    std::vector<Change> changes;
+    for (Key key = 0; key < kKeys; ++key) changes.push_back({key, 100});
+    EXPECT_EQ(await(owner->write(changes), 5s), Outcome::kOk);
+  }
+};
+
+TEST_F(NoPowerCut, IsSeenInAPlannedRestart) {
+  stop(0);
+  expect_saves_after(2s);
+}
+
+TEST_F(NoPowerCut, IsSeenInTwoCrashesFarApart) {
+  sim.cut_power(0);
+  expect_saves_after(80s);
+}
+
+}  // namespace
+}  // namespace farheap::sim
