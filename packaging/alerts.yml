@@ -107,6 +107,13 @@ groups:
         annotations:
           summary: Saving would stop without the largest failure domain.
 
+      - alert: FarheapShardsInOneDomain
+        expr: max(farheap_pool_shards_in_one_domain) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards have both copies in one failure domain."
+
       - alert: FarheapTenantNearQuota
         expr: farheap_tenant_committed_bytes / farheap_tenant_quota_bytes > 0.9
         for: 5m

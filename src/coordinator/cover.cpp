@@ -37,6 +37,16 @@ std::size_t Cover::count_serving() const {
   return std::ranges::count_if(shard_.members, [&](const Member& one) { return serves(one); });
 }
 
+bool Cover::spans_domains() const {
+  const Server* first = nullptr;
+  for (const Member& member : shard_.members) {
+    if (!serves(member)) continue;
+    if (first == nullptr) first = &server(member.server);
+    if (!first->shares_domain(server(member.server))) return true;
+  }
+  return false;
+}
+
 bool Cover::reports_damage(ServerId id) const {
   return server(id).note_on(heap_.id(), index_, protocol::kDamageNoteSource) != nullptr;
 }

@@ -24,6 +24,8 @@ class Cover {
   /// Whether the member is complete and sound.
   bool serves(const protocol::Member& member) const;
   std::size_t count_serving() const;
+  /// Whether two members that serve are in different failure domains.
+  bool spans_domains() const;
 
   /// Whether a member has corrupt objects that an ousted copy may have sound.
   bool awaits_mend() const;

@@ -64,6 +64,9 @@ void add_pool(Series& series, const PoolStatus& status) {
   series.add("farheap_pool_moving_shards", "Shards in a planned move.", status.shards.moving);
   series.add("farheap_pool_lost_shards", "Shards whose complete copies are all gone.",
              status.shards.lost);
+  series.add("farheap_pool_shards_in_one_domain",
+             "Shards with both copies in one of several failure domains.",
+             status.shards.in_one_domain);
   series.add("farheap_pool_transfer_bytes", "Bytes that repairs and moves have still to copy.",
              status.transfer_bytes_left);
   series.add("farheap_coordinator_changes_total", "Changes written to etcd in this term.",

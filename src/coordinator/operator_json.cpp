@@ -72,6 +72,7 @@ Json status_json(const PoolStatus& status, const std::string& leader) {
           {"unchecked_shards", status.shards.unchecked},
           {"moving_shards", status.shards.moving},
           {"lost_shards", status.shards.lost},
+          {"shards_in_one_domain", status.shards.in_one_domain},
           {"transfer_bytes_left", status.transfer_bytes_left},
           {"transfer_seconds_left", seconds_left(status)},
           {"changes_stored", status.changes_stored},

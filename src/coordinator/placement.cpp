@@ -90,9 +90,11 @@ class Dealer {
       if (server.takes_shards()) ranked_.push_back(&server);
     }
     const auto avoided = [&](const Server* server) { return pool.now < server->avoided_until; };
-    if (std::ssize(ranked_) - std::ranges::count_if(ranked_, avoided) >= 2) {
-      std::erase_if(ranked_, avoided);
-    }
+    const auto sound = std::ranges::find_if_not(ranked_, avoided);
+    const auto pairs_with_it = [&](const Server* other) {
+      return !avoided(other) && !pool.too_close(**sound, *other);
+    };
+    if (std::ranges::any_of(ranked_, pairs_with_it)) std::erase_if(ranked_, avoided);
     shuffle(ranked_.size(), pool.random,
             [&](std::size_t i, std::size_t j) { std::swap(ranked_[i], ranked_[j]); });
     std::ranges::stable_sort(ranked_, {}, [&](const Server* server) { return load(*server); });
@@ -122,6 +124,7 @@ class Dealer {
     const Server* second = lightest(seconds_, apart);
     if (second == nullptr) second = lightest(ranked_, apart);
     if (second == nullptr) {
+      pool_.unsettled.insert(heap.id());  // Its copies must move apart.
       second = lightest(ranked_, [&](const Server& server) { return &server != first; });
     }
     return {.members = {{first->id()}, {second->id()}}};
@@ -228,7 +231,7 @@ Server* Placer::choose(ShardIndex index, const Shard& shard, ServerId leaver, st
         return member.server != leaver && !pool_.roster.at(member.server).dead();
       });
   Server* best = nullptr;
-  std::optional<std::tuple<bool, bool, bool, bool, Meeting, int, bool, double>> best_rank;
+  std::optional<std::tuple<bool, bool, bool, bool, bool, Meeting, int, bool, double>> best_rank;
   for (auto& [id, server] : pool_.roster.servers()) {
     if (only != 0 && id != only) continue;
     if (!server.audible || shard.find_member(id) != nullptr || shard.is_set_aside(id) ||
@@ -252,7 +255,11 @@ Server* Placer::choose(ShardIndex index, const Shard& shard, ServerId leaver, st
         excess(server.assigned.incoming_bytes, need == Need::kPlanned ? kSmallRoundBytes : 0);
     const double load = load_of(server, nominal_bytes_) +
                         (kIncomingWeight * static_cast<double>(queued) / server.capacity());
-    const std::tuple rank(compromise, is_doubted(server), shard.holds(id), crowded,
+    // An owner that is cut off from every other domain must not try their servers for ever.
+    const bool is_last_choice =
+        shares_domain(server, shard, leaver) ||
+        (need == Need::kCutOff && heap_.had_trouble_with(id, kComplaintsRememberedFor, pool_.now));
+    const std::tuple rank(compromise, is_last_choice, is_doubted(server), shard.holds(id), crowded,
                           meeting_with_partner(server, index, shard, leaver), widens,
                           need == Need::kPlanned && busy_moving(server), load);
     const bool will_do =
@@ -293,9 +300,10 @@ Placer::Meeting Placer::meeting_with_partner(const Server& server, ShardIndex in
 bool Placer::can_take(const Server& server, const Shard& shard, ServerId leaver,
                       std::uint64_t bytes) const {
   // Whoever waits for room cannot also wait for old trouble to be forgotten.
-  const bool shunned = pressed_
-                           ? heap_.had_trouble_with(server.id(), kComplaintsFreshFor, pool_.now)
-                           : is_doubted(server);
+  const Duration memory = pressed_ ? kComplaintsFreshFor : kComplaintsRememberedFor;
+  const bool moves_apart = shares_domain(pool_.roster.at(leaver), shard, leaver);
+  const bool shunned = heap_.had_trouble_with(server.id(), memory, pool_.now) ||
+                       (!pressed_ && !moves_apart && pool_.now < server.avoided_until);
   return server.takes_shards() && !shard.holds(server.id()) && has_room(server, bytes, true) &&
          !shunned && !shares_domain(server, shard, leaver);
 }

@@ -38,8 +38,8 @@ class Placer {
   /// With `urgent`, an allocation is waiting for the moves.
   Placer(Pool& pool, const Heap& heap, bool urgent = false);
 
-  /// The best server to take over from `leaver`, or null. While saving waits, a server in the same
-  /// domain, one that has drawn complaints or one with an ousted copy is better than none.
+  /// The best server to take over from `leaver`, or null. While saving waits, one that has drawn
+  /// complaints or has an ousted copy is better than none, and so, last, is one in the same domain.
   /// `only`, unless zero, is the one candidate.
   Server* choose(ShardIndex index, const protocol::Shard& shard, ServerId leaver,
                  std::uint64_t bytes, Need need, ServerId only = 0) const;

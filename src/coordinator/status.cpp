@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <string_view>
 
 #include "coordinator/catch_up.hpp"
 #include "coordinator/cover.hpp"
@@ -65,6 +66,19 @@ bool awaits_disk(Pool& pool, const Heap& heap, ShardIndex index) {
          covered(shard, [&](ServerId id) { return is_up(id) || protocol::has_disk(id); });
 }
 
+/// Servers that are down count too, for as long as the status lists them and they may return.
+bool has_several_domains(Roster& roster) {
+  std::set<std::string_view> domains;
+  for (const auto& [id, server] : roster.servers()) {
+    if (server.joined_at != Instant{} && !server.forgotten && !server.superseded &&
+        !server.assigned.draining) {
+      domains.insert(server.about.failure_domain);
+    }
+    if (domains.size() > 1) return true;
+  }
+  return false;
+}
+
 std::vector<OldOwner> list_old_owners(Catalog& catalog) {
   std::vector<OldOwner> owners;
   for (const auto& [name, id] : catalog.names()) {
@@ -86,11 +100,13 @@ ShardCounts count_shards(Pool& pool, const Heap& heap) {
     return answering(pool.roster.at(member.server), pool) &&
            (complaint == heap.complaints.end() || !complaint->second.active(pool.now));
   };
+  const bool could_be_apart = has_several_domains(pool.roster);
   ShardCounts counts;
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     const protocol::Shard& shard = heap.record.shards[index];
+    const Cover cover(pool.roster, heap, index);
     const auto sound = [&](const protocol::Member& member) {
-      return answers(member) && Cover(pool.roster, heap, index).serves(member);
+      return answers(member) && cover.serves(member);
     };
     if (shard.lost) {
       ++counts.lost;
@@ -98,8 +114,9 @@ ShardCounts count_shards(Pool& pool, const Heap& heap) {
       ++counts.degraded;
       if (awaits_disk(pool, heap, index)) ++counts.offline;
       if (awaits_check(pool, heap, index)) ++counts.unchecked;
-    } else if (shard.members.size() > 2) {
-      ++counts.moving;
+    } else {
+      if (shard.members.size() > 2) ++counts.moving;
+      if (could_be_apart && !cover.spans_domains()) ++counts.in_one_domain;
     }
   }
   return counts;
@@ -126,10 +143,12 @@ PoolStatus survey_pool(Pool& pool) {
   status.can_lose_a_domain =
       !space.can_spare_a_domain() ||
       pool.two_copies_bytes() <= space.capacity_bytes - space.largest_domain_bytes;
+  std::set<HeapId> troubled = pool.unsettled;
+  const bool is_down_to_one_domain = !pool.spans_domains && has_several_domains(pool.roster);
   for (const auto& [name, id] : pool.catalog.names()) {
     if (is_on_disk(*pool.catalog.find(id))) ++status.heaps_on_disk;
+    if (is_down_to_one_domain) troubled.insert(id);
   }
-  std::set<HeapId> troubled = pool.unsettled;
   for (const auto& [id, server] : pool.roster.servers()) {
     status.servers.push_back(describe(server, pool));
     if (answering(server, pool)) {
@@ -150,6 +169,7 @@ PoolStatus survey_pool(Pool& pool) {
     status.shards.unchecked += counts.unchecked;
     status.shards.moving += counts.moving;
     status.shards.lost += counts.lost;
+    status.shards.in_one_domain += counts.in_one_domain;
   }
   return status;
 }

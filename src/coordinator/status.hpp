@@ -69,6 +69,7 @@ struct ShardCounts {
   std::uint64_t unchecked = 0;
   std::uint64_t moving = 0;
   std::uint64_t lost = 0;
+  std::uint64_t in_one_domain = 0;  // Not degraded, but the pool has a domain that they do not use.
 };
 
 struct PoolStatus {
@@ -97,7 +98,7 @@ struct PoolStatus {
 
   bool healthy() const {
     return standstill.empty() && servers_up >= 2 && shards.degraded == 0 && shards.lost == 0 &&
-           bad_paths == 0;
+           shards.in_one_domain == 0 && bad_paths == 0;
   }
 };
 
