@@ -70,12 +70,12 @@ class Group {
     existing(read_bytes(pointer.space(), pointer.key()));
     put_value<T>(pointer.space(), pointer.key(), value);
   }
-  /// Calls `change(T&)`, and returns its result.
+  /// Calls `change(T&)`, and returns its result. If `change` writes the same object in another way,
+  /// the group throws `UsageError`.
   template <Groupable T, class Change>
   auto update(Ptr<T> pointer, Change&& change) {
-    return change_value(load(pointer), std::forward<Change>(change), [&](const T& value) {
-      put_value<T>(pointer.space(), pointer.key(), value);
-    });
+    return change_object(pointer.space(), pointer.key(), T(load(pointer)),
+                         std::forward<Change>(change));
   }
   template <Groupable T>
   bool exists(Ptr<T> pointer) {
@@ -102,7 +102,8 @@ class Group {
   std::optional<V> get(const HashMap<K, V>& map, typename Stored<K>::In key) {
     std::string scratch;
     const auto bytes = read_bytes(map.space(), detail::bytes_of_key<K>(key, scratch));
-    return bytes ? std::optional(Stored<V>::load(*bytes)) : std::nullopt;
+    if (!bytes) return std::nullopt;
+    return std::optional<V>(std::in_place, Stored<V>::load(*bytes));
   }
   template <class K, Groupable V>
   void put(HashMap<K, V>& map, typename Stored<K>::In key, typename Stored<V>::In value) {
@@ -111,11 +112,10 @@ class Group {
   }
   template <class K, Groupable V, class Change>
   auto update(HashMap<K, V>& map, typename Stored<K>::In key, Change&& change) {
-    std::string scratch;
-    const std::string_view key_bytes = detail::bytes_of_key<K>(key, scratch);
-    const auto bytes = read_bytes(map.space(), key_bytes);
-    return change_value(bytes ? Stored<V>::load(*bytes) : V{}, std::forward<Change>(change),
-                        [&](const V& value) { put_value<V>(map.space(), key_bytes, value); });
+    const std::string own_key = detail::copy_key_bytes<K>(key);
+    const auto bytes = read_bytes(map.space(), own_key);
+    return change_object(map.space(), own_key, bytes ? Stored<V>::load(*bytes) : V{},
+                         std::forward<Change>(change));
   }
   template <class K, Groupable V>
   bool erase(HashMap<K, V>& map, typename Stored<K>::In key) {
@@ -128,12 +128,15 @@ class Group {
   }
   template <class K, class V>
   void put(OrderedMap<K, V>& map, typename Stored<K>::In key, typename Stored<V>::In value) {
-    map.put_in(*this, key, value);
+    map.put_in(*this, detail::KeyBytes<K>(key), value);
   }
   template <class K, class V, class Change>
   auto update(OrderedMap<K, V>& map, typename Stored<K>::In key, Change&& change) {
-    return change_value(get(map, key).value_or(V{}), std::forward<Change>(change),
-                        [&](const V& value) { put(map, key, value); });
+    const std::string own_key = detail::copy_key_bytes<K>(key);
+    return change_value(
+        map.get_in(*this, key).value_or(V{}), std::forward<Change>(change),
+        [&] { return map.bytes_in(*this, own_key); },
+        [&](const V& value) { map.put_in(*this, own_key, value); });
   }
   template <class K, class V>
   bool erase(OrderedMap<K, V>& map, typename Stored<K>::In key) {
@@ -172,17 +175,30 @@ class Group {
     std::string scratch;
     put_bytes(space, key, Stored<T>::bytes(value, scratch));
   }
-  template <class T, class Change, class Store>
-  static auto change_value(T value, Change&& change, Store store_value) {
+  template <class T, class Change>
+  auto change_object(const ObjectSpace& space, std::string_view key, T value, Change&& change) {
+    return change_value(
+        std::move(value), std::forward<Change>(change), [&] { return read_bytes(space, key); },
+        [&](const T& changed) { put_value<T>(space, key, changed); });
+  }
+  // `change` has a copy, so storing that would undo whatever else has written the entry meanwhile.
+  template <class T, class Change>
+  auto change_value(T value, Change&& change, auto stored_bytes, auto store_value) {
+    const std::optional<std::string> before(stored_bytes());
+    const auto finish = [&] {
+      if (stored_bytes() != before) fail_for_nested_write();
+      store_value(value);
+    };
     if constexpr (std::is_void_v<std::invoke_result_t<Change, T&>>) {
       std::forward<Change>(change)(value);
-      store_value(value);
+      finish();
     } else {
       auto result = std::forward<Change>(change)(value);
-      store_value(value);
+      finish();
       return result;
     }
   }
+  [[noreturn]] void fail_for_nested_write();
   ObjectId make_object(std::string_view bytes);
 
   runtime::OpenGroup& open_;

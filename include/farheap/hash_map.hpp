@@ -20,6 +20,7 @@
 #include "farheap/detail/key_equality.hpp"
 #include "farheap/detail/map_parts.hpp"
 #include "farheap/detail/outside_group.hpp"
+#include "farheap/detail/plain_reads.hpp"
 #include "farheap/detail/standard_map_calls.hpp"
 #include "farheap/detail/steps.hpp"
 #include "farheap/detail/stray_keys.hpp"
@@ -68,14 +69,16 @@ class HashMap : public detail::StandardMapCalls<HashMap<K, V>, K, V> {
   }
 
   std::optional<V> get(Key key, Access access = Access::kNormal) const {
-    const ReadPin pin = space().read(KeyBytes(key), access);
+    const ReadPin pin = detail::read_plainly(space(), KeyBytes(key), access);
     if (!pin) return std::nullopt;
     return Stored<V>::load(pin.bytes());
   }
-  bool contains(Key key) const { return static_cast<bool>(space().read(KeyBytes(key))); }
+  bool contains(Key key) const {
+    return static_cast<bool>(detail::read_plainly(space(), KeyBytes(key)));
+  }
   /// Guards on the value in place. Each is false if the key is absent.
   ReadGuard<V> find(Key key, Access access = Access::kNormal) const {
-    return ReadGuard<V>([&] { return space().read(KeyBytes(key), access); });
+    return ReadGuard<V>([&] { return detail::read_plainly(space(), KeyBytes(key), access); });
   }
   auto find_for_write(Key key, Access access = Access::kNormal) {
     return WriteGuard<V>([&] { return space().write(KeyBytes(key), access); });
@@ -203,14 +206,8 @@ class HashMap : public detail::StandardMapCalls<HashMap<K, V>, K, V> {
   }
 
   /// These save the map's writes and ask the pool, unless what is resident gives the answer.
-  std::uint64_t size() const {
-    detail::require_no_write_guard();
-    return space().count();
-  }
-  bool empty() const {
-    detail::require_no_write_guard();
-    return space().empty();
-  }
+  std::uint64_t size() const { return whole().count(); }
+  bool empty() const { return whole().empty(); }
   /// If it throws, it has erased nothing. If it fails half way through values
   /// with owning fields, it ends in the background, and the map's other calls wait for that.
   void clear() {
@@ -235,10 +232,12 @@ class HashMap : public detail::StandardMapCalls<HashMap<K, V>, K, V> {
   static constexpr std::size_t kBatchKeys = detail::kBatchKeys;
   static constexpr bool kValuesOwn = detail::HoldsClaims<V>;
 
-  ObjectScan cursor() const {
+  const ObjectSpace& whole() const {
     detail::require_no_write_guard();
-    return space().scan();
+    detail::check_may_read_whole(space_);
+    return space();
   }
+  ObjectScan cursor() const { return whole().scan(); }
   // Returns whether the key was absent.
   bool assign(Key key, Value value) {
     WritePin pin = space().write(KeyBytes(key));

@@ -74,6 +74,7 @@ class ListMap {
       lists_->append(KeyBytes(key), {reinterpret_cast<const char*>(all.data()), all.size_bytes()},
                      all.size());
     } else {
+      const std::string own_key = detail::copy_key_bytes<K>(key);
       std::string scratch;
       std::string run;
       std::uint64_t count = 0;
@@ -81,7 +82,7 @@ class ListMap {
         kFormat.add(run, Stored<V>::bytes(value, scratch));
         ++count;
       }
-      lists_->append(KeyBytes(key), run, count);
+      lists_->append(own_key, run, count);
     }
   }
   void append(Key key, std::initializer_list<V> values) { append(key, std::span(values)); }
@@ -146,9 +147,7 @@ class ListMap {
   static constexpr detail::RunFormat kFormat{Flat<V> ? sizeof(V) : 0};
 
   bool try_visit(Key key, const auto& visit, Access access) const {
-    // A copy, since `visit` may change what the key refers to.
-    const std::string bytes{std::string_view(KeyBytes(key))};
-    return lists_->try_read(bytes, access, [&](std::string_view run) {
+    return lists_->try_read(detail::copy_key_bytes<K>(key), access, [&](std::string_view run) {
       while (!run.empty()) visit(Stored<V>::load(kFormat.take(run)));
     });
   }

@@ -52,6 +52,8 @@ class ObjectScan {
   bool next();
   std::string_view key() const;
   std::string_view value() const;
+  /// A scan of keys only may give one that has been erased since its page was read. This tells.
+  bool still_exists() const;
 
  private:
   runtime::Scan& scan() const;

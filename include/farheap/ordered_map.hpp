@@ -21,6 +21,7 @@
 #include "farheap/detail/handle.hpp"
 #include "farheap/detail/key_checks.hpp"
 #include "farheap/detail/map_parts.hpp"
+#include "farheap/detail/plain_reads.hpp"
 #include "farheap/detail/standard_map_calls.hpp"
 #include "farheap/detail/tree.hpp"
 #include "farheap/detail/typed_bytes.hpp"
@@ -179,7 +180,7 @@ class OrderedMap : public detail::StandardMapCalls<OrderedMap<K, V>, K, V> {
   void rewrite(Key key, FunctionRef<void(V&)> change) {
     std::optional<V> value;
     std::string scratch;
-    tree_->edit(KeyBytes(key), [&](Old old) {
+    tree_->edit(detail::copy_key_bytes<K>(key), [&](Old old) {
       change(old ? value.emplace(Stored<V>::load(*old)) : value.emplace());
       return Edit{Edit::Kind::kPut, Stored<V>::bytes(*value, scratch)};
     });
@@ -188,9 +189,14 @@ class OrderedMap : public detail::StandardMapCalls<OrderedMap<K, V>, K, V> {
   std::optional<V> get_in(Group& group, Key key) const {
     return detail::try_load<V>([&](auto take) { tree_->get(group, KeyBytes(key), take); });
   }
-  void put_in(Group& group, Key key, Value value) {
+  std::optional<std::string> bytes_in(Group& group, std::string_view key) const {
+    std::optional<std::string> bytes;
+    tree_->get(group, key, [&](std::string_view stored) { bytes = stored; });
+    return bytes;
+  }
+  void put_in(Group& group, std::string_view key, Value value) {
     std::string scratch;
-    tree_->edit(group, KeyBytes(key), {Edit::Kind::kPut, Stored<V>::bytes(value, scratch)});
+    tree_->edit(group, key, {Edit::Kind::kPut, Stored<V>::bytes(value, scratch)});
   }
   bool erase_in(Group& group, Key key) {
     return tree_->edit(group, KeyBytes(key), {Edit::Kind::kErase, {}});
@@ -230,7 +236,10 @@ class OrderedMap<K, V>::Range {
   friend class OrderedMap;
   friend detail::SetOf<OrderedMap>;
   explicit Range(OrderedMap map) : map_(std::move(map)) {}
-  detail::TreeScan cursor() const { return {map_.space_, map_.tree_, range_}; }
+  detail::TreeScan cursor() const {
+    detail::check_may_read_whole(map_.space_);
+    return {map_.space_, map_.tree_, range_};
+  }
   Range with(std::optional<detail::TreeBound> detail::TreeRange::* end, Key key,
              bool inclusive) const {
     Range other = *this;

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <utility>
 
+#include "farheap/detail/plain_reads.hpp"
 #include "farheap/guards.hpp"
 #include "farheap/object_space.hpp"
 
@@ -102,7 +103,7 @@ class Ref : public Reference<Ref<T>, T> {
 
   const ObjectSpace& space() const { return detail::once_cleared<T>(space_); }
   std::string_view key() const { return key_; }
-  ReadPin pin(Access access) const { return space().read(key_, access); }
+  ReadPin pin(Access access) const { return detail::read_plainly(space(), key_, access); }
 
  private:
   ObjectSpace space_;

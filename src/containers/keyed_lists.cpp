@@ -180,7 +180,8 @@ class OpenLists final : public KeyedLists, public SharedState {
   }
   void for_each_key(FunctionRef<bool(std::string_view)> visit) const override {
     for (ObjectScan scan = scan_keys(); scan.next();) {
-      if (ListKey::is_head(scan.key()) && !visit(ListKey::key_in(scan.key()))) return;
+      if (!ListKey::is_head(scan.key()) || !scan.still_exists()) continue;
+      if (!visit(ListKey::key_in(scan.key()))) return;
     }
   }
   void prefetch(std::span<const std::string_view> keys) const override {

@@ -49,7 +49,7 @@ TEST_F(GroupTest, SeesItsOwnChangesWhichOthersSeeOnlyAtTheEnd) {
     EXPECT_FALSE(group.exists(doomed));
     EXPECT_THROW(group.load(doomed), NotFound);
     EXPECT_EQ(number.load(), 6);
-    EXPECT_EQ(texts.get(2), "two");
+    EXPECT_EQ(texts.get(2), std::nullopt);
     return person;
   });
   for (int opening = 0; opening < 2; ++opening) {

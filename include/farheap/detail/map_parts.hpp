@@ -68,6 +68,16 @@ class KeyBytes {
   std::string_view bytes_;
 };
 
+/// For a call that runs the program's code, which may change or free what the key refers to.
+template <class K>
+std::string copy_key_bytes(typename Stored<K>::In key) {
+  return std::string(std::string_view(KeyBytes<K>(key)));
+}
+template <class K>
+K copy_key(typename Stored<K>::In key) {
+  return Stored<K>::load(KeyBytes<K>(key));
+}
+
 /// Gives `use` the bytes of the first batch of keys.
 template <class K, class Use>
 void with_key_bytes(std::span<const K> keys, Use use) {

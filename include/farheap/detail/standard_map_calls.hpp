@@ -53,7 +53,7 @@ class StandardMapCalls {
   /// It fetches the value even for `map[key] = x`, which `put` does not.
   auto operator[](Key key) {
     static_assert(!HoldsClaims<V>, "for values with owning fields, use get(), put() and update()");
-    return UseGetOrUpdateForMembers<Map, K, V>(map(), Stored<K>::load(KeyBytes<K>(key)));
+    return UseGetOrUpdateForMembers<Map, K, V>(map(), copy_key<K>(key));
   }
   /// A copy. Throws `std::out_of_range` if the key is absent.
   decltype(auto) at(Key key) const {
@@ -79,8 +79,9 @@ class StandardMapCalls {
   template <class... Arguments>
   Inserted try_emplace(Key key, Arguments&&... arguments) {
     static_assert(std::is_constructible_v<V, Arguments...>, "no value can be made of these");
-    return {{},
-            !map().contains(key) && map().insert(key, V(std::forward<Arguments>(arguments)...))};
+    if (map().contains(key)) return {};
+    const K own_key = copy_key<K>(key);
+    return {{}, map().insert(own_key, V(std::forward<Arguments>(arguments)...))};
   }
   template <class Argument = V>
   Inserted emplace(Key key, Argument&& argument) {

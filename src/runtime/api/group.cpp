@@ -53,6 +53,15 @@ bool Group::peek_bytes(const ObjectSpace& space, std::string_view key,
   return open_.peek(unwrap(space), key, visit);
 }
 
+void Group::fail_for_nested_write() {
+  const auto error =
+      std::make_exception_ptr(UsageError("the callback of a group's update has written the object "
+                                         "that it is updating; change its argument, "
+                                         "or write once the update has returned"));
+  open_.fail(error);
+  std::rethrow_exception(error);
+}
+
 ObjectId Group::make_object(std::string_view bytes) { return open_.make_object(bytes); }
 
 }  // namespace farheap

@@ -127,5 +127,6 @@ runtime::Scan& ObjectScan::scan() const {
 bool ObjectScan::next() { return scan().next(); }
 std::string_view ObjectScan::key() const { return scan().key(); }
 std::string_view ObjectScan::value() const { return scan().value(); }
+bool ObjectScan::still_exists() const { return scan().still_exists(); }
 
 }  // namespace farheap

@@ -134,6 +134,11 @@ bool Scan::take(const client::ScannedObject& object) {
   return true;
 }
 
+bool Scan::still_exists() const {
+  if (const std::optional<ReadPin> pin = space_.read_if_resident(key_)) return bool{*pin};
+  return is_current(key_) || space_.read(key_, Access::kOnce);
+}
+
 bool Scan::is_current(std::string_view remote_key) const {
   if (page_age_.version == space_.version()) return true;
   return page_age_.drop_stamp && space_.drop_gate().is_undropped_since(*page_age_.drop_stamp) &&

@@ -31,6 +31,7 @@ class Scan {
   bool next();
   std::string_view key() const { return key_; }
   std::string_view value() const { return value_; }
+  bool still_exists() const;
 
  private:
   /// How things stood when a page was asked for.

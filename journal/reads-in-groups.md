@@ -1,0 +1,16 @@
+# What does a plain read mean in a group's body?
+
+In 0.5 it passed the group by. It missed the group's own writes, and nothing protected what it saw. Plain writes threw, so a program that was
+wrapped in `atomically` was corrected until it ran, and kept its reads: 200,000 increments gave 94,135.
+
+| Option | For | Against |
+|---|---|---|
+| Every plain read throws | One test | It breaks correct programs that look up a rate or an element in a body, and a `Vector` has no call of `Group` to use instead. |
+| Every read of an `ObjectSpace` takes part | One place | The catalog, caches and sequences read through it while they hold locks of their own, and a group would lock their records. |
+| Reads of what a group can write take part | Old programs become right unchanged | A guard needs bytes that no object has yet. Counts and loops need locks on ranges. |
+
+The third was built, and the others were only reasoned about. A guard gets a snapshot that belongs to no object, so it may outlast the body.
+Counts of a map and loops over one throw, since `group.put(log, log.size(), entry)` loses entries and a group cannot lock the absence of keys.
+
+A `Vector`, `Queue`, `List`, `ListMap` or `Cache`, and any other heap, is still read outside the group. No group can write those, so such a read cannot miss the group's own write,
+and it equals the read before the group that an error would ask for.
