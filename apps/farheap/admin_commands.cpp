@@ -47,8 +47,12 @@ int drain_server(const Access& access, const DrainOptions& options) {
 }
 
 int forget_server(const Access& access, const std::string& server) {
-  return conclude(access, call(access, "server.forget", {{"server", id_of_server(access, server)}}),
-                  "The server counts as gone.");
+  const Json answer = call(access, "server.forget", {{"server", id_of_server(access, server)}});
+  return conclude(access, answer,
+                  answer.value("stored", true)
+                      ? "The server counts as gone."
+                      : "The server counts as gone. Repeat this if the leader changes while the "
+                        "pool is still WAITING.");
 }
 
 int new_secret(const std::string& file) {

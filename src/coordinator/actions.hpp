@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "protocol/control.hpp"
@@ -20,7 +21,7 @@ struct StoreEntry {
   bool operator==(const StoreEntry&) const = default;
 };
 
-/// One atomic step on the store, which holds entries and one special value: the leader's claim.
+/// One atomic step on the store, which holds entries, the pool's identity and the leader's claim.
 /// Claims never repeat, so a step also fails on a store that has been restored or emptied.
 struct StoreRequest {
   /// The step happens only if the claim is this. Empty: only if there is none.
@@ -30,6 +31,8 @@ struct StoreRequest {
   std::vector<StoreEntry> writes;
   /// Reads up to `kStorePageEntries` entries, in order, from this key on.
   std::optional<std::string> read_from;
+  /// Replaces the identity, unless it is empty.
+  std::string identity;
 };
 
 inline constexpr std::size_t kStorePageEntries = 256;
@@ -38,6 +41,7 @@ struct StoreReply {
   bool applied = false;
   std::string claim;  // As it stands afterwards.
   std::vector<StoreEntry> entries;
+  std::string identity;  // Only when the step was not applied.
 };
 
 struct Outgoing {
@@ -49,6 +53,8 @@ struct Actions {
   std::vector<Outgoing> sends;
   /// Links to close after the sends. The state machine has already forgotten them.
   std::vector<LinkId> closes;
+  /// Servers that have been let in, with their links.
+  std::vector<std::pair<LinkId, protocol::ServerAddress>> joins;
   /// Servers to try a plain connection to, to learn whether their process has ended.
   std::vector<protocol::ServerAddress> probes;
   /// At most one is outstanding, and each must be answered, if only by a failure.
@@ -56,6 +62,8 @@ struct Actions {
   /// The servers that may hold heaps, when they have changed. For the next start's
   /// `recall_servers`.
   std::optional<std::vector<protocol::ServerAddress>> servers_to_note;
+  /// The same for the pool's ID, and `recall_pool`.
+  std::optional<protocol::PoolId> pool_to_note;
   /// The pool waits for `init_pool`, and for nothing else.
   bool awaits_init = false;
   /// Lines for the operator's log.

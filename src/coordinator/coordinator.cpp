@@ -2,8 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
+#include <vector>
 
+#include "coordinator/copied_disks.hpp"
 #include "coordinator/leader.hpp"
 
 namespace farheap::coordinator {
@@ -15,6 +18,8 @@ using protocol::Verdict;
 /// Time for servers to redial a coordinator that has just started. Before it, a store that has lost
 /// a heap cannot be told from one that never had it.
 constexpr Duration kStartupGrace = 400ms;
+/// A server that has sent more while etcd was silent is made to join again.
+constexpr std::size_t kMostUnreadMessages = 64;
 
 std::optional<std::uint64_t> request_id(const protocol::ControlMessage& message) {
   return std::visit(
@@ -27,14 +32,16 @@ std::optional<std::uint64_t> request_id(const protocol::ControlMessage& message)
 
 }  // namespace
 
-Coordinator::Coordinator(const Policy& policy, std::string name, std::uint64_t seed, Instant now)
+Coordinator::Coordinator(const Policy& policy, std::string name, std::uint64_t seed, Instant now,
+                         protocol::PoolHome home)
     : policy_(policy),
       name_(std::move(name)),
       started_at_(now),
       now_(now),
       random_(seed),
       roster_(policy_, actions_, now),
-      election_(name_, random_(), now) {}
+      election_(name_, random_(), now),
+      membership_(std::move(home)) {}
 
 Coordinator::~Coordinator() = default;
 
@@ -46,6 +53,7 @@ void Coordinator::link_closed(LinkId link, Instant now) {
   now_ = now;
   const auto node = links_.extract(link);
   if (node.empty()) return;
+  awaiting_store_.erase(link);
   Server* server = roster_.find(node.mapped().server);
   if (server != nullptr && server->link == link) roster_.disconnect(*server, now);
   if (leader_) leader_->link_closed(link);
@@ -56,9 +64,20 @@ void Coordinator::close(LinkId link) {
   link_closed(link, now_);
 }
 
+std::optional<std::string> Coordinator::reason_not_to_lead() const {
+  if (auto objection = membership_.objection_to_store()) return objection;
+  if (audible_ > 0) return std::nullopt;
+  const std::vector<std::string> refused = refused_.lines();
+  if (refused.empty()) return std::nullopt;
+  return "it hears no server of its own, and " + refused.front();
+}
+
 std::optional<protocol::OperatorReply> Coordinator::refusal() const {
   if (!election_.store_reachable(now_)) {
     return {{Verdict::kNotLeader, fmt::format("coordinator {} cannot reach etcd", name_)}};
+  }
+  if (const auto reason = reason_not_to_lead()) {
+    return {{Verdict::kNotLeader, fmt::format("coordinator {} stands aside: {}", name_, *reason)}};
   }
   if (!leader_) {
     return {{Verdict::kNotLeader,
@@ -96,54 +115,146 @@ void Coordinator::receive(LinkId link, protocol::ControlMessage message, Instant
 }
 
 void Coordinator::from_node(LinkId id, Link& link, protocol::ControlMessage message) {
+  if (link.is_refused) return;
+  const auto* call = std::get_if<protocol::OperatorCall>(&message);
+  if (call == nullptr) {
+    if (link.unread.size() >= kMostUnreadMessages) return close(id);
+    link.unread.push_back(std::move(message));
+    return read(id);
+  }
   Server* server = roster_.find(link.server);
-  if (const auto* call = std::get_if<protocol::OperatorCall>(&message)) {
-    if (server != nullptr && call->command == "server.stop") server->wants_to_stop = true;
-    if (auto refused = refusal()) {
-      actions_.send(id, std::move(*refused));
-    } else {
-      leader_->desk().serve(id, *call, name_);
-    }
-  } else if (const auto* joining = std::get_if<protocol::Join>(&message)) {
-    join(id, link, *joining);
-  } else if (server == nullptr) {
+  if (server != nullptr && call->command == "server.stop") server->wants_to_stop = true;
+  if (auto refused = refusal()) {
+    actions_.send(id, std::move(*refused));
+  } else {
+    leader_->desk().serve(id, *call, name_);
+  }
+}
+
+void Coordinator::read(LinkId id) {
+  const auto found = links_.find(id);
+  if (found == links_.end()) return;
+  Link& link = found->second;
+  while (!link.unread.empty() && (link.server == 0 ? join(id, link) : from_server(id, link))) {
+    link.unread.pop_front();
+  }
+}
+
+bool Coordinator::from_server(LinkId id, Link& link) {
+  protocol::ControlMessage& message = link.unread.front();
+  Server* server = roster_.find(link.server);
+  if (server == nullptr || std::holds_alternative<protocol::Join>(message)) {
     close(id);
-  } else if (auto* beat = std::get_if<protocol::Heartbeat>(&message)) {
+    return false;
+  }
+  if (auto* beat = std::get_if<protocol::Heartbeat>(&message)) {
     heartbeat(*server, std::move(*beat));
   } else if (auto* roll = std::get_if<protocol::Roll>(&message)) {
+    // It may have joined with none, and have been given this one by another pool.
+    Admission admission = membership_.admit(*roll);
+    if (!is_admitted(id, {server->id(), server->about.address}, std::move(admission),
+                     !server->heaps.empty())) {
+      return false;
+    }
     roll_call_.remember(*server, std::move(*roll), now_, leader_ ? &leader_->pool() : nullptr);
   } else if (leader_) {
     leader_->from_server(*server, std::move(message));
   }
+  return true;
 }
 
-void Coordinator::join(LinkId id, Link& link, const protocol::Join& join) {
-  const Server* known = roster_.find(join.server);
-  if (link.server != 0 || join.server == 0 || join.capacity_bytes == 0 || join.address.empty()) {
+// A link opens with a join, a roll if the server has one, and a heartbeat. They are judged
+// together.
+bool Coordinator::join(LinkId id, Link& link) {
+  const auto& opening = link.unread;
+  const auto* join = std::get_if<protocol::Join>(&opening.front());
+  if (join == nullptr || join->server == 0 || join->capacity_bytes == 0 || join->address.empty()) {
     close(id);
-    return;
+    return false;
   }
+  const protocol::ServerAddress named{join->server, join->address};
+  const Server* known = roster_.find(named.server);
   if (known != nullptr && known->is_too_old) {
-    roster_.keep_watching({join.server, join.address},
-                          now_);  // Or it would be forgotten, and let in.
+    roster_.keep_watching(named, now_);  // Or it would be forgotten, and let in.
     close(id);
-    return;
+    return false;
   }
-  if (known != nullptr && known->audible && known->about.address != join.address) {
-    if (now_ >= twin_logged_until_) {
-      actions_.events.push_back(
-          fmt::format("server {} at {} is refused: it has a copy of the disk of the server at {}",
-                      hex_id(join.server), join.address, known->about.address));
-      twin_logged_until_ = now_ + 10s;
-    }
+  const auto* roll = opening.size() > 1 ? std::get_if<protocol::Roll>(&opening[1]) : nullptr;
+  const std::size_t beat_at = roll != nullptr ? 2 : 1;
+  if (opening.size() <= beat_at) return false;
+  const auto* beat = std::get_if<protocol::Heartbeat>(&opening[beat_at]);
+  if (beat == nullptr) {
     close(id);
-    return;
+    return false;
   }
+
+  if (roll != nullptr &&
+      !is_admitted(id, named,
+                   membership_.admit_newcomer(named.server, *roll, roll_call_.noted_servers()),
+                   !beat->heaps.empty())) {
+    return false;
+  }
+  const bool is_restarting = std::ranges::count(beat->fills, protocol::restarting_note()) > 0;
+  if (!is_restarting && roll != nullptr && refuse_if_followed(id, named, roll->number))
+    return false;
+  if (known != nullptr && known->audible && known->about.address != named.address) {
+    refuse(id, named,
+           {Verdict::kDenied, fmt::format("it has a copy of the disk of the server at {}; restart "
+                                          "it with an empty `data_dir`",
+                                          known->about.address)});
+    return false;
+  }
+
   const LinkId earlier = known != nullptr ? known->link : 0;
-  const Server& server = roster_.join(id, join, now_);
+  const Server& server = roster_.join(id, *join, now_);
   link.server = server.id();
+  refused_.admitted(named.address);
+  actions_.joins.emplace_back(id, named);
   if (leader_) roll_call_.greet(leader_->pool(), server);
   if (earlier != 0) close(earlier);
+  return true;
+}
+
+bool Coordinator::is_admitted(LinkId id, const protocol::ServerAddress& server, Admission admission,
+                              bool holds_heaps) {
+  if (admission.kind == Admission::Kind::kAdmitted) return true;
+  if (admission.kind == Admission::Kind::kAwaitsStore) {
+    awaiting_store_.insert(id);
+  } else {
+    refuse(id, server, {Verdict::kDenied, std::move(admission.reason)},
+           admission.kind == Admission::Kind::kNamesake && holds_heaps);
+  }
+  return false;
+}
+
+// The link stays open, or a server of 0.5 would dial again at once, and fill its log.
+void Coordinator::refuse(LinkId id, const protocol::ServerAddress& server,
+                         protocol::OperatorReply why, bool may_hide_heaps) {
+  refused_.note(server, why.body, may_hide_heaps, now_, actions_.events);
+  actions_.send(id, std::move(why));
+  Link& link = links_.at(id);
+  if (Server* joined = roster_.find(link.server)) roster_.disconnect(*joined, now_);
+  link = {.is_refused = true};
+}
+
+bool Coordinator::refuse_if_followed(LinkId id, const protocol::ServerAddress& process,
+                                     std::uint64_t roll) {
+  // With a later roll than this leader's, it may have been briefed by another.
+  if (!leader_ || roll > roll_call_.newest_number()) return false;
+  const std::optional<std::string> successor =
+      successor_of(leader_->pool(), process, roll_call_.has_checked_catalog());
+  if (!successor) return false;
+  Server& server = roster_.at(process.server);
+  if (server.link == id) {
+    server.about.address = *successor;
+    server.reported = false;
+  }
+  refuse(id, process,
+         {Verdict::kFenced,
+          fmt::format("the server at {} has taken its place, with a copy of its disk; give one of "
+                      "the two an empty `data_dir`",
+                      *successor)});
+  return true;
 }
 
 void Coordinator::heartbeat(Server& server, protocol::Heartbeat heartbeat) {
@@ -179,12 +290,15 @@ void Coordinator::server_is_too_old(ServerId server, Instant now) {
 
 void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {
   now_ = now;
-  switch (election_.answered(std::move(reply), now)) {
+  const bool has_answer = reply.has_value();
+  const Election::Outcome outcome = election_.answered(std::move(reply), now);
+  if (has_answer) membership_.store_shows(election_.identity(), election_.stamp().roll().servers);
+  switch (outcome) {
     case Election::Outcome::kNothing:
       break;
     case Election::Outcome::kElected:
       roster_.take_changes();
-      leader_ = std::make_unique<Leader>(policy_, roster_, actions_, random_, now_,
+      leader_ = std::make_unique<Leader>(policy_, roster_, actions_, random_, now_, refused_,
                                          election_.take_entries());
       actions_.events.push_back(
           fmt::format("leading, with {} heaps", leader_->pool().catalog.names().size()));
@@ -200,10 +314,11 @@ void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {
       actions_.events.emplace_back("no longer leading: the claim in etcd has changed");
       // Closing their links sends clients and operators to look for the new leader.
       for (const auto& [id, link] : std::map(links_)) {
-        if (link.server == 0) close(id);
+        if (link.server == 0 && link.unread.empty()) close(id);
       }
       break;
   }
+  for (const LinkId id : std::exchange(awaiting_store_, {})) read(id);
 }
 
 void Coordinator::restore_last_term() {
@@ -227,6 +342,11 @@ void Coordinator::tick(Instant now) {
   now_ = now;
   roster_.tick(now);
   audible_ = roster_.audible_count();
+  refused_.tick(now);
+  const std::optional<std::string> objection = membership_.objection_to_store();
+  if (std::exchange(logged_objection_, objection) != objection && objection) {
+    actions_.events.push_back("this coordinator stands aside: " + *objection);
+  }
   if (!leader_) return;
   roll_call_.tick(leader_->pool());
   leader_->tick();
@@ -236,6 +356,13 @@ Actions Coordinator::take_actions() {
   std::vector<StoreEntry> writes;
   if (leader_) {
     Pool& pool = leader_->pool();
+    if (!pool.catalog_checked) {
+      // These joined before the records could be trusted, and must be sent none.
+      for (const auto& [id, server] : roster_.servers()) {
+        if (server.link == 0 || server.restarting) continue;
+        refuse_if_followed(server.link, {id, server.about.address}, server.shown_roll.number);
+      }
+    }
     if (roll_call_.advance(pool)) leader_->review_servers();
     leader_->settle();
     if (election_.accepts_writes() && roll_call_.accepts_writes()) {
@@ -247,6 +374,9 @@ Actions Coordinator::take_actions() {
     roster_.take_changes();
   }
   actions_.servers_to_note = roll_call_.take_servers_to_note();
+  actions_.pool_to_note = membership_.take_id_to_note();
+  election_.identify(membership_.identity());
+  election_.abstain(reason_not_to_lead().has_value());
   actions_.store = election_.next_request(std::move(writes), audible_, now_);
   return std::exchange(actions_, {});
 }

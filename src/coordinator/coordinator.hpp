@@ -6,15 +6,19 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
 #include <random>
+#include <set>
 #include <string>
 
 #include "coordinator/actions.hpp"
 #include "coordinator/election.hpp"
+#include "coordinator/membership.hpp"
 #include "coordinator/policy.hpp"
+#include "coordinator/refused_servers.hpp"
 #include "coordinator/roll_call.hpp"
 #include "coordinator/roster.hpp"
 #include "coordinator/status.hpp"
@@ -28,13 +32,15 @@ inline constexpr Duration kTickInterval = std::chrono::milliseconds(50);
 class Coordinator {
  public:
   /// `name` is its address. The seed must differ for each start.
-  Coordinator(const Policy& policy, std::string name, std::uint64_t seed, Instant now);
+  Coordinator(const Policy& policy, std::string name, std::uint64_t seed, Instant now,
+              protocol::PoolHome home = {});
   ~Coordinator();
   Coordinator(const Coordinator&) = delete;
   Coordinator& operator=(const Coordinator&) = delete;
 
   /// Before any other call: the last `Actions::servers_to_note` of an earlier run.
   void recall_servers(ServerList servers) { roll_call_.recall(std::move(servers)); }
+  void recall_pool(PoolId id) { membership_.recall(id); }
 
   /// `tenant` is the one whose key the peer proved, or empty for the pool secret.
   void link_opened(LinkId link, std::string tenant);
@@ -64,6 +70,9 @@ class Coordinator {
   struct Link {
     std::string tenant;
     ServerId server = 0;  // Once it has joined.
+    /// What a server has sent that cannot be believed until it is known to be this pool's.
+    std::deque<protocol::ControlMessage> unread;
+    bool is_refused = false;
   };
 
   /// What this coordinator knew when it last led, and the roll that etcd then had.
@@ -75,7 +84,21 @@ class Coordinator {
   /// Stores again what etcd has lost of the last term, and servers may not know.
   void restore_last_term();
   void from_node(LinkId id, Link& link, protocol::ControlMessage message);
-  void join(LinkId id, Link& link, const protocol::Join& join);
+  /// Takes in as much of what is unread as can be judged.
+  void read(LinkId id);
+  /// Each of these judges the first unread message, and returns whether it has been taken in.
+  bool join(LinkId id, Link& link);
+  bool from_server(LinkId id, Link& link);
+  /// Refuses the server, or lets it wait for etcd, unless it is.
+  bool is_admitted(LinkId id, const protocol::ServerAddress& server, Admission admission,
+                   bool holds_heaps);
+  /// Tells the server why, and hears no more on the link.
+  void refuse(LinkId id, const protocol::ServerAddress& server, protocol::OperatorReply why,
+              bool may_hide_heaps = false);
+  /// Refuses a process that another with a copy of its disk has followed. Returns whether it has.
+  bool refuse_if_followed(LinkId id, const protocol::ServerAddress& process, std::uint64_t roll);
+  /// Why this coordinator seems to have been given another pool's settings, if it does.
+  std::optional<std::string> reason_not_to_lead() const;
   void heartbeat(Server& server, protocol::Heartbeat heartbeat);
   void close(LinkId link);
   /// Why requests cannot be served here now, if they cannot.
@@ -84,17 +107,20 @@ class Coordinator {
   Policy policy_;
   std::string name_;
   Instant started_at_;
-  Instant twin_logged_until_;
+  std::optional<std::string> logged_objection_;
   Instant now_;
   std::mt19937_64 random_;
   Actions actions_;
   Roster roster_;
   Election election_;
-  RollCall roll_call_;
+  Membership membership_;
+  RefusedServers refused_;
+  RollCall roll_call_{membership_};
   std::unique_ptr<Leader> leader_;
   std::optional<LastTerm> last_term_;
   std::map<LinkId, Link> links_;
-  std::size_t audible_ = 0;  // As of the last tick.
+  std::set<LinkId> awaiting_store_;  // Their servers cannot be judged until etcd has answered.
+  std::size_t audible_ = 0;          // As of the last tick.
 };
 
 }  // namespace farheap::coordinator

@@ -9,6 +9,8 @@
 #include <iterator>
 #include <utility>
 
+#include "farheap/errors.hpp"
+
 namespace farheap::coordinator {
 namespace {
 
@@ -32,6 +34,14 @@ Claimant parse_claim(const std::string& claim) {
   if (words.size() < 5 || !absl::SimpleAtoi(words[4], &claimant.stamp.number)) return claimant;
   if (words.size() > 5) claimant.stamp.witnesses = words[5];
   return claimant;
+}
+
+protocol::PoolIdentity parse_identity(const std::string& value) {
+  if (value.empty()) return {};
+  if (auto identity = protocol::decode<protocol::PoolIdentity>(value)) return *std::move(identity);
+  throw Error(
+      "etcd holds the key 'pool', which this version cannot read; upgrade this coordinator, or "
+      "give it an etcd prefix of its own");
 }
 
 }  // namespace
@@ -68,6 +78,9 @@ std::optional<StoreRequest> Election::next_request(std::vector<StoreEntry> write
       pending_->new_claim = fmt::format("{} {} {:x} {} {} {}", name_, audible, run_, ++steps_,
                                         next.number, next.witnesses);
       pending_->writes = std::move(writes);
+      if (phase_ == Phase::kLeading && new_identity_.id != 0 && new_identity_ != identity_) {
+        pending_->identity = protocol::encode(new_identity_);
+      }
     }
     if (claims && phase_ != Phase::kLeading) {
       pending_->read_from = entries_.empty() ? "" : entries_.back().key + '\0';
@@ -81,7 +94,8 @@ bool Election::should_take_over(std::size_t audible, Instant now) {
   if (!claim_) return false;
   const Claimant leader = parse_claim(*claim_);
   // A leader that is cut off from servers that this one hears would replace them for nothing.
-  if (audible <= leader.audible) outheard_since_ = now;
+  if (audible <= leader.audible || abstains_) outheard_since_ = now;
+  if (abstains_) return false;
   const bool stale = answered_at_ && *answered_at_ - claim_since_ >= kTakeOverAfter;
   // A restarted coordinator need not wait for its former self. Only once, though, or two with the
   // same name would depose each other for ever.
@@ -103,6 +117,9 @@ Election::Outcome Election::answered(std::optional<StoreReply> reply, Instant no
   due_at_ = now + kPulseInterval;
   if (claim_ != reply->claim) claim_since_ = now;
   claim_ = reply->claim;
+  if (!reply->applied || !request.identity.empty()) {
+    identity_ = parse_identity(reply->applied ? request.identity : reply->identity);
+  }
   if (request.new_claim.empty()) return Outcome::kNothing;
   // Finding its own new claim means that an earlier try went through.
   if (reply->claim == request.new_claim) {

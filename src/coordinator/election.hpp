@@ -52,6 +52,12 @@ class Election {
   std::string leader() const;
   /// The one in the last claim seen.
   Stamp stamp() const;
+  /// As the store had it at its last answer.
+  const protocol::PoolIdentity& identity() const { return identity_; }
+  /// The leader's next step stores it.
+  void identify(protocol::PoolIdentity identity) { new_identity_ = std::move(identity); }
+  /// While it abstains, a standby only reads.
+  void abstain(bool abstains) { abstains_ = abstains; }
   /// Makes a step due, which carries it. Only while `accepts_writes`.
   void restamp(Stamp stamp) { new_stamp_ = std::move(stamp); }
 
@@ -65,6 +71,9 @@ class Election {
   std::uint64_t run_;
   std::uint64_t steps_ = 0;
   std::optional<Stamp> new_stamp_;
+  protocol::PoolIdentity identity_;
+  protocol::PoolIdentity new_identity_;
+  bool abstains_ = false;
   Phase phase_ = Phase::kStandby;
   std::optional<std::string> claim_;  // The last one seen.
   std::optional<StoreRequest> pending_;

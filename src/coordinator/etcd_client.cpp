@@ -21,6 +21,8 @@ using EtcdJson = nlohmann::json;
 /// Shorter than a standby's patience, so that one stalled member does not depose the leader.
 constexpr long kTimeoutMs = 1000;
 constexpr const char* kClaimKey = "leader";
+/// Not in the claim or an entry: a leader of 0.5 would drop the one, and stop at the other.
+constexpr const char* kIdentityKey = "pool";
 /// The entries lie in the range from the first of these up to the second.
 constexpr const char* kEntriesKey = "data/";
 constexpr const char* kEntriesEnd = "data0";
@@ -36,7 +38,9 @@ std::string field_of(const EtcdJson& pair, const char* name) {
 
 EtcdJson transaction_for(const StoreRequest& request, const std::string& prefix) {
   const std::string claim_key = to_base64(prefix + kClaimKey);
-  const EtcdJson read_claim = EtcdJson::array({{{"request_range", {{"key", claim_key}}}}});
+  const std::string identity_key = to_base64(prefix + kIdentityKey);
+  const EtcdJson read_claim = EtcdJson::array(
+      {{{"request_range", {{"key", claim_key}}}}, {{"request_range", {{"key", identity_key}}}}});
   if (request.new_claim.empty()) return {{"success", read_claim}};
 
   EtcdJson compare{{"key", claim_key}, {"result", "EQUAL"}};
@@ -47,6 +51,10 @@ EtcdJson transaction_for(const StoreRequest& request, const std::string& prefix)
   }
   EtcdJson steps = EtcdJson::array();
   steps.push_back({{"request_put", {{"key", claim_key}, {"value", to_base64(request.new_claim)}}}});
+  if (!request.identity.empty()) {
+    steps.push_back(
+        {{"request_put", {{"key", identity_key}, {"value", to_base64(request.identity)}}}});
+  }
   for (const StoreEntry& write : request.writes) {
     const std::string key = to_base64(prefix + kEntriesKey + write.key);
     if (write.value.empty()) {
@@ -72,14 +80,17 @@ StoreReply reply_from(const EtcdJson& answer, const StoreRequest& request,
   if (reply.applied) reply.claim = request.new_claim;
   if (reply.applied && !request.read_from) return reply;
   const EtcdJson& responses = answer.at("responses");
-  for (const EtcdJson& pair :
-       responses.at(responses.size() - 1).at("response_range").value("kvs", EtcdJson::array())) {
-    if (reply.applied) {
+  const auto pairs_in = [&](std::size_t index) {
+    return responses.at(index).at("response_range").value("kvs", EtcdJson::array());
+  };
+  if (reply.applied) {
+    for (const EtcdJson& pair : pairs_in(responses.size() - 1)) {
       reply.entries.push_back(
           {field_of(pair, "key").substr((prefix + kEntriesKey).size()), field_of(pair, "value")});
-    } else {
-      reply.claim = field_of(pair, "value");
     }
+  } else {
+    for (const EtcdJson& pair : pairs_in(0)) reply.claim = field_of(pair, "value");
+    for (const EtcdJson& pair : pairs_in(1)) reply.identity = field_of(pair, "value");
   }
   return reply;
 }

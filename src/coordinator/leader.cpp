@@ -14,8 +14,9 @@ using protocol::HeapReply;
 using protocol::Verdict;
 
 Leader::Leader(const Policy& policy, Roster& roster, Actions& actions, std::mt19937_64& random,
-               const Instant& now, const std::vector<StoreEntry>& entries)
-    : pool_{policy, roster, actions, random, now} {
+               const Instant& now, const RefusedServers& refused,
+               const std::vector<StoreEntry>& entries)
+    : pool_{policy, roster, actions, random, now, refused} {
   pool_.catalog.load(entries, now);
   review_servers();
 }

@@ -21,7 +21,7 @@ namespace farheap::coordinator {
 class Leader {
  public:
   Leader(const Policy& policy, Roster& roster, Actions& actions, std::mt19937_64& random,
-         const Instant& now, const std::vector<StoreEntry>& entries);
+         const Instant& now, const RefusedServers& refused, const std::vector<StoreEntry>& entries);
   ~Leader();
   Leader(const Leader&) = delete;
   Leader& operator=(const Leader&) = delete;

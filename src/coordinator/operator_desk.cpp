@@ -4,9 +4,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "coordinator/departure.hpp"
+#include "coordinator/forgotten_servers.hpp"
 #include "coordinator/imports.hpp"
 #include "coordinator/json_names.hpp"
 #include "coordinator/operator_json.hpp"
@@ -51,6 +53,7 @@ class OperatorDesk::Call {
       Json status = status_json(survey_pool(pool_), leader);
       status["busiest_heaps"] = busiest_heaps_json(desk_.traffic_.busiest_heaps());
       status["tenants"] = tenants_json(desk_.tenants());
+      status["refused"] = pool_.refused.lines();
       answer(status);
     } else if (command == "pool.init") {
       init_pool();
@@ -77,6 +80,7 @@ class OperatorDesk::Call {
     } else if (command == "server.forget") {
       forget_server();
     } else if (command == "tenant.list") {
+      wait_for_settings();
       answer(tenants_json(desk_.tenants()));
     } else if (command == "tenant.quota") {
       set_quota();
@@ -88,11 +92,13 @@ class OperatorDesk::Call {
  private:
   void answer(const Json& body) { pool_.actions.send(link_, OperatorReply{.body = to_text(body)}); }
 
-  void answer_when_stored(const Json& body) {
-    pool_.catalog.when_stored([&actions = pool_.actions, link = link_, text = to_text(body)] {
+  std::function<void()> answer_later(const Json& body) {
+    return [&actions = pool_.actions, link = link_, text = to_text(body)] {
       actions.send(link, OperatorReply{.body = text});
-    });
+    };
   }
+
+  void answer_when_stored(const Json& body) { pool_.catalog.when_stored(answer_later(body)); }
 
   /// Has the caller ask again, if there is a reason.
   static void wait_for(const std::string& reason) {
@@ -102,6 +108,12 @@ class OperatorDesk::Call {
   /// Until then, a heap that the catalog lacks may exist, and a name may be another heap's.
   void wait_for_every_name() {
     wait_for(pool_.standstill);
+    wait_for_every_heap();
+  }
+
+  /// The same for a call that changes nothing, and so needs no witnesses.
+  void wait_for_every_heap() {
+    wait_for_settings();
     if (!knows_every_name(pool_)) {
       throw Refusal(Verdict::kRetry, "etcd's list of heaps is being checked against the servers");
     }
@@ -132,6 +144,7 @@ class OperatorDesk::Call {
     }
     Heap* heap = heap_with_id(name);
     if (heap != nullptr && !heap->record.removed) return *heap;
+    wait_for_every_heap();
     throw Refusal(Verdict::kNotFound, fmt::format("tenant '{}' has no heap '{}'", tenant, name));
   }
 
@@ -151,6 +164,7 @@ class OperatorDesk::Call {
   }
 
   void list_heaps() {
+    wait_for_every_heap();
     const std::string tenant = arguments_.value("tenant", "");
     Json heaps = Json::array();
     for (const auto& [name, id] : pool_.catalog.names()) {
@@ -329,10 +343,11 @@ class OperatorDesk::Call {
     if (server.audible) {
       throw Refusal(Verdict::kInUse, "the server is running; drain it instead");
     }
-    pool_.roster.declare_gone(server, "an operator said so");
-    server.forgotten = true;
-    server.written_off = server.holds_up_erasures;
-    answer({{"id", hex_id(server.id())}});
+    forget(pool_.roster, server);
+    // A standstill may take several of these to end, and nothing is stored until it has.
+    const Json body{{"id", hex_id(server.id())}, {"stored", pool_.standstill.empty()}};
+    if (!pool_.standstill.empty()) return answer(body);
+    pool_.catalog.when_still_leading(answer_later(body));
   }
 
   void set_quota() {

@@ -49,6 +49,9 @@ HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::
   if (!knows_every_name(pool)) {
     return refusal(Verdict::kRetry, "etcd's list of heaps is being checked against the servers");
   }
+  if (const std::string* hider = pool.refused.hider_of_heaps()) {
+    return refusal(Verdict::kRetry, "the heap may be from before `farheap pool init`: " + *hider);
+  }
   if (!request.create) {
     return refusal(Verdict::kNotFound,
                    fmt::format("tenant '{}' has no heap named '{}'", tenant, request.name));

@@ -10,6 +10,7 @@
 
 #include "coordinator/catalog.hpp"
 #include "coordinator/policy.hpp"
+#include "coordinator/refused_servers.hpp"
 #include "coordinator/roster.hpp"
 #include "coordinator/size_notes.hpp"
 #include "coordinator/stray_copies.hpp"
@@ -22,6 +23,7 @@ struct Pool {
   Actions& actions;
   std::mt19937_64& random;
   const Instant& now;
+  const RefusedServers& refused;
   Instant elected_at = now;
   /// Of this leader's rolls. A server that shows it takes no more orders from an earlier leader.
   std::uint64_t term = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/forgotten_servers.hpp"
 #include "coordinator/recovery.hpp"
 
 namespace farheap::coordinator {
@@ -10,8 +11,6 @@ namespace {
 
 using protocol::Roll;
 
-/// A term's numbers start at its generation times 2^32, above any that an earlier term has used.
-constexpr int kGenerationShift = 32;
 /// A pool that has never had a heap stays below the rolls of any that it turns out to be.
 constexpr int kHeaplessGenerationShift = 16;
 /// Until then a roll is only slow, and opens queue behind it.
@@ -19,10 +18,8 @@ constexpr Duration kWitnessesLateAfter = std::chrono::milliseconds(750);
 constexpr Duration kLogInterval = std::chrono::seconds(5);
 
 std::uint64_t latest_generation_in(const Roll& roll) {
-  return std::max(roll.generation(), roll.number >> kGenerationShift);
+  return std::max(roll.generation(), roll.number >> Roll::kGenerationShift);
 }
-
-bool has_had_heaps(const Roll& roll) { return (roll.number >> kGenerationShift) > 0; }
 
 bool all_up(Roster& roster, const ServerList& servers) {
   return std::ranges::all_of(servers, [&](const protocol::ServerAddress& named) {
@@ -55,12 +52,12 @@ void RollCall::note_servers(const Server& shown_by, const Roll& roll) {
   // Its own leader has sent it since this coordinator last heard from the server.
   const bool is_fresh = roll.term == shown_by.shown_roll.term &&
                         roll.number > shown_by.shown_roll.number &&
-                        roll.number >> kGenerationShift == roll.generation();
+                        roll.number >> Roll::kGenerationShift == roll.generation();
   if (!has_own_note_) heard_from_.insert(shown_by.id());
   if (roll.number < heard_.number) return;
   const bool had_own_note = has_own_note_;
   has_own_note_ = has_own_note_ || is_fresh || Witnesses::of(roll).most_are(heard_from_);
-  if (!has_had_heaps(roll)) return;
+  if (!roll.has_had_heaps()) return;
   ServerList servers = roll.servers;
   // A roll that a server has brought along may be older than the note, so it takes nobody off it.
   for (const protocol::ServerAddress& named : noted_) {
@@ -97,7 +94,7 @@ void RollCall::remember(Server& server, Roll roll, Instant now, Pool* pool) {
   const bool news = roll.number > heard_.number;
   if (news) heard_ = std::move(roll);
   if (pool == nullptr) return;
-  const bool overlooked = news && step_ > Step::kCheckingCatalog && heard_.number > stored_.number;
+  const bool overlooked = news && has_checked_catalog() && heard_.number > stored_.number;
   if (outranked || overlooked) start_ballot(*pool);
 }
 
@@ -146,6 +143,7 @@ void RollCall::check_catalog(Pool& pool, bool thorough) {
   step_ = Step::kFirstRollDue;
   pool.strays.learn_from(heard_, pool.now);
   pool.sizes.learn_from(heard_);
+  forget_again(pool.roster, catalog_check(pool).newest());
   pool.domain_limit_bytes = catalog_check(pool).newest().note(Roll::Note::kDomainLimit);
   if (!catalog_check(pool).etcd_went_back()) return;
   const bool whole = catalog_check(pool).catalog_matches() ||
@@ -193,7 +191,9 @@ std::optional<Stamp> RollCall::stamp(Pool& pool, bool has_writes) {
     // An init is in etcd, as those witnesses, before anyone is told that it has worked.
     if (pool.has_init && witnesses_.present.empty()) choose(pool);
     draw_up(pool);
-  } else if (step_ == Step::kIdle && (has_writes || witnesses_change_ || pool.sizes.has_news())) {
+  } else if (step_ == Step::kIdle &&
+             (has_writes || witnesses_change_ || pool.sizes.has_news() ||
+              list_forgotten(pool.roster) != stored_.attached(Roll::kForgotten))) {
     draw_up(pool);
   } else {
     return std::nullopt;
@@ -204,13 +204,14 @@ std::optional<Stamp> RollCall::stamp(Pool& pool, bool has_writes) {
 void RollCall::draw_up(Pool& pool) {
   const std::uint64_t generation = stored_.generation();
   const Roll& newest = catalog_check(pool).newest();
-  const bool heapless = !has_had_heaps(newest) && pool.catalog.digest() == 0;
+  const bool heapless = !newest.has_had_heaps() && pool.catalog.digest() == 0;
   const bool blank = heapless && newest.number == 0 && pool.catalog.settings().empty();
   const std::uint64_t first = generation
-                              << (heapless ? kHeaplessGenerationShift : kGenerationShift);
+                              << (heapless ? kHeaplessGenerationShift : Roll::kGenerationShift);
   const std::uint64_t number = blank ? 0 : std::max({stored_.number + 1, newest.number + 1, first});
+  if (!heapless && membership_.identity().id == 0) membership_.propose(term_);
   // Any server can then tell a leader with an empty etcd whom to ask.
-  for_every_server_ = !pool.catalog_checked || !has_had_heaps(stored_) ||
+  for_every_server_ = !pool.catalog_checked || !stored_.has_had_heaps() ||
                       witnesses_.present != Witnesses::of(stored_).present;
   stored_ = witnesses_.roll();
   stored_.move_to_term(term_, generation);
@@ -218,6 +219,9 @@ void RollCall::draw_up(Pool& pool) {
   stored_.notes[Roll::Note::kDigest] = pool.catalog.digest();
   if (pool.domain_limit_bytes != 0)
     stored_.notes[Roll::Note::kDomainLimit] = pool.domain_limit_bytes;
+  if (const std::string forgotten = list_forgotten(pool.roster); !forgotten.empty()) {
+    stored_.attach(Roll::kForgotten, forgotten);
+  }
   step_ = Step::kStoringRoll;
 }
 
@@ -230,6 +234,9 @@ void RollCall::stored(Pool& pool) {
     step_ = Step::kCheckingCatalog;
   } else if (step_ == Step::kStoringRoll) {
     offered_ = stored_;
+    if (offered_.has_had_heaps()) {
+      offered_.attach(Roll::kPool, protocol::encode(membership_.identity()));
+    }
     list_holders(pool.roster, offered_);
     pool.catalog.settings().attach_to(offered_);
     pool.strays.update(pool.roster, pool.catalog, pool.now);

@@ -9,18 +9,23 @@
 // Whatever is sent has been stored first, and one roll is under way at a time.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <set>
 
 #include "coordinator/catalog_check.hpp"
 #include "coordinator/election.hpp"
+#include "coordinator/membership.hpp"
 
 namespace farheap::coordinator {
 
 class RollCall {
  public:
+  explicit RollCall(Membership& membership) : membership_(membership) {}
+
   void recall(ServerList servers);
+  const ServerList& noted_servers() const { return noted_; }
   /// The servers on the newest roll, if they have changed since the last call.
   std::optional<ServerList> take_servers_to_note();
 
@@ -35,8 +40,12 @@ class RollCall {
 
   /// As in the claim, or as the transaction under way will leave it.
   const protocol::Roll& stored_roll() const { return stored_; }
+  /// Of all the rolls that it has stored or been shown.
+  std::uint64_t newest_number() const { return std::max(stored_.number, heard_.number); }
   /// The highest that this coordinator has used, or heard of.
   std::uint64_t highest_generation() const { return highest_generation_; }
+  /// Whether this term's check has ended, though nothing may have been published yet.
+  bool has_checked_catalog() const { return step_ > Step::kCheckingCatalog; }
   /// Whether the next transaction may carry records.
   bool accepts_writes() const;
   /// The new stamp, if any, for a transaction that is about to start, and that `stored` will end.
@@ -67,6 +76,7 @@ class RollCall {
   ServerList awaited(Pool& pool) const;
 
   // These outlive terms.
+  Membership& membership_;
   ServerList noted_;
   /// Whether that list has been up to date, and is not just what some server has slept on.
   bool has_own_note_ = false;

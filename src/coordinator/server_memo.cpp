@@ -41,6 +41,21 @@ std::optional<ServerList> read_memo(const std::filesystem::path& file) {
   return servers;
 }
 
+/// A power cut leaves the old text or the new, and the new once this has returned.
+void replace_memo(const std::filesystem::path& file, const std::string& text) {
+  const std::string draft = fmt::format("{}.{:x}", file.string(), random_id());
+  const absl::Cleanup discard = [&] { ::unlink(draft.c_str()); };
+  const FileDescriptor folder(::open(file.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor output(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644));
+  if (!folder || !output || ::write(output.get(), text.data(), text.size()) != std::ssize(text) ||
+      ::fsync(output.get()) != 0 || std::rename(draft.c_str(), file.c_str()) != 0 ||
+      ::fsync(folder.get()) != 0) {
+    throw Error(fmt::format(
+        "cannot write {}: {}; without it an empty etcd can pass for a new pool, so set `state_dir`",
+        file.string(), errno_text(errno)));
+  }
+}
+
 }  // namespace
 
 ServerMemo::ServerMemo(const std::filesystem::path& folder, const transport::Credentials& secret,
@@ -68,15 +83,24 @@ void ServerMemo::save(const ServerList& servers) const {
   for (const auto& named : servers) {
     text += fmt::format("{} {}\n", hex_id(named.server), named.address);
   }
-  const std::string draft = fmt::format("{}.{:x}", file_.string(), random_id());
-  const absl::Cleanup discard = [&] { ::unlink(draft.c_str()); };
-  const FileDescriptor output(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644));
-  if (!output || ::write(output.get(), text.data(), text.size()) != std::ssize(text) ||
-      ::fsync(output.get()) != 0 || std::rename(draft.c_str(), file_.c_str()) != 0) {
-    throw Error(fmt::format(
-        "cannot write {}: {}; without it an empty etcd can pass for a new pool, so set `state_dir`",
-        file_.string(), errno_text(errno)));
-  }
+  replace_memo(file_, text);
+}
+
+std::filesystem::path ServerMemo::pool_file() const {
+  return std::filesystem::path(file_).replace_extension(".pool");
+}
+
+protocol::PoolId ServerMemo::load_pool() const {
+  std::ifstream input(pool_file());
+  if (!input && errno == ENOENT) return 0;
+  if (protocol::PoolId id = 0; input >> std::hex >> id) return id;
+  throw InvalidArgument(
+      fmt::format("cannot read the pool's ID in {}; remove it, or set another `state_dir`",
+                  pool_file().string()));
+}
+
+void ServerMemo::save_pool(protocol::PoolId id) const {
+  replace_memo(pool_file(), hex_id(id) + '\n');
 }
 
 }  // namespace farheap::coordinator

@@ -1,4 +1,4 @@
-// A coordinator's own note of the servers that may hold the pool's heaps, on its own disk.
+// A coordinator's own note, on its own disk, of its pool and the servers that may hold its heaps.
 //
 // An empty etcd with only new servers looks just like a new pool. This note is what tells them
 // apart, so that no heap is made under a name that silent servers still hold.
@@ -24,7 +24,13 @@ class ServerMemo {
   /// Replaces the note as a whole. Throws `Error` if it cannot.
   void save(const ServerList& servers) const;
 
+  /// Zero if it has noted none. Otherwise these are as above.
+  protocol::PoolId load_pool() const;
+  void save_pool(protocol::PoolId id) const;
+
  private:
+  std::filesystem::path pool_file() const;
+
   std::string stem_;
   std::filesystem::path file_;
 };

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <cstring>
 #include <future>
 #include <map>
 #include <thread>
@@ -34,6 +35,12 @@ std::string name_of(const Endpoint& address) {
   std::array<char, 256> host{};
   gethostname(host.data(), host.size() - 1);
   return fmt::format("{}@{}", address.to_string(), host.data());
+}
+
+protocol::PoolHome home_of(const transport::PoolKeys& keys, const EtcdOptions& etcd) {
+  protocol::PoolHome home{.etcd_prefix = etcd.prefix};
+  std::memcpy(&home.secret, keys.first().derive("pool identity").data(), sizeof home.secret);
+  return home;
 }
 
 void run_until_stopped(const std::stop_token& stop, transport::EventLoop& loop) {
@@ -72,7 +79,9 @@ class Service::Driver {
                    .max_handshakes = 8192,
                    .on_refused = [this](const auto& reason) { peer_log_.warn(reason.message); },
                    .keyring = &keyring_}),
-        machine_(options.policy, name_of(listener_.endpoint()), random_id(), Clock::now()) {
+        machine_(options.policy, name_of(listener_.endpoint()), random_id(), Clock::now(),
+                 home_of(*keyring_.keys(), options.etcd)) {
+    machine_.recall_pool(memo_.load_pool());
     machine_.recall_servers(memo_.load());
     if (!options.metrics_listen.empty()) {
       metrics_.emplace(options.metrics_listen, [this] { return survey(); });
@@ -115,9 +124,7 @@ class Service::Driver {
       drop(link);
       return;
     }
-    const auto* join = std::get_if<protocol::Join>(&*message);
-    if (join != nullptr && links_.at(link)->identity().is_pool()) {
-      watch(link, *join);
+    if (std::holds_alternative<protocol::Join>(*message) && links_.at(link)->identity().is_pool()) {
       links_.at(link)->send(protocol::encode_control(protocol::WantRecord{}));  // For its traffic.
     }
     machine_.receive(link, std::move(*message), Clock::now());
@@ -145,8 +152,10 @@ class Service::Driver {
     }
     for (const LinkId link : actions.closes) links_.erase(link);
     for (const protocol::ServerAddress& server : actions.probes) probe(server);
+    for (const auto& [link, server] : actions.joins) watch(link, server);
+    if (actions.pool_to_note) note([this, id = *actions.pool_to_note] { memo_.save_pool(id); });
     if (actions.servers_to_note) {
-      disk_loop_.post([this, servers = std::move(*actions.servers_to_note)] { note(servers); });
+      note([this, servers = std::move(*actions.servers_to_note)] { memo_.save(servers); });
     }
     if (actions.awaits_init && first_start_.spend()) machine_.init_pool();
     if (actions.store) {
@@ -168,7 +177,7 @@ class Service::Driver {
     }
   }
 
-  void watch(LinkId link, const protocol::Join& join) {
+  void watch(LinkId link, const protocol::ServerAddress& join) {
     std::erase_if(lifelines_, [](const auto& entry) { return entry.second.lifeline->finished(); });
     Watched& watched = lifelines_[join.address];
     watched.link = link;
@@ -191,14 +200,16 @@ class Service::Driver {
     }
   }
 
-  /// Runs on the disk's thread.
-  void note(const ServerList& servers) const {
-    first_start_.spend();  // The pool has had a heap.
-    try {
-      memo_.save(servers);
-    } catch (const Error& error) {
-      spdlog::error("{}", error.what());
-    }
+  /// Has `save` run on the disk's thread.
+  void note(std::function<void()> save) {
+    disk_loop_.post([this, save = std::move(save)] {
+      first_start_.spend();  // The pool has had a heap.
+      try {
+        save();
+      } catch (const Error& error) {
+        spdlog::error("{}", error.what());
+      }
+    });
   }
 
   /// Runs on the store's thread.

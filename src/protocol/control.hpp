@@ -24,6 +24,10 @@ using ControlMessage =
 /// arrive late, and the new one would not know that it must repeat its own.
 bool is_leaders_order(const ControlMessage& message);
 
+/// Null unless it tells a server that it is not let in. With `kDenied` the server hangs up and
+/// tries again. With `kFenced` another process has taken its place, and it ends.
+const OperatorReply* refusal_of_server(const ControlMessage& message);
+
 std::string encode_control(const ControlMessage& message);
 
 /// Empty when the frame is malformed.

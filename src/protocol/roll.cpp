@@ -36,18 +36,26 @@ void Roll::attach(Attachment place, std::string_view bytes) {
   }
 }
 
+PoolIdentity Roll::pool() const {
+  return decode<PoolIdentity>(attached(kPool)).value_or(PoolIdentity{});
+}
+
 void Roll::move_to_term(std::uint64_t new_term, std::uint64_t new_generation) {
   term = new_term;
   notes[Note::kGeneration] = new_generation;
 }
 
 std::uint64_t RollKeeper::offer(const Roll& roll) {
-  if (!held_) {
+  if (!held_) held_ = roll;
+  const PoolIdentity own = held_->pool();
+  const PoolId offered = roll.pool().id;
+  if (own.id != 0 && offered != 0 && offered != own.id) return roll.term;
+  if (roll.term != held_->term && roll.generation() <= held_->generation()) return roll.term;
+  if (roll.number > held_->number) {
     held_ = roll;
-  } else if (roll.term == held_->term || roll.generation() > held_->generation()) {
-    if (roll.number > held_->number) held_ = roll;
-    held_->move_to_term(roll.term, roll.generation());
+    if (own.id != 0 && offered == 0) held_->attach(Roll::kPool, encode(own));
   }
+  held_->move_to_term(roll.term, roll.generation());
   return roll.term;
 }
 

@@ -1,7 +1,7 @@
 // The roll, by which servers vouch for what etcd has held, and a server's rule for keeping one.
 //
 // To the leaders, a server is an acceptor as in Paxos: it follows the highest generation that it
-// has been offered, and never gives up a roll for one with a lower number.
+// has been offered, and never gives up a roll for one with a lower number, or of another pool.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "protocol/heap_record.hpp"
+#include "protocol/pool_identity.hpp"
 
 namespace farheap::protocol {
 
@@ -36,6 +37,12 @@ struct Roll {
   static constexpr Attachment kSettings{8, std::uint64_t{1} << 16};
   static constexpr Attachment kStrayCopies{10, std::uint64_t{1} << 32};
   static constexpr Attachment kSizes{14, std::uint64_t{1} << 40};
+  static constexpr Attachment kPool{16, std::uint64_t{1} << 44};
+  static constexpr Attachment kForgotten{18, std::uint64_t{1} << 48};
+
+  /// Once a pool has had a heap, a term's numbers start at its generation shifted by this, above
+  /// any that an earlier term has used.
+  static constexpr int kGenerationShift = 32;
 
   std::uint64_t term = 0;              // Random for each leader.
   std::uint64_t number = 0;            // etcd has held this number, which only rises.
@@ -48,6 +55,9 @@ struct Roll {
   std::string attached(Attachment place) const;
   void attach(Attachment place, std::string_view bytes);
   std::uint64_t generation() const { return note(Note::kGeneration); }
+  bool has_had_heaps() const { return (number >> kGenerationShift) > 0; }
+  /// Its ID is zero before the first heap, and from a leader of 0.5 or earlier.
+  PoolIdentity pool() const;
   /// Puts the roll, whoever made it, under a later leader.
   void move_to_term(std::uint64_t new_term, std::uint64_t new_generation);
 

@@ -38,7 +38,9 @@ ServerId ModelPool::restart(ServerId id) {
 
 void ModelPool::restart_coordinator(std::size_t index) {
   Node& node = nodes.at(index) = {.index = index};
-  node.machine = std::make_unique<Coordinator>(policy, "c" + std::to_string(index), ++seed_, now);
+  node.machine = std::make_unique<Coordinator>(policy, "c" + std::to_string(index), ++seed_, now,
+                                               homes[index]);
+  if (!noted_servers[index].empty()) node.machine->recall_pool(noted_pools[index]);
   node.machine->recall_servers(noted_servers[index]);
 }
 
@@ -77,6 +79,7 @@ void ModelPool::settle(Node& node) {
     std::ranges::move(actions.sends, std::back_inserter(node.undelivered));
     if (actions.store) node.request = std::move(actions.store);
     if (actions.servers_to_note) noted_servers[node.index] = std::move(*actions.servers_to_note);
+    if (actions.pool_to_note) noted_pools[node.index] = *actions.pool_to_note;
     if (actions.awaits_init && std::exchange(is_first_start, false)) node.machine->init_pool();
     busy = false;
     for (const ServerAddress& probed : actions.probes) {
@@ -101,6 +104,10 @@ bool ModelPool::deliver(Node& node) {
     } else if (server(outgoing.link).state != State::kRunning ||
                node.cut_off.contains(outgoing.link)) {
       node.undelivered.push_back(std::move(outgoing));
+    } else if (const OperatorReply* refusal = refusal_of_server(outgoing.message)) {
+      refusals[outgoing.link] = *refusal;
+      node.machine->link_closed(outgoing.link, now);
+      node.told.erase(outgoing.link);
     } else {
       ++messages_to_servers;
       if (auto answer = server(outgoing.link).obey(outgoing.message)) {
@@ -116,7 +123,9 @@ bool ModelPool::serve_store(Node& node) {
   if (!node.request) return false;
   const StoreRequest request = *std::exchange(node.request, std::nullopt);
   std::optional<StoreReply> reply;
-  if (node.reaches_store) reply = store.apply(request);
+  const auto other = other_stores.find(node.index);
+  if (node.reaches_store)
+    reply = (other != other_stores.end() ? other->second : store).apply(request);
   if (reply && reply->applied && !request.writes.empty()) ++transactions_with_writes;
   EXPECT_LT(request.writes.size(), 127U);
   for (const StoreEntry& entry : request.writes) {

@@ -81,6 +81,11 @@ class ModelPool : public ::testing::Test {
   std::deque<ModelServer> servers;
   std::deque<Node> nodes;
   std::map<std::size_t, ServerList> noted_servers;  // On each coordinator's disk.
+  std::map<std::size_t, PoolId> noted_pools;
+  std::map<std::size_t, protocol::PoolHome> homes;  // In its settings.
+  /// For a coordinator that has another etcd than `store`, or another prefix.
+  std::map<std::size_t, testing::MemoryStore> other_stores;
+  std::map<ServerId, protocol::OperatorReply> refusals;  // The last that each server was sent.
   ShardSizes sizes;
   std::map<LinkId, std::vector<protocol::ControlMessage>> inboxes;
 

@@ -11,10 +11,14 @@ namespace farheap::testing {
 struct MemoryStore {
   std::string claim;
   std::map<std::string, std::string> entries;
+  std::string identity;
 
   coordinator::StoreReply apply(const coordinator::StoreRequest& request) {
-    if (request.new_claim.empty() || request.expected_claim != claim) return {.claim = claim};
+    if (request.new_claim.empty() || request.expected_claim != claim) {
+      return {.claim = claim, .identity = identity};
+    }
     claim = request.new_claim;
+    if (!request.identity.empty()) identity = request.identity;
     for (const auto& [key, value] : request.writes) {
       if (value.empty()) {
         entries.erase(key);

@@ -2,10 +2,13 @@
 
 #include <pthread.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <utility>
 
+#include "farheap/errors.hpp"
 #include "server/net/time_slicer.hpp"
 
 namespace farheap::server {
@@ -38,6 +41,7 @@ ControlLink::ControlLink(Holdings& holdings, const std::vector<transport::Addres
     : keyring_(keyring),
       join_(std::move(join)),
       on_message_(std::move(on_message)),
+      holdings_(holdings),
       archive_(holdings.archive()),
       reporter_(holdings, forwarded),
       heartbeat_(loop_, [this] { beat_on_time(); }),
@@ -92,7 +96,14 @@ void ControlLink::hand_over() {
 
 void ControlLink::follow_stop_request() {
   const Instant now = Clock::now();
-  if (!ever_joined_ || stop_->may_leave()) {
+  // Until its briefing a server serves nothing, so nobody can be counting on one that is refused.
+  const bool is_unwanted =
+      holdings_.is_restarting() &&
+      std::ranges::any_of(links_, [](const Link& link) { return !link.refusal.empty(); });
+  if (!replaced_.empty()) {
+    stop_.reset();
+    may_leave_.set_exception(std::make_exception_ptr(Error(replaced_)));
+  } else if (!ever_joined_ || is_unwanted || stop_->may_leave()) {
     stop_.reset();
     may_leave_.set_value();
   } else if (now - stop_logged_at_ >= kStopLogInterval) {
@@ -101,14 +112,28 @@ void ControlLink::follow_stop_request() {
   }
 }
 
+void ControlLink::refused(Link& link, const protocol::OperatorReply& reply) {
+  const std::string line = fmt::format("the coordinator at {} refuses this server: {}",
+                                       link.coordinator.text(), reply.body);
+  if (std::exchange(link.refusal, line) != line) spdlog::error("{}", line);
+  link.complained = true;
+  lose(link, line);
+  if (reply.verdict == protocol::Verdict::kFenced && std::exchange(replaced_, line).empty()) {
+    ::kill(::getpid(), SIGTERM);
+  }
+}
+
 void ControlLink::receive(Link& link, protocol::ControlMessage message) {
   link.silent_beats = 0;
+  if (const auto* refusal = protocol::refusal_of_server(message)) return refused(link, *refusal);
   if (const auto* roll = std::get_if<protocol::Roll>(&message)) {
+    link.refusal.clear();
     link.term = rolls_.offer(*roll);
     const protocol::Roll held = rolls_.held().value_or(*roll);
     if (archive_ != nullptr) archive_->keep(held);
     broadcast(protocol::encode_control(held));
   } else if (const auto* reply = std::get_if<protocol::OperatorReply>(&message)) {
+    link.refusal.clear();
     // A ping is answered at once, and none follows a request to stop.
     if (std::exchange(link.pinged, false)) return;
     if (!stop_ || !rolls_.obeys(link.term)) return;
@@ -140,7 +165,8 @@ void ControlLink::dial(Link& link) {
 }
 
 void ControlLink::join(Link& link) {
-  spdlog::info("linked to the coordinator at {}", link.coordinator.text());
+  if (link.refusal.empty())
+    spdlog::info("linked to the coordinator at {}", link.coordinator.text());
   // The other links hear of the latest changes first, so that all of them go on from one report.
   beat();
   send(link, protocol::encode_control(join_));

@@ -40,6 +40,7 @@ class ControlLink {
   /// Sends what has waited for the disk.
   void release_synced();
   /// Returns once the server's shards are safe without it, however long that takes. Call it once.
+  /// Throws `Error` if another process has taken this one's place, which also raises SIGTERM.
   void hand_over();
   std::size_t linked_count() const { return linked_count_; }
   /// Counts the times that its thread has woken to go on with a long task.
@@ -60,12 +61,14 @@ class ControlLink {
     bool joined = false;
     bool wants_traffic = false;
     bool complained = false;
+    std::string refusal;  // Why the coordinator turns this server away, for as long as it does.
   };
 
   void dial(Link& link);
   void join(Link& link);
   void lose(Link& link, const std::string& why);
   void receive(Link& link, protocol::ControlMessage message);
+  void refused(Link& link, const protocol::OperatorReply& reply);
   void check_life(Link& link);
   void ping(Link& link);
   void beat();
@@ -77,10 +80,12 @@ class ControlLink {
   const transport::Keyring& keyring_;
   const protocol::Join join_;
   const OnMessage on_message_;
+  const Holdings& holdings_;
   Archive* const archive_;
   Reporter reporter_;
   protocol::RollKeeper rolls_;
   bool ever_joined_ = false;
+  std::string replaced_;  // Why this process must end, once it must.
   std::optional<StopRequest> stop_;
   Instant stop_logged_at_;
   std::promise<void> may_leave_;

@@ -113,7 +113,10 @@ void ServerNode::on_frame(Socket socket, std::string_view frame) {
   replica_.tick(world().now());
   if (coordinator_links_.contains(socket)) {
     protocol::ControlMessage message = protocol::decode_control(frame).value();
-    if (const auto* roll = std::get_if<protocol::Roll>(&message)) {
+    if (protocol::refusal_of_server(message) != nullptr) {
+      network().close(socket);
+      on_close(socket);
+    } else if (const auto* roll = std::get_if<protocol::Roll>(&message)) {
       terms_[socket] = rolls_.offer(*roll);
       if (archive_) archive_->keep(this->roll());
       tell_coordinators(rolls_.held().value_or(*roll));

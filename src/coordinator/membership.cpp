@@ -1,0 +1,92 @@
+#include "coordinator/membership.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace farheap::coordinator {
+namespace {
+
+std::string describe_pool(const PoolIdentity& pool, const protocol::PoolHome& home) {
+  return fmt::format("pool {}, which has {} secret and the etcd prefix '{}'", hex_id(pool.id),
+                     pool.home.secret == home.secret ? "the same" : "another",
+                     pool.home.etcd_prefix);
+}
+
+}  // namespace
+
+Membership::Membership(protocol::PoolHome home) : home_(std::move(home)) {}
+
+std::optional<PoolId> Membership::take_id_to_note() {
+  return std::exchange(note_due_, false) ? std::optional(agreed_) : std::nullopt;
+}
+
+void Membership::store_shows(PoolIdentity identity, ServerList witnesses) {
+  has_read_store_ = true;
+  stored_ = std::move(identity);
+  stored_witnesses_ = std::move(witnesses);
+  proposed_ = 0;
+}
+
+std::optional<std::string> Membership::objection_to_store() const {
+  const bool is_own = agreed_ != 0 ? stored_.id == agreed_ : stored_.home.secret == home_.secret;
+  if (stored_.id == 0 || is_own) return std::nullopt;
+  return fmt::format(
+      "the prefix '{}' in its etcd holds {}; correct `etcd`, `etcd_prefix` or `secret_file`, or {}",
+      home_.etcd_prefix, describe_pool(stored_, home_),
+      agreed_ == 0 ? "delete that prefix if that pool has ended for good"
+                   : fmt::format("restart it with an empty `state_dir` if its own pool {} has "
+                                 "ended for good",
+                                 hex_id(agreed_)));
+}
+
+PoolIdentity Membership::identity() const {
+  for (const PoolId id : {agreed_, stored_.id, proposed_}) {
+    if (id != 0) return {id, home_};
+  }
+  return {};
+}
+
+Admission Membership::admit(const protocol::Roll& roll) {
+  const PoolIdentity theirs = roll.pool();
+  if (theirs.id == 0 || theirs.id == agreed_) return {};
+  if (agreed_ == 0 && !has_read_store_) return {Admission::Kind::kAwaitsStore};
+  const PoolId own = identity().id;
+  if (own != 0 ? theirs.id != own : theirs.home != home_) return refuse(theirs);
+  agreed_ = theirs.id;
+  note_due_ = true;
+  return {};
+}
+
+Admission Membership::admit_newcomer(ServerId server, const protocol::Roll& roll,
+                                     const ServerList& noted) {
+  if (roll.pool().id != 0 || !roll.has_had_heaps()) return admit(roll);
+  const auto is_named = [&](const protocol::ServerAddress& known) {
+    return known.server == server || lists(roll.servers, known.server);
+  };
+  if (std::ranges::any_of(noted, is_named)) return {};
+  if (!has_read_store_) return {Admission::Kind::kAwaitsStore};
+  if (std::ranges::any_of(stored_witnesses_, is_named)) return {};
+  if (noted.empty() && stored_witnesses_.empty()) return {};
+  return {Admission::Kind::kRefused,
+          "it comes from a pool of release 0.5 or earlier that shares no server with this one; "
+          "start it with that pool's settings, or with an empty `data_dir` to give up what it "
+          "holds. If it is this pool's, restart the coordinators with an empty etcd and "
+          "`state_dir`"};
+}
+
+Admission Membership::refuse(const PoolIdentity& theirs) const {
+  if (const auto objection = objection_to_store(); objection && agreed_ == 0) {
+    return {Admission::Kind::kRefused, "this coordinator stands aside: " + *objection};
+  }
+  const PoolId own = identity().id;
+  return {theirs.home == home_ ? Admission::Kind::kNamesake : Admission::Kind::kRefused,
+          fmt::format("it belongs to {}, and this coordinator to {} with the prefix '{}'; correct "
+                      "the settings of either, or restart the server with an empty `data_dir` to "
+                      "give up what it holds",
+                      describe_pool(theirs, home_), own != 0 ? "pool " + hex_id(own) : "a pool",
+                      home_.etcd_prefix)};
+}
+
+}  // namespace farheap::coordinator
