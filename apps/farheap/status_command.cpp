@@ -131,6 +131,9 @@ std::string describe(const Json& status) {
          fmt::format("{}, a program of 0.3 or earlier, has heap {} of tenant {}",
                      text_of(old["owner"]), text_of(old["heap"]), text_of(old["tenant"]))});
   }
+  for (const Json& line : status.value("refused", Json::array())) {
+    summary.push_back({"Refused", text_of(line)});
+  }
   return format_table(summary) + '\n' + format_table(servers);
 }
 

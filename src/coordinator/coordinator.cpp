@@ -20,6 +20,9 @@ using protocol::Verdict;
 constexpr Duration kStartupGrace = 400ms;
 /// A server that has sent more while etcd was silent is made to join again.
 constexpr std::size_t kMostUnreadMessages = 64;
+constexpr const char* kHasRival =
+    "another coordinator leads these servers from a different store; give all coordinators the "
+    "same `etcd` and `etcd_prefix`";
 
 std::optional<std::uint64_t> request_id(const protocol::ControlMessage& message) {
   return std::visit(
@@ -66,6 +69,7 @@ void Coordinator::close(LinkId link) {
 
 std::optional<std::string> Coordinator::reason_not_to_lead() const {
   if (auto objection = membership_.objection_to_store()) return objection;
+  if (roll_call_.rivalry().gives_way(now_)) return kHasRival;
   if (audible_ > 0) return std::nullopt;
   const std::vector<std::string> refused = refused_.lines();
   if (refused.empty()) return std::nullopt;
@@ -309,16 +313,20 @@ void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {
       roll_call_.stored(leader_->pool());
       break;
     case Election::Outcome::kDeposed:
-      last_term_ = {leader_->pool().catalog.settings(), roll_call_.stored_roll()};
-      leader_.reset();
-      actions_.events.emplace_back("no longer leading: the claim in etcd has changed");
-      // Closing their links sends clients and operators to look for the new leader.
-      for (const auto& [id, link] : std::map(links_)) {
-        if (link.server == 0 && link.unread.empty()) close(id);
-      }
+      end_term("the claim in etcd has changed");
       break;
   }
   for (const LinkId id : std::exchange(awaiting_store_, {})) read(id);
+}
+
+void Coordinator::end_term(const std::string& reason) {
+  last_term_ = {leader_->pool().catalog.settings(), roll_call_.stored_roll()};
+  leader_.reset();
+  actions_.events.push_back("no longer leading: " + reason);
+  // Closing their links sends clients and operators to look for the new leader.
+  for (const auto& [id, link] : std::map(links_)) {
+    if (link.server == 0 && link.unread.empty()) close(id);
+  }
 }
 
 void Coordinator::restore_last_term() {
@@ -353,6 +361,10 @@ void Coordinator::tick(Instant now) {
 }
 
 Actions Coordinator::take_actions() {
+  if (election_.accepts_writes() && roll_call_.rivalry().gives_way(now_)) {
+    election_.resign();
+    end_term(kHasRival);
+  }
   std::vector<StoreEntry> writes;
   if (leader_) {
     Pool& pool = leader_->pool();

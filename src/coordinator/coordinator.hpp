@@ -83,6 +83,7 @@ class Coordinator {
 
   /// Stores again what etcd has lost of the last term, and servers may not know.
   void restore_last_term();
+  void end_term(const std::string& reason);
   void from_node(LinkId id, Link& link, protocol::ControlMessage message);
   /// Takes in as much of what is unread as can be judged.
   void read(LinkId id);

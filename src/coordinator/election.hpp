@@ -58,6 +58,8 @@ class Election {
   void identify(protocol::PoolIdentity identity) { new_identity_ = std::move(identity); }
   /// While it abstains, a standby only reads.
   void abstain(bool abstains) { abstains_ = abstains; }
+  /// Only while `accepts_writes`.
+  void resign() { phase_ = Phase::kStandby; }
   /// Makes a step due, which carries it. Only while `accepts_writes`.
   void restamp(Stamp stamp) { new_stamp_ = std::move(stamp); }
 

@@ -70,6 +70,7 @@ void RollCall::note_servers(const Server& shown_by, const Roll& roll) {
 
 void RollCall::begin_term(Pool& pool, const Stamp& stamp) {
   stored_ = stamp.roll();
+  rivalry_.note_election();
   start_ballot(pool);
 }
 
@@ -86,6 +87,7 @@ void RollCall::start_ballot(Pool& pool) {
 
 void RollCall::remember(Server& server, Roll roll, Instant now, Pool* pool) {
   note_servers(server, roll);
+  const bool has_followed = server.shown_roll.term == term_;
   server.shown_roll = {roll.term, roll.number,
                        roll.term == server.shown_roll.term ? server.shown_roll.term_since : now};
   highest_generation_ = std::max(highest_generation_, latest_generation_in(roll));
@@ -95,6 +97,7 @@ void RollCall::remember(Server& server, Roll roll, Instant now, Pool* pool) {
   if (news) heard_ = std::move(roll);
   if (pool == nullptr) return;
   const bool overlooked = news && has_checked_catalog() && heard_.number > stored_.number;
+  if (outranked && has_followed) rivalry_.note_defection(pool->elected_at, now);
   if (outranked || overlooked) start_ballot(*pool);
 }
 
@@ -227,6 +230,7 @@ void RollCall::draw_up(Pool& pool) {
 
 void RollCall::stored(Pool& pool) {
   if (step_ == Step::kStoringBallot) {
+    rivalry_.note_stored_ballot();
     offered_ = heard_;
     pool.term = term_;
     offered_.move_to_term(term_, stored_.generation());

@@ -17,6 +17,7 @@
 #include "coordinator/catalog_check.hpp"
 #include "coordinator/election.hpp"
 #include "coordinator/membership.hpp"
+#include "coordinator/rivalry.hpp"
 
 namespace farheap::coordinator {
 
@@ -46,6 +47,7 @@ class RollCall {
   std::uint64_t highest_generation() const { return highest_generation_; }
   /// Whether this term's check has ended, though nothing may have been published yet.
   bool has_checked_catalog() const { return step_ > Step::kCheckingCatalog; }
+  const Rivalry& rivalry() const { return rivalry_; }
   /// Whether the next transaction may carry records.
   bool accepts_writes() const;
   /// The new stamp, if any, for a transaction that is about to start, and that `stored` will end.
@@ -84,6 +86,7 @@ class RollCall {
   bool note_due_ = false;
   protocol::Roll heard_;
   std::uint64_t highest_generation_ = 0;
+  Rivalry rivalry_;
 
   Step step_ = Step::kBallotDue;
   Instant step_since_;

@@ -178,7 +178,11 @@ class Service::Driver {
   }
 
   void watch(LinkId link, const protocol::ServerAddress& join) {
-    std::erase_if(lifelines_, [](const auto& entry) { return entry.second.lifeline->finished(); });
+    // The end of a process that had this ID at another address says nothing of this one.
+    std::erase_if(lifelines_, [&](const auto& entry) {
+      return entry.second.lifeline->finished() ||
+             (entry.second.server == join.server && entry.first != join.address);
+    });
     Watched& watched = lifelines_[join.address];
     watched.link = link;
     if (std::exchange(watched.server, join.server) == join.server && watched.lifeline) return;

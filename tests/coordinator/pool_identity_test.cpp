@@ -156,6 +156,32 @@ TEST_F(TwoPools, AStandbyWithAnotherPrefixStopsNothing) {
   expect_only_our_heap();
 }
 
+TEST_F(TwoPools, AStandbyWithAnEtcdOfItsOwnGivesWayWhileTheLeaderLives) {
+  start_both({2, "/other/"});
+  run_for(10s);
+  other_stores[1] = {};
+  nodes.resize(2);
+  restart_coordinator(1);
+  // As real servers do, and model ones do not.
+  const auto show_rolls_to_both = [&] {
+    for (const Node& node : nodes) {
+      for (const ServerId id : {4, 5, 6})
+        node.machine->receive(id, server(id).rolls.held().value(), now);
+    }
+  };
+  run_for(5s, show_rolls_to_both);
+  const std::uint64_t term = server(4).rolls.held().value().term;
+  run_for(5s, show_rolls_to_both);
+  EXPECT_EQ(server(4).rolls.held().value().term, term);
+  EXPECT_FALSE(nodes[1].machine->status(now).leading);
+  expect_only_our_heap();
+
+  nodes[0].paused = true;
+  run_for(1min);
+  EXPECT_TRUE(nodes[1].machine->status(now).leading);
+  expect_only_our_heap();
+}
+
 TEST_F(TwoPools, EtcdAndTheServersKeepTheirPoolUnderANewSecret) {
   start_both({2, "/other/"});
   homes[0].secret = 3;

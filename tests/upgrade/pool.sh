@@ -107,6 +107,22 @@ store_heaps() {
   "$2/farheap" heap remove backup0
 }
 
+# Usage: run NAME work BIN HEAP SECONDS SEED
+work() {
+  exec "$1/farheap-chaos" work --heap "$2" --folder "$folder/$2" --seconds "$3" --seed "$4" \
+    --rate 3000 --clients 1
+}
+
+# For the processes named old and new, which must have outlasted the upgrade.
+await_load() {
+  kill -0 "${pids[old]}" "${pids[new]}"
+  for name in old new; do
+    wait "${pids[$name]}" || { tail "$folder/$name.log" && false; }
+    tail -n 1 "$folder/$name.log"
+    unset "pids[$name]"
+  done
+}
+
 # Usage: read_all BIN FOLDER HEAP OWNER
 read_all() { "$1/farheap-chaos" client --folder "$2" --heap "${3}0" --owner "$4" --audit-only true; }
 

@@ -85,13 +85,13 @@ void ControlLink::release_synced() {
 }
 
 void ControlLink::hand_over() {
-  const std::future<void> done = may_leave_.get_future();
+  std::future<void> done = may_leave_.get_future();
   loop_.post([this] {
     stop_logged_at_ = Clock::now();
     stop_.emplace(join_.server);
     follow_stop_request();
   });
-  done.wait();
+  done.get();
 }
 
 void ControlLink::follow_stop_request() {

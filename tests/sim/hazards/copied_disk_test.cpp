@@ -1,0 +1,55 @@
+// Two processes with copies of one disk, and so with one ID, that take turns.
+#include "sim/hazards/hazard_test.hpp"
+
+namespace farheap::sim {
+namespace {
+
+/// The copy has taken the place of server 0, which is paused, and has saved newer values.
+class CopiedDisk : public Hazard {
+ protected:
+  void SetUp() override {
+    start({.servers = 2, .disks = 2});
+    copy.restore(sim.disk(0)->image());
+    sim.servers[0]->pause();
+    first = std::exchange(sim.servers[0],
+                          std::make_unique<ServerNode>(sim.network, server_address(2),
+                                                       Shape{}.capacity_bytes, Shape{}.page_bytes,
+                                                       std::vector{coordinator_address(0)}, &copy));
+    world.run_for(10s);
+    for (Key key = 0; key < kKeys; ++key) put(key);
+    ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+    sim.servers[0]->pause();
+    world.run_for(1s);
+  }
+
+  void TearDown() override {
+    Hazard::TearDown();
+    sim.servers[0] = nullptr;  // Before its disk.
+  }
+
+  void expect_the_first_to_stay_out() {
+    first->resume();
+    world.run_for(2s);
+    crash_owner();
+    Owner& next = sim.start_owner({.timeout = 30s});  // Its opening writes a record.
+    world.run_for(5s);
+    EXPECT_EQ(*sim.record().address_of(first->id()), server_address(2));
+    sim.crash(next);
+    sim.servers[0]->resume();
+    reopen();
+    read_all();
+  }
+
+  SimulatedDisk copy;
+  std::unique_ptr<ServerNode> first;
+};
+
+TEST_F(CopiedDisk, AProcessThatHasBeenFollowedDoesNotServeAgain) { expect_the_first_to_stay_out(); }
+
+TEST_F(CopiedDisk, NorUnderALeaderThatNeverHeardItsSuccessor) {
+  sim.start_coordinator(0);
+  expect_the_first_to_stay_out();
+}
+
+}  // namespace
+}  // namespace farheap::sim
