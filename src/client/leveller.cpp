@@ -26,6 +26,10 @@ bool is_catching_up(const protocol::Shard& copies) {
   });
 }
 
+bool has_complete_member(const protocol::Shard& copies) {
+  return !protocol::readable_members(copies).empty();
+}
+
 }  // namespace
 
 void Leveller::follow_record() {
@@ -40,7 +44,8 @@ void Leveller::follow_record() {
 
 std::shared_ptr<Leveller::Survey> Leveller::begin_survey(ShardIndex shard) const {
   const protocol::Shard& copies = context_.record.shards[shard];
-  auto survey = std::make_shared<Survey>(Survey{copies.epoch, must_set_aside(shard)});
+  auto survey = std::make_shared<Survey>(
+      Survey{copies.epoch, must_set_aside(shard), has_complete_member(copies)});
   for (const protocol::Member& member : copies.members) survey->tails.push_back({member.server});
   return survey;
 }
@@ -94,13 +99,13 @@ bool Leveller::pursue(ShardIndex shard, std::shared_ptr<Survey>& survey) {
     replicator_.start(shard);
     return true;
   }
-  if (survey->outdated || survey->provisional != must_set_aside(shard))
-    survey = begin_survey(shard);
+  if (is_outdated(shard, *survey)) survey = begin_survey(shard);
   const protocol::Shard& copies = context_.record.shards[shard];
+  // The record would not mark the ousted copies as returned, should that member turn out to live.
+  if (copies.lost && !may_be_uneven(copies)) return false;
   // The leader could set nothing aside. The repair will bring the ousted copy's tail to the
   // members.
-  if (survey->provisional &&
-      (copies.pulls_from_ousted() || protocol::readable_members(copies).empty())) {
+  if (survey->provisional && (copies.pulls_from_ousted() || !has_complete_member(copies))) {
     return false;
   }
   bool done = true;
@@ -113,15 +118,41 @@ bool Leveller::pursue(ShardIndex shard, std::shared_ptr<Survey>& survey) {
     }
   }
   if (!done || !settle_doubts(shard, survey) || survey->rewritten) return false;
+  if (!leave_out_writes_out_of_view(shard, *survey)) return false;
   if (!std::exchange(survey->sifted, true)) replicator_.level(shard, sift(shard, *survey));
   if (!rewrite_the_rest(shard, survey)) return false;
   survey->rewritten = true;
   if (survey->provisional) return false;
   const bool is_filling = !std::ranges::all_of(copies.members, &protocol::Member::complete);
-  if (has_doubtful_copy(shard) || (is_filling && has_returned_copies(copies))) {
+  const bool may_get_old_copies = may_be_uneven(copies) && !copies.ousted.empty();
+  if (has_doubtful_copy(shard) || (is_filling && may_get_old_copies)) {
     replicator_.note_uneven(shard);
   }
   replicator_.start(shard);
+  return true;
+}
+
+bool Leveller::is_outdated(ShardIndex shard, const Survey& survey) const {
+  if (survey.outdated || survey.provisional != must_set_aside(shard)) return true;
+  const protocol::Shard& copies = context_.record.shards[shard];
+  return !survey.sifted && !survey.has_complete_member &&
+         (has_complete_member(copies) ||
+          copies.members.front().server != survey.tails.front().server);
+}
+
+bool Leveller::leave_out_writes_out_of_view(ShardIndex shard, Survey& survey) const {
+  if (survey.has_complete_member) return true;
+  const protocol::Shard& copies = context_.record.shards[shard];
+  const auto is_out_of_view = [&](const auto& entry) {
+    const protocol::Version version = entry.second.version;
+    return version > survey.saved && version.owner_epoch < survey.first_owner_in_view;
+  };
+  const auto must_be_levelled = [&](const auto& entry) {
+    return is_out_of_view(entry) &&
+           (!copies.lost || (!entry.second.is_on_first_member && copies.has_earliest_writes()));
+  };
+  if (std::ranges::any_of(survey.objects, must_be_levelled)) return false;
+  std::erase_if(survey.objects, is_out_of_view);
   return true;
 }
 
@@ -151,6 +182,8 @@ void Leveller::ask(ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail
 
 void Leveller::merge(Survey& survey, PageName source, const protocol::ObjectPage& page) {
   survey.saved = std::max(survey.saved, page.saved);
+  if (page.next_container != 0)
+    survey.first_owner_in_view = std::min(survey.first_owner_in_view, page.next_container);
   for (const protocol::StoredObject& object : page.objects) {
     survey.pages[source].bytes += object.key.size() + object.value.size();
     Name name(object.container, object.key);
@@ -161,13 +194,16 @@ void Leveller::merge(Survey& survey, PageName source, const protocol::ObjectPage
       continue;
     }
     Newest& newest = survey.objects[std::move(name)];
-    if (object.version <= newest.version) continue;
-    if (kept_bytes_ + object.value.size() > kMostKeptBytes) {
-      newest = {.version = object.version, .left_in = source};
-      continue;
+    if (object.version > newest.version) {
+      if (kept_bytes_ + object.value.size() > kMostKeptBytes) {
+        newest = {.version = object.version, .left_in = source};
+      } else {
+        kept_bytes_ += object.value.size();
+        newest = {object.version, object.erased, std::string(object.value)};
+      }
     }
-    kept_bytes_ += object.value.size();
-    newest = {object.version, object.erased, std::string(object.value)};
+    if (object.version == newest.version && source.first == survey.tails.front().server)
+      newest.is_on_first_member = true;
   }
 }
 

@@ -10,11 +10,16 @@
 // leader then sets it aside to take back whatever they lacked. That changes the shard's epoch, and
 // levelling starts over. After a clean close there is nothing to level at all.
 //
+// A tail can be older than writes that were saved on other servers, and a rewrite would put it
+// above those. So only writes that some member has in view (`protocol::ReadTail`) are rewritten.
+// For any other, this waits until a member is complete.
+//
 // Tails can outgrow the program's memory. So they are read from one server at a time, and only a
 // few MiB of values are kept. The pages that have the others are read again, a few at a time.
 //
 // A lost shard has no watermark to go back to. If its copies return, the repair makes the members
-// equal, and nothing is read until it has ended.
+// equal, and nothing is read until it has ended. It passes on all that the first member holds, so a
+// write that is out of view can be left there.
 #pragma once
 
 #include <map>
@@ -48,6 +53,7 @@ class Leveller {
     bool erased = false;
     std::string value;
     std::optional<PageName> left_in;  // Where the value is, unless it was kept.
+    bool is_on_first_member = false;
   };
 
   struct Page {
@@ -77,6 +83,8 @@ class Leveller {
     protocol::Epoch epoch = 0;
     /// It began while an ousted copy could hold unsaved writes, and so cannot start the stream.
     bool provisional = false;
+    bool has_complete_member = false;
+    protocol::Epoch first_owner_in_view = UINT64_MAX;
     bool sifted = false;  // Of `objects`, only those that were left in `pages` remain.
     bool rewritten = false;
     bool outdated = false;  // A page no longer has what it had.
@@ -102,6 +110,9 @@ class Leveller {
   bool settle_doubts(protocol::ShardIndex shard, const std::shared_ptr<Survey>& survey);
   void hear(Survey& survey, const Name& name, protocol::ServerId server,
             const protocol::ReadResult* result) const;
+  bool is_outdated(protocol::ShardIndex shard, const Survey& survey) const;
+  /// Returns false if the repair could leave the members unequal in one of them.
+  bool leave_out_writes_out_of_view(protocol::ShardIndex shard, Survey& survey) const;
   /// Returns the rewrite of the objects whose values were kept.
   WriteBatch sift(protocol::ShardIndex shard, Survey& survey) const;
   bool can_save(const Survey& survey) const;

@@ -194,7 +194,7 @@ class Review {
       pool_.actions.events.push_back(fmt::format("shard {} of heap {} has lost every complete copy",
                                                  index, hex_id(heap_.id())));
     }
-    if (lost && !may_be_uneven(shard)) put_eldest_first(shard);
+    if (lost && !may_be_uneven(before)) put_eldest_first(shard);
     if (!lost && before.lost && may_be_uneven(before)) mark_returned_copies(shard);
     shard.lost = lost;
     store();

@@ -150,10 +150,12 @@ void oust(Shard& shard, ServerId server, ServerId replacement, Epoch epoch) {
 }
 
 void put_eldest_first(Shard& shard) {
-  if (shard.members.size() == 2 &&
-      held_since(shard, shard.members[1]) < held_since(shard, shard.members[0])) {
+  const auto rank = [&](const Member& member) {
+    const Epoch held = held_since(shard, member);
+    return std::pair(earliest_held(shard, member.server) == held, held);
+  };
+  if (shard.members.size() == 2 && rank(shard.members[1]) < rank(shard.members[0]))
     std::swap(shard.members[0], shard.members[1]);
-  }
 }
 
 void give_up_old_copies(Shard& shard) {

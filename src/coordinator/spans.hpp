@@ -66,6 +66,7 @@ void oust(protocol::Shard& shard, protocol::ServerId server, protocol::ServerId 
           protocol::Epoch epoch);
 
 /// For a shard that has just been lost. From then on `oust` keeps its members in order of arrival.
+/// One that has rejoined after a gap counts as the elder, since no owner can level its old tail.
 void put_eldest_first(protocol::Shard& shard);
 
 /// For a lost shard, which then stays lost whatever returns.

@@ -257,6 +257,11 @@ struct AgentResult {
 /// Reads a member's tail, complete or filling, at exactly this shard epoch. The `Hello` has already
 /// fenced earlier owners, so none of their writes can follow it. Answered by an `ObjectPage` with
 /// the present state of each object in the tail. The cursor starts at 0 and is the server's own.
+///
+/// The page's `next_container` is the first owner whose writes the member has *in view*: whatever
+/// was saved after one of them is in this tail or under this watermark. Zero, which is all that a
+/// server of 0.5.0 says, stands for none. A complete member has every write in view, whatever it
+/// says.
 struct ReadTail {
   ShardIndex shard = 0;
   std::uint64_t shard_epoch = 0;

@@ -37,15 +37,31 @@ struct Extent {
   std::uint64_t undated_before = 0;
   /// Its spans before `since` hold no newer write.
   Version earlier_newest;
+  /// `first_writer()` and `has_idle_start()`, which share a word because messages cannot grow.
+  std::uint64_t beginnings = 0;
+  static constexpr std::uint64_t kIdleStart = std::uint64_t{1} << 63;
+
   /// The first owner that has sent it a write since it last joined, or zero.
-  std::uint64_t first_writer = 0;
+  std::uint64_t first_writer() const { return beginnings & ~kIdleStart; }
+  /// Nothing was saved in the epochs [since, first_word_in), so `first_word` names an earlier
+  /// write.
+  bool has_idle_start() const { return (beginnings & kIdleStart) != 0; }
+  void set_idle_start(bool is_idle) { beginnings = first_writer() | (is_idle ? kIdleStart : 0); }
+
+  void move_start(std::uint64_t epoch) {
+    if (epoch != since) set_idle_start(false);
+    since = epoch;
+  }
+
+  /// For `ReadTail`.
+  std::uint64_t first_owner_in_view() const { return first_word_in != 0 ? 1 : first_writer(); }
 
   /// For a watermark from the owner, before the writes that came with it.
   void note_watermark(Version saved, std::uint64_t shard_epoch) {
     if (saved.owner_epoch == 0) return;
     // Nothing has ever been saved, so the leader may make it complete with no fill.
     if (saved == Version{1, 0}) since = 0;
-    const bool predates_joining = first_word_in == 0 && first_writer == 0;
+    const bool predates_joining = first_word_in == 0 && first_writer() == 0;
     if (first_word_in == 0 || saved == first_word) {
       first_word_in = shard_epoch;
       first_word = saved;
@@ -62,7 +78,7 @@ struct Extent {
   /// For writes that the owner has sent, applied or not.
   void note_sent(std::uint64_t owner_epoch, std::uint64_t shard_epoch) {
     written_in = shard_epoch;
-    if (first_writer == 0) first_writer = owner_epoch;
+    if (first_writer() == 0) beginnings |= owner_epoch;
   }
 
   /// For writes of the owner's that have been applied. They may follow some that were refused.
@@ -77,7 +93,7 @@ struct Extent {
     if (saved > last_saved) {
       // A page can overtake the owner's watermark.
       const bool was_sent_here =
-          saved.number != 0 && written_in >= joined_in && saved.owner_epoch >= first_writer;
+          saved.number != 0 && written_in >= joined_in && saved.owner_epoch >= first_writer();
       if (was_sent_here) saved_in = written_in;
       undated_before = was_sent_here ? 0 : joined_in;
       last_saved = saved;
@@ -94,7 +110,7 @@ struct Extent {
 
   bool operator==(const Extent&) const = default;
   FARHEAP_FIELDS(since, sure_in, through, last_saved, saved_in, written_in, first_word_in,
-                 first_word, undated_before, earlier_newest, first_writer)
+                 first_word, undated_before, earlier_newest, beginnings)
 };
 
 }  // namespace farheap::protocol

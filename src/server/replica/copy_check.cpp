@@ -14,6 +14,17 @@ using protocol::Epoch;
 using protocol::ServerId;
 using protocol::Version;
 
+namespace {
+
+/// Whether a new owner would set the copy aside, unless it knew all its writes to be saved.
+bool is_as_ousted(const protocol::Shard& shard, ServerId holder) {
+  return std::ranges::any_of(shard.ousted, [&](const protocol::OustedCopy& copy) {
+    return copy.server == holder && shard.may_hold_unsaved(copy, 0);
+  });
+}
+
+}  // namespace
+
 CopyCheck::CopyCheck(protocol::Shard shard, ServerId self, const protocol::CopyState& own,
                      Epoch briefed_in)
     : shard_(std::move(shard)), self_(self), own_(own) {
@@ -73,19 +84,39 @@ bool CopyCheck::shares_epochs(const Doubt& doubt, ServerId holder) const {
          });
 }
 
-std::optional<Version> CopyCheck::wanted_tail(ServerId holder) const {
-  // Unsaved writes may go only where the next owner will find them, and may not come back once one
-  // has levelled the members without them.
+// Unsaved writes may go only where the next owner will find them or set them aside, and may not
+// come back once one has levelled the members without them.
+bool CopyCheck::may_take_tail(ServerId holder) const {
+  if (shard_.is_set_aside(self_) || shard_.is_set_aside(holder)) return false;
   const protocol::Member* own = shard_.find_member(self_);
-  if (own == nullptr || !answers_.contains(holder)) return std::nullopt;
-  // With no complete member, the shard may be unable to do without a filling one.
-  const bool is_needed =
-      own->complete() || (!shard_.lost && !may_be_uneven(shard_) &&
-                          std::ranges::none_of(shard_.members, &protocol::Member::complete));
-  if (shard_.find_member(holder) == nullptr &&
-      !(is_needed && shard_.may_hold_unsaved(*shard_.find_ousted(holder), 0))) {
-    return std::nullopt;
+  const bool is_in_play = shard_.find_member(holder) != nullptr || is_as_ousted(shard_, holder);
+  if (own == nullptr) {
+    const auto can_refill = [this](const protocol::Member& member) {
+      const auto answer = answers_.find(member.server);
+      return member.complete() && answer != answers_.end() && answer->second.state.is_checked;
+    };
+    const auto settled = [this](const Doubt& doubt) { return is_settled(doubt); };
+    return std::ranges::none_of(shard_.members, can_refill) &&
+           !std::ranges::all_of(doubts_, settled) &&
+           (may_be_uneven(shard_) || is_as_ousted(shard_, self_) || !is_in_play);
   }
+  if (shard_.find_member(holder) != nullptr) return true;
+  // With no complete member, the shard may be unable to do without a filling one.
+  if (!own->complete() && std::ranges::any_of(shard_.members, &protocol::Member::complete))
+    return false;
+  if (!may_be_uneven(shard_) || (own->complete() && is_in_play)) return true;
+  // The others have yet to pull all that the first one holds.
+  if (own == shard_.members.data() && !own->complete()) return true;
+  const Epoch writer = answers_.at(holder).state.newest.owner_epoch;
+  return std::ranges::all_of(shard_.members, [&](const protocol::Member& member) {
+    const auto answer = answers_.find(member.server);
+    return &member == own ||
+           (answer != answers_.end() && answer->second.state.saved.owner_epoch <= writer);
+  });
+}
+
+std::optional<Version> CopyCheck::wanted_tail(ServerId holder) const {
+  if (!answers_.contains(holder) || !may_take_tail(holder)) return std::nullopt;
   const Answer& answer = answers_.at(holder);
   std::optional<Version> above;
   for (const Doubt& doubt : doubts_) {
@@ -110,6 +141,8 @@ bool CopyCheck::is_settled(const Doubt& doubt) const {
     for (const auto& [holder, answer] : answers_) {
       const protocol::Extent& other = answer.state.extent;
       if (other.first_word_in >= until && doubt.reach >= other.first_word) return true;
+      if (other.first_word_in >= until && other.has_idle_start())
+        until = std::min(until, other.since);
       if (has_all(doubt, answer)) until = span_before(holder, until);
     }
   }
@@ -155,6 +188,14 @@ CopyCheck::Verdict CopyCheck::weigh_watermark(const Doubt& doubt,
   return other.saved_in < doubt.until ? Verdict::kOld : Verdict::kSound;
 }
 
+CopyCheck::Verdict CopyCheck::weigh_first_word(const Doubt& doubt,
+                                               const protocol::Extent& other) const {
+  if (!other.has_idle_start()) return Verdict::kSound;
+  return weigh_watermark(
+      doubt,
+      {.last_saved = other.first_word, .saved_in = other.since - 1, .undated_before = other.since});
+}
+
 CopyCheck::Verdict CopyCheck::weigh_undated(const Doubt& doubt,
                                             const protocol::Extent& other) const {
   const auto word_of = [&](ServerId holder) {
@@ -183,8 +224,10 @@ CopyCheck::Verdict CopyCheck::verdict_when_waived() const {
   if (!has_heard_every_twin()) return Verdict::kOpen;
   Verdict worst = is_behind_owner() ? Verdict::kOld : Verdict::kSound;
   for (const Doubt& doubt : doubts_) {
-    for (const auto& [holder, answer] : answers_)
-      worst = std::max(worst, weigh_watermark(doubt, answer.state.extent));
+    for (const auto& [holder, answer] : answers_) {
+      const protocol::Extent& other = answer.state.extent;
+      worst = std::max({worst, weigh_watermark(doubt, other), weigh_first_word(doubt, other)});
+    }
   }
   return worst;
 }

@@ -64,6 +64,7 @@ class CopyCheck {
   /// Where the holder's span starts that has the epoch before `until`. `until` if it has none.
   protocol::Epoch span_before(protocol::ServerId holder, protocol::Epoch until) const;
   bool shares_epochs(const Doubt& doubt, protocol::ServerId holder) const;
+  bool may_take_tail(protocol::ServerId holder) const;
   bool is_settled(const Doubt& doubt) const;
   /// Whether it lacks a watermark that may have been saved in one of its spans.
   bool seems_behind() const;
@@ -73,6 +74,8 @@ class CopyCheck {
   protocol::Epoch end_of_other_span(protocol::ServerId holder, protocol::Epoch before) const;
   /// What the other's watermark proves about a doubt: `kSound` if nothing.
   Verdict weigh_watermark(const Doubt& doubt, const protocol::Extent& other) const;
+  /// The same for its first watermark, which still tells once later writes have been saved.
+  Verdict weigh_first_word(const Doubt& doubt, const protocol::Extent& other) const;
   /// Every saved write is in the span of its epoch. So one with no date belongs to this copy's
   /// spans unless another holder accounts for it.
   Verdict weigh_undated(const Doubt& doubt, const protocol::Extent& other) const;

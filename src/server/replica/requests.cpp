@@ -345,8 +345,8 @@ void Replica::serve(const Call& call, const protocol::ReadTail& request) {
     refuse(call, DataStatus::kNoSpace);
     return;
   }
-  PageEncoder page =
-      PageEncoder::object_page(holdings_.store().pages(), call.id, shard.progress().saved);
+  const ShardCopy::Progress progress = shard.progress();
+  PageEncoder page = PageEncoder::object_page(holdings_.store().pages(), call.id, progress.saved);
   std::optional<std::uint64_t> cursor = request.cursor;
   const DataStatus status = shard.read_tail(
       lane_, {owner.epoch, request.shard_epoch}, cursor,
@@ -360,7 +360,7 @@ void Replica::serve(const Call& call, const protocol::ReadTail& request) {
     refuse(call, status);
     return;
   }
-  send(call.connection, page.finish(cursor, protocol::ContainerId{0}));
+  send(call.connection, page.finish(cursor, progress.first_owner_in_view));
 }
 
 std::shared_ptr<HeapCopy> Replica::admit_pull(const Call& call, const protocol::Pull& pull,

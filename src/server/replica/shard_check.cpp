@@ -24,7 +24,7 @@ void ShardCopy::follow_span(const protocol::Shard& shard, protocol::ServerId sel
   if (shard.lost || may_be_uneven(shard)) whole_through_ = {};
   if (is_new && since > extent_.since && extent_.written_in >= extent_.since)
     extent_.earlier_newest = std::max(newest_, extent_.through);
-  extent_.since = is_new ? since : std::min(extent_.since, since);
+  extent_.move_start(is_new ? since : std::min(extent_.since, since));
   // An ousted copy lacks what was saved after its span, and a later record may credit it with that.
   extent_.sure_in = member_ ? shard.epoch : std::min(shard.epoch, until);
   const auto twin = std::ranges::find_if(shard.ousted, [self](const protocol::OustedCopy& copy) {
@@ -41,12 +41,23 @@ void ShardCopy::renew_first_word(protocol::Version saved) {
   if (saved.owner_epoch == 0) return;
   extent_.first_word_in = epochs_.shard;
   extent_.first_word = std::min(saved, std::max({saved_, newest_, extent_.through}));
+  extent_.set_idle_start(false);
+}
+
+// A disk may have forgotten that it was sent writes, and have them from a twin's tail. So this goes
+// by what the copy holds.
+void ShardCopy::note_word_before_writes() {
+  if (newest_ > extent_.first_word) return;
+  extent_.first_word_in = epochs_.shard;
+  if (newest_ == protocol::Version{} ||
+      (unwritten_since_ != 0 && unwritten_since_ <= extent_.since))
+    extent_.set_idle_start(extent_.since != 0);
 }
 
 void ShardCopy::note_filled(std::uint64_t generation, protocol::Epoch since) {
   const std::lock_guard hold(lock_);
   if (generation != generation_) return;
-  extent_.since = std::min(extent_.since, since);
+  extent_.move_start(std::min(extent_.since, since));
   if (since != 0) {
     newest_in_own_spans_ = newest_;
     extent_.earlier_newest = std::max(newest_, extent_.through);

@@ -99,7 +99,7 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
   member_ = member;
   if (member && !stayed) {
     earlier_word_in_ = std::max(earlier_word_in_, std::exchange(extent_.first_word_in, 0));
-    extent_.first_writer = 0;
+    extent_.beginnings = 0;
   }
   if (tables_ && standing_ == Standing::kCurrent) follow_span(shard, self, member && !stayed);
   if (!member || record.owner_epoch != epochs_.owner) note_refusal({}, 0);
@@ -175,7 +175,8 @@ ShardCopy::Progress ShardCopy::progress() {
           generation_,
           epochs_.shard,
           std::max(earlier_word_in_, extent_.first_word_in),
-          save_date()};
+          save_date(),
+          extent_.first_owner_in_view()};
 }
 
 protocol::Epoch ShardCopy::idle_since() {
@@ -207,6 +208,8 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
   if (extent_.first_word_in < word_wanted_in_) [[unlikely]]
     renew_first_word(saved);
   extent_.note_watermark(saved, epochs.shard);
+  if (extent_.first_writer() == 0 && saved.owner_epoch != 0) [[unlikely]]
+    note_word_before_writes();
   if (!writes.empty()) {
     extent_.note_sent(epochs.owner, epochs.shard);
     idle_since_ = unwritten_since_ = 0;

@@ -86,6 +86,7 @@ class ShardCopy {
     /// An owner sent a watermark in this shard epoch, so `saved` covers the earlier ones.
     protocol::Epoch word_in = 0;
     protocol::SaveDate date;
+    protocol::Epoch first_owner_in_view = 0;
   };
 
   /// It adds the growth of the write that it last had no room for to `refused_bytes`.
@@ -359,6 +360,8 @@ class ShardCopy {
   /// Brings the extent up to a record. A span that `is_new` does not go on from the last.
   void follow_span(const protocol::Shard& shard, protocol::ServerId self, bool is_new);
   void renew_first_word(protocol::Version saved);
+  /// For a watermark that comes before any write of this membership.
+  void note_word_before_writes();
   protocol::SaveDate save_date() const;
 
   // In shard_damage.cpp.
