@@ -14,12 +14,13 @@ class Auditor {
  public:
   explicit Auditor(Simulation& simulation) : simulation_(simulation), world_(simulation.world) {}
 
-  void run() {
+  /// Returns whether it got that far.
+  bool check_reads() {
     const auto idle = [](const auto& owner) {
       return owner->pending_calls() == 0 && owner->opened() != Outcome::kPending;
     };
     if (!await("every call ends", [&] { return std::ranges::all_of(simulation_.owners, idle); })) {
-      return;
+      return false;
     }
     await("a whole copy is used on its owner's word", [&] {
       return std::ranges::none_of(simulation_.owners, [&](const auto& owner) {
@@ -29,9 +30,14 @@ class Auditor {
     });
     simulation_.owners.clear();
     owner_ = &simulation_.start_owner();
-    if (!await("a new owner attaches", [&] { return owner_->opened() == Outcome::kOk; })) return;
+    if (!await("a new owner attaches", [&] { return owner_->opened() == Outcome::kOk; }))
+      return false;
     read_everything();
-    if (simulation_.copies.awaits_word()) return;
+    return true;
+  }
+
+  void run() {
+    if (!check_reads() || simulation_.copies.awaits_word()) return;
     check_counts();
     await("every shard has two copies", [&] { return simulation_.healthy(); });
     await("the copies are equal, with no tombstone",
@@ -129,5 +135,7 @@ class Auditor {
 }  // namespace
 
 void audit(Simulation& simulation) { Auditor(simulation).run(); }
+
+void audit_reads(Simulation& simulation) { Auditor(simulation).check_reads(); }
 
 }  // namespace farheap::sim

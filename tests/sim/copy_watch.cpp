@@ -14,6 +14,7 @@ bool CopyWatch::is_kept(protocol::ShardIndex index, protocol::Shard shard, Epoch
 }
 
 void CopyWatch::check(const protocol::HeapRecord& before, const protocol::HeapRecord& after) {
+  if (stopped_) return doubts_.clear();
   for (protocol::ShardIndex index = 0; index < after.shards.size(); ++index) {
     const auto doubt = doubts_.find(index);
     const bool in_doubt = doubt != doubts_.end();

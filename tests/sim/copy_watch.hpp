@@ -21,6 +21,8 @@ class CopyWatch {
   CopyWatch(World& world, Keeps keeps) : world_(world), keeps_(std::move(keeps)) {}
 
   void check(const protocol::HeapRecord& before, const protocol::HeapRecord& after);
+  /// For a run in which an operator may give up any copy.
+  void stop() { stopped_ = true; }
   /// Whether this record calls the shard lost while its whole copy is displaced, and the owner who
   /// knew that copy to be whole has gone.
   bool is_beyond_telling(const protocol::HeapRecord& record, protocol::ShardIndex shard) const;
@@ -39,6 +41,7 @@ class CopyWatch {
   World& world_;
   Keeps keeps_;
   std::map<protocol::ShardIndex, Doubt> doubts_;
+  bool stopped_ = false;
 };
 
 }  // namespace farheap::sim

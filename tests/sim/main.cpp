@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <cstdio>
+#include <string>
 
 #include <spdlog/spdlog.h>
 #include "sim/random/seed_run.hpp"
@@ -12,20 +13,24 @@ int main(int argc, char** argv) {
   std::uint64_t first = 1;
   std::uint64_t count = 1;
   std::uint64_t most_failures = 10;
-  bool full_pool = false;
-  bool disks = false;
-  bool clones = false;
-  bool absences = false;
+  farheap::sim::Mode mode;
   CLI::App app("Runs farheap's protocol code under simulated faults.");
   app.footer("With FARHEAP_SIM_TRACE=1 it prints each fault, record, write and read.");
   app.add_option("--seed", first, "The first seed")->capture_default_str();
   app.add_option("--seeds", count, "How many to run")->capture_default_str();
   app.add_option("--most-failures", most_failures, "Stop after this many")->capture_default_str();
-  app.add_flag("--full-pool", full_pool, "Keep a pool of tiny servers full");
-  app.add_flag("--disks", disks, "Give servers disks, cut their power and spoil them");
-  app.add_flag("--clones", clones, "Keep taking and reading snapshots of the heap");
-  app.add_flag("--absences", absences, "Keep taking servers away, so that they must catch up");
+  app.add_flag("--full-pool", mode.full_pool, "Keep a pool of tiny servers full");
+  app.add_flag("--disks", mode.disks, "Give servers disks, cut their power and spoil them");
+  app.add_flag("--clones", mode.clones, "Keep taking and reading snapshots of the heap");
+  app.add_flag("--absences", mode.absences, "Keep taking servers away, so that they must catch up");
+  app.add_flag("--forgets", mode.forgets, "Keep forgetting servers that are not heard");
+  app.add_flag("--accepts-losses", mode.accepts_losses, "Keep running accept-loss too")
+      ->needs("--forgets");
   CLI11_PARSE(app, argc, argv);
+  std::string flags;
+  for (const CLI::Option* option : app.parse_order()) {
+    if (option->get_expected_max() == 0) flags += " " + option->get_name();
+  }
 
   spdlog::set_level(spdlog::level::off);  // Servers log the faults of their disks.
   std::uint64_t seed = first;
@@ -38,8 +43,7 @@ int main(int argc, char** argv) {
   std::uint64_t snapshots = 0;
   std::uint64_t failed_snapshots = 0;
   for (; seed - first < count && failures < most_failures; ++seed) {
-    const farheap::sim::SeedResult result =
-        farheap::sim::run_seed(seed, full_pool, disks, clones, absences);
+    const farheap::sim::SeedResult result = farheap::sim::run_seed(seed, mode);
     catch_ups += result.catch_ups;
     snapshots += result.snapshots_checked;
     failed_snapshots += result.snapshots_failed;
@@ -49,9 +53,8 @@ int main(int argc, char** argv) {
     reads += result.reads_checked;
     if (result.violations.empty()) continue;
     ++failures;
-    fmt::print("seed {}: {}\n  replay: FARHEAP_SIM_TRACE=1 farheap-sim --seed {}{}{}{}{}\n", seed,
-               result.violations.front(), seed, full_pool ? " --full-pool" : "",
-               disks ? " --disks" : "", clones ? " --clones" : "", absences ? " --absences" : "");
+    fmt::print("seed {}: {}\n  replay: FARHEAP_SIM_TRACE=1 farheap-sim --seed {}{}\n", seed,
+               result.violations.front(), seed, flags);
     std::fflush(stdout);
   }
   fmt::print(R"({{"seeds": {}, "failed_seeds": {}, "faults": {}, "reads_checked": {}, )"

@@ -5,11 +5,12 @@
 #include "base/units.hpp"
 #include "sim/audit.hpp"
 #include "sim/random/cloners.hpp"
+#include "sim/random/hasty_operator.hpp"
 #include "sim/random/nemesis.hpp"
 
 namespace farheap::sim {
 
-SeedResult run_seed(std::uint64_t seed, bool full_pool, bool disks, bool clones, bool absences) {
+SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   Simulation simulation(seed);
   World& world = simulation.world;
   simulation.network.set_weather({.latency = world.pick<Duration>({50us, 1ms, 10ms}),
@@ -20,28 +21,31 @@ SeedResult run_seed(std::uint64_t seed, bool full_pool, bool disks, bool clones,
               .shards = 1 + static_cast<std::uint32_t>(world.below(6)),
               .page_bytes = world.pick<std::size_t>({64, 1024, 65536}),
               .rebalance = world.one_in(2)};
-  if (full_pool) {
+  if (mode.full_pool) {
     // Shards must be small beside a server, or they could not be packed into a full pool.
     shape.shards = 64;
     shape.capacity_bytes = kMiB;
   }
-  if (absences) shape.servers = std::max<std::size_t>(shape.servers, 3);
-  if (disks) shape.disks = world.one_in(4) ? 1 + world.below(shape.servers) : shape.servers;
+  if (mode.absences) shape.servers = std::max<std::size_t>(shape.servers, 3);
+  if (mode.disks) shape.disks = world.one_in(4) ? 1 + world.below(shape.servers) : shape.servers;
   simulation.start(shape);
 
   Workload workload(simulation);
-  if (full_pool) {
+  if (mode.full_pool) {
     workload.keep_pool_full();
     world.run_for(5s);
   }
   Nemesis nemesis(simulation, workload);
   std::optional<Cloners> cloners;
-  if (clones) cloners.emplace(simulation, workload);
-  if (absences) {
+  if (mode.clones) cloners.emplace(simulation, workload);
+  if (mode.absences) {
     nemesis.favour_absences();
     workload.read_every_copy();
   }
+  std::optional<HastyOperator> hasty;
+  if (mode.forgets) hasty.emplace(simulation, mode.accepts_losses);
   world.run_for(12s);
+  if (hasty) hasty->stop();
   if (cloners) cloners->stop();
   nemesis.stop();
   world.run_for(Nemesis::kLongestFault / 2);
@@ -50,7 +54,7 @@ SeedResult run_seed(std::uint64_t seed, bool full_pool, bool disks, bool clones,
   // The call that ended a drain may have found no leader.
   world.run_for(2s);
   const bool needed_operator =
-      disks ? simulation.give_up_lost_disks() : simulation.forget_the_dead();
+      mode.disks ? simulation.give_up_lost_disks() : simulation.forget_the_dead();
   if (needed_operator && shape.disks == shape.servers && !nemesis.has_destroyed_data()) {
     world.violate("the pool needed an operator, though every disk was sound");
   }
@@ -62,7 +66,9 @@ SeedResult run_seed(std::uint64_t seed, bool full_pool, bool disks, bool clones,
     world.violate("a server that was asked to stop never did");
   }
   if (cloners) cloners->audit();
-  audit(simulation);
+  const bool may_stay_lost = mode.accepts_losses && std::ranges::any_of(simulation.record().shards,
+                                                                        &protocol::Shard::lost);
+  may_stay_lost ? audit_reads(simulation) : audit(simulation);
   return {world.violations(),
           nemesis.faults(),
           simulation.model.reads_checked(),

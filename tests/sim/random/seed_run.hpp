@@ -23,8 +23,16 @@ struct SeedResult {
   std::uint64_t snapshots_failed = 0;
 };
 
-/// With `full_pool` the servers are tiny, and the owners take all the space that they are allowed.
-SeedResult run_seed(std::uint64_t seed, bool full_pool = false, bool disks = false,
-                    bool clones = false, bool absences = false);
+struct Mode {
+  /// The servers are tiny, and the owners take all the space that they are allowed.
+  bool full_pool = false;
+  bool disks = false;
+  bool clones = false;
+  bool absences = false;
+  bool forgets = false;
+  bool accepts_losses = false;
+};
+
+SeedResult run_seed(std::uint64_t seed, const Mode& mode = {});
 
 }  // namespace farheap::sim
