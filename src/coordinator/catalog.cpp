@@ -14,6 +14,7 @@
 #include "farheap/errors.hpp"
 #include "protocol/disk_id.hpp"
 #include "protocol/handed_record.hpp"
+#include "protocol/released_copy.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -161,6 +162,7 @@ void Catalog::force_shard(Heap& heap, ShardIndex index, Shard shard) {
   if (!same_members(shard, current) || shard.pulls_from_ousted() != current.pulls_from_ousted()) {
     shard.epoch = record.epoch;
   }
+  if (shard.ousted.empty()) heap.maybe_unmended.erase(index);
   std::erase_if(heap.merges, [&](const Merge& merge) {
     return merge.shard == index &&
            (shard.find_member(merge.member) == nullptr ||
@@ -212,6 +214,9 @@ Heap& Catalog::install(HeapRecord record, Instant now) {
   heap.owner_resumes_at = 0;
   heap.unseen_since.clear();
   heap.merges.clear();
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    if (may_be_mended(heap.record.shards[index])) heap.maybe_unmended.insert(index);
+  }
   for (const auto& named : heap.record.servers) roster_.mention(named, now);
   for (const Shard& shard : heap.record.shards) count_copies(heap.id(), shard, 1);
   if (!heap.record.removed) {

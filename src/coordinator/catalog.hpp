@@ -100,6 +100,9 @@ struct Heap {
   /// Members that have restarted, and get no answer from holders that the leader hears.
   std::map<std::pair<ServerId, ShardIndex>, Streak> stuck_checks;
   std::map<ShardIndex, Question> questions;
+  /// Shards whose members may have awaited a mend. A restart makes them forget that, so one of them
+  /// is walked before an ousted copy goes.
+  std::set<ShardIndex> maybe_unmended;
   std::set<Merge> merges;  // In uneven shards. Each ends when either copy changes its part.
   Instant released_at;     // When a copy last was.
   /// For servers that are gone: the first epoch that they were not sent, and their last word.

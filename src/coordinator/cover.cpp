@@ -68,7 +68,9 @@ bool Cover::holds_since(Epoch since, const protocol::ServerTest& counts) const {
 }
 
 bool Cover::can_spare(ServerId holder, Epoch since) const {
-  if (awaits_mend() && !server(holder).given_up()) return false;
+  const bool may_be_needed =
+      awaits_mend() || (heap_.maybe_unmended.contains(index_) && count_serving() > 0);
+  if (may_be_needed && !server(holder).given_up()) return false;
   return std::ranges::all_of(servers_in(shard_), [&](ServerId next_to_fail) {
     const auto is_left = [&](ServerId id) {
       return id != holder && id != next_to_fail && is_at_hand(id);

@@ -33,7 +33,7 @@ class Cover {
   bool is_being_mended() const;
   /// Whether the copies at hand that pass `counts` hold every write saved since that epoch.
   bool holds_since(Epoch since, const protocol::ServerTest& counts) const;
-  /// Whether two other servers at hand have each such write, and no mend waits for `holder`.
+  /// Whether two other servers at hand have each such write, and no mend may need `holder`.
   bool can_spare(ServerId holder, Epoch since) const;
   bool can_spare(ServerId holder) const { return can_spare(holder, earliest_held(shard_, holder)); }
 

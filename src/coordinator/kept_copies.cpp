@@ -162,7 +162,21 @@ void KeptCopies::hear_released(const OustedCopy& copy) {
   }
 }
 
+void KeptCopies::follow_mends() {
+  const auto has_mended = [&](const Member& member) {
+    return TwinChecks(pool_).has_mended(server(member.server), heap_.id(), index_);
+  };
+  if (cover_.awaits_mend() && !shard_.ousted.empty()) {
+    heap_.maybe_unmended.insert(index_);
+  } else if (heap_.maybe_unmended.contains(index_)) {
+    const auto walked =
+        std::ranges::find_if(shard_.members, [&](const Member& one) { return cover_.serves(one); });
+    if (walked != shard_.members.end() && has_mended(*walked)) heap_.maybe_unmended.erase(index_);
+  }
+}
+
 void KeptCopies::drop_needless() {
+  follow_mends();
   if (!cover_.is_at_hand(shard_.members.front().server) ||
       !cover_.is_at_hand(shard_.members.back().server) || has_member_in_doubt()) {
     return;
@@ -171,7 +185,7 @@ void KeptCopies::drop_needless() {
     drop_covered_spans();
     return give_up_for_good();
   }
-  if (cover_.awaits_mend()) {
+  if (heap_.maybe_unmended.contains(index_)) {
     std::erase_if(shard_.ousted,
                   [&](const OustedCopy& copy) { return server(copy.server).given_up(); });
     return;

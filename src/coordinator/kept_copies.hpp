@@ -55,6 +55,7 @@ class KeptCopies {
   const protocol::FillReport* rollback_of(ServerId id) const { return report_from(id, id); }
   void hear_set_aside(const protocol::OustedCopy& copy);
   void hear_released(const protocol::OustedCopy& copy);
+  void follow_mends();
   void drop_covered_spans();
   void give_up_for_good();
   void mark(ServerId id, protocol::OustedCopy::State state, protocol::Version cutoff);

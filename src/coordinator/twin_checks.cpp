@@ -13,32 +13,51 @@ constexpr Duration kMendedAfter = std::chrono::seconds(3);
 constexpr Duration kWalksCountFor = std::chrono::seconds(2);
 constexpr std::size_t kMostAwaited = 256;
 
+bool has_settled(const Walks& walks) { return walks.last_at - walks.first_at >= kMendedAfter; }
+
 }  // namespace
 
 bool TwinChecks::has_passed(const Server& leaver, const Server& twin, HeapId heap,
                             ShardIndex index) {
   PartingWalks& walks = pool_.roster.at(leaver.id()).assigned.walks;
+  Heap& checked = *pool_.catalog.find(heap);
+  const protocol::Member* member = checked.record.shards[index].find_member(leaver.id());
+  // Only a member that serves can be walked.
+  if (member == nullptr || !Cover(pool_.roster, checked, index).serves(*member))
+    return has_mended(walks, twin, heap, index);
   Walks& twins = walks.by_copy[{twin.id(), heap, index}];
   if (twins.corrupt == 0) return true;
   if (twins.corrupt) {
-    Heap& checked = *pool_.catalog.find(heap);
-    const Cover cover(pool_.roster, checked, index);
-    const protocol::Member* member = checked.record.shards[index].find_member(leaver.id());
-    const bool can_be_walked = member != nullptr && cover.serves(*member);
     const Walks& own = walks.by_copy[{leaver.id(), heap, index}];
-    const bool has_settled = twins.last_at - twins.first_at >= kMendedAfter;
-    // Had the leaver left a mend unanswered, the twin would have said so by now.
-    if (has_settled && !can_be_walked && !cover.is_being_mended()) return true;
-    if (has_settled && own.corrupt) {
+    if (own.corrupt && has_settled(twins)) {
       if (own.corrupt >= twins.corrupt) return true;
       // The twin can give up a corrupt write that the leaver lacks only once its acknowledgement of
       // it no longer counts.
       pool_.catalog.end_epoch(checked, index);
       twins.first_at = twins.last_at;
     }
-    if (can_be_walked) ask(walks, leaver, heap, index);
+    ask(walks, leaver, heap, index);
   }
   ask(walks, twin, heap, index);
+  return false;
+}
+
+bool TwinChecks::has_mended(const Server& member, HeapId heap, ShardIndex index) {
+  PartingWalks& walks = pool_.roster.at(member.id()).assigned.walks;
+  if (!has_mended(walks, member, heap, index)) return false;
+  walks.by_copy.erase({member.id(), heap, index});
+  return true;
+}
+
+bool TwinChecks::has_mended(PartingWalks& round, const Server& member, HeapId heap,
+                            ShardIndex index) {
+  const Walks& walks = round.by_copy[{member.id(), heap, index}];
+  const Cover cover(pool_.roster, *pool_.catalog.find(heap), index);
+  // A process that has started since its last walk knows of no mend.
+  const bool has_given_up =
+      has_settled(walks) && walks.first_at > member.joined_at && !cover.is_being_mended();
+  if (walks.corrupt == 0 || has_given_up) return true;
+  ask(round, member, heap, index);
   return false;
 }
 
@@ -60,7 +79,10 @@ void TwinChecks::digest_arrived(const Server& server, const protocol::Digest& di
     walks.ask_at = pool_.now + kWalkPause;
     const bool has_walked = digest.steady || digest.owner_epoch != 0;
     if (!has_walked) continue;
-    if (std::exchange(walks.corrupt, digest.corrupt) != digest.corrupt) walks.first_at = pool_.now;
+    if (std::exchange(walks.corrupt, digest.corrupt) != digest.corrupt ||
+        walks.first_at <= server.joined_at) {
+      walks.first_at = pool_.now;
+    }
     walks.last_at = pool_.now;
   }
 }

@@ -15,11 +15,14 @@ class TwinChecks {
 
   /// Takes the shard's check a step further.
   bool has_passed(const Server& leaver, const Server& twin, HeapId heap, ShardIndex index);
+  /// The same, for a member that is about to lose the shard's ousted copies.
+  bool has_mended(const Server& member, HeapId heap, ShardIndex index);
   void digest_arrived(const Server& server, const protocol::Digest& digest);
   /// Forgets the checks of servers that are no longer up, or no longer leaving.
   void tick();
 
  private:
+  bool has_mended(PartingWalks& round, const Server& member, HeapId heap, ShardIndex index);
   void ask(PartingWalks& round, const Server& server, HeapId heap, ShardIndex index);
 
   Pool& pool_;

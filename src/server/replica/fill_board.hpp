@@ -39,7 +39,7 @@ struct Fill {
   std::uint64_t generation = 0;
   std::atomic<protocol::FillState> state{protocol::FillState::kRunning};
   std::atomic<bool> ended{false};
-  /// The copy is complete, and has `damage` alone to pull. The leader hears nothing of it.
+  /// The copy is complete, and has `damage` alone to pull. The leader gets only a damage note.
   bool only_mends = false;
 
   // These belong to whoever has claimed it.

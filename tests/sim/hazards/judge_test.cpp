@@ -86,6 +86,21 @@ TEST_F(Judge, ASoundCopyStaysBesideAReturnedServerThatIsCorrupt) {
   expect_everything_back();
 }
 
+TEST_F(Judge, ASoundCopyStaysThoughTheMemberThatAskedForItRestarts) {
+  start({.servers = 3, .shards = 1, .disks = 3});
+  const auto [source, sound] = members();
+  const std::size_t filled = 3 - source - sound;
+  corrupt(source, 0);
+  sim.servers[sound]->pause();
+  put(1);
+  ASSERT_TRUE(eventually([&] { return is_complete(filled); }));
+  world.run_for(1s);
+  sim.cut_power(filled);
+  sim.start_server(filled);
+  world.run_for(15s);
+  expect_everything_back();
+}
+
 TEST_F(Judge, AServerWithNoDiskStaysWhileTheCompleteMemberIsInDoubt) {
   start({.servers = 2, .shards = 1, .disks = 1});
   const std::size_t substitute = add_server();
