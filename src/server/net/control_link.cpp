@@ -88,7 +88,7 @@ void ControlLink::hand_over() {
   std::future<void> done = may_leave_.get_future();
   loop_.post([this] {
     stop_logged_at_ = Clock::now();
-    stop_.emplace(join_.server);
+    stop_.emplace(holdings_);
     follow_stop_request();
   });
   done.get();

@@ -5,25 +5,29 @@
 #include <string>
 
 #include "protocol/control.hpp"
+#include "server/replica/holdings.hpp"
 
 namespace farheap::server {
 
 class StopRequest {
  public:
-  explicit StopRequest(protocol::ServerId self) : self_(self) {}
+  explicit StopRequest(const Holdings& holdings) : holdings_(holdings) {}
 
-  protocol::OperatorCall next_call() const;
+  /// Once for each heartbeat.
+  protocol::OperatorCall next_call();
   /// For replies from a coordinator that the server obeys.
   void answered(const protocol::OperatorReply& reply);
 
   /// Even a server that holds nothing needs a leader's word: a record that gives it a new heap's
-  /// shards may have been stored, and not have reached it.
-  bool may_leave() const { return granted_; }
+  /// shards may have been stored, and not have reached it. One with a disk can take those up when
+  /// it is back, and so waits only a while for a leader.
+  bool may_leave() const;
   /// For the log.
   const std::string& waiting_for() const { return waiting_for_; }
 
  private:
-  protocol::ServerId self_;
+  const Holdings& holdings_;
+  unsigned unanswered_calls_ = 0;
   bool granted_ = false;
   std::string waiting_for_ = "no leading coordinator has answered";
 };

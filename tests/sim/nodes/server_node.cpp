@@ -83,7 +83,7 @@ void ServerNode::beat() {
 }
 
 void ServerNode::ask_to_stop(std::function<void()> on_leave) {
-  stop_.emplace(id());
+  stop_.emplace(holdings_);
   on_leave_ = std::move(on_leave);
 }
 
