@@ -46,6 +46,11 @@ std::string health_of(const Json& status) {
     return fmt::format("DEGRADED: {} shards have fewer than two usable copies",
                        text_of(status["degraded_shards"]));
   }
+  if (const int together = status.value("shards_in_one_domain", 0); together > 0) {
+    return fmt::format(
+        "DEGRADED: {} shards have both copies in one failure domain, until another has room",
+        together);
+  }
   for (const Json& server : status["servers"]) {
     for (const auto& [field, lost] : {std::pair("no_datagram_heaps", "UDP datagrams"),
                                       std::pair("small_datagram_heaps", "large UDP datagrams")}) {

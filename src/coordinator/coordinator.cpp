@@ -276,6 +276,14 @@ void Coordinator::probe_refused(ServerId server, Instant now) {
   if (Server* known = roster_.find(server)) roster_.declare_gone(*known, "its port is closed");
 }
 
+void Coordinator::server_dialled(const protocol::ServerAddress& server, bool answered,
+                                 Instant now) {
+  now_ = now;
+  Server* known = roster_.find(server.server);
+  if (known != nullptr && known->about.address == server.address)
+    roster_.note_dial(*known, answered, now);
+}
+
 void Coordinator::server_ended(ServerId server, Instant now) {
   now_ = now;
   if (Server* known = roster_.find(server)) roster_.note_ended(*known, now);

@@ -48,6 +48,9 @@ class Coordinator {
   void receive(LinkId link, protocol::ControlMessage message, Instant now);
   /// A probe's connection was refused. Any other result needs no report.
   void probe_refused(ServerId server, Instant now);
+  /// Whether a server of `Actions::joins` has answered a connection to its address. It gets no
+  /// shard until one has, so try again after a failure.
+  void server_dialled(const protocol::ServerAddress& server, bool answered, Instant now);
   /// There is proof that the server's process has ended.
   void server_ended(ServerId server, Instant now);
   /// The server is of release 0.3 or earlier. From now on it is not heard, as if it were cut off.

@@ -22,11 +22,11 @@ bool has_released_copy(const Shard& shard, ServerId id) {
 }  // namespace
 
 bool Cover::is_sound(ServerId id) const {
-  return server(id).up() && !doubts_copy(server(id), heap_, index_);
+  return server(id).up() && !server(id).unreachable && !doubts_copy(server(id), heap_, index_);
 }
 
 bool Cover::is_at_hand(ServerId id) const {
-  return server(id).audible && is_sound(id) && !shard_.is_set_aside(id);
+  return server(id).audible && server(id).reached && is_sound(id) && !shard_.is_set_aside(id);
 }
 
 bool Cover::serves(const Member& member) const {

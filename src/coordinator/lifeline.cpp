@@ -24,7 +24,8 @@ bool is_from_old_server(const protocol::DataReply::Body& answer) {
 Lifeline::Lifeline(transport::EventLoop& loop, protocol::ServerId server,
                    const transport::Endpoint& address,
                    std::function<transport::Credentials()> secret, std::function<bool()> is_wanted,
-                   std::function<void()> on_ended, std::function<void()> on_too_old)
+                   std::function<void()> on_ended, std::function<void()> on_too_old,
+                   std::function<void(bool)> on_dialled)
     : loop_(loop),
       server_(server),
       address_(address),
@@ -32,6 +33,7 @@ Lifeline::Lifeline(transport::EventLoop& loop, protocol::ServerId server,
       is_wanted_(std::move(is_wanted)),
       on_ended_(std::move(on_ended)),
       on_too_old_(std::move(on_too_old)),
+      on_dialled_(std::move(on_dialled)),
       redial_(loop, [this] { dial(); }) {
   dial();
 }
@@ -54,6 +56,9 @@ void Lifeline::greeted(std::string_view frame) {
   const auto reply = protocol::decode<protocol::DataReply>(frame);
   const auto* welcome = reply ? std::get_if<protocol::Welcome>(&reply->body) : nullptr;
   if (reply && is_from_old_server(reply->body)) return on_too_old_();
+  if (welcome == nullptr) return closed({});  // Another server has the address.
+  welcomed_ = true;
+  on_dialled_(true);
   const std::uint32_t segment_bytes = connection_->segment_bytes();
   direct_ = welcome != nullptr && segment_bytes > 0 && segment_bytes <= kOddSegmentBytes &&
             welcome->channels.front().id == segment_bytes &&
@@ -61,6 +66,7 @@ void Lifeline::greeted(std::string_view frame) {
 }
 
 void Lifeline::closed(const transport::CloseReason& reason) {
+  if (!std::exchange(welcomed_, false)) on_dialled_(false);
   if (std::exchange(open_, false)) {
     tries_left_ = std::exchange(direct_, false) && reason.orderly ? kTriesAfterAClose : 0;
   }

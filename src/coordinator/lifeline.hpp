@@ -1,5 +1,5 @@
 // Proves that a server's process has ended, which a refused connection alone does not: a firewall
-// refuses them too.
+// refuses them too. It also shows that the server can be reached at the address that it gave.
 //
 // It holds a connection to the server on which nothing follows the greeting. The kernel closes such
 // a connection in good order when the process ends, while a firewall can only reset it. The proof
@@ -20,13 +20,15 @@ class Lifeline {
  public:
   /// A broken connection is made again while `is_wanted()`.
   /// `on_too_old` runs if the server is of release 0.3 or earlier.
+  /// `on_dialled` is told, after each attempt, whether this server answered at the address.
   Lifeline(transport::EventLoop& loop, protocol::ServerId server,
            const transport::Endpoint& address, std::function<transport::Credentials()> secret,
            std::function<bool()> is_wanted, std::function<void()> on_ended,
-           std::function<void()> on_too_old);
+           std::function<void()> on_too_old, std::function<void(bool)> on_dialled);
 
   /// Whether the server has answered, with no proxy between.
   bool is_direct() const { return direct_; }
+  bool is_welcomed() const { return welcomed_; }
   bool finished() const { return finished_; }
 
  private:
@@ -41,9 +43,11 @@ class Lifeline {
   const std::function<bool()> is_wanted_;
   const std::function<void()> on_ended_;
   const std::function<void()> on_too_old_;
+  const std::function<void(bool)> on_dialled_;
   transport::Timer redial_;
   std::unique_ptr<transport::Connection> connection_;
   bool open_ = false;
+  bool welcomed_ = false;
   bool direct_ = false;
   int tries_left_ = 0;  // After an orderly close.
   bool finished_ = false;

@@ -67,7 +67,8 @@ bool is_member_in_doubt(const Server& server, const Heap& heap) {
 bool spans_domains(Roster& roster) {
   const Server* first = nullptr;
   for (const auto& [id, server] : roster.servers()) {
-    if (!server.up() || !server.reported || server.assigned.draining) continue;
+    if (!server.up() || !server.reported || server.unreachable || server.assigned.draining)
+      continue;
     if (first == nullptr) first = &server;
     if (!server.shares_domain(*first)) return true;
   }

@@ -99,6 +99,10 @@ Server& Roster::join(LinkId link, const protocol::Join& join, Instant now) {
     if (other.about.address == join.address) other.superseded = id != join.server;
   }
   Server& server = servers_[join.server];
+  if (server.about.address != join.address) {
+    server.reached = server.unreachable = false;
+    server.dial_failed_at.reset();
+  }
   server.about = join;
   if (join.failure_domain.empty()) {
     server.about.failure_domain = join.address.substr(0, join.address.rfind(':'));
@@ -215,6 +219,24 @@ void Roster::avoid(Server& server, const std::string& reason) {
 
 void Roster::declare_gone(Server& server, const std::string& reason) {
   if (!server.audible) set_liveness(server, Liveness::kGone, "is gone: " + reason);
+}
+
+void Roster::note_dial(Server& server, bool answered, Instant now) {
+  server.reached = answered;
+  const auto last =
+      std::exchange(server.dial_failed_at, answered ? std::nullopt : std::optional(now));
+  // One that is dying or paused fails too, but is not heard all the way from one failure to the
+  // next.
+  const bool was_heard = last && server.audible && server.audible_since <= *last &&
+                         server.heard_at > *last + (2 * kHeartbeatInterval);
+  const bool unreachable = !answered && (server.unreachable || was_heard);
+  if (std::exchange(server.unreachable, unreachable) == unreachable) return;
+  changes_.push_back(server.id());
+  actions_.events.push_back(fmt::format(
+      "server {} at {} {}", hex_id(server.id()), server.about.address,
+      unreachable ? "cannot be reached there, and counts for nothing: check its `advertise`, and "
+                    "the firewalls"
+                  : "can be reached"));
 }
 
 void Roster::note_ended(Server& server, Instant now) {

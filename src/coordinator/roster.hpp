@@ -92,8 +92,11 @@ struct Server {
   protocol::Join about;  // Only the ID and address, for a server known from records alone.
   LinkId link = 0;
   Liveness liveness = Liveness::kUp;
-  bool reported = false;    // `heaps` is complete.
-  bool audible = false;     // Its heartbeats are on time.
+  bool reported = false;     // `heaps` is complete.
+  bool audible = false;      // Its heartbeats are on time.
+  bool reached = false;      // It answered the last connection to its address.
+  bool unreachable = false;  // It keeps failing to, though it is heard.
+  std::optional<Instant> dial_failed_at;
   bool superseded = false;  // A later server has its address.
   bool outlived = false;    // And that one has been heard since, so its join was no late one.
   bool is_too_old = false;  // Its release is, so its joins are refused.
@@ -142,7 +145,7 @@ struct Server {
   bool dead() const { return ended() && !has_disk(); }
   bool given_up() const { return dead() || forgotten; }
   bool takes_shards() const {
-    return audible && !assigned.draining && !assigned.steps_out && !restarting;
+    return audible && reached && !assigned.draining && !assigned.steps_out && !restarting;
   }
   Instant last_heartbeat_at() const { return joined_at != Instant{} ? heard_at : Instant{}; }
   std::uint64_t committed_bytes() const { return latest.used_bytes + latest.credit_bytes; }
@@ -183,6 +186,7 @@ class Roster {
   /// would only add to it.
   bool overloaded() const { return ticked_at_ < overloaded_until_; }
   void declare_gone(Server& server, const std::string& reason);
+  void note_dial(Server& server, bool answered, Instant now);
   void note_ended(Server& server, Instant now);
   void tick(Instant now);
 

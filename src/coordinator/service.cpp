@@ -185,7 +185,10 @@ class Service::Driver {
     });
     Watched& watched = lifelines_[join.address];
     watched.link = link;
-    if (std::exchange(watched.server, join.server) == join.server && watched.lifeline) return;
+    if (std::exchange(watched.server, join.server) == join.server && watched.lifeline &&
+        watched.lifeline->is_welcomed()) {
+      return machine_.server_dialled(join, true, Clock::now());
+    }
     try {
       watched.lifeline.emplace(
           loop_, join.server, Endpoint::parse(join.address), [this] { return keyring_.in_use(); },
@@ -196,6 +199,10 @@ class Service::Driver {
           },
           [this, id = join.server] {
             machine_.server_is_too_old(id, Clock::now());
+            act_soon();
+          },
+          [this, join](bool answered) {
+            machine_.server_dialled(join, answered, Clock::now());
             act_soon();
           });
     } catch (const InvalidArgument& error) {

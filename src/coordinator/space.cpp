@@ -265,7 +265,9 @@ Space measure_space(Roster& roster, const Server* leaver) {
     space.credit_bytes += server->latest.credit_bytes;
     // One that steps out counts until it has gone, unless another would go on the strength of that.
     const bool goes_too = leaver != nullptr && server->assigned.steps_out;
-    if (server->assigned.draining || server == leaver || goes_too) continue;
+    const bool is_useless =
+        server->unreachable || (!server->reached && server->assigned.copies == 0);
+    if (server->assigned.draining || server == leaver || goes_too || is_useless) continue;
     ++space.staying_servers;
     space.capacity_bytes += server->about.capacity_bytes;
     second_largest = std::max(second_largest, std::min(largest, server->about.capacity_bytes));

@@ -17,13 +17,14 @@ namespace {
 
 /// A heartbeat that is merely late does not count, or a busy pool would flicker.
 bool answering(const Server& server, const Pool& pool) {
-  return server.up() && server.link != 0 && server.reported && !server.restarting &&
-         pool.now - server.heard_at < pool.policy.server_timeout / 2;
+  return server.up() && server.link != 0 && server.reported && server.reached &&
+         !server.restarting && pool.now - server.heard_at < pool.policy.server_timeout / 2;
 }
 
 const char* state_of(const Server& server, const Pool& pool) {
   if (server.is_too_old && server.liveness != Liveness::kGone) return "too old";
-  if (server.audible && server.restarting) return "starting";
+  if (server.up() && server.unreachable) return "unreachable";
+  if (server.audible && (server.restarting || !server.reached)) return "starting";
   if (server.up()) return answering(server, pool) ? "up" : "silent";
   return server.liveness == Liveness::kDown ? "down" : "gone";
 }

@@ -18,7 +18,7 @@ struct ServerStatus {
   std::string id;
   std::string address;
   std::string failure_domain;
-  std::string state;  // "up", "starting", "silent", "down", "gone" or "too old".
+  std::string state;  // "up", "starting", "silent", "down", "gone", "unreachable" or "too old".
   bool has_disk = false;
   bool draining = false;
   bool let_go = false;   // It asked to stop, and was told that it may.

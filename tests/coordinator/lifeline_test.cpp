@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 #include "transport/listener.hpp"
 
@@ -24,7 +25,8 @@ class LifelineTest : public ::testing::Test {
         });
     lifeline.emplace(
         loop, 1, listener->endpoint(), [this] { return secret; }, [] { return false; },
-        [this] { ended = true; }, [this] { is_too_old = true; });
+        [this] { ended = true; }, [this] { is_too_old = true; },
+        [this](bool answered) { answers.push_back(answered); });
     ASSERT_TRUE(run_until([&] { return greeted; }));
   }
 
@@ -67,6 +69,7 @@ class LifelineTest : public ::testing::Test {
   std::unique_ptr<transport::Connection> accepted;
   std::optional<transport::Listener> listener;
   std::optional<Lifeline> lifeline;
+  std::vector<bool> answers;
   bool greeted = false;
   bool ended = false;
   bool is_too_old = false;
@@ -115,6 +118,20 @@ TEST_F(LifelineTest, AServerThatHangsUpAndLivesIsDialledAgain) {
   welcome_directly();
   accepted.reset();
   ASSERT_TRUE(run_until([&] { return accepted != nullptr; }));
+  EXPECT_FALSE(ended);
+}
+
+TEST_F(LifelineTest, ShowsAServerWithinReachOnceItIsWelcomed) {
+  EXPECT_TRUE(answers.empty());
+  welcome_directly();
+  EXPECT_EQ(answers, std::vector{true});
+}
+
+TEST_F(LifelineTest, DoesNotTakeAnotherServersAnswerForThat) {
+  accepted->send(protocol::encode(
+      protocol::DataReply{0, protocol::Refusal{.status = protocol::DataStatus::kWrongServer}}));
+  ASSERT_TRUE(run_until([&] { return lifeline->finished(); }));
+  EXPECT_EQ(answers, std::vector{false});
   EXPECT_FALSE(ended);
 }
 

@@ -81,7 +81,9 @@ void ModelPool::settle(Node& node) {
     if (actions.servers_to_note) noted_servers[node.index] = std::move(*actions.servers_to_note);
     if (actions.pool_to_note) noted_pools[node.index] = *actions.pool_to_note;
     if (actions.awaits_init && std::exchange(is_first_start, false)) node.machine->init_pool();
-    busy = false;
+    busy = !actions.joins.empty();
+    for (const auto& [link, joined] : actions.joins)
+      node.machine->server_dialled(joined, true, now);
     for (const ServerAddress& probed : actions.probes) {
       const auto listens = [&](const ModelServer& model) {
         return model.about.address == probed.address && model.state != State::kDead;

@@ -63,6 +63,7 @@ class Pool {
     for (bool busy = true; busy;) {
       const coordinator::Actions actions = machine_.take_actions();
       busy = actions.store.has_value();
+      for (const auto& [link, joined] : actions.joins) machine_.server_dialled(joined, true, now_);
       if (actions.awaits_init) machine_.init_pool();
       for (const coordinator::Outgoing& outgoing : actions.sends) {
         check(outgoing);

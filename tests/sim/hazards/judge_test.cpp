@@ -224,6 +224,66 @@ TEST_F(Judge, SoDoTheyOnceTheirHeapIsRemoved) {
   for (std::size_t server = 0; server < 3; ++server) stop(server);
 }
 
+TEST_F(Judge, WithNoLeaderOnlyAServerWithAnEmptyDiskStops) {
+  start({.servers = 3, .shards = 1, .disks = 3});
+  const auto [first, second] = members();
+  sim.coordinators[0] = nullptr;
+  sim.stop_server(first);
+  stop(3 - first - second);
+  world.run_for(1min);
+  EXPECT_NE(sim.servers[first], nullptr);
+}
+
+TEST_F(Judge, EmptyDisksThatLeftWithNoLeaderTakeUpAHeapThatTheyNeverHeardOf) {
+  sim.start({.servers = 2, .disks = 2});
+  world.run_for(2s);
+  sim.start_owner();
+  ASSERT_TRUE(eventually([&] { return sim.record().heap != 0; }));
+  sim.network.block(coordinator_address(0), "*");
+  sim.coordinators[0] = nullptr;
+  sim.owners.clear();
+  for (const std::size_t server : {0, 1}) stop(server);
+  heal();
+  for (const std::size_t server : {0, 1}) sim.start_server(server);
+  sim.start_coordinator(0);
+  reopen();
+  put(0);
+  read_all();
+}
+
+/// Server 3 joins with an address at which nobody can reach it.
+class UnreachableServer : public Judge {
+ protected:
+  void SetUp() override {
+    start({.servers = 3, .shards = 16});
+    sim.network.hide(server_address(3));
+    add_server();
+  }
+
+  bool holds_shards() const { return sim.record().address_of(id_of(3)) != nullptr; }
+};
+
+TEST_F(UnreachableServer, GetsNoShardAndAddsNoRoom) {
+  close_heap();
+  sim.drain(0, true);
+  EXPECT_FALSE(world.run_until([&] { return holds_shards(); }, 10s));
+  const coordinator::PoolStatus status = sim.coordinators[0]->status();
+  EXPECT_EQ(status.servers.back().state, "unreachable");
+  EXPECT_EQ(status.capacity_bytes, 2 * Shape{}.capacity_bytes);
+  sim.kill(1);
+  reopen();
+  read_all();
+}
+
+TEST_F(UnreachableServer, GetsShardsOnceItAnswers) {
+  world.run_for(5s);
+  sim.kill(0);
+  ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+  sim.kill(1);
+  heal();
+  audit(sim);
+}
+
 /// Server 0 has been away, and server 1 dies just before it is back.
 class NoPowerCut : public Judge {
  protected:

@@ -61,11 +61,18 @@ void CoordinatorNode::act() {
   }
   for (const Socket link : actions.closes) network().close(link);
   for (const protocol::ServerAddress& server : actions.probes) probe(server);
+  for (const auto& [link, server] : actions.joins) dial(server);
   if (actions.awaits_init) {
     on_init();
     machine_.init_pool();
   }
   if (actions.store) ask_store(std::move(*actions.store));
+}
+
+void CoordinatorNode::dial(const protocol::ServerAddress& server) {
+  const bool answers = !network().hides(server.address);
+  machine_.server_dialled(server, answers, world().now());
+  if (!answers) after(1s, [this, server] { dial(server); });
 }
 
 void CoordinatorNode::probe(const protocol::ServerAddress& server) {

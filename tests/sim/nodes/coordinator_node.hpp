@@ -22,6 +22,7 @@ class CoordinatorNode final : public Process {
 
   /// Makes an operator's call, and ignores the answer.
   void call(std::string command, std::string arguments);
+  coordinator::PoolStatus status() { return machine_.status(world().now()); }
   bool leads() { return machine_.status(world().now()).leading; }
   bool stands_still() { return !machine_.status(world().now()).standstill.empty(); }
 
@@ -35,6 +36,7 @@ class CoordinatorNode final : public Process {
  private:
   void tick();
   void act();
+  void dial(const protocol::ServerAddress& server);
   void probe(const protocol::ServerAddress& server);
   void ask_store(coordinator::StoreRequest request);
 

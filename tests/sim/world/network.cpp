@@ -31,6 +31,7 @@ void Network::end_rejection(const std::string& address) {
 
 void Network::unblock_all() {
   rejected_.clear();
+  hidden_.clear();
   blocks_.clear();
   retry_deliveries();
 }
@@ -51,7 +52,7 @@ Socket Network::dial(const Process& from, const std::string& to) {
   const Socket socket = last_socket_ + 1;
   last_socket_ += 2;
   ends_[socket] = {from.address(), to, hosts_.at(from.address())};
-  ends_[peer_of(socket)] = {to, from.address()};
+  ends_[peer_of(socket)] = {hides(to) ? "nowhere" : to, from.address()};
   push(peer_of(socket), Segment::Kind::kOpen);
   return socket;
 }

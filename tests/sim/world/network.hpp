@@ -42,6 +42,10 @@ class Network {
   void reject(const std::string& address);
   void end_rejection(const std::string& address);
   bool rejects(const std::string& address) const { return rejected_.contains(address); }
+  /// Connections to the host are refused, but its own work, as if it advertised a wrong address.
+  void hide(const std::string& address) { hidden_.insert(address); }
+  void reveal(const std::string& address) { hidden_.extract(address); }
+  bool hides(const std::string& address) const { return hidden_.contains(address); }
   void unblock_all();
   /// Breaks every stream of a host, as a middlebox might. Its peers still get what it had sent.
   void reset_streams(const std::string& address);
@@ -93,6 +97,7 @@ class Network {
   Socket last_socket_ = 1;
   std::multiset<std::pair<std::string, std::string>> blocks_;
   std::multiset<std::string> rejected_;
+  std::multiset<std::string> hidden_;
 };
 
 /// One run of a program on a host. Destroying it is `kill -9`.
