@@ -17,6 +17,7 @@
 #include "containers/second_chance.hpp"
 #include "farheap/detail/outside_group.hpp"
 #include "farheap/detail/shared_state.hpp"
+#include "farheap/detail/whole_call.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/catalog/lost_keys.hpp"
@@ -128,7 +129,7 @@ class OpenCache final : public CacheCore,
   }
   void erase_expired() override { settled().erase_expired(); }
   void clear(const ObjectSpace& handle) override {
-    const runtime::ChangeInSteps steps(unwrap(space()));
+    const WholeCall whole;
     cut_off();
     pause_point("cache.cut_off");
     const auto finish_later = [&] {
@@ -210,8 +211,7 @@ class OpenCache final : public CacheCore,
   void cut_off() {
     require_outside_group();
     recovered();
-    clears_begun_ += 0;  // The fence for the next line.
-    unwrap(space()).admit_change();
+    const runtime::OpenChange change(unwrap(space()).gate());
     // None of these waits, so what is stored while the rest runs is kept.
     ++clears_begun_;
     flights_.supersede_all();
@@ -309,6 +309,7 @@ class OpenCache final : public CacheCore,
            pending_.try_add(key, value.bytes, value.expires_ms, supersede);
   }
   void store(std::string_view key, std::size_t value_bytes, const SecondChance::Store& how) {
+    const runtime::OpenChange change(unwrap(space()).gate());
     // Once a part of the line is lost, an older put that came after this one could drop it at once.
     unwrap(space()).heap().lost_shards().any() ? pending_.settle_all() : pending_.settle(key);
     runtime::Headroom headroom(unwrap(space()), key, sizeof(EntryHeader) + value_bytes);

@@ -32,7 +32,7 @@ CheckpointRecord read_checkpoint_record(const ObjectSpace& space, std::string_vi
 }  // namespace
 
 Checkpoint::Change::Change(Checkpoint& checkpoint)
-    : steps_(unwrap(checkpoint.space_)), checkpoint_(checkpoint) {
+    : change_(unwrap(checkpoint.space_).gate()), checkpoint_(checkpoint) {
   // Either `save` sees this change, or this sees that the mark is going.
   ++checkpoint.changes_;
   if (checkpoint.marked_) return;

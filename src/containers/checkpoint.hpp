@@ -32,7 +32,7 @@ class Checkpoint {
     ~Change() { --checkpoint_.changes_; }
 
    private:
-    const runtime::ChangeInSteps steps_;
+    const runtime::OpenChange change_;
     Checkpoint& checkpoint_;
   };
 

@@ -40,6 +40,7 @@
 #include "farheap/codec.hpp"
 #include "farheap/detail/outside_group.hpp"
 #include "farheap/detail/shared_state.hpp"
+#include "farheap/detail/whole_call.hpp"
 #include "farheap/guards.hpp"
 #include "runtime/catalog/lost_keys.hpp"
 #include "runtime/interface/headroom.hpp"
@@ -271,6 +272,7 @@ class Ring final : public LinkedNodes, public SharedState {
   void clear(const ObjectSpace& handle, ListClaims list) override {
     require_outside_group();
     if (size() == 0) return;
+    const WholeCall whole;
     containers::Remains::free(std::make_shared<ClearedNodes>(handle, list, owner_, cut_out_all()));
   }
   void wait_for_clears() const override {

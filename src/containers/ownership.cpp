@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/pause_point.hpp"
 #include "containers/at_hand.hpp"
 #include "containers/carried_claims.hpp"
 #include "containers/loose_claims.hpp"
@@ -14,6 +15,7 @@
 #include "containers/owner_marks.hpp"
 #include "containers/shared_counts.hpp"
 #include "farheap/detail/owning_writes.hpp"
+#include "farheap/detail/whole_call.hpp"
 #include "farheap/ptr.hpp"
 #include "runtime/api/open_heaps.hpp"
 #include "runtime/catalog/catalog.hpp"
@@ -56,6 +58,7 @@ void list_with_standard_errors(ListClaims list, std::string_view value, std::vec
 
 // Adds the claims that the object held to `held`, unless it throws.
 void free_object(ObjectId id, ListClaims list_held, std::vector<Claim>& held) {
+  pause_point("owned.freeing");
   const ObjectSpace objects = objects_of(id);
   if (list_held == nullptr) return objects.erase_last(id.key());
   if (!objects.read(id.key(), Access::kOnce)) return;  // Reads are what the prefetcher follows.
@@ -227,6 +230,7 @@ void leave_to_background(std::vector<Claim> waiting, const std::exception& error
 void end_claims_now_or_later(std::vector<Claim> waiting) noexcept {
   const runtime::ErrorsUnheard by_the_caller;
   try {
+    const WholeCall whole;
     end_claims_without_waiting(waiting);
     end_claims(waiting);
   } catch (const std::exception& error) {
@@ -238,6 +242,7 @@ void end_claims_now_or_later(std::vector<Claim> waiting) noexcept {
 
 void give_up(Claim claim) {
   if (claim.id.number == 0) return;
+  const WholeCall whole;
   std::vector<Claim> held;
   end_claim(claim, held);
   if (!held.empty()) end_claims_now_or_later(std::move(held));
@@ -259,6 +264,7 @@ void give_up_quietly(std::span<const Claim> claims) noexcept {
 }
 
 void free_with_owned(ObjectId id, ListClaims list_held) {
+  const WholeCall whole;
   std::vector<Claim> held;
   free_object(id, list_held, held);
   end_claims_now_or_later(std::move(held));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/pause_point.hpp"
+#include "farheap/detail/whole_call.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/open_heap.hpp"
@@ -90,6 +91,7 @@ void clear_owners(const ObjectSpace& space, ListClaims list) {
         "a map whose values have owning fields cannot be cleared while the caller holds a guard on "
         "one of its entries; release the guard first");
   }
+  const WholeCall whole;
   bool has_erased = false;
   const auto is_half_done = [&] { return has_erased && unwrap(space).is_open(); };
   runtime::CallCleanup hand_over([&] {

@@ -34,14 +34,13 @@ bool PendingPuts::try_add(std::string_view key, std::string_view value, std::int
                           FunctionRef<void()> added) {
   if (key.size() > kMaxKeyBytes || value.size() > kMaxChunkBytes) return false;
   const std::size_t bytes = key.size() + value.size();
-  const runtime::ChangeInSteps steps(space_, runtime::WritePause::Stage::kLocks);
+  const runtime::OpenChange change(space_.gate());
   std::unique_lock lock(add_mutex_);
   while (!has_room(bytes)) {
     lock.unlock();
     apply_before(std::min(applied_ + kLookupBatch / 4, added_.load()));
     lock.lock();
   }
-  space_.admit_change();
   slots_.resize(kMostPuts);
   Slot& next = slot(added_);
   next.put.key = key;
@@ -106,6 +105,8 @@ void PendingPuts::settle_if_listed(std::string_view key) {
 
 // It may also end by others' work, so a flush does not depend on winning the lock.
 void PendingPuts::apply_before(std::uint64_t number) {
+  if (applied_ >= number) return;
+  const runtime::OpenChange change(space_.gate());
   std::unique_lock applying(apply_mutex_, std::defer_lock);
   const auto ready = [&] {
     return applied_ >= number || runtime::AbandonedCalls::try_lock(applying);

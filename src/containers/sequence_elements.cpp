@@ -84,6 +84,7 @@ class ChunkedSequence::WritableRun {
            !sequence_.must_wait_to_write(wanted_);
   }
   void pin_slowly(Access access) {
+    change_.emplace(unwrap(sequence_.space()).gate());
     do {
       chunk_.reset();
       if (sequence_.must_wait_to_write(wanted_)) sequence_.wait_to_write(wanted_);
@@ -100,7 +101,6 @@ class ChunkedSequence::WritableRun {
   }
   // It counts as a write pin, so a flush under it is refused, and owners' frees wait for its end.
   void use_stage() {
-    unwrap(sequence_.space()).admit_change();
     offset_ = (wanted_.begin - sequence_.stored_end()) * sequence_.packing_.element_bytes;
     bytes_ = bytes_before(sequence_.end());
     sequence_.stage_writer_.store(&runtime::Caller::current(), std::memory_order_relaxed);
@@ -109,6 +109,8 @@ class ChunkedSequence::WritableRun {
 
   ChunkedSequence& sequence_;
   const ItemRange wanted_;
+  /// For a run that may take no pin.
+  std::optional<runtime::OpenChange> change_;
   WritePin chunk_;
   std::unique_lock<Mutex> stage_;
   std::size_t offset_ = 0;
@@ -158,6 +160,7 @@ void ChunkedSequence::write_unpacked(std::uint64_t position, std::string_view el
       if (unwrap(space()).try_resize(run.chunk(), headroom, element)) return;
     }
   }
+  const runtime::OpenChange change(unwrap(space()).gate());
   // Without the lock, a blind put could bring back an element that another thread has just removed.
   const auto lock = lock_after_rearranging();
   if (!ItemRange{begin(), end()}.contains(position)) throw_removed();

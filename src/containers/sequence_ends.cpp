@@ -7,6 +7,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "base/check.hpp"
 #include "base/pause_point.hpp"
 #include "containers/at_hand.hpp"
 #include "containers/bytes_of.hpp"
@@ -139,11 +140,9 @@ std::unique_lock<Mutex> ChunkedSequence::lock_after_flush() {
 // The lock is not fair, and a flush must finish however busy the sequence is.
 std::unique_lock<Mutex> ChunkedSequence::lock_for_undo() {
   require_open();
-  unwrap(space()).wait_out_pause(runtime::WritePause::Stage::kLocks);
+  FARHEAP_CHECK(runtime::Caller::current().has_open_change());
   containers::wait_with_deadline(space(), [this] { return !flush_waits_; });
-  std::unique_lock lock = containers::lock_with_deadline(space(), mutex_);
-  unwrap(space()).admit_change();
-  return lock;
+  return containers::lock_with_deadline(space(), mutex_);
 }
 
 std::unique_lock<Mutex> ChunkedSequence::lock_after_rearranging() {
@@ -163,6 +162,7 @@ std::unique_lock<Mutex> ChunkedSequence::lock_to_move_ends() {
 }
 
 std::uint64_t ChunkedSequence::settle() {
+  const runtime::OpenChange change(unwrap(space()).gate());
   const auto lock = lock_after_flush();
   drain();
   return end();
@@ -247,6 +247,7 @@ bool ChunkedSequence::try_stage(std::string_view elements) {
 
 void ChunkedSequence::append(std::string_view elements) {
   require_outside_group();
+  const runtime::OpenChange change(unwrap(space()).gate());
   const auto take_lock = [this] { return lock_to_move_ends(); };
   const auto last_chunk = [&]() -> std::optional<std::uint64_t> {
     if (!packing_.packed() || elements.empty() ||
@@ -285,6 +286,7 @@ void ChunkedSequence::append_covered(containers::Deposit& deposit, std::string_v
 
 void ChunkedSequence::push_front(std::string_view element) {
   require_outside_group();
+  const runtime::OpenChange change(unwrap(space()).gate());
   const auto take_lock = [this] { return lock_to_move_ends(); };
   const auto first_chunk = [this]() -> std::optional<std::uint64_t> {
     const std::uint64_t chunk = packing_.chunk_of(begin() - 1);
@@ -310,6 +312,7 @@ void ChunkedSequence::push_front(std::string_view element) {
 bool ChunkedSequence::pop(End side, Take take) {
   require_outside_group();
   if (size() == 0) return false;  // A consumer that polls would keep the lock from the producer.
+  const runtime::OpenChange change(unwrap(space()).gate());
   const auto take_lock = [this] { return lock_to_move_ends(); };
   const auto outermost = [&] { return side == End::kFront ? begin() : end() - 1; };
   const auto its_chunk = [&]() -> std::optional<std::uint64_t> {

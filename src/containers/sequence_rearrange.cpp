@@ -11,6 +11,7 @@
 #include "containers/range_leases.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/undo_copy.hpp"
+#include "farheap/detail/whole_call.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/caller.hpp"
@@ -30,6 +31,10 @@ void ChunkedSequence::rearrange(std::optional<ItemRange> part,
         "sort() and rearrange() cannot be called inside another on the same container");
   }
   using containers::RangeLeases;
+  const WholeCall whole;
+  {
+    const runtime::OpenChange before_any_lock(unwrap(space()).gate());
+  }
   const auto alone = containers::lock_with_deadline(space(), rearranging_mutex_);
   constexpr ItemRange kEverything{0, UINT64_MAX};
   const RangeLeases::Lease lease(*leases_, kEverything, RangeLeases::Kind::kRearrangement);
@@ -46,6 +51,7 @@ void ChunkedSequence::rearrange(std::optional<ItemRange> part,
   }
   ItemRange positions;
   {
+    const runtime::OpenChange publication(unwrap(space()).gate());
     const auto lock = lock_after_resizing();
     // These send pushes and pops the slow way, where they find the lease.
     stage_limit_ = 0;
@@ -101,6 +107,8 @@ std::unique_lock<Mutex> ChunkedSequence::lock_if_undo_pending() {
 }
 
 void ChunkedSequence::resume_undo() {
+  if (!undo_pending_) return;
+  const runtime::OpenChange change(unwrap(space()).gate());
   if (const std::unique_lock alone = lock_if_undo_pending()) finish_undo();
 }
 
@@ -146,6 +154,7 @@ void ChunkedSequence::give_up_undo() {
 bool ChunkedSequence::try_clear_past_lost_undo() {
   if (!undo_pending_ || is_rearranged_by_caller()) return false;
   require_outside_group();
+  const runtime::OpenChange change(unwrap(space()).gate());
   const std::unique_lock alone = lock_if_undo_pending();
   if (!alone) return false;
   try {
@@ -186,6 +195,7 @@ void ChunkedSequence::leave_undo_pending() {
 
 void ChunkedSequence::finish_undo() {
   if (!undo_) return;
+  const runtime::OpenChange change(unwrap(space()).gate());
   leave_undo_pending();
   if (undo_->is_armed()) begin() == end() ? give_up_undo() : write_back_undo();
   elements_scrambled_ = false;
@@ -196,6 +206,7 @@ void ChunkedSequence::finish_undo() {
 
 // Positions that have been removed meanwhile are skipped.
 void ChunkedSequence::overwrite(ItemRange positions, std::string_view elements) {
+  const runtime::OpenChange change(unwrap(space()).gate());
   const auto lock = lock_for_undo();
   const std::size_t element_bytes = packing_.packed() ? packing_.element_bytes : elements.size();
   const std::uint64_t end = std::min(positions.end, stored_end());

@@ -18,6 +18,7 @@
 #include "containers/remains.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/owning_writes.hpp"
+#include "farheap/detail/whole_call.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/errors_unheard.hpp"
@@ -104,8 +105,10 @@ bool ChunkedSequence::try_grow(std::uint64_t size,
                                FunctionRef<std::string_view(std::uint64_t)> next) {
   require_outside_group();
   pause_point("sequence.about_to_grow");
+  const WholeCall whole;
   ItemRange added;
   {
+    const runtime::OpenChange change(unwrap(space()).gate());
     const auto lock = lock_to_move_ends();
     if (size <= end() - begin()) return size == end() - begin();
     drain();
@@ -124,6 +127,7 @@ bool ChunkedSequence::try_grow(std::uint64_t size,
       added.begin += place_beyond_end(
           added.begin, next(std::min(packing_.rest_of_chunk(added.begin), added.size())));
     }
+    const runtime::OpenChange change(unwrap(space()).gate());
     const auto lock = lock_for_undo();
     const auto stage = lock_stage();
     end_.store(added.end, std::memory_order_release);
@@ -138,6 +142,7 @@ bool ChunkedSequence::try_grow(std::uint64_t size,
 
 std::uint64_t ChunkedSequence::place_beyond_end(std::uint64_t position, std::string_view elements) {
   for (containers::Deposit deposit(space());; deposit.wait()) {
+    const runtime::OpenChange change(unwrap(space()).gate());
     const auto lock = lock_for_undo();
     if (!try_cover(deposit, position, elements)) continue;
     return place(position, elements, &deposit);
@@ -148,6 +153,7 @@ std::uint64_t ChunkedSequence::place_beyond_end(std::uint64_t position, std::str
 bool ChunkedSequence::try_cut(std::uint64_t size, FunctionRef<void(std::uint64_t)> before) {
   require_outside_group();
   for (containers::RangeLeases::Removal removal(*leases_);; removal.wait(space())) {
+    const runtime::OpenChange change(unwrap(space()).gate());
     const auto lock = lock_to_move_ends();
     if (size >= end() - begin()) return false;
     const auto stage = lock_stage();
@@ -159,6 +165,7 @@ bool ChunkedSequence::try_cut(std::uint64_t size, FunctionRef<void(std::uint64_t
 }
 
 bool ChunkedSequence::truncate(std::uint64_t size) {
+  const WholeCall whole;
   if (size == 0 && try_clear_past_lost_undo()) return true;
   if (!try_cut(size, [](std::uint64_t /*first*/) {})) return false;
   trim_after_resizing();
@@ -167,6 +174,7 @@ bool ChunkedSequence::truncate(std::uint64_t size) {
 
 bool ChunkedSequence::truncate(std::uint64_t size, const ObjectSpace& handle, ListClaims list) {
   require_open();
+  const WholeCall whole;
   // Some of those elements are there twice, so their claims cannot be trusted.
   if (size == 0 && try_clear_past_lost_undo()) {
     runtime::OpenHeap& heap = unwrap(space()).heap();
@@ -189,6 +197,7 @@ bool ChunkedSequence::truncate(std::uint64_t size, const ObjectSpace& handle, Li
 
 void ChunkedSequence::trim_after_resizing() try {
   const runtime::ErrorsUnheard by_the_caller;
+  const runtime::OpenChange change(unwrap(space()).gate());
   const auto lock = lock_for_undo();
   if (kept_end_ != 0) return;
   // The sizes of these elements are unknown, so they might be worth freeing at once.

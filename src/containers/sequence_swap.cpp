@@ -16,6 +16,8 @@ void ChunkedSequence::swap_elements(Element a, Element b, Take moving) {
   require_outside_group();
   if (std::less()(b.sequence, a.sequence)) std::swap(a, b);  // So that swaps seldom start over.
   const std::array pair{a, b};
+  const runtime::OpenChange change_of_a(unwrap(a.sequence->space()).gate());
+  const runtime::OpenChange change_of_b(unwrap(b.sequence->space()).gate());
   do {
     for (const auto& [sequence, position] : pair) sequence->prepare_to_swap(position);
     if (a == b) return;
@@ -81,7 +83,6 @@ bool ChunkedSequence::try_swap_packed(const std::array<Element, 2>& pair, Take m
       if (position < sequence->stored_end() || !sequence->positions().contains(position)) {
         return false;
       }
-      unwrap(sequence->space()).admit_change();
       bytes[i] = sequence->staged(position, packing);
       sequence->stage_was_written_.store(true, std::memory_order_relaxed);
     } else {

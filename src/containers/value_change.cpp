@@ -11,6 +11,7 @@
 #include "containers/owner_marks.hpp"
 #include "containers/shared_counts.hpp"
 #include "farheap/detail/claims.hpp"
+#include "farheap/detail/whole_call.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/ptr.hpp"
 #include "runtime/api/open_heaps.hpp"
@@ -78,6 +79,8 @@ class OpenValue {
     open_.note_holder(heap);
   }
   void set_space(const runtime::Space& space) { space_ = &space; }
+  /// Its frees then follow the pin, which may end on another thread.
+  void note_pinned() { with_its_frees_.reset(); }
   void note_made_loose(ObjectId field) { made_loose_.push_back(field); }
   bool was_made_here(ObjectId field) {
     if (sorted_ != made_loose_.size()) std::ranges::sort(made_loose_);
@@ -188,6 +191,7 @@ class OpenValue {
     }
   }
 
+  std::optional<detail::WholeCall> with_its_frees_{std::in_place};
   OpenClaims& open_;
   /// If none is given, it is that of the change around this one.
   const runtime::OpenHeap* holder_ = nullptr;
@@ -370,6 +374,7 @@ ValueChange::ValueChange(const ObjectSpace& holder) : ValueChange(unwrap(holder)
   value_->set_space(unwrap(holder));
 }
 ValueChange::ValueChange(const WritePin& holder) : ValueChange(unwrap(holder).heap()) {
+  value_->note_pinned();
   value_->set_space(unwrap(holder));
 }
 ValueChange::ValueChange(ValueChange&& other) noexcept = default;

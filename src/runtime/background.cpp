@@ -99,6 +99,7 @@ void Background::set_alarm(Instant when, std::function<void()> action) {
 
 void Background::run() {
   id_ = std::this_thread::get_id();
+  Caller::note_background_thread();
   pthread_setname_np(pthread_self(), "farheap");
   sigset_t signals;  // They belong to the program's own threads.
   sigfillset(&signals);

@@ -1,13 +1,21 @@
 // A handover beside a program's traffic: it ends, and exactly the calls that returned survive.
 #include <atomic>
+#include <functional>
 #include <future>
+#include <memory>
 #include <thread>
+#include <utility>
+#include <vector>
 
 #include "base/pause_point.hpp"
 #include "faults/fault_test.hpp"
 
 namespace farheap::faults {
 namespace {
+
+struct ChainLink {
+  UniqueField<ChainLink> next;
+};
 
 class HandoverTraffic : public FaultTest {
  protected:
@@ -19,6 +27,44 @@ class HandoverTraffic : public FaultTest {
     open();
   }
   static Heap ask() { return open_heap({.ask_for_handover = true, .wait_for_owner = 60s}); }
+
+  /// Asks for the heap while each step is repeated on a thread of its own.
+  static Heap ask_beside(const std::vector<std::function<void()>>& steps) {
+    std::atomic<std::size_t> begun = 0;
+    std::vector<std::jthread> threads;
+    for (const auto& step : steps) {
+      threads.emplace_back([&](const std::stop_token& stop) {
+        try {
+          for (step(), ++begun; !stop.stop_requested();) step();
+        } catch (const HandedOver&) {  // NOLINT(bugprone-empty-catch): that ends each.
+        }
+      });
+    }
+    EXPECT_TRUE(eventually([&] { return begun == steps.size(); }));
+    return ask();
+  }
+
+  /// `call` gets an action that asks for the heap the first time, and returns once the owner has
+  /// tried to hand it over.
+  Heap ask_in_the_midst_of(FunctionRef<void(const std::function<void()>&)> call) {
+    const auto was_called_off = std::make_shared<std::atomic<bool>>();
+    const PauseAction note("handover.called_off", [=] { *was_called_off = true; });
+    std::future<Heap> next;
+    const std::thread::id own_thread = std::this_thread::get_id();
+    heap().flush();
+    EXPECT_NO_THROW(call([&, own_thread] {
+      if (std::this_thread::get_id() != own_thread || next.valid()) return;
+      next = std::async(std::launch::async, ask);
+      EXPECT_TRUE(eventually([&] { return *was_called_off || heap().is_handed_over(); }));
+    }));
+    return next.get();
+  }
+
+  static std::size_t count_objects(Heap& owner) {
+    std::size_t objects = 0;
+    owner.for_each_object([&](ObjectId, std::string_view) { ++objects; });
+    return objects;
+  }
 };
 
 TEST_F(HandoverTraffic, APushDuringTheLastFlushIsSavedOrRefused) {
@@ -48,6 +94,195 @@ TEST_F(HandoverTraffic, APushDuringTheLastFlushIsSavedOrRefused) {
     --returned;
   }
   EXPECT_EQ(next.get().root<Vector<int>>("pushed").size(), returned);
+}
+
+TEST_F(HandoverTraffic, EndsBesideUpdatesOfAnotherHeapAndOfATemporaryThatWriteARoot) {
+  start_and_open();
+  Heap other = open_heap({}, "other");
+  auto elsewhere = other.root<Numbers>("elsewhere");
+  auto temporary = heap().temporary<Numbers>();
+  auto root = heap().root<Numbers>("root");
+  std::vector<std::atomic<int>> returned(4);
+  std::vector<std::function<void()>> steps;
+  for (int key = 0; key < std::ssize(returned); ++key) {
+    steps.emplace_back([&, key] {
+      (key % 2 == 0 ? elsewhere : temporary).update(key, [&](int&) {
+        std::this_thread::sleep_for(1ms);
+        root.put(key, returned[key] + 1);
+        ++returned[key];
+      });
+    });
+  }
+  Heap next = ask_beside(steps);
+  for (int key = 0; key < std::ssize(returned); ++key)
+    EXPECT_EQ(next.root<Numbers>("root").get(key), returned[key].load());
+}
+
+TEST_F(HandoverTraffic, EndsThoughAGuardOnAnotherHeapOutlastsAWrite) {
+  start_and_open();
+  Heap other = open_heap({}, "other");
+  const auto guard = other.root<int>("guarded").write();
+  heap().root<Numbers>("root").put(1, 1);
+  EXPECT_EQ(std::async(std::launch::async, [] { return ask().root<Numbers>("root").size(); }).get(),
+            1U);
+}
+
+TEST_F(HandoverTraffic, EndsBesideThreadsThatShareOneEndOfAQueue) {
+  start_and_open();
+  auto slots = heap().root<Queue<int>>("slots");
+  slots.append(std::vector(100, 0));
+  std::atomic<std::uint64_t> in_hand = 0;
+  const auto pop_and_push = [&] {
+    const int slot = slots.pop_back().value();
+    try {
+      slots.push_back(slot);
+    } catch (const HandedOver&) {
+      ++in_hand;
+      throw;
+    }
+  };
+  Heap next = ask_beside(std::vector<std::function<void()>>(32, pop_and_push));
+  EXPECT_EQ(next.root<Queue<int>>("slots").size() + in_hand, 100U);
+}
+
+TEST_F(HandoverTraffic, AWriteUnderAReadGuardPassesIfAGroupWaitsForThatGuard) {
+  start_and_open();
+  auto prices = heap().root<Numbers>("prices");
+  prices.put(0, 1);
+  prices.put(1, 1);
+  PauseGate paused("handover.paused");
+  auto price = prices.find(0);
+  std::atomic<bool> has_begun = false;
+  auto group = std::async(std::launch::async, [&] {
+    heap().atomically([&](Group& changes) {
+      has_begun = true;
+      changes.put(prices, 0, 2);
+    });
+  });
+  ASSERT_TRUE(eventually([&] { return has_begun.load(); }));
+  auto next = std::async(std::launch::async, ask);
+  paused.wait_until_reached();
+  std::atomic<bool> has_passed = false;
+  std::jthread release([&] {
+    EXPECT_TRUE(eventually([&] { return has_passed.load(); }));
+    paused.release();
+  });
+  prices.put(1, 3);
+  has_passed = true;
+  price.reset();
+  group.get();
+  EXPECT_THAT(next.get().root<Numbers>("prices").get_many(std::vector{0, 1}),
+              ::testing::ElementsAre(2, 3));
+}
+
+TEST_F(HandoverTraffic, EndsThoughAThreadHasEndedInAGroup) {
+  start_and_open();
+  auto numbers = heap().root<Numbers>("numbers");
+  numbers.put(0, 1);
+  TaskGroup left;
+  std::jthread([&] {
+    left.spawn([&] {
+      heap().atomically([&](Group& group) {
+        group.put(numbers, 0, 2);
+        wait_until([] { return false; });
+      });
+    });
+  }).join();
+  EXPECT_EQ(ask().root<Numbers>("numbers").get(0), 1);
+}
+
+TEST_F(HandoverTraffic, ABatchEndsFirst) {
+  start_and_open();
+  auto numbers = heap().root<Numbers>("numbers");
+  for (int key = 0; key < 10; ++key) numbers.put(key, key);
+  Heap next = ask_in_the_midst_of([&](const auto& ask_now) {
+    int seen = 0;
+    numbers.erase_if([&](const auto&) {
+      if (++seen == 5) ask_now();
+      return true;
+    });
+  });
+  EXPECT_EQ(next.root<Numbers>("numbers").size(), 0U);
+}
+
+TEST_F(HandoverTraffic, ASortEndsFirst) {
+  start_and_open();
+  auto turns = heap().root<Vector<int>>("turns");
+  turns.append(std::vector{3, 2, 1});
+  Heap next = ask_in_the_midst_of([&](const auto& ask_now) {
+    turns.sort([&](int left, int right) {
+      ask_now();
+      return left < right;
+    });
+  });
+  EXPECT_EQ(next.root<Vector<int>>("turns").at(0), 1);
+}
+
+TEST_F(HandoverTraffic, AClearOfOwnersEndsFirst) {
+  start_and_open();
+  auto vector = heap().root<Vector<ChainLink>>("vector");
+  for (int i = 0; i < 10; ++i) vector.push_back(ChainLink{make_unique<ChainLink>(heap())});
+  Heap next = ask_in_the_midst_of([&](const auto& ask_now) {
+    const PauseAction freeing("remains.freeing", ask_now);
+    vector.clear();
+  });
+  EXPECT_EQ(count_objects(next), 0U);
+
+  heap() = std::move(next);
+  auto map = heap().root<HashMap<int, ChainLink>>("map");
+  for (int key = 0; key < 1000; ++key) map.put(key, ChainLink{make_unique<ChainLink>(heap())});
+  next = ask_in_the_midst_of([&](const auto& ask_now) {
+    const PauseAction freeing("owners.cleared_batch", ask_now);
+    map.clear();
+  });
+  EXPECT_EQ(count_objects(next), 0U);
+}
+
+TEST_F(HandoverTraffic, TheFreesOfAnEraseEndFirst) {
+  start_and_open();
+  auto chains = heap().root<HashMap<int, ChainLink>>("chains");
+  UniquePtr<ChainLink> rest;
+  for (int i = 0; i < 10; ++i) rest = make_unique<ChainLink>(heap(), std::move(rest));
+  chains.put(0, ChainLink{std::move(rest)});
+  Heap next = ask_in_the_midst_of([&](const auto& ask_now) {
+    const PauseAction freeing("owned.freeing", ask_now);
+    chains.erase(0);
+  });
+  EXPECT_EQ(count_objects(next), 0U);
+}
+
+TEST_F(HandoverTraffic, AWriteThatWaitsKeepsItsDeadline) {
+  start_and_open();
+  auto numbers = heap().root<Numbers>("numbers");
+  for (int key = 0; key < 2000; ++key) numbers.put(key, 0);  // So that each shard has credit.
+  std::future<Heap> next;
+  Loop loop;
+  Operation<void> put;
+  PauseGate saved("handover.saved");
+  next = std::async(std::launch::async, ask);
+  saved.wait_until_reached();
+  put = loop.put(numbers, -1, 1, 5ms);
+  ASSERT_TRUE(eventually([&] {
+    loop.poll();
+    return put.is_done();
+  }));
+  EXPECT_THROW(put.take(), DeadlinePassed);
+  saved.release();
+  EXPECT_FALSE(next.get().root<Numbers>("numbers").contains(-1));
+}
+
+TEST_F(HandoverTraffic, ACachesFirstHitDoesNotWait) {
+  start_and_open();
+  auto cache = heap().root<Cache<int, int>>("cache", kMiB);
+  cache.put(1, 1);
+  std::future<Heap> next;
+  std::future<bool> hit;
+  PauseGate saved("handover.saved");
+  next = std::async(std::launch::async, ask);
+  saved.wait_until_reached();
+  hit = std::async(std::launch::async, [&] { return cache.get(1) == 1; });
+  ASSERT_EQ(hit.wait_for(60s), std::future_status::ready);
+  EXPECT_TRUE(hit.get());
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // For calls that go step by step, and keep their earlier steps if a later one fails.
 #pragma once
 
+#include "farheap/detail/whole_call.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::detail {
@@ -12,6 +13,7 @@ namespace farheap::detail {
 /// cannot simply be repeated, so `Unavailable` becomes `OutcomeUnknown`.
 template <class Run>
 void run_in_steps(Run run) {
+  const WholeCall whole;
   bool has_stepped = false;
   try {
     run([&has_stepped] { has_stepped = true; });

@@ -14,7 +14,7 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/interface/pending.hpp"
-#include "runtime/memory/changes_in_progress.hpp"
+#include "runtime/memory/shut_gate.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -28,12 +28,14 @@ constexpr Duration kSilenceOfGoneAsker = std::chrono::seconds(3);
 void save_as_flush_does(OpenHeap& heap) {
   heap.catalog().unfinished_clears().await_all();
   heap.catalog().await_pending_frees();
-  heap.save_all();  // A loss is left for the program's own flush to report.
+  heap.save_all();  // A loss is left for the program's own flush or close to report.
 }
 
 class Handover : public std::enable_shared_from_this<Handover> {
  public:
-  explicit Handover(CoreHeap& heap) : heap_(heap), catalog_(heap.catalog()) {}
+  explicit Handover(CoreHeap& heap) : heap_(heap), catalog_(heap.catalog()) {
+    heap.gate().set_refusal(HeapGate::Keeper::kHandover, refusal());
+  }
 
   void note_request() {
     ++requests_;
@@ -52,33 +54,24 @@ class Handover : public std::enable_shared_from_this<Handover> {
          stall = std::min(2 * stall, kLongestStall)) {
       save_as_flush_does(heap_);
       pause_point("handover.flushed");
-      if (try_seal(stall)) return heap_.let_go();
+      if (try_seal(stall)) return heap_.let_go(refusal());
       pause_point("handover.called_off");
-      waits_for(2 * stall, [] { return false; });
+      waits_for(2 * stall, [this] { return catalog_.is_finishing(); });
     }
     forget_hot_keys(heap_);
   }
 
   bool try_seal(Duration stall) {
-    absl::Cleanup resume = [this] { heap_.pause_writes(WritePause::Stage::kNone); };
-    heap_.pause_writes(WritePause::Stage::kLocks);
-    if (!try_save(stall)) return false;
-    heap_.pause_writes(WritePause::Stage::kAllWrites);
+    ShutGate gate(heap_.gate(), HeapGate::Keeper::kHandover);
     pause_point("handover.paused");
-    // Changes that were in progress are admitted, so the count is read once those have ended.
-    if (!try_outlast_changes(stall)) return false;
-    const std::uint64_t admitted = heap_.write_pause().admitted();
-    if (!try_outlast_changes(stall) || !try_save(stall)) return false;
-    pause_point("handover.saved");
-    if (!is_asked_again(stall) || !heap_.write_pause().try_seal(admitted, refusal())) return false;
-    std::move(resume).Cancel();
+    do {
+      if (!waits_for(stall, [&] { return gate.try_hold(); }) || !try_save(stall)) return false;
+      pause_point("handover.saved");
+      if (!is_asked_again(stall)) return false;
+    } while (!gate.is_held());
+    if (!gate.try_seal()) return false;
     pause_point("handover.sealed");
     return true;
-  }
-
-  bool try_outlast_changes(Duration longest) {
-    ChangesInProgress changes;
-    return waits_for(longest, [&] { return changes.have_ended(); });
   }
 
   // The flush goes on if this gives up on it.

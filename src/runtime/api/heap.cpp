@@ -7,10 +7,12 @@
 #include <vector>
 
 #include "base/fork.hpp"
+#include "base/pause_point.hpp"
 #include "base/uncancellable.hpp"
 #include "client/pool_access.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/loop.hpp"
+#include "runtime/api/exit_gates.hpp"
 #include "runtime/api/handover.hpp"
 #include "runtime/api/heap_builder.hpp"
 #include "runtime/api/hot_keys.hpp"
@@ -19,6 +21,7 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/interface/errors_unheard.hpp"
+#include "runtime/memory/shut_gate.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap {
@@ -26,6 +29,7 @@ namespace {
 
 using runtime::core_of;
 using runtime::CoreHeap;
+using runtime::HeapGate;
 using runtime::OpenHeap;
 
 struct DefaultRuntime {
@@ -96,6 +100,41 @@ void check_no_guards(const OpenHeap& heap) {
   }
 }
 
+void drain_to_close(OpenHeap& heap, runtime::ShutGate& gate) try {
+  heap.wait_for_pool([&] { return gate.try_hold(); });
+} catch (const Unavailable&) {
+  throw Unavailable("heap \"" + heap.name() +
+                    "\" cannot close, because another thread or task has stayed in the midst of a "
+                    "write for the heap's timeout; it is still open, and nothing was lost");
+}
+
+void save_and_seal(OpenHeap& heap) {
+  runtime::ShutGate gate(heap.gate(), HeapGate::Keeper::kClose);
+  pause_point("close.shut");
+  do {
+    drain_to_close(heap, gate);
+    await_frees(heap, [&] { heap.catalog().finish(); });
+    save_writes_and_frees(heap);
+    pause_point("close.saved");
+  } while (!gate.try_seal());
+}
+
+enum class QuietSave : std::uint8_t { kSealed, kFailed, kStillInUse };
+
+// The same where nobody could catch an error. It flushes first, since the gate may never drain.
+QuietSave save_and_seal_quietly(CoreHeap& heap) {
+  if (!runtime::flush_or_report(heap)) return QuietSave::kFailed;
+  const Duration patience =
+      runtime::AbandonedPins::is_exiting() ? runtime::kTimeToDrainAtExit : heap.timeout();
+  runtime::ShutGate gate(heap.gate(), HeapGate::Keeper::kClose);
+  do {
+    if (!runtime::wait_no_later_than(Clock::now() + patience, [&] { return gate.try_hold(); }))
+      return QuietSave::kStillInUse;
+    if (!runtime::flush_or_report(heap)) return QuietSave::kFailed;
+  } while (!gate.try_seal());
+  return QuietSave::kSealed;
+}
+
 Heap open_to_collect(std::string_view name, HeapOptions options) {
   runtime::Caller::current().check_may_flush();
   options.create = false;
@@ -149,6 +188,7 @@ Heap Heap::open(std::string_view name, const HeapOptions& options) {
     throw;
   }
   runtime::list_open_heap(opened);
+  runtime::hold_gate_if_exiting(opened);
   runtime::hand_over_when_asked(*opened);
   if (interval != Duration::zero()) runtime::flush_at_interval(*opened, interval);
   if (opened->session().was_handed_over())
@@ -181,24 +221,28 @@ void Heap::close_quietly() noexcept {
                              return core_of(*heap_).contains(entry);
                            }) ||
                            (!guarded && stays_under_write_guard(core_of(*heap_)));
+  bool is_still_in_use = false;
   const auto finish = [&] {
     const runtime::ErrorsUnheard by_the_caller;
     try {
       // A flush would wait for the caller's own write guard.
       if (was_guarded || (guarded && writing)) return runtime::flush_unguarded(core_of(*heap_));
       if (guarded) return save_writes_and_frees(owned());
-      if (runtime::flush_or_report(core_of(*heap_))) close();
+      const QuietSave outcome = save_and_seal_quietly(core_of(*heap_));
+      is_still_in_use = outcome == QuietSave::kStillInUse;
+      if (outcome == QuietSave::kSealed) close();
     } catch (...) {  // NOLINT(bugprone-empty-catch)
       // Either all writes are saved and only tidying up has failed, or another flush will follow.
     }
-    if (heap_ && !guarded && !was_guarded) end(heap_, CoreHeap::Ending::kKeep);
+    if (heap_ && !guarded && !was_guarded && !is_still_in_use) end(heap_, CoreHeap::Ending::kKeep);
   };
   // A task holds none of the caller's write guards, which may well be on another heap.
+  if (writing && !guarded) heap_->gate().leave(pins);
   writing ? TaskGroup().spawn(finish) : finish();
+  if (is_still_in_use) return heap_.reset();  // The exit saves what follows.
   if (!guarded && !was_guarded) return;
   // A read guard that outlives its heap still points into it, so the heap stays open until the
   // exit.
-  if (was_guarded) core_of(*heap_).leave_to_exit();
   if (!writing || was_guarded) return heap_.reset();
   pins.last_after_writes([heap = std::move(heap_)] { const Heap closing(heap); });
 }
@@ -209,8 +253,7 @@ void Heap::close() {
   if (core_of(*heap_).is_unusable()) return end(heap_, CoreHeap::Ending::kKeep);
   runtime::Caller::current().check_may_flush();
   try {
-    await_frees(owned(), [&] { owned().catalog().finish(); });
-    save_writes_and_frees(owned());
+    save_and_seal(owned());
   } catch (const HandedOver&) {  // NOLINT(bugprone-empty-catch): all is saved.
   } catch (const Fenced&) {
     end(heap_, CoreHeap::Ending::kKeep);
@@ -220,14 +263,16 @@ void Heap::close() {
     throw;
   }
   const std::shared_ptr<OpenHeap> closed = heap_;
-  if (!is_handed_over()) closed->catalog().end_live_temporaries();
+  const bool was_handed_over = is_handed_over();
+  if (!was_handed_over) closed->catalog().end_live_temporaries();
   end(heap_, CoreHeap::Ending::kKeep);
+  if (was_handed_over) core_of(*closed).report_losses();
   closed->catalog().pending_frees().report_failures(closed->name());
 }
 
 void Heap::destroy() {
   check_no_guards(opened());
-  if (is_handed_over()) std::rethrow_exception(heap_->write_pause().refusal());
+  heap_->gate().check_not_sealed();
   try {
     end(heap_, CoreHeap::Ending::kDestroy);
   } catch (const Unavailable& cause) {
@@ -325,7 +370,9 @@ void Heap::clone(std::string_view name, std::string_view clone_name, const HeapO
   runtime::outlast_lost_snapshots([&] { runtime::clone_once(heap, options, [](auto, auto) {}); });
 }
 
-bool Heap::is_handed_over() const { return opened().write_pause().is_sealed(); }
+bool Heap::is_handed_over() const {
+  return opened().gate().stage(HeapGate::Keeper::kHandover) == HeapGate::Stage::kSealed;
+}
 
 const std::string& Heap::name() const { return opened().name(); }
 

@@ -16,6 +16,7 @@
 #include "base/fork.hpp"
 #include "base/uncancellable.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/api/exit_gates.hpp"
 #include "runtime/api/last_thread.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/heap/core_heap.hpp"
@@ -27,18 +28,10 @@
 namespace farheap::runtime {
 namespace {
 
-using OpenHeaps = std::vector<std::shared_ptr<CoreHeap>>;
-
 // Both are used under a `NoFork`.
 constinit std::mutex open_heaps_mutex;
 constinit OpenHeaps* open_heaps = nullptr;
 constinit std::atomic<bool> lost_writes_unheard{false};
-
-OpenHeaps copy_of_open_heaps() {
-  const NoFork no_fork;
-  const std::lock_guard lock(open_heaps_mutex);
-  return *open_heaps;
-}
 
 const Arena& arena_of(const CoreHeap& heap) { return heap.engine().store().arena; }
 
@@ -108,20 +101,18 @@ void return_unused_credit(const OpenHeaps& heaps) {
         .deadline = Clock::now() + kPatience});
 }
 
-// A process that is failing anyway ends as after a crash, and saves nothing.
+bool save_at_exit(CoreHeap& heap) {
+  if (!flush_or_report(heap)) return false;
+  save_pending_frees(heap);
+  return true;
+}
+
 void settle_at_exit(int status, void* /*argument*/) {
   const Uncancellable uncancellable;
   AbandonedPins::note_exit();
   const bool succeeds = (status & 0xFF) == EXIT_SUCCESS;
-  // Other threads may still be using these, so they are neither closed nor released.
-  static auto* const heaps = new OpenHeaps(copy_of_open_heaps());
-  OpenHeaps flushed = *heaps;
-  if (!succeeds) std::erase_if(flushed, [](const auto& heap) { return !heap->is_left_to_exit(); });
-  for (const auto& heap : flushed) heap->revoke_abandoned(AbandonedPins::Kind::kAll);
-  for (const auto& heap : flushed) {
-    if (flush_or_report(*heap)) save_pending_frees(*heap);
-  }
-  return_unused_credit(*heaps);
+  for (const auto& heap : copy_of_open_heaps()) heap->revoke_abandoned(AbandonedPins::Kind::kAll);
+  return_unused_credit(save_behind_gates(save_at_exit, settle_at_exit));
   if (AbandonedPins::has_lost_write()) {
     std::fputs("farheap: a write was undone at the exit, since others needed its object\n", stderr);
     lost_writes_unheard = true;
@@ -182,6 +173,12 @@ void unlist_open_heap(const CoreHeap& heap) {
   std::erase_if(*open_heaps, [&](const auto& listed) { return listed.get() == &heap; });
 }
 
+OpenHeaps copy_of_open_heaps() {
+  const NoFork no_fork;
+  const std::lock_guard lock(open_heaps_mutex);
+  return *open_heaps;
+}
+
 void flush_unguarded(CoreHeap& heap) {
   heap.barrier().queue_unguarded([&](FunctionRef<bool()> is_done) {
     heap.wait_for_task(is_done);
@@ -192,6 +189,7 @@ void flush_unguarded(CoreHeap& heap) {
 
 bool flush_or_report(CoreHeap& heap) noexcept {
   const ErrorsUnheard by_the_program;
+  constexpr const char* kWentToLostShard = "some went to a shard that has lost every copy";
   const bool heard = heap.has_told_of_loss();
   try {
     if (has_unfinished_write(heap)) {
@@ -202,6 +200,8 @@ bool flush_or_report(CoreHeap& heap) noexcept {
     await_clears(heap);
     heap.flush();
     return true;
+  } catch (const HandedOver&) {
+    if (heap.has_untold_losses()) report_loss(heap, kWentToLostShard);
   } catch (const Fenced&) {
     if (!heard && heap.was_fenced_with_unsaved_writes()) {
       report_loss(heap, "it was taken over or removed");
@@ -214,7 +214,7 @@ bool flush_or_report(CoreHeap& heap) noexcept {
                             : "another thread or its task stayed in the midst of a write");
     }
   } catch (const DataLost&) {
-    if (!heard) report_loss(heap, "some went to a shard that has lost every copy");
+    if (!heard) report_loss(heap, kWentToLostShard);
   } catch (const std::exception& error) {
     if (!heard && !heap.is_closed()) report_loss(heap, error.what());
   }

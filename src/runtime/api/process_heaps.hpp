@@ -1,18 +1,21 @@
 // The heaps that this process has open, and what becomes of them when it forks or exits.
 //
-// In the child of a fork they refuse every call. When the process is about to end in success they
-// are flushed, and it ends in failure instead if writes were lost that it never heard of.
+// In the child of a fork they refuse every call. When the process exits they are flushed, and it
+// cannot end in success if writes were lost that it never heard of.
 #pragma once
 
 #include <memory>
+#include <vector>
 
 namespace farheap::runtime {
 
 class CoreHeap;
+using OpenHeaps = std::vector<std::shared_ptr<CoreHeap>>;
 
 /// The list keeps the heap alive, whatever becomes of its handles.
 void list_open_heap(std::shared_ptr<CoreHeap> heap);
 void unlist_open_heap(const CoreHeap& heap);
+OpenHeaps copy_of_open_heaps();
 
 /// Flushes a heap for the last time, where no caller could catch an exception. If that loses writes
 /// that the program has not heard of, it says so on standard error, and fails the process's exit.

@@ -9,6 +9,7 @@
 
 #include "base/pause_point.hpp"
 #include "farheap/codec.hpp"
+#include "farheap/detail/whole_call.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/catalog/id_blocks.hpp"
 #include "runtime/catalog/lost_keys.hpp"
@@ -260,6 +261,7 @@ std::uint64_t Catalog::open_root(std::string_view name, const RootType& type,
 
 std::uint64_t Catalog::make_root(std::string_view name, const RootType& type,
                                  std::string_view initial, std::uint64_t version) {
+  const detail::WholeCall whole;
   pay_for_root_mirrors(name, type);
   const ObjectId id = type.is_object ? make_object(initial) : ObjectId{heap_.id(), new_id()};
   try {
@@ -305,6 +307,7 @@ std::string Catalog::type_name_of(std::string_view root) {
 }
 
 void Catalog::remove_root(std::string_view name, OwnedObjects owned) {
+  const detail::WholeCall whole;
   NameLock lock = lock_name(name);
   const std::optional<Root> root = find_root(name);
   if (!root) throw NotFound(fmt::format("heap \"{}\" has no root \"{}\"", heap_.name(), name));

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "base/pause_point.hpp"
+#include "farheap/detail/whole_call.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/interface/caller.hpp"
@@ -70,6 +71,7 @@ void Catalog::finish_migration(const Migration& migration, std::uint64_t old,
                                std::uint64_t successor) {
   const std::string_view name = migration.name;
   pause_point("migrate.filled");
+  const detail::WholeCall whole;
   layouts_.write(successor, {migration.version, migration.to.layouts});
   heap_.save_all();
   pause_point("migrate.saved");

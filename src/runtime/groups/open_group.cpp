@@ -41,7 +41,6 @@ OpenGroup::OpenGroup(OpenHeap& heap)
   if (caller_.group() != nullptr) {
     throw UsageError("groups do not nest; pass the Group that is open to the code that needs one");
   }
-  heap.write_pause().wait_out(WritePause::Stage::kAllWrites);
   is_under_write_guard_ = caller_.write_pins() != 0;
   caller_.begin_unpinned_write();
 }

@@ -148,6 +148,7 @@ class OpenGroup final : public GroupHooks {
   void hold_frees();
 
   OpenHeap& heap_;
+  const OpenChange change_{heap_.gate()};
   Caller& caller_;
   /// The body may end the last of the program's handles, and the group's changes come later.
   std::vector<std::shared_ptr<Space>> temporaries_;

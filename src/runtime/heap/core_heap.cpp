@@ -28,6 +28,10 @@ using namespace std::chrono_literals;
 // Threads that wait take in their own replies. This is for prefetches that no one waits for yet.
 constexpr Duration kReadPollPeriod = 500us;
 
+std::exception_ptr closed_error(std::string_view heap) {
+  return std::make_exception_ptr(UsageError(fmt::format("heap \"{}\" is closed", heap)));
+}
+
 }  // namespace
 
 CoreHeap::CoreHeap(std::shared_ptr<Engine> engine, std::string_view name,
@@ -50,6 +54,7 @@ CoreHeap::CoreHeap(std::shared_ptr<Engine> engine, std::string_view name,
                      at_once ? background.wake(pumping_) : background.keep_awake(pumping_);
                    }}),
       catalog_(make_catalog(*this)) {
+  gate().set_refusal(HeapGate::Keeper::kClose, closed_error(name_));
   session_->on_fenced([this](std::exception_ptr error) { fence(std::move(error)); });
   session_->on_recall([this] {
     if (standing_ != Standing::kOwned) return;
@@ -85,12 +90,13 @@ std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options
 }
 
 void CoreHeap::close(Ending ending) {
+  gate().seal_for_good();
   revoke_abandoned(AbandonedPins::Kind::kAll);
   Background& background = engine_->background();
   const Pending<> ended;
   background.call([&] {
     standing_ = Standing::kClosed;
-    outbox_.fail(std::make_exception_ptr(UsageError(fmt::format("heap \"{}\" is closed", name_))));
+    outbox_.fail(closed_error(name_));
     fetcher_.stop();
     ending == Ending::kDestroy ? session_->destroy(ended.callback())
                                : session_->close(ended.callback());
@@ -110,7 +116,6 @@ void CoreHeap::close(Ending ending) {
     barrier_.tick(Clock::now());
     background.retire(*this);
     background.retire(pumping_);
-    session_.reset();
   });
   background.call([] {});  // Anything posted meanwhile still names this heap.
   if (ending == Ending::kDestroy) ended.take();
@@ -133,7 +138,7 @@ void CoreHeap::make_unusable(std::exception_ptr error) {
 }
 
 void CoreHeap::disown_in_child() {
-  write_pause().set_stage(WritePause::Stage::kNone);
+  gate().open_in_child();
   catalog_->stop();
   spaces_.refuse_calls_in_child();
 }
@@ -214,6 +219,12 @@ bool CoreHeap::holds_guard(const Space* only) const {
     return contains(entry) && (only == nullptr || &engine_->store().owner_of(entry) ==
                                                       static_cast<const CoreSpace*>(only));
   });
+}
+
+bool CoreHeap::is_in_a_writers_way(const Caller& caller) const {
+  // NOLINTNEXTLINE(*-downcast)
+  return static_cast<const PinTable&>(caller).holds_any_of(
+      [this](const Entry& entry) { return contains(entry) && entry.has(State::kWanted); });
 }
 
 void CoreHeap::revoke_abandoned(AbandonedPins::Kind kind) const {
@@ -386,7 +397,11 @@ Duration CoreHeap::wait_patiently(FunctionRef<bool()> ready, Backlog* backlog) {
 void CoreHeap::flush() {
   const std::uint64_t told = told_losses_;
   barrier_.flush();
-  if (!session_) std::rethrow_exception(outbox_.failure());  // It closed while this task waited.
+  if (is_closed()) gate().check_not_sealed();  // It closed while this caller waited.
+  report_losses_since(told);
+}
+
+void CoreHeap::report_losses_since(std::uint64_t told) {
   const std::uint64_t losses = lost_writes();
   if (losses == told) return;
   if (!ErrorsUnheard::on_this_thread()) told_losses_ = losses;

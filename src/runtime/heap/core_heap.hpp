@@ -120,17 +120,17 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
     if (losses > told_losses_) told_losses_ = losses;
   }
   bool was_fenced_with_unsaved_writes();
+  /// Whether writes have gone to lost shards that no flush has told the program of.
+  bool has_untold_losses() const { return lost_writes() != told_losses_; }
+  /// Throws `DataLost` if so.
+  void report_losses() { report_losses_since(told_losses_); }
 
-  /// Both are for a chore.
-  void pause_writes(WritePause::Stage stage);
-  /// Once the pause is sealed: refuses all calls, gives up ownership, and frees its memory.
-  void let_go();
+  /// For a chore that has sealed the gate: refuses all calls, gives up ownership, and frees its
+  /// memory.
+  void let_go(const std::exception_ptr& refusal);
 
   SpaceTable& spaces() { return spaces_; }
   std::shared_ptr<CoreHeap> shared() { return {shared_from_this(), this}; }
-  /// Its `Heap` has ended, under a guard that `exit` had abandoned.
-  void leave_to_exit() { is_left_to_exit_ = true; }
-  bool is_left_to_exit() const { return is_left_to_exit_; }
   /// Safe for an entry of a runtime that has ended.
   bool contains(const Entry& entry) const;
   /// During `exit`, it also queues what each write guard that remains was taken on.
@@ -173,11 +173,13 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   enum class Standing : std::uint8_t { kOwned, kFenced, kClosed };
 
   void fence(std::exception_ptr error);
+  void report_losses_since(std::uint64_t told);
   /// Returns the bytes that stay resident in the runtime.
   std::size_t drop_residents();
   void for_each_resident(FunctionRef<void(const Entry&)> visit);
   Progress step(Instant now) override;
   bool holds_guard(const Space* only) const;
+  bool is_in_a_writers_way(const Caller& caller) const override;
   void wait_watching(FunctionRef<bool()> is_done,
                      std::initializer_list<const GuardWaits*> guard_waits);
   bool use_spare_time(Instant now) override { return help(now, Helper::kIdle); }
@@ -198,7 +200,6 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   const ProcessMark process_;
   std::atomic<Standing> standing_{Standing::kOwned};
   bool is_unusable_ = false;
-  std::atomic<bool> is_left_to_exit_{false};
   std::atomic<bool> told_fenced_{false};
   std::atomic<std::uint64_t> lost_writes_{0};
   std::atomic<std::uint64_t> told_losses_{0};
@@ -210,7 +211,8 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   ShardDeal deal_{engine_->roster().partitions()};
   Fetcher fetcher_;
   LostShards lost_shards_;
-  std::shared_ptr<client::HeapSession> session_;
+  /// It outlasts `close`, for the calls that other threads are still in.
+  const std::shared_ptr<client::HeapSession> session_;
   const protocol::HeapId id_;
   const std::uint32_t shard_count_;
   WrittenShards written_shards_{shard_count_};

@@ -7,17 +7,12 @@
 
 namespace farheap::runtime {
 
-void CoreHeap::pause_writes(WritePause::Stage stage) {
-  write_pause().set_stage(stage);
-  spaces_.set_paused(stage != WritePause::Stage::kNone);
-}
-
-void CoreHeap::let_go() {
+void CoreHeap::let_go(const std::exception_ptr& refusal) {
   told_fenced_ = true;  // It has no write to lose.
   const Pending<> ended;
   engine_->background().call([&] {
-    fence(write_pause().refusal());
-    session_->let_go(write_pause().refusal(), ended.callback());
+    fence(refusal);
+    session_->let_go(refusal, ended.callback());
   });
   ended.take();
   engine_->release_memory_beyond(drop_residents());

@@ -164,9 +164,7 @@ class CoreSpace final : public Space, public SavedContainer {
   }
   bool is_stale(const Entry& entry) const { return entry.space() != index_.load(); }
   /// Whether a new entry may take its slot. Ask with that locked.
-  bool admits(const Entry& entry) const {
-    return !is_stale(entry) && gate_.load() != Gate::kClosed;
-  }
+  bool admits(const Entry& entry) const { return !is_stale(entry) && is_open_; }
   /// For an entry that has begun to exist, while it or its slot is locked.
   void count_resident(Counters& lane, const Entry& entry) const {
     lane.objects_added.add_one(entry.space(), index_);
@@ -198,8 +196,6 @@ class CoreSpace final : public Space, public SavedContainer {
   /// The version, if every copy so far is saved.
   std::optional<std::uint64_t> saved_version() const;
 
-  /// Whether its writers ask the heap's `WritePause`.
-  void set_paused(bool is_paused);
   /// As `close`, with the heap's own error, while other threads may be in calls.
   void refuse_calls();
   /// The same in the child of a fork, where a lock may belong to a thread that is gone.
@@ -223,8 +219,9 @@ class CoreSpace final : public Space, public SavedContainer {
     bool counts_as_use;
     bool for_write;
   };
-  /// A lookup's result is a pin, or one of `PinTable`'s refusals, or this.
-  static constexpr PinTable::Pin kMissing = PinTable::kOwnWrite - 1;
+  /// A lookup's result is a pin, or one of `PinTable`'s refusals, or one of these two.
+  static constexpr PinTable::Pin kGateShut = PinTable::kOwnWrite - 1;
+  static constexpr PinTable::Pin kMissing = kGateShut - 1;
   /// A read's result may also be this: a drop has erased the object. It has no entry.
   static constexpr PinTable::Pin kCleared = kMissing - 1;
   struct Pinned {
@@ -241,6 +238,8 @@ class CoreSpace final : public Space, public SavedContainer {
   Pinned wait_for_pin(PinTable& pins, const Lookup& lookup);
   /// Waits out other holders. The result is a pin, or `kMissing`, which is certain if `surely`.
   Pinned pin_resident(PinTable& pins, const Lookup& lookup, bool surely);
+  /// The same, or `kGateShut`.
+  Pinned pin_unless_shut(PinTable& pins, const Lookup& lookup, bool surely);
   /// For a read of an entry that the caller is writing. `kBusy` if that has changed meanwhile.
   Pinned pin_snapshot(PinTable& pins, const Lookup& lookup, Entry& written);
   Pinned pin_fetched(PinTable& pins, Lookup lookup, Access access);

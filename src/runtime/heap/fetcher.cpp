@@ -462,14 +462,13 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
   start.outcome = Outcome::kNoFetchFree;
 }
 
-bool Fetcher::insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint64_t hash,
-                                const Caller& writer) {
+bool Fetcher::insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint64_t hash) {
   const std::uint64_t content = store_.index.content_of(entry, hash);
   engine_.grow_index_if_crowded();
   while (true) {
     {
       Index::Locked home(store_.index, hash);
-      if (!space.admits(entry) || !space.admits_writer(writer, 1)) return false;
+      if (!space.admits(entry)) return false;
       if (Index::Slot* slot = find(home, space, entry.key())) {
         if (!Index::is_fetch(*slot) || is_being_read(*slot)) return false;
         engine_.fetches().at(Index::fetch_of(slot->exchange(content))).end.announce();

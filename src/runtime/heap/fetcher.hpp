@@ -67,8 +67,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   /// Indexes a new entry, and cancels any fetch of it. False if its key has an entry already or is
   /// being read from a tray, or if the space does not admit it. If it throws, it has discarded the
   /// entry.
-  bool insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint64_t hash,
-                         const Caller& writer);
+  bool insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint64_t hash);
   /// Where an object should go that is becoming resident without a fetch.
   Queue queue_for(std::uint64_t hash, Access access, std::size_t entry_bytes);
 

@@ -317,25 +317,20 @@ void CoreSpace::detach() {
 }
 
 void CoreSpace::close() {
-  gate_ = Gate::kClosed;
+  is_open_ = false;
   store_.evicted.stop(store_.record_of(index()));
   roster_.stop();
   dirty_keys_.give_up();
 }
 
-void CoreSpace::set_paused(bool is_paused) {
-  Gate from = is_paused ? Gate::kOpen : Gate::kPaused;
-  if (is_flushed()) gate_.compare_exchange_strong(from, is_paused ? Gate::kPaused : Gate::kOpen);
-}
-
 void CoreSpace::refuse_calls() {
-  gate_ = Gate::kClosed;
+  is_open_ = false;
   const std::lock_guard lock(attachment_lock_);
   if (attachment_) attachment_->refuse_calls();
 }
 
 void CoreSpace::refuse_calls_in_child() {
-  gate_ = Gate::kClosed;
+  is_open_ = false;
   if (attachment_) attachment_->refuse_calls();
 }
 

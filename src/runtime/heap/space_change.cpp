@@ -159,22 +159,18 @@ WritePin CoreSpace::insert_blind(PinTable& pins, const Lookup& lookup,
                                  Headroom* gathered) {
   check_open();
   if (value && engine_.paces_writes()) pace(Entry::bytes_for(lookup.key.size(), value->size()));
+  const OpenChange change(gate());
   Entry& entry = gathered != nullptr ? take_entry(*gathered)
                                      : *allocate({queue, value ? Urgency::kNormal : Urgency::kErase,
                                                   index(), lookup.key, value ? value->size() : 0});
   if (gathered != nullptr) entry.set_space(index());  // A drop may have come since.
   if (value) value->copy(entry.value_data(), value->size());
   entry.change_locked(value ? State::kCharged : State::kAbsent, 0);
-  // The pin comes first, so that a handover cannot overlook a writer that has been admitted.
-  const PinTable::Pin held = pins.adopt_write(entry);
-  absl::Cleanup give_up = [&] { pins.end_write(held); };
-  if (!heap_.fetcher().insert_over_fetch(*this, entry, lookup.hash, pins)) {
+  if (!heap_.fetcher().insert_over_fetch(*this, entry, lookup.hash)) {
     Store::discard(entry);
-    std::move(give_up).Invoke();
-    wait_out_pause(WritePause::Stage::kAllWrites);
     return {};
   }
-  std::move(give_up).Cancel();
+  const PinTable::Pin held = pins.adopt_write(entry);
   count_references(1);
   if (value) count_new_object(pins, {&entry, lookup.hash});
   heap_.expect_credit_back();
@@ -259,8 +255,9 @@ std::optional<WritePin> CoreSpace::write_if_local(std::string_view key, Access a
   check_open();
   PinTable& pins = Scheduler::pins();
   if (pins.group() != nullptr) return std::nullopt;
-  const Pinned pinned = pin_resident(pins, {key, hash(key), access == Access::kNormal, true}, true);
-  if (pinned.pin == kMissing) return std::nullopt;
+  const Pinned pinned =
+      pin_unless_shut(pins, {key, hash(key), access == Access::kNormal, true}, true);
+  if (pinned.pin >= kMissing) return std::nullopt;
   count_access(pins);
   counters(pins).count_write();
   WritePin pin = make_write_pin(pins, pinned);
@@ -436,6 +433,7 @@ void CoreSpace::end_write_in_place(PinTable& pins, PinTable::Pin pin, bool chang
   if (save_requests().has_any()) [[unlikely]]
     save_if_requested(entry);
   entry.change_locked(0, State::kWriter);
+  gate().note_changed(pins);
   pins.end_write(pin);
 }
 

@@ -36,6 +36,7 @@ void CoreSpace::clear() {
   check_open();
   Scheduler::pins().check_outside_group();
   count_access(Scheduler::pins());
+  const OpenChange change(gate());
   if (!try_erase_few()) drop();
 }
 
@@ -117,9 +118,8 @@ void CoreSpace::erase_unsaved() {
 // The space is wholly resident afterwards, so no read goes to the pool until an object has left.
 // That takes a saved copy, and the outbox sends none until the drop is saved.
 void CoreSpace::drop(FunctionRef<void()> first) {
-  const ChangeInSteps steps(*this);
+  const OpenChange change(gate());
   const ChangeGate::Closed closed(change_gate_);
-  admit_change();
   first();
   const SpaceIndex fresh = store_.add_space(*this, &heap_, seed_);
   if (is_open()) store_.evicted.start(store_.record_of(fresh));

@@ -47,7 +47,7 @@ std::string_view key_bytes(const std::uint64_t& number) {
   Entry* entry = store_.index.protect_if(
       lookup.hash, hazard.slot(), [&](const Entry& any) { return is_entry_of(any, lookup.key); });
   if (entry == nullptr) return {nullptr, kMissing};
-  if (lookup.for_write && !admits_writer(pins)) return {entry, PinTable::kBusy};
+  if (lookup.for_write && !gate().try_enter_to_pin(pins)) return {entry, kGateShut};
   if (is_stale(*entry) && !pins.is_writing(*entry)) [[unlikely]]
     return pin_stale(pins, lookup, *entry, insist);
   const PinTable::Pin pin = lookup.for_write ? pins.try_write(*entry, lookup.counts_as_use, insist)
@@ -111,7 +111,8 @@ template <class Key>
                                                                     Access access, Entry*& entry) {
   PinTable::Pin pin = PinTable::kBusy;
   entry = protect_likely(space, index, key, pins.lookup_slot());
-  if (entry != nullptr && entry->is(space.index(), key) && space.admits_writer(pins)) [[likely]]
+  if (entry != nullptr && entry->is(space.index(), key) && space.gate().try_enter_to_pin(pins))
+      [[likely]]
     pin = pins.try_write(*entry, access == Access::kNormal, false);
   pins.lookup_slot().store(nullptr, std::memory_order_release);
   return pin;
@@ -269,10 +270,7 @@ CoreSpace::Pinned CoreSpace::wait_for_pin(PinTable& pins, const Lookup& lookup) 
   Pinned pinned{};
   const auto is_wanted = [&](const Entry& entry) { return shows(entry, *pinned.entry); };
   // A heap that closes waits for the library's tasks, and the guard may never end.
-  const auto must_end = [&] {
-    return !is_open() && (heap_.write_pause().is_sealed() ||
-                          (pins.guard_waits() != nullptr && heap_.is_closed()));
-  };
+  const auto must_end = [&] { return !is_open() && gate().is_sealed(); };
   // The guard may have come to this very thread, with a coroutine. Whoever waits for one of the
   // library's tasks keeps the time for it.
   Patience patience(std::max(heap_.timeout(), kLeastPatienceForGuard), Clock::now());
@@ -307,6 +305,7 @@ CoreSpace::Pinned CoreSpace::wait_for_pin(PinTable& pins, const Lookup& lookup) 
   const GuardWaits::Wait shown(pins.guard_waits());
   shown.note_still_held();
   pins.group() != nullptr ? pins.group()->wait_for_holder(ready) : void(wait({ready}));
+  if (pinned.pin == kGateShut) withdraw();
   if (pinned.pin != PinTable::kBusy) return pinned;
   withdraw();
   check_open();
@@ -318,6 +317,16 @@ CoreSpace::Pinned CoreSpace::wait_for_pin(PinTable& pins, const Lookup& lookup) 
 }
 
 CoreSpace::Pinned CoreSpace::pin_resident(PinTable& pins, const Lookup& lookup, bool surely) {
+  Pinned pinned = pin_unless_shut(pins, lookup, surely);
+  while (pinned.pin == kGateShut) [[unlikely]] {
+    const OpenChange change(gate());
+    check_open();
+    pinned = pin_unless_shut(pins, lookup, surely);
+  }
+  return pinned;
+}
+
+CoreSpace::Pinned CoreSpace::pin_unless_shut(PinTable& pins, const Lookup& lookup, bool surely) {
   while (true) {
     Pinned pinned = try_pin_soon(pins, lookup);
     if (pinned.pin == PinTable::kBusy) pinned = wait_for_pin(pins, lookup);

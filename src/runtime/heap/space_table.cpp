@@ -37,7 +37,6 @@ CoreSpace& SpaceTable::hold(protocol::ContainerId id, std::string_view name, boo
     if (temporary || is_bookkeeping(id))
       row->second.space->source().tell_own_writes_by(is_any_write);
     heap_.engine().store().arena.charge(kBytesPerSpace);
-    if (is_paused_) row->second.space->set_paused(true);
     if (refusing_) row->second.space->refuse_calls();
   }
   ++row->second.handles;
@@ -87,12 +86,6 @@ SpaceTable::Spaces SpaceTable::all(ContainerStats* forgotten) const {
   }
   std::ranges::sort(spaces, {}, [](const auto& space) { return space->id(); });
   return spaces;
-}
-
-void SpaceTable::set_paused(bool is_paused) {
-  const std::lock_guard lock(mutex_);
-  is_paused_ = is_paused;
-  for (const auto& [id, row] : rows_) row.space->set_paused(is_paused);
 }
 
 void SpaceTable::refuse_calls() {

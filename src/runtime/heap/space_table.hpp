@@ -31,7 +31,6 @@ class SpaceTable {
   void retire_idle();
 
   /// These apply to each container, later ones too.
-  void set_paused(bool is_paused);
   void refuse_calls();
   void refuse_calls_in_child();
   /// Forgets no more, and returns all.
@@ -57,7 +56,6 @@ class SpaceTable {
   std::atomic<bool> has_many_unused_{false};
   bool closed_ = false;
   bool refusing_ = false;
-  bool is_paused_ = false;
   ContainerStats forgotten_;
 };
 

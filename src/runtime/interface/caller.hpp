@@ -33,6 +33,15 @@ extern constinit thread_local Caller* running_caller;
 
 class Caller {
  public:
+  /// A bit for each `HeapGate`.
+  using Gates = std::uint64_t;
+  enum class Scope : std::uint64_t {
+    /// A call of several steps, between which it holds nothing that a flush needs.
+    kCall = 1,
+    /// An `OpenChange`.
+    kChange = std::uint64_t{1} << 32,
+  };
+
   static Caller& current() {
     Caller* const caller = running_caller;
     return caller != nullptr ? *caller : of_new_thread();
@@ -44,30 +53,53 @@ class Caller {
   /// Small, and differs among live threads.
   virtual std::uint32_t thread_number() const = 0;
   virtual std::size_t read_pins() const = 0;
-  std::uint32_t write_pins() const { return writes_begun_ - writes_ended_by_visitors_; }
+  std::uint32_t write_pins() const {
+    const std::uint32_t ended = writes_ended_by_visitors_;  // First, for other threads that ask.
+    return writes_begun_ - ended;
+  }
   /// Throws `UsageError` if it holds a write pin, for which a flush would wait.
   void check_may_flush() const;
 
   /// Between these two, a write to bytes that are not yet in an object counts as a write pin.
   void begin_unpinned_write() { add_unshared(writes_begun_, 1U); }
   void end_unpinned_write() {
+    if (reasons_to_look_.load(std::memory_order_relaxed) != 0) return end_write_with_actions();
     add_unshared(writes_begun_, ~0U);
-    if (reasons_to_look_.load(std::memory_order_relaxed) != 0) run_due_actions();
+    leave_unused_gates();
   }
-  /// Between these two it makes one change with several pins in turn, which a handover waits for.
-  void begin_steps() { add_unshared(changes_in_steps_, 1U); }
-  void end_steps() { add_unshared(changes_in_steps_, ~0U); }
-  /// Any thread may ask, so the counts are read in the order in which they could hide a change.
-  bool is_mid_change(std::uint32_t pins_to_ignore = 0) const {
-    if (changes_in_steps_ != 0) return true;
-    const std::uint32_t ended = writes_ended_by_visitors_;
-    return writes_begun_ - ended != pins_to_ignore;
-  }
+  /// How many of its write pins are guards on which no call is running.
+  virtual std::size_t guards_at_rest() const = 0;
   /// Runs `action` when the last of the present write pins ends, on the thread that ends it.
   virtual void after_writes(std::function<void()> action) = 0;
   /// Other threads may add such actions only between these two.
   void expect_actions() { ++reasons_to_look_; }
   void stop_expecting_actions() { --reasons_to_look_; }
+
+  /// The gates that it is inside. Any thread may ask, so it looks at the scopes on both sides of
+  /// the pins.
+  Gates gates() const {
+    return scopes_ != 0 || write_pins() != 0 || scopes_ != 0 ? gates_.load() : 0;
+  }
+  /// For the write pin or the scope that it is about to begin.
+  void enter(Gates entered) {
+    newest_gates_ = entered;
+    gates_.store(gates() | entered, std::memory_order_release);
+  }
+  void leave_gates(Gates left) { gates_.store(gates_ & ~left, std::memory_order_release); }
+  /// Between these two it leaves no gate. The first is a fence.
+  void begin_scope(Scope scope, Gates entered = 0) {
+    enter(entered);
+    scopes_ += static_cast<std::uint64_t>(scope);
+  }
+  void end_scope(Scope scope) {
+    scopes_.store(scopes_ - static_cast<std::uint64_t>(scope), std::memory_order_release);
+    leave_unused_gates();
+  }
+  bool has_open_change() const { return scopes_ >= static_cast<std::uint64_t>(Scope::kChange); }
+
+  /// Whether it runs on one of the library's background threads, which must say so first.
+  bool is_background() const { return is_background_; }
+  static void note_background_thread() { is_background_thread = true; }
 
   /// The atomic group whose body is running, or null. Writes must go through it.
   GroupHooks* group() const { return group_; }
@@ -99,15 +131,32 @@ class Caller {
   std::atomic<std::uint32_t> writes_ended_by_visitors_{0};
   /// While there are any, the end of a write looks for actions.
   std::atomic<std::uint32_t> reasons_to_look_{0};
+  /// Those of the last `enter`.
+  Gates newest_gates_ = 0;
 
  private:
   /// The scheduler defines it.
   static Caller& of_new_thread();
   [[noreturn]] static void throw_inside_group();
   virtual void run_due_actions() = 0;
+  virtual Gates gates_of_write_pins() const = 0;
+  void end_write_with_actions();
+  /// So that a guard on one heap does not keep its holder inside another's gate.
+  void leave_unused_gates() {
+    if (const Gates all = gates_.load(std::memory_order_relaxed); (all & (all - 1)) != 0)
+        [[unlikely]]
+      leave_unused_gates_slowly();
+  }
+  void leave_unused_gates_slowly();
 
+  static constinit inline thread_local bool is_background_thread = false;
+
+  const bool is_background_ = is_background_thread;
   bool is_cut_short_ = false;
-  std::atomic<std::uint32_t> changes_in_steps_{0};
+  /// A sum of `Scope`s.
+  std::atomic<std::uint64_t> scopes_{0};
+  /// Stale while it has no scope and no write pin.
+  std::atomic<Gates> gates_{0};
   GroupHooks* group_ = nullptr;
   GuardWaits* guard_waits_ = nullptr;
   std::shared_ptr<void> open_claims_;

@@ -25,17 +25,17 @@
 #include "runtime/interface/budget.hpp"
 #include "runtime/interface/catalog_hooks.hpp"
 #include "runtime/interface/guard_waits.hpp"
+#include "runtime/interface/heap_gate.hpp"
 #include "runtime/interface/journal_room.hpp"
 #include "runtime/interface/lost_shards.hpp"
 #include "runtime/interface/patience.hpp"
 #include "runtime/interface/space.hpp"
-#include "runtime/interface/write_pause.hpp"
 
 namespace farheap::runtime {
 
 class Catalog;
 
-class OpenHeap : public std::enable_shared_from_this<OpenHeap> {
+class OpenHeap : public std::enable_shared_from_this<OpenHeap>, private HeapGate::Host {
  public:
   OpenHeap(const OpenHeap&) = delete;
   OpenHeap& operator=(const OpenHeap&) = delete;
@@ -57,7 +57,7 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap> {
   /// While the heap opens. It can then only be closed or destroyed, and other calls throw `error`.
   virtual void make_unusable(std::exception_ptr error) = 0;
   virtual bool is_closed() const = 0;
-  WritePause& write_pause() { return write_pause_; }
+  HeapGate& gate() { return gate_; }
 
   // Containers.
 
@@ -142,7 +142,7 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap> {
   virtual CatalogHooks& hooks() const = 0;
   virtual Duration timeout() const = 0;
 
-  WritePause write_pause_;
+  HeapGate gate_{*this};
 };
 
 }  // namespace farheap::runtime

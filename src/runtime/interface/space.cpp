@@ -8,11 +8,8 @@
 
 namespace farheap::runtime {
 
-WritePause& Space::write_pause() const { return heap().write_pause(); }
-
-bool Space::admits_writer_at_gate(const Caller& writer, std::uint32_t new_pins) const {
-  return write_pause().try_admit(writer.is_mid_change(new_pins));
-}
+Space::Space(OpenHeap& heap, protocol::ContainerId id, std::uint64_t seed, bool temporary)
+    : seed_(seed), temporary_(temporary), id_(id), heap_of_space_(heap), heap_gate_(heap.gate()) {}
 
 void Space::throw_closed() const {
   heap().check_owned();

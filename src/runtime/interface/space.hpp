@@ -19,8 +19,8 @@
 #include "protocol/object.hpp"
 #include "runtime/formats/mirrored_keys.hpp"
 #include "runtime/interface/drop_gate.hpp"
+#include "runtime/interface/heap_gate.hpp"
 #include "runtime/interface/own_writes.hpp"
-#include "runtime/interface/write_pause.hpp"
 
 namespace farheap::runtime {
 
@@ -39,7 +39,7 @@ class Space {
   std::uint64_t hash(std::string_view key) const { return protocol::key_hash(seed_, key); }
   /// False for a temporary, which no flush covers.
   bool is_flushed() const { return !temporary_; }
-  bool is_open() const { return gate_.load(std::memory_order_relaxed) != Gate::kClosed; }
+  bool is_open() const { return is_open_.load(std::memory_order_relaxed); }
   void check_open() const {
     if (!is_open()) [[unlikely]]
       throw_closed();
@@ -47,22 +47,8 @@ class Space {
   /// For state that the space itself owns, where an ordinary handle would make a cycle.
   ObjectSpace unowned_handle() { return ObjectSpace({std::shared_ptr<void>(), this}); }
 
-  // As the calls of `WritePause`, which never holds up a temporary.
-
-  void wait_out_pause(WritePause::Stage stage) const {
-    if (is_gated()) [[unlikely]]
-      write_pause().wait_out(stage);
-  }
-  /// For a change that takes no pin. Call it under a lock that `before_flush` takes, or in a
-  /// `ChangeInSteps` and after any lock or other fence.
-  void admit_change() const {
-    if (is_gated()) [[unlikely]]
-      write_pause().admit();
-  }
-  /// Ask before each write lock, once a fence has shown the lookup slot or the `new_pins`.
-  bool admits_writer(const Caller& writer, std::uint32_t new_pins = 0) const {
-    return __builtin_expect(!is_gated(), 1) || admits_writer_at_gate(writer, new_pins);
-  }
+  /// Its heap's. A pin enters by itself, and any other change needs an `OpenChange`.
+  HeapGate& gate() const { return heap_gate_; }
 
   // Find.
 
@@ -87,7 +73,7 @@ class Space {
   // Pin for a change.
 
   virtual WritePin write(std::string_view key, Access access) = 0;
-  /// Gives nothing where `write` would wait for the pool or for room, and in a group's body.
+  /// Gives nothing where `write` would wait for the pool, room or the gate, and in a group's body.
   virtual std::optional<WritePin> write_if_local(std::string_view key,
                                                  Access access = Access::kNormal) = 0;
   /// Gives an empty pin where it would wait at all, even for another holder.
@@ -203,43 +189,21 @@ class Space {
   virtual void close() = 0;
 
  protected:
-  Space(OpenHeap& heap, protocol::ContainerId id, std::uint64_t seed, bool temporary)
-      : seed_(seed), temporary_(temporary), id_(id), heap_of_space_(heap) {}
+  Space(OpenHeap& heap, protocol::ContainerId id, std::uint64_t seed, bool temporary);
   ~Space() = default;
-
-  enum class Gate : std::uint8_t { kOpen, kPaused, kClosed };
 
   // A hit reads these with no call.
   const std::uint64_t seed_;
-  std::atomic<Gate> gate_{Gate::kOpen};
+  std::atomic<bool> is_open_{true};
   const bool temporary_;
   const protocol::ContainerId id_;
 
  private:
-  bool is_gated() const { return gate_.load() != Gate::kOpen; }
-  WritePause& write_pause() const;
-  [[gnu::cold, gnu::noinline]] bool admits_writer_at_gate(const Caller& writer,
-                                                          std::uint32_t new_pins) const;
   [[noreturn]] void throw_closed() const;
   virtual std::string_view name() const = 0;
 
   OpenHeap& heap_of_space_;
-};
-
-/// Lasts for one change that no single pin covers. A handover comes before it or after it.
-class ChangeInSteps {
- public:
-  explicit ChangeInSteps(const Space& space,
-                         WritePause::Stage held_up_by = WritePause::Stage::kAllWrites) {
-    space.wait_out_pause(held_up_by);
-    caller_.begin_steps();
-  }
-  ChangeInSteps(const ChangeInSteps&) = delete;
-  ChangeInSteps& operator=(const ChangeInSteps&) = delete;
-  ~ChangeInSteps() { caller_.end_steps(); }
-
- private:
-  Caller& caller_ = Caller::current();
+  HeapGate& heap_gate_;
 };
 
 /// Throws `InvalidArgument` if either is over its limit.

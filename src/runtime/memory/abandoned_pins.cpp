@@ -82,6 +82,7 @@ void AbandonedPins::add(std::shared_ptr<PinTable> pins) {
 
 void AbandonedPins::add_of_task(std::shared_ptr<PinTable> pins) {
   pins->revoke(/*reads_too=*/true, [](const Entry&) { return true; });
+  pins->leave_gates(~Caller::Gates{0});
   abandon_table(std::move(pins), true);
 }
 
@@ -115,6 +116,15 @@ void AbandonedPins::note_exit() {
 }
 
 bool AbandonedPins::is_exiting() { return per_process<AbandonedTables>().is_exiting; }
+
+bool AbandonedPins::is_left_by_exit(const PinTable& pins) {
+  auto& all = per_process<AbandonedTables>();
+  if (!all.is_exiting) return false;
+  const std::lock_guard lock(all.mutex);
+  return std::ranges::any_of(all.tables, [&](const AbandonedTables::Table& table) {
+    return table.pins.get() == &pins && table.since;
+  });
+}
 
 void AbandonedPins::note_lost_write() { per_process<AbandonedTables>().has_lost_write = true; }
 

@@ -34,6 +34,8 @@ class AbandonedPins {
   /// For the thread that is in `exit`.
   static void note_exit();
   static bool is_exiting();
+  /// Whether its thread has called `exit`.
+  static bool is_left_by_exit(const PinTable& pins);
 
   /// Records that a write ended after it had been undone.
   static void note_lost_write();

@@ -166,6 +166,22 @@ std::size_t PinTable::read_pins() const {
   return pins;
 }
 
+std::size_t PinTable::guards_at_rest() const {
+  return std::ranges::count_if(held(), &Held::is_at_rest);
+}
+
+// A write that is lent, or that has no pin, may be anywhere.
+Caller::Gates PinTable::gates_of_write_pins() const {
+  Gates gates = 0;
+  std::uint32_t writes = 0;
+  for (const Held& each : held()) {
+    if (each.get() == nullptr || !each.write) continue;
+    gates |= each.gates;
+    ++writes;
+  }
+  return writes == write_pins() ? gates : ~Gates{0};
+}
+
 bool PinTable::try_drop_lent_values() {
   const std::lock_guard lock(lock_);
   bool dropped = false;

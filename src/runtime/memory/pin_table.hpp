@@ -81,10 +81,12 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   /// Locks the entry that the lookup slot protects. `insist` holds off new readers if it is busy.
   /// If the caller `has_readers_of` it, it must move or unlock it before it waits for anything.
   Pin try_write(Entry& entry, bool counts_as_use, bool insist);
-  /// Records a write lock that the caller already has.
+  /// Records a write lock that the caller already has, and whose gate it has just entered.
   Pin adopt_write(Entry& entry) {
     begin_unpinned_write();
-    return remember(entry, true);
+    const Pin pin = remember(entry, true);
+    place(pin).gates = newest_gates_;
+    return pin;
   }
   void move_write(Pin pin, Entry& entry) { place(pin).set(&entry); }
   void note_change(Pin pin) { place(pin).changed = true; }
@@ -162,6 +164,7 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   }
   bool is_writing(const Entry& entry) const { return count_held(entry, true) != 0; }
   std::size_t read_pins() const override;
+  std::size_t guards_at_rest() const override;
 
  private:
   enum class Fate : std::uint8_t { kOpen, kKept, kRevoked };
@@ -173,6 +176,8 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
 
     /// Null once the pin has ended, and while it is lent.
     mutable Entry* entry = nullptr;
+    /// Of a write pin.
+    Gates gates = 0;
     mutable bool at_rest = false;
     bool write = false;
     bool changed = false;
@@ -205,6 +210,7 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
 
   void defer(ActionList Actions::* list, std::function<void()> action);
   void run_due_actions() override;
+  Gates gates_of_write_pins() const override;
   /// Call these four under the lock.
   Actions take_due_actions();
   bool try_keep(Pin pin);

@@ -115,6 +115,11 @@ void PinTable::after_fork_in_parent() {
 
 // The child has a new list, for the forking thread's tables.
 void PinTable::after_fork_in_child() {
+  // Other threads' lookups never end here, and a gate that drains would wait for them.
+  ThreadHazards::any([](const ThreadHazards& thread, std::uint32_t slot, const Entry*) {
+    if (slot == ThreadHazards::kLookupSlot) const_cast<HazardSlot&>(thread.slots[slot]) = nullptr;
+    return false;
+  });
   if (locked_for_fork == nullptr) return;
   const auto* const own = static_cast<const PinTable*>(running_caller);
   const std::unique_ptr<PinTables> tables(std::exchange(locked_for_fork, nullptr));

@@ -277,7 +277,7 @@ std::size_t Errands::sort_out() {
   if (entry != nullptr) [[likely]] {
     if (!errand.writes) {
       pin = pins_->try_read(*entry, true);
-    } else if (space_.admits_writer(*pins_)) {
+    } else if (space_.gate().try_enter_to_pin(*pins_)) {
       pin = pins_->try_write(*entry, true, false);
     }
   }

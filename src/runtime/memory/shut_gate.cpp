@@ -1,0 +1,57 @@
+#include "runtime/memory/shut_gate.hpp"
+
+#include <cstdint>
+#include <utility>
+
+#include "runtime/memory/abandoned_pins.hpp"
+
+namespace farheap::runtime {
+
+void GateDrain::start() {
+  started_at_ = gate_.mark();
+  inside_.reset();
+  ThreadHazards::any([this](const ThreadHazards& thread, std::uint32_t slot, Entry* /*entry*/) {
+    if (slot == ThreadHazards::kLookupSlot) looking_up_.push_back(&thread);
+    return false;
+  });
+}
+
+// A caller that is seen outside stays so, unless the mark moves.
+std::optional<HeapGate::Mark> GateDrain::look() {
+  if (!started_at_) start();
+  std::erase_if(looking_up_, [](const ThreadHazards* thread) {
+    return thread->slots[ThreadHazards::kLookupSlot] == nullptr;
+  });
+  if (!looking_up_.empty()) return std::nullopt;
+  if (!inside_) inside_ = PinTable::all();
+  std::erase_if(*inside_, [this](const std::shared_ptr<PinTable>& table) {
+    return table->is_background() || !gate_.has_inside(*table) ||
+           AbandonedPins::is_left_by_exit(*table);
+  });
+  if (!inside_->empty()) return std::nullopt;
+  const std::optional<HeapGate::Mark> mark = std::exchange(started_at_, std::nullopt);
+  return mark == gate_.mark() ? mark : std::nullopt;
+}
+
+ShutGate::ShutGate(HeapGate& gate, HeapGate::Keeper keeper)
+    : gate_(gate), keeper_(keeper), drain_(gate) {
+  if (keeper == HeapGate::Keeper::kClose) {
+    gate.leave(Caller::current());
+    gate.set_closer(Caller::current());
+  }
+  if (gate.stage(keeper) != HeapGate::Stage::kSealed)
+    gate.set_stage(keeper, HeapGate::Stage::kDraining);
+}
+
+ShutGate::~ShutGate() {
+  if (gate_.stage(keeper_) != HeapGate::Stage::kSealed)
+    gate_.set_stage(keeper_, HeapGate::Stage::kOpen);
+}
+
+bool ShutGate::try_hold() {
+  if (is_held()) return true;
+  const std::optional<HeapGate::Mark> drained_at = drain_.look();
+  return drained_at && gate_.try_hold(keeper_, *drained_at);
+}
+
+}  // namespace farheap::runtime

@@ -1,0 +1,51 @@
+// Keeps a heap's gate shut, and finds out when it has drained.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "runtime/interface/heap_gate.hpp"
+#include "runtime/memory/pin_table.hpp"
+
+namespace farheap::runtime {
+
+/// Looks through the process's threads and tasks for those that are inside a gate which is shut.
+/// It leaves out the calls that `exit` has cut short, which never end.
+class GateDrain {
+ public:
+  explicit GateDrain(const HeapGate& gate) : gate_(gate) {}
+  /// Gives a mark at which nobody was inside, if there has been one. It never waits.
+  std::optional<HeapGate::Mark> look();
+
+ private:
+  void start();
+
+  const HeapGate& gate_;
+  std::optional<HeapGate::Mark> started_at_;
+  /// A writer is first seen by its lookup slot, and from before it clears that, by its table.
+  std::vector<const ThreadHazards*> looking_up_;
+  std::optional<std::vector<std::shared_ptr<PinTable>>> inside_;
+};
+
+/// For a handover or a close. At its end it opens the gate again, unless that is sealed.
+class ShutGate {
+ public:
+  ShutGate(HeapGate& gate, HeapGate::Keeper keeper);
+  ShutGate(const ShutGate&) = delete;
+  ShutGate& operator=(const ShutGate&) = delete;
+  ~ShutGate();
+
+  /// Holds the gate if it has drained. It never waits.
+  bool try_hold();
+  /// False once a caller has had to be let in. The gate must then drain again, and a flush follow.
+  bool is_held() const { return gate_.stage(keeper_) >= HeapGate::Stage::kHeld; }
+  bool try_seal() { return gate_.try_seal(keeper_); }
+
+ private:
+  HeapGate& gate_;
+  const HeapGate::Keeper keeper_;
+  GateDrain drain_;
+};
+
+}  // namespace farheap::runtime
