@@ -97,6 +97,9 @@ void Simulation::check_spans_of_disks(const protocol::HeapRecord& record) {
     const auto held = server != nullptr ? server->record(record.heap) : std::nullopt;
     // A record that is rebuilt for a restored etcd can be older than the disk's.
     if (!held || held->epoch > record.epoch) continue;
+    // The record speaks of a twin, with a copy of this disk.
+    const std::string* address = record.address_of(drive.id);
+    if (address != nullptr && *address != server->address()) continue;
     for (protocol::ShardIndex shard = 0; shard < record.shards.size(); ++shard) {
       protocol::Epoch since = UINT64_MAX;
       for (const protocol::OustedCopy& copy : record.shards[shard].ousted) {
