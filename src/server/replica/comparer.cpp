@@ -87,6 +87,7 @@ void Comparer::follow(Copy& copy, protocol::ShardIndex index,
                       std::shared_ptr<const protocol::HeapRecord> record) const {
   ShardCopy& shard = copy.heap->shard(index);
   const auto before = std::exchange(copy.record, std::move(record));
+  copy.generation = shard.progress().generation;
   // A copy that the briefing left out waits for the record that ends it.
   if (shard.standing() != Standing::kRestored || copy.briefed_in == 0 || copy.is_old) {
     copy.check.reset();
@@ -167,8 +168,7 @@ void Comparer::take_answer(const Request& request, protocol::ServerId holder,
   } else {
     std::optional<PageDecoder> page = PageDecoder::open(frame);
     if (!page || !copy.check->wanted_tail(holder) ||
-        merger_.merge(copy.heap, index, shard.progress().generation, *page) !=
-            protocol::DataStatus::kOk) {
+        merger_.merge(copy.heap, index, copy.generation, *page) != protocol::DataStatus::kOk) {
       return;
     }
     const std::optional<std::uint64_t> next = std::get<protocol::ObjectPage>(answer).next;

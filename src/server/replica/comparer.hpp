@@ -34,6 +34,7 @@ class Comparer {
     protocol::Epoch briefed_in = 0;
     std::shared_ptr<const protocol::HeapRecord> record;
     std::optional<CopyCheck> check;
+    std::uint64_t generation = 0;  // At the last review. A record may have ended the copy since.
     bool is_old = false;
     std::set<protocol::ServerId> asked;
     Instant ask_at;
