@@ -74,7 +74,9 @@ class Review {
            found->second.length(pool_.now) >= kComplaintsBelievedAfter;
   }
 
-  bool is_absent(ServerId id) const { return !server(id).up() || server(id).assigned.steps_out; }
+  bool is_absent(ServerId id) const {
+    return !server(id).up() || server(id).unreachable || server(id).assigned.steps_out;
+  }
 
   bool failed(const Member& member) const {
     return is_absent(member.server) || has_stuck_check(member.server) || slow(member.server) ||

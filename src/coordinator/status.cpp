@@ -71,7 +71,7 @@ bool awaits_disk(Pool& pool, const Heap& heap, ShardIndex index) {
 bool has_several_domains(Roster& roster) {
   std::set<std::string_view> domains;
   for (const auto& [id, server] : roster.servers()) {
-    if (server.joined_at != Instant{} && !server.forgotten && !server.superseded &&
+    if (server.joined_at != Instant{} && !server.forgotten && (server.up() || !server.superseded) &&
         !server.assigned.draining) {
       domains.insert(server.about.failure_domain);
     }

@@ -86,17 +86,29 @@ TEST_F(Judge, ASoundCopyStaysBesideAReturnedServerThatIsCorrupt) {
   expect_everything_back();
 }
 
-TEST_F(Judge, ASoundCopyStaysThoughTheMemberThatAskedForItRestarts) {
-  start({.servers = 3, .shards = 1, .disks = 3});
-  const auto [source, sound] = members();
-  const std::size_t filled = 3 - source - sound;
-  corrupt(source, 0);
-  sim.servers[sound]->pause();
-  put(1);
-  ASSERT_TRUE(eventually([&] { return is_complete(filled); }));
-  world.run_for(1s);
-  sim.cut_power(filled);
-  sim.start_server(filled);
+/// A member has pulled a corrupt value while the sound copy sleeps, and then restarts.
+class ForgottenMend : public Judge {
+ protected:
+  void SetUp() override {
+    start({.servers = 5, .shards = 1, .disks = 5});
+    corrupt(member(0), 0);
+    sim.servers[member(1)]->pause();
+    put(1);
+    const std::size_t filled = member(1);
+    ASSERT_TRUE(eventually([&] { return is_complete(filled); }));
+    world.run_for(1s);
+    sim.cut_power(filled);
+    sim.start_server(filled);
+  }
+};
+
+TEST_F(ForgottenMend, DoesNotCostTheSoundCopy) {
+  world.run_for(15s);
+  expect_everything_back();
+}
+
+TEST_F(ForgottenMend, NorIfTheLeaderRestartsToo) {
+  sim.start_coordinator(0);
   world.run_for(15s);
   expect_everything_back();
 }
@@ -282,6 +294,18 @@ TEST_F(UnreachableServer, GetsShardsOnceItAnswers) {
   sim.kill(1);
   heal();
   audit(sim);
+}
+
+TEST_F(Judge, ADiskThatComesBackOutOfReachIsReplaced) {
+  start({.servers = 2, .shards = 1, .disks = 2});
+  close_heap();
+  sim.cut_power(0);
+  sim.network.hide(server_address(0));
+  sim.start_server(0);
+  world.run_for(5s);
+  EXPECT_FALSE(sim.coordinators[0]->status().healthy());
+  const std::size_t spare = add_server();
+  EXPECT_TRUE(eventually([&] { return is_complete(spare); }));
 }
 
 /// Server 0 has been away, and server 1 dies just before it is back.
