@@ -47,6 +47,10 @@ add_test(NAME Simulator.Absences COMMAND farheap-sim --absences --seeds ${absenc
 add_test(NAME Simulator.AbsencesWithDisks COMMAND farheap-sim --absences --disks --seeds
                                                   ${absence_seeds})
 
+add_test(NAME Simulator.Racks COMMAND farheap-sim --racks --seeds ${absence_seeds})
+add_test(NAME Simulator.RacksWithDisks COMMAND farheap-sim --racks --absences --disks --seeds
+                                               ${absence_seeds})
+
 # The first violation of the first seed that fails must be a wrong read.
 foreach(bug one-ack incomplete-read no-levelling)
   add_test(NAME Simulator.Catches.${bug} COMMAND farheap-sim-planted --seeds 1000 --most-failures 1)

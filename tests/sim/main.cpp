@@ -26,6 +26,7 @@ int main(int argc, char** argv) {
   app.add_flag("--forgets", mode.forgets, "Keep forgetting servers that are not heard");
   app.add_flag("--accepts-losses", mode.accepts_losses, "Keep running accept-loss too")
       ->needs("--forgets");
+  app.add_flag("--racks", mode.racks, "Pause whole racks, and restart servers out of reach");
   CLI11_PARSE(app, argc, argv);
   std::string flags;
   for (const CLI::Option* option : app.parse_order()) {

@@ -21,6 +21,8 @@ class Nemesis {
   static constexpr Duration kLongestFault = 6s;
   /// From now on about half of the faults take a server away for a few seconds.
   void favour_absences();
+  /// From now on some faults pause one of so many racks, or restart a server out of reach.
+  void favour_racks(std::size_t racks);
   void stop() { stopped_ = true; }
   std::uint64_t faults() const { return faults_; }
   /// Whether any server has lost what it held. Until then no power cut may call for an operator.
@@ -71,6 +73,9 @@ class Nemesis {
   // In absences.cpp.
   void silence_server();
   void cut_power_of_one();
+  // In rack_faults.cpp.
+  void pause_rack();
+  void restart_out_of_reach();
 
   Simulation& simulation_;
   World& world_;
@@ -79,6 +84,7 @@ class Nemesis {
   Duration longest_gap_;
   testing::MemoryStore backup_;
   std::uint64_t faults_ = 0;
+  std::size_t racks_ = 0;
   bool stopped_ = false;
   std::map<std::size_t, SimulatedDisk::Image> images_;
   bool has_destroyed_data_ = false;

@@ -6,6 +6,7 @@
 #include "sim/audit.hpp"
 #include "sim/random/cloners.hpp"
 #include "sim/random/hasty_operator.hpp"
+#include "sim/random/health_watch.hpp"
 #include "sim/random/nemesis.hpp"
 
 namespace farheap::sim {
@@ -28,6 +29,7 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   }
   if (mode.absences) shape.servers = std::max<std::size_t>(shape.servers, 3);
   if (mode.disks) shape.disks = world.one_in(4) ? 1 + world.below(shape.servers) : shape.servers;
+  if (mode.racks) shape.racks = 2 + world.below(2);
   simulation.start(shape);
 
   Workload workload(simulation);
@@ -41,6 +43,11 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   if (mode.absences) {
     nemesis.favour_absences();
     workload.read_every_copy();
+  }
+  std::optional<HealthWatch> health;
+  if (mode.racks) {
+    nemesis.favour_racks(shape.racks);
+    health.emplace(simulation, shape.racks);
   }
   std::optional<HastyOperator> hasty;
   if (mode.forgets) hasty.emplace(simulation, mode.accepts_losses);
@@ -68,6 +75,7 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   if (cloners) cloners->audit();
   const bool may_stay_lost = mode.accepts_losses && std::ranges::any_of(simulation.record().shards,
                                                                         &protocol::Shard::lost);
+  if (health && !may_stay_lost && !simulation.copies.awaits_word()) health->await_health();
   may_stay_lost ? audit_reads(simulation) : audit(simulation);
   return {world.violations(),
           nemesis.faults(),

@@ -31,6 +31,7 @@ struct Mode {
   bool absences = false;
   bool forgets = false;
   bool accepts_losses = false;
+  bool racks = false;
 };
 
 SeedResult run_seed(std::uint64_t seed, const Mode& mode = {});
