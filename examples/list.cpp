@@ -14,7 +14,7 @@ int main() {
   stops.insert(airport, "Market");
   stops.insert(airport, "Depot");
   stops.remove_if([](const std::string& stop) { return stop == "Depot"; });
-  *airport = "Airport North";
+  stops[airport] = "Airport North";
 
   for (const std::string stop : stops) std::cout << stop << " > ";
   std::cout << stops.size() << " stops\n";

@@ -34,7 +34,9 @@ int main() {
             << '\n';
 
   std::uint64_t cents = 0;
-  for (auto order = customer.latest; order; order = order->previous) cents += order->cents;
+  for (auto order = customer.latest; order; order = order.load(&Order::previous)) {
+    cents += order.load(&Order::cents);
+  }
   std::cout << "customer 42 of " << customers.size() << " has spent " << cents << " cents\n";
   heap.close();
 }

@@ -20,10 +20,11 @@ int main() {
   for (int number = 3; number >= 1; --number) {
     pages = farheap::make_unique<Page>(heap, number, style, std::move(pages));
   }
-  first.write()->reset(std::move(pages));  // The root owns the chain now.
+  // The root takes over the chain.
+  first.update([&](auto& field) { field.reset(std::move(pages)); });
   std::cout << style.load() << " has " << style.owners() << " owners";
 
-  first.write()->reset();  // Frees all three pages.
+  first.update([](auto& field) { field.reset(); });  // Frees all three pages.
   std::cout << ", and then " << style.owners() << '\n';
   style.reset();  // Local owners must go before the heap closes.
   heap.close();

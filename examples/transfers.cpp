@@ -36,7 +36,7 @@ int main() {
     refusal = error.what();
   }
   std::cout << "ada has " << balances.get("ada").value_or(0) << ", bob has "
-            << balances.get("bob").value_or(0) << ", last receipt " << newest.load()->cents
-            << ", refused: " << refusal << "\n";
+            << balances.get("bob").value_or(0) << ", last receipt "
+            << newest.load().load(&Receipt::cents) << ", refused: " << refusal << "\n";
   heap.close();
 }

@@ -17,11 +17,12 @@ int main() {
   trips.clear();
   for (std::uint32_t i = 0; i < 100'000; ++i) trips.push_back({i * 7919 % 20'000, 250});
 
-  // An element is a stand-in for a reference: `->` reads a field, and `update` changes one.
+  // An element is no reference: `load` reads a field, and `update` changes one.
   trips[0].update([](Trip& trip) { trip.cents = 0; });
-  std::ranges::sort(trips.begin(), trips.begin() + 1000, {}, &Trip::metres);
-  trips.sort([](Trip a, Trip b) { return a.metres < b.metres; });  // Faster, and crash-safe.
-  std::cout << "the median trip is " << trips[trips.size() / 2]->metres << " m\n";
+  // Iterators only read, except inside rearrange(), which a crash cannot leave half done.
+  trips.rearrange([](auto all) { std::reverse(all.begin(), all.begin() + 1000); });
+  trips.sort([](Trip a, Trip b) { return a.metres < b.metres; });
+  std::cout << "the median trip is " << trips[trips.size() / 2].load(&Trip::metres) << " m\n";
 
   trips.update_chunks([](std::span<Trip> run) {
     for (Trip& trip : run) trip.cents += trip.metres / 10;

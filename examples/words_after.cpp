@@ -1,8 +1,8 @@
 // Finds the commonest words with farheap. words_before.cpp is the same on standard containers.
 // Prints: 172 words, and the commonest occurs 625 times
-#include <algorithm>
 #include <cstdint>
 #include <farheap/farheap.hpp>
+#include <functional>
 #include <iostream>
 #include <string>
 
@@ -16,7 +16,7 @@ int main() {
     counts.update(word, [](std::uint64_t& count) { ++count; });
   }
   for (const auto& [word, count] : counts) ranked.push_back(count);
-  std::sort(ranked.begin(), ranked.end(), std::greater<>());
+  ranked.sort(std::greater<>());
 
   std::cout << counts.size() << " words, and the commonest occurs " << ranked[0] << " times\n";
 }

@@ -65,7 +65,7 @@ class Cache {
     return "Cache<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";
   }
 
-  std::optional<V> get(Key key) const {
+  detail::ConstCopy<std::optional<V>> get(Key key) const {
     std::string scratch;
     return detail::try_load<V>(
         [&](Take take) { core_->get(detail::bytes_of_key<K>(key, scratch), take); });
@@ -79,7 +79,7 @@ class Cache {
   /// its result or its exception. It holds no guard and may use the cache, but not for its own key.
   /// If the key is stored or erased meanwhile, the result is returned but not stored.
   template <class Compute>
-  V get_or_compute(Key key, Compute compute, TimeToLive lifetime) {
+  detail::ConstCopy<V> get_or_compute(Key key, Compute compute, TimeToLive lifetime) {
     const auto get_or = [&](auto encoded, detail::CacheCore::Replacement* replacement) {
       std::string scratch;
       return detail::load<V>([&](Take take) {
@@ -105,7 +105,7 @@ class Cache {
     }
   }
   template <class Compute>
-  V get_or_compute(Key key, Compute compute) {
+  detail::ConstCopy<V> get_or_compute(Key key, Compute compute) {
     return get_or_compute(key, std::move(compute), lifetime_);
   }
   /// Starts fetching the remote keys in shared packets. It speeds up stores as well as reads.

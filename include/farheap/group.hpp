@@ -56,7 +56,7 @@ class Group {
 
   /// These throw `NotFound` if the object has been freed.
   template <Groupable T>
-  T load(Ptr<T> pointer) {
+  detail::ConstCopy<T> load(Ptr<T> pointer) {
     return Stored<T>::load(existing(read_bytes(pointer.space(), pointer.key())));
   }
   /// The group's own copy, which lasts until the body ends.
@@ -99,7 +99,7 @@ class Group {
 
   /// The same as the map's calls of these names.
   template <class K, Groupable V>
-  std::optional<V> get(const HashMap<K, V>& map, typename Stored<K>::In key) {
+  detail::ConstCopy<std::optional<V>> get(const HashMap<K, V>& map, typename Stored<K>::In key) {
     std::string scratch;
     const auto bytes = read_bytes(map.space(), detail::bytes_of_key<K>(key, scratch));
     if (!bytes) return std::nullopt;
@@ -123,7 +123,7 @@ class Group {
     return erase_bytes(map.space(), detail::bytes_of_key<K>(key, scratch));
   }
   template <class K, class V>
-  std::optional<V> get(const OrderedMap<K, V>& map, typename Stored<K>::In key) {
+  detail::ConstCopy<std::optional<V>> get(const OrderedMap<K, V>& map, typename Stored<K>::In key) {
     return map.get_in(*this, key);
   }
   template <class K, class V>

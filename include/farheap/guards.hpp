@@ -65,18 +65,10 @@ class ReadGuard {
     }
   }
   const auto* operator->() const& { return std::addressof(**this); }
-  auto operator->() const&& FARHEAP_LIFETIME_BOUND {
-    if constexpr (Sequence<T>) {
-      return detail::ViewArrow<View>{{**this}};
-    } else {
-      return std::addressof(**this);
-    }
-  }
-  FARHEAP_NOT_ON_A_TEMPORARY const T* operator->() const&&
-    requires detail::LoopMayDangleIn<T>;
+  FARHEAP_NO_ARROW const T* operator->() const&&;
   /// A copy of one field. That of an array is a `std::array`.
   template <class Field, class Class>
-  auto load(Field Class::* field) const {
+  detail::FieldCopy<Field> load(Field Class::* field) const {
     return detail::copy_field((**this).*field);
   }
 
@@ -123,7 +115,9 @@ class WriteGuard {
       return *reinterpret_cast<T*>(bytes.data());
     } else {
       using Element = typename T::value_type;
-      return std::span(reinterpret_cast<Element*>(bytes.data()), bytes.size() / sizeof(Element));
+      // It is constant, since `*guard = value` would only point it elsewhere.
+      using Elements = const std::span<Element>;
+      return Elements(reinterpret_cast<Element*>(bytes.data()), bytes.size() / sizeof(Element));
     }
   }
   auto operator*() && {
@@ -139,13 +133,7 @@ class WriteGuard {
   {
     return std::addressof(**this);
   }
-  T* operator->() && FARHEAP_LIFETIME_BOUND
-        requires Flat<T>
-  {
-    return std::addressof(**this);
-  }
-  FARHEAP_NOT_ON_A_TEMPORARY T* operator->() &&
-    requires Flat<T> && detail::LoopMayDangleIn<T>;
+  FARHEAP_NO_ARROW T* operator->() &&;
 
   /// These invalidate what `*guard` gave. If one throws, the object keeps its old value. They may
   /// wait for the pool, with the guard held.

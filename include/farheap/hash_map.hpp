@@ -68,7 +68,7 @@ class HashMap : public detail::StandardMapCalls<HashMap<K, V>, K, V> {
     return "HashMap<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";
   }
 
-  std::optional<V> get(Key key, Access access = Access::kNormal) const {
+  detail::ConstCopy<std::optional<V>> get(Key key, Access access = Access::kNormal) const {
     const ReadPin pin = detail::read_plainly(space(), KeyBytes(key), access);
     if (!pin) return std::nullopt;
     return Stored<V>::load(pin.bytes());
@@ -174,10 +174,11 @@ class HashMap : public detail::StandardMapCalls<HashMap<K, V>, K, V> {
   void for_each_ready(std::span<const K> keys, Visit visit, Access access = Access::kNormal) const {
     visit_in_batches(keys, access, KeyBatch::Order::kLocalFirst, visit);
   }
-  std::vector<std::optional<V>> get_many(std::span<const K> keys,
-                                         Access access = Access::kNormal) const {
+  detail::ConstCopy<std::vector<std::optional<V>>> get_many(std::span<const K> keys,
+                                                            Access access = Access::kNormal) const {
     std::vector<std::optional<V>> values(keys.size());
-    for_each_prefetched(keys, access, [&](std::size_t i) { values[i] = get(keys[i], access); });
+    for_each_prefetched(keys, access,
+                        [&](std::size_t i) { values[i] = std::optional<V>(get(keys[i], access)); });
     return values;
   }
   /// Calls `visit(index, const ReadGuard<V>&)` for each key in order.

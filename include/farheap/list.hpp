@@ -8,6 +8,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <initializer_list>
 #include <iterator>
 #include <memory>
 #include <optional>
@@ -17,10 +18,12 @@
 #include <utility>
 
 #include "farheap/codec.hpp"
-#include "farheap/detail/element_ref.hpp"
+#include "farheap/detail/element_copy.hpp"
 #include "farheap/detail/element_results.hpp"
 #include "farheap/detail/handle.hpp"
+#include "farheap/detail/iterator_copy.hpp"
 #include "farheap/detail/linked_nodes.hpp"
+#include "farheap/detail/slot.hpp"
 #include "farheap/detail/steps.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 
@@ -32,10 +35,6 @@ class List {
   using Side = Nodes::Side;
 
   struct Place {
-    using FromEnd = Side;
-    using Removed = NotFound;
-    static constexpr std::size_t kCachedBytes = 0;
-
     Place() = default;
     explicit Place(Nodes& in, Nodes::Id at = Nodes::kEnd, Access how = Access::kNormal)
         : unchecked(&in), lifeline(in.node_lifeline()), id(at), access(how) {}
@@ -49,8 +48,6 @@ class List {
       lifeline.require();
       return *unchecked;
     }
-    detail::ElementName name() const { return {lifeline.life(), id}; }
-    void before_writing() const { nodes().before_writing({id, id + 1}); }
     void read(Nodes::Take take) const { nodes().read(id, access, take); }
     T load() const {
       return detail::load<T>([&](Nodes::Take take) { read(take); });
@@ -70,20 +67,16 @@ class List {
         update([&](T& stored) { stored = detail::copy_of<T>(value); });
       } else {
         std::string scratch;
-        before_writing();
         nodes().write(id, Stored<T>::bytes(value, scratch));
       }
     }
     void update(FunctionRef<void(T&)> change) const {
-      before_writing();
       detail::rewrite<T>(space(), change, [&](auto rewrite) { nodes().update(id, rewrite); });
     }
     const ObjectSpace& space() const { return nodes().node_space(); }
     bool is_rearranging() const { return false; }
     bool is_rearranged_with(const Place& /*other*/) const { return false; }
     void swap_with(const Place& other, Nodes::Take moving) const {
-      before_writing();
-      other.before_writing();
       nodes().swap_values(id, other.nodes(), other.id, moving);
     }
     bool is_local() const { return nodes().is_local(id); }
@@ -100,8 +93,8 @@ class List {
   using difference_type = std::int64_t;
   using iterator = Iterator<true>;
   using const_iterator = Iterator<false>;
-  using reference = const detail::PickedRef<T, Place>;
-  using const_reference = detail::ConstCopy<T>;
+  using reference = detail::Slot<T, Place>;
+  using const_reference = detail::ElementCopy<T>;
   /// `const T&`, or a view for strings and vectors.
   using Value = typename Stored<T>::In;
 
@@ -124,10 +117,30 @@ class List {
 
   /// These throw `std::out_of_range` if the list is empty.
   reference front() { return reference(begin().place_, Side::kNext); }
-  const_reference front() const { return Place::find(*nodes_, Side::kNext); }
+  const_reference front() const { return outermost(Side::kNext); }
   reference back() { return reference((--end()).place_, Side::kPrevious); }
-  const_reference back() const { return Place::find(*nodes_, Side::kPrevious); }
+  const_reference back() const { return outermost(Side::kPrevious); }
+  /// The element at a position, as a vector's `[]` gives it.
+  reference operator[](const_iterator at) { return reference(place_of(at)); }
 
+  /// Unlike `[]`, these do not read the element first. `store` frees what the old value owned,
+  /// unless the new one keeps it. If a temporary is not stored, it frees what that owns.
+  void store(const_iterator at, const T& value) { place_of(at).store(value); }
+  void store(const_iterator at, T&& value)
+    requires detail::HoldsClaims<T>
+  {
+    store(at, *detail::Expiring(value));
+  }
+  /// Calls `change(T&)` atomically, and returns its result. `change` must not use the list.
+  template <class Change>
+  auto update(const_iterator at, Change change) {
+    return detail::update_element<T>(place_of(at), change);
+  }
+  bool is_local(const_iterator at) const { return place_of(at).is_local(); }
+  void evict(const_iterator at) const { place_of(at).evict(); }
+  void prefetch(const_iterator at) const { place_of(at).prefetch(); }
+
+  /// Iterators only read.
   iterator begin() { return ++end(); }
   iterator end() { return iterator(Place(*nodes_)); }
   const_iterator begin() const { return cbegin(); }
@@ -148,7 +161,22 @@ class List {
   iterator push_back(Value value) { return add(Nodes::kEnd, Side::kPrevious, value); }
   iterator push_front(Value value) { return add(Nodes::kEnd, Side::kNext, value); }
   iterator insert(const_iterator before, Value value) {
-    return add(id_of(before), Side::kPrevious, value);
+    return add(place_of(before).id, Side::kPrevious, value);
+  }
+  /// One after another. Returns the first one's position. Without this, `{"a", "b"}` would pass for
+  /// one range of chars.
+  iterator insert(const_iterator before, std::initializer_list<T> values)
+    requires(!detail::HoldsClaims<T>)
+  {
+    iterator first(place_of(before));
+    detail::run_in_steps([&](auto stepped) {
+      for (const T& value : values) {
+        const iterator added = insert(before, value);
+        if (std::addressof(value) == values.begin()) first = added;
+        stepped();
+      }
+    });
+    return first;
   }
   /// If a temporary is not stored, these free what it owns.
   iterator push_back(T&& value)
@@ -173,7 +201,7 @@ class List {
 
   /// Returns the position that followed.
   iterator erase(const_iterator at) {
-    const auto unlink = [&](Nodes::Take take) { return nodes_->erase(id_of(at), take); };
+    const auto unlink = [&](Nodes::Take take) { return nodes_->erase(place_of(at).id, take); };
     return iterator(Place(*nodes_, detail::drop<T>(space_, unlink)));
   }
   /// Each removes an element and returns it, or returns nothing if there is none.
@@ -200,18 +228,18 @@ class List {
     return erased;
   }
   /// Erases every element at one instant, or throws and erases none.
-  void clear() {
-    nodes_->before_writing({0, UINT64_MAX});
-    nodes_->clear(space_, detail::claims_lister<T>());
-  }
+  void clear() { nodes_->clear(space_, detail::claims_lister<T>()); }
 
   const ObjectSpace& space() const { return space_; }
 
  private:
-  Nodes::Id id_of(const_iterator at) const {
+  Place place_of(const_iterator at) const {
     if (&at.place_.nodes() != nodes_.get())
       throw UsageError("the iterator belongs to another list");
-    return at.place_.id;
+    return at.place_;
+  }
+  const_reference outermost(Side side) const {
+    return detail::element_copy<T>([&] { return Place::find(*nodes_, side); });
   }
   iterator add(Nodes::Id id, Side side, Value value) {
     Place added(*nodes_);
@@ -227,7 +255,7 @@ class List {
   detail::Handle<Nodes> nodes_;
 };
 
-/// A constant iterator gives copies, and a mutable one gives `ElementRef`s.
+/// It gives copies. `kMutable` is for code that may take them for references.
 template <Storable T>
 template <bool kMutable>
 class List<T>::Iterator {
@@ -235,8 +263,8 @@ class List<T>::Iterator {
   using iterator_category = std::bidirectional_iterator_tag;
   using value_type = T;
   using difference_type = std::int64_t;
-  using pointer = detail::ElementRef<T, Place>;
-  using reference = std::conditional_t<kMutable, const pointer, const_reference>;
+  using pointer = void;
+  using reference = detail::IteratorCopy<T, kMutable>;
   using GivesTemporaries = void;
 
   Iterator() = default;
@@ -247,14 +275,8 @@ class List<T>::Iterator {
     return Iterator<false>(place_);
   }
 
-  reference operator*() const {
-    if constexpr (kMutable) {
-      return reference(place_);
-    } else {
-      return place_.load();
-    }
-  }
-  pointer operator->() const { return pointer(place_); }
+  reference operator*() const { return detail::iterator_copy<T, kMutable>(place_); }
+  FARHEAP_NO_ARROW_ON_ITERATOR const T* operator->() const;
   Iterator& operator++() { return step(Side::kNext); }
   Iterator& operator--() { return step(Side::kPrevious); }
   Iterator operator++(int) { return std::exchange(*this, std::next(*this)); }

@@ -107,7 +107,7 @@ class ListMap {
   std::uint64_t count(Key key) const { return lists_->count(KeyBytes(key)); }
   bool contains(Key key) const { return count(key) != 0; }
   /// A copy of the whole list, which is empty if the key is absent.
-  std::vector<V> get(Key key, Access access = Access::kNormal) const {
+  detail::ConstCopy<std::vector<V>> get(Key key, Access access = Access::kNormal) const {
     std::vector<V> values;
     const auto keep = [&](V&& value) { values.push_back(std::move(value)); };
     while (!try_visit(key, keep, access)) values.clear();

@@ -53,7 +53,7 @@ class OrderedMap : public detail::StandardMapCalls<OrderedMap<K, V>, K, V> {
     return "OrderedMap<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";
   }
 
-  std::optional<V> get(Key key, Access access = Access::kNormal) const {
+  detail::ConstCopy<std::optional<V>> get(Key key, Access access = Access::kNormal) const {
     return detail::try_load<V>([&](auto take) { tree_->get(KeyBytes(key), access, take); });
   }
   bool contains(Key key) const {
@@ -101,14 +101,14 @@ class OrderedMap : public detail::StandardMapCalls<OrderedMap<K, V>, K, V> {
   void prefetch(std::span<const K> keys, Access access = Access::kNormal) const {
     detail::for_each_key_batch(keys, [&](auto views) { tree_->prefetch(views, access); });
   }
-  std::vector<std::optional<V>> get_many(std::span<const K> keys,
-                                         Access access = Access::kNormal) const {
+  detail::ConstCopy<std::vector<std::optional<V>>> get_many(std::span<const K> keys,
+                                                            Access access = Access::kNormal) const {
     std::vector<std::optional<V>> values;
     values.reserve(keys.size());
     for (std::size_t i = 0; i < keys.size(); ++i) {
       if (i % kBatchKeys == 0)
         prefetch(keys.subspan(i, std::min(kBatchKeys, keys.size() - i)), access);
-      values.push_back(get(keys[i], access));
+      values.push_back(std::optional<V>(get(keys[i], access)));
     }
     return values;
   }
@@ -131,10 +131,10 @@ class OrderedMap : public detail::StandardMapCalls<OrderedMap<K, V>, K, V> {
   iterator lower_bound(Key key) const { return range().from(key).begin(); }
   iterator upper_bound(Key key) const { return range().after(key).begin(); }
   /// An iterator with a copy of the entry, or one that equals `end()`.
-  detail::Found<iterator> find(Key key) const {
+  iterator find(Key key) const {
     iterator found = lower_bound(key);
     if (found == end() || is_less(KeyBytes(key), KeyBytes(found->first))) return {};
-    return {std::move(found)};
+    return found;
   }
 
   const ObjectSpace& space() const { return space_; }
@@ -226,11 +226,11 @@ class OrderedMap<K, V>::Range {
 
   iterator begin() const { return iterator(cursor()); }
   iterator end() const { return {}; }
-  std::optional<value_type> front() const {
+  detail::ConstCopy<std::optional<value_type>> front() const {
     const iterator first = begin();
     return first == end() ? std::nullopt : std::optional(*first);
   }
-  std::optional<value_type> back() const { return reversed().front(); }
+  detail::ConstCopy<std::optional<value_type>> back() const { return reversed().front(); }
 
  private:
   friend class OrderedMap;

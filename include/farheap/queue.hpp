@@ -31,8 +31,8 @@ class Queue : public detail::Indexed<T> {
   typename detail::Indexed<T>::reference operator[](std::uint64_t index) {
     return this->reference_from_front(index);
   }
-  detail::ConstCopy<T> operator[](std::uint64_t index) const { return at(index); }
-  detail::ConstCopy<T> at(std::uint64_t index) const {
+  detail::ElementCopy<T> operator[](std::uint64_t index) const { return at(index); }
+  detail::ElementCopy<T> at(std::uint64_t index) const {
     return this->nth(detail::End::kFront, index);
   }
 

@@ -26,21 +26,19 @@ class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
     if (!guard) detail::throw_no_object();
     return guard;
   }
-  /// Reads, with the object pinned until the end of the full expression. Before C++23 it does not
-  /// compile if `T` may hold a range: use `load(&T::field)`, or name a guard.
-  ReadGuard<T> operator->() const { return read(); }
+  FARHEAP_NO_ARROW const T* operator->() const;
   auto write(Access access = Access::kNormal) const {
     return WriteGuard<T>([&] { return pin_existing(access); });
   }
 
-  T load(Access access = Access::kNormal) const {
+  detail::ConstCopy<T> load(Access access = Access::kNormal) const {
     const ReadPin pin = self().pin(access);
     if (!pin) detail::throw_no_object();
     return Stored<T>::load(pin.bytes());
   }
   /// A copy of one field.
   template <class Field, class Class>
-  auto load(Field Class::* field, Access access = Access::kNormal) const {
+  detail::FieldCopy<Field> load(Field Class::* field, Access access = Access::kNormal) const {
     return read(access).load(field);
   }
   template <class Value = T>

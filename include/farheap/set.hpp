@@ -1,6 +1,7 @@
 // Far sets. Each is its map with empty values, and has that map's limits and promises.
 #pragma once
 
+#include <concepts>
 #include <cstdint>
 #include <initializer_list>
 #include <span>
@@ -56,6 +57,8 @@ class SetOf {
   void put(Key key) { map_.put(key, ""); }
   /// Returns whether the key was present.
   bool erase(Key key) { return map_.erase(key); }
+  /// For `erase(*it)`.
+  bool erase(const std::same_as<CopiedRange<K>> auto& key) { return map_.erase(key); }
   FARHEAP_REFUSED("use erase_if(set, test), or erase(*it): a loop may change its set")
   iterator erase(const iterator&);
   template <class Test>

@@ -1,4 +1,4 @@
-// A far array that grows at its end. Iterators work with <algorithm> and ranges.
+// A far array that grows at its end. Iterators read, and work with <algorithm> and ranges.
 //
 // Flat elements of up to 4 KiB are packed into chunks. Any other element is a far object of its
 // own. Forward, backward and strided access is prefetched with no hints. No iterator, reference or
@@ -52,12 +52,13 @@ class Vector : public detail::Indexed<T> {
     return tag;
   }
 
+  using detail::Indexed<T>::prefetch;
   /// Starts fetching these elements in shared packets. It skips an index that is out of range.
   void prefetch(std::span<const std::uint64_t> indices, Access access = Access::kNormal) const {
     this->sequence().prefetch(indices, access);
   }
   /// These two overlap their misses, and are not atomic as a group. They check every index first.
-  std::vector<T> get_many(std::span<const std::uint64_t> indices) const {
+  detail::ConstCopy<std::vector<T>> get_many(std::span<const std::uint64_t> indices) const {
     std::vector<T> values;
     values.reserve(indices.size());
     for_each_prefetched(indices, [&](std::size_t i) { values.push_back(this->at(indices[i])); });
@@ -68,7 +69,7 @@ class Vector : public detail::Indexed<T> {
   void update_many(std::span<const std::uint64_t> indices, Change change) {
     detail::run_in_steps([&](auto stepped) {
       for_each_prefetched(indices, [&](std::size_t i) {
-        (*this)[indices[i]].update([&](T& value) { change(i, value); });
+        this->update(indices[i], [&](T& value) { change(i, value); });
         stepped();
       });
     });
@@ -96,7 +97,6 @@ class Vector : public detail::Indexed<T> {
   void write(std::uint64_t first, std::span<const T> values, Access access = Access::kNormal)
     requires detail::Packed<T>
   {
-    this->sequence().before_writing({first, first + values.size()});
     if constexpr (detail::HoldsClaims<T>) {
       if (!this->sequence().is_rearranged_by_caller()) return write_owners(first, values, access);
     }
@@ -212,7 +212,6 @@ class Vector : public detail::Indexed<T> {
           std::span<T> run = buffer.first(count);
           claims.replaces(detail::as_chars<T>(run));
           detail::change_and_adopt(claims, run, [&](std::span<T> same) { change(same); });
-          this->sequence().before_writing({range.begin, range.begin + count});
         };
         const std::uint64_t most = detail::first_chunk_part<T>(range);
         range.begin += this->sequence().update_some(range.begin, buffer.bytes(0, most),

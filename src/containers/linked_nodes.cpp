@@ -417,7 +417,6 @@ class Ring final : public LinkedNodes, public SharedState {
     const std::string_view value = node.view().substr(sizeof(Links));
     if (expected && value != *expected) return std::nullopt;
     take(value);
-    before_removing({lifeline().life(), id}, value);
     node.erase_last();
     change_links(before).next = links.next;
     change_links(after.exists() ? after : before).previous = links.previous;

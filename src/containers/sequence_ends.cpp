@@ -331,7 +331,6 @@ bool ChunkedSequence::pop(End side, Take take) {
       if (!removal.may_take({position, position + 1})) return;
       take(element);
       pause_point("sequence.popping");
-      before_removing({lifeline().life(), position}, element);
       remove(side, position);
       removed = true;
       if (packing_.packed()) return;

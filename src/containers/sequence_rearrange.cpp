@@ -80,7 +80,6 @@ void ChunkedSequence::rearrange(std::optional<ItemRange> part,
     rearranging_error_ = std::current_exception();  // A task must not yield while one is in flight.
   }
   if (const std::exception_ptr error = std::exchange(rearranging_error_, nullptr)) {
-    before_writing(positions);  // `change` may have named an element that now goes back.
     finish_undo();
     std::rethrow_exception(error);
   }

@@ -60,9 +60,7 @@ std::shared_ptr<SharedState> SharedState::attach(const ObjectSpace& space, std::
   const std::shared_ptr<SpaceAttachment> attachment =
       unwrap(space).attachment([&]() -> std::shared_ptr<SpaceAttachment> {
         require_room_for_state(unwrap(space), bytes);
-        std::shared_ptr<SharedState> state = make();
-        containers::note_state(state->life_, state);
-        return std::make_shared<Attachment>(std::move(state), bytes);
+        return std::make_shared<Attachment>(make(), bytes);
       });
   return dynamic_cast<const Attachment&>(*attachment).state();
 }

@@ -5,6 +5,7 @@
 
 #include "base/units.hpp"
 #include "farheap/hash_map.hpp"
+#include "support/as_named.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {
@@ -70,13 +71,13 @@ TEST_F(GrowingValueTest, ALargeValueSeldomMoves) {
     int moves = 0;
     for (int i = 0; i < 100; ++i) {
       text.append(piece);
-      const char* now = text.read()->data();
+      const char* now = as_named(text.read())->data();
       moves += std::exchange(place, now) != now ? 1 : 0;
     }
     EXPECT_LE(moves, 10);
     text.evict();
-    EXPECT_EQ(text.read()->size(), start_bytes + (100 * kKiB));
-    EXPECT_TRUE(text.read()->ends_with(piece + piece));
+    EXPECT_EQ(as_named(text.read())->size(), start_bytes + (100 * kKiB));
+    EXPECT_TRUE(as_named(text.read())->ends_with(piece + piece));
     large.destroy();
   }
 }

@@ -16,6 +16,7 @@
 #include "harness/memory_cap.hpp"
 #include "harness/sanitizers.hpp"
 #include "runtime/heap/core_heap.hpp"
+#include "support/as_named.hpp"
 #include "support/pool_test.hpp"
 #include "support/small_heap.hpp"
 #include "support/victim.hpp"
@@ -118,7 +119,7 @@ const VictimRole kChangingLarge("changing-large", [](Progress& progress, std::ui
       if (makes != 0) {
         make_object(objects, value);  // `make` would first copy it.
       } else {
-        ++(*blobs.find_for_write(dice.below(kKeys)))[0];
+        ++(*as_named(blobs.find_for_write(dice.below(kKeys))))[0];
       }
     }
   });

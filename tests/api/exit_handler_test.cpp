@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "farheap/farheap.hpp"
+#include "support/as_named.hpp"
 #include "support/pool_test.hpp"
 #include "support/victim.hpp"
 
@@ -67,7 +68,7 @@ const std::array<void (*)(StaticApp&), 10> kGuardedEndings{
     },
     [](StaticApp& app) {
       const auto holding = app.heap.root<Holding>("holding");
-      holding.write()->number = make_unique<int>(app.heap, 1);
+      as_named(holding.write())->number = make_unique<int>(app.heap, 1);
       app.owning = holding.write();
       app.owning->number = make_unique<int>(app.heap, 2);
       app.numbers.put(0, -1);

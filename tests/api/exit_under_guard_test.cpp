@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "farheap/farheap.hpp"
+#include "support/as_named.hpp"
 #include "support/pool_test.hpp"
 #include "support/small_heap.hpp"
 #include "support/victim.hpp"
@@ -199,7 +200,7 @@ const VictimRole kExitingSqueezed("exiting-squeezed", [](Progress&, std::uint64_
     texts.ref(2).evict();
   }
   texts.put(1, std::string((squeeze == Squeeze::kOtherObject ? 7 : 9) << 20, 'a'));
-  (*texts.find_for_write(1))[0] = 'b';
+  (*as_named(texts.find_for_write(1)))[0] = 'b';
   auto guard = texts.find_for_write(1);
   try {
     if (squeeze == Squeeze::kGrownValue) guard.append("!");
@@ -217,7 +218,7 @@ const VictimRole kSharingHuge("sharing-huge", [](Progress&, std::uint64_t) {
   Heap heap = Heap::open("exit", {.runtime = Runtime({.budget_bytes = 32 << 20})});
   auto texts = heap.root<Texts>("texts");
   texts.put(1, std::string(9 << 20, 'a'));
-  on_threads(4, [&](unsigned) { ++(*texts.find_for_write(1))[0]; });
+  on_threads(4, [&](unsigned) { ++(*as_named(texts.find_for_write(1)))[0]; });
   exit_in_success();
 });
 
@@ -278,7 +279,7 @@ TEST_F(ExitUnderGuardTest, SavesEveryFinishedWriteAndNoOther) {
       ASSERT_EQ((heap.root<OrderedMap<int, int>>("ordered").get(key)), key);
       ASSERT_EQ(heap.root<Vector<int>>("vector").at(key), key);
     }
-    EXPECT_EQ(heap.root<List<int>>("list").front(), 0);
+    EXPECT_EQ(heap.root<List<int>>("list").front().load(), 0);
     heap.destroy();
   }
 }

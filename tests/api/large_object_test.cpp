@@ -9,6 +9,7 @@
 
 #include "base/units.hpp"
 #include "farheap/farheap.hpp"
+#include "support/as_named.hpp"
 #include "support/pool_test.hpp"
 #include "support/victim.hpp"
 
@@ -47,7 +48,7 @@ TEST_F(LargeObjectTest, ItsFirstFetchIntoAFullRuntimeStaysWithinTheBudget) {
 
   const std::uint64_t full_bytes = status_bytes("VmRSS:");
   std::ofstream("/proc/self/clear_refs") << "5";  // Resets the peak.
-  EXPECT_EQ(map.find(0)->size(), kLargeBytes);
+  EXPECT_EQ(as_named(map.find(0))->size(), kLargeBytes);
   EXPECT_LT(status_bytes("VmHWM:"), full_bytes + (kLargeBytes / 2));
 }
 
@@ -60,7 +61,7 @@ TEST_F(LargeObjectTest, OneThatFillsMostOfTheBudgetStaysUntilItsReaderRuns) {
   files.ref(0).evict();
   const auto misses_before = heap.stats().total.misses;
   TaskGroup tasks;
-  tasks.spawn([&] { EXPECT_EQ(files.find(0)->size(), kLargeBytes); });
+  tasks.spawn([&] { EXPECT_EQ(as_named(files.find(0))->size(), kLargeBytes); });
   for (; tasks.running() != 0; tasks.poll()) {
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
   }

@@ -152,7 +152,7 @@ TEST_F(RootTypeTest, ASingleObjectKeepsItsLayoutToo) {
   close_heap();
   EXPECT_THAT([&] { heap().root<Swapped>("one"); },
               ThrowsMessage<TypeMismatch>(HasSubstr("was id, and is now cents")));
-  EXPECT_EQ(heap().root<Order>("one")->cents, 2);
+  EXPECT_EQ(heap().root<Order>("one").load().cents, 2);
 }
 
 TEST_F(RootTypeTest, ARootOfAnEarlierReleaseOpensAndIsCheckedFromThenOn) {
@@ -232,13 +232,14 @@ TEST_F(RootTypeTest, ARootThatIsRemadeWithItsTypeKeepsItsVersion) {
     heap().root<Order>("price").store(Order{1, 499});
     close_heap();
     migrate();
-    EXPECT_EQ(heap().root<Order>("price")->cents, 499);
+    EXPECT_EQ(heap().root<Order>("price").load().cents, 499);
     close_heap();
   }
   heap().remove_root("price");
   heap().root<OrderV0>("price").store(OrderV0{1, 5});
   migrate();
-  EXPECT_EQ(heap().root<Order>("price")->cents, 500) << "one of an old type is still converted";
+  EXPECT_EQ(heap().root<Order>("price").load().cents, 500)
+      << "one of an old type is still converted";
 }
 
 bool add_note_to_one(Heap& heap) {

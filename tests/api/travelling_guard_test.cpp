@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "farheap/farheap.hpp"
+#include "support/as_named.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::travelling_guard {
@@ -89,7 +90,7 @@ TEST_P(ReadGuardTest, KeepsItsValueThroughItsOwnThreadsWrites) {
       {"new", [](Texts& texts) { texts.put(0, "new"); }},
       {"longer", [](Texts& texts) { texts.put(0, "longer"); }},
       {"old!", [](Texts& texts) { texts.append(0, "!"); }},
-      {"odd", [](Texts& texts) { (*texts.find_for_write(0))[1] = 'd'; }},
+      {"odd", [](Texts& texts) { (*as_named(texts.find_for_write(0)))[1] = 'd'; }},
       {"ol", [](Texts& texts) { texts.update(0, [](std::string& text) { text.pop_back(); }); }},
       {"all",
        [this](Texts& texts) { heap().atomically([&](Group& all) { all.put(texts, 0, "all"); }); }},
@@ -244,7 +245,7 @@ TEST_F(TravellingGuardTest, OwningFieldsAreSettledWhereTheGuardEnds) {
   boxes = heap().root<HashMap<int, Box>>("boxes");
   for (int key = 0; key < kBoxes; ++key) {
     ASSERT_FALSE(replaced[key].exists()) << key;
-    ASSERT_EQ(boxes.find(key)->content.get().load(), key);
+    ASSERT_EQ(as_named(boxes.find(key))->content.get().load(), key);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "base/file_descriptor.hpp"
 #include "cli/shell.hpp"
 #include "farheap/farheap.hpp"
+#include "support/as_named.hpp"
 
 namespace farheap::testing::backup {
 
@@ -55,7 +56,7 @@ void expect_every_kind(Heap& heap) {
   const auto queue = heap.root<Queue<std::string>>("queue");
   auto cache = heap.root<Cache<int, int>>("cache", kMiB);
   int i = kCount;
-  for (Ptr<Node> at = heap.root<Ptr<Node>>("head").load(); at; at = at->next) {
+  for (Ptr<Node> at = heap.root<Ptr<Node>>("head").load(); at; at = at.load().next) {
     const Node node = at.load();
     ASSERT_EQ(node.number, --i);
     ASSERT_EQ(node.own.load(), pattern(i, 300));
@@ -151,7 +152,7 @@ TEST_F(Backup, EveryKindOfContainerAndPointerIsWholeInAnotherPool) {
   };
   EXPECT_THROW(heap().root<Ptr<Other>>("head"), TypeMismatch);
   const Ptr<Node> head = heap().root<Ptr<Node>>("head").load();
-  EXPECT_EQ(head->common.share().owners(), kCount + 1U);
+  EXPECT_EQ(as_named(head.read())->common.share().owners(), kCount + 1U);
   heap().root<Ptr<Node>>("new").store(heap().make<Node>(-1, head));
 
   // And so is a copy of the copy, with what was made in it.
@@ -160,8 +161,8 @@ TEST_F(Backup, EveryKindOfContainerAndPointerIsWholeInAnotherPool) {
   succeed({"heap", "remove", "test"});
   succeed({"heap", "import", path()});
   expect_every_kind(heap());
-  EXPECT_EQ(heap().root<Ptr<Node>>("new").load()->next, head);
-  const Ptr<std::string> owned = head->own.get();
+  EXPECT_EQ(heap().root<Ptr<Node>>("new").load().load().next, head);
+  const Ptr<std::string> owned = head.load().own.get();
   head.free();
   EXPECT_FALSE(owned.exists());
   close_heap();
@@ -177,7 +178,7 @@ TEST_F(Backup, ACopyLivesBesideItsSourceButNotInOneProcess) {
     Heap copy = open_small_heap("copy");
     EXPECT_THAT([&] { heap(); }, ThrowsMessage<UsageError>(HasSubstr("same pointers")));
     expect_every_kind(copy);
-    copy.root<Ptr<Node>>("head").load().write()->number = -1;
+    as_named(copy.root<Ptr<Node>>("head").load().write())->number = -1;
   }
   expect_every_kind(heap());
 }

@@ -13,6 +13,7 @@
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/interface/open_heap.hpp"
+#include "support/as_named.hpp"
 
 namespace farheap::testing::restored_ids {
 
@@ -59,7 +60,7 @@ class RestoredIds : public ShellTest {
       UniquePtr<Link> link = make_unique<Link>(heap(), life);
       made.insert(link.id());
       heap().root<Link>("newest").update([&](Link& newest) {
-        link.write()->older.reset(newest.older.exchange(nullptr));
+        as_named(link.write())->older.reset(newest.older.exchange(nullptr));
         newest.older.reset(std::move(link));
       });
     }
@@ -115,8 +116,8 @@ TEST_F(RestoredIds, NoBlockOfASortsCopyEndsInsideAPointerOfAnyLife) {
       open().push_back({std::string(i % 3, 'x'), heap().make<int>(i)});
   }
   Vector<Labelled> vector = open();
-  const auto empty_and_be_replaced = [&] {
-    std::fill(vector.begin(), vector.end(), Labelled{});
+  const auto empty_and_be_replaced = [&](auto all) {
+    std::fill(all.begin(), all.end(), Labelled{});
     heap().flush();
     EXPECT_EQ(Heap::collect("test", {.take_over = true, .wait_for_owner = Milliseconds(0)}), 0U);
   };

@@ -164,13 +164,15 @@ class CallPairsTest : public SmallHeapTest {
     add(
         "size", Kind::kRead, [this] { return static_cast<Answer>(far_->size()); },
         [](Model& model) { return std::ssize(model.elements); });
-    add("const front", Kind::kRead, [this] { return std::as_const(*far_).front().number; }, front);
-    add("const back", Kind::kRead, [this] { return std::as_const(*far_).back().number; }, back);
+    add(
+        "const front", Kind::kRead, [this] { return T(std::as_const(*far_).front()).number; },
+        front);
+    add("const back", Kind::kRead, [this] { return T(std::as_const(*far_).back()).number; }, back);
     add("front", Kind::kRead, [this] { return far_->front().load(&T::number); }, front);
     add("back", Kind::kRead, [this] { return far_->back().load(&T::number); }, back);
     if constexpr (!kList) {
       add(
-          "at", Kind::kRead, [this] { return far_->at(1).number; },
+          "at", Kind::kRead, [this] { return T(far_->at(1)).number; },
           [](Model& model) { return model.at(1); });
     }
   }
@@ -209,11 +211,11 @@ class CallPairsTest : public SmallHeapTest {
 
   void add_element_writes() {
     add(
-        "assign", Kind::kWrite, [this] { (*first_).store(make(105)); },
+        "assign", Kind::kWrite, [this] { first().store(make(105)); },
         [](Model& model) { return std::min(model.exchange(model.first, 105), kDone); });
     add(
         "update", Kind::kWrite,
-        [this] { last_->update([&](T& element) { element = make(element.number + 1000); }); },
+        [this] { last().update([&](T& element) { element = make(element.number + 1000); }); },
         [](Model& model) {
           std::int64_t* const number = model.find(model.last);
           return number != nullptr ? (*number += 1000, kDone) : kNoElement;
@@ -222,12 +224,12 @@ class CallPairsTest : public SmallHeapTest {
         "swap with a local", Kind::kWrite,
         [this] {
           Owned<T> local(make(106));
-          swap(*local, *last_);
+          swap(*local, last());
           return checked(*local);
         },
         [](Model& model) { return model.exchange(model.last, 106); });
     add(
-        "swap", Kind::kWrite, [this] { swap(*first_, *last_); },
+        "swap", Kind::kWrite, [this] { swap(first(), last()); },
         [](Model& model) {
           if (model.find(model.first) == nullptr || model.find(model.last) == nullptr)
             return kNoElement;
@@ -267,7 +269,7 @@ class CallPairsTest : public SmallHeapTest {
         });
     add(
         "rearrange", Kind::kRearrange,
-        [this] { far_->rearrange([&] { std::reverse(far_->begin(), far_->end()); }); },
+        [this] { far_->rearrange([](auto all) { std::reverse(all.begin(), all.end()); }); },
         [](Model& model) {
           Numbers all = model.numbers();
           std::ranges::reverse(all);
@@ -305,13 +307,29 @@ class CallPairsTest : public SmallHeapTest {
     }
     model.first = model.elements.front().place;
     model.last = model.elements.back().place;
-    first_.emplace(far_->front());
-    last_.emplace(far_->back());
+    ends_.emplace(*far_);
     last_position_ = std::prev(far_->end());
-    if (dice_.one_in(2)) first_->load();
-    if (dice_.one_in(50)) last_->evict();
+    if (dice_.one_in(2)) static_cast<void>(*far_->begin());
+    if (dice_.one_in(50)) evict_last();
     return model;
   }
+
+  void evict_last() {
+    if constexpr (kList) {
+      far_->evict(last_position_);
+    } else {
+      far_->evict(far_->size() - 1);
+    }
+  }
+  // Each stands for the temporary of an expression that the other call may overtake.
+  struct Ends {
+    explicit Ends(Far& far) : first(far.front()), last(far.back()) {}
+
+    typename Far::reference first;
+    typename Far::reference last;
+  };
+  typename Far::reference&& first() { return std::move(ends_->first); }
+  typename Far::reference&& last() { return std::move(ends_->last); }
 
   static Answer answer_of(const Call& call) {
     try {
@@ -384,8 +402,7 @@ class CallPairsTest : public SmallHeapTest {
 
   Dice dice_{1};
   std::optional<Far> far_;
-  std::optional<typename Far::reference> first_;
-  std::optional<typename Far::reference> last_;
+  std::optional<Ends> ends_;
   typename Far::iterator last_position_;
   std::vector<Call> calls_;
   int roots_ = 0;

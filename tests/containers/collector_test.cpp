@@ -10,6 +10,7 @@
 #include "farheap/farheap.hpp"
 #include "runtime/formats/object_keys.hpp"
 #include "runtime/interface/open_heap.hpp"
+#include "support/as_named.hpp"
 
 namespace farheap::testing::collector {
 
@@ -53,7 +54,7 @@ UniquePtr<Node> make_chain(Heap& heap, int tag, int length = 1) {
   for (; length > 0; --length) {
     const Ptr<Node> child = top.get();
     top = make_unique<Node>(heap, tag, std::move(top));
-    if (child) child.write()->parent = top.get();
+    if (child) as_named(child.write())->parent = top.get();
   }
   return top;
 }
@@ -65,7 +66,7 @@ void swap_into(Heap& to, Heap& from, Value value) {
   auto target = to.root<Sequence>(Sequence::type_tag());
   source.push_back(std::move(value));
   target.push_back({});
-  std::ranges::iter_swap(source.begin(), target.begin());
+  std::ranges::swap(source.front(), target.front());
 }
 
 [[noreturn]] void flush_and_await_death(Heap& heap, Progress& progress) {
@@ -84,7 +85,7 @@ const VictimRole kOneOfEach("one-of-each", [](Progress& progress, std::uint64_t)
   Heap heap = open_small_heap();
   const UniquePtr<Node> local = make_chain(heap, -1, 300);
   const SharedPtr<Node> shared = make_shared<Node>(heap, -2);
-  shared.write()->common.reset(shared);
+  as_named(shared.write())->common.reset(shared);
   [[maybe_unused]] const Node unstored{0, make_chain(heap, -3)};
   auto temporary = heap.temporary<Owners>();
   temporary.put(0, make_chain(heap, -4));
@@ -94,7 +95,7 @@ const VictimRole kOneOfEach("one-of-each", [](Progress& progress, std::uint64_t)
   heap.root<Node>("single").store({1, make_chain(heap, 2, 3)});
   heap.root<Owners>("owners").put(0, make_chain(heap, 3, 300));
   const UniquePtr<Node> pointed_at = make_chain(heap, 4, 2);
-  heap.root<Vector<Ptr<Node>>>("pointers").push_back(pointed_at->child.get());
+  heap.root<Vector<Ptr<Node>>>("pointers").push_back(pointed_at.load().child.get());
   const UniquePtr<Node> in_key = make_chain(heap, 5);
   heap.root<HashMap<ObjectId, int>>("keys").put(in_key.id(), 0);
   heap.root<List<Unlisted>>("unlisted").push_back(Unlisted(make_chain(heap, 6)));
@@ -121,7 +122,7 @@ const VictimRole kHolding("holding", [](Progress& progress, std::uint64_t) {
   heap.flush();
 
   const PauseAction no_barrier("flush.started", [] { wait_until([] { return false; }); });
-  single.write()->tag = 0;
+  as_named(single.write())->tag = 0;
   const Ptr<Node> last = heap.make<Node>(5);
   heap.atomically([&](Group& group) { group.free(freed); });
   last.evict();
@@ -158,7 +159,7 @@ const VictimRole kChurning("churning", [](Progress& progress, std::uint64_t roun
     if (const auto from = holders.find(dice.below(kHolders))) common = from->node.common.share();
     if (!common || dice.one_in(3)) common = make_shared<Node>(heap, 1, make_chain(heap, 1));
     UniquePtr<Node> moved = holders.update(dice.below(kHolders), [&](Holder& holder) {
-      if (holder.node.child && holder.node.child->child->tag != 1) std::abort();
+      if (holder.node.child && holder.node.child.load().child.load().tag != 1) std::abort();
       return holder.node.child.exchange(make_chain(heap, 1, 2));
     });
     holders.put(dice.below(kHolders), {{0, std::move(moved), nullptr, std::move(common)}});
@@ -173,8 +174,8 @@ const VictimRole kRearranging("rearranging", [](Progress& progress, std::uint64_
   auto vector = heap.root<Vector<Named>>("vector");
   for (int i = 0; i < kElements; ++i)
     vector.push_back({std::string(i % 3, 'x'), make_chain(heap, 1)});
-  vector.rearrange([&] {
-    std::fill(vector.begin(), vector.end(), Named{});
+  vector.rearrange([&](auto all) {
+    std::fill(all.begin(), all.end(), Named{});
     flush_and_await_death(heap, progress);
   });
 });
@@ -221,7 +222,7 @@ TEST_F(CollectorTest, WhatWasInHandAtAFlushOutlastsTwoCrashesAndAClose) {
   heap().for_each_object([&](ObjectId id, std::string_view) {
     const Node node = Ptr<Node>(id).load();
     read.insert(node.tag);
-    EXPECT_TRUE(!node.child || node.child->parent.id() == id);
+    EXPECT_TRUE(!node.child || node.child.load().parent.id() == id);
   });
   EXPECT_EQ(read, expected);
 }
@@ -252,7 +253,9 @@ TEST_F(CollectorTest, NeedsToBeToldWhatAnotherHeapOwnsHoweverItCameToOwnIt) {
   using Store = std::function<void(Heap&, UniquePtr<Node>)>;
   const std::vector<Store> stores{
       [](Heap& to, auto node) { to.root<Owners>("map").put(0, std::move(node)); },
-      [](Heap& to, auto node) { to.root<Node>("single").write()->child.reset(std::move(node)); },
+      [](Heap& to, auto node) {
+        as_named(to.root<Node>("single").write())->child.reset(std::move(node));
+      },
       [](Heap& to, auto node) { to.make<Node>(0, std::move(node)); },
       [](Heap& to, auto node) { to.root<Queue<Named>>("queue").push_back({"", std::move(node)}); },
       [](Heap& to, auto node) { to.root<List<Named>>("list").push_back({"", std::move(node)}); },
@@ -260,7 +263,7 @@ TEST_F(CollectorTest, NeedsToBeToldWhatAnotherHeapOwnsHoweverItCameToOwnIt) {
         to.root<Cache<int, Named>>("cache", 1 << 20).put(0, {"", std::move(node)});
       },
       [](Heap& to, auto node) {
-        to.root<Node>("sharer").write()->common.reset(SharedPtr<Node>(std::move(node)));
+        as_named(to.root<Node>("sharer").write())->common.reset(SharedPtr<Node>(std::move(node)));
       },
       [&](Heap& to, auto node) {
         auto from = heap().make<Node>(0, std::move(node)).write();
@@ -294,7 +297,7 @@ TEST_F(CollectorTest, RefusesAHeapThatIsInUseOrAbsent) {
   heap().flush();
   EXPECT_THROW(Heap::collect("test"), HeapInUse);
   EXPECT_THROW(Heap::collect("absent"), NotFound);
-  EXPECT_EQ(local->tag, 1);
+  EXPECT_EQ(local.load().tag, 1);
 }
 
 TEST_F(CollectorTest, CanBeRepeatedAfterItCrashes) {

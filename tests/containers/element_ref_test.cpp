@@ -4,8 +4,10 @@
 #include <algorithm>
 #include <functional>
 #include <ranges>
+#include <stdexcept>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -75,36 +77,25 @@ TEST_F(ElementRefTest, ACompoundAssignmentConvertsOnlyItsResult) {
   EXPECT_EQ(cents.at(0), 1805);
 }
 
-TEST_F(ElementRefTest, AnElementThatIsMovedIntoAutoKeepsItsValue) {
+TEST_F(ElementRefTest, AnAlgorithmThatHoldsAnElementKeepsItsValue) {
   auto numbers = holding({3, 1, 9, 4});
-  std::ranges::rotate(numbers, numbers.begin() + 1);
+  numbers.rearrange([](auto all) { std::rotate(all.begin(), all.begin() + 1, all.end()); });
   EXPECT_THAT(values_of(numbers), ElementsAre(1, 9, 4, 3));
-  std::ranges::rotate(numbers, numbers.end() - 1);
+  numbers.rearrange([](auto all) { std::rotate(all.begin(), all.end() - 1, all.end()); });
   EXPECT_THAT(values_of(numbers), ElementsAre(3, 1, 9, 4));
-  auto&& first = numbers[0];
-  auto&& second = numbers[1];
-  std::swap(first, second);
+  std::swap(numbers[0], numbers[1]);
   EXPECT_THAT(values_of(numbers), ElementsAre(1, 3, 9, 4));
 }
 
-TEST_F(ElementRefTest, LoopsAndAlgorithmsStillWriteThroughIterators) {
-  const auto change = [](auto numbers) {
-    for (auto&& number : numbers) number = number + 1;
-    std::ranges::for_each(numbers, [](auto&& number) { number *= 2; });
-    std::ranges::for_each(numbers, [](auto&& number) { number = +number; });
-    std::ranges::reverse(numbers);
-    EXPECT_THAT(values_of(numbers), ElementsAre(20, 4, 8));
-    EXPECT_EQ(std::ranges::max(std::as_const(numbers)), 20);
-  };
-  change(holding({3, 1, 9}));
-  change(holding<List<std::int64_t>>({3, 1, 9}));
-}
-
-TEST_F(ElementRefTest, AnExchangeGivesTheOldValue) {
-  auto numbers = holding({3});
-  const auto old = std::exchange(numbers[0], 4);
-  EXPECT_EQ(old.load(), 3);
-  EXPECT_EQ(numbers.at(0), 4);
+TEST_F(ElementRefTest, TheRangeOfARearrangeWritesOnlyUntilThatReturns) {
+  auto numbers = holding({3, 1, 9});
+  std::function<void()> reverse;
+  numbers.rearrange([&](auto all) {
+    reverse = [all] { std::ranges::reverse(all); };
+    reverse();
+  });
+  EXPECT_THROW(reverse(), UsageError);
+  EXPECT_THAT(values_of(numbers), ElementsAre(9, 1, 3));
 }
 
 TEST_F(ElementRefTest, AQualifiedSwapMovesWhatElementsOwn) {
@@ -112,20 +103,25 @@ TEST_F(ElementRefTest, AQualifiedSwapMovesWhatElementsOwn) {
     slots.push_back(Slot{make_unique<std::string>(heap(), "order")});
     slots.push_back(Slot{});
     std::swap(slots.front(), slots.back());
-    EXPECT_FALSE(slots.front()->order);
-    EXPECT_EQ(slots.back()->order.load(), "order");
+    EXPECT_FALSE(slots.front().load().order);
+    EXPECT_EQ(slots.back().load().order.load(), "order");
   };
   swap_ends(heap().temporary<Vector<Slot>>());
   swap_ends(heap().temporary<List<Slot>>());
 }
 
-TEST_F(ElementRefTest, AnExchangeOfAnOwnerIsRefusedAndFreesNothing) {
+TEST_F(ElementRefTest, AnOwnerMovesThroughALocalOnlyInARearrange) {
   auto slots = heap().temporary<Vector<Slot>>();
   slots.push_back(Slot{make_unique<std::string>(heap(), "order")});
   slots.push_back(Slot{});
-  EXPECT_THROW(std::exchange(slots[0], Slot{}), UsageError);
+  const auto move_up = [&] {
+    const Slot held = slots[0];
+    slots[0] = Slot{};
+    slots[1] = held;
+  };
+  EXPECT_THROW(move_up(), UsageError);
   EXPECT_EQ(slots.at(0).order.load(), "order");
-  slots.rearrange([&] { slots[1] = std::exchange(slots[0], Slot{}); });
+  slots.rearrange(move_up);
   EXPECT_EQ(slots.at(1).order.load(), "order");
 }
 
@@ -135,11 +131,7 @@ TEST_F(ElementRefTest, AssigningOneElementToAnotherFreesNothing) {
   auto others = holding<List<Slot>>({Slot{}});
   slots.push_back(Slot{});
   slots.push_back(Slot{make_unique<std::string>(heap(), "order")});
-  EXPECT_THROW(std::sort(slots.begin(), slots.end(), owners_first), UsageError);
-  EXPECT_THROW(std::ranges::sort(slots, owners_first), UsageError);
   EXPECT_THROW(slots[1] = slots[0], UsageError);
-  auto&& blank = slots[0];
-  EXPECT_THROW(slots[1] = blank, UsageError);
   others.push_back(Slot{make_unique<std::string>(heap(), "other")});
   EXPECT_THROW(others.back() = others.front(), UsageError);
   EXPECT_THROW(slots[1] = slots.at(0), UsageError);
@@ -147,7 +139,7 @@ TEST_F(ElementRefTest, AssigningOneElementToAnotherFreesNothing) {
   ASSERT_TRUE(slots.at(1).order);
   EXPECT_EQ(slots.at(1).order.load(), "order");
 
-  slots.rearrange([&] { std::sort(slots.begin(), slots.end(), owners_first); });
+  slots.rearrange([&](auto all) { std::sort(all.begin(), all.end(), owners_first); });
   const Ptr<std::string> order = slots.at(0).order.get();
   EXPECT_EQ(order.load(), "order");
   slots[0].store(slots.at(1));
@@ -159,29 +151,29 @@ TEST_F(ElementRefTest, AnAlgorithmWithABufferFreesNoOwnerAndLosesNoElement) {
     int number = 0;
     UniqueField<int> payload;
   };
-  using Jobs = Vector<Job>;
+  using Jobs = detail::RearrangedRange<Job>;
   const auto is_odd = [](const Job& job) { return job.number % 2 != 0; };
   const auto odd_first = [&](const Job& a, const Job& b) { return is_odd(a) && !is_odd(b); };
   const std::vector<std::function<void(Jobs&)>> algorithms{
       [&](Jobs& jobs) { std::stable_partition(jobs.begin(), jobs.end(), is_odd); },
       [&](Jobs& jobs) { std::stable_sort(jobs.begin(), jobs.end(), odd_first); },
-      [&](Jobs& jobs) { std::ranges::stable_sort(jobs, odd_first); },
       [&](Jobs& jobs) {
         std::inplace_merge(jobs.begin(), jobs.begin() + 1, jobs.end(), odd_first);
       }};
   for (const auto& algorithm : algorithms) {
     for (int owner = 0; owner < 4; ++owner) {
-      auto jobs = heap().temporary<Jobs>();
+      auto jobs = heap().temporary<Vector<Job>>();
       for (const int number : {0, 1, 3, 2}) {
         jobs.push_back(Job{number, number == owner ? make_unique<int>(heap(), 7) : nullptr});
       }
       const auto expect_order = [&](const std::vector<int>& expected) {
         EXPECT_TRUE(std::ranges::equal(jobs, expected, {}, &Job::number));
-        EXPECT_EQ((*std::ranges::find(jobs, owner, &Job::number))->payload.load(), 7);
+        EXPECT_EQ((*std::ranges::find(jobs, owner, &Job::number)).payload.load(), 7);
       };
-      EXPECT_THROW(algorithm(jobs), UsageError);
+      const auto fail = [&](Jobs& all) { algorithm(all), throw std::runtime_error("undo"); };
+      EXPECT_THROW(jobs.rearrange(fail), std::runtime_error);
       expect_order({0, 1, 3, 2});
-      jobs.rearrange([&] { algorithm(jobs); });
+      jobs.rearrange(algorithm);
       expect_order({1, 3, 0, 2});
     }
   }
@@ -193,36 +185,6 @@ TEST_F(ElementRefTest, ARefusedAssignmentFreesWhatItsTemporaryOwns) {
   const Ptr<std::string> order = owner.get();
   EXPECT_THROW(slots[0] = Slot{std::move(owner)}, UsageError);
   EXPECT_FALSE(order.exists());
-}
-
-TEST_F(ElementRefTest, AnArrowKeepsOneCopyWhileOnlyFlatFieldsChange) {
-  const std::string name(40, 'a');
-  auto orders = holding<Vector<Order>>({{name, {1, 2}}});
-  auto&& order = orders[0];
-  const Order& first = *order;
-  for (int total = 1; total <= 3; ++total) {
-    order.update([](Order& stored) { ++stored.total; });
-    EXPECT_EQ(order->total, total);
-    EXPECT_EQ(&*order, &first);
-  }
-  order.update([](Order& stored) { stored.name = "other"; });
-  EXPECT_EQ(order->name, "other");
-  EXPECT_EQ(first.name, name);
-}
-
-TEST_F(ElementRefTest, WhatAnArrowGaveOutlastsTheNextArrow) {
-  const auto add_up = [](auto orders) {
-    auto&& order = *orders.begin();
-    const std::int64_t* const first = order->items.data();
-    ASSERT_EQ(order->items.data(), first);
-    for (const std::int64_t& item : order->items) {
-      const std::int64_t total = order->total + item;
-      order.update([&](Order& stored) { stored.total = total; });
-    }
-    EXPECT_EQ(order->total, 10);
-  };
-  add_up(holding<Vector<Order>>({{"first", {1, 2, 3, 4}}}));
-  add_up(holding<List<Order>>({{"first", {1, 2, 3, 4}}}));
 }
 
 const std::string& name_of(const Order& order) { return order.name; }
@@ -243,7 +205,7 @@ TEST_F(ElementRefTest, AViewCopiesWhatItsFunctionRefersTo) {
   expect_name(orders, std::bind_front(second, 0));
   expect_name(orders, std::ref(lambda));
   expect_name(orders, [](const auto& order) -> const auto& { return name_of(order); });
-  expect_name(orders, [](const auto& order) -> const auto& { return order->name; });
+  expect_name(orders, [](const auto& order) -> const auto& { return order.name; });
   expect_name(std::as_const(orders), [](auto&& order) -> auto&& { return order.name; });
   expect_name(orders.scan(), lambda);
   expect_name(holding<List<Order>>({{name, {}}}) | std::views::reverse, lambda);
@@ -252,16 +214,18 @@ TEST_F(ElementRefTest, AViewCopiesWhatItsFunctionRefersTo) {
               [&](const auto& word) -> const std::string& { return word == "a" ? name : other; });
 }
 
-TEST_F(ElementRefTest, AProjectionMayReferIntoWhatItsStandInKeeps) {
+TEST_F(ElementRefTest, AProjectionMayReferIntoTheIteratorsCopy) {
   auto orders = holding<Vector<Order>>({{std::string(40, 'b'), {}}, {std::string(40, 'a'), {}}});
   const auto least_by = [&](auto projection) {
     return std::ranges::min_element(orders, {}, projection) - orders.begin();
   };
-  EXPECT_EQ(least_by([](const auto& order) -> std::string_view { return order->name; }), 1);
-  EXPECT_EQ(least_by([](const auto& order) -> const std::string& { return name_of(*order); }), 1);
+  EXPECT_EQ(least_by([](const auto& order) -> std::string_view { return order.name; }), 1);
+  EXPECT_EQ(least_by([](const auto& order) -> const std::string& { return name_of(order); }), 1);
   EXPECT_EQ(least_by([](const auto& order) { return name_of(order); }), 1);
   EXPECT_EQ(least_by(std::mem_fn(&Order::name)), 1);
   EXPECT_EQ(least_by(&Order::name), 1);
+  EXPECT_EQ(least_by(name_of), 1);
+  EXPECT_EQ(least_by([](const Order& order) { return std::tie(order.total, order.name); }), 1);
 }
 
 TEST_F(ElementRefTest, AViewLeavesOtherResultsAlone) {
@@ -271,8 +235,7 @@ TEST_F(ElementRefTest, AViewLeavesOtherResultsAlone) {
   const auto view = [&](std::int64_t i) { return std::string_view(words[i]); };
   for (std::string& each : indexes | std::views::transform(word)) each += '!';
   EXPECT_EQ((indexes | std::views::transform(view)).front(), "near!");
-  for (auto&& index : indexes | std::views::transform(std::identity())) index += 1;
-  EXPECT_THAT(values_of(indexes), ElementsAre(2, 1));
+  EXPECT_EQ((indexes | std::views::transform(std::identity())).front(), 1);
 
   struct Node {
     std::vector<Node> children;
@@ -284,9 +247,8 @@ TEST_F(ElementRefTest, AViewLeavesOtherResultsAlone) {
   EXPECT_EQ(&(nodes | std::views::transform(label)).front(), words.data());
 
   auto orders = holding<Vector<Order>>({{"b", {}, 1}, {"a", {}, 1}});
-  std::ranges::sort(orders, {},
-                    [](const Order& order) { return std::tuple(order.total, order.name); });
-  EXPECT_EQ(orders.at(0).name, "a");
+  const auto key = [](const Order& order) { return std::tuple(order.total, order.name); };
+  EXPECT_EQ((*std::ranges::min_element(orders, {}, key)).name, "a");
 }
 
 TEST_F(ElementRefTest, AViewOfAMemberGivesValues) {
@@ -303,12 +265,12 @@ TEST_F(ElementRefTest, AViewOfAMemberGivesValues) {
   expect_name(std::ranges::subrange(orders.rbegin(), orders.rend()));
   expect_name(orders | std::views::filter([](const Order& order) { return order.total == 2; }));
   expect_name(holding<List<Order>>({{name, {}}}) | std::views::reverse);
-  std::ranges::sort(orders, {}, &Order::total);
-  EXPECT_EQ(orders.at(1).name, name);
+  orders.sort([](const Order& a, const Order& b) { return a.total < b.total; });
+  EXPECT_EQ(orders.at(1).load(&Order::name), name);
   std::swap(orders[0], orders[1]);
-  EXPECT_EQ(orders.at(0).name, name);
+  EXPECT_EQ(orders.at(0).load(&Order::name), name);
   std::ranges::swap(orders.front(), orders.back());
-  EXPECT_EQ(orders.at(1).name, name);
+  EXPECT_EQ(orders.at(1).load(&Order::name), name);
 }
 
 }  // namespace

@@ -22,19 +22,17 @@ class EndedContainerTest : public SmallHeapTest {
   void expect_refusals(std::optional<Container> container, const auto& end) {
     using T = typename Container::value_type;
     container->push_back(T());
-    auto copy = container->front();
     auto&& reference = container->front();
+    const auto unnamed = [&]() -> auto&& { return std::move(reference); };
     const auto first = container->begin();
     const auto constant = container->cbegin();
     container.reset();
     end();
 
     for (int round = 0; round < 2; ++round) {
-      EXPECT_THROW(copy.load(), UsageError);
-      EXPECT_THROW(reference.load(), UsageError);
-      EXPECT_THROW(reference.prefetch(), UsageError);
-      EXPECT_THROW((*first).load(), UsageError);
-      EXPECT_THROW(*first = T(), UsageError);
+      EXPECT_THROW(unnamed() = T(), UsageError);
+      EXPECT_THROW(unnamed().update([](T&) {}), UsageError);
+      EXPECT_THROW(static_cast<void>(*first), UsageError);
       EXPECT_THROW(static_cast<void>(*constant), UsageError);
       auto successor = heap().temporary<Container>();
       successor.push_back(T());
@@ -60,28 +58,27 @@ TEST_F(EndedContainerTest, WhatOutlastsItThrows) {
 TEST_F(EndedContainerTest, ACopyThatHasItsValueKeepsIt) {
   std::optional numbers = heap().temporary<Vector<int>>();
   numbers->append({9, 8, 7});
-  numbers->front().evict();
+  numbers->evict(0);
   for (int i = 0; i < 9; ++i) numbers->at(i % 3);
   auto cached = numbers->front();
-  const auto constant = numbers->front();
+  const auto constant = *numbers->begin();
   std::optional names = heap().temporary<List<std::string>>();
   names->push_back("Ada");
   auto read = names->front();
-  ASSERT_EQ(read.load(), "Ada");
   numbers.reset();
   names.reset();
   close_heap();
 
-  EXPECT_EQ(cached.load(), 9);
-  EXPECT_EQ(read.load(), "Ada");
-  EXPECT_THROW(std::move(constant).load(), UsageError);  // NOLINT(*-move-const-arg)
+  EXPECT_EQ(std::move(cached).load(), 9);
+  EXPECT_EQ(std::move(read).load(), "Ada");
+  EXPECT_EQ(constant, 9);
 }
 
 TEST_F(EndedContainerTest, ARootNeedsNoHandle) {
   heap().root<Vector<std::string>>("names").push_back("Ada");
   auto name = heap().root<Vector<std::string>>("names")[0];
   const auto first = heap().root<Vector<std::string>>("names").cbegin();
-  EXPECT_EQ(name.load(), "Ada");
+  EXPECT_EQ(std::move(name).load(), "Ada");
   EXPECT_EQ(*first, "Ada");
 }
 
@@ -104,12 +101,9 @@ TEST_F(EndedContainerTest, ACopyMayBeReadWhileAnotherThreadEndsIt) {
     std::optional names = heap().temporary<Vector<std::string>>();
     names->push_back(std::to_string(round));
     auto name = names->front();
-    names->front().evict();
+    names->evict(0);
     const std::jthread ender([&] { names.reset(); });
-    try {
-      EXPECT_EQ(name.load(), std::to_string(round));
-    } catch (const UsageError&) {  // NOLINT(bugprone-empty-catch): the other thread came first.
-    }
+    EXPECT_EQ(std::move(name).load(), std::to_string(round));
   }
 }
 

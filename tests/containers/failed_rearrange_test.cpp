@@ -23,7 +23,8 @@ class FailedRearrangeTest : public SmallHeapTest {
   void reverse_and_fail_in_last_step() {
     const PauseAction fail("undo.erasing", [] { throw Unavailable("planted"); });
     Ints ints = open();
-    EXPECT_THROW(ints.rearrange([&] { std::ranges::reverse(ints); }), OutcomeUnknown);
+    EXPECT_THROW(ints.rearrange([&](auto elements) { std::ranges::reverse(elements); }),
+                 OutcomeUnknown);
   }
   bool a_successor_sees_it_as_it_was() const {
     Heap successor = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
@@ -80,8 +81,8 @@ TEST_F(FailedRearrangeTest, ACrashInTheUndoOfItsLastStepLosesNothing) {
 TEST_F(FailedRearrangeTest, AnOpeningThatIsRetriedFinishesTheUndo) {
   Ints ints = open();
   std::optional<Heap> successor;
-  const auto reverse_and_be_replaced = [&] {
-    std::ranges::reverse(ints);
+  const auto reverse_and_be_replaced = [&](auto elements) {
+    std::ranges::reverse(elements);
     heap().flush();
     successor = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
   };

@@ -85,7 +85,7 @@ TEST_F(ContainersInFullPoolTest, KeepWhatTheyAcceptedAndCanBeEmptied) {
   list = heap().root<List<Row>>("list");
   cache = heap().root<Rows>("cache", 1U << 30);
   ASSERT_EQ(vector.size(), pushed);
-  EXPECT_EQ(vector.back()->front(), pushed - 1);
+  EXPECT_EQ(vector.back().load().front(), pushed - 1);
   EXPECT_EQ(list.size(), linked);
   EXPECT_EQ(cache.size(), cached);
   list.clear();
@@ -147,7 +147,7 @@ TEST_F(ContainersInFullPoolTest, ASortWithNoRoomForItsCopyChangesNothing) {
   EXPECT_TRUE(std::ranges::equal(numbers.scan(), std::views::iota(std::uint64_t{0}, size)));
   numbers.resize(size / 2);
   numbers.sort(std::greater());
-  EXPECT_EQ(numbers.back(), 0U);
+  EXPECT_EQ(numbers.back().load(), 0U);
 }
 
 void fill_pool(Heap& heap) {
@@ -185,7 +185,7 @@ TEST_F(SortInFillingPoolTest, EndsOnceItHasItsCopyOfElementsThatVaryInSize) {
   const auto texts = heap().root<Vector<std::string>>("far");
   std::jthread reader;
   const PauseAction read("undo.emptied", [&] {
-    reader = std::jthread([&] { EXPECT_EQ(texts.at(0).substr(0, 3), "600"); });
+    reader = std::jthread([&] { EXPECT_EQ(texts.at(0).load().substr(0, 3), "600"); });
   });
   sort_while_the_pool_fills(texts_in_reverse());
   ASSERT_TRUE(reader.joinable());
@@ -223,8 +223,8 @@ TEST_F(ContainersInFullPoolTest, ARearrangementIsUndoneThoughThePoolFilledMeanwh
   std::vector<std::string> model;
   for (std::size_t i = 0; i < 200; ++i) model.push_back(pattern(i, i < 100 ? 20'000 : 10));
   texts.append(model);
-  const auto reverse_and_fill = [&] {
-    std::ranges::reverse(texts);
+  const auto reverse_and_fill = [&](auto elements) {
+    std::ranges::reverse(elements);
     while (true) heap().make<std::string>(16'000, 'x');
   };
   EXPECT_THROW(texts.rearrange(reverse_and_fill), PoolFull);

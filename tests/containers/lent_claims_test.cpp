@@ -9,6 +9,7 @@
 #include "farheap/queue.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"
+#include "support/as_named.hpp"
 #include "support/small_heap.hpp"
 #include "support/victim.hpp"
 
@@ -283,7 +284,7 @@ struct TwoHeaps {
             [this] { vector.clear(); },
             [this] { list.back().store(Job{}); },
             [this] { cache.erase(1); },
-            [this] { nested.write()->reset(); }};
+            [this] { as_named(nested.write())->reset(); }};
   }
   bool has_none_dangling() const {
     std::vector<Job> all{map.get(1).value_or(Job{}), cache.get(1).value_or(Job{})};

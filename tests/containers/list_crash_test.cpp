@@ -36,8 +36,7 @@ void play(Progress& progress, std::uint64_t round) {
   Heap heap = open_small_heap();
   auto list = heap.root<List<Element>>("list");
   std::map<std::uint64_t, List<Element>::iterator> places{{kRanks, list.end()}};
-  for (auto at = list.begin(); at != list.end(); ++at)
-    places.emplace((*at).load(&Element::rank), at);
+  for (auto at = list.begin(); at != list.end(); ++at) places.emplace((*at).rank, at);
   Script script(round);
   run_until_killed(heap, progress, kFlushPeriod, [&](std::uint64_t) {
     const std::uint64_t rank = script.next();

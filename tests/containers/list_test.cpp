@@ -37,10 +37,10 @@ TEST_F(ListTest, FollowsAModelThroughIteratorsThatStayValid) {
       } else if (dice.one_in(step < 2000 ? 1 : 3)) {
         const auto [far_next, near_next] = std::pair(list.erase(far), model.erase(near));
         ASSERT_TRUE(near_next == model.end() ? far_next == list.end() : *far_next == *near_next);
-        EXPECT_THROW((*far).load(), NotFound);
+        EXPECT_THROW(*far, NotFound);
         places.pop_back();
       } else {
-        *far = *near = fresh;
+        list[far] = *near = fresh;
       }
       ASSERT_EQ(list.size(), model.size());
     }
@@ -67,7 +67,7 @@ TEST_F(ListTest, IterationPrefetches) {
   list = heap().root<List<int>>("list");
   const auto at = std::next(list.begin(), 100);
   // Nothing but a prefetch can bring this in.
-  while (!(*at).is_local()) yield();
+  while (!list.is_local(at)) yield();
   EXPECT_EQ(*at, 100);
 }
 

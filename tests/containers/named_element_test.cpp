@@ -1,4 +1,4 @@
-// `auto x = v[i]` keeps the element's value, as it does for a standard container.
+// What a read gives keeps its value, as `auto x = v[i]` does for a standard container.
 #include <gmock/gmock.h>
 
 #include <algorithm>
@@ -8,7 +8,6 @@
 #include <stdexcept>
 #include <string>
 #include <thread>
-#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -38,7 +37,7 @@ class NamedElementTest : public SmallHeapTest {
     for (const int state : {0, 1, 2}) {
       SCOPED_TRACE(state);
       auto numbers = holding<Vector<int>>({9, 8, 7});
-      if (state > 0) numbers[0].evict();
+      if (state > 0) numbers.evict(0);
       for (int i = 0; state == 2 && i < 9; ++i) numbers.at(i % 3);
       check(numbers);
     }
@@ -47,8 +46,9 @@ class NamedElementTest : public SmallHeapTest {
 
 TEST_F(NamedElementTest, ASwapThroughAutoLosesNothing) {
   const auto swap_ends = [](auto values) {
-    const std::vector expected{std::as_const(values).back(), std::as_const(values).front()};
-    auto first = values.front();
+    const std::vector<typename decltype(values)::value_type> expected{
+        std::as_const(values).back(), std::as_const(values).front()};
+    auto first = *values.begin();
     values.front() = values.back();
     values.back() = first;
     EXPECT_TRUE(std::ranges::equal(values, expected));
@@ -62,10 +62,10 @@ TEST_F(NamedElementTest, AutoKeepsItsValueThroughAnyChange) {
   using Numbers = Vector<int>;
   const std::vector<std::function<void(Numbers&)>> changes{
       [](Numbers& v) { v[0] = 0; },
-      [](Numbers& v) { ++*v.begin(); },
+      [](Numbers& v) { ++v.front(); },
       [](Numbers& v) { swap(v[2], v[0]); },
       [](Numbers& v) { v.sort(); },
-      [](Numbers& v) { v.rearrange([&] { std::ranges::reverse(v); }); },
+      [](Numbers& v) { v.rearrange([](auto all) { std::ranges::reverse(all); }); },
       [](Numbers& v) { v.write(0, std::vector{1, 2}); },
       [](Numbers& v) { v.update_chunks([](std::span<int> run) { run[0] = 0; }); },
       [](Numbers& v) { v.clear(), v.resize(3); },
@@ -74,10 +74,12 @@ TEST_F(NamedElementTest, AutoKeepsItsValueThroughAnyChange) {
   for (const auto& change : changes) {
     SCOPED_TRACE(&change - changes.data());
     in_each_state([&](Numbers& numbers) {
-      auto first = numbers[0];
-      auto both = std::make_pair(numbers[0], numbers[1]);
+      auto slot = numbers[0];
+      auto first = *numbers.begin();
+      auto both = std::make_pair(*numbers.begin(), numbers.begin()[1]);
       const auto captured = [first] { return first + 0; };
       change(numbers);
+      EXPECT_EQ(std::move(slot) + 0, 9);
       EXPECT_EQ(first + 0, 9);
       EXPECT_EQ(both.first + 0, 9);
       EXPECT_EQ(captured(), 9);
@@ -88,25 +90,25 @@ TEST_F(NamedElementTest, AutoKeepsItsValueThroughAnyChange) {
 TEST_F(NamedElementTest, AutoKeepsAClassForEachWayOfReading) {
   auto orders = holding<Vector<Order>>({{"old"}});
   auto names = holding<List<std::string>>({"old", "last"});
-  auto order = orders[0];
-  auto name = names.front();
-  auto last = names.back();
-  auto copy = order;
+  auto order = *orders.begin();
+  auto name = *names.begin();
+  auto last = std::as_const(names).back();
+  auto copy = orders.at(0);
   orders[0] = Order{"new"};
   names.pop_front();
   names.clear();
-  EXPECT_EQ(order->name, "old");
-  EXPECT_EQ((*copy).name, "old");
-  EXPECT_EQ(order.load(&Order::name), "old");
+  EXPECT_EQ(order.name, "old");
+  EXPECT_EQ(copy.load().name, "old");
+  EXPECT_EQ(copy.load(&Order::name), "old");
   EXPECT_TRUE(name == "old" && "old" == name && last < name);
 }
 
 TEST_F(NamedElementTest, AutoKeepsItsValueWhenARearrangeIsUndone) {
   auto names = holding<Vector<std::string>>({"first", "last"});
-  std::vector<std::remove_const_t<Vector<std::string>::reference>> named;
+  std::vector<Vector<std::string>::const_reference> named;
   const auto change = [&] {
     swap(names[0], names[1]);
-    named.push_back(names[0]);
+    named.push_back(names.at(0));
     throw std::runtime_error("undo");
   };
   EXPECT_THROW(names.rearrange(change), std::runtime_error);
@@ -114,54 +116,21 @@ TEST_F(NamedElementTest, AutoKeepsItsValueWhenARearrangeIsUndone) {
   EXPECT_EQ(named[0].load(), "last");
 }
 
-TEST(ElementWatch, AWriterMeetsAnOutageOnceHoweverManyElementsAreNamed) {
-  const std::uint64_t container = 0;
-  const detail::WatchHandle first(detail::start_watch({container, 0}));
-  const detail::WatchHandle second(detail::start_watch({container, 1}));
-  int reads = 0;
-  const auto fail = [&](std::uint64_t, detail::TakeBytes) {
-    ++reads;
-    throw Unavailable("no server answers");
-  };
-  detail::before_writing(container, {0, 2}, fail);
-  EXPECT_THROW(detail::first_bytes(*first.get(), fail), Unavailable);
-  EXPECT_THROW(detail::first_bytes(*second.get(), fail), Unavailable);
-  EXPECT_EQ(reads, 1);
-}
-
-TEST_F(NamedElementTest, AConstantOneThrowsOnceAnotherThreadOrTaskHasChangedItsElement) {
+TEST_F(NamedElementTest, AReadingLoopNeverThrowsBesideAWriter) {
   in_each_state([](Vector<int>& numbers) {
-    const auto constant = numbers[0];
-    auto copy = numbers[0];
-    const auto second = numbers[1];
-    const auto& neighbour = numbers[2];
-    EXPECT_EQ(second.load(), 8);
-    std::thread([&] { numbers[0] = 1; }).join();
-    TaskGroup tasks;
-    tasks.spawn([&] { ++numbers[1]; });
-    tasks.wait();
-    EXPECT_THROW(constant.load(), UsageError);
-    EXPECT_THROW(*constant, UsageError);
-    EXPECT_THROW(numbers[2] += constant, UsageError);
-    EXPECT_THROW(std::as_const(copy).load(), UsageError);
-    EXPECT_THROW(second.load(), UsageError);
-    EXPECT_EQ(copy.load(), 9);
-    EXPECT_EQ(neighbour.load(), 7);
+    int index = 0;
+    for (const auto& number : numbers) {
+      std::thread([&] { numbers[index] = 0; }).join();
+      EXPECT_EQ(number + index++, 9);
+    }
   });
-  auto names = holding<List<std::string>>({"old"});
-  const auto name = names.front();
-  std::thread([&] { names.front() = "new"; }).join();
-  EXPECT_THROW(name.load(), UsageError);
-  std::thread([&] { names.pop_front(); }).join();
-  EXPECT_EQ(name, "old");
 }
 
-// A copy would keep the 9. `return constant` moves it in the same way.
-TEST_F(NamedElementTest, KnownBugAConstantCopyThatIsMovedShowsAnotherThreadsWrite) {
+TEST_F(NamedElementTest, AConstantCopyThatIsMovedHidesAnotherThreadsWrite) {
   auto numbers = holding<Vector<int>>({9});
-  const auto constant = numbers[0];
+  const auto constant = *numbers.begin();
   std::thread([&] { numbers[0] = 1; }).join();
-  EXPECT_EQ(std::move(constant).load(), 1);  // NOLINT(*-move-const-arg)
+  EXPECT_EQ(std::move(constant).load(), 9);  // NOLINT(*-move-const-arg)
 }
 
 TEST_F(NamedElementTest, ATemporaryFromAnAdaptorNeverThrowsBesideAWriter) {
@@ -178,7 +147,7 @@ TEST_F(NamedElementTest, ATemporaryFromAnAdaptorNeverThrowsBesideAWriter) {
   }
 }
 
-TEST_F(NamedElementTest, ATemporaryThatAProgramsFunctionReturnsShowsAnotherThreadsWrite) {
+TEST_F(NamedElementTest, ATemporaryThatAProgramsFunctionReturnsHasBeenRead) {
   struct WriteAtExit {
     ~WriteAtExit() {
       std::thread([this] { ++(*counts)[0]; }).join();
@@ -194,8 +163,8 @@ TEST_F(NamedElementTest, ATemporaryThatAProgramsFunctionReturnsShowsAnotherThrea
     const WriteAtExit write{&counts};
     return *counts.begin();
   };
-  EXPECT_EQ(indexed().load(), 1);
-  EXPECT_EQ(dereferenced().load(), 2);
+  EXPECT_EQ(indexed().load(), 0);
+  EXPECT_EQ(dereferenced().load(), 1);
 }
 
 TEST_F(NamedElementTest, AnElementServesAsAnIndex) {
@@ -205,43 +174,19 @@ TEST_F(NamedElementTest, AnElementServesAsAnIndex) {
   EXPECT_EQ(std::as_const(numbers)[numbers[0]], 7);
 }
 
-TEST_F(NamedElementTest, AConstantOneThrowsOnceItsElementHasChanged) {
-  in_each_state([](Vector<int>& numbers) {
-    const auto old = numbers[0];
-    auto&& reference = numbers[0];
-    auto&& neighbour = numbers[1];
-    numbers[0] = 0;
-    EXPECT_THROW(old.load(), UsageError);
-    EXPECT_THROW(numbers[2] = reference, UsageError);
-    EXPECT_THROW(numbers[2] += reference, UsageError);
-    for (int i = 0; i < 100; ++i) ++numbers[2];
-    EXPECT_THROW(old.load(), UsageError);
-    EXPECT_EQ(neighbour.load(), 8);
-  });
-}
-
-TEST_F(NamedElementTest, OneThatIsWrittenThroughFollowsItsElement) {
-  in_each_state([](Vector<int>& numbers) {
-    auto&& total = numbers[0];
-    total += 1;
-    EXPECT_EQ(total.load(), 10);
-    numbers[0] = 3;
-    EXPECT_EQ(total.load(), 3);
-  });
-}
-
 TEST_F(NamedElementTest, AConstantOneOutlastsItsElementsPop) {
   auto jobs = holding<Queue<std::string>>({"first", "second"});
-  const auto job = jobs.front();
+  const auto job = *jobs.begin();
   jobs.pop_front();
   EXPECT_EQ(job, "first");
 }
 
-TEST_F(NamedElementTest, NamingOneFetchesNothing) {
+TEST_F(NamedElementTest, TheContainersOwnCallsFetchNothing) {
   auto names = holding<Vector<std::string>>({"far"});
-  names[0].evict();
-  auto name = names[0];
-  EXPECT_FALSE(name.is_local());
+  names.evict(0);
+  EXPECT_FALSE(names.is_local(0));
+  names.prefetch(0);
+  while (!names.is_local(0)) yield();
 }
 
 TEST_F(NamedElementTest, AnotherWritersChangeNeverMakesATemporaryThrow) {
@@ -261,8 +206,8 @@ TEST_F(NamedElementTest, AnotherWritersChangeNeverMakesATemporaryThrow) {
       });
       tasks.wait();
     };
-    EXPECT_EQ(read_after(numbers[0], by_thread), 1);
-    EXPECT_EQ(read_after(numbers[0], by_task), 101);
+    EXPECT_EQ(read_after(numbers[0], by_thread), 9);
+    EXPECT_EQ(read_after(numbers[0], by_task), 1);
   });
 }
 
@@ -271,7 +216,7 @@ TEST_F(NamedElementTest, AutoNeverGoesBackOrChangesBesideWriters) {
   const auto count = [&] {
     for (int i = 0; i < 5000; ++i) {
       const int written = ++counts[0];
-      auto seen = counts[0];
+      auto seen = *counts.begin();
       const int first = seen;
       ASSERT_GE(first, written);
       ++counts[0];

@@ -10,6 +10,7 @@
 #include "farheap/farheap.hpp"
 #include "runtime/formats/object_keys.hpp"
 #include "runtime/interface/open_heap.hpp"
+#include "support/as_named.hpp"
 
 namespace farheap::testing::noted_frees {
 
@@ -35,7 +36,7 @@ struct Roots {
     ordered.erase(0);
     cache.erase(0);
     vector[0] = nullptr;
-    single.write()->next = nullptr;
+    as_named(single.write())->next = nullptr;
   }
 
   HashMap<int, Ptr<Link>> map;
@@ -64,7 +65,7 @@ const VictimRole kFreeing("freeing", [](Progress& progress, std::uint64_t) {
   roots.ordered.put(0, chain(2));
   roots.cache.put(0, chain(3));
   roots.vector.push_back(chain(4));
-  roots.single.write()->next = chain(5);
+  as_named(roots.single.write())->next = chain(5);
   const Ptr<int> groups = heap.root<int>("groups");
   chain(-1);
   heap.flush();
@@ -155,7 +156,7 @@ TEST_F(NotedFreesTest, SpareWhatTheProgramHasFromAnAgent) {
     map.discard(0);
     heap().flush();
   });
-  heap().root<Link>("other").write()->next = moved;
+  as_named(heap().root<Link>("other").write())->next = moved;
   ASSERT_TRUE(moved.exists());
   close_heap();
   EXPECT_EQ(tags(), linked());

@@ -8,6 +8,7 @@
 #include "farheap/list.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"
+#include "support/as_named.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {
@@ -54,15 +55,15 @@ TEST_F(OwnersTest, FreeingAFieldFreesAWholeChainAfterReopening) {
     for (std::uint64_t i = 0; i < kLength; ++i) {
       chain = make_unique<Branch>(heap(), std::move(chain), i % 10 == 0 ? label : nullptr);
     }
-    heap().root<Branch>("root").write()->next.reset(std::move(chain));
+    as_named(heap().root<Branch>("root").write())->next.reset(std::move(chain));
     EXPECT_EQ(label.owners(), kLength / 10 + 1);
   }
   close_heap();
   const auto root = heap().root<Branch>("root");
   Ptr<Branch> at = root;
-  while (!at->label) at = at->next.get();
-  SharedPtr<std::string> label = at->label.share();
-  root.write()->next.reset();
+  while (!at.load().label) at = at.load().next.get();
+  SharedPtr<std::string> label = as_named(at.read())->label.share();
+  as_named(root.write())->next.reset();
   EXPECT_EQ(label.owners(), 1U);
   EXPECT_EQ(label.load(), "shared");
   label.reset();
@@ -79,22 +80,22 @@ TEST_F(OwnersTest, SharedOwnersFollowAModel) {
     const std::size_t to = dice.below(kSlots);
     const std::size_t from = dice.below(kSlots);
     const std::weak_ptr<std::string> old_model = model[to];
-    const Ptr<std::string> old = holders[to]->label.get();
+    const Ptr<std::string> old = holders[to].load().label.get();
     SharedPtr<std::string> owner;
     if (dice.one_in(2)) {
       model[to] = std::make_shared<std::string>(pattern(step, 16'000));
       owner = make_shared<std::string>(heap(), *model[to]);
     } else {
       model[to] = model[from];
-      owner = holders[from]->label.share();
+      owner = as_named(holders[from].read())->label.share();
     }
-    holders[to].write()->label.reset(owner);
+    as_named(holders[to].write())->label.reset(owner);
     if (old) {
       ASSERT_EQ(old.exists(), !old_model.expired());
     }
     if (!owner) continue;
     ASSERT_EQ(owner.owners(), model[to].use_count() + 1U);
-    ASSERT_TRUE(holders[to]->label.load() == *model[to]);
+    ASSERT_TRUE(holders[to].load().label.load() == *model[to]);
   }
   for (const Ptr<Branch>& holder : holders) UniquePtr<Branch>(holder).reset();
   EXPECT_EQ(objects(), 0U);
@@ -110,22 +111,23 @@ TEST_F(OwnersTest, AnUpdateThatThrowsLeavesItsFieldsOwning) {
       (void)branch.next.exchange(nullptr);
       throw std::runtime_error("undone");
     };
-    EXPECT_THROW(holder.update(drop_and_throw), std::runtime_error);
-    const Branch kept = holder.load();
+    EXPECT_THROW(holder().update(drop_and_throw), std::runtime_error);
+    const Branch kept = holder().load();
     EXPECT_TRUE(kept.next.exists() && kept.label.exists());
-    holder.update([](Branch& branch) { branch.next.reset(), branch.label.reset(); });
+    holder().update([](Branch& branch) { branch.next.reset(), branch.label.reset(); });
     EXPECT_FALSE(kept.next.exists() || kept.label.exists());
   };
-  check(heap().make<Branch>(make_branch()));
+  check([pointer = heap().make<Branch>(make_branch())] { return pointer; });
   auto vector = heap().root<Vector<Branch>>("vector");
   vector.push_back(make_branch());
-  check(vector[0]);
-  check(*heap().root<List<Branch>>("list").push_back(make_branch()));
+  check([&] { return vector[0]; });
+  auto list = heap().root<List<Branch>>("list");
+  check([&, at = list.push_back(make_branch())] { return list[at]; });
 }
 
 TEST_F(OwnersTest, AnObjectThatEscapesAnUndoneUpdateIsNeverFreed) {
   const auto root = heap().root<Branch>("root");
-  root.write()->next.reset(make_unique<Branch>(heap()));
+  as_named(root.write())->next.reset(make_unique<Branch>(heap()));
   UniquePtr<Branch> escaped;
   const auto take_and_throw = [&](Branch& branch) {
     escaped = branch.next.exchange(nullptr);
@@ -135,8 +137,8 @@ TEST_F(OwnersTest, AnObjectThatEscapesAnUndoneUpdateIsNeverFreed) {
   const auto other = heap().make<Branch>(std::move(escaped));
   close_heap();
   heap();
-  other.write()->next.reset();
-  EXPECT_TRUE(root->next.exists());
+  as_named(other.write())->next.reset();
+  EXPECT_TRUE(root.load().next.exists());
 }
 
 TEST_F(OwnersTest, ObjectsInDoubtDoNotGrowTheProcess) {
@@ -184,7 +186,7 @@ TEST_F(OwnersTest, MovedObjectsAreFreedAsUsualAfterACleanClose) {
   heap();
   for (int i = 0; i < 3000; ++i) {
     auto top = root.write();
-    top->next.reset(top->next.write()->next.exchange(nullptr));
+    top->next.reset(as_named(top->next.write())->next.exchange(nullptr));
   }
   EXPECT_EQ(objects(), 1U);
 }
@@ -204,7 +206,7 @@ TEST_F(OwnersTest, CountsAndMarksOfTheFirstVersionStillHold) {
     EXPECT_EQ(field.share().owners(), count + 1);
     for (std::uint64_t i = 0; i < count; ++i) {
       EXPECT_TRUE(field.exists());
-      Ptr<SharedField<int>>(heap().make<Ptr<int>>(field.get()).id()).write()->reset();
+      as_named(Ptr<SharedField<int>>(heap().make<Ptr<int>>(field.get()).id()).write())->reset();
     }
     EXPECT_FALSE(field.exists());
   }
@@ -214,9 +216,9 @@ TEST_F(OwnersTest, ThreadsShareOneObject) {
   const auto holder =
       heap().make<Branch>(UniquePtr<Branch>(), make_shared<std::string>(heap(), "text"));
   on_threads(4, [&](unsigned) {
-    for (int i = 0; i < 300; ++i) EXPECT_EQ(holder->label.share().load(), "text");
+    for (int i = 0; i < 300; ++i) EXPECT_EQ(as_named(holder.read())->label.share().load(), "text");
   });
-  EXPECT_EQ(holder->label.share().owners(), 2U);
+  EXPECT_EQ(as_named(holder.read())->label.share().owners(), 2U);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include "farheap/queue.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"
+#include "support/as_named.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::owning_values {
@@ -126,7 +127,7 @@ TEST_F(OwningValuesTest, ACopyOwnsNothing) {
   auto map = heap().root<Notes>("map");
   const Note stored = note(1);
   map.put(1, stored);
-  for (Note copy : {*map.get(1), *map.find(1), map.begin()->second, stored}) {
+  for (Note copy : {*map.get(1), *map.find(1), as_named(map.begin())->second, stored}) {
     EXPECT_THROW((void)copy.text.exchange(nullptr), UsageError);
     Note fresh = note(2);
     EXPECT_THROW(swap(fresh.text, copy.text), UsageError);
@@ -326,12 +327,12 @@ TEST_F(OwningValuesTest, SharingForAMomentWritesNothing) {
   map.put(1, note(1));
   heap().flush();
   const std::uint64_t written = heap().stats().total.write_backs;
-  SharedPtr<std::string> style = map.find(1)->style.share();
-  EXPECT_EQ(map.find(1)->style.share().owners(), 3U);
+  SharedPtr<std::string> style = as_named(map.find(1))->style.share();
+  EXPECT_EQ(as_named(map.find(1))->style.share().owners(), 3U);
   heap().flush();
   EXPECT_EQ(heap().stats().total.write_backs, written);
   map.put(2, {2, text(2), std::move(style)});
-  style = map.find(1)->style.share();
+  style = as_named(map.find(1))->style.share();
   close_heap();
   heap();
   style.reset();
@@ -375,15 +376,19 @@ TEST_F(OwningValuesTest, ValuesChangePlacesWithNothingFreed) {
   auto [map, vector, queue, list, cache] = fill_roots();
   const auto ascending = [](const Note& a, const Note& b) { return a.number < b.number; };
   swap(*map.find_for_write(1), *map.find_for_write(2));
-  std::reverse(vector.begin(), vector.end());
-  std::reverse(list.begin(), list.end());
+  auto low = list.begin();
+  auto high = list.end();
+  for (int i = 0; i < kNotes / 2; ++i) {
+    swap(vector[i], vector[kNotes - 1 - i]);
+    swap(list[low++], list[--high]);
+  }
   swap(vector[0], vector[0]);
-  EXPECT_THROW(std::stable_sort(vector.begin(), vector.end(), ascending), UsageError);
+  EXPECT_THROW(vector[0] = vector[1], UsageError);
   EXPECT_THROW(vector.rearrange([&v = vector] { v[0] = v[1]; }), UsageError);
-  vector.rearrange([&, &v = vector] { std::sort(v.begin(), v.end(), ascending); });
+  vector.rearrange([&](auto all) { std::sort(all.begin(), all.end(), ascending); });
   queue.sort(ascending);
   EXPECT_EQ(map.get(1)->number, 2);
-  EXPECT_EQ(list.front()->number, kNotes - 1);
+  EXPECT_EQ(list.front().load().number, kNotes - 1);
   for (int i = 0; i < kNotes; ++i) ASSERT_TRUE(vector.at(i).number == i && is_whole(vector.at(i)));
   EXPECT_EQ(objects(), 10U * kNotes);
   map.clear(), vector.clear(), queue.clear(), list.clear(), cache.clear();

@@ -30,7 +30,7 @@ TEST_F(PrivateCopyTest, AScanSeesWritesAheadOfIt) {
     for (const std::uint64_t& value : numbers.scan()) {
       if (next < size) numbers[next++] += value;
     }
-    EXPECT_EQ(numbers.back(), size);
+    EXPECT_EQ(numbers.back().load(), size);
   }
 }
 
@@ -86,9 +86,9 @@ TEST_F(PrivateCopyTest, ASpanUndoesNoWriteOfAnElementThatItLeftAlone) {
     std::jthread([&] { numbers[500] += 1; }).join();
     numbers[600] += 2;
   });
-  EXPECT_EQ(numbers[0], 7U);
-  EXPECT_EQ(numbers[500], 2U);
-  EXPECT_EQ(numbers[600], 3U);
+  EXPECT_EQ(numbers[0].load(), 7U);
+  EXPECT_EQ(numbers[500].load(), 2U);
+  EXPECT_EQ(numbers[600].load(), 3U);
 }
 
 TEST_F(PrivateCopyTest, ASpanThatWouldUndoAWriteThrows) {
@@ -98,8 +98,8 @@ TEST_F(PrivateCopyTest, ASpanThatWouldUndoAWriteThrows) {
     numbers[500] += 1;
   };
   EXPECT_THROW(numbers.update_chunks(change), UsageError);
-  EXPECT_EQ(numbers[0], 1U);
-  EXPECT_EQ(numbers[500], 2U);
+  EXPECT_EQ(numbers[0].load(), 1U);
+  EXPECT_EQ(numbers[500].load(), 2U);
 }
 
 TEST_F(PrivateCopyTest, SpansAndWritesOfTheSameElementsAllCount) {
@@ -125,7 +125,7 @@ TEST_F(PrivateCopyTest, RemovalLooksAgainAtAnElementThatWasWrittenMeanwhile) {
   for (const int value : {1, -2, -3, 4}) list.push_back(value);
   const auto rescued = std::next(list.begin());
   const auto is_negative = [&](int value) {
-    if (value == -2) std::jthread([&] { *rescued = 2; }).join();
+    if (value == -2) std::jthread([&] { list[rescued] = 2; }).join();
     return value < 0;
   };
   EXPECT_EQ(list.remove_if(is_negative), 1U);

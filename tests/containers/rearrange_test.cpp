@@ -48,7 +48,7 @@ void play(Progress& progress, std::uint64_t round) {
     far.rearrange([&] {
       for (std::uint64_t i = 0; i < 200; ++i, ++progress.started) {
         swap(far[i], far[far.size() - 1 - i * (far.size() / 400)]);
-        far[i].evict();
+        far.evict(i);
       }
     });
   }
@@ -93,7 +93,7 @@ TEST_F(RearrangeTest, AWriteAfterASortIsNotUndone) {
   far.append({3, 1, 2});
   far.sort();
   far[0] = 7;
-  far[0].evict();
+  far.evict(0);
   Heap successor = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
   EXPECT_EQ(contents(successor.root<Vector<int>>("sequence")), (std::vector{7, 2, 3}));
 }
@@ -118,8 +118,8 @@ TEST_F(RearrangeTest, ElementsOfAnyLengthComeBackFromTheCopy) {
     model.push_back(pattern(less, kMaxChunkBytes - less));
   auto far = open<std::string>();
   far.append(model);
-  const auto reverse_and_throw = [&] {
-    std::ranges::reverse(far);
+  const auto reverse_and_throw = [&](auto elements) {
+    std::ranges::reverse(elements);
     throw std::runtime_error("cut short");
   };
   EXPECT_THROW(far.rearrange(reverse_and_throw), std::runtime_error);
@@ -134,8 +134,8 @@ TEST_F(RearrangeTest, AnExceptionLosesNoElement) {
   std::iota(model.begin(), model.end(), 0);
   auto far = heap().temporary<Vector<int>>();
   far.append(model);
-  const auto rotate_and_nest = [&] {
-    std::rotate(far.begin(), far.begin() + 10, far.begin() + 10'000);
+  const auto rotate_and_nest = [&](auto all) {
+    std::rotate(all.begin(), all.begin() + 10, all.begin() + 10'000);
     far.sort();
   };
   EXPECT_THROW(far.rearrange(rotate_and_nest), UsageError);
@@ -159,8 +159,8 @@ TEST_F(RearrangeTest, AnUndoThatFailsIsFinishedByTheNextCall) {
   far.append(model);
   {
     const PauseAction fail("undo.written", [] { throw Unavailable("planted"); });
-    const auto reverse_and_throw = [&] {
-      std::ranges::reverse(far);
+    const auto reverse_and_throw = [&](auto elements) {
+      std::ranges::reverse(elements);
       throw std::runtime_error("cut short");
     };
     EXPECT_THROW(far.rearrange(reverse_and_throw), Unavailable);

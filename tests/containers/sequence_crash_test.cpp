@@ -63,7 +63,7 @@ struct Script {
 
 template <class Far>
 Script script_for(const Far& far, std::uint64_t round) {
-  const std::int64_t begin = far.empty() ? 0 : far.front().position;
+  const std::int64_t begin = far.empty() ? 0 : far.front().load().position;
   constexpr bool kIsQueue = requires(Far queue) { queue.pop_front(); };
   return {Dice(round), kIsQueue, 2 * kSmallBudgetBytes / sizeof(typename Far::value_type), begin,
           begin + static_cast<std::int64_t>(far.size())};
@@ -206,7 +206,7 @@ TEST_F(SequenceCrashTest, OpeningFreesUnflushedChunksWithoutListingTheRest) {
   for (int i = 0; i < 100; ++i) {
     words.push_front("unflushed");
     words.push_back("unflushed");
-    if (i % 10 == 9) words.front().evict(), words.back().evict();
+    if (i % 10 == 9) words.evict(0), words.evict(words.size() - 1);
   }
   Heap successor = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
   const std::uint64_t at_open = successor.stats().bytes_received;

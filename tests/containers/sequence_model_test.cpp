@@ -78,7 +78,7 @@ class SequenceModelTest : public SmallHeapTest {
       ASSERT_TRUE(far[i] == model_[i]) << i;
     }
     ASSERT_TRUE(far.front() == model_.front() && far.back() == model_.back());
-    if (dice_.one_in(10)) far[first % model_.size()].evict();
+    if (dice_.one_in(10)) far.evict(first % model_.size());
   }
 
   // Drifts towards `size`, and then wanders about it.

@@ -62,10 +62,10 @@ TEST_F(SequenceRaceTest, PushesWaitForARearrangement) {
   for (const int value : {1, 2, 3}) queue.push_back(value);
   std::future<void> back;
   std::future<void> front;
-  queue.rearrange([&] {
+  queue.rearrange([&](auto elements) {
     back = start([&] { queue.push_back(4); });
     front = start([&] { queue.push_front(0); });
-    std::ranges::reverse(queue);
+    std::ranges::reverse(elements);
   });
   back.get();
   front.get();
@@ -75,9 +75,9 @@ TEST_F(SequenceRaceTest, PushesWaitForARearrangement) {
 TEST_F(SequenceRaceTest, ARearrangementOfOwnersDoesNotSeeAPush) {
   Vector<Slot> all = slots(3);
   std::future<void> push;
-  all.rearrange([&] {
+  all.rearrange([&](auto elements) {
     push = start([&] { all.push_back(slot(3)); });
-    std::ranges::reverse(all);
+    std::ranges::reverse(elements);
   });
   push.get();
   std::vector<std::uint64_t> values;
@@ -139,12 +139,12 @@ TEST_F(SequenceRaceTest, AWriteThatAPopOvertakesThrows) {
   const auto check = [&](auto far, auto pop, auto element) {
     far.push_back(slot(1));
     far.push_back(slot(2));
-    far.front().evict();
-    const auto reference = element(far);
-    const std::uint64_t expected = reference->value.load();
+    far.evict(0);
+    auto reference = element(far);
+    const std::uint64_t expected = element(far).load().value.load();
     std::future<void> write;
-    const PauseAction overtake("sequence.popping",
-                               [&] { write = start([&] { reference.store(slot(3)); }); });
+    const PauseAction overtake(
+        "sequence.popping", [&] { write = start([&] { std::move(reference).store(slot(3)); }); });
     const Owned<Slot> popped = pop(far);
     EXPECT_THROW(write.get(), std::out_of_range);
     EXPECT_EQ(popped->value.load(), expected);
@@ -176,7 +176,7 @@ TEST_F(SequenceRaceTest, EveryUpdateBesidePopsIsInSomeElement) {
 TEST_F(SequenceRaceTest, ASpanThatLosesAChangedElementWritesNothing) {
   for (const bool by_another_thread : {false, true}) {
     Vector<Slot> all = slots(100);
-    all.front().evict();
+    all.evict(0);
     const auto renew = [&](std::span<Slot> span) {
       for (Slot& each : span) each.value.reset(make_unique<std::uint64_t>(heap(), 1000));
       by_another_thread ? std::jthread([&] { all.pop_back(); }).join() : void(all.pop_back());
@@ -251,7 +251,7 @@ TEST_F(SequenceRaceTest, TheBackStaysPutWhileTheFrontMoves) {
   look_beside([&] { queue.push_front(0), queue.pop_front(); },
               [&] {
                 EXPECT_EQ(std::as_const(queue).back(), 1000);
-                EXPECT_EQ(queue.back(), 1000);
+                EXPECT_EQ(queue.back().load(), 1000);
               });
 }
 
@@ -265,7 +265,7 @@ TEST_F(SequenceRaceTest, AQueueThatIsNeverEmptyNeverSeemsSo) {
       EXPECT_EQ(std::as_const(queue).back(), value);
       EXPECT_EQ(queue.at(1), value);
       using T = decltype(value);
-      const std::array<T, 3> read{queue.front(), queue.back().load(), *queue[1]};
+      const std::array<T, 3> read{queue.front(), queue.back().load(), queue[1]};
       EXPECT_EQ(read, (std::array{value, value, value}));
     };
     look_beside([&] { queue.push_back(value), queue.pop_front(); }, look);
@@ -287,31 +287,31 @@ TEST_F(SequenceRaceTest, AListThatIsNeverEmptyAlwaysHasEnds) {
 TEST_F(SequenceRaceTest, AStandInThatIsKeptNeverGivesAnotherElement) {
   auto queue = heap().temporary<Queue<std::string>>();
   queue.append({"first", "second"});
-  const auto first = queue.front();
+  auto first = queue.front();
   std::thread([&] { queue.pop_front(); }).join();
-  EXPECT_EQ(first.load(), "first");
+  EXPECT_EQ(std::move(first).load(), "first");
 }
 
 // The parameter is the temporary of an expression that a pop overtakes.
 template <class Far>
-void expect_reads_find_the_successor(Far far) {
+void expect_reads_give_the_popped_element(Far far) {
   for (const char* word : {"a", "b", "c"}) far.push_back(word);
   [&](typename Far::reference&& front) {
     const auto temporary = [&]() -> auto&& { return std::move(front); };
     std::thread([&] { far.pop_front(); }).join();
-    const auto last = far.back();
-    EXPECT_TRUE(temporary() == "b" && "a" != temporary());
-    EXPECT_TRUE(temporary() > "a" && "c" > temporary());
-    EXPECT_TRUE(temporary() != last && last != temporary() && temporary() == temporary());
-    EXPECT_TRUE(temporary() < last && last > temporary() && temporary() <= temporary());
-    last = temporary();
+    EXPECT_TRUE(temporary() == "a" && "b" != temporary());
+    EXPECT_TRUE(temporary() > "" && "b" > temporary());
+    EXPECT_TRUE(temporary() != far.back() && far.back() != temporary() &&
+                temporary() == temporary());
+    EXPECT_TRUE(temporary() < far.back() && far.back() > temporary() && temporary() <= temporary());
+    far.back() = temporary();
   }(far.front());
-  EXPECT_EQ(elements_of(far), (std::vector<std::string>{"b", "b"}));
+  EXPECT_EQ(elements_of(far), (std::vector<std::string>{"b", "a"}));
 }
 
-TEST_F(SequenceRaceTest, AFrontThatIsComparedOrAssignedGivesItsSuccessor) {
-  expect_reads_find_the_successor(heap().temporary<Queue<std::string>>());
-  expect_reads_find_the_successor(heap().temporary<List<std::string>>());
+TEST_F(SequenceRaceTest, AFrontThatIsComparedOrAssignedSurvivesItsPop) {
+  expect_reads_give_the_popped_element(heap().temporary<Queue<std::string>>());
+  expect_reads_give_the_popped_element(heap().temporary<List<std::string>>());
 }
 
 TEST_F(SequenceRaceTest, RemoveIfGoesOnWhenItsElementIsPopped) {

@@ -5,6 +5,7 @@
 
 #include "base/pause_point.hpp"
 #include "farheap/farheap.hpp"
+#include "support/as_named.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::store_beside_removal {
@@ -68,7 +69,7 @@ TEST_F(StoreBesideRemoval, IsRefusedThoughItsFieldsAreStillEmpty) {
   auto map = heap().root<HashMap<int, Page>>("root");
   expect_refused_once_values_are_freed([&] {
     map.put(1, Page{});
-    map.find_for_write(1)->body = make_unique<int>(heap(), 1);
+    as_named(map.find_for_write(1))->body = make_unique<int>(heap(), 1);
   });
 }
 

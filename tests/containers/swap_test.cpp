@@ -61,7 +61,11 @@ class SwapTest : public SmallHeapTest {
     for (auto at = far.begin(); at != far.end(); std::advance(at, 2)) {
       const std::uint64_t first = numbers.size();
       try {
-        swap(*at, *std::next(at));
+        if constexpr (std::ranges::random_access_range<Far>) {
+          swap(far[first], far[first + 1]);
+        } else {
+          swap(far[at], far[std::next(at)]);
+        }
         numbers.insert(numbers.end(), {first + 1, first});
       } catch (const PoolFull&) {
         numbers.insert(numbers.end(), {first, first + 1});
@@ -135,7 +139,7 @@ TEST_F(LargeSwapTest, EndsThoughTheBudgetHasNoRoomForAThirdCopy) {
   constexpr std::size_t kBytes = kSmallBudgetBytes * 5 / 16;
   auto texts = heap().root<Vector<std::string>>("texts");
   texts.append({pattern(0, kBytes), pattern(1, kBytes)});
-  for (const auto& text : texts) text.evict();
+  for (const int index : {0, 1}) texts.evict(index);
   swap(texts[0], texts[1]);
   close_heap();
   texts = heap().root<Vector<std::string>>("texts");

@@ -19,6 +19,7 @@
 #include "farheap/task.hpp"
 #include "farheap/unique_ptr.hpp"
 #include "farheap/vector.hpp"
+#include "support/as_named.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::temporaries {
@@ -69,7 +70,7 @@ TEST_F(TemporariesTest, ALoopOverAWriteGuardsValueKeepsTheGuard) {
       EXPECT_THROW(heap().flush(), UsageError);
       cell = 1;
     }
-    ++(*pointer.write())[0];
+    ++(*as_named(pointer.write()))[0];
     pointer.evict();
     const auto cells = pointer.load();
     EXPECT_EQ(std::accumulate(cells.begin(), cells.end(), 0), 101);
@@ -95,18 +96,18 @@ TEST_F(TemporariesTest, ADereferenceGivesAValue) {
   sorted.put(1, sevens_);
   EXPECT_TRUE(kIsKeptByALoop<decltype(*order.read())>);
   EXPECT_TRUE(kIsKeptByALoop<decltype(*cells.read())>);
-  EXPECT_TRUE(kIsKeptByALoop<decltype(*lists[0])>);
+  EXPECT_TRUE(kIsKeptByALoop<decltype(lists[0].load())>);
   EXPECT_TRUE(kIsKeptByALoop<decltype(*sorted.begin())>);
   EXPECT_EQ((*order.read()).items, sevens_);
   EXPECT_THAT(*cells.read(), Each(0));
-  EXPECT_EQ(*lists[0], sevens_);
+  EXPECT_EQ(lists[0].load(), sevens_);
   EXPECT_EQ((*sorted.lower_bound(1)).second, sevens_);
 }
 
 TEST_F(TemporariesTest, ALargeValueIsReadWithNoCopyOnATasksStack) {
   using Large = std::array<int, 200'000>;
   const auto large = heap().make<Large>();
-  (*large.write())[5] = 7;
+  (*as_named(large.write()))[5] = 7;
   TaskGroup tasks;
   tasks.spawn([&] {
     int sum = (*large.read())[5];
@@ -119,8 +120,8 @@ TEST_F(TemporariesTest, ALargeValueIsReadWithNoCopyOnATasksStack) {
 TEST_F(TemporariesTest, ASliceOfATemporaryIsACopy) {
   const auto text = heap().make<std::string>("far memory");
   const auto numbers = heap().make<Numbers>(Numbers{1, 2, 3});
-  const auto word = text->substr(4);
-  const auto tail = numbers->last(2);
+  const auto word = (*text.read()).substr(4);
+  const auto tail = (*numbers.read()).last(2);
   const auto head = (*numbers.read()).first(2);
   for (char& letter : *text.write()) letter = '-';
   for (int& number : *numbers.write()) number = 0;
@@ -163,45 +164,19 @@ TEST_F(TemporariesTest, ANamedViewMakesAnyKindOfSpan) {
 TEST_F(TemporariesTest, OneCallReadsAField) {
   const Order order{5, sevens_, {{1, 2}, {3, 4}}};
   const auto expect_fields = [&](const auto& source) {
-    EXPECT_EQ(source.load(&Order::cents), 5);
-    EXPECT_EQ(source.load(&Order::items), sevens_);
-    EXPECT_THAT(source.load(&Order::grid), ElementsAre(ElementsAre(1, 2), ElementsAre(3, 4)));
+    EXPECT_EQ(source().load(&Order::cents), 5);
+    EXPECT_EQ(source().load(&Order::items), sevens_);
+    EXPECT_THAT(source().load(&Order::grid), ElementsAre(ElementsAre(1, 2), ElementsAre(3, 4)));
   };
   auto map = heap().temporary<HashMap<int, Order>>();
   auto list = heap().temporary<List<Order>>();
   map.put(1, order);
   list.push_back(order);
-  expect_fields(make_unique<Order>(heap(), order));
-  expect_fields(map.ref(1));
-  expect_fields(map.find(1));
-  expect_fields(list.front());
+  expect_fields([&] { return make_unique<Order>(heap(), order); });
+  expect_fields([&] { return map.ref(1); });
+  expect_fields([&] { return map.find(1); });
+  expect_fields([&] { return list.front(); });
 }
-
-TEST_F(TemporariesTest, AnArrowWorksWhereNoPartIsARange) {
-  const auto plain = heap().make<Plain>(5);
-  auto plains = heap().temporary<Vector<Plain>>();
-  auto names = heap().temporary<List<std::string>>();
-  plains.push_back(Plain{6});
-  names.push_back("Ada");
-  plain.write()->cents += 2;
-  EXPECT_EQ(plain->cents, 7);
-  EXPECT_EQ(plains[0]->cents, 6);
-  EXPECT_EQ(plains.begin()->cents, 6);
-  EXPECT_EQ(names.front()->size(), 3U);
-  EXPECT_EQ(heap().make<Cells>()->size(), 100U);
-}
-
-#if __cpp_range_based_for >= 202211L
-TEST_F(TemporariesTest, AnArrowWorksOnAnyTypeWhereLoopsKeepTemporaries) {
-  auto orders = heap().temporary<Vector<Order>>();
-  orders.push_back(Order{1, sevens_});
-  const auto order = heap().make<Order>(1, sevens_);
-  int sum = 0;
-  for (const int item : orders[0]->items) sum += item;
-  for (const int item : order->items) sum += item;
-  EXPECT_EQ(sum, 1400);
-}
-#endif
 
 template <class Container>
 void expect_constant_copies() {

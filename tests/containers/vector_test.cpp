@@ -13,7 +13,7 @@ namespace {
 using Numbers = Vector<std::uint64_t>;
 
 static_assert(std::ranges::random_access_range<Numbers> && std::ranges::sized_range<const Numbers>);
-static_assert(std::sortable<Numbers::iterator> && std::sortable<Vector<std::string>::iterator>);
+static_assert(!std::sortable<Numbers::iterator> && !std::sortable<Vector<std::string>::iterator>);
 
 struct Trip {
   std::uint64_t metres = 0;
@@ -44,7 +44,7 @@ TEST_F(VectorTest, SortsWhenLargerThanTheBudget) {
   auto trips = heap().root<Vector<Trip>>("trips");
   trips.append(model);
 
-  std::sort(trips.begin(), trips.end());
+  trips.rearrange([](auto all) { std::sort(all.begin(), all.end()); });
   std::sort(model.begin(), model.end());
   EXPECT_TRUE(std::ranges::equal(std::as_const(trips), model, {}, &Trip::metres, &Trip::metres));
   EXPECT_EQ(std::ranges::lower_bound(trips, 500'000U, {}, &Trip::metres) - trips.begin(),
@@ -73,27 +73,32 @@ TEST_F(VectorTest, ItsOwnSortHandlesAnyOrderAndRepeats) {
 }
 
 TEST_F(VectorTest, WorksWithAlgorithmsAndViews) {
-  const auto rearrange = [](auto& values) {
+  std::size_t distinct = 0;
+  const auto rearrange = [&](auto& values) {
     std::iota(values.begin(), values.end(), 0);
     std::shuffle(values.begin(), values.end(), std::mt19937(1));
     std::rotate(values.begin(), values.begin() + 4321, values.end());
     std::partial_sort(values.begin(), values.begin() + 1000, values.begin() + 3000);
-    std::ranges::sort(values.begin() + 5000, values.end(), std::greater());
+    std::sort(values.begin() + 5000, values.end(), std::greater());
     std::ranges::reverse(values);
-    std::ranges::transform(values, values.begin(), [](std::uint64_t value) { return value / 3; });
-    values.resize(std::unique(values.begin(), values.end()) - values.begin());
-    for (auto&& value : values | std::views::drop(10) | std::views::take(10)) value += 5;
+    std::transform(values.begin(), values.end(), values.begin(),
+                   [](std::uint64_t value) { return value / 3; });
+    distinct = std::unique(values.begin(), values.end()) - values.begin();
+    const auto some = values | std::views::drop(10) | std::views::take(10);
+    for (auto at = some.begin(); at != some.end(); ++at) *at += 5;  // NOLINT(*-loop-convert)
     ++values[0];
   };
   std::vector<std::uint64_t> model(10'000);
   Numbers numbers = counting(model.size());
   rearrange(model);
-  rearrange(numbers);
+  model.resize(distinct);
+  numbers.rearrange(rearrange);
+  numbers.resize(distinct);
   EXPECT_TRUE(std::ranges::equal(numbers, model));
 
   auto words = heap().temporary<Vector<std::string>>();
   words.append({"pear", "", "fig", "apple"});
-  std::ranges::sort(words);
+  words.rearrange([](auto all) { std::sort(all.begin(), all.end()); });
   EXPECT_TRUE(std::ranges::equal(words, std::array<std::string, 4>{"", "apple", "fig", "pear"}));
   EXPECT_TRUE(words[1] == "apple" && words[1] < words[2]);
 }
@@ -125,9 +130,9 @@ TEST_F(VectorTest, PrefetchesWithoutHintsAndFetchesEachChunkAboutOnce) {
   counting(kLarge);
   close_heap();
   auto numbers = heap().root<Numbers>("numbers");
-  for (std::uint64_t i = 0; i < 8 * Numbers::kChunkElements; ++i) ASSERT_EQ(numbers[i], i);
+  for (std::uint64_t i = 0; i < 8 * Numbers::kChunkElements; ++i) ASSERT_EQ(numbers[i].load(), i);
   // Nothing but a prefetch can bring this in.
-  while (!numbers[8 * Numbers::kChunkElements].is_local()) yield();
+  while (!numbers.is_local(8 * Numbers::kChunkElements)) yield();
 
   const std::uint64_t before = heap().stats().total.misses;
   EXPECT_EQ(std::accumulate(numbers.rbegin(), numbers.rend(), 0UL), kLarge * (kLarge - 1) / 2);
@@ -157,11 +162,11 @@ TEST_F(VectorTest, ThreadsAppendUpdateAndReadAtOnce) {
       if (i % 10 != 0) continue;
       const std::uint64_t counted = ++numbers[0];
       ASSERT_GE(numbers.at(0), counted);
-      ASSERT_NE(numbers.back(), 0U);
+      ASSERT_NE(numbers.back().load(), 0U);
       if (i % 30'000 == 0) heap().flush();
     }
   });
-  EXPECT_EQ(numbers[0], kThreads * kEach / 10);
+  EXPECT_EQ(numbers[0].load(), kThreads * kEach / 10);
   std::array<std::uint64_t, kThreads> seen{};
   for (const std::uint64_t value : numbers | std::views::drop(1)) {
     ASSERT_EQ(value / kThreads, ++seen[value % kThreads]);
@@ -191,13 +196,13 @@ TEST_F(VectorTest, AnElementIsNeverSeenBeforeItsValue) {
 TEST_F(VectorTest, HandlesShareStateAndThrowOnceTheHeapHasClosed) {
   Numbers numbers = counting(10);
   heap().root<Numbers>("numbers").push_back(10);
-  for (int i = 0; i < 3; ++i) EXPECT_EQ(numbers[10], 10U);
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(numbers[10].load(), 10U);
   numbers.push_back(11);
   EXPECT_THROW(heap().root<Vector<std::int64_t>>("numbers"), TypeMismatch);
   close_heap();
   EXPECT_THROW(numbers.push_back(12), UsageError);
   EXPECT_THROW(numbers.at(10), UsageError);
-  EXPECT_EQ(heap().root<Numbers>("numbers").back(), 11U);
+  EXPECT_EQ(heap().root<Numbers>("numbers").back().load(), 11U);
 }
 
 }  // namespace

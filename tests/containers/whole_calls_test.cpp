@@ -46,7 +46,7 @@ class WholeCallsTest : public SmallHeapTest {
     ints().resize(5);
     const PauseAction fail(pause_point, fail_at_visit(2));
     EXPECT_THROW(add_twos(), Unavailable);
-    ints()[0].evict();
+    ints().evict(0);
     Heap next = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
     EXPECT_THROW(close_heap(), Fenced);
     EXPECT_EQ(std::ranges::count(next.root<Ints>("ints").scan(), 2), 0);
@@ -101,7 +101,7 @@ TEST_F(WholeCallsTest, APushAndAPopWaitForGrowth) {
   grower.join();
   other.join();
   EXPECT_EQ(shared.size(), 2 * kChunk);
-  EXPECT_EQ(shared.back(), 3);
+  EXPECT_EQ(shared.back().load(), 3);
 }
 
 TEST_F(WholeCallsTest, GrowthThatFailsLeavesItsValueWithItsObjects) {
@@ -110,7 +110,7 @@ TEST_F(WholeCallsTest, GrowthThatFailsLeavesItsValueWithItsObjects) {
   EXPECT_THROW(letters.resize(2, letter), UsageError);
   EXPECT_EQ(letters.size(), 0U);
   letters.resize(1, letter);
-  EXPECT_EQ(letters.at(0).stamp.load(), 1);
+  EXPECT_EQ(letters.at(0).load().stamp.load(), 1);
   letters.clear();
   EXPECT_EQ(objects(), 0U);
 }

@@ -45,12 +45,12 @@ class CutOffChange : public FaultTest {
 TEST_F(CutOffChange, AListIsClearedWholeAndFreedLater) {
   auto list = filled<List<Field>>(100);
   const auto last = std::prev(list.end());
-  (*std::next(list.begin(), 50)).evict();
+  list.evict(std::next(list.begin(), 50));
   cut_off();
   list.clear();
   EXPECT_EQ(list.size(), 0U);
   EXPECT_TRUE(list.begin() == list.end());
-  EXPECT_THROW((*last).store(Field()), NotFound);
+  EXPECT_THROW(list.store(last, Field()), NotFound);
   EXPECT_THROW(list.erase(last), NotFound);
   expect_all_freed();
   EXPECT_EQ(list.space().count(), 2U);
@@ -58,7 +58,7 @@ TEST_F(CutOffChange, AListIsClearedWholeAndFreedLater) {
 
 TEST_F(CutOffChange, AVectorOfOwnersIsClearedWholeAndFreedLater) {
   auto vector = filled<Vector<Field>>(Vector<Field>::kChunkElements + 10);
-  vector[0].evict();
+  vector.evict(0);
   cut_off();
   vector.clear();
   EXPECT_EQ(vector.size(), 0U);
@@ -70,7 +70,7 @@ TEST_F(CutOffChange, AVectorOfOwnersIsClearedWholeAndFreedLater) {
 
 TEST_F(CutOffChange, AVectorOfOwnersThatHasShrunkDoesNotThrow) {
   auto vector = filled<Vector<Field>>(Vector<Field>::kChunkElements + 10);
-  vector[0].evict();
+  vector.evict(0);
   cut_off();
   vector.resize(5);
   EXPECT_EQ(vector.size(), 5U);
@@ -91,7 +91,7 @@ TEST_F(CutOffChange, AWriteThatCannotFetchItsLastChunkChangesNoOther) {
   constexpr std::size_t kSize = 3 * Vector<int>::kChunkElements;
   auto numbers = heap().root<Vector<int>>("numbers");
   numbers.resize(kSize, 1);
-  numbers[kSize - 1].evict();
+  numbers.evict(kSize - 1);
   cut_off();
   EXPECT_THROW(numbers.write(0, std::vector(kSize, 2)), Unavailable);
   heal();

@@ -22,9 +22,9 @@ class CutOffRearrange : public FaultTest {
     std::iota(model.begin(), model.end(), 0);
     Ints far = ints();
     far.append(model);
-    const auto reverse = [&] {
+    const auto reverse = [&](auto elements) {
       for (const std::size_t index : {0, 1}) stage().pause(server(index));
-      std::ranges::reverse(far);
+      std::ranges::reverse(elements);
     };
     EXPECT_THROW(far.rearrange(reverse), Unavailable);
     stage().heal();
@@ -90,8 +90,8 @@ class LossInRearrange : public LostShardsTest, public ::testing::WithParamInterf
     }
     const bool crashes = GetParam();
     std::optional<Heap> crashed;
-    const auto change = [&] {
-      std::ranges::reverse(far);
+    const auto change = [&](auto elements) {
+      std::ranges::reverse(elements);
       own_heap().flush();
       lose_shards();
       if (crashes) crashed = take_over();
@@ -131,8 +131,8 @@ TEST_F(MovesInRearrange, KnownBugLeaveABlockAndItsTwinOnTwoServers) {
   auto far = own_heap().root<Ints>("sequence");
   for (int i = 0; far.size() < kChunks * Ints::kChunkElements; ++i) far.push_back(i);
   std::optional<Heap> crashed;
-  const auto change = [&] {
-    std::ranges::reverse(far);
+  const auto change = [&](auto elements) {
+    std::ranges::reverse(elements);
     own_heap().flush();
     stage().start_draining(server(2));
     pool().drain(2);
@@ -166,8 +166,8 @@ class LossOfUndoBlocks : public LostShardsTest {
   Sequence crash_in_reversal(Sequence far, FunctionRef<void()> lose) {
     constexpr std::size_t kTwinKeyBytes = 24;
     std::optional<Heap> crashed;
-    const auto change = [&] {
-      std::ranges::reverse(far);
+    const auto change = [&](auto elements) {
+      std::ranges::reverse(elements);
       for (ObjectScan scan = far.space().scan(/*keys_only=*/true); scan.next();) {
         if (scan.key().size() == kTwinKeyBytes) far.space().erase(scan.key());
       }

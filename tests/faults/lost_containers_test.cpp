@@ -66,7 +66,7 @@ TEST_F(LostContainers, AFlushSavesTheRestAndThrowsOnceIfTheChunkOfStagedElements
   lose_shards();
   EXPECT_THROW(own_heap().flush(), DataLost);
   own_heap().flush();
-  for (const ObjectSpace& space : spaces) EXPECT_EQ(Longs(space).back(), 3);
+  for (const ObjectSpace& space : spaces) EXPECT_EQ(Longs(space).back().load(), 3);
   for (const ObjectSpace& space : spaces) {
     if (!is_lost(space, number_key(0))) continue;
     Longs vector(space);

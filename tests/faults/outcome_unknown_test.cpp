@@ -131,9 +131,9 @@ TEST_F(CutOffCall, EveryLoopOfChangesDoes) {
 TEST_F(CutOffCall, ARearrangementThatNeverReachedItsLastStepMayBeRepeated) {
   auto ints = heap().root<Vector<int>>("ints");
   ints.append({1, 2});
-  const auto reverse = [&] {
+  const auto reverse = [&](auto elements) {
     pause_servers();
-    std::ranges::reverse(ints);
+    std::ranges::reverse(elements);
   };
   EXPECT_EQ(told_by([&] { ints.rearrange(reverse); }), Told::kUnavailable);
   stage().heal();

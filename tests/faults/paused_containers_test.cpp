@@ -47,14 +47,14 @@ class PausedPool : public FaultTest {
 TEST_F(PausedPool, ASequencesTailIsReadAndWrittenThoughItsChunkIsRemote) {
   auto numbers = heap().root<Numbers>("numbers");
   numbers.push_back(0);
-  numbers[0].evict();
+  numbers.evict(0);
   for (std::uint64_t value = 1; value <= 100; ++value) numbers.push_back(value);
   pause_the_pool();
   for (int round = 0; round < 2; ++round) {
     EXPECT_EQ(numbers.size(), 101U);
     EXPECT_FALSE(numbers.empty());
-    EXPECT_TRUE(numbers.back().is_local());
-    EXPECT_EQ(numbers.back(), 100U + round);
+    EXPECT_TRUE(numbers.is_local(numbers.size() - 1));
+    EXPECT_EQ(numbers.back().load(), 100U + round);
     numbers[50] = 7;
     numbers[50] += 43;
     numbers.update_chunks({100, 101}, [](std::span<std::uint64_t> last) { ++last[0]; });
@@ -76,7 +76,7 @@ TEST_F(PausedPool, ASequencesTailIsReadAndWrittenThoughItsChunkIsRemote) {
 TEST_F(PausedPool, CallersInLineForASequenceEndAtTheDeadline) {
   auto words = heap().root<Queue<std::string>>("words");
   words.push_back("remote");
-  words[0].evict();
+  words.evict(0);
   pause_the_pool();
   const auto start = std::chrono::steady_clock::now();
   std::vector<std::future<void>> pops;
@@ -92,7 +92,7 @@ TEST_F(PausedPool, CallersInLineForASequenceEndAtTheDeadline) {
 TEST_F(PausedPool, ALocalElementIsPoppedBesideAPopThatMisses) {
   auto words = heap().root<Queue<std::string>>("words");
   for (const char* word : {"remote", "local"}) words.push_back(word);
-  words[0].evict();
+  words.evict(0);
   pause_the_pool();
   TaskGroup tasks;
   tasks.spawn([&] { EXPECT_THROW(words.pop_front(), Unavailable); });
@@ -129,7 +129,7 @@ TEST_F(PausedPool, AListsLocalEndIsPoppedBesideCallsThatMissAtTheOther) {
   const auto first = list.push_back(0);
   const auto second = list.push_back(1);
   for (int i = 2; i < 5; ++i) list.push_back(i);
-  (*first).evict();
+  list.evict(first);
   pause_the_pool();
   TaskGroup tasks;
   tasks.spawn([&] { EXPECT_THROW(list.pop_front(), Unavailable); });
@@ -169,7 +169,7 @@ TEST_F(PausedPool, AListsNodesAreReadBesideAnErasureThatWaits) {
   auto list = heap().root<List<int>>("list");
   const auto first = list.push_back(1);
   const auto second = list.push_back(2);
-  (*list.push_back(3)).evict();
+  list.evict(list.push_back(3));
   pause_the_pool();
   auto erasure = std::async(std::launch::async, [&] { list.erase(second); });
   while (erasure.wait_for(10ms) == std::future_status::timeout) {
@@ -186,7 +186,7 @@ TEST_F(PausedPool, AListsElementIsReadBesideALargerValueThatWaitsForCredit) {
   auto list = heap().root<List<std::string>>("list");
   const auto element = list.push_back("old");
   pause_the_pool();
-  auto write = std::async(std::launch::async, [&] { *element = std::string(3 * kMiB, 'x'); });
+  auto write = std::async(std::launch::async, [&] { list[element] = std::string(3 * kMiB, 'x'); });
   while (write.wait_for(10ms) == std::future_status::timeout) {
     const auto start = std::chrono::steady_clock::now();
     ASSERT_TRUE(*element == "old");

@@ -8,6 +8,7 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/formats/object_keys.hpp"
 #include "runtime/heap/core_heap.hpp"
+#include "support/as_named.hpp"
 #include "support/victim.hpp"
 
 namespace farheap::faults::paused_owners {
@@ -29,12 +30,12 @@ namespace {
 
 using Holders = HashMap<int, Holder>;
 
-const testing::VictimRole kErasingAndExiting("erasing-and-exiting",
-                                             [](testing::Progress&, std::uint64_t) {
-                                               Heap heap = Heap::open("test");
-                                               heap.root<Link>("chain").write()->next.reset();
-                                               std::exit(0);  // NOLINT(concurrency-mt-unsafe)
-                                             });
+const testing::VictimRole kErasingAndExiting("erasing-and-exiting", [](testing::Progress&,
+                                                                       std::uint64_t) {
+  Heap heap = Heap::open("test");
+  testing::as_named(heap.root<Link>("chain").write())->next.reset();
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+});
 
 class PausedOwners : public FaultTest {
  protected:
@@ -88,7 +89,7 @@ TEST_F(PausedOwners, AnExitWithoutACloseFinishesTheFreesThatWereLeftToTheBackgro
   open();
   UniquePtr<Link> chain;
   for (int i = 0; i < 2000; ++i) chain = make_unique<Link>(heap(), std::move(chain));
-  heap().root<Link>("chain").write()->next.reset(std::move(chain));
+  testing::as_named(heap().root<Link>("chain").write())->next.reset(std::move(chain));
   heap().close();
   EXPECT_THAT(
       [] { testing::Victim(kErasingAndExiting, 0).kill_when([](const auto&) { return false; }); },
@@ -157,7 +158,7 @@ TEST_F(PausedOwners, AFieldThatAGuardAssignsIsKeptAndCounted) {
   ASSERT_TRUE(holders.contains(1));
 
   pause_the_pool();
-  holders.find_for_write(1)->common = other.common;
+  testing::as_named(holders.find_for_write(1))->common = other.common;
   resume_the_pool();
   insist([&] { heap().close(); });
   open();
@@ -181,7 +182,8 @@ TEST_F(PausedOwners, ASwapBetweenGuardsIsMarkedWithoutThePool) {
   const auto marks_made = [&] { return marks.stats().write_backs; };
 
   pause_the_pool();
-  std::swap(holders.find_for_write(1)->plain, holders.find_for_write(2)->plain);
+  std::swap(testing::as_named(holders.find_for_write(1))->plain,
+            testing::as_named(holders.find_for_write(2))->plain);
   EXPECT_GE(marks_made(), 2U);
   resume_the_pool();
 }
@@ -235,13 +237,13 @@ TEST_F(PausedOwners, ExistsWaitsForTheFreeOfARemoteOwner) {
   start(2);
   open({.timeout = kShortDeadline});
   const auto root = heap().root<Link>("chain");
-  root.write()->next.reset(make_unique<Link>(heap(), make_unique<Link>(heap())));
-  const Ptr<Link> child = root->next->next.get();
+  testing::as_named(root.write())->next.reset(make_unique<Link>(heap(), make_unique<Link>(heap())));
+  const Ptr<Link> child = root.load().next.load().next.get();
   root.load().next.evict();
   ASSERT_TRUE(child.exists());
 
   pause_the_pool();
-  root.write()->next.reset();
+  testing::as_named(root.write())->next.reset();
   EXPECT_THROW(child.exists(), Unavailable);
   resume_the_pool();
   insist([&] { EXPECT_FALSE(child.exists()); });

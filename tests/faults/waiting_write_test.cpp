@@ -4,6 +4,7 @@
 #include <future>
 
 #include "faults/fault_test.hpp"
+#include "support/as_named.hpp"
 
 namespace farheap::faults {
 namespace {
@@ -184,7 +185,7 @@ TEST_F(WaitingWrite, ForLocalRoomUnderItsGuardKeepsNoReaderWaiting) {
   auto write = in_background([&] { map().update(0, [](std::string& value) { value = kLarge; }); });
   ASSERT_TRUE(is_waiting(write));
 
-  auto read = in_background([&] { return map().find(0)->size(); });
+  auto read = in_background([&] { return testing::as_named(map().find(0))->size(); });
   EXPECT_TRUE(ends(read));
   EXPECT_EQ(table().read(2), 1);
   room.reset();
@@ -347,7 +348,7 @@ TEST_F(WaitingWrite, ToAContainerHoldsUpNeitherItsReadersNorAFlush) {
   auto others = in_background([&] {
     EXPECT_EQ(numbers().pop_back(), 2);
     EXPECT_EQ(queue().pop_front(), "old");
-    EXPECT_EQ(list().back(), "second");
+    EXPECT_EQ(list().back().load(), "second");
     heap().flush();
   });
   EXPECT_TRUE(ends(others));
@@ -531,7 +532,7 @@ TEST_F(LargeOverdraft, IsNotRefusedAsIfAnEmptyPoolWereFull) {
   EXPECT_THROW(update_until_a_reader_comes(values, grow), Unavailable);
   grow_beside_a_reader(values, 24 * kMiB);
   roomy.flush();
-  EXPECT_EQ(values.find(0)->size(), 24 * kMiB);
+  EXPECT_EQ(testing::as_named(values.find(0))->size(), 24 * kMiB);
 }
 
 TEST_F(LargeOverdraft, PastAServersAllowanceHasItRaised) {
@@ -549,7 +550,7 @@ TEST_F(LargeOverdraft, PastAServersAllowanceHasItRaised) {
   EXPECT_THROW(update_until_a_reader_comes(values, grow), Unavailable);
   grow_beside_a_reader(values, 3 * kMiB);
   roomy.flush();
-  EXPECT_EQ(values.find(0)->size(), 3 * kMiB);
+  EXPECT_EQ(testing::as_named(values.find(0))->size(), 3 * kMiB);
 }
 
 }  // namespace

@@ -13,22 +13,27 @@ add_subdirectory(stored_types)
 
 farheap_refuses("needs a (farheap::)?Codec" MAP_KEY MAP_VALUE PADDED_KEY CACHE_KEY VECTOR LIST MAKE
                 ROOT NESTED)
-farheap_refuses("is no copy" ASSIGNED_VECTOR_COPY ASSIGNED_LIST_COPY SCALED_COPY
-                DECREMENTED_COPY SWAPPED_COPY QUALIFIED_SWAP_OF_COPY ACCUMULATED_INTO MAX_OF_INDEXED)
+farheap_refuses("iterators only read" ASSIGNED_THROUGH_ITERATOR ASSIGNED_LIST_COPY SCALED_COPY
+                SORTED_BY_ITERATORS)
+farheap_refuses("Slot<" SWAPPED_COPY QUALIFIED_SWAP_OF_COPY MAX_OF_INDEXED)
 farheap_refuses("Read one field with x.load" LOOP_IN_POINTER LOOP_IN_FLAT_POINTER
                 LOOP_IN_OPAQUE_POINTER LOOP_IN_WRITE_GUARD LOOP_IN_ELEMENT
-                LOOP_IN_DEREFERENCED_ELEMENT LOOP_IN_ITERATOR LOOP_IN_MAP_ITERATOR LOOP_IN_POPPED
-                LOOP_IN_DEREFERENCED_ITERATOR LOOP_IN_DEREFERENCED_ADAPTOR)
+                LOOP_IN_DEREFERENCED_ELEMENT LOOP_IN_POPPED FIELD_OF_POINTER FIELD_OF_READ_GUARD
+                FIELD_OF_WRITE_GUARD)
+farheap_refuses("(no match for .*operator|indirection requires)" LOOP_IN_DEREFERENCED_ITERATOR
+                LOOP_IN_DEREFERENCED_ADAPTOR)
+farheap_refuses("an iterator gives a copy" LOOP_IN_ITERATOR)
+farheap_refuses("could outlast the iterator's copy" VIEW_OF_ITERATORS_COPY VIEW_OF_SET_KEY)
+farheap_refuses("Write c.evict" EVICTED_THROUGH_INDEX)
+farheap_refuses("would only point the view elsewhere" ASSIGNED_UNNAMED_GUARD)
 farheap_refuses("NameTheGuardForAReference" REFERENCE_FROM_WRITE_GUARD)
 farheap_refuses("could outlast the temporary guard" STRING_VIEW_FROM_GUARD SPAN_FROM_GUARD
                 SPAN_FROM_WRITE_GUARD CONSTANT_SPAN_FROM_WRITE_GUARD SPAN_MADE_FROM_GUARD
-                SPAN_DEDUCED_FROM_GUARD)
-farheap_refuses("may point into a copy" VIEW_OF_SPANS VIEW_OF_VIEWS VIEW_OF_STRUCTS VIEW_OF_ITERATORS
-                TIED_PROJECTION REFERENCE_PROJECTION BOUND_PROJECTION WRAPPED_PROJECTION
-                TRANSFORMED_REFERENCE GENERIC_VIEW_PROJECTION GENERIC_REFERENCE_PROJECTION
-                GENERIC_TRANSFORMED_REFERENCE)
-farheap_refuses("is no reference" KEPT_ENTRY ASSIGNED_KEPT_ENTRY)
+                SPAN_DEDUCED_FROM_GUARD DATA_OF_GUARD ELEMENT_OF_WRITE_GUARD)
+farheap_refuses("may point into a copy" VIEW_OF_SPANS VIEW_OF_VIEWS VIEW_OF_STRUCTS VIEW_OF_ITERATORS)
+farheap_refuses("call to .*sort_fn" TIED_PROJECTION BOUND_PROJECTION WRAPPED_PROJECTION)
+farheap_refuses("is no reference" KEPT_ENTRY ASSIGNED_KEPT_ENTRY DECREMENTED_COPY ACCUMULATED_INTO)
 farheap_refuses("CopyTheValueToUseItsMembers" VIEW_OF_AT)
 farheap_refuses("gives a guard, not an iterator" FIND_AGAINST_END)
-farheap_refuses("ends with this iterator" REFERENCE_FROM_FIND)
+farheap_refuses("ends with this iterator" REFERENCE_FROM_FIND LOOP_IN_MAP_ITERATOR)
 farheap_refuses("ends in a zero" APPENDED_LITERAL)

@@ -62,10 +62,30 @@ void use(farheap::Heap& heap) {
   heap.make<Named>("a");
 #elif defined(ROOT)
   heap.root<Pointing>("a");
-#elif defined(ASSIGNED_VECTOR_COPY)
+#elif defined(ASSIGNED_THROUGH_ITERATOR)
   auto numbers = heap.temporary<farheap::Vector<int>>();
-  auto largest = *numbers.begin();
-  largest = *(numbers.begin() + 1);
+  *numbers.begin() = 1;
+#elif defined(SORTED_BY_ITERATORS)
+  auto numbers = heap.temporary<farheap::Vector<int>>();
+  std::sort(numbers.begin(), numbers.end());
+#elif defined(EVICTED_THROUGH_INDEX)
+  heap.temporary<farheap::Vector<int>>()[0].evict();
+#elif defined(FIELD_OF_POINTER)
+  const int& x = farheap::Ptr<Point>()->x;
+#elif defined(FIELD_OF_READ_GUARD)
+  const int& x = farheap::Ptr<Point>().read()->x;
+#elif defined(FIELD_OF_WRITE_GUARD)
+  int& x = farheap::Ptr<Point>().write()->x;
+#elif defined(ELEMENT_OF_WRITE_GUARD)
+  int& item = (*farheap::Ptr<std::vector<int>>().write())[0];
+#elif defined(DATA_OF_GUARD)
+  const char* text = (*farheap::Ptr<std::string>().read()).data();
+#elif defined(ASSIGNED_UNNAMED_GUARD)
+  *farheap::Ptr<std::string>().write() = *farheap::Ptr<std::string>().write();
+#elif defined(VIEW_OF_ITERATORS_COPY)
+  for (std::string_view name : heap.temporary<farheap::Vector<std::string>>()) (void)name;
+#elif defined(VIEW_OF_SET_KEY)
+  for (std::string_view name : farheap::HashSet<std::string>()) (void)name;
 #elif defined(ASSIGNED_LIST_COPY)
   auto numbers = heap.temporary<farheap::List<int>>();
   auto sum = *numbers.begin();
@@ -137,11 +157,11 @@ void use(farheap::Heap& heap) {
 #elif defined(BOUND_PROJECTION)
   auto points = heap.temporary<farheap::Vector<Point>>();
   const auto axis = [](bool is_x, const Point& p) -> const int& { return is_x ? p.x : p.y; };
-  std::ranges::sort(points, {}, std::bind_front(axis, true));
+  points.rearrange([&](auto all) { std::ranges::sort(all, {}, std::bind_front(axis, true)); });
 #elif defined(WRAPPED_PROJECTION)
   auto points = heap.temporary<farheap::Vector<Point>>();
   const auto x_of = [](const Point& p) -> const int& { return p.x; };
-  std::ranges::sort(points, {}, std::ref(x_of));
+  points.rearrange([&](auto all) { std::ranges::sort(all, {}, std::ref(x_of)); });
 #elif defined(VIEW_OF_SPANS)
   const auto orders = heap.temporary<farheap::Vector<Order>>();
   auto view = orders | std::views::transform([](const Order& o) { return std::span(o.items); });
@@ -151,25 +171,9 @@ void use(farheap::Heap& heap) {
       orders | std::views::transform([](const Order& o) { return o.items | std::views::take(1); });
 #elif defined(TIED_PROJECTION)
   auto points = heap.temporary<farheap::Vector<Point>>();
-  std::ranges::sort(points, {}, [](const Point& p) { return std::tie(p.x, p.y); });
-#elif defined(REFERENCE_PROJECTION)
-  auto points = heap.temporary<farheap::Vector<Point>>();
-  std::ranges::max_element(points, {}, [](const Point& p) -> const int& { return p.x; });
-#elif defined(TRANSFORMED_REFERENCE)
-  auto points = heap.temporary<farheap::Vector<Point>>();
-  int xs[9];
-  std::ranges::transform(points, xs, [](const Point& p) -> const int& { return p.x; });
-#elif defined(GENERIC_VIEW_PROJECTION)
-  auto orders = heap.temporary<farheap::Vector<Order>>();
-  const auto items = [](const auto& o) -> std::span<const int> { return items_of(o); };
-  std::ranges::count_if(orders, std::ranges::empty, items);
-#elif defined(GENERIC_REFERENCE_PROJECTION)
-  auto orders = heap.temporary<farheap::List<Order>>();
-  std::ranges::max_element(orders, {}, [](auto&& o) -> const auto& { return items_of(o); });
-#elif defined(GENERIC_TRANSFORMED_REFERENCE)
-  auto orders = heap.temporary<farheap::Vector<Order>>();
-  std::vector<int> all[9];
-  std::ranges::transform(orders, all, [](const auto& o) -> const auto& { return items_of(o); });
+  points.rearrange([&](auto all) {
+    std::ranges::sort(all, {}, [](const Point& p) { return std::tie(p.x, p.y); });
+  });
 #elif defined(KEPT_ENTRY)
   auto count = farheap::HashMap<int, int>()[1];
   return void(count + 1);

@@ -41,7 +41,7 @@ class ScannedData {
   /// Returns the nanoseconds for each element.
   double time_sort(bool own) {
     const Instant began = Clock::now();
-    own ? numbers_.sort() : std::sort(numbers_.begin(), numbers_.end());
+    own ? numbers_.sort() : numbers_.rearrange([](auto all) { std::sort(all.begin(), all.end()); });
     const double ns = to_us(Clock::now() - began) * 1e3 / static_cast<double>(numbers_.size());
     const bool right =
         std::is_sorted(numbers_.cbegin(), numbers_.cend()) &&

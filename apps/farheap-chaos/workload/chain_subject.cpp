@@ -4,7 +4,6 @@
 // Pops are recorded too, for `check_fronts`.
 #include <algorithm>
 #include <mutex>
-#include <ranges>
 #include <vector>
 #include "farheap/list.hpp"
 #include "farheap/queue.hpp"
@@ -40,7 +39,7 @@ class ChainSubject final : public Subject {
     } else if (dice.one_in(20)) {
       // Saves one part of the sequence ahead of the others.
       recorder().act(Call::kOther, key, [&](Token) {
-        if (!chain.empty()) (dice.one_in(2) ? chain.front() : chain.back()).evict();
+        if (!chain.empty()) evict_end(chain, dice.one_in(2));
       });
     } else {
       recorder().call(Call::kUpdate, key,
@@ -50,7 +49,7 @@ class ChainSubject final : public Subject {
 
   // The push comes last, so that a call that throws has not changed the back.
   Token extend(Sequence& chain, Key key, Token token) {
-    const Token back = chain.empty() ? kAbsent : std::as_const(chain).back().cell.token(key);
+    const Token back = chain.empty() ? kAbsent : std::as_const(chain).back().load().cell.token(key);
     while (chain.size() >= length_ && pop(chain, key)) {
     }
     chain.push_back(Link{Cell::make(key, token), back});
@@ -66,8 +65,9 @@ class ChainSubject final : public Subject {
   }
 
   void note_front(const Sequence& chain, Key key) {
-    recorder().call(Call::kFront, key,
-                    [&](Token) { return chain.empty() ? Seen() : Seen(chain.front().previous); });
+    recorder().call(Call::kFront, key, [&](Token) {
+      return chain.empty() ? Seen() : Seen(chain.front().load().previous);
+    });
   }
 
   Seen look_up(Key key) override {

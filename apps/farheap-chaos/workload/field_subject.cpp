@@ -52,7 +52,7 @@ class FieldSubject final : public Subject {
     } else if (roll < 92) {
       recorder().act(Call::kOther, key, [&](Token) { reset_spare(key, nullptr); });
     } else if (roll < 94) {
-      recorder().act(Call::kSave, key, [&](Token) { slots_[key.index].evict(); });
+      recorder().act(Call::kSave, key, [&](Token) { slots_.evict(key.index); });
     } else {
       recorder().act(Call::kOther, key, [&](Token) { spares_.ref(key.index).evict(); });
     }

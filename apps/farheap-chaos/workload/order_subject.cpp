@@ -120,7 +120,7 @@ class OrderSubject final : public Subject {
         for (std::uint64_t position = 0; position < spelling.size; ++position) {
           if (position == stop) throw Abandoned();
           sequence[position] = make<typename Sequence::value_type>(spelling.element_at(position));
-          if (position == spelling.size / 2) sequence[0].evict();
+          if (position == spelling.size / 2) sequence.evict(0);
         }
       });
       return kAbsent;

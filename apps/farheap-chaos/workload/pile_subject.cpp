@@ -43,7 +43,7 @@ class PileSubject final : public Subject {
       if (dice.one_in(20)) {
         // Saves one pile's end ahead of its objects, and of the other piles.
         with_pile(key, [](auto& pile) {
-          if (!pile.empty()) pile.back().evict();
+          if (!pile.empty()) evict_end(pile, /*is_front=*/false);
         });
       } else {
         change(key, token, dice.below(kTallestPile));

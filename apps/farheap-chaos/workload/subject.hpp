@@ -53,6 +53,14 @@ class Subject {
       return kAbsent;
     });
   }
+  template <class Sequence>
+  static void evict_end(const Sequence& sequence, bool is_front) {
+    if constexpr (requires { sequence.at(0); }) {
+      sequence.evict(is_front ? 0 : sequence.size() - 1);
+    } else {
+      sequence.evict(is_front ? sequence.begin() : --sequence.end());
+    }
+  }
   /// Records a scan. `body` reports each key that it finds, and the rest count as absent.
   void scan(FunctionRef<void(FunctionRef<void(Key, Token)> found)> body);
 

@@ -25,6 +25,14 @@ class VectorSubject final : public Subject {
   }
 
  private:
+  struct Element {
+    void evict() const { cells.evict(index); }
+    bool is_local() const { return cells.is_local(index); }
+
+    const Vector<Cell>& cells;
+    std::uint64_t index;
+  };
+
   void step(Key key, Dice& dice) override {
     const std::uint32_t roll = dice.below(100);
     if (dice.one_in(5000)) {
@@ -42,11 +50,11 @@ class VectorSubject final : public Subject {
             [&](Cell& cell) { return std::exchange(cell, Cell::make(key, token)).token(key); }));
       });
     } else {
-      save(key, cells_[key.index], dice);
+      save(key, Element{cells_, key.index}, dice);
     }
   }
 
-  Seen look_up(Key key) override { return cells_.at(key.index).token(key); }
+  Seen look_up(Key key) override { return cells_.at(key.index).load().token(key); }
 
   // The run ends at `key`. Other threads write the cells before it meanwhile.
   void use_run(Key key, Dice& dice) {

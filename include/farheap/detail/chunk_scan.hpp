@@ -72,7 +72,7 @@ class ChunkScan {
     using difference_type = std::int64_t;
 
     iterator() = default;
-    explicit iterator(ChunkScan& scan) : scan_(&scan), line_(scan.go_to(scan.buffered_.begin)) {}
+    explicit iterator(ChunkScan& scan) : scan_(&scan), line_(scan.start()) {}
 
     const T& operator*() const {
       // Relaxed is enough: it decides only whether to use the scan's own buffer.
@@ -99,12 +99,12 @@ class ChunkScan {
   ChunkScan(ObjectSpace space, Handle<ChunkedSequence> sequence, ItemRange positions, Access access)
       : space_(std::move(space)),
         sequence_(std::move(sequence)),
-        buffered_{positions.begin, positions.begin},
-        end_(positions.end),
+        positions_(positions),
         access_(access),
         buffer_(chunk_buffer<T>(positions)) {}
 
-  /// The iterator points into the scan, which must therefore have a name.
+  /// The iterator points into the scan, which must therefore have a name. Throws `UsageError` if
+  /// an earlier pass has not reached the end, since the two would share a buffer.
   iterator begin() & { return iterator(*this); }
   std::default_sentinel_t end() const { return {}; }
 
@@ -132,12 +132,19 @@ class ChunkScan {
     copied_at_ = stamps;
     return positions.begin + count;
   }
+  const Line& start() {
+    if (line_.at != nullptr) {
+      throw UsageError("an earlier loop over this scan() has not ended; call scan() again");
+    }
+    buffered_ = {};
+    return go_to(positions_.begin);
+  }
   // These two return references, so that the iterator's own copy can stay in registers.
   [[gnu::noinline]] const Line& go_to(std::uint64_t position) {
-    if (position >= end_) return line_ = {};
+    if (position >= positions_.end) return line_ = {};
     if (position >= buffered_.end) {
       buffered_ = {position, position};
-      buffered_.end = read({position, position + first_chunk_part<T>({position, end_})});
+      buffered_.end = read({position, position + first_chunk_part<T>({position, positions_.end})});
     }
     const T* const at = buffer_.first(0).data() + (position - buffered_.begin);
     const std::uint64_t line = position >> kLineShift;
@@ -154,8 +161,8 @@ class ChunkScan {
   /// The scan is a handle, so it may outlast the others.
   ObjectSpace space_;
   Handle<ChunkedSequence> sequence_;
+  ItemRange positions_;
   ItemRange buffered_;
-  std::uint64_t end_;
   Access access_;
   ElementBuffer<T> buffer_;
   std::array<std::uint64_t, kChunkLines> copied_at_{};

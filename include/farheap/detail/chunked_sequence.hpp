@@ -34,7 +34,6 @@
 #include <vector>
 
 #include "farheap/detail/claims.hpp"
-#include "farheap/detail/element_watch.hpp"
 #include "farheap/detail/line_cache.hpp"
 #include "farheap/detail/outside_group.hpp"
 #include "farheap/detail/shared_state.hpp"
@@ -199,7 +198,6 @@ class ChunkedSequence final : public SharedState {
         position < stored_end() ? cached<kPacking>(position) : staged(position, kPacking);
     if (bytes == nullptr) return false;
     std::memcpy(element, bytes, kPacking.element_bytes);
-    before_removing({lifeline().life(), position}, {bytes, kPacking.element_bytes});
     remove(side, position);
     return true;
   }
@@ -231,12 +229,6 @@ class ChunkedSequence final : public SharedState {
   void read(std::uint64_t position, Access access, Take take);
   /// Reads the element that is `index` from that end at one instant.
   void read_nth(End side, std::uint64_t index, Take take);
-  /// Lets stand-ins keep their values. Call it, with nothing held, before any change but a pop.
-  void before_writing(ItemRange positions) {
-    detail::before_writing(lifeline().life(), positions, [this](std::uint64_t position, Take take) {
-      read(position, Access::kNormal, take);
-    });
-  }
   void write(std::uint64_t position, std::string_view element);
   /// `change` runs under the chunk's write pin, and returns the new bytes.
   void update(std::uint64_t position, FunctionRef<std::string_view(std::string_view)> change);

@@ -20,8 +20,10 @@
 #include <vector>
 
 #include "farheap/detail/chunk_scan.hpp"
+#include "farheap/detail/element_copy.hpp"
 #include "farheap/detail/handle.hpp"
 #include "farheap/detail/merge_sort.hpp"
+#include "farheap/detail/rearranged_range.hpp"
 #include "farheap/detail/steps.hpp"
 
 namespace farheap::detail {
@@ -41,10 +43,10 @@ class Indexed {
   using value_type = T;
   using size_type = std::uint64_t;
   using difference_type = std::int64_t;
-  using iterator = SequenceIterator<T, true>;
-  using const_iterator = SequenceIterator<T, false>;
-  using reference = const PickedRef<T, SequencePlace<T>>;
-  using const_reference = ConstCopy<T>;
+  using iterator = SequenceIterator<T, Gives::kReadOnlyCopy>;
+  using const_iterator = SequenceIterator<T, Gives::kCopy>;
+  using reference = Slot<T, SequencePlace<T>>;
+  using const_reference = ElementCopy<T>;
   /// `const T&`, or a view for strings and vectors.
   using Value = typename Stored<T>::In;
 
@@ -53,15 +55,37 @@ class Indexed {
 
   [[gnu::always_inline]] reference operator[](size_type index) { return reference(place(index)); }
   const_reference operator[](size_type index) const { return at(index); }
-  const_reference at(size_type index) const { return place(index).load(); }
+  const_reference at(size_type index) const {
+    return element_copy<T>([&] { return place(index).load(); });
+  }
   reference front() { return reference_from_front(0); }
   const_reference front() const { return nth(End::kFront, 0); }
   reference back() {
     const ItemRange all = sequence_->positions();
-    return reference({sequence_.get(), all.empty() ? all.end : all.end - 1}, {End::kBack, 0});
+    return reference({sequence_.get(), all.empty() ? all.end : all.end - 1},
+                     FromEnd{End::kBack, 0});
   }
   const_reference back() const { return nth(End::kBack, 0); }
 
+  /// Unlike `[]`, these do not read the element first. `store` frees what the old value owned,
+  /// unless the new one keeps it. If a temporary is not stored, it frees what that owns.
+  void store(size_type index, const T& value) { place(index).store(value); }
+  void store(size_type index, T&& value)
+    requires HoldsClaims<T>
+  {
+    store(index, *Expiring(value));
+  }
+  /// Calls `change(T&)` atomically, and returns its result. `change` must not use the container.
+  template <class Change>
+  auto update(size_type index, Change change) {
+    return update_element<T>(place(index), change);
+  }
+  /// These act on the far object that holds the element, which its neighbours may share.
+  bool is_local(size_type index) const { return place(index).is_local(); }
+  void evict(size_type index) const { place(index).evict(); }
+  void prefetch(size_type index) const { place(index).prefetch(); }
+
+  /// Iterators only read. `rearrange` hands out some that write.
   iterator begin() { return iterator({sequence_.get(), sequence_->begin()}); }
   iterator end() { return iterator({sequence_.get(), sequence_->end()}); }
   const_iterator begin() const { return cbegin(); }
@@ -137,20 +161,27 @@ class Indexed {
   FARHEAP_REFUSED("this would move every later element. Use pop_back() or resize(), or a List")
   iterator erase(auto&&...);
 
-  /// Many times faster than `std::sort`, and neither a crash nor an exception loses an element,
-  /// though either may leave them in any order. It borrows an eighth of the local budget, or less
-  /// beside other sorts. It needs room in the pool for a copy, and without that throws `PoolFull`
-  /// and changes nothing. Other threads' writes, pushes and pops wait for it. The result is saved
-  /// when it returns.
+  /// Many times faster than `std::sort` inside `rearrange`, and neither a crash nor an exception
+  /// loses an element, though either may leave them in any order. It borrows an eighth of the local
+  /// budget, or less beside other sorts. It needs room in the pool for a copy, and without that
+  /// throws `PoolFull` and changes nothing. Other threads' writes, pushes and pops wait for it. The
+  /// result is saved when it returns.
   template <class Compare = std::less<>>
   void sort(Compare less = {}) {
-    sequence_->before_writing(sequence_->positions());
     sequence_->rearrange(
         [&](UndoCopy& copy) { MergeSort<T, Compare>(copy, space_, std::move(less)).sort(); });
   }
-  /// Calls `change()`, which may move the elements about with any algorithm, as one write: after a
-  /// crash or an exception in it, they are all as they were. `change` must not free any, and
-  /// gets `UsageError` if it adds or removes one. The other rules of `sort` apply.
+  /// Calls `change(all)`, which may move the elements of that range about with any algorithm, as
+  /// one write: after a crash or an exception in it, they are all as they were. `change` must not
+  /// free any, and gets `UsageError` if it adds or removes one. The other rules of `sort` apply.
+  template <std::invocable<RearrangedRange<T>&> Change>
+  void rearrange(Change change) {
+    rearrange([&] {
+      RearrangedRange<T> all(*sequence_);
+      change(all);
+    });
+  }
+  /// The same for a `change` that uses the container's own calls.
   void rearrange(FunctionRef<void()> change) {
     sequence_->rearrange([&](UndoCopy& copy) {
       copy.arm_as_they_stand();
@@ -176,8 +207,6 @@ class Indexed {
   ChunkedSequence& sequence() const { return *sequence_; }
   /// False if there was nothing to remove.
   bool truncate(size_type new_size) {
-    const ItemRange all = sequence_->positions();
-    if (new_size < all.size()) sequence_->before_writing({all.begin + new_size, all.end});
     if constexpr (HoldsClaims<T>) {
       using Part = std::conditional_t<Packed<T>, std::span<T>, T>;
       return sequence_->truncate(new_size, space_, &list_claims<Part>);
@@ -188,11 +217,11 @@ class Indexed {
   void drop_each() {
     detail::drop_each<T>(space_, [&](auto take) { return sequence_->pop(End::kBack, take); });
   }
-  T nth(End side, size_type index) const {
-    return SequencePlace<T>::find(*sequence_, {side, index});
+  const_reference nth(End side, size_type index) const {
+    return element_copy<T>([&] { return SequencePlace<T>::find(*sequence_, {side, index}); });
   }
   reference reference_from_front(size_type index) {
-    return reference(place(index), {End::kFront, index});
+    return reference(place(index), FromEnd{End::kFront, index});
   }
   Taken<T> pop(End side) {
     if constexpr (Packed<T> && !HoldsClaims<T>) {
@@ -203,6 +232,8 @@ class Indexed {
   }
 
  private:
+  using FromEnd = typename SequencePlace<T>::FromEnd;
+
   template <class Range>
   void append_each(Range& values, [[maybe_unused]] auto pushed) {
     if constexpr (Packed<T> && std::ranges::contiguous_range<Range> &&

@@ -3,7 +3,6 @@
 
 #include <atomic>
 #include <cstdint>
-#include <memory>
 
 namespace farheap::detail {
 
@@ -14,7 +13,6 @@ struct LifeCell {
 };
 
 [[noreturn]] void throw_ended_container();
-std::shared_ptr<void> hold_container(LifeCell& cell, std::uint64_t life);
 
 /// It is cut when the container is removed, its heap closes, or a temporary loses its last handle.
 class Lifeline {
@@ -23,15 +21,12 @@ class Lifeline {
   explicit Lifeline(LifeCell& cell)
       : cell_(&cell), life_(cell.life.load(std::memory_order_relaxed)) {}
 
-  std::uint64_t life() const { return life_; }
   bool is_cut() const { return cell_->life.load(std::memory_order_relaxed) != life_; }
-  /// These throw `UsageError` if it is cut. The second keeps the container's memory while its
-  /// result lasts, whatever other threads do.
+  /// Throws `UsageError` if it is cut.
   void require() const {
     if (is_cut()) [[unlikely]]
       throw_ended_container();
   }
-  std::shared_ptr<void> hold() const { return hold_container(*cell_, life_); }
 
  private:
   LifeCell* cell_ = nullptr;

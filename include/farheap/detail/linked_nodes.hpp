@@ -6,7 +6,6 @@
 #include <string_view>
 
 #include "farheap/detail/claims.hpp"
-#include "farheap/detail/element_watch.hpp"
 #include "farheap/detail/lifeline.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
@@ -28,12 +27,6 @@ class LinkedNodes {
   LinkedNodes(const LinkedNodes&) = delete;
   LinkedNodes& operator=(const LinkedNodes&) = delete;
   virtual ~LinkedNodes() = default;
-
-  /// Lets stand-ins keep their values. Call it before any change but an erasure of one node.
-  void before_writing(ItemRange ids) const {
-    detail::before_writing(node_lifeline().life(), ids,
-                           [this](Id id, Take take) { read(id, Access::kNormal, take); });
-  }
 
   virtual const ObjectSpace& node_space() const = 0;
   virtual Lifeline node_lifeline() const = 0;

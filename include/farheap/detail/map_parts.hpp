@@ -17,6 +17,8 @@
 #include <vector>
 
 #include "farheap/codec.hpp"
+#include "farheap/detail/element_results.hpp"
+#include "farheap/detail/iterator_copy.hpp"
 #include "farheap/detail/temporaries.hpp"
 #include "farheap/key_batch.hpp"
 
@@ -110,43 +112,41 @@ class EntryIterator {
   using iterator_category = std::input_iterator_tag;
   using value_type = std::conditional_t<std::is_void_v<V>, K, std::pair<K, V>>;
   using difference_type = std::ptrdiff_t;
-  using reference = const value_type&;
+  /// An entry that cannot be copied is lent, as by `->`.
+  using reference = std::conditional_t<std::is_copy_constructible_v<value_type>,
+                                       IteratorCopy<value_type, false>, const value_type&>;
   using pointer = const value_type*;
+  using GivesTemporaries = void;
 
   EntryIterator() = default;
   explicit EntryIterator(Cursor cursor) : pass_(std::make_shared<Pass>(Pass{std::move(cursor)})) {
-    ++*this;
+    step();
   }
 
-  reference operator*() const& {
-    if (!entry_) throw_empty_handle();
-    return *entry_;
+  reference operator*() const {
+    if constexpr (std::is_reference_v<reference>) {
+      return entry().load();
+    } else {
+      return iterator_copy<value_type, false>(entry());
+    }
   }
-  ConstCopy<value_type> operator*() const&&
-    requires std::is_copy_constructible_v<value_type>
-  {
-    return **this;
-  }
-  pointer operator->() const& { return std::addressof(**this); }
-  pointer operator->() const&& FARHEAP_LIFETIME_BOUND { return std::addressof(**this); }
-  FARHEAP_NOT_ON_A_TEMPORARY pointer operator->() const&&
-    requires LoopMayDangleIn<value_type>;
+  /// What it points to outlasts one step, so `const K& key = it->first; ++it; map.erase(key)`
+  /// works.
+  pointer operator->() const& { return std::addressof(entry().load()); }
+  FARHEAP_REFUSED("the entry is a copy that ends with this iterator. Name it, or use map.at(key)")
+  pointer operator->() const&&;
   EntryIterator& operator++() {
-    if (!pass_) throw_empty_handle();
+    if (!entry().value) {
+      throw UsageError(
+          "a map's iterator goes neither past the end nor back, as in std::prev. For the entry "
+          "before a key, use range().before(key).back()");
+    }
     if (steps_ != pass_->steps) {
       throw UsageError(
           "a map's iterator makes one pass, and a copy of this one has gone on; call begin() "
           "again");
     }
-    const bool has_entry = pass_->cursor.next();
-    steps_ = ++pass_->steps;
-    if (!has_entry) {
-      entry_.reset();
-    } else if constexpr (std::is_void_v<V>) {
-      entry_.emplace(Stored<K>::load(pass_->cursor.key()));
-    } else {
-      entry_.emplace(Stored<K>::load(pass_->cursor.key()), Stored<V>::load(pass_->cursor.value()));
-    }
+    step();
     return *this;
   }
   auto operator++(int) {
@@ -158,10 +158,10 @@ class EntryIterator {
       ++*this;
     }
   }
-  bool operator==(std::default_sentinel_t /*end*/) const { return !entry_; }
+  bool operator==(std::default_sentinel_t /*end*/) const { return !entry().value; }
   /// Another pass's entry may be erased before this one reaches it, so it cannot end a loop.
   bool operator==(const EntryIterator& other) const {
-    if (!pass_ || !other.pass_) return !entry_ && !other.entry_;
+    if (!pass_ || !other.pass_) return !entry().value && !other.entry().value;
     if (pass_ == other.pass_) return steps_ == other.steps_;
     throw UsageError(
         "a map's iterator compares only with end() and its own copies; loop over range(low, high), "
@@ -174,9 +174,32 @@ class EntryIterator {
     std::uint64_t steps = 0;
   };
 
+  struct Entry {
+    const value_type& load() const {
+      if (!value) throw_empty_handle();
+      return *value;
+    }
+
+    std::optional<value_type> value;
+  };
+
+  const Entry& entry() const { return entries_[steps_ % 2]; }
+  void step() {
+    const bool has_entry = pass_->cursor.next();
+    steps_ = ++pass_->steps;
+    std::optional<value_type>& next = entries_[steps_ % 2].value;
+    if (!has_entry) {
+      next.reset();
+    } else if constexpr (std::is_void_v<V>) {
+      next.emplace(Stored<K>::load(pass_->cursor.key()));
+    } else {
+      next.emplace(Stored<K>::load(pass_->cursor.key()), Stored<V>::load(pass_->cursor.value()));
+    }
+  }
+
   std::shared_ptr<Pass> pass_;
   std::uint64_t steps_ = 0;
-  std::optional<value_type> entry_;
+  std::array<Entry, 2> entries_;
 };
 
 }  // namespace farheap::detail

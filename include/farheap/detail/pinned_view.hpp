@@ -16,6 +16,7 @@
 #include <format>
 #endif
 
+#include "farheap/detail/stand_in.hpp"
 #include "farheap/detail/temporaries.hpp"
 
 namespace farheap::detail {
@@ -44,31 +45,31 @@ struct CopyingSlices<std::span<Element>> : std::span<Element> {
   Copy last(std::size_t count) const { return subspan(this->size() - count); }
 };
 
-template <class Element>
-ConstCopy<Element> element_of_temporary(const Element& element) {
-  return element;
-}
-template <class Element>
-  requires(!std::is_const_v<Element>)
-Element& element_of_temporary(Element& element) {
-  static_assert(!LoopMayDangleIn<std::tuple<Element>>,
-                "a loop over a part of this element would outlast the temporary guard. Name it "
-                "first: `auto guard = p.write()`");
-  return element;
-}
-
-/// For `->`.
-template <class View>
-struct ViewArrow {
-  const CopyingSlices<View>* operator->() const { return &view; }
-
-  CopyingSlices<View> view;
-};
-
 #define FARHEAP_VIEW_OUTLASTS_ITS_GUARD                                          \
   __attribute__((                                                                \
       unavailable("this view could outlast the temporary guard. Name it first: " \
                   "`auto text = *map.find(key)`. Or take a copy with load() or get()")))
+
+#define FARHEAP_ELEMENT_OUTLASTS_ITS_GUARD                                                         \
+  FARHEAP_REFUSED(                                                                                 \
+      "a reference to this element could outlast the temporary guard. Name it first: `auto guard " \
+      "= p.write()`")
+
+/// An unnamed read guard gives a copy of an element, and an unnamed write guard gives none.
+#define FARHEAP_ELEMENTS_OF_TEMPORARY(range, is_constant)                                       \
+  decltype(auto) operator[](std::size_t index) &&                                               \
+      requires(is_constant) { return constant_copy((range)[index]); } decltype(auto) front() && \
+      requires(is_constant) { return constant_copy((range).front()); } decltype(auto) back() && \
+      requires(is_constant) {                                                                   \
+        return constant_copy((range).back());                                                   \
+      } FARHEAP_ELEMENT_OUTLASTS_ITS_GUARD void operator[](std::size_t) const&&;                \
+  FARHEAP_ELEMENT_OUTLASTS_ITS_GUARD void front() const&&;                                      \
+  FARHEAP_ELEMENT_OUTLASTS_ITS_GUARD void back() const&&;
+
+template <class Element>
+ConstCopy<Element> constant_copy(const Element& element) {
+  return element;
+}
 
 #define FARHEAP_FORWARD_TO_VIEW(name)                                                          \
   template <class Slices = CopyingSlices<View>, class... Arguments>                            \
@@ -91,6 +92,12 @@ class PinnedView {
   using const_iterator = iterator;
 
   PinnedView(View view, Pin pin) : view_{view}, pin_(std::move(pin)) {}
+  PinnedView(PinnedView&&) noexcept = default;
+  PinnedView(const PinnedView&) = delete;
+  ~PinnedView() = default;
+  FARHEAP_REFUSED(
+      "this would only point the view elsewhere. Write p.store(value), or guard.assign(value)")
+  PinnedView& operator=(const PinnedView&);
 
   // NOLINTBEGIN(google-explicit-constructor)
   operator View() const& { return view_; }
@@ -105,19 +112,22 @@ class PinnedView {
   FARHEAP_VIEW_OUTLASTS_ITS_GUARD operator std::span<To, kExtent>() const&&;
   // NOLINTEND(google-explicit-constructor)
 
-  iterator begin() const { return view_.begin(); }
-  iterator end() const { return view_.end(); }
-  auto rbegin() const { return view_.rbegin(); }
-  auto rend() const { return view_.rend(); }
-  Element* data() const { return view_.data(); }
+  iterator begin() const& { return view_.begin(); }
+  iterator end() const& { return view_.end(); }
+  auto rbegin() const& { return view_.rbegin(); }
+  auto rend() const& { return view_.rend(); }
+  Element* data() const& { return view_.data(); }
+  FARHEAP_VIEW_OUTLASTS_ITS_GUARD iterator begin() const&&;
+  FARHEAP_VIEW_OUTLASTS_ITS_GUARD iterator end() const&&;
+  FARHEAP_VIEW_OUTLASTS_ITS_GUARD iterator rbegin() const&&;
+  FARHEAP_VIEW_OUTLASTS_ITS_GUARD iterator rend() const&&;
+  FARHEAP_VIEW_OUTLASTS_ITS_GUARD Element* data() const&&;
   size_type size() const { return view_.size(); }
   bool empty() const { return view_.empty(); }
   Element& operator[](size_type index) const& { return view_[index]; }
   Element& front() const& { return view_.front(); }
   Element& back() const& { return view_.back(); }
-  decltype(auto) operator[](size_type index) && { return element_of_temporary(view_[index]); }
-  decltype(auto) front() && { return element_of_temporary(view_.front()); }
-  decltype(auto) back() && { return element_of_temporary(view_.back()); }
+  FARHEAP_ELEMENTS_OF_TEMPORARY(view_, std::is_const_v<Element>)
 
   FARHEAP_FORWARD_TO_VIEW(at)
   FARHEAP_FORWARD_TO_VIEW(cbegin)
@@ -174,32 +184,42 @@ template <class T, class Pin>
 class NameTheGuardForAReference {
  public:
   NameTheGuardForAReference(T& value, Pin pin) : value_(value), pin_(std::move(pin)) {}
+  template <MisleadsConditional<std::remove_const_t<T>> Other>
+  // NOLINTNEXTLINE(google-explicit-constructor,*-forwarding-reference-overload)
+  NameTheGuardForAReference(Other&&) = delete;
 
   operator std::remove_const_t<T>() const { return value_; }  // NOLINT(google-explicit-constructor)
-  // NOLINTNEXTLINE(misc-unconventional-assign-operator,*-c-copy-assignment-signature)
-  void operator=(const T& value) && { value_ = value; }
-  T operator+=(auto x) && { return value_ += x; }
-  T operator-=(auto x) && { return value_ -= x; }
-  T operator*=(auto x) && { return value_ *= x; }
-  T operator/=(auto x) && { return value_ /= x; }
-  T operator%=(auto x) && { return value_ %= x; }
-  T operator&=(auto x) && { return value_ &= x; }
-  T operator|=(auto x) && { return value_ |= x; }
-  T operator^=(auto x) && { return value_ ^= x; }
-  T operator<<=(auto x) && { return value_ <<= x; }
-  T operator>>=(auto x) && { return value_ >>= x; }
-  T operator++() && { return ++value_; }
-  T operator--() && { return --value_; }
-  T operator++(int) && { return value_++; }
-  T operator--(int) && { return value_--; }
+  // NOLINTBEGIN(*-assign*)
+  template <class U = T>
+  void operator=(const U& value) && {
+    value_ = value;
+  }
+  template <StandIn U>
+  void operator=(U&& value) && {
+    value_ = detail::value_of(std::forward<U>(value));
+  }
+  void operator=(const volatile NameTheGuardForAReference&) volatile& = delete;
+  // NOLINTEND(*-assign*)
+  ConstCopy<T> operator+=(auto x) && { return value_ += x; }
+  ConstCopy<T> operator-=(auto x) && { return value_ -= x; }
+  ConstCopy<T> operator*=(auto x) && { return value_ *= x; }
+  ConstCopy<T> operator/=(auto x) && { return value_ /= x; }
+  ConstCopy<T> operator%=(auto x) && { return value_ %= x; }
+  ConstCopy<T> operator&=(auto x) && { return value_ &= x; }
+  ConstCopy<T> operator|=(auto x) && { return value_ |= x; }
+  ConstCopy<T> operator^=(auto x) && { return value_ ^= x; }
+  ConstCopy<T> operator<<=(auto x) && { return value_ <<= x; }
+  ConstCopy<T> operator>>=(auto x) && { return value_ >>= x; }
+  ConstCopy<T> operator++() && { return ++value_; }
+  ConstCopy<T> operator--() && { return --value_; }
+  ConstCopy<T> operator++(int) && { return value_++; }
+  ConstCopy<T> operator--(int) && { return value_--; }
   // NOLINTNEXTLINE(*-noexcept-swap,*-rvalue-reference-param-not-moved)
   friend void swap(NameTheGuardForAReference&& a, NameTheGuardForAReference&& b) {
     std::ranges::swap(a.value_, b.value_);
   }
 
-  decltype(auto) operator[](std::size_t index) && { return element_of_temporary(value_[index]); }
-  decltype(auto) front() && { return element_of_temporary(value_.front()); }
-  decltype(auto) back() && { return element_of_temporary(value_.back()); }
+  FARHEAP_ELEMENTS_OF_TEMPORARY(value_, std::is_const_v<T>)
   auto begin() &
     requires Iterable<T>
   {
@@ -215,6 +235,9 @@ class NameTheGuardForAReference {
   T& value_;
   Pin pin_;
 };
+
+#undef FARHEAP_ELEMENTS_OF_TEMPORARY
+#undef FARHEAP_ELEMENT_OUTLASTS_ITS_GUARD
 
 }  // namespace farheap::detail
 

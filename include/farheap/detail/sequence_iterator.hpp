@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <atomic>
 #include <bit>
 #include <compare>
 #include <cstddef>
@@ -15,8 +14,9 @@
 
 #include "farheap/codec.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
-#include "farheap/detail/element_ref.hpp"
 #include "farheap/detail/element_results.hpp"
+#include "farheap/detail/iterator_copy.hpp"
+#include "farheap/detail/slot.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 
 namespace farheap::detail {
@@ -35,7 +35,6 @@ struct SequencePlace {
     std::uint64_t index;
   };
 
-  using Removed = std::out_of_range;
   static constexpr std::size_t kCachedBytes = kPackingOf<T>.line_shift == 0 ? 0 : sizeof(T);
 
   SequencePlace() = default;
@@ -50,10 +49,6 @@ struct SequencePlace {
   [[gnu::always_inline]] ChunkedSequence& sequence() const {
     lifeline.require();
     return *unchecked;
-  }
-  ElementName name() const { return {lifeline.life(), position}; }
-  const std::atomic<std::uint64_t>& version() const {
-    return sequence().version(position >> kPackingOf<T>.line_shift);
   }
   /// Copies the element if this thread's line cache has it, and returns whether it did. The caller
   /// has checked the lifeline.
@@ -76,7 +71,6 @@ struct SequencePlace {
     }
     return load_slowly(unchecked, position, access);
   }
-  void read(ChunkedSequence::Take take) const { sequence().read(position, access, take); }
   /// The element that is there at one instant, however other threads move the ends.
   static T find(ChunkedSequence& in, FromEnd asked) {
     if constexpr (Packed<T>) {
@@ -88,6 +82,7 @@ struct SequencePlace {
     return detail::load<T>(
         [&](ChunkedSequence::Take take) { in.read_nth(asked.side, asked.index, take); });
   }
+  /// Another thread may have removed the element since it was picked by its distance from an end.
   T load_or_find(FromEnd asked) const {
     try {
       return load();
@@ -100,11 +95,9 @@ struct SequencePlace {
       if (!is_rearranging()) return update([&](T& stored) { stored = copy_of<T>(value); });
     }
     std::string scratch;
-    before_writing();
     sequence().write(position, Stored<T>::bytes(value, scratch));
   }
   void update(FunctionRef<void(T&)> change) const {
-    before_writing();
     rewrite<T>(space(), change, [&](auto new_bytes) { sequence().update(position, new_bytes); });
   }
   const ObjectSpace& space() const { return sequence().space(); }
@@ -114,8 +107,6 @@ struct SequencePlace {
     return unchecked == other.unchecked && !other.lifeline.is_cut() && is_rearranging();
   }
   void swap_with(const SequencePlace& other, ChunkedSequence::Take moving) const {
-    before_writing();
-    other.before_writing();
     ChunkedSequence::swap_elements({&sequence(), position}, {&other.sequence(), other.position},
                                    moving);
   }
@@ -123,42 +114,59 @@ struct SequencePlace {
   void evict() const { sequence().evict(position); }
   void prefetch() const { sequence().prefetch(position, access); }
 
-  void before_writing() const { sequence().before_writing({position, position + 1}); }
   // It takes no `this`, so that a loop can keep its iterator in registers.
   [[gnu::noinline]] static T load_slowly(ChunkedSequence* from, std::uint64_t at, Access how) {
     return detail::load<T>([&](ChunkedSequence::Take take) { from->read(at, how, take); });
   }
 };
 
-/// A constant iterator gives copies, and a mutable one gives `ElementRef`s. Each stays valid until
-/// its own element is removed.
-template <class T, bool kMutable>
+template <class T>
+struct RearrangedPlace : SequencePlace<T> {
+  /// `std::stable_sort` passes an element on by reference, to compare others with it.
+  using ReadsOnceNamed = void;
+};
+
+enum class Gives : std::uint8_t {
+  kCopy,
+  /// The same, for code that may take it for a reference.
+  kReadOnlyCopy,
+  /// Only inside `rearrange`.
+  kSlot,
+};
+
+/// It stays valid until its own element is removed.
+template <class T, Gives kGives>
 class SequenceIterator {
+  static constexpr bool kLooksMutable = kGives == Gives::kReadOnlyCopy;
+
  public:
   using iterator_category = std::random_access_iterator_tag;
   using value_type = T;
   using difference_type = std::int64_t;
-  using reference =
-      std::conditional_t<kMutable, const ElementRef<T, SequencePlace<T>>, ConstCopy<T>>;
-  using pointer = ElementRef<T, SequencePlace<T>>;
+  using reference = std::conditional_t<kGives == Gives::kSlot, Slot<T, RearrangedPlace<T>>,
+                                       IteratorCopy<T, kLooksMutable>>;
+  using pointer = void;
   using GivesTemporaries = void;
 
   SequenceIterator() = default;
   explicit SequenceIterator(SequencePlace<T> place) : place_(place) {}
-  operator SequenceIterator<T, false>() const
-    requires kMutable
+  operator SequenceIterator<T, Gives::kCopy>() const
+    requires(kGives != Gives::kCopy)
   {
-    return SequenceIterator<T, false>(place_);
+    return SequenceIterator<T, Gives::kCopy>(place_);
   }
 
   [[gnu::always_inline]] reference operator*() const {
-    if constexpr (kMutable) {
-      return reference(place_);
+    if constexpr (kGives == Gives::kSlot) {
+      if (!place_.is_rearranging()) {
+        throw UsageError("the range of a rearrange() serves only its caller, until it returns");
+      }
+      return reference(RearrangedPlace<T>{place_});
     } else {
-      return place_.load();
+      return iterator_copy<T, kLooksMutable>(place_);
     }
   }
-  pointer operator->() const { return pointer(place_); }
+  FARHEAP_NO_ARROW_ON_ITERATOR const T* operator->() const;
   reference operator[](difference_type n) const { return *(*this + n); }
 
   SequenceIterator& operator+=(difference_type n) {

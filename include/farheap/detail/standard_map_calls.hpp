@@ -10,8 +10,10 @@
 #include <string_view>
 #include <utility>
 
+#include "farheap/detail/element_copy.hpp"
 #include "farheap/detail/map_parts.hpp"
-#include "farheap/detail/mapped_value.hpp"
+#include "farheap/detail/map_place.hpp"
+#include "farheap/detail/slot.hpp"
 #include "farheap/detail/steps.hpp"
 
 namespace farheap::detail {
@@ -24,14 +26,6 @@ struct NoIterator {
   const std::pair<int, int>* operator->() const;
   FARHEAP_REFUSED("an insertion gives no iterator. Read with get(key), and write with update()")
   const std::pair<int, int>& operator*() const;
-};
-
-/// `const auto& value = map.find(key)->second` would outlast the iterator's copy.
-template <class Iterator>
-struct Found : Iterator {
-  typename Iterator::pointer operator->() const& { return Iterator::operator->(); }
-  FARHEAP_REFUSED("the entry is a copy that ends with this iterator. Name it, or use map.at(key)")
-  typename Iterator::pointer operator->() const&&;
 };
 
 struct Inserted {
@@ -53,13 +47,14 @@ class StandardMapCalls {
   /// It fetches the value even for `map[key] = x`, which `put` does not.
   auto operator[](Key key) {
     static_assert(!HoldsClaims<V>, "for values with owning fields, use get(), put() and update()");
-    return UseGetOrUpdateForMembers<Map, K, V>(map(), copy_key<K>(key));
+    using Place = MapPlace<Map, K, V>;
+    return Slot<V, Place, std::optional<V>>(Place{map(), copy_key<K>(key)});
   }
   /// A copy. Throws `std::out_of_range` if the key is absent.
   decltype(auto) at(Key key) const {
     std::optional<V> value = map().get(key);
     if (!value) throw std::out_of_range("the map has no such key");
-    return static_cast<MappedCopy<V>>(std::move(*value));
+    return element_copy<V>([&] { return std::move(*value); });
   }
   size_type count(Key key) const { return map().contains(key) ? 1 : 0; }
 

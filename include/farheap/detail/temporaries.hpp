@@ -1,32 +1,31 @@
 // What a temporary guard, stand-in or iterator may give out.
 //
-// Before C++23, `for (x : temporary->member)` ends the temporary before the loop's first turn. `->`
-// is not told which member is taken, so it is refused wherever one could be a range. `*` gives a
-// value instead of a reference, and the loop keeps that.
+// A reference into a temporary ends with the expression, and `->` cannot tell whether its result
+// will be kept. So `->` is refused, and the other calls give constant copies.
 #pragma once
 
 #include <array>
 #include <concepts>
 #include <string_view>
 #include <type_traits>
+#include <utility>
 
 #include "farheap/detail/parts.hpp"
 
-#if __has_cpp_attribute(clang::lifetimebound)
-#define FARHEAP_LIFETIME_BOUND [[clang::lifetimebound]]
-#else
-#define FARHEAP_LIFETIME_BOUND
-#endif
-
 /// A call of the function is an error, with this advice.
 #define FARHEAP_REFUSED(advice) __attribute__((unavailable(advice)))
+
+#define FARHEAP_NO_ARROW                                                                      \
+  FARHEAP_REFUSED(                                                                            \
+      "a reference from this could outlast what it refers to. Read one field with "           \
+      "x.load(&T::field), and write with update(). Or name a guard or a copy: `auto guard = " \
+      "p.read()`, `T x = c[i]`")
 
 #define FARHEAP_NOT_ON_A_TEMPORARY                                                                \
   __attribute__((                                                                                 \
       unavailable("this type may hold an array, string or container, and a loop over that "       \
                   "would outlast the temporary. Read one field with x.load(&T::field), or write " \
-                  "with update(). Or name it first: `auto guard = p.read()`, "                    \
-                  "`auto&& order = orders[i]`, `auto&& order = *it`")))
+                  "with update(). Or name it first")))
 
 namespace farheap::detail {
 
@@ -86,5 +85,8 @@ auto copy_field(const Field& field) {
     return field;
   }
 }
+
+template <class Field>
+using FieldCopy = ConstCopy<decltype(copy_field(std::declval<const Field&>()))>;
 
 }  // namespace farheap::detail

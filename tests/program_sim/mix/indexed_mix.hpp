@@ -56,14 +56,14 @@ class IndexedMix : public SequenceMix<Sequence> {
     call(
         fmt::format("at {}", index),
         [=](State& state) { return index < size_of(state) ? state[1 + index] : kOutOfRange; },
-        [&] { return tag_in(sequence().at(index)); });
+        [&] { return tag_in(T(sequence().at(index))); });
   }
   void evict(std::uint64_t index) {
     call(
         fmt::format("evict {}", index), [](State&) { return kDone; },
         [&] {
           try {
-            sequence()[index].evict();
+            sequence().evict(index);
           } catch (const std::out_of_range&) {  // NOLINT(bugprone-empty-catch): it has been popped.
           }
           return kDone;
@@ -100,7 +100,7 @@ class IndexedMix : public SequenceMix<Sequence> {
     bool is_unknown = false;
     const auto make = [&] {
       try {
-        sequence().rearrange([&] { std::reverse(sequence().begin(), sequence().end()); });
+        sequence().rearrange([](auto all) { std::reverse(all.begin(), all.end()); });
       } catch (const OutcomeUnknown&) {
         is_unknown = true;
         throw;

@@ -46,7 +46,7 @@ class ListMix final : public SequenceMix<List<std::string>> {
       tag = unless_erased([&] {
         at = std::ranges::next(sequence().begin(), static_cast<std::int64_t>(index),
                                sequence().end());
-        return at == sequence().end() ? kOutOfRange : tag_in((*at).load());
+        return at == sequence().end() ? kOutOfRange : tag_in(std::string(*at));
       });
     });
     if (tag != kOutOfRange) (this->*use)(at, identity_of(tag));
@@ -61,7 +61,7 @@ class ListMix final : public SequenceMix<List<std::string>> {
     call(fmt::format("revise {}", identity), revises(identity), [&] {
       return unless_erased([&] {
         Tag old = kAbsent;
-        (*at).update([&](std::string& value) {
+        sequence().update(at, [&](std::string& value) {
           linger();
           old = tag_in(value);
           value = text_of(revised(old));
@@ -88,7 +88,7 @@ class ListMix final : public SequenceMix<List<std::string>> {
          [&] { return unless_erased([&] { return sequence().erase(at), kDone; }); });
   }
   void evict(Iterator at, Tag /*identity*/) {
-    attempt("evict", [&] { unless_erased([&] { return (*at).evict(), kDone; }); });
+    attempt("evict", [&] { unless_erased([&] { return sequence().evict(at), kDone; }); });
   }
 };
 

@@ -70,7 +70,7 @@ class SequenceMix : public Mix {
     const Sequence& constant = sequence_;
     auto tag = seen.rbegin();
     for (auto at = constant.end(); at != constant.begin(); ++tag) {
-      require(tag + 1 != seen.rend() && tag_in(*--at) == *tag, "a loop backwards disagrees");
+      require(tag + 1 != seen.rend() && tag_in(T(*--at)) == *tag, "a loop backwards disagrees");
     }
     return seen;
   }
@@ -87,7 +87,7 @@ class SequenceMix : public Mix {
     };
     const Sequence& constant = sequence_;
     call(is_back ? "back" : "front", effect,
-         [&] { return tag_in(is_back ? constant.back() : constant.front()); });
+         [&] { return tag_in(T(is_back ? constant.back() : constant.front())); });
   }
   // A stand-in may give an element that has taken its own one's place, so any whole one will do.
   void read_end_by_stand_in(bool is_back) {

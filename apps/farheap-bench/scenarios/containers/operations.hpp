@@ -94,7 +94,12 @@ void time_vector(Side& side, std::uint64_t size, std::uint64_t probes) {
   if (side.threads() > 1) return;
   const std::uint64_t sorted = std::min(size, probes);
   side.whole("std::sort", sorted, [sorted](auto& all) {
-    std::sort(all.begin(), all.begin() + sorted);
+    const auto sort = [sorted](auto& range) { std::sort(range.begin(), range.begin() + sorted); };
+    if constexpr (requires { all.rearrange(sort); }) {
+      all.rearrange(sort);
+    } else {
+      sort(all);
+    }
     return digest(std::as_const(all)[sorted / 2]);
   });
   side.whole("sort()", size, [size](auto& all) {

@@ -104,7 +104,11 @@ class MapRows {
         "contains", [&](std::size_t i) { sheet_.expect(far.contains(keys_[i])); }, find_near());
     sheet_.whole("iterate", [&] { iterate(far); }, [&] { iterate(near_); });
     sheet_.repeated(
-        "find_for_write", [&](std::size_t i) { ++(*far.find_for_write(keys_[i])).back(); },
+        "find_for_write",
+        [&](std::size_t i) {
+          auto guard = far.find_for_write(keys_[i]);
+          ++(*guard).back();
+        },
         touch_near);
     sheet_.repeated(
         "update", [&](std::size_t i) { far.update(keys_[i], [](Text& text) { ++text.back(); }); },

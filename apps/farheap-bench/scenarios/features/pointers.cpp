@@ -20,7 +20,10 @@ void time_plain(Sheet& sheet, const Text& value) {
   const auto touch = [](Text& text) { ++text.back(); };
   const auto read = [&](std::size_t i) { is_value(*far[i].read()); };
   const auto read_near = [&](std::size_t i) { is_value(*near[i]); };
-  const auto write = [&](std::size_t i) { ++(*far[i].write()).back(); };
+  const auto write = [&](std::size_t i) {
+    auto guard = far[i].write();
+    ++(*guard).back();
+  };
 
   sheet.once(
       "make", [&](std::size_t i) { far[i] = sheet.heap().make<Text>(value); },
@@ -64,7 +67,7 @@ void time_plain(Sheet& sheet, const Text& value) {
 template <class Far, class Near>
 void time_owners(Sheet& sheet, std::vector<Far>& far, std::vector<Near>& near) {
   sheet.repeated(
-      "read", [&](std::size_t i) { sheet.expect(far[i].read()->front() == 'v'); },
+      "read", [&](std::size_t i) { sheet.expect((*far[i].read()).front() == 'v'); },
       [&](std::size_t i) { sheet.expect(near[i]->front() == 'v'); });
   sheet.once(
       "reset", [&](std::size_t i) { far[i].reset(); }, [&](std::size_t i) { near[i].reset(); });
