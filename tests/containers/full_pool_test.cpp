@@ -224,7 +224,7 @@ TEST_F(ContainersInFullPoolTest, ARearrangementIsUndoneThoughThePoolFilledMeanwh
   for (std::size_t i = 0; i < 200; ++i) model.push_back(pattern(i, i < 100 ? 20'000 : 10));
   texts.append(model);
   const auto reverse_and_fill = [&](auto elements) {
-    std::ranges::reverse(elements);
+    std::reverse(elements.begin(), elements.end());
     while (true) heap().make<std::string>(16'000, 'x');
   };
   EXPECT_THROW(texts.rearrange(reverse_and_fill), PoolFull);

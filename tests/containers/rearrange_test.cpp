@@ -119,7 +119,7 @@ TEST_F(RearrangeTest, ElementsOfAnyLengthComeBackFromTheCopy) {
   auto far = open<std::string>();
   far.append(model);
   const auto reverse_and_throw = [&](auto elements) {
-    std::ranges::reverse(elements);
+    std::reverse(elements.begin(), elements.end());
     throw std::runtime_error("cut short");
   };
   EXPECT_THROW(far.rearrange(reverse_and_throw), std::runtime_error);
@@ -160,7 +160,7 @@ TEST_F(RearrangeTest, AnUndoThatFailsIsFinishedByTheNextCall) {
   {
     const PauseAction fail("undo.written", [] { throw Unavailable("planted"); });
     const auto reverse_and_throw = [&](auto elements) {
-      std::ranges::reverse(elements);
+      std::reverse(elements.begin(), elements.end());
       throw std::runtime_error("cut short");
     };
     EXPECT_THROW(far.rearrange(reverse_and_throw), Unavailable);

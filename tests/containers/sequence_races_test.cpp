@@ -65,7 +65,7 @@ TEST_F(SequenceRaceTest, PushesWaitForARearrangement) {
   queue.rearrange([&](auto elements) {
     back = start([&] { queue.push_back(4); });
     front = start([&] { queue.push_front(0); });
-    std::ranges::reverse(elements);
+    std::reverse(elements.begin(), elements.end());
   });
   back.get();
   front.get();
@@ -77,7 +77,7 @@ TEST_F(SequenceRaceTest, ARearrangementOfOwnersDoesNotSeeAPush) {
   std::future<void> push;
   all.rearrange([&](auto elements) {
     push = start([&] { all.push_back(slot(3)); });
-    std::ranges::reverse(elements);
+    std::reverse(elements.begin(), elements.end());
   });
   push.get();
   std::vector<std::uint64_t> values;

@@ -25,7 +25,7 @@ class CopyTheValueToUseItsMembers : public StandInBase {
 
   // NOLINTBEGIN(google-explicit-constructor,*-forwarding-reference-overload)
   template <MisleadsConditional<T> Other>
-  CopyTheValueToUseItsMembers(Other&&) = delete;
+  FARHEAP_NOT_IN_CONDITIONAL CopyTheValueToUseItsMembers(Other&&);
   operator T() const& { return value_; }
   operator T() && { return std::move(value_); }
   // NOLINTEND(google-explicit-constructor,*-forwarding-reference-overload)

@@ -49,7 +49,7 @@ class ReadOnlyNumber : public StandInBase {
 
   // NOLINTBEGIN(google-explicit-constructor,*-forwarding-reference-overload,*-assign*)
   template <MisleadsConditional<T> Other>
-  ReadOnlyNumber(Other&&) = delete;
+  FARHEAP_NOT_IN_CONDITIONAL ReadOnlyNumber(Other&&);
   operator T() const { return value_; }
   FARHEAP_ITERATORS_ONLY_READ void operator=(const auto&) const&;
   // NOLINTEND(google-explicit-constructor,*-forwarding-reference-overload,*-assign*)

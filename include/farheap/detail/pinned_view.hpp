@@ -186,7 +186,7 @@ class NameTheGuardForAReference {
   NameTheGuardForAReference(T& value, Pin pin) : value_(value), pin_(std::move(pin)) {}
   template <MisleadsConditional<std::remove_const_t<T>> Other>
   // NOLINTNEXTLINE(google-explicit-constructor,*-forwarding-reference-overload)
-  NameTheGuardForAReference(Other&&) = delete;
+  FARHEAP_NOT_IN_CONDITIONAL NameTheGuardForAReference(Other&&);
 
   operator std::remove_const_t<T>() const { return value_; }  // NOLINT(google-explicit-constructor)
   // NOLINTBEGIN(*-assign*)

@@ -9,8 +9,7 @@
 
 namespace farheap::detail {
 
-/// For the algorithms that take two iterators. Those of `std::ranges` work only if they take no
-/// comparison or projection. It lasts until `rearrange` returns.
+/// For the algorithms that take two iterators. It lasts until `rearrange` returns.
 template <class T>
 class RearrangedRange {
  public:
@@ -35,19 +34,15 @@ class RearrangedRange {
   iterator end_;
 };
 
-/// What `std::ranges` takes a slot and its value to have in common. No projection accepts it, since
-/// a slot's conversion would end before the projection's result is used. Errors show its name.
-struct UseTheAlgorithmThatTakesBeginAndEnd {
-  UseTheAlgorithmThatTakesBeginAndEnd(const auto&);  // NOLINT(google-explicit-constructor)
-};
-
 }  // namespace farheap::detail
 
+// These keep `std::ranges` from taking a range of classes. A projection would get a conversion of
+// the slot, which ends before the projection's result is used.
 // NOLINTBEGIN(cert-dcl58-cpp)
-template <class T, class Place, template <class> class Left, template <class> class Right>
-struct std::basic_common_reference<farheap::detail::Slot<T, Place>, T, Left, Right>
-    : std::type_identity<farheap::detail::UseTheAlgorithmThatTakesBeginAndEnd> {};
-template <class T, class Place, template <class> class Left, template <class> class Right>
-struct std::basic_common_reference<T, farheap::detail::Slot<T, Place>, Left, Right>
-    : std::type_identity<farheap::detail::UseTheAlgorithmThatTakesBeginAndEnd> {};
+template <class T>
+  requires std::is_class_v<T>
+struct std::common_type<farheap::detail::Slot<T, farheap::detail::RearrangedPlace<T>>, T> {};
+template <class T>
+  requires std::is_class_v<T>
+struct std::common_type<T, farheap::detail::Slot<T, farheap::detail::RearrangedPlace<T>>> {};
 // NOLINTEND(cert-dcl58-cpp)

@@ -39,7 +39,8 @@ class [[nodiscard("c[i] alone does nothing; to insert into a map, use try_emplac
   Slot(Place place, auto asked) : place_(std::move(place)), seen_(place_.load_or_find(asked)) {}
   Slot(const Slot&) = delete;
   template <MisleadsConditional<T> Other>
-  Slot(Other&&) = delete;  // NOLINT(google-explicit-constructor,*-forwarding-reference-overload)
+  // NOLINTNEXTLINE(google-explicit-constructor,*-forwarding-reference-overload)
+  FARHEAP_NOT_IN_CONDITIONAL Slot(Other&&);
   ~Slot() = default;
 
   // NOLINTBEGIN(google-explicit-constructor)

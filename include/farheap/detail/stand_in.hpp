@@ -17,6 +17,10 @@
       "c[i] is no reference, so it cannot be kept or passed on. Read with `T x = c[i]` or " \
       "c.at(i), and write with `c[i] = x` or c.update(i, change)")
 
+/// Clang's `?:` ignores a constructor that is deleted.
+#define FARHEAP_NOT_IN_CONDITIONAL \
+  FARHEAP_REFUSED("no value converts to an element. Take a copy of the element: `T(c[i])`")
+
 namespace farheap::detail {
 
 namespace stand_ins {
@@ -52,7 +56,7 @@ decltype(auto) value_of(U&& operand) {
 }
 
 /// In `test ? stand_in : other`, the stand-in would be cut down to the other's kind of number, or
-/// would turn the other into a temporary copy. A deleted constructor from it makes that ambiguous.
+/// would turn the other into a temporary copy. A refused constructor from it makes that ambiguous.
 template <class Other, class T>
 concept MisleadsConditional =
     (std::is_scalar_v<T> && std::is_scalar_v<std::remove_reference_t<Other>> &&
