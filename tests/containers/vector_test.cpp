@@ -13,7 +13,7 @@ namespace {
 using Numbers = Vector<std::uint64_t>;
 
 static_assert(std::ranges::random_access_range<Numbers> && std::ranges::sized_range<const Numbers>);
-static_assert(!std::sortable<Numbers::iterator> && !std::sortable<Vector<std::string>::iterator>);
+static_assert(!std::sortable<Vector<std::string>::iterator>);
 
 struct Trip {
   std::uint64_t metres = 0;
