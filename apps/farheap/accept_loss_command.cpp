@@ -1,12 +1,37 @@
 // `farheap heap accept-loss`.
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <cstdint>
+#include <cstdio>
+#include <vector>
 
 #include "operator_session.hpp"
 
 namespace farheap::cli {
+namespace {
+
+/// The leader takes no shard on trust until this has named it.
+Json announce_and_accept(const Access& access, const Json& id) {
+  Json arguments = heap_by_id(id);
+  arguments["announced"] = Json::array();
+  for (;;) {
+    Json answer = call(access, "heap.accept_loss", arguments);
+    if (!answer.contains("may_be_old")) return answer;
+    const auto shards = answer["may_be_old"].get<std::vector<std::uint32_t>>();
+    fmt::print(stderr,
+               "Taking these shards on trust, though no other copy shows them to be recent: {}.\n"
+               "They may give old values if a disk was restored from an image, or has lost writes "
+               "that it confirmed.\n",
+               fmt::join(shards, ", "));
+    for (const std::uint32_t shard : shards) arguments["announced"].push_back(shard);
+  }
+}
+
+}  // namespace
 
 int accept_loss(const Access& access, const HeapName& name) {
-  const Json heap = call(access, "heap.accept_loss", heap_by_id(look_up_heap(access, name)["id"]));
+  const Json heap = announce_and_accept(access, look_up_heap(access, name)["id"]);
   if (printed_as_json(access, heap)) return kExitOk;
   if (heap["lost_shards"] == 0) {
     fmt::print("Heap {} has no lost shard.\n", text_of(heap["name"]));

@@ -216,6 +216,18 @@ class OperatorDesk::Call {
     answer_when_stored(body);
   }
 
+  /// The shards whose copies would pass on trust, less those that the caller has been told of.
+  Json list_unannounced_shards(const Heap& heap) {
+    Json shards = Json::array();
+    if (!arguments_.contains("announced")) return shards;
+    const auto announced = arguments_.at("announced").get<std::vector<ShardIndex>>();
+    for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+      if (awaits_check(pool_, heap, index) && std::ranges::count(announced, index) == 0)
+        shards.push_back(index);
+    }
+    return shards;
+  }
+
   void waive_checks(Heap& heap) {
     for (const protocol::ServerAddress& named : heap.record.servers) {
       const Server& server = pool_.roster.at(named.server);
@@ -239,6 +251,8 @@ class OperatorDesk::Call {
     // Servers that have just come back may make some shards whole.
     desk_.repairer_.review(heap.id());
     desk_.repairer_.run();
+    if (const Json shards = list_unannounced_shards(heap); !shards.empty())
+      return answer({{"may_be_old", shards}});
     waive_checks(heap);
     for (const protocol::Shard& shard : heap.record.shards) {
       if (shard.lost && std::ranges::any_of(shard.members, &protocol::Member::complete)) {
@@ -247,7 +261,7 @@ class OperatorDesk::Call {
     }
     for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
       protocol::Shard shard = heap.record.shards[index];
-      if (!shard.lost || !shard.has_earliest_writes()) continue;
+      if (!shard.lost || shard.ousted.empty()) continue;
       give_up_old_copies(shard);
       pool_.catalog.set_shard(heap, index, std::move(shard));
       pool_.actions.events.push_back(fmt::format(

@@ -73,7 +73,9 @@ TEST_F(PoolWithDisks, AShardThatIsDamagedInAPowerCutIsNotCalledHealthy) {
   EXPECT_THAT(farheap({"heap", "list"}).output, HasSubstr("unchecked"));
   const std::string heap = farheap({"heap", "list", "--json"}).json()[0]["id"];
   EXPECT_THAT(farheap({"verify", heap}).output, HasSubstr("; 1 could not be compared"));
-  EXPECT_THAT(farheap({"heap", "accept-loss", heap}).output, HasSubstr("has no lost shard"));
+  const std::string accepted = farheap({"heap", "accept-loss", heap}).output;
+  EXPECT_THAT(accepted, HasSubstr("has no lost shard"));
+  EXPECT_THAT(accepted, ::testing::ContainsRegex("to be recent: [0-9]+[.]"));
   pool().wait_until_healthy();
   expect_filled(100);
 }

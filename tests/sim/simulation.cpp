@@ -250,8 +250,8 @@ void Simulation::excuse_if_ruined(Key key) {
     return struck.contains(id) || (server != nullptr && server->has_corrupt(record_.heap, key));
   };
   const auto index = protocol::shard_of(hash_of(record_.heap, key), shape_.shards);
-  if (struck.size() > 1 || is_corrupt_beyond_a_restarted_copy(key) || record_.shards.empty() ||
-      !is_covered_without(record_.shards[index], is_unsound)) {
+  if (may_forget_sound_copies || struck.size() > 1 || is_corrupt_beyond_a_restarted_copy(key) ||
+      record_.shards.empty() || !is_covered_without(record_.shards[index], is_unsound)) {
     world.trace("key {} may have no sound copy", key);
     model.excuse_loss(key);
   }

@@ -104,6 +104,8 @@ class Simulation {
   Model model{world};
   CopyWatch copies{world, std::bind_front(&Simulation::keeps_copy, this)};
   testing::MemoryStore etcd;
+  /// An operator may give up the server that could have mended a corrupted key.
+  bool may_forget_sound_copies = false;
   /// How often a leader has needed `pool init`.
   std::size_t inits = 0;
   /// How often a server has become a filling member again with the whole copy that it once had.

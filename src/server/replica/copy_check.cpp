@@ -16,6 +16,8 @@ using protocol::Version;
 
 namespace {
 
+constexpr Version kNothingSaved{1, 0};
+
 /// Whether a new owner would set the copy aside, unless it knew all its writes to be saved.
 bool is_as_ousted(const protocol::Shard& shard, ServerId holder) {
   return std::ranges::any_of(shard.ousted, [&](const protocol::OustedCopy& copy) {
@@ -140,7 +142,8 @@ bool CopyCheck::is_settled(const Doubt& doubt) const {
   for (Epoch before = 0; std::exchange(before, until) != until;) {
     for (const auto& [holder, answer] : answers_) {
       const protocol::Extent& other = answer.state.extent;
-      if (other.first_word_in >= until && doubt.reach >= other.first_word) return true;
+      if (other.first_word_in >= until && std::max(doubt.reach, kNothingSaved) >= other.first_word)
+        return true;
       if (other.first_word_in >= until && other.has_idle_start())
         until = std::min(until, other.since);
       if (has_all(doubt, answer)) until = span_before(holder, until);

@@ -195,6 +195,36 @@ TEST(CopyCheck, WithNoCompleteMemberAFillingOneMergesAnOustedTail) {
   EXPECT_FALSE(compare().wanted_tail(3));
 }
 
+TEST(CopyCheck, AnOustedCopyMergesAMembersTailUnlessACompleteOneHasPassed) {
+  protocol::Shard shard{.epoch = 9, .members = {{2, 4}, {3, 6}}, .ousted = {{1, 0, 6}}};
+  protocol::CopyState own = state_with(5, 5);
+  protocol::CopyState member = state_with(5, 6);
+  own.extent.sure_in = member.extent.written_in = 4;
+  const auto compare = [&] {
+    CopyCheck check(shard, 1, own, 9);
+    check.hear(2, member);
+    return check;
+  };
+  CopyCheck check = compare();
+  EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kOpen);
+  ASSERT_TRUE(check.wanted_tail(2));
+  check.note_pulled(2);
+  check.hear(2, member);
+  EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kSound);
+
+  shard.members[0].since = 0;
+  EXPECT_FALSE(compare().wanted_tail(2));
+}
+
+TEST(CopyCheck, AnEmptyCopyPassesIfNothingHadEverBeenSaved) {
+  CopyCheck check({.epoch = 9, .members = {{2, 2}, {3, 4}}, .ousted = {{1, 0, 2}}}, 1,
+                  {.extent = {.since = 0, .sure_in = 1}}, 9);
+  protocol::CopyState substitute = state_with(5, 5);
+  substitute.extent.note_watermark({1, 0}, 2);
+  check.hear(2, substitute);
+  EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kSound);
+}
+
 constexpr protocol::ServerId kRejoined = protocol::id_with_disk(0);
 
 /// The verdict of `accept-loss` on a disk that has joined again in epoch 9, and heard no more.
