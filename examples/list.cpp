@@ -16,7 +16,7 @@ int main() {
   stops.remove_if([](const std::string& stop) { return stop == "Depot"; });
   stops[airport] = "Airport North";
 
-  for (const std::string stop : stops) std::cout << stop << " > ";
+  for (const std::string& stop : stops) std::cout << stop << " > ";
   std::cout << stops.size() << " stops\n";
   heap.close();
 }

@@ -24,7 +24,7 @@ class CutOffRearrange : public FaultTest {
     far.append(model);
     const auto reverse = [&](auto elements) {
       for (const std::size_t index : {0, 1}) stage().pause(server(index));
-      std::ranges::reverse(elements);
+      std::reverse(elements.begin(), elements.end());
     };
     EXPECT_THROW(far.rearrange(reverse), Unavailable);
     stage().heal();
@@ -91,7 +91,7 @@ class LossInRearrange : public LostShardsTest, public ::testing::WithParamInterf
     const bool crashes = GetParam();
     std::optional<Heap> crashed;
     const auto change = [&](auto elements) {
-      std::ranges::reverse(elements);
+      std::reverse(elements.begin(), elements.end());
       own_heap().flush();
       lose_shards();
       if (crashes) crashed = take_over();
@@ -132,7 +132,7 @@ TEST_F(MovesInRearrange, KnownBugLeaveABlockAndItsTwinOnTwoServers) {
   for (int i = 0; far.size() < kChunks * Ints::kChunkElements; ++i) far.push_back(i);
   std::optional<Heap> crashed;
   const auto change = [&](auto elements) {
-    std::ranges::reverse(elements);
+    std::reverse(elements.begin(), elements.end());
     own_heap().flush();
     stage().start_draining(server(2));
     pool().drain(2);
@@ -167,7 +167,7 @@ class LossOfUndoBlocks : public LostShardsTest {
     constexpr std::size_t kTwinKeyBytes = 24;
     std::optional<Heap> crashed;
     const auto change = [&](auto elements) {
-      std::ranges::reverse(elements);
+      std::reverse(elements.begin(), elements.end());
       for (ObjectScan scan = far.space().scan(/*keys_only=*/true); scan.next();) {
         if (scan.key().size() == kTwinKeyBytes) far.space().erase(scan.key());
       }
