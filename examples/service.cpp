@@ -91,7 +91,10 @@ class Worker {
  public:
   Worker(farheap::Heap& heap, Counters counters) : heap_(heap), counters_(std::move(counters)) {
     asio::post(io_, [this] { poll(); });
-    thread_ = std::thread([this] { io_.run(); });
+    thread_ = std::thread([this] {
+      io_.run();
+      while (loop_.in_progress() != 0) loop_.poll();  // So that each write's outcome is taken.
+    });
   }
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
@@ -153,8 +156,7 @@ class Worker {
   awaitable<std::string> get(std::vector<std::uint64_t> keys, farheap::Deadline deadline) {
     std::vector<Counting::Visit> visits;
     for (const std::uint64_t key : keys) visits.push_back({.key = key});
-    const Counting::Result done = co_await result_of(counting_.visit(visits, deadline));
-    if (done.error) std::rethrow_exception(done.error);
+    const auto done = co_await result_of(counting_.visit(visits, deadline));
     std::string reply = "ok";
     for (const Counting::Visit& visit : done.visits) {
       reply += ' ';
@@ -168,8 +170,7 @@ class Worker {
                                farheap::Deadline deadline) {
     const Counting::Visit visit{.key = key, .note = amount, .writes = true};
     while (true) {
-      const Counting::Result done = co_await result_of(counting_.visit({&visit, 1}, deadline));
-      if (done.error) std::rethrow_exception(done.error);
+      const auto done = co_await result_of(counting_.visit({&visit, 1}, deadline));
       if (done.visits[0].outcome == farheap::VisitOutcome::kVisited) co_return done.visits[0].note;
       // Another request may make the counter first.
       const bool is_new = co_await result_of(loop_.insert(counters_, key, amount, deadline));

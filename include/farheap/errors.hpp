@@ -1,7 +1,11 @@
 // The exceptions that farheap throws. Each message says what happened and what to do.
 #pragma once
 
+#include <cstddef>
+#include <exception>
 #include <stdexcept>
+#include <string>
+#include <utility>
 
 namespace farheap {
 
@@ -19,16 +23,41 @@ class PoolFull : public Error {
 };
 
 /// The pool did not answer, or a guard did not end, before the deadline. Nothing was lost, and the
-/// call may be repeated, unless this is an `OutcomeUnknown`.
+/// call may be repeated.
 class Unavailable : public Error {
  public:
   using Error::Error;
 };
 
 /// The call may have taken effect, or a part of it has. Look before you repeat it.
-class OutcomeUnknown : public Unavailable {
+class OutcomeUnknown : public Error {
  public:
-  using Unavailable::Unavailable;
+  using Error::Error;
+};
+
+/// A call that goes step by step has made its first steps, which stay, and none of the rest.
+class PartlyDone : public OutcomeUnknown {
+ public:
+  PartlyDone(const std::string& message, std::size_t steps)
+      : OutcomeUnknown(message), steps_(steps) {}
+  /// For a call that takes a span of keys or entries, the index from which to go on.
+  std::size_t steps() const { return steps_; }
+
+ private:
+  std::size_t steps_;
+};
+
+/// A task, operation or batch of this process has failed, and ended with its error never taken. So
+/// its writes may be missing. The next flush or close throws this, once it has saved all others.
+class UnseenFailure : public Error {
+ public:
+  UnseenFailure(const std::string& message, std::exception_ptr cause)
+      : Error(message), cause_(std::move(cause)) {}  // NOLINT(bugprone-throw-keyword-missing)
+  /// The first such error.
+  std::exception_ptr cause() const { return cause_; }
+
+ private:
+  std::exception_ptr cause_;
 };
 
 /// The deadline of one of a `Loop`'s operations came first. What had not run by then never will.

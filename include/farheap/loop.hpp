@@ -9,6 +9,7 @@
 #include <exception>
 #include <memory>
 #include <span>
+#include <string>
 #include <type_traits>
 #include <utility>
 #include <vector>
@@ -24,6 +25,8 @@ namespace farheap {
 class Loop {
   template <class T>
   using Given = std::type_identity_t<T>;
+  template <class Body>
+  using ResultOf = std::remove_cvref_t<std::invoke_result_t<Body&>>;
 
  public:
   Loop() = default;
@@ -44,49 +47,61 @@ class Loop {
   /// but nothing more is known to be saved. No other thread may close the heap until it ends.
   Operation<void> flush(Heap& heap, Deadline deadline = {});
 
-  /// As the map's own calls. One that throws `DeadlinePassed` has changed nothing, and never will.
-  template <class K, class V>
-  Operation<bool> insert(HashMap<K, V> map, Given<K> key, Given<V> value, Deadline deadline = {}) {
-    return change<V>([map = std::move(map), key = std::move(key),
-                      value = std::move(value)]() mutable { return map.insert(key, value); },
-                     deadline);
+  /// As the map's own calls. Those on one key are made in order. One that throws `DeadlinePassed`
+  /// has changed nothing, and never will.
+  template <class K, class V, class Value = V>
+  Operation<bool> insert(const HashMap<K, V>& map, const Given<K>& key, Value&& value,
+                         Deadline deadline = {}) {
+    return store(map, key, std::forward<Value>(value), deadline,
+                 [](auto& to, const K& at, const V& own) { return to.insert(at, own); });
+  }
+  template <class K, class V, class Value = V>
+  Operation<void> put(const HashMap<K, V>& map, const Given<K>& key, Value&& value,
+                      Deadline deadline = {}) {
+    return store(map, key, std::forward<Value>(value), deadline,
+                 [](auto& to, const K& at, const V& own) { to.put(at, own); });
   }
   template <class K, class V>
-  Operation<void> put(HashMap<K, V> map, Given<K> key, Given<V> value, Deadline deadline = {}) {
-    return change<V>([map = std::move(map), key = std::move(key),
-                      value = std::move(value)]() mutable { map.put(key, value); },
-                     deadline);
-  }
-  template <class K, class V>
-  Operation<bool> erase(HashMap<K, V> map, Given<K> key, Deadline deadline = {}) {
-    return change<V>(
-        [map = std::move(map), key = std::move(key)]() mutable { return map.erase(key); },
-        deadline);
+  Operation<bool> erase(const HashMap<K, V>& map, const Given<K>& key, Deadline deadline = {}) {
+    return change(map, key, deadline, [](auto& from, const K& at) { return from.erase(at); });
   }
 
   /// For any other call: runs `body` as a task, and gives its result. It has only the heap's
-  /// timeout. Once begun it runs to its end, even if the operation is destroyed, so capture by
-  /// value.
+  /// timeout. It runs to its end even if the operation is destroyed, so capture by value.
   template <std::invocable Body>
   auto call(Body body) {
-    return start(std::move(body), {}, false);
+    auto work = work_for(detail::Work::Kind::kCall, std::move(body));
+    core_.start_call(work, Deadline().time());
+    return Operation<ResultOf<Body>>(std::move(work));
   }
 
  private:
   template <class K, class V, class Visitor>
   friend class LoopPipeline;
 
-  template <class V, class Body>
-  auto change(Body body, Deadline deadline) {
+  // The key is copied first, since it may be a part of the value.
+  template <class K, class V, class Value>
+  auto store(const HashMap<K, V>& map, Given<K> key, Value&& value, Deadline deadline, auto write) {
+    V own = std::forward<Value>(value);
+    return change(
+        map, std::move(key), deadline,
+        [write, own = std::move(own)](auto& to, const K& at) { return write(to, at, own); });
+  }
+  template <class K, class V>
+  auto change(const HashMap<K, V>& map, Given<K> key, Deadline deadline, auto write) {
     static_assert(!detail::HoldsClaims<V>,
                   "a change to values that own objects cannot have a deadline; use Loop::call");
-    return start(std::move(body), deadline, true);
+    std::string key_bytes = detail::copy_key_bytes<K>(key);
+    auto body = [to = map, key = std::move(key), write = std::move(write)]() mutable {
+      return write(to, key);
+    };
+    auto work = work_for(detail::Work::Kind::kWrite, std::move(body));
+    core_.start_write(work, deadline.time(), map.space(), std::move(key_bytes));
+    return Operation<ResultOf<decltype(body)>>(std::move(work));
   }
-  template <class Body, class T = std::remove_cvref_t<std::invoke_result_t<Body&>>>
-  Operation<T> start(Body body, Deadline deadline, bool may_be_cut_short) {
-    auto work = std::make_shared<detail::CallWork<T, Body>>(std::move(body));
-    core_.start_call(work, deadline.time(), may_be_cut_short);
-    return Operation<T>(std::move(work));
+  template <class Body>
+  static auto work_for(detail::Work::Kind kind, Body body) {
+    return std::make_shared<detail::CallWork<ResultOf<Body>, Body>>(kind, std::move(body));
   }
 
   detail::LoopCore core_;
@@ -97,6 +112,12 @@ template <class K, class V, class Visitor>
 class LoopPipeline {
  public:
   using Visit = typename Pipeline<K, V, Visitor>::Visit;
+  struct Visited {
+    /// In their order, each with its note, and either `kVisited` or `kAbsent`.
+    std::vector<Visit> visits;
+    FARHEAP_REFUSED("visit() throws its error. Catch that, or call try_visit()")
+    static const std::exception_ptr error;
+  };
   struct Result {
     /// In their order, each with its note and outcome.
     std::vector<Visit> visits;
@@ -115,19 +136,35 @@ class LoopPipeline {
   ~LoopPipeline() { loop_.remove(pipeline_.core_); }
 
   /// Copies the visits, and starts them as a batch. At the deadline, those that have not begun
-  /// become `kExpired` and never run. Awaiting it does not throw, since some may have run.
-  Operation<Result> visit(std::span<const Visit> visits, Deadline deadline = {}) {
-    auto work = std::make_shared<detail::WorkFor<Result>>();
-    const auto done = [ended = work.get()](std::span<Visit> all, const std::exception_ptr& error) {
-      ended->keep_result_of([&] { return Result{{all.begin(), all.end()}, error}; });
-      ended->finish();
-    };
-    loop_.start_batch(work, deadline.time(), pipeline_.core_,
-                      [&] { return &pipeline_.start_batch(visits, done); });
-    return Operation<Result>(std::move(work));
+  /// never run. Awaiting it throws if any failed or expired. If an update was made too,
+  /// `Unavailable` and `HandedOver` become `OutcomeUnknown`.
+  Operation<Visited> visit(std::span<const Visit> visits, Deadline deadline = {}) {
+    return start<Visited>(visits, deadline);
+  }
+  /// The same, but awaiting it does not throw. Look at each outcome.
+  Operation<Result> try_visit(std::span<const Visit> visits, Deadline deadline = {}) {
+    return start<Result>(visits, deadline);
   }
 
  private:
+  template <class Outcome>
+  Operation<Outcome> start(std::span<const Visit> visits, Deadline deadline) {
+    auto work = std::make_shared<detail::WorkFor<Outcome>>(detail::Work::Kind::kBatch);
+    const auto done = [ended = work.get()](std::span<Visit> all, const std::exception_ptr& error) {
+      constexpr bool kThrows = std::is_same_v<Outcome, Visited>;
+      ended->keep_result_of([&] {
+        Outcome outcome;
+        outcome.visits.assign(all.begin(), all.end());
+        if constexpr (!kThrows) outcome.error = error;
+        return outcome;
+      });
+      ended->finish_batch(error, kThrows);
+    };
+    loop_.start_batch(work, deadline.time(), pipeline_.core_,
+                      [&] { return &pipeline_.start_batch(visits, done); });
+    return Operation<Outcome>(std::move(work));
+  }
+
   detail::LoopCore loop_;
   Pipeline<K, V, Visitor> pipeline_;
 };

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "farheap/detail/loop_core.hpp"
+#include "farheap/detail/temporaries.hpp"
 #include "farheap/duration.hpp"
 #include "farheap/errors.hpp"
 
@@ -52,27 +53,37 @@ class [[nodiscard]] Operation {
     const Operation replaced(std::exchange(work_, std::exchange(other.work_, nullptr)));
     return *this;
   }
-  /// If it is not done, it ends here as it would at its deadline, and nothing is resumed. That
-  /// waits for a visitor that is running, but never for the pool.
+  /// Nothing is resumed. A write or a call goes on, and a batch or a flush ends as in `cancel`. If
+  /// a write is then not made, that becomes an `UnseenFailure`.
   ~Operation() {
-    if (work_) work_->abandon();
+    if (work_) work_->drop();
+  }
+
+  /// Gives it up, whether or not it has been made, and leaves this empty. It ends as at its
+  /// deadline, which waits for a visitor that is running, but never for the pool.
+  void cancel() noexcept {
+    if (const auto ended = std::exchange(work_, nullptr)) ended->cancel();
   }
 
   bool is_done() const { return work().is_done; }
   /// In place of `co_await`: has a later `Loop::poll` call `resume()`, once this is done.
   template <std::invocable Resume>
-  void when_done(Resume resume) {
+  void when_done(Resume resume) & {
     if constexpr (std::is_copy_constructible_v<Resume>) {
       work().set_waiter(std::move(resume));
     } else {
       when_done([shared = std::make_shared<Resume>(std::move(resume))] { (*shared)(); });
     }
   }
+  template <std::invocable Resume>
+  FARHEAP_REFUSED(
+      "nothing is resumed once the operation has ended. Keep it, and call take() in the function")
+  void when_done(Resume resume) &&;
   /// Returns the result or throws the error, and leaves this empty. It must be done.
   T take() {
     if (!is_done()) throw UsageError("this operation is not done; co_await it, or use when_done");
     const auto ended = std::exchange(work_, nullptr);
-    ended->abandon();
+    ended->cancel();
     if (ended->error) {
       ended->note_error_told();
       std::rethrow_exception(ended->error);

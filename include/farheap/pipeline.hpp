@@ -56,7 +56,8 @@ class Pipeline {
       : visitor_{std::move(visitor)}, core_(map.space(), Typed::kCalls, &visitor_.object) {}
   Pipeline(const Pipeline&) = delete;
   Pipeline& operator=(const Pipeline&) = delete;
-  /// Waits for the batches in progress, but does not call their `Done`.
+  /// Waits for the batches in progress, but does not call their `Done`. A write that fails
+  /// meanwhile becomes an `UnseenFailure`.
   ~Pipeline() = default;
 
   /// Copies the visits, which then run in no fixed order, as those of other batches do. `done` runs

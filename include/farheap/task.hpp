@@ -30,7 +30,8 @@ class TaskGroup {
   explicit TaskGroup(std::size_t stack_bytes = kDefaultStackBytes);
   TaskGroup(const TaskGroup&) = delete;
   TaskGroup& operator=(const TaskGroup&) = delete;
-  /// Waits for the tasks, and discards any exception that `wait()` has not thrown.
+  /// Waits for the tasks. An exception that `wait()` has not thrown becomes an `UnseenFailure`,
+  /// unless another exception is what ends the group.
   ~TaskGroup();
 
   /// Runs `body` at once, until it ends or first waits. Outside a task, it then calls `poll()`.
@@ -48,9 +49,14 @@ class TaskGroup {
  private:
   friend class runtime::Scheduler;
 
+  void note_error(std::exception_ptr error, bool must_be_seen);
+
   std::size_t stack_bytes_;
   std::size_t running_ = 0;
   std::exception_ptr error_;
+  /// Not for the library's own chores, nor for a task that goes on in the parent of a fork.
+  bool must_be_seen_ = false;
+  int exceptions_in_flight_ = std::uncaught_exceptions();
 };
 
 /// These work on ordinary threads too.

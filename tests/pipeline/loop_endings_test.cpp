@@ -15,40 +15,33 @@
 namespace farheap::testing {
 namespace {
 
-using namespace std::chrono_literals;
-
 template <class T>
 Coroutine await_in_vain(Operation<T> operation) {
   co_await operation;
   ADD_FAILURE() << "it was resumed";
 }
 
-/// For so long that a visit which cannot run is left to a task.
-void poll_a_while(Loop& loop) {
-  for (int polls = 0; polls < 30; ++polls) {
-    loop.poll();
-    std::this_thread::sleep_for(1ms);
-  }
-}
-
-TEST_F(LoopTest, ADestroyedCoroutinesCallsNeverRun) {
+TEST_F(LoopTest, ADestroyedCoroutinesVisitsAndCancelledWritesNeverRun) {
   const Tabs map = fill(0, 3);
   Loop loop;
   Additions pipeline(loop, map);
   pause_pool();
   {
-    const Coroutine in_task = await_in_vain(pipeline.visit(additions(0, 1)));
-    const Coroutine erasing = await_in_vain(loop.erase(map, 1));
+    const Coroutine in_task = await_in_vain(pipeline.try_visit(additions(0, 1)));
+    auto erasing = loop.erase(map, 1);
     poll_a_while(loop);
-    const Coroutine sent = await_in_vain(pipeline.visit(additions(2, 1)));
+    const Coroutine sent = await_in_vain(pipeline.try_visit(additions(2, 1)));
     loop.poll();
-    const Coroutine unsent = await_in_vain(pipeline.visit(additions(2, 1)));
-    const Coroutine not_begun = await_in_vain(loop.put(map, 2, {.total = 7}));
+    const Coroutine unsent = await_in_vain(pipeline.try_visit(additions(2, 1)));
+    auto not_begun = loop.put(map, 2, {.total = 7});
+    not_begun.cancel();
+    erasing.cancel();
   }
   EXPECT_EQ(loop.in_progress(), 0U);
   resume_pool();
-  const auto done = result_of(loop, pipeline.visit(additions(0, 3)));
+  const auto done = result_of(loop, pipeline.try_visit(additions(0, 3)));
   for (const auto& visit : done.visits) EXPECT_EQ(visit.note, 1U);
+  EXPECT_THROW(heap().flush(), UnseenFailure);
 }
 
 TEST_F(LoopTest, ADestroyedPipelinesWaitersGetTheirOutcomes) {
@@ -56,7 +49,7 @@ TEST_F(LoopTest, ADestroyedPipelinesWaitersGetTheirOutcomes) {
   Loop loop;
   std::optional<Additions> pipeline(std::in_place, loop, map);
   pause_pool();
-  auto visits = pipeline->visit(additions(0, 2));
+  auto visits = pipeline->try_visit(additions(0, 2));
   bool is_resumed = false;
   visits.when_done([&] { is_resumed = true; });
   poll_a_while(loop);
@@ -75,19 +68,21 @@ TEST_F(LoopTest, ADestroyedLoopEndsItsOperationsAndFreesTheirWaiters) {
   std::optional<Loop> loop(std::in_place);
   Additions pipeline(*loop, map);
   pause_pool();
-  const Coroutine visiting = await_in_vain(pipeline.visit(additions(0, 1)));
+  std::optional<Coroutine> visiting = await_in_vain(pipeline.try_visit(additions(0, 1)));
   // As in Asio, the waiter owns the operation.
   const auto erasure = std::make_shared<Operation<bool>>(loop->erase(map, 0));
   erasure->when_done([erasure] { ADD_FAILURE() << "it was resumed"; });
   poll_a_while(*loop);
-  auto last = pipeline.visit({});
+  auto last = pipeline.try_visit({});
   last.when_done([&] { loop.reset(); });
   while (loop) loop->poll();
   EXPECT_EQ(erasure.use_count(), 1);
   EXPECT_THROW(erasure->take(), DeadlinePassed);
-  EXPECT_THROW((void)pipeline.visit({}), UsageError);
+  EXPECT_THROW((void)pipeline.try_visit({}), UsageError);
   resume_pool();
   EXPECT_EQ(total(map, 0), 0U);
+  visiting.reset();
+  EXPECT_THROW(heap().flush(), UnseenFailure);
 }
 
 TEST_F(LoopTest, ACallThatHasBegunOutlivesItsOperation) {
@@ -141,7 +136,7 @@ TEST_F(LoopTest, ItMayBeDestroyedOnceItsThreadHasEnded) {
     Additions pipeline(loop, map);
     Operation<bool> erasure;
     on_new_thread([&] {
-      visits = pipeline.visit(additions(0, 1));
+      visits = pipeline.try_visit(additions(0, 1));
       erasure = loop.erase(map, 1);
       poll_a_while(loop);
     });
@@ -149,6 +144,7 @@ TEST_F(LoopTest, ItMayBeDestroyedOnceItsThreadHasEnded) {
   EXPECT_EQ(visits.take().visits.at(0).outcome, VisitOutcome::kExpired);
   resume_pool();
   EXPECT_EQ(total(map, 0) + total(map, 1), 0U);
+  EXPECT_THROW(heap().flush(), UnseenFailure);
 }
 
 TEST_F(LoopTest, AChildCannotUseItsParentsLoop) {
@@ -158,7 +154,7 @@ TEST_F(LoopTest, AChildCannotUseItsParentsLoop) {
   {
     Loop loop;
     Additions pipeline(loop, map);
-    auto visit = pipeline.visit(additions(0, 1));
+    auto visit = pipeline.try_visit(additions(0, 1));
     child = fork();
     try {
       loop.poll();
@@ -180,7 +176,7 @@ const VictimRole kExitsInLoop("exits-in-loop", [](Progress& /*progress*/, std::u
   map.put(0, {.total = 5});
   static Loop loop;
   static Additions pipeline(loop, map, {[] { std::exit(0); }});  // NOLINT(concurrency-mt-unsafe)
-  static const auto visits = pipeline.visit(additions(0, 2));
+  static const auto visits = pipeline.try_visit(additions(0, 2));
   run_until(loop, [] { return false; });
 });
 

@@ -24,7 +24,7 @@ using namespace std::chrono_literals;
 Coroutine make_every_call(Loop* loop, Heap* heap, Tabs map) {
   Additions pipeline(*loop, map);
   const std::vector visits = additions(0, 3);
-  Additions::Result done = co_await pipeline.visit(visits, 1h);
+  Additions::Result done = co_await pipeline.try_visit(visits, 1h);
   EXPECT_FALSE(done.error);
   EXPECT_EQ(done.visits.at(1).note, 1U);
   EXPECT_EQ(done.visits.at(2).outcome, VisitOutcome::kAbsent);
@@ -35,7 +35,7 @@ Coroutine make_every_call(Loop* loop, Heap* heap, Tabs map) {
   co_await loop->put(map, 1, {.total = 30}, std::chrono::hours::max());
   const bool was_there = co_await loop->erase(map, 0, Deadline::Clock::time_point::max());
   EXPECT_TRUE(was_there);
-  done = co_await pipeline.visit(visits);
+  done = co_await pipeline.try_visit(visits);
   EXPECT_EQ(done.visits.at(0).outcome, VisitOutcome::kAbsent);
   EXPECT_EQ(done.visits.at(1).note, 31U);
   EXPECT_EQ(done.visits.at(2).note, 11U);
@@ -60,7 +60,7 @@ TEST_F(LoopTest, TheDescriptorIsReadableOnlyWhileThereIsWork) {
   Loop loop;
   Additions pipeline(loop, fill(1));
   EXPECT_FALSE(is_readable(loop));
-  EXPECT_FALSE(result_of(loop, pipeline.visit(additions(0, 1), 1h)).error);
+  EXPECT_FALSE(result_of(loop, pipeline.try_visit(additions(0, 1), 1h)).error);
   while (loop.poll()) EXPECT_TRUE(is_readable(loop, -1));
   EXPECT_FALSE(is_readable(loop, 50));
 }
@@ -69,7 +69,7 @@ TEST_F(LoopTest, ItSleepsWhileAMissIsInFlightAndWakesForTheAnswer) {
   Loop loop;
   Additions pipeline(loop, fill(0, 1));
   pause_pool();
-  auto visit = pipeline.visit(additions(0, 1));
+  auto visit = pipeline.try_visit(additions(0, 1));
   while (loop.poll() || is_readable(loop)) {
   }
   EXPECT_FALSE(visit.is_done());
@@ -101,7 +101,7 @@ TEST_F(LoopTest, NothingRunsAfterADeadlineThatHasAlreadyPassed) {
   const Tabs map = fill(1);
   Loop loop;
   Additions pipeline(loop, map);
-  EXPECT_EQ(result_of(loop, pipeline.visit(additions(0, 1), -1s)).visits.at(0).outcome,
+  EXPECT_EQ(result_of(loop, pipeline.try_visit(additions(0, 1), -1s)).visits.at(0).outcome,
             VisitOutcome::kExpired);
   EXPECT_THROW(result_of(loop, loop.put(map, 0, {.total = 5}, 0s)), DeadlinePassed);
   EXPECT_THROW(result_of(loop, loop.erase(map, 0, std::chrono::hours::min())), DeadlinePassed);
@@ -115,17 +115,18 @@ TEST_F(LoopTest, InAnOutageEachCallEndsAtItsDeadlineAndNeverRunsLater) {
   Loop loop;
   Additions pipeline(loop, map);
   pause_pool();
-  auto patient = pipeline.visit(additions(1, 1));
+  auto patient = pipeline.try_visit(additions(1, 1));
   std::uint64_t local_visits = 0;
   for (const auto time : {1ms, 20ms, 200ms}) {
-    const auto done = result_of(loop, pipeline.visit(additions(0, kKeys), time));
+    const auto done = result_of(loop, pipeline.try_visit(additions(0, kKeys), time));
     ASSERT_TRUE(done.error);
     EXPECT_THROW(std::rethrow_exception(done.error), DeadlinePassed);
     local_visits += done.visits.at(0).outcome == VisitOutcome::kVisited ? 1U : 0U;
     for (const auto& visit : std::span(done.visits).subspan(1))
       ASSERT_EQ(visit.outcome, VisitOutcome::kExpired);
   }
-  EXPECT_EQ(result_of(loop, pipeline.visit(additions(0, 1))).visits.at(0).note, local_visits + 1);
+  EXPECT_EQ(result_of(loop, pipeline.try_visit(additions(0, 1))).visits.at(0).note,
+            local_visits + 1);
   EXPECT_THROW(result_of(loop, loop.erase(map, 2, 50ms)), DeadlinePassed);
   EXPECT_THROW(result_of(loop, loop.insert(map, 2, {}, 50ms)), DeadlinePassed);
   EXPECT_THROW(result_of(loop, loop.flush(heap(), 50ms)), DeadlinePassed);
@@ -133,7 +134,7 @@ TEST_F(LoopTest, InAnOutageEachCallEndsAtItsDeadlineAndNeverRunsLater) {
   resume_pool();
   EXPECT_FALSE(result_of(loop, std::move(patient)).error);
   result_of(loop, loop.flush(heap()));
-  const auto done = result_of(loop, pipeline.visit(additions(1, kKeys - 1)));
+  const auto done = result_of(loop, pipeline.try_visit(additions(1, kKeys - 1)));
   for (const auto& visit : done.visits) ASSERT_EQ(visit.note, visit.key == 1 ? 2U : 1U);
 }
 
@@ -151,15 +152,15 @@ TEST_F(LoopTest, ABacklogStaysInLineOnceStacksHaveHalfOfTheMappings) {
   Loop loop;
   Additions pipeline(loop, map);
   pause_pool();
-  auto first_in_line = pipeline.visit(additions(0, 1), 100ms);
+  auto first_in_line = pipeline.try_visit(additions(0, 1), 100ms);
   std::vector<Operation<Additions::Result>> visits(kKeys);
   std::vector<Operation<bool>> inserts(kKeys);
   for (std::uint64_t key = 0; key < kKeys; ++key) {
-    visits[key] = pipeline.visit(additions(key, 1));
+    visits[key] = pipeline.try_visit(additions(key, 1));
     inserts[key] = loop.insert(map, key, {});
   }
   for (int hasty = 0; hasty < 5; ++hasty) {
-    EXPECT_EQ(result_of(loop, pipeline.visit(additions(0, 1), 20ms)).visits.at(0).outcome,
+    EXPECT_EQ(result_of(loop, pipeline.try_visit(additions(0, 1), 20ms)).visits.at(0).outcome,
               VisitOutcome::kExpired);
     EXPECT_THROW(result_of(loop, loop.erase(map, 0, 20ms)), DeadlinePassed);
   }
@@ -207,7 +208,7 @@ TEST_F(LoopTest, PutsWithShortDeadlinesLearnThatThePoolIsFull) {
   }
   EXPECT_EQ(map.size(), stored);
   Additions pipeline(loop, tabs);
-  EXPECT_FALSE(result_of(loop, pipeline.visit(additions(0, 1))).error);
+  EXPECT_FALSE(result_of(loop, pipeline.try_visit(additions(0, 1))).error);
 }
 
 TEST_F(LoopTest, AWaitForAGuardEndsAtItsDeadline) {
@@ -216,11 +217,11 @@ TEST_F(LoopTest, AWaitForAGuardEndsAtItsDeadline) {
   Additions pipeline(loop, map);
   {
     const auto guard = map.find(0);
-    EXPECT_EQ(result_of(loop, pipeline.visit(additions(0, 1), 100ms)).visits.at(0).outcome,
+    EXPECT_EQ(result_of(loop, pipeline.try_visit(additions(0, 1), 100ms)).visits.at(0).outcome,
               VisitOutcome::kExpired);
     EXPECT_THROW(result_of(loop, loop.put(map, 0, {.total = 9}, 20ms)), DeadlinePassed);
   }
-  EXPECT_EQ(result_of(loop, pipeline.visit(additions(0, 1))).visits.at(0).note, 1U);
+  EXPECT_EQ(result_of(loop, pipeline.try_visit(additions(0, 1))).visits.at(0).note, 1U);
 }
 
 TEST_F(LoopTest, AVisitThatIsRunningAtItsDeadlineCountsAsVisited) {
@@ -241,7 +242,7 @@ TEST_F(LoopTest, AVisitThatIsRunningAtItsDeadlineCountsAsVisited) {
   });
   Operation<Additions::Result> visit;
   for (std::uint64_t key = 0; !is_blocked; ++key) {
-    visit = pipeline.visit(additions(key % 64, 1), 50ms);
+    visit = pipeline.try_visit(additions(key % 64, 1), 50ms);
     while (!visit.is_done() && !is_blocked) loop.poll();
   }
   run_until(loop, [overdue = Clock::now() + 100ms] { return Clock::now() > overdue; });
@@ -265,8 +266,8 @@ TEST_F(LoopTest, OutcomesAreExactOnSeveralThreadsWhileAServerDies) {
       if (thread == 0 && round == 5) pool().kill(cluster::NodeKind::kServer, 0);
       std::array<Operation<Additions::Result>, 4> batches;
       for (auto& batch : batches) {
-        batch = pipeline.visit(additions(dice.below(kKeys - 8), 8),
-                               std::chrono::microseconds(dice.scaled(15)));
+        batch = pipeline.try_visit(additions(dice.below(kKeys - 8), 8),
+                                   std::chrono::microseconds(dice.scaled(15)));
       }
       for (auto& batch : batches) {
         const auto done = result_of(loop, std::move(batch));
@@ -294,15 +295,15 @@ TEST_F(LoopTest, RefusesBadCallsAndChangesNothing) {
   EXPECT_THROW(Lengths(loop, {}), UsageError);
   Lengths pipeline(loop, map);
   const std::vector<Lengths::Visit> too_long = {{.key = "fine"}, {.key = long_key}};
-  EXPECT_THROW((void)pipeline.visit(too_long), InvalidArgument);
+  EXPECT_THROW((void)pipeline.try_visit(too_long), InvalidArgument);
   const Lengths::Visit writes{.key = "fine", .writes = true};
-  EXPECT_THROW((void)pipeline.visit({&writes, 1}), InvalidArgument);
+  EXPECT_THROW((void)pipeline.try_visit({&writes, 1}), InvalidArgument);
   EXPECT_EQ(loop.in_progress(), 0U);
   EXPECT_THROW(result_of(loop, loop.insert(map, long_key, "")), InvalidArgument);
   EXPECT_THROW(result_of(loop, loop.put(Tabs(), 0, {})), UsageError);
   EXPECT_TRUE(map.empty());
 
-  auto operation = pipeline.visit({});
+  auto operation = pipeline.try_visit({});
   EXPECT_THROW(operation.take(), UsageError);
   on_new_thread([&] { EXPECT_THROW(loop.poll(), UsageError); });
   EXPECT_THROW(operation.when_done(std::function<void()>()), InvalidArgument);

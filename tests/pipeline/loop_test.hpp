@@ -12,6 +12,7 @@
 #include <exception>
 #include <functional>
 #include <optional>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -81,6 +82,14 @@ inline bool is_readable(const Loop& loop, int timeout_ms = 0) {
 inline void run_until(Loop& loop, FunctionRef<bool()> is_over) {
   while (!is_over()) {
     if (is_readable(loop, -1)) loop.poll();
+  }
+}
+
+/// For so long that a visit which cannot run is left to a task.
+inline void poll_a_while(Loop& loop) {
+  for (int polls = 0; polls < 30; ++polls) {
+    loop.poll();
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
 }
 

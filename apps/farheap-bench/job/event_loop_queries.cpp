@@ -65,7 +65,7 @@ class EventLoopQueries final : public QueryLine {
   asio::awaitable<void> serve(std::uint64_t seed, QueryTimes times) {
     VisitingQuery::Room room{};
     for (VisitingQuery query(traffic_, seed); !query.is_over();) {
-      auto round = pipeline_.visit(query.draw_round(room), times.admitted + kTimeForQuery);
+      auto round = pipeline_.try_visit(query.draw_round(room), times.admitted + kTimeForQuery);
       co_await asio::async_initiate<decltype(asio::use_awaitable), void()>(
           [&](auto resume) { round.when_done(std::move(resume)); }, asio::use_awaitable);
       const auto ended = round.take();

@@ -80,8 +80,9 @@ void use_own_heap([[maybe_unused]] const std::string& name) try {
   }
   heap.destroy();
 #endif
-} catch (const Unavailable&) {  // NOLINT(bugprone-empty-catch): the pool's faults explain these.
-} catch (const PoolFull&) {     // NOLINT(bugprone-empty-catch)
+} catch (const Unavailable&) {     // NOLINT(bugprone-empty-catch): the pool's faults explain these.
+} catch (const OutcomeUnknown&) {  // NOLINT(bugprone-empty-catch)
+} catch (const PoolFull&) {        // NOLINT(bugprone-empty-catch)
 }
 
 int run_child(Heap& heap, std::optional<SpareHandles>& handles, Owner owner, Dice& dice) {

@@ -9,6 +9,7 @@ namespace {
 
 Outcome outcome_of(const std::exception& error) {
   if (dynamic_cast<const Unavailable*>(&error) != nullptr) return Outcome::kUnavailable;
+  if (dynamic_cast<const OutcomeUnknown*>(&error) != nullptr) return Outcome::kUnavailable;
   if (dynamic_cast<const PoolFull*>(&error) != nullptr) return Outcome::kPoolFull;
   if (dynamic_cast<const HeapInUse*>(&error) != nullptr) return Outcome::kHeapInUse;
   if (dynamic_cast<const Fenced*>(&error) != nullptr) return Outcome::kFenced;

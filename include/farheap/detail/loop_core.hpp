@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 #include <type_traits>
 #include <utility>
 
@@ -26,15 +27,29 @@ namespace detail {
 /// An operation's state, which it shares with its loop.
 class Work : public std::enable_shared_from_this<Work> {
  public:
-  Work() = default;
+  enum class Kind : std::uint8_t {
+    /// These two go on if their operation is dropped. Only a deadline cuts a write short.
+    kCall,
+    kWrite,
+    /// These two end with their operation, since the heap or the notes may end then too.
+    kFlush,
+    kBatch,
+  };
+  /// A container, and a key in it.
+  using Target = std::pair<const void*, std::string>;
+
+  explicit Work(Kind kind) : kind_(kind) {}
   Work(const Work&) = delete;
   Work& operator=(const Work&) = delete;
   virtual ~Work() = default;
 
   void set_waiter(std::function<void()> waiter);
-  void finish();
-  /// Nobody waits for it any more.
-  void abandon() noexcept;
+  /// For a batch. If `throws`, its error is the operation's too.
+  void finish_batch(const std::exception_ptr& batch_error, bool throws);
+  /// The program has its outcome, or wants none. It ends as at its deadline.
+  void cancel() noexcept;
+  /// Its operation has ended with no outcome taken.
+  void drop() noexcept;
   /// The program is about to get its error.
   virtual void note_error_told() {}
 
@@ -46,21 +61,28 @@ class Work : public std::enable_shared_from_this<Work> {
   /// The body of a call's task.
   virtual void run() {}
 
+  const Kind kind_;
   std::shared_ptr<runtime::LoopDriver> loop_;
   /// Its deadline, and a serial number.
   std::pair<std::chrono::steady_clock::time_point, std::uint64_t> place_;
   std::function<void()> waiter_;
-  /// These two are a batch's.
+  /// A write's.
+  Target target_;
+  /// These four are a batch's.
+  std::exception_ptr batch_error_;
+  bool has_unmade_write_ = false;
   PipelineCore* pipeline_ = nullptr;
   VisitBatch* batch_ = nullptr;
   /// That of a call that has begun.
   runtime::Caller* task_ = nullptr;
-  bool may_be_cut_short_ = true;
+  bool is_dropped_ = false;
 };
 
 template <class T>
 class WorkFor : public Work {
  public:
+  using Work::Work;
+
   template <class Body>
   void keep_result_of(Body&& body) noexcept {
     try {
@@ -80,7 +102,7 @@ class WorkFor : public Work {
 template <class T, class Body>
 class CallWork final : public WorkFor<T> {
  public:
-  explicit CallWork(Body body) : body_(std::move(body)) {}
+  CallWork(Work::Kind kind, Body body) : WorkFor<T>(kind), body_(std::move(body)) {}
 
  private:
   // What the body has captured ends in the task, since a destructor may wait too.
@@ -113,7 +135,10 @@ class LoopCore {
 
   void add(LoopMember pipeline);
   void remove(PipelineCore& pipeline) noexcept;
-  void start_call(const std::shared_ptr<Work>& work, Time deadline, bool may_be_cut_short);
+  void start_call(const std::shared_ptr<Work>& work, Time deadline);
+  /// It begins once the earlier writes to that key are done.
+  void start_write(const std::shared_ptr<Work>& work, Time deadline, const ObjectSpace& space,
+                   std::string key);
   /// If `start` throws, nothing has changed.
   void start_batch(const std::shared_ptr<Work>& work, Time deadline, PipelineCore& pipeline,
                    FunctionRef<VisitBatch*()> start);

@@ -1,6 +1,7 @@
 // What a `Pipeline` is, without its types.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <exception>
@@ -44,6 +45,13 @@ struct VisitRequest {
 struct VisitBatch {
   void note_error(std::exception_ptr thrown) {
     if (std::exchange(error_is_deadline, false) || !error) error = std::move(thrown);
+  }
+  bool has_write_that_is(VisitOutcome outcome) const {
+    return std::ranges::any_of(
+        requests, [=](const VisitRequest& each) { return each.writes && each.outcome == outcome; });
+  }
+  bool has_unmade_write() const {
+    return has_write_that_is(VisitOutcome::kFailed) || has_write_that_is(VisitOutcome::kExpired);
   }
 
   std::span<VisitRequest> requests;

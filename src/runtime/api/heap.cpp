@@ -21,6 +21,7 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/interface/errors_unheard.hpp"
+#include "runtime/interface/unseen_failures.hpp"
 #include "runtime/memory/shut_gate.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -52,10 +53,16 @@ void save_writes_and_frees(OpenHeap& heap) {
   heap.flush();
 }
 
+// A flush and a close end with this.
+void throw_stored_errors(OpenHeap& heap) {
+  runtime::throw_unseen_failures();
+  heap.catalog().pending_frees().report_failures(heap.name());
+}
+
 // A loss is reported once, so it counts as told only when the program takes this one's error.
 class FlushWork final : public detail::WorkFor<void> {
  public:
-  explicit FlushWork(OpenHeap& heap) : heap_(core_of(heap).shared()) {}
+  explicit FlushWork(OpenHeap& heap) : WorkFor(Kind::kFlush), heap_(core_of(heap).shared()) {}
 
   void note_error_told() override {
     if (was_fenced_) heap_->note_told_fenced();
@@ -66,7 +73,7 @@ class FlushWork final : public detail::WorkFor<void> {
   void run() override {
     keep_result_of([this] {
       save();
-      heap_->catalog().pending_frees().report_failures(heap_->name());
+      throw_stored_errors(*heap_);
     });
   }
   void save() try {
@@ -267,7 +274,7 @@ void Heap::close() {
   if (!was_handed_over) closed->catalog().end_live_temporaries();
   end(heap_, CoreHeap::Ending::kKeep);
   if (was_handed_over) core_of(*closed).report_losses();
-  closed->catalog().pending_frees().report_failures(closed->name());
+  throw_stored_errors(*closed);
 }
 
 void Heap::destroy() {
@@ -293,12 +300,12 @@ OpenHeap& Heap::owned() const {
 
 void Heap::flush() {
   save_writes_and_frees(owned());
-  heap_->catalog().pending_frees().report_failures(heap_->name());
+  throw_stored_errors(*heap_);
 }
 
 Operation<void> Loop::flush(Heap& heap, Deadline deadline) {
   auto work = std::make_shared<FlushWork>(heap.opened());
-  core_.start_call(work, deadline.time(), /*may_be_cut_short=*/true);
+  core_.start_call(work, deadline.time());
   return Operation<void>(std::move(work));
 }
 

@@ -28,6 +28,7 @@ class Batches {
   bool is_inherited() const { return process_.is_inherited(); }
   bool is_in_turn() const { return is_in_turn_; }
   bool has_tasks() const { return stragglers_.any(); }
+  void expire_those_of_ended_tasks() { stragglers_.expire_those_of_ended_tasks(); }
   /// Leaves every visit that is not running to the ordinary calls.
   void give_up_all();
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "farheap/errors.hpp"
+#include "runtime/interface/unseen_failures.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -35,6 +36,14 @@ std::exception_ptr blame_deadline(const std::exception_ptr& error) try {
   return deadline_error();
 } catch (...) {
   return error;
+}
+
+bool is_unseen_failure(const std::exception_ptr& error) try {
+  std::rethrow_exception(error);
+} catch (const UnseenFailure&) {
+  return true;
+} catch (...) {
+  return false;
 }
 
 }  // namespace
@@ -67,12 +76,32 @@ void LoopDriver::admit(const std::shared_ptr<Work>& work, Instant deadline) {
   alarm_.ring();
 }
 
-void LoopDriver::start_call(const std::shared_ptr<Work>& work, Instant deadline,
-                            bool may_be_cut_short) {
+void LoopDriver::start_call(const std::shared_ptr<Work>& work, Instant deadline) {
   enter();
-  work->may_be_cut_short_ = may_be_cut_short;
   admit(work, deadline);
   calls_to_begin_.push_back(work);
+}
+
+void LoopDriver::start_write(const std::shared_ptr<Work>& work, Instant deadline,
+                             Work::Target target) {
+  enter();
+  work->target_ = std::move(target);
+  admit(work, deadline);
+  auto& line = lines_[work->target_];
+  line.emplace(work->place_.second, work);
+  if (line.size() == 1) calls_to_begin_.push_back(work);
+}
+
+void LoopDriver::leave_line(const Work& write) {
+  const std::uint64_t serial = write.place_.second;
+  dropped_writes_.erase(serial);
+  auto& line = lines_.at(write.target_);
+  line.erase(serial);
+  if (line.empty()) {
+    lines_.erase(write.target_);
+  } else if (line.begin()->first > serial) {
+    calls_to_begin_.push_back(line.begin()->second);
+  }
 }
 
 void LoopDriver::start_batch(const std::shared_ptr<Work>& work, Instant deadline,
@@ -100,7 +129,17 @@ void LoopDriver::finish(Work& work) {
   if (work.batch_ != nullptr && work.batch_->has_expired) --member_for(work.pipeline_).expired;
   work.is_done = true;
   to_resume_.push_back(std::move(in_progress_.extract(work.place_).mapped()));
+  if (work.kind_ == Kind::kWrite) leave_line(work);
+  if (work.is_dropped_) report_if_failed(work);
   alarm_.ring();
+}
+
+void LoopDriver::report_if_failed(const Work& work) {
+  if (work.kind_ == Kind::kBatch)
+    return report_unseen_batch(work.batch_error_, work.has_unmade_write_);
+  // The next flush meets a flush's other errors again.
+  if (work.error && (work.kind_ != Kind::kFlush || is_unseen_failure(work.error)))
+    report_unseen_failure("a loop's operation", work.error);
 }
 
 void LoopDriver::expire(Work& work) {
@@ -116,14 +155,14 @@ void LoopDriver::expire(Work& work) {
     finish(work);
   } else if (calls_.running() != 0) {  // Otherwise its thread has ended, and its task with it.
     if (Caller::current().thread_number() != thread_number_) throw_loop_is_elsewhere();
-    if (work.may_be_cut_short_) Scheduler::of_this_thread().cut_short(*work.task_);
+    if (work.kind_ != Kind::kCall) Scheduler::of_this_thread().cut_short(*work.task_);
   }
 }
 
 void LoopDriver::await_expired(Work& work) {
   for (; !work.is_done; yield()) {
     if (work.batch_ == nullptr) {
-      if (calls_.running() == 0 || !work.may_be_cut_short_) return;
+      if (calls_.running() == 0 || work.kind_ == Kind::kCall) return;
     } else {
       if (!work.pipeline_->try_withdraw_expired()) return;
       member_for(work.pipeline_).finish_batches();
@@ -132,7 +171,20 @@ void LoopDriver::await_expired(Work& work) {
   }
 }
 
-void LoopDriver::abandon(Work& work) {
+void LoopDriver::drop(Work& work) {
+  const auto waiter = std::exchange(work.waiter_, nullptr);
+  if (process_.is_inherited()) return;
+  work.is_dropped_ = true;
+  if (work.is_done) {
+    report_if_failed(work);
+  } else if (work.kind_ == Kind::kWrite) {
+    dropped_writes_.insert(work.place_.second);
+  } else if (work.kind_ != Kind::kCall) {
+    cancel(work);
+  }
+}
+
+void LoopDriver::cancel(Work& work) {
   const auto waiter = std::exchange(work.waiter_, nullptr);
   if (work.is_done || process_.is_inherited() || !in_progress_.contains(work.place_)) return;
   expire(work);
@@ -162,10 +214,19 @@ void LoopDriver::close() {
   is_closed_ = true;
   end_now_if([](const Work&) { return true; });
   calls_.wait();
-  for (auto& [place, work] : std::exchange(in_progress_, {})) to_resume_.push_back(std::move(work));
+  // Any that are left stand at a wait, in a task that has ended with its thread.
+  while (!in_progress_.empty()) {
+    Work& work = *in_progress_.begin()->second;
+    work.error = work.kind_ == Kind::kCall
+                     ? std::make_exception_ptr(
+                           OutcomeUnknown("the loop's thread ended in the midst of this call; poll "
+                                          "until in_progress() is 0 before it ends"))
+                     : deadline_error();
+    finish(work);
+  }
   calls_to_begin_.clear();
   // A waiter may own its coroutine, and so its operation.
-  for (const auto& work : std::exchange(to_resume_, {})) abandon(*work);
+  for (const auto& work : std::exchange(to_resume_, {})) cancel(*work);
 }
 
 bool LoopDriver::poll() {
@@ -219,7 +280,12 @@ void LoopDriver::begin_calls() {
 
 void LoopDriver::run_call(Work& work) {
   work.task_ = &Caller::current();
-  work.run();
+  const auto follows_dropped_write = [&] {
+    return work.kind_ == Kind::kFlush && !dropped_writes_.empty() &&
+           *dropped_writes_.begin() < work.place_.second;
+  };
+  wait_until([&] { return !follows_dropped_write() || work.task_->is_cut_short(); });
+  follows_dropped_write() ? void(work.error = deadline_error()) : work.run();
   if (work.error && work.task_->is_cut_short()) work.error = blame_deadline(work.error);
   finish(work);
 }

@@ -15,6 +15,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 #include <utility>
 
 #include "base/clock.hpp"
@@ -28,6 +29,7 @@ namespace farheap::runtime {
 class LoopDriver : public std::enable_shared_from_this<LoopDriver> {
  public:
   using Work = detail::Work;
+  using Kind = Work::Kind;
 
   // As `LoopCore`.
   int descriptor() const { return alarm_.descriptor(); }
@@ -36,14 +38,16 @@ class LoopDriver : public std::enable_shared_from_this<LoopDriver> {
   void close();
   void add(detail::LoopMember pipeline);
   void remove(detail::PipelineCore& pipeline);
-  void start_call(const std::shared_ptr<Work>& work, Instant deadline, bool may_be_cut_short);
+  void start_call(const std::shared_ptr<Work>& work, Instant deadline);
+  void start_write(const std::shared_ptr<Work>& work, Instant deadline, Work::Target target);
   void start_batch(const std::shared_ptr<Work>& work, Instant deadline,
                    detail::PipelineCore& pipeline, FunctionRef<detail::VisitBatch*()> start);
 
   // As `Work`.
   void set_waiter(Work& work, std::function<void()> waiter);
   void finish(Work& work);
-  void abandon(Work& work);
+  void cancel(Work& work);
+  void drop(Work& work);
 
  private:
   struct Member : detail::LoopMember {
@@ -60,6 +64,9 @@ class LoopDriver : public std::enable_shared_from_this<LoopDriver> {
   /// Expires those in progress that pass the test, and waits until they are done.
   void end_now_if(FunctionRef<bool(const Work&)> test);
   void await_expired(Work& work);
+
+  void leave_line(const Work& write);
+  static void report_if_failed(const Work& work);
 
   void expire_overdue(Instant now);
   void begin_calls();
@@ -81,6 +88,11 @@ class LoopDriver : public std::enable_shared_from_this<LoopDriver> {
   /// By deadline. One that has expired has none.
   std::map<std::pair<Instant, std::uint64_t>, std::shared_ptr<Work>> in_progress_;
   std::uint64_t last_serial_ = 0;
+  /// The writes in progress to each key, the oldest first. Only that one has begun, or is to begin.
+  std::map<Work::Target, std::map<std::uint64_t, std::shared_ptr<Work>>> lines_;
+  /// The serial numbers of those that were dropped. A later flush waits for them, as nobody else
+  /// can.
+  std::set<std::uint64_t> dropped_writes_;
   std::deque<std::shared_ptr<Work>> calls_to_begin_;
   std::deque<std::shared_ptr<Work>> to_resume_;
   TaskGroup calls_;

@@ -6,6 +6,8 @@
 #include "farheap/errors.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
+#include "runtime/interface/unseen_failures.hpp"
+#include "runtime/memory/abandoned_pins.hpp"
 #include "runtime/pipeline/batches.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -36,8 +38,10 @@ PipelineCore::~PipelineCore() {
   try {
     while (in_progress_ != 0) {
       if (!takes_turns) batches_->give_up_all();
+      if (!runtime::AbandonedPins::is_exiting()) batches_->expire_those_of_ended_tasks();
       batches_->settle();
-      while (take_finished() != nullptr) {
+      while (const VisitBatch* const batch = take_finished()) {
+        runtime::report_unseen_batch(batch->error, batch->has_unmade_write());
       }
       if (!(takes_turns && batches_->take_turn()) && !batches_->rest()) break;
     }

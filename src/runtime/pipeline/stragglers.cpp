@@ -51,6 +51,14 @@ void Stragglers::cut_short(detail::VisitBatch& batch) {
   waiting_.erase(found);
 }
 
+void Stragglers::expire_those_of_ended_tasks() {
+  while (!any() && !waiting_.empty()) {
+    detail::VisitBatch& batch = *waiting_.begin()->first;
+    batch.has_expired = true;
+    cut_short(batch);
+  }
+}
+
 // After one timeout the rest fail too, and do not each wait as long again.
 void Stragglers::serve(detail::VisitBatch& batch) {
   auto& [requests, i, task] = waiting_.at(&batch);

@@ -34,6 +34,8 @@ class Stragglers {
   bool any() const { return tasks_.running() != 0; }
   /// For a batch that has expired: ends the wait of its task, if it has one.
   void cut_short(detail::VisitBatch& batch);
+  /// For batches whose tasks have ended with their thread, and which would never finish.
+  void expire_those_of_ended_tasks();
 
  private:
   struct Waiting {

@@ -114,7 +114,7 @@ void Scheduler::disown_tasks_in_child() {
     if (!task || !task->suspended || task->group == disowned) continue;
     TaskGroup& group = *std::exchange(task->group, disowned);
     --group.running_;
-    if (!group.error_) group.error_ = std::make_exception_ptr(Forked(kWaitedAcrossFork));
+    group.note_error(std::make_exception_ptr(Forked(kWaitedAcrossFork)), /*must_be_seen=*/false);
     task->wait_for(kForever);
   }
 }
@@ -154,7 +154,7 @@ void Scheduler::task_main(void* argument) noexcept {
   try {
     std::exchange(task.body, nullptr)();
   } catch (...) {
-    if (!task.group->error_) task.group->error_ = std::current_exception();
+    task.group->note_error(std::current_exception(), /*must_be_seen=*/unheard_scopes == 0);
   }
   --std::exchange(task.group, nullptr)->running_;
 }

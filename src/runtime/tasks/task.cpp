@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/interface/unseen_failures.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap {
@@ -16,6 +17,8 @@ TaskGroup::TaskGroup(std::size_t stack_bytes) : stack_bytes_(stack_bytes) {
 
 TaskGroup::~TaskGroup() {
   wait_until([this] { return running_ == 0; });
+  if (must_be_seen_ && std::uncaught_exceptions() <= exceptions_in_flight_)
+    runtime::report_unseen_failure("a task", error_);
 }
 
 void TaskGroup::spawn(std::function<void()> body) {
@@ -29,7 +32,13 @@ bool TaskGroup::poll() { return Scheduler::of_this_thread().poll(); }
 
 void TaskGroup::wait(std::size_t running) {
   wait_until([&] { return running_ <= running; });
+  must_be_seen_ = false;
   if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
+}
+
+void TaskGroup::note_error(std::exception_ptr error, bool must_be_seen) {
+  if (!error_ || (must_be_seen && !must_be_seen_)) error_ = std::move(error);
+  must_be_seen_ |= must_be_seen;
 }
 
 void yield() { Scheduler::of_this_thread().yield(); }

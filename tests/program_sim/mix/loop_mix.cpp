@@ -53,7 +53,7 @@ class LoopMix final : public PipelineMix {
     if (one_in(4)) return PipelineMix::run(visits, error);
     Loop loop;
     std::optional<LoopVisits> pipeline(std::in_place, loop, map());
-    auto batch = pipeline->visit(visits, any_time());
+    auto batch = pipeline->try_visit(visits, any_time());
     if (one_in(2)) let_pass(visits.back().key);
     if (one_in(4)) {
       poll_until(loop, batch, any_time());

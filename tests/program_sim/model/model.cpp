@@ -25,6 +25,7 @@ bool ProgramModel::attempt(std::string_view what, FunctionRef<void()> calls) {
   } catch (const std::exception& error) {
     const bool is_excused =
         (may_be_unavailable && dynamic_cast<const Unavailable*>(&error) != nullptr) ||
+        (may_be_unavailable && dynamic_cast<const OutcomeUnknown*>(&error) != nullptr) ||
         (may_be_full && dynamic_cast<const PoolFull*>(&error) != nullptr);
     if (!is_excused) fail(fmt::format("{} threw: {}", what, error.what()));
     world_.trace("{} threw: {}", what, error.what());

@@ -1,0 +1,24 @@
+// The process's one list of failures that ended with nobody to throw them to.
+//
+// Whatever stores an error for the program, and ends before the program has taken it, reports it
+// here. It stays until a flush or a close throws it, and otherwise fails the exit. Thread-safe.
+#pragma once
+
+#include <exception>
+#include <string_view>
+
+namespace farheap::runtime {
+
+/// `what` names the work that failed, such as "a task".
+void report_unseen_failure(std::string_view what, const std::exception_ptr& error);
+
+/// For a batch of visits, which matters only if a write was not made or the heap was taken over.
+void report_unseen_batch(const std::exception_ptr& error, bool has_unmade_write);
+
+/// Throws `UnseenFailure` and empties the list, unless it is empty or the program would not hear.
+void throw_unseen_failures();
+
+/// For the exit. Prints the list on standard error and empties it. False if it was empty.
+bool print_unseen_failures();
+
+}  // namespace farheap::runtime

@@ -1,0 +1,172 @@
+// An asynchronous write is made, or the program is told, however its handle ends.
+#include <cstdlib>
+#include <optional>
+#include <stdexcept>
+#include <string>
+
+#include "farheap/task.hpp"
+#include "pipeline/loop_test.hpp"
+#include "support/small_heap.hpp"
+#include "support/victim.hpp"
+
+namespace farheap::testing::unseen_failure {
+namespace {
+
+using namespace std::chrono_literals;
+using UnseenFailureTest = LoopTest;
+using LoopWritesTest = LoopTest;
+using PlainAdditions = Pipeline<std::uint64_t, Tab, AddOne>;
+
+void fail() { throw std::range_error("no good"); }
+
+TEST_F(UnseenFailureTest, AnEndedTaskGroupsErrorFailsOneFlush) {
+  TaskGroup().spawn(fail);
+  try {
+    heap().flush();
+    ADD_FAILURE() << "it has not thrown";
+  } catch (const UnseenFailure& failure) {
+    EXPECT_THROW(std::rethrow_exception(failure.cause()), std::range_error);
+  }
+  heap().flush();
+  TaskGroup().spawn(fail);
+  EXPECT_THROW(heap().close(), UnseenFailure);
+}
+
+TEST_F(UnseenFailureTest, ATaskGroupThatAnExceptionEndsHasToldEnough) {
+  const auto load = [] {
+    TaskGroup tasks;
+    tasks.spawn(fail);
+    throw PoolFull("full");
+  };
+  EXPECT_THROW(load(), PoolFull);
+  heap().flush();
+}
+
+const VictimRole kDropsAnError("drops-an-error", [](Progress& /*progress*/, std::uint64_t) {
+  {
+    const Heap heap = open_small_heap();
+    TaskGroup().spawn(fail);
+  }
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+});
+
+TEST_F(UnseenFailureTest, OneThatNoCallThrowsFailsTheExit) {
+  EXPECT_EQ(Victim(kDropsAnError, 0).wait(), 74);
+}
+
+TEST_F(UnseenFailureTest, ADroppedFlushLeavesItForTheNext) {
+  Loop loop;
+  TaskGroup().spawn(fail);
+  {
+    const auto flush = loop.flush(heap());
+    run_until(loop, [&] { return flush.is_done(); });
+  }
+  EXPECT_THROW(result_of(loop, loop.flush(heap())), UnseenFailure);
+}
+
+TEST_F(UnseenFailureTest, AnEndedPipelineReportsAFailedUpdate) {
+  const Tabs map = fill(1);
+  PlainAdditions(map).start(additions(0, 1), [](auto, const auto&) {});
+  heap().flush();
+  PlainAdditions(map, {fail}).start(additions(0, 1), [](auto, const auto&) {});
+  EXPECT_THROW(heap().flush(), UnseenFailure);
+  EXPECT_EQ(total(map, 0), 1U);
+}
+
+TEST_F(UnseenFailureTest, ACallThatEndsWithItsThreadIsReported) {
+  heap();
+  {
+    Loop loop;
+    on_new_thread([&] {
+      (void)loop.call([] { sleep_for(1h); });
+      loop.poll();
+    });
+  }
+  EXPECT_THROW(heap().flush(), UnseenFailure);
+}
+
+TEST_F(UnseenFailureTest, ADroppedReadDoesNotHideATakeover) {
+  const Tabs map = fill(1);
+  Loop loop;
+  Additions pipeline(loop, map);
+  const Additions::Visit read{.key = 0};
+  std::optional batch = pipeline.try_visit({&read, 1});
+  Heap usurper = Heap::open("test", {.take_over = true});
+  const auto is_fenced = [&] {
+    try {
+      return map.contains(0), false;
+    } catch (const Fenced&) {
+      return true;
+    }
+  };
+  wait_until(is_fenced);
+  const bool was_handed_over = heap().is_handed_over();
+  run_until(loop, [&] { return batch->is_done(); });
+  batch.reset();
+  ASSERT_FALSE(was_handed_over);
+  EXPECT_THROW(usurper.flush(), UnseenFailure);
+}
+
+TEST_F(LoopWritesTest, AnAwaitedVisitThrows) {
+  const Tabs map = fill(1, 1);
+  Loop loop;
+  std::optional<Additions> pipeline(std::in_place, loop, map);
+  EXPECT_EQ(result_of(loop, pipeline->visit(additions(0, 1))).visits.at(0).note, 1U);
+  pause_pool();
+  EXPECT_THROW(result_of(loop, pipeline->visit(additions(1, 1), 1ms)), DeadlinePassed);
+
+  auto half = pipeline->visit(additions(0, 2));
+  run_until(loop, [&] { return total(map, 0) == 2; });
+  pipeline.reset();
+  EXPECT_THROW(half.take(), OutcomeUnknown);
+}
+
+TEST_F(LoopWritesTest, ADroppedOneIsMadeBeforeTheNextFlushEnds) {
+  const Tabs map = fill(0, 1);
+  Loop loop;
+  pause_pool();
+  (void)loop.erase(map, 0);
+  EXPECT_THROW(result_of(loop, loop.flush(heap(), 20ms)), DeadlinePassed);
+  resume_pool();
+  result_of(loop, loop.flush(heap()));
+  EXPECT_EQ(loop.in_progress(), 0U);
+  EXPECT_FALSE(map.contains(0));
+}
+
+TEST_F(LoopWritesTest, ADroppedOneThatExpiresIsReportedButACancelledOneIsNot) {
+  const Tabs map = fill(1);
+  Loop loop;
+  loop.erase(map, 0).cancel();
+  result_of(loop, loop.flush(heap()));
+  (void)loop.erase(map, 0, -1s);
+  EXPECT_THROW(result_of(loop, loop.flush(heap())), UnseenFailure);
+  EXPECT_TRUE(map.contains(0));
+}
+
+TEST_F(LoopWritesTest, ThoseOnOneKeyAreMadeInOrder) {
+  const Tabs map = fill(0, 1);
+  Loop loop;
+  pause_pool();
+  auto erasure = loop.erase(map, 0);
+  auto expiring = loop.put(map, 0, {.total = 5}, 1ms);
+  auto last = loop.put(map, 0, {.total = 7});
+  EXPECT_THROW(result_of(loop, std::move(expiring)), DeadlinePassed);
+  resume_pool();
+  result_of(loop, std::move(last));
+  EXPECT_TRUE(result_of(loop, std::move(erasure)));
+  EXPECT_EQ(total(map, 0), 7U);
+}
+
+TEST_F(LoopWritesTest, TheKeyIsReadBeforeTheValueIsMoved) {
+  const auto map = heap().root<HashMap<std::string, std::string>>("names");
+  Loop loop;
+  std::string ann = "ann";
+  std::string bob = "bob";
+  result_of(loop, loop.put(map, ann, std::move(ann)));     // NOLINT(bugprone-use-after-move)
+  result_of(loop, loop.insert(map, bob, std::move(bob)));  // NOLINT(bugprone-use-after-move)
+  EXPECT_EQ(map.get("ann"), "ann");
+  EXPECT_EQ(map.get("bob"), "bob");
+}
+
+}  // namespace
+}  // namespace farheap::testing::unseen_failure
