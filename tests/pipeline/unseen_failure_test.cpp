@@ -91,7 +91,7 @@ TEST_F(UnseenFailureTest, ADroppedReadDoesNotHideATakeover) {
   Additions pipeline(loop, map);
   const Additions::Visit read{.key = 0};
   std::optional batch = pipeline.try_visit({&read, 1});
-  Heap usurper = Heap::open("test", {.take_over = true});
+  pool().call("heap.remove", R"({"heap":"test","force":true})");
   const auto is_fenced = [&] {
     try {
       return map.contains(0), false;
@@ -100,11 +100,9 @@ TEST_F(UnseenFailureTest, ADroppedReadDoesNotHideATakeover) {
     }
   };
   wait_until(is_fenced);
-  const bool was_handed_over = heap().is_handed_over();
   run_until(loop, [&] { return batch->is_done(); });
   batch.reset();
-  ASSERT_FALSE(was_handed_over);
-  EXPECT_THROW(usurper.flush(), UnseenFailure);
+  EXPECT_THROW(open_small_heap("other").flush(), UnseenFailure);
 }
 
 TEST_F(LoopWritesTest, AnAwaitedVisitThrows) {

@@ -1,25 +1,29 @@
 // For calls that go step by step, and keep their earlier steps if a later one fails.
 #pragma once
 
+#include <cstddef>
+
 #include "farheap/detail/whole_call.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::detail {
 
-/// Throws `OutcomeUnknown`.
-[[noreturn]] void throw_partly_done(const Unavailable& cause);
+/// Throws `PartlyDone`.
+[[noreturn]] void throw_partly_done(const Unavailable& cause, std::size_t steps);
 
 /// Calls `run(stepped)`, which calls `stepped()` after each change. From the first on, the call
-/// cannot simply be repeated, so `Unavailable` becomes `OutcomeUnknown`.
+/// cannot simply be repeated, so `Unavailable` becomes `PartlyDone`.
 template <class Run>
 void run_in_steps(Run run) {
   const WholeCall whole;
-  bool has_stepped = false;
+  std::size_t steps = 0;
   try {
-    run([&has_stepped] { has_stepped = true; });
+    run([&steps] { ++steps; });
   } catch (const Unavailable& cause) {
-    if (has_stepped) throw_partly_done(cause);
+    if (steps != 0) throw_partly_done(cause, steps);
     throw;
+  } catch (const PartlyDone& inner) {
+    throw OutcomeUnknown(inner.what());  // Its count is that of a call within one step.
   }
 }
 

@@ -20,9 +20,9 @@ runtime::CoreHeap& open_heap_of(const ObjectSpace& handle) {
 
 }  // namespace
 
-void detail::throw_partly_done(const Unavailable& cause) {
-  throw OutcomeUnknown(std::string(cause.what()) +
-                       "; the call has made some of its changes, and they stay");
+void detail::throw_partly_done(const Unavailable& cause, std::size_t steps) {
+  throw PartlyDone(
+      std::string(cause.what()) + "; the call has made some of its changes, and they stay", steps);
 }
 
 void detail::throw_empty_handle() {

@@ -22,6 +22,7 @@
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/interface/errors_unheard.hpp"
 #include "runtime/interface/pending.hpp"
+#include "runtime/interface/unseen_failures.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -117,6 +118,7 @@ void settle_at_exit(int status, void* /*argument*/) {
     std::fputs("farheap: a write was undone at the exit, since others needed its object\n", stderr);
     lost_writes_unheard = true;
   }
+  if (print_unseen_failures()) lost_writes_unheard = true;
   // glibc goes on with the remaining handlers, and takes the new status.
   if (succeeds && lost_writes_unheard) std::exit(EX_IOERR);  // NOLINT(concurrency-mt-unsafe)
 }

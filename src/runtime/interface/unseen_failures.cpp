@@ -43,15 +43,16 @@ class UnseenFailures {
   std::string description_;
 };
 
-// After a handover, every write that returned is saved.
-bool is_takeover(const std::exception_ptr& error) try {
+bool hides_loss(const std::exception_ptr& error, bool has_unmade_write) try {
   std::rethrow_exception(error);
-} catch (const HandedOver&) {
+} catch (const VisitorExited&) {
   return false;
+} catch (const HandedOver&) {
+  return has_unmade_write;
 } catch (const Fenced&) {
   return true;
 } catch (...) {
-  return false;
+  return has_unmade_write;
 }
 
 }  // namespace
@@ -63,7 +64,7 @@ void report_unseen_failure(std::string_view what, const std::exception_ptr& erro
 }
 
 void report_unseen_batch(const std::exception_ptr& error, bool has_unmade_write) {
-  if (error && (has_unmade_write || is_takeover(error)))
+  if (error && hides_loss(error, has_unmade_write))
     report_unseen_failure("a pipeline's batch", error);
 }
 

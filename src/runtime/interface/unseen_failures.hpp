@@ -7,10 +7,18 @@
 #include <exception>
 #include <string_view>
 
+#include "farheap/errors.hpp"
+
 namespace farheap::runtime {
 
 /// `what` names the work that failed, such as "a task".
 void report_unseen_failure(std::string_view what, const std::exception_ptr& error);
+
+/// The program has itself called `exit` in this batch's visitor, so it needs no telling.
+class VisitorExited : public Unavailable {
+ public:
+  VisitorExited() : Unavailable("an exit cut the visitor short") {}
+};
 
 /// For a batch of visits, which matters only if a write was not made or the heap was taken over.
 void report_unseen_batch(const std::exception_ptr& error, bool has_unmade_write);

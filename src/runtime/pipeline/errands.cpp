@@ -12,6 +12,7 @@
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/unseen_failures.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
 #include "runtime/memory/pin_table.hpp"
 #include "runtime/pipeline/visitor_call.hpp"
@@ -318,7 +319,7 @@ std::size_t Errands::sort_out() {
   constexpr PinTable::Pin kOnlyPin = 0;
   if (errand.writes && !calls_.update_may_throw) pins_->note_change(kOnlyPin);
   AbandonedPins::add_of_task(pins_);
-  errand.note = note_for(std::make_exception_ptr(Unavailable("an exit cut the visitor short")));
+  errand.note = note_for(std::make_exception_ptr(VisitorExited()));
   end(errand, VisitStage::kThrew);
 }
 
