@@ -15,6 +15,9 @@ the standstill ends.
 
 **Cost:** One transaction for each forget, and for each return of such a server.
 
-**Tried and failed:** Nothing was built. A new kind of entry in etcd would stop a standby of 0.5.
+**Tried and failed:** A new kind of entry in etcd would stop a standby of 0.5.
 And to believe the list before etcd is checked would let an old one give up a server that has since
 returned.
+
+The first fix waited for the store whenever no standstill had begun yet. With most witnesses silent,
+that forget was never answered, so the others never followed. `GroupInDoubt.*` showed it.

@@ -4,7 +4,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 #include "coordinator/departure.hpp"
@@ -92,13 +91,11 @@ class OperatorDesk::Call {
  private:
   void answer(const Json& body) { pool_.actions.send(link_, OperatorReply{.body = to_text(body)}); }
 
-  std::function<void()> answer_later(const Json& body) {
-    return [&actions = pool_.actions, link = link_, text = to_text(body)] {
+  void answer_when_stored(const Json& body) {
+    pool_.catalog.when_stored([&actions = pool_.actions, link = link_, text = to_text(body)] {
       actions.send(link, OperatorReply{.body = text});
-    };
+    });
   }
-
-  void answer_when_stored(const Json& body) { pool_.catalog.when_stored(answer_later(body)); }
 
   /// Has the caller ask again, if there is a reason.
   static void wait_for(const std::string& reason) {
@@ -358,10 +355,11 @@ class OperatorDesk::Call {
       throw Refusal(Verdict::kInUse, "the server is running; drain it instead");
     }
     forget(pool_.roster, server);
-    // A standstill may take several of these to end, and nothing is stored until it has.
-    const Json body{{"id", hex_id(server.id())}, {"stored", pool_.standstill.empty()}};
-    if (!pool_.standstill.empty()) return answer(body);
-    pool_.catalog.when_still_leading(answer_later(body));
+    const Forget asked{link_, server.id()};
+    desk_.unanswered_forgets_.insert(asked);
+    if (!pool_.standstill.empty()) return desk_.answer_forget(asked, /*is_stored=*/false);
+    pool_.catalog.when_still_leading(
+        [&desk = desk_, asked] { desk.answer_forget(asked, /*is_stored=*/true); });
   }
 
   void set_quota() {
@@ -406,7 +404,18 @@ void OperatorDesk::digest_arrived(const Server& server, const protocol::Digest& 
   finish_comparisons();
 }
 
+void OperatorDesk::answer_forget(Forget asked, bool is_stored) {
+  if (unanswered_forgets_.erase(asked) == 0) return;
+  const auto [link, server] = asked;
+  const Json body{{"id", hex_id(server)}, {"stored", is_stored}};
+  pool_.actions.send(link, OperatorReply{.body = to_text(body)});
+}
+
 void OperatorDesk::tick() {
+  // A standstill may take several forgets to end, and none is stored until it has.
+  while (!pool_.standstill.empty() && !unanswered_forgets_.empty()) {
+    answer_forget(*unanswered_forgets_.begin(), /*is_stored=*/false);
+  }
   twin_checks_.tick();
   for (auto& [link, comparison] : comparisons_) {
     std::erase_if(comparison.awaited, [&](const auto& asked) {

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "coordinator/allowances.hpp"
@@ -41,7 +43,11 @@ class OperatorDesk {
   };
 
   /// Answers those that wait for no more digests.
+  using Forget = std::pair<LinkId, ServerId>;
+
   void finish_comparisons();
+  /// Unless it has been answered already.
+  void answer_forget(Forget asked, bool is_stored);
 
   Pool& pool_;
   Repairer& repairer_;
@@ -49,6 +55,7 @@ class OperatorDesk {
   TwinChecks twin_checks_;
   TrafficBoard traffic_{pool_};
   std::map<LinkId, Comparison> comparisons_;
+  std::set<Forget> unanswered_forgets_;
 };
 
 }  // namespace farheap::coordinator

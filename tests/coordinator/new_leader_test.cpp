@@ -24,6 +24,23 @@ TEST_F(NewLeader, ListsNothingFromAnEtcdThatItHasNotChecked) {
   EXPECT_THAT(call("heap.list", arguments).body, ::testing::HasSubstr("orders"));
 }
 
+TEST_F(NewLeader, NeedsNoneOfTheServersThatWereForgottenWhileMostWitnessesWereSilent) {
+  start(8);
+  open("orders", kMiB);
+  for (ServerId id = 1; id <= 6; ++id) server(id).state = ModelServer::State::kPaused;
+  run_for(1s);
+  for (ServerId id = 1; id <= 6; ++id) {
+    const nlohmann::json arguments{{"server", hex_id(id)}};
+    ask(protocol::OperatorCall{"server.forget", arguments.dump()}, kOperator);
+    run_for(1s);
+    ASSERT_EQ(inboxes[kOperator].size(), 1U) << id;
+    EXPECT_EQ(std::get<protocol::OperatorReply>(inboxes[kOperator][0]).verdict, Verdict::kOk);
+  }
+  restart_coordinator(0);
+  run_for(5s);
+  EXPECT_EQ(status().standstill, "");
+}
+
 /// Both servers of a shard are silent, and the first has been forgotten.
 class ForgottenBeforeANewLeader : public ModelPool {
  protected:
