@@ -124,6 +124,8 @@ void finish_fill(Shard& shard, ServerId server, Epoch since, ServerId source, Ep
   if (member == shard.members.end() || *member != Member{server, since, source}) return;
   const bool had_ousted_copy = shard.find_ousted(server) != nullptr;
   const Epoch reached = shard.reach_with_source(*member);
+  // A copy can be pulled from before the shard is found again. Only the mark then keeps it uneven.
+  if (shard.lost && may_be_uneven(shard) && reached == 0) mark_returned_copies(shard);
   *member = {server, std::max(reached, recorded_since)};
   if (reached < held_since(shard, *member))
     shard.ousted.insert(shard.ousted.begin(), OustedCopy{server, reached, member->since});

@@ -117,8 +117,9 @@ void Comparer::judge(Copy& copy, const Name& name) {
   copy.pause = std::clamp(2 * copy.pause, kReviewInterval, kLongestAskingPause);
   copy.ask_at = now_ + copy.pause;
   for (const auto& [holder, address] : copy.record->servers) {
-    if (holder == holdings_.self() || !copies.holds(holder) || copy.asked.contains(holder))
-      continue;
+    if (holder == holdings_.self() || !copies.holds(holder)) continue;
+    copy.check->await(holder);
+    if (copy.asked.contains(holder)) continue;
     ask(copy, name, holder, protocol::AskState{name.first, name.second, copies.epoch});
   }
 }
@@ -199,7 +200,9 @@ Comparer::Links::iterator Comparer::find_link(ConnectionId connection) {
 Comparer::Links::iterator Comparer::forget(Links::iterator link) {
   for (const auto& [id, request] : link->second.requests) {
     const auto copy = copies_.find(request.name);
-    if (copy != copies_.end()) copy->second.asked.erase(link->first);
+    if (copy == copies_.end()) continue;
+    copy->second.asked.erase(link->first);
+    if (auto& check = copy->second.check) check->note_broken_link(link->first);
   }
   return links_.erase(link);
 }

@@ -62,6 +62,15 @@ void CopyCheck::hear(ServerId holder, const protocol::CopyState& state) {
   answer = {.state = state, .is_pulled = is_merged, .is_merged = is_merged};
 }
 
+void CopyCheck::await(ServerId holder) {
+  if (earliest_held(shard_, holder) < shard_.epoch) awaited_.insert(holder);
+}
+
+// A server of 0.4 hangs up instead of answering.
+void CopyCheck::note_broken_link(ServerId holder) {
+  if (!protocol::has_disk(holder)) awaited_.erase(holder);
+}
+
 bool CopyCheck::has_all_under_watermark(const Doubt& doubt, const protocol::Extent& other) {
   return doubt.reach >= other.last_saved || other.saved_in < doubt.from;
 }
@@ -226,6 +235,8 @@ CopyCheck::Verdict CopyCheck::weigh_undated(const Doubt& doubt,
 CopyCheck::Verdict CopyCheck::verdict_when_waived() const {
   if (!has_heard_every_twin()) return Verdict::kOpen;
   Verdict worst = is_behind_owner() ? Verdict::kOld : Verdict::kSound;
+  if (!std::ranges::all_of(awaited_, [this](ServerId id) { return answers_.contains(id); }))
+    worst = std::max(worst, Verdict::kOpen);
   for (const Doubt& doubt : doubts_) {
     for (const auto& [holder, answer] : answers_) {
       const protocol::Extent& other = answer.state.extent;

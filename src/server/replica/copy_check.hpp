@@ -8,6 +8,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "protocol/data_messages.hpp"
@@ -37,6 +38,10 @@ class CopyCheck {
   void hear_owner(protocol::Version saved) { owners_word_ = saved; }
   /// For `protocol::WaiveCheck`.
   void waive() { is_waived_ = true; }
+  /// Any holder may have proof against the copy, so a waiver waits for the word of all that are
+  /// asked.
+  void await(protocol::ServerId holder);
+  void note_broken_link(protocol::ServerId holder);
 
   Verdict verdict() const;
   /// If so, an open verdict stays open until an owner or the leader acts.
@@ -92,6 +97,7 @@ class CopyCheck {
   protocol::CopyState own_;
   std::vector<Doubt> doubts_;
   std::map<protocol::ServerId, Answer> answers_;
+  std::set<protocol::ServerId> awaited_;
   protocol::Version owners_word_;
   bool is_waived_ = false;
 };

@@ -1,5 +1,7 @@
 // A server rejoins with the tail that it had when it left, and hears no watermark before a new
 // owner comes. What was saved in its absence is on no member.
+#include "coordinator/spans.hpp"
+#include "protocol/returned_copy.hpp"
 #include "sim/hazards/last_copy_test.hpp"
 
 namespace farheap::sim {
@@ -116,6 +118,35 @@ TEST_F(OldTail, IsNotSavedAgainIfItsServerJoinsAsTheShardIsLost) {
   reopen();
   put(kKeys);
   expect_everything_back();
+}
+
+TEST_F(OldTail, IsSetAsideThoughAForgottenMemberAnswersTheNextOwner) {
+  start({.servers = 3, .shards = 1});
+  leave_with_unsaved_tail(0);
+  crash_owner();
+  hold_repairs();
+  sim.network.block(server_address(twin), coordinator_address(0));
+  world.run_for(1s);
+  for (const std::size_t server : {away, twin}) sim.forget(sim.servers[server]->id());
+  ASSERT_TRUE(eventually([&] { return only_shard().lost && !is_member(away); }));
+  reopen({.take_over = true});
+  world.run_for(200ms);
+  sim.network.unblock(server_address(twin), coordinator_address(0));
+  ASSERT_TRUE(eventually([&] { return !only_shard().lost; }));
+  sim.servers[away]->resume();
+  ASSERT_TRUE(eventually([&] { return is_member(away); }));
+  heal();
+  ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+  put(kKeys);  // Its watermark ends the tails.
+  expect_everything_back();
+}
+
+TEST(LostShard, StaysUnevenIfAFillEndsBeforeItIsFoundAgain) {
+  protocol::Shard shard{
+      .members = {{3, 7, 1}, {4, 7}}, .ousted = {{1, 0, 7}, {2, 0, 7}}, .lost = true};
+  coordinator::finish_fill(shard, 3, 7, 1, 9);
+  ASSERT_TRUE(shard.members[0].complete());
+  EXPECT_TRUE(may_be_uneven(shard));
 }
 
 }  // namespace

@@ -51,9 +51,11 @@ TEST_F(ReturnedDisk, IsOldIfItLacksItsSubstitutesFirstWatermark) {
   sim.start_server(stopped);
   world.run_for(5s);
   sim.forget(dead);
+  hold_repairs();  // The operator's word comes before the substitute's.
   for (int call = 0; call < 4; ++call) {
     sim.accept_loss();
     world.run_for(500ms);
+    heal();
   }
   sim.model.excuse_loss(0);
   reopen();

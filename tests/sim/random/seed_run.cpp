@@ -62,7 +62,9 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   world.run_for(2s);
   const bool needed_operator =
       mode.disks ? simulation.give_up_lost_disks() : simulation.forget_the_dead();
-  if (needed_operator && shape.disks == shape.servers && !nemesis.has_destroyed_data()) {
+  // An `accept-loss` that was cut short has given up copies, and must be run again.
+  if (needed_operator && !mode.accepts_losses && shape.disks == shape.servers &&
+      !nemesis.has_destroyed_data()) {
     world.violate("the pool needed an operator, though every disk was sound");
   }
   for (std::size_t server = 0; server < simulation.servers.size(); ++server)
