@@ -53,7 +53,7 @@ Three of the 136 cases also ran twice, since `nft` was not installed the first t
 
 | Case that does not hold as written | Why |
 |---|---|
-| `export-refuses-heap-with-a-lost-shard` | It is an open [known issue](../docs/known-issues.md). |
+| `export-refuses-heap-with-a-lost-shard` | It is an open [known issue](../README.md#known-issues). |
 | `enum-alias-hides-a-moved-enumerator`, `moved-enumerator-passes-after-a-rollback` | They no longer compile. With `FARHEAP_ENUM` they hold. |
 | `equal-keys-with-unnamed-bit-fields-differ` | The same, with `FARHEAP_EXACT_EQUALITY` and `AsBytes`. |
 | `pop-loses-concurrent-update` | `=` on an element with owning fields now throws `UsageError`. With `store()` it holds. |
