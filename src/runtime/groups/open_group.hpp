@@ -34,11 +34,11 @@
 #include "runtime/interface/caller.hpp"
 #include "runtime/interface/headroom.hpp"
 #include "runtime/interface/journal_room.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::runtime {
 
 class Catalog;
-class OpenHeap;
 
 class OpenGroup final : public GroupHooks {
  public:
