@@ -130,9 +130,11 @@ TEST_F(OldTail, IsSetAsideThoughAForgottenMemberAnswersTheNextOwner) {
   for (const std::size_t server : {away, twin}) sim.forget(sim.servers[server]->id());
   ASSERT_TRUE(eventually([&] { return only_shard().lost && !is_member(away); }));
   reopen({.take_over = true});
-  world.run_for(200ms);
+  sim.network.block(coordinator_address(0), owner->address());
   sim.network.unblock(server_address(twin), coordinator_address(0));
   ASSERT_TRUE(eventually([&] { return !only_shard().lost; }));
+  world.run_for(500ms);
+  sim.network.unblock(coordinator_address(0), owner->address());
   sim.servers[away]->resume();
   ASSERT_TRUE(eventually([&] { return is_member(away); }));
   heal();
