@@ -42,6 +42,13 @@ int drain_server(const Access& access, const DrainOptions& options) {
     shown = server["shards"];
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
     server = call(access, "server.show", {{"server", id}, {"confirmed", true}});
+    if (server.value("replaced", false)) {
+      throw Error("the server has restarted, which ended its drain; drain it again");
+    }
+  }
+  // Its shards may have been repaired before it was back.
+  if (server["draining"] == false) {
+    throw Error("the drain was cancelled, or the server has ended; drain it again if it returns");
   }
   return conclude(access, server, "The server holds nothing, and can be stopped.");
 }

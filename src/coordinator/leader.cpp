@@ -32,7 +32,9 @@ Leader::~Leader() {
 void Leader::server_changed(Server& server) {
   pool_.catalog.restore_draining(server);
   repairer_.review_heaps_on(server);
-  if (server.liveness == Liveness::kGone && server.assigned.copies == 0) {
+  // A refused connection alone could be a firewall's.
+  const bool has_ended = server.ended() || server.forgotten || server.assigned.let_go;
+  if (server.liveness == Liveness::kGone && has_ended && server.assigned.copies == 0) {
     pool_.catalog.set_draining(server, false);
   }
   if (!server.up() || !server.reported) return;

@@ -306,7 +306,8 @@ class OperatorDesk::Call {
   static Json describe(const Server& server) {
     return {{"id", hex_id(server.id())},
             {"shards", server.assigned.copies},
-            {"draining", server.assigned.draining}};
+            {"draining", server.assigned.draining},
+            {"replaced", server.superseded}};
   }
 
   void show_server() {
