@@ -123,6 +123,7 @@ HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::Open
 void make_owner(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   HeapRecord& record = pool.catalog.edit(heap);
   const Epoch kept_since = protocol::kept_since(record);
+  if (heap.owner_link_epoch == record.owner_epoch) heap.deposed_told_at.reset();
   ++record.owner_epoch;
   std::vector<std::uint64_t>& deposed = heap.deposed_tokens;
   if (deposed.size() == kDeposedOwnersKept) deposed.erase(deposed.begin());
@@ -138,8 +139,21 @@ void make_owner(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
 // A deposed owner is sent the new record, stops answering from its own memory, and then hangs up.
 bool awaits_deposed_owner(Pool& pool, Heap& heap, LinkId taker) {
   if (heap.owner_link == 0 || heap.owner_link == taker) return false;
-  const bool told = heap.published && heap.published->owner_epoch == heap.record.owner_epoch;
-  return !told || heap.contest.extend(pool.now) < kDeposedOwnerPatience;
+  if (!heap.published || heap.published->owner_epoch != heap.record.owner_epoch) return true;
+  if (!heap.deposed_told_at) heap.deposed_told_at = pool.now;
+  return pool.now < *heap.deposed_told_at + kDeposedOwnerPatience;
+}
+
+// The owner must not let go unless the store can still take the next one.
+void send_handover_notice(Pool& pool, Heap& heap) {
+  if (std::exchange(heap.has_notice_waiting, true)) return;
+  pool.catalog.when_still_leading([&pool, id = heap.id()] {
+    Heap* const asked = pool.catalog.find(id);
+    if (asked == nullptr) return;
+    asked->has_notice_waiting = false;
+    if (asked->handover_requests.active(pool.now))
+      pool.actions.send(asked->owner_link, HeapReply::handover_notice());
+  });
 }
 
 }  // namespace
@@ -227,7 +241,7 @@ void pass_on_handover_request(Pool& pool, LinkId link, const std::string& tenant
   for (Heap* heap : heaps) heap->handover_requests.extend(pool.now);
   // An owner must not let go of a heap that the other could not then open.
   const bool may_pass = heaps.size() == 1 && reason_to_doubt(pool, *heaps.front()).empty();
-  if (may_pass) pool.actions.send(heaps.front()->owner_link, HeapReply::handover_notice());
+  if (may_pass) send_handover_notice(pool, *heaps.front());
   const bool is_heeded = may_pass && heaps.front()->handing_over.active(pool.now);
   pool.actions.send(link, HeapReply{request.request, is_heeded ? Verdict::kOk : Verdict::kInUse});
 }

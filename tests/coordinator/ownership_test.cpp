@@ -144,6 +144,31 @@ TEST_F(Ownerships, ATakeoverWaitsASecondForASilentOwner) {
   EXPECT_LT(now - asked, 1500ms);
 }
 
+TEST_F(Ownerships, TakeoversThatGiveUpShareThatSecond) {
+  Verdict verdict = Verdict::kRetry;
+  for (std::uint64_t ask_number = 0; ask_number < 15 && verdict != Verdict::kOk; ++ask_number) {
+    const OpenHeap request{.name = "a", .take_over = true, .token = 7 + (ask_number / 3)};
+    verdict = ask(request, kRival).verdict;
+    run_for(100ms);
+  }
+  EXPECT_EQ(verdict, Verdict::kOk);
+}
+
+TEST_F(Ownerships, AnOwnerIsAskedToHandOverOnlyWhileTheStoreAnswers) {
+  const auto is_passed_on = [&] {
+    inboxes[kClient].clear();
+    ask(OpenHeap::handover_request("a"), kRival);
+    run_for(100ms);
+    return std::ranges::any_of(inboxes[kClient], [](const ControlMessage& message) {
+      const auto* reply = std::get_if<HeapReply>(&message);
+      return reply != nullptr && reply->is_handover_notice();
+    });
+  };
+  EXPECT_TRUE(is_passed_on());
+  nodes[0].reaches_store = false;
+  EXPECT_FALSE(is_passed_on());
+}
+
 TEST_F(Ownerships, OfTwoSimultaneousOpensOneWins) {
   send(OpenHeap{.name = "b", .token = 1}, kRival);
   EXPECT_EQ(ask(OpenHeap{.name = "b", .token = 2}, kThird).verdict, Verdict::kRetry);
