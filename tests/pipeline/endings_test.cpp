@@ -1,7 +1,6 @@
 // Pipelines whose threads stop polling, end, fork or exit while visits are in progress.
 #include <gtest/gtest.h>
 #include <sys/wait.h>
-#include <sysexits.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -89,10 +88,10 @@ TEST_F(PipelineEndingTest, AnExitInAVisitorUndoesItsChangeAndSavesEarlierWrites)
   }
 }
 
-TEST_F(PipelineEndingTest, AnExitInANoexceptVisitorFailsAndSavesAllElse) {
+TEST_F(PipelineEndingTest, AnExitInANoexceptVisitorDoesTheSame) {
   for (const std::uint64_t is_held_up : {0U, 1U}) {
-    EXPECT_EQ(Victim(kExitsInNoexceptVisitor, is_held_up).wait(), EX_IOERR) << is_held_up;
-    EXPECT_EQ(twins(0), (Twins{1, 1})) << is_held_up;
+    EXPECT_EQ(Victim(kExitsInNoexceptVisitor, is_held_up).wait(), 0) << is_held_up;
+    EXPECT_EQ(twins(0), (Twins{2, 2})) << is_held_up;
     EXPECT_EQ(twins(1), (Twins{2, 2})) << is_held_up;
     close_heap();
   }

@@ -69,7 +69,6 @@ struct VisitorCalls {
                 std::uint64_t& note);
   /// It may be null.
   void (*prefetch)(const void* visitor, std::uint64_t note, bool writes);
-  bool update_may_throw;
 };
 
 class PipelineCore {

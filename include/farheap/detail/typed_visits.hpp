@@ -37,10 +37,6 @@ class TypedVisits {
       };
   static constexpr bool kUpdates = requires(const Visitor& visitor, Key key, Changed value,
                                             Note& note) { visitor.update(key, value, note); };
-  static constexpr bool kUpdateCannotThrow =
-      requires(const Visitor& visitor, Key key, Changed value, Note& note) {
-        { visitor.update(key, value, note) } noexcept;
-      };
   /// Otherwise the visit carries the note's address.
   static constexpr bool kNoteTravels =
       std::is_trivially_copyable_v<Note> && sizeof(Note) <= sizeof(std::uint64_t);
@@ -131,8 +127,7 @@ class TypedVisits {
   }
 
  public:
-  static constexpr VisitorCalls kCalls{&visit, kPrefetches ? &prefetch : nullptr,
-                                       !kUpdateCannotThrow};
+  static constexpr VisitorCalls kCalls{&visit, kPrefetches ? &prefetch : nullptr};
 };
 
 }  // namespace farheap::detail

@@ -316,8 +316,6 @@ std::size_t Errands::sort_out() {
 }
 
 [[gnu::noinline]] void Errands::abandon(Errand& errand) {
-  constexpr PinTable::Pin kOnlyPin = 0;
-  if (errand.writes && !calls_.update_may_throw) pins_->note_change(kOnlyPin);
   AbandonedPins::add_of_task(pins_);
   errand.note = note_for(std::make_exception_ptr(VisitorExited()));
   end(errand, VisitStage::kThrew);

@@ -98,7 +98,6 @@ VisitOutcome Stragglers::visit(detail::VisitRequest& request) const {
   }
   WritePin pin = space_.write(request.key);
   if (!pin.exists()) return VisitOutcome::kAbsent;
-  if (!calls_.update_may_throw) pin.bytes();  // So an `exit` knows that it cannot be undone.
   const VisitOutcome outcome = call(request, pin.view());
   if (outcome == VisitOutcome::kVisited) pin.bytes();  // This marks it as changed.
   return outcome;

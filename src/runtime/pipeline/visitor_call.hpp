@@ -15,7 +15,7 @@
 
 namespace farheap::runtime {
 
-/// If an update that may throw does so, or calls `exit`, the value is as it was. `scratch` holds
+/// If an update throws, or calls `exit`, the value is as it was. `scratch` holds
 /// its copy meanwhile.
 inline void call_visitor(const detail::VisitorCalls& calls, const void* visitor,
                          std::string_view key, std::span<char> value, bool writes,
@@ -24,7 +24,7 @@ inline void call_visitor(const detail::VisitorCalls& calls, const void* visitor,
   const absl::Cleanup restore = [caller = std::exchange(running_caller, nullptr)] {
     running_caller = caller;
   };
-  if (!calls.update_may_throw || !writes) return calls.visit(visitor, key, value, writes, note);
+  if (!writes) return calls.visit(visitor, key, value, writes, note);
   std::string large;
   std::string& old_value = value.size() <= kMaxChunkBytes ? scratch : large;
   old_value.assign(value.data(), value.size());
