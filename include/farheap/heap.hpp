@@ -1,7 +1,7 @@
 // A named heap in the pool, which one process owns at a time.
 //
-// Every call is thread-safe, except that `close()` and `destroy()` must not overlap other use of
-// the heap or its containers. errors.hpp lists what calls may throw.
+// Every call is thread-safe. Once `close()` or `destroy()` has ended the heap, other threads' calls
+// throw `UsageError`, and their guards stay valid. errors.hpp lists what calls may throw.
 #pragma once
 
 #include <chrono>
@@ -163,7 +163,8 @@ class Heap {
   /// guard. If an owned object could not be freed in the background, it saves everything and then
   /// throws `Error`, once. After `Unavailable` the saving goes on, and the call may be repeated.
   void flush();
-  /// Flushes, and gives up ownership. If the flush throws `Unavailable`, the heap stays open.
+  /// Waits for the writes in progress, flushes, and gives up ownership. After `Unavailable`, the
+  /// heap stays open.
   void close();
   /// Closes the heap, and frees it and everything in it. After `OutcomeUnknown` it is closed, and
   /// may still exist.
@@ -190,6 +191,8 @@ class Heap {
   runtime::OpenHeap& opened() const;
   runtime::OpenHeap& owned() const;
   void close_quietly() noexcept;
+  /// Leaves this handle empty.
+  std::shared_ptr<runtime::OpenHeap> take() noexcept;
   std::uint64_t collect_and_close(Keep keep);
   ObjectId make_bytes(std::string_view bytes);
   ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);
@@ -204,6 +207,8 @@ class Heap {
   }
 
   std::shared_ptr<runtime::OpenHeap> heap_;
+  /// The same, for calls that overlap a close. It is used atomically.
+  mutable runtime::OpenHeap* address_ = heap_.get();
 };
 
 }  // namespace farheap

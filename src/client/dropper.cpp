@@ -6,8 +6,8 @@
 
 namespace farheap::client {
 
-void Dropper::drop(protocol::ContainerId container, Done saved) {
-  waiting_.push_back({container, std::move(saved)});
+void Dropper::drop(protocol::ContainerId container, Done saved, bool counts_losses) {
+  waiting_.push_back({container, std::move(saved), counts_losses});
   advance();
 }
 
@@ -17,17 +17,18 @@ void Dropper::advance() {
   for (protocol::ShardIndex shard = 0; shard < context_.shard_count(); ++shard) {
     if (!replicator_.stream(shard).started()) return;
   }
-  for (auto& [container, saved] : std::exchange(waiting_, {})) write(container, std::move(saved));
+  for (Waiting& each : std::exchange(waiting_, {})) write(std::move(each));
 }
 
-void Dropper::write(protocol::ContainerId container, Done saved) {
+void Dropper::write(Waiting waiting) {
   const protocol::HeapRecord& record = context_.record;
   const std::uint32_t shards = context_.shard_count();
   WriteBatch batch(record.heap, shards);
-  Written written{.saved = std::move(saved)};
+  batch.is_meant_for_lost_shards = !waiting.counts_losses;
+  Written written{.saved = std::move(waiting.saved)};
   for (protocol::ShardIndex shard = 0; shard < shards; ++shard) {
     const std::uint64_t number = replicator_.stream(shard).next_number();
-    protocol::ContainerDrop drop{container, {record.owner_epoch, number - 1}};
+    protocol::ContainerDrop drop{waiting.container, {record.owner_epoch, number - 1}};
     batch.erase(shard, protocol::kDropsContainer, drop.key_in(record.heap, shard, shards));
     written.numbers.push_back(number);
   }

@@ -18,7 +18,7 @@ class Dropper {
   Dropper(SessionContext& context, Replicator& replicator)
       : context_(context), replicator_(replicator) {}
 
-  void drop(protocol::ContainerId container, Done saved);
+  void drop(protocol::ContainerId container, Done saved, bool counts_losses);
   void advance();
   void fail_all(const std::exception_ptr& error);
 
@@ -26,6 +26,7 @@ class Dropper {
   struct Waiting {
     protocol::ContainerId container;
     Done saved;
+    bool counts_losses;
   };
 
   struct Written {
@@ -35,7 +36,7 @@ class Dropper {
     bool has_sent_watermarks = false;
   };
 
-  void write(protocol::ContainerId container, Done saved);
+  void write(Waiting waiting);
   bool is_known(const Written& drop) const;
   void report_known();
 

@@ -77,8 +77,8 @@ class PostingSession final : public HeapSession {
     });
   }
 
-  void drop(ContainerId container, Done saved) override {
-    call(&SessionCore::drop, container, std::move(saved));
+  void drop(ContainerId container, Done saved, bool counts_losses) override {
+    call(&SessionCore::drop, container, std::move(saved), counts_losses);
   }
 
   void read(ContainerId container, std::string key, std::size_t expected_bytes,

@@ -179,8 +179,8 @@ class HeapSession {
   /// Writes to one object apply in the order of these calls. Batches may be saved in any order.
   virtual void write(WriteBatch batch, Done saved) = 0;
   /// Erases all that has been written to the container. Write nothing more to it until this is
-  /// saved.
-  virtual void drop(protocol::ContainerId container, Done saved) = 0;
+  /// saved. It counts among `runs_to_lost_shards` only if `counts_losses`.
+  virtual void drop(protocol::ContainerId container, Done saved, bool counts_losses) = 0;
 
   /// Reads one object of any size from whichever copy can answer, and mends a corrupt copy. The
   /// value lasts only until `reply` returns. `expected_bytes` is its size, or zero if that is not

@@ -278,8 +278,8 @@ void SessionCore::write(WriteBatch batch, Done saved) {
   if (admit(saved)) replicator_.write(std::move(batch), std::move(saved));
 }
 
-void SessionCore::drop(ContainerId container, Done saved) {
-  if (admit(saved)) dropper_.drop(container, std::move(saved));
+void SessionCore::drop(ContainerId container, Done saved, bool counts_losses) {
+  if (admit(saved)) dropper_.drop(container, std::move(saved), counts_losses);
 }
 
 void SessionCore::read(ContainerId container, std::string key, StreamReader::ValueReply reply,

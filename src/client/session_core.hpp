@@ -66,7 +66,7 @@ class SessionCore {
   void return_unused_credit(Done heard);
   void settle(const std::vector<std::uint64_t>& bytes);
   void write(WriteBatch batch, Done saved);
-  void drop(protocol::ContainerId container, Done saved);
+  void drop(protocol::ContainerId container, Done saved, bool counts_losses = true);
   void read(protocol::ContainerId container, std::string key, StreamReader::ValueReply reply,
             std::size_t expected_bytes = 0);
   void report_corrupt(protocol::ServerId server, protocol::ContainerId container, std::string key);

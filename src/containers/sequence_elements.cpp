@@ -12,9 +12,11 @@
 #include "containers/range_leases.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/caller.hpp"
 #include "runtime/interface/headroom.hpp"
 #include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/revocable_call.hpp"
 #include "runtime/interface/space.hpp"
 
 namespace farheap::detail {
@@ -51,10 +53,29 @@ class ChunkedSequence::WritableRun {
   WritableRun(const WritableRun&) = delete;
   WritableRun& operator=(const WritableRun&) = delete;
   ~WritableRun() {
-    if (!stage_) return;
-    sequence_.stage_writer_.store(nullptr, std::memory_order_relaxed);
-    stage_.unlock();
-    runtime::Caller::current().end_unpinned_write();
+    unlock_stage();
+    if (has_unpinned_write_) runtime::Caller::current().end_unpinned_write();
+  }
+
+  /// Calls the program's `change` with `view()`.
+  std::string_view show_to(FunctionRef<std::string_view(std::string_view)> change) {
+    const std::string_view elements = view();
+    if (stage_) runtime::AbandonedCalls::unlist(*stage_.mutex());
+    const auto let_go = [this] {
+      unlock_stage();
+      chunk_.reset();
+    };
+    runtime::RevocableCall call(let_go);
+    const auto abandon = [&] {
+      if (call.try_end()) unlock_stage();
+    };
+    const runtime::OnAbandon on_own_exit(abandon);
+    const std::string_view changed = change(elements);
+    if (call.try_end()) return changed;
+    change_.reset();
+    if (std::exchange(has_unpinned_write_, false)) runtime::Caller::current().end_unpinned_write();
+    const runtime::OpenChange unless_process_ends(unwrap(sequence_.space()).gate());
+    throw Unavailable("this update held up the flush of an exit, so it was given up");
   }
 
   std::string_view view() const {
@@ -73,6 +94,11 @@ class ChunkedSequence::WritableRun {
   WritePin& chunk() { return chunk_; }
 
  private:
+  void unlock_stage() {
+    if (!stage_) return;
+    sequence_.stage_writer_.store(nullptr, std::memory_order_relaxed);
+    stage_.unlock();
+  }
   std::size_t bytes_before(std::uint64_t end) const {
     return (std::min(wanted_.end, end) - wanted_.begin) * sequence_.packing_.element_bytes;
   }
@@ -105,6 +131,7 @@ class ChunkedSequence::WritableRun {
     bytes_ = bytes_before(sequence_.end());
     sequence_.stage_writer_.store(&runtime::Caller::current(), std::memory_order_relaxed);
     runtime::Caller::current().begin_unpinned_write();
+    has_unpinned_write_ = true;
   }
 
   ChunkedSequence& sequence_;
@@ -113,6 +140,7 @@ class ChunkedSequence::WritableRun {
   std::optional<runtime::OpenChange> change_;
   WritePin chunk_;
   std::unique_lock<Mutex> stage_;
+  bool has_unpinned_write_ = false;
   std::size_t offset_ = 0;
   std::size_t bytes_ = 0;
 };
@@ -178,7 +206,7 @@ void ChunkedSequence::update(std::uint64_t position,
     held = run.is_staged() ? containers::ChunkTurns::kStage : packing_.chunk_of(position);
     if (turns_->is_awaited(held) && turns_given < kMostTurnsGiven) [[unlikely]]
       continue;
-    const std::string_view element = change(run.view());
+    const std::string_view element = run.show_to(change);
     return packing_.packed() ? store_one(run, position, element) : run.chunk().assign(element);
   }
 }

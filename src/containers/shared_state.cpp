@@ -48,6 +48,10 @@ void require_room_for_state(runtime::Space& space, std::size_t bytes) {
 
 }  // namespace
 
+bool is_tidied_up_by_caller(const ObjectSpace& space) {
+  return unwrap(space).is_ending() && unwrap(space).is_open();
+}
+
 SharedState::SharedState(const ObjectSpace& space)
     : space_(unwrap(space).unowned_handle()), life_(containers::take_life_cell()) {}
 

@@ -296,8 +296,9 @@ TEST_F(ExitHandlerTest, CanRepeatTheCallsThatTasksWereIn) {
 }
 
 TEST_F(ExitHandlerTest, SavesEveryObjectThoughAnotherThreadHoldsUpAContainer) {
-  ASSERT_EQ(Victim(kBesideStuckThread, 0).wait(), EX_IOERR);
+  ASSERT_EQ(Victim(kBesideStuckThread, 0).wait(), 0);
   Heap heap = Heap::open("exit");
+  EXPECT_EQ(heap.root<Queue<int>>("numbered").size(), 2U);
   expect_puts(heap, 0);
 }
 

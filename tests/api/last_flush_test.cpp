@@ -6,6 +6,7 @@
 #include <functional>
 #include <future>
 #include <optional>
+#include <string>
 #include <thread>
 #include <vector>
 
@@ -70,6 +71,45 @@ TEST_F(LastFlush, OfACloseIsRefusedWhileAnotherThreadStaysInAWrite) {
   });
   heap.close();
   EXPECT_EQ(Heap::open("last").root<int>("number").load(), 1);
+}
+
+TEST_F(LastFlush, OfACloseLeavesAnotherThreadsGuardValid) {
+  const std::string text(500, 'x');
+  for (const bool calls_close : {true, false}) {
+    std::optional<Heap> heap = Heap::open("last");
+    const Ptr<std::string> page = heap->make<std::string>(text);
+    const auto guard = std::async(std::launch::async, [&] { return page.read(); }).get();
+    if (calls_close) heap->close();
+    heap.reset();
+    EXPECT_EQ(*guard, text);
+  }
+}
+
+TEST_F(LastFlush, OfACloseMayOverlapAnyCall) {
+  for (int round = 0; round < 6; ++round) {
+    Heap heap = Heap::open("last" + std::to_string(round));
+    const Ptr<int> local = heap.make<int>(1);
+    const Ptr<int> remote = heap.make<int>(2);
+    const std::vector<std::function<void()>> calls{
+        [&] { EXPECT_EQ(local.load(), 1); },
+        [&] {
+          remote.evict();
+          EXPECT_EQ(remote.load(), 2);
+        },
+        [&] { heap.make<int>(3).free(); },
+        [&] { heap.atomically([&](Group& group) { group.make<int>(4); }); },
+        [&] { heap.flush(); },
+        [&] { heap.stats(); },
+        [&] { heap.root<HashMap<int, int>>("counted").size(); }};
+    std::atomic<std::size_t> begun = 0;
+    std::vector<std::jthread> threads;
+    threads.reserve(calls.size() + 1);
+    for (const auto& call : calls)
+      threads.emplace_back([&] { EXPECT_THROW(for (call(), ++begun;;) call(), UsageError); });
+    wait_until([&] { return begun == calls.size(); });
+    if (round % 2 == 0) threads.emplace_back([&] { heap.close(); });
+    round % 2 == 0 ? heap.close() : heap.destroy();
+  }
 }
 
 // What a victim never destroys.
@@ -139,6 +179,23 @@ void end_an_update_late(LastingApp& app, std::atomic<std::uint64_t>& returned) {
   };
 }
 
+// The first element is in a chunk, and the last is not yet.
+void stay_in_updates(LastingApp& app, std::atomic<std::uint64_t>& returned) {
+  for (int i = 0; i < 2000; ++i) app.receipts.add(returned);
+  std::atomic<int> begun = 0;
+  for (const std::uint64_t index : {std::uint64_t{0}, app.receipts.log.size() - 1}) {
+    const int before = begun;
+    std::thread([&, index] {
+      app.receipts.log[index].update([&](std::uint64_t&) {
+        ++begun;
+        app.signal.wait(false);
+      });
+    }).detach();
+    wait_until([&] { return begun != before; });
+  }
+}
+
+const VictimRole kStaysInUpdates("stays-in-updates", run_and_exit<stay_in_updates>);
 const VictimRole kWritesOnce("writes-once", run_and_exit<write_once>);
 const VictimRole kLeavesAWriter("leaves-a-writer", run_and_exit<leave_a_writer_running>);
 const VictimRole kJoinsLate("joins-late", run_and_exit<join_a_writer_late>);
@@ -157,6 +214,12 @@ TEST_F(LastFlush, OfAnExitIsRepeatedForLateWrites) {
     ASSERT_EQ(victim.wait(), 0) << role->name;
     EXPECT_EQ(Receipts::count_saved(), victim.progress().started) << role->name;
   }
+}
+
+TEST_F(LastFlush, OfAnExitPassesUpdatesOfElementsThatAreStuck) {
+  Victim victim(kStaysInUpdates, 0);
+  ASSERT_EQ(victim.wait(), 0);
+  EXPECT_EQ(Receipts::count_saved(), victim.progress().started);
 }
 
 TEST_F(LastFlush, OfAnExitIsMadeWhateverTheStatus) {

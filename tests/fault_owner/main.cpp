@@ -13,6 +13,7 @@
 //   exit-half-written           in the midst of a change that cannot be undone
 //   stick                       one thread stays in an update of "numbers", and another keeps
 //   saving
+//   stick-in-map                the same, in an update of a map's unsaved entry
 #include <pthread.h>
 #include <unistd.h>
 
@@ -49,14 +50,18 @@ std::optional<Heap> static_heap;
   std::exit(0);  // NOLINT(concurrency-mt-unsafe)
 }
 
-void stick_beside_saves(Heap& heap) {
+void stick_beside_saves(Heap& heap, bool is_in_map) {
   std::promise<void> entered;
   std::future<void> has_entered = entered.get_future();
   std::thread([numbers = heap.root<Vector<std::uint32_t>>("numbers"),
+               map = heap.root<HashMap<int, std::uint32_t>>("stuck"), is_in_map,
                entered = std::move(entered)]() mutable {
-    numbers.back().update([&](std::uint32_t& /*number*/) {
+    const auto stay = [&](std::uint32_t& /*number*/) {
       for (entered.set_value();;) pause();
-    });
+    };
+    if (!is_in_map) numbers.back().update(stay);
+    map.put(0, 0);
+    map.update(0, stay);
   }).detach();
   has_entered.wait();
   std::thread([busy = heap.root<HashMap<int, int>>("busy")]() mutable {
@@ -81,7 +86,7 @@ void obey(const std::string& line, Heap& heap, Table& table) {
   if (verb == "exit") std::exit(0);  // NOLINT(concurrency-mt-unsafe)
   if (verb == "leave") leave_to_writer(heap, keys, version);
   if (verb == "exit-half-written") exit_half_written(heap);
-  if (verb == "stick") stick_beside_saves(heap);
+  if (verb.starts_with("stick")) stick_beside_saves(heap, verb == "stick-in-map");
   for (std::uint32_t key = keys.begin; key < keys.end; ++key) {
     if (verb == "evict") table.map().ref(key).evict();
     if (verb == "read") table.map().get(key);

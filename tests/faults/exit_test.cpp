@@ -73,6 +73,17 @@ INSTANTIATE_TEST_SUITE_P(Endings, ExitBesideAStuckUpdate,
 TEST_P(ExitBesideAStuckUpdate, EndsAndSavesAllElseThoughOtherSavesGoOn) {
   owner().run({"push 1 2", "stick", "write 0 2000 2"});
   network().delay("client-other", "server-*", 50ms);  // So one of those is always on its way.
+  // An exit gives the update up. A destructor that runs before it cannot.
+  GetParam() == "exit" ? expect_success_from("exit") : expect_failure_from(GetParam());
+  open();
+  EXPECT_EQ(table().tally(kKeys), all(kKeys, 2));
+  if (GetParam() != "exit") return;
+  EXPECT_EQ(heap().root<Vector<std::uint32_t>>("numbers").size(), 2U);
+}
+
+TEST_P(ExitBesideAStuckUpdate, OfAMapFailsAndSavesAllElse) {
+  owner().run({"push 1 2", "stick-in-map", "write 0 2000 2"});
+  network().delay("client-other", "server-*", 50ms);
   expect_failure_from(GetParam());
   open();
   EXPECT_EQ(table().tally(kKeys), all(kKeys, 2));

@@ -251,6 +251,20 @@ TEST_F(HandoverTraffic, TheFreesOfAnEraseEndFirst) {
   EXPECT_EQ(count_objects(next), 0U);
 }
 
+TEST_F(HandoverTraffic, FreesWhatTemporariesOwnUnseenByTheirReaders) {
+  start_and_open();
+  auto map = heap().temporary<HashMap<int, ChainLink>>();
+  auto vector = heap().temporary<Vector<ChainLink>>();
+  for (int key = 0; key < 100; ++key) {
+    map.put(key, ChainLink{make_unique<ChainLink>(heap())});
+    vector.push_back(ChainLink{make_unique<ChainLink>(heap())});
+  }
+  Heap next =
+      ask_beside({[&] { ASSERT_TRUE(map.contains(0)); }, [&] { ASSERT_EQ(vector.size(), 100U); }});
+  EXPECT_EQ(count_objects(next), 0U);
+  EXPECT_NO_THROW(heap().close());
+}
+
 TEST_F(HandoverTraffic, AWriteThatWaitsKeepsItsDeadline) {
   start_and_open();
   auto numbers = heap().root<Numbers>("numbers");

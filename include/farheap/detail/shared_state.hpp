@@ -11,6 +11,9 @@
 
 namespace farheap::detail {
 
+/// True for the library, as it empties a container whose heap is ending.
+[[gnu::cold]] bool is_tidied_up_by_caller(const ObjectSpace& space);
+
 /// It may outlive its heap, because handles keep it alive, so it is told when that closes.
 class SharedState {
  public:
@@ -42,7 +45,7 @@ class SharedState {
  protected:
   void require_open() const {
     if (is_closed()) [[unlikely]] {
-      throw_closed();
+      if (!is_tidied_up_by_caller(space_)) throw_closed();
     }
   }
 

@@ -4,16 +4,19 @@
 
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 #include <mutex>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "base/fork.hpp"
 #include "base/pause_point.hpp"
 #include "base/uncancellable.hpp"
 #include "runtime/heap/core_heap.hpp"
+#include "runtime/interface/revocable_call.hpp"
 #include "runtime/memory/shut_gate.hpp"
 
 namespace farheap::runtime {
@@ -116,6 +119,20 @@ OpenHeaps save_behind_gates(bool (*save)(CoreHeap&), ExitHandler handler) {
   pause_point("exit.saved");
   state.saved_at = Clock::now();
   return heaps;
+}
+
+void revoke_stuck_calls() {
+  std::vector<std::pair<std::shared_ptr<PinTable>, std::uint32_t>> running;
+  for (const auto& caller : PinTable::all())
+    running.emplace_back(caller, caller->revocable_calls().outermost_begun);
+  wait_no_later_than(Clock::now() + kTimeToDrainAtExit, [&] {
+    std::erase_if(running, [](const auto& each) {
+      const Caller::RevocableCalls& calls = each.first->revocable_calls();
+      return calls.innermost == nullptr || calls.outermost_begun != each.second;
+    });
+    return running.empty();
+  });
+  for (const auto& each : running) RevocableCall::revoke(*each.first);
 }
 
 void hold_gate_if_exiting(const std::shared_ptr<CoreHeap>& heap) {

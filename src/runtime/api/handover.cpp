@@ -24,6 +24,7 @@ constexpr Duration kFirstStall = std::chrono::milliseconds(50);
 constexpr Duration kLongestStall = std::chrono::milliseconds(1600);
 // It outlasts a change of leader, most times. If not, the handover starts again.
 constexpr Duration kSilenceOfGoneAsker = std::chrono::seconds(3);
+constexpr Duration kTimeToFreeTemporaries = std::chrono::seconds(5);
 
 void save_as_flush_does(OpenHeap& heap) {
   heap.catalog().unfinished_clears().await_all();
@@ -54,7 +55,7 @@ class Handover : public std::enable_shared_from_this<Handover> {
          stall = std::min(2 * stall, kLongestStall)) {
       save_as_flush_does(heap_);
       pause_point("handover.flushed");
-      if (try_seal(stall)) return heap_.let_go(refusal());
+      if (try_seal(stall)) return let_go();
       pause_point("handover.called_off");
       waits_for(2 * stall, [this] { return catalog_.is_finishing(); });
     }
@@ -72,6 +73,17 @@ class Handover : public std::enable_shared_from_this<Handover> {
     if (!gate.try_seal()) return false;
     pause_point("handover.sealed");
     return true;
+  }
+
+  // The next owner cannot tell what temporaries own. Nobody serves meanwhile, so time is short.
+  void let_go() {
+    const Pending<> freed;
+    catalog_.spawn_chore([&catalog = catalog_, done = freed.callback()] {
+      catalog.end_live_temporaries();
+      done(nullptr);
+    });
+    waits_for(kTimeToFreeTemporaries, [&] { return freed.ready(); });
+    heap_.let_go(refusal());
   }
 
   // The flush goes on if this gives up on it.

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <atomic>
 #include <mutex>
 #include <utility>
 #include <vector>
@@ -15,11 +16,13 @@
 #include "runtime/api/exit_gates.hpp"
 #include "runtime/api/handover.hpp"
 #include "runtime/api/heap_builder.hpp"
+#include "runtime/api/heap_leases.hpp"
 #include "runtime/api/hot_keys.hpp"
 #include "runtime/api/open_heaps.hpp"
 #include "runtime/api/process_heaps.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/heap/core_heap.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/errors_unheard.hpp"
 #include "runtime/interface/unseen_failures.hpp"
 #include "runtime/memory/shut_gate.hpp"
@@ -36,6 +39,11 @@ using runtime::OpenHeap;
 struct DefaultRuntime {
   Mutex mutex;
   std::weak_ptr<runtime::Engine> engine;
+};
+
+/// Guards the `heap_` of every `Heap`.
+struct HeapHandles {
+  std::mutex mutex;
 };
 
 // Frees may be waiting for something that saves do not need, so the writes are sent all the same.
@@ -94,17 +102,26 @@ class FlushWork final : public detail::WorkFor<void> {
   bool was_fenced_ = false;
 };
 
-void end(std::shared_ptr<OpenHeap>& handle, CoreHeap::Ending ending) {
-  const std::shared_ptr<OpenHeap> heap = std::move(handle);
+void end(const std::shared_ptr<OpenHeap>& heap, CoreHeap::Ending ending) {
   runtime::unregister_objects(heap->catalog().objects());
-  const absl::Cleanup unlist = [&] { runtime::unlist_open_heap(core_of(*heap)); };
+  const absl::Cleanup unlist = [&] {
+    runtime::unlist_open_heap(core_of(*heap));
+    runtime::release_closed_heap(core_of(*heap).shared());
+  };
   core_of(*heap).close(ending);
 }
 
-void check_no_guards(const OpenHeap& heap) {
+std::shared_ptr<OpenHeap> share(const std::shared_ptr<OpenHeap>& of_handle) {
+  const std::lock_guard lock(per_process<HeapHandles>().mutex);
+  return of_handle;
+}
+
+[[nodiscard]] std::unique_lock<Mutex> lock_to_end(OpenHeap& heap) {
+  core_of(heap).check_own_process();
   if (heap.is_guarded_by_caller()) {
     throw UsageError("a heap cannot close while the caller holds a guard on one of its objects");
   }
+  return runtime::AbandonedCalls::lock(core_of(heap).ending_mutex());
 }
 
 void drain_to_close(OpenHeap& heap, runtime::ShutGate& gate) try {
@@ -205,12 +222,13 @@ Heap Heap::open(std::string_view name, const HeapOptions& options) {
 
 Heap::Heap(std::shared_ptr<OpenHeap> heap) : heap_(std::move(heap)) {}
 
-Heap::Heap(Heap&& other) noexcept = default;
+Heap::Heap(Heap&& other) noexcept : heap_(other.take()) {}
 
 Heap& Heap::operator=(Heap&& other) noexcept {
   if (this != &other) {
     close_quietly();
-    heap_ = std::move(other.heap_);
+    heap_ = other.take();
+    address_ = heap_.get();
   }
   return *this;
 }
@@ -218,7 +236,7 @@ Heap& Heap::operator=(Heap&& other) noexcept {
 Heap::~Heap() { close_quietly(); }
 
 void Heap::close_quietly() noexcept {
-  if (heap_ && core_of(*heap_).is_inherited()) heap_.reset();
+  if (heap_ && core_of(*heap_).is_inherited()) take();
   if (!heap_) return;
   runtime::PinTable& pins = runtime::Scheduler::pins();
   const bool guarded = heap_->is_guarded_by_caller();
@@ -241,66 +259,82 @@ void Heap::close_quietly() noexcept {
     } catch (...) {  // NOLINT(bugprone-empty-catch)
       // Either all writes are saved and only tidying up has failed, or another flush will follow.
     }
-    if (heap_ && !guarded && !was_guarded && !is_still_in_use) end(heap_, CoreHeap::Ending::kKeep);
+    if (heap_ && !guarded && !was_guarded && !is_still_in_use) end(take(), CoreHeap::Ending::kKeep);
   };
   // A task holds none of the caller's write guards, which may well be on another heap.
   if (writing && !guarded) heap_->gate().leave(pins);
   writing ? TaskGroup().spawn(finish) : finish();
-  if (is_still_in_use) return heap_.reset();  // The exit saves what follows.
+  if (is_still_in_use) return void(take());  // The exit saves what follows.
   if (!guarded && !was_guarded) return;
   // A read guard that outlives its heap still points into it, so the heap stays open until the
   // exit.
-  if (!writing || was_guarded) return heap_.reset();
-  pins.last_after_writes([heap = std::move(heap_)] { const Heap closing(heap); });
+  if (!writing || was_guarded) return void(take());
+  pins.last_after_writes([heap = take()] { const Heap closing(heap); });
 }
 
 void Heap::close() {
-  if (!heap_) return;
-  check_no_guards(opened());
-  if (core_of(*heap_).is_unusable()) return end(heap_, CoreHeap::Ending::kKeep);
+  const std::shared_ptr<OpenHeap> closed = share(heap_);
+  if (!closed) return;
+  const auto alone = lock_to_end(*closed);
+  if (closed->is_closed()) return;
+  if (core_of(*heap_).is_unusable()) return end(take(), CoreHeap::Ending::kKeep);
   runtime::Caller::current().check_may_flush();
   try {
     save_and_seal(owned());
   } catch (const HandedOver&) {  // NOLINT(bugprone-empty-catch): all is saved.
   } catch (const Fenced&) {
-    end(heap_, CoreHeap::Ending::kKeep);
+    end(take(), CoreHeap::Ending::kKeep);
     throw;
   } catch (const Error&) {
     core_of(*heap_).note_failed_close();
     throw;
   }
-  const std::shared_ptr<OpenHeap> closed = heap_;
   const bool was_handed_over = is_handed_over();
   if (!was_handed_over) closed->catalog().end_live_temporaries();
-  end(heap_, CoreHeap::Ending::kKeep);
+  end(take(), CoreHeap::Ending::kKeep);
   if (was_handed_over) core_of(*closed).report_losses();
   throw_stored_errors(*closed);
 }
 
 void Heap::destroy() {
-  check_no_guards(opened());
-  heap_->gate().check_not_sealed();
+  const std::shared_ptr<OpenHeap> destroyed = opened().shared_from_this();
+  const auto alone = lock_to_end(*destroyed);
+  destroyed->gate().check_not_sealed();
   try {
-    end(heap_, CoreHeap::Ending::kDestroy);
+    end(take(), CoreHeap::Ending::kDestroy);
   } catch (const Unavailable& cause) {
     throw OutcomeUnknown(std::string(cause.what()) + "; the heap is closed, and may still exist");
   }
 }
 
 OpenHeap& Heap::opened() const {
-  if (!heap_) throw UsageError("this heap has been closed, destroyed or moved from");
-  core_of(*heap_).check_own_process();
-  return *heap_;
+  OpenHeap* heap = std::atomic_ref(address_).load(std::memory_order_relaxed);
+  if (!runtime::is_leased_to_thread(heap)) [[unlikely]] {
+    std::shared_ptr<OpenHeap> shared = share(heap_);
+    if (!shared) throw UsageError("this heap has been closed, destroyed or moved from");
+    heap = shared.get();
+    runtime::lease_to_thread(std::move(shared));
+  }
+  core_of(*heap).check_own_process();
+  return *heap;
 }
 
 OpenHeap& Heap::owned() const {
-  opened().check_owned();
-  return *heap_;
+  OpenHeap& heap = opened();
+  heap.check_owned();
+  return heap;
+}
+
+std::shared_ptr<OpenHeap> Heap::take() noexcept {
+  const std::lock_guard lock(per_process<HeapHandles>().mutex);
+  std::atomic_ref(address_).store(nullptr, std::memory_order_relaxed);
+  return std::move(heap_);
 }
 
 void Heap::flush() {
-  save_writes_and_frees(owned());
-  throw_stored_errors(*heap_);
+  OpenHeap& heap = owned();
+  save_writes_and_frees(heap);
+  throw_stored_errors(heap);
 }
 
 Operation<void> Loop::flush(Heap& heap, Deadline deadline) {

@@ -75,7 +75,11 @@ bool ObjectSpace::is_local(std::string_view key) const {
 
 void ObjectSpace::evict(std::string_view key) const { runtime::core_of(*this).evict(key); }
 
-std::uint64_t ObjectSpace::count() const { return runtime::core_of(*this).count(); }
+std::uint64_t ObjectSpace::count() const {
+  const std::uint64_t objects = runtime::core_of(*this).count();
+  unwrap(*this).check_open();  // It may have been emptied meanwhile, since it is ending.
+  return objects;
+}
 
 bool ObjectSpace::empty() const { return runtime::core_of(*this).is_empty(); }
 

@@ -194,6 +194,7 @@ bool flush_or_report(CoreHeap& heap) noexcept {
   constexpr const char* kWentToLostShard = "some went to a shard that has lost every copy";
   const bool heard = heap.has_told_of_loss();
   try {
+    if (AbandonedPins::is_exiting()) revoke_stuck_calls();
     if (has_unfinished_write(heap)) {
       flush_unguarded(heap);
       report_loss(heap, "the program exited while it was changing an object under a write guard");

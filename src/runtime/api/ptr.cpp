@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <memory>
 #include <mutex>
 #include <utility>
 #include <vector>
@@ -13,6 +14,7 @@
 #include "base/fork.hpp"
 #include "farheap/detail/plain_reads.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/api/heap_leases.hpp"
 #include "runtime/api/open_heaps.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/interface/caller.hpp"
@@ -64,6 +66,7 @@ Remembered find_heap(std::uint64_t heap) {
   Remembered& last = remembered[heap % kRememberedHeaps];
   Remembered& before = displaced[heap % kRememberedHeaps];
   if (is_current(last, heap)) return last;
+  std::shared_ptr<runtime::OpenHeap> newly_found;
   if (!is_current(before, heap)) {
     const NoFork no_fork;
     const std::lock_guard lock(registry().mutex);
@@ -71,8 +74,10 @@ Remembered find_heap(std::uint64_t heap) {
     if (found == registry().heaps.end()) return {};
     runtime::Space* const objects = found->second.back();
     before = {heap, generation, ids_of(*objects).last_number_of(heap), objects};
+    newly_found = objects->heap().shared_from_this();
   }
   std::swap(last, before);
+  if (newly_found) runtime::lease_to_thread(std::move(newly_found));
   return last;
 }
 

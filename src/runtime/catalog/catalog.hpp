@@ -58,7 +58,7 @@ class Catalog final : public CatalogHooks {
   /// throws.
   void make_missing_copies();
   /// Frees what the temporaries that are still in use own, and saves that. It empties them, so the
-  /// heap must close next, whatever happens.
+  /// gate must be sealed, and the heap must end next, whatever happens.
   void end_live_temporaries() noexcept;
   /// Starts nothing more.
   void stop() override { stopped_ = true; }

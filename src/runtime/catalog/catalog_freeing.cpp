@@ -193,11 +193,16 @@ void Catalog::end_live_temporaries() noexcept {
   const ErrorsUnheard by_the_caller;
   const std::vector<std::shared_ptr<Space>> owning = live_owning_temporaries();
   if (owning.empty()) return;
+  objects_.begin_ending();
+  for (const std::shared_ptr<Space>& space : owning) space->begin_ending();
   try {
     for (const std::shared_ptr<Space>& space : owning) {
       pause_point("temporary.freeing");
       free_owned_or_leak(space->id(), *space);
-      heap_.wait_for_pool([this] { return is_idle(); });
+      unfinished_clears_.await_all();
+      await_pending_frees();
+      // A handover is itself a chore.
+      if (!Caller::is_on_background_thread()) heap_.wait_for_pool([this] { return is_idle(); });
     }
     heap_.save_all();
   } catch (...) {

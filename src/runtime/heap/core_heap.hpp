@@ -38,6 +38,8 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
            CatalogHooks::Make make_catalog);
   /// Ends the session, without a flush. Throws only if the heap could not be destroyed.
   void close(Ending ending);
+  /// Held by whoever closes or destroys it.
+  Mutex& ending_mutex() { return ending_mutex_; }
 
   // As `OpenHeap`.
   const std::string& name() const override { return name_; }
@@ -199,6 +201,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
 
   const ProcessMark process_;
   std::atomic<Standing> standing_{Standing::kOwned};
+  Mutex ending_mutex_;
   bool is_unusable_ = false;
   std::atomic<bool> told_fenced_{false};
   std::atomic<std::uint64_t> lost_writes_{0};

@@ -124,6 +124,7 @@ class CoreSpace final : public Space, public SavedContainer {
     temporary_handle_ = handle;
     used_shards_ = 0;
   }
+  void begin_ending() override;
   void close() override;
   std::string_view name() const override { return name_; }
 
@@ -164,7 +165,7 @@ class CoreSpace final : public Space, public SavedContainer {
   }
   bool is_stale(const Entry& entry) const { return entry.space() != index_.load(); }
   /// Whether a new entry may take its slot. Ask with that locked.
-  bool admits(const Entry& entry) const { return !is_stale(entry) && is_open_; }
+  bool admits(const Entry& entry) const { return !is_stale(entry) && life_ != Life::kClosed; }
   /// For an entry that has begun to exist, while it or its slot is locked.
   void count_resident(Counters& lane, const Entry& entry) const {
     lane.objects_added.add_one(entry.space(), index_);
@@ -252,7 +253,7 @@ class CoreSpace final : public Space, public SavedContainer {
   template <class Key>
   ReadPin read_surely(Key key, Access access);
   static ReadPin make_biased_pin(const Entry& entry, std::size_t key_bytes, HazardSlot& hazard);
-  static ReadPin make_read_pin(PinTable& pins, Pinned pinned);
+  ReadPin make_read_pin(PinTable& pins, Pinned pinned) const;
   WritePin make_write_pin(PinTable& pins, Pinned pinned);
 
   /// Waits for the pacer to allow these bytes, and those that the thread has already dirtied.

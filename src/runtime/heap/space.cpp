@@ -316,21 +316,26 @@ void CoreSpace::detach() {
   last.swap(attachment_);
 }
 
+void CoreSpace::begin_ending() {
+  if (Life open = Life::kOpen; !life_.compare_exchange_strong(open, Life::kEnding)) return;
+  if (const auto state = attachment()) state->refuse_calls();
+}
+
 void CoreSpace::close() {
-  is_open_ = false;
+  life_ = Life::kClosed;
   store_.evicted.stop(store_.record_of(index()));
   roster_.stop();
   dirty_keys_.give_up();
 }
 
 void CoreSpace::refuse_calls() {
-  is_open_ = false;
+  life_ = Life::kClosed;
   const std::lock_guard lock(attachment_lock_);
   if (attachment_) attachment_->refuse_calls();
 }
 
 void CoreSpace::refuse_calls_in_child() {
-  is_open_ = false;
+  life_ = Life::kClosed;
   if (attachment_) attachment_->refuse_calls();
 }
 

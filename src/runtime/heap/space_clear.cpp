@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/formats/object_keys.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/heap/resident_keys.hpp"
@@ -134,11 +135,12 @@ void CoreSpace::drop(FunctionRef<void()> first) {
     drop_gate_.pass(is_sent, [&] { roster_.restart([&] { former = index_.exchange(fresh); }); });
   };
   const auto send = [this](client::Done saved) {
-    heap_.session().drop(id_, [this, saved = std::move(saved)](const std::exception_ptr& error) {
+    const auto done = [this, saved = std::move(saved)](const std::exception_ptr& error) {
       if (!error) drop_gate_.on_drop_saved();
       saved(error);
       count_references(-1);
-    });
+    };
+    heap_.session().drop(id_, done, /*counts_losses=*/!temporary_ && !is_bookkeeping(id_));
   };
   // Each drop that is sent takes a round trip, in which the heap saves nothing else.
   if (!heap_.outbox().try_share_last_drop(source_, [&] { take_effect(false); })) {

@@ -56,12 +56,12 @@ std::string_view key_bytes(const std::uint64_t& number) {
   return {entry, pin};
 }
 
-[[gnu::always_inline]] inline ReadPin CoreSpace::make_read_pin(PinTable& pins, Pinned pinned) {
+[[gnu::always_inline]] inline ReadPin CoreSpace::make_read_pin(PinTable& pins,
+                                                               Pinned pinned) const {
   ReadPin pin;
-  if (pinned.pin == kCleared) [[unlikely]]
-    return pin;
-  if (pinned.entry->has(State::kAbsent)) [[unlikely]] {
-    pins.end_read(pinned.pin);
+  if (pinned.pin == kCleared || pinned.entry->has(State::kAbsent)) [[unlikely]] {
+    if (pinned.pin != kCleared) pins.end_read(pinned.pin);
+    check_open();  // It may have gone only because the container is ending.
     return pin;
   }
   const std::string_view value = pinned.entry->value();
@@ -137,6 +137,7 @@ template <class Key>
   count_access(*pins);
   if ((state & State::kAbsent) == 0) return make_biased_pin(*entry, key_bytes(key).size(), *hazard);
   hazard->store(nullptr, std::memory_order_release);
+  check_open();
   return {};
 }
 

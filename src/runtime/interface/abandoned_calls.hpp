@@ -28,6 +28,9 @@ class AbandonedCalls {
     return lock.owns_lock();
   }
 
+  /// Any thread may then unlock it.
+  static void unlist(Mutex& mutex) { mutex.unlist(); }
+
   /// Runs this thread's `OnAbandon` actions, the newest first, and unlocks its listed mutexes.
   static void end_all();
   /// In the child of a fork, where they concern only the parent's heaps.

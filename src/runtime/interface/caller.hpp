@@ -16,6 +16,7 @@ namespace farheap::runtime {
 
 class Caller;
 class GuardWaits;
+class RevocableCall;
 
 /// What the core asks of an atomic group whose body is running.
 class GroupHooks {
@@ -99,6 +100,7 @@ class Caller {
 
   /// Whether it runs on one of the library's background threads, which must say so first.
   bool is_background() const { return is_background_; }
+  static bool is_on_background_thread() { return is_background_thread; }
   static void note_background_thread() { is_background_thread = true; }
 
   /// The atomic group whose body is running, or null. Writes must go through it.
@@ -119,6 +121,12 @@ class Caller {
   void set_cut_short(bool is_cut_short) { is_cut_short_ = is_cut_short; }
   /// Throws `DeadlinePassed` if it is.
   void check_not_cut_short() const;
+
+  struct RevocableCalls {
+    std::atomic<RevocableCall*> innermost{nullptr};
+    std::atomic<std::uint32_t> outermost_begun{0};
+  };
+  RevocableCalls& revocable_calls() { return revocable_calls_; }
 
   /// For what the containers keep about its open writes. Only it sets this.
   std::shared_ptr<void>& open_claims() { return open_claims_; }
@@ -160,6 +168,7 @@ class Caller {
   GroupHooks* group_ = nullptr;
   GuardWaits* guard_waits_ = nullptr;
   std::shared_ptr<void> open_claims_;
+  RevocableCalls revocable_calls_;
 };
 
 /// A `DeadlinePassed`.

@@ -42,6 +42,11 @@ bool HeapGate::is_sealed() const {
   return stage(Keeper::kHandover) == Stage::kSealed || stage(Keeper::kClose) == Stage::kSealed;
 }
 
+bool HeapGate::lets_caller_tidy_up() const {
+  return Caller::is_on_background_thread() ||
+         (running_caller != nullptr && running_caller == closer_);
+}
+
 void HeapGate::check_not_sealed() const {
   for (const Keeper keeper : {Keeper::kHandover, Keeper::kClose}) {
     if (stage(keeper) == Stage::kSealed)

@@ -70,6 +70,8 @@ class HeapGate {
       note_changed_while_shut(caller);
   }
   bool has_inside(const Caller& caller) const { return (caller.gates() & bit_) != 0; }
+  /// Whether the caller is the closer or a background task.
+  [[gnu::cold]] bool lets_caller_tidy_up() const;
   /// Throws what it was sealed with, if it is.
   void check_not_sealed() const;
 

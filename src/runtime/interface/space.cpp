@@ -13,6 +13,8 @@ Space::Space(OpenHeap& heap, protocol::ContainerId id, std::uint64_t seed, bool 
 
 void Space::throw_closed() const {
   heap().check_owned();
+  if (heap_gate_.stage(HeapGate::Keeper::kHandover) == HeapGate::Stage::kSealed)
+    heap_gate_.check_not_sealed();
   throw UsageError(fmt::format("\"{}\" is used after it was removed or its heap \"{}\" was closed",
                                name(), heap().name()));
 }

@@ -39,7 +39,12 @@ class Space {
   std::uint64_t hash(std::string_view key) const { return protocol::key_hash(seed_, key); }
   /// False for a temporary, which no flush covers.
   bool is_flushed() const { return !temporary_; }
-  bool is_open() const { return is_open_.load(std::memory_order_relaxed); }
+  bool is_open() const {
+    const Life life = life_.load(std::memory_order_relaxed);
+    return __builtin_expect(life == Life::kOpen, 1) ||
+           (life == Life::kEnding && heap_gate_.lets_caller_tidy_up());
+  }
+  bool is_ending() const { return life_ == Life::kEnding; }
   void check_open() const {
     if (!is_open()) [[unlikely]]
       throw_closed();
@@ -185,6 +190,8 @@ class Space {
   virtual std::shared_ptr<Space> temporary_handle() = 0;
   /// For a temporary that is empty, and begins a new life.
   virtual void note_temporary_handle(const std::shared_ptr<Space>& handle) = 0;
+  /// Once the gate is sealed: makes the program's calls throw, so that it sees no tidying up.
+  virtual void begin_ending() = 0;
   /// Makes every later call throw.
   virtual void close() = 0;
 
@@ -192,9 +199,11 @@ class Space {
   Space(OpenHeap& heap, protocol::ContainerId id, std::uint64_t seed, bool temporary);
   ~Space() = default;
 
+  enum class Life : std::uint8_t { kOpen, kEnding, kClosed };
+
   // A hit reads these with no call.
   const std::uint64_t seed_;
-  std::atomic<bool> is_open_{true};
+  std::atomic<Life> life_{Life::kOpen};
   const bool temporary_;
   const protocol::ContainerId id_;
 

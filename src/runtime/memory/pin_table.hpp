@@ -137,6 +137,8 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   /// Calls `look` for each write guard in `memory` that is at rest, whoever its holder is. Calls on
   /// the guard wait meanwhile. It does nothing if the kernel refuses `membarrier`.
   static void look_at_guards(const Block& memory, FunctionRef<void(PinTable&, Pin)> look);
+  /// Whether any of the program's threads or tasks has a pin there.
+  static bool any_pin_in(const Block& memory);
   /// Holds off all visitors until the fork is over, and shows the address of every pinned entry. A
   /// pin may end meanwhile, and its memory be used again.
   static void before_fork(FunctionRef<void(const Entry*)> show);

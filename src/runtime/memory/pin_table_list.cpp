@@ -93,6 +93,17 @@ void PinTable::look_at_guards(const Block& memory, FunctionRef<void(PinTable&, P
   }
 }
 
+bool PinTable::any_pin_in(const Block& memory) {
+  for (const auto& table : all()) {
+    const std::lock_guard lock(table->lock_);
+    const auto is_there = [&](const Held& held) { return memory.contains(held.get()); };
+    if (!table->is_background() && std::ranges::any_of(table->places_, is_there)) return true;
+  }
+  return ThreadHazards::any([&](const ThreadHazards&, std::uint32_t slot, const Entry* entry) {
+    return slot != ThreadHazards::kLookupSlot && memory.contains(entry);
+  });
+}
+
 void PinTable::before_fork(FunctionRef<void(const Entry*)> show) {
   PinTables tables = all();
   for (const auto& table : tables) {

@@ -43,7 +43,7 @@ ShutGate::ShutGate(HeapGate& gate, HeapGate::Keeper keeper)
     gate.set_stage(keeper, HeapGate::Stage::kDraining);
 }
 
-ShutGate::~ShutGate() {
+void ShutGate::open_unless_sealed() {
   if (gate_.stage(keeper_) != HeapGate::Stage::kSealed)
     gate_.set_stage(keeper_, HeapGate::Stage::kOpen);
 }

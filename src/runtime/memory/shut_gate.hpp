@@ -1,10 +1,12 @@
 // Keeps a heap's gate shut, and finds out when it has drained.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/heap_gate.hpp"
 #include "runtime/memory/pin_table.hpp"
 
@@ -32,9 +34,6 @@ class GateDrain {
 class ShutGate {
  public:
   ShutGate(HeapGate& gate, HeapGate::Keeper keeper);
-  ShutGate(const ShutGate&) = delete;
-  ShutGate& operator=(const ShutGate&) = delete;
-  ~ShutGate();
 
   /// Holds the gate if it has drained. It never waits.
   bool try_hold();
@@ -43,9 +42,12 @@ class ShutGate {
   bool try_seal() { return gate_.try_seal(keeper_); }
 
  private:
+  void open_unless_sealed();
+
   HeapGate& gate_;
   const HeapGate::Keeper keeper_;
   GateDrain drain_;
+  CallCleanup<std::function<void()>> at_end_{[this] { open_unless_sealed(); }};
 };
 
 }  // namespace farheap::runtime
