@@ -193,7 +193,7 @@ class Service {
   Service(asio::io_context& io, farheap::Heap& heap, std::uint16_t port, unsigned threads)
       : acceptor_(io, {asio::ip::address_v4::loopback(), port}) {
     const auto counters = heap.root<Counters>("counters");
-    while (workers_.size() < threads) workers_.emplace_back(heap, counters);
+    while (workers_.size() < threads) workers_.emplace_back(heap, counters.share());
     asio::co_spawn(io, accept(), asio::detached);
     asio::co_spawn(io, stop_after_handover(io, heap), asio::detached);
   }

@@ -5,7 +5,7 @@
 // has been read or overwritten since its last turn, in which case it goes to the back. At most
 // 1,024 in a row are spared in that way.
 //
-// A remote entry costs no local memory. A handle is cheap to copy, and every call is thread-safe
+// A remote entry costs no local memory. Every call is thread-safe
 // and atomic for its key.
 #pragma once
 
@@ -20,6 +20,7 @@
 #include "farheap/codec.hpp"
 #include "farheap/detail/cache_core.hpp"
 #include "farheap/detail/cache_replacement.hpp"
+#include "farheap/detail/container_handle.hpp"
 #include "farheap/detail/handle.hpp"
 #include "farheap/detail/key_checks.hpp"
 #include "farheap/detail/key_equality.hpp"
@@ -40,6 +41,7 @@ class Cache {
 
   /// An empty handle, to assign to. Its calls throw `UsageError`.
   Cache() = default;
+  FARHEAP_CONTAINER_HANDLE(Cache)  // Pass a reference, or share(), which shares the data.
   /// Get one from `Heap::root` or `Heap::temporary`. The newest handle sets the capacity for all,
   /// and a lower one takes effect at the next store. `lifetime` is this handle's default.
   Cache(ObjectSpace space, std::uint64_t capacity_bytes, TimeToLive lifetime = std::nullopt)
@@ -164,7 +166,7 @@ class Cache {
  private:
   using Take = detail::CacheCore::Take;
 
-  ObjectSpace space_;
+  detail::ContainerSpace space_;
   detail::Handle<detail::CacheCore> core_;
   TimeToLive lifetime_;
 };

@@ -1,6 +1,6 @@
 // A concurrent far hash map. It has no size limit, and a remote entry costs no local memory.
 //
-// A handle is cheap to copy, and every call is thread-safe and atomic for its key. Batch calls
+// Every call is thread-safe and atomic for its key. Batch calls
 // overlap their misses, hold one guard at a time, and are not atomic as a group.
 // detail/standard_map_calls.hpp has `[]`, `at` and the other calls of the standard maps.
 #pragma once
@@ -16,6 +16,7 @@
 #include <utility>
 #include <vector>
 
+#include "farheap/detail/container_handle.hpp"
 #include "farheap/detail/key_checks.hpp"
 #include "farheap/detail/key_equality.hpp"
 #include "farheap/detail/map_parts.hpp"
@@ -46,6 +47,7 @@ class HashMap : public detail::StandardMapCalls<HashMap<K, V>, K, V> {
 
   /// An empty handle, to assign to. Its calls throw `UsageError`.
   HashMap() = default;
+  FARHEAP_CONTAINER_HANDLE(HashMap)  // Pass a reference, or share(), which shares the data.
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit HashMap(ObjectSpace space) : space_(std::move(space)) {
     static_assert(StorableKey<K>, "a key needs a Codec unless equal keys have equal bytes");
@@ -285,7 +287,7 @@ class HashMap : public detail::StandardMapCalls<HashMap<K, V>, K, V> {
     });
   }
 
-  ObjectSpace space_;
+  detail::ContainerSpace space_;
 };
 
 template <class K, class V>

@@ -1,6 +1,6 @@
 // A far doubly linked list. Each element is a far object of its own.
 //
-// A handle is cheap to copy, and thread-safe, and a call on one element is atomic. An iterator
+// Every call is thread-safe, and a call on one element is atomic. An iterator
 // holds no pin, and stays valid until its own element is erased, after which using it throws
 // `NotFound`. Elements cannot move within the list. For work at the ends alone, `Queue` is much
 // faster.
@@ -18,6 +18,7 @@
 #include <utility>
 
 #include "farheap/codec.hpp"
+#include "farheap/detail/container_handle.hpp"
 #include "farheap/detail/element_copy.hpp"
 #include "farheap/detail/element_results.hpp"
 #include "farheap/detail/handle.hpp"
@@ -100,6 +101,7 @@ class List {
 
   /// An empty handle, to assign to. Its calls throw `UsageError`.
   List() = default;
+  FARHEAP_CONTAINER_HANDLE(List)  // Pass a reference, or share(), which shares the data.
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit List(ObjectSpace space) : space_(std::move(space)), nodes_(Nodes::open(space_)) {}
   static void drop_values(const ObjectSpace& space)
@@ -194,6 +196,17 @@ class List {
   {
     return insert(before, *detail::Expiring(value));
   }
+  // NOLINTBEGIN(*-missing-std-forward)
+  iterator push_back(detail::MovedIn<T> auto&& value) {
+    return add_moved(Nodes::kEnd, Side::kPrevious, value);
+  }
+  iterator push_front(detail::MovedIn<T> auto&& value) {
+    return add_moved(Nodes::kEnd, Side::kNext, value);
+  }
+  iterator insert(const_iterator before, detail::MovedIn<T> auto&& value) {
+    return add_moved(place_of(before).id, Side::kPrevious, value);
+  }
+  // NOLINTEND(*-missing-std-forward)
   template <class... Arguments>
   iterator emplace_back(Arguments&&... arguments) {
     return push_back(T(std::forward<Arguments>(arguments)...));
@@ -247,11 +260,16 @@ class List {
         space_, value, [&](std::string_view bytes) { added.id = nodes_->insert(id, side, bytes); });
     return iterator(added);
   }
+  iterator add_moved(Nodes::Id id, Side side, T& value) {
+    const iterator added = add(id, side, value);
+    detail::leave_moved_from(value);
+    return added;
+  }
   Taken<T> pop(Side side) {
     return detail::try_take<T>(space_, [&](Nodes::Take take) { nodes_->pop(side, take); });
   }
 
-  ObjectSpace space_;
+  detail::ContainerSpace space_;
   detail::Handle<Nodes> nodes_;
 };
 

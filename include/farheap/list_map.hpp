@@ -1,7 +1,7 @@
 // A far map from each key to a list of any length, such as an index's postings or a user's events.
 //
 // An append moves at most 512 B besides its own elements, however long the list is. A key exists
-// while its list has an element, and may have 1,000 bytes. A handle is cheap to copy, and every
+// while its list has an element, and may have 1,000 bytes. Every
 // call is thread-safe and atomic for its key, across a crash too.
 #pragma once
 
@@ -16,6 +16,7 @@
 #include <utility>
 #include <vector>
 
+#include "farheap/detail/container_handle.hpp"
 #include "farheap/detail/handle.hpp"
 #include "farheap/detail/key_checks.hpp"
 #include "farheap/detail/key_equality.hpp"
@@ -36,6 +37,7 @@ class ListMap {
 
   /// An empty handle, to assign to. Its calls throw `UsageError`.
   ListMap() = default;
+  FARHEAP_CONTAINER_HANDLE(ListMap)  // Pass a reference, or share(), which shares the data.
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit ListMap(ObjectSpace space)
       : space_(std::move(space)), lists_(detail::KeyedLists::open(space_, kFormat)) {
@@ -157,7 +159,7 @@ class ListMap {
     return keys;
   }
 
-  ObjectSpace space_;
+  detail::ContainerSpace space_;
   detail::Handle<detail::KeyedLists> lists_;
 };
 

@@ -92,7 +92,7 @@ class Loop {
     static_assert(!detail::HoldsClaims<V>,
                   "a change to values that own objects cannot have a deadline; use Loop::call");
     std::string key_bytes = detail::copy_key_bytes<K>(key);
-    auto body = [to = map, key = std::move(key), write = std::move(write)]() mutable {
+    auto body = [to = map.share(), key = std::move(key), write = std::move(write)]() mutable {
       return write(to, key);
     };
     auto work = work_for(detail::Work::Kind::kWrite, std::move(body));

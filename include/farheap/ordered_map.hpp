@@ -1,6 +1,6 @@
 // A concurrent far map that keeps its keys in the order of their `operator<`.
 //
-// A handle is cheap to copy, and every call is thread-safe and atomic for its key. A lookup takes
+// Every call is thread-safe and atomic for its key. A lookup takes
 // at most one round trip while the tree's inner nodes are resident, which are under 1% of it for
 // small keys. Keys may have `kMaxKeyBytes`, and values `kMaxOrderedValueBytes`.
 // detail/standard_map_calls.hpp has `[]`, `at` and the other calls of the standard maps.
@@ -18,6 +18,7 @@
 #include <utility>
 #include <vector>
 
+#include "farheap/detail/container_handle.hpp"
 #include "farheap/detail/handle.hpp"
 #include "farheap/detail/key_checks.hpp"
 #include "farheap/detail/map_parts.hpp"
@@ -44,6 +45,7 @@ class OrderedMap : public detail::StandardMapCalls<OrderedMap<K, V>, K, V> {
 
   /// An empty handle, to assign to. Its calls throw `UsageError`.
   OrderedMap() = default;
+  FARHEAP_CONTAINER_HANDLE(OrderedMap)  // Pass a reference, or share(), which shares the data.
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit OrderedMap(ObjectSpace space) : space_(std::move(space)), tree_(open_tree(space_)) {
     static_assert(Groupable<K> && Groupable<V>, "an OrderedMap cannot own objects; use a Ptr");
@@ -202,7 +204,7 @@ class OrderedMap : public detail::StandardMapCalls<OrderedMap<K, V>, K, V> {
     return tree_->edit(group, KeyBytes(key), {Edit::Kind::kErase, {}});
   }
 
-  ObjectSpace space_;
+  detail::ContainerSpace space_;
   detail::Handle<detail::Tree> tree_;
 };
 
@@ -235,10 +237,10 @@ class OrderedMap<K, V>::Range {
  private:
   friend class OrderedMap;
   friend detail::SetOf<OrderedMap>;
-  explicit Range(OrderedMap map) : map_(std::move(map)) {}
+  explicit Range(const OrderedMap& map) : space_(map.space()), tree_(map.tree_) {}
   detail::TreeScan cursor() const {
-    detail::check_may_read_whole(map_.space_);
-    return {map_.space_, map_.tree_, range_};
+    detail::check_may_read_whole(space_);
+    return {space_, tree_, range_};
   }
   Range with(std::optional<detail::TreeBound> detail::TreeRange::* end, Key key,
              bool inclusive) const {
@@ -247,7 +249,8 @@ class OrderedMap<K, V>::Range {
     return other;
   }
 
-  OrderedMap map_;
+  ObjectSpace space_;
+  detail::Handle<detail::Tree> tree_;
   detail::TreeRange range_;
 };
 

@@ -9,6 +9,7 @@
 #include <string>
 #include <utility>
 
+#include "farheap/detail/container_handle.hpp"
 #include "farheap/detail/indexed.hpp"
 
 namespace farheap {
@@ -18,6 +19,7 @@ class Queue : public detail::Indexed<T> {
  public:
   /// An empty handle, to assign to. Its calls throw `UsageError`.
   Queue() = default;
+  FARHEAP_CONTAINER_HANDLE(Queue)  // Pass a reference, or share(), which shares the data.
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit Queue(ObjectSpace space) : detail::Indexed<T>(std::move(space), kOrigin) {}
   static void drop_values(const ObjectSpace& space)
@@ -44,6 +46,11 @@ class Queue : public detail::Indexed<T> {
     requires detail::HoldsClaims<T>
   {
     push_front(*detail::Expiring(value));
+  }
+  template <detail::MovedIn<T> Given>
+  void push_front(Given&& value) {  // NOLINT(*-missing-std-forward)
+    push_front(value);
+    detail::leave_moved_from(value);
   }
   /// Removes the first element and returns it, or returns nothing if there is none.
   Taken<T> pop_front() { return this->pop(detail::End::kFront); }

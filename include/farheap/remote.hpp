@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -32,8 +33,9 @@ FrameView view_of_entries(const ObjectSpace& space, const std::vector<FieldPlace
 template <class T, std::size_t kChunkBytes, std::same_as<RecordField<T, false>>... Fields>
 FrameView view_of(const Vector<T, kChunkBytes>& vector, const Fields&... fields) {
   static_assert(sizeof...(fields) > 0 && !Encoded<T>, "agents cannot run a Codec");
+  const auto shared = std::make_shared<const Vector<T, kChunkBytes>>(vector.share());
   return detail::view_of_chunks(vector.space(), Vector<T, kChunkBytes>::kChunkElements,
-                                [vector] { return vector.settled_size(); }, {fields.place...});
+                                [shared] { return shared->settled_size(); }, {fields.place...});
 }
 
 /// A row for each entry, in no order. A query first flushes the heap if the map has unsaved writes.

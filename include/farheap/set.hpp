@@ -8,6 +8,7 @@
 #include <string>
 #include <utility>
 
+#include "farheap/detail/container_handle.hpp"
 #include "farheap/hash_map.hpp"
 #include "farheap/ordered_map.hpp"
 
@@ -30,6 +31,7 @@ class SetOf {
 
   /// An empty handle, to assign to. Its calls throw `UsageError`.
   SetOf() = default;
+  FARHEAP_CONTAINER_HANDLE(SetOf)  // Pass a reference, or share(), which shares the data.
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit SetOf(ObjectSpace space) : map_(std::move(space)) {}
   static void check_stored(const ObjectSpace& space)
@@ -40,6 +42,11 @@ class SetOf {
   static std::string type_tag() { return Map::type_tag() + "[set]"; }
 
   Inserted insert(Key key) { return {{}, map_.insert(key, "")}; }
+  Inserted insert(MovedIn<K> auto&& key) {  // NOLINT(*-missing-std-forward)
+    const Inserted inserted = insert(key);
+    if (inserted) leave_moved_from(key);
+    return inserted;
+  }
   /// One after another. Without this, `{"a", "b"}` would pass for one range of chars.
   void insert(std::initializer_list<K> keys) {
     run_in_steps([&](auto stepped) {

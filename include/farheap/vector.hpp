@@ -15,6 +15,7 @@
 #include <utility>
 #include <vector>
 
+#include "farheap/detail/container_handle.hpp"
 #include "farheap/detail/indexed.hpp"
 #include "farheap/detail/prefetched_visits.hpp"
 #include "farheap/detail/steps.hpp"
@@ -37,6 +38,7 @@ class Vector : public detail::Indexed<T> {
 
   /// An empty handle, to assign to. Its calls throw `UsageError`.
   Vector() = default;
+  FARHEAP_CONTAINER_HANDLE(Vector)  // Pass a reference, or share(), which shares the data.
   /// Get one from `Heap::root` or `Heap::temporary`.
   explicit Vector(ObjectSpace space) : detail::Indexed<T>(std::move(space), 0, kPacking) {}
   static void drop_values(const ObjectSpace& space)

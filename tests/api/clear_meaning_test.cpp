@@ -167,15 +167,15 @@ class UnsavedClearTest : public SmallHeapTest {
     SmallHeapTest::SetUp();
     heap() = Heap::open("short",
                         {.timeout = 2s, .runtime = Runtime({.budget_bytes = kSmallBudgetBytes})});
-    const std::array maps{heap().root<Texts>("first"), heap().root<Texts>("second")};
+    std::array maps{heap().root<Texts>("first"), heap().root<Texts>("second")};
     heap().root<Texts>("filler");
-    for (Texts map : maps) {
+    for (Texts& map : maps) {
       for (int key = 0; key < kKeys; ++key) map.put(key, "old");
       map.ref(0).evict();
     }
     heap().flush();
     pool().pause(cluster::NodeKind::kServer, 0);
-    for (Texts map : maps) map.clear();  // The second drop waits here for the first.
+    for (Texts& map : maps) map.clear();  // The second drop waits here for the first.
   }
   void TearDown() override {
     pool().resume(cluster::NodeKind::kServer, 0);

@@ -123,7 +123,7 @@ class RootTypeTest : public SmallHeapTest {
   // Version 0.1.0 wrote the same but for the format.
   void store_as_released(std::string_view format, std::int64_t count) {
     const MapOf<Order> typed(heap().root_space("orders", "HashMap<l[8],N4shop5OrderE[16]>"));
-    for (std::int64_t id = 0; id < count; ++id) MapOf<Order>(typed).put(id, {id, id * 10});
+    for (std::int64_t id = 0; id < count; ++id) typed.share().put(id, {id, id * 10});
     container(0).put("format", format);
     container(0).erase("id-rest");
     ASSERT_EQ(container(0).count(), 2);

@@ -144,7 +144,7 @@ TEST_F(LentClaimsTest, ProducersThatThrowBesideConsumersLeaveNoFieldDangling) {
   const SharedPtr<int> style = make_shared<int>(heap(), 2);
   on_threads(4, [&](unsigned thread) {
     Dice dice(thread);
-    Jobs mine = all;
+    Jobs mine = all.share();
     const int key = static_cast<int>(thread);
     for (int i = 0; i < 1500 && !HasFailure(); ++i) {
       mine.put(key,

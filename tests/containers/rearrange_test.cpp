@@ -192,7 +192,7 @@ TEST_F(RearrangeTest, SortsAnyElementsInSeveralPasses) {
   for (int i = 0; i < 1234; ++i) queue.push_back(0), queue.pop_front();
   std::vector<std::uint64_t> numbers(300'000);
   std::ranges::generate(numbers, std::ref(dice));
-  check(queue, numbers);
+  check(queue.share(), numbers);
 }
 
 }  // namespace

@@ -109,7 +109,7 @@ using SwapBesideUpdateTest = SmallHeapTest;
 TEST_F(SwapBesideUpdateTest, HoldsNothingWhileItWaitsForANewestElement) {
   auto pushed = heap().root<Vector<int>>("pushed");
   auto stored = heap().root<Vector<int>>("stored");
-  for (Vector<int> each : {pushed, stored}) each.append({5, 5});
+  for (Vector<int>* each : {&pushed, &stored}) each->append({5, 5});
   // A barrier would move the element into its chunk, so this one holds up any other.
   PauseGate last_barrier("flush.saved");
   std::jthread flusher([&] { heap().flush(); });

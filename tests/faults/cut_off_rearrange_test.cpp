@@ -181,7 +181,7 @@ class LossOfUndoBlocks : public LostShardsTest {
   Vector<std::string> crash_with_texts() {
     auto texts = own_heap().root<Vector<std::string>>("sequence");
     for (int i = 0; i < kTexts; ++i) texts.push_back(text(i));
-    return crash_in_reversal(texts, [this] { lose_shards(); });
+    return crash_in_reversal(texts.share(), [this] { lose_shards(); });
   }
   static std::string text(int number) { return std::to_string(number) + std::string(10'000, '.'); }
 
@@ -198,7 +198,7 @@ TEST_F(LossOfUndoBlocks, TheOtherElementsAreReadAndAllComeBackWithTheServers) {
   for (const int element : model) queue.push_back(element);
   for (int i = 0; i < kPopped; ++i) queue.pop_front();
   model.erase(model.begin(), model.begin() + kPopped);
-  queue = crash_in_reversal(queue, [this] { forget_two_servers(); });
+  queue = crash_in_reversal(queue.share(), [this] { forget_two_servers(); });
 
   ASSERT_EQ(queue.size(), model.size());
   int read = 0;
@@ -236,7 +236,7 @@ TEST_F(LossOfUndoBlocks, NoElementOfAStreamIsReadWrongly) {
 TEST_F(LossOfUndoBlocks, EveryElementOfAStreamComesBackWithTheServers) {
   auto texts = own_heap().root<Vector<std::string>>("sequence");
   for (int i = 0; i < kTexts; ++i) texts.push_back(text(i));
-  texts = crash_in_reversal(texts, [this] { forget_two_servers(); });
+  texts = crash_in_reversal(texts.share(), [this] { forget_two_servers(); });
   int refused = 0;
   for (int i = 0; i < kTexts; ++i) {
     refused += meets_loss([&] { EXPECT_EQ(texts.at(i), text(i)); }) ? 1 : 0;
@@ -259,7 +259,7 @@ TEST_F(LossOfUndoBlocks, AStreamThrowsPastALostBlockAndRefusesChanges) {
 TEST_F(LossOfUndoBlocks, AClearGivesUpTheCopyThoughItsServersReturn) {
   auto texts = own_heap().root<Vector<std::string>>("sequence");
   for (int i = 0; i < kTexts; ++i) texts.push_back(text(i));
-  texts = crash_in_reversal(texts, [this] { forget_two_servers(); });
+  texts = crash_in_reversal(texts.share(), [this] { forget_two_servers(); });
   ASSERT_THROW(texts.pop_back(), DataLost);
   texts.clear();
   EXPECT_TRUE(texts.empty());
@@ -284,7 +284,7 @@ TEST_F(LossOfUndoBlocks, AClearOfPackedElementsGivesUpTheCopyToo) {
   constexpr int kInChunk = Ints::kChunkElements;
   auto ints = own_heap().root<Ints>("sequence");
   for (int i = 0; i < 120 * kInChunk; ++i) ints.push_back(i);
-  ints = crash_in_reversal(ints, [this] { forget_two_servers(); });
+  ints = crash_in_reversal(ints.share(), [this] { forget_two_servers(); });
   ASSERT_THROW(ints.pop_back(), DataLost);
   ints.clear();
   EXPECT_TRUE(ints.empty());
@@ -311,7 +311,7 @@ TEST_F(LossOfUndoBlocks, AClearFreesNothingThatTheElementsOwnAndSaysSo) {
     for (int i = 0; i < kTexts; ++i) sharers.push_back({text(i), owner});
     return owner.get();
   }();
-  sharers = crash_in_reversal(sharers, [this] { forget_two_servers(); });
+  sharers = crash_in_reversal(sharers.share(), [this] { forget_two_servers(); });
   sharers.clear();
   EXPECT_TRUE(sharers.empty());
   const auto flush = [&] {

@@ -45,9 +45,9 @@ template <class C, auto... kArguments>
 Counter counter(const char* name, auto add, auto total) {
   return {name,
           [=](Heap& heap) {
-            return [=, &heap, root = heap.root<C>(name, kArguments...)](std::uint64_t n) mutable {
-              add(heap, root, n);
-            };
+            using Root = decltype(heap.root<C>(name, kArguments...));
+            return [=, &heap, root = std::make_shared<Root>(heap.root<C>(name, kArguments...))](
+                       std::uint64_t n) mutable { add(heap, *root, n); };
           },
           [=](Heap& heap) { return total(heap.root<C>(name, kArguments...)); }};
 }

@@ -127,7 +127,7 @@ TEST_F(UnusedCredit, OfWhatATemporaryHasErasedIsRecalled) {
   Heap service = open_roomy("service");
   auto scratch = service.temporary<Kibibytes>();
   constexpr std::uint64_t kMebibytes = 22;
-  put_mebibytes(scratch, kMebibytes);
+  put_mebibytes(scratch.share(), kMebibytes);
   const auto keys = std::views::iota(std::uint64_t{0}, kMebibytes * 1024);
   for (const std::uint64_t key : keys) scratch.space().evict(ObjectId{0, key}.key());
   for (const std::uint64_t key : keys) scratch.erase(key);

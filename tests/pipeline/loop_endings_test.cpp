@@ -90,7 +90,8 @@ TEST_F(LoopTest, ACallThatHasBegunOutlivesItsOperation) {
   Loop loop;
   pause_pool();
   {
-    const auto call = loop.call([map]() mutable { map.update(0, [](Tab& tab) { ++tab.total; }); });
+    const auto call =
+        loop.call([map = map.share()]() mutable { map.update(0, [](Tab& tab) { ++tab.total; }); });
     loop.poll();
   }
   resume_pool();

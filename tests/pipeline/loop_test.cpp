@@ -43,7 +43,7 @@ Coroutine make_every_call(Loop* loop, Heap* heap, Tabs map) {
   const std::uint64_t write_backs = heap->stats().total.write_backs;
   co_await loop->flush(*heap, 1h);
   EXPECT_GE(heap->stats().total.write_backs, write_backs + 2);
-  Operation<std::uint64_t> counting = loop->call([map] { return map.size(); });
+  Operation<std::uint64_t> counting = loop->call([map = map.share()] { return map.size(); });
   const std::uint64_t size = co_await counting;
   EXPECT_EQ(size, 2U);
 }
@@ -51,7 +51,7 @@ Coroutine make_every_call(Loop* loop, Heap* heap, Tabs map) {
 TEST_F(LoopTest, ACoroutineAwaitsEveryKindOfCall) {
   const Tabs map = fill(1, 1);
   Loop loop;
-  const Coroutine calls = make_every_call(&loop, &heap(), map);
+  const Coroutine calls = make_every_call(&loop, &heap(), map.share());
   run_until(loop, [&] { return calls.is_done(); });
   EXPECT_EQ(loop.in_progress(), 0U);
 }
@@ -186,7 +186,7 @@ TEST_F(LoopTest, APutThatNeedsCreditOrRoomEndsAtItsDeadline) {
     }
   }
   resume_pool();
-  EXPECT_EQ(result_of(loop, loop.call([map] { return map.size(); })), stored);
+  EXPECT_EQ(result_of(loop, loop.call([map = map.share()] { return map.size(); })), stored);
   EXPECT_TRUE(result_of(loop, loop.insert(map, stored, text)));
 }
 

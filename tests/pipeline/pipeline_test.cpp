@@ -93,7 +93,7 @@ class PipelineTest : public PoolTest {
   }
   /// A thread that only runs the visits of others.
   static std::jthread keeper(const Accounts& map) {
-    return std::jthread([map](const std::stop_token& stop) {
+    return std::jthread([map = map.share()](const std::stop_token& stop) {
       Deposits pipeline(map);
       while (!stop.stop_requested()) pipeline.poll();
     });

@@ -174,6 +174,24 @@ void use(farheap::Heap& heap) {
   points.rearrange([&](auto all) {
     std::ranges::sort(all, {}, [](const Point& p) { return std::tie(p.x, p.y); });
   });
+#elif defined(COPIED_HANDLE)
+  farheap::HashMap<int, int> orders;
+  auto backup = orders;
+#elif defined(CAPTURED_HANDLE)
+  farheap::Queue<int> jobs;
+  [jobs]() mutable { jobs.clear(); }();
+#elif defined(ASSIGNED_HANDLE)
+  farheap::HashSet<int> seen, before;
+  before = seen;
+#elif defined(SWAPPED_MAPS)
+  farheap::OrderedMap<int, int> prices, fresh;
+  std::swap(prices, fresh);
+#elif defined(SWAPPED_VECTORS)
+  farheap::Vector<int> prices, fresh;
+  std::swap(prices, fresh);
+#elif defined(SWAPPED_LISTS)
+  farheap::List<int> prices, fresh;
+  std::swap(prices, fresh);
 #elif defined(KEPT_ENTRY)
   auto count = farheap::HashMap<int, int>()[1];
   return void(count + 1);

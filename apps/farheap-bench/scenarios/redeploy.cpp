@@ -138,7 +138,7 @@ class Redeploy : public Scenario {
     auto table = heap.root<RedeployedTable>("table");
     for (std::uint64_t key = keys(); key-- != 0;) table.put(key, {.key = key});
     heap.flush();
-    RedeployLoad load(table, keys(), rate_, threads());
+    RedeployLoad load(table.share(), keys(), rate_, threads());
     std::this_thread::sleep_for(before_ * 4 / 5);
     Report report = Report().set("usual_miss_share", load.miss_share_over(before_ / 5));
     report.set("old_budget_mib", heap.stats().budget_bytes / kMiB);
@@ -166,7 +166,7 @@ class Redeploy : public Scenario {
     Heap heap = Heap::open("redeploy", options);
     const Instant opened = Clock::now();
     const auto table = heap.root<RedeployedTable>("table");
-    RedeployLoad load(table, keys(), rate_, threads());
+    RedeployLoad load(table.share(), keys(), rate_, threads());
     Report report = Report().set("open_ms", 1e3 * to_seconds(opened - asked));
     const auto note_first = [&](const char* name, bool is_so) {
       if (is_so && report.number(name) == 0) report.set(name, to_seconds(Clock::now() - opened));

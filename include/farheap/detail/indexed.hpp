@@ -20,6 +20,7 @@
 #include <vector>
 
 #include "farheap/detail/chunk_scan.hpp"
+#include "farheap/detail/container_handle.hpp"
 #include "farheap/detail/element_copy.hpp"
 #include "farheap/detail/handle.hpp"
 #include "farheap/detail/merge_sort.hpp"
@@ -35,7 +36,7 @@ concept TemporaryContainerOf =
     std::same_as<std::ranges::range_reference_t<Range>, T&> &&
     std::same_as<std::ranges::range_reference_t<const Range>, const T&>;
 
-/// A handle is cheap to copy. Every call is thread-safe, and one on a single element is atomic.
+/// Every call is thread-safe, and one on a single element is atomic.
 /// An index that is out of range throws `std::out_of_range`.
 template <class T>
 class Indexed {
@@ -121,6 +122,11 @@ class Indexed {
     requires HoldsClaims<T>
   {
     push_back(*Expiring(value));
+  }
+  template <MovedIn<T> Given>
+  void push_back(Given&& value) {  // NOLINT(*-missing-std-forward)
+    push_back(value);
+    leave_moved_from(value);
   }
   template <class... Arguments>
   void emplace_back(Arguments&&... arguments) {
@@ -271,7 +277,7 @@ class Indexed {
     return {sequence_.get(), sequence_->begin() + std::min<size_type>(index, INT64_MAX)};
   }
 
-  ObjectSpace space_;
+  ContainerSpace space_;
   Handle<ChunkedSequence> sequence_;
 };
 

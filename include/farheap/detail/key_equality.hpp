@@ -16,9 +16,13 @@ struct ConvertsTo {
   operator const T&() const;  // NOLINT(google-explicit-constructor)
 };
 
-/// libstdc++'s own `std::equal_to` still has this member.
+template <template <class...> class Base, class T>
+void take_base(const Base<T, T, bool>*);
+
+/// libstdc++'s own `std::equal_to` still derives from `std::binary_function`, whose name would
+/// draw a warning.
 template <class T>
-concept HasStockEqualTo = requires { typename std::equal_to<T>::first_argument_type; };
+concept HasStockEqualTo = requires(const std::equal_to<T>* equal) { detail::take_base(equal); };
 
 /// Whether a standard map would compare it with code of the program's, apart from its parts' code.
 template <class T>

@@ -15,6 +15,7 @@
 #include "farheap/detail/map_place.hpp"
 #include "farheap/detail/slot.hpp"
 #include "farheap/detail/steps.hpp"
+#include "farheap/detail/typed_bytes.hpp"
 
 namespace farheap::detail {
 
@@ -48,7 +49,7 @@ class StandardMapCalls {
   auto operator[](Key key) {
     static_assert(!HoldsClaims<V>, "for values with owning fields, use get(), put() and update()");
     using Place = MapPlace<Map, K, V>;
-    return Slot<V, Place, std::optional<V>>(Place{map(), copy_key<K>(key)});
+    return Slot<V, Place, std::optional<V>>(Place{map().share(), copy_key<K>(key)});
   }
   /// A copy. Throws `std::out_of_range` if the key is absent.
   decltype(auto) at(Key key) const {
@@ -84,6 +85,11 @@ class StandardMapCalls {
   }
   /// Unlike `put`, it fetches the old value.
   Inserted insert_or_assign(Key key, Value value) { return {{}, map().assign(key, value)}; }
+  Inserted insert_or_assign(Key key, MovedIn<V> auto&& value) {  // NOLINT(*-missing-std-forward)
+    const Inserted inserted = insert_or_assign(key, value);
+    leave_moved_from(value);
+    return inserted;
+  }
   /// A far map has no table to grow, so this does nothing.
   void reserve(size_type /*entries*/) {}
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <type_traits>
 #include <utility>
 
 #include "farheap/codec.hpp"
@@ -12,6 +13,19 @@
 #include "farheap/owned.hpp"
 
 namespace farheap::detail {
+
+/// An rvalue that a standard container would leave empty. Much code fills it again.
+template <class Given, class T>
+concept MovedIn = std::is_same_v<Given, T> && !std::is_trivially_copyable_v<T> && !HoldsClaims<T>;
+
+template <class T>
+void leave_moved_from(T& value) {
+  if constexpr (std::is_nothrow_move_constructible_v<T>) {
+    static_cast<void>(T(std::move(value)));
+  } else if constexpr (kFormOf<T> == Form::kCollection) {
+    value.clear();
+  }
+}
 
 /// The value whose bytes `lend(take)` passes to `take`, or nothing if it passes none.
 template <class T, class Lend>

@@ -44,6 +44,14 @@ template <>
 struct std::equal_to<Visit> {
   bool operator()(Visit a, Visit b) const { return a.user == b.user; }
 };
+struct Signup {
+  int user, attempt;
+};
+template <>
+struct std::equal_to<Signup> {
+  using first_argument_type = Signup;
+  bool operator()(Signup a, Signup b) const { return a.user == b.user; }
+};
 enum class Colour { kGrey, kGray };
 bool operator==(Colour a, Colour b);
 struct User {
@@ -63,6 +71,8 @@ void use(farheap::Heap& heap) {
   heap.temporary<MapBy<std::pair<int, std::vector<Holder<Plain[2]>>>>>();
 #elif defined(KEY_WITH_OWN_TRAITS)
   heap.temporary<MapBy<std::basic_string<char, AnyCase>>>();
+#elif defined(KEY_WITH_OLD_STYLE_EQUAL_TO)
+  heap.temporary<MapBy<Signup>>();
 #elif defined(KEY_WITH_OWN_EQUAL_TO)
   heap.temporary<MapBy<Visit>>();
 #elif defined(ENUM_KEY_WITH_EQUALITY)

@@ -1,0 +1,136 @@
+// A container's handle never passes for a value, and its calls treat arguments as standard ones do.
+#include <gmock/gmock.h>
+
+#include <chrono>
+#include <iterator>
+#include <string>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "farheap/cache.hpp"
+#include "farheap/list.hpp"
+#include "farheap/list_map.hpp"
+#include "farheap/queue.hpp"
+#include "farheap/set.hpp"
+#include "farheap/vector.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::testing::handles {
+namespace {
+
+using HandlesTest = SmallHeapTest;
+using Row = std::vector<int>;
+
+template <class Container>
+void expect_no_temporary_over_a_root(Heap& heap, auto... arguments) {
+  static_assert(!std::is_copy_constructible_v<Container> && !std::is_copy_assignable_v<Container>);
+  auto root = heap.root<Container>(Container::type_tag(), arguments...);
+  auto fresh = heap.temporary<Container>(arguments...);
+  EXPECT_THROW(root = fresh.share(), UsageError);
+  // NOLINTBEGIN(bugprone-use-after-move,clang-analyzer-cplusplus.Move)
+  EXPECT_THROW(root = std::move(fresh), UsageError);
+  EXPECT_TRUE(root.empty() && fresh.empty());
+  const Container old = std::move(root);
+  EXPECT_THROW(root = std::move(fresh), UsageError);
+  root = {};
+  root = std::move(fresh);
+  // NOLINTEND(bugprone-use-after-move,clang-analyzer-cplusplus.Move)
+  EXPECT_TRUE(root.empty());
+}
+
+TEST_F(HandlesTest, ATemporaryCannotTakeARootsPlace) {
+  expect_no_temporary_over_a_root<Vector<int>>(heap());
+  expect_no_temporary_over_a_root<Queue<int>>(heap());
+  expect_no_temporary_over_a_root<List<int>>(heap());
+  expect_no_temporary_over_a_root<HashMap<int, int>>(heap());
+  expect_no_temporary_over_a_root<OrderedMap<int, int>>(heap());
+  expect_no_temporary_over_a_root<HashSet<int>>(heap());
+  expect_no_temporary_over_a_root<ListMap<int, int>>(heap());
+  expect_no_temporary_over_a_root<Cache<int, int>>(heap(), 1 << 20);
+}
+
+TEST_F(HandlesTest, ASharedHandleKeepsItsTemporary) {
+  auto first = heap().temporary<Vector<int>>();
+  auto second = first.share();
+  first.push_back(7);
+  first = heap().temporary<Vector<int>>();
+  EXPECT_EQ(second.at(0), 7);
+  first = std::exchange(second, std::move(first));
+  EXPECT_EQ(first.at(0), 7);
+  EXPECT_TRUE(second.empty());
+}
+
+TEST_F(HandlesTest, AValueThatIsMovedInIsLeftEmpty) {
+  auto queue = heap().temporary<Queue<Row>>();
+  auto list = heap().temporary<List<Row>>();
+  auto map = heap().temporary<HashMap<int, Row>>();
+  auto set = heap().temporary<HashSet<Row>>();
+  std::vector<Row> rows(9, Row{1, 2});
+  queue.push_back(std::move(rows[0]));
+  queue.push_front(std::move(rows[1]));
+  queue[0] = std::move(rows[2]);
+  list.push_back(std::move(rows[3]));
+  list.push_front(std::move(rows[4]));
+  list.insert(list.end(), std::move(rows[5]));
+  map[0] = std::move(rows[6]);
+  map.insert_or_assign(1, std::move(rows[7]));
+  set.insert(std::move(rows[8]));
+  EXPECT_EQ(rows, std::vector<Row>(9));
+  rows.assign(queue.begin(), queue.end());
+  rows.insert(rows.end(), list.begin(), list.end());
+  rows.insert(rows.end(), {map.at(0), map.at(1), *set.begin()});
+  EXPECT_EQ(rows, std::vector<Row>(8, Row{1, 2}));
+}
+
+TEST_F(HandlesTest, AScanStartsAgainOnlyOnceItHasEnded) {
+  auto numbers = heap().temporary<Vector<int>>();
+  numbers.resize(10'000, 1);
+  auto scan = numbers.scan();
+  EXPECT_EQ(std::ranges::distance(scan), 10'000);
+  EXPECT_EQ(std::ranges::distance(scan), 10'000);
+  EXPECT_EQ(*scan.begin(), 1);
+  EXPECT_THROW(scan.begin(), UsageError);
+}
+
+TEST_F(HandlesTest, AMapsIteratorDoesNotPassTheEnd) {
+  auto days = heap().temporary<OrderedSet<std::string>>();
+  days.insert({"Monday", "Sunday"});
+  auto last = days.upper_bound("Monday");
+  EXPECT_TRUE(days.erase(*last));
+  EXPECT_TRUE(++last == days.end());
+  EXPECT_THROW(++last, UsageError);  // `std::prev` goes on until this.
+}
+
+template <class Result>
+constexpr bool kIsConstant = std::is_const_v<Result>;
+
+TEST(ReturnedCopy, IsConstant) {
+  using Pair = std::pair<Row, int>;
+  const HashMap<int, Row> hashed;
+  const OrderedMap<int, Row> ordered;
+  const Ptr<Pair> pointer;
+  Cache<int, Row> cache;
+  Group* const group = nullptr;
+  WriteGuard<Row> guard;
+  EXPECT_TRUE(kIsConstant<decltype(hashed.get(0))>);
+  EXPECT_TRUE(kIsConstant<decltype(hashed.get_many({}))>);
+  EXPECT_TRUE(kIsConstant<decltype(ordered.get(0))>);
+  EXPECT_TRUE(kIsConstant<decltype(ordered.get_many({}))>);
+  EXPECT_TRUE(kIsConstant<decltype(ordered.range().front())>);
+  EXPECT_TRUE(kIsConstant<decltype(ordered.range().back())>);
+  EXPECT_TRUE(kIsConstant<decltype(Vector<Row>().get_many({}))>);
+  EXPECT_TRUE(kIsConstant<decltype(ListMap<int, Row>().get(0))>);
+  EXPECT_TRUE(kIsConstant<decltype(cache.get(0))>);
+  EXPECT_TRUE(kIsConstant<decltype(cache.get_or_compute(0, std::declval<Row (*)()>()))>);
+  EXPECT_TRUE(kIsConstant<decltype(pointer.load())>);
+  EXPECT_TRUE(kIsConstant<decltype(pointer.load(&Pair::first))>);
+  EXPECT_TRUE(kIsConstant<decltype(group->get(hashed, 0))>);
+  EXPECT_TRUE(kIsConstant<decltype(group->get(ordered, 0))>);
+  EXPECT_TRUE(kIsConstant<decltype(group->load(pointer))>);
+  EXPECT_TRUE(kIsConstant<decltype(*guard)>);
+  EXPECT_TRUE(kIsConstant<decltype(*Ptr<std::chrono::hours>().write() *= 2)>);
+}
+
+}  // namespace
+}  // namespace farheap::testing::handles
