@@ -1,5 +1,7 @@
 # What `auto x = v[i]` means
 
+[Proxies that work only unnamed](proxies.md) have replaced this design.
+
 ## The problem
 
 `auto first = v[0]; v[0] = v[1]; v[1] = first;` [lost an element](bugs/swap-through-auto-loses-an-element.md). The copy is elided, so no code runs when a stand-in gets a name.

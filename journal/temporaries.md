@@ -1,5 +1,7 @@
 # What a temporary may give out
 
+[Proxies that work only unnamed](proxies.md) have replaced most of this design.
+
 ## The problem
 
 Before C++23, `for (x : order->items)` ends the guard or stand-in behind `->` before the loop's first turn. `order->cents` makes the same calls, and

@@ -7,9 +7,9 @@
 
 **Cause.** Both have the type of `const auto& x = v[0]`, which must give the new value.
 
-**Fix.** A read of a constant stand-in by its name throws `UsageError` if anyone has changed the element. It stays open for one that is moved, as by `return before`. Write `T before = v[0]`.
+**Fix.** At first, a read of a constant stand-in by its name threw, but one that was moved still showed the write. Now [a proxy reads at once, and works only unnamed](../proxies.md).
 
-**Test.** `NamedElementTest.AConstantOneThrowsOnceAnotherThreadOrTaskHasChangedItsElement`. For what is open, `KnownBugAConstantCopyThatIsMovedShowsAnotherThreadsWrite`.
+**Test.** `NamedElementTest.AConstantCopyThatIsMovedHidesAnotherThreadsWrite`, and `const auto x = c[0]` in `tests/statements/statements.txt`.
 
 **Rejected.** To throw for a moved one would make `T x = v[0]` throw beside a writer. [Both are constant rvalues](../named-elements.md#the-limit).
 Telling them apart by the end of the expression [was tried and reverted](../named-elements.md#moves).

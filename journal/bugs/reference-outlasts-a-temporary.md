@@ -14,10 +14,10 @@ So does a class with a private view that `views::transform` returns.
 
 **Cause.** The guard, copy or stand-in ends with the expression. A standard container or pointer gives a reference that lasts.
 
-**Fix.** [The span](../temporaries.md#the-view-of-a-temporary-guard), [the loop and the projection](../temporaries.md#two-proofs-that-were-wrong) no longer compile. The rest is open. Take a value.
+**Fix.** The first four no longer compile, and the projection is safe, since [an iterator gives the struct itself](../proxies.md).
+The private view is open. So is a view that is kept from a member of `*it`, or from the unnamed result of `load()` or `get()`. Take a value.
 
-**Test.** `Refused.SPAN_MADE_FROM_GUARD`, `SPAN_DEDUCED_FROM_GUARD`, `LOOP_IN_DEREFERENCED_*` and `GENERIC_*`. For the rest, `tests/known_bugs/reference-outlasts-a-temporary`, which is expected to fail.
+**Test.** `Refused.FIELD_OF_*`, `SPAN_MADE_FROM_GUARD` and `LOOP_IN_DEREFERENCED_*`, and the views in `tests/statements/statements.txt`. For the rest, `tests/known_bugs/reference-outlasts-a-temporary`, which is expected to fail.
 
-**Rejected.** Each makes the same calls as a safe use. To refuse them is to refuse every `->`, a `std::string` from `at()`,
-and every class with private fields as a view's result. To keep the copies would take memory with no bound.
-[The proof](../temporaries.md#what-stays) has each form's twin.
+**Rejected.** What is left holds of any function that returns a value. To refuse it is to refuse every plain `T` as a result,
+and every class with private fields as a view's. To keep the copies would take memory with no bound.

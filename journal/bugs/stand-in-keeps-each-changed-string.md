@@ -7,11 +7,11 @@
 **Cause.** The stand-in keeps each version that differs from the last in more than a struct's flat fields. For a type with a `Codec` or
 bit-fields, or one that is no struct, that is every version.
 
-**Fix.** None yet. Read with `load()`, or through a new stand-in each time, as `v[i]->` does.
+**Fix.** [A proxy has no `->`](../proxies.md), and holds one value.
 
-**Test.** `tests/known_bugs/stand-in-keeps-each-changed-string`, which is expected to fail.
+**Test.** `Refused.LOOP_IN_ELEMENT`.
 
-**Cost.** None.
+**Cost.** Such a loop must read with `load`.
 
 **Tried and failed.** One copy for each stand-in, as in 0.3.0, [frees what a loop is reading](second-arrow-frees-what-the-first-gave.md).
 `->` gives a plain pointer, so the stand-in cannot tell when a version is out of use, and a limit on versions would do the same, only later.

@@ -1,0 +1,15 @@
+# Old style `equal_to` is ignored
+
+**Found by** an independent, model-run test of the client library.
+
+**How it showed.** With a `std::equal_to` that has `first_argument_type`, a map compiled, and missed equal keys.
+
+**Cause.** That typedef was taken as proof of the standard's own template.
+
+**Fix.** The check asks for the standard one's base class. A specialisation that itself derives from the deprecated `std::binary_function` still passes.
+
+**Test.** `Refused.KEY_WITH_OLD_STYLE_EQUAL_TO`.
+
+**Cost.** None known.
+
+**Tried and failed.** Nothing.

@@ -1,0 +1,23 @@
+# Handles that do not pass for values
+
+## The problem
+
+A container is a handle. Ported code [emptied a root through a copy](bugs/copy-of-a-container-changes-the-original.md), and [swapped a temporary into a root's place](bugs/swap-with-a-temporary-loses-flushed-writes.md).
+
+## The options
+
+Only the last was built.
+
+| Option | Result |
+|---|---|
+| Copy the elements | A by-value parameter would silently copy more than RAM holds, and programs that share on purpose would change their meaning. |
+| An `explicit` copy constructor | A lambda's capture and a member's initialiser would still share. |
+| Move only, with `share()` | Chosen. Every old copy is a compile error. |
+
+Assignment stays, since members start as empty handles. Whether a handle names a root is known only at run time, so assigning a temporary over a root throws.
+A handle remembers that after it is moved from, which catches a swap made of three moves.
+One root may be assigned over another: both stay saved, and `std::vector::erase` needs it.
+
+`std::swap` is refused by an assertion in its body. A deleted one would make containers fail `std::movable`, which views ask for.
+
+`DataFrame` can still be copied, and its copies share their rows.
