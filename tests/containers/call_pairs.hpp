@@ -152,6 +152,8 @@ FailedCall fail_at(const char* point, int step, FunctionRef<Answer()> call) {
   const MayFail armed(true);
   try {
     return {call(), *left < 0};
+  } catch (const PartlyDone&) {  // What an `Unavailable` becomes after a call's first step.
+    return {std::nullopt, *left < 0};
   } catch (const Failure&) {
     return {std::nullopt, *left < 0};
   }
