@@ -36,7 +36,10 @@ Sightings sightings_of_owner(Pool& pool, const Heap& heap) {
   for (const auto& named : heap.record.servers) {
     const Server* server = pool.roster.find(named.server);
     if (server == nullptr || !server->audible) continue;
-    seen.any_witness = true;
+    // One that has just joined may have restarted, and the owner may not have dialled it again.
+    const bool is_fresh =
+        server->has_disk() && pool.now - server->joined_at < pool.policy.owner_timeout;
+    seen.any_witness = seen.any_witness || !is_fresh;
     if (const protocol::HeapReport* report = server->report_on(heap.id())) {
       seen.connected = seen.connected || report->owner_connected;
       seen.active = seen.active || report->owner_active;
