@@ -9,6 +9,7 @@
 #include <functional>
 #include <iosfwd>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,14 +25,14 @@ struct CsvProgress {
   double fraction = 0;
 };
 
-/// Runs on the calling thread, often, and last with a fraction of 1. It may throw to cancel, and
-/// must not append to the frame that is being loaded.
+/// Runs on the calling thread, often, and last with a fraction of 1. It may throw to cancel. If it
+/// changes the frame that is being loaded, that call may throw `UsageError`.
 using CsvProgressCallback = std::function<void(const CsvProgress&)>;
 
 struct CsvReadOptions {
   /// Zero means whichever of comma, semicolon, tab and '|' the first line has most of.
   char delimiter = 0;
-  /// '.' or ','. Zero means whichever the numbers show.
+  /// '.' or ','. Zero means whichever each column's own numbers show.
   char decimal = 0;
   /// What separates the thousands in numbers. Zero means whatever they show.
   char thousands = 0;
@@ -45,26 +46,31 @@ struct CsvReadOptions {
   std::map<std::string, ColumnType> types;
   /// Like "%d/%m/%Y %H:%M", for timestamps in any column whose form the file leaves in doubt.
   std::string timestamp_format;
-  /// These are null. In a string column they are text, unless they have no quotes and all its other
-  /// text does. An empty cell with no quotes is always null.
+  /// These are null, except in a string column. An empty cell with no quotes is always null.
   std::vector<std::string> null_words = {"NA", "N/A", "n/a", "#N/A", "NULL", "null", "NaN", "nan"};
-  /// Whether a line of nothing but delimiters is a row of nulls. Blank lines are always skipped.
-  bool keep_empty_rows = false;
-  /// Removes the apostrophe that the writer's option of this name adds.
-  bool guard_formulas = false;
+  /// Whether a line of nothing but delimiters is a row of nulls, as is a blank line if there is one
+  /// column. Unset, it is unless no row with a value follows it, and a note says so.
+  std::optional<bool> keep_empty_rows;
+  /// Whether to remove the apostrophe that the writer's option of this name adds. Unset, it is
+  /// removed only from cells in quotes, as `write_csv` writes them.
+  std::optional<bool> guard_formulas;
   CsvProgressCallback on_progress;
   /// Makes these columns timestamps, each with a format of its own.
   std::map<std::string, std::string> timestamp_formats;
-  /// Makes a null word with no quotes null in every string column.
-  bool null_words_in_strings = false;
+  /// Whether a null word with no quotes is null in a string column. Unset, it is text, or an error
+  /// if the column's other text has quotes, as R writes it.
+  std::optional<bool> null_words_in_strings;
   /// Accepts strings that are not UTF-8, and keeps their bytes.
   bool raw_bytes = false;
+  /// Takes the first line for the header even if it looks like a row or a title.
+  bool trust_header = false;
 };
 
 struct CsvWriteOptions {
   char delimiter = ',';
   bool header = true;
-  /// Puts an apostrophe before text that a spreadsheet would run as a formula.
+  /// Puts an apostrophe before text that a spreadsheet would run as a formula, and before the
+  /// rare text that quotes alone would not keep from loading as something else.
   bool guard_formulas = true;
   CsvProgressCallback on_progress;
   /// Writes strings that are not UTF-8, which is otherwise an error.
@@ -75,7 +81,7 @@ struct CsvSummary {
   std::uint64_t rows = 0;
   /// Lines that were skipped for being blank, or nothing but delimiters.
   std::uint64_t empty_rows = 0;
-  /// Why each column that starts with numbers or times was loaded as text, with the line.
+  /// Why each column of numbers or times was loaded as text, and what became of empty rows.
   std::vector<std::string> notes;
 };
 

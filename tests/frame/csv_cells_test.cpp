@@ -21,7 +21,7 @@ class CsvCellsTest : public CsvTest {
   /// Loads the cells as the first column of a file.
   Row column(const std::vector<std::string>& cells, char delimiter = ',',
              const CsvReadOptions& options = {}) {
-    std::string text = "a"s + delimiter + "b\n";
+    std::string text = "\"a\""s + delimiter + "b\n";
     for (const std::string& cell : cells) text += '"' + cell + '"' + delimiter + "x\n";
     Row values;
     for (const Row& row : rows(text, options)) values.push_back(row[0]);
@@ -91,11 +91,16 @@ TEST_F(CsvCellsTest, FormulaGuardsAreRemovedOnlyWhenAsked) {
   EXPECT_EQ(rows(text, {.guard_formulas = true})[0], Row{"-5 is cold'"});
 }
 
-TEST_F(CsvCellsTest, ANullWordIsNullAmongQuotedText) {
-  EXPECT_TRUE(same_rows(rows("\"sex\"\n\"f\"\nNA\n\"NA\"\n"), {{"f"}, {Cell{}}, {"NA"}}));
-  EXPECT_TRUE(same_rows(rows("NULL\n\"f\"\n", {.column_names = {"sex"}}), {{Cell{}}, {"f"}}));
+TEST_F(CsvCellsTest, ANullWordAmongQuotedTextNeedsAnOption) {
+  const CsvReadOptions from_r{.null_words_in_strings = true};
+  const std::string text = "\"sex\"\n\"f\"\nNA\n\"NA\"\n";
+  EXPECT_THAT(fault(text), HasSubstr("`null_words_in_strings`"));
+  EXPECT_TRUE(same_rows(rows(text, from_r), {{"f"}, {Cell{}}, {"NA"}}));
+  EXPECT_TRUE(same_rows(rows(text, {.null_words_in_strings = false}), {{"f"}, {"NA"}, {"NA"}}));
+  EXPECT_THAT(fault("NULL\n\"f\"\n", {.column_names = {"sex"}}), StartsWith("line 1: "));
   DataFrame frame = load("n,sex\n1,f\n");
-  append(frame, "\"n\",\"sex\"\nNA,NA\n");
+  EXPECT_THROW(append(frame, "\"n\",\"sex\"\nNA,NA\n"), InvalidArgument);
+  append(frame, "\"n\",\"sex\"\nNA,NA\n", from_r);
   EXPECT_EQ(table_of(frame)[1], Row(2));
 
   EXPECT_EQ(rows("country\nNA\n\"Korea, South\"\n")[0], Row{"NA"});
@@ -104,15 +109,16 @@ TEST_F(CsvCellsTest, ANullWordIsNullAmongQuotedText) {
   EXPECT_EQ(rows("sex\nNA\nf\n", {.null_words_in_strings = true})[0], Row(1));
 }
 
-TEST_F(CsvCellsTest, QuotedTextMakesNullWordsNullHoweverLateItComes) {
+TEST_F(CsvCellsTest, QuotedTextPutsNullWordsInDoubtHoweverLateItComes) {
   const CsvReadOptions typed{.types = {{"n", ColumnType::kInt64}, {"sex", ColumnType::kString}}};
   for (const int count : {1, 100'000}) {
     const std::string words = "n,sex\n" + repeat("1,nan\n", count) + "2,\"f\"\n";
     for (const CsvReadOptions& options : {CsvReadOptions{}, typed}) {
-      EXPECT_EQ(rows(words, options)[0], (Row{1, {}})) << count;
+      EXPECT_THAT(fault(words, options), StartsWith("line 2: ")) << count;
       EXPECT_EQ(rows(words + "3,m\n", options)[0], (Row{1, "nan"})) << count;
     }
-    EXPECT_EQ(rows("n,sex\n" + repeat("1,\n", count) + "2,nan\n3,\"f\"\n")[count], (Row{2, {}}));
+    EXPECT_THAT(fault("n,sex\n" + repeat("1,\n", count) + "2,nan\n3,\"f\"\n"),
+                StartsWith("line " + std::to_string(count + 2)));
   }
 }
 
@@ -151,7 +157,7 @@ TEST_F(CsvCellsTest, EachColumnOfDatesHasItsOwnOrder) {
   }
 }
 
-TEST_F(CsvCellsTest, MarksInNumbersAreReadWhereTheFileShowsTheirMeaning) {
+TEST_F(CsvCellsTest, MarksInNumbersAreReadWhereTheColumnShowsTheirMeaning) {
   EXPECT_EQ(column({"1,234", "-1,234,567", "12"}), (Row{1234, -1234567, 12}));
   EXPECT_EQ(column({"1,234", "1,234.5"}), (Row{1234.0, 1234.5}));
   EXPECT_EQ(column({"1.234", "1.234,5"}), (Row{1234.0, 1234.5}));
@@ -160,8 +166,8 @@ TEST_F(CsvCellsTest, MarksInNumbersAreReadWhereTheFileShowsTheirMeaning) {
   EXPECT_EQ(column({"1 234,5", "1\u00A0234"}, ';'), (Row{1234.5, 1234.0}));
   EXPECT_EQ(column({"1'234.50"}, ';'), Row{1234.5});
   EXPECT_EQ(column({"1.234"}), Row{1.234});
-  EXPECT_EQ(rows("a,b\n\"1,234\",0.5\n")[0], (Row{1234, 0.5}));
-  EXPECT_EQ(rows("a;b;c\n1.234;0,5;1,234\n")[0], (Row{1234, 0.5, 1.234}));
+  EXPECT_EQ(rows("a,b\n\"1,234\",0.5\n")[0], (Row{"1,234", 0.5}));
+  EXPECT_EQ(rows("a;b;c\n1.234;0,5;1,234\n")[0], (Row{"1.234", 0.5, "1,234"}));
   EXPECT_EQ(rows("a;b\n1.5;2,5\n")[0], (Row{1.5, 2.5}));
   for (const char* cell : {"1,234", "1,5", "555 123 456", "1.234.567", "01,234,567", "1,23,456"}) {
     expect_text({cell});
@@ -282,9 +288,9 @@ TEST_F(CsvCellsTest, OnlyANullWordIsNotANumber) {
   EXPECT_TRUE(same_rows(rows("a\n1.5\nNaN\n-nan\n"), {{1.5}, {Cell{}}, {Cell{}}}));
 }
 
-TEST_F(CsvCellsTest, TwoMarksThatCouldSwapRolesFollowTheOtherColumns) {
-  EXPECT_TRUE(same_rows(rows("a;b\n1.200;3,5\n2,750;4\n"), {{1200.0, 3.5}, {2.75, 4.0}}));
-  EXPECT_TRUE(same_rows(rows("a;b\n1.200;3.5\n2,750;4\n"), {{1.2, 3.5}, {2750.0, 4.0}}));
+TEST_F(CsvCellsTest, TwoMarksThatCouldSwapRolesIgnoreTheOtherColumns) {
+  EXPECT_TRUE(same_rows(rows("a;b\n1.200;3,5\n2,750;4\n"), {{"1.200", 3.5}, {"2,750", 4.0}}));
+  EXPECT_TRUE(same_rows(rows("a;b\n1.200;3.5\n2,750;4\n"), {{"1.200", 3.5}, {"2,750", 4.0}}));
   EXPECT_EQ(column({"1.200", "2,750"}), (Row{1.2, 2750.0}));
   EXPECT_EQ(column({"1.200", "2,750"}, ';', {.decimal = ','}), (Row{1200.0, 2.75}));
   expect_text({"1.200", "2,750"}, ';');
@@ -298,7 +304,7 @@ TEST_F(CsvCellsTest, LateTextInAStreamHasASayInWhatANullWordIs) {
   const Table bare = rows(start + "1,US\n2,NA\n", typed);
   EXPECT_EQ(bare.front(), (Row{0, "NA"}));
   EXPECT_EQ(bare.back(), (Row{2, "NA"}));
-  EXPECT_EQ(rows(start + "1,\"US\"\n2,NA\n", typed).back(), (Row{2, {}}));
+  EXPECT_THAT(fault(start + "1,\"US\"\n2,NA\n", typed), StartsWith("line 2: "));
 }
 
 }  // namespace

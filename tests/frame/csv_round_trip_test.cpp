@@ -1,6 +1,7 @@
 // What `write_csv` wrote reads back the same, and a write that fails leaves the old file.
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <bit>
@@ -98,6 +99,56 @@ TEST_F(CsvRoundTripTest, RandomFramesReadBackTheSame) {
   }
 }
 
+TEST_F(CsvRoundTripTest, RandomFramesReadBackIntoANewFrameWithNoOptions) {
+  const std::vector<std::string> like_values = {
+      "1.10",         "7",    "-7",  "2023", "1,5",        "1,234.5",          "1 234,5",
+      " 7",           "true", "1e5", "inf",  "2023-01-19", "2023-01-19 09:00", "Jan 2, 2023",
+      "+14155550123", "",     "NA"};
+  for (std::uint64_t seed = 0; seed < 2000 && !HasFailure(); ++seed) {
+    Dice dice(seed);
+    const auto any_text = [&] {
+      if (dice.one_in(3)) return awkward_text(dice);
+      return (dice.one_in(6) ? "'" : "") + like_values[dice.below(like_values.size())];
+    };
+    Schema schema;
+    for (const std::uint64_t width = 1 + dice.below(4); schema.size() < width;) {
+      const std::string name = dice.one_in(2) ? any_text() : "c" + std::to_string(schema.size());
+      if (std::ranges::count(schema, name, &Field::name) > 0) continue;
+      schema.push_back({name, dice.one_in(2) ? kString : static_cast<ColumnType>(dice.below(5))});
+    }
+    Table table(dice.below(4));
+    Schema expected = schema;
+    for (Field& field : expected) field.type = kFloat64;  // As any column with no value is.
+    for (Row& row : table) {
+      for (std::size_t i = 0; i < schema.size(); ++i) {
+        const ColumnType type = schema[i].type;
+        row.emplace_back();
+        if (dice.one_in(4)) continue;
+        row.back() = type == kString ? Cell(any_text()) : awkward_cell(type, dice);
+        expected[i].type = type;
+      }
+    }
+    const std::string text = written(schema, table, {.delimiter = ",;\t|"[dice.below(4)]});
+    SCOPED_TRACE(::testing::PrintToString(text));
+    const DataFrame back = load(text);
+    EXPECT_EQ(back.schema(), expected);
+    EXPECT_TRUE(same_rows(table_of(back), table));
+  }
+}
+
+TEST_F(CsvRoundTripTest, AReplacedFileKeepsItsGroup) {
+  const auto path = pool().folder() / "pay.csv";
+  std::ofstream(path) << "old";
+  const gid_t group = getegid() + 1;
+  if (chown(path.c_str(), geteuid(), group) != 0) GTEST_SKIP() << "needs a second group";
+  ASSERT_EQ(chmod(path.c_str(), 0640), 0);
+  write_csv(frame_of({{"a", kInt64}}, {{1}}), path);
+  struct stat status{};
+  ASSERT_EQ(stat(path.c_str(), &status), 0);
+  EXPECT_EQ(status.st_gid, group);
+  EXPECT_EQ(status.st_mode & ACCESSPERMS, 0640U);
+}
+
 TEST_F(CsvRoundTripTest, RandomNumbersAndTimesReadBackWithNoTypesGiven) {
   const Schema schema = {{"i", kInt64}, {"f", kFloat64}, {"t", kTimestamp}};
   Dice dice(1);
@@ -113,7 +164,7 @@ TEST_F(CsvRoundTripTest, ARowOfNullsNeedsNoSignFromTheOtherRows) {
   const Schema schema = {{"Last, First", kString}, {"City", kString}};
   EXPECT_TRUE(same_rows(rows(written(schema, table)), table));
   expect_round_trip(schema, table, {.header = false});
-  EXPECT_EQ(written({{"a", kString}}, {{"x"}, {Cell{}}}), "\"a\"\n\"x\"\nNA\n");
+  EXPECT_EQ(written({{"a", kString}}, {{"x"}, {Cell{}}}), "a\nx\n<NA>\n");
   EXPECT_EQ(rows("a,b\n<NA>,x\n")[0], (Row{"<NA>", "x"}));
 }
 

@@ -205,7 +205,7 @@ TEST_F(CsvTest, WritesWhatReadsBackExactlyAndReportsProgress) {
   }
   std::ostringstream text;
   write_csv(frame.filter(col("id") == 2).select({"note"}), text);
-  EXPECT_EQ(text.str(), "note\n'=1+1\n");
+  EXPECT_EQ(text.str(), "note\n\"'=1+1\"\n");
 
   const auto old_bytes = std::filesystem::file_size(file);
   EXPECT_THROW(write_csv(frame, file, {.on_progress = [](auto&) { throw Error("stop"); }}), Error);

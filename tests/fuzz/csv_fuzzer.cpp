@@ -35,7 +35,7 @@ void parse(std::string_view input, const CsvReadOptions& options) {
   const frame::CellParser cells(options);
   frame::Block block;
   const std::vector<frame::CsvColumn> columns =
-      frame::read_header(blocks, block, cells, options, {});
+      frame::read_header(blocks, block, cells, options, {}).columns;
   const auto make_parser = [&] {
     return frame::BlockParser(options, blocks.delimiter(), cells, columns);
   };

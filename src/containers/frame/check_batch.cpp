@@ -13,6 +13,7 @@ std::string_view find_fault(const Column& column, ColumnType type, std::size_t r
   if (column.type != type || type > ColumnType::kLast) return "does not have its field's type";
   if (column.size() != rows) return "does not have as many rows as the first";
   if (column.ints.size() + column.floats.size() != rows) return "has values in the wrong buffer";
+  if (type != ColumnType::kString && !column.chars.empty()) return "has text, but is not a string";
   const auto is_flag = [](auto value) { return value == 0 || value == 1; };
   if ((!column.valid.empty() && column.valid.size() != rows) ||
       !std::ranges::all_of(column.valid, is_flag)) {

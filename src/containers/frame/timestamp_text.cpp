@@ -23,6 +23,7 @@ class Cursor {
 
   bool ok() const { return ok_; }
   bool at_end() const { return rest_.empty(); }
+  std::string_view rest() const { return rest_; }
   bool at_digit() const { return !at_end() && absl::ascii_isdigit(rest_.front()); }
 
   bool take(char expected) {
@@ -88,16 +89,26 @@ chrono::minutes parse_offset(Cursor& text) {
   text.require(behind || text.take('+'));
   chrono::minutes offset = chrono::hours(text.number(2, 2, 23));
   if (text.take(':') || text.at_digit()) offset += chrono::minutes(text.number(2, 2, 59));
+  text.require(offset <= chrono::hours(behind ? 12 : 14));
   return behind ? -offset : offset;
+}
+
+/// As in 09:00-11:30, which is likelier to be two times than a time and a zone.
+bool may_be_range(std::string_view clock) {
+  const std::size_t dash = clock.find('-');
+  return dash <= std::string_view("09:00").size() &&
+         clock.find(':', dash) != std::string_view::npos;
 }
 
 /// All that follows a date, as the time from the start of that date in UTC.
 std::optional<chrono::microseconds> parse_time_of_day(Cursor& text) {
   using namespace std::chrono_literals;
   chrono::microseconds time{};
-  if (text.take(' ') || text.take('T') || text.take(", ")) {
+  if (const bool is_iso = text.take('T'); is_iso || text.take(' ') || text.take(", ")) {
+    const std::string_view clock = text.rest();
     time = parse_clock(text);
     if (!text.at_end()) {
+      text.require(is_iso || !may_be_range(clock));
       text.take(' ');
       const bool afternoon = text.take("PM") || text.take("pm");
       if (afternoon || text.take("AM") || text.take("am")) {

@@ -8,8 +8,8 @@ namespace farheap::frame {
 namespace {
 
 Readings readings_wanted(const CsvColumn& column) {
-  const Readings text = set_of(Reading::kQuotedText);
-  if (!column.type) return (kEveryReading & ~kTextReadings) | text;
+  const Readings text = set_of(Reading::kQuoted);
+  if (!column.type) return kEveryReading & ~set_of(Reading::kText);
   return column.type == ColumnType::kString ? text : readings_of(*column.type);
 }
 
@@ -33,25 +33,36 @@ BlockParser::BlockParser(const CsvReadOptions& options, char delimiter, const Ce
 }
 
 template <class Visit>
-CsvSummary BlockParser::for_each_row(Block& block, const CsvFormat* format, Visit visit) {
+BlockSummary BlockParser::for_each_row(Block& block, const CsvFormat* format, Visit visit) {
   agents::clear_rows(rows_);
   for (std::size_t i = 0; format != nullptr && i < rows_.size(); ++i) {
     rows_[columns_[i].place].type = type_of((*format)[i]);
   }
-  CsvSummary summary;
+  BlockSummary summary;
   Records records(block, delimiter_, options_);
+  const Record nulls{.cells = std::vector<std::string_view>(columns_.size())};
   for (Record record; records.next(record);) {
     // Some programs end each row with a delimiter.
     if (record.size() == columns_.size() + 1 && record.is_null(columns_.size()) &&
         columns_.back().ends_with_delimiter) {
       record.cells.pop_back();
     }
+    if (record.size() == 0 && columns_.size() == 1) record.cells.emplace_back();
     const bool fits = record.size() == columns_.size();
     const bool only_spaces = !fits && record.size() == 1 &&
                              record.cells[0].find_first_not_of(" \t") == std::string_view::npos;
-    if (only_spaces || (is_empty_row(record) && !(fits && options_.keep_empty_rows))) {
-      ++summary.empty_rows;
+    const bool is_empty = is_empty_row(record);
+    if (only_spaces || (is_empty && !(fits && options_.keep_empty_rows.value_or(true)))) {
+      ++summary.skipped_lines;
       continue;
+    }
+    if (is_empty && !options_.keep_empty_rows.has_value()) {
+      if (summary.undecided_rows++ == 0) summary.first_undecided_line = record.line;
+      continue;
+    }
+    for (; summary.undecided_rows > 0; --summary.undecided_rows, ++summary.rows) {
+      if (summary.first_kept_line == 0) summary.first_kept_line = summary.first_undecided_line;
+      visit(nulls);
     }
     if (!fits) {
       throw_at_line(record.line,
@@ -89,7 +100,12 @@ inline bool BlockParser::push(const Record& record, std::size_t cell, const Cell
                               Reading reading) {
   Column& column = rows_[columns_[cell].place];
   if (column.type == ColumnType::kString) {
-    cells_.push_text(record.cells[cell], record.is_quoted(cell), reading, column);
+    const std::string_view text = record.cells[cell];
+    const bool quoted = record.is_quoted(cell);
+    const bool guarded =
+        cells_.may_have_guard(text, quoted) && may_guard_cell(text, columns_[cell].name_quotes);
+    cells_.is_null_string(text, quoted) ? column.push_null()
+                                        : column.push_text(text.substr(guarded ? 1 : 0));
     return true;
   }
   if ((value.readings & set_of(reading)) == 0) return false;
@@ -97,11 +113,11 @@ inline bool BlockParser::push(const Record& record, std::size_t cell, const Cell
   return true;
 }
 
-CsvSummary BlockParser::convert(Block& block, const CsvFormat& format) {
+BlockSummary BlockParser::convert(Block& block, const CsvFormat& format) {
   return for_each_row(block, &format, [&](const Record& record) {
     for (std::size_t i = 0; i < record.size(); ++i) {
-      if (format[i] == Reading::kText) observe(record, i);
-      const bool is_text = (set_of(format[i]) & kTextReadings) != 0;
+      const bool is_text = format[i] == Reading::kText;
+      if (is_text) observe(record, i);
       if (!push(record, i, is_text ? CellValue() : classify(record, i), format[i])) {
         throw_misfit(record.line, record.cells[i], columns_[i], type_of(format[i]));
       }
@@ -109,7 +125,7 @@ CsvSummary BlockParser::convert(Block& block, const CsvFormat& format) {
   });
 }
 
-CsvSummary BlockParser::survey(Block& block, const CsvFormat*& guess) {
+BlockSummary BlockParser::survey(Block& block, const CsvFormat*& guess) {
   return for_each_row(block, guess, [&](const Record& record) {
     for (std::size_t i = 0; i < record.size(); ++i) {
       const CellValue value = observe(record, i);

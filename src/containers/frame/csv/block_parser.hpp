@@ -10,6 +10,16 @@
 
 namespace farheap::frame {
 
+struct BlockSummary {
+  std::uint64_t rows = 0;
+  std::uint64_t skipped_lines = 0;
+  /// Empty rows at the block's end, which are rows only if a later block has one. Not in `rows`.
+  std::uint64_t undecided_rows = 0;
+  std::uint64_t first_undecided_line = 0;
+  /// The first empty row that was kept because a row follows it, or zero.
+  std::uint64_t first_kept_line = 0;
+};
+
 /// One for each thread. Malformed text throws `InvalidArgument`, with its line.
 class BlockParser {
  public:
@@ -19,10 +29,10 @@ class BlockParser {
 
   /// Converts the block into `rows()`. A cell that does not fit is an error. It tallies only the
   /// columns that are read as `Reading::kText`.
-  CsvSummary convert(Block& block, const CsvFormat& format);
+  BlockSummary convert(Block& block, const CsvFormat& format);
   /// Adds the block's cells to `tallies()`. With a `guess` it converts them too, and clears the
   /// guess on meeting a cell that does not fit.
-  CsvSummary survey(Block& block, const CsvFormat*& guess);
+  BlockSummary survey(Block& block, const CsvFormat*& guess);
 
   /// In the frame's order of columns.
   const agents::Columns& rows() const { return rows_; }
@@ -31,7 +41,7 @@ class BlockParser {
 
  private:
   template <class Visit>
-  CsvSummary for_each_row(Block& block, const CsvFormat* format, Visit visit);
+  BlockSummary for_each_row(Block& block, const CsvFormat* format, Visit visit);
   CellValue classify(const Record& record, std::size_t cell) const;
   /// Classifies the cell and tallies it, if that could still tell anything.
   CellValue observe(const Record& record, std::size_t cell);

@@ -17,13 +17,17 @@ constexpr std::string_view kLineEnds = "\r\n";
 /// Excel reads and writes a first line such as "sep=;".
 constexpr std::string_view kDelimiterHint = "sep=";
 
-/// On a tie the comma loses, because it is the likeliest to be part of a name.
+/// The comma is the likeliest to be part of a name. So it loses a tie, and does not count before a
+/// space unless the other delimiter has one too.
 char detect_delimiter(std::string_view text) {
   constexpr std::string_view kCandidates = "\t;|,";
   std::array<std::size_t, kCandidates.size()> counts{};
   bool quoted = false;
   bool may_open = true;
-  for (const char c : text.substr(std::min(text.size(), text.find_first_not_of(" \r\n")))) {
+  std::size_t spaced_commas = 0;
+  bool has_tight_rival = false;
+  for (std::size_t i = text.find_first_not_of(" \r\n"); i < text.size(); ++i) {
+    const char c = text[i];
     if (c == '"' && (quoted || may_open)) {
       quoted = !quoted;
       continue;
@@ -32,8 +36,13 @@ char detect_delimiter(std::string_view text) {
     if (c == '\r' || c == '\n') break;
     const std::size_t at = kCandidates.find(c);
     may_open = at != std::string_view::npos;
-    if (may_open) ++counts[at];
+    if (!may_open) continue;
+    ++counts[at];
+    const bool spaced = text.substr(i + 1).starts_with(' ');
+    if (c == ',' && spaced) ++spaced_commas;
+    if (c != ',' && !spaced) has_tight_rival = true;
   }
+  if (has_tight_rival) counts.back() -= spaced_commas;
   const auto* most = std::ranges::max_element(counts);
   return *most == 0 ? ',' : kCandidates[most - counts.begin()];
 }

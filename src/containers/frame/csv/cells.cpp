@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "containers/frame/timestamp_text.hpp"
@@ -11,6 +12,7 @@ namespace farheap::frame {
 namespace {
 
 constexpr Readings kAnyTime = kTimeReadings | set_of(Reading::kNearlyTime);
+constexpr Readings kNeedsNoOrder = set_of(Reading::kNeedsNoOrder);
 
 unsigned char first_byte(std::string_view text) {
   return text.empty() ? 0 : static_cast<unsigned char>(text.front());
@@ -25,7 +27,7 @@ std::optional<bool> to_bool(std::string_view text) {
 }
 
 void allow_time(Timestamp time, CellValue& value) {
-  value.readings |= kAnyTime;
+  value.readings |= kAnyTime | kNeedsNoOrder;
   value.time = value.month_first_time = time.time_since_epoch().count();
 }
 
@@ -44,6 +46,8 @@ CellValue classify_time(std::string_view text) {
     value.readings |= day_first == month_first ? kAnyTime : set_of(Reading::kMonthFirst);
     value.month_first_time = month_first->time_since_epoch().count();
   }
+  const bool names_month = std::ranges::any_of(text.substr(0, 4), absl::ascii_isalpha);
+  if (day_first && names_month) value.readings |= kNeedsNoOrder;
   return value;
 }
 
@@ -85,42 +89,40 @@ CellValue CellParser::classify(std::string_view text, bool quoted, const TimeFor
                              (value.month_first_time != micros ? set_of(Reading::kMonthFirst) : 0);
       allow_time(*time, value);
       value.readings &= ~other;
-    } else if (format->resembles(text)) {
-      value.readings |= set_of(Reading::kNearlyTime);
+    } else {
+      if (format->swaps_iso_order() && parse_timestamp(text)) {
+        value.readings = set_of(Reading::kMonthFirst);
+      }
+      if (format->resembles(text)) value.readings |= set_of(Reading::kNearlyTime);
     }
   }
-  value.readings |= quoted || value.readings != 0 ? kTextReadings : set_of(Reading::kText);
+  value.readings |= quoted ? set_of(Reading::kText, Reading::kQuoted) : set_of(Reading::kText);
   return value;
 }
 
-void CellParser::push_text(std::string_view text, bool quoted, Reading reading,
-                           Column& column) const {
-  const bool may_be_null =
-      !quoted && (reading == Reading::kQuotedText || options_.null_words_in_strings);
-  if (text.data() == nullptr || (may_be_null && null_words_.contains(trim(text)))) {
-    return column.push_null();
-  }
-  column.push_text(unguarded(text));
+bool CellParser::is_blank(std::string_view text) const {
+  text = trim(text);
+  return text.empty() || null_words_.contains(text);
 }
 
-std::string_view CellParser::unguarded(std::string_view text) const {
-  return options_.guard_formulas ? without_formula_guard(text) : text;
+Readings CellParser::kind_of(std::string_view text, const TimeFormat* format) const {
+  if (is_blank(text)) return 0;
+  const Readings readings = classify(text, false, format).readings;
+  for (const Readings kind : {kTimeReadings, kNumberReadings, kBoolReadings}) {
+    if ((readings & kind) != 0) return kind;
+  }
+  return 0;
+}
+
+bool CellParser::is_null_string(std::string_view text, bool quoted) const {
+  return text.data() == nullptr || (!quoted && options_.null_words_in_strings.value_or(false) &&
+                                    null_words_.contains(trim(text)));
 }
 
 std::string_view trim(std::string_view text) {
   while (!text.empty() && absl::ascii_isspace(text.front())) text.remove_prefix(1);
   while (!text.empty() && absl::ascii_isspace(text.back())) text.remove_suffix(1);
   return text;
-}
-
-bool looks_like_formula(std::string_view text) {
-  const std::size_t first = text.find_first_not_of('\'');
-  return first != std::string_view::npos &&
-         std::string_view("=+-@\t\r").find(text[first]) != std::string_view::npos;
-}
-
-std::string_view without_formula_guard(std::string_view text) {
-  return text.substr(text.starts_with('\'') && looks_like_formula(text) ? 1 : 0);
 }
 
 }  // namespace farheap::frame

@@ -33,10 +33,16 @@ class CellParser {
 
   /// `format` is the column's, if it has one.
   CellValue classify(std::string_view text, bool quoted, const TimeFormat* format) const;
-  /// Adds a cell to a string column. Text that points nowhere is null.
-  void push_text(std::string_view text, bool quoted, Reading reading, Column& column) const;
-  /// Removes a formula guard, if the options ask for that.
-  std::string_view unguarded(std::string_view text) const;
+  /// Whether it is only spaces, or a null word.
+  bool is_blank(std::string_view text) const;
+  /// All the readings of numbers, of times or of bools, if the text is one. Otherwise none.
+  Readings kind_of(std::string_view text, const TimeFormat* format) const;
+  /// Whether the cell is null in a string column. Text that points nowhere is.
+  bool is_null_string(std::string_view text, bool quoted) const;
+  /// Whether the cell starts with an apostrophe that the options allow to be a guard.
+  bool may_have_guard(std::string_view text, bool quoted) const {
+    return text.starts_with('\'') && options_.guard_formulas.value_or(quoted);
+  }
 
  private:
   CellValue classify_unformatted(std::string_view text) const;
@@ -49,8 +55,5 @@ class CellParser {
 };
 
 std::string_view trim(std::string_view text);
-/// Whether a spreadsheet would run the text, or would once its leading apostrophes were removed.
-bool looks_like_formula(std::string_view text);
-std::string_view without_formula_guard(std::string_view text);
 
 }  // namespace farheap::frame

@@ -15,8 +15,14 @@ constexpr std::size_t kFirstBlockBytes = std::size_t{96} << 10;
 
 using Places = absl::flat_hash_map<std::string, std::size_t>;
 
-bool is_quoted_needlessly(const Record& record, std::size_t cell) {
-  return record.is_quoted(cell) && quotes_are_needless(record.cells[cell]);
+[[noreturn]] void throw_title(std::uint64_t line) {
+  throw_at_line(
+      line, "this looks like a title and not a header; set `skip_lines`, or else `trust_header`");
+}
+
+NameQuotes quotes_of_name(const Record& header, std::size_t cell) {
+  if (!header.is_quoted(cell)) return NameQuotes::kNone;
+  return name_needs_quotes(header.cells[cell]) ? NameQuotes::kNeeded : NameQuotes::kNeedless;
 }
 
 /// The second "x" becomes "x_2", unless another column has that name.
@@ -42,25 +48,25 @@ std::vector<CsvColumn> columns_in(const Record& header, const CellParser& cells,
                               header.size(), kMaxColumns));
   }
   std::vector<CsvColumn> columns;
-  std::size_t named = 0;
   const bool unguarded = std::ranges::all_of(
       header.cells, [&](std::string_view text) { return places.contains(std::string(text)); });
   for (std::size_t cell = 0; cell < header.size(); ++cell) {
     const std::string_view text = header.cells[cell];
-    std::string name(trim(cells.unguarded(text)));
-    named += header.is_null(cell) ? 0 : 1;
+    const bool looks_guarded = text.starts_with('\'') && may_guard_name(text);
+    const std::string_view bare = text.substr(looks_guarded ? 1 : 0);
+    std::string name(trim(text));
     if (name.empty()) name = fmt::format("column_{}", cell + 1);
-    // The frame's own names are known as `write_csv` writes them.
-    for (const std::string_view spelling : {unguarded ? text : without_formula_guard(text), text}) {
+    if (looks_guarded && cells.may_have_guard(text, header.is_quoted(cell))) name = bare;
+    // The frame's own names are known with or without their guards.
+    for (const std::string_view spelling : {unguarded ? text : bare, text}) {
       if (places.contains(std::string(spelling))) {
         name = spelling;
         break;
       }
     }
-    columns.push_back({.name = std::move(name), .quotes_text = is_quoted_needlessly(header, cell)});
-  }
-  if (named == 1 && columns.size() > 2) {
-    throw_at_line(header.line, "this looks like a title and not a header; set `skip_lines`");
+    columns.push_back({.name = std::move(name),
+                       .header_text = std::string(text),
+                       .name_quotes = quotes_of_name(header, cell)});
   }
   number_repeats(columns);
   return columns;
@@ -80,6 +86,43 @@ void study_first_rows(Block rows, char delimiter, const CsvReadOptions& options,
     }
   } catch (const InvalidArgument&) {  // NOLINT(bugprone-empty-catch): the load reports it in turn.
   }
+}
+
+/// Finds the columns' captions. True if the first row has one, and could be a whole header.
+bool find_captions(Block rows, char delimiter, const CellParser& cells,
+                   const CsvReadOptions& options, std::vector<CsvColumn>& columns) try {
+  constexpr int kMostRows = 100;
+  Records records(rows, delimiter, options);
+  const auto next_row = [&](Record& record) {
+    while (records.next(record)) {
+      if (record.size() >= columns.size() && !is_empty_row(record)) return true;
+    }
+    return false;
+  };
+  const auto kind_of = [&](const Record& record, std::size_t i) {
+    return cells.kind_of(record.cells[i], columns[i].time_format.get());
+  };
+  Record first;
+  if (!next_row(first)) return false;
+  std::vector<Readings> kinds(columns.size(), kEveryReading);
+  Record record;
+  for (int count = 0; count < kMostRows && next_row(record); ++count) {
+    for (std::size_t i = 0; i < columns.size(); ++i) {
+      if (!cells.is_blank(record.cells[i])) kinds[i] &= kind_of(record, i);
+    }
+  }
+  bool has_caption = false;
+  bool is_all_text = true;
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    const bool is_text = !cells.is_blank(first.cells[i]) && kind_of(first, i) == 0;
+    is_all_text = is_all_text && is_text;
+    if (!is_text || kinds[i] == 0 || kinds[i] == kEveryReading) continue;
+    columns[i].caption = {.line = first.line, .text = std::string(excerpt(first.cells[i]))};
+    has_caption = true;
+  }
+  return has_caption && is_all_text;
+} catch (const InvalidArgument&) {
+  return false;  // The load reports it in turn.
 }
 
 void apply_known_types(std::vector<CsvColumn>& columns, const CsvReadOptions& options,
@@ -123,12 +166,16 @@ bool is_empty_row(const Record& record) {
   return true;
 }
 
-std::vector<CsvColumn> read_header(Blocks& blocks, Block& first, const CellParser& cells,
-                                   const CsvReadOptions& options, const Schema& existing) {
+CsvHeader read_header(Blocks& blocks, Block& first, const CellParser& cells,
+                      const CsvReadOptions& options, const Schema& existing) {
   Places places;
   for (const Field& field : existing) places.emplace(field.name, places.size());
   Record record{.line = options.skip_lines + 1};
-  std::vector<CsvColumn> columns;
+  CsvHeader header{.is_trusted = options.trust_header || !existing.empty() ||
+                                 !options.column_names.empty() || !options.types.empty() ||
+                                 !options.timestamp_formats.empty()};
+  std::vector<CsvColumn>& columns = header.columns;
+  bool ends_unnamed = false;
   for (const std::string& name : options.column_names) columns.push_back({name});
   if (!columns.empty()) blocks.next(kFirstBlockBytes, first);
   while (columns.empty()) {
@@ -137,7 +184,15 @@ std::vector<CsvColumn> read_header(Blocks& blocks, Block& first, const CellParse
     }
     Records records(first, blocks.delimiter(), options);
     while (columns.empty() && records.next(record)) {
-      if (!is_empty_row(record)) columns = columns_in(record, cells, places);
+      if (is_empty_row(record)) {
+        if (record.size() > 1) header.empty_names_line = record.line;
+        continue;
+      }
+      const auto named = std::ranges::count_if(
+          record.cells, [](std::string_view cell) { return cell.data() != nullptr; });
+      if (named == 1 && record.size() > 2 && !options.trust_header) throw_title(record.line);
+      ends_unnamed = record.is_null(record.size() - 1);
+      columns = columns_in(record, cells, places);
     }
     records.drop_given();
   }
@@ -147,7 +202,10 @@ std::vector<CsvColumn> read_header(Blocks& blocks, Block& first, const CellParse
     throw_at_line(record.line, fault.what());
   }
   study_first_rows(first, blocks.delimiter(), options, columns);
-  return columns;
+  header.line = record.line;
+  const bool header_may_follow = find_captions(first, blocks.delimiter(), cells, options, columns);
+  if (header_may_follow && ends_unnamed && !header.is_trusted) throw_title(header.line);
+  return header;
 }
 
 }  // namespace farheap::frame

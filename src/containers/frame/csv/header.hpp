@@ -1,6 +1,7 @@
 // A CSV file's columns, and what is known of them before most of its rows are read.
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
@@ -8,6 +9,8 @@
 
 #include "containers/frame/csv/cells.hpp"
 #include "containers/frame/csv/records.hpp"
+#include "containers/frame/csv/tally.hpp"
+#include "containers/frame/csv/text_marks.hpp"
 
 namespace farheap::frame {
 
@@ -17,10 +20,22 @@ struct CsvColumn {
   std::size_t place = 0;
   std::optional<ColumnType> type;
   std::shared_ptr<const TimeFormat> time_format;
-  /// Its name has quotes that it did not need, as R gives to all text.
-  bool quotes_text = false;
+  /// Its cell in the header, from which the name was made.
+  std::string header_text;
+  NameQuotes name_quotes = NameQuotes::kNoHeader;
   /// It is the last, and each of the first rows has a delimiter after it that the header lacks.
   bool ends_with_delimiter = false;
+  /// Its cell in the first row, if that is text and the next rows have values of one kind.
+  std::optional<Tally::Witness> caption;
+};
+
+struct CsvHeader {
+  std::vector<CsvColumn> columns;
+  std::uint64_t line = 0;
+  /// The options or the frame vouch for the names.
+  bool is_trusted = false;
+  /// The last line above it that has only delimiters. Zero if there is none.
+  std::uint64_t empty_names_line = 0;
 };
 
 /// Whether it has nothing but delimiters.
@@ -28,7 +43,7 @@ bool is_empty_row(const Record& record);
 
 /// Consumes the header, if the file has one, and leaves in `first` some of the rows after it.
 /// `existing` is the frame's schema, which may be empty.
-std::vector<CsvColumn> read_header(Blocks& blocks, Block& first, const CellParser& cells,
-                                   const CsvReadOptions& options, const Schema& existing);
+CsvHeader read_header(Blocks& blocks, Block& first, const CellParser& cells,
+                      const CsvReadOptions& options, const Schema& existing);
 
 }  // namespace farheap::frame

@@ -11,16 +11,8 @@ constexpr Reading kPlainInteger = number_reading(Grouping::kNone, Fraction::kNon
 constexpr Reading kPlainPoint = number_reading(Grouping::kNone, Fraction::kPoint);
 constexpr Reading kPlainComma = number_reading(Grouping::kNone, Fraction::kComma);
 
-/// The ways to write numbers where the decimal mark is a point, and where it is a comma.
-constexpr Readings kPointStyles = numbers_with(Fraction::kPoint) | numbers_with(Grouping::kComma);
+/// The ways to write numbers where the decimal mark is a comma.
 constexpr Readings kCommaStyles = numbers_with(Fraction::kComma) | numbers_with(Grouping::kPoint);
-constexpr Readings kImpossible = kPointStyles & kCommaStyles;
-
-/// The decimal marks that the file's columns show beyond doubt.
-struct MarksShown {
-  bool point = false;
-  bool comma = false;
-};
 
 class ColumnJudge {
  public:
@@ -28,19 +20,17 @@ class ColumnJudge {
               char delimiter)
       : column_(column), tally_(tally), options_(options), delimiter_(delimiter) {}
 
-  void show_mark(MarksShown& shown) const {
-    if (!may_be(kNumberReadings) || !number_reading_given({})) return;
-    const bool point = tally_.allows_any(kPointStyles & ~kImpossible);
-    const bool comma = tally_.allows_any(kCommaStyles & ~kImpossible);
-    shown.point = shown.point || (point && !comma);
-    shown.comma = shown.comma || (comma && !point);
-  }
-
-  Reading choose(MarksShown shown, std::vector<std::string>& notes) const {
-    if (column_.type == ColumnType::kString) return text_reading();
+  Reading choose(std::vector<std::string>& notes) const {
+    if (column_.type == ColumnType::kString) return Reading::kText;
     if (!column_.type && tally_.allows(Reading::kBlank)) {
-      return tally_.allows(Reading::kMissing) ? *number_reading_as(ColumnType::kFloat64, shown)
-                                              : text_reading();
+      const bool has_empty_strings =
+          tally_.has_needless_quotes() && column_.name_quotes != NameQuotes::kNeedless;
+      if (has_empty_strings || !tally_.allows(Reading::kMissing)) return Reading::kText;
+      return number_reading_as(ColumnType::kFloat64).value();
+    }
+    if (is_text_by_its_quotes()) {
+      return in_doubt(Reading::kBlank, "has quotes and the column's name has none", "`types`",
+                      notes);
     }
     // A format such as "%Y%m%d" outranks the number that it looks like.
     if (may_be(set_of(Reading::kTime))) return Reading::kTime;
@@ -51,7 +41,7 @@ class ColumnJudge {
                       "`timestamp_format` or `timestamp_formats`", notes);
     }
     if (may_be(kNumberReadings)) {
-      if (const auto reading = number_reading_as(column_.type, shown)) return *reading;
+      if (const auto reading = number_reading_as(column_.type)) return *reading;
       return in_doubt(kPlainInteger, "has a mark whose meaning is in doubt",
                       "`decimal` or `thousands`", notes);
     }
@@ -60,7 +50,12 @@ class ColumnJudge {
     if (column_.type) refuse(readings_of(*column_.type), *column_.type);
     if (tally_.allows(Reading::kNearlyTime)) refuse(set_of(Reading::kTime), ColumnType::kTimestamp);
     note_stray_cell(notes);
-    return text_reading();
+    return Reading::kText;
+  }
+
+  /// Whether every point in the column could as well separate thousands.
+  bool points_may_group() const {
+    return !tally_.allows(kPlainComma) && grouped_by(Grouping::kPoint);
   }
 
  private:
@@ -68,13 +63,16 @@ class ColumnJudge {
     return tally_.allows_any(column_.type ? readings & readings_of(*column_.type) : readings);
   }
 
-  Reading text_reading() const {
-    return quotes_all_text(column_, tally_) ? Reading::kQuotedText : Reading::kText;
+  bool is_text_by_its_quotes() const {
+    const bool has_format = column_.time_format && may_be(kTimeReadings);
+    return !column_.type && !has_format && column_.name_quotes == NameQuotes::kNone &&
+           tally_.allows(Reading::kQuoted) && tally_.has_needless_quotes() &&
+           !tally_.first_null_word() && may_be(kNumberReadings | kTimeReadings | kBoolReadings);
   }
 
   /// What the marks mean is settled first, so that a column of integers never takes 1.234 for 1234.
-  std::optional<Reading> number_reading_as(std::optional<ColumnType> type, MarksShown shown) const {
-    std::optional<Reading> reading = number_reading_given(shown);
+  std::optional<Reading> number_reading_as(std::optional<ColumnType> type) const {
+    std::optional<Reading> reading = sure_number_reading();
     if (reading && options_.thousands != 0) {
       reading = number_reading(grouping_by(options_.thousands), fraction_of(*reading));
     }
@@ -90,38 +88,32 @@ class ColumnJudge {
   }
 
   /// Empty if it is in doubt.
-  std::optional<Reading> number_reading_given(MarksShown shown) const {
+  std::optional<Reading> sure_number_reading() const {
+    using enum Grouping;
+    const auto if_sure = [](bool sure, std::optional<Reading> reading) {
+      return sure ? reading : std::nullopt;
+    };
     if (tally_.allows(kPlainInteger)) return kPlainInteger;
-    const bool only_points = shown.point && !shown.comma;
-    const bool only_commas = shown.comma && !shown.point;
     // Between semicolons, a point is as likely to separate thousands as to start a fraction.
     const bool semicolons = delimiter_ == ';';
-    if (tally_.allows(kPlainPoint)) {
-      const bool sure = tally_.allows(kPlainComma) || !grouped_by(Grouping::kPoint);
-      if (sure || (semicolons ? only_points : !shown.comma)) return kPlainPoint;
-      return semicolons && only_commas ? grouped_by(Grouping::kPoint) : std::nullopt;
-    }
-    const bool told = options_.decimal != 0 || options_.thousands != 0 || column_.type;
+    if (tally_.allows(kPlainPoint)) return if_sure(!semicolons || !points_may_group(), kPlainPoint);
+    const bool told_grouping = options_.thousands != 0 || column_.type;
+    const bool told = told_grouping || options_.decimal != 0;
     if (tally_.allows(kPlainComma)) {
       // Between commas, "1,5" may well be a list.
-      if (only_commas || (!grouped_by(Grouping::kComma) && (told || delimiter_ != ','))) {
-        return kPlainComma;
-      }
-      return !semicolons && only_points ? grouped_by(Grouping::kComma) : std::nullopt;
+      return if_sure(!grouped_by(kComma) && (told || delimiter_ != ','), kPlainComma);
     }
-    using enum Grouping;
     if (grouped_by(kComma) && grouped_by(kPoint)) {
       // As with 1.200 above 2,750, either mark could be the decimal one.
-      if (only_commas) return grouped_by(kPoint);
-      return only_points || (delimiter_ == ',' && !shown.comma) ? grouped_by(kComma) : std::nullopt;
+      return if_sure(delimiter_ == ',', grouped_by(kComma));
     }
     for (const Grouping grouping : {kComma, kPoint, kNoBreak, kSpace, kApostrophe, kOther}) {
       const std::optional<Reading> reading = grouped_by(grouping);
       if (!reading) continue;
       // Phone numbers and codes are written like 555 123 456 and 1.234.567 too.
-      const bool like_code = grouping == kSpace || (grouping == kPoint && !semicolons);
-      const bool sure = told || !like_code || fraction_of(*reading) != Fraction::kNone;
-      return sure ? reading : std::nullopt;
+      const bool like_code =
+          (grouping == kSpace && !told_grouping) || (grouping == kPoint && !semicolons && !told);
+      return if_sure(!like_code || fraction_of(*reading) != Fraction::kNone, reading);
     }
     return std::nullopt;
   }
@@ -145,12 +137,18 @@ class ColumnJudge {
     notes.push_back(
         fmt::format("line {}: the column {:?} is text, because {:?} {}; see the option {}",
                     cell.line, column_.name, cell.text, doubt, options));
-    return text_reading();
+    return Reading::kText;
   }
 
   void note_stray_cell(std::vector<std::string>& notes) const {
     const Tally::Witness& stray =
         tally_.witness_against(kNumberReadings | kTimeReadings | set_of(Reading::kBool));
+    if (column_.caption) {
+      notes.push_back(fmt::format(
+          "line {}: the column {:?} is text, because {:?} is unlike the cells below it; if that "
+          "line is no row, see the options `skip_lines` and `column_names`",
+          column_.caption->line, column_.name, column_.caption->text));
+    }
     if (stray.line == tally_.witness_against(set_of(Reading::kBlank)).line) return;
     notes.push_back(
         fmt::format("line {}: the column {:?} is text, because {:?} is unlike the cells above it; "
@@ -177,15 +175,33 @@ CsvFormat infer_format(std::span<const CsvColumn> columns, std::span<const Tally
   const auto judge = [&](std::size_t i) {
     return ColumnJudge(columns[i], tallies[i], options, delimiter);
   };
-  MarksShown shown;
-  for (std::size_t i = 0; i < columns.size(); ++i) judge(i).show_mark(shown);
   CsvFormat format;
-  for (std::size_t i = 0; i < columns.size(); ++i) format.push_back(judge(i).choose(shown, notes));
+  for (std::size_t i = 0; i < columns.size(); ++i) format.push_back(judge(i).choose(notes));
+  const bool has_decimal_commas = std::ranges::any_of(
+      format, [](Reading reading) { return (set_of(reading) & kCommaStyles) != 0; });
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    if (format[i] == Reading::kText) check_null_words_are_text(columns[i], tallies[i], options);
+    if (format[i] == kPlainPoint && has_decimal_commas && judge(i).points_may_group()) {
+      const Tally::Witness& cell = tallies[i].witness_against(set_of(kPlainComma));
+      throw_at_line(cell.line,
+                    fmt::format("{:?} in the column {:?} may have a thousands mark, as another "
+                                "column has decimal commas; set the option `decimal`",
+                                cell.text, columns[i].name));
+    }
+  }
   return format;
 }
 
-bool quotes_all_text(const CsvColumn& column, const Tally& tally) {
-  return (column.quotes_text || tally.has_needless_quotes()) && tally.allows(Reading::kQuotedText);
+void check_null_words_are_text(const CsvColumn& column, const Tally& tally,
+                               const CsvReadOptions& options) {
+  const std::optional<Tally::Witness>& word = tally.first_null_word();
+  if (!word || options.null_words_in_strings.has_value() || !tally.allows(Reading::kQuoted)) return;
+  if (column.name_quotes != NameQuotes::kNeedless && !tally.has_needless_quotes()) return;
+  throw_at_line(
+      word->line,
+      fmt::format("{:?} in the column {:?} may be text or null, since only it has no quotes; set "
+                  "the option `null_words_in_strings`, to true for a file from R",
+                  word->text, column.name));
 }
 
 void throw_misfit(std::uint64_t line, std::string_view text, const CsvColumn& column,

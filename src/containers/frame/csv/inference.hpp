@@ -1,7 +1,7 @@
 // Chooses how to read each column of a CSV file, from the tally of all its cells.
 //
 // A column gets a type only if all its cells fit it and their meaning is in no doubt. Otherwise it
-// is text, or an error if it has to have another type.
+// is text, or an error if it has to have another type. No column has a say in another's reading.
 #pragma once
 
 #include <cstdint>
@@ -24,8 +24,9 @@ CsvFormat infer_format(std::span<const CsvColumn> columns, std::span<const Tally
                        const CsvReadOptions& options, char delimiter,
                        std::vector<std::string>& notes);
 
-/// Whether a null word with no quotes would be null in this column, if it were text.
-bool quotes_all_text(const CsvColumn& column, const Tally& tally);
+/// Throws if a string column has a null word that may well mean null, and no option says.
+void check_null_words_are_text(const CsvColumn& column, const Tally& tally,
+                               const CsvReadOptions& options);
 
 [[noreturn]] void throw_misfit(std::uint64_t line, std::string_view text, const CsvColumn& column,
                                ColumnType type);

@@ -1,8 +1,8 @@
 // How CSV spells a null. The reader and the writer both go by this file.
 //
 // An empty cell with no quotes is null. A null word is null too, but among strings only if it has
-// no quotes and the column's writer evidently quotes all text. So the writer quotes any string that
-// is a null word, or `kNullRowMark`, and no string can read back as null.
+// no quotes and an option says so. The writer quotes any string that is a null word, or
+// `kNullRowMark`, so no string can read back as null.
 #pragma once
 
 #include <array>
@@ -15,9 +15,6 @@ namespace farheap::frame {
 /// With no quotes, as a row's first cell and its only one that is not empty, it makes a row of
 /// nulls, whatever the other rows and the options are. Pandas and R print a missing string like so.
 inline constexpr std::string_view kNullRowMark = "<NA>";
-
-/// Whether quotes round this text show that its writer quotes all text, as R does.
-bool quotes_are_needless(std::string_view text);
 
 class NullWords {
  public:

@@ -32,9 +32,12 @@ std::size_t leading_digits(std::string_view text) {
   return count;
 }
 
-/// Whether printing the value gives the same digits. One with an exponent claims no such precision.
+/// Whether printing the value gives the same digits. An exponent is left out of that.
 bool keeps_digits(double value, std::string_view magnitude, std::size_t digits) {
-  if (magnitude.find_first_of("eE") != std::string_view::npos) return true;
+  if (magnitude.find_first_of("eE") != std::string_view::npos) {
+    magnitude = magnitude.substr(0, digits);
+    fast_float::from_chars(magnitude.begin(), magnitude.end(), value);
+  }
   const std::string_view fraction = magnitude.substr(std::min(digits + 1, magnitude.size()));
   const std::size_t places = fraction.find_last_not_of('0') + 1;
   const std::string printed = fmt::format("{:.{}f}", std::abs(value), places);
@@ -130,7 +133,9 @@ CellValue NumberParser::parse_grouped(std::string_view text) const {
                                                  {{"\u00A0", " "}, {"\u202F", " "}});
   const char mark = marked.front();
   if (grouping_by(mark) == Grouping::kOther && mark != thousands_) return {};
-  std::string plain(without_plus(text.substr(0, start)));
+  // Phone numbers are grouped too, and their plus shows them.
+  const bool may_be_phone = mark == ' ' || (mark == '.' && thousands_ != '.');
+  std::string plain(may_be_phone ? text.substr(0, start) : without_plus(text.substr(0, start)));
   std::string_view rest = marked;
   bool only_bytes = first < 3 || text.substr(start - first, first) <= "255";
   for (; rest.starts_with(mark); rest.remove_prefix(4)) {

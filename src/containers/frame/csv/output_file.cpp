@@ -4,14 +4,18 @@
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/limits.h>
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <ext/stdio_filebuf.h>
 #include <fstream>
 #include <optional>
+#include <string>
 #include <system_error>
 
 #include "base/file_descriptor.hpp"
@@ -66,6 +70,27 @@ std::optional<int> shared_descriptor(const fs::path& target) {
   return is_shared ? std::optional(descriptor) : std::nullopt;
 }
 
+/// Gives the draft the old file's owner, group, access list and mode. If the group or the list
+/// cannot be kept, only the owner may use the draft.
+bool copy_access(const fs::path& file, const struct stat& old, int draft) {
+  constexpr const char* kAccessList = "system.posix_acl_access";
+  const auto has_no_list = [] { return errno == ENODATA || errno == ENOTSUP; };
+  const auto copy_list = [&] {
+    std::string list(XATTR_SIZE_MAX, '\0');
+    const ssize_t bytes = ::getxattr(file.c_str(), kAccessList, list.data(), list.size());
+    if (bytes >= 0)
+      return ::fsetxattr(draft, kAccessList, list.data(), static_cast<std::size_t>(bytes), 0) == 0;
+    return has_no_list() && (::fremovexattr(draft, kAccessList) == 0 || has_no_list());
+  };
+  const bool has_group = ::fchown(draft, old.st_uid, old.st_gid) == 0 ||
+                         ::fchown(draft, static_cast<uid_t>(-1), old.st_gid) == 0;
+  // A file that all may use alike is no more open in another group.
+  const bool group_is_like_others = (old.st_mode >> 3 & S_IRWXO) == (old.st_mode & S_IRWXO);
+  const bool is_kept = (has_group || group_is_like_others) && copy_list();
+  return ::fchmod(draft, old.st_mode & (is_kept ? ACCESSPERMS : S_IRWXU)) == 0 || errno == EPERM ||
+         errno == ENOTSUP;
+}
+
 }  // namespace
 
 void write_whole_file(const fs::path& path, FunctionRef<void(std::ostream&)> fill) {
@@ -87,19 +112,21 @@ void write_whole_file(const fs::path& path, FunctionRef<void(std::ostream&)> fil
   const std::optional<fs::path> file = can_replace(target) ? std::optional(target) : std::nullopt;
   const fs::path draft =
       file ? file->parent_path() / fmt::format(".farheap-{:x}.csv", random_id()) : path;
-  std::ofstream output(draft, std::ios::binary);
-  require(output.good());
-  output.imbue(std::locale::classic());
+  struct stat old{};
+  const bool replaces = file && ::stat(file->c_str(), &old) == 0;
+  const FileDescriptor synced(
+      file ? ::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, replaces ? 0600 : 0666)
+           : -1);
+  require(!file || synced);
   std::error_code ignored;
   const absl::Cleanup discard = [&] {
     if (file) fs::remove(draft, ignored);
   };
   // Opened before the old file's permissions can forbid it.
-  const FileDescriptor synced(file ? ::open(draft.c_str(), O_WRONLY | O_CLOEXEC) : -1);
-  require(!file || synced);
-  if (const fs::file_status old = fs::status(path, ignored); file && fs::exists(old)) {
-    fs::permissions(draft, old.permissions(), ignored);
-  }
+  std::ofstream output(draft, std::ios::binary);
+  require(output.good());
+  output.imbue(std::locale::classic());
+  if (replaces) require(copy_access(target, old, synced.get()));
 
   fill(output);
   output.close();

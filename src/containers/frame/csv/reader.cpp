@@ -12,11 +12,13 @@
 #include <deque>
 #include <fstream>
 #include <system_error>
+#include <utility>
 
 #include "base/uncancellable.hpp"
 #include "containers/frame/appender.hpp"
 #include "containers/frame/csv/block_parser.hpp"
 #include "containers/frame/csv/csv_source.hpp"
+#include "containers/frame/csv/header_check.hpp"
 #include "containers/frame/parallel.hpp"
 
 namespace farheap {
@@ -51,30 +53,30 @@ class Loader {
         source_(input, file_bytes, frame.space()),
         blocks_(open_blocks()),
         cells_(options),
-        columns_(read_header(*blocks_, first_, cells_, options, frame.schema())),
+        header_(read_header(*blocks_, first_, cells_, options, frame.schema())),
         threads_(resources_.threads) {}
 
   CsvSummary run() {
     BlockParser sample = make_parser();
     const std::optional<CsvFormat> guess = guess_format(sample);
     const bool typed = std::ranges::all_of(columns_, [](auto& c) { return c.type.has_value(); });
-    const bool settled = guess && !leaves_null_words_open(*guess, sample.tallies());
+    const bool settled = guess && !leaves_date_order_open(*guess, sample.tallies());
     if (typed && settled && source_.keeps_copy() && blocks_->delimiter() == ',') {
       // To spare the pool, the first rows settle the format, and a later one that differs fails.
       source_.keep_no_copy();
       convert(*guess);
-      check_null_words_are_text(*guess);
+      check_null_words(*guess);
     } else if (const CsvFormat format = survey(guess); !out_) {
       source_.rewind();
       blocks_ = open_blocks();
       read_header(*blocks_, first_ = {}, cells_, options_, schema_of(format));
       convert(format);
     }
-    summary_.notes = std::move(notes_);
+    note_empty_rows();
     progress_.fraction = 1;
     if (options_.on_progress) options_.on_progress(progress_);
     out_->commit();
-    return summary_;
+    return {total_.rows, total_.skipped_lines + total_.undecided_rows, std::move(notes_)};
   }
 
  private:
@@ -83,7 +85,7 @@ class Loader {
     agents::GroupEncoder encoder;
   };
   struct Parsed {
-    CsvSummary summary;
+    BlockSummary summary;
     std::optional<PackedRows> rows;
   };
 
@@ -114,29 +116,18 @@ class Loader {
     }
   }
 
-  /// Later text with no quotes would make them text, and later text with quotes may make them null.
-  bool leaves_null_words_open(const CsvFormat& guess, std::span<const Tally> tallies) const {
+  static bool leaves_date_order_open(const CsvFormat& guess, std::span<const Tally> tallies) {
     for (std::size_t i = 0; i < guess.size(); ++i) {
-      if (guess[i] == Reading::kQuotedText || may_be_null(guess[i], tallies[i])) return true;
+      if (guess[i] != Reading::kTime) continue;
+      if (tallies[i].allows(Reading::kBlank) || !tallies[i].allows(Reading::kNeedsNoOrder))
+        return true;
     }
     return false;
   }
-  /// Whether the column has null words that this reading takes for text, and another might not.
-  bool may_be_null(Reading reading, const Tally& tally) const {
-    return reading == Reading::kText && !options_.null_words_in_strings &&
-           tally.first_null_word() && tally.allows(Reading::kQuotedText);
-  }
-  void check_null_words_are_text(const CsvFormat& format) const {
+  void check_null_words(const CsvFormat& format) const {
     const std::vector<Tally> tallies = merged_tallies();
     for (std::size_t i = 0; i < format.size(); ++i) {
-      const std::optional<Tally::Witness>& word = tallies[i].first_null_word();
-      if (!word || !may_be_null(format[i], tallies[i]) || !quotes_all_text(columns_[i], tallies[i]))
-        continue;
-      throw_at_line(word->line,
-                    fmt::format("{:?} is null in the column {:?}, whose text has quotes, but the "
-                                "stream's first rows did not show that; set the option "
-                                "`null_words_in_strings`, or load a file",
-                                word->text, columns_[i].name));
+      if (format[i] == Reading::kText) check_null_words_are_text(columns_[i], tallies[i], options_);
     }
   }
   std::vector<Tally> merged_tallies() const {
@@ -149,9 +140,14 @@ class Loader {
     return tallies;
   }
 
+  void start_output(const CsvFormat& format) {
+    out_schema_ = schema_of(format);
+    out_ = std::make_unique<Appender>(frame_.space(), out_schema_);
+  }
+
   /// Gives the file's format. If the guess was right, it leaves the rows in `out_`.
   CsvFormat survey(const std::optional<CsvFormat>& guess) {
-    if (guess) out_ = std::make_unique<Appender>(frame_.space(), schema_of(*guess));
+    if (guess) start_output(*guess);
     std::atomic<bool> refuted = !guess;
     parse_all([&](Thread& thread, Block& block) {
       const CsvFormat* tried = refuted ? nullptr : &*guess;
@@ -160,14 +156,15 @@ class Loader {
       if (tried != nullptr) parsed.rows = pack_rows(thread.parser.rows(), thread.encoder);
       return parsed;
     });
-    CsvFormat format =
-        infer_format(columns_, merged_tallies(), options_, blocks_->delimiter(), notes_);
+    const std::vector<Tally> tallies = merged_tallies();
+    CsvFormat format = infer_format(columns_, tallies, options_, blocks_->delimiter(), notes_);
+    check_header_is_no_row(header_, cells_, format, tallies);
     if (format != guess) out_.reset();
     return format;
   }
 
   void convert(const CsvFormat& format) {
-    out_ = std::make_unique<Appender>(frame_.space(), schema_of(format));
+    start_output(format);
     parse_all([&](Thread& thread, Block& block) {
       return Parsed{thread.parser.convert(block, format),
                     pack_rows(thread.parser.rows(), thread.encoder)};
@@ -177,7 +174,7 @@ class Loader {
   void parse_all(FunctionRef<Parsed(Thread&, Block&)> parse) {
     const std::size_t block_bytes =
         std::clamp(resources_.thread_bytes() / kMemoryABlockByte, kMaxChunkBytes, kMaxBlockBytes);
-    summary_ = {};
+    total_ = {};
     done_bytes_ = 0;
     // Blocks go round, so that their buffers stay warm.
     std::deque<Block> ring(std::size_t{resources_.threads} * 2);
@@ -223,11 +220,45 @@ class Loader {
     };
   }
 
+  void add_null_rows(std::uint64_t count) {
+    agents::Columns row = agents::empty_columns(agents::types_of(out_schema_));
+    for (Column& column : row) column.push_null();
+    while (count-- > 0) out_->add(row);
+  }
+
+  /// Runs before the block's own rows are added.
+  void count_block(const BlockSummary& block) {
+    if (block.rows > 0 && total_.undecided_rows > 0) {
+      if (out_) add_null_rows(total_.undecided_rows);
+      total_.rows += std::exchange(total_.undecided_rows, 0);
+      if (total_.first_kept_line == 0) total_.first_kept_line = total_.first_undecided_line;
+    }
+    if (total_.first_kept_line == 0) total_.first_kept_line = block.first_kept_line;
+    if (total_.undecided_rows == 0) total_.first_undecided_line = block.first_undecided_line;
+    total_.rows += block.rows;
+    total_.skipped_lines += block.skipped_lines;
+    total_.undecided_rows += block.undecided_rows;
+  }
+
+  void note_empty_rows() {
+    if (total_.first_kept_line != 0) {
+      notes_.push_back(
+          fmt::format("line {}: empty rows such as this one are rows of nulls; see the option "
+                      "`keep_empty_rows`",
+                      total_.first_kept_line));
+    }
+    if (total_.undecided_rows > 0) {
+      notes_.push_back(
+          fmt::format("line {}: the empty rows from here to the end are left out; see the option "
+                      "`keep_empty_rows`",
+                      total_.first_undecided_line));
+    }
+  }
+
   void deliver(Parsed& parsed, std::uint64_t end) {
     if (!parsed.rows) out_.reset();
+    count_block(parsed.summary);
     if (out_) out_->add(std::move(*parsed.rows));
-    summary_.rows += parsed.summary.rows;
-    summary_.empty_rows += parsed.summary.empty_rows;
     if (const std::uint64_t total = source_.total_bytes(); end <= total) {
       // What is left of the bar is spread over the work now known to be left, so it never falls.
       const auto left = static_cast<double>((out_ ? 1 : 2) * total - done_bytes_ + 1);
@@ -236,7 +267,7 @@ class Loader {
     }
     done_bytes_ = end;
     progress_.bytes = std::max(progress_.bytes, end);
-    progress_.rows = std::max(progress_.rows, summary_.rows);
+    progress_.rows = std::max(progress_.rows, total_.rows);
     if (options_.on_progress) options_.on_progress(progress_);
   }
 
@@ -247,11 +278,13 @@ class Loader {
   std::unique_ptr<Blocks> blocks_;
   const CellParser cells_;
   Block first_;
-  const std::vector<CsvColumn> columns_;
+  const CsvHeader header_;
+  const std::vector<CsvColumn>& columns_ = header_.columns;
   std::vector<std::unique_ptr<Thread>> threads_;
 
   std::unique_ptr<Appender> out_;
-  CsvSummary summary_;
+  Schema out_schema_;
+  BlockSummary total_;
   std::vector<std::string> notes_;
   std::uint64_t done_bytes_ = 0;
   CsvProgress progress_;

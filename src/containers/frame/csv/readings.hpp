@@ -24,8 +24,6 @@ enum class Reading : std::uint8_t {
   kMonthFirst,
   kBool,
   kBoolOrDigit,
-  /// Text in quotes, among which a null word with none is null.
-  kQuotedText,
   kText,
   // No column is read in the remaining ways. They only say what its cells have in common.
   /// The time format fits, but for a short year, a zone's name or too fine a fraction.
@@ -33,6 +31,10 @@ enum class Reading : std::uint8_t {
   kBlank,
   /// Blank, and not a null word or spaces in quotes.
   kMissing,
+  /// In quotes, or blank.
+  kQuoted,
+  /// A time in a form that has one order, unlike 1/1/2023, after which either may yet show.
+  kNeedsNoOrder,
 };
 
 using Readings = std::uint32_t;
@@ -86,7 +88,6 @@ inline constexpr Readings kNumberReadings = kIntegerReadings | kFloatReadings;
 inline constexpr Readings kTimeReadings =
     set_of(Reading::kTime, Reading::kDayFirst, Reading::kMonthFirst);
 inline constexpr Readings kBoolReadings = set_of(Reading::kBool, Reading::kBoolOrDigit);
-inline constexpr Readings kTextReadings = set_of(Reading::kQuotedText, Reading::kText);
 
 constexpr Readings readings_of(ColumnType type) {
   switch (type) {
@@ -99,7 +100,7 @@ constexpr Readings readings_of(ColumnType type) {
     case ColumnType::kBool:
       return kBoolReadings;
     default:
-      return kTextReadings;
+      return set_of(Reading::kText);
   }
 }
 

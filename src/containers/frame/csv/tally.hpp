@@ -42,7 +42,7 @@ class Tally {
   bool allows(Reading reading) const { return allows_any(set_of(reading)); }
   /// The cell that ruled out the last of these. None of them may be open.
   const Witness& witness_against(Readings readings) const;
-  /// These two are exact while `Reading::kQuotedText` is open.
+  /// These two are exact while `Reading::kQuoted` is open.
   bool has_needless_quotes() const { return has_needless_quotes_; }
   const std::optional<Witness>& first_null_word() const { return first_null_word_; }
 

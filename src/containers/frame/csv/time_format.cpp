@@ -83,7 +83,7 @@ std::optional<absl::Time> parse_epoch_with_fraction(const std::string& format,
 
 }  // namespace
 
-TimeFormat::TimeFormat(std::string format) : format_(std::move(format)) {
+TimeFormat::TimeFormat(std::string format) : format_(std::move(format)), digit_runs_(format_) {
   std::string fields;
   const auto has = [&](char field) { return fields.find(field) != std::string::npos; };
   exact_formats_.push_back(exact_format(format_, "UTC", fields));
@@ -91,6 +91,7 @@ TimeFormat::TimeFormat(std::string format) : format_(std::move(format)) {
     throw InvalidArgument(fmt::format(
         "the timestamp format {:?} needs both %I and %p for a 12-hour clock, or else %H", format_));
   }
+  swaps_iso_order_ = fields.starts_with("Ydm") || fields.starts_with("Yem");
   counts_seconds_ = has('s');
   has_fraction_ = has('f');
   if (counts_seconds_ &&
@@ -109,6 +110,7 @@ TimeFormat::TimeFormat(std::string format) : format_(std::move(format)) {
 }
 
 std::optional<Timestamp> TimeFormat::parse(std::string_view text) const {
+  if (!digit_runs_.are_whole_in(text)) return std::nullopt;
   for (const std::string& format : exact_formats_) {
     const std::optional<absl::Time> time = counts_seconds_ && has_fraction_
                                                ? parse_epoch_with_fraction(format, text)

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "containers/frame/csv/digit_runs.hpp"
 #include "farheap/batch.hpp"
 
 namespace farheap::frame {
@@ -22,9 +23,13 @@ class TimeFormat {
   std::optional<Timestamp> parse(std::string_view text) const;
   /// Whether the text has the format's shape, even if `parse` refuses it.
   bool resembles(std::string_view text) const;
+  /// Whether it has the year, the day and the month, in that order.
+  bool swaps_iso_order() const { return swaps_iso_order_; }
 
  private:
   std::string format_;
+  DigitRuns digit_runs_;
+  bool swaps_iso_order_ = false;
   /// One for each way to write the zone.
   std::vector<std::string> exact_formats_;
   /// Whether it has %s, and %f.

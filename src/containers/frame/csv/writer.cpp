@@ -9,10 +9,9 @@
 #include <ostream>
 
 #include "base/uncancellable.hpp"
-#include "containers/frame/csv/cells.hpp"
-#include "containers/frame/csv/nulls.hpp"
 #include "containers/frame/csv/output_file.hpp"
 #include "containers/frame/csv/text_input.hpp"
+#include "containers/frame/csv/writing_style.hpp"
 #include "containers/frame/row_scan.hpp"
 #include "containers/frame/timestamp_text.hpp"
 
@@ -25,41 +24,27 @@ using agents::Columns;
 /// Other delimiters could occur in numbers and timestamps.
 constexpr std::string_view kDelimiters = ",;\t|";
 
-/// Every possible delimiter is quoted, so that a reader cannot detect the wrong one.
-bool needs_quotes(std::string_view text) {
-  static constexpr auto kSpecial = [] {
-    std::array<std::uint8_t, 256> special{};
-    for (const char c : std::string_view("\"\r\n\0", 4)) special[static_cast<unsigned char>(c)] = 1;
-    for (const char c : kDelimiters) special[static_cast<unsigned char>(c)] = 1;
-    return special;
-  }();
-  return std::ranges::any_of(text,
-                             [](char c) { return kSpecial[static_cast<unsigned char>(c)] != 0; });
-}
-
-/// Text that a reader would take for a null, or for a sign about the file.
-bool is_reserved_word(std::string_view text) {
-  static const NullWords null_words(CsvReadOptions().null_words);
-  const std::string_view word = trim(text);
-  const bool names_delimiter = text.size() <= 5 && text.starts_with("sep=");
-  return word.empty() || null_words.contains(word) || text == kNullRowMark || names_delimiter ||
-         text.starts_with(kByteOrderMark);
-}
-
-void format_text(std::string_view text, bool always_quoted, const CsvWriteOptions& options,
-                 std::string& out) {
-  std::string guarded;
-  if (options.guard_formulas && looks_like_formula(text)) text = (guarded = "'").append(text);
-  if (!always_quoted && !is_reserved_word(text) && !needs_quotes(text)) {
+void format_text(std::string_view text, bool quoted, bool guarded, std::string& out) {
+  if (!quoted && !guarded) {
     out += text;
     return;
   }
+  std::string with_guard;
+  if (guarded) text = with_guard.append(1, '\'').append(text);
   const std::size_t before = out.size();
   out.resize(before + 2 * text.size() + 2);
   out.resize(before + csv_write(&out[before], out.size() - before, text.data(), text.size()));
 }
 
-void format_cell(const Column& column, std::size_t row, bool always_quoted,
+void format_string(std::string_view text, TextStyle style, const CsvWriteOptions& options,
+                   std::string& out) {
+  const bool guards_values = style.sign == TextStyle::Sign::kGuards || text.starts_with('\'');
+  const bool guarded = guards_values ? may_guard_cell(text, style.name) : looks_like_formula(text);
+  format_text(text, style.sign != TextStyle::Sign::kOwnText || needs_quotes(text),
+              guarded && options.guard_formulas, out);
+}
+
+void format_cell(const Column& column, std::size_t row, TextStyle style,
                  const CsvWriteOptions& options, std::string& out) {
   if (column.is_null(row)) return;
   std::array<char, 32> digits;  // NOLINT(*-member-init)
@@ -72,7 +57,7 @@ void format_cell(const Column& column, std::size_t row, bool always_quoted,
   const auto is_whole = [](char c) { return c == '-' || (c >= '0' && c <= '9'); };
   switch (column.type) {
     case ColumnType::kString:
-      return format_text(column.text(row), always_quoted, options, out);
+      return format_string(column.text(row), style, options, out);
     case ColumnType::kTimestamp:
       return format_timestamp(Timestamp(std::chrono::microseconds(column.ints[row])), out);
     case ColumnType::kBool:
@@ -93,41 +78,7 @@ void format_cell(const Column& column, std::size_t row, bool always_quoted,
   }
 }
 
-/// How to write a row of nothing but nulls, since readers skip a line of only delimiters.
-struct NullRow {
-  std::size_t column = 0;
-  std::string_view cell = "\"\"";
-  /// In a string column, a null word stands for null only if all its text is quoted.
-  bool quotes_column = false;
-};
-
-NullRow choose_null_row(FrameView rows, bool has_header) {
-  const Schema schema = rows.schema();
-  const auto other =
-      std::ranges::find_if(schema, [](auto& f) { return f.type != ColumnType::kString; });
-  if (other != schema.end()) return {static_cast<std::size_t>(other - schema.begin())};
-  // More programs know NA, but our reader needs the header to show that all text is quoted.
-  const NullRow marked{0, kNullRowMark};
-  if (schema.empty() || !has_header || !quotes_are_needless(schema[0].name)) return marked;
-  constexpr std::size_t kMostColumnsTested = 16;
-  for (std::size_t i = 0; i < std::min(schema.size(), kMostColumnsTested); ++i) {
-    rows = rows.filter(col(schema[i].name).is_null());
-  }
-  return rows.size() > 0 ? NullRow{0, "NA", true} : marked;
-}
-
-std::string format_rows(const Columns& columns, const NullRow& null_row,
-                        const CsvWriteOptions& options) {
-  std::string out;
-  for (std::size_t row = 0; row < agents::row_count(columns); ++row) {
-    const std::size_t before = out.size();
-    for (const Column& column : columns) {
-      format_cell(column, row, null_row.quotes_column && &column == columns.data(), options, out);
-      out += options.delimiter;
-    }
-    out.back() = '\n';
-    if (out.size() - before == columns.size()) out.insert(before + null_row.column, null_row.cell);
-  }
+void check_is_text(const std::string& out, const CsvWriteOptions& options) {
   if (const std::size_t sound = options.raw_bytes ? out.size() : sound_text_bytes(out);
       sound < out.size()) {
     constexpr std::size_t kContextBytes = 30;
@@ -135,6 +86,34 @@ std::string format_rows(const Columns& columns, const NullRow& null_row,
         "a string is not UTF-8, near {:?}; to write it as it is, set the option `raw_bytes`",
         out.substr(sound - std::min(sound, kContextBytes), 2 * kContextBytes)));
   }
+}
+
+std::string format_header(const Schema& schema, const CsvWriteOptions& options) {
+  std::string out;
+  for (const Field& field : schema) {
+    format_text(field.name, name_needs_quotes(field.name),
+                options.guard_formulas && may_guard_name(field.name), out);
+    out += options.delimiter;
+  }
+  out.back() = '\n';
+  check_is_text(out, options);
+  return out;
+}
+
+std::string format_rows(const Columns& columns, const WritingStyle& style,
+                        const CsvWriteOptions& options) {
+  std::string out;
+  for (std::size_t row = 0; row < agents::row_count(columns); ++row) {
+    const std::size_t before = out.size();
+    for (std::size_t i = 0; i < columns.size(); ++i) {
+      format_cell(columns[i], row, style.columns[i], options, out);
+      out += options.delimiter;
+    }
+    out.back() = '\n';
+    if (out.size() - before == columns.size())
+      out.insert(before + style.null_row_column, style.null_row_cell);
+  }
+  check_is_text(out, options);
   return out;
 }
 
@@ -161,7 +140,7 @@ std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
   }
   const frame::Job job = unwrap(rows).start();
   const std::uint64_t total_rows = job.plan.filters.empty() ? job.source.extent.rows : 0;
-  const frame::NullRow null_row = frame::choose_null_row(rows, options.header);
+  const frame::WritingStyle style = frame::choose_writing_style(job, options);
   CsvProgress progress;
   const auto write = [&](std::string_view text, std::size_t count, bool is_last) {
     frame::put_text(output, text, is_last);
@@ -173,12 +152,10 @@ std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
   };
 
   if (options.header && !job.schema.empty()) {
-    agents::Columns names(job.schema.size(), {.type = ColumnType::kString});
-    for (std::size_t i = 0; i < names.size(); ++i) names[i].push_text(job.schema[i].name);
-    write(frame::format_rows(names, null_row, options), 0, false);
+    write(frame::format_header(job.schema, options), 0, false);
   }
   frame::scan_rows(job, [&](unsigned /*thread*/, const agents::Columns& batch) {
-    return [&write, text = frame::format_rows(batch, null_row, options),
+    return [&write, text = frame::format_rows(batch, style, options),
             count = agents::row_count(batch)] { write(text, count, false); };
   });
   write("", 0, true);
