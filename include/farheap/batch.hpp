@@ -9,7 +9,6 @@
 #include <concepts>
 #include <cstddef>
 #include <cstdint>
-#include <initializer_list>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -34,28 +33,15 @@ std::string_view type_name(ColumnType type);
 
 /// In UTC.
 using Timestamp = std::chrono::sys_time<std::chrono::microseconds>;
-/// `Cell{}` is null. The other alternatives are in the order of `ColumnType`.
-using Cell = std::variant<std::monostate, std::int64_t, double, std::string, Timestamp, bool>;
-
-namespace detail {
-
-/// A cell that a program passes in. It takes a coarser time before `std::chrono` can overflow:
-/// one that is too distant, such as `sys_days::max()`, becomes the most distant `Timestamp`.
-struct PassedCell : Cell {
-  PassedCell() = default;
-  // NOLINTBEGIN(google-explicit-constructor)
-  template <std::convertible_to<Cell> T>
-  PassedCell(T&& value) : Cell(std::forward<T>(value)) {}
+/// A variant. `Cell{}` is null, and the other alternatives are in the order of `ColumnType`.
+struct Cell : std::variant<std::monostate, std::int64_t, double, std::string, Timestamp, bool> {
+  using variant::variant;
+  /// Takes a coarser time before `std::chrono` can overflow: one that is too distant, such as
+  /// `sys_days::max()`, becomes the most distant `Timestamp`.
   template <std::convertible_to<Timestamp::duration> Unit>
-  PassedCell(std::chrono::sys_time<Unit> time) : Cell(saturated<Timestamp>(time)) {}
-  // NOLINTEND(google-explicit-constructor)
+  Cell(std::chrono::sys_time<Unit> time)  // NOLINT(google-explicit-constructor)
+      : variant(detail::saturated<Timestamp>(time)) {}
 };
-
-using PassedCells = std::initializer_list<PassedCell>;
-
-inline std::vector<Cell> cells_of(PassedCells cells) { return {cells.begin(), cells.end()}; }
-
-}  // namespace detail
 
 struct Field {
   std::string name;
@@ -86,10 +72,6 @@ struct Column {
 
   /// Throws `InvalidArgument` for a cell of another type. An integer may join floating point.
   void push_back(const Cell& cell);
-  template <std::convertible_to<Timestamp::duration> Unit>
-  void push_back(std::chrono::sys_time<Unit> time) {
-    push_back(detail::PassedCell(time));
-  }
   void push_null();
   void push_text(std::string_view text) {
     chars.append(text);
@@ -122,7 +104,6 @@ struct Batch {
   const Column& operator[](std::string_view name) const;
   Column& operator[](std::string_view name);
   void push_back(const std::vector<Cell>& row);
-  void push_back(detail::PassedCells row) { push_back(detail::cells_of(row)); }
   std::vector<Cell> row(std::size_t index) const;
 };
 

@@ -31,7 +31,6 @@ class DataFrame : public FrameView {
   void append(const FrameView& rows);
   /// Much slower for each row than a batch of thousands.
   void append_row(const std::vector<Cell>& cells);
-  void append_row(detail::PassedCells cells) { append_row(detail::cells_of(cells)); }
 
   /// Drops the rows whose `row_number()` is below `row`, as atomically as an append adds them. The
   /// others keep their numbers. Queries that are running still see the rows, whose room returns

@@ -63,9 +63,8 @@ class Expr {
   Expr is_null() const;
   /// Whether it equals any of these, none of which may be null. The list may be long.
   Expr is_in(std::vector<Cell> values) const;
-  Expr is_in(detail::PassedCells values) const { return is_in(detail::cells_of(values)); }
   Expr fill_null(const Expr& other) const;
-  /// Rounds towards zero, and gives null if the result does not fit.
+  /// Rounds towards zero. A result that does not fit throws, even under `wrapping`.
   Expr to_int() const;
   Expr to_float() const;
 

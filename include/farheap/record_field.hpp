@@ -4,9 +4,10 @@
 //   field<double>("price")              the whole element or value
 //   key_field<std::uint64_t>("id")      the whole key, or with a member pointer, part of it
 //
-// A field is an integer, an enum, a float, a double, a bool, a `Timestamp`, a character array (up
-// to its first NUL) or a whole `std::string`. A query that reads a `std::uint64_t` too large for an
-// int64 throws `InvalidArgument`, unless the field is `wrapping()`.
+// A field is an integer of up to 64 bits, an enum, a float, a double, a bool, a `Timestamp`, a
+// character array (up to its first NUL) or a whole `std::string`. A query that reads a
+// `std::uint64_t` too large for an int64 throws `InvalidArgument`, unless the field is
+// `wrapping()`.
 #pragma once
 
 #include <array>
@@ -41,6 +42,8 @@ constexpr FieldEncoding field_encoding() {
   } else if constexpr (std::is_same_v<T, bool>) {
     return FieldEncoding::kBool;
   } else if constexpr (std::is_integral_v<T>) {
+    static_assert(sizeof(T) <= sizeof(std::int64_t),
+                  "a column holds at most 64 bits; store this integer as two members");
     return std::is_signed_v<T> ? FieldEncoding::kSigned : FieldEncoding::kUnsigned;
   } else if constexpr (std::is_same_v<T, float> || std::is_same_v<T, double>) {
     return FieldEncoding::kFloat;

@@ -1,8 +1,9 @@
 // Running operations where a vector's or a map's objects are, instead of fetching them.
 //
 // Resident objects are processed in this process, so a result includes its unsaved writes. Each
-// object counts once, even if a server fails meanwhile. Writes that overlap a call may or may not
-// be seen. All calls are thread-safe.
+// object counts once, even if a server fails meanwhile. Single writes that overlap a call may or
+// may not be seen. Groups wait for a call over a whole map. A call throws `UsageError` if its
+// container is removed or its vector is cut short meanwhile. All calls are thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -25,6 +26,7 @@ namespace farheap {
 namespace detail {
 FrameView view_of_chunks(const ObjectSpace& space, std::uint64_t chunk_records,
                          std::function<std::uint64_t()> size,
+                         std::function<std::uint64_t()> chunk_cuts,
                          const std::vector<FieldPlace>& fields);
 FrameView view_of_entries(const ObjectSpace& space, const std::vector<FieldPlace>& fields);
 }  // namespace detail
@@ -34,8 +36,10 @@ template <class T, std::size_t kChunkBytes, std::same_as<RecordField<T, false>>.
 FrameView view_of(const Vector<T, kChunkBytes>& vector, const Fields&... fields) {
   static_assert(sizeof...(fields) > 0 && !Encoded<T>, "agents cannot run a Codec");
   const auto shared = std::make_shared<const Vector<T, kChunkBytes>>(vector.share());
-  return detail::view_of_chunks(vector.space(), Vector<T, kChunkBytes>::kChunkElements,
-                                [shared] { return shared->settled_size(); }, {fields.place...});
+  return detail::view_of_chunks(
+      vector.space(), Vector<T, kChunkBytes>::kChunkElements,
+      [shared] { return shared->settled_size(); }, [shared] { return shared->chunk_cuts(); },
+      {fields.place...});
 }
 
 /// A row for each entry, in no order. A query first flushes the heap if the map has unsaved writes.

@@ -145,6 +145,8 @@ class Vector : public detail::Indexed<T> {
   /// The size, once every element that it counts is in a chunk of `space()`. A chunk's key is its
   /// number as eight native bytes, and its slots past the end of the vector mean nothing.
   std::uint64_t settled_size() const { return this->sequence().settle(); }
+  /// While this stays the same, the chunks keep a value for every element that was counted so.
+  std::uint64_t chunk_cuts() const { return this->sequence().chunk_cuts(); }
 
  private:
   void for_each_prefetched(std::span<const std::uint64_t> indices, const auto& visit) const {

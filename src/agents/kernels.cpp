@@ -151,7 +151,11 @@ void to_int(Column& out, const Column& a) {
   if (a.type != ColumnType::kFloat64) return map(out.ints, std::identity(), a.ints);
   const auto fits = [](double x) { return x >= -0x1p63 && x < 0x1p63; };
   map(out.ints, [fits](double x) { return fits(x) ? x : 0; }, a.floats);
-  null_where(out, [&](std::size_t i) { return !fits(a.floats[i]); });
+  for (std::size_t i = 0; i < a.size(); ++i) {
+    if (fits(a.floats[i]) || a.is_null(i)) continue;
+    throw InvalidArgument(
+        fmt::format("{} overflows an int64; filter such rows out first", a.floats[i]));
+  }
 }
 
 template <class F>

@@ -5,6 +5,7 @@
 #include "farheap/cache.hpp"
 #include "farheap/hash_map.hpp"
 #include "farheap/list.hpp"
+#include "farheap/remote.hpp"
 #include "farheap/unique_ptr.hpp"
 #include "farheap/vector.hpp"
 #include "faults/fault_test.hpp"
@@ -158,6 +159,24 @@ TEST_F(CutOffMapOfOwners, IsClearedWholeOnceAnEntryHasGone) {
   insist([&] { map.put(1, Field()); });
   expect_all_freed();
   EXPECT_EQ(map.size(), 1U);
+}
+
+TEST_F(CutOffMapOfOwners, ShowsNoPartOfAClearToAnEarlierView) {
+  auto map = remote_map();
+  const FrameView rows = view_of(map, key_field<int>("key"));
+  std::optional<PauseAction> unfinished;
+  unfinished.emplace("owners.finishing_clear", [] { throw Unavailable("not yet"); });
+  {
+    const PauseAction outage("owners.cleared_batch", [] { throw Unavailable("cut off"); });
+    map.clear();
+  }
+  {
+    const UniquePtr<int> other = make_unique<int>(heap(), 0);
+    const auto guard = other.read();  // The query's flush then waits for no clear.
+    EXPECT_THROW(rows.to_batch(), Unavailable);
+  }
+  unfinished.reset();
+  insist([&] { EXPECT_EQ(rows.to_batch().size(), 0U); });
 }
 
 TEST_F(CutOffChange, ACacheIsClearedWholeAndFreedLater) {

@@ -155,7 +155,10 @@ TEST(ExprTest, ArithmeticNeverTraps) {
   EXPECT_EQ(evaluate(schema, rows, col("a") % col("b")), (Row{0, 1, {}, {}}));
   EXPECT_EQ(evaluate(schema, rows, (col("a") + col("b")).wrapping()), (Row{INT64_MAX, -5, 7, 0}));
   EXPECT_EQ(evaluate(schema, rows, col("a") / col("b")), (Row{0x1p63, -3.5, INFINITY, {}}));
-  EXPECT_EQ(evaluate(schema, rows, (col("a") / col("b")).to_int()), (Row{{}, -3, {}, {}}));
+  const Expr whole = (col("a") / col("b")).to_int();
+  EXPECT_EQ(evaluate(schema, {rows[1], rows[3]}, whole), (Row{-3, {}}));
+  EXPECT_THROW(evaluate(schema, {rows[0]}, whole), InvalidArgument);
+  EXPECT_THROW(evaluate(schema, {rows[2]}, whole), InvalidArgument);
   EXPECT_EQ(evaluate(schema, rows, col("a") != col("b")), (Row{true, true, true, false}));
 }
 

@@ -5,10 +5,20 @@
 
 #include <cstdint>
 #include <functional>
+#include <ostream>
 #include <string>
 #include <vector>
 
 #include "farheap/dataframe.hpp"
+
+namespace farheap {
+
+inline void PrintTo(const Cell& cell, std::ostream* out) {  // NOLINT(readability-identifier-naming)
+  std::visit([&](const auto& value) { *out << ::testing::PrintToString(value); }, cell);
+  *out << " (alternative " << cell.index() << ')';
+}
+
+}  // namespace farheap
 
 namespace farheap::testing {
 

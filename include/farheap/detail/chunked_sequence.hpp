@@ -277,6 +277,8 @@ class ChunkedSequence final : public SharedState {
 
   /// Moves the stage into its chunk, and returns the end of what chunks now hold.
   std::uint64_t settle();
+  /// Rises before stored elements leave the back, except for a pop whose chunk keeps its bytes.
+  std::uint64_t chunk_cuts() const { return chunk_cuts_; }
   bool is_local(std::uint64_t position);
   void evict(std::uint64_t position);
   void prefetch(std::uint64_t position, Access access);
@@ -338,6 +340,7 @@ class ChunkedSequence final : public SharedState {
   }
   void cut_back(std::uint64_t new_end) {
     if (new_end < stored_end()) {
+      if (new_end + 1 < end() || packing_.chunk_offset(new_end) == 0) ++chunk_cuts_;
       stored_end_.store(new_end, std::memory_order_release);
       stage_limit_ = 0;
       for (ItemRange* intact : {&intact_, &intact_since_snapshot_}) {
@@ -471,6 +474,7 @@ class ChunkedSequence final : public SharedState {
   alignas(kCacheLineBytes) mutable std::array<std::atomic<std::uint64_t>, kVersions> versions_{};
 
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> removals_{0};
+  std::atomic<std::uint64_t> chunk_cuts_{0};
 
   alignas(kCacheLineBytes) Mutex mutex_;
   Mutex stage_mutex_;

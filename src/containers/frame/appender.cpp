@@ -37,9 +37,7 @@ std::string extend_tail(Header& header, agents::EncodedGroup& group) {
 }  // namespace
 
 Appender::Appender(const ObjectSpace& space, const Schema& schema)
-    : space_(space),
-      state_(FrameState::for_writer(space)),
-      turn_(runtime::AbandonedCalls::lock(state_->turn)) {
+    : space_(space), state_(FrameState::for_writer(space)), turn_(*state_) {
   check_schema(schema);
   state_->free_unkept_rows();
   const Source now = snapshot_table(space_, &header_);
@@ -163,7 +161,7 @@ bool try_append_to_tail(const ObjectSpace& space, const Batch& rows) {
   if (group.rows < rows.size()) return false;
 
   const std::shared_ptr<FrameState> state = FrameState::for_writer(space);
-  const auto turn = runtime::AbandonedCalls::lock(state->turn);
+  const FrameState::Turn turn(*state);
   pay_for_mirrors(space, [&](std::size_t bytes) { return bytes + group.bytes.size(); });
   WritePin pin = space.write(kHeaderKey);
   if (!pin.exists()) return false;

@@ -38,7 +38,7 @@ class Appender {
 
   ObjectSpace space_;
   std::shared_ptr<FrameState> state_;
-  std::unique_lock<Mutex> turn_;
+  FrameState::Turn turn_;
   Header header_;
 
   Mutex writing_;

@@ -123,7 +123,8 @@ Register Binder::emit_operation(Op op, std::vector<Register> operands, bool wrap
     throw InvalidArgument(fmt::format("{} does not apply to {}", agents::op_name(op), names));
   }
   Instruction instruction{.op = op, .type = *type};
-  if (*type == ColumnType::kInt64 && !wraps) instruction.number = agents::kRefuseOverflow;
+  if (*type == ColumnType::kInt64 && (!wraps || op == Op::kToInt))
+    instruction.number = agents::kRefuseOverflow;
   std::ranges::copy(operands, instruction.operands.begin());
   return emit(std::move(instruction));
 }

@@ -1,9 +1,12 @@
 #include "containers/frame/deferred_join.hpp"
 
 #include <algorithm>
+#include <forward_list>
 #include <mutex>
 #include <utility>
 
+#include "base/pause_point.hpp"
+#include "runtime/catalog/whole_reads.hpp"
 #include "runtime/interface/space.hpp"
 
 namespace farheap::frame {
@@ -25,6 +28,17 @@ View frozen(const View& view) {
     copy.snapshot = [source = view.snapshot()] { return source; };
   }
   return copy;
+}
+
+/// Gives the right side the rows that the left has, if both read one frame or vector.
+void share_rows(const View& left, View& right) {
+  if (left.join || right.join) return;
+  Source shared = left.snapshot();
+  Source own = right.snapshot();
+  if (&unwrap(shared.space) != &unwrap(own.space)) return;
+  shared.schema = std::move(own.schema);
+  shared.layout.columns = std::move(own.layout.columns);
+  right.snapshot = [source = std::move(shared)] { return source; };
 }
 
 /// The columns of one side that a join reads. It renumbers them in the shape.
@@ -69,14 +83,24 @@ std::shared_ptr<DeferredJoin> DeferredJoin::make(const View& left, const View& r
   const Job lefts = left.describe();
   const Job rights = right.describe();
   JoinSpec spec = specify_join(lefts.schema, rights.schema, keys, kind);
-  auto join = std::make_shared<DeferredJoin>(frozen(left), frozen(right), std::move(spec),
-                                             lefts.source.space.make_temporary());
+  View left_now = frozen(left);
+  pause_point("join.took_left_rows");
+  View right_now = frozen(right);
+  share_rows(left_now, right_now);
+  // Each side reads its map in turn, and no group may come between them.
+  std::forward_list<runtime::WholeReads::Read> maps;
+  if (lefts.source.is_map() && rights.source.is_map()) {
+    for (const Job* side : {&lefts, &rights}) maps.emplace_front(unwrap(side->source.space));
+  }
+  auto join = std::make_shared<DeferredJoin>(std::move(left_now), std::move(right_now),
+                                             std::move(spec), lefts.source.space.make_temporary());
   const bool may_wait = lefts.source.layout.shape == agents::Shape::kRowGroups &&
                         rights.source.layout.shape == agents::Shape::kRowGroups &&
                         &unwrap(lefts.source.space).heap() == &unwrap(rights.source.space).heap() &&
                         join->depth_ < kMostNestedJoins;
   if (may_wait) return announced(std::move(join));
   join->finish();
+  for (const runtime::WholeReads::Read& map : maps) map.check();
   return join;
 }
 

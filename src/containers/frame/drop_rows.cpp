@@ -11,7 +11,6 @@
 #include "containers/strays.hpp"
 #include "runtime/catalog/lost_keys.hpp"
 #include "runtime/catalog/unpaid_records.hpp"
-#include "runtime/interface/abandoned_calls.hpp"
 
 namespace farheap::frame {
 namespace {
@@ -135,7 +134,7 @@ class Cut {
 
 void drop_rows_before(const ObjectSpace& space, std::uint64_t row, const QueryOptions& options) {
   const std::shared_ptr<FrameState> state = FrameState::for_writer(space);
-  const auto turn = runtime::AbandonedCalls::lock(state->turn);
+  const FrameState::Turn turn(*state);
   Header header;
   Source now = snapshot_table(space, &header);
   now.keeper.reset();  // The turn keeps the rows.

@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "containers/frame/table.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/caller.hpp"
 #include "runtime/interface/space.hpp"
 
 namespace farheap::frame {
@@ -20,6 +22,18 @@ std::shared_ptr<FrameState> FrameState::for_writer(const ObjectSpace& frame) {
   });
   return std::static_pointer_cast<FrameState>(
       frame.attachment([&] { return std::make_shared<FrameState>(frame); }));
+}
+
+FrameState::Turn::Turn(FrameState& state) : state_(state), lock_(state.turn_, std::defer_lock) {
+  const void* const caller = &runtime::Caller::current();
+  if (!runtime::AbandonedCalls::try_lock(lock_)) {
+    if (state.turn_holder_ == caller) {
+      throw UsageError(
+          "a frame cannot be changed by a callback of its own load; do that after the load");
+    }
+    lock_ = runtime::AbandonedCalls::lock(state.turn_);
+  }
+  state.turn_holder_ = caller;
 }
 
 void FrameState::finish_before_removal(std::weak_ptr<FrameReader> reader) {

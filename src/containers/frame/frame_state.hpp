@@ -1,6 +1,7 @@
 // What all of a frame's handles share. Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -41,8 +42,19 @@ class FrameState final : public SpaceAttachment {
   bool free_unkept_rows(std::uint64_t most_groups = UINT64_MAX);
   void before_flush() override;
 
-  /// Appends and drops hold this. It guards the next two.
-  Mutex turn;
+  /// Appends and drops hold one. It guards the next two.
+  class Turn {
+   public:
+    /// Throws `UsageError` if the caller has the turn already, as a load's callback does.
+    explicit Turn(FrameState& state);
+    Turn(const Turn&) = delete;
+    Turn& operator=(const Turn&) = delete;
+    ~Turn() { state_.turn_holder_ = nullptr; }
+
+   private:
+    FrameState& state_;
+    std::unique_lock<Mutex> lock_;
+  };
   /// Whether nothing is left of an append that did not end. False while one runs.
   bool swept = false;
   /// The same for the rows that earlier owners dropped.
@@ -58,6 +70,8 @@ class FrameState final : public SpaceAttachment {
 
   bool try_free(Drop& drop, std::uint64_t& most_groups) const;
 
+  Mutex turn_;
+  std::atomic<const void*> turn_holder_{nullptr};
   /// It is never held while waiting.
   std::mutex mutex_;
   std::vector<std::weak_ptr<FrameReader>> readers_;

@@ -8,6 +8,8 @@
 #include "agents/row_group.hpp"
 #include "base/pause_point.hpp"
 #include "runtime/catalog/agent_calls.hpp"
+#include "runtime/catalog/whole_reads.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::frame {
 namespace {
@@ -186,10 +188,12 @@ Pushdown::Outcome Pushdown::call(agents::Plan plan, std::span<const std::uint64_
 
   std::uint64_t residents = 0;
   const auto resident = [&](std::string_view key, std::string_view value) {
+    job_.source.check_intact();
     ++residents;
     on_resident(key, value);
   };
   const auto replied = [&](std::string_view bytes) {
+    job_.source.check_intact();
     agents::Partial partial = decode_partial(bytes);
     ++outcome.requests;
     outcome.objects_read += partial.objects_read;
@@ -208,8 +212,10 @@ Pushdown::Outcome Pushdown::call(agents::Plan plan, std::span<const std::uint64_
            : std::clamp(reply_bytes_ / request_bytes_, kLeastInFlight, runtime::kMaxAgentRequests);
   runtime::run_agent(job_.source.space, agents::kQueryAgent, protocol::encode(plan), keys, resident,
                      replied, in_flight);
-  if (residents + outcome.objects_read + outcome.declined != keys.size() &&
-      job_.plan.layout.shape == agents::Shape::kRowGroups) {
+  job_.source.check_intact();
+  if (residents + outcome.objects_read + outcome.declined == keys.size()) return outcome;
+  runtime::check_not_removed(unwrap(job_.source.space));
+  if (job_.plan.layout.shape == agents::Shape::kRowGroups) {
     throw_missing_object();
   }
   return outcome;
@@ -255,7 +261,10 @@ void Pushdown::run_on_map(VisitPiece on_piece) const {
   const ObjectSpace& space = job_.source.space;
   if (!is_worthwhile()) {
     const auto feed_all = [&](VisitObject feed) {
-      for (ObjectScan scan = space.scan(); scan.next();) feed(scan.key(), scan.value());
+      const runtime::WholeReads::Read read(unwrap(space));
+      for (ObjectScan scan = space.scan(); scan.next(); read.check())
+        feed(scan.key(), scan.value());
+      read.check();
     };
     return run_locally(feed_all, on_piece);
   }

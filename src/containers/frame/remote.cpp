@@ -31,10 +31,12 @@ FrameView make_view(std::function<frame::Source()> snapshot) {
 
 FrameView detail::view_of_chunks(const ObjectSpace& space, std::uint64_t chunk_records,
                                  std::function<std::uint64_t()> size,
+                                 std::function<std::uint64_t()> chunk_cuts,
                                  const std::vector<FieldPlace>& fields) {
   return make_view([empty = source_of(space, agents::Shape::kChunks, fields), chunk_records,
-                    size = std::move(size)] {
+                    size = std::move(size), chunk_cuts = std::move(chunk_cuts)] {
     frame::Source source = empty;
+    source.has_shrunk = [chunk_cuts, before = chunk_cuts()] { return chunk_cuts() != before; };
     const std::uint64_t rows = size();
     source.layout.chunk_records = static_cast<std::uint32_t>(chunk_records);
     source.layout.records = rows;
@@ -46,7 +48,11 @@ FrameView detail::view_of_chunks(const ObjectSpace& space, std::uint64_t chunk_r
 }
 
 FrameView detail::view_of_entries(const ObjectSpace& space, const std::vector<FieldPlace>& fields) {
-  return make_view([source = source_of(space, agents::Shape::kEntries, fields)] { return source; });
+  return make_view([source = source_of(space, agents::Shape::kEntries, fields)] {
+    unwrap(source.space).check_open();
+    await_clear_of_owners(source.space);
+    return source;
+  });
 }
 
 std::optional<std::string> read_part(const ObjectSpace& space, std::string_view key,

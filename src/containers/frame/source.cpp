@@ -7,6 +7,7 @@
 #include "agents/column_codec.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/catalog/whole_reads.hpp"
 #include "runtime/interface/space.hpp"
 
 namespace farheap::frame {
@@ -35,6 +36,13 @@ void warm(const ObjectSpace& space, std::string_view key, agents::Evaluator& eva
 
 }  // namespace
 
+void Source::check_intact() const {
+  unwrap(space).check_open();
+  if (has_shrunk && has_shrunk()) {
+    throw UsageError("the vector shrank during this query; run the query again");
+  }
+}
+
 void Source::read(std::span<const std::uint64_t> parts, VisitObject visit,
                   agents::Evaluator* evaluator) const {
   const std::size_t object_bytes = std::max(row_bytes(), kMaxChunkBytes);
@@ -58,11 +66,12 @@ void Source::read(std::span<const std::uint64_t> parts, VisitObject visit,
     }
     ReadPin pin;
     explain_budget_errors([&] { pin = space.read(key, Access::kOnce); });
-    if (pin) {
-      visit(key, pin.bytes());
-    } else if (layout.shape == agents::Shape::kRowGroups) {
-      throw_missing_object();  // A vector, on the other hand, may have shrunk.
+    check_intact();
+    if (!pin) {
+      runtime::check_not_removed(unwrap(space));
+      throw_missing_object();
     }
+    visit(key, pin.bytes());
   }
 }
 

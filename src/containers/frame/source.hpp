@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -78,6 +79,8 @@ struct Source {
   Dropped dropped;
   /// Keeps a frame's objects in the pool, whatever is dropped later.
   std::shared_ptr<const void> keeper;
+  /// Set for a vector: whether chunks may since have lost elements that the extent counts.
+  std::function<bool()> has_shrunk;
 
   bool is_map() const { return layout.shape == agents::Shape::kEntries; }
   std::uint64_t parts() const { return extent.objects + tail.size(); }
@@ -86,6 +89,8 @@ struct Source {
     return std::max<std::uint64_t>(extent.long_rows.bytes,
                                    extent.decoded_bytes / std::max<std::uint64_t>(extent.rows, 1));
   }
+  /// Throws `UsageError` if the rows have gone. Call it after reading, before using what was read.
+  void check_intact() const;
   /// Visits these objects or tail groups in order, non-temporally, fetching ahead. If the
   /// visits feed an `evaluator`, that gets to prefetch from each object during the visit before.
   void read(std::span<const std::uint64_t> parts, VisitObject visit,

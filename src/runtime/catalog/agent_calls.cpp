@@ -10,7 +10,9 @@
 #include <vector>
 
 #include "agents/registry.hpp"
+#include "base/pause_point.hpp"
 #include "runtime/catalog/catalog.hpp"
+#include "runtime/catalog/whole_reads.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/interface/pending.hpp"
 
@@ -29,6 +31,13 @@ using OnResult = FunctionRef<void(std::string_view)>;
 
 protocol::ShardIndex shard_of(Space& space, std::string_view key) {
   return space.heap().shard_of(space.hash(key));
+}
+
+Space& once_cleared(const ObjectSpace& handle) {
+  Space& space = unwrap(handle);
+  space.check_open();
+  space.heap().catalog().unfinished_clears().await(space);
+  return space;
 }
 
 /// An agent in this process, whose results come in pages as a server's do.
@@ -142,6 +151,8 @@ class AgentCalls {
     Call call = std::move(calls_.front());
     calls_.pop_front();
     const client::AgentPage page = call.page.take();
+    pause_point("agent.took_page");
+    check_not_removed(space_);  // To a server, a removed container is an empty one.
     if (page.handed_back) {
       call.work.keys.empty() ? scan_here(call.work) : read_here(call.work);
     } else {
@@ -196,6 +207,7 @@ class AgentCalls {
       const Pending<client::ScanPage> pending;
       space_.heap().session().scan({space_.id(), work.shard, *from}, pending.callback());
       const client::ScanPage page = pending.take();
+      check_not_removed(space_);
       for (const auto& [key, value] : page.objects) {
         local_->feed(key, value);
         local_->then();
@@ -284,7 +296,7 @@ void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_vi
 void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_view arguments,
                std::span<const std::string> keys, AgentFactory local, OnResult on_partial,
                ReplyMemory memory) {
-  Space& space = unwrap(handle);
+  Space& space = once_cleared(handle);
   std::vector<KeyList> shards = by_shard(space, keys);
   std::ranges::for_each(shards, drop_repeats);
   run_with(local, arguments, on_partial, [&](const LocalWork& work) {
@@ -296,16 +308,21 @@ void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_vi
 
 void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_view arguments,
                AgentFactory local, OnResult on_partial, ReplyMemory memory) {
-  Space& space = unwrap(handle);
-  space.save_all();
-  run_with(local, arguments, on_partial, [&](const LocalWork& work) {
-    AgentCalls calls(space, agent, arguments, on_partial, local != nullptr ? &work : nullptr, 1);
+  Space& space = once_cleared(handle);
+  const WholeReads::Read read(space);
+  const auto if_whole = [&](std::string_view result) {
+    read.check();
+    on_partial(result);
+  };
+  run_with(local, arguments, if_whole, [&](const LocalWork& work) {
+    AgentCalls calls(space, agent, arguments, if_whole, local != nullptr ? &work : nullptr, 1);
     calls.pace_by(memory);
     for (protocol::ShardIndex shard = 0; shard < space.heap().shard_count(); ++shard) {
       calls.start(shard, {});
     }
     calls.finish();
   });
+  read.check();
 }
 
 }  // namespace farheap::runtime

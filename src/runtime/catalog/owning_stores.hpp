@@ -26,6 +26,11 @@ class OwningStores {
   void set_refused(protocol::ContainerId container, bool are_refused) {
     change(container, [&](Stores& stores) { stores.are_refused = are_refused; });
   }
+  bool are_refused(protocol::ContainerId container) const {
+    const std::lock_guard lock(mutex_);
+    const auto found = containers_.find(container);
+    return found != containers_.end() && found->second.are_refused;
+  }
   bool has_any(protocol::ContainerId container) const {
     const std::lock_guard lock(mutex_);
     const auto found = containers_.find(container);

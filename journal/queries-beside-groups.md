@@ -1,0 +1,26 @@
+# Queries beside groups
+
+## The problem
+
+A query reads a map's shards one after another, so a group that was saved meanwhile showed in some and not in others.
+
+## Options
+
+Only the last was built, and nothing was timed.
+
+| Option | Verdict |
+|---|---|
+| Run the query again if a group overlapped | Under steady transfers it never ends |
+| Read at a snapshot on the servers | Holds up nobody, but agent calls would need a new message, and servers room for old values |
+| Hold back all saving, as a count does | Stops eviction for the length of a query, which may need room itself |
+| **Groups that change the map wait** | Chosen. Plain writes, readers and other maps' groups go on. |
+
+## What could deadlock
+
+- The query flushes, and a flush waits for open groups. So a group that meets a query lets go of everything, and runs
+  its body again afterwards.
+- A group under a write guard cannot let go of that. It goes ahead, and the query starts over if it has read nothing,
+  or else throws.
+- A callback may wait for another thread's group. So `for_each_batch` and `write_csv` first copy the rows, once the heap
+  has run a group. Heaps without groups do not pay for the copy. A group that the callback runs itself goes ahead.
+- Queries that follow each other could starve a group, so a new one gives way for up to a second.
