@@ -1,0 +1,16 @@
+# CSV round trip adds apostrophes
+
+**Found by** an independent, model-run test of the library's calls.
+
+**How it showed.** `+14155550123` came back as `'+14155550123`.
+
+**Cause.** `guard_formulas` was on for writing and off for reading.
+
+**Fix.** The writer quotes each guarded cell, and by default the reader removes a guard only inside quotes. So most
+apostrophes in other programs' files stay.
+
+**Test.** `CsvRoundTripTest.RandomFramesReadBackIntoANewFrameWithNoOptions`.
+
+**Cost.** Another program's `"'-5'"` loses its first apostrophe unless `guard_formulas` is false.
+
+**Tried and failed.** Nothing.
