@@ -1,4 +1,5 @@
 // No write returns after the last flush of a close or an exit, whatever other threads are doing.
+#include <sysexits.h>
 #include <atomic>
 #include <chrono>
 #include <cstdint>
@@ -195,6 +196,32 @@ void stay_in_updates(LastingApp& app, std::atomic<std::uint64_t>& returned) {
   }
 }
 
+// An update that stays makes the close fail, and then the exit's flush.
+void clear_after_a_failed_close(Progress& /*progress*/, std::uint64_t /*argument*/) {
+  static auto* const heap = new Heap(Heap::open("last", {.timeout = 2s}));
+  auto events = heap->root<Vector<int>>("events");
+  events.resize(100);
+  const Ptr<int> number = heap->root<int>("number");
+  heap->flush();
+  std::atomic<bool> has_begun = false;
+  std::thread([&] {
+    number.store(1);
+    number.update([&](int&) {
+      has_begun = true;
+      std::this_thread::sleep_for(1h);
+    });
+  }).detach();
+  wait_until([&] { return has_begun.load(); });
+  try {
+    heap->close();
+  } catch (const Unavailable&) {
+    events.clear();
+  }
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+}
+
+const VictimRole kClearsAfterAFailedClose("clears-after-a-failed-close",
+                                          clear_after_a_failed_close);
 const VictimRole kStaysInUpdates("stays-in-updates", run_and_exit<stay_in_updates>);
 const VictimRole kWritesOnce("writes-once", run_and_exit<write_once>);
 const VictimRole kLeavesAWriter("leaves-a-writer", run_and_exit<leave_a_writer_running>);
@@ -220,6 +247,10 @@ TEST_F(LastFlush, OfAnExitPassesUpdatesOfElementsThatAreStuck) {
   Victim victim(kStaysInUpdates, 0);
   ASSERT_EQ(victim.wait(), 0);
   EXPECT_EQ(Receipts::count_saved(), victim.progress().started);
+}
+
+TEST_F(LastFlush, OfAnExitIsExcusedByAFailedCloseOnlyUntilTheNextChange) {
+  EXPECT_EQ(Victim(kClearsAfterAFailedClose, 0).wait(), EX_IOERR);
 }
 
 TEST_F(LastFlush, OfAnExitIsMadeWhateverTheStatus) {

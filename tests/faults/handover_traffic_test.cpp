@@ -299,5 +299,23 @@ TEST_F(HandoverTraffic, ACachesFirstHitDoesNotWait) {
   EXPECT_TRUE(hit.get());
 }
 
+TEST_F(HandoverTraffic, AnIntervalFlushGoesOnBesideAFreeThatWaitsForAGuard) {
+  start({.servers = 2, .coordinator_flags = {"--owner-timeout", "60s"}});
+  const auto flushes = std::make_shared<std::atomic<int>>();
+  const PauseAction count("interval.flushed", [flushes] { ++*flushes; });
+  open({.flush_interval = 10ms});
+  auto owners = heap().temporary<HashMap<int, ChainLink>>();
+  UniquePtr<ChainLink> owner = make_unique<ChainLink>(heap());
+  const Ptr<ChainLink> owned = owner.get();
+  owners.put(0, ChainLink{std::move(owner)});
+  const auto guard = owned.read();
+  owners = heap().temporary<HashMap<int, ChainLink>>();  // The background frees what it owned.
+  heap().root<Numbers>("numbers").put(1, 1);
+  const int before = *flushes;
+  ASSERT_TRUE(eventually([&] { return *flushes >= before + 2; }));
+  Heap next = open_heap({.take_over = true, .wait_for_owner = 0ms});
+  EXPECT_EQ(next.root<Numbers>("numbers").get(1), 1);
+}
+
 }  // namespace
 }  // namespace farheap::faults

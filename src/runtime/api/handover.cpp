@@ -49,7 +49,7 @@ class Handover : public std::enable_shared_from_this<Handover> {
 
  private:
   void run() {
-    save_as_flush_does(heap_);
+    heap_.save_all();  // Frees may wait for a guard until a takeover fences this owner.
     write_hot_keys(heap_);
     for (Duration stall = kFirstStall; is_asked_again(kSilenceOfGoneAsker);
          stall = std::min(2 * stall, kLongestStall)) {
@@ -140,7 +140,7 @@ void flush_at_interval(CoreHeap& heap, Duration interval) {
     if (heap.catalog().is_finishing() || is_running->exchange(true)) return;
     heap.catalog().spawn_chore([&heap, is_running] {
       const absl::Cleanup end = [&] { *is_running = false; };
-      save_as_flush_does(heap);
+      heap.save_all();  // Frees may wait for a guard, so those in progress go with a later one.
       pause_point("interval.flushed");
     });
   });

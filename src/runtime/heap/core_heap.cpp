@@ -160,7 +160,8 @@ void CoreHeap::check_owned() {
 
 bool CoreHeap::has_told_of_loss() {
   return told_fenced_ ||
-         (accesses_at_failed_close_ && accesses_at_failed_close_ == stats().total.accesses);
+         (accesses_at_failed_close_ && accesses_at_failed_close_ == stats().total.accesses &&
+          gate().stage(HeapGate::Keeper::kClose) == HeapGate::Stage::kUnchanged);
 }
 
 bool CoreHeap::was_fenced_with_unsaved_writes() {

@@ -70,7 +70,7 @@ bool HeapGate::try_seal(Keeper keeper) {
   std::uint64_t state = state_;
   do {
     if (stage_in(state, keeper) < Stage::kHeld) return false;
-    if (keeper == Keeper::kHandover && stage_in(state, Keeper::kClose) != Stage::kOpen)
+    if (keeper == Keeper::kHandover && stage_in(state, Keeper::kClose) >= Stage::kDraining)
       return false;
   } while (!state_.compare_exchange_weak(state, with_stage(state, keeper, Stage::kSealed)));
   return true;
@@ -91,6 +91,7 @@ bool HeapGate::admits(std::uint64_t state, const Entrant& entrant) const {
     const bool is_exit = keeper == Keeper::kExit;
     switch (stage_in(state, keeper)) {
       case Stage::kOpen:
+      case Stage::kUnchanged:
         return true;
       case Stage::kDraining:
         return (is_exit ? entrant.is_changing : entrant.is_inside) || entrant.is_in_a_writers_way;
@@ -163,6 +164,8 @@ void HeapGate::note_changed_while_shut(const Caller& caller) noexcept {
   // The rule itself: once the gate has drained, the program changes nothing behind it.
   FARHEAP_CHECK(stage_in(state, Keeper::kHandover) != Stage::kHeld &&
                 (stage_in(state, Keeper::kClose) != Stage::kHeld || &caller == closer_));
+  for (std::uint64_t now = state_; stage_in(now, Keeper::kClose) == Stage::kUnchanged;)
+    state_.compare_exchange_weak(now, with_stage(now, Keeper::kClose, Stage::kOpen));
   if (stage_in(state, Keeper::kExit) == Stage::kHeld) exit_hooks_.load()->save_late_change();
 }
 

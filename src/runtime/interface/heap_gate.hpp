@@ -23,6 +23,8 @@ class HeapGate {
   enum class Keeper : std::uint8_t { kHandover, kClose, kExit };
   enum class Stage : std::uint8_t {
     kOpen,
+    /// Open again after a close that failed, with no change since.
+    kUnchanged,
     kDraining,
     /// For an exit, which cannot wait for all: only those pass who may hold what a flush needs.
     kParking,

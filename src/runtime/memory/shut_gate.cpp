@@ -44,8 +44,9 @@ ShutGate::ShutGate(HeapGate& gate, HeapGate::Keeper keeper)
 }
 
 void ShutGate::open_unless_sealed() {
-  if (gate_.stage(keeper_) != HeapGate::Stage::kSealed)
-    gate_.set_stage(keeper_, HeapGate::Stage::kOpen);
+  using enum HeapGate::Stage;
+  if (gate_.stage(keeper_) == kSealed) return;
+  gate_.set_stage(keeper_, keeper_ == HeapGate::Keeper::kClose ? kUnchanged : kOpen);
 }
 
 bool ShutGate::try_hold() {
