@@ -11,18 +11,24 @@
 #include "farheap/detail/owning_writes.hpp"
 #include "farheap/detail/temporaries.hpp"
 
+#define FARHEAP_STILL_OWNED                                                                       \
+  FARHEAP_REFUSED(                                                                                \
+      "a value that is moved from here would lose its objects when the Owned ends. Take it with " \
+      "`*std::move(owned)`, or reach it with `->` or get()")
+
 namespace farheap {
 namespace detail {
 /// The caller has the claims of the value's fields, which have no tickets yet.
 struct JustTaken {};
 }  // namespace detail
 
-/// It has the calls of `std::optional`. Those that move the value out also hand over what it owns,
-/// which the caller must then store, or give to another `Owned`. It must go before its heap closes.
-/// If the program gives it a field that it cannot tell from a stored copy, it leaves that object to
-/// `Heap::collect`. That takes thousands of moves or shares: see docs/reference/owning-pointers.md.
+/// `->` and `get()` reach the value. `*`, `value()` and `value_or()` need an rvalue. They move the
+/// value out and hand over what it owns, which the caller must then store, or give to another
+/// `Owned`. It frees nothing once its heap has closed. If the program gives it a field that it
+/// cannot tell from a stored copy, it leaves that object to `Heap::collect`. That takes thousands
+/// of moves or shares: see docs/reference/owning-pointers.md.
 template <class T>
-class Owned {
+class [[nodiscard]] Owned {
  public:
   Owned() = default;
   /// Takes over what the value's unstored fields own.
@@ -57,15 +63,18 @@ class Owned {
   T* operator->() && { return value_.get(); }
   FARHEAP_NOT_ON_A_TEMPORARY T* operator->() &&
     requires detail::LoopMayDangleIn<T>;
-  T& operator*() & { return *value_; }
-  const T& operator*() const& { return *value_; }
-  T& value() & { return existing(); }
-  const T& value() const& { return existing(); }
+  /// Null if there is none. Whatever is copied or moved from there, this still owns the objects.
+  T* get() & { return value_.get(); }
+  const T* get() const& { return value_.get(); }
+  void get() const&& = delete;
+  FARHEAP_STILL_OWNED T& operator*() const&;
+  FARHEAP_STILL_OWNED T& value() const&;
 
   T operator*() && { return *release(); }
   T value() && { return release().value(); }
   T value_or(T fallback) && { return release().value_or(std::move(fallback)); }
-  operator std::optional<T>() && { return release(); }  // NOLINT(google-explicit-constructor)
+  FARHEAP_REFUSED("an optional would never free what the value owns. Keep the Owned, with `auto`")
+  operator std::optional<T>() const;  // NOLINT(google-explicit-constructor)
 
   void reset() noexcept {
     end_watches(
@@ -82,10 +91,6 @@ class Owned {
     return value ? std::make_unique<T>(std::move(*value)) : nullptr;
   }
 
-  T& existing() const {
-    if (!value_) throw std::bad_optional_access();
-    return *value_;
-  }
   void for_each_field(const auto& visit) const {
     if (value_) detail::for_each_owning_field(*value_, visit);
   }

@@ -123,7 +123,7 @@ TEST_F(OverlappingGuardsTest, ThreadsThatEndEachOthersFreeAllThatIsDroppedAndNoM
       if (random() % 2 == 0) {
         map.put(any_key(), Box{make_unique<int>(heap(), 7)});
       } else if (auto taken = map.take(any_key())) {
-        map.put(any_key(), *taken);
+        map.put(any_key(), *taken.get());
       }
       std::unique_lock lock(mutex);
       guards.push_back(std::move(mine));

@@ -177,10 +177,10 @@ TEST_F(RestoredIds, AnotherHeapGetsRidOfFieldsThatARestoreHasLeftDangling) {
     const Ptr<int> live = heap().make<int>(7);
 
     if (!is_of_original) {
-      EXPECT_THROW(fields.pop_front(), UsageError);
+      EXPECT_THROW((void)fields.pop_front(), UsageError);
       fields[0].store({});
     }
-    fields.pop_front();
+    (void)fields.pop_front();
     EXPECT_EQ(fields.size(), 2U);
     fields.clear();
     other.flush();

@@ -151,7 +151,9 @@ class CallPairsTest : public SmallHeapTest {
     }
     return element.number;
   }
-  static Answer popped(const Taken<T>& element) { return element ? checked(*element) : kNoElement; }
+  static Answer popped(const Taken<T>& element) {
+    return element ? checked(*element.operator->()) : kNoElement;
+  }
 
   template <class Real, class Modelled>
   void add(const char* name, Kind kind, Real real, Modelled modelled) {
@@ -200,7 +202,7 @@ class CallPairsTest : public SmallHeapTest {
           "append", Kind::kWrite,
           [this] {
             const Owned<std::array<T, 2>> both(std::array{make(103), make(104)});
-            far_->append(*both);
+            far_->append(*both.get());
           },
           [](Model& model) { return model.push_back(103), model.push_back(104); });
     }
@@ -224,8 +226,8 @@ class CallPairsTest : public SmallHeapTest {
         "swap with a local", Kind::kWrite,
         [this] {
           Owned<T> local(make(106));
-          swap(*local, last());
-          return checked(*local);
+          swap(*local.get(), last());
+          return checked(*local.get());
         },
         [](Model& model) { return model.exchange(model.last, 106); });
     add(
@@ -289,7 +291,7 @@ class CallPairsTest : public SmallHeapTest {
         "write", Kind::kWrite,
         [this] {
           const Owned<T> element(make(107));
-          far_->write(1, {&*element, 1});
+          far_->write(1, {&*element.get(), 1});
         },
         [](Model& model) {
           return model.elements.size() < 2 ? kNoElement : (model.elements[1].number = 107, kDone);

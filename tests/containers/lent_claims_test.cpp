@@ -45,7 +45,7 @@ void hand_to_consumer(Heap& heap, Queue<Job>& work, Job& job) {
   swap(moved.style, job.style);
   work.push_back(moved);
   on_another_thread([&] {
-    work.pop_front();
+    (void)work.pop_front();
     heap.flush();
   });
 }
@@ -161,7 +161,7 @@ TEST_F(LentClaimsTest, ProducersThatThrowBesideConsumersLeaveNoFieldDangling) {
         }
       } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch)
       }
-      while (const auto popped = work.pop_front()) EXPECT_TRUE(is_whole(*popped));
+      while (const auto popped = work.pop_front()) EXPECT_TRUE(is_whole(*popped.get()));
       if (dice.one_in(100)) heap().flush();
       const Job kept = *mine.get(key);
       EXPECT_TRUE(!kept.payload || is_whole(kept));
@@ -277,10 +277,10 @@ struct TwoHeaps {
   }
   std::vector<std::function<void()>> ways_to_drop() {
     return {[this] { map.erase(1); },
-            [this] { map.take(1); },
+            [this] { (void)map.take(1); },
             [this] { map.put(1, Job{}); },
             [this] { *map.find_for_write(1) = {}; },
-            [this] { vector.pop_back(); },
+            [this] { (void)vector.pop_back(); },
             [this] { vector.clear(); },
             [this] { list.back().store(Job{}); },
             [this] { cache.erase(1); },

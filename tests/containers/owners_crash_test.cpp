@@ -106,7 +106,7 @@ void play_drops(Progress& progress, std::uint64_t round) {
     if (dice.one_in(4)) stores.vector.push_back(stores.map.take(key).value_or({}));
     if (dice.one_in(8)) stores.list.push_front(stores.vector.pop_back().value_or({}));
     if (stores.vector.size() > kLongest) stores.vector.resize(kLongest / 2);
-    if (stores.list.size() > kLongest) stores.list.pop_back();
+    if (stores.list.size() > kLongest) (void)stores.list.pop_back();
   });
 }
 const VictimRole kDrops("drops", play_drops);

@@ -199,7 +199,7 @@ TEST_F(OwningValuesTest, AMapFreesWhatItDrops) {
   map.erase_many(std::array{3, 4});
   map.update(5, [](Note& value) { value = {}; });
   *map.find_for_write(6) = {};
-  map.take(7);
+  (void)map.take(7);
   map.put(9, *map.take(8));
   EXPECT_TRUE(is_whole(*map.get(0)) && is_whole(*map.get(9)));
   EXPECT_EQ(objects(), 4U);
@@ -208,24 +208,24 @@ TEST_F(OwningValuesTest, AMapFreesWhatItDrops) {
 TEST_F(OwningValuesTest, SequencesFreeWhatTheyDrop) {
   auto [map, vector, queue, list, cache] = fill_roots();
   map.clear(), cache.clear();
-  vector.pop_back();
+  (void)vector.pop_back();
   vector.resize(10);
   vector[0].store(Note{});
   vector.append(std::array{note(1), note(2)});
-  while (queue.size() > 2) queue.pop_front();
+  while (queue.size() > 2) (void)queue.pop_front();
   EXPECT_EQ(list.remove_if([](const Note& each) { return each.number > 2; }), kNotes - 3U);
   list.erase(list.begin());
-  list.pop_back();
+  (void)list.pop_back();
   EXPECT_EQ(objects(), 2U * (11 + 2 + 1));
 }
 
 TEST_F(OwningValuesTest, APoppedValueOwnsUntilItIsStored) {
   auto [map, vector, queue, list, cache] = fill_roots();
-  const std::optional<Note> kept = queue.pop_front();
+  const std::optional<Note> kept = queue.pop_front().value();
   const Note plain = *vector.pop_back();
   {
     const auto popped = list.pop_back();
-    map.put(-1, *popped);
+    map.put(-1, *popped.get());
   }
   map.put(-2, *kept);
   map.put(-3, plain);
@@ -406,8 +406,9 @@ TEST_F(OwningValuesTest, ThreadsPassValuesThatShareOneObject) {
         const int key = static_cast<int>(dice.below(8));
         if (dice.one_in(3)) queue.push_back({i, text(i), style});
         if (auto copy = map.get(key)) copy->style.reset();
-        if (const auto popped = queue.pop_front()) map.put(key, *popped);
-        if (const auto taken = map.take(key / 2); taken && dice.one_in(2)) queue.push_back(*taken);
+        if (const auto popped = queue.pop_front()) map.put(key, *popped.get());
+        if (const auto taken = map.take(key / 2); taken && dice.one_in(2))
+          queue.push_back(*taken.get());
       }
     });
     EXPECT_EQ(style.owners(), 1 + map.size() + queue.size());

@@ -179,7 +179,7 @@ TEST_F(SequenceRaceTest, ASpanThatLosesAChangedElementWritesNothing) {
     all.evict(0);
     const auto renew = [&](std::span<Slot> span) {
       for (Slot& each : span) each.value.reset(make_unique<std::uint64_t>(heap(), 1000));
-      by_another_thread ? std::jthread([&] { all.pop_back(); }).join() : void(all.pop_back());
+      by_another_thread ? std::jthread([&] { (void)all.pop_back(); }).join() : void(all.pop_back());
     };
     EXPECT_THROW(all.update_chunks(renew), UsageError);
     ASSERT_EQ(all.size(), 99U);

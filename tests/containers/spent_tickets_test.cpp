@@ -52,7 +52,7 @@ TEST_F(SpentTicketsTest, APoppedValueThatIsStoredAndPoppedAgainKeepsItsObject) {
     Queue<Field> queue = queue_after_openings(std::uint64_t{1} << bits);
     Owned<Field> popped = queue.pop_front();
     for (int round = 0; round < 3; ++round) {
-      queue.push_back(*popped);
+      queue.push_back(*popped.get());
       popped = queue.pop_front();
       ASSERT_TRUE(popped->exists()) << bits;
     }
@@ -65,7 +65,7 @@ TEST_F(SpentTicketsTest, APoppedValueThatIsStoredAndPoppedAgainKeepsItsObject) {
 TEST_F(SpentTicketsTest, APoppedValueThatIsStoredFreesNothingWhenTheSerialNumbersWrap) {
   Queue<Field> queue = queue_with_repeating_tickets();
   Owned<Field> spent = queue.pop_front();
-  queue.push_back(*spent);
+  queue.push_back(*spent.get());
   Field live = pop_again(queue, kSerialNumbers);
   spent.reset();
   EXPECT_TRUE(live.exists());
@@ -96,7 +96,7 @@ TEST_F(SpentTicketsTest, ResettingACopyFreesNothingWhenTheSerialNumbersWrap) {
   EXPECT_THROW(spent.reset(std::move(refused)), UsageError);
   EXPECT_TRUE(refused.exists());  // NOLINT(bugprone-use-after-move)
   EXPECT_TRUE(live.exists());
-  queue.push_back(*owner);
+  queue.push_back(*owner.get());
   queue.pop_front()->reset();
   EXPECT_FALSE(live.exists());
 }
@@ -104,7 +104,7 @@ TEST_F(SpentTicketsTest, ResettingACopyFreesNothingWhenTheSerialNumbersWrap) {
 TEST_F(SpentTicketsTest, AValueThatIsGivenToAnOwnedAndStoredFreesNothingWhenTheyWrap) {
   Queue<Field> queue = queue_with_repeating_tickets();
   Owned<Field> spent(*queue.pop_front());
-  queue.push_back(*spent);
+  queue.push_back(*spent.get());
   const Field live = pop_again(queue, kSerialNumbers);
   spent.reset();
   EXPECT_TRUE(live.exists());
@@ -113,8 +113,8 @@ TEST_F(SpentTicketsTest, AValueThatIsGivenToAnOwnedAndStoredFreesNothingWhenThey
 TEST_F(SpentTicketsTest, AFieldThatAnOwnedGainedAndStoredFreesNothingWhenTheyWrap) {
   Queue<Field> queue = queue_with_repeating_tickets();
   Owned<Field> spent{Field()};
-  *spent = *queue.pop_front();
-  queue.push_back(*spent);
+  *spent.get() = *queue.pop_front();
+  queue.push_back(*spent.get());
   const Field live = pop_again(queue, kSerialNumbers);
   spent.reset();
   EXPECT_TRUE(live.exists());
@@ -129,7 +129,7 @@ TEST_F(SpentTicketsTest, NoOwnedOfASpentCopyTakesTheClaimOfAnyLaterTicket) {
       for (const Field& copy : spent) {
         Owned<Field>(copy).reset();
         Owned<Field> gains{Field()};
-        *gains = copy;
+        *gains.get() = copy;
       }
       ASSERT_TRUE(live.exists()) << bits << ' ' << round;
       queue.push_back(live);
@@ -148,7 +148,7 @@ TEST_F(SpentTicketsTest, NoOwnedOfASpentCopyTakesALaterShare) {
     for (const Share& copy : spent) {
       Owned<Share>(copy).reset();
       Owned<Share> gains{Share()};
-      *gains = copy;
+      *gains.get() = copy;
     }
     ASSERT_EQ(shared.owners(), round == 0 ? 2U : 3U) << round;
     holder.store(live);
@@ -190,7 +190,7 @@ TEST_F(SpentTicketsTest, AnOwnedFreesTheUnstoredFieldsThatItGainsBesideABusyObje
   for (int i = 0; i < 5000; ++i) {
     queue.push_back(Field(make_unique<int>(heap(), i)));
     Owned<Field> gains{Field()};
-    *gains = pop_again(queue, 2);
+    *gains.get() = pop_again(queue, 2);
     const Ptr<int> object = gains->get();
     gains.reset();
     ASSERT_FALSE(object.exists()) << i;
@@ -293,7 +293,7 @@ TEST_P(HeldPopsTest, GiveUpTheirSharesWhateverIsStoredMeanwhile) {
 TEST_P(HeldPopsTest, GiveUpTheirSharesIfOthersAreStoredResetOrHandedOver) {
   std::vector<Share> handed_over;
   for (std::size_t i = 0; i + 3 < held_.size(); i += 4) {
-    queue_->push_back(*held_[i]);
+    queue_->push_back(*held_[i].get());
     held_[i + 1]->reset();
     handed_over.push_back(*std::move(held_[i + 2]));
   }

@@ -140,7 +140,7 @@ class OwnersMix final : public KeyedMix {
     if (!taken) return;
     attempt("push", [&] {
       Owned<Holder> pushed = std::move(taken);
-      follow(*pushed);
+      follow(*pushed.get());
       queue_.push_back(*std::move(pushed));
     });
   }
