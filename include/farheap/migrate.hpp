@@ -23,6 +23,7 @@ bool migrate_container(const ObjectSpace& objects, const Migration& migration,
                        FunctionRef<void(ObjectSpace old, ObjectSpace fresh)> fill);
 bool migrate_object(const ObjectSpace& objects, const Migration& migration,
                     std::string_view initial, FunctionRef<ObjectId(ObjectId old)> make_successor,
+                    FunctionRef<void()> prepare_to_rename,
                     FunctionRef<void(ObjectId)> free_successor);
 
 }  // namespace detail
@@ -46,6 +47,7 @@ bool migrate_root(Heap& heap, std::string_view name, std::uint64_t version, Conv
         Old old(detail::for_container<Old>(std::move(old_space)), arguments...);
         New fresh = detail::new_container<New>(std::move(new_space), arguments...);
         convert(old, fresh);
+        if (succession) succession->prepare_to_rename();
       });
 }
 
@@ -63,9 +65,13 @@ bool migrate_root(Heap& heap, std::string_view name, std::uint64_t version, Conv
     return heap.make<New>(New(convert(Ptr<Old>(old).load()))).id();
   };
   std::string scratch;
-  return detail::migrate_object(heap.objects(), {name, version, type_tag<Old>(), type_tag<New>()},
-                                Stored<New>::bytes(New{}, scratch), make_successor,
-                                [](ObjectId unused) { Ptr<New>(unused).free(); });
+  return detail::migrate_object(
+      heap.objects(), {name, version, type_tag<Old>(), type_tag<New>()},
+      Stored<New>::bytes(New{}, scratch), make_successor,
+      [&] {
+        if (succession) succession->prepare_to_rename();
+      },
+      [](ObjectId unused) { Ptr<New>(unused).free(); });
 }
 
 }  // namespace farheap

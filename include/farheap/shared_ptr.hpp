@@ -19,14 +19,14 @@ namespace farheap {
 template <class T>
 class SharedField;
 
-/// Its copies count as one owner between them, so copying one is cheap and never waits. The last
-/// must go before its heap closes, or the object stays allocated.
+/// Its copies count as one owner between them, so copying one is cheap and never waits. They
+/// belong to one opening of the heap. If the last outlasts that, the object stays allocated.
 template <class T>
 class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
  public:
   SharedPtr() = default;
   SharedPtr(std::nullptr_t) {}
-  SharedPtr(UniquePtr<T> owner) : SharedPtr(owner.release(), /*alone=*/true) {
+  SharedPtr(UniquePtr<T> owner) : SharedPtr(owner.release_claim(), /*alone=*/true) {
     detail::start_count(this->id());
   }
   SharedPtr(const SharedPtr&) = default;
@@ -51,36 +51,42 @@ class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
   friend class SharedField<T>;
 
   struct Holder {
-    Holder(Ptr<T> owned, bool only_owner) : pointer(owned), alone(only_owner) {}
+    Holder(const detail::Claim& owned, bool only_owner)
+        : id(owned.id), opening(owned.opening), alone(only_owner) {}
     Holder(const Holder&) = delete;
     Holder& operator=(const Holder&) = delete;
     ~Holder() {
       using enum detail::Sharing;
-      detail::give_up_quietly(detail::claim_on<T>(pointer.id(), alone ? kAlone : kShared));
+      detail::give_up_quietly(detail::claim_on<T>(id, alone ? kAlone : kShared, opening));
     }
 
-    Ptr<T> pointer;
+    ObjectId id;
+    detail::Opening opening;
     /// No field has ever owned the object, so its count is known without asking the pool.
     bool alone;
     Mutex mutex;
   };
 
   // Takes over one count.
-  SharedPtr(Ptr<T> counted, bool alone)
-      : holder_(counted ? std::make_shared<Holder>(counted, alone) : nullptr) {
-    this->exchange_pointer(counted);
+  SharedPtr(const detail::Claim& counted, bool alone)
+      : holder_(counted.id.number != 0 ? std::make_shared<Holder>(counted, alone) : nullptr) {
+    this->exchange_pointer(Ptr<T>(counted.id));
   }
   // Returns the object with one count for the caller, which is this one's if it has no copies.
-  Ptr<T> into_counted() && {
-    if (!holder_) return nullptr;
+  detail::Claim into_counted() && {
+    if (!holder_) return {};
+    const auto counted =
+        detail::claim_on<T>(this->id(), detail::Sharing::kShared, holder_->opening);
+    detail::check_not_void(counted);
     const std::lock_guard lock(holder_->mutex);
     if (holder_.use_count() == 1) {
       if (!holder_->alone) detail::prepare_for_field(this->id());
-      return std::exchange(holder_->pointer, nullptr);
+      holder_->id = {};
+      return counted;
     }
     detail::add_owner(this->id());
     holder_->alone = false;
-    return this->get();
+    return counted;
   }
 
   std::shared_ptr<Holder> holder_;
@@ -105,8 +111,9 @@ class SharedField : public detail::OwningField<SharedField<T>, T, detail::Sharin
   void reset(const SharedPtr<T>& owner) { this->replace_with(owner); }
   /// A new owner of the object. From a copy whose object has been freed, it throws `NotFound`.
   SharedPtr<T> share() const {
+    const detail::Claim claim = this->as_any_field().claim;
     if (*this) detail::add_local_owner(this->id());
-    return SharedPtr<T>(this->get(), /*alone=*/false);
+    return SharedPtr<T>(claim, /*alone=*/false);
   }
   /// Throws `UsageError` if either is a copy.
   // NOLINTNEXTLINE(*-noexcept-swap): it may wait for the pool.

@@ -21,17 +21,23 @@
 
 namespace farheap {
 
-/// It must go before its heap closes, or the object stays allocated. So does a crash leave it,
-/// for `Heap::for_each_object` to list or `Heap::collect` to free.
+template <class T>
+class UniqueField;
+template <class T>
+class SharedPtr;
+
+/// It belongs to one opening of its heap. If it outlasts that, the object stays allocated, as after
+/// a crash, for `Heap::for_each_object` to list or `Heap::collect` to free.
 template <class T>
 class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
  public:
   UniquePtr() = default;
   UniquePtr(std::nullptr_t) {}
-  explicit UniquePtr(Ptr<T> adopted) { this->exchange_pointer(adopted); }
-  UniquePtr(UniquePtr&& other) noexcept : UniquePtr(other.release()) {}
+  explicit UniquePtr(Ptr<T> adopted) : UniquePtr(adopted, detail::opening_of(adopted.id().heap)) {}
+  UniquePtr(UniquePtr&& other) noexcept : UniquePtr(other.release(), other.opening_) {}
   UniquePtr& operator=(UniquePtr&& other) noexcept {
-    const UniquePtr old(this->exchange_pointer(other.release()));
+    const UniquePtr old(this->exchange_pointer(other.release()),
+                        std::exchange(opening_, other.opening_));
     return *this;
   }
   UniquePtr(const UniquePtr&) = delete;
@@ -49,7 +55,23 @@ class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
   }
 
  private:
-  detail::Claim claim() const { return detail::claim_on<T>(this->id(), detail::Sharing::kUnique); }
+  friend class UniqueField<T>;
+  friend class SharedPtr<T>;
+
+  UniquePtr(Ptr<T> adopted, detail::Opening opening) : opening_(opening) {
+    this->exchange_pointer(adopted);
+  }
+  detail::Claim claim() const {
+    return detail::claim_on<T>(this->id(), detail::Sharing::kUnique, opening_);
+  }
+  detail::Claim release_claim() {
+    const detail::Claim released = claim();
+    detail::check_not_void(released);
+    (void)release();
+    return released;
+  }
+
+  detail::Opening opening_ = detail::kNotOpen;
 };
 
 template <Storable T, class... Arguments>
@@ -64,7 +86,7 @@ class UniqueField : public detail::OwningField<UniqueField<T>, T, detail::Sharin
  public:
   UniqueField() = default;
   /// For a value that is about to be stored.
-  UniqueField(UniquePtr<T> owner) { this->hold(owner.release()); }
+  UniqueField(UniquePtr<T> owner) { this->hold(owner.release_claim()); }
 
   /// Takes the new object. If this field owned the old one, that is freed when the caller's writes
   /// end, unless an `update` that made this call throws. Throws `UsageError` for an unstored field
@@ -73,8 +95,11 @@ class UniqueField : public detail::OwningField<UniqueField<T>, T, detail::Sharin
   /// Takes the new object, and hands over the old one, which may go straight into another field.
   /// Throws `UsageError` if this field is a copy.
   [[nodiscard]] UniquePtr<T> exchange(UniquePtr<T> owner) {
-    UniquePtr<T> old(this->take());
-    this->hold(owner.release());
+    detail::check_not_void(owner.claim());
+    detail::prepare_to_store(owner.id());
+    const detail::Claim taken = this->take();
+    UniquePtr<T> old(Ptr<T>(taken.id), taken.opening);
+    this->hold(owner.release_claim());
     return old;
   }
   /// Throws `UsageError` if either is a copy.

@@ -1,6 +1,9 @@
 #include "containers/carried_claims.hpp"
 
+#include <string>
+#include <string_view>
 #include <utility>
+#include <vector>
 
 #include "containers/bytes_of.hpp"
 #include "containers/owner_marks.hpp"
@@ -12,6 +15,7 @@
 namespace farheap::containers {
 namespace {
 using MarkNumber = Stored<std::uint64_t>;
+constexpr std::size_t kEntriesPerFetch = 256;
 }  // namespace
 
 void CarriedClaims::start(const ObjectSpace& objects, const runtime::Space* successor) {
@@ -109,10 +113,33 @@ bool CarriedClaims::outlasts_crash(const runtime::Space* holder) {
 
 void CarriedClaims::mark_if_exposed(ObjectId id, const runtime::Space* holder) {
   const std::optional<ObjectSpace> listed = list();
-  if (!listed || !outlasts_crash(holder)) return;
-  WritePin entry = listed->write(id.key(), Access::kOnce);
+  if (listed && outlasts_crash(holder)) mark_listed(*listed, id.number);
+}
+
+void CarriedClaims::mark_listed(const ObjectSpace& listed, std::uint64_t object) {
+  WritePin entry = listed.write(bytes_of(object), Access::kOnce);
   if (!entry.exists() || !entry.view().empty()) return;
-  entry.assign(bytes_of(marks_.add_lone_mark(id.number)));
+  entry.assign(bytes_of(marks_.add_lone_mark(object)));
+}
+
+void CarriedClaims::mark_all() {
+  const std::lock_guard extending(extending_mutex_);
+  for (const auto& [heap, started_with] : extended_to_)
+    OwnerMarks::of_heap(heap).carried().mark_all_here();
+  mark_all_here();
+}
+
+void CarriedClaims::mark_all_here() {
+  const std::optional<ObjectSpace> listed = list();
+  if (!listed) return;
+  ObjectScan scan = listed->scan(/*keys_only=*/true);
+  for (bool more = true; more;) {
+    std::vector<std::string> keys;
+    while (keys.size() < kEntriesPerFetch && (more = scan.next())) keys.emplace_back(scan.key());
+    listed->prefetch(std::vector<std::string_view>(keys.begin(), keys.end()), Access::kOnce);
+    for (const std::string& key : keys) mark_listed(*listed, Stored<std::uint64_t>::load(key));
+  }
+  unwrap(*listed).heap().save_queued();
 }
 
 }  // namespace farheap::containers

@@ -1,8 +1,8 @@
 // The unique objects whose fields a migration has copied while the old root still owns them.
 // Whichever of the two owners is dropped takes the entry here, and so frees nothing.
 //
-// A crash discards a successor or a temporary, and its copies with it. Any other holder outlasts
-// a crash, so a copy that reaches one gets a mark, which the next owner takes for a doubt.
+// A crash discards a temporary or an unnamed successor, and its copies with it. Any other holder
+// outlasts a crash, so a copy that reaches one gets a mark, which the next owner takes for a doubt.
 // The list is a temporary far container, so it can be of any length. Thread-safe.
 #pragma once
 
@@ -33,6 +33,10 @@ class CarriedClaims {
   /// If a root of this heap is being migrated, that heap takes part until it ends.
   void extend_to(std::uint64_t heap);
 
+  /// Marks every listed object, in those heaps too. Nothing says which have their first owner in
+  /// the old root, which a crash after the rename would discard.
+  void mark_all();
+
   bool is_migrating() const { return migrations_ != 0; }
   /// False if the object is listed already, or nothing is being migrated.
   bool try_add(ObjectId id);
@@ -48,6 +52,8 @@ class CarriedClaims {
   std::optional<ObjectSpace> list();
   bool try_take_listed(ObjectId id);
   void mark_if_exposed(ObjectId id, const runtime::Space* holder);
+  void mark_listed(const ObjectSpace& listed, std::uint64_t object);
+  void mark_all_here();
   bool outlasts_crash(const runtime::Space* holder);
   void settle_list();
   void start_here(const ObjectSpace& objects, const runtime::Space* successor);

@@ -1,5 +1,5 @@
-// The owners of shared objects that the stored counts leave out. There is one table for the
-// process, since an owner may outlast one opening of its heap. Thread-safe.
+// The owners of shared objects that the stored counts leave out. There is one table for each
+// opening of a heap. Thread-safe.
 //
 // A reader that shares an object for a moment thus writes nothing to the pool, and a crash in that
 // moment leaks nothing. Claims are alike, so any claim that ends may take one of these with it.

@@ -32,7 +32,8 @@ using detail::kLooseBit;
 // thread that issues them does.
 constexpr std::size_t kTicketsToSpill = 256;
 constexpr std::size_t kMostTickets = 3 * kTicketsToSpill;
-// The tickets of a few closed heaps are kept, since those may be opened again.
+// The entries of a few closed heaps are kept, since those may be opened again and go on with their
+// serial numbers.
 constexpr std::size_t kClosedHeapsKept = 4;
 
 // Only an object with thousands of watchers comes to have a watched ticket issued again.
@@ -75,6 +76,8 @@ struct Watch {
 };
 
 struct HeapTickets {
+  /// The one in which these claims, and those of the heap's watches, were made.
+  detail::Opening opening = detail::kNotOpen;
   // Serial numbers wrap, so two claims on one shared object can have the same ticket.
   absl::flat_hash_map<std::uint64_t, std::uint64_t> claims;
   /// No object with a higher number has a spilled ticket.
@@ -92,6 +95,19 @@ struct alignas(kCacheLineBytes) TicketShard {
   absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, Watch> watches;
 
   // These need the lock.
+  // Voids the claims of earlier openings. False if there has been a later one.
+  bool advance_to(std::uint64_t heap, detail::Opening opening) {
+    if (opening == detail::kNotOpen) return false;
+    HeapTickets& tickets = heaps[heap];
+    if (tickets.opening >= opening) return tickets.opening == opening;
+    tickets.opening = opening;
+    tickets.claims.clear();
+    tickets.highest_spilled = 0;
+    for (auto& [ticket, watch] : watches) {
+      if (ticket.first == heap) watch = {std::move(watch.places)};
+    }
+    return true;
+  }
   Watch* watch_of(ObjectId field) {
     const auto found = watches.find({field.heap, field.number});
     return found == watches.end() ? nullptr : &found->second;
@@ -155,6 +171,14 @@ struct alignas(kCacheLineBytes) TicketShard {
 
 TicketShard& tickets_of(ObjectId field) {
   return per_process<std::array<TicketShard, kTicketShards>>()[ticket_shard_number(field)];
+}
+
+// With it, the shard shows no claim of an earlier opening of the field's heap.
+std::unique_lock<SpinLock> lock_for(TicketShard& shard, ObjectId field) {
+  const detail::Opening opening = detail::opening_of(field.heap);
+  std::unique_lock lock(shard.lock);
+  shard.advance_to(field.heap, opening);
+  return lock;
 }
 
 void forget_closed_heaps(TicketShard& shard) {
@@ -245,19 +269,20 @@ SpilledTickets::Page page_of(ObjectId field) {
 
 Redemption look_up_locally(ObjectId field) {
   TicketShard& shard = tickets_of(field);
-  const std::lock_guard lock(shard.lock);
+  const auto lock = lock_for(shard, field);
   const Watch* const watch = shard.watch_of(field);
   return watch != nullptr && watch->claims != 0 ? Redemption::kGood : shard.look_up(field);
 }
 
 }  // namespace
 
-ObjectId issue_ticket(ObjectId id, detail::Sharing sharing) {
+ObjectId issue_ticket(const detail::Claim& claim) {
+  const ObjectId id = claim.id;
   TicketShard& shard = tickets_of(id);
   std::unique_lock lock(shard.lock);
-  const bool is_unique = sharing == detail::Sharing::kUnique;
+  const bool is_unique = claim.sharing == detail::Sharing::kUnique;
   const ObjectId field = shard.next_ticket(id, is_unique ? Serials::kAny : Serials::kEven);
-  add_claim(shard, std::move(lock), field);
+  if (shard.advance_to(id.heap, claim.opening)) add_claim(shard, std::move(lock), field);
   return field;
 }
 
@@ -267,7 +292,7 @@ detail::WatchedField issue_watched_ticket(const detail::AnyOwningField& field) {
   const bool is_unique = field.claim.sharing == detail::Sharing::kUnique;
   const detail::WatchedField watched{
       shard.next_ticket(field.claim.id, is_unique ? Serials::kAny : Serials::kOdd), field.content};
-  shard.start_watch(watched, /*has_claim=*/true);
+  shard.start_watch(watched, shard.advance_to(field.claim.id.heap, field.claim.opening));
   return watched;
 }
 
@@ -280,7 +305,7 @@ bool has_one_off_ticket(ObjectId field) {
 Redemption redeem_ticket_locally(ObjectId field) {
   if (!detail::has_ticket(field)) return Redemption::kVoid;
   TicketShard& shard = tickets_of(field);
-  const std::lock_guard lock(shard.lock);
+  const auto lock = lock_for(shard, field);
   return shard.redeem(field);
 }
 
@@ -303,9 +328,10 @@ bool is_good_ticket(ObjectId field) {
   return page.has(field.number) || look_up_locally(field) == Redemption::kGood;
 }
 
-void restore_ticket(ObjectId field) {
+void restore_ticket(ObjectId field, detail::Opening opening) {
   TicketShard& shard = tickets_of(field);
   const std::lock_guard lock(shard.lock);
+  if (!shard.advance_to(field.heap, opening)) return;
   Watch* const watch = shard.watch_of(field);
   if (watch != nullptr && watch->redeemed_by_others != 0) {
     --watch->redeemed_by_others;
@@ -317,20 +343,21 @@ void restore_ticket(ObjectId field) {
   ++shard.heaps[field.heap].claims[field.number];
 }
 
-void add_claim_to_ticket(ObjectId field) {
+void add_claim_to_ticket(ObjectId field, detail::Opening opening) {
   TicketShard& shard = tickets_of(field);
-  add_claim(shard, std::unique_lock(shard.lock), field);
+  std::unique_lock lock(shard.lock);
+  if (shard.advance_to(field.heap, opening)) add_claim(shard, std::move(lock), field);
 }
 
-void start_watch(detail::WatchedField watched, bool has_claim) {
+void start_watch(detail::WatchedField watched, bool has_claim, detail::Opening opening) {
   TicketShard& shard = tickets_of(watched.ticket);
   const std::lock_guard lock(shard.lock);
-  shard.start_watch(watched, has_claim);
+  shard.start_watch(watched, has_claim && shard.advance_to(watched.ticket.heap, opening));
 }
 
 std::optional<bool> end_watch(detail::WatchedField watched, InDoubt in_doubt) {
   TicketShard& shard = tickets_of(watched.ticket);
-  const std::lock_guard lock(shard.lock);
+  const auto lock = lock_for(shard, watched.ticket);
   Watch* const watch = shard.watch_of(watched.ticket);
   if (watch == nullptr) return std::nullopt;  // The child of a fork has none of its parent's.
   auto* const place = std::ranges::find(watch->places, watched.place);

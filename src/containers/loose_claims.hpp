@@ -17,8 +17,8 @@ namespace farheap::containers {
 
 enum class Redemption : std::uint8_t { kGood, kVoid, kMaybeSpilled };
 
-/// Returns the ID with a new ticket.
-ObjectId issue_ticket(ObjectId id, detail::Sharing sharing);
+/// Returns the ID with a new ticket, which is good until the heap is opened again.
+ObjectId issue_ticket(const detail::Claim& claim);
 /// The same, for a field of an `Owned`.
 detail::WatchedField issue_watched_ticket(const detail::AnyOwningField& field);
 /// Whether its ticket is issued only once, so that no copy that was spent earlier can have it too.
@@ -30,16 +30,16 @@ Redemption redeem_ticket_locally(ObjectId field);
 /// Whether `redeem_ticket` would succeed.
 bool is_good_ticket(ObjectId field);
 /// Makes a redeemed ticket good again.
-void restore_ticket(ObjectId field);
+void restore_ticket(ObjectId field, detail::Opening opening);
 /// Makes it good for one more claim, which no one watches.
-void add_claim_to_ticket(ObjectId field);
+void add_claim_to_ticket(ObjectId field, detail::Opening opening);
 
 enum class Watcher : std::uint8_t { kNone, kThisField, kAnotherField };
 /// Where watchers share a ticket and one has redeemed it, nothing says which.
 enum class InDoubt : bool { kTakeNone, kTakeClaim };
 
 /// The caller brings a claim for the ticket, unless that is spent.
-void start_watch(detail::WatchedField watched, bool has_claim);
+void start_watch(detail::WatchedField watched, bool has_claim, detail::Opening opening);
 /// Whether the caller gets a claim back. Nothing if the field was not watched.
 std::optional<bool> end_watch(detail::WatchedField watched, InDoubt in_doubt);
 Watcher watcher_of(detail::WatchedField field);

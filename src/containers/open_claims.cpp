@@ -119,6 +119,7 @@ OpenClaims::Locked OpenClaims::find() {
 OpenClaims::Locked OpenClaims::find_or_add() { return {&claims_in_use(), true}; }
 
 void OpenClaims::mark(ObjectId id, Change change) {
+  const detail::Opening opening = detail::opening_of(id.heap);
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
   const bool is_move = change != Change::kCount;
   if (const Locked open = find(); !is_move && open && open->counted_.contains({id.heap, id.number}))
@@ -127,16 +128,18 @@ void OpenClaims::mark(ObjectId id, Change change) {
                                  : marks.open_change(id.number);
   if (is_move) marks.unsettled().open_move(id.number);
   const Locked open = find_or_add();
-  open->marked_.push_back({id, is_move});
+  open->marked_.push_back({id, is_move, opening});
   if (!is_move) open->counted_.insert({id.heap, id.number});
   open->has_moves_ |= is_move;
+  if (is_move && open->has_copied_holder_outside(id.heap)) marks.put_in_doubt(id.number);
   open->finish_unless_open();
 }
 
 bool OpenClaims::try_add_extra_owner(const detail::Claim& claim) noexcept try {
+  if (claim.opening != detail::opening_of(claim.id.heap)) return true;
   OwnerMarks& marks = OwnerMarks::of_heap(claim.id.heap);
   marks.open_change_surely(claim.id.number);
-  marked_for_extras_.push_back({claim.id, false});
+  marked_for_extras_.push_back({claim.id, false, claim.opening});
   if (!marks.unsettled().try_add_extra(claim)) return false;
   if (claim.sharing == detail::Sharing::kShared) count_extra_owner_later(claim.id);
   return true;
@@ -145,13 +148,19 @@ bool OpenClaims::try_add_extra_owner(const detail::Claim& claim) noexcept try {
 }
 
 void OpenClaims::note_holder(runtime::OpenHeap& heap) {
-  if (std::ranges::find(holders_, &heap, &Holder::opening) != holders_.end()) return;
-  holders_.push_back({heap.id(), &heap});
+  if (std::ranges::find(holders_, heap.opening(), &Holder::opening) != holders_.end()) return;
+  holders_.push_back({heap.id(), heap.opening(), heap.catalog().is_imported()});
 }
 
 bool OpenClaims::has_holder_outside(std::uint64_t heap) const {
   return std::ranges::any_of(
       holders_, [&](const Holder& holder) { return !runtime::is_same_heap(holder.heap, heap); });
+}
+
+bool OpenClaims::has_copied_holder_outside(std::uint64_t heap) const {
+  return std::ranges::any_of(holders_, [&](const Holder& holder) {
+    return holder.is_copy && !runtime::is_same_heap(holder.heap, heap);
+  });
 }
 
 void OpenClaims::extend_migrations_to(ObjectId id) {
@@ -259,7 +268,8 @@ std::vector<BackgroundFlush::Result> OpenClaims::flush_holders_outside(std::uint
   std::vector<BackgroundFlush::Result> flushes;
   for (const Holder& holder : holders_) {
     if (runtime::is_same_heap(holder.heap, heap)) continue;
-    if (&heap_with_id(holder.heap) != holder.opening) throw Fenced("the heap was opened again");
+    if (detail::opening_of(holder.heap) != holder.opening)
+      throw Fenced("the heap was opened again");
     flushes.push_back(OwnerMarks::of_heap(holder.heap).background_flush().request());
   }
   return flushes;
@@ -270,14 +280,15 @@ void OpenClaims::leave_until_holders_are_saved(std::uint64_t heap) noexcept try 
   std::vector<Marked> marked = take_of_heap(marked_, heap);
   std::ranges::copy(take_of_heap(marked_for_extras_, heap), std::back_inserter(marked));
   std::vector<detail::Claim> releases = take_of_heap(releases_, heap);
-  runtime::OpenHeap& opened = heap_with_id(heap);
-  end_claims_after(
-      opened, [&catalog = opened.catalog(), marked = std::move(marked),
-               releases = std::move(releases), flushes = flush_holders_outside(heap)]() mutable {
-        for (const BackgroundFlush::Result& flush : flushes) {
-          wait_until([&] { return *flush != kPending || catalog.is_stopped(); });
-          if (*flush != kSaved) return std::vector<detail::Claim>();
-        }
+  if (has_copied_holder_outside(heap)) releases.clear();
+  const std::vector<BackgroundFlush::Result> flushes = flush_holders_outside(heap);
+  const auto none_is = [flushes](BackgroundFlush::Outcome outcome) {
+    return std::ranges::none_of(flushes, [&](const auto& flush) { return *flush == outcome; });
+  };
+  postpone_claims(
+      heap_with_id(heap), [none_is] { return none_is(kPending); },
+      [none_is, marked = std::move(marked), releases = std::move(releases)]() mutable {
+        if (!none_is(kFailed)) return std::vector<detail::Claim>();
         close_marks(marked, releases);
         return std::move(releases);
       });
@@ -288,6 +299,7 @@ void OpenClaims::leave_until_holders_are_saved(std::uint64_t heap) noexcept try 
 void OpenClaims::close_marks(std::vector<Marked>& marked,
                              std::vector<detail::Claim>& releases) noexcept {
   for (const Marked& each : marked) {
+    if (each.opening != detail::opening_of(each.id.heap)) continue;
     try {
       OwnerMarks& marks = OwnerMarks::of_heap(each.id.heap);
       if (each.is_move) marks.unsettled().close_move(each.id.number, releases);

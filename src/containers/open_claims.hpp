@@ -113,12 +113,14 @@ class OpenClaims {
   struct Marked {
     ObjectId id;
     bool is_move;
+    detail::Opening opening;
   };
 
   struct Holder {
     std::uint64_t heap;
-    /// It may have closed since.
-    const runtime::OpenHeap* opening;
+    detail::Opening opening;
+    /// A clone or an import.
+    bool is_copy;
   };
 
   void finish() noexcept;
@@ -126,6 +128,8 @@ class OpenClaims {
   static void close_marks(std::vector<Marked>& marked,
                           std::vector<detail::Claim>& releases) noexcept;
   bool has_holder_outside(std::uint64_t heap) const;
+  /// The original of such a heap may own the same objects, so it frees none, even by moving them.
+  bool has_copied_holder_outside(std::uint64_t heap) const;
   /// Takes away the marks and releases of one heap, whose background ends them after those flushes.
   void leave_until_holders_are_saved(std::uint64_t heap) noexcept;
   std::vector<BackgroundFlush::Result> flush_holders_outside(std::uint64_t heap);

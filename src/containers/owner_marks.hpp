@@ -19,6 +19,7 @@
 #include "containers/background_flush.hpp"
 #include "containers/carried_claims.hpp"
 #include "containers/id_filter.hpp"
+#include "containers/local_owners.hpp"
 #include "containers/spilled_tickets.hpp"
 #include "containers/unsettled_claims.hpp"
 #include "farheap/detail/shared_state.hpp"
@@ -63,6 +64,7 @@ class OwnerMarks final : public detail::SharedState {
   BackgroundFlush& background_flush() { return *background_flush_; }
   /// Add to it only while a change to the object is open.
   UnsettledClaims& unsettled() { return unsettled_; }
+  LocalOwners& local_owners() { return local_owners_; }
   SpilledTickets& spilled_tickets() { return spilled_tickets_; }
 
   /// Whether a full pool may be overdrawn for one more count. Those last, so the answer is soon no.
@@ -124,6 +126,7 @@ class OwnerMarks final : public detail::SharedState {
   std::atomic<std::uint64_t> unpaid_counts_{0};
   alignas(kCacheLineBytes) std::atomic<std::size_t> marked_{0};
   std::array<Shard, 31> shards_;
+  LocalOwners local_owners_;
   CarriedClaims carried_{*this};
   UnsettledClaims unsettled_;
   const std::shared_ptr<BackgroundFlush> background_flush_;

@@ -2,6 +2,7 @@
 #include "containers/ownership.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <span>
 #include <string>
 #include <utility>
@@ -57,9 +58,9 @@ void list_with_standard_errors(ListClaims list, std::string_view value, std::vec
 }
 
 // Adds the claims that the object held to `held`, unless it throws.
-void free_object(ObjectId id, ListClaims list_held, std::vector<Claim>& held) {
+void free_object(const ObjectSpace& objects, ObjectId id, ListClaims list_held,
+                 std::vector<Claim>& held) {
   pause_point("owned.freeing");
-  const ObjectSpace objects = objects_of(id);
   if (list_held == nullptr) return objects.erase_last(id.key());
   if (!objects.read(id.key(), Access::kOnce)) return;  // Reads are what the prefetcher follows.
   unwrap(objects).wait_to_erase_last();
@@ -91,6 +92,8 @@ bool try_end_after_writes(const Claim& claim) {
 // If it throws, it can be called again with what `claim` has become.
 void end_claim(Claim& claim, std::vector<Claim>& held) {
   if (OpenClaims::defer_if_moving(claim)) return;
+  const ObjectSpace objects = objects_of(claim.id.heap);
+  if (unwrap(objects).heap().opening() != claim.opening) return;
   if (has_ticket(claim.id)) {
     if (!containers::redeem_ticket(claim.id)) return;
     claim.id = without_ticket(claim.id);
@@ -98,10 +101,10 @@ void end_claim(Claim& claim, std::vector<Claim>& held) {
   if (is_of_another_copy(claim.id)) return;
   OwnerMarks& marks = OwnerMarks::of_heap(claim.id.heap);
   if (marks.unsettled().has(claim.id.number) && try_end_after_writes(claim)) return;
-  const auto free = [&] { free_object(claim.id, claim.list_held, held); };
+  const auto free = [&] { free_object(objects, claim.id, claim.list_held, held); };
   if (claim.sharing == Sharing::kShared) return containers::drop_owner(claim, free);
   marks.end_last_claim(claim, [&] {
-    if (claim.sharing == Sharing::kAlone) objects_of(claim.id.heap).erase(count_key(claim.id));
+    if (claim.sharing == Sharing::kAlone) objects.erase(count_key(claim.id));
     free();
   });
 }
@@ -110,6 +113,7 @@ bool can_end_at_once(const Claim& claim) {
   using containers::DropOutlook;
   if (has_ticket(claim.id)) return false;
   runtime::Space& objects = unwrap(objects_of(claim.id.heap));
+  if (objects.heap().opening() != claim.opening) return true;
   if (claim.sharing == Sharing::kShared) {
     const DropOutlook outlook = containers::foresee_drop(claim.id);
     if (outlook != DropOutlook::kFreesObject) return outlook == DropOutlook::kDoneAtOnce;
@@ -266,7 +270,7 @@ void give_up_quietly(std::span<const Claim> claims) noexcept {
 void free_with_owned(ObjectId id, ListClaims list_held) {
   const WholeCall whole;
   std::vector<Claim> held;
-  free_object(id, list_held, held);
+  free_object(objects_of(id), id, list_held, held);
   end_claims_now_or_later(std::move(held));
 }
 
@@ -288,6 +292,12 @@ void prepare_move(ObjectId id) {
 }
 
 }  // namespace farheap::detail
+
+void farheap::containers::postpone_claims(runtime::OpenHeap& heap, std::function<bool()> is_due,
+                                          runtime::PendingFrees::AwaitClaims await) {
+  heap.catalog().pending_frees().postpone(std::move(is_due), std::move(await), heap,
+                                          &detail::end_claims_patiently);
+}
 
 void farheap::containers::end_claims_after(runtime::OpenHeap& heap,
                                            runtime::PendingFrees::AwaitClaims await) {

@@ -1,6 +1,5 @@
 #include "containers/shared_counts.hpp"
 
-#include "base/fork.hpp"
 #include "containers/at_hand.hpp"
 #include "containers/bytes_of.hpp"
 #include "containers/local_owners.hpp"
@@ -23,7 +22,7 @@ constexpr std::uint64_t kNoMarkBeside = std::uint64_t{1} << 63;
 
 std::string old_mark_key(ObjectId id) { return std::string(id.key()) + 'm'; }
 
-LocalOwners& local_owners() { return per_process<LocalOwners>(); }
+LocalOwners& local_owners(ObjectId id) { return OwnerMarks::of_heap(id.heap).local_owners(); }
 
 // Holds an object's count exclusively. If the object is in doubt, the count may be anything.
 class Count {
@@ -94,7 +93,7 @@ bool try_lower_count(ObjectId id, std::uint64_t by) try {
 
 DropOutlook foresee_drop(ObjectId id) {
   using enum DropOutlook;
-  if (local_owners().count(id) != 0) return kDoneAtOnce;
+  if (local_owners(id).count(id) != 0) return kDoneAtOnce;
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
   if (!marks.knows_at_once(id.number)) return kNeedsPool;
   std::optional<ReadPin> count = unwrap(objects_of(id.heap)).read_if_resident(count_key(id));
@@ -125,7 +124,7 @@ void drop_owners_later(const detail::Claim& claim, std::uint64_t owners) noexcep
 
 void drop_owner(const detail::Claim& claim, FunctionRef<void()> free) {
   const ObjectId id = claim.id;
-  LocalOwners& local = local_owners();
+  LocalOwners& local = local_owners(id);
   if (local.try_remove(id)) return;
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
   marks.expect_change(id.number);
@@ -172,7 +171,7 @@ void add_owner(ObjectId id) {
 void add_local_owner(ObjectId id) {
   const Count count(id);
   if (count.is_of_freed_object()) throw_no_object();
-  local_owners().add(id);
+  local_owners(id).add(id);
 }
 
 // Even if the count already covers the caller, the field that it was counted for may still be
@@ -182,11 +181,11 @@ void prepare_for_field(ObjectId id) {
   Count count(id);
   if (count.is_of_freed_object()) throw_no_object();  // By another owner of the heap.
   containers::OpenClaims::mark(id, containers::OpenClaims::Change::kCount);
-  if (!local_owners().try_remove(id)) return;
+  if (!local_owners(id).try_remove(id)) return;
   try {
     count.set(count.owners() + 1);
   } catch (...) {
-    local_owners().add(id);
+    local_owners(id).add(id);
     throw;
   }
 }
@@ -197,7 +196,7 @@ std::uint64_t count_owners(ObjectId id) {
   if (marks.is_in_doubt(id.number)) return containers::kUnknown;
   const Count count(id);
   if (count.owners() == containers::kUnknown) return count.owners();
-  return count.owners() + local_owners().count(id) + marks.unsettled().extras(id.number);
+  return count.owners() + local_owners(id).count(id) + marks.unsettled().extras(id.number);
 }
 
 }  // namespace farheap::detail

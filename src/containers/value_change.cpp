@@ -1,11 +1,13 @@
 // How claims pass into and out of stored values.
 #include <algorithm>
+#include <exception>
 #include <map>
 #include <optional>
 #include <ranges>
 #include <utility>
 #include <vector>
 
+#include "base/pause_point.hpp"
 #include "containers/loose_claims.hpp"
 #include "containers/open_claims.hpp"
 #include "containers/owner_marks.hpp"
@@ -18,6 +20,7 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/interface/errors_unheard.hpp"
 #include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/unseen_failures.hpp"
 
 namespace farheap::containers {
 
@@ -76,8 +79,12 @@ class OpenValue {
   }
   void note_holder(runtime::OpenHeap& heap) {
     holder_ = &heap;
+    heap_id_ = heap.id();
+    opening_ = heap.opening();
     open_.note_holder(heap);
   }
+  /// Whether its heap has been opened again, so that the change will never be saved.
+  bool is_in_earlier_opening() const { return detail::opening_of(heap_id_) != opening_; }
   void set_space(const runtime::Space& space) { space_ = &space; }
   /// Its frees then follow the pin, which may end on another thread.
   void note_pinned() { with_its_frees_.reset(); }
@@ -112,6 +119,23 @@ class OpenValue {
     OwnerMarks::of_heap(id.heap).carried().note_holder(id, space_);
     record_holder_of(id);
     open_.save_for_other_heaps(id);
+  }
+  /// The same for a value that has the field already. It waits out an outage. If another heap will
+  /// never save the object, it throws `NotFound`, and the next flush tells of the loss.
+  void prepare_to_hold_surely(ObjectId id) {
+    if (holder_ == nullptr || runtime::is_same_heap(holder_->id(), id.heap))
+      return prepare_to_hold(id);
+    for (;; yield()) {
+      try {
+        return prepare_to_hold(id);
+      } catch (const Unavailable&) {
+        pause_point("owners.guard_timed_out");
+      } catch (const Fenced&) {
+        runtime::report_unseen_failure("a write guard that stored another heap's object",
+                                       std::current_exception());
+        detail::throw_no_object();
+      }
+    }
   }
   void record_holder_of(ObjectId id) const {
     if (holder_ == nullptr || runtime::is_same_heap(holder_->id(), id.heap)) return;
@@ -181,7 +205,7 @@ class OpenValue {
     for (const auto& [id, repeats] : repeats_) drop_owners_later(repeats.claim, repeats.count);
     for (const auto& [claim, ticket] : gained_) {
       if (ticket && !was_made_here(*ticket)) {
-        restore_ticket(*ticket);
+        restore_ticket(*ticket, claim.opening);
       } else {
         open_.release_later(claim);
       }
@@ -195,6 +219,8 @@ class OpenValue {
   OpenClaims& open_;
   /// If none is given, it is that of the change around this one.
   const runtime::OpenHeap* holder_ = nullptr;
+  std::uint64_t heap_id_ = 0;
+  detail::Opening opening_ = detail::kNotOpen;
   /// Null if it is not known.
   const runtime::Space* space_ = nullptr;
   /// The old value's claims in order of key, and what has become of each.
@@ -274,9 +300,9 @@ bool was_made_in_open_write(ObjectId field) {
 
 }  // namespace
 
-ObjectId make_loose(ObjectId id, Sharing sharing) {
-  if (id.number == 0) return id;
-  const ObjectId field = containers::issue_ticket(id, sharing);
+ObjectId make_loose(const Claim& claim) {
+  if (claim.id.number == 0) return claim.id;
+  const ObjectId field = containers::issue_ticket(claim);
   note_made_loose(field);
   return field;
 }
@@ -291,7 +317,11 @@ void drop_if_surely_loose(const AnyOwningField& field) noexcept {
 }
 
 WatchedField make_watched(const AnyOwningField& field) {
-  const WatchedField watched = containers::issue_watched_ticket(field);
+  AnyOwningField taken = field;
+  if (const auto open = OpenClaims::find();
+      open && !open->values().empty() && open->values().back()->is_in_earlier_opening())
+    taken.claim.opening = kNotOpen;
+  const WatchedField watched = containers::issue_watched_ticket(taken);
   *field.content = watched.ticket;
   note_made_loose(watched.ticket);
   return watched;
@@ -302,7 +332,7 @@ WatchedField watch(const AnyOwningField& field) {
       containers::has_one_off_ticket(*field.content) && containers::redeem_ticket(*field.content);
   if (has_claim && field.claim.sharing != Sharing::kUnique) return make_watched(field);
   const WatchedField watched{*field.content, field.content};
-  containers::start_watch(watched, has_claim);
+  containers::start_watch(watched, has_claim, field.claim.opening);
   return watched;
 }
 
@@ -316,16 +346,17 @@ bool try_hand_over(WatchedField watched, const AnyOwningField& field) noexcept {
   const auto has_claim = containers::end_watch(watched, containers::InDoubt::kTakeClaim);
   if (has_claim != true) return has_claim.has_value();
   if (field.claim.sharing == Sharing::kUnique) {
-    containers::add_claim_to_ticket(watched.ticket);
+    containers::add_claim_to_ticket(watched.ticket, field.claim.opening);
   } else {
-    *field.content = make_loose(field.claim.id, field.claim.sharing);
+    *field.content = make_loose(field.claim);
   }
   return true;
 }
 
 void stop_watching(WatchedField watched) noexcept {
+  const Opening opening = opening_of(watched.ticket.heap);
   if (containers::end_watch(watched, containers::InDoubt::kTakeClaim) == true)
-    containers::add_claim_to_ticket(watched.ticket);
+    containers::add_claim_to_ticket(watched.ticket, opening);
 }
 
 bool has_claim_to_reset(const AnyOwningField& field) {
@@ -340,6 +371,14 @@ bool has_claim_to_reset(const AnyOwningField& field) {
       "farheap::Owned, which frees what it owns, or clear a copy with `field = {}`");
 }
 
+void prepare_to_store(ObjectId id) {
+  if (id.number == 0) return;
+  const auto open = OpenClaims::find();
+  if (!open || open->values().empty()) return;
+  open->values().back()->record_holder_of(id);
+  open->save_for_other_heaps(id);
+}
+
 void take_claim(const AnyOwningField& field) {
   const ObjectId id = field.claim.id;
   if (id.number == 0 || containers::redeem_ticket(*field.content)) return;
@@ -350,6 +389,10 @@ void take_claim(const AnyOwningField& field) {
         "this field is a copy, so it has no object to hand over; use the stored field, under its "
         "holder's write guard or in its update()");
   }
+  if (holder->is_in_earlier_opening()) {
+    throw Fenced(
+        "this write began before its heap was opened again, so it cannot give up an object");
+  }
   start_move(id);
   holder->decide(field.claim, OpenValue::Fate::kTaken);
 }
@@ -359,6 +402,8 @@ Succession::Succession(const ObjectSpace& objects, const ObjectSpace* successor)
       successor_(successor != nullptr ? &unwrap(*successor) : nullptr) {
   OwnerMarks::of_heap(heap_).carried().start(objects, successor_);
 }
+
+void Succession::prepare_to_rename() const { OwnerMarks::of_heap(heap_).carried().mark_all(); }
 
 Succession::~Succession() {
   const runtime::ErrorsUnheard by_the_caller;
@@ -417,7 +462,7 @@ void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
     if (source == OpenValue::Source::kNone) keep_for_copy(field);
     is_accounted = true;
     if (source == OpenValue::Source::kNone || value_->has_gained(field.claim.id)) {
-      value_->prepare_to_hold(field.claim.id);
+      value_->prepare_to_hold_surely(field.claim.id);
     }
   } catch (const NotFound&) {
     *field.content = {};  // It would dangle.

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "farheap/shared_ptr.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "support/one_of_each.hpp"
 #include "support/small_heap.hpp"
@@ -193,6 +194,24 @@ TEST_F(ForkTest, AChildCanOpenHeapsOfItsOwn) {
   }
   EXPECT_EQ(Heap::open("child's").root<Counts>("counts").get(1), 10U);
   parents.flush();
+}
+
+TEST_F(ForkTest, InheritedOwnersFreeNothingInTheChildsOpening) {
+#ifdef ABSL_HAVE_THREAD_SANITIZER
+  GTEST_SKIP() << "ThreadSanitizer does not let a child start a thread";
+#endif
+  SharedPtr<int> settings = make_shared<int>(heap(), 7);
+  const Ptr<int> object = settings.get();
+  heap().root<SharedField<int>>("settings").store(SharedField<int>(settings));
+  heap().flush();
+  for (int child = 0; child < 2; ++child) {
+    EXPECT_EQ(run_in_child([&] {
+                const Heap own = Heap::open("test", {.take_over = true});
+                settings.reset();
+                return object.exists();
+              }),
+              0);
+  }
 }
 
 }  // namespace

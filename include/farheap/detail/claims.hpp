@@ -7,6 +7,9 @@
 // - a local field that is yet to be stored. It is *loose*: the field carries a ticket, which the
 //   first store of any of its copies redeems.
 // Any other field is a copy, and owns nothing.
+//
+// A claim that is not stored belongs to one opening of its object's heap. A later opening may find
+// the object back in a stored value, so there the claim is void.
 #pragma once
 
 #include <array>
@@ -36,6 +39,12 @@ enum class Sharing : std::uint8_t {
   kShared,
 };
 
+/// Numbers the openings of heaps in this process and its ancestors, in rising order.
+using Opening = std::uint32_t;
+inline constexpr Opening kNotOpen = 0;
+/// The one to which pointers with this heap ID now lead.
+Opening opening_of(std::uint64_t heap) noexcept;
+
 struct Claim;
 /// Adds the claims of the value that has these stored bytes.
 using ListClaims = void (*)(std::string_view value, std::vector<Claim>& claims);
@@ -44,9 +53,12 @@ using ListClaims = void (*)(std::string_view value, std::vector<Claim>& claims);
 struct Claim {
   ObjectId id;
   Sharing sharing = Sharing::kUnique;
+  Opening opening = kNotOpen;
   /// For the object's own claims. Null if its type holds none.
   ListClaims list_held = nullptr;
 };
+/// Throws `UsageError` if the heap has been opened again since the claim was made.
+void check_not_void(const Claim& claim);
 
 // A ticket takes the top bits of an object's number: a flag, one that says where its serial number
 // starts, and that. Only a heap that release 0.3 opened very often has numbers from 2^48 up.
@@ -86,7 +98,7 @@ void give_up_quietly(std::span<const Claim> claims) noexcept;
 void free_with_owned(ObjectId id, ListClaims list_held);
 
 /// Turns the caller's claim into a loose one, and returns the content of a field that carries it.
-ObjectId make_loose(ObjectId id, Sharing sharing);
+ObjectId make_loose(const Claim& claim);
 /// Ends the loose claim that storing the field would have taken.
 void drop_if_loose_quietly(const AnyOwningField& field) noexcept;
 /// For a field that may be a spent copy. An object's first tickets are *one-off*, and its later
@@ -112,6 +124,9 @@ void stop_watching(WatchedField watched) noexcept;
 
 /// Whether the field surely has a loose claim. Throws `UsageError` if it may have another's.
 bool has_claim_to_reset(const AnyOwningField& field);
+/// Call it before a field gets this object. If the caller is writing a value in another heap, it
+/// does the waiting that a write guard would otherwise do as it ends, when it cannot throw.
+void prepare_to_store(ObjectId id);
 /// Takes the claim of a loose field, or of one in a value that the caller is writing. Throws
 /// `UsageError` for a copy.
 void take_claim(const AnyOwningField& field);
@@ -183,6 +198,9 @@ class Succession {
   Succession(const Succession&) = delete;
   Succession& operator=(const Succession&) = delete;
   ~Succession();
+
+  /// Call it before the successor gets the root's name, from when its copies outlast a crash.
+  void prepare_to_rename() const;
 
  private:
   std::uint64_t heap_;

@@ -48,26 +48,29 @@ class OwningField : public OwnerMark, public Owner<Self, T> {
  public:
   /// For the library's own use.
   AnyOwningField as_any_field() const {
-    return {&this->content(), claim_on<T>(this->id(), kSharing)};
+    return {&this->content(), claim_on<T>(this->id(), kSharing, opening_of(this->id().heap))};
   }
   void for_each_owned(auto visit) const { visit(static_cast<const Self&>(*this)); }
 
  protected:
   /// Takes over the caller's claim.
-  void hold(Ptr<T> claimed) { this->content() = make_loose(claimed.id(), kSharing); }
+  void hold(const Claim& claim) { this->content() = make_loose(claim); }
   /// If it refuses, the caller still has the owner.
   template <class NewOwner>
   void replace_with(NewOwner&& owner) {
     const bool has_claim = has_claim_to_reset(as_any_field());
+    prepare_to_store(owner.id());
     const Self old = std::exchange(static_cast<Self&>(*this), Self(std::forward<NewOwner>(owner)));
     const AnyOwningField field = old.as_any_field();
     if (has_claim && !try_drop_watched({*field.content, &this->content()}, field.claim))
       drop_if_surely_loose(field);
   }
   /// Leaves the field null, and the caller with its claim.
-  Ptr<T> take() {
-    take_claim(as_any_field());
-    return this->exchange_pointer(nullptr);
+  Claim take() {
+    const AnyOwningField field = as_any_field();
+    take_claim(field);
+    this->content() = {};
+    return field.claim;
   }
   void swap_fields(OwningField& other) {
     hold(take());  // If the other is a copy, this one must not be left null.

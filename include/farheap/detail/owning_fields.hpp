@@ -18,8 +18,9 @@
 
 namespace farheap::detail {
 
+/// A class that derives from a field may have room for another, and then lists both.
 template <class T>
-concept IsOwningField = requires(const T& field) {
+concept IsOwningField = sizeof(T) < 2 * sizeof(ObjectId) && requires(const T& field) {
   { field.as_any_field() } -> std::same_as<AnyOwningField>;
 };
 
@@ -68,8 +69,8 @@ constexpr ListClaims claims_lister() {
 }
 
 template <class T>
-Claim claim_on(ObjectId id, Sharing sharing) {
-  return {id, sharing, claims_lister<T>()};
+Claim claim_on(ObjectId id, Sharing sharing, Opening opening) {
+  return {id, sharing, opening, claims_lister<T>()};
 }
 
 }  // namespace farheap::detail

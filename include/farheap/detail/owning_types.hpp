@@ -63,12 +63,35 @@ inline constexpr bool kHasOwnerMark = __builtin_offsetof(OverMarks<T>, value) !=
 template <class T>
 concept LeavesOwnedToCollect = requires { requires Codec<T>::kLeavesOwnedToCollect; };
 
-/// Whether the type has an owning field that `for_each_owning_field` would not visit.
+struct AnyVisitor {
+  void operator()(const auto& /*field*/) const {}
+};
+template <class Class, class Result, class Visit>
+Class* class_of_list(Result (Class::*)(Visit) const);
+template <class Class, class Result, class Visit>
+Class* class_of_list(Result (Class::*)(Visit) const&);
+
+/// Whether its `for_each_owned` is that of a base, beside which it has room for another field.
+template <class T>
+consteval bool outgrows_inherited_list() {
+  if constexpr (requires { detail::class_of_list(&T::template for_each_owned<AnyVisitor>); }) {
+    using Base = std::remove_pointer_t<decltype(detail::class_of_list(
+        &T::template for_each_owned<AnyVisitor>))>;
+    // A member may lie in the padding at the end of its base.
+    constexpr std::size_t kRoom =
+        sizeof(T) - sizeof(Base) + alignof(Base) - (std::is_empty_v<Base> ? 0 : 1);
+    return !std::is_same_v<Base, T> && kRoom >= sizeof(ObjectId);
+  }
+  return false;
+}
+
+/// Whether the type may have an owning field that `for_each_owning_field` would not visit.
 template <class T, class... Outer>
 consteval bool hides_owning_field() {
-  if constexpr (MayHaveParts<T> && !(std::is_same_v<T, Outer> || ...) && !ListsOwned<T> &&
-                !LeavesOwnedToCollect<T>) {
-    if constexpr (kFormOf<T> != Form::kWhole) {
+  if constexpr (MayHaveParts<T> && !(std::is_same_v<T, Outer> || ...) && !LeavesOwnedToCollect<T>) {
+    if constexpr (ListsOwned<T>) {
+      return outgrows_inherited_list<T>();
+    } else if constexpr (kFormOf<T> != Form::kWhole) {
       return []<class... Types>(TypeList<Types...>) {
         return (hides_owning_field<std::remove_cv_t<Types>, T, Outer...>() || ...);
       }(PartsOf<T>{});
@@ -84,7 +107,8 @@ template <class T>
 struct ShowsOwningFields {
   static_assert(!hides_owning_field<std::remove_cv_t<T>>(),
                 "a class in this type hides an owning field, whose object would never be freed. "
-                "List its fields with `void for_each_owned(auto visit) const { visit(field_); }`");
+                "List its fields with `void for_each_owned(auto visit) const { visit(field_); }`. "
+                "A derived class needs its own, which also calls that of its base");
 };
 
 }  // namespace farheap::detail

@@ -188,7 +188,7 @@ template <class T>
 void take_claims(T& copy) {
   for_each_owning_field(copy, [](const AnyOwningField& field) {
     take_claim(field);
-    *field.content = make_loose(field.claim.id, field.claim.sharing);
+    *field.content = make_loose(field.claim);
   });
 }
 

@@ -8,11 +8,13 @@
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <type_traits>
 #include <utility>
 
 #include "farheap/detail/element_copy.hpp"
 #include "farheap/detail/map_parts.hpp"
 #include "farheap/detail/map_place.hpp"
+#include "farheap/detail/owning_writes.hpp"
 #include "farheap/detail/slot.hpp"
 #include "farheap/detail/steps.hpp"
 #include "farheap/detail/typed_bytes.hpp"
@@ -62,6 +64,11 @@ class StandardMapCalls {
   Inserted insert(const std::pair<K, V>& entry) {
     return {{}, map().insert(entry.first, entry.second)};
   }
+  Inserted insert(std::pair<K, V>&& entry)
+    requires HoldsClaims<V>
+  {
+    return {{}, map().insert(entry.first, std::move(entry.second))};
+  }
   /// One after another. Without this, `{{"a", "b"}, {"c", "d"}}` would pass for two ranges of
   /// chars.
   void insert(std::initializer_list<std::pair<K, V>> entries) {
@@ -81,7 +88,11 @@ class StandardMapCalls {
   }
   template <class Argument = V>
   Inserted emplace(Key key, Argument&& argument) {
-    return try_emplace(key, std::forward<Argument>(argument));
+    if constexpr (HoldsClaims<V> && std::is_same_v<std::remove_cvref_t<Argument>, V>) {
+      return {{}, map().insert(key, std::forward<Argument>(argument))};
+    } else {
+      return try_emplace(key, std::forward<Argument>(argument));
+    }
   }
   /// Unlike `put`, it fetches the old value.
   Inserted insert_or_assign(Key key, Value value) { return {{}, map().assign(key, value)}; }
@@ -89,6 +100,11 @@ class StandardMapCalls {
     const Inserted inserted = insert_or_assign(key, value);
     leave_moved_from(value);
     return inserted;
+  }
+  Inserted insert_or_assign(Key key, V&& value)
+    requires HoldsClaims<V>
+  {
+    return insert_or_assign(key, *Expiring(value));
   }
   /// A far map has no table to grow, so this does nothing.
   void reserve(size_type /*entries*/) {}

@@ -50,14 +50,19 @@ bool migrate_container(const ObjectSpace& objects, const Migration& migration,
 
 bool migrate_object(const ObjectSpace& objects, const Migration& migration,
                     std::string_view initial, FunctionRef<ObjectId(ObjectId old)> make_successor,
+                    FunctionRef<void()> prepare_to_rename,
                     FunctionRef<void(ObjectId)> free_successor) {
   runtime::OpenHeap& heap = unwrap(objects).heap();
   const Catalog::Migration step = for_catalog(heap, migration, true);
   const std::optional<std::uint64_t> old = heap.catalog().start_migration(step, initial);
   if (!old) return false;
   const ObjectId successor = make_successor(heap.catalog().pointer_ids().name(*old));
-  run_or_undo([&] { heap.catalog().finish_migration(step, *old, successor.number); },
-              [&] { free_successor(successor); });
+  run_or_undo(
+      [&] {
+        prepare_to_rename();
+        heap.catalog().finish_migration(step, *old, successor.number);
+      },
+      [&] { free_successor(successor); });
   return true;
 }
 

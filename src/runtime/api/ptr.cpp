@@ -182,8 +182,9 @@ bool detail::object_exists(ObjectId id) {
   runtime::Space& objects = unwrap(objects_of(id));
   runtime::Catalog& catalog = objects.heap().catalog();
   if (const runtime::PendingFrees& frees = catalog.pending_frees();
-      frees.has_temporaries() || (frees.ended() != frees.added() &&
-                                  (frees.may_free(id) || !objects.read_if_resident(id.key())))) {
+      frees.has_temporaries() || frees.has_postponed() ||
+      (frees.ended() != frees.added() &&
+       (frees.may_free(id) || !objects.read_if_resident(id.key())))) {
     catalog.await_pending_frees();
   }
   return static_cast<bool>(read_object(id, Access::kNormal));

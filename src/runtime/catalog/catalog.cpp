@@ -356,6 +356,7 @@ void Catalog::mark_as_garbage(std::uint64_t container, std::string_view name) {
 void Catalog::unmark(std::uint64_t container) { garbage_.erase_last(bytes_of(container)); }
 
 void Catalog::free_leftovers() {
+  pause_point("leftovers.freeing");
   if (garbage_.count() == (mirrors_.are_complete() ? 1 : 0)) return;
   for (ObjectScan scan = garbage_.scan(); scan.next();) {
     const std::uint64_t id = Number::load(scan.key());
@@ -367,7 +368,8 @@ void Catalog::free_leftovers() {
       still_named = root && root->id == id;
       if (still_named) garbage_.erase(scan.key());
     }
-    if (still_named) continue;
+    // With a freer, this owner is removing it, and has yet to read what its values own.
+    if (still_named || owned_freer(id)) continue;
     const ObjectSpace leftover = heap_.open_space(id, "");
     if (!scan.value().empty()) {
       heap_.save_queued();  // No mirror may still name it.
@@ -377,6 +379,7 @@ void Catalog::free_leftovers() {
     if (!scan.value().empty()) layouts_.erase(id);
     unmark(id);
   }
+  pause_point("leftovers.freed");
 }
 
 // An owner that only reads must be able to close in a pool that cannot save.

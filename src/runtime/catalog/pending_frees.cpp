@@ -42,6 +42,47 @@ void PendingFrees::add_awaited(AwaitClaims await, Budget& budget, EndClaims end)
   add(lock, {}, budget, end);
 }
 
+void PendingFrees::postpone(std::function<bool()> is_due, AwaitClaims await, OpenHeap& heap,
+                            EndClaims end) {
+  std::unique_lock lock(mutex_);
+  if (catalog_.is_stopped()) return;
+  postponed_.push_back({std::move(is_due), std::move(await), Clock::now() + heap.timeout() / 4});
+  heap.budget().charge(kBytesPerAwait);
+  if (has_postponed_.exchange(true)) return;
+  lock.unlock();
+  catalog_.spawn_chore(
+      [this, &budget = heap.budget(), end] { add_postponed_when_due(budget, end); });
+}
+
+void PendingFrees::add_postponed_when_due(Budget& budget, EndClaims end) {
+  std::unique_lock lock(mutex_);
+  for (; !postponed_.empty(); postponed_.pop_front(), ++postponed_ended_) {
+    Postponed& next = postponed_.front();
+    lock.unlock();
+    wait_until([&] {
+      return next.is_due() || catalog_.is_stopped() ||
+             (catalog_.is_finishing() && Clock::now() >= next.overdue_at);
+    });
+    if (next.is_due()) add_awaited(std::move(next.await), budget, end);
+    budget.charge(-kBytesPerAwait);
+    lock.lock();
+  }
+  has_postponed_ = false;
+}
+
+void PendingFrees::await_postponed(OpenHeap& heap) const {
+  std::unique_lock lock(mutex_);
+  if (postponed_.empty()) return;
+  const std::uint64_t added = postponed_ended_ + postponed_.size();
+  lock.unlock();
+  heap.start_flush();  // The caller may be about to flush, and saving must not wait for another
+                       // heap.
+  heap.wait_for_task([&] {
+    const std::lock_guard held(mutex_);
+    return postponed_ended_ >= added || Clock::now() >= postponed_.front().overdue_at;
+  });
+}
+
 void PendingFrees::add(std::unique_lock<std::mutex>& lock, const detail::Claim& claim,
                        Budget& budget, EndClaims end) {
   claims_.push_back(claim);
@@ -150,9 +191,11 @@ void Catalog::await_pending_frees() {
     const std::uint64_t ended = pending_frees_.temporaries_added();
     heap_.wait_for_task([&] { return pending_frees_.has_removed_temporaries(ended); });
   }
+  if (Caller::current().write_pins() == 0 && !heap_.is_guarded_by_caller())
+    pending_frees_.await_postponed(heap_);
   const std::uint64_t added = pending_frees_.added();
   if (pending_frees_.ended() >= added || heap_.is_guarded_by_caller()) return;
-  // They may be waiting for a flush of the heap that the caller is writing.
+  // They may be waiting for what the caller is writing.
   if (Caller::current().write_pins() != 0 && pending_frees_.has_awaited()) return;
   // Frees may go on for long with nothing to save.
   for (std::uint64_t ended = 0; (ended = pending_frees_.ended()) < added;) {

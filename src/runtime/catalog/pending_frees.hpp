@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/clock.hpp"
 #include "farheap/detail/claims.hpp"
 #include "runtime/interface/guard_waits.hpp"
 
@@ -19,6 +20,7 @@ namespace farheap::runtime {
 
 class Catalog;
 class Budget;
+class OpenHeap;
 class Space;
 
 class PendingFrees {
@@ -35,6 +37,11 @@ class PendingFrees {
   /// For claims that must not end yet, so the caller cannot be asked to end them.
   void add_awaited(AwaitClaims await, Budget& budget, EndClaims end);
   bool has_awaited() const;
+  /// The same once `is_due`, which depends on another heap. They hold up no other claim, and after
+  /// a quarter of the timeout, no caller. A close then leaves their objects allocated.
+  void postpone(std::function<bool()> is_due, AwaitClaims await, OpenHeap& heap, EndClaims end);
+  bool has_postponed() const { return has_postponed_; }
+  void await_postponed(OpenHeap& heap) const;
   /// Whether one of them is on this object, or on one that may own it.
   bool may_free(ObjectId id) const;
   /// Claims end in the order that they were added.
@@ -57,6 +64,13 @@ class PendingFrees {
   void report_failures(std::string_view heap_name);
 
  private:
+  struct Postponed {
+    std::function<bool()> is_due;
+    AwaitClaims await;
+    Instant overdue_at;
+  };
+
+  void add_postponed_when_due(Budget& budget, EndClaims end);
   /// It releases the lock.
   void add(std::unique_lock<std::mutex>& lock, const detail::Claim& claim, Budget& budget,
            EndClaims end);
@@ -71,6 +85,10 @@ class PendingFrees {
   /// Each null one stands for one of `awaited_`.
   std::deque<detail::Claim> claims_;
   std::deque<AwaitClaims> awaited_;
+  /// A task of their own runs while there are any.
+  std::deque<Postponed> postponed_;
+  std::uint64_t postponed_ended_ = 0;
+  std::atomic<bool> has_postponed_{false};
   /// Each with the number of those that were added before it.
   std::deque<std::pair<const Space*, std::uint64_t>> temporaries_;
   std::uint64_t temporaries_added_ = 0;

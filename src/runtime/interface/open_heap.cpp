@@ -2,11 +2,18 @@
 
 #include <fmt/core.h>
 
+#include <atomic>
+
 #include "base/units.hpp"
 #include "client/heap_session.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::runtime {
+
+detail::Opening OpenHeap::next_opening() {
+  static constinit std::atomic<detail::Opening> latest{detail::kNotOpen};
+  return ++latest;
+}
 
 void OpenHeap::throw_unavailable() const {
   throw Unavailable(

@@ -16,6 +16,7 @@
 #include "base/clock.hpp"
 #include "client/heap_session.hpp"
 #include "client/write_batch.hpp"
+#include "farheap/detail/claims.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/task.hpp"
@@ -42,6 +43,7 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap>, private HeapGate
 
   virtual const std::string& name() const = 0;
   virtual protocol::HeapId id() const = 0;
+  detail::Opening opening() const { return opening_; }
   virtual std::uint32_t shard_count() const = 0;
   protocol::ShardIndex shard_of(std::uint64_t hash) const {
     return protocol::shard_of(hash, shard_count());
@@ -130,6 +132,7 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap>, private HeapGate
   /// The same for a mutex whose holder may be waiting for the pool. Callers in line thus do not add
   /// up their timeouts. `exit` unlocks it.
   [[nodiscard]] virtual std::unique_lock<Mutex> lock_in_line(Mutex& mutex) = 0;
+  virtual Duration timeout() const = 0;
   /// For a wait for the pool that the caller begins now.
   virtual Patience patience(Instant now) const = 0;
   [[noreturn]] void throw_unavailable() const;
@@ -140,8 +143,10 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap>, private HeapGate
 
  private:
   virtual CatalogHooks& hooks() const = 0;
-  virtual Duration timeout() const = 0;
 
+  static detail::Opening next_opening();
+
+  const detail::Opening opening_ = next_opening();
   HeapGate gate_{*this};
 };
 
