@@ -8,6 +8,7 @@ function(farheap_refuses advice)
                          PASS_REGULAR_EXPRESSION "error.*${advice}")
   endforeach()
 endfunction()
+add_subdirectory(columns)
 add_subdirectory(key_equality)
 add_subdirectory(stored_types)
 
