@@ -14,7 +14,7 @@ another copy would do: `has_twin`, `is_sound_twin`, `suffices`, `can_supply` and
 |---|---|---|
 | Where is the rule checked? | When a record is sealed, or when a shard enters it | When it enters. By the seal, servers may have died, so a right decision would look wrong, and other edits rest on it. |
 | What does a breach do? | End the process, or refuse and log | Refuse. The next leader would draft the same change, so every coordinator would end in turn. |
-| How many copies must be left? | Always two, or one where no server is spare | One, in two cases, or a pool of two live servers would never save again. A set-aside copy makes way once the member has been walked. A returned copy does once the failed member is forgotten. |
+| How many copies must be left? | Always two, or one where no server is spare | One, in two cases, or a pool of two live servers would never save again. A set-aside copy makes way once the member has been walked. A forgotten member is emptied if it holds up a repair. |
 | Who remembers a mend? | The server's disk, or the leader | The leader. That changes no format, and works beside servers of 0.5. |
 | What shows that a server can be reached? | Owners' complaints, or the lifeline | The lifeline. A closed heap has no owner to complain. |
 

@@ -44,6 +44,25 @@ bool same_members(const Shard& one, const Shard& other) {
                                      &Member::server);
 }
 
+/// A merge is listed as its fill begins, and taken off as that ends. The repairer puts back one
+/// that is done.
+void follow_merges(Heap& heap, ShardIndex index, const Shard& after) {
+  const Shard& before = heap.record.shards[index];
+  std::erase_if(heap.merges, [&](const Merge& merge) {
+    return merge.shard == index &&
+           (after.find_member(merge.member) == nullptr ||
+            earliest_held(after, merge.member) > earliest_held(before, merge.member) ||
+            after.find_member(merge.source) != nullptr || !after.holds(merge.source));
+  });
+  for (const Member& member : after.members) {
+    const Member* earlier = before.find_member(member.server);
+    if (earlier != nullptr && *earlier == member) continue;
+    if (earlier != nullptr) heap.merges.erase({index, member.server, earlier->source});
+    if (member.source != 0 && after.find_member(member.source) == nullptr)
+      heap.merges.insert({index, member.server, member.source});
+  }
+}
+
 }  // namespace
 
 bool well_formed(const HeapRecord& record) {
@@ -163,12 +182,7 @@ void Catalog::force_shard(Heap& heap, ShardIndex index, Shard shard) {
     shard.epoch = record.epoch;
   }
   if (shard.ousted.empty()) heap.maybe_unmended.erase(index);
-  std::erase_if(heap.merges, [&](const Merge& merge) {
-    return merge.shard == index &&
-           (shard.find_member(merge.member) == nullptr ||
-            earliest_held(shard, merge.member) > earliest_held(current, merge.member) ||
-            shard.find_member(merge.source) != nullptr || !shard.holds(merge.source));
-  });
+  follow_merges(heap, index, shard);
   count_copies(heap.id(), shard, 1);
   count_copies(heap.id(), current, -1);
   current = std::move(shard);

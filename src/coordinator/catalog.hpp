@@ -57,7 +57,7 @@ struct Question {
   bool never_written = false;
 };
 
-/// A member has pulled all that an ousted copy holds, unsaved writes included.
+/// A member's pull of all that an ousted copy holds, unsaved writes included.
 struct Merge {
   ShardIndex shard = 0;
   ServerId member = 0;
@@ -105,7 +105,7 @@ struct Heap {
   /// Shards whose members may have awaited a mend. A restart makes them forget that, so one of them
   /// is walked before an ousted copy goes.
   std::set<ShardIndex> maybe_unmended;
-  std::set<Merge> merges;  // In uneven shards. Each ends when either copy changes its part.
+  std::set<Merge> merges;  // Running or done. Each ends when either copy changes its part.
   Instant released_at;     // When a copy last was.
   /// For servers that are gone: the first epoch that they were not sent, and their last word.
   std::map<ServerId, std::pair<Epoch, Instant>> unseen_since;

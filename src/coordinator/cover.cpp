@@ -86,12 +86,11 @@ bool Cover::may_give_up(ServerId holder) const {
       can_spare(holder, since)) {
     return true;
   }
-  if (before.is_set_aside(holder) && server(holder).note_on(heap_.id(), index_, holder) == nullptr)
+  if (!before.is_set_aside(holder)) return false;
+  if (server(holder).note_on(heap_.id(), index_, holder) == nullptr)
     return server(holder).reported;  // It has erased the copy, or cannot roll it back.
-  // What is left makes way in a pool with no spare server, and leaves a single copy.
-  const auto is_forgotten = [&](const Member& one) { return server(one.server).forgotten; };
-  return (before.is_set_aside(holder) || std::ranges::any_of(before.members, is_forgotten)) &&
-         !Cover(roster_, heap_, index_).is_being_mended() &&
+  // It makes way in a pool with no spare server.
+  return !Cover(roster_, heap_, index_).is_being_mended() &&
          holds_since(since, [&](ServerId id) { return id != holder; });
 }
 

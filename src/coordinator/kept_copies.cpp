@@ -293,12 +293,11 @@ void KeptCopies::make_way(ServerId leaver) {
   }
 }
 
-bool KeptCopies::can_do_without(ServerId holder, ServerId leaver, bool counting_ousted) const {
-  const auto counts = [&](ServerId id) {
-    return id != holder && id != leaver && outlives(id, leaver) &&
-           (counting_ousted || shard_.find_member(id) != nullptr);
-  };
-  return !cover_.awaits_mend() && cover_.holds_since(earliest_held(shard_, holder), counts);
+bool KeptCopies::can_do_without(ServerId holder, ServerId leaver) const {
+  return cover_.holds_since(earliest_held(shard_, holder), [&](ServerId id) {
+    return id != holder && id != leaver && shard_.find_member(id) != nullptr &&
+           outlives(id, leaver);
+  });
 }
 
 void KeptCopies::mark(ServerId id, OustedCopy::State state, protocol::Version cutoff) {

@@ -32,8 +32,8 @@ class KeptCopies {
   /// Frees the server of a copy that has not taken back every write, so that it can join anew in
   /// place of `leaver`. The member that is left first mends from it whatever it has corrupt.
   void make_way(ServerId leaver);
-  /// Whether servers that have outlived `leaver` hold all that `holder` does.
-  bool can_do_without(ServerId holder, ServerId leaver, bool counting_ousted) const;
+  /// Whether members that have outlived `leaver` hold all that `holder` does.
+  bool can_do_without(ServerId holder, ServerId leaver) const;
 
  private:
   const Server& server(ServerId id) const { return pool_.roster.at(id); }

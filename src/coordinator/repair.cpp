@@ -8,7 +8,6 @@
 #include "coordinator/shard_review.hpp"
 #include "coordinator/spans.hpp"
 #include "protocol/released_copy.hpp"
-#include "protocol/returned_copy.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -127,14 +126,12 @@ void Repairer::note_fills(const Server& server) {
     const Member* member = shard.find_member(server.id());
     if (member == nullptr || *member != Member{server.id(), fill.since, fill.source}) continue;
     if (fill.state == FillState::kDone && pool_.confirmed(*heap)) {
-      if (may_be_uneven(shard) && shard.find_member(fill.source) == nullptr &&
-          std::ranges::count(shard.ousted, fill.source, &protocol::OustedCopy::server) == 1) {
-        // A source with a second span may have been a member, and taken writes, during the fill.
-        heap->merges.insert({fill.shard, server.id(), fill.source});
-      }
+      const Merge merge{fill.shard, server.id(), fill.source};
+      const bool is_merge = heap->merges.contains(merge);
       finish_fill(shard, server.id(), fill.since, fill.source, heap->next_epoch(),
                   server.recorded_since(fill.heap, fill.shard));
       pool_.catalog.set_shard(*heap, fill.shard, std::move(shard));
+      if (is_merge) heap->merges.insert(merge);
       review(fill.heap);
     } else if (const Server* source = pool_.roster.find(fill.source);
                fill.state == FillState::kStalled && source != nullptr && source->audible) {

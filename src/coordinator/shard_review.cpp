@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "coordinator/catch_up.hpp"
@@ -163,6 +164,7 @@ class Review {
 
   void mend(ShardIndex index) {
     hear_doubts(index);
+    merging_member_ = 0;
     Shard shard = heap_.record.shards[index];
     const Epoch idle = idle_since(shard);
     never_written_ = idle <= 1 || owner_never_wrote(shard, index);
@@ -299,30 +301,56 @@ class Review {
     oust(shard, substitute, returned->id(), heap_.next_epoch());
   }
 
-  /// For an uneven shard with no spare server. One may join with what it held only if the other
-  /// member has pulled all that. Otherwise it must give its copy up, and if that would leave a
-  /// single one, an operator must first have forgotten the leaver.
+  /// For an uneven shard with no spare server. One may join with what it held only once the other
+  /// member has pulled all that. It joins empty if the shard can spare its copy.
   bool readmit(Shard& shard, ShardIndex index, ServerId leaver) {
     const Need need = need_to_leave(leaver);
     if (!may_be_uneven(shard) || need == Need::kPlanned) return false;
-    // The other member should have it all first, but pulls nothing while that is the leaver's task.
-    const bool cannot_wait = first_to_fill(shard) == leaver && server(leaver).given_up();
     const ServerId heir = shard.members[shard.members[0].server == leaver ? 1 : 0].server;
     const KeptCopies kept(pool_, heap_, index, shard);
-    for (const bool keeps_copy : {true, false}) {
-      for (const ServerId holder : servers_in(shard)) {
-        const bool may_join =
-            keeps_copy ? heap_.merges.contains({index, heir, holder}) && !shard.is_set_aside(holder)
-                       : cover(shard).can_spare(holder) || server(leaver).forgotten;
-        if (!may_join || !kept.can_do_without(holder, leaver, cannot_wait) ||
-            !book_return(shard, leaver, holder, need)) {
-          continue;
-        }
-        (keeps_copy ? admit_merged : admit_empty)(shard, leaver, holder, heap_.next_epoch());
-        return true;
-      }
+    std::set<ServerId> holders = servers_in(shard);
+    std::erase_if(holders, [&](ServerId id) { return !could_join(shard, leaver, id, need); });
+    // The other member pulls nothing while that is the leaver's task, which emptying it ends.
+    if (!holders.empty() && first_to_fill(shard) == leaver && server(leaver).forgotten &&
+        kept.can_do_without(leaver, leaver)) {
+      empty_copy(shard, leaver, heap_.next_epoch());
+    }
+    std::erase_if(holders, [&](ServerId id) { return !kept.can_do_without(id, leaver); });
+    const auto admit = [&](ServerId holder, auto way) {
+      placer().book(leaver, server(holder), role_of(shard, leaver), growth_on(holder));
+      way(shard, leaver, holder, heap_.next_epoch());
+      return true;
+    };
+    for (const ServerId holder : holders) {
+      const bool is_merged = heap_.merges.contains({index, heir, holder}) &&
+                             heap_.record.shards[index].find_member(heir)->source != holder;
+      if (is_merged && !shard.is_set_aside(holder)) return admit(holder, admit_merged);
+    }
+    for (const ServerId holder : holders) {
+      if (cover(shard).can_spare(holder)) return admit(holder, admit_empty);
+    }
+    for (const ServerId holder : holders) {
+      if (!shard.is_set_aside(holder) && order_merge(shard, heir, holder)) return true;
     }
     return false;
+  }
+
+  /// Has a member pull a copy that adds no saved write to its own. False if only the other may.
+  bool order_merge(Shard& shard, ServerId heir, ServerId holder) {
+    Shard merging = shard;
+    Member& member = *std::ranges::find(merging.members, heir, &Member::server);
+    if (member.complete()) {
+      lend_span(merging, member, heap_.next_epoch());
+      member.since = heap_.next_epoch();
+    }
+    if (first_to_fill(merging) != heir) return false;
+    // A fill that adds saved writes comes first.
+    if (member.source == 0 || held_since(merging, member) <= merging.reach_with_source(member)) {
+      member.source = holder;
+      merging_member_ = heir;
+    }
+    shard = std::move(merging);
+    return true;
   }
 
   /// It is filled even if it has missed no saved write, since the other member may have more.
@@ -331,14 +359,14 @@ class Review {
     std::ranges::find(shard.members, holder, &Member::server)->since = epoch;
   }
 
-  /// Returns whether `holder` could take the leaver's place, but for its ousted copy.
-  bool book_return(Shard shard, ServerId leaver, ServerId holder, Need need) {
+  std::uint64_t growth_on(ServerId holder) const {
+    return excess(pool_.shard_bytes(heap_, index_), server(holder).bytes_in(heap_.id(), index_));
+  }
+
+  /// Whether `holder` could take the leaver's place, but for its ousted copy.
+  bool could_join(Shard shard, ServerId leaver, ServerId holder, Need need) {
     std::erase_if(shard.ousted, [&](const auto& span) { return span.server == holder; });
-    const std::uint64_t growth =
-        excess(pool_.shard_bytes(heap_, index_), server(holder).bytes_in(heap_.id(), index_));
-    if (placer().choose(index_, shard, leaver, growth, need, holder) == nullptr) return false;
-    placer().book(leaver, server(holder), role_of(shard, leaver), growth);
-    return true;
+    return placer().choose(index_, shard, leaver, growth_on(holder), need, holder) != nullptr;
   }
 
   /// A lost shard has no whole copy to move, but what its members hold may yet complete one that
@@ -405,7 +433,7 @@ class Review {
     }
     const ServerId pilot = first_to_fill(shard);
     for (Member& member : shard.members) {
-      if (member.complete()) continue;
+      if (member.complete() || member.server == merging_member_) continue;
       member.source = best_source(shard, member, [&](ServerId id) {
         return usable(id) && (pilot == 0 || pilot == member.server || pilot == id);
       });
@@ -470,8 +498,9 @@ class Review {
   Pool& pool_;
   Heap& heap_;
   std::optional<Placer> placer_;
-  ShardIndex index_ = 0;        // Of the shard being visited.
-  bool never_written_ = false;  // Of the shard being mended, whose newcomers then lack nothing.
+  ShardIndex index_ = 0;         // Of the shard being visited.
+  ServerId merging_member_ = 0;  // Of the shard being mended. Its source has been chosen.
+  bool never_written_ = false;   // Of the shard being mended, whose newcomers then lack nothing.
 };
 
 }  // namespace

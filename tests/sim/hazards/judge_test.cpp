@@ -172,7 +172,7 @@ TEST_F(Judge, NorOnceItsSubstituteHasCrashedAndStayedAway) {
 }
 
 /// Server 0 returns to a lost shard with its last copy. One new member, the heir, pulls it all. The
-/// other is paused, and no server is spare.
+/// other gets nowhere, and no server is spare.
 class ReturnedLastCopy : public Judge {
  protected:
   void SetUp() override {
@@ -188,39 +188,50 @@ class ReturnedLastCopy : public Judge {
     sleeper = add_server();
     ASSERT_TRUE(eventually([&] { return is_member(heir) && is_member(sleeper); }));
     world.run_for(1s);
-    sim.servers[sleeper]->pause();
-    world.run_for(5s);
+    sim.network.block(server_address(sleeper), server_address(heir));
     sim.servers[0]->resume();
     ASSERT_TRUE(eventually([&] { return is_complete(heir); }));
+  }
+
+  void expect_it_to_join_and_outlive_its_heir() {
+    sim.servers[sleeper]->pause();
+    ASSERT_TRUE(eventually([&] { return is_member(0); }));
     hold_repairs();
+    world.run_for(500ms);
+    sim.start_server(heir);
+    expect_everything_back();
   }
 
   std::size_t heir = 0;
   std::size_t sleeper = 0;
 };
 
-TEST_F(ReturnedLastCopy, JoinsWithItsDataAndOutlivesItsHeir) {
-  ASSERT_TRUE(eventually([&] { return is_member(0); }));
+TEST_F(ReturnedLastCopy, JoinsWithItsData) { expect_it_to_join_and_outlive_its_heir(); }
+
+TEST_F(ReturnedLastCopy, DoesSoUnderALeaderThatDidNotSeeTheHeirPullIt) {
+  sim.start_coordinator(0);
   world.run_for(500ms);
-  sim.start_server(heir);
-  expect_everything_back();
+  ASSERT_FALSE(is_member(0));
+  expect_it_to_join_and_outlive_its_heir();
 }
 
-TEST_F(ReturnedLastCopy, IsKeptByALeaderThatDidNotSeeTheHeirPullIt) {
-  sim.start_coordinator(0);
-  world.run_for(20s);
-  sim.start_server(heir);
-  expect_everything_back();
-}
-
-TEST_F(ReturnedLastCopy, MakesWayUnderSuchALeaderOnAnOperatorsWord) {
-  sim.start_coordinator(0);
-  heal();
+TEST_F(Judge, NeitherOfTwoReturnedCopiesIsErasedForAForgottenMember) {
+  start({.servers = 4, .shards = 1});
+  close_heap();
+  const std::array returning = forget_members();
+  world.run_for(1s);
+  const std::size_t first = member(0);
+  sim.servers[first]->pause();
   world.run_for(5s);
-  sim.forget(id_of(sleeper));
+  sim.forget(id_of(first));
+  hold_repairs();
+  for (const std::size_t server : returning) sim.servers[server]->resume();
+  world.run_for(2s);
+  for (const std::size_t server : returning) EXPECT_NE(stored(server, 0), std::nullopt);
+  heal();
   reopen();
   put(0);
-  read_all();
+  expect_everything_back();
 }
 
 TEST_F(Judge, ServersWithDisksThatHoldNothingAllStop) {
