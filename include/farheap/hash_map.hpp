@@ -86,7 +86,7 @@ class HashMap : public detail::StandardMapCalls<HashMap<K, V>, K, V> {
     return WriteGuard<V>([&] { return space().write(KeyBytes(key), access); });
   }
   /// A reference with the interface of a `Ptr`, including `is_local()` and `evict()`.
-  Ref<V> ref(Key key) const { return Ref<V>(space_, KeyBytes(key)); }
+  Ref<V> ref(Key key) const { return Ref<V>(space_, KeyBytes(key)); }  // NOLINT(*-slicing)
 
   /// Inserts or overwrites. It needs no round trip while the heap has prepaid credit, unless
   /// values have owning fields.

@@ -40,8 +40,8 @@ class ContainerSpace : public ObjectSpace {
     *this = ContainerSpace(other);
     return *this;
   }
-  ContainerSpace& operator=(
-      ContainerSpace&& other);  // NOLINT(*-noexcept-move-*,*-exception-escape)
+  // NOLINTNEXTLINE(*-noexcept-move-*,*-exception-escape)
+  ContainerSpace& operator=(ContainerSpace&& other);
   ~ContainerSpace() = default;
 
  private:

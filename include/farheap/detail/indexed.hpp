@@ -102,7 +102,7 @@ class Indexed {
   auto scan() const {
     const ItemRange all = sequence_->positions();
     if constexpr (Packed<T>) {
-      return ChunkScan<T>(space_, sequence_, all, Access::kOnce);
+      return ChunkScan<T>(space(), sequence_, all, Access::kOnce);
     } else {
       return std::ranges::subrange(const_iterator({sequence_.get(), all.begin, Access::kOnce}),
                                    const_iterator({sequence_.get(), all.end, Access::kOnce}));
@@ -175,7 +175,7 @@ class Indexed {
   template <class Compare = std::less<>>
   void sort(Compare less = {}) {
     sequence_->rearrange(
-        [&](UndoCopy& copy) { MergeSort<T, Compare>(copy, space_, std::move(less)).sort(); });
+        [&](UndoCopy& copy) { MergeSort<T, Compare>(copy, space(), std::move(less)).sort(); });
   }
   /// Calls `change(all)`, which may move the elements of that range about with any algorithm, as
   /// one write: after a crash or an exception in it, they are all as they were. `change` must not
