@@ -142,10 +142,9 @@ struct Server::Parts {
     }
     const Endpoint reached_at = advertised(options, listening);
     address = reached_at.to_string();
-    spdlog::info(
-        "serving at {} with a capacity of {}, in at most {} of memory", address,
-        format_bytes(holdings.capacity_bytes()),
-        format_bytes(holdings.store().budget().plan().bound_bytes + disk_buffer_bytes(options)));
+    spdlog::info("serving at {} with a capacity of {}, in at most {} of memory", address,
+                 format_bytes(holdings.capacity_bytes()),
+                 format_bytes(holdings.memory_bound_bytes()));
 
     protocol::Join join{holdings.self(), address, options.failure_domain, holdings.capacity_bytes(),
                         options.workers};

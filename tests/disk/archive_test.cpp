@@ -354,7 +354,8 @@ TEST_F(ArchiveTest, ARemovedHeapLeavesTheDisk) {
   script.record.shards.clear();
   server->take(script.publish());
   server->settle();
-  EXPECT_THAT(disk.list(), ElementsAre(Key("identity"), Key(StartsWith("log"))));
+  EXPECT_THAT(disk.list(), ElementsAre(Key("identity"), Key(StartsWith("log")),
+                                       testing::Pair(StartsWith("synced"), 0U)));
   EXPECT_LT(disk.used_bytes(), 64 * kKiB);
   cut_power();
   EXPECT_TRUE(server->holdings.find(kLoneHeap)->record()->removed);

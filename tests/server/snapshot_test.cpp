@@ -57,6 +57,24 @@ TEST_F(SnapshotTest, KeepsWhatALateDropSweepsOut) {
   expect_as_frozen();
 }
 
+TEST_F(SnapshotTest, EndsRatherThanCopyAValueThatThereIsNoMemoryFor) {
+  constexpr std::size_t kValueBytes = std::size_t{4} << 20;
+  ASSERT_EQ(owner.write(3, {{"large", std::string(kValueBytes, 'x')}}), Status::kOk);
+  reader.ask_for<protocol::Frozen>(protocol::Freeze{});
+  ASSERT_EQ(reader.status_of(protocol::Thaw{}), Status::kOk);
+  MemoryBudget& budget = server(1).holdings.store().budget();
+  const auto used_bytes = [&] { return budget.held_bytes() + budget.buffer_bytes(); };
+  {
+    const auto others =
+        budget.charge(budget.plan().counted_bytes - used_bytes() - (kValueBytes / 2));
+    owner.write(4, {{"large", "small"}});
+    EXPECT_LE(used_bytes(), budget.plan().counted_bytes);
+  }
+  EXPECT_EQ(owner.read("large"), "small");
+  EXPECT_EQ(std::get<protocol::Refusal>(reader.ask(protocol::Scan{0, kContainer})).reason,
+            protocol::kNoRoomForSnapshot);
+}
+
 TEST_F(SnapshotTest, GuessesAKeyWithOneFlippedBitInADroppedTable) {
   spoil_key("a", 0x10);
   owner.write(3, {drop_through(2)});

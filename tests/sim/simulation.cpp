@@ -104,6 +104,11 @@ std::size_t Simulation::add_server(std::uint64_t capacity_bytes) {
 }
 
 void Simulation::start_server(std::size_t index) {
+  // Its disk is full or has failed. systemd would try again too.
+  if (!try_to_start_server(index)) world.after(1s, [this, index] { start_server(index); });
+}
+
+bool Simulation::try_to_start_server(std::size_t index) {
   servers[index] = nullptr;
   try {
     servers[index] = std::make_unique<ServerNode>(
@@ -111,12 +116,12 @@ void Simulation::start_server(std::size_t index) {
         coordinator_addresses_, disk(index),
         shape_.racks == 0 ? "" : fmt::format("rack{}", index % shape_.racks));
   } catch (const Error& error) {
-    // Its disk is full or has failed. systemd would try again too.
     world.trace("{} does not start: {}", server_address(index), error.what());
-    return world.after(1s, [this, index] { start_server(index); });
+    return false;
   }
   servers_started_.push_back(servers[index]->id());
   if (disk(index) != nullptr) excuse_ruined_keys();
+  return true;
 }
 
 void Simulation::stop_server(std::size_t index, std::function<void()> then) {

@@ -48,6 +48,8 @@ class Simulation {
   /// Nodes keep their index and address. Each is null while dead, and a server with no disk comes
   /// back empty.
   void start_server(std::size_t index);
+  /// Just once. False if it refuses its disk.
+  bool try_to_start_server(std::size_t index);
   /// Asks a server to stop, and runs `then` once it has left of its own accord.
   void stop_server(std::size_t index, std::function<void()> then = [] {});
   std::size_t add_server(std::uint64_t capacity_bytes);

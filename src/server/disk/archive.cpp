@@ -1,6 +1,7 @@
 #include "server/disk/archive.hpp"
 
 #include <array>
+#include <exception>
 
 #include "farheap/errors.hpp"
 #include "server/disk/blocking.hpp"
@@ -18,8 +19,21 @@ disk_format::Identity read_identity(Disk& disk) {
         "`farheap server --init` with the same data_dir");
   }
   IdentityFile file{};
-  disk.read(disk_format::kIdentityFile, 0, file);
-  return disk_format::decode_identity({file.data(), file.size()});
+  std::exception_ptr unread;
+  // Either block will do.
+  for (std::size_t at = 0; at < file.size(); at += kDiskBlockBytes) {
+    try {
+      disk.read(disk_format::kIdentityFile, at, {file.data() + at, kDiskBlockBytes});
+    } catch (const Unreadable&) {
+      unread = std::current_exception();
+    }
+  }
+  try {
+    return disk_format::decode_identity({file.data(), file.size()});
+  } catch (const InvalidArgument&) {
+    if (unread) std::rethrow_exception(unread);
+    throw;
+  }
 }
 
 template <class Body>
@@ -50,11 +64,16 @@ Archive::Archive(Disk& disk, const ArchiveOptions& options)
       identity_(read_identity(disk)),
       log_(disk, identity_.salt, options.least_log_bytes, [this] { on_progress(); }) {}
 
+void Archive::note_briefed() {
+  if (may_lack_records_.exchange(false)) log_.keep(Log::Kind::kNotice, 0, protocol::encode(false));
+}
+
 void Archive::restore(Holdings& holdings) {
   Loader loader(disk_, identity_.salt, holdings);
   const Log::Contents contents = loader.load();
   is_restart_ = contents.last != 0;
   roll_ = find_state<protocol::Roll>(contents, Log::Kind::kRoll);
+  may_lack_records_ = find_state<bool>(contents, Log::Kind::kNotice).value_or(false);
   log_.open(contents);
   holdings.log_to(*this);
   loader.hand_over(log_);

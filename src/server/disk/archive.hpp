@@ -2,6 +2,7 @@
 // restarts from it is a server that was paused.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <optional>
 
@@ -33,6 +34,10 @@ class Archive {
   void restore(Holdings& holdings);
   /// False on a disk's first use.
   bool is_restart() const { return is_restart_; }
+  /// Damage may have taken a record, and with it all trace of a copy. This outlasts restarts.
+  bool may_lack_records() const { return may_lack_records_; }
+  /// Every record that names the server has been logged.
+  void note_briefed();
 
   /// As it was loaded.
   const std::optional<protocol::Roll>& roll() const { return roll_; }
@@ -50,6 +55,7 @@ class Archive {
   Log log_;
   std::optional<protocol::Roll> roll_;
   bool is_restart_ = false;
+  std::atomic<bool> may_lack_records_{false};
 };
 
 }  // namespace farheap::server

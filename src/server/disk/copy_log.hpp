@@ -26,11 +26,14 @@ class CopyLog {
   /// For a copy that has been loaded.
   void resume(disk_format::Adopted adopted);
 
+  protocol::Epoch record_epoch() const { return adopted_.record_epoch; }
   bool is_backlogged() const { return log_.is_backlogged(); }
 
   /// The first entry of a copy, and one for each later record.
   void adopted(disk_format::Adopted adopted, bool rolled_back);
   void ended();
+  /// The same for a missing copy.
+  void given_up() { log_.give_up(name_); }
   void merged(const disk_format::Merged& merged, std::span<const ContainerWrite> writes);
   /// Does nothing if the extent is as it was last logged, which `merged` does too.
   void extent_changed();

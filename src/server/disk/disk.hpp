@@ -13,10 +13,18 @@
 #include <string_view>
 #include <system_error>
 
+#include "farheap/errors.hpp"
+
 namespace farheap::server {
 
 /// The offset, size and address of every append and read are multiples of this.
 inline constexpr std::size_t kDiskBlockBytes = 4096;
+
+/// The medium did not give the bytes. They may be sound all the same, and come at the next try.
+class Unreadable : public Error {
+ public:
+  using Error::Error;
+};
 
 class Disk {
  public:
@@ -41,7 +49,7 @@ class Disk {
   // These block, and so are only for a server that is starting or ending.
   /// Each file's size.
   virtual std::map<std::string, std::uint64_t> list() = 0;
-  /// What cannot be read, or lies beyond the file's end, reads as zeros. Any thread may call it.
+  /// What lies beyond the file's end reads as zeros. Throws `Unreadable`. Any thread may call it.
   virtual void read(const std::string& file, std::uint64_t offset, std::span<char> into) = 0;
   /// Returns once every change is done, with those that their `Done`s ask for.
   virtual void finish() = 0;

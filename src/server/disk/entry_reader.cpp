@@ -79,7 +79,7 @@ void EntryReader::parse(Window& window) {
     needed_bytes_ = in_whole_blocks(header->bytes);
     if (needed_bytes_ > unparsed_.size()) return;
     const bool is_last = needed_bytes_ == unparsed_.size() && has_read_all();
-    parse_batch(*header, is_last, window);
+    parse_batch(*header, is_last && header->first > file_->synced, window);
   }
 }
 

@@ -20,6 +20,7 @@ class EntryReader {
     std::string name;
     std::uint64_t bytes = 0;
     disk_format::Position first = 1;
+    disk_format::Position synced = 0;  // No batch that starts by this entry was torn.
   };
 
   /// Beyond the first window, another thread reads and checks while the caller works.

@@ -19,6 +19,12 @@ namespace {
 
 int errno_of(int result) { return result < 0 ? errno : 0; }
 
+/// With `O_DIRECT`, Linux passes on the block layer's and the file system's own codes.
+bool is_medium_error(int error) {
+  return error == EIO || error == ENODATA || error == EILSEQ || error == EBADMSG ||
+         error == EUCLEAN;
+}
+
 std::int64_t slices_of_this_thread() {
   rusage usage{};
   ::getrusage(RUSAGE_THREAD, &usage);
@@ -132,18 +138,18 @@ std::map<std::string, std::uint64_t> FileDisk::list() {
 }
 
 void FileDisk::read(const std::string& file, std::uint64_t offset, std::span<char> into) {
-  // Only the medium's own error is damage. Any other must not cost a shard.
+  const std::string failure = "cannot read " + (folder_ / file).string();
+  // Only the medium's own error may cost a shard.
   const auto refuse = [&] {
-    throw_errno<InvalidArgument>("cannot read " + (folder_ / file).string());
+    if (is_medium_error(errno)) throw_errno<Unreadable>(failure);
+    throw_errno<InvalidArgument>(failure);
   };
   const FileDescriptor opened = open(file, O_RDONLY);
   if (!opened) refuse();
-  for (std::size_t most = into.size(); !into.empty();) {
-    ssize_t count =
-        ::pread(opened.get(), into.data(), std::min(most, into.size()), static_cast<off_t>(offset));
-    if (count < 0 && errno != EIO) refuse();
-    if (count < 0 && std::exchange(most, kDiskBlockBytes) > kDiskBlockBytes) continue;
-    if (count < 0) std::ranges::fill(into.first(count = kDiskBlockBytes), 0);
+  while (!into.empty()) {
+    const ssize_t count =
+        ::pread(opened.get(), into.data(), into.size(), static_cast<off_t>(offset));
+    if (count < 0) refuse();
     into = into.subspan(count);
     offset += count;
     if (count == 0 || count % kDiskBlockBytes != 0) break;

@@ -101,6 +101,14 @@ std::optional<Position> parse_segment_file(const std::string& file) {
   return first != 0 && file == segment_file(first) ? std::optional(first) : std::nullopt;
 }
 
+std::string mark_file(Position through) { return fmt::format("synced-{:016x}", through); }
+
+std::optional<Position> parse_mark_file(const std::string& file) {
+  std::size_t at = 0;
+  const Position through = next_number(file, at);
+  return file == mark_file(through) ? std::optional(through) : std::nullopt;
+}
+
 std::string CheckpointName::file() const {
   return fmt::format("shard-{:016x}-{:04x}-{:016x}", copy.heap, copy.shard, last);
 }

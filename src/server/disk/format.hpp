@@ -39,6 +39,7 @@ struct CopyName {
 
 inline constexpr const char* kIdentityFile = "identity";
 inline constexpr std::string_view kUnfinishedSuffix = ".part";
+inline constexpr const char* kDamagedSuffix = ".damaged";
 
 std::string encode_identity(const Identity& identity);
 /// Throws `InvalidArgument` if the file is damaged, or of a later version.
@@ -46,6 +47,10 @@ Identity decode_identity(std::string_view file);
 
 std::string segment_file(Position first);
 std::optional<Position> parse_segment_file(const std::string& file);
+
+/// An empty file, whose name says that the log has been synced through that entry.
+std::string mark_file(Position through);
+std::optional<Position> parse_mark_file(const std::string& file);
 
 struct CheckpointName {
   CopyName copy;
@@ -75,7 +80,7 @@ enum class Kind : std::uint8_t {
   kRoll,
   kAllowance,
   kRecord,
-  kNotice,
+  kNotice,  // That of heap zero is a flag: damage may have taken records.
   kCensus,
   // Of a copy.
   kAdopted,

@@ -17,7 +17,15 @@ constexpr std::size_t kCheckpointWindowBytes = std::size_t{2} << 20;  // Each wo
 
 Log::Contents Loader::load() {
   list_files();
-  if (!contents_.segments.empty()) read_log();
+  try {
+    if (!contents_.segments.empty()) read_log();
+  } catch (const Unreadable& error) {
+    // Nobody knows which copies and numbers those blocks hold, so the log cannot go on after them.
+    throw Unreadable(std::string(error.what()) +
+                     ". Nothing was changed: start again once it can be read. If it never can, "
+                     "replace it with a copy made by `dd bs=4096 conv=noerror,sync iflag=direct`");
+  }
+  if (contents_.marked > contents_.last) note_gap_before(contents_.marked + 1);
   add_checkpoints(SIZE_MAX);
   do_work();
   // A segment with nothing in it would have the next one's name.
@@ -26,13 +34,16 @@ Log::Contents Loader::load() {
   }
   for (auto next = copies_.begin(); next != copies_.end();) {
     const auto& [name, copy] = *next;
+    if (!heaps_.contains(name.heap)) may_lack_records_ = true;
+    // One that an earlier start left unloaded has missed the records since.
     const bool is_whole = copy.loader && !copy.is_doubted &&
                           copy.loader->shown_through() <= contents_.last &&
-                          copy.loader->adopted().record_epoch == heaps_.at(name.heap).second.epoch;
-    if (is_whole) contents_.copies[name] = copy.logged;
-    next = is_whole ? std::next(next) : drop(next);
+                          copy.loader->adopted().record_epoch <= heaps_.at(name.heap).second.epoch;
+    if (is_whole) (copy.is_unloaded ? contents_.unloaded : contents_.copies)[name] = copy.logged;
+    next = is_whole && !copy.is_unloaded ? std::next(next) : drop(next);
   }
-  remove_unused_files();
+  if (may_lack_records_) contents_.state[{Log::Kind::kNotice, 0}] = protocol::encode(true);
+  tidy_files();
   return std::move(contents_);
 }
 
@@ -52,6 +63,8 @@ void Loader::list_files() {
   for (const auto& [file, bytes] : files_) {
     if (const auto first = disk_format::parse_segment_file(file)) {
       contents_.segments.push_back({*first, bytes});
+    } else if (const auto through = disk_format::parse_mark_file(file)) {
+      contents_.marked = *through;
     } else if (const auto name = disk_format::CheckpointName::parse(file)) {
       // Of two for one copy, the newer comes last.
       Copy& copy = copies_[name->copy];
@@ -71,7 +84,7 @@ void Loader::read_log() {
   std::vector<EntryReader::File> files;
   files.reserve(contents_.segments.size());
   for (const auto& [first, bytes] : contents_.segments)
-    files.push_back({disk_format::segment_file(first), bytes, first});
+    files.push_back({disk_format::segment_file(first), bytes, first, contents_.marked});
   EntryReader reader(disk_, salt_, std::move(files), kLogWindowBytes);
   for (auto entries = reader.next(); !entries.empty(); entries = reader.next()) {
     for (const disk_format::Entry& entry : entries) take_entry(entry);
@@ -85,10 +98,12 @@ void Loader::read_log() {
 }
 
 void Loader::note_gap_before(Log::Position number) {
-  const Log::Position first = std::max(contents_.last + 1, contents_.segments.front().first);
+  const Log::Position start = contents_.segments.empty() ? 1 : contents_.segments.front().first;
+  const Log::Position first = std::max(contents_.last + 1, start);
   contents_.last = number - 1;
   if (first >= number) return;
   spdlog::error("the log on the disk has lost its entries from {} to {}", first, number - 1);
+  may_lack_records_ = true;
   for (auto& [name, copy] : copies_)
     copy.is_doubted = copy.is_doubted || copy.logged.last < number - 1;
 }
@@ -143,6 +158,7 @@ void Loader::take_copys_entry(const disk_format::Entry& entry) {
   copy.logged.last = entry.number;
   if (copy.logged.needs_from == 0) copy.logged.needs_from = entry.number;
   copy.is_doubted = false;
+  if (copy.is_unloaded) return;
   if (copy.entries.empty()) work_.insert(entry.copy);
   copy.entries.push_back(entry);
 }
@@ -183,7 +199,13 @@ void Loader::do_work() {
   work_in(holdings_.store().lane(0));
   for (std::future<void>& other : others) other.get();
   for (const auto copy : work) {
-    if (copy->second.is_damaged) drop(copy);
+    if (copy->second.is_unloaded) {
+      unloaded_files_.insert(
+          disk_format::CheckpointName{copy->first, copy->second.logged.checkpoint.last}.file());
+      erase_objects(copy->second);
+    } else if (copy->second.is_damaged) {
+      drop(copy);
+    }
   }
 }
 
@@ -194,37 +216,53 @@ void Loader::load_copy(Lane& lane, const Log::CopyName& name, Copy& copy) {
     const std::string file = disk_format::CheckpointName{name, checkpoint.last}.file();
     EntryReader reader(disk_, salt_, {EntryReader::File{file, checkpoint.bytes}},
                        kCheckpointWindowBytes);
-    copy.is_damaged = !loader.load_checkpoint(lane, reader, checkpoint.last);
-    if (copy.is_damaged) spdlog::error("the checkpoint {} is damaged", file);
+    try {
+      copy.is_unloaded = !loader.load_checkpoint(lane, reader, checkpoint.last);
+      if (copy.is_unloaded) spdlog::error("the checkpoint {} is damaged", file);
+    } catch (const Unreadable& error) {
+      copy.is_unloaded = true;
+      spdlog::error("{}", error.what());
+    }
+    if (copy.is_unloaded) return;
     checkpoint = Log::Checkpoint::of(checkpoint.last, checkpoint.bytes, loader.copy().bytes());
   }
   copy.is_damaged = copy.is_damaged || !loader.replay(lane, std::exchange(copy.entries, {}));
 }
 
+void Loader::erase_objects(const Copy& copy) {
+  if (!copy.loader) return;
+  Lane& lane = holdings_.store().lane(0);
+  lane.enter();
+  copy.loader->copy().erase(lane);
+  for (lane.quiesce(); lane.tidy();) lane.quiesce();
+  lane.leave();
+}
+
 Loader::Copies::iterator Loader::drop(Copies::iterator copy) {
-  if (const auto& loader = copy->second.loader) {
-    Lane& lane = holdings_.store().lane(0);
-    lane.enter();
-    loader->copy().erase(lane);
-    for (lane.quiesce(); lane.tidy();) lane.quiesce();
-    lane.leave();
-  }
+  erase_objects(copy->second);
   checkpoints_.erase(copy->second.logged.checkpoint.last);
   work_.erase(copy->first);
   return copies_.erase(copy);
 }
 
-void Loader::remove_unused_files() {
+void Loader::tidy_files() {
   for (const Log::Segment& segment : contents_.segments)
     files_.erase(disk_format::segment_file(segment.first));
-  for (const auto& [name, copy] : contents_.copies) {
-    files_.erase(disk_format::CheckpointName{name, copy.checkpoint.last}.file());
+  for (const auto* copies : {&contents_.copies, &contents_.unloaded}) {
+    for (const auto& [name, copy] : *copies)
+      files_.erase(disk_format::CheckpointName{name, copy.checkpoint.last}.file());
   }
   Blocking blocking(disk_);
+  if (const std::string mark = disk_format::mark_file(contents_.marked); files_.erase(mark) == 0) {
+    disk_.append(mark, {}, blocking.done());
+    disk_.sync(mark, blocking.done());
+  }
   for (const auto& [file, bytes] : files_) {
-    if (disk_format::parse_segment_file(file) ||
-        disk_format::CheckpointName::parse(
-            file.substr(0, file.rfind(disk_format::kUnfinishedSuffix)))) {
+    if (unloaded_files_.contains(file)) {
+      disk_.rename(file, file + disk_format::kDamagedSuffix, blocking.done());
+    } else if (disk_format::parse_segment_file(file) || disk_format::parse_mark_file(file) ||
+               disk_format::CheckpointName::parse(
+                   file.substr(0, file.rfind(disk_format::kUnfinishedSuffix)))) {
       disk_.remove(file, blocking.done());
     }
   }

@@ -19,7 +19,8 @@ class Loader {
   Loader(Disk& disk, std::uint32_t salt, Holdings& holdings)
       : disk_(disk), salt_(salt), holdings_(holdings) {}
 
-  /// Syncs what it reads, and removes the files that are of no use. Throws if the disk fails.
+  /// Syncs what it reads, and removes the files that are of no use. Throws if the disk fails, or if
+  /// the log cannot be read. A checkpoint that cannot be read costs only its copy, and is kept.
   Log::Contents load();
   /// Gives the heaps to the holdings, once the log is open.
   void hand_over(Log& log);
@@ -31,6 +32,7 @@ class Loader {
     bool awaits_checkpoint = false;
     bool is_doubted = false;  // Entries are missing that may have been its own.
     bool is_damaged = false;
+    bool is_unloaded = false;  // Its checkpoint did not load, so its entries are only counted.
     std::vector<disk_format::Entry> entries;
   };
   using Copies = std::map<Log::CopyName, Copy>;
@@ -48,8 +50,9 @@ class Loader {
   void add_checkpoints(std::size_t count);
   void do_work();
   void load_copy(Lane& lane, const Log::CopyName& name, Copy& copy);
+  void erase_objects(const Copy& copy);
   Copies::iterator drop(Copies::iterator copy);
-  void remove_unused_files();
+  void tidy_files();
 
   Disk& disk_;
   const std::uint32_t salt_;
@@ -60,6 +63,8 @@ class Loader {
   Copies copies_;
   std::map<Log::Position, Log::CopyName> checkpoints_;  // Those not loaded yet.
   std::set<Log::CopyName> work_;
+  std::set<std::string> unloaded_files_;
+  bool may_lack_records_ = false;
 };
 
 }  // namespace farheap::server

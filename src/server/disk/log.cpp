@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.hpp"
+
 namespace farheap::server {
 namespace {
 
@@ -41,12 +43,14 @@ Log::Log(Disk& disk, std::uint32_t salt, std::uint64_t least_bytes,
       salt_(salt),
       least_bytes_(least_bytes),
       on_progress_(std::move(on_progress)),
+      mark_(disk),
       gathering_(salt),
       writing_(salt) {}
 
 void Log::open(Contents contents) {
   const Hold hold(lock_);
   contents_ = std::move(contents);
+  mark_.open(contents_.marked);
   for (const Segment& segment : contents_.segments) log_bytes_ += segment.bytes;
   for (const auto& [name, copy] : contents_.copies) {
     checkpoint_bytes_ += copy.checkpoint.bytes;
@@ -71,6 +75,7 @@ void Log::forget(protocol::HeapId heap) {
 
 Log::Copy& Log::start(CopyName name) {
   const Hold hold(lock_);
+  FARHEAP_CHECK(!contents_.unloaded.contains(name));
   return contents_.copies.try_emplace(name, Copy{.born = contents_.last}).first->second;
 }
 
@@ -92,6 +97,20 @@ void Log::end(CopyName name) {
   proceed(std::move(hold));
 }
 
+void Log::give_up(CopyName name) {
+  Hold hold(lock_);
+  const auto copy = contents_.unloaded.extract(name);
+  if (copy.empty()) return;
+  append(name, copy.mapped().last, Kind::kEnded, [](Batch& /*batch*/) {});
+  const disk_format::CheckpointName checkpoint{name, copy.mapped().checkpoint.last};
+  wanted_ = contents_.last;
+  after_sync_.emplace_back(wanted_, [this, file = checkpoint.file()] {
+    disk_.rename(file, file + disk_format::kDamagedSuffix, [](std::error_code /*error*/) {});
+  });
+  for (const Segment& segment : std::exchange(segments_of_unloaded_, {})) spend(segment);
+  proceed(std::move(hold));
+}
+
 void Log::append(CopyName name, Position previous, Kind kind,
                  absl::FunctionRef<void(Batch&)> put_body) {
   const std::size_t before = gathering_.bytes();
@@ -107,6 +126,9 @@ void Log::append_census() {
   disk_format::Census census;
   census.reserve(contents_.copies.size());
   for (const auto& [name, copy] : contents_.copies) census.push_back({name, copy.last});
+  for (const auto& [name, copy] : contents_.unloaded) census.push_back({name, copy.last});
+  std::ranges::inplace_merge(census, census.begin() + std::ssize(contents_.copies), {},
+                             &disk_format::CountedCopy::copy);
   append({}, 0, Kind::kCensus, [&](Batch& batch) { batch.put(protocol::encode(census)); });
   owes_census_ = false;
   next_census_ = now_ + kCensusInterval + (kCensusIntervalPerCopy * std::ssize(census));
@@ -140,7 +162,11 @@ void Log::tick(Instant now, std::uint64_t stored_bytes) {
   Hold hold(lock_);
   pace_checkpoints(now - std::exchange(now_, now));
   stored_bytes_ = stored_bytes;
-  if (owes_census_ && now >= next_census_ && health_ == Health::kSound) append_census();
+  if (owes_census_ && now >= next_census_ && health_ == Health::kSound) {
+    append_census();
+    // The census itself is left out, since its loss need cost nothing.
+    after_sync_.emplace_back(wanted_, [this, through = wanted_ - 1] { mark_.raise(through); });
+  }
   cut();
   const bool retries = now >= next_retry_ && must_retry_.exchange(false);
   if (retries) next_retry_ = now + kFullDiskPause;
@@ -184,9 +210,12 @@ void Log::write() {
 }
 
 void Log::on_written(std::error_code error) {
-  if (error == std::errc::no_space_on_device || error.value() == EDQUOT) {
+  const bool lacks_descriptor =
+      error == std::errc::too_many_files_open || error == std::errc::too_many_files_open_in_system;
+  if (lacks_descriptor || error == std::errc::no_space_on_device || error.value() == EDQUOT) {
     if (health_.exchange(Health::kFull) != Health::kFull) {
-      spdlog::error("the disk is full: this server only serves reads until there is room");
+      spdlog::error("the {} is full: this server only serves reads until there is room",
+                    lacks_descriptor ? "table of open files" : "disk");
     }
     must_retry_ = true;
     return on_progress_();

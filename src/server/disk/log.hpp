@@ -21,6 +21,7 @@
 #include "base/spin_lock.hpp"
 #include "server/disk/batch.hpp"
 #include "server/disk/disk.hpp"
+#include "server/disk/sync_mark.hpp"
 
 namespace farheap::server {
 
@@ -55,8 +56,12 @@ class Log {
   /// What is on the disk.
   struct Contents {
     Position last = 0;
+    Position marked = 0;  // By the `SyncMark`, at the start.
     std::deque<Segment> segments;
     std::map<CopyName, Copy> copies;
+    /// Their checkpoints did not load. They keep their files and their place in each census, so
+    /// that a later start can try again.
+    std::map<CopyName, Copy> unloaded;
     std::map<std::pair<Kind, protocol::HeapId>, std::string> state;
   };
 
@@ -92,6 +97,8 @@ class Log {
   Copy& start(CopyName name);
   void add(CopyName name, Copy& copy, Kind kind, absl::FunctionRef<void(Batch&)> put_body);
   void end(CopyName name);
+  /// A record has ended a missing copy. If it is an unloaded one, its checkpoint is set aside.
+  void give_up(CopyName name);
   /// So much waits for the disk that writes must be refused.
   bool is_backlogged() const {
     return unsynced_bytes_.load(std::memory_order_relaxed) > kMostUnsyncedBytes;
@@ -146,6 +153,7 @@ class Log {
   void set_checkpoint(CopyName name, Copy& copy, Checkpoint checkpoint);
   void remove_after_sync(std::string file);
   void cut();
+  void spend(Segment segment);
   void remove_spent_segment();
   void pace_checkpoints(Duration elapsed);
 
@@ -160,6 +168,8 @@ class Log {
   const std::uint32_t salt_;
   const std::uint64_t least_bytes_;
   const std::function<void()> on_progress_;
+
+  SyncMark mark_;
 
   SpinLock lock_;
   Contents contents_;
@@ -178,6 +188,7 @@ class Log {
   std::uint64_t preamble_bytes_ = 0;
   std::uint64_t bytes_since_tick_ = 0;
   std::deque<Segment> spent_segments_;
+  std::vector<Segment> segments_of_unloaded_;  // No other copy needs them.
   std::uint64_t bytes_since_removal_ = 0;
   bool is_far_behind_ = false;
   Instant now_;

@@ -79,6 +79,8 @@ std::uint64_t Log::disk_bytes() {
   const Hold hold(lock_);
   std::uint64_t bytes = log_bytes_ + checkpoint_bytes_;
   for (const Segment& segment : spent_segments_) bytes += segment.bytes;
+  for (const Segment& segment : segments_of_unloaded_) bytes += segment.bytes;
+  for (const auto& [name, copy] : contents_.unloaded) bytes += copy.checkpoint.bytes;
   return bytes;
 }
 
@@ -116,10 +118,21 @@ void Log::remove_spent_segment() {
   has_spent_segments_ = !spent_segments_.empty();
 }
 
+void Log::spend(Segment segment) {
+  const auto needs_it = [&](const auto& entry) {
+    return entry.second.needs_from != 0 && segment.first <= entry.second.last;
+  };
+  if (std::ranges::any_of(contents_.unloaded, needs_it)) {
+    segments_of_unloaded_.push_back(segment);
+  } else {
+    spent_segments_.push_back(segment);
+  }
+}
+
 void Log::cut() {
   std::deque<Segment>& segments = contents_.segments;
   while (segments.size() > 1 && (needs_.empty() || needs_.begin()->first >= segments[1].first)) {
-    spent_segments_.push_back(segments.front());
+    spend(segments.front());
     log_bytes_ -= segments.front().bytes;
     segments.pop_front();
   }

@@ -100,10 +100,12 @@ void ControlLink::follow_stop_request() {
   const bool is_unwanted =
       holdings_.is_restarting() &&
       std::ranges::any_of(links_, [](const Link& link) { return !link.refusal.empty(); });
+  // It can neither ask nor hand anything over, and all that it has confirmed was synced.
+  const bool has_failed = archive_ != nullptr && archive_->log().health() == Log::Health::kFailed;
   if (!replaced_.empty()) {
     stop_.reset();
     may_leave_.set_exception(std::make_exception_ptr(Error(replaced_)));
-  } else if (!ever_joined_ || is_unwanted || stop_->may_leave()) {
+  } else if (!ever_joined_ || is_unwanted || has_failed || stop_->may_leave()) {
     stop_.reset();
     may_leave_.set_value();
   } else if (now - stop_logged_at_ >= kStopLogInterval) {

@@ -73,7 +73,7 @@ class Collector final : public prometheus::Collectable {
         gauge("memory_bytes", "Memory that objects, indexes and logs take",
               holdings_.store().pages().taken_bytes()),
         gauge("memory_bound_bytes", "Memory that the process stays within",
-              budget.plan().bound_bytes),
+              holdings_.memory_bound_bytes()),
         gauge("buffer_bytes", "Memory of frames, replies and long requests", budget.buffer_bytes()),
         gauge("overhead_bytes", "The part of used_bytes that is not footprint",
               holdings_.ledger().overhead_bytes()),

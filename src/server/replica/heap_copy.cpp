@@ -42,15 +42,22 @@ void HeapCopy::log_to(Log& log) {
 }
 
 void HeapCopy::restore(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self) {
+  std::vector<protocol::Epoch> followed;
   for (protocol::ShardIndex index = 0; index < shard_count(); ++index) {
-    shard(index).end_restoring();
+    followed.push_back(shard(index).end_restoring().value_or(record.epoch));
     book_change(static_cast<std::int64_t>(shard(index).bytes()));
   }
-  adopt(lane, record, self, record.epoch, true);
+  adopt(lane, record, self, followed, DiskDoubt::kMayBeOld);
 }
 
 void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self,
-                     protocol::Epoch previous, bool is_restarting) {
+                     DiskDoubt doubt) {
+  adopt(lane, record, self, std::vector<protocol::Epoch>(shard_count(), this->record()->epoch),
+        doubt);
+}
+
+void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self,
+                     const std::vector<protocol::Epoch>& previous, DiskDoubt doubt) {
   auto adopted = std::make_shared<const protocol::HeapRecord>(record);
   std::string encoded = protocol::encode(record);
   const std::uint32_t checksum = crc32c(encoded);
@@ -71,8 +78,11 @@ void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::S
   std::int64_t growth_bytes = 0;
   const protocol::Shard none;
   for (protocol::ShardIndex index = 0; index < shard_count(); ++index) {
-    growth_bytes += shard(index).adopt(lane, record.removed ? none : record.shards[index],
-                                       {record.epoch, previous, owner_epoch, is_restarting}, self);
+    growth_bytes +=
+        shard(index).adopt(lane, record.removed ? none : record.shards[index],
+                           {record.epoch, previous[index], owner_epoch, doubt != DiskDoubt::kNone,
+                            doubt == DiskDoubt::kMayLackRecords},
+                           self);
   }
   ledger_.adjust(account_, growth_bytes);
   is_member_ = std::ranges::any_of(record.shards, [&](const protocol::Shard& each) {
@@ -107,6 +117,12 @@ protocol::SaveNotice HeapCopy::save_notice() const {
 
 bool HeapCopy::holds_any() const {
   return std::ranges::any_of(shards_, [](const auto& shard) { return shard->held() != nullptr; });
+}
+
+bool HeapCopy::answers_for_any() const {
+  return holds_any() || std::ranges::any_of(shards_, [](auto& shard) {
+           return shard->standing() == Standing::kMissing;
+         });
 }
 
 DataStatus HeapCopy::connect_owner(const protocol::Hello& hello) {

@@ -20,9 +20,7 @@ class HeapCopy {
 
   /// The caller has checked that the record descends from the last, and makes one call at a time.
   void adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self,
-             bool is_restarting = false) {
-    adopt(lane, record, self, record_->epoch, is_restarting);
-  }
+             DiskDoubt doubt = DiskDoubt::kNone);
   /// The same for the record that its shards were loaded with.
   void restore(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self);
   /// Before it adopts any.
@@ -40,6 +38,8 @@ class HeapCopy {
     return *shards_[index];  // NOLINT(bugprone-unchecked-optional-access)
   }
   bool holds_any() const;
+  /// Counts missing copies too. If their heap were forgotten, they would come back as empty ones.
+  bool answers_for_any() const;
 
   /// Counts a connection of the owner, if that is who the greeting names.
   protocol::DataStatus connect_owner(const protocol::Hello& hello);
@@ -105,7 +105,7 @@ class HeapCopy {
   static constexpr std::uint64_t kBytesPerNs = 3;
 
   void adopt(Lane& lane, const protocol::HeapRecord& record, protocol::ServerId self,
-             protocol::Epoch previous, bool is_restarting);
+             const std::vector<protocol::Epoch>& previous, DiskDoubt doubt);
   /// A full pool must let an owner in to free space, so its connection is counted in advance.
   void reserve_for_owner();
   void cancel_unusable_credit();

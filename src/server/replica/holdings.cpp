@@ -39,12 +39,12 @@ std::shared_ptr<HeapCopy> Holdings::offer(Lane& lane, const protocol::HeapRecord
   if (!heap && !store_.budget().has_room(HeapCopy::bare_bytes(record.shards.size()) +
                                          kSmallBuffersBytes / 2))
     return nullptr;
-  const bool held_before = !heap || heap->holds_any();
+  const bool held_before = !heap || heap->answers_for_any();
   if (!heap) {
     heap = std::make_shared<HeapCopy>(store_, ledger_, record);
     if (archive_ != nullptr) heap->log_to(archive_->log());
   }
-  heap->adopt(lane, record, self_, is_restarting());
+  heap->adopt(lane, record, self_, disk_doubt());
   if (heap->has_deposed_owner()) ++depositions_;
 
   const std::lock_guard hold(mutex_);
@@ -57,7 +57,7 @@ std::shared_ptr<HeapCopy> Holdings::offer(Lane& lane, const protocol::HeapRecord
     heaps_[record.heap]->adopt(lane, record, self_);
     listed_ = nullptr;
   }
-  if (held_before && !heap->holds_any()) dropped_.push_back(record.heap);
+  if (held_before && !heap->answers_for_any()) dropped_.push_back(record.heap);
   forget_old_heaps();
   return heap;
 }
@@ -68,7 +68,7 @@ void Holdings::add_restored(Lane& lane, const std::shared_ptr<HeapCopy>& heap,
   const std::lock_guard hold(mutex_);
   heaps_[record.heap] = heap;
   listed_ = nullptr;
-  if (!heap->holds_any()) dropped_.push_back(record.heap);
+  if (!heap->answers_for_any()) dropped_.push_back(record.heap);
   forget_old_heaps();
 }
 
@@ -77,7 +77,13 @@ bool Holdings::is_restarting() const {
   return archive_ != nullptr && !doubts_;
 }
 
+DiskDoubt Holdings::disk_doubt() const {
+  if (!is_restarting()) return DiskDoubt::kNone;
+  return archive_->may_lack_records() ? DiskDoubt::kMayLackRecords : DiskDoubt::kMayBeOld;
+}
+
 bool Holdings::list_doubts(std::vector<protocol::FillReport> notes) {
+  if (archive_ != nullptr) archive_->note_briefed();
   const std::lock_guard hold(mutex_);
   const bool changed = doubts_ != notes;
   doubts_ = std::move(notes);
@@ -98,7 +104,7 @@ void Holdings::allow(const protocol::Allowance& allowance) {
 
 void Holdings::erase_released(Lane& lane, HeapCopy& heap, protocol::ShardIndex shard) {
   heap.book_change(heap.shard(shard).erase(lane));
-  if (heap.holds_any()) return;
+  if (heap.answers_for_any()) return;
   const std::lock_guard hold(mutex_);
   dropped_.push_back(heap.id());
   forget_old_heaps();
@@ -108,7 +114,7 @@ void Holdings::forget_old_heaps() {
   if (dropped_.size() <= kRememberedHeaps) return;
   const auto oldest = heaps_.find(dropped_.front());
   dropped_.pop_front();
-  if (oldest == heaps_.end() || oldest->second->holds_any()) return;
+  if (oldest == heaps_.end() || oldest->second->answers_for_any()) return;
   // A connected owner may yet be told to use this server again, and must find the same object.
   if (oldest->second->report().owner_connected) {
     dropped_.push_back(oldest->first);

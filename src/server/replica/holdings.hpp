@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "server/disk/archive.hpp"
+#include "server/disk/data_dir.hpp"
 #include "server/replica/fill_board.hpp"
 
 namespace farheap::server {
@@ -56,6 +57,10 @@ class Holdings {
 
   protocol::ServerId self() const { return self_; }
   std::uint64_t capacity_bytes() const { return capacity_bytes_; }
+  /// Of the whole process.
+  std::uint64_t memory_bound_bytes() {
+    return store_.budget().plan().bound_bytes + (archive_ != nullptr ? kDiskBufferBytes : 0);
+  }
   Store& store() { return store_; }
   Ledger& ledger() { return ledger_; }
   FillBoard& fills() { return fills_; }
@@ -91,6 +96,7 @@ class Holdings {
   std::shared_ptr<const HeapList> heaps() const;
 
  private:
+  DiskDoubt disk_doubt() const;
   void forget_old_heaps();
 
   const protocol::ServerId self_;

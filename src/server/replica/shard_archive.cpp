@@ -103,7 +103,12 @@ void ShardCopy::redo_removal(Lane& lane, const Damage& damage) {
   }
 }
 
-void ShardCopy::end_restoring() {
+void ShardCopy::end_doubt() {
+  if (standing_ == Standing::kMissing && log_) log_->given_up();
+  standing_ = Standing::kCurrent;
+}
+
+std::optional<protocol::Epoch> ShardCopy::end_restoring() {
   const std::lock_guard hold(lock_);
   standing_ = tables_ ? Standing::kRestored : Standing::kMissing;
   set_has_owner(false);
@@ -114,6 +119,7 @@ void ShardCopy::end_restoring() {
   had_other_source_ = true;
   newest_in_own_spans_ = newest_;
   if (!tables_) earliest_held_ = UINT64_MAX;
+  return tables_ && log_ ? std::optional(log_->record_epoch()) : std::nullopt;
 }
 
 }  // namespace farheap::server

@@ -65,12 +65,13 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
   if (is_emptied) member_.reset();
   if (!start || *start > previous || is_emptied) {
     applied.growth_bytes = -static_cast<std::int64_t>(discard_all(lane));
-    standing_ = Standing::kCurrent;
+    end_doubt();
   }
   // A released copy that has been erased must not come back as an empty one.
   const protocol::OustedCopy* own = shard.find_ousted(self);
   const bool stays_erased = own != nullptr && may_be_erased(*own);
-  if (stays_erased && !tables_) standing_ = Standing::kCurrent;
+  if (stays_erased && !tables_) end_doubt();
+  if (start && !tables_ && !stays_erased && record.may_be_lost) standing_ = Standing::kMissing;
   const bool is_missing = standing_ == Standing::kMissing;
   if (start && !tables_ && !stays_erased && !is_missing)
     tables_ = std::make_unique<TableMap>(store_.metadata());
@@ -132,7 +133,7 @@ void ShardCopy::publish_readable() {
 
 std::int64_t ShardCopy::erase(Lane& lane) {
   const std::lock_guard hold(lock_);
-  standing_ = Standing::kCurrent;
+  end_doubt();
   return -static_cast<std::int64_t>(discard_all(lane));
 }
 

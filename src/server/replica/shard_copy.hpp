@@ -98,6 +98,7 @@ class ShardCopy {
     protocol::Epoch previous = 0;     // Of the record before.
     protocol::Epoch owner_epoch = 0;  // Zero if the heap is removed.
     bool may_be_old = false;          // The server may have held the copy before it restarted.
+    bool may_be_lost = false;         // And damage may have taken all trace of that.
   };
   /// Follows its part of a new record. Returns the growth.
   std::int64_t adopt(Lane& lane, const protocol::Shard& shard, RecordEpochs record,
@@ -274,7 +275,8 @@ class ShardCopy {
   void redo_removal(Lane& lane, const Damage& damage);
   void resume_logging(const disk_format::Adopted& adopted, const protocol::Extent& extent);
   /// It must then adopt its last record again.
-  void end_restoring();
+  /// Returns the epoch of the last record that a loaded copy has followed.
+  std::optional<protocol::Epoch> end_restoring();
 
  private:
   using Cause = disk_format::Merged::Cause;
@@ -337,6 +339,8 @@ class ShardCopy {
   }
   bool needs_upkeep() const { return !sweeps_.empty() || may_forget(); }
   void publish_readable();
+  /// Nobody counts any longer on what the disk had, or should have had.
+  void end_doubt();
   void offer_upkeep();
   void forget_some(Lane& lane, Applied& applied);
   void prefetch_tombstones() const;

@@ -47,6 +47,17 @@ bool repeats_earlier_key(const std::vector<HashedObject>& objects, std::size_t i
   return false;
 }
 
+/// A large value takes its size twice: it is gathered in one stretch, and then stored.
+std::optional<MemoryBudget::Charge> reserve_copy(MemoryBudget& budget, const Object& object) {
+  const std::size_t bytes = object.footprint();
+  if (bytes <= kLargeBufferBytes) {
+    if (!budget.has_room(2 * bytes)) return std::nullopt;
+    return MemoryBudget::Charge();
+  }
+  if (std::cmp_less(budget.room_to_hold(), bytes)) return std::nullopt;
+  return budget.try_charge(2 * bytes);
+}
+
 }  // namespace
 
 bool ShardSnapshots::begin(SnapshotId id, protocol::Version cut) {
@@ -72,11 +83,15 @@ bool ShardSnapshots::is_frozen() const {
 
 void ShardSnapshots::end(Lane& lane, SnapshotId id) {
   const auto ended = snapshots_.extract(id);
-  if (ended.empty()) return;
-  for (auto& [container, part] : ended.mapped().parts) {
+  if (!ended.empty()) discard_parts(lane, ended.mapped());
+}
+
+void ShardSnapshots::discard_parts(Lane& lane, Snapshot& snapshot) {
+  for (auto& [container, part] : snapshot.parts) {
     if (part.replaced) discard(lane, std::move(part.replaced));
     if (part.dropped.use_count() == 1) discard(lane, std::move(*part.dropped));
   }
+  snapshot.parts.clear();
 }
 
 void ShardSnapshots::end_all(Lane& lane) {
@@ -121,7 +136,12 @@ void ShardSnapshots::before_removal(Lane& lane, protocol::ContainerId container,
 
 void ShardSnapshots::keep(Lane& lane, Snapshot& snapshot, protocol::ContainerId container,
                           std::uint64_t hash, const Object& object) {
-  if (object.version() > snapshot.cut) return;
+  if (object.version() > snapshot.cut || snapshot.lacked_room) return;
+  const std::optional<MemoryBudget::Charge> room = reserve_copy(store_.budget(), object);
+  if (!room) {
+    snapshot.lacked_room = true;
+    return discard_parts(lane, snapshot);
+  }
   std::unique_ptr<Table>& replaced = snapshot.parts[container].replaced;
   if (!replaced) {
     replaced = Table::make(store_, protocol::container_seed(heap_, container), range_);
@@ -138,7 +158,7 @@ std::unique_ptr<Table> ShardSnapshots::offer_dropped(protocol::ContainerId conta
                                                      std::unique_ptr<Table> table) {
   const auto shared = std::make_shared<std::unique_ptr<Table>>(std::move(table));
   for (auto& [id, snapshot] : snapshots_) {
-    if (drop > snapshot.cut && !snapshot.parts[container].dropped)
+    if (drop > snapshot.cut && !snapshot.lacked_room && !snapshot.parts[container].dropped)
       snapshot.parts[container].dropped = shared;
   }
   if (shared.use_count() == 1) return std::move(*shared);
@@ -149,7 +169,8 @@ std::unique_ptr<Table> ShardSnapshots::offer_dropped(protocol::ContainerId conta
 
 SnapshotRead ShardSnapshots::read(Lane& lane, SnapshotId id, protocol::ContainerId container,
                                   Tables tables, std::optional<std::uint64_t>& cursor, Take take) {
-  const auto& [cut, is_frozen, parts] = snapshots_.at(id);
+  const auto& [cut, is_frozen, parts, lacked_room] = snapshots_.at(id);
+  if (lacked_room) return SnapshotRead::kNoRoom;
   if (const auto part = parts.find(container); part != parts.end()) {
     if (part->second.replaced) tables.push_back(part->second.replaced.get());
     if (part->second.dropped) tables.push_back(part->second.dropped->get());

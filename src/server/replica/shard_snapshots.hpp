@@ -26,6 +26,7 @@ using SnapshotId = std::uint64_t;
 enum class SnapshotRead : std::uint8_t {
   kOk,
   kGone,
+  kNoRoom,   // There was no memory to copy an object aside.
   kBlocked,  // By a corrupt key at the cursor.
 };
 
@@ -73,10 +74,12 @@ class ShardSnapshots {
     protocol::Version cut;
     bool is_frozen = true;
     std::pmr::map<protocol::ContainerId, Part> parts;
+    bool lacked_room = false;  // Then it keeps nothing.
   };
 
   void keep(Lane& lane, Snapshot& snapshot, protocol::ContainerId container, std::uint64_t hash,
             const Object& object);
+  void discard_parts(Lane& lane, Snapshot& snapshot);
   void discard(Lane& lane, std::unique_ptr<Table> table);
 
   Store& store_;

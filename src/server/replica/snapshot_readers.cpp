@@ -34,6 +34,8 @@ class SnapshotJob final : public Job {
         heap_->shard(request_.shard)
             .read_snapshot(lane_, snapshot_, request_.container, cursor_, take);
     if (outcome == SnapshotRead::kGone) return encode_refusal(id_, DataStatus::kStale);
+    if (outcome == SnapshotRead::kNoRoom)
+      return encode_refusal(id_, DataStatus::kStale, protocol::kNoRoomForSnapshot);
     if (outcome == SnapshotRead::kBlocked && cursor_ == request_.from_hash)
       return encode_corrupt_key_refusal(id_);
     if (outcome == SnapshotRead::kOk && cursor_ && !page_.holds(page_bytes_)) return std::nullopt;

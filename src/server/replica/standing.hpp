@@ -15,4 +15,12 @@ enum class Standing : std::uint8_t {
   kMissing,
 };
 
+/// What a server that has not been briefed yet must assume of the disk that it started from.
+enum class DiskDoubt : std::uint8_t {
+  kNone,
+  kMayBeOld,
+  /// It is damaged too, so a copy that it knows nothing of is missing, not new.
+  kMayLackRecords,
+};
+
 }  // namespace farheap::server

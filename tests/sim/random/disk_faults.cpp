@@ -80,12 +80,30 @@ void Nemesis::spoil(std::size_t index, std::uint64_t kind) {
   } else if (kind < 3 && images_.contains(index)) {
     world_.trace("FAULT: {} gets an old disk", server_address(index));
     simulation_.spoil_disk(index, [&](SimulatedDisk& disk) { disk.restore(images_.at(index)); });
+  } else if (world_.one_in(3)) {
+    world_.trace("FAULT: the end of the log of {} is garbled", server_address(index));
+    simulation_.spoil_disk(index, &SimulatedDisk::garble_end_of_log);
   } else {
     world_.trace("FAULT: the disk of {} is damaged", server_address(index));
     const char* files = world_.one_in(2) ? "log" : "shard";
     simulation_.spoil_disk(index, [&](SimulatedDisk& disk) { disk.corrupt(files); });
   }
   world_.one_in(2) ? simulation_.start_server(index) : restart_later(index);
+}
+
+// No byte is wrong, so any number of disks may do this at once. Each server gets as far as it can
+// with no peer, and then loses power again.
+void Nemesis::fail_reads_for_one_start() {
+  for (std::size_t index = 0; index < simulation_.servers.size(); ++index) {
+    SimulatedDisk* disk = simulation_.disk(index);
+    if (disk == nullptr || !simulation_.servers[index] || world_.one_in(3)) continue;
+    cut_power(index);
+    world_.trace("FAULT: reads fail for one start of {}", server_address(index));
+    disk->fail_reads(world_.one_in(3) ? "log" : "shard");
+    if (simulation_.try_to_start_server(index)) disk->finish();
+    disk->fail_reads({});
+    simulation_.cut_power(index);
+  }
 }
 
 void Nemesis::break_disk() {

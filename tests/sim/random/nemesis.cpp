@@ -27,9 +27,9 @@ Nemesis::Nemesis(Simulation& simulation, Workload& workload)
   }
   if (simulation.disk(0) != nullptr) {
     menu_.push_back(&Nemesis::cut_power_of_servers);
-    for (const Fault fault :
-         {&Nemesis::cut_power_of_servers, &Nemesis::black_out, &Nemesis::spoil_disk,
-          &Nemesis::restore_recent_image, &Nemesis::break_disk}) {
+    for (const Fault fault : {&Nemesis::cut_power_of_servers, &Nemesis::black_out,
+                              &Nemesis::spoil_disk, &Nemesis::restore_recent_image,
+                              &Nemesis::break_disk, &Nemesis::fail_reads_for_one_start}) {
       if (world_.one_in(2)) menu_.insert(menu_.end(), 2, fault);
     }
   }

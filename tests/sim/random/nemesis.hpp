@@ -69,6 +69,7 @@ class Nemesis {
   void spoil_disk();
   void restore_recent_image();
   void spoil(std::size_t index, std::uint64_t kind);
+  void fail_reads_for_one_start();
   void break_disk();
   // In absences.cpp.
   void silence_server();

@@ -36,6 +36,7 @@ void SimulatedDisk::finish() {
 void SimulatedDisk::append(const std::string& file, std::string_view bytes, Done done) {
   const auto make = [this, file, bytes] {
     FARHEAP_CHECK(bytes.size() % server::kDiskBlockBytes == 0);
+    if (next_append_error_) return std::exchange(next_append_error_, {});
     File& stored = files_[file];
     if (used_bytes() + bytes.size() > capacity_bytes_) {
       return std::make_error_code(std::errc::no_space_on_device);
@@ -85,6 +86,8 @@ std::map<std::string, std::uint64_t> SimulatedDisk::list() {
 }
 
 void SimulatedDisk::read(const std::string& file, std::uint64_t offset, std::span<char> into) {
+  if (unreadable_prefix_ && file.starts_with(*unreadable_prefix_))
+    throw server::Unreadable("cannot read " + file);
   const std::string& bytes = files_.at(file).bytes;
   const std::size_t count = bytes.copy(into.data(), into.size(), std::min(offset, bytes.size()));
   std::ranges::fill(into.subspan(count), 0);
@@ -144,6 +147,16 @@ bool SimulatedDisk::corrupt(std::string_view prefix) {
     spoil_sector(bytes, at / kSectorBytes * kSectorBytes);
   }
   return true;
+}
+
+void SimulatedDisk::garble_end_of_log() {
+  const auto newest = std::find_if(files_.rbegin(), files_.rend(), [](const auto& file) {
+    return file.first.starts_with("log") && !file.second.bytes.empty();
+  });
+  if (newest == files_.rend()) return;
+  std::string& bytes = newest->second.bytes;
+  const std::size_t from = below(bytes.size()) / server::kDiskBlockBytes * server::kDiskBlockBytes;
+  for (std::size_t at = from; at < bytes.size(); at += kSectorBytes) spoil_sector(bytes, at);
 }
 
 std::uint64_t SimulatedDisk::used_bytes() const {

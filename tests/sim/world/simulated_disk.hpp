@@ -31,6 +31,12 @@ class SimulatedDisk final : public server::Disk {
   void restore(const Image& image);
   /// Flips a bit, or wipes a sector, in a file whose name starts so. False if there is none.
   bool corrupt(std::string_view prefix = {});
+  /// Garbles the end of the newest segment, from a block of its choice.
+  void garble_end_of_log();
+  /// Reads of files whose names start so fail, until it is called with nothing.
+  void fail_reads(std::optional<std::string> prefix) { unreadable_prefix_ = std::move(prefix); }
+  /// The next append fails so, and writes nothing.
+  void fail_next_append(std::errc error) { next_append_error_ = std::make_error_code(error); }
   /// Appends that would pass this fail.
   void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }
   /// The next sync fails and loses its bytes. Later ones succeed, as on Linux.
@@ -71,6 +77,8 @@ class SimulatedDisk final : public server::Disk {
   std::uint64_t capacity_bytes_ = UINT64_MAX;
   std::uint64_t written_bytes_ = 0;
   bool fails_next_sync_ = false;
+  std::error_code next_append_error_;
+  std::optional<std::string> unreadable_prefix_;
 };
 
 }  // namespace farheap::sim

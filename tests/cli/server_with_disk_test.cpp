@@ -1,0 +1,58 @@
+// What a disk changes for the operator of one server.
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cmath>
+#include <fstream>
+
+#include "base/units.hpp"
+#include "cli/shell.hpp"
+#include "transport/endpoint.hpp"
+
+namespace farheap::testing {
+namespace {
+
+class ServerWithDisk : public ShellTest {
+ protected:
+  cluster::ClusterOptions pool_options() const override {
+    return {.server = {.disk = true}, .metrics = true};
+  }
+
+  std::string server_log() { return contents_of(pool().log_file(NodeKind::kServer, 0)); }
+};
+
+TEST_F(ServerWithDisk, StopsThoughItsDiskHasFailed) {
+  const std::filesystem::path faults = pool().data_dir(0) / "faults";
+  std::filesystem::create_directory(faults);
+  fill(100);
+  pool().restart(NodeKind::kServer, 0);
+  ASSERT_TRUE(eventually([&] { return !std::filesystem::is_empty(faults); }));
+  fill(200);
+  pool().wait_until_healthy();
+  std::ofstream(faults / "failing-sync").close();
+  // A new leader's roll must be synced, whichever shards the server has.
+  pool().restart(NodeKind::kCoordinator, 0);
+  fill(300);
+  ASSERT_TRUE(
+      eventually([&] { return server_log().find("disk has failed") != std::string::npos; }));
+  pool().ask_to_stop(NodeKind::kServer, 0);
+  EXPECT_TRUE(eventually([&] { return pool().exit_status(NodeKind::kServer, 0) == 0; }));
+  expect_filled(300);
+}
+
+TEST_F(ServerWithDisk, ReportsTheMemoryBoundThatItLogs) {
+  const auto endpoint = transport::Endpoint::parse(pool().metrics_address(NodeKind::kServer, 0));
+  const FileDescriptor scrape(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  ASSERT_EQ(connect(scrape.get(), endpoint.address(), endpoint.address_length()), 0);
+  const std::string request = "GET /metrics HTTP/1.0\r\n\r\n";
+  ASSERT_EQ(write(scrape.get(), request.data(), request.size()), std::ssize(request));
+  std::string page(kMiB, '\0');
+  ASSERT_GT(recv(scrape.get(), page.data(), page.size(), MSG_WAITALL), 0);
+  const std::string name = "\nfarheap_server_memory_bound_bytes ";
+  ASSERT_THAT(page, HasSubstr(name));
+  const std::uint64_t bytes = std::llround(std::stod(page.substr(page.find(name) + name.size())));
+  EXPECT_THAT(server_log(), HasSubstr("in at most " + format_bytes(bytes)));
+}
+
+}  // namespace
+}  // namespace farheap::testing
