@@ -36,3 +36,10 @@ The mark stops short of the census itself. Otherwise one flaw in the last block 
 Only the leader could say that a copy was never written, and that would change the protocol. Instead the disk says when it may have lost
 a record, and then makes no new copy until it is briefed. A disk that is merely old, and never heard of a heap, still makes an empty,
 unchecked copy, which the comparison must judge.
+
+## A test that passed by luck
+
+The mark's renames shift the simulator's random draws, and `CatchUp.RacksRestartInTurnWithNoDrain` then failed. One of the simulated disk's
+rare stalls, of 290 ms, hit a survivor while its twin was away. A complaint about a survivor is meant to start a repair, so the test rejected
+a right behaviour. It now makes the same assertions with disks that do not stall. `CatchUp.RacksRestartInTurnThoughDisksStall` keeps the
+run with stalls, and requires a healthy pool and a clean audit.

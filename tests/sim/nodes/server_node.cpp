@@ -38,7 +38,8 @@ ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capa
   world().trace("{} starts as {:x}", this->address(), id());
   if (disk != nullptr) {
     const auto step_soon = [this] {
-      after(world().up_to(world().one_in(200) ? 300ms : 2ms), [this] { disk_->step(); });
+      const bool stalls = world().one_in(200) && disk_->may_stall;
+      after(world().up_to(stalls ? 300ms : 2ms), [this] { disk_->step(); });
     };
     disk->on_request = guarded(step_soon);
     if (const auto& kept = archive_->roll()) rolls_.offer(*kept);

@@ -19,6 +19,8 @@ class SimulatedDisk final : public server::Disk {
 
   /// Called whenever a change is asked for. The driver then arranges for a `step()`.
   std::function<void()> on_request;
+  /// Whether the driver now and then holds a step up for longer than an owner waits.
+  bool may_stall = true;
   /// Completes the oldest change to a file of its choice. False if none is waiting.
   bool step();
 
