@@ -174,18 +174,23 @@ TEST_F(UnknownCopy, OfAHeapWhoseRecordWasDamagedIsMissing) {
 
 TEST_F(UnknownCopy, StaysMissingHoweverManyHeapsAreRemoved) {
   checkpoint_shard_0();
+  script.record.owner_token = 0;  // A connected owner would keep the heap by itself.
+  server->take(script.publish());
+  server->settle();
   damage([](auto& image) {
     std::erase_if(image, [](const auto& file) { return file.first.starts_with("shard"); });
   });
   restart();
   ASSERT_FALSE(server->holdings.find(kLoneHeap)->holds_any());
-  protocol::HeapRecord removed = script.record;
-  removed.removed = true;
-  removed.shards.clear();
-  for (int count = 0; count < 1100; ++count) {
-    ++removed.heap;
-    server->replica->on_control(protocol::RecordUpdate{removed});
+  for (protocol::HeapId heap = kLoneHeap + 1; heap <= kLoneHeap + 1100; ++heap) {
+    Script other(1);
+    other.record.heap = heap;
+    server->take(other.publish());
+    other.record.removed = true;
+    other.record.shards.clear();
+    server->take(other.publish());
   }
+  ASSERT_EQ(server->holdings.find(kLoneHeap + 1), nullptr);
   server->take(script.publish());
   EXPECT_EQ(server->copy(0).standing(), Standing::kMissing);
 }
