@@ -14,6 +14,7 @@ The list keeps a count and the first error. A flush or a close takes it, and the
 | What ends | Reported |
 |---|---|
 | A `TaskGroup` with an error | Yes, of any type, since the task may have stopped before a write. Not if another exception is unwinding the group's scope: the usual loader gets one `PoolFull` from `wait`, while its other tasks fail alike. |
+| A `Pipeline` with a failed update | The same. `BusyOwnerTest` showed the need: its first failed batch throws, and the others fail as the pipeline unwinds. |
 | A dropped write or call | It goes on, and is reported if it fails. |
 | A dropped batch | It must end at once, since its notes may point into the coroutine that has gone. It is reported if an update was not made. |
 | A read | Only for `Fenced`, which is also the news that earlier writes are lost. |

@@ -14,7 +14,7 @@ struct Fickle {
 
   static inline thread_local int comparisons_left = -1;
   bool operator<(const Fickle& other) const {
-    if (comparisons_left >= 0 && comparisons_left-- == 0) throw std::bad_alloc();
+    if (comparisons_left-- == 0) throw std::bad_alloc();
     return number < other.number;
   }
 };

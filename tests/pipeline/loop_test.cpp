@@ -242,6 +242,7 @@ TEST_F(LoopTest, AVisitThatIsRunningAtItsDeadlineCountsAsVisited) {
   });
   Operation<Additions::Result> visit;
   for (std::uint64_t key = 0; !is_blocked; ++key) {
+    visit.cancel();  // It may have expired.
     visit = pipeline.try_visit(additions(key % 64, 1), 50ms);
     while (!visit.is_done() && !is_blocked) loop.poll();
   }

@@ -104,6 +104,7 @@ class PipelineCore {
   const VisitorCalls& calls_;
   const void* visitor_;
   std::size_t in_progress_ = 0;
+  int exceptions_in_flight_ = std::uncaught_exceptions();
   std::shared_ptr<runtime::Batches> batches_;
 };
 

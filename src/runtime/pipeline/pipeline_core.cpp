@@ -41,6 +41,7 @@ PipelineCore::~PipelineCore() {
       if (!runtime::AbandonedPins::is_exiting()) batches_->expire_those_of_ended_tasks();
       batches_->settle();
       while (const VisitBatch* const batch = take_finished()) {
+        if (std::uncaught_exceptions() > exceptions_in_flight_) continue;  // It is being told.
         runtime::report_unseen_batch(batch->error, batch->has_unmade_write());
       }
       if (!(takes_turns && batches_->take_turn()) && !batches_->rest()) break;
