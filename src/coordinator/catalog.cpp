@@ -380,8 +380,15 @@ StoreEntry Catalog::seal(Heap& heap) {
     }
     std::erase_if(heap.unseen_since,
                   [&](const auto& entry) { return !named.contains(entry.first); });
-    record.servers.clear();
-    for (const ServerId id : named) record.servers.push_back({id, roster_.at(id).about.address});
+    std::vector<protocol::ServerAddress> addresses;
+    for (const ServerId id : named) {
+      // The roster may know a silent server from before it moved.
+      const Server& server = roster_.at(id);
+      const std::string* kept =
+          server.audible || server.restarting ? nullptr : record.address_of(id);
+      addresses.push_back({id, kept != nullptr ? *kept : server.about.address});
+    }
+    record.servers = std::move(addresses);
     record.id &= ~protocol::kCountsAsSent;
     if (owner_is_in_sight(heap)) record.id |= protocol::kCountsAsSent;
   }

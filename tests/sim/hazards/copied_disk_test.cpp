@@ -51,5 +51,32 @@ TEST_F(CopiedDisk, NorUnderALeaderThatNeverHeardItsSuccessor) {
   expect_the_first_to_stay_out();
 }
 
+TEST_F(Hazard, AServerThatMovedIsNotTakenForACopyAfterEtcdHasGoneBack) {
+  start({.servers = 3, .disks = 3});
+  world.run_for(1s);
+  const testing::MemoryStore backup = sim.etcd;
+  hold_repairs();  // So that the records go on naming it.
+  sim.cut_power(0);
+  world.run_for(1500ms);
+  sim.servers[0] = std::make_unique<ServerNode>(sim.network, server_address(3),
+                                                Shape{}.capacity_bytes, Shape{}.page_bytes,
+                                                std::vector{coordinator_address(0)}, sim.disk(0));
+  world.run_for(10s);
+  ASSERT_TRUE(sim.healthy());
+
+  crash_owner();
+  sim.servers[0]->pause();
+  sim.restore_etcd(backup);
+  sim.start_coordinator(0);
+  world.run_for(5s);
+  reopen();
+  EXPECT_THAT(sim.record().address_of(sim.servers[0]->id()), ::testing::Pointee(server_address(3)));
+  sim.servers[0]->resume();
+  world.run_for(10s);
+  EXPECT_THAT(sim.coordinators[0]->status().servers,
+              ::testing::Each(::testing::Field(&coordinator::ServerStatus::state, "up")));
+  read_all();
+}
+
 }  // namespace
 }  // namespace farheap::sim
