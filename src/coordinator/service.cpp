@@ -13,7 +13,7 @@
 #include "base/random_id.hpp"
 #include "coordinator/coordinator.hpp"
 #include "coordinator/first_start_mark.hpp"
-#include "coordinator/lifeline.hpp"
+#include "coordinator/lifelines.hpp"
 #include "coordinator/metrics.hpp"
 #include "coordinator/port_probe.hpp"
 #include "coordinator/server_memo.hpp"
@@ -103,12 +103,6 @@ class Service::Driver {
   }
 
  private:
-  struct Watched {
-    ServerId server = 0;
-    LinkId link = 0;
-    std::optional<Lifeline> lifeline;
-  };
-
   void accept(std::unique_ptr<Connection> connection) {
     const LinkId link = ++last_link_;
     machine_.link_opened(link, connection->identity().tenant);
@@ -178,21 +172,10 @@ class Service::Driver {
   }
 
   void watch(LinkId link, const protocol::ServerAddress& join) {
-    // The end of a process that had this ID at another address says nothing of this one.
-    std::erase_if(lifelines_, [&](const auto& entry) {
-      return entry.second.lifeline->finished() ||
-             (entry.second.server == join.server && entry.first != join.address);
-    });
-    Watched& watched = lifelines_[join.address];
-    watched.link = link;
-    if (std::exchange(watched.server, join.server) == join.server && watched.lifeline &&
-        watched.lifeline->is_welcomed()) {
-      return machine_.server_dialled(join, true, Clock::now());
-    }
-    try {
-      watched.lifeline.emplace(
+    const auto dial = [&](std::function<bool()> is_wanted) {
+      return std::make_unique<Lifeline>(
           loop_, join.server, Endpoint::parse(join.address), [this] { return keyring_.in_use(); },
-          [this, &watched] { return links_.contains(watched.link); },
+          std::move(is_wanted),
           [this, id = join.server] {
             machine_.server_ended(id, Clock::now());
             act_soon();
@@ -205,8 +188,11 @@ class Service::Driver {
             machine_.server_dialled(join, answered, Clock::now());
             act_soon();
           });
+    };
+    try {
+      if (lifelines_.watch(link, join, dial).is_welcomed())
+        machine_.server_dialled(join, true, Clock::now());
     } catch (const InvalidArgument& error) {
-      lifelines_.erase(join.address);
       peer_log_.warn(error.what());
     }
   }
@@ -259,7 +245,7 @@ class Service::Driver {
   Coordinator machine_;
   std::map<LinkId, std::unique_ptr<Connection>> links_;
   std::map<ServerId, PortProbe> probes_;
-  std::map<std::string, Watched> lifelines_;  // By address.
+  Lifelines lifelines_{[this](LinkId link) { return links_.contains(link); }};
   LinkId last_link_ = 0;
   bool act_posted_ = false;
   std::optional<MetricsEndpoint> metrics_;

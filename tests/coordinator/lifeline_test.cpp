@@ -5,9 +5,11 @@
 #include <sys/socket.h>
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <vector>
 
+#include "coordinator/lifelines.hpp"
 #include "transport/listener.hpp"
 
 namespace farheap::coordinator {
@@ -133,6 +135,33 @@ TEST_F(LifelineTest, DoesNotTakeAnotherServersAnswerForThat) {
   ASSERT_TRUE(run_until([&] { return lifeline->finished(); }));
   EXPECT_EQ(answers, std::vector{false});
   EXPECT_FALSE(ended);
+}
+
+TEST_F(LifelineTest, TwoServersThatGiveOneAddressEachGetAVerdict) {
+  std::vector<std::unique_ptr<transport::Connection>> connections;
+  listener.emplace(loop, transport::Endpoint::parse("127.0.0.1:0"), secret, [&](auto connection) {
+    transport::Connection* peer = connections.emplace_back(std::move(connection)).get();
+    peer->set_handlers({.on_frame = [peer](std::string_view frame) {
+      const auto hello = protocol::encode(protocol::DataRequest{0, protocol::Hello{.server = 1}});
+      const protocol::Refusal refusal{.status = protocol::DataStatus::kWrongServer};
+      peer->send(frame == hello
+                     ? protocol::encode(protocol::DataReply{
+                           0, protocol::Welcome{std::vector<protocol::ChannelOffer>{{1, 1}}}})
+                     : protocol::encode(protocol::DataReply{0, refusal}));
+    }});
+  });
+  std::map<protocol::ServerId, bool> verdicts;
+  Lifelines lifelines([](LinkId) { return true; });
+  for (const protocol::ServerId id : {1, 2}) {
+    lifelines.watch(id, {id, "shared"}, [&](std::function<bool()> is_wanted) {
+      return std::make_unique<Lifeline>(
+          loop, id, listener->endpoint(), [this] { return secret; }, std::move(is_wanted), [] {},
+          [] {}, [&verdicts, id](bool answered) { verdicts[id] = answered; });
+    });
+  }
+  ASSERT_TRUE(run_until([&] { return verdicts.size() == 2; }));
+  EXPECT_TRUE(verdicts[1]);
+  EXPECT_FALSE(verdicts[2]);
 }
 
 }  // namespace
