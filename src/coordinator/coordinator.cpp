@@ -70,7 +70,7 @@ void Coordinator::close(LinkId link) {
 std::optional<std::string> Coordinator::reason_not_to_lead() const {
   if (auto objection = membership_.objection_to_store()) return objection;
   if (roll_call_.rivalry().gives_way(now_)) return kHasRival;
-  if (audible_ > 0) return std::nullopt;
+  if (fitness_ > 0) return std::nullopt;
   const std::vector<std::string> refused = refused_.lines();
   if (refused.empty()) return std::nullopt;
   return "it hears no server of its own, and " + refused.front();
@@ -357,7 +357,7 @@ void Coordinator::init_pool() {
 void Coordinator::tick(Instant now) {
   now_ = now;
   roster_.tick(now);
-  audible_ = roster_.audible_count();
+  fitness_ = roster_.fitness_to_lead();
   refused_.tick(now);
   const std::optional<std::string> objection = membership_.objection_to_store();
   if (std::exchange(logged_objection_, objection) != objection && objection) {
@@ -397,7 +397,7 @@ Actions Coordinator::take_actions() {
   actions_.pool_to_note = membership_.take_id_to_note();
   election_.identify(membership_.identity());
   election_.abstain(reason_not_to_lead().has_value());
-  actions_.store = election_.next_request(std::move(writes), audible_, now_);
+  actions_.store = election_.next_request(std::move(writes), fitness_, now_);
   return std::exchange(actions_, {});
 }
 

@@ -124,7 +124,7 @@ class Coordinator {
   std::optional<LastTerm> last_term_;
   std::map<LinkId, Link> links_;
   std::set<LinkId> awaiting_store_;  // Their servers cannot be judged until etcd has answered.
-  std::size_t audible_ = 0;          // As of the last tick.
+  std::size_t fitness_ = 0;          // As of the last tick.
 };
 
 }  // namespace farheap::coordinator

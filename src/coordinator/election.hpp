@@ -40,7 +40,7 @@ class Election {
 
   /// Whether `next_request` would take writes now.
   bool accepts_writes() const { return phase_ == Phase::kLeading && !pending_; }
-  /// `audible` is how many servers this coordinator hears.
+  /// `audible` is how many servers this coordinator hears and reaches.
   std::optional<StoreRequest> next_request(std::vector<StoreEntry> writes, std::size_t audible,
                                            Instant now);
   /// An empty reply is a failure, after which the step may or may not have happened.

@@ -180,6 +180,14 @@ class Dealer {
   std::vector<Server*> seconds_;
 };
 
+/// Whether this leader has told it that it may stop for good, or an earlier one's word may still be
+/// on its way. It would then leave with whatever it is given.
+bool may_have_been_let_go(const Pool& pool, const Server& server) {
+  return server.assigned.draining &&
+         (server.assigned.let_go || server.shown_roll.term != pool.term ||
+          !server.steadily_heard_since(server.shown_roll.term_since));
+}
+
 }  // namespace
 
 bool has_room(const Server& server, std::uint64_t bytes, bool counting_credit) {
@@ -234,9 +242,9 @@ Server* Placer::choose(ShardIndex index, const Shard& shard, ServerId leaver, st
   std::optional<std::tuple<bool, bool, bool, bool, bool, Meeting, int, bool, double>> best_rank;
   for (auto& [id, server] : pool_.roster.servers()) {
     if (only != 0 && id != only) continue;
-    if (!server.audible || !server.reached || shard.find_member(id) != nullptr ||
-        shard.is_set_aside(id) || !has_room(server, bytes, false) ||
-        (must_be_empty && shard.holds(id)) ||
+    if (!server.audible || !server.reached || may_have_been_let_go(pool_, server) ||
+        shard.find_member(id) != nullptr || shard.is_set_aside(id) ||
+        !has_room(server, bytes, false) || (must_be_empty && shard.holds(id)) ||
         (server.assigned.steps_out && pool_.roster.at(leaver).up()) ||
         (has_too_many_spans(shard, id) && !pool_.roster.at(leaver).given_up())) {
       continue;

@@ -100,7 +100,7 @@ Server& Roster::join(LinkId link, const protocol::Join& join, Instant now) {
   }
   Server& server = servers_[join.server];
   if (server.about.address != join.address) {
-    server.reached = server.unreachable = false;
+    server.reached = server.unreachable = server.unreachable_by_own_fault = false;
     server.dial_failed_at.reset();
   }
   server.about = join;
@@ -231,6 +231,7 @@ void Roster::note_dial(Server& server, bool answered, Instant now) {
                          server.heard_at > *last + (2 * kHeartbeatInterval);
   const bool unreachable = !answered && (server.unreachable || was_heard);
   if (std::exchange(server.unreachable, unreachable) == unreachable) return;
+  judge_dials();
   changes_.push_back(server.id());
   actions_.events.push_back(fmt::format(
       "server {} at {} {}", hex_id(server.id()), server.about.address,
@@ -250,6 +251,7 @@ void Roster::note_ended(Server& server, Instant now) {
 void Roster::tick(Instant now) {
   count_silence(std::min(now - std::exchange(ticked_at_, now), kLongestTick), now);
   count_suspects(now);
+  judge_dials();
   for (auto& [id, server] : servers_) {
     judge(server, now);
     std::erase_if(server.bad_paths, [&](const auto& path) {
@@ -277,6 +279,19 @@ void Roster::count_silence(Duration elapsed, Instant now) {
       // When most fall silent together, the fault is likelier to be here, so be slow to judge.
       server.silence += 2 * audible >= up ? elapsed : elapsed / 4;
     }
+  }
+}
+
+void Roster::judge_dials() {
+  std::size_t reached = 0;
+  std::size_t unreached = 0;
+  for (const auto& [id, server] : servers_) {
+    if (server.up() && server.link != 0) ++(server.reached ? reached : unreached);
+  }
+  for (auto& [id, server] : servers_) {
+    const bool is_at_fault = server.unreachable && reached >= 2 && reached >= unreached;
+    if (std::exchange(server.unreachable_by_own_fault, is_at_fault) != is_at_fault)
+      changes_.push_back(id);
   }
 }
 
@@ -360,6 +375,12 @@ Server* Roster::find(ServerId id) {
 std::size_t Roster::audible_count() const {
   return static_cast<std::size_t>(
       std::ranges::count_if(servers_, [](const auto& entry) { return entry.second.audible; }));
+}
+
+std::size_t Roster::fitness_to_lead() const {
+  const auto reached = static_cast<std::size_t>(std::ranges::count_if(
+      servers_, [](const auto& entry) { return entry.second.audible && entry.second.reached; }));
+  return reached > 0 ? reached : std::min<std::size_t>(audible_count(), 1);
 }
 
 bool Roster::hears_at(const std::string& address) const {

@@ -96,6 +96,9 @@ struct Server {
   bool audible = false;      // Its heartbeats are on time.
   bool reached = false;      // It answered the last connection to its address.
   bool unreachable = false;  // It keeps failing to, though it is heard.
+  /// That, while at least two servers, and at least half, can be reached. Otherwise the fault is
+  /// likelier to be here, and there is hardly anywhere to move its copies.
+  bool unreachable_by_own_fault = false;
   std::optional<Instant> dial_failed_at;
   bool superseded = false;  // A later server has its address.
   bool outlived = false;    // And that one has been heard since, so its join was no late one.
@@ -195,6 +198,8 @@ class Roster {
   Server& at(ServerId id) { return servers_.at(id); }
   std::map<ServerId, Server>& servers() { return servers_; }
   std::size_t audible_count() const;
+  /// How many servers it both hears and reaches, for the election. Hearing any counts for one.
+  std::size_t fitness_to_lead() const;
   bool hears_at(const std::string& address) const;
   /// The servers whose liveness has changed since the last call.
   std::vector<ServerId> take_changes();
@@ -203,6 +208,7 @@ class Roster {
   void set_liveness(Server& server, Liveness liveness, const std::string& reason);
   void expect_back(Server& server) const;
   void count_silence(Duration elapsed, Instant now);
+  void judge_dials();
   void count_suspects(Instant now);
   static void note_restart(Server& server, Instant now);
   bool is_steadily_displaced(const Server& server) const;

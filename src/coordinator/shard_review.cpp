@@ -76,7 +76,7 @@ class Review {
   }
 
   bool is_absent(ServerId id) const {
-    return !server(id).up() || server(id).unreachable || server(id).assigned.steps_out;
+    return !server(id).up() || server(id).unreachable_by_own_fault || server(id).assigned.steps_out;
   }
 
   bool failed(const Member& member) const {

@@ -266,7 +266,7 @@ Space measure_space(Roster& roster, const Server* leaver) {
     // One that steps out counts until it has gone, unless another would go on the strength of that.
     const bool goes_too = leaver != nullptr && server->assigned.steps_out;
     const bool is_useless =
-        server->unreachable || (!server->reached && server->assigned.copies == 0);
+        server->unreachable_by_own_fault || (!server->reached && server->assigned.copies == 0);
     if (server->assigned.draining || server == leaver || goes_too || is_useless) continue;
     ++space.staying_servers;
     space.capacity_bytes += server->about.capacity_bytes;

@@ -319,6 +319,78 @@ TEST_F(Judge, ADiskThatComesBackOutOfReachIsReplaced) {
   EXPECT_TRUE(eventually([&] { return is_complete(spare); }));
 }
 
+/// An empty server has been told that it may stop, and has yet to hear that.
+class LetGoServer : public Judge {
+ protected:
+  void SetUp() override {
+    start({.servers = 3, .shards = 1});
+    world.run_for(5s);
+    leaver = 3 - member(0) - member(1);
+    sim.network.block(coordinator_address(0), server_address(leaver));
+    sim.stop_server(leaver);
+    ASSERT_TRUE(eventually([&] {
+      return std::ranges::any_of(sim.coordinators[0]->status().servers,
+                                 &coordinator::ServerStatus::let_go);
+    }));
+  }
+
+  std::size_t leaver = 0;
+};
+
+TEST_F(LetGoServer, GetsNoShardThoughNoOtherCanTakeIt) {
+  const protocol::ServerId id = id_of(leaver);
+  sim.kill(member(1));
+  EXPECT_FALSE(world.run_until([&] { return only_shard().holds(id); }, 5s));
+  heal();
+  add_server();
+  put(0);
+  read_all();
+}
+
+/// The leader hears every server, but cannot dial some. Everybody else can.
+class FirewalledLeader : public Judge {
+ protected:
+  void start_with(std::size_t firewalled_servers) {
+    start({.servers = 4, .coordinators = 2, .shards = 16});
+    sim.coordinators[1] = nullptr;
+    sim.start_coordinator(0);
+    for (std::size_t server = 0; server < firewalled_servers; ++server)
+      sim.coordinators[0]->firewalled.insert(server_address(server));
+    ASSERT_TRUE(eventually([&] { return sim.coordinators[0]->leads(); }));
+  }
+
+  void expect_the_pool_to_go_on() {
+    const std::vector<protocol::Shard> before = sim.record().shards;
+    world.run_for(20s);
+    EXPECT_EQ(sim.coordinators[0]->status().capacity_bytes, 4 * Shape{}.capacity_bytes);
+    EXPECT_TRUE(sim.record().shards == before);
+    for (Key key = 0; key < kKeys; ++key)
+      ASSERT_EQ(await(owner->write({{key, 100'000}})), Outcome::kOk);
+    close_heap();
+    reopen();
+    read_all();
+  }
+};
+
+TEST_F(FirewalledLeader, KeepsThePoolsRoomIfNoServerAnswers) {
+  start_with(4);
+  expect_the_pool_to_go_on();
+}
+
+TEST_F(FirewalledLeader, ReplacesNobodyIfMostDoNotAnswer) {
+  start_with(3);
+  expect_the_pool_to_go_on();
+}
+
+TEST_F(FirewalledLeader, GivesWayToAStandbyForGood) {
+  start_with(4);
+  sim.start_coordinator(1);
+  ASSERT_TRUE(eventually([&] { return sim.coordinators[1]->leads(); }));
+  world.run_for(1s);
+  EXPECT_FALSE(eventually([&] { return sim.coordinators[0]->leads(); }));
+  EXPECT_TRUE(sim.coordinators[1]->status().healthy());
+}
+
 /// Server 0 has been away, and server 1 dies just before it is back.
 class NoPowerCut : public Judge {
  protected:

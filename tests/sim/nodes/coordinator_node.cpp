@@ -70,7 +70,7 @@ void CoordinatorNode::act() {
 }
 
 void CoordinatorNode::dial(const protocol::ServerAddress& server) {
-  const bool answers = !network().hides(server.address);
+  const bool answers = !network().hides(server.address) && !firewalled.contains(server.address);
   machine_.server_dialled(server, answers, world().now());
   if (!answers) after(1s, [this, server] { dial(server); });
 }

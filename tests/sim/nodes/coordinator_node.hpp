@@ -32,6 +32,8 @@ class CoordinatorNode final : public Process {
 
   /// Runs whenever it asks for `pool init`, which it gets at once.
   std::function<void()> on_init = [] {};
+  /// The addresses of servers that this coordinator alone cannot dial.
+  std::set<std::string> firewalled;
 
  private:
   void tick();
