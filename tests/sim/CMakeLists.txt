@@ -63,4 +63,23 @@ foreach(bug one-ack incomplete-read no-levelling)
                        PASS_REGULAR_EXPRESSION "seed [0-9]+: [ 0-9.]+ owner [0-9]+ read")
 endforeach()
 
+# An open bug (journal/bugs). The test passes while its seed shows the bug. Otherwise it is skipped,
+# since another compiler, or any change, can give the seed another schedule.
+function(known_simulator_bug name violation seed)
+  add_test(NAME Simulator.KnownBug${name}
+           COMMAND sh -c "\"$@\" | grep '${violation}' || exit 77" sh $<TARGET_FILE:farheap-sim>
+                   --forgets --absences --seed ${seed} ${ARGN})
+  set_tests_properties(Simulator.KnownBug${name} PROPERTIES SKIP_RETURN_CODE 77)
+endfunction()
+known_simulator_bug(ForgottenWritesVanishAfterEtcdGoesBack
+                    "read nothing from key" 9106013)
+known_simulator_bug(ReturnedShardNeverFills
+                    "was asked to stop never did" 9200186 --disks)
+known_simulator_bug(SoundDisksNeedAnOperator
+                    "though every disk was sound" 9202697 --disks)
+known_simulator_bug(LastWholeCopyGoesBesideAForgottenServer
+                    "gives up the last whole copy" 9201636 --disks)
+known_simulator_bug(LeaderProposesToDropANeededCopy
+                    "cannot spare its copy" 9301840 --disks --accepts-losses)
+
 add_subdirectory(hazards)
