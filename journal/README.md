@@ -64,6 +64,8 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How do several writes survive a crash together? | [atomic-groups](atomic-groups.md) |
 | What if a part of a group may be lost? | [groups-in-doubt](groups-in-doubt.md) |
 | How is a large container cleared at once? | [dropping](dropping.md) |
+| How do a handover, a close and an exit keep exactly the calls that returned? | [one-gate](one-gate.md) |
+| Who hears of a failure that nobody waits for? | [unseen-failures](unseen-failures.md) |
 
 ## The API and containers
 
@@ -88,6 +90,10 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How does a B+tree, without a group for each write? | [ordered-map](ordered-map.md) |
 | How does a cache choose with no local state? | [cache-policy](cache-policy.md) |
 | Which calls moved far more than they needed? | [moving-less](moving-less.md) |
+| What can a proxy safely stand for? | [proxies](proxies.md) |
+| May a handle pass for a value? | [handles](handles.md) |
+| What may an owner free? | [owners-and-openings](owners-and-openings.md) |
+| What does a plain read mean in a group's body? | [reads-in-groups](reads-in-groups.md) |
 
 ## Dataframes
 
@@ -100,6 +106,8 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Are quantiles exact, and how do old rows go? | [dataframe-analytics](dataframe-analytics.md) |
 | How does a CSV cell get its type? | [csv-readings](csv-readings.md) |
 | How near to RAM can a query on the servers come? | [agents](agents.md) |
+| What may decide a CSV cell's value? | [csv-one-column-at-a-time](csv-one-column-at-a-time.md) |
+| How does a query see whole groups? | [queries-beside-groups](queries-beside-groups.md) |
 
 ## Transport and keys
 
@@ -121,6 +129,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How does one serve a thousand clients? | [hot-server](hot-server.md) |
 | Why do those wait longer than ten? | [many-light-clients](many-light-clients.md) |
 | What goes to disk, and when? | [server-disks](server-disks.md) |
+| What is a copy that a disk cannot show? | [unknown-is-never-empty](unknown-is-never-empty.md) |
 
 ## Failures and the coordinator
 
@@ -138,6 +147,10 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Does that hold on real machines? | [real-power-loss](real-power-loss.md) |
 | How is a restored etcd noticed? | [witnesses](witnesses.md) |
 | How is a new pool told from a lost etcd? | [first-starts](first-starts.md) |
+| How does a node tell its pool from another? | [pool-identity](pool-identity.md) |
+| When may a copy be dropped? | [one-judge-of-copies](one-judge-of-copies.md) |
+| Which writes may a new owner save again? | [writes-in-view](writes-in-view.md) |
+| What can an operator's word make safe? | [operators-word](operators-word.md) |
 
 ## Backups and releases
 

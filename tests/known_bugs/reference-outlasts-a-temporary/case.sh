@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Promise: code that compiles gives what the standard container would, or throws. No fault.
-# A reference or view that is taken from a temporary guard, stand-in or copy reads freed memory.
+# A view that is kept from an unnamed copy reads freed memory.
 # Cause: it makes the same calls as a use within the expression, which is safe.
 # Shows every time, since malloc overwrites what is freed. The control takes values.
 # seconds: 2

@@ -7,6 +7,7 @@
 
 struct Price {
   int cents = 0;
+  std::string name;
 };
 
 template <class Text>
@@ -19,8 +20,8 @@ class Label {
   Text text_;
 };
 
-/// `Number` and `Text` are references and views, or values.
-template <class Number, class Text>
+/// `Text` is a view, or a value.
+template <class Text>
 int count_wrong(farheap::Heap& heap) {
   int wrong = 0;
   const auto check = [&](const char* form, bool is_right) {
@@ -28,16 +29,15 @@ int count_wrong(farheap::Heap& heap) {
   };
   const std::string name(100, 'a');
 
-  const auto price = heap.make<Price>(5);
-  Number cents = price->cents;
-  price.evict();
-  price.store(Price{6});
-  check("const auto& cents = p->cents", cents == (std::is_reference_v<Number> ? 6 : 5));
+  auto prices = heap.temporary<farheap::Vector<Price>>();
+  prices.push_back({5, name});
+  const Text member = (*prices.begin()).name;
+  check("string_view member = (*it).name", member == name);
 
   auto names = heap.temporary<farheap::Vector<std::string>>();
   names.push_back(name);
-  const Text first = names.at(0);
-  check("string_view first = names.at(0)", first == name);
+  const Text first = names[0].load();
+  check("string_view first = names[0].load()", first == name);
 
   const auto label = [](const std::string& text) { return Label<Text>(text); };
   check("a view in a private field", (names | std::views::transform(label)).front().is(name));
@@ -47,6 +47,5 @@ int count_wrong(farheap::Heap& heap) {
 int main(int, char** argv) {
   auto heap = farheap::Heap::open("orders");
   const bool takes_values = std::string(argv[1]) == "value";
-  return (takes_values ? count_wrong<int, std::string>(heap)
-                       : count_wrong<const int&, std::string_view>(heap)) != 0;
+  return (takes_values ? count_wrong<std::string>(heap) : count_wrong<std::string_view>(heap)) != 0;
 }
