@@ -25,6 +25,8 @@ bool migrate_object(const ObjectSpace& objects, const Migration& migration,
                     std::string_view initial, FunctionRef<ObjectId(ObjectId old)> make_successor,
                     FunctionRef<void()> prepare_to_rename,
                     FunctionRef<void(ObjectId)> free_successor);
+/// Throws `UsageError` if a conversion has pointed its new handle at another container.
+void check_is_successor(const ObjectSpace& filled, const ObjectSpace& successor);
 
 }  // namespace detail
 
@@ -45,8 +47,10 @@ bool migrate_root(Heap& heap, std::string_view name, std::uint64_t version, Conv
       [&](ObjectSpace old_space, ObjectSpace new_space) {
         if constexpr (detail::OwningContainer<Old>) succession.emplace(heap.objects(), &new_space);
         Old old(detail::for_container<Old>(std::move(old_space)), arguments...);
-        New fresh = detail::new_container<New>(std::move(new_space), arguments...);
+        New fresh = detail::new_container<New>(new_space, arguments...);
         convert(old, fresh);
+        if constexpr (requires { fresh.space(); })
+          detail::check_is_successor(fresh.space(), new_space);
         if (succession) succession->prepare_to_rename();
       });
 }

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <functional>
 #include <future>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <thread>
@@ -148,6 +149,32 @@ void leave_a_writer_running(LastingApp& app, std::atomic<std::uint64_t>& returne
   app.late_destructor = [] { std::this_thread::sleep_for(50ms); };
 }
 
+// The put reaches the gate only once the exit has shut it, with a mutex that the update needs.
+void share_a_mutex(LastingApp& app, std::atomic<std::uint64_t>& returned) {
+  static auto& shared = *new std::mutex;
+  static std::atomic<bool> is_locked = false;
+  static std::atomic<bool> is_updating = false;
+  app.late_destructor = [&] { app.signal = true; };
+  app.receipts.add(returned);
+  std::thread([&] {
+    const std::lock_guard lock(shared);
+    is_locked = true;
+    for (bool has_waited = false; !has_waited;) {
+      const auto began = std::chrono::steady_clock::now();
+      app.receipts.map.discard(UINT64_MAX);
+      has_waited = app.signal && std::chrono::steady_clock::now() - began >= 40ms;
+    }
+  }).detach();
+  wait_until([] { return is_locked.load(); });
+  std::thread([&] {
+    app.receipts.map.update(0, [](int& /*value*/) {
+      is_updating = true;
+      const std::lock_guard lock(shared);
+    });
+  }).detach();
+  wait_until([] { return is_updating.load(); });
+}
+
 void join_a_writer_late(LastingApp& app, std::atomic<std::uint64_t>& returned) {
   leave_a_writer_running(app, returned);
   app.late_destructor = [&] {
@@ -225,6 +252,7 @@ const VictimRole kClearsAfterAFailedClose("clears-after-a-failed-close",
 const VictimRole kStaysInUpdates("stays-in-updates", run_and_exit<stay_in_updates>);
 const VictimRole kWritesOnce("writes-once", run_and_exit<write_once>);
 const VictimRole kLeavesAWriter("leaves-a-writer", run_and_exit<leave_a_writer_running>);
+const VictimRole kSharesAMutex("shares-a-mutex", run_and_exit<share_a_mutex>);
 const VictimRole kJoinsLate("joins-late", run_and_exit<join_a_writer_late>);
 const VictimRole kWritesLate("writes-late", run_and_exit<write_late>);
 const VictimRole kEndsAnUpdateLate("ends-an-update-late", run_and_exit<end_an_update_late>);
@@ -233,6 +261,11 @@ TEST_F(LastFlush, OfAnExitSavesWhatOtherThreadsHaveWritten) {
   Victim victim(kLeavesAWriter, 0);
   ASSERT_EQ(victim.wait(), 0);
   EXPECT_GE(Receipts::count_saved(), victim.progress().started);
+}
+
+TEST_F(LastFlush, OfAnExitLetsInAWriterWhoseMutexAnUpdateNeeds) {
+  ASSERT_EQ(Victim(kSharesAMutex, 0).wait(), 0);
+  EXPECT_EQ(Receipts::count_saved(), 1);
 }
 
 TEST_F(LastFlush, OfAnExitIsRepeatedForLateWrites) {

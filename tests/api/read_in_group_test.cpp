@@ -47,6 +47,20 @@ TEST_F(ReadInGroupTest, StartsTheBodyAgainIfWhatItSawChanges) {
   EXPECT_EQ(map.get(2), 7);
 }
 
+TEST_F(ReadInGroupTest, ThrowsNothingThroughItsReaderToStartAgain) {
+  auto map = heap().root<HashMap<int, int>>("map");
+  map.put(1, 1), map.put(2, 10);
+  map.ref(2).evict();
+  const auto sum = [&]() noexcept { return map.get(1).value_or(0) + map.get(2).value_or(0); };
+  PauseGate missed("group.released");
+  std::jthread reader([&] {
+    EXPECT_EQ(heap().atomically([&](Group& group) { return group.get(map, 1) ? sum() : 0; }), 17);
+  });
+  missed.wait_until_reached();
+  map.put(1, 7);
+  missed.release();
+}
+
 TEST_F(ReadInGroupTest, AGuardMayOutlastTheBody) {
   auto map = heap().root<HashMap<int, int>>("map");
   const auto guard = heap().atomically([&](Group& group) {

@@ -15,7 +15,10 @@ class UnknownCopy : public testing::Test {
  protected:
   /// A server that has heard from no leader yet.
   struct Unbriefed {
-    explicit Unbriefed(Disk& disk) : archive(disk) { archive.restore(holdings); }
+    explicit Unbriefed(Disk& disk)
+        : archive(disk), holdings(kLoneServer, {.capacity_bytes = 16 * kMiB}) {
+      archive.restore(holdings);
+    }
     Standing standing_after(const protocol::HeapRecord& record) {
       Lane& lane = holdings.store().lane(0);
       lane.enter();
@@ -25,7 +28,7 @@ class UnknownCopy : public testing::Test {
     }
 
     Archive archive;
-    Holdings holdings{kLoneServer, {.capacity_bytes = 16 * kMiB}};
+    Holdings holdings;
   };
 
   UnknownCopy() {

@@ -54,6 +54,17 @@ TEST_F(UnseenFailureTest, OneThatNoCallThrowsFailsTheExit) {
   EXPECT_EQ(Victim(kDropsAnError, 0).wait(), 74);
 }
 
+const VictimRole kDropsAPut("drops-a-put", [](Progress& /*progress*/, std::uint64_t) {
+  Heap heap = open_small_heap();
+  Loop loop;
+  (void)loop.put(heap.root<Tabs>("tabs"), 0, {});
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+});
+
+TEST_F(UnseenFailureTest, ADroppedWriteThatIsNotYetMadeFailsTheExit) {
+  EXPECT_EQ(Victim(kDropsAPut, 0).wait(), 74);
+}
+
 TEST_F(UnseenFailureTest, ADroppedFlushLeavesItForTheNext) {
   Loop loop;
   TaskGroup().spawn(fail);

@@ -9,6 +9,7 @@
 
 #include "farheap/detail/owning_writes.hpp"
 #include "farheap/detail/parts.hpp"
+#include "farheap/detail/typed_bytes.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::detail {
@@ -51,8 +52,9 @@ void assign_element(const auto& place, U&& operand) {
   if constexpr (HoldsClaims<T>) {
     assign_owner<T>(place, std::forward<U>(operand));
   } else if constexpr (std::is_same_v<U, T> && !std::is_trivially_copyable_v<T>) {
-    const T moved = std::forward<U>(operand);  // An update may run twice, so it must not move.
-    assign_element<T>(place, moved);
+    // It moves only afterwards, since an update may run twice, and a store may throw.
+    assign_element<T>(place, std::as_const(operand));
+    leave_moved_from(operand);
   } else if constexpr (kIsWhole && (kKeepsNothing || std::is_trivially_copy_assignable_v<T> ||
                                     !std::is_copy_assignable_v<T>)) {
     place.store(operand);

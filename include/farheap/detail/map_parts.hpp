@@ -104,6 +104,30 @@ void for_each_key_batch(std::span<const K> keys, Use use) {
     with_key_bytes(keys.subspan(at), use);
 }
 
+/// `std::views::keys` and `values` copy a part out of an entry, and that copy ends at once too.
+template <class T>
+using PartCopy = std::conditional_t<ArrayOrCollection<T>, CopiedRange<T>, T>;
+template <class K, class V>
+struct EntryCopy {
+  using Type = const std::pair<PartCopy<K>, PartCopy<V>>;
+  template <class T>
+  static PartCopy<T> part(const T& value) {
+    if constexpr (ArrayOrCollection<T>) {
+      return {std::in_place, value};
+    } else {
+      return value;
+    }
+  }
+  static std::remove_const_t<Type> of(const auto& entry) {
+    return {part(entry.load().first), part(entry.load().second)};
+  }
+};
+template <class K>
+struct EntryCopy<K, void> {
+  using Type = IteratorCopy<K, false>;
+  static std::remove_const_t<Type> of(const auto& entry) { return iterator_copy<K, false>(entry); }
+};
+
 /// Gives a copy of each entry, or with no `V` of each key. A `Cursor` has the calls of
 /// `ObjectScan`. Copies share one pass, so each keeps its entry, but only the furthest can go on.
 template <class K, class V, class Cursor>
@@ -114,7 +138,7 @@ class EntryIterator {
   using difference_type = std::ptrdiff_t;
   /// An entry that cannot be copied is lent, as by `->`.
   using reference = std::conditional_t<std::is_copy_constructible_v<value_type>,
-                                       IteratorCopy<value_type, false>, const value_type&>;
+                                       typename EntryCopy<K, V>::Type, const value_type&>;
   using pointer = const value_type*;
   using GivesTemporaries = void;
 
@@ -127,7 +151,7 @@ class EntryIterator {
     if constexpr (std::is_reference_v<reference>) {
       return entry().load();
     } else {
-      return iterator_copy<value_type, false>(entry());
+      return EntryCopy<K, V>::of(entry());
     }
   }
   /// What it points to outlasts one step, so `const K& key = it->first; ++it; map.erase(key)`

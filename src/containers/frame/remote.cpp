@@ -58,11 +58,11 @@ FrameView detail::view_of_entries(const ObjectSpace& space, const std::vector<Fi
 std::optional<std::string> read_part(const ObjectSpace& space, std::string_view key,
                                      std::uint64_t offset, std::uint64_t length) {
   std::optional<std::string> part;
-  if (runtime::OpenGroup* const group = runtime::OpenGroup::around_read_of(unwrap(space))) {
-    const auto whole = group->read(unwrap(space), key);
+  const auto read = [&](runtime::OpenGroup& group) {
+    const auto whole = group.read(unwrap(space), key);
     if (whole) part = whole->substr(std::min<std::uint64_t>(offset, whole->size()), length);
-    return part;
-  }
+  };
+  if (runtime::OpenGroup::try_read_through(unwrap(space), read)) return part;
   const auto take = [&](std::string_view bytes) {
     auto slices = protocol::decode<agents::SliceResult>(bytes);
     if (!slices) throw InvalidArgument("a server's slice agent gave a malformed result");

@@ -103,11 +103,12 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
 
   bool get(std::string_view key, Access access, Take take) const override {
     require_open();
-    if (runtime::OpenGroup* const open = runtime::OpenGroup::around_read_of(unwrap(space()))) {
-      Group group(*open);
-      return get(group, key, take);
-    }
     bool present = false;
+    const auto read = [&](runtime::OpenGroup& open) {
+      Group group(open);
+      present = get(group, key, take);
+    };
+    if (runtime::OpenGroup::try_read_through(unwrap(space()), read)) return present;
     find_leaf(TreePlace::at(key), [&](NodeId id) {
       const ReadPin pin = space().read(bytes_of(id), access);
       const auto leaf = node_covering(pin.bytes(), shape_, TreePlace::at(key), 0);

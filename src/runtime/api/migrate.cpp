@@ -66,4 +66,11 @@ bool migrate_object(const ObjectSpace& objects, const Migration& migration,
   return true;
 }
 
+void check_is_successor(const ObjectSpace& filled, const ObjectSpace& successor) {
+  if (&unwrap(filled) == &unwrap(successor)) return;
+  throw UsageError(
+      "an assignment to a migration's new container moves only a handle; copy the elements into "
+      "it");
+}
+
 }  // namespace farheap::detail

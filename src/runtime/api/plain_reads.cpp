@@ -7,10 +7,13 @@
 namespace farheap::detail {
 
 ReadPin read_plainly_slowly(const ObjectSpace& space, std::string_view key, Access access) {
-  runtime::OpenGroup* const group = runtime::OpenGroup::around_read_of(unwrap(space));
-  if (group == nullptr) return space.read(key, access);
-  const auto bytes = group->read(unwrap(space), key);
-  return bytes ? unwrap(space).pin_copy(key, *bytes) : ReadPin();
+  ReadPin copy;
+  const auto read = [&](runtime::OpenGroup& group) {
+    if (const auto bytes = group.read(unwrap(space), key))
+      copy = unwrap(space).pin_copy(key, *bytes);
+  };
+  if (runtime::OpenGroup::try_read_through(unwrap(space), read)) return copy;
+  return space.read(key, access);
 }
 
 void check_may_read_whole(const ObjectSpace& space) {

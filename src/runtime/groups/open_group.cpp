@@ -53,9 +53,19 @@ OpenGroup::~OpenGroup() {
 
 OpenGroup* OpenGroup::around_read_of(const Space& space) {
   auto* const group = static_cast<OpenGroup*>(Caller::current().group());
-  if (group == nullptr || &group->heap_ != &space.heap()) return nullptr;
-  // A destructor may read while the body unwinds to start again.
-  return group->is_overtaken_ && std::uncaught_exceptions() != 0 ? nullptr : group;
+  return group != nullptr && &group->heap_ == &space.heap() ? group : nullptr;
+}
+
+bool OpenGroup::try_read_through(const Space& space, FunctionRef<void(OpenGroup&)> read) {
+  OpenGroup* const group = around_read_of(space);
+  if (group == nullptr) return false;
+  try {
+    read(*group);
+    return true;
+  } catch (const Overtaken&) {
+    group->release_all();
+    return false;
+  }
 }
 
 void OpenGroup::run(FunctionRef<void()> body) {

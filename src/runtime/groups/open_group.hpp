@@ -65,6 +65,10 @@ class OpenGroup final : public GroupHooks {
 
   /// The caller's group, if a plain read of this space must take part in it. Otherwise null.
   static OpenGroup* around_read_of(const Space& space);
+  /// Makes a plain read through that group. If false, the caller reads past it. That is also so
+  /// once the body must start again, which waits for its end or its next call on the group, since
+  /// the reader may be `noexcept`.
+  static bool try_read_through(const Space& space, FunctionRef<void(OpenGroup&)> read);
 
   void run(FunctionRef<void()> body);
   bool has_held_frees() const { return !held_frees_.empty(); }

@@ -94,6 +94,7 @@ bool HeapGate::admits(std::uint64_t state, const Entrant& entrant) const {
       case Stage::kUnchanged:
         return true;
       case Stage::kDraining:
+        if (is_exit && entrant.has_waited_long) return true;  // An exit cannot try again later.
         return (is_exit ? entrant.is_changing : entrant.is_inside) || entrant.is_in_a_writers_way;
       case Stage::kParking:
         return entrant.may_hold_locks || entrant.is_in_a_writers_way;
@@ -134,6 +135,7 @@ bool HeapGate::try_pass_to_pin(const Caller& caller) {
 void HeapGate::enter_slowly(Caller& caller, bool was_inside) {
   // Only a wait that has an end is cut short at the caller's deadline.
   constexpr Duration kLongestSleep = std::chrono::seconds(1);
+  constexpr Duration kLongWait = std::chrono::milliseconds(50);
   const auto step_back = [&] {
     caller.end_scope(Caller::Scope::kChange);
     if (!was_inside) caller.leave_gates(bit_);
@@ -147,10 +149,12 @@ void HeapGate::enter_slowly(Caller& caller, bool was_inside) {
     if (try_pass(entrant)) return;
     step_back();
     pause_point("gate.waiting");
-    wait_no_later_than(Clock::now() + kLongestSleep, [&] {
+    const Instant began = Clock::now();
+    wait_no_later_than(began + kLongestSleep, [&] {
       if (is_sealed()) return true;
       ask_exit_to_reopen();
       entrant.is_in_a_writers_way = host_.is_in_a_writers_way(caller);
+      entrant.has_waited_long = Clock::now() - began >= kLongWait;
       return admits(state_, entrant);
     });
     check_not_sealed();

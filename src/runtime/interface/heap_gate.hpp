@@ -111,6 +111,8 @@ class HeapGate {
     bool is_changing;
     bool may_hold_locks;
     bool is_in_a_writers_way = false;
+    /// It may hold a lock of the program's that a caller inside needs.
+    bool has_waited_long = false;
   };
 
   static constexpr unsigned kBitsPerStage = 4;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <atomic>
 #include <cstdint>
 #include <cstdio>
 #include <mutex>
@@ -35,6 +36,8 @@ class UnseenFailures {
                                      std::exchange(count_, 0), description_),
                          std::exchange(first_, nullptr));
   }
+
+  std::atomic<std::int64_t> dropped_writes{0};
 
  private:
   SpinLock lock_;
@@ -73,7 +76,13 @@ void throw_unseen_failures() {
   if (const auto failure = per_process<UnseenFailures>().take()) throw UnseenFailure(*failure);
 }
 
+void count_dropped_writes(int change) { per_process<UnseenFailures>().dropped_writes += change; }
+
 bool print_unseen_failures() {
+  if (per_process<UnseenFailures>().dropped_writes.exchange(0) > 0) {
+    report_unseen_failure("a loop's dropped write",
+                          std::make_exception_ptr(Error("the process exited before it was made")));
+  }
   const auto failure = per_process<UnseenFailures>().take();
   const Uncancellable uncancellable;
   if (failure) std::fprintf(stderr, "farheap: %s\n", failure->what());

@@ -23,6 +23,9 @@ class VisitorExited : public Unavailable {
 /// For a batch of visits, which matters only if a write was not made or the heap was taken over.
 void report_unseen_batch(const std::exception_ptr& error, bool has_unmade_write);
 
+/// Counts the dropped writes that have yet to be made. An exit with any left is such a failure.
+void count_dropped_writes(int change);
+
 /// Throws `UnseenFailure` and empties the list, unless it is empty or the program would not hear.
 void throw_unseen_failures();
 

@@ -94,7 +94,7 @@ void LoopDriver::start_write(const std::shared_ptr<Work>& work, Instant deadline
 
 void LoopDriver::leave_line(const Work& write) {
   const std::uint64_t serial = write.place_.second;
-  dropped_writes_.erase(serial);
+  if (dropped_writes_.erase(serial) != 0) count_dropped_writes(-1);
   auto& line = lines_.at(write.target_);
   line.erase(serial);
   if (line.empty()) {
@@ -179,6 +179,7 @@ void LoopDriver::drop(Work& work) {
     report_if_failed(work);
   } else if (work.kind_ == Kind::kWrite) {
     dropped_writes_.insert(work.place_.second);
+    count_dropped_writes(1);
   } else if (work.kind_ != Kind::kCall) {
     cancel(work);
   }

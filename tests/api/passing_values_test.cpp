@@ -1,0 +1,39 @@
+// Moves and views that the standard containers allow lose nothing here either.
+#include <ranges>
+#include <string>
+#include <type_traits>
+#include <utility>
+
+#include "farheap/farheap.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::testing::passing_values {
+namespace {
+
+using PassingValuesTest = SmallHeapTest;
+using Texts = OrderedMap<std::string, std::string>;
+
+TEST_F(PassingValuesTest, AViewOfAMapsKeysGivesCopiesThatGuardTheirOwnViews) {
+  auto map = heap().root<Texts>("map");
+  map.put("key", "value");
+  auto keys = map | std::views::keys;
+  static_assert(std::is_same_v<decltype(*keys.begin()), detail::CopiedRange<std::string>>);
+  EXPECT_EQ(std::string(*keys.begin()), "key");
+}
+
+TEST_F(PassingValuesTest, AnAssignmentThatThrowsLeavesTheMovedValue) {
+  auto map = heap().root<Texts>("map");
+  std::string too_long(kMaxOrderedValueBytes + 1, 'x');
+  EXPECT_THROW(map["key"] = std::move(too_long), InvalidArgument);
+  EXPECT_EQ(too_long.size(), kMaxOrderedValueBytes + 1);  // NOLINT(bugprone-use-after-move)
+}
+
+TEST_F(PassingValuesTest, AMigrationThatMovesTheOldHandleIsRefused) {
+  heap().root<Texts>("map").put("key", "value");
+  const auto move_handle = [](Texts& old, Texts& fresh) { fresh = std::move(old); };
+  EXPECT_THROW((migrate_root<Texts, Texts>(heap(), "map", 1, move_handle)), UsageError);
+  EXPECT_EQ(heap().root<Texts>("map").get("key"), "value");
+}
+
+}  // namespace
+}  // namespace farheap::testing::passing_values
