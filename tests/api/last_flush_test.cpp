@@ -154,7 +154,6 @@ void share_a_mutex(LastingApp& app, std::atomic<std::uint64_t>& returned) {
   static auto& shared = *new std::mutex;
   static std::atomic<bool> is_locked = false;
   static std::atomic<bool> is_updating = false;
-  app.late_destructor = [&] { app.signal = true; };
   app.receipts.add(returned);
   std::thread([&] {
     const std::lock_guard lock(shared);
@@ -173,6 +172,7 @@ void share_a_mutex(LastingApp& app, std::atomic<std::uint64_t>& returned) {
     });
   }).detach();
   wait_until([] { return is_updating.load(); });
+  app.signal = true;
 }
 
 void join_a_writer_late(LastingApp& app, std::atomic<std::uint64_t>& returned) {

@@ -13,12 +13,14 @@ namespace {
 using PassingValuesTest = SmallHeapTest;
 using Texts = OrderedMap<std::string, std::string>;
 
-TEST_F(PassingValuesTest, AViewOfAMapsKeysGivesCopiesThatGuardTheirOwnViews) {
+TEST_F(PassingValuesTest, ViewsOfAMapsKeysAndValuesGiveConstantsThatLast) {
   auto map = heap().root<Texts>("map");
   map.put("key", "value");
-  auto keys = map | std::views::keys;
-  static_assert(std::is_same_v<decltype(*keys.begin()), detail::CopiedRange<std::string>>);
-  EXPECT_EQ(std::string(*keys.begin()), "key");
+  using Values = decltype(map | std::views::values);
+  static_assert(std::is_same_v<std::ranges::range_reference_t<Values>, const std::string&>);
+  std::string keys;
+  for (const std::string_view key : map | std::views::keys) keys += key;
+  EXPECT_EQ(keys, "key");
 }
 
 TEST_F(PassingValuesTest, AnAssignmentThatThrowsLeavesTheMovedValue) {

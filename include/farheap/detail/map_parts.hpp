@@ -104,30 +104,6 @@ void for_each_key_batch(std::span<const K> keys, Use use) {
     with_key_bytes(keys.subspan(at), use);
 }
 
-/// `std::views::keys` and `values` copy a part out of an entry, and that copy ends at once too.
-template <class T>
-using PartCopy = std::conditional_t<ArrayOrCollection<T>, CopiedRange<T>, T>;
-template <class K, class V>
-struct EntryCopy {
-  using Type = const std::pair<PartCopy<K>, PartCopy<V>>;
-  template <class T>
-  static PartCopy<T> part(const T& value) {
-    if constexpr (ArrayOrCollection<T>) {
-      return {std::in_place, value};
-    } else {
-      return value;
-    }
-  }
-  static std::remove_const_t<Type> of(const auto& entry) {
-    return {part(entry.load().first), part(entry.load().second)};
-  }
-};
-template <class K>
-struct EntryCopy<K, void> {
-  using Type = IteratorCopy<K, false>;
-  static std::remove_const_t<Type> of(const auto& entry) { return iterator_copy<K, false>(entry); }
-};
-
 /// Gives a copy of each entry, or with no `V` of each key. A `Cursor` has the calls of
 /// `ObjectScan`. Copies share one pass, so each keeps its entry, but only the furthest can go on.
 template <class K, class V, class Cursor>
@@ -137,8 +113,9 @@ class EntryIterator {
   using value_type = std::conditional_t<std::is_void_v<V>, K, std::pair<K, V>>;
   using difference_type = std::ptrdiff_t;
   /// An entry that cannot be copied is lent, as by `->`.
-  using reference = std::conditional_t<std::is_copy_constructible_v<value_type>,
-                                       typename EntryCopy<K, V>::Type, const value_type&>;
+  using Copy = std::conditional_t<std::is_copy_constructible_v<value_type>,
+                                  IteratorCopy<value_type, false>, const value_type&>;
+  using reference = std::conditional_t<std::is_void_v<V>, Copy, const value_type&>;
   using pointer = const value_type*;
   using GivesTemporaries = void;
 
@@ -147,11 +124,23 @@ class EntryIterator {
     step();
   }
 
-  reference operator*() const {
-    if constexpr (std::is_reference_v<reference>) {
+  /// As `->`. With a copy, `std::views::keys` and `values` would give temporaries that take writes
+  /// and leave views dangling.
+  const value_type& operator*() const&
+    requires(!std::is_void_v<V>)
+  {
+    return entry().load();
+  }
+  Copy operator*() const&
+    requires std::is_void_v<V>
+  {
+    return *std::move(*this);
+  }
+  Copy operator*() const&& {
+    if constexpr (std::is_reference_v<Copy>) {
       return entry().load();
     } else {
-      return EntryCopy<K, V>::of(entry());
+      return iterator_copy<value_type, false>(entry());
     }
   }
   /// What it points to outlasts one step, so `const K& key = it->first; ++it; map.erase(key)`
