@@ -72,8 +72,8 @@ Admission Membership::admit_newcomer(ServerId server, const protocol::Roll& roll
   return {Admission::Kind::kRefused,
           "it comes from a pool of release 0.5 or earlier that shares no server with this one; "
           "start it with that pool's settings, or with an empty `data_dir` to give up what it "
-          "holds. If it is this pool's, restart the coordinators with an empty etcd and "
-          "`state_dir`"};
+          "holds. Only if it has heaps that this pool has lost, restart the coordinators with an "
+          "empty etcd and `state_dir`"};
 }
 
 Admission Membership::refuse(const PoolIdentity& theirs) const {
