@@ -12,12 +12,20 @@
 #include <vector>
 
 #include "farheap/batch.hpp"
+#include "farheap/detail/container_handle.hpp"
 #include "farheap/frame_view.hpp"
 #include "farheap/object_space.hpp"
 
 namespace farheap {
 
-class DataFrame : public FrameView {
+namespace detail {
+/// A frame's first base, so that an assignment which it refuses has changed nothing.
+struct FrameSpace {
+  ContainerSpace own_space;
+};
+}  // namespace detail
+
+class DataFrame : private detail::FrameSpace, public FrameView {
  public:
   /// An empty handle, to assign to. Its calls throw `UsageError`.
   DataFrame() = default;
@@ -52,8 +60,6 @@ class DataFrame : public FrameView {
   /// A result, which inherits the options of its query.
   DataFrame(const QueryOptions& options, ObjectSpace space);
   DataFrame(const QueryOptions& options, const std::shared_ptr<frame::DeferredJoin>& join);
-
-  ObjectSpace space_;
 };
 
 }  // namespace farheap

@@ -27,7 +27,15 @@ TEST_F(PassingValuesTest, AnAssignmentThatThrowsLeavesTheMovedValue) {
   auto map = heap().root<Texts>("map");
   std::string too_long(kMaxOrderedValueBytes + 1, 'x');
   EXPECT_THROW(map["key"] = std::move(too_long), InvalidArgument);
-  EXPECT_EQ(too_long.size(), kMaxOrderedValueBytes + 1);  // NOLINT(bugprone-use-after-move)
+  // NOLINTBEGIN(bugprone-use-after-move)
+  EXPECT_THROW(map.try_emplace("key", std::move(too_long)), InvalidArgument);
+  EXPECT_EQ(too_long.size(), kMaxOrderedValueBytes + 1);
+  // NOLINTEND(bugprone-use-after-move)
+}
+
+TEST_F(PassingValuesTest, AQuerysResultCannotTakeARootFramesPlace) {
+  auto frame = heap().root<DataFrame>("frame");
+  EXPECT_THROW(frame = heap().temporary<DataFrame>(), UsageError);
 }
 
 TEST_F(PassingValuesTest, AMigrationThatMovesTheOldHandleIsRefused) {

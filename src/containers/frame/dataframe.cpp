@@ -33,18 +33,20 @@ bool has_nan(const Column& column) {
 
 DataFrame::DataFrame(ObjectSpace space, const Schema& schema)
     : DataFrame(QueryOptions{}, std::move(space)) {
-  if (!schema.empty() && frame::read_schema(space_) != schema) append(Batch(schema));
+  if (!schema.empty() && frame::read_schema(own_space) != schema) append(Batch(schema));
 }
 
 DataFrame::DataFrame(const QueryOptions& options, ObjectSpace space)
-    : FrameView(view_of_table(space, options)), space_(std::move(space)) {}
+    : FrameSpace{detail::ContainerSpace(std::move(space))},
+      FrameView(view_of_table(own_space, options)) {}
 
 DataFrame::DataFrame(const QueryOptions& options, const std::shared_ptr<frame::DeferredJoin>& join)
-    : FrameView(view_of_table(join->result(), options, join)), space_(join->result()) {}
+    : FrameSpace{detail::ContainerSpace(join->result())},
+      FrameView(view_of_table(own_space, options, join)) {}
 
 const ObjectSpace& DataFrame::space() const {
   if (unwrap(*this).join) unwrap(*this).join->finish();
-  return space_;
+  return own_space;
 }
 
 FrameView DataFrame::select(const std::vector<std::string>& names) && {
@@ -73,7 +75,7 @@ void DataFrame::append(const Batch& rows) {
     frame::pack_slices(rows.columns, unwrap(*this).start().resources.threads,
                        [&](frame::PackedRows slice) { slices.push_back(std::move(slice)); });
   }
-  frame::Appender appender(space_, rows.schema);
+  frame::Appender appender(own_space, rows.schema);
   if (slices.empty()) appender.add(rows.columns);
   for (frame::PackedRows& slice : slices) appender.add(std::move(slice));
   appender.commit();
