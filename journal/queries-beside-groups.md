@@ -13,9 +13,9 @@ Only the last was built, and nothing was timed.
 | Run the query again if a group overlapped | Under steady transfers it never ends |
 | Read at a snapshot on the servers | Holds up nobody, but agent calls would need a new message, and servers room for old values |
 | Hold back all saving, as a count does | Stops eviction for the length of a query, which may need room itself |
-| **Groups that change the map wait** | Chosen. Plain writes, readers and other maps' groups go on. |
+| **Groups that change the map wait** | Built, and undone. Plain writes, readers and other maps' groups go on. |
 
-## What could deadlock
+## How the waiting tried to avoid deadlocks
 
 - The query flushes, and a flush waits for open groups. So a group that meets a query lets go of everything, and runs
   its body again afterwards.
@@ -24,3 +24,16 @@ Only the last was built, and nothing was timed.
 - A callback may wait for another thread's group. So `for_each_batch` and `write_csv` first copy the rows, once the heap
   has run a group. Heaps without groups do not pay for the copy. A group that the callback runs itself goes ahead.
 - Queries that follow each other could starve a group, so a new one gives way for up to a second.
+
+## Why it was undone
+
+"Give a query one state of its data, or throw" built it, and "Stop making groups wait for queries" removed it.
+
+- The wrong guess was that a query is short. It waits for the pool, so in an outage
+  [groups on local keys waited too](bugs/query-stops-local-groups-while-the-pool-is-down.md).
+- The copy did not cover a heap's first group, a full pool or `call_agent`, so
+  [a callback could still deadlock](bugs/first-group-deadlocks-with-a-querys-callback.md).
+
+Having the query yield was weighed and not built. If a group spoils the query at once, no query ends under steady
+transfers. If it first waits a while, local access still waits for the pool, and every longer query throws where 0.5.0
+answered. So [the bug](bugs/query-of-a-map-sees-half-a-group.md) is open, and the snapshot is the fix left to try.

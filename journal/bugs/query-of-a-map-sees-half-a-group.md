@@ -6,11 +6,11 @@
 
 **Cause.** The query saved the map once, and read shard after shard while later groups were saved.
 
-**Fix.** Groups that change the map wait for the query. See [the decision](../queries-beside-groups.md).
+**Fix.** None: it is open. It needs agents that read at a snapshot on the servers.
 
-**Test.** `OneStateTest.AGroupWaitsForAQueryOfItsMap`, `AGroupThatCannotWaitFailsTheQuery` and
-`ACallbackNeitherHoldsUpGroupsNorSeesThem`.
+**Test.** `OneStateTest.KnownBugAQueryOfAMapSeesAPartOfAGroup`, which passes while the bug shows.
 
-**Cost.** Such a group is delayed by the length of the query. Not measured.
+**Cost.** None.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** Making groups wait for the query gave right totals, but stopped local groups in an outage and could
+deadlock. See [the decision](../queries-beside-groups.md).

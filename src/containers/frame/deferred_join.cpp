@@ -87,8 +87,8 @@ std::shared_ptr<DeferredJoin> DeferredJoin::make(const View& left, const View& r
   pause_point("join.took_left_rows");
   View right_now = frozen(right);
   share_rows(left_now, right_now);
-  // Each side reads its map in turn, and no group may come between them.
-  std::forward_list<runtime::WholeReads::Read> maps;
+  // Each side reads its map in turn, and no clear may come between them.
+  std::forward_list<runtime::WholeRead> maps;
   if (lefts.source.is_map() && rights.source.is_map()) {
     for (const Job* side : {&lefts, &rights}) maps.emplace_front(unwrap(side->source.space));
   }
@@ -100,7 +100,7 @@ std::shared_ptr<DeferredJoin> DeferredJoin::make(const View& left, const View& r
                         join->depth_ < kMostNestedJoins;
   if (may_wait) return announced(std::move(join));
   join->finish();
-  for (const runtime::WholeReads::Read& map : maps) map.check();
+  for (const runtime::WholeRead& map : maps) map.check();
   return join;
 }
 

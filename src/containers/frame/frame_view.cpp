@@ -139,7 +139,7 @@ DataFrame FrameView::join(const FrameView& right, const std::vector<std::string>
 }
 
 void FrameView::for_each_batch(FunctionRef<void(const Batch&)> visit) const {
-  const Job job = view_->start_for_callbacks();
+  const Job job = view_->start();
   Batch batch(job.schema);
   frame::visit_rows(job, [&](Columns& rows) {
     batch.columns = std::move(rows);

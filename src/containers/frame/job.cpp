@@ -5,11 +5,6 @@
 
 #include "base/cpus.hpp"
 #include "containers/frame/deferred_join.hpp"
-#include "containers/frame/operators.hpp"
-#include "containers/frame/table.hpp"
-#include "runtime/catalog/catalog.hpp"
-#include "runtime/interface/open_heap.hpp"
-#include "runtime/interface/space.hpp"
 
 namespace farheap::frame {
 namespace {
@@ -215,19 +210,6 @@ Job View::start() const {
   Job job = job_on(*this, snapshot());
   allot_resources(job, options);
   return job;
-}
-
-Job View::start_for_callbacks() const {
-  Job job = start();
-  const bool may_meet_groups = job.source.is_map() &&
-                               runtime::Caller::current().group() == nullptr &&
-                               unwrap(job.source.space).heap().catalog().groups().is_started();
-  if (!may_meet_groups) return job;
-  try {
-    return plain_job(snapshot_table(collect(job)), job.resources);
-  } catch (const PoolFull&) {
-    return job;
-  }
 }
 
 Job View::describe() const {

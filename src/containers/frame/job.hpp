@@ -79,9 +79,6 @@ struct View {
   std::shared_ptr<DeferredJoin> join;
 
   Job start() const;
-  /// The same for a query that calls the program back, which must not keep groups waiting. So in a
-  /// heap that uses groups, a map's rows are copied first, if the pool has room.
-  Job start_for_callbacks() const;
   /// The same with no resources. It runs no join, so its source may lack its rows.
   Job describe() const;
   /// For a query that cannot see the order of the rows. `shape` sets the outputs that it needs, and

@@ -261,7 +261,7 @@ void Pushdown::run_on_map(VisitPiece on_piece) const {
   const ObjectSpace& space = job_.source.space;
   if (!is_worthwhile()) {
     const auto feed_all = [&](VisitObject feed) {
-      const runtime::WholeReads::Read read(unwrap(space));
+      const runtime::WholeRead read(unwrap(space));
       for (ObjectScan scan = space.scan(); scan.next(); read.check())
         feed(scan.key(), scan.value());
       read.check();

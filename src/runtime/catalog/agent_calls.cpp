@@ -309,7 +309,7 @@ void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_vi
 void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_view arguments,
                AgentFactory local, OnResult on_partial, ReplyMemory memory) {
   Space& space = once_cleared(handle);
-  const WholeReads::Read read(space);
+  const WholeRead read(space);
   const auto if_whole = [&](std::string_view result) {
     read.check();
     on_partial(result);

@@ -26,7 +26,6 @@
 #include "runtime/catalog/recycler.hpp"
 #include "runtime/catalog/root_layouts.hpp"
 #include "runtime/catalog/unfinished_clears.hpp"
-#include "runtime/catalog/whole_reads.hpp"
 #include "runtime/collector/collector.hpp"
 #include "runtime/groups/heap_groups.hpp"
 #include "runtime/interface/open_heap.hpp"
@@ -72,7 +71,6 @@ class Catalog final : public CatalogHooks {
   void outlast_outages(FunctionRef<void()> work) const;
   bool is_idle() const override { return chores_ == 0; }
   OwningStores& owning_stores() { return owning_stores_; }
-  WholeReads& whole_reads() { return whole_reads_; }
   PendingFrees& pending_frees() { return pending_frees_; }
   /// Waits for the frees that are pending now, unless the caller's guard could be in their way.
   void await_pending_frees();
@@ -268,7 +266,6 @@ class Catalog final : public CatalogHooks {
   std::atomic<std::uint64_t> first_own_id_{UINT64_MAX};
   ObjectIds object_ids_;
   OwningStores owning_stores_;
-  WholeReads whole_reads_;
 
   std::mutex mutex_;
   std::map<std::uint64_t, FreeOwned> owned_freers_;

@@ -57,7 +57,6 @@ void OpenGroup::commit() {
   enter_gates();
   const absl::Cleanup leave = [this] { leave_gates(used_spaces_.size()); };
   if (is_cleared()) restart();
-  give_way_to_queries();
   apply(headrooms);
   // Only now, since a wait for other credit may settle deposits.
   for (const auto [hash, bytes] : std::exchange(mirrors.paid, {}))
@@ -106,19 +105,6 @@ void OpenGroup::enter_gates() {
     }
     leave_gates(std::exchange(entered, 0));
     space.wait_to_begin_changes();
-  }
-}
-
-void OpenGroup::give_way_to_queries() {
-  WholeReads& reads = heap_.catalog().whole_reads();
-  for (const Member& member : members_) {
-    if (member.change == Member::Change::kNone ||
-        reads.admits_group(*member.space, caller_, /*can_wait=*/!is_under_write_guard_)) {
-      continue;
-    }
-    turns_.emplace_front(*member.space);
-    has_met_query_ = true;
-    restart();
   }
 }
 

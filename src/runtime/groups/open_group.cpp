@@ -76,19 +76,10 @@ void OpenGroup::run(FunctionRef<void()> body) {
     changed_bytes_ = 0;
     has_changes_ = is_overtaken_ = false;
     failure_ = nullptr;
-    if (std::exchange(has_met_query_, false)) await_queries();
     ++restarts_;
     become_senior_if_due();
     lacks_pins_ = false;
   }
-}
-
-// The query may flush, and a flush waits for open writes.
-void OpenGroup::await_queries() {
-  if (seniority_) seniority_.unlock();
-  caller_.end_unpinned_write();
-  const absl::Cleanup resume = [this] { caller_.begin_unpinned_write(); };
-  turns_.front().await();
 }
 
 bool OpenGroup::try_once(FunctionRef<void()> body) {

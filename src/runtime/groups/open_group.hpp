@@ -30,7 +30,6 @@
 #include "farheap/group.hpp"
 #include "farheap/object_id.hpp"
 #include "farheap/task.hpp"
-#include "runtime/catalog/whole_reads.hpp"
 #include "runtime/groups/members.hpp"
 #include "runtime/interface/caller.hpp"
 #include "runtime/interface/headroom.hpp"
@@ -149,8 +148,6 @@ class OpenGroup final : public GroupHooks {
   void list_held_frees();
   void enter_gates();
   void leave_gates(std::size_t count);
-  void give_way_to_queries();
-  void await_queries();
   void apply(Headrooms& headrooms);
   void hold_frees();
 
@@ -177,9 +174,6 @@ class OpenGroup final : public GroupHooks {
   int restarts_ = 0;
   std::exception_ptr failure_;
   std::unique_lock<Mutex> seniority_;
-  /// One for each time that it has met a query, the latest first.
-  std::forward_list<WholeReads::Turn> turns_;
-  bool has_met_query_ = false;
   /// The containers that the group keeps known while it has nothing of theirs pinned.
   std::vector<Space*> kept_spaces_;
   std::vector<std::function<void(bool)>> when_settled_;

@@ -138,7 +138,7 @@ std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
   if (frame::kDelimiters.find(options.delimiter) == std::string_view::npos) {
     throw InvalidArgument("the option `delimiter` must be a comma, a semicolon, a tab or '|'");
   }
-  const frame::Job job = unwrap(rows).start_for_callbacks();
+  const frame::Job job = unwrap(rows).start();
   const std::uint64_t total_rows = job.plan.filters.empty() ? job.source.extent.rows : 0;
   const frame::WritingStyle style = frame::choose_writing_style(job, options);
   CsvProgress progress;
