@@ -30,7 +30,8 @@ struct CsvProgress {
 using CsvProgressCallback = std::function<void(const CsvProgress&)>;
 
 struct CsvReadOptions {
-  /// Zero means whichever of comma, semicolon, tab and '|' the first line has most of.
+  /// Zero means whichever of comma, semicolon, tab and '|' the first line has most of. The rows
+  /// decide whether commas before spaces are part of the names.
   char delimiter = 0;
   /// '.' or ','. Zero means whichever each column's own numbers show.
   char decimal = 0;
@@ -52,7 +53,8 @@ struct CsvReadOptions {
   /// column. Unset, it is unless no row with a value follows it, and a note says so.
   std::optional<bool> keep_empty_rows;
   /// Whether to remove the apostrophe that the writer's option of this name adds. Unset, it is
-  /// removed only from cells in quotes, as `write_csv` writes them.
+  /// removed only from cells in quotes, as `write_csv` writes them, and not if a later one closes
+  /// it.
   std::optional<bool> guard_formulas;
   CsvProgressCallback on_progress;
   /// Makes these columns timestamps, each with a format of its own.

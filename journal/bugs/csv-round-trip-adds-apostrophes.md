@@ -11,6 +11,6 @@ apostrophes in other programs' files stay.
 
 **Test.** `CsvRoundTripTest.RandomFramesReadBackIntoANewFrameWithNoOptions`.
 
-**Cost.** Another program's `"'-5'"` loses its first apostrophe unless `guard_formulas` is false.
+**Cost.** Another program's `"'-5"` loses its apostrophe unless `guard_formulas` is false.
 
 **Tried and failed.** Nothing.

@@ -109,6 +109,37 @@ TEST_F(CsvDoubtTest, CommasInNamesAreNotTheDelimiter) {
   EXPECT_EQ(rows("a, b, c; d\n1, 2, 3\n")[0], (Row{1, 2, 3}));
 }
 
+TEST_F(CsvDoubtTest, AStrayTabOrBarDoesNotOutvoteSpacedCommas) {
+  for (const char* text :
+       {"t, x, y, z\t\n1, 2, 3, 4\t\n", "t, x, y, z;;\r\n1, 2, 3, 4;;\r\n",
+        "term, coef, t, P>|t|\na, 1.5, 7.5, 0.01", "a, b, c, d|e\n1,2,3,4\n5,6,7,8|9\n"}) {
+    EXPECT_EQ(load(text).schema().size(), 4) << text;
+    EXPECT_THAT(summary(text).notes, ::testing::Each(::testing::Not(HasSubstr("`delimiter`"))));
+  }
+  EXPECT_EQ(rows("Price, EUR;Weight, kg\n1,5;2,25;\n3;4;\n")[1], (Row{3.0, 4.0}));
+  EXPECT_EQ(rows("Last, First;City, State\nDoe, J;Austin, TX\nRoe;Reno\n")[1],
+            (Row{"Roe", "Reno"}));
+}
+
+TEST_F(CsvDoubtTest, TwoDelimitersThatFitLeaveANote) {
+  const std::string text = "id, name, age, lat|lon\n1, Ann, 30, 48.1|11.5\n";
+  EXPECT_EQ(load(text).schema().size(), 4);
+  EXPECT_THAT(summary(text).notes, ElementsAre(names(1, "delimiter")));
+  EXPECT_THAT(summary(text, {.delimiter = ','}).notes, ElementsAre());
+  EXPECT_THAT(summary("Price, EUR;Weight, kg\n1,5;2,25\n").notes,
+              ElementsAre(names(1, "delimiter")));
+}
+
+TEST_F(CsvDoubtTest, AnApostropheThatOpensAQuotationIsNoGuard) {
+  for (const std::string text : {"'--force' is unknown, try again", "'@bob's car'", "'=' or '+'"}) {
+    const std::string line = '"' + text + "\"\n";
+    EXPECT_EQ(rows("message\n" + line)[0], Row{text});
+    EXPECT_EQ(load(line + "1\n").schema()[0].name, text);
+    EXPECT_EQ(rows("message\n" + line, {.guard_formulas = true})[0], Row{text.substr(1)});
+  }
+  EXPECT_EQ(rows("message\n\"'@bob didn't say 'hi'\"\n")[0], Row{"@bob didn't say 'hi'"});
+}
+
 TEST_F(CsvDoubtTest, QuotesMakeTextOnlyUnderABareName) {
   EXPECT_EQ(rows("a,b\n\"1.10\",2\n")[0], (Row{"1.10", 2}));
   EXPECT_THAT(summary("a,b\n\"1.10\",2\n").notes, ElementsAre(names(2, "types")));

@@ -99,6 +99,22 @@ TEST_F(CsvRoundTripTest, RandomFramesReadBackTheSame) {
   }
 }
 
+TEST_F(CsvRoundTripTest, EveryShortMixOfApostrophesAndFormulasReadsBack) {
+  std::vector<std::string> texts = {""};
+  for (std::size_t i = 0; texts[i].size() < 7; ++i) {
+    for (const char c : {'\'', '=', '1', ' '}) texts.push_back(texts[i] + c);
+  }
+  Table table;
+  for (const std::string& text : texts) table.push_back({text});
+  for (const char* name : {"=a'", "'=a'", "''=a'"}) {
+    const Schema schema = {{name, kString}};
+    expect_round_trip(schema, table);
+    const DataFrame back = load(written(schema, table));
+    EXPECT_EQ(back.schema()[0].name, name);
+    EXPECT_TRUE(same_rows(table_of(back), table));
+  }
+}
+
 TEST_F(CsvRoundTripTest, RandomFramesReadBackIntoANewFrameWithNoOptions) {
   const std::vector<std::string> like_values = {
       "1.10",         "7",    "-7",  "2023", "1,5",        "1,234.5",          "1 234,5",

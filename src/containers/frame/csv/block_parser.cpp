@@ -104,8 +104,9 @@ inline bool BlockParser::push(const Record& record, std::size_t cell, const Cell
     const bool quoted = record.is_quoted(cell);
     const bool guarded =
         cells_.may_have_guard(text, quoted) && may_guard_cell(text, columns_[cell].name_quotes);
-    cells_.is_null_string(text, quoted) ? column.push_null()
-                                        : column.push_text(text.substr(guarded ? 1 : 0));
+    cells_.is_null_string(text, quoted)
+        ? column.push_null()
+        : column.push_text(guarded ? without_guard(text, quoted) : text);
     return true;
   }
   if ((value.readings & set_of(reading)) == 0) return false;

@@ -1,51 +1,21 @@
 #include "containers/frame/csv/blocks.hpp"
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <utility>
 #include <vector>
 
 #include "containers/frame/csv/byte_marks.hpp"
+#include "containers/frame/csv/delimiter.hpp"
 
 namespace farheap::frame {
 namespace {
 
-/// The delimiter is chosen from this much of the first line.
+/// The delimiter is chosen from this much of the text.
 constexpr std::size_t kStartBytes = std::size_t{32} << 10;
 constexpr std::string_view kLineEnds = "\r\n";
 /// Excel reads and writes a first line such as "sep=;".
 constexpr std::string_view kDelimiterHint = "sep=";
-
-/// The comma is the likeliest to be part of a name. So it loses a tie, and does not count before a
-/// space unless the other delimiter has one too.
-char detect_delimiter(std::string_view text) {
-  constexpr std::string_view kCandidates = "\t;|,";
-  std::array<std::size_t, kCandidates.size()> counts{};
-  bool quoted = false;
-  bool may_open = true;
-  std::size_t spaced_commas = 0;
-  bool has_tight_rival = false;
-  for (std::size_t i = text.find_first_not_of(" \r\n"); i < text.size(); ++i) {
-    const char c = text[i];
-    if (c == '"' && (quoted || may_open)) {
-      quoted = !quoted;
-      continue;
-    }
-    if (quoted || c == ' ') continue;
-    if (c == '\r' || c == '\n') break;
-    const std::size_t at = kCandidates.find(c);
-    may_open = at != std::string_view::npos;
-    if (!may_open) continue;
-    ++counts[at];
-    const bool spaced = text.substr(i + 1).starts_with(' ');
-    if (c == ',' && spaced) ++spaced_commas;
-    if (c != ',' && !spaced) has_tight_rival = true;
-  }
-  if (has_tight_rival) counts.back() -= spaced_commas;
-  const auto* most = std::ranges::max_element(counts);
-  return *most == 0 ? ',' : kCandidates[most - counts.begin()];
-}
 
 /// How many of the positions below `end` pass. A count of one byte lets it use whole vectors.
 template <class Test>
@@ -137,7 +107,10 @@ Blocks::Blocks(ReadBytes read, const CsvReadOptions& options, std::size_t most_r
     if (delimiter_ == 0) delimiter_ = rest_[kDelimiterHint.size()];
     skip_lines(1);
   }
-  if (delimiter_ == 0) delimiter_ = detect_delimiter(rest_);
+  if (delimiter_ != 0) return;
+  const DetectedDelimiter detected = detect_delimiter(rest_);
+  delimiter_ = detected.chosen;
+  rival_delimiter_ = detected.rival;
 }
 
 void Blocks::skip_lines(std::uint64_t count) {

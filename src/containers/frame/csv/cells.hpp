@@ -7,6 +7,7 @@
 #include "containers/frame/csv/nulls.hpp"
 #include "containers/frame/csv/numbers.hpp"
 #include "containers/frame/csv/readings.hpp"
+#include "containers/frame/csv/text_marks.hpp"
 #include "containers/frame/csv/time_format.hpp"
 #include "farheap/csv.hpp"
 
@@ -41,7 +42,8 @@ class CellParser {
   bool is_null_string(std::string_view text, bool quoted) const;
   /// Whether the cell starts with an apostrophe that the options allow to be a guard.
   bool may_have_guard(std::string_view text, bool quoted) const {
-    return text.starts_with('\'') && options_.guard_formulas.value_or(quoted);
+    return text.starts_with('\'') &&
+           options_.guard_formulas.value_or(quoted && !starts_with_quotation(text));
   }
 
  private:

@@ -53,7 +53,8 @@ std::vector<CsvColumn> columns_in(const Record& header, const CellParser& cells,
   for (std::size_t cell = 0; cell < header.size(); ++cell) {
     const std::string_view text = header.cells[cell];
     const bool looks_guarded = text.starts_with('\'') && may_guard_name(text);
-    const std::string_view bare = text.substr(looks_guarded ? 1 : 0);
+    const std::string_view bare =
+        looks_guarded ? without_guard(text, header.is_quoted(cell)) : text;
     std::string name(trim(text));
     if (name.empty()) name = fmt::format("column_{}", cell + 1);
     if (looks_guarded && cells.may_have_guard(text, header.is_quoted(cell))) name = bare;

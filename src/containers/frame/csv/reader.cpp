@@ -57,6 +57,7 @@ class Loader {
         threads_(resources_.threads) {}
 
   CsvSummary run() {
+    note_rival_delimiter();
     BlockParser sample = make_parser();
     const std::optional<CsvFormat> guess = guess_format(sample);
     const bool typed = std::ranges::all_of(columns_, [](auto& c) { return c.type.has_value(); });
@@ -238,6 +239,13 @@ class Loader {
     total_.rows += block.rows;
     total_.skipped_lines += block.skipped_lines;
     total_.undecided_rows += block.undecided_rows;
+  }
+
+  void note_rival_delimiter() {
+    if (blocks_->rival_delimiter() == 0) return;
+    notes_.push_back(fmt::format(
+        "line {}: cells are split at {:?}, but {:?} fits as well; see the option `delimiter`",
+        options_.skip_lines + 1, blocks_->delimiter(), blocks_->rival_delimiter()));
   }
 
   void note_empty_rows() {

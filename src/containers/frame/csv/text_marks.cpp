@@ -23,6 +23,20 @@ std::string_view without_apostrophes(std::string_view text) {
   return text.substr(std::min(text.find_first_not_of('\''), text.size()));
 }
 
+constexpr std::string_view kLongGuard = "'''";
+
+/// Whether it starts with an odd number of apostrophes, and the next one outside a word starts
+/// none.
+bool has_closed_apostrophe(std::string_view text) {
+  const std::string_view rest = without_apostrophes(text);
+  if ((text.size() - rest.size()) % 2 == 0) return false;
+  for (std::size_t at = rest.find('\''); at < rest.size(); at = rest.find('\'', at + 1)) {
+    if (at + 1 == rest.size() || !absl::ascii_isalnum(rest[at + 1])) return true;
+    if (!absl::ascii_isalnum(rest[at - 1])) return false;
+  }
+  return false;
+}
+
 /// Every possible delimiter counts, so that a reader cannot detect the wrong one.
 bool has_special_byte(std::string_view text) {
   static constexpr auto kSpecial = [] {
@@ -76,6 +90,22 @@ bool may_guard_cell(std::string_view text, NameQuotes name) {
 bool may_guard_name(std::string_view name) {
   name = without_apostrophes(name);
   return looks_like_formula(name) || name.empty() || trim(name) != name;
+}
+
+std::string with_guard(std::string_view text) {
+  std::string cell(1, '\'');
+  cell.append(text);
+  if (has_closed_apostrophe(cell)) return std::string(kLongGuard).append(text);
+  return cell;
+}
+
+std::string_view without_guard(std::string_view cell, bool quoted) {
+  const bool is_long = quoted && cell.starts_with(kLongGuard) && has_closed_apostrophe(cell);
+  return cell.substr(is_long ? kLongGuard.size() : 1);
+}
+
+bool starts_with_quotation(std::string_view cell) {
+  return !cell.starts_with(kLongGuard) && has_closed_apostrophe(cell);
 }
 
 }  // namespace farheap::frame

@@ -29,8 +29,8 @@ void format_text(std::string_view text, bool quoted, bool guarded, std::string& 
     out += text;
     return;
   }
-  std::string with_guard;
-  if (guarded) text = with_guard.append(1, '\'').append(text);
+  const std::string guarded_text = guarded ? with_guard(text) : std::string();
+  if (guarded) text = guarded_text;
   const std::size_t before = out.size();
   out.resize(before + 2 * text.size() + 2);
   out.resize(before + csv_write(&out[before], out.size() - before, text.data(), text.size()));
