@@ -206,6 +206,18 @@ TEST_F(GroupTest, ThreadsAndTasksNeitherDeadlockNorSeeAWrongTotal) {
   heap().atomically(audit);
 }
 
+TEST_F(GroupTest, AnotherThreadSeesNothingOfABodyThatHasNotEnded) {
+  const auto number = heap().make<int>(5);
+  std::jthread reader;
+  const auto body = [&](Group& group) {
+    group.write(number) = 6;
+    reader = std::jthread([&] { EXPECT_EQ(number.load(), 5); });
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    throw NotFound("given up");
+  };
+  EXPECT_THROW(heap().atomically(body), NotFound);
+}
+
 TEST_F(GroupTest, BodiesThatReadEachOthersObjectsPastTheGroupBothEnd) {
   const auto pair = make_balances(heap(), 2, 0);
   std::atomic<int> holding{0};

@@ -153,6 +153,7 @@ FailedCall fail_at(const char* point, int step, FunctionRef<Answer()> call) {
   try {
     return {call(), *left < 0};
   } catch (const PartlyDone&) {  // What an `Unavailable` becomes after a call's first step.
+    if constexpr (!std::is_same_v<Failure, Unavailable>) throw;
     return {std::nullopt, *left < 0};
   } catch (const Failure&) {
     return {std::nullopt, *left < 0};

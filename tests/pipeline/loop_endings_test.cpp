@@ -44,6 +44,21 @@ TEST_F(LoopTest, ADestroyedCoroutinesVisitsAndCancelledWritesNeverRun) {
   EXPECT_THROW(heap().flush(), UnseenFailure);
 }
 
+TEST_F(LoopTest, ADestroyedCoroutinesWritesAreMade) {
+  const Tabs map = fill(0, 2);
+  Loop loop;
+  pause_pool();
+  {
+    const Coroutine erasing = await_in_vain(loop.erase(map, 0));
+    poll_a_while(loop);
+    const Coroutine not_begun = await_in_vain(loop.put(map, 1, {.total = 7}));
+  }
+  resume_pool();
+  result_of(loop, loop.flush(heap()));
+  EXPECT_FALSE(map.contains(0));
+  EXPECT_EQ(total(map, 1), 7U);
+}
+
 TEST_F(LoopTest, ADestroyedPipelinesWaitersGetTheirOutcomes) {
   const Tabs map = fill(1, 1);
   Loop loop;

@@ -83,8 +83,11 @@ class StandardMapCalls {
   Inserted try_emplace(Key key, Arguments&&... arguments) {
     static_assert(std::is_constructible_v<V, Arguments...>, "no value can be made of these");
     if (map().contains(key)) return {};
-    if constexpr (sizeof...(Arguments) == 1 && (std::is_same_v<Arguments, V> && ...)) {
-      return {{}, map().insert(key, std::forward<Arguments>(arguments)...)};  // It moves last.
+    if constexpr (!HoldsClaims<V> && sizeof...(Arguments) == 1 &&
+                  (std::is_same_v<Arguments, V> && ...)) {
+      if (!map().insert(key, std::as_const(arguments)...)) return {};
+      leave_moved_from(arguments...);
+      return {{}, true};
     } else {
       const K own_key = copy_key<K>(key);
       return {{}, map().insert(own_key, V(std::forward<Arguments>(arguments)...))};
