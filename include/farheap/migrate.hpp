@@ -44,7 +44,7 @@ bool migrate_root(Heap& heap, std::string_view name, std::uint64_t version, Conv
   std::optional<detail::Succession> succession;
   return detail::migrate_container(
       heap.objects(), {name, version, Old::type_tag(), New::type_tag()},
-      [&](ObjectSpace old_space, ObjectSpace new_space) {
+      [&](ObjectSpace old_space, const ObjectSpace& new_space) {
         if constexpr (detail::OwningContainer<Old>) succession.emplace(heap.objects(), &new_space);
         Old old(detail::for_container<Old>(std::move(old_space)), arguments...);
         New fresh = detail::new_container<New>(new_space, arguments...);

@@ -8,6 +8,7 @@
 # of what its server may sell (src/server/replica/shard_copy.cpp:229-232; ledger.cpp:138), here on a server that is a third
 # full. The leader neither gives up the optional move nor raises the allowance. Shows every time. The control only overwrites.
 # A fix to try: Cancel the move, or raise the allowance for tombstones. Finish shards one at a time.
+# seconds: 58
 # timing
 pool 192MiB 4
 prog "$(triggered && echo erase || echo overwrite)" >out &

@@ -6,6 +6,7 @@
 # Cause: the headroom for three servers applies as soon as one joins (src/coordinator/space.cpp:286-292). That for a third rack waits
 # until the pool is within it (space.cpp:313). Shows every time. In the control the third is as large as the others.
 # A fix to try: Apply it once the pool is within it, as for racks.
+# seconds: 11
 # timing
 pool 128MiB 2
 fill h 60 || unclear "the load failed"

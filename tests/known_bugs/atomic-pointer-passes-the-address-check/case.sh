@@ -8,6 +8,7 @@
 # and a standard class is not opaque unless it wraps a class of the program's (`kWrapsProgramsType` in storable.hpp).
 # Shows every time. The control has a plain pointer, and is refused by the compiler.
 # A fix to try: Judge `std::atomic<T>` by its `T`, for addresses and for the layout of what a `Ptr` in it leads to.
+# seconds: 8
 # timing
 pool
 if ! builds prog "-DFIELD=$(triggered && echo 'std::atomic<const Plan*>' || echo 'const Plan*')"; then

@@ -8,6 +8,7 @@
 # but `has_nameless_fields` in detail/vouching.hpp does not ask for vouching beyond that.
 # Shows every time. The control's struct has 4 KiB, and is refused.
 # A fix to try: Drop the limit, with the specimen off the stack, or require vouching for such a struct.
+# seconds: 20
 # timing
 pool
 builds prog -DBYTES=4096 -DWIDTH=12 || unclear "a small struct does not compile"

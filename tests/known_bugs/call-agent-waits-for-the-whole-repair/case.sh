@@ -7,6 +7,7 @@
 # Cause: src/client/shard_requests.cpp:170.
 # Shows every time. The control kills the server before the call.
 # A fix to try: Send it again, as a new call would be.
+# seconds: 40
 # timing
 g++ -std=c++20 -shared -fPIC -I"$PREFIX/include" "$CASE/agent.cc" -o agent.so || unclear "the plug-in does not compile"
 pool 512MiB 3 --plugin ./agent.so

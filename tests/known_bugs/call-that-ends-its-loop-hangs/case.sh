@@ -7,6 +7,7 @@
 # Cause: ~Loop waits for all its calls, and so for its own caller (src/runtime/pipeline/loop_driver.cpp:164).
 # Shows every time. The control ends the service in the call's when_done.
 # A fix to try: Put off the end.
+# seconds: 26
 # timing
 pool
 out=$(timeout -s KILL 15 prog "$(triggered && echo body || echo when-done)" 2>&1)

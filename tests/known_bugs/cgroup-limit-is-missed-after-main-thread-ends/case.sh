@@ -7,6 +7,7 @@
 # MemoryLimit::revise gives up each time (src/runtime/memory/memory_limit.cpp:75,115), and a runtime that is made later finds no
 # cgroup at all (src/base/cgroup.cpp:36,78). Both orders are tried. Shows every time. In the control main joins the thread.
 # A fix to try: Read a live thread's files under /proc.
+# seconds: 17
 # timing
 unset FARHEAP_BUDGET
 pool 512MiB 3

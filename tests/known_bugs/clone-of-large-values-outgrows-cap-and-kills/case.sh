@@ -8,6 +8,7 @@
 # (src/runtime/api/heap_image.cpp:18, 162).
 # Shows in about three tries of four. The control clones as many bytes in values of 1 MiB, under the same cap.
 # A fix to try: Bound the pages by bytes, and charge them.
+# seconds: 20
 # timing
 pool 3GiB 3
 mib=$(triggered && echo 20 || echo 1)

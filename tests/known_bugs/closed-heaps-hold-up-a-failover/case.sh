@@ -9,6 +9,7 @@
 # Shows every time on six cores. The control has 100 closed heaps.
 # limit: 240
 # A fix to try: Store open heaps' records first. Count shards at rest as settled. Bound the sweep.
+# seconds: 115
 # timing
 pool 2GiB 4
 prog crash || unclear "the heap was not filled"

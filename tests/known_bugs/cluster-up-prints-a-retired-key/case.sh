@@ -7,6 +7,7 @@
 # Cause: LocalCluster::tenant_key_file (src/cluster/local_cluster.cpp) works out the current key, but writes it only if no file exists.
 # In the control no key is rotated.
 # A fix to try: Replace the file if the pool no longer accepts its key.
+# seconds: 5
 # timing
 unset FARHEAP_POOL FARHEAP_SECRET_FILE FARHEAP_KEY_FILE
 eval "$(farheap cluster up --disk)"

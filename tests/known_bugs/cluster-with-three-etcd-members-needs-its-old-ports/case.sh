@@ -8,6 +8,7 @@
 # (launch_plan.cpp, plan_etcd), and dials its peers at their old ports.
 # In the control, the servers' ports are taken instead.
 # A fix to try: Start etcd empty if a peer port has changed, since the servers can rebuild it. At least fail at once, and name the port.
+# seconds: 48
 # timing
 unset FARHEAP_POOL FARHEAP_SECRET_FILE FARHEAP_KEY_FILE
 eval "$(farheap cluster up --disk --etcd-members 3)"

@@ -8,6 +8,7 @@
 # and in the comparison of stored keys (include/farheap/ordered_map.hpp:153).
 # Shows every time. The control's second build has no Codec.
 # A fix to try: Add `&& !HasCodec<T>` to both, or refuse a Codec for `std::string` when compiling.
+# seconds: 13
 # timing
 pool
 builds prog -DCODEC=0 && prog store || unclear "the first build failed"

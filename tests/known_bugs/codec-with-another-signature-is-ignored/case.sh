@@ -9,6 +9,7 @@
 # Shows every time. The control's `decode` takes a `std::string_view`.
 # A fix to try: Give the primary template a marker, and refuse a specialisation that has a member called `encode` or
 # `decode` but does not satisfy `HasCodec`.
+# seconds: 11
 # timing
 pool
 builds prog -DBYTES=std::string_view || unclear "a right Codec does not compile: $(grep -m 1 error prog.errors)"

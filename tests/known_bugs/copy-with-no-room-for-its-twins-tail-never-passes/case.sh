@@ -9,6 +9,7 @@
 # (src/server/replica/comparer.cpp:169-172), and just an owner could shorten the tail.
 # Shows every time. In the control the overwrites are saved before the power is cut.
 # A fix to try: Refill such a copy, or let a new owner level without it.
+# seconds: 63
 # timing
 trap '{ kill -9 "${server_at[@]}"; wait "${server_at[@]}"; rm -r d750?; } 2>/dev/null' EXIT
 serve() { start_server 7501 256MiB --data-dir d7501; start_server 7502 1GiB --data-dir d7502; }

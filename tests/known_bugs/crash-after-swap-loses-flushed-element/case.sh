@@ -8,6 +8,7 @@
 # A Vector cannot be written in a group, so the only safe form is a rearrange(), which copies the whole vector.
 # Shows every time. The control flushes after the swap.
 # A fix to try: Save both halves together.
+# seconds: 10
 # timing
 pool
 prog swap "$(triggered && echo unflushed || echo flushed)"

@@ -7,6 +7,7 @@
 # redone with none (journal/paid-writes.md). Showed in every run. In the control the other program is paused first.
 # limit: 300
 # A fix to try: Count the redo against the limit.
+# seconds: 235
 # timing
 pool 48MiB 2
 export FARHEAP_BUDGET=256MiB

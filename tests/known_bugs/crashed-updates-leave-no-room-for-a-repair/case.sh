@@ -8,6 +8,7 @@
 # the quota (src/server/replica/ledger.cpp:134,168-171). The known issue about a crashed program's room has only an early PoolFull.
 # Showed in every run. In the control the programs close their heaps.
 # A fix to try: Keep counting them in the margin, or let a repair drop them.
+# seconds: 52
 # timing
 pool 128MiB 3
 farheap tenant key batch batch.key && farheap tenant quota batch 180MiB || unclear "no tenant"

@@ -9,6 +9,7 @@
 # reserve of misses nor their margin (Log::reserve_bytes), and nothing can be evicted to make up for it.
 # Shows in over half of the programs, so four run. The control fills the budget with puts of 1 KB.
 # A fix to try: Let the index grow only from ordinary room, and make the insert wait.
+# seconds: 46
 # timing
 pool 1GiB 2
 triggered && role=discard || role=put

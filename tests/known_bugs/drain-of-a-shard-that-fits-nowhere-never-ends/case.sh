@@ -6,6 +6,7 @@
 # Cause: the check compares totals (src/coordinator/departure.cpp:143-146), and nothing tells the command that the drain is stuck
 # (apps/farheap/admin_commands.cpp:37-44). Shows every time. The control has the same bytes in small values.
 # A fix to try: Refuse or fail it, with the reason.
+# seconds: 58
 # timing
 make_keys; start_etcd; start_coordinator
 start_server 7501 256MiB; start_server 7502 256MiB

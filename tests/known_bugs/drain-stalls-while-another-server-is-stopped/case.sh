@@ -7,6 +7,7 @@
 # member is never moved (shard_review.cpp:39). A drain is not among the reasons to end that wait (catch_up.cpp:55-72).
 # Shows every time. In the control the stopped server has returned.
 # A fix to try: End the wait for a draining member's shards.
+# seconds: 53
 # timing
 serve() { start_server "$1" 256MiB --data-dir "d$1"; }
 make_keys; start_etcd; start_coordinator

@@ -7,6 +7,7 @@
 # Cause: while any server is draining or forgotten, the limit follows all losses, failures too (src/coordinator/space.cpp:308-312).
 # Shows every time. The control has the same twelve servers, and no drained one.
 # A fix to try: Lower it only by that server.
+# seconds: 11
 # timing
 make_keys; start_etcd; start_coordinator
 for i in $(seq 0 "$(triggered && echo 12 || echo 11)"); do

@@ -6,6 +6,7 @@
 # servers decline objects of over 1 MiB (src/agents/query_agent.cpp:84).
 # Shows every time. The control has as much text, in rows of 512 KiB.
 # A fix to try: Skip what is declined.
+# seconds: 13
 pool
 out=$(prog "$(triggered && echo trigger || echo control)" 2>&1)
 case $? in 0) holds "$out" ;; 10) bug "$out" ;; *) unclear "the program failed: $out" ;; esac

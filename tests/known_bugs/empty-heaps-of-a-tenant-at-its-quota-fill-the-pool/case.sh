@@ -7,6 +7,7 @@
 # Cause: a new heap is checked against the pool only (src/coordinator/ownership.cpp:48-68), and the servers' memory for it is booked to
 # no tenant (src/server/replica/ledger.cpp:60-65,168). Shows every time. The control opens ten.
 # A fix to try: Charge it, and refuse a new heap at the quota.
+# seconds: 44
 # timing
 pool 128MiB 3
 farheap tenant key batch batch.key && farheap tenant quota batch 2MiB || unclear "no tenant"

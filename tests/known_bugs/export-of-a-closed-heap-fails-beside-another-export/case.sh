@@ -8,6 +8,7 @@
 # connected until the server's total is low enough, whatever each has borrowed. So the longest export always goes first.
 # It shows in every run. The control makes the same writes with no second export.
 # A fix to try: Count what each snapshot has borrowed, and end the largest.
+# seconds: 12
 # timing
 pool 100MiB 2
 farheap tenant key other other.key >/dev/null

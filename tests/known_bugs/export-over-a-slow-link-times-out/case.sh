@@ -9,6 +9,7 @@
 # behind the others, and keep_alive sees bytes arriving.
 # In the control the link is not limited.
 # A fix to try: Count a read's deadline from its server's last page, or the last bytes of one.
+# seconds: 42
 # timing
 capacity=1GiB
 # The operator's machine is a namespace of its own, behind a link of the given rate.

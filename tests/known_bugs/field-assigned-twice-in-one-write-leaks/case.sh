@@ -7,6 +7,7 @@
 # old and its final value (detail/owning_writes.hpp:72-90 and 254-259).
 # Shows every time. The control calls reset() in place of `=`.
 # A fix to try: At the end of a write, drop what it made and did not store.
+# seconds: 15
 pool
 trigger=$(triggered && echo 1 || echo 0) seen=
 for form in UPDATE GUARD; do

@@ -3,6 +3,7 @@
 # Within ten minutes of `key new`, a pool runs and is inited from a copy of the secret, and loses etcd and its note while its servers are
 # silent. A leader on the original file, with new servers, spends the mark as a `pool init`, and flushed keys read as absent.
 # Cause: a copy leaves no trace on the original, so every input is that of a new pool. In the control the leader reads the copy.
+# seconds: 11
 # timing
 make_keys; mkdir copy; cp secret copy; start_etcd
 lead() { farheap coordinator --listen 127.0.0.1:7400 --etcd http://127.0.0.1:2379 --secret-file "$1" 2>>coordinator.log & leader=$!; }

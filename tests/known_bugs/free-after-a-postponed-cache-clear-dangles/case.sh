@@ -10,6 +10,7 @@
 # releases the free ahead of the erasures. By reading, a postponed clear of a HashMap of owners is the same.
 # The window is as long as the sweep, so it grows with the cache. The control does not pause the servers.
 # A fix to try: Let no barrier release held erasures, or finish plain_writes_, while an earlier clear is unfinished.
+# seconds: 20
 # timing
 pool 512MiB 2
 prog clear 2>said &

@@ -8,6 +8,7 @@
 # (include/farheap/ptr.hpp:54, src/runtime/write_back/barrier.cpp:481-500).
 # Shows every time, once the moment is a few tenths of a second. The control erases the keys, and then frees the objects.
 # A fix to try: Hold frees until the next flush.
+# seconds: 10
 # timing
 pool
 order=$(triggered && echo free-first || echo erase-first)

@@ -20,7 +20,7 @@ int main(int, char** argv) try {
   while (!jobs.empty()) {
 #if TRIGGER
     Job job = std::move(jobs.front());
-    jobs.pop_front();
+    (void)jobs.pop_front();
 #else
     Job job = *jobs.pop_front();
 #endif

@@ -6,6 +6,7 @@
 # Cause: each batch of groups writes a share to all 64 shards, and waits even for the empty ones (src/runtime/formats/group_journal.cpp:178).
 # Shows every time. The control makes no group.
 # A fix to try: Do not wait for shards that the group did not touch.
+# seconds: 20
 # timing
 pool 128MiB 6
 prog "$(triggered && echo group || echo plain)" >out &

@@ -6,6 +6,7 @@
 # Cause: include/farheap/detail/shape.hpp:185 asks std::is_arithmetic, which libstdc++ makes true for __int128 only in a GNU mode.
 # In the other it is described as an opaque type. Shows every time. In the control both builds use gnu++20.
 # A fix to try: Treat `__int128` as a number, and accept both stored forms.
+# seconds: 9
 builds prog -std=gnu++20 || holds "it does not compile: $(grep -m1 error prog.errors)"
 mv bin/prog bin/first
 builds prog "$(triggered && echo -std=c++20 || echo -std=gnu++20)" || holds "it does not compile: $(grep -m1 error prog.errors)"

@@ -6,6 +6,7 @@
 # Cause: packaging/*.service have Restart=on-failure and RestartSec=1, and no RestartPreventExitStatus=SIGKILL.
 # systemd itself is not run: the script does what those lines of the installed unit ask. Shows every time. The control stops within the second.
 # A fix to try: A recipe that starts with `systemctl stop --no-block`.
+# seconds: 39
 # timing
 unit=$PREFIX/lib/systemd/system/farheap-server.service
 grep -rqF '`systemctl kill -s KILL` and then `systemctl stop`' "$PREFIX/share/doc/farheap" || holds "the manual has another recipe"

@@ -10,6 +10,7 @@
 # an append that fits the header's tail, and `drop_rows_before` do not. The drop's sweep keeps every group beyond the end.
 # Shows every time. The control cancels the load at the same row with an exception.
 # A fix to try: Erase the leftovers when a frame's first handle is made.
+# seconds: 15
 # timing
 pool 96MiB
 prog "$(triggered && echo killed || echo cancelled)"

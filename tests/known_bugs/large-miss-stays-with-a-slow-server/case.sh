@@ -8,6 +8,7 @@
 # asked (shard_requests.cpp:71). Messages over 1 MiB are never timed (server_links.cpp:262), so it is never reported.
 # Shows every time. The control leaves the link alone.
 # A fix to try: Hedge by rate, and time large messages by their bytes.
+# seconds: 67
 # timing
 export FARHEAP_BUDGET=64MiB
 pool 1GiB 3

@@ -6,6 +6,7 @@
 # Cause: large shards are packed, on paper, without the largest server and not the largest domain (src/coordinator/packing.cpp:123-125),
 # and `At risk` compares only totals (status.cpp:125). Shows every time. The control has eight heaps, and so small shards.
 # A fix to try: Pack them without the largest domain.
+# seconds: 57
 # timing
 make_keys; start_etcd; start_coordinator
 for i in {0..17}; do

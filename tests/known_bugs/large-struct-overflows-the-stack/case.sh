@@ -9,6 +9,7 @@
 # guards.hpp:198). By reading, so do `detail::rewrite`, `Group::update`, `migrate_root` and a map's iterator.
 # Shows every time. The control's structs have 4 KiB.
 # A fix to try: Keep a value of over a few KiB that the caller does not get by value in ordinary allocated memory.
+# seconds: 8
 # timing
 pool
 ulimit -s 8192

@@ -8,6 +8,7 @@
 # Only docs/internals/architecture.md:84 says so.
 # Shows every time. The control has no writer.
 # A fix to try: Let readers pass after a few ms, or write to a new copy.
+# seconds: 14
 # timing
 pool
 prog "$(triggered && echo writer || echo none)" >job.out 2>&1 &

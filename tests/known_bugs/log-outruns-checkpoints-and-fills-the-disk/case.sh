@@ -8,6 +8,7 @@
 # starts no checkpoint (src/server/disk/log_cutting.cpp:26).
 # Shows every time. The control has one program with small flushes. It needs root, FUSE and loop devices.
 # A fix to try: Refuse writes while `is_far_behind_`. Keep room for one checkpoint.
+# seconds: 61
 # timing
 trap '{ kill -9 "${server_at[@]}"; wait "${server_at[@]}"; umount -l d750? drive750?; rm image*; } 2>/dev/null' EXIT
 make_keys; start_etcd; start_coordinator

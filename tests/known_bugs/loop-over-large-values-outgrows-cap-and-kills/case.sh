@@ -7,6 +7,7 @@
 # at least one whole value. Pages are not charged to the budget, and their number does not follow their size.
 # Shows every time. The control reads the same values with get(), under the same cap.
 # A fix to try: Charge pages, and ask for fewer when they are large.
+# seconds: 17
 # timing
 pool 2GiB 3
 FARHEAP_BUDGET=128MiB prog load >out 2>&1 || unclear "the load failed: $(<out)"

@@ -7,6 +7,7 @@
 # Cause: one domain may have exactly half of the witnesses (src/coordinator/witnesses.cpp:44-50), and a new leader needs more than
 # half. Shows every time. The control has racks of three, three and two.
 # A fix to try: Give it fewer than half.
+# seconds: 74
 # timing
 export FARHEAP_POOL=127.0.0.1:7400,127.0.0.1:7401
 make_keys; start_etcd; start_coordinator

@@ -7,6 +7,7 @@
 # use fewer threads (src/containers/frame/row_scan.cpp:27-35; src/containers/frame/job.cpp:82-94).
 # Shows every time. The control stores the same columns, and collects those.
 # A fix to try: Count computed cells too.
+# seconds: 7
 # timing
 pool
 prog load || unclear "the load failed"

@@ -12,6 +12,7 @@
 # Shows every time. In the control the oldest type has an int, so the first is refused and the second left alone.
 # A fix to try: Never let a standard type be renamed. Try `New` with no renaming before `Old` with it, unless `Old` fits
 # with none too.
+# seconds: 7
 # timing
 pool
 out=$(prog "$(triggered && echo trigger || echo control)" 2>&1)

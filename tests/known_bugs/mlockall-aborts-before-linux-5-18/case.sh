@@ -6,6 +6,7 @@
 # No such kernel is run here: old-kernel.cpp is a seccomp filter that answers that one advice with EINVAL, as they do.
 # Shows every time. It needs the right to lock memory. The control runs with no filter.
 # A fix to try: `munlock` the range first.
+# seconds: 6
 pool 256MiB 3
 if triggered; then out=$(old-kernel prog 2>&1); else out=$(prog 2>&1); fi
 case $? in 0 | 12) holds "$out" ;; 134) bug "the program aborted: $out" ;; *) unclear "the program failed: $out" ;; esac

@@ -6,6 +6,7 @@
 # Cause: a field is trivially copyable, so its move is a copy (include/farheap/unique_ptr.hpp:63).
 # Shows every time. The control moves with exchange(nullptr).
 # A fix to try: A field with a real move.
+# seconds: 12
 pool
 trigger=$(triggered && echo 1 || echo 0) seen=
 for form in UPDATE GUARD; do

@@ -6,6 +6,7 @@
 # Cause: a server does not say its step when it joins, and the leader keeps none (src/server/server.cpp:150; src/coordinator/roster.cpp:97).
 # Shows every time. In the control it restarts with the current file.
 # A fix to try: Keep the rotation's step in etcd, and refuse to serve when behind.
+# seconds: 25
 # timing
 make_keys; start_etcd; start_coordinator
 serve() {

@@ -5,6 +5,7 @@
 # Cause: StopSignal (apps/farheap/stop_signal.hpp:19-24) blocks SIGHUP and reads it from a signalfd. A blocked signal is queued
 # even if the process inherited it as ignored. Shows every time. The control sends no SIGHUP.
 # A fix to try: Leave an ignored SIGHUP ignored.
+# seconds: 1
 # timing
 make_keys; start_etcd
 nohup farheap coordinator --etcd http://127.0.0.1:2379 --secret-file secret >coordinator.log 2>&1 &

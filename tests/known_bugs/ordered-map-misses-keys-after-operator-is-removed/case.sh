@@ -10,6 +10,7 @@
 # traits are never checked.
 # Shows every time. The control's second build has an operator with the built-in order, and is refused.
 # A fix to try: Always read the root's key stamp, and check if there is one. Count character traits as the program's code.
+# seconds: 15
 # timing
 pool
 builds prog -DBUILD=1 && prog || unclear "the first build failed"

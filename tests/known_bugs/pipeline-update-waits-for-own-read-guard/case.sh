@@ -8,6 +8,7 @@
 # (stragglers.cpp:91), so it takes its starter's guard for another holder's, and nothing sees the cycle.
 # Shows every time. The control calls update() under the same guard.
 # A fix to try: Throw `UsageError` at `start` or `wait`.
+# seconds: 12
 pool
 out=$(prog "$(triggered && echo pipeline || echo update)")
 case $? in 0) holds "$out" ;; 10) bug "$out" ;; *) unclear "the program failed: $out" ;; esac

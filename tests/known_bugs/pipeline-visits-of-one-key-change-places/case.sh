@@ -7,6 +7,7 @@
 # and a later visit or put that finds the object local overtakes it.
 # Shows in nearly every run. The control awaits each call before it makes the next.
 # A fix to try: Keep a line for each key that has a visit put off, as LoopDriver does for its writes.
+# seconds: 6
 # timing
 pool
 prog fill || unclear "the fill failed"

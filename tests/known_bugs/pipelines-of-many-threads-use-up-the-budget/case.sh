@@ -9,6 +9,7 @@
 # keepers change as threads come and go (src/runtime/partitions/roster.cpp:111), so a map can take 64 x 64 rings, 58 MiB.
 # Shows every time. The control has 4 threads.
 # A fix to try: Bound rings to a share of the budget. Past it, run visits at home.
+# seconds: 11
 # timing
 pool 256MiB 3
 out=$(prog "$(triggered && echo 64 || echo 4)" 2>&1)

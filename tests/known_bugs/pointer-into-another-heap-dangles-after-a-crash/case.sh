@@ -11,6 +11,7 @@
 # Shows every time. The control keeps the map and the objects in one heap.
 # A fix to try: Release held frees only after a barrier of each of the process's heaps that has unsaved writes. Have a
 # heap's ordinary copies wait for the other heaps' earlier first copies. Or refuse a plain Ptr of another heap at the store.
+# seconds: 7
 # timing
 pool
 objects=$(triggered && echo texts || echo index)

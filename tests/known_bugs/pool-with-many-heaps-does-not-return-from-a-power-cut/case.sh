@@ -9,6 +9,7 @@
 # Shows every time on five cores; 3,000 heaps took a minute. The control has 200 heaps.
 # limit: 300
 # A fix to try: Time each walk from the end of the last, or slice it.
+# seconds: 219
 # timing
 trap '{ kill -9 "${server_at[@]}"; wait "${server_at[@]}"; rm -r d750?; } 2>/dev/null' EXIT
 serve() { for port in 7501 7502 7503; do start_server $port 2GiB --data-dir d$port; done; }

@@ -9,6 +9,7 @@
 # Shows every time. The control has the same documents in a DataFrame.
 # A fix to try: For a whole-string field, cut batches by the bytes that were read, and size threads and fetches by the
 # longest element seen.
+# seconds: 10
 # timing
 pool 768MiB
 mode=$(triggered && echo trigger || echo control)

@@ -7,6 +7,7 @@
 # Cause: a sort holds up writers, but readers take the chunks as they are (src/containers/sequence_rearrange.cpp).
 # Shows every time. The control puts a std::mutex around the sort and each scan.
 # A fix to try: Make readers wait.
+# seconds: 10
 # timing
 pool
 out=$(prog "$(triggered && echo free || echo locked)")

@@ -11,6 +11,7 @@
 # Shows in many rounds. The control stops the reader first.
 # A fix to try: Make the program's calls throw before the first entry goes, and check again after each read. Roots with
 # owning fields are emptied even earlier, by `free_owned_or_leak`.
+# seconds: 12
 # timing
 pool
 out=$(prog "$(triggered && echo trigger || echo control)" 2>&1)

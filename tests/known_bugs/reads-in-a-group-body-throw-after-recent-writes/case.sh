@@ -8,6 +8,7 @@
 # `settled_size()` in include/farheap/vector.hpp.
 # Shows every time. The control flushes before the group.
 # A fix to try: Settle through `GroupHooks::step_out`, as `CoreSpace::save_all` does (src/runtime/heap/space.cpp:178).
+# seconds: 8
 # timing
 pool
 out=$(prog "$(triggered && echo trigger || echo control)" 2>&1)

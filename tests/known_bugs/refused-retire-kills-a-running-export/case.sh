@@ -6,6 +6,7 @@
 # and a server drops a snapshot with its connection (src/server/replica/snapshot_readers.cpp:91).
 # Shows every time. The control leaves out the `retire`.
 # A fix to try: Refuse before cutting if a user is a snapshot's reader.
+# seconds: 25
 # timing
 pool 256MiB 3
 serve orders 40000 >serve.out &

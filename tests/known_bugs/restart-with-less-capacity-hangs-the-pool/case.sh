@@ -9,6 +9,7 @@
 # ignores a new heap's record (src/server/replica/holdings.cpp:39) and refuses writes (shard_copy.cpp:222, 246).
 # Shows every time. The control restarts it with the same capacity.
 # A fix to try: Refuse to start, and name the capacity needed.
+# seconds: 55
 # timing
 trap '{ kill -9 "${server_at[@]}"; wait "${server_at[@]}"; rm -r d750?; } 2>/dev/null' EXIT
 make_keys; start_etcd; start_coordinator

@@ -6,6 +6,7 @@
 # Cause: a process is known by tenant, host and PROGRAM-PID (apps/farheap/rotation_commands.cpp:110-112; src/transport/fault_injector.cpp:25),
 # so one's return counts for both. Shows every time. In the control the two share a PID namespace.
 # A fix to try: Send a random ID for each process.
+# seconds: 18
 # timing
 pool 128MiB 3
 for name in a b; do

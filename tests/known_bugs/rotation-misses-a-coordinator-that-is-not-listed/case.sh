@@ -6,6 +6,7 @@
 # Cause: the commands take the coordinators from FARHEAP_POOL (apps/farheap/rotation_commands.cpp:38), though every server knows them all.
 # Shows every time. The control lists both.
 # A fix to try: Take the list of coordinators from etcd.
+# seconds: 33
 # timing
 export FARHEAP_POOL=127.0.0.1:7400,127.0.0.1:7401
 pool 64MiB 3

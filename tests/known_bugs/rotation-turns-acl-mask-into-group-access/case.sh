@@ -6,6 +6,7 @@
 # Cause: PoolKeys::replace (src/transport/pool_keys.cpp:108-109) copies st_mode to a new file, but not the ACL. With an ACL, the group
 # bits of st_mode are its mask. Shows every time. It needs root. The control sets no ACL.
 # A fix to try: Copy the ACL, or refuse.
+# seconds: 1
 # timing
 pool 128MiB 2
 wait_for 30 healthy

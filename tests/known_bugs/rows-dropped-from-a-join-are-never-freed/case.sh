@@ -8,6 +8,7 @@
 # query and holds back every later drop (src/containers/frame/frame_state.cpp:62).
 # Shows every time. The control calls collect() on the join.
 # A fix to try: Keep it only for joins that wait for it.
+# seconds: 9
 pool 128MiB
 out=$(prog "$(triggered && echo trigger || echo control)" 2>&1)
 case $? in 0) holds "$out" ;; 10) bug "$out" ;; *) unclear "the program failed: $out" ;; esac

@@ -7,6 +7,7 @@
 # Cause: it reads its keys before the load and never again (src/server/server.cpp:121,136), and it is `gone` until it listens, which the
 # commands pass over in silence (apps/farheap/rotation_commands.cpp:44). Shows every time. In the control it starts after the rotation.
 # A fix to try: Read them again before listening, and name the servers that were passed over.
+# seconds: 17
 # timing
 make_keys; start_etcd; start_coordinator
 for port in 7501 7502 7503; do farheap server --init --data-dir disk-$port >/dev/null 2>&1; start_server $port 512MiB --data-dir disk-$port; done

@@ -8,6 +8,7 @@
 # whose last address is the joining one (src/coordinator/roster.cpp:98-102). See catch_up.cpp:24 and operator_desk.cpp:142.
 # Shows every time. In the control both keep their addresses.
 # A fix to try: Clear it in `join`.
+# seconds: 16
 # timing
 serve() { start_server "$1" 256MiB --data-dir "$2"; }
 make_keys; start_etcd; start_coordinator

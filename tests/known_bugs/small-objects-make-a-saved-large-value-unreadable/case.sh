@@ -8,6 +8,7 @@
 # it as fixed, so allocate (:314) refuses the read and evicts nothing, and the index never shrinks.
 # Shows every time. The control puts 1,000 small entries.
 # A fix to try: Count the smallest index, then evict and shrink it.
+# seconds: 18
 # timing
 pool 1GiB 3
 out=$(prog "$(triggered && echo 2000000 || echo 1000)" 2>&1)

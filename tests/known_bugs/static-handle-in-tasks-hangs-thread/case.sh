@@ -8,6 +8,7 @@
 # guard, and the second task blocks the thread on that guard. Nothing notices a thread whose waiting tasks never run.
 # Shows every time. The control calls the function once before the tasks start.
 # A fix to try: A watchdog that names it, or let `root()` block the thread.
+# seconds: 19
 pool
 prog fill || unclear "the fill failed"
 out=$(timeout -s KILL 15 prog "$(triggered && echo lazily || echo early)" 2>&1)

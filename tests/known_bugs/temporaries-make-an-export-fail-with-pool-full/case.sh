@@ -8,6 +8,7 @@
 # the cut, even one whose every object is newer than the cut, and that no reader will ever ask for.
 # It shows in every run. In the control the program makes no temporaries.
 # A fix to try: Skip tables that were made after the cut.
+# seconds: 10
 # timing
 pool 100MiB 2
 FARHEAP_BUDGET=8MiB owner >owner.log &

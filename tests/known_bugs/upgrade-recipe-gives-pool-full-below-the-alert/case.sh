@@ -6,6 +6,7 @@
 # Cause: a drain is checked against the others' whole capacity (src/coordinator/departure.cpp:143-146), but lowers the limit to far less
 # (space.cpp:268,286). Shows every time. The control is 47% full. A refusal or a warning counts as a fix.
 # A fix to try: Refuse that drain unless it is forced.
+# seconds: 9
 # timing
 pool 64MiB 4
 fill h "$(triggered && echo 60 || echo 40)" || unclear "the load failed"

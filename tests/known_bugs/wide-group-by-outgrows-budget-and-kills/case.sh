@@ -7,6 +7,7 @@
 # (src/containers/frame/partitions.cpp:26-30). Each partition has a buffer and a plan for every column.
 # Shows every time. The control takes the means of 256 of the columns.
 # A fix to try: Bound the fan-out by the columns too.
+# seconds: 10
 # timing
 pool
 prog load || unclear "the load failed"

@@ -8,6 +8,7 @@
 # pool under the object's lock (src/runtime/heap/space_undo.cpp:39-57).
 # Shows every time. The control has the same pause, with an array of 2 MiB.
 # A fix to try: Use the free room.
+# seconds: 9
 # timing
 pool
 prog "$(triggered && echo 10 || echo 2)" >job.out 2>&1 &

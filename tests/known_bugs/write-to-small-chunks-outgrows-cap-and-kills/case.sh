@@ -8,6 +8,7 @@
 # entry, a WritePin and a pin-table slot for each chunk, all outside the budget, which take more than the chunks do.
 # Shows every time. The control has the default chunks of 32 KiB.
 # A fix to try: Count each chunk's overhead, and charge it.
+# seconds: 11
 # timing
 pool 2GiB 3
 triggered && chunk=64 || chunk=32768
