@@ -154,6 +154,16 @@ TEST_F(CsvDoubtTest, PhoneNumbersAndLongNumbersKeepTheirDigits) {
   }
 }
 
+TEST_F(CsvDoubtTest, ATimeBehindUtcThatMayBeARangeLeavesANote) {
+  const std::string text = "t\n2023-01-19 09:00-05:00\n";
+  EXPECT_THAT(summary(text).notes, ElementsAre(names(2, "timestamp_format")));
+  EXPECT_THAT(summary("t\n1/19/2023 09:00Z\n1/19/2023 09:00-05:00\n").notes,
+              ElementsAre(names(3, "timestamp_format")));
+  EXPECT_THAT(summary("t\n2023-01-19 09:00-17:00\n").notes, ElementsAre());
+  EXPECT_EQ(rows(text, {.timestamp_format = "%F %R%Z"})[0],
+            Row{Timestamp(sys_days(2023y / 1 / 19) + 14h)});
+}
+
 TEST_F(CsvDoubtTest, ARangeOfTimesHasNoZone) {
   for (const std::string time :
        {" 09:00-17:00", " 09:00-11:30", " 22:00-06:00", " 09:00:00-17:00"}) {

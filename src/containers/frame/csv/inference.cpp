@@ -4,6 +4,9 @@
 
 #include <algorithm>
 #include <optional>
+#include <string>
+
+#include "containers/frame/timestamp_text.hpp"
 
 namespace farheap::frame {
 namespace {
@@ -11,6 +14,18 @@ namespace {
 constexpr Reading kPlainInteger = number_reading(Grouping::kNone, Fraction::kNone);
 constexpr Reading kPlainPoint = number_reading(Grouping::kNone, Fraction::kPoint);
 constexpr Reading kPlainComma = number_reading(Grouping::kNone, Fraction::kComma);
+
+bool is_any_timestamp(std::string_view text) {
+  const LocalTimestamp local = parse_local_timestamp(text);
+  return parse_timestamp(text) || local.day_first || local.month_first;
+}
+
+/// As 2023-01-19 14:30-05:00 does, which a space before its last dash would make a timestamp.
+bool ends_in_zone_or_range(std::string_view text) {
+  const std::size_t dash = text.rfind('-');
+  return dash != std::string_view::npos && !is_any_timestamp(text) &&
+         is_any_timestamp(fmt::format("{} {}", text.substr(0, dash), text.substr(dash)));
+}
 
 /// The ways to write numbers where the decimal mark is a comma.
 constexpr Readings kCommaStyles = numbers_with(Fraction::kComma) | numbers_with(Grouping::kPoint);
@@ -144,6 +159,13 @@ class ColumnJudge {
   void note_stray_cell(std::vector<std::string>& notes) const {
     const Tally::Witness& stray =
         tally_.witness_against(kNumberReadings | kTimeReadings | set_of(Reading::kBool));
+    if (ends_in_zone_or_range(trim(stray.text))) {
+      notes.push_back(fmt::format(
+          "line {}: the column {:?} is text, because {:?} may be a range of times; if it ends in a "
+          "zone, set the option `timestamp_format`, with %Z for that",
+          stray.line, column_.name, stray.text));
+      return;
+    }
     if (column_.caption) {
       notes.push_back(fmt::format(
           "line {}: the column {:?} is text, because {:?} is unlike the cells below it; if that "
