@@ -12,7 +12,7 @@ TEST(FreshSerialsTest, TwoBusyObjectsOfOneCounterEachGetNearlyAllAndNoneTwice) {
   constexpr std::uint64_t kLimit = 4096;
   static FreshSerials::History history;
   FreshSerials serials(history, 1);
-  for (const std::uint64_t object : {64U, 128U}) {
+  for (const std::uint64_t object : {128U, 64U}) {
     std::set<std::uint64_t> given;
     for (std::uint64_t i = 0; i < 2 * kLimit; ++i) {
       if (const auto serial = serials.next(object, kLimit)) {
