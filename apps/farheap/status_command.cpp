@@ -33,7 +33,8 @@ std::string health_of(const Json& status) {
   if (const int offline = status.value("offline_shards", 0); offline > 0) {
     return fmt::format(
         "UNAVAILABLE: {} shards wait for servers to return with their disks; `farheap server "
-        "forget ID` gives one up",
+        "forget ID` gives one up. If `farheap heap show` calls a copy missing, restart its server "
+        "once its disk can be read, or give it up with `farheap heap accept-loss`",
         offline);
   }
   if (const int unchecked = status.value("unchecked_shards", 0); unchecked > 0) {

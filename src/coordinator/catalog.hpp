@@ -105,6 +105,8 @@ struct Heap {
   /// Shards whose members may have awaited a mend. A restart makes them forget that, so one of them
   /// is walked before an ousted copy goes.
   std::set<ShardIndex> maybe_unmended;
+  /// Copies that did not load, and that an operator has told this leader not to wait for.
+  std::set<std::pair<ShardIndex, ServerId>> abandoned_copies;
   std::set<Merge> merges;  // Running or done. Each ends when either copy changes its part.
   Instant released_at;     // When a copy last was.
   /// For servers that are gone: the first epoch that they were not sent, and their last word.

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "coordinator/restarts.hpp"
 #include "coordinator/spans.hpp"
 #include "coordinator/twin_checks.hpp"
 #include "protocol/idle_note.hpp"
@@ -40,6 +41,13 @@ bool KeptCopies::has_member_in_doubt() const {
 }
 
 bool KeptCopies::is_lost() const {
+  const auto counts = [&](ServerId id) {
+    return may_exist(id) || (!shard_.lost && awaits_load(server(id), heap_, index_));
+  };
+  return !covered(shard_, counts, heap_.next_epoch());
+}
+
+bool KeptCopies::is_lost_without_unloaded() const {
   return !covered(shard_, [&](ServerId id) { return may_exist(id); }, heap_.next_epoch());
 }
 

@@ -20,6 +20,8 @@ class KeptCopies {
 
   /// Whether the copies that may still exist leave a gap.
   bool is_lost() const;
+  /// Whether they would, if no copy that failed to load ever did.
+  bool is_lost_without_unloaded() const;
   bool has_member_in_doubt() const;
   /// Whether the owner's word on idle epochs could close the gap, and is still to come. It asks by
   /// changing the shard's epoch. A dead member must stay meanwhile, so that nothing is saved.

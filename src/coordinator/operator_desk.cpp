@@ -242,15 +242,21 @@ class OperatorDesk::Call {
       wait_for(fmt::format("the copies of {} shards have yet to be accepted", waived));
   }
 
+  void review_now(const Heap& heap) {
+    desk_.repairer_.review(heap.id());
+    desk_.repairer_.run();
+  }
+
   void accept_loss() {
     Heap& heap = find_heap();
     wait_for(reason_to_doubt(pool_, heap));
     // Servers that have just come back may make some shards whole.
-    desk_.repairer_.review(heap.id());
-    desk_.repairer_.run();
+    review_now(heap);
     if (const Json shards = list_unannounced_shards(heap); !shards.empty())
       return answer({{"may_be_old", shards}});
     waive_checks(heap);
+    abandon_unloaded_copies(pool_, heap);
+    if (!heap.abandoned_copies.empty()) review_now(heap);
     for (const protocol::Shard& shard : heap.record.shards) {
       if (shard.lost && std::ranges::any_of(shard.members, &protocol::Member::complete)) {
         wait_for("a lost shard has yet to get two new members; add a server if none is spare");

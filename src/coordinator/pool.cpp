@@ -79,6 +79,12 @@ bool lacks_copy(const Server& server, const Heap& heap, ShardIndex index) {
   return note != nullptr && earliest_held(heap.record.shards[index], server.id()) <= note->since;
 }
 
+bool may_load_copy(const Server& server, const Heap& heap, ShardIndex index) {
+  return lacks_copy(server, heap, index) &&
+         server.note_on(heap.id(), index, protocol::kMissingNoteSource)->state ==
+             protocol::FillState::kStalled;
+}
+
 bool doubts_copy(const Server& server, const Heap& heap, ShardIndex index) {
   return server.has_disk() &&
          (server.restarting || lacks_copy(server, heap, index) ||

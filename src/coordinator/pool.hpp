@@ -98,7 +98,9 @@ bool contradicts(const Server& server, const HeapRecord& record);
 
 /// Whether the server has said that its disk has lost the copy that the record gives it.
 bool lacks_copy(const Server& server, const Heap& heap, ShardIndex index);
-/// Whether it has said so, or that the copy has yet to be compared. Nothing may count on that copy.
+/// Whether it has said so of a copy that did not load, and may at its next start.
+bool may_load_copy(const Server& server, const Heap& heap, ShardIndex index);
+/// Whether it lacks the copy, or has yet to compare it. Nothing may count on that copy.
 bool doubts_copy(const Server& server, const Heap& heap, ShardIndex index);
 
 }  // namespace farheap::coordinator

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "coordinator/kept_copies.hpp"
 #include "coordinator/recovery.hpp"
 #include "coordinator/spans.hpp"
 
@@ -83,6 +84,22 @@ bool is_probably_loading(Pool& pool, const Server& absent) {
     until = std::max(until, server.others_expected_until);
   }
   return pool.now < until && 2 * restarted >= pool.roster.audible_count();
+}
+
+bool awaits_load(const Server& server, const Heap& heap, ShardIndex index) {
+  return may_load_copy(server, heap, index) && !server.given_up() &&
+         heap.record.shards[index].has_earliest_writes() &&
+         !heap.abandoned_copies.contains({index, server.id()});
+}
+
+void abandon_unloaded_copies(Pool& pool, Heap& heap) {
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    protocol::Shard shard = heap.record.shards[index];
+    if (!KeptCopies(pool, heap, index, shard).is_lost_without_unloaded()) continue;
+    for (const ServerId id : servers_in(shard)) {
+      if (awaits_load(pool.roster.at(id), heap, index)) heap.abandoned_copies.emplace(index, id);
+    }
+  }
 }
 
 bool awaits_check(Pool& pool, const Heap& heap, ShardIndex index) {

@@ -31,6 +31,13 @@ class Restarts {
 /// Replacing it would copy all that it is about to load.
 bool is_probably_loading(Pool& pool, const Server& absent);
 
+/// Whether the server's copy did not load, and nobody has given it up. It may be sound, so it goes
+/// only if other copies suffice.
+bool awaits_load(const Server& server, const Heap& heap, ShardIndex index);
+
+/// On an operator's word: gives up those copies in each shard that is lost without them.
+void abandon_unloaded_copies(Pool& pool, Heap& heap);
+
 /// Whether the shard would have every saved write at hand, if only its copies could be compared.
 bool awaits_check(Pool& pool, const Heap& heap, ShardIndex index);
 

@@ -139,6 +139,7 @@ class Review {
         if (!server(id).restarting) heap_.stuck_checks[{id, index}].extend(pool_.now);
         continue;
       }
+      if (shard.lost && awaits_load(server(id), heap_, index)) continue;
       // Should they restart first, they may need its word.
       if (!shard.lost && !others_suffice(shard, id, shard.epoch)) continue;
       pool_.actions.events.push_back(
@@ -511,6 +512,11 @@ bool review_shards(Pool& pool, Heap& heap) {
       heap.owner_link == 0) {
     pool.catalog.edit(heap);
   }
+  // An operator's word does not cover a later failure to load.
+  std::erase_if(heap.abandoned_copies, [&](const auto& copy) {
+    const Server* holder = pool.roster.find(copy.second);
+    return holder == nullptr || !may_load_copy(*holder, heap, copy.first);
+  });
   Review review(pool, heap);
   // Even a complaint that is too young to act on shows in the status.
   bool settled = std::ranges::none_of(

@@ -30,6 +30,11 @@ inline FillReport missing_note(HeapId heap, ShardIndex shard, Epoch since) {
   return {heap, shard, since, kMissingNoteSource, FillState::kDone};
 }
 
+/// The same for a copy whose checkpoint did not load. Its disk keeps it, and a later start may.
+inline FillReport unloaded_note(HeapId heap, ShardIndex shard, Epoch since) {
+  return {heap, shard, since, kMissingNoteSource, FillState::kStalled};
+}
+
 /// Every heap that names the server, with the epoch of a record in which each of its shards has got
 /// a new epoch. So nothing that it acknowledged before its restart can count any more. A server
 /// that lacks one of these records ignores it, and is sent it again.

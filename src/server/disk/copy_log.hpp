@@ -27,6 +27,7 @@ class CopyLog {
   void resume(disk_format::Adopted adopted);
 
   protocol::Epoch record_epoch() const { return adopted_.record_epoch; }
+  bool is_unloaded() const { return log_.is_unloaded(name_); }
   bool is_backlogged() const { return log_.is_backlogged(); }
 
   /// The first entry of a copy, and one for each later record.

@@ -97,6 +97,11 @@ void Log::end(CopyName name) {
   proceed(std::move(hold));
 }
 
+bool Log::is_unloaded(CopyName name) {
+  const Hold hold(lock_);
+  return contents_.unloaded.contains(name);
+}
+
 void Log::give_up(CopyName name) {
   Hold hold(lock_);
   const auto copy = contents_.unloaded.extract(name);

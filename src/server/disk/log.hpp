@@ -99,6 +99,7 @@ class Log {
   void end(CopyName name);
   /// A record has ended a missing copy. If it is an unloaded one, its checkpoint is set aside.
   void give_up(CopyName name);
+  bool is_unloaded(CopyName name);
   /// So much waits for the disk that writes must be refused.
   bool is_backlogged() const {
     return unsynced_bytes_.load(std::memory_order_relaxed) > kMostUnsyncedBytes;

@@ -69,8 +69,9 @@ void Comparer::review() {
     if (standing == Standing::kRestored && !copy.is_old) {
       notes.push_back(protocol::unchecked_note(heap, index));
     } else if (standing != Standing::kCurrent) {
-      notes.push_back(protocol::missing_note(
-          heap, index, earliest_held(record->shards[index], holdings_.self())));
+      const protocol::Epoch since = earliest_held(record->shards[index], holdings_.self());
+      notes.push_back(shard.is_unloaded() ? protocol::unloaded_note(heap, index, since)
+                                          : protocol::missing_note(heap, index, since));
       with_missing_copies.insert(heap);
     }
     entry = standing == Standing::kCurrent ? copies_.erase(entry) : std::next(entry);

@@ -103,6 +103,11 @@ void ShardCopy::redo_removal(Lane& lane, const Damage& damage) {
   }
 }
 
+bool ShardCopy::is_unloaded() {
+  const std::lock_guard hold(lock_);
+  return standing_ == Standing::kMissing && log_ && log_->is_unloaded();
+}
+
 void ShardCopy::end_doubt() {
   if (standing_ == Standing::kMissing && log_) log_->given_up();
   standing_ = Standing::kCurrent;

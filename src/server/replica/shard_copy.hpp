@@ -124,6 +124,8 @@ class ShardCopy {
   Rollback rollback() const { return rollback_; }
 
   Standing standing() const { return standing_; }
+  /// Whether it is missing only because its checkpoint did not load at this start.
+  bool is_unloaded();
   /// It is `kRestored`, and the other holders' word has not sufficed.
   bool cannot_pass() const { return cannot_pass_; }
   void set_cannot_pass(bool cannot_pass) { cannot_pass_ = cannot_pass; }

@@ -1,4 +1,5 @@
 // Servers that restart with their disks, which may be old, empty or damaged.
+#include "server/disk/log.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -71,6 +72,75 @@ class Disks : public Hazard {
     return std::ranges::any_of(sim.record().shards, &protocol::Shard::lost);
   }
 };
+
+class UnreadCheckpoints : public Disks {
+ protected:
+  void start_with_checkpoints() {
+    start({.servers = 4, .shards = 1, .disks = 4}, {.timeout = 5s});
+    holders = {holder(0, 0), holder(0, 1)};
+    for (int round = 0; round < 200 && !has_checkpoints(); ++round) put_all();
+    world.run_for(3s);
+    ASSERT_TRUE(has_checkpoints());
+  }
+
+  bool has_checkpoints() {
+    return std::ranges::all_of(holders, [&](std::size_t server) {
+      return std::ranges::any_of(sim.disk(server)->list(), [](const auto& file) {
+        return server::disk_format::CheckpointName::parse(file.first).has_value();
+      });
+    });
+  }
+
+  void restart_unable_to_read() {
+    black_out();
+    for (const std::size_t server : holders) sim.disk(server)->fail_reads("shard");
+    power_up();
+    world.run_for(30s);
+  }
+
+  void expect_whole_after_restart() {
+    black_out();
+    for (const std::size_t server : holders) sim.disk(server)->fail_reads({});
+    power_up();
+    ASSERT_TRUE(becomes_whole());
+    reopen();
+    read_each_copy();
+  }
+
+  std::array<std::size_t, 2> holders{};
+};
+
+TEST_F(UnreadCheckpoints, OfBothCopiesWaitForALaterStart) {
+  start_with_checkpoints();
+  restart_unable_to_read();
+  EXPECT_FALSE(has_lost_shard());
+  EXPECT_EQ(try_to_open(), Outcome::kUnavailable);
+  expect_whole_after_restart();
+}
+
+TEST_F(UnreadCheckpoints, OfForgottenServersAreKeptToo) {
+  start_with_checkpoints();
+  const protocol::Shard before = shard(0);
+  for (const std::size_t server : holders) sim.cut_power(server);
+  world.run_for(1min);
+  for (const protocol::Member& member : before.members) sim.forget(member.server);
+  ASSERT_TRUE(eventually([&] { return has_lost_shard(); }));
+  restart_unable_to_read();
+  expect_whole_after_restart();
+}
+
+TEST_F(UnreadCheckpoints, AreGivenUpByAnOperator) {
+  start_with_checkpoints();
+  black_out();
+  // These reads fail for good, so the audit must expect a loss.
+  for (const std::size_t server : holders) sim.spoil_disk(server, [](SimulatedDisk& /*disk*/) {});
+  restart_unable_to_read();
+  EXPECT_FALSE(has_lost_shard());
+  sim.accept_loss();
+  ASSERT_TRUE(eventually([&] { return !sim.record().shards[0].has_earliest_writes(); }));
+  EXPECT_TRUE(has_lost_shard());
+  EXPECT_EQ(try_to_open(), Outcome::kOk);
+}
 
 TEST_F(Disks, APoolThatReturnsOneServerAtATimeCopiesNothing) {
   start_with(8);
