@@ -35,7 +35,7 @@ int main(int, char** argv) {
       } catch (const farheap::UsageError&) {
         ++refused;
       }
-    jobs.push_back(Job{job->payload});
-    if (round == (TRIGGER ? 5'000 : 10)) kept = Job{job->payload};
+    jobs.push_back(Job{job->id, job->payload});
+    if (round == (TRIGGER ? 5'000 : 10)) kept = Job{job->id, job->payload};
   }
 }
