@@ -65,7 +65,8 @@ class ChunkedSequence::WritableRun {
       unlock_stage();
       chunk_.reset();
     };
-    runtime::RevocableCall call(let_go);
+    runtime::HeapGate& gate = unwrap(sequence_.space()).gate();
+    runtime::RevocableCall call(gate, let_go);
     const auto abandon = [&] {
       if (call.try_end()) unlock_stage();
     };
@@ -74,7 +75,8 @@ class ChunkedSequence::WritableRun {
     if (call.try_end()) return changed;
     change_.reset();
     if (std::exchange(has_unpinned_write_, false)) runtime::Caller::current().end_unpinned_write();
-    const runtime::OpenChange unless_process_ends(unwrap(sequence_.space()).gate());
+    call.await_revoking_flush();
+    const runtime::OpenChange unless_process_ends(gate);
     throw Unavailable("this update held up the flush of an exit, so it was given up");
   }
 

@@ -247,6 +247,23 @@ void clear_after_a_failed_close(Progress& /*progress*/, std::uint64_t /*argument
   std::exit(0);  // NOLINT(concurrency-mt-unsafe)
 }
 
+// The update lasts until the other heap has ended, and is joined before its own heap ends.
+void end_another_static_heap(Progress& progress, std::uint64_t /*argument*/) {
+  static Heap heap = Heap::open("last");
+  static Receipts receipts(heap);
+  static std::atomic<bool> has_begun = false;
+  for (int i = 0; i < 4; ++i) receipts.add(progress.started);
+  static const std::jthread worker([](const std::stop_token& stop) {
+    receipts.log[0].update([&](std::uint64_t& /*number*/) {
+      for (has_begun = true; !stop.stop_requested();) std::this_thread::sleep_for(1ms);
+    });
+  });
+  static const Heap other = Heap::open("other");
+  wait_until([] { return has_begun.load(); });
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+}
+
+const VictimRole kEndsAnotherStaticHeap("ends-another-static-heap", end_another_static_heap);
 const VictimRole kClearsAfterAFailedClose("clears-after-a-failed-close",
                                           clear_after_a_failed_close);
 const VictimRole kStaysInUpdates("stays-in-updates", run_and_exit<stay_in_updates>);
@@ -278,6 +295,12 @@ TEST_F(LastFlush, OfAnExitIsRepeatedForLateWrites) {
 
 TEST_F(LastFlush, OfAnExitPassesUpdatesOfElementsThatAreStuck) {
   Victim victim(kStaysInUpdates, 0);
+  ASSERT_EQ(victim.wait(), 0);
+  EXPECT_EQ(Receipts::count_saved(), victim.progress().started);
+}
+
+TEST_F(LastFlush, OfAStaticHeapLeavesUpdatesOfOtherHeapsAlone) {
+  Victim victim(kEndsAnotherStaticHeap, 0);
   ASSERT_EQ(victim.wait(), 0);
   EXPECT_EQ(Receipts::count_saved(), victim.progress().started);
 }

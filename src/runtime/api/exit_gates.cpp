@@ -102,6 +102,8 @@ OpenHeaps save_behind_gates(bool (*save)(CoreHeap&), ExitHandler handler) {
     wait_no_later_than(deadline, [&] { return drain.look().has_value(); });
   }
   set_exit_stage(heaps, HeapGate::Stage::kParking);
+  // All before any flush, since a write to one heap may be waiting for a call on another.
+  for (const auto& heap : heaps) revoke_stuck_calls(*heap);
 
   struct Saved {
     CoreHeap* heap;
@@ -121,18 +123,22 @@ OpenHeaps save_behind_gates(bool (*save)(CoreHeap&), ExitHandler handler) {
   return heaps;
 }
 
-void revoke_stuck_calls() {
-  std::vector<std::pair<std::shared_ptr<PinTable>, std::uint32_t>> running;
-  for (const auto& caller : PinTable::all())
-    running.emplace_back(caller, caller->revocable_calls().outermost_begun);
+std::shared_ptr<void> revoke_stuck_calls(CoreHeap& heap) {
+  const HeapGate& gate = heap.gate();
+  std::vector<std::pair<std::shared_ptr<PinTable>, std::uint64_t>> running;
+  for (const auto& caller : PinTable::all()) {
+    if (const auto call = RevocableCall::outermost(*caller, gate))
+      running.emplace_back(caller, *call);
+  }
   wait_no_later_than(Clock::now() + kTimeToDrainAtExit, [&] {
-    std::erase_if(running, [](const auto& each) {
-      const Caller::RevocableCalls& calls = each.first->revocable_calls();
-      return calls.innermost == nullptr || calls.outermost_begun != each.second;
+    std::erase_if(running, [&](const auto& each) {
+      return RevocableCall::outermost(*each.first, gate) != each.second;
     });
     return running.empty();
   });
-  for (const auto& each : running) RevocableCall::revoke(*each.first);
+  std::shared_ptr<void> flush = std::make_shared<bool>();
+  for (const auto& each : running) RevocableCall::revoke(*each.first, gate, flush);
+  return flush;
 }
 
 void hold_gate_if_exiting(const std::shared_ptr<CoreHeap>& heap) {

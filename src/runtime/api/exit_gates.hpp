@@ -23,8 +23,9 @@ using ExitHandler = void (*)(int status, void* argument);
 /// For `handler`, which is registered again if another flush is needed. `save` may be called twice
 /// for a heap, unless it has returned false. Gives the heaps, which now last for good.
 OpenHeaps save_behind_gates(bool (*save)(CoreHeap&), ExitHandler handler);
-/// Revokes each `RevocableCall` that is running now, unless it ends in time.
-void revoke_stuck_calls();
+/// Revokes each `RevocableCall` that is running on the heap now, unless it ends in time. None of
+/// them throws while the result lasts.
+std::shared_ptr<void> revoke_stuck_calls(CoreHeap& heap);
 /// For a heap that has just been listed, which an exit may have missed.
 void hold_gate_if_exiting(const std::shared_ptr<CoreHeap>& heap);
 

@@ -193,8 +193,9 @@ bool flush_or_report(CoreHeap& heap) noexcept {
   const ErrorsUnheard by_the_program;
   constexpr const char* kWentToLostShard = "some went to a shard that has lost every copy";
   const bool heard = heap.has_told_of_loss();
+  std::shared_ptr<void> revoked_calls;
   try {
-    if (AbandonedPins::is_exiting()) revoke_stuck_calls();
+    if (AbandonedPins::is_exiting()) revoked_calls = revoke_stuck_calls(heap);
     if (has_unfinished_write(heap)) {
       flush_unguarded(heap);
       report_loss(heap, "the program exited while it was changing an object under a write guard");

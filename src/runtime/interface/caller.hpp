@@ -123,8 +123,10 @@ class Caller {
   void check_not_cut_short() const;
 
   struct RevocableCalls {
-    std::atomic<RevocableCall*> innermost{nullptr};
-    std::atomic<std::uint32_t> outermost_begun{0};
+    /// Guards what follows, and the calls.
+    SpinLock lock;
+    RevocableCall* innermost = nullptr;
+    std::uint64_t begun = 0;
   };
   RevocableCalls& revocable_calls() { return revocable_calls_; }
 
