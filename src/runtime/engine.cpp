@@ -97,6 +97,7 @@ Job::Progress Engine::step(Instant now) {
       evicting(thread_number(), leaves_it ? Evictor::Reach::kLeftovers : Evictor::Reach::kAny);
   int steps = 0;
   while (steps < kEvictionStepsPerTurn && evictor_.step(now, worker)) ++steps;
+  if (store_.arena.room() >= 0 || now >= sheds_until_) stop_shedding();
   revise_pressure();
   const bool prepared = start_preparing_memory();
   if (steps != 0 || dropped || prepared) return Progress::kWorked;
@@ -111,7 +112,8 @@ bool Engine::start_preparing_memory() {
     return !handed_on && prefaulter.step();
   };
   const bool fitted = index_fitter_.has_memory_to_fit() && start(index_prefaulter_);
-  return (store_.arena.wants_segments() && start(segment_prefaulter_)) || fitted;
+  return (open_heaps_ != 0 && store_.arena.wants_segments() && start(segment_prefaulter_)) ||
+         fitted;
 }
 
 bool Engine::prepare_segments() {
@@ -396,9 +398,37 @@ std::shared_ptr<void> Engine::reserve(std::size_t bytes, Duration timeout) {
   return held;
 }
 
+std::size_t Engine::bytes_beyond(std::size_t resident_bytes) const {
+  const std::size_t evictable = evictable_bytes();
+  const std::size_t kept_bytes = resident_bytes + (resident_bytes / 4) + (evictable / 16);
+  return evictable - std::min(evictable, kept_bytes);
+}
+
 void Engine::release_memory_beyond(std::size_t resident_bytes) {
-  const std::size_t kept_bytes = resident_bytes + (resident_bytes / 4) + (evictable_bytes() / 16);
-  if (kept_bytes < evictable_bytes()) reserve(evictable_bytes() - kept_bytes, kPinnedTime);
+  if (const std::size_t bytes = bytes_beyond(resident_bytes); bytes != 0)
+    reserve(bytes, kPinnedTime);
+}
+
+void Engine::note_heap_opened() {
+  ++open_heaps_;
+  stop_shedding();
+}
+
+void Engine::note_heap_closed() {
+  if (--open_heaps_ != 0) return;
+  shed_bytes_ = static_cast<std::int64_t>(bytes_beyond(0));
+  sheds_until_ = Clock::now() + kPinnedTime;
+  store_.arena.charge(shed_bytes_);
+  background_.wake(*this);
+}
+
+void Engine::stop_shedding() {
+  if (shed_bytes_ == 0) return;
+  store_.arena.charge(-std::exchange(shed_bytes_, 0));
+  revise_pressure();
+  if (!limit_.follows_cgroup()) return;
+  limit_.look_again();  // A look meanwhile took the charge for memory in use.
+  follow_memory_limit();
 }
 
 std::shared_ptr<void> Engine::reserve_for_read(std::size_t bytes, std::size_t object_bytes,

@@ -64,6 +64,10 @@ class Engine final : public Backlog, private Job {
                                          Duration timeout, Instant asked_at);
   /// Gives the kernel all memory but what objects of this size need. The budget stays as it is.
   void release_memory_beyond(std::size_t resident_bytes);
+  /// For the background thread. Closed heaps may keep a runtime alive for long, so its memory
+  /// starts to go back to the kernel when the last one closes.
+  void note_heap_opened();
+  void note_heap_closed();
   /// Memory from the budget, or null. It evicts if it must, and never waits. All that is lent may
   /// take a quarter of the budget.
   std::shared_ptr<char> try_lend(std::size_t bytes);
@@ -113,7 +117,9 @@ class Engine final : public Backlog, private Job {
   bool help_to_send();
   void follow_memory_limit();
   void repay_overdraft();
+  void stop_shedding();
   std::size_t evictable_bytes() const;
+  std::size_t bytes_beyond(std::size_t resident_bytes) const;
   std::size_t block_bytes_for(const Allocation& wanted) const;
   /// Of the largest value that can be written. Eviction can always make room for that one.
   std::size_t largest_block_bytes() const;
@@ -140,6 +146,12 @@ class Engine final : public Backlog, private Job {
   /// When an allocation last found no room with nothing left to save, and when one gave up so.
   std::atomic<Instant> blamed_guards_at_{};
   std::atomic<Instant> found_pinned_at_{};
+
+  // The background thread's own.
+  std::size_t open_heaps_ = 0;
+  /// Charged to the budget after the last close, until eviction has freed as much or time is up.
+  std::int64_t shed_bytes_ = 0;
+  Instant sheds_until_;
 
   alignas(kCacheLineBytes) IndexFitter index_fitter_{store_};
   /// One each, since the index takes much at once, and segments are needed all the time.

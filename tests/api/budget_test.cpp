@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <chrono>
 #include <cstring>
 #include <string>
 #include <vector>
@@ -179,6 +180,22 @@ TEST_F(BudgetTest, KnownBugRootsWithNoHandleFillTheLimitThoughTheyKillNothing) {
   EXPECT_LT(made, kManyRoots);
   Heap heap = Heap::open("roots");
   EXPECT_EQ((heap.root<Cache<int, int>>(std::to_string(made - 1), 1000).get(1)), 1);
+}
+
+TEST_F(BudgetTest, ARuntimeGivesItsMemoryBackWheneverItsLastHeapCloses) {
+  constexpr std::size_t kBudgetBytes = 64 * kMiB;
+  const Runtime shared({.budget_bytes = kBudgetBytes});
+  for (const std::size_t value_bytes : {10 * kKiB, 300 * kKiB}) {
+    Heap heap = Heap::open("job", {.runtime = shared});
+    const runtime::Arena& arena = runtime::core_of(heap.objects()).heap().engine().store().arena;
+    fill(heap, kBudgetBytes / 2, value_bytes);
+    Heap::open("brief", {.runtime = shared}).close();
+    ASSERT_GT(arena.committed_bytes(), kBudgetBytes / 3);
+    heap.close();
+    EXPECT_TRUE(runtime::wait_no_later_than(Clock::now() + std::chrono::seconds(30), [&] {
+      return arena.committed_bytes() < kBudgetBytes / 3;
+    })) << arena.committed_bytes();
+  }
 }
 
 TEST_F(BudgetTest, ADefaultBudgetTakesLittleMemoryBetweenTwoLooksAtItsLimit) {

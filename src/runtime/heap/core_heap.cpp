@@ -61,6 +61,7 @@ CoreHeap::CoreHeap(std::shared_ptr<Engine> engine, std::string_view name,
     credit_.request_settling();
     journal_credit_.note_recall();
   });
+  engine_->background().call([this] { engine_->note_heap_opened(); });
 }
 
 std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options) {
@@ -116,6 +117,7 @@ void CoreHeap::close(Ending ending) {
     barrier_.tick(Clock::now());
     background.retire(*this);
     background.retire(pumping_);
+    engine_->note_heap_closed();
   });
   background.call([] {});  // Anything posted meanwhile still names this heap.
   if (ending == Ending::kDestroy) ended.take();
