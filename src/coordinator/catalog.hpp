@@ -87,7 +87,6 @@ struct Heap {
   bool owner_answered = false;
   Streak answers;  // It keeps doing so, as it does while someone waits for it.
   Streak handover_requests;
-  bool has_notice_waiting = false;          // For the owner, once the store has answered.
   std::optional<Instant> deposed_told_at;   // When that link's owner was sent its fencing.
   Streak handing_over;                      // The owner keeps saying so.
   Streak refusals;                          // The owner keeps being refused credit.

@@ -108,6 +108,7 @@ void Leader::from_client(LinkId link, const std::string& tenant,
 
 void Leader::link_closed(LinkId link) {
   desk_.link_closed(link);
+  std::erase_if(pool_.waiting_handovers, [=](const auto& each) { return each.first == link; });
   const auto node = heaps_by_link_.extract(link);
   if (node.empty()) return;
   for (const HeapId id : node.mapped()) {

@@ -147,13 +147,12 @@ bool awaits_deposed_owner(Pool& pool, Heap& heap, LinkId taker) {
   return pool.now < *heap.deposed_told_at + kDeposedOwnerPatience;
 }
 
-// The owner must not let go unless the store can still take the next one.
-void send_handover_notice(Pool& pool, Heap& heap) {
-  if (std::exchange(heap.has_notice_waiting, true)) return;
-  pool.catalog.when_still_leading([&pool, id = heap.id()] {
+// The owner must not let go unless the store can still take the next one, and that still asks.
+void send_handover_notice(Pool& pool, const Heap& heap, LinkId asker) {
+  if (!pool.waiting_handovers.emplace(asker, heap.id()).second) return;
+  pool.catalog.when_still_leading([&pool, asker, id = heap.id()] {
     Heap* const asked = pool.catalog.find(id);
-    if (asked == nullptr) return;
-    asked->has_notice_waiting = false;
+    if (pool.waiting_handovers.erase({asker, id}) == 0 || asked == nullptr) return;
     if (asked->handover_requests.active(pool.now))
       pool.actions.send(asked->owner_link, HeapReply::handover_notice());
   });
@@ -244,7 +243,7 @@ void pass_on_handover_request(Pool& pool, LinkId link, const std::string& tenant
   for (Heap* heap : heaps) heap->handover_requests.extend(pool.now);
   // An owner must not let go of a heap that the other could not then open.
   const bool may_pass = heaps.size() == 1 && reason_to_doubt(pool, *heaps.front()).empty();
-  if (may_pass) send_handover_notice(pool, *heaps.front());
+  if (may_pass) send_handover_notice(pool, *heaps.front(), link);
   const bool is_heeded = may_pass && heaps.front()->handing_over.active(pool.now);
   pool.actions.send(link, HeapReply{request.request, is_heeded ? Verdict::kOk : Verdict::kInUse});
 }

@@ -34,6 +34,8 @@ struct Pool {
   /// Heaps that a server holds and the store lacks, with that server. Any of them may bear the name
   /// that a client is about to create.
   std::set<std::pair<HeapId, ServerId>> unrecovered;
+  /// Requests for a handover that wait for the store, by the link of whoever asks.
+  std::set<std::pair<LinkId, HeapId>> waiting_handovers;
   /// Why the servers cannot vouch for the store just now. Until this is empty no heap opens or
   /// closes, and no shard moves.
   std::string standstill;

@@ -154,6 +154,17 @@ TEST_F(Ownerships, TakeoversThatGiveUpShareThatSecond) {
   EXPECT_EQ(verdict, Verdict::kOk);
 }
 
+TEST_F(Ownerships, AnOwnerIsNotAskedForOneWhoHasGoneBeforeTheStoreAnswers) {
+  inboxes[kClient].clear();
+  send(OpenHeap::handover_request("a"), kRival);
+  nodes[0].machine->link_closed(kRival, now);
+  run_for(100ms);
+  for (const ControlMessage& message : inboxes[kClient]) {
+    const auto* reply = std::get_if<HeapReply>(&message);
+    EXPECT_FALSE(reply != nullptr && reply->is_handover_notice());
+  }
+}
+
 TEST_F(Ownerships, AnOwnerIsAskedToHandOverOnlyWhileTheStoreAnswers) {
   const auto is_passed_on = [&] {
     inboxes[kClient].clear();
