@@ -22,6 +22,7 @@ void HastyOperator::act() {
   if (record.servers.empty() || simulation_.etcd_is_behind()) return;
   if (accepts_losses_ && !simulation_.has_spoiled_disk() && world_.one_in(3)) {
     world_.trace("FAULT: an operator accepts any loss");
+    has_accepted_ = true;
     simulation_.copies.stop();
     return simulation_.accept_loss();
   }

@@ -13,6 +13,7 @@ class HastyOperator {
   HastyOperator(Simulation& simulation, bool accepts_losses);
 
   void stop() { stopped_ = true; }
+  bool has_accepted() const { return has_accepted_; }
 
  private:
   void act();
@@ -22,6 +23,7 @@ class HastyOperator {
   bool accepts_losses_;
   Duration longest_gap_;
   bool stopped_ = false;
+  bool has_accepted_ = false;
 };
 
 }  // namespace farheap::sim

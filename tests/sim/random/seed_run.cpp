@@ -1,6 +1,7 @@
 #include "sim/random/seed_run.hpp"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/units.hpp"
 #include "sim/audit.hpp"
@@ -62,8 +63,9 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   world.run_for(2s);
   const bool needed_operator =
       mode.disks ? simulation.give_up_lost_disks() : simulation.forget_the_dead();
+  const bool accepted_loss = hasty && hasty->has_accepted();
   // An `accept-loss` that was cut short has given up copies, and must be run again.
-  if (needed_operator && !mode.accepts_losses && shape.disks == shape.servers &&
+  if (needed_operator && !accepted_loss && shape.disks == shape.servers &&
       !nemesis.has_destroyed_data()) {
     world.violate("the pool needed an operator, though every disk was sound");
   }
@@ -75,9 +77,12 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
     world.violate("a server that was asked to stop never did");
   }
   if (cloners) cloners->audit();
-  const bool may_stay_lost = mode.accepts_losses && std::ranges::any_of(simulation.record().shards,
-                                                                        &protocol::Shard::lost);
+  const bool may_stay_lost =
+      accepted_loss && std::ranges::any_of(simulation.record().shards, &protocol::Shard::lost);
   if (health && !may_stay_lost && !simulation.copies.awaits_word()) health->await_health();
+  // The forgotten servers are back, so a record that says "lost" is no longer an excuse.
+  if (!may_stay_lost)
+    simulation.model.doubt(std::bind_front(&CopyWatch::is_beyond_telling, &simulation.copies));
   may_stay_lost ? audit_reads(simulation) : audit(simulation);
   return {world.violations(),
           nemesis.faults(),
