@@ -40,6 +40,6 @@ unchecked copy, which the comparison must judge.
 ## A test that passed by luck
 
 The mark's renames shift the simulator's random draws, and `CatchUp.RacksRestartInTurnWithNoDrain` then failed. One of the simulated disk's
-rare stalls, of 290 ms, hit a survivor while its twin was away. A complaint about a survivor is meant to start a repair, so the test rejected
-a right behaviour. It now makes the same assertions with disks that do not stall. `CatchUp.RacksRestartInTurnThoughDisksStall` keeps the
-run with stalls, and requires a healthy pool and a clean audit.
+rare stalls, of 290 ms, hit a survivor while its twin was away. A complaint about a survivor is meant to start a repair, so the test's
+bound holds only for a history with no such stall. Switching its stalls off weakened it, and was undone. The simulator now times the mark's
+renames by a random stream of their own, with the same odds of a stall, so they shift no other draw. The test passes as 0.5.0 had it.

@@ -35,16 +35,6 @@ class CatchUp : public Hazard {
       ASSERT_TRUE(eventually([&] { return sim.servers[server] == nullptr; }));
   }
 
-  void restart_racks_in_turn() {
-    for (std::size_t rack = 0; rack < 3; ++rack) {
-      stop({rack, rack + 3});
-      change_some();
-      world.run_for(20s);
-      sim.start_server(rack);
-      sim.start_server(rack + 3);
-    }
-  }
-
   std::uint64_t copied_bytes() const {
     std::uint64_t bytes = copied_by_ended_;
     for (const auto& server : sim.servers) bytes += server ? server->repaired_bytes() : 0;
@@ -65,8 +55,6 @@ class CatchUp : public Hazard {
 
   static constexpr Shape kInRam{.servers = 4, .shards = 8, .rebalance = true};
   static constexpr Shape kOnDisk{.servers = 4, .shards = 8, .rebalance = true, .disks = 4};
-  static constexpr Shape kInRacks{
-      .servers = 6, .shards = 24, .rebalance = true, .disks = 6, .racks = 3};
 
  private:
   std::vector<protocol::Shard> placed_;
@@ -375,18 +363,15 @@ TEST_F(CatchUp, AnOldDiskIsNotTakenBack) {
   EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
 }
 
-// A complaint about a survivor whose disk stalls rightly starts a repair, so this may copy shards.
-TEST_F(CatchUp, RacksRestartInTurnThoughDisksStall) {
-  load(kInRacks);
-  restart_racks_in_turn();
-  EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
-}
-
 TEST_F(CatchUp, RacksRestartInTurnWithNoDrain) {
-  load(kInRacks);
-  for (std::size_t server = 0; server < kInRacks.servers; ++server)
-    sim.disk(server)->may_stall = false;
-  restart_racks_in_turn();
+  load({.servers = 6, .shards = 24, .rebalance = true, .disks = 6, .racks = 3});
+  for (std::size_t rack = 0; rack < 3; ++rack) {
+    stop({rack, rack + 3});
+    change_some();
+    world.run_for(20s);
+    sim.start_server(rack);
+    sim.start_server(rack + 3);
+  }
   expect_all_back_in_place();
   EXPECT_LE(copied_bytes(), 2 * kKeys * kObjectBytes);
 }

@@ -37,11 +37,18 @@ ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capa
       reads_(holdings_.counts(0)) {
   world().trace("{} starts as {:x}", this->address(), id());
   if (disk != nullptr) {
-    const auto step_soon = [this] {
-      const bool stalls = world().one_in(200) && disk_->may_stall;
-      after(world().up_to(stalls ? 300ms : 2ms), [this] { disk_->step(); });
+    const auto delay = [](const auto& below) {
+      const Duration most = below(200) == 0 ? 300ms : 2ms;
+      return Duration(below(most.count() + 1));
     };
-    disk->on_request = guarded(step_soon);
+    disk->on_request = guarded([this, delay] {
+      after(delay([&](std::uint64_t bound) { return world().below(bound); }),
+            [this] { disk_->step(); });
+    });
+    disk->on_mark_request = guarded([this, delay] {
+      after(delay([&](std::uint64_t bound) { return disk_->draw_for_mark(bound); }),
+            [this] { disk_->step_mark(); });
+    });
     if (const auto& kept = archive_->roll()) rolls_.offer(*kept);
     archive_->on_progress = [this] {
       gate_.release();

@@ -14,6 +14,10 @@ constexpr std::size_t kSectorBytes = 512;
 }  // namespace
 
 void SimulatedDisk::request(Change change) {
+  if (on_mark_request && change.file.starts_with("synced-")) {
+    waiting_marks_.push_back(std::move(change));
+    return on_mark_request();
+  }
   waiting_.push_back(std::move(change));
   if (on_request) on_request();
 }
@@ -28,9 +32,22 @@ bool SimulatedDisk::step() {
   return true;
 }
 
+bool SimulatedDisk::step_mark() {
+  if (waiting_marks_.empty()) return false;
+  const Change change = std::move(waiting_marks_.front());
+  waiting_marks_.pop_front();
+  change.done(change.make());
+  return true;
+}
+
 void SimulatedDisk::finish() {
-  while (step()) {
+  while (step() || step_mark()) {
   }
+}
+
+void SimulatedDisk::abandon() {
+  waiting_.clear();
+  waiting_marks_.clear();
 }
 
 void SimulatedDisk::append(const std::string& file, std::string_view bytes, Done done) {

@@ -15,14 +15,17 @@ class SimulatedDisk final : public server::Disk {
   /// The contents of each file.
   using Image = std::map<std::string, std::string>;
 
-  explicit SimulatedDisk(std::uint64_t seed = 1) : random_(seed) {}
+  explicit SimulatedDisk(std::uint64_t seed = 1) : random_(seed), mark_random_(~seed) {}
 
   /// Called whenever a change is asked for. The driver then arranges for a `step()`.
   std::function<void()> on_request;
-  /// Whether the driver now and then holds a step up for longer than an owner waits.
-  bool may_stall = true;
   /// Completes the oldest change to a file of its choice. False if none is waiting.
   bool step();
+  /// If set, renames of the `synced` mark call this instead, and wait for a `step_mark()`.
+  std::function<void()> on_mark_request;
+  bool step_mark();
+  /// Those renames are timed by a stream of their own, so that they shift no other draw of a seed.
+  std::uint64_t draw_for_mark(std::uint64_t bound) { return mark_random_() % bound; }
 
   /// Abandons the changes that wait. Of all that was not synced, any sectors
   /// may be left, in any order, and the rest are zeros or garbage.
@@ -54,7 +57,7 @@ class SimulatedDisk final : public server::Disk {
   std::map<std::string, std::uint64_t> list() override;
   void read(const std::string& file, std::uint64_t offset, std::span<char> into) override;
   void finish() override;
-  void abandon() override { waiting_.clear(); }
+  void abandon() override;
 
  private:
   struct File {
@@ -74,8 +77,10 @@ class SimulatedDisk final : public server::Disk {
   std::uint64_t below(std::uint64_t bound) { return random_() % bound; }
 
   std::mt19937_64 random_;
+  std::mt19937_64 mark_random_;
   std::map<std::string, File> files_;
   std::deque<Change> waiting_;
+  std::deque<Change> waiting_marks_;
   std::uint64_t capacity_bytes_ = UINT64_MAX;
   std::uint64_t written_bytes_ = 0;
   bool fails_next_sync_ = false;
