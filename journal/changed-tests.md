@@ -424,3 +424,41 @@ A second reader found `Credit.AFullPoolOfLargeShardsHasRoomToRepair` and `Credit
 
 A second reader confirmed that none of the twelve tests that 35247a75, e63a39c9 and 0990fb8f removed or renamed is in 499a7529.
 Against that commit their four files have only added lines, so its suite is no weaker.
+
+## The fixes after 0.5.0
+
+An independent, model-run review compared the changed tests, checkers and simulators at `08b90947` with 0.5.0. It read them and ran none.
+
+| Test | Change and reason | Verdict |
+| --- | --- | --- |
+| `CatchUp.RacksRestartInTurnWithNoDrain` | Its stalls had been switched off, and are back. Renames of the `synced` mark now draw from a random stream of their own. | The test is as in 0.5.0. The review did not see this change. |
+| Simulator: the faults of `--disks` | Failed reads are a new fault, and a third of the damage now garbles the log's end. A coordinator's refused change is a violation. | Stricter. The seeds are the same, but give other schedules. |
+| Simulator: `check_spans_of_disks` | It skips a process that the record names at another address, since it judged a refused twin by the other's record. | As strict. Only twins reach the skip. |
+| Simulator: `--racks` (new) | It checks the leader's claim of health against the servers, with 4 s of grace. | Excuses nothing in the older checks. |
+| Simulator: `--forgets` (new) | `DataLost` is allowed while the record calls the shard lost, and for any corrupted key. | Older modes are untouched. **Wider than needed:** the second excuse needs no forgotten server. The first now ends before the audit. The review did not see this change. |
+| Simulator: `--accepts-losses` (new) | The watch on last copies stops at the first call. The pool may need an operator, and only reads are audited if a shard stays lost. | Older modes are untouched. **It finds wrong reads, but no needless loss of a shard after that call.** The last two excuses now apply only if the call was made. The review did not see this change. |
+| Simulated nodes, `ModelPool`, `MemoryStore`, `LifelineTest`, the fuzzers | They follow the protocol: servers are dialled, refused ones redial, and pools have identities. | As strict. No assertion changed. |
+| `Placement.LosingAWholeDomainLosesNothing` | It called a pool healthy with both copies in one rack. It now counts those shards exactly, and requires health otherwise. | The old one was wrong. Stricter. |
+| `ArchiveTest.ARemovedHeapLeavesTheDisk` | The disk also holds the empty `synced` mark. | As strict. The list is exact, and the bound is the same. |
+| `PoolWithDisks.AShardThatIsDamagedInAPowerCutIsNotCalledHealthy`, `tests/upgrade` | One more assertion, and an upgrade from 0.5.0. | Stricter. Older upgrades keep their load and seeds. |
+| The program simulator's model, `farheap-chaos` | They name `OutcomeUnknown`, which is no longer an `Unavailable`. | As strict. They accept the same errors. |
+| `fail_at` in the pairs of calls | It catches `PartlyDone`, for the same reason. | **Weaker.** It also accepts that for an injected `PoolFull` or `DataLost`. |
+| `ExitBesideAStuckUpdate`, `ExitHandlerTest.SavesEveryObjectThoughAnotherThreadHoldsUpAContainer`, `PipelineEndingTest.AnExitInANoexceptVisitorDoesTheSame` | They required status 74 for a lost write. An exit must now save it and give 0. | Stricter. `OfAMapFailsAndSavesAllElse` keeps the failing path. |
+| `LoopTest`: `try_visit`, `UnseenFailure` | `visit` now throws, and a dropped failure fails the next flush. | As strict, with more assertions. |
+| `LoopTest.ADestroyedCoroutinesVisitsAndCancelledWritesNeverRun` | A dropped write is now made, so the test cancels its writes. | **Weaker.** No test destroys a coroutine that awaits a put or an erasure. |
+| `GroupTest.SeesItsOwnChangesWhichOthersSeeOnlyAtTheEnd` | A plain read in the body now sees the group's writes. | The old expectation was wrong. **Weaker:** it was also this test's only check of what others see. |
+| `GroupBodyTest.MayLoopOverAListMapThatIsNotResident` | It looped over a `HashMap`, which a group now refuses. | As strict. `ReadInGroupTest` checks the refusal. |
+| `VectorTest.WorksWithAlgorithmsAndViews` | The algorithms run in `rearrange`, since other iterators only read. | **Weaker.** It drops `std::ranges::sort` and `std::ranges::transform`, which still compile there for numbers. |
+| Container, API and fault tests, the mixes and the chaos workloads | New syntax: named guards, `load()`, `share()`, `evict(i)`, `get()` and the range of `rearrange`. | As strict. Limits, timing and seeds are the same. `v[i] = x` now reads first. |
+| `ElementRefTest`, `NamedElementTest`, `ElementWatch`, `TemporariesTest` | Cases of named stand-ins, arrows and writing iterators are removed or rewritten. | Those forms no longer compile. `Refused` and the table of statements check that. |
+| `SequenceRaceTest`, `NamedElementTest`, `EndedContainerTest` | `c[i]` reads at once, so it gives the value from before a later write, pop or close. | As strict. The values are exact, and one allowed error is gone. |
+| `Refused` | Five cases of projections now compile and are removed. Others match new messages. | `ElementRefTest` runs such projections on a `Vector`. Eight cases match only the compiler's words, with no advice. Three of them pass with any projection, since `std::ranges::sort` takes no far structs. |
+| `CsvCellsTest`, `CsvTest`, `CsvRoundTripTest`, `ExprTest.ArithmeticNeverTraps` | They required guesses about null words and marks, the old quoting, and null for an overflow. | The old ones required the faulty behaviour. As strict: each expects an exact value or error. |
+| The scripts that first showed bugs, and the recording client | New syntax. | As strict. Their faults, limits and checker are the same. |
+| `deadline-is-ignored-during-handover` | It takes `UnseenFailure` from `close()`, since it drops expired puts. | As strict. That follows the measurements, and the limit is still 700 ms. |
+| `retry-after-unavailable-applies-steps-twice` | Its last reads wait for the pause to end, since the calls now end early. | As strict. The pause and the counts are the same. |
+| `reference-outlasts-a-temporary` | Two forms that no longer compile give way to two that do. | It still describes an open bug. |
+| `LoopTest.AVisitThatIsRunningAtItsDeadlineCountsAsVisited` | It cancels each earlier visit, since a dropped one that expired now fails a flush. | As strict. |
+| `OneStateTest` (added since 0.5.0) | The wait of a group for a query was undone. Three tests of it give way to an expected failure, and two tests that a group does not wait. | **Weaker, since the bug is open again.** Nothing that 0.5.0 checked is lost. |
+
+Since that review, `fail_at` accepts `PartlyDone` only for `Unavailable`, and `LoopTest.ADestroyedCoroutinesWritesAreMade` and `GroupTest.AnotherThreadSeesNothingOfABodyThatHasNotEnded` check what was lost, in the forms that it proposed. The vector test is not yet restored.

@@ -7,6 +7,7 @@
 # Cause: assign_element (include/farheap/detail/element_writes.hpp) takes every `=` that is not trivial for the program's
 # own, and runs it inside an update, which needs room for both values.
 # A fix to try: Store directly if T is an aggregate whose parts all keep nothing, as far as that can be told.
+# seconds: 8
 pool
 out=$(prog "$(triggered && echo assign || echo put)")
 case $? in 0) holds "$out" ;; 10) bug "$out" ;; *) unclear "the program failed: $out" ;; esac

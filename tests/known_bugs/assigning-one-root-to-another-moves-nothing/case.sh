@@ -8,6 +8,7 @@
 # Cause: ContainerSpace::operator= (src/containers/container_handle.cpp) refuses only a temporary over a root.
 # A fix to try: Refuse a different root too, with the same way out (assign `{}` first). The cost: erase() or sort on a
 # std::vector of roots' handles would throw, as erase() already does when it moves a temporary over a root.
+# seconds: 4
 pool
 out=$(prog "$(triggered && echo handles || echo elements)")
 case $? in 0) holds "$out" ;; 10) bug "$out" ;; *) unclear "the program failed: $out" ;; esac

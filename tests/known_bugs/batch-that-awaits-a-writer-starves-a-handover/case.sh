@@ -8,6 +8,7 @@
 # Shows every time. In the control the callback makes the write itself.
 # A fix to try: let a task pass if the caller that spawned it is inside. For threads and mutexes, let outsiders through
 # while the gate fails to drain, and stop only those who have been inside and come back.
+# seconds: 35
 # timing
 pool
 prog "$(triggered && echo trigger || echo control)" 2>errors &

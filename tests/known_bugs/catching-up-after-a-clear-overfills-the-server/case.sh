@@ -8,7 +8,7 @@
 # fill_board.cpp:76), so none ends, and a full server pulls no more (src/server/replica/filler.cpp:160).
 # Showed in five runs of six. The control overwrites the old keys, with no clear.
 # A fix to try: Pull drops first.
-# seconds: 22
+# seconds: 18
 # timing
 trap '{ kill -9 "${server_at[@]}"; wait "${server_at[@]}"; rm -r d750?; } 2>/dev/null' EXIT
 serve() { start_server "$1" 512MiB --data-dir "d$1"; }

@@ -6,6 +6,7 @@
 # Cause: from the 64th on, gates share one bit (src/runtime/interface/heap_gate.cpp:14).
 # Shows every time. The control opens 63 heaps.
 # A fix to try: have a caller keep a small list of the gates that it is inside, for those that have no bit of their own.
+# seconds: 12
 # timing
 pool 2GiB
 out=$(prog "$(triggered && echo trigger || echo control)" 2>&1)

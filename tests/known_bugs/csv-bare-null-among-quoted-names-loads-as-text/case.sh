@@ -8,6 +8,7 @@
 # check_null_words_are_text goes by it.
 # Shows every time. The control has no spaces, and is refused.
 # A fix to try: Use 0.5.0's test of needless quotes for that check, or leave a note.
+# seconds: 5
 # timing
 pool
 out=$(prog "$(triggered && echo trigger || echo control)" "${server_at[@]}" 2>errors)

@@ -8,6 +8,7 @@
 # Shows every time. The control reads before the group.
 # A fix to try: until it commits, a group has changed none of its pinned objects. So the exit can save past those pins,
 # as it does past a write guard, or make the body a `RevocableCall`.
+# seconds: 9
 # timing
 pool
 prog "$(triggered && echo trigger || echo control)" 2>errors

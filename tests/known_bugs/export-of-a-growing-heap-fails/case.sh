@@ -8,7 +8,7 @@
 # balancer.cpp:194 and gatherer.cpp:54 do. Moving at most one copy of each shard would have kept the snapshot.
 # It shows in every run. In the control the program adds nothing during the export.
 # A fix to try: While a heap has readers, move at most one copy of each shard.
-# seconds: 38
+# seconds: 34
 # timing
 pool 100MiB 20
 owner >owner.log &

@@ -6,6 +6,7 @@
 # Cause: the move makes only a copy (include/farheap/detail/element_ref.hpp:144), and an Owned may be discarded in silence (owned.hpp:25).
 # Shows every time. A warning of an unused result counts as a fix. The control takes the job from the pop.
 # A fix to try: A field with a real move, or refuse that read.
+# seconds: 10
 pool
 trigger=$(triggered && echo 1 || echo 0) seen=
 for form in QUEUE LIST; do

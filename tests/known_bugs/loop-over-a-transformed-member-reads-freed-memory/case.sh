@@ -7,6 +7,7 @@
 # 0.5.0: has it too. Shows every time. The control takes a std::string.
 # Cause: CopyOfResult (include/farheap/detail/element_results.hpp) returns a bare constant string, which ends before the body.
 # A fix to try: Return IteratorCopy of the field, so that a string or collection comes as a CopiedRange.
+# seconds: 5
 pool
 out=$(prog "$(triggered && echo view || echo string)")
 case $? in 0) holds "$out" ;; 10) bug "$out" ;; *) unclear "the program failed: $out" ;; esac

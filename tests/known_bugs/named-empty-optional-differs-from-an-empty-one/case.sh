@@ -8,6 +8,7 @@
 # Cause: for a constant stand-in, std's `operator==(const optional<T>&, const U&)` and its kin are more specialised than
 # FARHEAP_COMPARISON (include/farheap/detail/stand_in.hpp). They take the stand-in for a value that is present.
 # A fix to try: Add overloads for (const std::optional<X>&, const S&) and the reverse, constrained on S being a stand-in.
+# seconds: 6
 pool 
 out=$(prog "$(triggered && echo auto || echo typed)")
 case $? in 0) holds "$out" ;; 10) bug "$out" ;; *) unclear "the program failed: $out" ;; esac

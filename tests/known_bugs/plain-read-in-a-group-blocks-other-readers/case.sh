@@ -7,6 +7,7 @@
 # from "a group locks each object that it reads", but the upgrade notes list the change only as a fix.
 # Shows every time. In the control the other reader uses another key.
 # A fix to try: give a member that only plain reads have used a read pin, and upgrade it if the group writes it.
+# seconds: 15
 # timing
 pool 2GiB
 out=$(prog "$(triggered && echo trigger || echo control)" 2>&1)

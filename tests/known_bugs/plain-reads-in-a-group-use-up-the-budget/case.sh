@@ -8,6 +8,7 @@
 # Shows every time. The control counts before the group.
 # A fix to try: past a share of the budget, keep a version or digest in place of the pin for members that are only read.
 # At least throw at once with a message that names the cause, and add it to the upgrade notes.
+# seconds: 10
 # timing
 pool 2GiB
 out=$(prog "$(triggered && echo trigger || echo control)" 2>&1)

@@ -9,6 +9,7 @@
 # (src/runtime/catalog/agent_calls.cpp:300).
 # Shows in most queries. The control keeps groups out of each query, with a mutex.
 # A fix to try: Have the servers read at one snapshot, as they do for an export. Or hold back the map's groups while it runs.
+# seconds: 14
 # timing
 pool
 out=$(prog "$(triggered && echo trigger || echo control)" 2>&1)

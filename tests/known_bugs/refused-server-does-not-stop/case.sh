@@ -6,6 +6,7 @@
 # Cause: 8219bbb8. ControlLink::follow_stop_request (src/server/net/control_link.cpp:100) lets a refused server go only before its briefing.
 # In the control the coordinator's note survives, so the pool keeps its ID.
 # A fix to try: Staying is the safe choice, so have the manual and that line of the log say that it is refused, and needs SIGKILL.
+# seconds: 37
 # timing
 . "$CASE/common.sh"
 pool 64MiB 2; fill 100; sleep 1

@@ -9,6 +9,7 @@
 # with no order has no fill. Nothing notices that it lags behind the record, or that it joins anew every 6 s.
 # Shows every time. The control drops no packet.
 # A fix to try: Count a member that has not reported its record's epoch for 4 s as stalled.
+# seconds: 51
 # timing
 make_keys; start_etcd
 farheap coordinator --listen 0.0.0.0:7400 --etcd http://127.0.0.1:2379 --secret-file secret 2>coordinator.log &

@@ -9,6 +9,7 @@
 # pull. No other server has dialled it when the old copy is released, or detached by the open (Catalog::seal).
 # In the control everyone can reach that address.
 # A fix to try: Before a move ends, have the member that stays dial the newcomer at its address, and treat a failure as a stalled fill.
+# seconds: 21
 # timing
 . "$CASE/common.sh"
 make_keys; start_etcd

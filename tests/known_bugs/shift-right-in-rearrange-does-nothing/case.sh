@@ -9,6 +9,7 @@
 # iterator fail std::bidirectional_iterator, while its category says random access. libstdc++'s shift_right calls
 # ranges::next(last, -n, first), which then does not go back. ranges::advance and ranges::next by -n should be wrong too.
 # A fix to try: Let the iterator model its category, and refuse projections in another way. Or overload shift_right for it.
+# seconds: 4
 pool
 out=$(prog "$(triggered && echo shift || echo backward)")
 case $? in 0) holds "$out" ;; 10) bug "$out" ;; *) unclear "the program failed: $out" ;; esac

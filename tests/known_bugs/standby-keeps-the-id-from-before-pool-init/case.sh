@@ -8,6 +8,7 @@
 # hears of it. cli.md's `pool init` does not say to empty the other coordinators' `state_dir`.
 # In the control the second coordinator's `state_dir` is lost too.
 # A fix to try: Have servers report a coordinator's refusal in their heartbeats, and `status` show it and count the pool as degraded.
+# seconds: 29
 # timing
 . "$CASE/common.sh"
 export FARHEAP_POOL=127.0.0.1:7400,127.0.0.1:7401

@@ -10,6 +10,7 @@
 # A fix to try: Decide for each claim, when its own value gives it up.
 # Also seen: after a pop, take, exchange or migration in a clone, the ORIGINAL never frees those foreign objects either,
 # since they are put in doubt. That is safe, but the manual says only that the clone frees none.
+# seconds: 6
 pool
 prog original >/dev/null && farheap heap clone original copy || unclear "no clone was made"
 out=$(prog "$(triggered && echo copy || echo original)")

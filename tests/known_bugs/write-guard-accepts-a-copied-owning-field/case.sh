@@ -8,6 +8,7 @@
 # Cause: a guard looks at its fields only as it ends, when it cannot throw (src/containers/value_change.cpp:245, 412).
 # Shows every time. The control stores the same copy with put(), which throws.
 # A fix to try: No write guards for such types, or an error at the next flush.
+# seconds: 11
 pool
 trigger=$(triggered && echo 1 || echo 0) seen=
 for form in MOVED TWO_OWNERS; do

@@ -12,6 +12,7 @@
 # Cause of 4: get() returns a constant optional, whose `*` gives `const T&&`, to which `auto&` binds.
 # A fix to try: Return `const value_type&` from the iterator again. For 4, return a class derived from optional whose
 # `*` and value() on an rvalue give a constant copy, which a reference or a range `for` keeps alive.
+# seconds: 16
 pool
 wrong=
 for form in $(triggered && echo 1 2 3 4 || echo 0); do
