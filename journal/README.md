@@ -13,6 +13,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | What is the baseline? | [first-working](first-working.md), with [its chart](latency-0.2.svg) |
 | How did the secondary figures change in 0.3, and the main job's during 0.5? | [remeasuring](remeasuring.md) |
 | What did the fixes of 0.4 cost? | [cost-of-the-fixes](cost-of-the-fixes.md) |
+| What did those of 0.6 cost? | [cost-of-the-fixes-0.6](cost-of-the-fixes-0.6.md) |
 | Where were newcomers' programs slow? | [ordinary-programs](ordinary-programs.md) |
 | What breaks at billions of objects? | [real-size](real-size.md) |
 | What breaks at 4,000 heaps? | [fleet](fleet.md) |

@@ -2,7 +2,7 @@
 
 **Found by** an independent, model-run test of 0.5.0.
 
-**How it showed.** One idle server sends at 10 Mbit/s. Misses of 16 MiB values take 14 s, or throw `Unavailable` at 30 s, beside a sound copy. The server is never replaced, and the status is healthy. Not one of N7's three cases.
+**How it showed.** One idle server sends at 10 Mbit/s. Misses of 16 MiB values take 14 s, or throw `Unavailable` at 30 s, beside a sound copy. The server is never replaced, and the status is healthy.
 
 **Cause,** from reading. Any byte that arrives makes a server responsive (src/client/server_links.cpp:146), so the other copy is not asked (shard_requests.cpp:71). Messages over 1 MiB are never timed (server_links.cpp:262), so it is never reported.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent, model-run test of 0.5.0.
 
-**How it showed.** Racks of 4, 2 and 2 servers, which deploying.md allows. The large one goes dark with the leader, and saving stops. It is row C7, reached by one rack's loss.
+**How it showed.** Racks of 4, 2 and 2 servers, which deploying.md allows. The large one goes dark with the leader, and saving stops.
 
 **Cause,** from reading. One domain may have exactly half of the witnesses (src/coordinator/witnesses.cpp:44-50), and a new leader needs more than half.
 
