@@ -18,6 +18,7 @@ class FunctionRef<Result(Args...)> {
              std::is_invocable_r_v<Result, F&, Args...>)
   FunctionRef(F&& callable)  // NOLINT(google-explicit-constructor,*-missing-std-forward)
       : callable_(const_cast<void*>(static_cast<const void*>(std::addressof(callable)))),
+        // NOLINTNEXTLINE(performance-unnecessary-value-param): the signature decides that.
         call_([](void* target, Args... args) -> Result {
           return (*static_cast<std::remove_reference_t<F>*>(target))(std::forward<Args>(args)...);
         }) {}
