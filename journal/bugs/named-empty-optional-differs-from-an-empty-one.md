@@ -1,15 +1,15 @@
-# Named empty optional differs from an empty one
+# A named empty optional differs from an empty one
 
-**Found by** an independent, model-run test of the new proxies and owners.
+**Found by** an independent, model-run test of the library.
 
-**How it showed.** A named result of `at` that is an empty optional compares unequal to an empty optional.
+**How it showed.** After `const auto& x = map.at(k)`, `x == none` was false though both were empty. A generic comparison made `std::sort` run off the front of a rearranged range.
 
-**Cause,** from reading. For a constant stand-in, std's `operator==(const optional<T>&, const U&)` and its kin are more specialised than FARHEAP_COMPARISON (include/farheap/detail/stand_in.hpp). They take the stand-in for a value that is present.
+**Cause.** The standard comparisons of an optional with any value outranked those of a constant stand-in, and took it for a value that is present.
 
-**Fix.** None yet. One to try: Add overloads for (const std::optional<X>&, const S&) and the reverse, constrained on S being a stand-in.
+**Fix.** A stand-in for an optional has comparisons with an optional that are more specialised still.
 
-**Test.** `tests/known_bugs/named-empty-optional-differs-from-an-empty-one`, which is expected to fail.
+**Test.** `StandInAlgorithmsTest.ANamedOptionalComparesAsItsValue`.
 
-**Cost.** None yet.
+**Cost.** None at run time.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -1,15 +1,15 @@
-# Shift right in rearrange does nothing
+# `std::shift_right` in a rearrangement does nothing
 
-**Found by** an independent, model-run test of the new proxies and owners.
+**Found by** an independent, model-run test of the library.
 
-**How it showed.** `std::shift_right` of class elements inside `rearrange` moves nothing.
+**How it showed.** On a range of any class, it compiled and moved nothing. No release had this bug.
 
-**Cause,** from reading. The empty std::common_type specialisations in include/farheap/detail/rearranged_range.hpp make the iterator fail std::bidirectional_iterator, while its category says random access. libstdc++'s shift_right calls ranges::next(last, -n, first), which then does not go back. ranges::advance and ranges::next by -n should be wrong too.
+**Cause.** The iterator is kept from `std::ranges` by having no common reference. It still passed for one that only goes forward, so `ranges::next`, which `shift_right` calls, ignored a step back.
 
-**Fix.** None yet. One to try: Let the iterator model its category, and refuse projections in another way. Or overload shift_right for it.
+**Fix.** For classes it now meets no iterator concept, so `ranges::next` and `ranges::advance` do not compile. `std::shift_left` and `std::shift_right` have overloads for it.
 
-**Test.** `tests/known_bugs/shift-right-in-rearrange-does-nothing`, which is expected to fail.
+**Test.** `StandInAlgorithmsTest.ShiftsMoveElements`, and the assertions above it.
 
-**Cost.** None yet.
+**Cost.** A template that calls a shift on such a range, and is defined before the farheap headers, does not compile.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

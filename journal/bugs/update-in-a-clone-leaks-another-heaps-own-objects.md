@@ -1,15 +1,16 @@
-# Update in a clone leaks another heaps own objects
+# An update in a clone leaks another heap's own objects
 
-**Found by** an independent, model-run test of the new proxies and owners.
+**Found by** an independent, model-run test of the library.
 
-**How it showed.** An erase inside an update of a clone frees nothing, even in an ordinary heap.
+**How it showed.** Entries of an ordinary heap, erased inside an update of a clone's value, left their objects allocated. No release had this bug.
 
-**Cause,** from reading. OpenClaims::leave_until_holders_are_saved (src/containers/open_claims.cpp) clears every release of a heap if ANY holder among the caller's open writes is a copy, and not only those that the copy gave up. `mark` makes the same test.
+**Cause.** If any of the caller's open writes was to a copy of a heap, every release in other heaps was dropped, whichever value had given it up.
 
-**Fix.** None yet. One to try: Decide for each claim, when its own value gives it up. Also seen: after a pop, take, exchange or migration in a clone, the ORIGINAL never frees those foreign objects either, since they are put in doubt. That is safe, but the manual says only that the clone frees none.
+**Fix.** A claim that a value in the object's own heap drops is noted, and is still released. All others are dropped as before, since a wrong free would lose the original's data.
+So an object that is taken or popped, and not erased, inside such an update still stays allocated.
 
-**Test.** `tests/known_bugs/update-in-a-clone-leaks-another-heaps-own-objects`, which is expected to fail.
+**Test.** `RightfulFreesTest.AHeapFreesItsOwnObjectsInsideAnUpdateOfAClone`.
 
-**Cost.** None yet.
+**Cost.** A set entry for each such claim until the writes end. Not measured.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

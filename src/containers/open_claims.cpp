@@ -163,6 +163,17 @@ bool OpenClaims::has_copied_holder_outside(std::uint64_t heap) const {
   });
 }
 
+void OpenClaims::note_dropped_by(std::uint64_t heap, const detail::Claim& claim) {
+  if (has_copied_holder_outside(claim.id.heap) && runtime::is_same_heap(heap, claim.id.heap))
+    dropped_at_home_.insert(claim_key(claim));
+}
+
+void OpenClaims::keep_those_dropped_at_home(std::vector<detail::Claim>& releases) {
+  std::erase_if(releases, [this](const detail::Claim& claim) {
+    return dropped_at_home_.extract(claim_key(claim)).empty();
+  });
+}
+
 void OpenClaims::extend_migrations_to(ObjectId id) {
   for (const Holder& holder : holders_) {
     if (runtime::is_same_heap(holder.heap, id.heap)) continue;
@@ -258,6 +269,7 @@ void OpenClaims::finish() noexcept {
   holders_.clear();
   saved_to_move_.clear();
   doubled_.clear();
+  dropped_at_home_.clear();
   releases_.clear();
   if (releases_.capacity() > kMostUnchargedReleases) releases_.shrink_to_fit();
   charge_for_releases_.reset();
@@ -280,7 +292,7 @@ void OpenClaims::leave_until_holders_are_saved(std::uint64_t heap) noexcept try 
   std::vector<Marked> marked = take_of_heap(marked_, heap);
   std::ranges::copy(take_of_heap(marked_for_extras_, heap), std::back_inserter(marked));
   std::vector<detail::Claim> releases = take_of_heap(releases_, heap);
-  if (has_copied_holder_outside(heap)) releases.clear();
+  if (has_copied_holder_outside(heap)) keep_those_dropped_at_home(releases);
   const std::vector<BackgroundFlush::Result> flushes = flush_holders_outside(heap);
   const auto none_is = [flushes](BackgroundFlush::Outcome outcome) {
     return std::ranges::none_of(flushes, [&](const auto& flush) { return *flush == outcome; });

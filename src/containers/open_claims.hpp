@@ -87,6 +87,8 @@ class OpenClaims {
 
   /// The caller is changing a value in this heap.
   void note_holder(runtime::OpenHeap& heap);
+  /// For a claim that a value in `heap` has just given up.
+  void note_dropped_by(std::uint64_t heap, const detail::Claim& claim);
   /// If one of those heaps is being migrated, the object's heap takes part.
   void extend_migrations_to(ObjectId id);
   /// Call it before a value gets a claim. If that value may be in another heap, it waits until the
@@ -132,6 +134,8 @@ class OpenClaims {
   bool has_copied_holder_outside(std::uint64_t heap) const;
   /// Takes away the marks and releases of one heap, whose background ends them after those flushes.
   void leave_until_holders_are_saved(std::uint64_t heap) noexcept;
+  /// Any other may come from a copy of a heap, whose original still has the claim.
+  void keep_those_dropped_at_home(std::vector<detail::Claim>& releases);
   std::vector<BackgroundFlush::Result> flush_holders_outside(std::uint64_t heap);
 
   ClaimsOfHolder& holder_;
@@ -150,6 +154,8 @@ class OpenClaims {
   std::vector<Marked> marked_for_extras_;
   std::vector<detail::Claim> doubled_;
   std::vector<detail::Claim> releases_;
+  /// Those of them that a value in the object's own heap gave up, beside a write to a copied heap.
+  std::multiset<std::pair<ObjectId, bool>> dropped_at_home_;
   std::shared_ptr<void> charge_for_releases_;
 };
 

@@ -156,7 +156,9 @@ class OpenValue {
   }
   void commit() {
     for (std::size_t i = 0; i < old_.size(); ++i) {
-      if (fates_[i] == Fate::kDropped) open_.release_later(old_[i]);
+      if (fates_[i] != Fate::kDropped) continue;
+      open_.release_later(old_[i]);
+      open_.note_dropped_by(heap_id_, old_[i]);
     }
     old_.clear();
     gained_.clear();

@@ -60,6 +60,26 @@ TEST_F(RightfulFreesTest, ARootThatWasMergedBeforeACrashLeavesItsObjectsToTheSuc
   EXPECT_TRUE(heap().root<Fields>("orders").get(1).value().exists());
 }
 
+TEST_F(RightfulFreesTest, AHeapFreesItsOwnObjectsInsideAnUpdateOfAClone) {
+  Heap documents = open_small_heap("documents");
+  auto own = documents.root<Fields>("own");
+  own.put(0, make_unique<int>(documents, 1));
+  heap().root<Fields>("fields").put(0, make_unique<int>(documents, 2));
+  const Ptr<int> erased = own.get(0)->get();
+  const Ptr<int> of_the_original = heap().root<Fields>("fields").get(0)->get();
+  close_heap();
+  Heap::clone("test", "trial");
+  Heap trial = open_small_heap("trial");
+  trial.root<Fields>("fields").update(0, [&](Field& field) {
+    own.erase(0);
+    field.reset();
+  });
+  trial.flush();
+  documents.flush();
+  EXPECT_FALSE(erased.exists());
+  EXPECT_TRUE(of_the_original.exists());
+}
+
 TEST_F(RightfulFreesTest, ACloneFreesNothingInAnotherHeap) {
   Heap documents = open_small_heap("documents");
   auto fields = heap().root<Fields>("fields");

@@ -79,10 +79,9 @@ TEST_F(VectorTest, WorksWithAlgorithmsAndViews) {
     std::shuffle(values.begin(), values.end(), std::mt19937(1));
     std::rotate(values.begin(), values.begin() + 4321, values.end());
     std::partial_sort(values.begin(), values.begin() + 1000, values.begin() + 3000);
-    std::sort(values.begin() + 5000, values.end(), std::greater());
+    std::ranges::sort(values.begin() + 5000, values.end(), std::greater());
     std::ranges::reverse(values);
-    std::transform(values.begin(), values.end(), values.begin(),
-                   [](std::uint64_t value) { return value / 3; });
+    std::ranges::transform(values, values.begin(), [](std::uint64_t value) { return value / 3; });
     distinct = std::unique(values.begin(), values.end()) - values.begin();
     const auto some = values | std::views::drop(10) | std::views::take(10);
     for (auto at = some.begin(); at != some.end(); ++at) *at += 5;  // NOLINT(*-loop-convert)

@@ -1,6 +1,7 @@
 // The range that `rearrange` hands out. It is the only one whose iterators write.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <iterator>
 #include <type_traits>
@@ -9,12 +10,15 @@
 
 namespace farheap::detail {
 
+template <class T>
+using SlotIterator = SequenceIterator<T, Gives::kSlot>;
+
 /// For the algorithms that take two iterators. It lasts until `rearrange` returns.
 template <class T>
 class RearrangedRange {
  public:
   using value_type = T;
-  using iterator = SequenceIterator<T, Gives::kSlot>;
+  using iterator = SlotIterator<T>;
 
   explicit RearrangedRange(ChunkedSequence& sequence)
       : begin_({&sequence, sequence.begin()}), end_({&sequence, sequence.end()}) {}
@@ -34,15 +38,41 @@ class RearrangedRange {
   iterator end_;
 };
 
+// The standard ones step with `std::ranges`. A template that cannot see these does not compile.
+namespace for_std {
+
+template <class T>
+SlotIterator<T> shift_left(SlotIterator<T> first, SlotIterator<T> last,
+                           typename std::iterator_traits<SlotIterator<T>>::difference_type places) {
+  if (places <= 0) return last;
+  return places < last - first ? std::move(first + places, last, first) : first;
+}
+
+template <class T>
+SlotIterator<T> shift_right(
+    SlotIterator<T> first, SlotIterator<T> last,
+    typename std::iterator_traits<SlotIterator<T>>::difference_type places) {
+  if (places <= 0) return first;
+  return places < last - first ? std::move_backward(first, last - places, last) : last;
+}
+
+}  // namespace for_std
 }  // namespace farheap::detail
+
+namespace std {  // NOLINT(cert-dcl58-cpp)
+using farheap::detail::for_std::shift_left;
+using farheap::detail::for_std::shift_right;
+}  // namespace std
 
 // These keep `std::ranges` from taking a range of classes. A projection would get a conversion of
 // the slot, which ends before the projection's result is used.
 // NOLINTBEGIN(cert-dcl58-cpp)
 template <class T>
-  requires std::is_class_v<T>
-struct std::common_type<farheap::detail::Slot<T, farheap::detail::RearrangedPlace<T>>, T> {};
+requires std::is_class_v<T>
+struct std::common_type<farheap::detail::Slot<T, farheap::detail::RearrangedPlace<T>>, T> {
+};
 template <class T>
-  requires std::is_class_v<T>
-struct std::common_type<T, farheap::detail::Slot<T, farheap::detail::RearrangedPlace<T>>> {};
+requires std::is_class_v<T>
+struct std::common_type<T, farheap::detail::Slot<T, farheap::detail::RearrangedPlace<T>>> {
+};
 // NOLINTEND(cert-dcl58-cpp)

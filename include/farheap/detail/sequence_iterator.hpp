@@ -138,6 +138,10 @@ enum class Gives : std::uint8_t {
 template <class T, Gives kGives>
 class SequenceIterator {
   static constexpr bool kLooksMutable = kGives == Gives::kReadOnlyCopy;
+  /// `std::ranges` cannot read the slot of a class (rearranged_range.hpp), so it would take this
+  /// for an iterator that cannot go back, and ignore such steps. A constant result makes it refuse.
+  using Stepped = std::conditional_t<kGives == Gives::kSlot && std::is_class_v<T>,
+                                     const SequenceIterator&, SequenceIterator&>;
 
  public:
   using iterator_category = std::random_access_iterator_tag;
@@ -150,9 +154,7 @@ class SequenceIterator {
 
   SequenceIterator() = default;
   explicit SequenceIterator(SequencePlace<T> place) : place_(place) {}
-  operator SequenceIterator<T, Gives::kCopy>() const
-    requires(kGives != Gives::kCopy)
-  {
+  operator SequenceIterator<T, Gives::kCopy>() const requires(kGives != Gives::kCopy) {
     return SequenceIterator<T, Gives::kCopy>(place_);
   }
 
@@ -174,7 +176,7 @@ class SequenceIterator {
     return *this;
   }
   SequenceIterator& operator-=(difference_type n) { return *this += -n; }
-  SequenceIterator& operator++() { return *this += 1; }
+  Stepped operator++() { return *this += 1; }
   SequenceIterator& operator--() { return *this -= 1; }
   SequenceIterator operator++(int) { return (*this += 1) - 1; }
   SequenceIterator operator--(int) { return (*this -= 1) + 1; }
