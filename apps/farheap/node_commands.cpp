@@ -4,6 +4,7 @@
 #include "commands.hpp"
 #include "farheap/errors.hpp"
 #include "node_log.hpp"
+#include "server/startup_pages.hpp"
 #include "stop_signal.hpp"
 
 namespace farheap::cli {
@@ -11,6 +12,8 @@ namespace farheap::cli {
 int run_server(const server::ServerOptions& options) {
   const StopSignal stop;
   const NodeLog log;
+  // Before plug-ins are loaded, whose code the loader may have patched.
+  server::drop_startup_pages();
   server::Server server(options);
   stop.wait();
   spdlog::info("handing over this server's shards; SIGKILL would end it at once");

@@ -1,0 +1,39 @@
+#include "server/startup_pages.hpp"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdint>
+
+#include "base/file_descriptor.hpp"
+#include "base/units.hpp"
+
+namespace farheap::server {
+namespace {
+
+// Its middle is far from anything else that is read.
+constexpr std::array<char, 6 * kMiB> kReadOnce{1};
+
+bool is_mapped(const volatile char* address) {
+  const FileDescriptor page_map(::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
+  std::uint64_t entry = 0;
+  const auto page = reinterpret_cast<std::uintptr_t>(address) / ::getpagesize();
+  EXPECT_GT(::pread(page_map.get(), &entry, sizeof entry, static_cast<off_t>(page * sizeof entry)),
+            0);
+  return entry >> 63 != 0;
+}
+
+TEST(StartupPages, LeaveTheResidentSet) {
+  const volatile char* middle = &kReadOnce[kReadOnce.size() / 2];
+  const char before = *middle;
+  ASSERT_TRUE(is_mapped(middle));
+  drop_startup_pages();
+  EXPECT_FALSE(is_mapped(middle));
+  const char after = *middle;
+  EXPECT_EQ(after, before);
+}
+
+}  // namespace
+}  // namespace farheap::server
