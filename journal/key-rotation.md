@@ -26,6 +26,18 @@ so the node replays the hello into a fresh handshake for each candidate. Nothing
 A connection outlives its key file, so a list of connections cannot tell a program that would survive from one that would not. `retire`
 therefore tries it: it cuts the old key's connections while that key still works, and sees who returns with it.
 
+## Nodes that are behind
+
+Three cases had a node that went on accepting a retired key: it had an old file, was loading its disk, or was not listed.
+
+| Option | Verdict |
+|---|---|
+| Keep the step in etcd, and refuse nodes that are behind | A restored etcd revives the key, and a refused server costs a copy of its shards. |
+| **Nodes pass on the latest step** | It needs no state, and one node that knows is enough. A tenant's keys are numbered, so a node that is behind can even accept the new one. |
+
+The news is exchanged only once a server has been let in, so another pool with the same secret cannot retire this one's keys. A thief of the secret can send false news, and
+shut tenants out until all nodes restart together. That thief can also remove every heap.
+
 ## What depended on the secret
 
 Only the names of the coordinators' lists of servers. With new names, an empty etcd could have passed for a new pool, so the file keeps

@@ -24,6 +24,7 @@ using transport::PoolKeys;
 constexpr auto kPauseBetweenCuts = std::chrono::milliseconds(500);
 /// Longer than any running peer waits to dial again, so that each heap of a process shows its key.
 constexpr auto kTimeToReturn = std::chrono::seconds(2);
+constexpr auto kPauseBetweenLooks = std::chrono::milliseconds(50);
 
 struct KeyedNode {
   std::string kind;
@@ -104,6 +105,41 @@ void reload_nodes(const Access& access, KeyedNodes& nodes, const RotationOptions
   if (troubles.empty()) return;
   throw Error(
       fmt::format("not every node has your secret file, at step {}:{}", keys.step(), troubles));
+}
+
+/// Throws if a server is linked to a coordinator that is behind, which the operator did not list.
+void require_current_coordinators(const Access& access, KeyedNodes nodes,
+                                  const RotationOptions& options) {
+  if (options.skips_silent && std::ranges::any_of(nodes, [](const KeyedNode& node) {
+        return node.is_silent && node.kind == "coordinator";
+      })) {
+    return;
+  }
+  const auto has_no_complaint = [](const KeyedNode& node) {
+    return node.is_silent || node.report.error.empty() ||
+           node.report.error == KeyReport::kUnknownRequest;
+  };
+  std::erase_if(nodes, [](const KeyedNode& node) { return node.is_silent; });
+  // One that has just reloaded takes a moment to tell the servers.
+  for (const Instant deadline = Clock::now() + access.timeout;;) {
+    ask_nodes(access, nodes, "coordinators");
+    std::erase_if(nodes, has_no_complaint);
+    if (nodes.empty()) return;
+    if (Clock::now() >= deadline) break;
+    std::this_thread::sleep_for(kPauseBetweenLooks);
+  }
+  throw Error(
+      fmt::format("not every node has your secret file, at step {}:\n  server {}: {}\n"
+                  "Copy the file there, and name every coordinator in FARHEAP_POOL.",
+                  load_keys(access).step(), nodes.front().address, nodes.front().report.error));
+}
+
+/// Every node, once each runs with the operator's file.
+KeyedNodes reload_pool(const Access& access, const RotationOptions& options) {
+  KeyedNodes nodes = find_nodes(access);
+  reload_nodes(access, nodes, options);
+  require_current_coordinators(access, nodes, options);
+  return nodes;
 }
 
 /// Its tenant, host and name.
@@ -195,8 +231,7 @@ void move_users_on(const Access& access, KeyedNodes& nodes, const PoolKeys& next
 
 int take_step(const Access& access, const RotationOptions& options, const PoolKeys& next,
               const std::string& effect) {
-  KeyedNodes nodes = find_nodes(access);
-  reload_nodes(access, nodes, options);
+  KeyedNodes nodes = reload_pool(access, options);
   if (!options.force) move_users_on(access, nodes, next, options);
   const std::filesystem::path file = find_secret_file(access);
   if (std::filesystem::is_regular_file(file) &&
@@ -234,8 +269,7 @@ int retire_key(const Access& access, const RotationOptions& options) {
 }
 
 int reload_keys(const Access& access, const RotationOptions& options) {
-  KeyedNodes nodes = find_nodes(access);
-  reload_nodes(access, nodes, options);
+  const KeyedNodes nodes = reload_pool(access, options);
   const auto count = std::ranges::count(nodes, false, &KeyedNode::is_silent);
   const std::uint64_t step = load_keys(access).step();
   if (printed_as_json(access, {{"step", step}, {"nodes", count}})) return kExitOk;

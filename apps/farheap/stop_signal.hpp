@@ -16,7 +16,11 @@ class StopSignal {
   StopSignal() {
     sigset_t signals;
     sigemptyset(&signals);
-    for (const int number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals, number);
+    for (const int number : {SIGINT, SIGTERM}) sigaddset(&signals, number);
+    // Once blocked, it would arrive even under `nohup`.
+    struct sigaction inherited{};
+    sigaction(SIGHUP, nullptr, &inherited);
+    if (inherited.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);
     fd_.reset(signalfd(-1, &signals, SFD_CLOEXEC));
     if (!fd_) throw_errno("cannot watch for signals");
     // A peer that hangs up must not end the process either.

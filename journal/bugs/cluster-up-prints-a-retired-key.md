@@ -1,15 +1,15 @@
-# Cluster up prints a retired key
+# `cluster up` printed a retired key
 
 **Found by** an independent, model-run test of the operator's tools.
 
-**How it showed.** After a rotation, `cluster up` prints a key that the pool refuses.
+**How it showed.** After a rotation and a restart of a kept pool, the printed key file got `AccessDenied`.
 
-**Cause,** from reading. LocalCluster::tenant_key_file (src/cluster/local_cluster.cpp) works out the current key, but writes it only if no file exists. In the control no key is rotated.
+**Cause.** The file was written only if it did not exist.
 
-**Fix.** None yet. One to try: Replace the file if the pool no longer accepts its key.
+**Fix.** A kept pool removes its tenants' retired key files as it starts.
 
-**Test.** `tests/known_bugs/cluster-up-prints-a-retired-key`, which is expected to fail.
+**Test.** `ClusterCommand.AKeptPoolOffersNoRetiredKey`.
 
-**Cost.** None yet.
+**Cost.** None.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -1,15 +1,15 @@
-# Node with an old file takes a retired key
+# A node with an old file took a retired key
 
-**Found by** an independent, model-run test of 0.5.0.
+**Found by** an independent, model-run test of the operator's tools.
 
-**How it showed.** A node that starts with an old secret file accepts a retired key, which then fetches values.
+**How it showed.** A server restarted with its secret file from before a retirement. The pool took it in, and the retired key fetched values.
 
-**Cause,** from reading. A server does not say its step when it joins, and the leader keeps none (src/server/server.cpp:150; src/coordinator/roster.cpp:97).
+**Cause.** Each node believed only its own file.
 
-**Fix.** None yet. One to try: Keep the rotation's step in etcd, and refuse to serve when behind.
+**Fix.** Nodes [tell each other](../key-rotation.md#nodes-that-are-behind) the latest step that they know of. A server hears it before it is given anything to serve.
 
-**Test.** `tests/known_bugs/node-with-an-old-file-takes-a-retired-key`, which is expected to fail.
+**Test.** `Rotation.NodesThatStartWithAnOldFileRefuseARetiredKey`, `AServerThatStartsWithAnOldFileRefusesARetiredSecret` and `KeyringTest`.
 
-**Cost.** None yet.
+**Cost.** One small message each way on a link, and again at each step.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

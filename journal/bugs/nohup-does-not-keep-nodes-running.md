@@ -1,15 +1,15 @@
-# Nohup does not keep nodes running
+# `nohup` did not keep nodes running
 
-**Found by** an independent, model-run test of 0.5.0.
+**Found by** an independent, model-run test of the operator's tools.
 
-**How it showed.** A coordinator under `nohup` stops on SIGHUP.
+**How it showed.** A coordinator under `nohup` stopped on SIGHUP.
 
-**Cause,** from reading. StopSignal (apps/farheap/stop_signal.hpp:19-24) blocks SIGHUP and reads it from a signalfd. A blocked signal is queued even if the process inherited it as ignored.
+**Cause.** Nodes blocked the signal in order to read it, and a blocked signal is queued even if it is ignored.
 
-**Fix.** None yet. One to try: Leave an ignored SIGHUP ignored.
+**Fix.** An ignored SIGHUP is left alone.
 
-**Test.** `tests/known_bugs/nohup-does-not-keep-nodes-running`, which is expected to fail.
+**Test.** `UnderNohup.ANodeDoesNotTakeSighup`.
 
-**Cost.** None yet.
+**Cost.** None.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

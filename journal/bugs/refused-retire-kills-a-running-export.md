@@ -1,15 +1,15 @@
-# Refused retire kills a running export
+# A refused retire killed a running export
 
-**Found by** an independent, model-run test of 0.5.0.
+**Found by** an independent, model-run test of the operator's tools.
 
-**How it showed.** `retire` with no `--force` ends a running export to a pipe. Repeating it also left no export file and no clone (seen once). An import survived.
+**How it showed.** `tenant retire`, with no `--force`, ended an export to a pipe.
 
-**Cause,** from reading. To see who returns, `retire` first cuts the old key's connections on every server (apps/farheap/rotation_commands.cpp:171-178), and a server drops a snapshot with its connection (src/server/replica/snapshot_readers.cpp:91).
+**Cause.** It cuts the old key's connections to see who returns with which key, and a snapshot ends with its connection.
 
-**Fix.** None yet. One to try: Refuse before cutting if a user is a snapshot's reader.
+**Fix.** A server spares a snapshot's reader from that trial, so the reader stays listed and the command is refused.
 
-**Test.** `tests/known_bugs/refused-retire-kills-a-running-export`, which is expected to fail.
+**Test.** `Rotation.ARunningExportHoldsUpARetirementAndEndsWell`.
 
-**Cost.** None yet.
+**Cost.** None.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -1,15 +1,15 @@
-# Retire takes one container for another
+# Retire took one container for another
 
-**Found by** an independent, model-run test of 0.5.0.
+**Found by** an independent, model-run test of the operator's tools.
 
-**How it showed.** Two containers on a host are both `PROGRAM-1`. One's return counts for both, so the other is shut out with no `--force`.
+**How it showed.** Two containers on one host were both `PROGRAM-1`. One's return counted for both, and the other was shut out.
 
-**Cause,** from reading. A process is known by tenant, host and PROGRAM-PID (apps/farheap/rotation_commands.cpp:110-112; src/transport/fault_injector.cpp:25), so one's return counts for both.
+**Cause.** A process was known by its tenant, host, program and process ID.
 
-**Fix.** None yet. One to try: Send a random ID for each process.
+**Fix.** Its default name ends in random digits.
 
-**Test.** `tests/known_bugs/retire-takes-one-container-for-another`, which is expected to fail.
+**Test.** The connection's test checks the name's form. Only the case's script uses two PID namespaces.
 
-**Cost.** None yet.
+**Cost.** A fault rule can no longer guess a default name. Set `FARHEAP_NAME`.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

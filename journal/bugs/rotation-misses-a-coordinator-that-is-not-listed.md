@@ -1,15 +1,15 @@
-# Rotation misses a coordinator that is not listed
+# A rotation missed a coordinator that was not listed
 
-**Found by** an independent, model-run test of 0.5.0.
+**Found by** an independent, model-run test of the operator's tools.
 
-**How it showed.** A tenant's retired key still works at a coordinator that `FARHEAP_POOL` left out.
+**How it showed.** With only the leader in `FARHEAP_POOL`, every step passed. The standby then took over, accepted the retired key and refused the new.
 
-**Cause,** from reading. The commands take the coordinators from FARHEAP_POOL (apps/farheap/rotation_commands.cpp:38), though every server knows them all.
+**Cause.** The commands knew of coordinators only from `FARHEAP_POOL`.
 
-**Fix.** None yet. One to try: Take the list of coordinators from etcd.
+**Fix.** The servers pass each step on to the standby. They also know its file's step, and the commands ask them, and refuse to go on while it is behind.
 
-**Test.** `tests/known_bugs/rotation-misses-a-coordinator-that-is-not-listed`, which is expected to fail.
+**Test.** `Rotation.ACoordinatorThatIsNotListedHoldsUpTheNextStep`.
 
-**Cost.** None yet.
+**Cost.** A command can wait a heartbeat longer.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Dialling the servers' own lists of coordinators was rejected on paper: those addresses need not work from the operator's machine.

@@ -1,15 +1,15 @@
-# Rotation turns acl mask into group access
+# A rotation turned an access list's mask into access for the group
 
-**Found by** an independent, model-run test of 0.5.0.
+**Found by** an independent, model-run test of the operator's tools.
 
-**How it showed.** `key rotate` on a file with an ACL lets its group read the secret, and shuts out the named user.
+**How it showed.** After `key rotate`, the secret file's group could read it, and the user whom its access list named could not.
 
-**Cause,** from reading. PoolKeys::replace (src/transport/pool_keys.cpp:108-109) copies st_mode to a new file, but not the ACL. With an ACL, the group bits of st_mode are its mask.
+**Cause.** The new file got the old mode, whose group bits were the mask, but not the list.
 
-**Fix.** None yet. One to try: Copy the ACL, or refuse.
+**Fix.** It gets the list too, by the code that `write_csv` uses. If it cannot, the step is refused.
 
-**Test.** `tests/known_bugs/rotation-turns-acl-mask-into-group-access`, which is expected to fail.
+**Test.** `Rotation.KeepsTheAccessListOfTheSecretFile`.
 
-**Cost.** None yet.
+**Cost.** None.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -1,15 +1,15 @@
-# Server that is loading keeps a retired key
+# A server that was loading kept a retired key
 
-**Found by** an independent, model-run test of 0.5.0.
+**Found by** an independent, model-run test of the operator's tools.
 
-**How it showed.** A key is rotated and retired while a server loads its disk (a pause stands in for a long load). Every command succeeds, and its file is current. It joins at step 0, and refuses the new key.
+**How it showed.** A key was rotated and retired while a server loaded its disk. It joined at step 0.
 
-**Cause,** from reading. It reads its keys before the load and never again (src/server/server.cpp:121,136), and it is `gone` until it listens, which the commands pass over in silence (apps/farheap/rotation_commands.cpp:44).
+**Cause.** It read its file only before the load, and could not be asked to reload until it listened.
 
-**Fix.** None yet. One to try: Read them again before listening, and name the servers that were passed over.
+**Fix.** It reads the file again before it listens, and then hears the latest step from the coordinators.
 
-**Test.** `tests/known_bugs/server-that-is-loading-keeps-a-retired-key`, which is expected to fail.
+**Test.** `KeyringTest.CatchesUpWithItsFileButNeverGoesBack` and `TakesItsFileOnHearingOfThatVeryStep`. No test in the suite pauses a real load.
 
-**Cost.** None yet.
+**Cost.** None.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -79,6 +79,7 @@ class LocalCluster::Nodes {
       layout.folder = std::filesystem::absolute(options.folder);
       addresses_ = recall_kept_pool(options);
       keys = transport::PoolKeys::load(layout.secret_file());
+      remove_retired_keys();
     } else {
       layout.folder = new_folder_.emplace(options.folder).path();
       keys.in_use().save(layout.secret_file());
@@ -114,6 +115,14 @@ class LocalCluster::Nodes {
     if (addresses_.size() == ports_.size()) addresses_.emplace_back();
     std::string& address = addresses_[ports_.size()];
     return address = ports_.emplace_back(address).address();
+  }
+
+  void remove_retired_keys() const {
+    for (const std::filesystem::path& file : std::filesystem::directory_iterator(layout.folder)) {
+      if (!file.filename().string().starts_with("tenant-") || file.extension() != ".key") continue;
+      const auto key = transport::Credentials::load(file);
+      if (!keys.accepts(key.identity.tenant, key.fingerprint())) std::filesystem::remove(file);
+    }
   }
 
   bool is_new() const { return new_folder_.has_value(); }

@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <future>
 #include <map>
+#include <set>
 #include <thread>
 #include <utility>
 
@@ -121,14 +123,19 @@ class Service::Driver {
     if (std::holds_alternative<protocol::Join>(*message) && links_.at(link)->identity().is_pool()) {
       links_.at(link)->send(protocol::encode_control(protocol::WantRecord{}));  // For its traffic.
     }
-    machine_.receive(link, std::move(*message), Clock::now());
+    if (const auto* call = std::get_if<protocol::OperatorCall>(&*message);
+        call != nullptr && call->command == transport::KeyNews::kCall && servers_.contains(link)) {
+      if (const auto news = transport::KeyNews::parse(call->arguments)) keyring_.hear(news->latest);
+    } else {
+      machine_.receive(link, std::move(*message), Clock::now());
+    }
     act_soon();
   }
 
   void drop(LinkId link) {
     machine_.link_closed(link, Clock::now());
     act_soon();
-    links_.erase(link);
+    forget(link);
   }
 
   /// Once for each turn of the loop, so that what arrives together is decided and stored together.
@@ -140,11 +147,12 @@ class Service::Driver {
     act_posted_ = false;
     Actions actions = machine_.take_actions();
     for (const std::string& event : actions.events) spdlog::info("{}", event);
+    tell_key_news(actions);
     for (const Outgoing& outgoing : actions.sends) {
       const auto link = links_.find(outgoing.link);
       if (link != links_.end()) link->second->send(protocol::encode_control(outgoing.message));
     }
-    for (const LinkId link : actions.closes) links_.erase(link);
+    for (const LinkId link : actions.closes) forget(link);
     for (const protocol::ServerAddress& server : actions.probes) probe(server);
     for (const auto& [link, server] : actions.joins) watch(link, server);
     if (actions.pool_to_note) note([this, id = *actions.pool_to_note] { memo_.save_pool(id); });
@@ -155,6 +163,24 @@ class Service::Driver {
     if (actions.store) {
       store_loop_.post([this, request = std::move(*actions.store)] { ask_store(request); });
     }
+  }
+
+  /// A server hears them before it is given anything to serve.
+  void tell_key_news(const Actions& actions) {
+    const std::string news = keyring_.news();
+    const auto tell = [&](LinkId link) {
+      if (!links_.contains(link)) return;
+      servers_.insert(link);
+      links_.at(link)->send(
+          protocol::encode_control(protocol::OperatorCall{transport::KeyNews::kCall, news}));
+    };
+    if (std::exchange(key_news_, news) != news) std::ranges::for_each(servers_, tell);
+    for (const auto& [link, server] : actions.joins) tell(link);
+  }
+
+  void forget(LinkId link) {
+    servers_.erase(link);
+    links_.erase(link);
   }
 
   void probe(const protocol::ServerAddress& server) {
@@ -244,6 +270,8 @@ class Service::Driver {
   transport::Listener listener_;
   Coordinator machine_;
   std::map<LinkId, std::unique_ptr<Connection>> links_;
+  std::set<LinkId> servers_;  // The links of those that were let into the pool.
+  std::string key_news_;      // As they were last told.
   std::map<ServerId, PortProbe> probes_;
   Lifelines lifelines_{[this](LinkId link) { return links_.contains(link); }};
   LinkId last_link_ = 0;

@@ -134,6 +134,7 @@ struct Server::Parts {
           });
     }
     if (archive) restore(options.data_dir);
+    group.keyring.catch_up_with_file();
     Endpoint listening = unused_address(options, group.keyring.in_use());
     for (std::size_t index = 0; index < options.workers; ++index) {
       group.workers.push_back(

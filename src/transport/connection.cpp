@@ -55,6 +55,8 @@ bool Connection::is_open() const { return stream_->is_open(); }
 
 const Identity& Connection::identity() const { return stream_->tls().identity(); }
 
+void Connection::keep_its_key() { stream_->keep_its_key(); }
+
 const std::string& Connection::client_name() const { return stream_->tls().client_name(); }
 
 const Endpoint& Connection::peer() const { return stream_->peer(); }

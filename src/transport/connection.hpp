@@ -119,6 +119,9 @@ class Connection {
   /// While paused, no frame is delivered, and TCP pushes back on the peer.
   void pause_reading(bool paused);
 
+  /// Says that its peer could not go on over a new one. A rotation then ends it only by force.
+  void keep_its_key();
+
   bool is_open() const;
   /// The identity whose key the connecting end proved.
   const Identity& identity() const;

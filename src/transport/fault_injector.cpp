@@ -9,6 +9,7 @@
 
 #include "base/fork.hpp"
 #include "base/plain_text.hpp"
+#include "base/random_id.hpp"
 #include "farheap/errors.hpp"
 #include "transport/credentials.hpp"
 #include "transport/fault_rules.hpp"
@@ -22,8 +23,10 @@ constexpr std::size_t kMaxHeldSockets = 256;
 std::string choose_process_name() {
   const char* given = std::getenv("FARHEAP_NAME");
   if (given == nullptr) {
-    const std::string name = fmt::format("{}-{}", program_invocation_short_name, getpid());
-    return is_valid_name(name) ? name : fmt::format("process-{}", getpid());
+    // Containers on one host can have the same process ID.
+    const std::string ending = fmt::format("-{}-{:06x}", getpid(), random_id() % (1U << 24));
+    const std::string name = program_invocation_short_name + ending;
+    return is_valid_name(name) ? name : "process" + ending;
   }
   if (is_valid_name(given)) return given;
   throw InvalidArgument(

@@ -32,14 +32,16 @@ std::string KeyReport::to_text() const {
 }
 
 Keyring::Keyring(std::filesystem::path secret_file)
-    : file_(std::move(secret_file)), keys_(std::make_shared<PoolKeys>(PoolKeys::load(file_))) {}
+    : file_(std::move(secret_file)), of_file_(PoolKeys::load(file_)), latest_(of_file_.describe()) {
+  apply_latest_step();
+}
 
 std::shared_ptr<const PoolKeys> Keyring::keys() const {
   const std::lock_guard lock(mutex_);
   return keys_;
 }
 
-std::shared_ptr<void> Keyring::admit(KeyUser user, std::function<void()> cut) {
+std::shared_ptr<void> Keyring::admit(KeyUser user, std::function<void(Cut)> cut) {
   std::unique_lock lock(mutex_);
   if (!keys_->accepts(user.tenant, user.key)) return nullptr;
   const auto entry = admitted_.insert(admitted_.end(), {std::move(user), std::move(cut)});
@@ -58,46 +60,108 @@ KeyReport Keyring::answer(std::string_view request) {
       reload(argument);
     } else if (request.starts_with("cut ")) {
       cut_users_of(argument);
+    } else if (request == "coordinators") {
+      require_current_coordinators();
     } else if (request != "list") {
-      report.error = "this release does not know the request";
+      report.error = KeyReport::kUnknownRequest;
     }
   } catch (const std::exception& error) {
     report.error = error.what();
   }
   const std::lock_guard lock(mutex_);
-  report.step = keys_->step();
-  report.fingerprint = keys_->fingerprint();
+  report.step = of_file_.step();
+  report.fingerprint = of_file_.fingerprint();
   for (const Admitted& admitted : admitted_) report.users.push_back(admitted.user);
   return report;
 }
 
 void Keyring::reload(std::string_view wanted_fingerprint) {
   if (!std::filesystem::is_regular_file(file_)) {
-    if (keys()->fingerprint() == wanted_fingerprint) return;
+    const std::lock_guard lock(mutex_);
+    if (of_file_.fingerprint() == wanted_fingerprint) return;
     throw InvalidArgument(file_.string() + " is not a file that it can read again");
   }
-  const auto read = std::make_shared<const PoolKeys>(PoolKeys::load(file_));
-  if (read->fingerprint() != wanted_fingerprint) {
+  const PoolKeys read = PoolKeys::load(file_);
+  if (read.fingerprint() != wanted_fingerprint) {
     throw InvalidArgument(fmt::format("its {} is at step {}, and is not the same as your file",
-                                      file_.string(), read->step()));
+                                      file_.string(), read.step()));
   }
   // The operator may now take the next step, so a power cut must not undo this one.
   sync_key_file(file_);
   const std::lock_guard lock(mutex_);
-  if (keys_->fingerprint() == wanted_fingerprint) return;
-  if (read->step() <= keys_->step()) {
+  if (of_file_.fingerprint() == wanted_fingerprint) return;
+  if (read.step() <= of_file_.step()) {
     throw InvalidArgument("it has taken a later step than your file, and does not go back");
   }
-  keys_ = read;
+  take_if_later(read);
+}
+
+std::optional<PoolKeys> Keyring::look_at_file() const {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(file_, error)) return std::nullopt;
+  try {
+    return PoolKeys::load(file_);
+  } catch (const InvalidArgument&) {
+    return std::nullopt;  // It may be half copied. A reload says so.
+  }
+}
+
+void Keyring::catch_up_with_file() {
+  const std::optional<PoolKeys> read = look_at_file();
+  const std::lock_guard lock(mutex_);
+  if (read) take_if_later(*read);
+}
+
+std::string Keyring::news() const {
+  const std::lock_guard lock(mutex_);
+  return news_;
+}
+
+void Keyring::hear(const KeyStep& step) {
+  std::unique_lock lock(mutex_);
+  if (step.number <= latest_.number) return;
+  latest_ = step;
+  apply_latest_step();
+  lock.unlock();
+  const std::optional<PoolKeys> read = look_at_file();
+  if (!read || read->fingerprint() != step.file) return;
+  lock.lock();
+  take_if_later(*read);
+}
+
+void Keyring::note_coordinator(const std::string& address, std::optional<std::uint64_t> step) {
+  const std::lock_guard lock(mutex_);
+  coordinators_steps_.erase(address);
+  if (step) coordinators_steps_[address] = *step;
+}
+
+void Keyring::require_current_coordinators() const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [address, step] : coordinators_steps_) {
+    if (step < of_file_.step())
+      throw Error(fmt::format("its coordinator at {} is at step {}", address, step));
+  }
+}
+
+void Keyring::take_if_later(const PoolKeys& read) {
+  if (read.step() <= of_file_.step()) return;
+  of_file_ = read;
+  if (read.step() >= latest_.number) latest_ = read.describe();
+  apply_latest_step();
+}
+
+void Keyring::apply_latest_step() {
+  keys_ = std::make_shared<const PoolKeys>(of_file_.following(latest_));
+  news_ = KeyNews{of_file_.step(), latest_}.to_text();
   for (const Admitted& admitted : admitted_) {
-    if (!keys_->accepts(admitted.user.tenant, admitted.user.key)) admitted.cut();
+    if (!keys_->accepts(admitted.user.tenant, admitted.user.key)) admitted.cut(Cut::kRetired);
   }
 }
 
 void Keyring::cut_users_of(std::string_view key) {
   const std::lock_guard lock(mutex_);
   for (const Admitted& admitted : admitted_) {
-    if (admitted.user.key == key) admitted.cut();
+    if (admitted.user.key == key) admitted.cut(Cut::kTrial);
   }
 }
 

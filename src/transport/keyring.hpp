@@ -2,10 +2,14 @@
 //
 // An operator asks about them under a protocol of its own, which every listener of a node answers.
 // No key crosses the network. docs/operating/security.md gives the requests.
+//
+// Nodes also pass on the latest step that they know of, so one whose file is behind refuses what
+// the others have retired.
 #pragma once
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 
@@ -25,6 +29,8 @@ struct KeyUser {
 
 /// A node's answer to any request.
 struct KeyReport {
+  static constexpr std::string_view kUnknownRequest = "this release does not know the request";
+
   static KeyReport parse(std::string_view text);
   std::string to_text() const;
 
@@ -34,30 +40,56 @@ struct KeyReport {
   std::vector<KeyUser> users;
 };
 
+/// Why a connection is to end.
+enum class Cut : std::uint8_t {
+  kTrial,  ///< To see with which key its process comes back.
+  kRetired,
+};
+
 class Keyring {
  public:
   explicit Keyring(std::filesystem::path secret_file);
 
+  /// Those of the latest step that it knows of.
   std::shared_ptr<const PoolKeys> keys() const;
   Credentials in_use() const { return keys()->in_use(); }
 
   /// Lists a connection until the result is dropped, which must be before this is. Null if its key
   /// has just been retired. `cut` is called on any thread, and must not call back.
-  std::shared_ptr<void> admit(KeyUser user, std::function<void()> cut);
+  std::shared_ptr<void> admit(KeyUser user, std::function<void(Cut)> cut);
   KeyReport answer(std::string_view request);
+
+  /// Takes its file's step, if that is later. For after a time in which nobody could ask it to.
+  void catch_up_with_file();
+  /// A `KeyNews`, as text.
+  std::string news() const;
+  /// Only from a node of this pool.
+  void hear(const KeyStep& step);
+  /// The step of a linked coordinator's file, or none once the link has ended.
+  void note_coordinator(const std::string& address, std::optional<std::uint64_t> step);
 
  private:
   struct Admitted {
     KeyUser user;
-    std::function<void()> cut;
+    std::function<void(Cut)> cut;
   };
 
   void reload(std::string_view wanted_fingerprint);
   void cut_users_of(std::string_view key);
+  void require_current_coordinators() const;
+  /// Empty if the file cannot be read again now.
+  std::optional<PoolKeys> look_at_file() const;
+  // These need the mutex.
+  void take_if_later(const PoolKeys& read);
+  void apply_latest_step();
 
   const std::filesystem::path file_;
   mutable std::mutex mutex_;
+  PoolKeys of_file_;
+  KeyStep latest_;
   std::shared_ptr<const PoolKeys> keys_;
+  std::string news_;
+  std::map<std::string, std::uint64_t> coordinators_steps_;
   std::list<Admitted> admitted_;
 };
 

@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <sstream>
 
+#include "base/file_access.hpp"
 #include "base/file_descriptor.hpp"
 #include "base/plain_text.hpp"
 #include "base/random_id.hpp"
@@ -106,7 +107,8 @@ void PoolKeys::replace(const std::filesystem::path& path) const {
   const FileDescriptor file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   struct stat was{};
   if (!file || ::stat(target.c_str(), &was) != 0 ||
-      ::fchown(file.get(), was.st_uid, was.st_gid) != 0 || ::fchmod(file.get(), was.st_mode) != 0 ||
+      ::fchown(file.get(), was.st_uid, was.st_gid) != 0 || !copy_access_list(target, file.get()) ||
+      ::fchmod(file.get(), was.st_mode) != 0 ||
       ::write(file.get(), text.data(), text.size()) != std::ssize(text) ||
       ::fsync(file.get()) != 0 || std::rename(draft.c_str(), target.c_str()) != 0) {
     throw_errno<InvalidArgument>(failure);
@@ -114,12 +116,13 @@ void PoolKeys::replace(const std::filesystem::path& path) const {
   sync_key_file(target);
 }
 
-PoolKeys::Generations PoolKeys::generations_of(std::string_view tenant) const {
+Generations PoolKeys::generations_of(std::string_view tenant) const {
   const auto found = tenants_.find(tenant);
   return found == tenants_.end() ? Generations{} : found->second;
 }
 
 std::vector<Credentials> PoolKeys::accepted(std::string_view tenant) const {
+  if (is_outlived_) return {};
   std::vector<Credentials> secrets{newest_};
   if (old_) secrets.push_back(*old_);
   if (tenant.empty()) return secrets;
@@ -209,6 +212,20 @@ PoolKeys PoolKeys::retired(const std::string& tenant) const {
   }
   next.old_.reset();
   next.is_switched_ = false;
+  return next;
+}
+
+KeyStep PoolKeys::describe() const {
+  KeyStep step{.number = step_, .file = fingerprint(), .tenants = tenants_};
+  for (const Credentials& secret : accepted({})) step.secrets.insert(secret.fingerprint());
+  return step;
+}
+
+PoolKeys PoolKeys::following(const KeyStep& later) const {
+  PoolKeys next = *this;
+  next.tenants_ = later.tenants;
+  if (old_ && !later.secrets.contains(old_->fingerprint())) next.old_.reset();
+  next.is_outlived_ = !next.old_ && !later.secrets.contains(newest_.fingerprint());
   return next;
 }
 

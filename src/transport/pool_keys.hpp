@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "transport/credentials.hpp"
+#include "transport/key_news.hpp"
 
 namespace farheap::transport {
 
@@ -44,12 +45,11 @@ class PoolKeys {
   PoolKeys switched() const;
   PoolKeys retired(const std::string& tenant) const;
 
- private:
-  struct Generations {
-    std::uint64_t oldest = 0;
-    std::uint64_t newest = 0;
-  };
+  KeyStep describe() const;
+  /// What works at a later step, as far as these secrets reach. It must not be written to a file.
+  PoolKeys following(const KeyStep& later) const;
 
+ private:
   Generations generations_of(std::string_view tenant) const;
   bool is_rotating(std::string_view tenant) const;
   PoolKeys next_step() const;
@@ -60,6 +60,7 @@ class PoolKeys {
   Credentials newest_;
   std::optional<Credentials> old_;
   bool is_switched_ = false;
+  bool is_outlived_ = false;  // A later step has retired even the newest secret.
   std::map<std::string, Generations, std::less<>> tenants_;
 };
 

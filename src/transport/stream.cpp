@@ -87,15 +87,16 @@ void Stream::accept(FileDescriptor socket, FaultInjector& faults) {
 }
 
 bool Stream::enrol(Keyring& keyring) {
-  const auto end = [weak = weak_from_this()] {
-    if (const auto self = weak.lock(); self && !self->closed()) {
-      self->failure_ = {Kind::kClosed, "was cut off for its old key"};
-      self->schedule_turn();
-    }
+  const auto end = [weak = weak_from_this()](Cut cut) {
+    const auto self = weak.lock();
+    if (!self || self->closed() || (cut == Cut::kTrial && self->keeps_its_key_)) return;
+    self->failure_ = {Kind::kClosed, "was cut off for its old key"};
+    self->schedule_turn();
   };
-  enrolment_ = keyring.admit({tls_.identity().tenant, tls_.client_key().fingerprint(),
-                              tls_.client_name(), peer_.to_string()},
-                             [&loop = loop_, end] { loop.post(end); });
+  enrolment_ =
+      keyring.admit({tls_.identity().tenant, tls_.client_key().fingerprint(), tls_.client_name(),
+                     peer_.to_string()},
+                    [&loop = loop_, end](Cut cut) { loop.post([end, cut] { end(cut); }); });
   return enrolment_ != nullptr;
 }
 

@@ -29,6 +29,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void accept_keys(std::shared_ptr<const PoolKeys> keys) { tls_.accept_keys(std::move(keys)); }
   /// Lets the keyring list and end this open stream. False if its key has just been retired.
   bool enrol(Keyring& keyring);
+  void keep_its_key() { keeps_its_key_ = true; }
 
   void set_handlers(Connection::Handlers handlers);
   void send(std::span<const SharedBytes> parts);
@@ -80,6 +81,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
 
   EventLoop& loop_;
   Endpoint peer_;
+  bool keeps_its_key_ = false;
   std::string peer_name_;  ///< As the user wrote it, if the user did.
   std::unique_ptr<Lookup> lookup_;
   const StreamOptions options_;

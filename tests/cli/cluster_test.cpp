@@ -42,6 +42,14 @@ TEST_F(ClusterCommand, UpPrintsHowToConnectAndDownEndsEverything) {
   EXPECT_THAT(in_folder(R"("$farheap" cluster down)").output, HasSubstr("no pool"));
 }
 
+TEST_F(ClusterCommand, AKeptPoolOffersNoRetiredKey) {
+  const Outcome outcome = in_folder(R"sh(set -e; "$farheap" cluster up --servers 2 --disk
+    for step in "tenant rotate default" "key reload" "tenant key default new.key" \
+        "tenant retire default" "cluster down" "cluster up"; do "$farheap" $step; done)sh");
+  ASSERT_EQ(outcome.status, 0) << outcome.output;
+  EXPECT_EQ(contents_of(folder / "tenant-default.key"), contents_of(scratch.path() / "new.key"));
+}
+
 TEST_F(ClusterCommand, APoolWithDisksStartsAgainAfterAKillOrADown) {
   const Outcome first = in_folder(R"("$farheap" cluster up --servers 2 --disk)");
   ASSERT_EQ(first.status, 0) << first.output;

@@ -1,4 +1,9 @@
 // Rotates the keys of a real pool with disks, while a program checks every answer.
+#include <sys/stat.h>
+#include <sys/xattr.h>
+
+#include <array>
+#include <limits>
 #include <set>
 
 #include "cli/shell.hpp"
@@ -100,6 +105,21 @@ class Rotation : public ShellTest {
     return true;
   } catch (const AccessDenied&) {
     return false;
+  }
+  bool accepts(NodeKind kind, std::size_t index, const std::string& key_file) {
+    transport::EventLoop loop;
+    std::optional<bool> is_accepted;
+    const auto connection = transport::Connection::connect(
+        loop, transport::Endpoint::parse(pool().address(kind, index)),
+        transport::Credentials::load(key_file),
+        {.on_open = [&] { is_accepted = true; }, .on_close = [&](auto&) { is_accepted = false; }});
+    while (!is_accepted) loop.run_once(10ms);
+    return *is_accepted;
+  }
+  void expect_only_the_new_key_at(NodeKind kind, std::size_t index) {
+    EXPECT_TRUE(eventually([&] {
+      return accepts(kind, index, pool().key_file()) && !accepts(kind, index, scratch("old.key"));
+    }));
   }
   void wait_for_health() {
     EXPECT_TRUE(eventually([&] {
@@ -231,6 +251,82 @@ TEST_F(Rotation, EveryNodeCanCrashWithAStepHalfCopied) {
   succeeds({"heap", "remove", "test"});
   succeeds({"heap", "import", scratch("export")});
   expect_filled(1000);
+}
+
+TEST_F(Rotation, NodesThatStartWithAnOldFileRefuseARetiredKey) {
+  copy(pool().secret_file(), scratch("old.secret"));
+  step({"tenant", "rotate", "default"});
+  give_program_its_new_key();
+  step({"tenant", "retire", "default"});
+  for (const NodeKind kind : {NodeKind::kServer, NodeKind::kCoordinator}) {
+    pool().kill(kind, 1);
+    copy(scratch("old.secret"), file_of(kind, 1));
+    pool().restart(kind, 1);
+    expect_only_the_new_key_at(kind, 1);
+  }
+}
+
+TEST_F(Rotation, AServerThatStartsWithAnOldFileRefusesARetiredSecret) {
+  step({"key", "rotate"});
+  give_program_its_new_key();
+  step({"key", "switch"});
+  copy(pool().secret_file(), scratch("old.secret"));
+  step({"key", "retire", "--force"});
+  pool().kill(NodeKind::kServer, 1);
+  copy(scratch("old.secret"), file_of(NodeKind::kServer, 1));
+  pool().restart(NodeKind::kServer, 1);
+  expect_only_the_new_key_at(NodeKind::kServer, 1);
+}
+
+TEST_F(Rotation, ACoordinatorThatIsNotListedHoldsUpTheNextStep) {
+  wait_for_health();
+  const std::string name = nlohmann::json::parse(pool().status().json)["leader"];
+  const std::size_t leader =
+      name.starts_with(pool().address(NodeKind::kCoordinator, 0) + "@") ? 0 : 1;
+  const std::size_t standby = 1 - leader;
+  const std::string only_leader = "--pool=" + pool().address(NodeKind::kCoordinator, leader);
+  succeeds({"tenant", "rotate", "default", only_leader});
+  for_each_node([&](NodeKind kind, auto index) {
+    if (kind == NodeKind::kServer || index == leader)
+      copy(pool().secret_file(), file_of(kind, index));
+  });
+  const std::string reason = pool().address(NodeKind::kCoordinator, standby) + " is at step 0";
+  is_refused({"tenant", "retire", "default", only_leader}, reason);
+}
+
+TEST_F(Rotation, ARunningExportHoldsUpARetirementAndEndsWell) {
+  fill(20'000);
+  const std::string pipe = scratch("pipe");
+  ASSERT_EQ(::mkfifo(pipe.c_str(), S_IRWXU), 0);
+  Outcome exported;
+  std::jthread exporter([&] {
+    exported =
+        run({"/bin/sh", "-c", R"(exec "$0" heap export test - >"$1")",
+             cluster::sibling_program("farheap"), pipe},
+            {"FARHEAP_POOL=" + pool().pool(), "FARHEAP_SECRET_FILE=" + pool().secret_file()});
+  });
+  std::ifstream reader(pipe);
+  reader.ignore(kMiB);
+  step({"tenant", "rotate", "default"});
+  give_program_its_new_key();
+  is_refused({"tenant", "retire", "default"}, "farheap-");
+  reader.ignore(std::numeric_limits<std::streamsize>::max());
+  exporter.join();
+  EXPECT_EQ(exported.status, 0) << exported.output;
+}
+
+TEST_F(Rotation, KeepsTheAccessListOfTheSecretFile) {
+  constexpr const char* kList = "system.posix_acl_access";
+  // The owner may read and write, and user 4001 may read. The group may do nothing.
+  constexpr std::array<std::uint32_t, 11> kEntries{2,   0x60001, ~0U, 0x40002, 4001, 0x4,
+                                                   ~0U, 0x40010, ~0U, 0x20,    ~0U};
+  const std::string file = pool().secret_file();
+  if (::setxattr(file.c_str(), kList, kEntries.data(), sizeof kEntries, 0) != 0)
+    GTEST_SKIP() << "this file system has no access lists";
+  succeeds({"key", "rotate"});
+  std::array<std::uint32_t, kEntries.size()> kept{};
+  ::getxattr(file.c_str(), kList, kept.data(), sizeof kept);
+  EXPECT_EQ(kept, kEntries);
 }
 
 TEST_F(Rotation, AWrongStepIsExplainedAndChangesNothing) {

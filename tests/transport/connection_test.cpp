@@ -18,6 +18,7 @@ TEST_F(ConnectionTest, FramesSentBeforeTheHandshakeArriveInOrder) {
   EXPECT_THAT(accepted.back().frames, ElementsAre("one", "", "three"));
   EXPECT_EQ(accepted.back().connection->identity().tenant, "acme");
   EXPECT_EQ(accepted.back().connection->client_name(), process_name());
+  EXPECT_NE(process_name().find("-" + std::to_string(getpid()) + "-"), std::string::npos);
 }
 
 TEST_F(ConnectionTest, CarriesEverySizeBothWaysAtOnce) {

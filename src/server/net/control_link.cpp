@@ -36,7 +36,7 @@ ControlLink::Link::Link(ControlLink& owner, const transport::Address& address)
       gate(owner.archive_) {}
 
 ControlLink::ControlLink(Holdings& holdings, const std::vector<transport::Address>& coordinators,
-                         const transport::Keyring& keyring, protocol::Join join, bool forwarded,
+                         transport::Keyring& keyring, protocol::Join join, bool forwarded,
                          OnMessage on_message)
     : keyring_(keyring),
       join_(std::move(join)),
@@ -144,9 +144,29 @@ void ControlLink::receive(Link& link, protocol::ControlMessage message) {
   } else if (const auto* want = std::get_if<protocol::WantRecord>(&message);
              want != nullptr && want->heap == 0) {
     link.wants_traffic = true;
+  } else if (const auto* call = std::get_if<protocol::OperatorCall>(&message);
+             call != nullptr && call->command == transport::KeyNews::kCall) {
+    hear_key_news(link, call->arguments);
   } else if (rolls_.obeys(link.term) || !protocol::is_leaders_order(message)) {
     on_message_(std::move(message));
   }
+}
+
+void ControlLink::hear_key_news(Link& link, std::string_view text) {
+  const auto news = transport::KeyNews::parse(text);
+  if (!news) return;
+  keyring_.hear(news->latest);
+  keyring_.note_coordinator(link.coordinator.text(), news->own_step);
+  if (!link.key_news) link.key_news.emplace();
+  for (Link& each : links_) tell_key_news(each);
+}
+
+void ControlLink::tell_key_news(Link& link) {
+  if (!link.key_news) return;
+  std::string news = keyring_.news();
+  if (std::exchange(link.key_news, news) == news) return;
+  send(link, protocol::encode_control(
+                 protocol::OperatorCall{transport::KeyNews::kCall, std::move(news)}));
 }
 
 void ControlLink::dial(Link& link) {
@@ -187,6 +207,8 @@ void ControlLink::lose(Link& link, const std::string& why) {
                  why);
   }
   if (std::exchange(link.joined, false)) --linked_count_;
+  link.key_news.reset();
+  keyring_.note_coordinator(link.coordinator.text(), std::nullopt);
   link.redial.start_after(kRedialPause);
   link.gate.drop_all();
   link.connection.reset();
@@ -221,7 +243,10 @@ void ControlLink::beat_on_time() {
       if (link.joined && link.wants_traffic) send(link, protocol::encode_control(*traffic));
     }
   }
-  for (Link& link : links_) check_life(link);
+  for (Link& link : links_) {
+    tell_key_news(link);
+    check_life(link);
+  }
   if (!stop_) return;
   broadcast(protocol::encode_control(stop_->next_call()));
   follow_stop_request();

@@ -26,7 +26,7 @@ class ControlLink {
   using OnMessage = std::function<void(protocol::ControlMessage)>;
 
   ControlLink(Holdings& holdings, const std::vector<transport::Address>& coordinators,
-              const transport::Keyring& keyring, protocol::Join join, bool forwarded,
+              transport::Keyring& keyring, protocol::Join join, bool forwarded,
               OnMessage on_message);
   ~ControlLink();
   ControlLink(const ControlLink&) = delete;
@@ -61,6 +61,7 @@ class ControlLink {
     bool joined = false;
     bool wants_traffic = false;
     bool complained = false;
+    std::optional<std::string> key_news;  // The last sent, once the coordinator has sent its own.
     std::string refusal;  // Why the coordinator turns this server away, for as long as it does.
   };
 
@@ -69,6 +70,8 @@ class ControlLink {
   void lose(Link& link, const std::string& why);
   void receive(Link& link, protocol::ControlMessage message);
   void refused(Link& link, const protocol::OperatorReply& reply);
+  void hear_key_news(Link& link, std::string_view text);
+  void tell_key_news(Link& link);
   void check_life(Link& link);
   void ping(Link& link);
   void beat();
@@ -77,7 +80,7 @@ class ControlLink {
   void broadcast(const std::string& frame);
   void send(Link& link, std::string frame);
 
-  const transport::Keyring& keyring_;
+  transport::Keyring& keyring_;
   const protocol::Join join_;
   const OnMessage on_message_;
   const Holdings& holdings_;

@@ -330,6 +330,11 @@ std::vector<protocol::ChannelOffer> Worker::open_channels(ConnectionId connectio
   return offers;
 }
 
+void Worker::mark_irreplaceable(ConnectionId connection) {
+  const auto link = links_.find(connection);
+  if (link != links_.end()) link->second.connection->keep_its_key();
+}
+
 bool Worker::congested(ConnectionId connection) {
   const auto link = links_.find(connection);
   return link != links_.end() && link->second.connection->queued_bytes() > kCongestedBytes;

@@ -92,6 +92,7 @@ class Worker final : private Outputs {
   void report_soon() override;
   std::vector<protocol::ChannelOffer> open_channels(ConnectionId connection,
                                                     const Owner& owner) override;
+  void mark_irreplaceable(ConnectionId connection) override;
   bool congested(ConnectionId connection) override;
   std::uint64_t received_bytes(ConnectionId connection) override;
   void serve_reads() override;

@@ -54,6 +54,8 @@ class Outputs {
                                                             const Owner& /*owner*/) {
     return {};
   }
+  /// What the peer is doing would be lost with this connection.
+  virtual void mark_irreplaceable(ConnectionId /*connection*/) {}
   /// Whether so much waits to be sent that long replies should not be started.
   virtual bool congested(ConnectionId /*connection*/) { return false; }
   /// Any count that rises as bytes arrive, within a frame too.

@@ -185,6 +185,7 @@ void Replica::serve(const Call& call, const protocol::Hello& hello) {
     refuse(call, DataStatus::kBadRequest, "the connection has been greeted already");
   } else if (hello.owner_epoch == 0 && hello.owner_token == protocol::kReadersToken) {
     const DataStatus status = readers_.greet(call.connection, call.peer.identity, hello.heap);
+    if (status == DataStatus::kOk) outputs_.mark_irreplaceable(call.connection);
     status == DataStatus::kOk ? reply(call, protocol::Acknowledged{}) : refuse(call, status);
   } else if (hello.owner_epoch == 0) {
     call.peer.is_server = call.peer.identity.is_pool();

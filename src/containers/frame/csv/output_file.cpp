@@ -4,11 +4,9 @@
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/limits.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -18,6 +16,7 @@
 #include <string>
 #include <system_error>
 
+#include "base/file_access.hpp"
 #include "base/file_descriptor.hpp"
 #include "base/random_id.hpp"
 #include "base/uncancellable.hpp"
@@ -73,20 +72,11 @@ std::optional<int> shared_descriptor(const fs::path& target) {
 /// Gives the draft the old file's owner, group, access list and mode. If the group or the list
 /// cannot be kept, only the owner may use the draft.
 bool copy_access(const fs::path& file, const struct stat& old, int draft) {
-  constexpr const char* kAccessList = "system.posix_acl_access";
-  const auto has_no_list = [] { return errno == ENODATA || errno == ENOTSUP; };
-  const auto copy_list = [&] {
-    std::string list(XATTR_SIZE_MAX, '\0');
-    const ssize_t bytes = ::getxattr(file.c_str(), kAccessList, list.data(), list.size());
-    if (bytes >= 0)
-      return ::fsetxattr(draft, kAccessList, list.data(), static_cast<std::size_t>(bytes), 0) == 0;
-    return has_no_list() && (::fremovexattr(draft, kAccessList) == 0 || has_no_list());
-  };
   const bool has_group = ::fchown(draft, old.st_uid, old.st_gid) == 0 ||
                          ::fchown(draft, static_cast<uid_t>(-1), old.st_gid) == 0;
   // A file that all may use alike is no more open in another group.
   const bool group_is_like_others = (old.st_mode >> 3 & S_IRWXO) == (old.st_mode & S_IRWXO);
-  const bool is_kept = (has_group || group_is_like_others) && copy_list();
+  const bool is_kept = (has_group || group_is_like_others) && copy_access_list(file, draft);
   return ::fchmod(draft, old.st_mode & (is_kept ? ACCESSPERMS : S_IRWXU)) == 0 || errno == EPERM ||
          errno == ENOTSUP;
 }
