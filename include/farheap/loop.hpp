@@ -33,7 +33,7 @@ class Loop {
   Loop(const Loop&) = delete;
   Loop& operator=(const Loop&) = delete;
   /// Ends its operations as their deadlines would, and resumes nothing. It waits for each `call`
-  /// that has begun.
+  /// that has begun, except one whose body destroys it.
   ~Loop() { core_.close(); }
 
   /// For `epoll`. It is readable whenever `poll` should be called. Do not read or close it.
@@ -47,8 +47,8 @@ class Loop {
   /// but nothing more is known to be saved. No other thread may close the heap until it ends.
   Operation<void> flush(Heap& heap, Deadline deadline = {});
 
-  /// As the map's own calls. Those on one key are made in order. One that throws `DeadlinePassed`
-  /// has changed nothing, and never will.
+  /// As the map's own calls. Those on one key are made in order, also with the loop's visits. One
+  /// that throws `DeadlinePassed` has changed nothing, and never will.
   template <class K, class V, class Value = V>
   Operation<bool> insert(const HashMap<K, V>& map, const Given<K>& key, Value&& value,
                          Deadline deadline = {}) {

@@ -60,8 +60,8 @@ class Pipeline {
   /// meanwhile becomes an `UnseenFailure`.
   ~Pipeline() = default;
 
-  /// Copies the visits, which then run in no fixed order, as those of other batches do. `done` runs
-  /// on this thread, in a later `poll` or `wait`, and may make any call.
+  /// Copies the visits, which then run in order for each key, after those of earlier batches.
+  /// `done` runs on this thread, in a later `poll` or `wait`, and may make any call.
   void start(std::span<const Visit> visits, Done done) {
     if (!done) throw InvalidArgument("a pipeline's batch needs a function to call when it is done");
     start_batch(visits, std::move(done));

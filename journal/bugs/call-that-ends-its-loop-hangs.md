@@ -4,12 +4,12 @@
 
 **How it showed.** A call that destroys its `Loop` waits for ever.
 
-**Cause,** from reading. ~Loop waits for all its calls, and so for its own caller (src/runtime/pipeline/loop_driver.cpp:164).
+**Cause.** ~Loop waits for all its calls, and so for its own caller (src/runtime/pipeline/loop_driver.cpp).
 
-**Fix.** None yet. One to try: Put off the end.
+**Fix.** The destructor waits only for the other calls, and the thread keeps the loop's state until the closing one has ended. A loop's pipelines no longer run tasks, so a call can destroy them too.
 
-**Test.** `tests/known_bugs/call-that-ends-its-loop-hangs`, which is expected to fail.
+**Test.** `SelfWaitTest.ACallMayDestroyItsLoopAndItsPipelines`.
 
-**Cost.** None yet.
+**Cost.** The thread keeps the descriptor of its last such loop until it ends.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

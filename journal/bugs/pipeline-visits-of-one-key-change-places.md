@@ -4,12 +4,12 @@
 
 **How it showed.** A pipeline's update of a key can take effect after the same thread's later `loop.put` of it.
 
-**Cause,** from reading. A visit whose object is remote is put off, or becomes a task (src/runtime/pipeline/errands.cpp, stragglers.cpp), and a later visit or put that finds the object local overtakes it.
+**Cause.** A visit whose object is remote is put off, or becomes a task (src/runtime/pipeline/errands.cpp, stragglers.cpp), and a later visit or put that finds the object local overtakes it.
 
-**Fix.** None yet. One to try: Keep a line for each key that has a visit put off, as LoopDriver does for its writes.
+**Fix.** `KeyLines` keeps a line for each key in progress. Reads that follow one another run together. A loop's pipelines and writes share one set of lines, which replaces the loop's own.
 
-**Test.** `tests/known_bugs/pipeline-visits-of-one-key-change-places`, which is expected to fail.
+**Test.** `KeyOrderTest`.
 
-**Cost.** None yet.
+**Cost.** Two lookups in a small table for each visit, and a turn for each update of a hot key.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Lines by hash would be cheaper, but a local key could then wait behind a remote one in an outage. That was not built.

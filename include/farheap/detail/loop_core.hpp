@@ -66,8 +66,9 @@ class Work : public std::enable_shared_from_this<Work> {
   /// Its deadline, and a serial number.
   std::pair<std::chrono::steady_clock::time_point, std::uint64_t> place_;
   std::function<void()> waiter_;
-  /// A write's.
+  /// These two are a write's.
   Target target_;
+  bool awaits_turn_ = false;
   /// These four are a batch's.
   std::exception_ptr batch_error_;
   bool has_unmade_write_ = false;
@@ -136,7 +137,7 @@ class LoopCore {
   void add(LoopMember pipeline);
   void remove(PipelineCore& pipeline) noexcept;
   void start_call(const std::shared_ptr<Work>& work, Time deadline);
-  /// It begins once the earlier writes to that key are done.
+  /// It begins once the earlier writes and visits of that key are done.
   void start_write(const std::shared_ptr<Work>& work, Time deadline, const ObjectSpace& space,
                    std::string key);
   /// If `start` throws, nothing has changed.

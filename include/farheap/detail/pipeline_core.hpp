@@ -16,7 +16,8 @@ namespace farheap {
 
 namespace runtime {
 class Batches;
-}
+class KeyLines;
+}  // namespace runtime
 
 /// What became of one of a `Pipeline`'s visits.
 enum class VisitOutcome : std::uint8_t {
@@ -78,6 +79,10 @@ class PipelineCore {
   PipelineCore& operator=(const PipelineCore&) = delete;
   ~PipelineCore();
 
+  /// Before the first batch. The loop then runs its tasks too.
+  void join_loop(std::shared_ptr<runtime::KeyLines> lines) { lines_of_loop_ = std::move(lines); }
+  bool has_tasks() const;
+
   /// The batch must stay where it is until `take_finished` gives it back.
   void start(VisitBatch& batch);
   /// Hears what has become of the visits, which may finish batches.
@@ -86,6 +91,7 @@ class PipelineCore {
   /// True if there was anything to do.
   bool take_turn();
   /// For a waiter whose turn was idle. False if no batch can ever finish, as during `exit`.
+  /// Throws `UsageError` if only the caller's own guards are in the way.
   bool rest();
   /// Tells the other threads that this one may be away for a while.
   void step_out();
@@ -105,6 +111,7 @@ class PipelineCore {
   const void* visitor_;
   std::size_t in_progress_ = 0;
   int exceptions_in_flight_ = std::uncaught_exceptions();
+  std::shared_ptr<runtime::KeyLines> lines_of_loop_;
   std::shared_ptr<runtime::Batches> batches_;
 };
 

@@ -148,6 +148,8 @@ class CoreSpace final : public Space, public SavedContainer {
   /// For a write guard at rest: queues what its object was before it. The guard goes on.
   void save_earlier_write(PinTable& pins, PinTable::Pin slot);
 
+  /// Whether one of the caller's pins keeps others from such a use of the key.
+  bool is_kept_by_caller(std::string_view key, bool for_write);
   void evict(std::string_view key);
   void mark_unsaved() override {
     if (writes_.load() != Writes::kUnsaved) writes_.store(Writes::kUnsaved);

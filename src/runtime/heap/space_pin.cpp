@@ -411,6 +411,14 @@ ReadPin CoreSpace::pin_copy(std::string_view key, std::string_view value) {
   return pinned;
 }
 
+bool CoreSpace::is_kept_by_caller(std::string_view key, bool for_write) {
+  if (!is_open()) return false;
+  const PinTable& pins = Scheduler::pins();
+  const HazardScope hazard(pins.lookup_slot());
+  const Entry* entry = store_.protect_surely(hash(key), index(), key, hazard.slot());
+  return entry != nullptr && (pins.is_writing(*entry) || (for_write && pins.is_reading(*entry)));
+}
+
 bool CoreSpace::is_local(std::string_view key) {
   check_open();
   watch_.stop();

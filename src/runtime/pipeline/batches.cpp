@@ -14,14 +14,23 @@
 
 namespace farheap::runtime {
 
-Batches::Batches(const ObjectSpace& handle, const detail::VisitorCalls& calls, const void* visitor)
+Batches::Batches(const ObjectSpace& handle, const detail::VisitorCalls& calls, const void* visitor,
+                 const std::shared_ptr<KeyLines>& lines_of_loop)
     : space_(core_of(handle)),
       heap_(space_.heap()),
       thread_number_(Caller::current().thread_number()),
       membership_(handle, calls, visitor, thread_number_),
+      is_in_loop_(lines_of_loop != nullptr),
+      lines_(is_in_loop_ ? lines_of_loop : std::make_shared<KeyLines>()),
       dispatcher_(space_, heap_.deal(), membership_),
       errands_(space_, membership_, calls, Scheduler::pins().thread()),
+      settled_{.lines = *lines_, .container = &unwrap(handle)},
       stragglers_(handle, calls, visitor, settled_) {}
+
+// Only `exit` leaves any.
+Batches::~Batches() {
+  lines_->withdraw_if(*this, [](const KeyLines::Waiter&) { return true; });
+}
 
 void Batches::start(detail::VisitBatch& batch) {
   space_.check_open();
@@ -31,14 +40,44 @@ void Batches::start(detail::VisitBatch& batch) {
   }
   batch.unfinished = batch.requests.size();
   batch.has_timed_out = batch.has_expired = false;
-  batch.requests.empty() ? settled_.batches.push_back(&batch) : unsent_.push_back(batch.requests);
+  if (batch.requests.empty()) settled_.batches.push_back(&batch);
+  bool extends_run = false;
+  for (detail::VisitRequest& request : batch.requests) {
+    const bool begins =
+        lines_->enter({settled_.container, request.key}, {this, &request, request.writes});
+    if (begins && extends_run) {
+      unsent_.back() = {unsent_.back().data(), &request + 1};
+    } else if (begins) {
+      start_in_turn(&request);
+    }
+    extends_run = begins;
+  }
+}
+
+void Batches::start_in_turn(void* call) {
+  unsent_.emplace_back(static_cast<detail::VisitRequest*>(call), 1);
+}
+
+// So that the visits of one key do not add up their timeouts.
+void Batches::fail_overdue_in_line() {
+  const std::exception_ptr error = std::exchange(settled_.timeout, nullptr);
+  const Instant now = Clock::now();
+  lines_->withdraw_if(*this, [&](const KeyLines::Waiter& waiter) {
+    if (now - waiter.since < heap_.timeout()) return false;
+    auto& request = *static_cast<detail::VisitRequest*>(waiter.call);
+    request.batch->note_error(error);
+    settled_.finish_withdrawn(request, VisitOutcome::kFailed);
+    return true;
+  });
 }
 
 // It goes by the time of the last turn, so that nothing is overdue for the thread's own absence.
 void Batches::settle() {
   // Once it is closed, the ordinary calls say why.
   space_.is_open() ? dispatcher_.settle(turn_began_, false, settled_) : give_up_all();
-  stragglers_.poll();
+  stragglers_.take_on_given_up();
+  if (!is_in_loop_) stragglers_.poll();  // A loop runs them, since one of its own may end this.
+  if (settled_.timeout) fail_overdue_in_line();
 }
 
 void Batches::give_up_all() {
@@ -54,8 +93,17 @@ void Batches::expire(detail::VisitBatch& batch) {
 }
 
 void Batches::withdraw_expired() {
+  lines_->withdraw_if(*this, [this](const KeyLines::Waiter& waiter) {
+    auto& request = *static_cast<detail::VisitRequest*>(waiter.call);
+    if (!request.batch->has_expired) return false;
+    Dispatcher::Settled::note_deadline(*request.batch);
+    settled_.finish_withdrawn(request, VisitOutcome::kExpired);
+    return true;
+  });
   std::erase_if(unsent_, [this](std::span<detail::VisitRequest> requests) {
-    return std::ranges::all_of(requests, [this](auto& each) { return settled_.try_expire(each); });
+    if (!requests.front().batch->has_expired) return false;
+    for (detail::VisitRequest& request : requests) settled_.given_up.push_back(&request);
+    return true;
   });
   dispatcher_.withdraw_expired(settled_);
   settled_.drop_expired(settled_.given_up);
@@ -121,17 +169,19 @@ bool Batches::take_turn() {
   return worked || kept_up;
 }
 
+bool Batches::has_own_work() const {
+  return !unsent_.empty() || !dispatcher_.is_empty() || handed_over_ < settled_.batches.size();
+}
+
 bool Batches::rest() {
-  const auto has_own_work = [this] {
-    return !unsent_.empty() || !dispatcher_.is_empty() || handed_over_ < settled_.batches.size();
-  };
   if (has_own_work()) {
     yield();
     return true;
   }
   step_out();
-  wait_until([&] { return has_own_work() || !stragglers_.any(); });
-  return has_own_work();
+  const std::size_t tasks = stragglers_.tasks();
+  wait_until([&] { return has_own_work() || tasks == 0 || stragglers_.tasks() != tasks; });
+  return has_own_work() || stragglers_.any();
 }
 
 void Batches::step_out() { heap_.engine().roster().step_out(Clock::now()); }

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <span>
 
 #include "base/clock.hpp"
@@ -13,21 +14,29 @@
 #include "runtime/pipeline/circle.hpp"
 #include "runtime/pipeline/dispatcher.hpp"
 #include "runtime/pipeline/errands.hpp"
+#include "runtime/pipeline/key_lines.hpp"
 #include "runtime/pipeline/stragglers.hpp"
 
 namespace farheap::runtime {
 
 class CoreHeap;
 
-class Batches {
+class Batches final : private KeyLines::Starter {
  public:
-  /// The handle must outlast it.
-  Batches(const ObjectSpace& handle, const detail::VisitorCalls& calls, const void* visitor);
+  /// The handle must outlast it. `lines_of_loop` is null unless a loop polls it.
+  Batches(const ObjectSpace& handle, const detail::VisitorCalls& calls, const void* visitor,
+          const std::shared_ptr<KeyLines>& lines_of_loop);
+  Batches(const Batches&) = delete;
+  Batches& operator=(const Batches&) = delete;
+  ~Batches();
 
   std::uint32_t thread_number() const { return thread_number_; }
   bool is_inherited() const { return process_.is_inherited(); }
   bool is_in_turn() const { return is_in_turn_; }
   bool has_tasks() const { return stragglers_.any(); }
+  bool waits_only_for_caller() const {
+    return !has_own_work() && stragglers_.all_wait_for_caller();
+  }
   void expire_those_of_ended_tasks() { stragglers_.expire_those_of_ended_tasks(); }
   /// Leaves every visit that is not running to the ordinary calls.
   void give_up_all();
@@ -44,6 +53,9 @@ class Batches {
   void withdraw_expired();
 
  private:
+  void start_in_turn(void* call) override;
+  bool has_own_work() const;
+  void fail_overdue_in_line();
   Turn attend();
   void dispatch();
 
@@ -52,6 +64,8 @@ class Batches {
   CoreHeap& heap_;
   const std::uint32_t thread_number_;
   const Circle::Membership membership_;
+  const bool is_in_loop_;
+  const std::shared_ptr<KeyLines> lines_;
   /// What the dispatcher has had no room for yet.
   std::deque<std::span<detail::VisitRequest>> unsent_;
   Dispatcher dispatcher_;

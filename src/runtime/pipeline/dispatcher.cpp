@@ -46,12 +46,15 @@ bool is_near_receiver(VisitRing& ring) {
 
 }  // namespace
 
+void Dispatcher::Settled::note_deadline(detail::VisitBatch& batch) {
+  if (batch.error) return;
+  batch.error = deadline_error();
+  batch.error_is_deadline = true;
+}
+
 bool Dispatcher::Settled::try_expire(VisitRequest& request) {
   if (!request.batch->has_expired) return false;
-  if (!request.batch->error) {
-    request.batch->error = deadline_error();
-    request.batch->error_is_deadline = true;
-  }
+  note_deadline(*request.batch);
   finish(request, VisitOutcome::kExpired);
   return true;
 }

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <exception>
 #include <memory>
 #include <span>
 #include <vector>
@@ -16,6 +17,7 @@
 #include "runtime/partitions/roster.hpp"
 #include "runtime/partitions/shard_deal.hpp"
 #include "runtime/pipeline/circle.hpp"
+#include "runtime/pipeline/key_lines.hpp"
 #include "runtime/pipeline/ring.hpp"
 
 namespace farheap::runtime {
@@ -27,13 +29,23 @@ class Dispatcher {
   /// What `settle` has found. The caller empties these.
   struct Settled {
     void finish(detail::VisitRequest& request, VisitOutcome outcome) {
+      lines.leave({container, request.key});
+      finish_withdrawn(request, outcome);
+    }
+    /// For one that was still waiting in its key's line.
+    void finish_withdrawn(detail::VisitRequest& request, VisitOutcome outcome) {
       request.outcome = outcome;
       if (--request.batch->unfinished == 0) batches.push_back(request.batch);
     }
+    static void note_deadline(detail::VisitBatch& batch);
     /// For visits that have not begun: these finish those whose batch has expired.
     bool try_expire(detail::VisitRequest& request);
     void drop_expired(std::vector<detail::VisitRequest*>& requests);
 
+    KeyLines& lines;
+    const void* container;
+    /// Of the latest visit that has waited out the timeout.
+    std::exception_ptr timeout;
     std::vector<detail::VisitBatch*> batches;
     std::vector<detail::VisitRequest*> given_up;
   };

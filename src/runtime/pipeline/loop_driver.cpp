@@ -61,6 +61,7 @@ void LoopDriver::enter() {
 
 void LoopDriver::add(detail::LoopMember pipeline) {
   enter();
+  pipeline.core->join_loop(lines_);
   pipelines_.push_back({std::move(pipeline)});
 }
 
@@ -87,21 +88,21 @@ void LoopDriver::start_write(const std::shared_ptr<Work>& work, Instant deadline
   enter();
   work->target_ = std::move(target);
   admit(work, deadline);
-  auto& line = lines_[work->target_];
-  line.emplace(work->place_.second, work);
-  if (line.size() == 1) calls_to_begin_.push_back(work);
+  work->awaits_turn_ = true;
+  if (lines_->enter(work->target_, {this, work.get(), /*writes=*/true})) start_in_turn(work.get());
+}
+
+void LoopDriver::start_in_turn(void* call) {
+  Work& write = *static_cast<Work*>(call);
+  write.awaits_turn_ = false;
+  calls_to_begin_.push_back(write.shared_from_this());
+  has_new_work_ = true;
 }
 
 void LoopDriver::leave_line(const Work& write) {
   const std::uint64_t serial = write.place_.second;
   if (dropped_writes_.erase(serial) != 0) count_dropped_writes(-1);
-  auto& line = lines_.at(write.target_);
-  line.erase(serial);
-  if (line.empty()) {
-    lines_.erase(write.target_);
-  } else if (line.begin()->first > serial) {
-    calls_to_begin_.push_back(line.begin()->second);
-  }
+  write.awaits_turn_ ? lines_->withdraw(write.target_, &write) : lines_->leave(write.target_);
 }
 
 void LoopDriver::start_batch(const std::shared_ptr<Work>& work, Instant deadline,
@@ -214,7 +215,12 @@ void LoopDriver::close() {
   if (process_.is_inherited()) return;
   is_closed_ = true;
   end_now_if([](const Work&) { return true; });
-  calls_.wait();
+  for (const auto& [place, work] : in_progress_) {
+    if (calls_.running() != 0 && work->task_ == &Caller::current()) closing_call_ = work.get();
+  }
+  closing_call_ == nullptr ? calls_.wait() : outlast_closing_call();
+  auto closing = in_progress_.extract(
+      closing_call_ == nullptr ? std::pair(Instant(), std::uint64_t{0}) : closing_call_->place_);
   // Any that are left stand at a wait, in a task that has ended with its thread.
   while (!in_progress_.empty()) {
     Work& work = *in_progress_.begin()->second;
@@ -225,8 +231,21 @@ void LoopDriver::close() {
                      : deadline_error();
     finish(work);
   }
+  in_progress_.insert(std::move(closing));
   calls_to_begin_.clear();
-  // A waiter may own its coroutine, and so its operation.
+  resume_nothing();
+}
+
+// Its `TaskGroup` cannot end inside one of its own tasks.
+void LoopDriver::outlast_closing_call() {
+  wait_until([this] { return calls_.running() == 1; });
+  thread_local std::vector<std::shared_ptr<LoopDriver>> closed;
+  std::erase_if(closed, [](const auto& loop) { return loop->calls_.running() == 0; });
+  closed.push_back(shared_from_this());
+}
+
+// A waiter may own its coroutine, and so its operation.
+void LoopDriver::resume_nothing() {
   for (const auto& work : std::exchange(to_resume_, {})) cancel(*work);
 }
 
@@ -241,7 +260,8 @@ bool LoopDriver::poll() {
   const Instant now = Clock::now();
   expire_overdue(now);
   begin_calls();
-  if (calls_.running() != 0) scheduler.poll();
+  const auto has_tasks = [](const Member& member) { return member.core->has_tasks(); };
+  if (calls_.running() != 0 || std::ranges::any_of(pipelines_, has_tasks)) scheduler.poll();
   bool moved = poll_pipelines();
   moved |= resume_waiters();
   if (is_closed_ || process_.is_inherited()) return false;
@@ -289,6 +309,7 @@ void LoopDriver::run_call(Work& work) {
   follows_dropped_write() ? void(work.error = deadline_error()) : work.run();
   if (work.error && work.task_->is_cut_short()) work.error = blame_deadline(work.error);
   finish(work);
+  if (&work == closing_call_) resume_nothing();
 }
 
 // What an idle pipeline does for other threads does not keep this one awake.

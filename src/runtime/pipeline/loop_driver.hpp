@@ -23,10 +23,12 @@
 #include "farheap/detail/loop_core.hpp"
 #include "farheap/task.hpp"
 #include "runtime/pipeline/alarm.hpp"
+#include "runtime/pipeline/key_lines.hpp"
 
 namespace farheap::runtime {
 
-class LoopDriver : public std::enable_shared_from_this<LoopDriver> {
+class LoopDriver final : public std::enable_shared_from_this<LoopDriver>,
+                         private KeyLines::Starter {
  public:
   using Work = detail::Work;
   using Kind = Work::Kind;
@@ -64,7 +66,11 @@ class LoopDriver : public std::enable_shared_from_this<LoopDriver> {
   /// Expires those in progress that pass the test, and waits until they are done.
   void end_now_if(FunctionRef<bool(const Work&)> test);
   void await_expired(Work& work);
+  /// For a loop that one of its own calls closes.
+  void outlast_closing_call();
+  void resume_nothing();
 
+  void start_in_turn(void* call) override;
   void leave_line(const Work& write);
   static void report_if_failed(const Work& work);
 
@@ -80,6 +86,7 @@ class LoopDriver : public std::enable_shared_from_this<LoopDriver> {
   Alarm alarm_;
   std::uint32_t thread_number_ = 0;
   bool is_closed_ = false;
+  const Work* closing_call_ = nullptr;
   bool is_polling_ = false;
   bool has_new_work_ = false;
   Instant moved_at_;
@@ -88,10 +95,8 @@ class LoopDriver : public std::enable_shared_from_this<LoopDriver> {
   /// By deadline. One that has expired has none.
   std::map<std::pair<Instant, std::uint64_t>, std::shared_ptr<Work>> in_progress_;
   std::uint64_t last_serial_ = 0;
-  /// The writes in progress to each key, the oldest first. Only that one has begun, or is to begin.
-  std::map<Work::Target, std::map<std::uint64_t, std::shared_ptr<Work>>> lines_;
-  /// The serial numbers of those that were dropped. A later flush waits for them, as nobody else
-  /// can.
+  const std::shared_ptr<KeyLines> lines_ = std::make_shared<KeyLines>();
+  /// The serial numbers of the dropped writes. A later flush waits for them, as nobody else can.
   std::set<std::uint64_t> dropped_writes_;
   std::deque<std::shared_ptr<Work>> calls_to_begin_;
   std::deque<std::shared_ptr<Work>> to_resume_;

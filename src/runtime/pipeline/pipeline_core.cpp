@@ -60,7 +60,7 @@ runtime::Batches& PipelineCore::of_this_thread() {
   runtime::core_of(space_).heap().check_own_process();
   if (in_progress_ != 0) throw_busy_elsewhere();
   batches_.reset();
-  batches_ = make_shared_in_process<runtime::Batches>(space_, calls_, visitor_);
+  batches_ = make_shared_in_process<runtime::Batches>(space_, calls_, visitor_, lines_of_loop_);
   return *batches_;
 }
 
@@ -80,7 +80,16 @@ VisitBatch* PipelineCore::take_finished() {
 
 bool PipelineCore::take_turn() { return of_this_thread().take_turn(); }
 
-bool PipelineCore::rest() { return of_this_thread().rest(); }
+bool PipelineCore::has_tasks() const { return batches_ && batches_->has_tasks(); }
+
+bool PipelineCore::rest() {
+  if (of_this_thread().waits_only_for_caller()) {
+    throw UsageError(
+        "this wait could never end, because a visit needs an object on which the caller holds a "
+        "guard; release that, and wait again");
+  }
+  return batches_->rest();
+}
 
 void PipelineCore::step_out() { of_this_thread().step_out(); }
 

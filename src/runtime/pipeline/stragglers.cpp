@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "farheap/errors.hpp"
+#include "runtime/heap/core_space.hpp"
 #include "runtime/interface/space.hpp"
 #include "runtime/pipeline/visitor_call.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -30,7 +31,7 @@ void Stragglers::take_on() {
 void Stragglers::start_tasks() {
   Scheduler& scheduler = Scheduler::of_this_thread();
   while (!in_line_.empty() && (!any() || scheduler.has_spare_mappings())) {
-    scheduler.spawn(tasks_, [this] {
+    scheduler.start(tasks_, [this] {
       while (!in_line_.empty()) {
         detail::VisitBatch& batch = *in_line_.front();
         in_line_.pop_front();
@@ -49,6 +50,16 @@ void Stragglers::cut_short(detail::VisitBatch& batch) {
   if (task == nullptr) in_line_.erase(std::ranges::find(in_line_, &batch));
   for (detail::VisitRequest* each : std::span(requests).subspan(next)) settled_.try_expire(*each);
   waiting_.erase(found);
+}
+
+bool Stragglers::all_wait_for_caller() const {
+  const auto is_stuck = [this](const auto& each) {
+    const auto& [requests, next, task] = each.second;
+    return task == nullptr ||
+           core_of(space_).is_kept_by_caller(requests[next]->key, requests[next]->writes);
+  };
+  return any() && !waiting_.empty() && Scheduler::pins().holds_any() &&
+         std::ranges::all_of(waiting_, is_stuck);
 }
 
 void Stragglers::expire_those_of_ended_tasks() {
@@ -75,6 +86,7 @@ void Stragglers::serve(detail::VisitBatch& batch) {
     } catch (const Unavailable&) {
       if (settled_.try_expire(*requests[i])) continue;
       batch.has_timed_out = true;
+      settled_.timeout = std::current_exception();
       batch.note_error(std::current_exception());
     } catch (...) {
       batch.note_error(std::current_exception());

@@ -26,12 +26,16 @@ class Stragglers {
              Dispatcher::Settled& settled)
       : space_(space), calls_(calls), visitor_(visitor), settled_(settled) {}
 
-  /// Takes on those that were given up, and lets its tasks run.
-  void poll() {
+  void take_on_given_up() {
     if (!settled_.given_up.empty() || !in_line_.empty()) take_on();
+  }
+  void poll() {
     if (any()) tasks_.poll();
   }
-  bool any() const { return tasks_.running() != 0; }
+  std::size_t tasks() const { return tasks_.running(); }
+  bool any() const { return tasks() != 0; }
+  /// Whether none can go on until the caller releases a guard.
+  bool all_wait_for_caller() const;
   /// For a batch that has expired: ends the wait of its task, if it has one.
   void cut_short(detail::VisitBatch& batch);
   /// For batches whose tasks have ended with their thread, and which would never finish.

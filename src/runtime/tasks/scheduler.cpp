@@ -182,7 +182,7 @@ void Scheduler::wait_for_stack() {
       waiting_.size(), format_duration(kLongestWaitForStack)));
 }
 
-void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {
+void Scheduler::start(TaskGroup& group, std::function<void()> body) {
   const Uncancellable uncancellable;
   std::unique_ptr<Task> task;
   if (!idle_.empty()) {
@@ -199,6 +199,11 @@ void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {
   ++group.running_;
   run(*task);
   (task->group != nullptr ? waiting_ : idle_).push_back(std::move(task));
+}
+
+void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {
+  const Uncancellable uncancellable;
+  start(group, std::move(body));
   // Otherwise a burst of spawns would leave replies unread until it ended.
   if (running_ != nullptr || waiting_.empty()) return;
   if (const Instant now = Clock::now(); now >= next_round_in_burst_) run_round(now, nullptr);

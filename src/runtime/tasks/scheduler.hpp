@@ -69,6 +69,8 @@ class Scheduler {
   /// Waits until a task has ended, if memory allows no new stack. Throws `BudgetExceeded`.
   void wait_for_stack();
   void spawn(TaskGroup& group, std::function<void()> body);
+  /// The same, but no other task runs meanwhile.
+  void start(TaskGroup& group, std::function<void()> body);
   /// Runs each task that can go on, once. True if any did.
   bool poll();
   /// Ends the timed waits of one of this thread's tasks, from now until it ends.
