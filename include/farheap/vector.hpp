@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -113,9 +114,11 @@ class Vector : public detail::Indexed<T> {
     requires detail::Packed<T>
   void for_each_chunk(ItemRange range, Visit visit, Access access = Access::kNormal) const {
     detail::ElementBuffer<T> buffer = detail::chunk_buffer<T>(range);
+    const std::uint64_t order = this->sequence().begin_pass();
     while (!range.empty()) {
       const std::uint64_t count = this->sequence().read_some(
           range.begin, buffer.bytes(0, detail::first_chunk_part<T>(range)), access);
+      this->sequence().check_pass(order);
       std::span<const T> run = buffer.first(count);
       visit(run);
       range.begin += count;
@@ -144,8 +147,11 @@ class Vector : public detail::Indexed<T> {
 
   /// The size, once every element that it counts is in a chunk of `space()`. A chunk's key is its
   /// number as eight native bytes, and its slots past the end of the vector mean nothing.
-  std::uint64_t settled_size() const { return this->sequence().settle(); }
-  /// While this stays the same, the chunks keep a value for every element that was counted so.
+  std::uint64_t settled_size() const {
+    this->sequence().begin_pass();
+    return this->sequence().settle();
+  }
+  /// While this stays the same, the chunks keep every element that was counted so, in its place.
   std::uint64_t chunk_cuts() const { return this->sequence().chunk_cuts(); }
 
  private:
@@ -209,10 +215,13 @@ class Vector : public detail::Indexed<T> {
   void update_each(ItemRange range, Change& change, Access access) {
     detail::ElementBuffer<T> buffer = detail::chunk_buffer<T>(range);
     detail::ElementBuffer<T> originals = detail::chunk_buffer<T>(range);
+    std::optional<std::uint64_t> order;
     detail::run_in_steps([&](auto stepped) {
       while (!range.empty()) {
         detail::OwningChange<std::span<T>> claims(this->space());
         const auto change_first = [&](std::uint64_t count) {
+          if (!order) order = this->sequence().begin_pass();
+          this->sequence().check_pass(*order);
           std::span<T> run = buffer.first(count);
           claims.replaces(detail::as_chars<T>(run));
           detail::change_and_adopt(claims, run, [&](std::span<T> same) { change(same); });

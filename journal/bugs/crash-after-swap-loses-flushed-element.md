@@ -4,12 +4,12 @@
 
 **How it showed.** One swap, one `evict()` and a crash lose a flushed element.
 
-**Cause,** from reading. A swap is two plain writes, each saved by itself (src/containers/sequence_swap.cpp:15). A Vector cannot be written in a group, so the only safe form is a rearrange(), which copies the whole vector.
+**Cause.** A swap is two plain writes, each saved by itself (src/containers/sequence_swap.cpp). A Vector cannot be written in a group, so the only safe form is a rearrange(), which copies the whole vector.
 
-**Fix.** None yet. One to try: Save both halves together.
+**Fix.** Both objects are saved as a group, with the headers that show them. Lists, queues and swaps with an unflushed element had the same fault. See [the decision](../whole-swaps.md).
 
-**Test.** `tests/known_bugs/crash-after-swap-loses-flushed-element`, which is expected to fail.
+**Test.** `SwapCrashTest`, `UnsafeSwapTest`.
 
-**Cost.** None yet.
+**Cost.** A swap copies both chunks, and has a group's limits in a full pool and in an outage. One between heaps throws, as does one of very large elements outside a single sequence.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

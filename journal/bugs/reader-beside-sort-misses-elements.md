@@ -4,12 +4,12 @@
 
 **How it showed.** A scan within a `sort` lacks a quarter of the elements.
 
-**Cause,** from reading. A sort holds up writers, but readers take the chunks as they are (src/containers/sequence_rearrange.cpp).
+**Cause.** A sort holds up writers, but readers take the chunks as they are (src/containers/sequence_rearrange.cpp).
 
-**Fix.** None yet. One to try: Make readers wait.
+**Fix.** A sequence counts its reorderings. A scan, an iterator, a loop over chunks or a query waits to begin while another caller is moving elements, and throws `UsageError` if one begins to later. `read` starts again by itself.
 
-**Test.** `tests/known_bugs/reader-beside-sort-misses-elements`, which is expected to fail.
+**Test.** `PassBesideSortTest`, `OwnSortTest`.
 
-**Cost.** None yet.
+**Cost.** One more load for each element that an iterator reads. If the pool fails while elements are moving, loops wait for it.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Two options were only weighed. Making every reader wait for the whole sort would stop local reads in an outage, and would not help a loop that had begun before. Making the sort wait for loops needs to know when an iterator is finished with.

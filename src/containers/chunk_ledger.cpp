@@ -13,7 +13,6 @@
 namespace farheap::containers {
 namespace {
 
-constexpr std::string_view kHeaderKey = "h";
 // An ordered erase stays in local memory until the next barrier, which waits for the sequence's
 // lock. So above this many, the ledger waits for the header itself and erases plainly.
 constexpr std::uint64_t kMaxOrderedErases = 1024;

@@ -17,6 +17,8 @@ namespace farheap::containers {
 
 class ChunkLedger {
  public:
+  static constexpr std::string_view kHeaderKey = "h";
+
   ChunkLedger(ObjectSpace space, detail::Packing packing, std::uint64_t origin, ChunkTurns& turns);
   /// Frees whatever a crash left outside the header, and makes a header if there is none.
   void finish_opening() const;

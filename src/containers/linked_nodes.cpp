@@ -71,6 +71,9 @@ struct ListSummary {
   ItemRange end_ids{kFirstEndId, kFirstEndId};
   Id next_middle_id = kFirstMiddleId;
 
+  bool has_used(Id id) const {
+    return id >= kFirstMiddleId ? id < next_middle_id : end_ids.contains(id);
+  }
   void add(Id id) {
     ++size;
     if (id >= kFirstMiddleId) {
@@ -147,6 +150,7 @@ class Ring final : public LinkedNodes, public SharedState {
         return rebuild_.run();
       }
       size_ = summary_.size;
+      linked_ = summary_;
     });
   }
   void before_flush() override {
@@ -203,13 +207,19 @@ class Ring final : public LinkedNodes, public SharedState {
   void swap_values(Id id, LinkedNodes& other_list, Id other, Take moving) override {
     require_element(id);
     require_element(other);
-    const auto& other_ring = dynamic_cast<const Ring&>(other_list);
+    require_outside_group();
+    auto& other_ring = dynamic_cast<Ring&>(other_list);
     if (&other_ring == this && id == other) return fetch(id);
     const auto both_exist = [&](const WritePin& a, const WritePin& b) {
       return a.exists() && b.exists() && !is_cleared(id) && !other_ring.is_cleared(other);
     };
+    runtime::JointSave joint(unwrap(space()), unwrap(other_ring.space()));
+    if (joint.is_needed()) {
+      save_links_to(id);
+      other_ring.save_links_to(other);
+    }
     if (!containers::try_swap_values({{{&space(), id}, {&other_ring.space(), other}}},
-                                     sizeof(Links), both_exist, moving)) {
+                                     sizeof(Links), joint, both_exist, moving)) {
       throw_erased();
     }
   }
@@ -307,6 +317,18 @@ class Ring final : public LinkedNodes, public SharedState {
     const std::size_t bytes = node.bytes().size();
     node.reset();
     look_ahead(next, bytes, Access::kNormal);
+  }
+
+  // Or else a restart would not find a value that has moved to a new node.
+  void save_links_to(Id id) {
+    if (const std::lock_guard lock(linked_lock_); linked_.has_used(id)) return;
+    const runtime::OpenChange change(unwrap(space()).gate());
+    std::unique_lock no_insertion = containers::lock_with_deadline(space(), mutex_);
+    const ListSummary covered = summary_;
+    no_insertion.unlock();
+    unwrap(space()).save_all();
+    const std::lock_guard lock(linked_lock_);
+    linked_ = covered;
   }
 
   void require_whole() const {
@@ -464,6 +486,9 @@ class Ring final : public LinkedNodes, public SharedState {
   std::atomic<Id> cleared_ends_begin_{kFirstEndId};
   std::atomic<Id> cleared_ends_end_{kFirstEndId};
   std::atomic<Id> cleared_middle_end_{kFirstMiddleId};
+  /// The nodes whose links are known to be saved.
+  ListSummary linked_;
+  SpinLock linked_lock_;
   SpinLock cursors_lock_;
   std::vector<Cursor*> cursors_;
 };

@@ -73,6 +73,7 @@ bool try_pin_together(std::span<const NumberedObject> objects, std::span<WritePi
 }
 
 bool try_swap_values(const std::array<NumberedObject, 2>& objects, std::size_t kept_bytes,
+                     runtime::JointSave& joint,
                      FunctionRef<bool(const WritePin&, const WritePin&)> accepts,
                      FunctionRef<void(std::string_view)> moving) {
   HeadroomPair rooms;
@@ -82,8 +83,14 @@ bool try_swap_values(const std::array<NumberedObject, 2>& objects, std::size_t k
     pin_together(objects, pins);
     if (!accepts(pins[0], pins[1])) return false;
     same_size = pins[0].view().size() == pins[1].view().size();
-    if (same_size || try_prepare_swap(objects, pins, rooms)) break;
+    const bool has_room = same_size || try_prepare_swap(objects, pins, rooms);
+    if (has_room && joint.try_admit(pins)) break;
     pins = {};
+    if (has_room) {
+      for (std::optional<runtime::Headroom>& room : rooms) room.reset();
+      joint.wait();
+      continue;
+    }
     for (std::optional<runtime::Headroom>& room : rooms) {
       if (room) room->wait();
     }
@@ -95,6 +102,7 @@ bool try_swap_values(const std::array<NumberedObject, 2>& objects, std::size_t k
     swap_prepared(pins, rooms);
   }
   std::ranges::swap_ranges(pins[0].bytes().first(kept_bytes), pins[1].bytes().first(kept_bytes));
+  joint.save(pins);
   return true;
 }
 

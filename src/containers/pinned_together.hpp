@@ -9,6 +9,7 @@
 
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
+#include "runtime/groups/joint_save.hpp"
 
 namespace farheap::containers {
 
@@ -32,6 +33,7 @@ bool try_pin_together(std::span<const NumberedObject> objects, std::span<WritePi
 /// Exchanges two objects' bytes after the first `kept_bytes`, or changes nothing. Once both are
 /// pinned it asks `accepts`, and returns false if that does. `moving` then gets each value.
 bool try_swap_values(const std::array<NumberedObject, 2>& objects, std::size_t kept_bytes,
+                     runtime::JointSave& joint,
                      FunctionRef<bool(const WritePin&, const WritePin&)> accepts,
                      FunctionRef<void(std::string_view)> moving);
 

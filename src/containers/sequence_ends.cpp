@@ -58,7 +58,7 @@ void ChunkedSequence::open() {
   space().prefetch({&UndoCopy::kRecordKey, 1}, Access::kOnce);
   ledger_ = std::make_unique<containers::ChunkLedger>(space(), packing_, origin_, *turns_);
   const ItemRange positions = ledger_->published();
-  intact_ = positions;
+  intact_.store(positions);
   begin_ = positions.begin;
   end_ = stored_end_ = positions.end;
   // An opening that failed may have left the undo half done, with its record already erased.
@@ -91,7 +91,7 @@ void ChunkedSequence::before_flush() {
   }
   std::unique_lock lock = lock_for_flush();
   const ItemRange snapshot = take_snapshot();
-  const ItemRange saved = intact_;
+  const ItemRange saved = intact_.load();
   lock.unlock();
   pause_point("sequence.snapshot");
   ledger_->save_new(snapshot, saved);
@@ -129,7 +129,13 @@ void ChunkedSequence::note_removal() {
 void ChunkedSequence::publish_snapshot() {
   prepare_to_free();
   ledger_->publish(intact_since_snapshot_, {begin(), std::max(end(), kept_end_.load())});
-  intact_ = ledger_->published();
+  intact_.store(ledger_->published());
+}
+
+void ChunkedSequence::publish_all() {
+  ledger_->save_new({begin(), end()}, intact_.load());
+  take_snapshot();
+  publish_snapshot();
 }
 
 std::unique_lock<Mutex> ChunkedSequence::lock_after_flush() {
@@ -162,6 +168,11 @@ std::unique_lock<Mutex> ChunkedSequence::lock_to_move_ends() {
 }
 
 std::uint64_t ChunkedSequence::settle() {
+  if (runtime::GroupHooks* const group = runtime::Caller::current().group()) {
+    std::uint64_t settled_end = 0;
+    group->step_out([&] { settled_end = settle(); });
+    return settled_end;
+  }
   const runtime::OpenChange change(unwrap(space()).gate());
   const auto lock = lock_after_flush();
   drain();
@@ -296,9 +307,8 @@ void ChunkedSequence::push_front(std::string_view element) {
   for (containers::Deposit deposit(space());; deposit.wait()) {
     const auto lock = containers::lock_with_resident(space(), take_lock, first_chunk, turns_.get());
     const std::uint64_t position = begin() - 1;
-    for (ItemRange* intact : {&intact_, &intact_since_snapshot_}) {
-      intact->begin = std::max(intact->begin, begin());
-    }
+    intact_.begin = std::max(intact_.begin.load(), begin());
+    intact_since_snapshot_.begin = std::max(intact_since_snapshot_.begin, begin());
     if (position >= stored_end()) {
       element.copy(staged(position, packing_), element.size());
     } else {

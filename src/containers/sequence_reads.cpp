@@ -234,11 +234,13 @@ std::uint64_t ChunkedSequence::read_some(std::uint64_t first, std::span<char> el
 void ChunkedSequence::read_run(std::uint64_t first, std::span<char> elements, Access access) {
   if (elements.empty()) return;
   require_elements({first, first + packing_.count(elements.size())});
-  while (!elements.empty()) {
-    const std::uint64_t count = read_some(first, elements, access);
-    first += count;
-    elements = elements.subspan(count * packing_.element_bytes);
-  }
+  std::uint64_t order = 0;
+  do {
+    order = begin_pass();
+    for (std::uint64_t done = 0; done < packing_.count(elements.size());) {
+      done += read_some(first + done, elements.subspan(done * packing_.element_bytes), access);
+    }
+  } while (order_ != order);
 }
 
 bool ChunkedSequence::is_local(std::uint64_t position) {

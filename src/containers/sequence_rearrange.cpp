@@ -6,6 +6,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "containers/chunk_ledger.hpp"
 #include "containers/deadlines.hpp"
 #include "containers/range_leases.hpp"
@@ -39,9 +40,14 @@ void ChunkedSequence::rearrange(std::optional<ItemRange> part,
   constexpr ItemRange kEverything{0, UINT64_MAX};
   const RangeLeases::Lease lease(*leases_, kEverything, RangeLeases::Kind::kRearrangement);
   rearranger_ = &runtime::Caller::current();
-  const absl::Cleanup leave = [this] { rearranger_ = nullptr; };
+  may_reorder_ = !part;
+  const absl::Cleanup leave = [this] {
+    end_reordering();
+    rearranger_ = nullptr;
+  };
   const auto undo_later = [this] {
     if (undo_) leave_undo_pending();
+    end_reordering();
     rearranger_ = nullptr;
   };
   const runtime::OnAbandon on_exit(undo_later);
@@ -62,9 +68,7 @@ void ChunkedSequence::rearrange(std::optional<ItemRange> part,
     drain();
     // Under an older header, an element could move to a position that a restart does not see.
     if (unwrap(space()).is_flushed()) {
-      ledger_->save_new(positions, intact_);
-      take_snapshot();
-      publish_snapshot();
+      publish_all();
       ledger_->wait_for_header();
     }
   }
@@ -83,9 +87,11 @@ void ChunkedSequence::rearrange(std::optional<ItemRange> part,
     finish_undo();
     std::rethrow_exception(error);
   }
+  end_reordering();
   try {
     undo_->commit();
   } catch (...) {
+    begin_reordering();
     leave_undo_pending();  // To undo it now would be to wait for the pool a second time.
     throw;
   }
@@ -95,6 +101,35 @@ void ChunkedSequence::rearrange(std::optional<ItemRange> part,
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     // The new order is saved, and the next write or flush frees the copy.
   }
+}
+
+void ChunkedSequence::begin_reordering() {
+  if (!may_reorder_ || order_ % 2 != 0) return;
+  if (last_reorderer_.exchange(rearranger_) != rearranger_) order_before_reorderer_ = order_.load();
+  ++order_;
+}
+
+void ChunkedSequence::end_reordering() { order_ += order_ % 2; }
+
+std::uint64_t ChunkedSequence::await_order() const {
+  std::uint64_t order = order_;
+  if (is_rearranged_by_caller()) return order;
+  pause_point("sequence.pass_waits");
+  try {
+    containers::wait_with_deadline(space(), [&] { return (order = order_) % 2 == 0; });
+  } catch (const Unavailable&) {
+    throw Unavailable(
+        "a loop has waited past the heap's timeout for another thread's sort() or rearrange() of "
+        "its sequence; try again when that has ended");
+  }
+  return order;
+}
+
+void ChunkedSequence::check_reordered_by_caller(std::uint64_t since) const {
+  if (last_reorderer_ == &runtime::Caller::current() && since >= order_before_reorderer_) return;
+  throw UsageError(
+      "another thread or task has begun to sort or rearrange this sequence since this loop or "
+      "iterator began, so it would miss elements; start it again");
 }
 
 // Whoever holds the lock finishes the undo first, and may then keep it for long.

@@ -1,12 +1,19 @@
 // Exchanging two elements, of one sequence or of two, while both are held.
+//
+// Both chunks are saved together, and with headers that show both positions, so a crash loses
+// neither element.
 #include <algorithm>
 #include <array>
 #include <functional>
 #include <mutex>
 
 #include "base/pause_point.hpp"
+#include "containers/chunk_ledger.hpp"
 #include "containers/pinned_together.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
+#include "farheap/detail/undo_copy.hpp"
+#include "farheap/errors.hpp"
+#include "runtime/groups/joint_save.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/space.hpp"
 
@@ -18,11 +25,35 @@ void ChunkedSequence::swap_elements(Element a, Element b, Take moving) {
   const std::array pair{a, b};
   const runtime::OpenChange change_of_a(unwrap(a.sequence->space()).gate());
   const runtime::OpenChange change_of_b(unwrap(b.sequence->space()).gate());
+  runtime::JointSave none;
+  if (a.sequence->is_rearranged_by_caller() || b.sequence->is_rearranged_by_caller())
+    return swap_pair(pair, none, moving);
+  runtime::JointSave joint(unwrap(a.sequence->space()), unwrap(b.sequence->space()),
+                           containers::ChunkLedger::kHeaderKey);
+  try {
+    return swap_pair(pair, joint, moving);
+  } catch (const InvalidArgument&) {
+    if (!joint.is_too_large() || a.sequence != b.sequence) throw;
+  }
+  const ItemRange part{std::min(a.position, b.position), std::max(a.position, b.position) + 1};
+  a.sequence->rearrange(part, [&](UndoCopy& copy) {
+    copy.arm_as_they_stand();
+    swap_pair(pair, none, moving);
+  });
+}
+
+void ChunkedSequence::swap_pair(const std::array<Element, 2>& pair, runtime::JointSave& joint,
+                                Take moving) {
+  const auto& [a, b] = pair;
   do {
     for (const auto& [sequence, position] : pair) sequence->prepare_to_swap(position);
     if (a == b) return;
-  } while (!(a.sequence->packing_.packed() ? try_swap_packed(pair, moving)
-                                           : try_swap_unpacked(pair, moving)));
+    const bool share_stage =
+        a.sequence == b.sequence && std::min(a.position, b.position) >= a.sequence->stored_end();
+    if (!joint.is_needed() || share_stage) continue;
+    for (const auto& [sequence, position] : pair) sequence->publish_position(position);
+  } while (!(a.sequence->packing_.packed() ? try_swap_packed(pair, joint, moving)
+                                           : try_swap_unpacked(pair, joint, moving)));
 }
 
 void ChunkedSequence::prepare_to_swap(std::uint64_t position) {
@@ -33,24 +64,36 @@ void ChunkedSequence::prepare_to_swap(std::uint64_t position) {
   visit(position, Access::kNormal);
 }
 
-bool ChunkedSequence::try_swap_unpacked(const std::array<Element, 2>& pair, Take moving) {
+void ChunkedSequence::publish_position(std::uint64_t position) {
+  if (intact_.load().contains(position)) return;
+  pause_point("swap.publishing");
+  const auto lock = lock_after_rearranging();
+  drain();
+  publish_all();
+}
+
+bool ChunkedSequence::try_swap_unpacked(const std::array<Element, 2>& pair,
+                                        runtime::JointSave& joint, Take moving) {
   const auto object = [](const Element& element) {
     return containers::NumberedObject{&element.sequence->space(), element.position};
   };
-  const auto is_writable = [](const Element& element, const WritePin& pin) {
+  const auto is_writable = [&](const Element& element, const WritePin& pin) {
     const auto& [sequence, position] = element;
     if (sequence->must_wait_to_write({position, position + 1})) return false;
     if (!sequence->is_stored(position)) return false;
+    if (joint.is_needed() && !sequence->intact_.load().contains(position)) return false;
     sequence->check_chunk(pin.exists(), pin.view());
     return true;
   };
   const auto are_writable = [&](const WritePin& a, const WritePin& b) {
     return is_writable(pair[0], a) && is_writable(pair[1], b);
   };
-  return containers::try_swap_values({object(pair[0]), object(pair[1])}, 0, are_writable, moving);
+  return containers::try_swap_values({object(pair[0]), object(pair[1])}, 0, joint, are_writable,
+                                     moving);
 }
 
-bool ChunkedSequence::try_swap_packed(const std::array<Element, 2>& pair, Take moving) {
+bool ChunkedSequence::try_swap_packed(const std::array<Element, 2>& pair, runtime::JointSave& joint,
+                                      Take moving) {
   const Packing& packing = pair[0].sequence->packing_;
   std::array<containers::NumberedObject, 2> chunks;
   for (const std::size_t i : {0, 1}) {
@@ -88,14 +131,30 @@ bool ChunkedSequence::try_swap_packed(const std::array<Element, 2>& pair, Take m
     } else {
       if (!sequence->is_stored(position)) return false;
       sequence->check_chunk(pin_of(i).exists(), pin_of(i).view());
-      bytes[i] = &pin_of(i).bytes()[packing.chunk_offset(position)];
     }
+  }
+  const bool share_stage =
+      pair[0].sequence == pair[1].sequence && bytes[0] != nullptr && bytes[1] != nullptr;
+  const bool is_joint = joint.is_needed() && !share_stage;
+  const auto is_published = [](const Element& each) {
+    return each.sequence->intact_.load().contains(each.position);
+  };
+  if (is_joint && !std::ranges::all_of(pair, is_published)) return false;
+  if (is_joint && !joint.try_admit(pins)) {
+    stages = {};
+    pins = {};
+    joint.wait();
+    return false;
+  }
+  for (const std::size_t i : {0, 1}) {
+    if (bytes[i] == nullptr) bytes[i] = &pin_of(i).bytes()[packing.chunk_offset(pair[i].position)];
   }
   for (const char* element : bytes) moving({element, packing.element_bytes});
   std::swap_ranges(bytes[0], bytes[0] + packing.element_bytes, bytes[1]);
   for (const std::size_t i : {0, 1}) {
     pair[i].sequence->note_written(pair[i].position, {bytes[i], packing.element_bytes});
   }
+  if (is_joint) joint.save(pins);
   return true;
 }
 

@@ -340,6 +340,7 @@ void UndoCopy::arm(Area area) {
   pause_point("undo.recorded");
   require_sound_shards(area);  // The wait may have ended because a shard was lost.
   armed_ = true;
+  sequence_.begin_reordering();
 }
 
 std::string_view UndoCopy::record_bytes() const {

@@ -104,10 +104,12 @@ TYPED_TEST(SwapTest, ChangesNothingIfThePoolIsFull) {
   this->expect_after_reopening(numbers);
 }
 
-using SwapBesideUpdateTest = SmallHeapTest;
+class SwapBesideUpdateTest : public SmallHeapTest, public ::testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, SwapBesideUpdateTest, ::testing::Bool());
 
-TEST_F(SwapBesideUpdateTest, HoldsNothingWhileItWaitsForANewestElement) {
-  auto pushed = heap().root<Vector<int>>("pushed");
+TEST_P(SwapBesideUpdateTest, HoldsNothingWhileItWaitsForANewestElement) {
+  const bool is_root = GetParam();
+  auto pushed = is_root ? heap().root<Vector<int>>("pushed") : heap().temporary<Vector<int>>();
   auto stored = heap().root<Vector<int>>("stored");
   for (Vector<int>* each : {&pushed, &stored}) each->append({5, 5});
   // A barrier would move the element into its chunk, so this one holds up any other.
@@ -118,7 +120,7 @@ TEST_F(SwapBesideUpdateTest, HoldsNothingWhileItWaitsForANewestElement) {
   stored[0] = 0;
   pushed.push_back(5);  // The first after a barrier goes straight to its chunk.
   pushed.push_back(1);
-  PauseGate holds_chunk("swap.pinned");
+  PauseGate holds_chunk(is_root ? "swap.publishing" : "swap.pinned");
   std::jthread swapper([&] { swap(pushed[3], stored[1]); });
   holds_chunk.wait_until_reached();
   pushed[3].update([&](int& number) {
@@ -126,8 +128,8 @@ TEST_F(SwapBesideUpdateTest, HoldsNothingWhileItWaitsForANewestElement) {
     stored[0] = 7;
     ++number;
   });
-  swapper.join();
   last_barrier.release();
+  swapper.join();
   EXPECT_EQ(pushed.at(3), 5);
   EXPECT_EQ(stored.at(1), 2);
 }

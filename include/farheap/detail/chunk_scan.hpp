@@ -129,6 +129,7 @@ class ChunkScan {
     const std::span<char> bytes =
         buffer_.bytes(positions.begin - buffered_.begin, positions.size());
     const std::uint64_t count = sequence_->read_some(positions.begin, bytes, access_);
+    sequence_->check_pass(order_);
     copied_at_ = stamps;
     return positions.begin + count;
   }
@@ -137,6 +138,7 @@ class ChunkScan {
       throw UsageError("an earlier loop over this scan() has not ended; call scan() again");
     }
     buffered_ = {};
+    order_ = sequence_->begin_pass();
     return go_to(positions_.begin);
   }
   // These two return references, so that the iterator's own copy can stay in registers.
@@ -163,6 +165,7 @@ class ChunkScan {
   Handle<ChunkedSequence> sequence_;
   ItemRange positions_;
   ItemRange buffered_;
+  std::uint64_t order_ = 0;
   Access access_;
   ElementBuffer<T> buffer_;
   std::array<std::uint64_t, kChunkLines> copied_at_{};

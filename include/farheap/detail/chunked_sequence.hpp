@@ -14,6 +14,8 @@
 // - A pop is a write of its element: it holds it until the end has moved, and honours leases.
 // - A call that changes elements in several steps has a lease (src/containers/range_leases.hpp).
 //   That of a rearrangement covers every position, so pushes wait for it too.
+// - A *pass* is a read of many elements in steps. It does not begin while another caller reorders
+//   them, and throws if one begins to.
 // - An update gives way to those who wait for what it holds (src/containers/chunk_turns.hpp).
 // - A resize that is at work beyond the end sets `kept_end_`. Pushes, pops and rearrangements wait.
 #pragma once
@@ -46,6 +48,10 @@ class ChunkTurns;
 class Deposit;
 class RangeLeases;
 }  // namespace farheap::containers
+
+namespace farheap::runtime {
+class JointSave;
+}
 
 namespace farheap::detail {
 
@@ -274,11 +280,21 @@ class ChunkedSequence final : public SharedState {
   /// Runs `change`, which fills the copy and arms it before it writes an element.
   void rearrange(FunctionRef<void(UndoCopy&)> change) { rearrange(std::nullopt, change); }
   bool is_rearranged_by_caller() const;
+  /// Give the result to `check_pass`, after each read and before using it.
+  std::uint64_t begin_pass() const {
+    const std::uint64_t order = order_;
+    return order % 2 == 0 ? order : await_order();
+  }
+  void check_pass(std::uint64_t order) const {
+    if (order_.load(std::memory_order_acquire) != order) [[unlikely]]
+      check_reordered_by_caller(order);
+  }
 
   /// Moves the stage into its chunk, and returns the end of what chunks now hold.
   std::uint64_t settle();
-  /// Rises before stored elements leave the back, except for a pop whose chunk keeps its bytes.
-  std::uint64_t chunk_cuts() const { return chunk_cuts_; }
+  /// Rises before stored elements leave the back, except for a pop whose chunk keeps its bytes,
+  /// and before they are reordered.
+  std::uint64_t chunk_cuts() const { return chunk_cuts_ + order_; }
   bool is_local(std::uint64_t position);
   void evict(std::uint64_t position);
   void prefetch(std::uint64_t position, Access access);
@@ -309,6 +325,18 @@ class ChunkedSequence final : public SharedState {
   struct Front {
     std::uint64_t moves;
     std::uint64_t position;
+  };
+
+  /// It is written under the main lock. Whoever holds an element may ask whether it is inside.
+  struct SharedRange {
+    ItemRange load() const { return {begin, end}; }
+    void store(ItemRange range) {
+      begin = range.begin;
+      end = range.end;
+    }
+
+    std::atomic<std::uint64_t> begin{0};
+    std::atomic<std::uint64_t> end{0};
   };
 
   Front front() const { return {front_moves_.load(std::memory_order_acquire), begin()}; }
@@ -343,9 +371,8 @@ class ChunkedSequence final : public SharedState {
       if (new_end + 1 < end() || packing_.chunk_offset(new_end) == 0) ++chunk_cuts_;
       stored_end_.store(new_end, std::memory_order_release);
       stage_limit_ = 0;
-      for (ItemRange* intact : {&intact_, &intact_since_snapshot_}) {
-        intact->end = std::min(intact->end, new_end);
-      }
+      if (new_end < intact_.end) intact_.end.store(new_end, std::memory_order_release);
+      intact_since_snapshot_.end = std::min(intact_since_snapshot_.end, new_end);
     }
     end_.store(new_end, std::memory_order_release);
     count_removal();
@@ -398,8 +425,12 @@ class ChunkedSequence final : public SharedState {
   std::vector<WritePin> try_pin_run(ItemRange positions, Access access);
   void write_or_fail_rearrangement(std::uint64_t first, std::string_view elements, Access access);
   void prepare_to_swap(std::uint64_t position);
-  static bool try_swap_packed(const std::array<Element, 2>& pair, Take moving);
-  static bool try_swap_unpacked(const std::array<Element, 2>& pair, Take moving);
+  void publish_position(std::uint64_t position);
+  static void swap_pair(const std::array<Element, 2>& pair, runtime::JointSave& joint, Take moving);
+  static bool try_swap_packed(const std::array<Element, 2>& pair, runtime::JointSave& joint,
+                              Take moving);
+  static bool try_swap_unpacked(const std::array<Element, 2>& pair, runtime::JointSave& joint,
+                                Take moving);
 
   std::unique_lock<Mutex> lock_after_flush();
   /// The same, but it does not first finish an undo.
@@ -414,6 +445,8 @@ class ChunkedSequence final : public SharedState {
   /// These two need the lock. In between, the ledger's `save_new` does not.
   ItemRange take_snapshot();
   void publish_snapshot();
+  /// All three steps under the lock, once the stage is drained.
+  void publish_all();
   /// Tells the heap that the sequence has a removal which only a barrier will save.
   void note_removal();
   void drain();
@@ -438,6 +471,10 @@ class ChunkedSequence final : public SharedState {
 
   /// The copy covers only the chunks of `part`, if that is given.
   void rearrange(std::optional<ItemRange> part, FunctionRef<void(UndoCopy&)> change);
+  void begin_reordering();
+  void end_reordering();
+  std::uint64_t await_order() const;
+  void check_reordered_by_caller(std::uint64_t since) const;
   std::unique_lock<Mutex> lock_if_undo_pending();
   void resume_undo();
   /// Whether an undo that has met a loss has written these back.
@@ -469,6 +506,8 @@ class ChunkedSequence final : public SharedState {
   std::atomic<bool> has_had_writer_{false};
   std::unique_ptr<containers::RangeLeases> leases_;
   std::unique_ptr<containers::ChunkTurns> turns_;
+  /// Rises when a reordering begins and when it ends, so it is odd in between.
+  std::atomic<std::uint64_t> order_{0};
   /// Positions from here to the end are in the stage.
   std::atomic<std::uint64_t> stored_end_{0};
   alignas(kCacheLineBytes) mutable std::array<std::atomic<std::uint64_t>, kVersions> versions_{};
@@ -492,7 +531,7 @@ class ChunkedSequence final : public SharedState {
   std::uint64_t stage_limit_ = 0;
   /// The positions of the last publication, and of the last snapshot for one, less those that may
   /// have been refilled since.
-  ItemRange intact_;
+  SharedRange intact_;
   ItemRange intact_since_snapshot_;
   /// Of elements that are chunks by themselves, since dead chunks were last freed.
   std::uint64_t popped_bytes_ = 0;
@@ -504,6 +543,11 @@ class ChunkedSequence final : public SharedState {
   /// Taken before the main lock. It guards `undo_` and `rearranging_error_`.
   Mutex rearranging_mutex_;
   std::atomic<const void*> rearranger_{nullptr};
+  /// False for a write that only borrows the undo copy.
+  bool may_reorder_ = false;
+  /// No other caller has reordered the elements since `order_` had the second's value.
+  std::atomic<const void*> last_reorderer_{nullptr};
+  std::atomic<std::uint64_t> order_before_reorderer_{0};
   std::unique_ptr<UndoCopy> undo_;
   std::exception_ptr rearranging_error_;
   /// Pops from all threads make one stream.

@@ -126,6 +126,17 @@ struct RearrangedPlace : SequencePlace<T> {
   using ReadsOnceNamed = void;
 };
 
+template <class T>
+struct PassPlace : SequencePlace<T> {
+  [[gnu::always_inline]] T load() const {
+    T element = SequencePlace<T>::load();
+    this->unchecked->check_pass(order);
+    return element;
+  }
+
+  std::uint64_t order = 0;
+};
+
 enum class Gives : std::uint8_t {
   kCopy,
   /// The same, for code that may take it for a reference.
@@ -134,7 +145,7 @@ enum class Gives : std::uint8_t {
   kSlot,
 };
 
-/// It stays valid until its own element is removed.
+/// It stays valid until its own element is removed, or another caller reorders the sequence.
 template <class T, Gives kGives>
 class SequenceIterator {
   static constexpr bool kLooksMutable = kGives == Gives::kReadOnlyCopy;
@@ -153,8 +164,12 @@ class SequenceIterator {
   using GivesTemporaries = void;
 
   SequenceIterator() = default;
-  explicit SequenceIterator(SequencePlace<T> place) : place_(place) {}
-  operator SequenceIterator<T, Gives::kCopy>() const requires(kGives != Gives::kCopy) {
+  explicit SequenceIterator(SequencePlace<T> place)
+      : place_{place, place.unchecked->begin_pass()} {}
+  explicit SequenceIterator(PassPlace<T> place) : place_(place) {}
+  operator SequenceIterator<T, Gives::kCopy>() const
+    requires(kGives != Gives::kCopy)
+  {
     return SequenceIterator<T, Gives::kCopy>(place_);
   }
 
@@ -163,7 +178,7 @@ class SequenceIterator {
       if (!place_.is_rearranging()) {
         throw UsageError("the range of a rearrange() serves only its caller, until it returns");
       }
-      return reference(RearrangedPlace<T>{place_});
+      return reference(RearrangedPlace<T>{static_cast<const SequencePlace<T>&>(place_)});
     } else {
       return iterator_copy<T, kLooksMutable>(place_);
     }
@@ -194,7 +209,7 @@ class SequenceIterator {
   }
 
  private:
-  SequencePlace<T> place_;
+  PassPlace<T> place_;
 };
 
 }  // namespace farheap::detail

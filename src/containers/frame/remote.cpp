@@ -36,6 +36,7 @@ FrameView detail::view_of_chunks(const ObjectSpace& space, std::uint64_t chunk_r
   return make_view([empty = source_of(space, agents::Shape::kChunks, fields), chunk_records,
                     size = std::move(size), chunk_cuts = std::move(chunk_cuts)] {
     frame::Source source = empty;
+    size();  // It waits out a sort, which would otherwise fail the query.
     source.has_shrunk = [chunk_cuts, before = chunk_cuts()] { return chunk_cuts() != before; };
     const std::uint64_t rows = size();
     source.layout.chunk_records = static_cast<std::uint32_t>(chunk_records);

@@ -39,7 +39,7 @@ void warm(const ObjectSpace& space, std::string_view key, agents::Evaluator& eva
 void Source::check_intact() const {
   unwrap(space).check_open();
   if (has_shrunk && has_shrunk()) {
-    throw UsageError("the vector shrank during this query; run the query again");
+    throw UsageError("the vector shrank or was reordered during this query; run the query again");
   }
 }
 

@@ -118,6 +118,10 @@ void HeapGroups::redo_journal() {
   heap_.save_all();
 }
 
+std::size_t HeapGroups::most_bytes() const {
+  return std::min(GroupJournal::kMostJournalBytes, heap_.budget().limit_bytes() / 8);
+}
+
 void HeapGroups::start() {
   const auto lock = heap_.lock_in_line(start_mutex_);
   if (is_started()) return;

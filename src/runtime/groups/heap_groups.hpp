@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <cstddef>
 
 #include "farheap/task.hpp"
 
@@ -20,6 +21,8 @@ class HeapGroups {
   bool is_started() const { return started_.load(std::memory_order_acquire); }
   /// Readies the heap for this owner's first group.
   void start();
+  /// What one group may write.
+  std::size_t most_bytes() const;
   /// Only the group that holds this may wait for an object while it has others pinned.
   Mutex& seniority() { return seniority_; }
 

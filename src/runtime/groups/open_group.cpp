@@ -11,7 +11,6 @@
 #include "base/units.hpp"
 #include "protocol/write_record.hpp"
 #include "runtime/catalog/catalog.hpp"
-#include "runtime/formats/group_journal.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/caller.hpp"
 #include "runtime/interface/open_heap.hpp"
@@ -290,8 +289,7 @@ ObjectId OpenGroup::make_object(std::string_view bytes) {
 void OpenGroup::count_change(Member& member, std::size_t value_bytes) {
   const std::size_t bytes = protocol::WriteRecord::kHeaderBytes + member.key.size() + value_bytes;
   const std::size_t total = changed_bytes_ + bytes - member.counted_bytes;
-  const std::size_t most =
-      std::min(GroupJournal::kMostJournalBytes, heap_.budget().limit_bytes() / 8);
+  const std::size_t most = heap_.catalog().groups().most_bytes();
   if (total > most && total > changed_bytes_) [[unlikely]] {
     throw InvalidArgument(fmt::format(
         "a group may write {} at most, which is the lesser of {} and an eighth of the budget; "

@@ -1,0 +1,17 @@
+# How is a swap saved whole?
+
+A swap changed two chunks, and each was saved by itself, so a crash [lost a flushed element](bugs/crash-after-swap-loses-flushed-element.md).
+
+| Option | Verdict |
+|---|---|
+| A `rearrange` of the two | Several round trips, and a copy of all that lies between. Kept for elements that are too large for a group. |
+| Tie the chunks, and save them together only when either is saved | Ties are transitive, so a shuffle ties the whole vector, and no journal holds that. |
+| **Queue both through the journal of groups** | Built. It needs no round trip while that has room. |
+
+Only the last was built. Joining the two objects is not enough:
+
+- A flushed value can move to a position that was pushed after the last flush, which a restart does not see. So the swap first publishes a header that shows both, and the header goes into the same group.
+- In a list it can move to a node whose link is unsaved. A chain of new nodes has no bound, so the swap saves the list first.
+
+The price is that swaps wait in an outage once the room for groups is full. No design with a bounded journal avoids that.
+Nothing can join two heaps, so such a swap throws.
