@@ -1,15 +1,17 @@
-# A full pool passed its limit after a program's crash
+# The room for a header's mirrors was sold twice
 
-**Found by** `ProgramSimulator.SeedsFrom201`, with GCC 12. Its schedules change with the library's code, and that seed had passed a few commits before.
+**Found by** `ProgramSimulator.SeedsFrom201`, with GCC 12.
 
-**How it showed.** Seed 230 fills a pool of two servers beside a dataframe and a pipeline, crashes, and goes on. A second later the heap takes 7,952,816 bytes, against a limit of 7,864,320. No server had a fault.
+**How it showed.** Seed 230 fills a pool of two servers beside a dataframe, and the heap then takes 1.1% more than the pool's limit. With only full pools and frames, 22 of 2,371 seeds did the like, by up to 2.5%.
 
-**Cause.** It has not been traced. Seeds of the pool's simulator pass the limit by 0.8 to 3.7% on 0.5.0 too, but nobody has shown that the cause is the same.
+**Cause.** The payment for a frame's mirrors became a deposit before the header was written. Any saving settles deposits, and a refusal of the header's own credit starts one. So the same credit then bought the header, or another object, and the mirrors went unpaid. Roots had the same fault.
 
-**Fix.** None yet.
+**Fix.** `Mirrors::pay` returns a payment, which becomes a deposit only after the write.
 
-**Test.** `ProgramSimulator.KnownBugAFullPoolPassesItsLimit` runs that seed apart from its range, with the same checks, and expects this violation alone. Put it back in the range with the fix. That change has had no second reader.
+One more of those seeds threw `Unavailable` with no fault: a short append waited for credit with the header pinned, and a reader hurried it. It now lets go of the header to wait, and so does a drop of rows.
 
-**Cost.** None yet.
+**Test.** `PaidMirrors.*`. Seed 230 is back in its range.
 
-**Tried and failed.** No fix has been tried.
+**Cost.** None known.
+
+**Tried and failed.** The crash just before it was the first suspect, and had no part in it.

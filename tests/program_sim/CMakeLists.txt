@@ -27,29 +27,11 @@ if(FARHEAP_SANITIZE AND CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   cmake_path(GET runtime PARENT_PATH runtime_folder)
   target_link_options(farheap-program-sim PRIVATE -shared-libsan LINKER:-rpath,${runtime_folder})
 endif()
-function(program_seeds first count)
-  add_test(NAME ProgramSimulator.SeedsFrom${first}
-           COMMAND farheap-program-sim --seed ${first} --seeds ${count})
-  set_tests_properties(ProgramSimulator.SeedsFrom${first} PROPERTIES COST 60)
-endfunction()
 foreach(first RANGE 1 700 100)
-  if(first EQUAL 201 AND seeds GREATER 30)
-    math(EXPR later_seeds "${seeds} - 30")
-    program_seeds(201 29)
-    program_seeds(231 ${later_seeds})
-  else()
-    program_seeds(${first} ${seeds})
-  endif()
+  add_test(NAME ProgramSimulator.SeedsFrom${first}
+           COMMAND farheap-program-sim --seed ${first} --seeds ${seeds})
+  set_tests_properties(ProgramSimulator.SeedsFrom${first} PROPERTIES COST 60)
 endforeach()
-
-# With GCC 12, seed 230 shows journal/bugs/full-pool-passes-its-limit-after-a-crash.md. It is
-# skipped where it passes, and any other violation fails it.
-add_test(NAME ProgramSimulator.KnownBugAFullPoolPassesItsLimit
-         COMMAND sh -c [[said=$("$1" --seed 230 2>&1) && exit 77
-                         echo "$said" >&2
-                         echo "$said" | grep -q "VIOLATION.*limit is"]]
-                 sh $<TARGET_FILE:farheap-program-sim>)
-set_tests_properties(ProgramSimulator.KnownBugAFullPoolPassesItsLimit PROPERTIES SKIP_RETURN_CODE 77)
 
 add_test(NAME ProgramSimulator.EventLoops COMMAND farheap-program-sim --mix loop --seeds ${seeds})
 set_tests_properties(ProgramSimulator.EventLoops PROPERTIES COST 60)

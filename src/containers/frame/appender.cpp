@@ -9,12 +9,14 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/catalog/lost_keys.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/headroom.hpp"
 
 namespace farheap::frame {
 
-void pay_for_mirrors(const ObjectSpace& frame, FunctionRef<std::size_t(std::size_t)> header_bytes) {
+runtime::Mirrors::Payment pay_for_mirrors(const ObjectSpace& frame,
+                                          FunctionRef<std::size_t(std::size_t)> header_bytes) {
   runtime::Space& space = unwrap(frame);
-  space.heap().catalog().mirrors().pay(space, kHeaderKey, header_bytes);
+  return space.heap().catalog().mirrors().pay(space, kHeaderKey, header_bytes);
 }
 
 namespace {
@@ -143,7 +145,7 @@ void Appender::commit() {
                 .dropped = header_.dropped};
   const std::string tail = extend_tail(header, last);
   const std::string bytes = encode_header(header) + tail;
-  pay_for_mirrors(space_, [&](std::size_t) { return bytes.size(); });
+  const auto payment = pay_for_mirrors(space_, [&](std::size_t) { return bytes.size(); });
   space_.put(kHeaderKey, bytes);
   committed_ = state_->swept = true;
   if (reserved_groups_ == 0) return;
@@ -162,7 +164,8 @@ bool try_append_to_tail(const ObjectSpace& space, const Batch& rows) {
 
   const std::shared_ptr<FrameState> state = FrameState::for_writer(space);
   const FrameState::Turn turn(*state);
-  pay_for_mirrors(space, [&](std::size_t bytes) { return bytes + group.bytes.size(); });
+  const auto payment =
+      pay_for_mirrors(space, [&](std::size_t bytes) { return bytes + group.bytes.size(); });
   WritePin pin = space.write(kHeaderKey);
   if (!pin.exists()) return false;
   const std::size_t old_bytes = pin.view().size();
@@ -174,7 +177,14 @@ bool try_append_to_tail(const ObjectSpace& space, const Batch& rows) {
     return false;
   }
   const std::string fixed = protocol::encode(header);
-  pin.resize(old_bytes + added.size());
+  // The turn keeps the header as it is, so readers may have it while this waits for the pool.
+  runtime::Headroom headroom(unwrap(space), kHeaderKey, old_bytes + added.size());
+  while (!unwrap(space).try_resize(pin, headroom, pin.view())) {
+    pin.reset();
+    headroom.wait();
+    pin = space.write(kHeaderKey);
+    if (pin.view().size() != old_bytes) return false;  // Its container was dropped.
+  }
   protocol::store_bytes(pin.bytes().data(), fixed);
   protocol::store_bytes(pin.bytes().data() + old_bytes, added);
   return true;

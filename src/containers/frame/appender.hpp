@@ -13,6 +13,7 @@
 #include "containers/frame/job.hpp"
 #include "containers/frame/table.hpp"
 #include "farheap/task.hpp"
+#include "runtime/catalog/mirrors.hpp"
 
 namespace farheap::frame {
 
@@ -54,7 +55,8 @@ class Appender {
 bool try_append_to_tail(const ObjectSpace& space, const Batch& rows);
 
 /// For a header that is about to change. `header_bytes` gives its new size from its old.
-void pay_for_mirrors(const ObjectSpace& frame, FunctionRef<std::size_t(std::size_t)> header_bytes);
+runtime::Mirrors::Payment pay_for_mirrors(const ObjectSpace& frame,
+                                          FunctionRef<std::size_t(std::size_t)> header_bytes);
 
 /// A new temporary frame beside the job's source, with the rows that `fill` adds.
 ObjectSpace make_result(const Job& job, const Schema& schema, FunctionRef<void(Appender&)> fill);

@@ -66,9 +66,12 @@ class Cut {
     }
     std::string bytes = encode_header(header_);
     for (const std::string& group : tail_) bytes += protocol::encode(group);
-    if (is_paid) pay_for_mirrors(now_.space, [&](std::size_t) { return bytes.size(); });
+    if (is_paid) {
+      const auto payment = pay_for_mirrors(now_.space, [&](std::size_t) { return bytes.size(); });
+      return now_.space.put(kHeaderKey, bytes);
+    }
     WritePin pin = now_.space.write(kHeaderKey);
-    space.resize(pin, bytes.size(), bytes, !is_paid);
+    space.resize(pin, bytes.size(), bytes, /*unpaid=*/true);
   }
 
  private:

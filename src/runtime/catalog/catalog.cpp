@@ -262,7 +262,7 @@ std::uint64_t Catalog::open_root(std::string_view name, const RootType& type,
 std::uint64_t Catalog::make_root(std::string_view name, const RootType& type,
                                  std::string_view initial, std::uint64_t version) {
   const detail::WholeCall whole;
-  pay_for_root_mirrors(name, type);
+  const Mirrors::Payment payment = pay_for_root_mirrors(name, type);
   const ObjectId id = type.is_object ? make_object(initial) : ObjectId{heap_.id(), new_id()};
   try {
     layouts_.write(id.number, {version, type.layouts});

@@ -235,7 +235,7 @@ class Catalog final : public CatalogHooks {
   void list_mirrors_as_garbage();
   void mirror_everything();
   /// For a new root. Throws `PoolFull`.
-  void pay_for_root_mirrors(std::string_view name, const RootType& type);
+  Mirrors::Payment pay_for_root_mirrors(std::string_view name, const RootType& type);
 
   OpenHeap& heap_;
   /// These two are fixed once the heap has opened.

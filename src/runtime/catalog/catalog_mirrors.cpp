@@ -88,9 +88,9 @@ void Catalog::list_mirrors_as_garbage() {
   put_first_unpaid(unwrap(garbage_), {reinterpret_cast<const char*>(&kId), sizeof kId});
 }
 
-void Catalog::pay_for_root_mirrors(std::string_view name, const RootType& type) {
+Mirrors::Payment Catalog::pay_for_root_mirrors(std::string_view name, const RootType& type) {
   const std::size_t bytes = name.size() + type.name.size() + type.layouts.size() + kRootMirrorBytes;
-  mirrors_.pay(unwrap(roots_), name, [&](std::size_t /*old_bytes*/) { return bytes; });
+  return mirrors_.pay(unwrap(roots_), name, [&](std::size_t /*old_bytes*/) { return bytes; });
 }
 
 // The chores that `start` spawns tell nobody of a failure, so what they left is done here.
@@ -114,14 +114,14 @@ void Catalog::mirror_everything() {
     const NameLock lock = lock_name(name);
     const std::optional<Root> root = find_root(name);
     if (!root) continue;
-    pay_for_root_mirrors(name, root->type);
+    const Mirrors::Payment for_root = pay_for_root_mirrors(name, root->type);
     unwrap(roots_).rewrite(name);
     layouts_.rewrite(root->id);
     const MirroredKeys* mirrored = Mirrors::of_container(root->type.name);
     if (root->type.is_object || mirrored == nullptr) continue;
     const ObjectSpace container = open_container(name, *root);
     for (const std::string_view key : mirrored->keys) {
-      mirrors_.pay(unwrap(container), key, std::identity());
+      const Mirrors::Payment for_entry = mirrors_.pay(unwrap(container), key, std::identity());
       unwrap(container).rewrite(key);
     }
   }

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <exception>
 
+#include "base/pause_point.hpp"
 #include "farheap/errors.hpp"
 #include "protocol/wire.hpp"
 #include "runtime/catalog/lost_keys.hpp"
@@ -180,14 +181,21 @@ std::optional<std::optional<std::string>> Mirrors::recover(const Space& space,
 }
 
 // No batch names the payment, so it is a deposit.
-void Mirrors::pay(Space& space, std::string_view key,
-                  FunctionRef<std::size_t(std::size_t)> new_size) const {
-  if (!space.has_mirrors(key)) return;
+Mirrors::Payment::~Payment() {
+  for (const auto [hash, bytes] : paid_) heap_.note_deposit(heap_.shard_of(hash), bytes);
+}
+
+Mirrors::Payment Mirrors::pay(Space& space, std::string_view key,
+                              FunctionRef<std::size_t(std::size_t)> new_size) const {
+  Payment payment(heap_);
+  if (!space.has_mirrors(key)) return payment;
   const std::size_t old_bytes = space.read(key, Access::kNormal).bytes().size();
   for (const auto [hash, bytes] : costs_of_growth(space, key, old_bytes, new_size(old_bytes))) {
     space_.charge(hash, bytes);
-    heap_.note_deposit(heap_.shard_of(hash), bytes);
+    payment.add({hash, bytes});
   }
+  pause_point("mirrors.paid");
+  return payment;
 }
 
 std::vector<Mirrors::Cost> Mirrors::costs_of_growth(const Space& space, std::string_view key,

@@ -51,15 +51,27 @@ class Mirrors {
 
   /// What the mirrors say of a record. Nothing if they cannot tell.
   std::optional<std::optional<std::string>> recover(const Space& space, std::string_view key) const;
-  /// The outbox spends no credit on mirrors. So whoever is about to write a record that may be
-  /// large calls this with its new size, given the old. Throws `PoolFull`.
-  void pay(Space& space, std::string_view key,
-           FunctionRef<std::size_t(std::size_t)> new_size) const;
-  /// For a caller that pays by itself, to `space()`, and notes the deposits once it has written.
   struct Cost {
     std::uint64_t hash = 0;
     std::uint64_t bytes = 0;
   };
+  /// Keep it until the record is written. It then becomes a deposit, which any saving may settle.
+  class [[nodiscard]] Payment {
+   public:
+    explicit Payment(OpenHeap& heap) : heap_(heap) {}
+    Payment(Payment&&) = default;
+    ~Payment();
+    void add(Cost cost) { paid_.push_back(cost); }
+
+   private:
+    OpenHeap& heap_;
+    std::vector<Cost> paid_;
+  };
+  /// The outbox spends no credit on mirrors. So whoever is about to write a record that may be
+  /// large calls this with its new size, given the old. Throws `PoolFull`.
+  Payment pay(Space& space, std::string_view key,
+              FunctionRef<std::size_t(std::size_t)> new_size) const;
+  /// For a caller that pays by itself, to `space()`, and notes the deposits once it has written.
   std::vector<Cost> costs_of_growth(const Space& space, std::string_view key, std::size_t old_bytes,
                                     std::size_t new_bytes) const;
   Space& space() const { return space_; }
