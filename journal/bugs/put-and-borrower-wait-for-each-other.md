@@ -11,6 +11,6 @@ nor refused. The group that held the loan did not end meanwhile, probably becaus
 
 **Test.** `Credit.AnAllocationInAFullPoolDoesNotWaitOutALoanThatLasts`.
 
-**Still open.** If room has appeared since the loan, such a put is not served until the loan ends: `Credit.KnownBugAnAllocationWaitsOutALoanThoughRoomHasAppeared`.
+**If room had appeared** since the loan, such a put was still not served until the loan ended. The owner now asks the server whether its allowance covers the loan: `Credit.AnAllocationDoesNotWaitOutALoanOnceRoomHasAppeared`.
 
 **A fault of the fix.** The overdue loan also let an old verdict of "full" refuse the put, with half of the pool free. Only a server's own refusal does so now: `Credit.AnAllocationBehindALoanIsNotRefusedOnAnOldVerdict`.

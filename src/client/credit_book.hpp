@@ -16,12 +16,14 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "client/heap_session.hpp"
 #include "client/purse.hpp"
 #include "client/server_links.hpp"
+#include "protocol/loan.hpp"
 
 namespace farheap::client {
 
@@ -92,7 +94,10 @@ class CreditBook {
     /// Only a server with room to spare sells a full reserve.
     enum class FullReserve : std::uint8_t { kWanted, kHeld, kDenied } full_reserve{};
     Instant denied_until;
-    bool lends = false;
+    bool lends = false;           // Or has been asked to.
+    bool loan_is_bought = false;  // Room has appeared, so the allowance covers it.
+    std::optional<protocol::LoanWait> loan_wait;
+    Instant borrow_at;
 
     // Worked out afresh in each `advance()`.
     bool waived = false;
@@ -105,8 +110,9 @@ class CreditBook {
     std::uint64_t first_awaited = 0;  // By the oldest waiter.
     std::uint64_t set_aside = 0;      // For waiters that lack only another member's credit.
 
+    bool is_borrowed() const { return lends && !loan_is_bought; }
     std::uint64_t unissued() const {
-      return balance > issued && !overclaimed && !lends ? balance - issued : 0;
+      return balance > issued && !overclaimed && !is_borrowed() ? balance - issued : 0;
     }
     std::uint64_t spare() const { return unissued() - std::min(unissued(), reserve); }
   };
@@ -145,6 +151,8 @@ class CreditBook {
     Reply<bool> reply;
     Instant since;
     Instant deadline;
+    /// A heap that has a loan already could wait in a circle.
+    bool may_wait_in_line = false;
     std::map<protocol::ServerId, int> claims;
   };
   enum class Backing : std::uint8_t { kBacked, kWaived, kAwaited, kRefused };
@@ -178,7 +186,9 @@ class CreditBook {
   // In credit_loans.cpp.
   std::uint64_t journal_bytes_on(const Account& account, const JournalFootprint& journal) const;
   void announce(Done heard);
-  Backing pursue(Cover& cover, protocol::ServerId server, Account& account);
+  Backing pursue(Cover& cover, protocol::ServerId server, Account& account, bool may_borrow);
+  void borrow(protocol::ServerId server, Account& account, std::uint64_t bytes);
+  void on_loan(protocol::ServerId server, const protocol::DataReply::Body* reply);
   bool try_finish(Cover& cover);
 
   // In credit_waiters.cpp.

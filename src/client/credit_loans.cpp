@@ -2,7 +2,10 @@
 //
 // What the pool will not sell for those, a server lends from its room for repairs. A loan is credit
 // like any other to the server, so it lends no room twice. Nothing else is issued from a server
-// while it lends, and all that is spare there is returned afterwards.
+// while it lends past its allowance, and all that is spare there is returned afterwards.
+//
+// Heaps wait their turn at each server. All borrow in the order of the servers' IDs, so that no two
+// wait for each other.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -18,6 +21,7 @@ namespace {
 // A write that lands between a claim and its answer makes the loan look short.
 constexpr int kClaimsForALoan = 3;
 constexpr Duration kHastyCoverTime = std::chrono::milliseconds(50);
+constexpr Duration kPauseInLine = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -54,20 +58,51 @@ void CreditBook::announce(Done heard) {
 
 void CreditBook::cover(bool may_wait, Reply<bool> reply) {
   ++open_covers_;
+  const bool has_loan =
+      std::ranges::any_of(accounts_, [](const auto& entry) { return entry.second.lends; });
   covers_.push_back({.aim = may_wait ? Cover::Aim::kCover : Cover::Aim::kCoverInHaste,
                      .reply = std::move(reply),
                      .since = context_.now,
-                     .deadline = context_.deadline()});
+                     .deadline = context_.deadline(),
+                     .may_wait_in_line = may_wait && !has_loan});
 }
 
 void CreditBook::end_cover() {
   open_covers_ = std::max(open_covers_ - 1, 0);
   if (open_covers_ != 0) return;
-  for (auto& [server, account] : accounts_)
+  for (auto& [server, account] : accounts_) {
     account.overclaimed = std::exchange(account.lends, false) || account.overclaimed;
+    account.loan_wait.reset();
+  }
+  covers_.remove_if([](const Cover& cover) { return cover.aim != Cover::Aim::kAnnounce; });
 }
 
-CreditBook::Backing CreditBook::pursue(Cover& cover, protocol::ServerId server, Account& account) {
+void CreditBook::borrow(protocol::ServerId server, Account& account, std::uint64_t bytes) {
+  links_.request(server, protocol::ClaimCredit{protocol::kLoanMark + bytes},
+                 [this, server](const auto* reply) { on_loan(server, reply); });
+  account.lends = account.lapsed = true;
+  account.loan_is_bought = false;
+  account.borrow_at = context_.now + kPauseInLine;
+}
+
+void CreditBook::on_loan(protocol::ServerId server, const protocol::DataReply::Body* reply) {
+  const auto found = accounts_.find(server);
+  if (found == accounts_.end() || !found->second.lends) return;
+  Account& account = found->second;
+  const auto before = std::exchange(account.loan_wait, std::nullopt);
+  if (const auto* refusal = answer_in<protocol::Refusal>(reply))
+    account.loan_wait = protocol::decode<protocol::LoanWait>(refusal->reason);
+  // Only a line that stands still runs out the timeout.
+  if (before && (account.loan_wait ? account.loan_wait->heaps_ahead < before->heaps_ahead
+                                   : reply != nullptr)) {
+    for (Cover& cover : covers_) cover.deadline = context_.deadline();
+  }
+  const auto* grant = answer_in<protocol::CreditGrant>(reply);
+  account.loan_is_bought = grant != nullptr && !grant->is_short;
+}
+
+CreditBook::Backing CreditBook::pursue(Cover& cover, protocol::ServerId server, Account& account,
+                                       bool may_borrow) {
   if (cover.aim == Cover::Aim::kAnnounce) {
     if (account.waived) return Backing::kWaived;
     return account.lapsed || account.asking ? Backing::kAwaited : Backing::kBacked;
@@ -81,10 +116,11 @@ CreditBook::Backing CreditBook::pursue(Cover& cover, protocol::ServerId server, 
         account.lapsed || account.asked_at < cover.since || context_.due(account.plead_at);
     return Backing::kAwaited;
   }
-  if (!links_.ready(server)) return Backing::kAwaited;
-  if (cover.claims[server]++ >= kClaimsForALoan) return Backing::kRefused;
-  links_.request(server, protocol::ClaimCredit{account.issued}, [](const auto*) {});
-  account.lends = account.lapsed = true;
+  if (!may_borrow || !links_.ready(server)) return Backing::kAwaited;
+  if (account.loan_wait ? !cover.may_wait_in_line : cover.claims[server]++ >= kClaimsForALoan)
+    return Backing::kRefused;
+  if (!account.loan_wait || context_.due(account.borrow_at))
+    borrow(server, account, account.issued);
   return Backing::kAwaited;
 }
 
@@ -99,9 +135,10 @@ bool CreditBook::try_finish(Cover& cover) {
   };
   bool is_backed = false;
   bool is_borrowed = false;
+  bool is_in_line = false;
   Instant awaited_since = Instant::max();
   for (auto& [server, account] : accounts_) {
-    const Backing backing = pursue(cover, server, account);
+    const Backing backing = pursue(cover, server, account, awaited_since == Instant::max());
     if (backing == Backing::kRefused) {
       return fail(make_error<PoolFull>(
           what() + ": the pool is full; write less at once, free some objects, or add a server"));
@@ -111,6 +148,7 @@ bool CreditBook::try_finish(Cover& cover) {
           std::min({awaited_since, cover.since, account.asking ? account.asked_at : cover.since});
     is_backed = is_backed || backing == Backing::kBacked;
     is_borrowed = is_borrowed || account.lends;
+    is_in_line = is_in_line || account.loan_wait;
   }
   const bool is_awaited = awaited_since != Instant::max();
   if (is_backed && !is_awaited) {
@@ -121,6 +159,12 @@ bool CreditBook::try_finish(Cover& cover) {
   const bool is_late = cover.aim == Cover::Aim::kCoverInHaste
                            ? !is_awaited || context_.due(awaited_since + kHastyCoverTime)
                            : context_.has_passed(cover.deadline);
+  if (is_late && is_in_line) {
+    return fail(make_error<Unavailable>(
+        fmt::format("{} within {}: the pool is full, and another heap keeps the room that it "
+                    "lends; nothing is lost, so try again, free some objects, or add a server",
+                    what(), format_duration(context_.timeout))));
+  }
   return is_late && fail(links_.unavailable(what()));
 }
 

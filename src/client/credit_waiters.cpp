@@ -94,8 +94,8 @@ bool CreditBook::leader_is_late(const Waiter& waiter) {
 // A server that lends seems to grant what cannot be issued. The borrower may be waiting for the
 // caller, so in the end the leader is asked.
 bool CreditBook::loan_is_overdue(const Account& account, const Waiter& waiter) {
-  return account.lends && context_.due(std::max(waiter.since + kPatienceWithALoan,
-                                                waiter.fresh_from + kTimeToRepeat));
+  return account.is_borrowed() && context_.due(std::max(waiter.since + kPatienceWithALoan,
+                                                        waiter.fresh_from + kTimeToRepeat));
 }
 
 // Credit outlasts a broken link, so the reserve on a member that is out of reach is good too.
@@ -174,6 +174,11 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
     }
     if (account->awaited == 0) account->first_awaited = price(waiter);
     account->awaited += price(waiter);
+    // The answer says whether the allowance has come to cover the loan.
+    if (account->is_borrowed() && !account->loan_wait && !account->asking && links_.ready(server) &&
+        context_.due(account->borrow_at + kTimeToRepeat)) {
+      borrow(server, *account, 0);
+    }
     const bool has_refused = account->refused_ask >= waiter.fresh_from;
     if (!has_refused && !loan_is_overdue(*account, waiter)) continue;
     if (waiter.refusal.empty()) waiter.refusal = "a server is full, and no coordinator answers";

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <bit>
 #include <chrono>
-#include <cmath>
 #include <mutex>
 #include <utility>
 
@@ -26,18 +25,12 @@ constexpr std::size_t kLeastJournalBytes = 16 * kKiB;
 // An idle heap keeps this much, so that a small group seldom waits for the session's thread.
 constexpr std::size_t kKeptJournalBytes = 64 * kKiB;
 constexpr Duration kTurnWithALoan = std::chrono::milliseconds(100);
-// How long other heaps' loans are waited for.
+// For room that is short though no other heap's loan is waited for, as while a server frees memory.
 constexpr Duration kPatienceForALoan = std::chrono::seconds(3);
-constexpr Duration kFirstLoanPause = std::chrono::milliseconds(240);
-constexpr Duration kLoanPauseHalvesIn = std::chrono::milliseconds(400);
-constexpr Duration kRivalsRememberedFor = std::chrono::seconds(1);
 
-// A loan goes to whoever asks first once it is free, so the longest waiter asks most often. The
-// pause is random, or heaps that each got a part of their room would meet again.
-void pause_for_loan(Duration waited) {
-  const double share = std::exp2(-(1.0 * waited) / kLoanPauseHalvesIn) *
-                       static_cast<double>(32 + (random_id() % 32)) / 64;
-  wait_no_later_than(Clock::now() + std::chrono::round<Duration>(kFirstLoanPause * share),
+// The pause is random, or heaps that each got a part of their room would meet again.
+void pause_for_loan() {
+  wait_no_later_than(Clock::now() + std::chrono::milliseconds(10 + (random_id() % 40)),
                      [] { return false; });
 }
 
@@ -66,23 +59,15 @@ JournalRoom::Admission JournalCredit::admit(std::size_t bytes, bool may_wait) {
     throw Unavailable("the room for a group's journal is not at hand");
   const auto needed = [&] { return journal_bytes_with(admitted_bytes_ + bytes); };
   std::optional<Instant> refused_at;
-  const auto waited = [&] { return refused_at ? Clock::now() - *refused_at : Duration{}; };
   while (needed() > open_bytes_) {
     const std::size_t ample = std::max(std::bit_ceil(needed()), kLeastJournalBytes);
     if (refused_at || turn_ends_at_ != Instant::max()) drain();
-    // A loan cannot be given back during the pause, so its holder's is short.
-    if (may_wait && Clock::now() < has_rivals_until_)
-      pause_for_loan(turn_ends_at_ != Instant::max() ? kPatienceForALoan / 2 : waited());
     try {
       hold(refused_at ? needed() : ample, may_wait);
     } catch (const PoolFull&) {
-      if (!may_wait) throw;
-      if (waited() >= kPatienceForALoan) {
-        has_rivals_until_ = {};
-        throw;
-      }
+      if (!may_wait || (refused_at && Clock::now() >= *refused_at + kPatienceForALoan)) throw;
       // The first try asks for more than it needs, so its refusal shows nothing.
-      if (refused_at) has_rivals_until_ = Clock::now() + kRivalsRememberedFor;
+      if (refused_at) pause_for_loan();
       refused_at = refused_at.value_or(Clock::now());
     }
   }
@@ -99,6 +84,9 @@ void JournalCredit::hold(std::size_t journal_bytes, bool may_wait) {
     session_.expect_journal(GroupJournal::footprint(held_bytes_));
     session_.end_cover();
   };
+  const Caller& caller = Caller::current();
+  wait_until([&] { return covered.ready() || (may_wait && caller.is_cut_short()); });
+  if (!covered.ready()) throw Unavailable("the room for a group's journal is not at hand");
   const bool is_borrowed = covered.take();
   open_bytes_ = held_bytes_ = journal_bytes;
   if (is_borrowed || journal_bytes > kKeptJournalBytes) {

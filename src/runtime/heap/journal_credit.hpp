@@ -62,8 +62,6 @@ class JournalCredit final : public JournalRoom {
   std::size_t held_bytes_ = 0;
   /// The maximum, unless it is borrowed.
   Instant turn_ends_at_ = Instant::max();
-  /// Until then, other heaps are taken to be waiting for a loan too.
-  Instant has_rivals_until_;
 
   alignas(kCacheLineBytes) std::atomic<std::size_t> admitted_bytes_{0};
 };

@@ -144,6 +144,7 @@ bool HeapCopy::disconnect_owner(protocol::Epoch owner_epoch) {
   if (owner_epoch == deposed_epoch_ && deposed_connections_ > 0) --deposed_connections_;
   if (!is_owner(owner_epoch)) return false;
   FARHEAP_CHECK(owner_connections_ > 0);
+  ledger_.leave_loan_line(account_);
   if (--owner_connections_ > 0) return false;
   reserve_for_owner();
   for (protocol::ShardIndex index = 0; index < shard_count(); ++index)
@@ -188,6 +189,14 @@ bool HeapCopy::claim_credit(protocol::Epoch owner_epoch, std::uint64_t bytes) {
   changed_ = true;
   ledger_.claim(account_, bytes);
   return true;
+}
+
+std::optional<LoanAnswer> HeapCopy::lend(protocol::Epoch owner_epoch, std::uint64_t bytes,
+                                         Instant now) {
+  const std::lock_guard hold(lock_);
+  if (!is_owner(owner_epoch)) return std::nullopt;
+  changed_ = true;
+  return ledger_.lend(account_, bytes, now);
 }
 
 protocol::Balance HeapCopy::book_writes(protocol::Epoch owner_epoch, std::int64_t growth_bytes) {

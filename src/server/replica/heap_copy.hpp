@@ -83,6 +83,8 @@ class HeapCopy {
                                                   const protocol::AskCredit& request);
   /// False if the owner has been fenced.
   bool claim_credit(protocol::Epoch owner_epoch, std::uint64_t bytes);
+  /// Empty if the owner has been fenced.
+  std::optional<LoanAnswer> lend(protocol::Epoch owner_epoch, std::uint64_t bytes, Instant now);
   protocol::Balance book_writes(protocol::Epoch owner_epoch, std::int64_t growth_bytes);
   /// For any other change, which leaves credit alone.
   void book_change(std::int64_t growth_bytes);

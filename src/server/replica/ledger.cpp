@@ -48,6 +48,7 @@ protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& r
   const std::int64_t held = account.totals.credit_bytes;
   const std::int64_t needed = capped(request.needed_bytes);
   account.wanted_bytes = std::max(capped(request.wanted_bytes), needed);
+  if (needed == 0) loans_.leave(account.heap);
 
   std::int64_t room = limit_bytes_ - committed_bytes();
   // What is sold absorbs no overhead.
@@ -56,15 +57,10 @@ protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& r
     room = std::max((room + absorbed) / (kUnusedShareDivisor + 1) * kUnusedShareDivisor,
                     room + std::min<std::int64_t>(firm_slack() + overhead(), 0));
   }
-  std::int64_t others_credit = totals_.credit_bytes - held;
-  if (const auto limit = tenant_limits_.find(account.tenant); limit != tenant_limits_.end()) {
-    const Totals& tenant = *account.tenant_totals;
-    const std::int64_t quota_room = limit->second - tenant.used_bytes - tenant.credit_bytes;
-    if (quota_room < room) others_credit = tenant.credit_bytes - held;
-    room = std::min(room, quota_room);
-  }
-  if (const auto limit = tenant_limits_.find(heap_name); limit != tenant_limits_.end())
-    room = std::min(room, limit->second - account.totals.used_bytes - held);
+  const std::int64_t quota_room = room_under(account.tenant, *account.tenant_totals);
+  const std::int64_t others_credit =
+      (quota_room < room ? *account.tenant_totals : totals_).credit_bytes - held;
+  room = std::min({room, quota_room, room_under(heap_name, account.totals)});
   if (room > 0) account.debt_bytes = 0;
   const std::int64_t available = held + room;
   const std::int64_t met = needed <= available ? needed : 0;
@@ -80,6 +76,30 @@ void Ledger::claim(Account& account, std::uint64_t bytes) {
   const std::int64_t credit = std::min(capped(bytes), held + capacity_bytes_ - committed_bytes());
   account.wanted_bytes = std::max(account.wanted_bytes, credit);
   book(account, 0, std::max(held, credit));
+}
+
+LoanAnswer Ledger::lend(Account& account, std::uint64_t bytes, Instant now) {
+  const std::string heap_name = protocol::allowance_name(account.heap);
+  const std::lock_guard hold(lock_);
+  const std::int64_t credit = capped(bytes);
+  if (credit > account.totals.credit_bytes) {
+    const LoanLine::Answer answer = loans_.ask(account.heap, credit - account.totals.credit_bytes,
+                                               capacity_bytes_ - committed_bytes(), now);
+    if (answer.wait) return *answer.wait;
+    if (answer.is_lent) {
+      account.wanted_bytes = std::max(account.wanted_bytes, credit);
+      book(account, 0, credit);
+    }
+  }
+  const std::int64_t room = std::min({limit_bytes_ - committed_bytes(),
+                                      room_under(account.tenant, *account.tenant_totals),
+                                      room_under(heap_name, account.totals)});
+  return protocol::CreditGrant{.balance = balance_of(account.totals), .is_short = room <= 0};
+}
+
+void Ledger::leave_loan_line(const Account& account) {
+  const std::lock_guard hold(lock_);
+  loans_.leave(account.heap);
 }
 
 protocol::Balance Ledger::spend(Account& account, std::int64_t growth_bytes) {
@@ -98,6 +118,7 @@ void Ledger::adjust(Account& account, std::int64_t growth_bytes) {
 void Ledger::cancel_credit(Account& account) {
   const std::lock_guard hold(lock_);
   account.wanted_bytes = 0;
+  loans_.leave(account.heap);
   book(account, 0, 0);
 }
 
@@ -158,6 +179,12 @@ void Ledger::book(Account& account, std::int64_t used_change, std::int64_t credi
     totals->used_bytes += used_change;
     totals->credit_bytes += credit_change;
   }
+}
+
+std::int64_t Ledger::room_under(const std::string& name, const Totals& totals) const {
+  const auto limit = tenant_limits_.find(name);
+  return limit == tenant_limits_.end() ? INT64_MAX
+                                       : limit->second - totals.used_bytes - totals.credit_bytes;
 }
 
 std::int64_t Ledger::committed_bytes() const {

@@ -12,15 +12,19 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <variant>
 
 #include "protocol/data_messages.hpp"
 #include "protocol/server_control.hpp"
+#include "server/replica/loan_line.hpp"
 #include "server/store/store.hpp"
 
 namespace farheap::server {
 
 /// What a connection costs besides its frames: TLS, a slice each way, and datagram channels.
 inline constexpr std::size_t kConnectionBytes = std::size_t{96} << 10;
+
+using LoanAnswer = std::variant<protocol::CreditGrant, protocol::LoanWait>;
 
 class Ledger {
  public:
@@ -74,6 +78,10 @@ class Ledger {
   protocol::CreditGrant ask(Account& account, const protocol::AskCredit& request);
   /// Goes past the allowance, but not the capacity.
   void claim(Account& account, std::uint64_t bytes);
+  /// The same, by the rules of protocol/loan.hpp.
+  LoanAnswer lend(Account& account, std::uint64_t bytes, Instant now);
+  /// Nobody waits any longer for the account's loan, or behind it. Its credit stays.
+  void leave_loan_line(const Account& account);
   /// Books the owner's writes, which spend or earn credit.
   protocol::Balance spend(Account& account, std::int64_t growth_bytes);
   /// Books a repair or a drop, which leaves credit alone.
@@ -93,6 +101,8 @@ class Ledger {
 
  private:
   void book(Account& account, std::int64_t used_change, std::int64_t credit);
+  /// What the allowance of a tenant or a heap has left, if it has one.
+  std::int64_t room_under(const std::string& name, const Totals& totals) const;
   std::int64_t committed_bytes() const;
   std::int64_t overhead() const;
   /// How much more can be held beside the footprints before it counts as overhead.
@@ -108,6 +118,7 @@ class Ledger {
   SpinLock lock_;
   Totals totals_;
   std::int64_t limit_bytes_;
+  LoanLine loans_;
   std::map<std::string, Totals> tenant_totals_;
   std::map<std::string, std::int64_t> tenant_limits_;
 };

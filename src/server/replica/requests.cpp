@@ -3,6 +3,7 @@
 
 #include <type_traits>
 
+#include "protocol/loan.hpp"
 #include "server/replica/replica.hpp"
 #include "server/replica/replies.hpp"
 
@@ -258,6 +259,15 @@ void Replica::serve(const Call& call, const protocol::AskCredit& request) {
 }
 
 void Replica::serve(const Call& call, const protocol::ClaimCredit& claim) {
+  if (claim.bytes >= protocol::kLoanMark) {
+    const Owner& owner = call.peer.owner;
+    const auto answer = owner.heap->lend(owner.epoch, claim.bytes - protocol::kLoanMark, now_);
+    if (!answer) return refuse(call, DataStatus::kFenced);
+    if (const auto* wait = std::get_if<protocol::LoanWait>(&*answer))
+      return refuse(call, DataStatus::kNoSpace, protocol::encode(*wait));
+    outputs_.report_soon();
+    return reply(call, std::get<protocol::CreditGrant>(*answer));
+  }
   if (!call.peer.owner.heap->claim_credit(call.peer.owner.epoch, claim.bytes)) {
     refuse(call, DataStatus::kFenced);
     return;

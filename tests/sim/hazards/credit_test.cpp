@@ -140,11 +140,10 @@ TEST_F(Credit, AnAllocationBehindALoanIsNotRefusedOnAnOldVerdict) {
   EXPECT_EQ(await(allocation), Outcome::kOk);
 }
 
-// Expected to fail: journal/bugs/put-and-borrower-wait-for-each-other.md.
-TEST_F(Credit, KnownBugAnAllocationWaitsOutALoanThoughRoomHasAppeared) {
+TEST_F(Credit, AnAllocationDoesNotWaitOutALoanOnceRoomHasAppeared) {
   borrow_and_then_free_half();
   const Outcome outcome = await(owner->write({{next, kValueBytes}}), 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kOk), "outcome");
+  EXPECT_EQ(outcome, Outcome::kOk);
 }
 
 // Expected to fail: journal/bugs/claimed-credit-passes-the-limit.md.
