@@ -13,6 +13,6 @@ To accept the write unpaid, and keep it out of the stream until credit comes, wo
 
 **Test.** `LargeOverdraft.KnownBugIsNotGivenByASmallPoolThatHasRoom`.
 
-**With no fault.** A nearly full pool can give the same error where `PoolFull` is due. The leader says "full" after 300 ms of unbroken refusals, and the write waits only 450 ms.
-In a traced run of the program simulator, one copy's server granted the credit, the leader saw room for 60 ms and began its count again, and the write gave up just before the verdict.
-It happened in 4 of 1,614 runs that fill the pool with no fault, and in 3 of the same runs at 499a7529. No test forces it.
+**With no fault: fixed.** A nearly full pool gave the same error in 4 of 1,614 runs of the program simulator that fill the pool. In one, the write gave up just before the leader's verdict of "full".
+In another the pool had room, but an allowance takes over 500 ms to move between servers. The 450 ms now count from the leader's last answer, up to 4 s in all, and whoever waits for that object waits as long.
+`Credit.AHurriedWriteWaitsForAnAllowanceThatIsOnItsWay` forces it.

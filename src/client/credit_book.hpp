@@ -141,6 +141,7 @@ class CreditBook {
     bool hopeless = false;
     ChargeName name = nullptr;
     Instant hurried_since = Instant::max();
+    Instant counted_at = Instant::min();  // By the leader, for this waiter.
 
     bool is_hurried() const { return hurried_since != Instant::max(); }
   };

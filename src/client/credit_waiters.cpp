@@ -31,8 +31,10 @@ constexpr Duration kRefusalStandsFor = 200ms;
 constexpr Duration kPatienceWithALoan = 3s;
 // A program that is refused, makes room and tries again gets a fresh answer.
 constexpr int kRefusalsBeforeRepeating = 8;
-// For a write that others wait for. It is long enough for the leader to find a pool full.
-constexpr Duration kLongestWaitOfOthers = 450ms;
+// For a write that others wait for, from the leader's last answer and in all. The second is long
+// enough for the leader to recall credit, and then make room or find the pool full.
+constexpr Duration kLongestSilenceForOthers = 450ms;
+constexpr Duration kLongestWaitOfOthers = 4s;
 // It replaces `kReportingTime` for such a write, and is still over a heartbeat.
 constexpr Duration kShortReportingTime = 350ms;
 
@@ -94,8 +96,9 @@ bool CreditBook::leader_is_late(const Waiter& waiter) {
 // A server that lends seems to grant what cannot be issued. The borrower may be waiting for the
 // caller, so in the end the leader is asked.
 bool CreditBook::loan_is_overdue(const Account& account, const Waiter& waiter) {
-  return account.is_borrowed() && context_.due(std::max(waiter.since + kPatienceWithALoan,
-                                                        waiter.fresh_from + kTimeToRepeat));
+  const Duration patience = waiter.is_hurried() ? Duration{} : kPatienceWithALoan;
+  return account.is_borrowed() &&
+         context_.due(std::max(waiter.since + patience, waiter.fresh_from + kTimeToRepeat));
 }
 
 // Credit outlasts a broken link, so the reserve on a member that is out of reach is good too.
@@ -135,7 +138,10 @@ bool CreditBook::refuse_in_a_hurry(Waiter& waiter) {
     return true;
   }
   plead_soon(waiter.shard);
-  if (!context_.due(waiter.hurried_since + kLongestWaitOfOthers)) return false;
+  const Instant heard_at = std::max(waiter.hurried_since, waiter.counted_at);
+  if (!context_.due(std::min(heard_at + kLongestSilenceForOthers,
+                             waiter.hurried_since + kLongestWaitOfOthers)))
+    return false;
   waiter.done(make_error<Unavailable>(fmt::format(
       "cannot allocate {} in heap '{}': the pool has not granted it yet, and others are waiting "
       "for the caller's write guard; check `farheap status` and try again",
@@ -236,6 +242,7 @@ void CreditBook::report_full(ServerId server, ShardIndex shard, std::uint64_t by
                                            : "a server is full, and the pool did not make room in "
                                              "time; free some objects, or add a server";
           waiter.fresh_from = context_.now;
+          if (!uncounted) waiter.counted_at = context_.now;
         }
       });
 }

@@ -221,6 +221,20 @@ TEST_F(Credit, ThatOneMemberHasGrantedIsNotAskedOfTheQuotaAgain) {
   EXPECT_EQ(await(owner->write({{kKeys + 1, kMiB / 2}})), Outcome::kPoolFull);
 }
 
+TEST_F(Credit, AHurriedWriteWaitsForAnAllowanceThatIsOnItsWay) {
+  start({.servers = 2, .shards = 1});
+  set_quota(5 * kMiB);
+  world.run_for(2s);
+  ASSERT_EQ(await(owner->close(false)), Outcome::kOk);  // It has bought a reserve.
+  reopen();
+  world.run_for(2s);
+  sim.network.block(coordinator_address(0), server_address(1));
+  world.after(700ms, [&] { heal(); });
+  EXPECT_EQ(await(owner->pay_in_a_hurry(kKeys, 2 * kMiB)), Outcome::kOk);
+  sim.coordinators[0] = nullptr;
+  EXPECT_EQ(await(owner->pay_in_a_hurry(kKeys, 2 * kMiB), 500ms), Outcome::kUnavailable);
+}
+
 TEST_F(Credit, RoomThatANewLeaderCannotCountIsWaitedForAndNotCalledFull) {
   start({.servers = 4, .shards = 1, .capacity_bytes = 4 * kMiB}, {.timeout = 10s});
   Owner& other = sim.start_owner({.heap = "other"});

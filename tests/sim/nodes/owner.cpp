@@ -123,6 +123,16 @@ Ticket Owner::count(protocol::ContainerId container) {
   return ticket;
 }
 
+Ticket Owner::pay_in_a_hurry(Key key, std::uint64_t bytes) {
+  Ticket ticket = begin();
+  core().charge(
+      shard_of(key), bytes,
+      [=, this](const std::exception_ptr& error) { finish(ticket, outcome_of(error)); },
+      ticket.get());
+  core().hurry(ticket.get());
+  return ticket;
+}
+
 Ticket Owner::cover_journal(std::uint64_t bytes) {
   Ticket ticket = begin();
   core().expect_journal({.copy_bytes = bytes});

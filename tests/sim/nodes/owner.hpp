@@ -48,6 +48,8 @@ class Owner final : public SessionNode {
   Ticket scan_around(Key key);
   Ticket call_agent_around(Key key);
   Ticket count(protocol::ContainerId container);
+  /// Only pays, as a write does that others wait for.
+  Ticket pay_in_a_hurry(Key key, std::uint64_t bytes);
   /// Gets room for a journal as the runtime does, and gives it back.
   Ticket cover_journal(std::uint64_t bytes);
   void end_journal();
