@@ -4,12 +4,12 @@
 
 **How it showed.** A bare `NULL` among quoted strings that all have a space loads as text, with no note.
 
-**Cause,** from reading. quotes_are_needless (src/containers/frame/csv/text_marks.cpp) now counts quotes round any space as needed, and check_null_words_are_text goes by it.
+**Cause.** Quotes round a space counted as needed, as they must when a column's type is chosen, so they raised no doubt.
 
-**Fix.** None yet. One to try: Use 0.5.0's test of needless quotes for that check, or leave a note.
+**Fix.** For null words, only a delimiter, a quote or a line's end needs quotes. The load throws, and names the option.
 
-**Test.** `tests/known_bugs/csv-bare-null-among-quoted-names-loads-as-text`, which is expected to fail.
+**Test.** `CsvTest.ABareNullWordIsInDoubtBesideQuotedNamesWithSpaces`.
 
-**Cost.** None yet.
+**Cost.** A file from a program that quotes only for spaces needs the option too.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

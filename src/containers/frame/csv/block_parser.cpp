@@ -89,6 +89,7 @@ inline CellValue BlockParser::observe(const Record& record, std::size_t cell) {
   const std::string_view text = record.cells[cell];
   tally.observe(value.readings, record.line, text);
   if (record.is_quoted(cell)) {
+    if (!tally.has_optional_quotes() && quotes_are_optional(text)) tally.note_optional_quotes();
     if (!tally.has_needless_quotes() && quotes_are_needless(text)) tally.note_needless_quotes();
   } else if ((value.readings & set_of(Reading::kBlank)) != 0 && !trim(text).empty()) {
     tally.note_null_word(record.line, text);

@@ -219,7 +219,7 @@ void check_null_words_are_text(const CsvColumn& column, const Tally& tally,
                                const CsvReadOptions& options) {
   const std::optional<Tally::Witness>& word = tally.first_null_word();
   if (!word || options.null_words_in_strings.has_value() || !tally.allows(Reading::kQuoted)) return;
-  if (column.name_quotes != NameQuotes::kNeedless && !tally.has_needless_quotes()) return;
+  if (column.name_quotes != NameQuotes::kNeedless && !tally.has_optional_quotes()) return;
   throw_at_line(
       word->line,
       fmt::format("{:?} in the column {:?} may be text or null, since only it has no quotes; set "

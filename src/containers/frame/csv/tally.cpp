@@ -15,6 +15,7 @@ void Tally::merge(const Tally& other) {
   open_ &= other.open_;
   witnesses_.insert(witnesses_.end(), other.witnesses_.begin(), other.witnesses_.end());
   std::ranges::sort(witnesses_, {}, &Witness::line);
+  has_optional_quotes_ = has_optional_quotes_ || other.has_optional_quotes_;
   has_needless_quotes_ = has_needless_quotes_ || other.has_needless_quotes_;
   if (const std::optional<Witness>& word = other.first_null_word_;
       word && (!first_null_word_ || word->line < first_null_word_->line)) {

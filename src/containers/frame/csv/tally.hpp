@@ -30,6 +30,7 @@ class Tally {
       witnesses_.push_back({readings, line, std::string(excerpt(text))});
     }
   }
+  void note_optional_quotes() { has_optional_quotes_ = true; }
   void note_needless_quotes() { has_needless_quotes_ = true; }
   /// One with no quotes.
   void note_null_word(std::uint64_t line, std::string_view text) {
@@ -42,13 +43,15 @@ class Tally {
   bool allows(Reading reading) const { return allows_any(set_of(reading)); }
   /// The cell that ruled out the last of these. None of them may be open.
   const Witness& witness_against(Readings readings) const;
-  /// These two are exact while `Reading::kQuoted` is open.
+  /// These three are exact while `Reading::kQuoted` is open.
+  bool has_optional_quotes() const { return has_optional_quotes_; }
   bool has_needless_quotes() const { return has_needless_quotes_; }
   const std::optional<Witness>& first_null_word() const { return first_null_word_; }
 
  private:
   Readings open_ = kEveryReading;
   std::vector<Witness> witnesses_;
+  bool has_optional_quotes_ = false;
   bool has_needless_quotes_ = false;
   std::optional<Witness> first_null_word_;
 };

@@ -66,6 +66,8 @@ bool name_needs_quotes(std::string_view name) {
   return needs_quotes(name) || may_guard_name(name) || passes_for_value(name);
 }
 
+bool quotes_are_optional(std::string_view text) { return !has_special_byte(text); }
+
 bool quotes_are_needless(std::string_view text) {
   return !has_special_byte(text) && std::ranges::none_of(text, absl::ascii_isspace);
 }

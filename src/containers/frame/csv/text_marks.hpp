@@ -20,6 +20,8 @@ enum class NameQuotes : std::uint8_t { kNoHeader, kNone, kNeeded, kNeedless };
 /// Whether the writer quotes this text wherever it stands.
 bool needs_quotes(std::string_view text);
 bool name_needs_quotes(std::string_view name);
+/// Whether the text could stand bare in any file.
+bool quotes_are_optional(std::string_view text);
 /// Whether programs that quote sparingly would leave this text bare. Some quote any with a space.
 bool quotes_are_needless(std::string_view text);
 /// Whether it could load as a number, a time or a bool, with no options.
