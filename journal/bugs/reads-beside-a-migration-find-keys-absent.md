@@ -4,12 +4,12 @@
 
 **How it showed.** Reads through an old handle beside `migrate_root` find keys absent, where they should throw.
 
-**Cause,** from reading. A small, wholly local container is erased entry by entry, and closed only afterwards (src/runtime/heap/space_clear.cpp:75, src/runtime/catalog/catalog_freeing.cpp:38, 68). A large one is closed first.
+**Cause.** A small container, or one with owning fields, was emptied entry by entry, and closed only afterwards.
 
-**Fix.** None yet. One to try: Make the program's calls throw before the first entry goes, and check again after each read. Roots with owning fields are emptied even earlier, by `free_owned_or_leak`.
+**Fix.** Before the first entry goes, it enters the state that a closing heap's temporaries use, in which only the library's calls work. A read that finds nothing, a count and a scan's end look at that state again.
 
-**Test.** `tests/known_bugs/reads-beside-a-migration-find-keys-absent`, which is expected to fail.
+**Test.** `ReadBesideRemoval.*`. The second looks close gaps of a few instructions, and have no test of their own.
 
-**Cost.** None yet.
+**Cost.** One more load in a write of an absent key and in a cache's hit. Not measured.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

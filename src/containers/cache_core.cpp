@@ -67,7 +67,9 @@ class OpenCache final : public CacheCore,
     bool live = false;
     if (pending_.find(key, [&](PendingPuts::Put& put) { live = !has_expired(put); })) return live;
     const containers::EntryOutline entry = entries_.headers().read(key);
-    return entry.exists() && entries_.is_live(entry.header);
+    live = entry.exists() && entries_.is_live(entry.header);
+    require_open();  // A cache that is ending is cleared.
+    return live;
   }
   void get_or_compute(std::string_view user_key, FunctionRef<std::string()> compute,
                       TimeToLive lifetime, Take take, Replacement* replacement) override {
@@ -276,7 +278,9 @@ class OpenCache final : public CacheCore,
     ReadPin entry = space().read(key);
     if (!entry) return false;
     const EntryHeader header = EntryHeader::of(entry.bytes());
-    if (!entries_.is_live(header)) return false;
+    const bool is_live = entries_.is_live(header);
+    require_open();
+    if (!is_live) return false;
     take(entry.bytes().substr(sizeof header));
     entry.reset();
     if (header.used == 0) entries_.note_use(key, header.ticket);

@@ -162,7 +162,9 @@ class Ring final : public LinkedNodes, public SharedState {
   std::uint64_t size() const override {
     require_open();
     require_whole();
-    return size_.load(std::memory_order_acquire);
+    const std::uint64_t nodes = size_.load(std::memory_order_acquire);
+    require_open();  // A list that is ending is emptied.
+    return nodes;
   }
   Id neighbour(Id id, Side side, Access access) const override {
     if (id == kEnd && side == Side::kPrevious) require_whole();

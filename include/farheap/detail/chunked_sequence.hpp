@@ -132,8 +132,9 @@ class ChunkedSequence final : public SharedState {
     }
   }
   std::uint64_t size() const {
-    require_open();
-    return positions().size();
+    const std::uint64_t elements = positions().size();
+    require_open();  // Afterwards, since a container that is ending is emptied.
+    return elements;
   }
 
   /// Rises when the line's stored elements may have changed.

@@ -81,7 +81,11 @@ std::uint64_t ObjectSpace::count() const {
   return objects;
 }
 
-bool ObjectSpace::empty() const { return runtime::core_of(*this).is_empty(); }
+bool ObjectSpace::empty() const {
+  const bool is_empty = runtime::core_of(*this).is_empty();
+  unwrap(*this).check_open();
+  return is_empty;
+}
 
 ObjectScan ObjectSpace::scan(bool keys_only) const {
   return ObjectScan(std::make_unique<runtime::Scan>(runtime::core_of(*this), keys_only, space_));

@@ -62,10 +62,14 @@ void Catalog::empty_container(Space& space) {
   heap_.wait_for_pool([&] { return !owning_stores_.has_any(space.id()); });
   heap_.save_all();
   pause_point("root.freeing");
+  space.set_remover(&Caller::current());
+  const absl::Cleanup leave = [&] { space.set_remover(nullptr); };
+  space.begin_ending();
   free_owned_or_leak(space.id(), space);
   pause_point("root.freed_owned");
   space.detach();
   space.clear_for_good();
+  pause_point("root.emptied");
   layouts_.erase(space.id());
   unmark(space.id());
 }

@@ -51,6 +51,7 @@ bool Scan::next() {
   space_.check_open();
   if (!uses_pool_) {
     if (next_resident()) return true;
+    space_.check_open();  // The rest may have gone only because the container is ending.
     if (resident_keys_.has_given_all()) return false;
     space_.save_all();
     uses_pool_ = true;
@@ -63,6 +64,7 @@ bool Scan::next() {
     if (exists) return true;
   }
   if (loss_) std::rethrow_exception(loss_);
+  space_.check_open();
   return false;
 }
 

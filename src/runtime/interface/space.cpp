@@ -11,6 +11,11 @@ namespace farheap::runtime {
 Space::Space(OpenHeap& heap, protocol::ContainerId id, std::uint64_t seed, bool temporary)
     : seed_(seed), temporary_(temporary), id_(id), heap_of_space_(heap), heap_gate_(heap.gate()) {}
 
+bool Space::lets_caller_tidy_up() const {
+  return heap_gate_.lets_caller_tidy_up() ||
+         (running_caller != nullptr && running_caller == remover_);
+}
+
 void Space::throw_closed() const {
   heap().check_owned();
   if (heap_gate_.stage(HeapGate::Keeper::kHandover) == HeapGate::Stage::kSealed)

@@ -34,6 +34,7 @@ class Space {
   Space& operator=(const Space&) = delete;
 
   OpenHeap& heap() const { return heap_of_space_; }
+  virtual std::string_view name() const = 0;
   protocol::ContainerId id() const { return id_; }
   std::uint64_t seed() const { return seed_; }
   std::uint64_t hash(std::string_view key) const { return protocol::key_hash(seed_, key); }
@@ -42,7 +43,7 @@ class Space {
   bool is_open() const {
     const Life life = life_.load(std::memory_order_relaxed);
     return __builtin_expect(life == Life::kOpen, 1) ||
-           (life == Life::kEnding && heap_gate_.lets_caller_tidy_up());
+           (life == Life::kEnding && lets_caller_tidy_up());
   }
   bool is_ending() const { return life_ == Life::kEnding; }
   void check_open() const {
@@ -190,8 +191,11 @@ class Space {
   virtual std::shared_ptr<Space> temporary_handle() = 0;
   /// For a temporary that is empty, and begins a new life.
   virtual void note_temporary_handle(const std::shared_ptr<Space>& handle) = 0;
-  /// Once the gate is sealed: makes the program's calls throw, so that it sees no tidying up.
+  /// Once the gate is sealed, or the root has lost its name: makes the program's calls throw, so
+  /// that it sees no tidying up.
   virtual void begin_ending() = 0;
+  /// The caller that is emptying a removed root, or null. Its calls still work.
+  void set_remover(const Caller* remover) { remover_ = remover; }
   /// Makes every later call throw.
   virtual void close() = 0;
 
@@ -209,10 +213,11 @@ class Space {
 
  private:
   [[noreturn]] void throw_closed() const;
-  virtual std::string_view name() const = 0;
+  bool lets_caller_tidy_up() const;
 
   OpenHeap& heap_of_space_;
   HeapGate& heap_gate_;
+  std::atomic<const Caller*> remover_{nullptr};
 };
 
 /// Throws `InvalidArgument` if either is over its limit.

@@ -228,7 +228,7 @@ void Dispatcher::end_by_receipt(Route& route, Route::Sent& sent, bool tries_agai
   if (stage == VisitStage::kVisited) {
     request.note = receipt.note();
     settled.finish(request, VisitOutcome::kVisited);
-  } else if (stage == VisitStage::kAbsent) {
+  } else if (stage == VisitStage::kAbsent && space_.is_open()) {
     settled.finish(request, VisitOutcome::kAbsent);
   } else if (stage == VisitStage::kThrew) {
     auto* const error = reinterpret_cast<std::exception_ptr*>(receipt.note());  // NOLINT(*-to-ptr)
