@@ -4,12 +4,12 @@
 
 **How it showed.** A drop of 200 MiB of 2 MiB rows fetches 180 MiB.
 
-**Cause,** from reading. A drop runs a query to add up the lengths of the dropped text (src/containers/frame/drop_rows.cpp:37, 115), and servers decline objects of over 1 MiB (src/agents/query_agent.cpp:84).
+**Cause.** A drop adds up the dropped text, to keep the header's bound on the frame's size. Servers decline objects of over 1 MiB, so those were fetched.
 
-**Fix.** None yet. One to try: Skip what is declined.
+**Fix.** In a frame with long rows, what the servers decline is left out. The bound is cut to the number of groups times the longest, so the error cannot pile up.
 
-**Test.** `tests/known_bugs/drop-of-long-rows-fetches-them-all`, which is expected to fail.
+**Test.** `DropRowsTest.FetchesNoneOfTheVeryLongRowsThatItDrops`.
 
-**Cost.** None yet.
+**Cost.** The bound stays too high, so a sort or a join of such a frame may use more partitions. Not measured.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

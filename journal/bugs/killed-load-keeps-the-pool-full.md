@@ -4,12 +4,12 @@
 
 **How it showed.** A killed load of a dataframe keeps its room in the pool.
 
-**Cause,** from reading. Only a new `Appender` reads the reservation (src/containers/frame/appender.cpp:54). Opening the frame, an append that fits the header's tail, and `drop_rows_before` do not. The drop's sweep keeps every group beyond the end.
+**Cause.** Only a large append read the record of a load that had not ended.
 
-**Fix.** None yet. One to try: Erase the leftovers when a frame's first handle is made.
+**Fix.** A root's first handle reads it, and so does a drop if that failed.
 
-**Test.** `tests/known_bugs/killed-load-keeps-the-pool-full`, which is expected to fail.
+**Test.** `AppendTest.TheNextHandleFreesWhatACrashedOneLeftBehind`.
 
-**Cost.** None yet.
+**Cost.** One more read when a frame is first opened.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

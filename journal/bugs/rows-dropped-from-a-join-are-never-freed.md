@@ -4,12 +4,12 @@
 
 **How it showed.** Drops from a join's result free nothing, and the pool fills.
 
-**Cause,** from reading. The join keeps a snapshot of its result (src/containers/frame/deferred_join.cpp:96), which counts as a running query and holds back every later drop (src/containers/frame/frame_state.cpp:62).
+**Cause.** The join kept a snapshot of its result, which counted as a running query.
 
-**Fix.** None yet. One to try: Keep it only for joins that wait for it.
+**Fix.** Only the joins that wait for it hold that snapshot. A retry after a failure to take it no longer runs the join again.
 
-**Test.** `tests/known_bugs/rows-dropped-from-a-join-are-never-freed`, which is expected to fail.
+**Test.** `DropRowsTest.AJoinKeepsDroppedRowsOnlyForJoinsThatWaitForIt`.
 
-**Cost.** None yet.
+**Cost.** A join with a side that another thread is running waits for that.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -181,12 +181,13 @@ const VictimRole kLoader("frame-loader", [](Progress& progress, std::uint64_t /*
   read_csv(frame, text, {.on_progress = stall_half_way});
 });
 
-TEST_F(AppendTest, TheNextAppendFreesWhatACrashedOneLeftBehind) {
+TEST_F(AppendTest, TheNextHandleFreesWhatACrashedOneLeftBehind) {
   Victim victim(kLoader, 0);
   victim.kill_when([](const Progress& progress) { return progress.flushed > 0; });
+  EXPECT_GT(heap().root_space("frame", DataFrame::type_tag()).count(), 90);
   auto frame = heap().root<DataFrame>("frame");
   EXPECT_EQ(frame.size(), 0);
-  EXPECT_GT(frame.space().count(), 90);
+  EXPECT_EQ(frame.space().count(), 1);
   frame.append(batch_of(frame.schema(), Table(300, Row{1})));
   EXPECT_EQ(frame.space().count(), 1);
   EXPECT_EQ(frame.aggregate(col("n").sum()), Cell(300));

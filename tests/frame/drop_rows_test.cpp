@@ -1,4 +1,5 @@
 // Dropping a frame's oldest rows: what queries see afterwards, and when the room comes back.
+#include "containers/frame/table.hpp"
 #include "frame/model.hpp"
 #include "support/small_heap.hpp"
 
@@ -78,6 +79,33 @@ TEST_F(DropRowsTest, TheNextOwnerFreesWhatAQueryWasStillKeeping) {
   ASSERT_GT(frame().space().count(), 100);
   frame().drop_rows_before(100);
   EXPECT_EQ(frame().space().count(), 2);
+}
+
+TEST_F(DropRowsTest, AJoinKeepsDroppedRowsOnlyForJoinsThatWaitForIt) {
+  append_long_rows(0, 100);
+  DataFrame window = frame().join(frame().select({"id"}), {"id"});
+  const DataFrame waiting = window.join(frame().select({"id"}), {"id"});
+  window.drop_rows_before(100);
+  EXPECT_GT(waiting.space().count(), 100);
+  EXPECT_EQ(waiting.size(), 100);
+  window.drop_rows_before(100);
+  EXPECT_EQ(window.space().count(), 2);
+}
+
+TEST_F(DropRowsTest, FetchesNoneOfTheVeryLongRowsThatItDrops) {
+  constexpr std::size_t kRowBytes = 1'100'000;
+  append_long_rows(0, 10);
+  for (std::int64_t id = 10; id < 30; ++id) frame().append_row({id, pattern(id, kRowBytes)});
+  append_long_rows(30, 10);
+  const auto bound = [&] { return frame::snapshot_table(frame().space()).extent.decoded_bytes; };
+  const std::uint64_t before = bound();
+  frame().drop_rows_before(5);
+  EXPECT_EQ(before - bound(), 5 * (33'000 + 2 * agents::kCellBytes));
+  close_heap();
+  frame().drop_rows_before(35);
+  EXPECT_LT(heap().stats().bytes_received, kRowBytes);
+  EXPECT_LT(bound(), 6 * kRowBytes);
+  EXPECT_EQ(frame().to_batch()["text"].text(0), pattern(35, 33'000));
 }
 
 TEST_F(DropRowsTest, MakesRoomInAFullPool) {

@@ -9,6 +9,7 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/catalog/lost_keys.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/errors_unheard.hpp"
 #include "runtime/interface/headroom.hpp"
 
 namespace farheap::frame {
@@ -36,7 +37,37 @@ std::string extend_tail(Header& header, agents::EncodedGroup& group) {
   return protocol::encode(group.bytes);
 }
 
+void erase_uncounted_groups(const ObjectSpace& space, const Extent& stored, std::uint64_t end) {
+  for (std::uint64_t group = stored.objects; group < end; ++group) {
+    space.erase(stored.key(group));
+    if (group % kPageGroups == 0) space.erase(index_page_key(group / kPageGroups));
+  }
+  space.erase_last(kReservationKey);
+}
+
 }  // namespace
+
+void erase_lost_append(const ObjectSpace& space, const Extent& stored) {
+  ReadPin pin = space.read(kReservationKey);
+  if (!pin) return;
+  const auto reserved = Stored<std::uint64_t>::load(pin.bytes());
+  pin.reset();
+  erase_uncounted_groups(space, stored, reserved);
+}
+
+void erase_lost_append_on_opening(const ObjectSpace& space) try {
+  if (!unwrap(space).is_flushed() || FrameState::for_reader(space)->has_had_handle.exchange(true))
+    return;
+  const runtime::ErrorsUnheard by_the_caller;
+  if (!space.read(kReservationKey)) return;
+  const std::shared_ptr<FrameState> state = FrameState::for_writer(space);
+  const FrameState::Turn turn(*state);
+  Header header;
+  snapshot_table(space, &header);
+  erase_lost_append(space, header.stored);
+  state->swept = true;
+} catch (const Error&) {  // NOLINT(bugprone-empty-catch): the frame's rows can still be read.
+}
 
 Appender::Appender(const ObjectSpace& space, const Schema& schema)
     : space_(space), state_(FrameState::for_writer(space)), turn_(*state_) {
@@ -51,13 +82,7 @@ Appender::Appender(const ObjectSpace& space, const Schema& schema)
         fmt::format("the frame's columns are {}, not {}", describe(now.schema), describe(schema)));
   }
   const std::uint64_t groups = header_.stored.objects;
-  if (!std::exchange(state_->swept, false)) {
-    if (ReadPin pin = space_.read(kReservationKey)) {
-      const auto reserved = Stored<std::uint64_t>::load(pin.bytes());
-      pin.reset();
-      erase_leftovers(reserved);
-    }
-  }
+  if (!std::exchange(state_->swept, false)) erase_lost_append(space_, header_.stored);
   page_number_ = groups / kPageGroups;
   page_ = read_index_page(space_, page_number_, groups);
   writer_.emplace(space_, header_.types, header_.stored,
@@ -70,19 +95,11 @@ Appender::Appender(const ObjectSpace& space, const Schema& schema)
 Appender::~Appender() {
   if (committed_) return;
   try {
-    erase_leftovers(writer_->stored().objects);
+    erase_uncounted_groups(space_, header_.stored, writer_->stored().objects);
     state_->swept = true;
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
     // No header counts them, so they can wait for the next append.
   }
-}
-
-void Appender::erase_leftovers(std::uint64_t end) {
-  for (std::uint64_t group = header_.stored.objects; group < end; ++group) {
-    space_.erase(header_.stored.key(group));
-    if (group % kPageGroups == 0) space_.erase(index_page_key(group / kPageGroups));
-  }
-  space_.erase_last(kReservationKey);
 }
 
 void Appender::before_put(const Extent& stored) {

@@ -32,7 +32,6 @@ class Appender {
   void commit();
 
  private:
-  void erase_leftovers(std::uint64_t end);
   void before_put(const Extent& stored);
   void put_index_page();
   void require_sound_shards() const;
@@ -49,6 +48,11 @@ class Appender {
   std::uint64_t reserved_groups_ = 0;
   bool committed_ = false;
 };
+
+/// Erases the groups of an append that never ended. The caller has the frame's turn.
+void erase_lost_append(const ObjectSpace& space, const Extent& stored);
+/// The same for a root's first handle. What it cannot erase waits for a large append or a drop.
+void erase_lost_append_on_opening(const ObjectSpace& space);
 
 /// Adds a few rows to the frame's tail, which is much cheaper than an `Appender`. Returns false,
 /// having done nothing, if they do not fit there or the frame does not have this schema.

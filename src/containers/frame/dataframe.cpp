@@ -33,6 +33,7 @@ bool has_nan(const Column& column) {
 
 DataFrame::DataFrame(ObjectSpace space, const Schema& schema)
     : DataFrame(QueryOptions{}, std::move(space)) {
+  frame::erase_lost_append_on_opening(own_space);
   if (!schema.empty() && frame::read_schema(own_space) != schema) append(Batch(schema));
 }
 

@@ -21,8 +21,11 @@ View frozen(const View& view) {
   Job job = view.describe();
   copy.plan = std::move(job.plan);
   copy.schema = std::move(job.schema);
-  if (view.join && !view.join->is_finished()) {
-    copy.snapshot = [join = view.join] { return join->rows(); };
+  if (const auto rows = view.join ? view.join->await_rows() : nullptr) {
+    copy.snapshot = [join = view.join, rows] {
+      join->finish();
+      return *rows;
+    };
   } else {
     copy.join = nullptr;
     copy.snapshot = [source = view.snapshot()] { return source; };
@@ -113,16 +116,23 @@ std::shared_ptr<DeferredJoin> DeferredJoin::announced(std::shared_ptr<DeferredJo
   return join;
 }
 
-Source DeferredJoin::rows() {
+std::shared_ptr<const Source> DeferredJoin::await_rows() {
+  const std::scoped_lock lock(mutex_);
+  if (finished_) return nullptr;
+  std::shared_ptr<Source> rows = awaited_rows_.lock();
+  if (!rows) awaited_rows_ = rows = std::make_shared<Source>();
+  return rows;
+}
+
+void DeferredJoin::finish() {
   const std::scoped_lock lock(mutex_);
   if (failure_) std::rethrow_exception(failure_);
-  if (!whole_) {
-    whole_ = run(sides_.value(), spec_, result_);
-    finished_ = true;
-    sides_.reset();
-    part_.reset();
-  }
-  return *whole_;
+  if (finished_) return;
+  if (sides_) run(*sides_, spec_, result_);
+  sides_.reset();  // If what follows throws, a retry must not append the rows again.
+  part_.reset();
+  if (const auto rows = awaited_rows_.lock()) *rows = snapshot_table(result_);
+  finished_ = true;
 }
 
 void DeferredJoin::let_go() {
@@ -158,8 +168,9 @@ std::optional<DeferredJoin::Part> DeferredJoin::part_with(std::vector<std::uint3
   if (spent_ + columns.size() + keys >= spec_.schema.size() + keys) return std::nullopt;
   spent_ += columns.size() + keys;
   part_.reset();
-  Source rows = run(*sides_, spec_of(columns), result_.make_temporary());
-  return part_ = Part{std::move(columns), std::move(rows)};
+  const ObjectSpace rows = result_.make_temporary();
+  run(*sides_, spec_of(columns), rows);
+  return part_ = Part{std::move(columns), snapshot_table(rows)};
 }
 
 std::shared_ptr<DeferredJoin> DeferredJoin::select(const std::vector<std::uint32_t>& columns) {
@@ -178,12 +189,11 @@ JoinSpec DeferredJoin::spec_of(const std::vector<std::uint32_t>& columns) const 
   return spec;
 }
 
-Source DeferredJoin::run(const Sides& sides, JoinSpec spec, const ObjectSpace& into) {
+void DeferredJoin::run(const Sides& sides, JoinSpec spec, const ObjectSpace& into) {
   Job left = open_side(sides.left, spec.shape, false);
   const Job right = open_side(sides.right, spec.shape, true);
   allot_resources(left, sides.left.options);
   fill_result(left, into, spec.schema, [&](Appender& out) { run_join(left, right, spec, out); });
-  return snapshot_table(into);
 }
 
 }  // namespace farheap::frame

@@ -29,11 +29,12 @@ class DeferredJoin final : public FrameReader {
   const ObjectSpace& result() const { return result_; }
 
   bool is_finished() const { return finished_; }
-  void finish() { rows(); }
+  void finish();
   /// If the join cannot be run, its readers get that error from then on.
   void let_go() override;
-  /// The whole join, without any rows that were appended to its result later.
-  Source rows();
+  /// Where `finish` will put the whole join, without later appends and drops. While that lives, no
+  /// dropped row is freed. Null if it has finished.
+  std::shared_ptr<const Source> await_rows();
 
   struct Part {
     /// Which of the join's columns the rows have. They ascend.
@@ -55,7 +56,7 @@ class DeferredJoin final : public FrameReader {
   /// Has each frame that the join reads finish it before being removed.
   static std::shared_ptr<DeferredJoin> announced(std::shared_ptr<DeferredJoin> join);
   JoinSpec spec_of(const std::vector<std::uint32_t>& columns) const;
-  static Source run(const Sides& sides, JoinSpec spec, const ObjectSpace& into);
+  static void run(const Sides& sides, JoinSpec spec, const ObjectSpace& into);
 
   const JoinSpec spec_;
   const ObjectSpace result_;
@@ -65,7 +66,7 @@ class DeferredJoin final : public FrameReader {
   std::atomic<bool> finished_{false};
   Mutex mutex_;
   std::optional<Sides> sides_;
-  std::optional<Source> whole_;
+  std::weak_ptr<Source> awaited_rows_;
   std::optional<Part> part_;
   /// Why it failed on its last chance to run.
   std::exception_ptr failure_;

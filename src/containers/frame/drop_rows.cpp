@@ -3,11 +3,14 @@
 // Groups never change, so the rest of one that is cut is copied under other keys first.
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 
 #include "agents/row_group.hpp"
 #include "containers/frame/appender.hpp"
+#include "containers/frame/binder.hpp"
 #include "containers/frame/operators.hpp"
+#include "containers/frame/pushdown.hpp"
 #include "containers/strays.hpp"
 #include "runtime/catalog/lost_keys.hpp"
 #include "runtime/catalog/unpaid_records.hpp"
@@ -32,12 +35,43 @@ void free_what_was_dropped(const ObjectSpace& space, const Header& header) {
       });
 }
 
+// It leaves out the rows that are too long for a server to read, which would have to be fetched.
+std::uint64_t text_bytes_unfetched(const View& view, std::size_t column) {
+  Job job = view.start();
+  const Expr length = col(job.schema[column].name).length().fill_null(0);
+  job.plan.outputs = {Binder(job.schema, job.plan).bind(length)};
+  job.schema = {{"bytes", ColumnType::kInt64}};
+  job.resources.placement = Placement::kServers;
+  std::uint64_t bytes = 0;
+  const auto add_resident = [&](std::string_view /*key*/, std::string_view group) {
+    agents::Columns text = agents::empty_columns({ColumnType::kString});
+    const std::string alone =
+        agents::RowGroup(group).project(std::array{static_cast<std::uint32_t>(column)});
+    agents::RowGroup(alone).append_to(text);
+    bytes += text[0].chars.size();
+  };
+  const auto add_lengths = [&](agents::Piece& piece) {
+    agents::Columns lengths = agents::empty_columns({ColumnType::kInt64});
+    agents::RowGroup(piece.group).append_to(lengths);
+    for (const std::int64_t each : lengths[0].ints) bytes += static_cast<std::uint64_t>(each);
+  };
+  Pushdown servers(job, Pushdown::Replies::kStreamed, job.resources.memory_bytes);
+  for (auto parts = servers.claim_parts(); !parts.empty(); parts = servers.claim_parts())
+    servers.run(job.plan, parts, {add_resident, add_lengths, add_resident});
+  return bytes;
+}
+
 // The servers add it up. Too little is safe, since it only leaves a bound too high.
 std::uint64_t text_bytes_in(Source first_groups, const QueryOptions& options) try {
   const View view{.snapshot = [&] { return first_groups; }, .options = options};
   std::uint64_t bytes = 0;
-  for (const Field& field : first_groups.schema) {
+  for (std::size_t column = 0; column < first_groups.schema.size(); ++column) {
+    const Field& field = first_groups.schema[column];
     if (field.type != ColumnType::kString || first_groups.parts() == 0) continue;
+    if (first_groups.extent.long_rows.bytes > 0) {
+      bytes += text_bytes_unfetched(view, column);
+      continue;
+    }
     const Batch total = aggregate(view, {{"bytes", col(field.name).length().sum()}});
     bytes += static_cast<std::uint64_t>(total.columns[0].ints[0]);
   }
@@ -115,6 +149,11 @@ class Cut {
     });
     header_.stored.decoded_bytes -=
         whole.extent.rows * agents::kCellBytes * now_.schema.size() + text_bytes_in(whole, options);
+    // What was left out must not add up over many drops.
+    if (const std::uint64_t longest = header_.stored.long_rows.bytes; longest > 0) {
+      const std::uint64_t groups = header_.stored.objects - header_.dropped.groups + copies_.size();
+      header_.stored.decoded_bytes = std::min(header_.stored.decoded_bytes, groups * longest);
+    }
     for (const std::string& copy : copies_) {
       header_.dropped.copy_starts.push_back(agents::RowGroup(copy).first_row());
     }
@@ -146,6 +185,8 @@ void drop_rows_before(const ObjectSpace& space, std::uint64_t row, const QueryOp
     throw InvalidArgument(
         fmt::format("cannot drop the rows before {}: the frame has had only {}", row, end));
   }
+  if (!state->swept) erase_lost_append(space, header.stored);
+  state->swept = true;
   if (!state->swept_dropped) free_what_was_dropped(space, header);
   state->swept_dropped = true;
   const bool is_all_freed = state->free_unkept_rows();

@@ -60,6 +60,8 @@ class FrameState final : public SpaceAttachment {
   /// The same for the rows that earlier owners dropped.
   bool swept_dropped = false;
 
+  std::atomic<bool> has_had_handle{false};
+
  private:
   struct Drop {
     std::weak_ptr<const void> keeper;
