@@ -24,7 +24,7 @@ With GCC 12 and Clang 19, 638 entries of `tests/statements` give the standard an
 - **Numbers are wrapped only by a mutable container's iterators.** A write through a constant one is not standard C++, so no ported program has one.
 - **`at()` wraps whatever a view could point into**, since `string_view s = v.at(i).name` is common.
 - **A map's iterator keeps `->`**, and keeps the last entry through one step. Without `->`, programs would write `string_view key = (*it).first`. To keep every entry would take memory with no bound.
-- **`=` runs inside an update** unless the type is a number, a collection or trivially assignable. Nothing tells an implicit `operator=` from the program's own. So assigning a struct with strings now locks it as `update` does.
+- **`=` runs inside an update** unless the type's `operator=` is [known to be implicit](bugs/assigning-a-large-struct-exceeds-the-budget.md), or it is a collection.
 
 ## Wrong guesses
 
@@ -37,6 +37,8 @@ With GCC 12 and Clang 19, 638 entries of `tests/statements` give the standard an
 ## What stays
 
 `const T& x = v[i]` binds to a copy, and misses later writes. A deleted conversion to `const T&` should refuse it, but also every `f(v[i])` and `push_back(v[i])`, which bind in the same way. It was not built.
+A reference from a map's iterator changes at the second `++`. A reference runs no code when it is made or ends, so `const auto& first = *it` looks to the iterator like any turn of a loop.
+To keep it right for n steps takes n entries of local memory, and a map is larger than that. A copy from `*it` would mend that one form, but `it->first` must give a pointer, and `string_view key = (*it).first` would then dangle at once.
 [Views of a copy](bugs/reference-outlasts-a-temporary.md) can still dangle. `tests/statements/statements.txt` has the other exceptions.
 
 The cost in speed was not measured.

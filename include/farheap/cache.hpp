@@ -25,6 +25,7 @@
 #include "farheap/detail/key_checks.hpp"
 #include "farheap/detail/key_equality.hpp"
 #include "farheap/detail/map_parts.hpp"
+#include "farheap/detail/optional_copy.hpp"
 #include "farheap/detail/stray_keys.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 
@@ -56,18 +57,18 @@ class Cache {
   {
     Cache(space, UINT64_MAX).core_->drop_all();
   }
-  static void check_stored([[maybe_unused]] const ObjectSpace& space) {
-    if constexpr (detail::program_decides_bytes<K>()) {
+  static void check_stored(const ObjectSpace& space) {
+    detail::if_bytes_may_differ<K>(space, [&] {
       // Such keys may differ through no change of the program's.
       if (detail::may_have_stray_bytes<K>()) return;
       detail::check_cache_keys(space, &detail::keeps_bytes<K>);
-    }
+    });
   }
   static std::string type_tag() {
     return "Cache<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";
   }
 
-  detail::ConstCopy<std::optional<V>> get(Key key) const {
+  detail::CopyIfFound<V> get(Key key) const {
     std::string scratch;
     return detail::try_load<V>(
         [&](Take take) { core_->get(detail::bytes_of_key<K>(key, scratch), take); });

@@ -120,7 +120,7 @@ std::string type_tag() {
     if constexpr (!HasCodec<T>) {
       tag.append("[").append(Flat<T> ? std::to_string(sizeof(T)) : "parts").append("]");
     }
-    if constexpr (!std::is_arithmetic_v<T>) {
+    if constexpr (!detail::AnyNumber<T>) {
       detail::require_seen_or_vouched_for<std::remove_cv_t<T>>();
       static const std::string& layout =
           *new std::string(detail::describe(detail::maker_of<T, false>()));

@@ -32,6 +32,13 @@ class DataFrame : private detail::FrameSpace, public FrameView {
   /// Get one from `Heap::root` or `Heap::temporary`. With no schema, a new frame takes that of its
   /// first append. Throws `TypeMismatch` if the frame already has another.
   explicit DataFrame(ObjectSpace space, const Schema& schema = {});
+  using HandleOf = DataFrame;
+  /// Another handle, which unlike a copy may be assigned over that of another root.
+  [[nodiscard]] DataFrame share(const detail::HandleExpression& expression = {}) const {
+    DataFrame other = *this;
+    expression.mark(other);
+    return other;
+  }
   static std::string type_tag() { return "DataFrame"; }
 
   /// The rows must have the frame's columns, in its order.
@@ -57,6 +64,7 @@ class DataFrame : private detail::FrameSpace, public FrameView {
 
  private:
   friend class FrameView;
+  friend detail::HandleExpression;
   /// A result, which inherits the options of its query.
   DataFrame(const QueryOptions& options, ObjectSpace space);
   DataFrame(const QueryOptions& options, const std::shared_ptr<frame::DeferredJoin>& join);

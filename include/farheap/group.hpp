@@ -17,6 +17,7 @@
 #include <utility>
 
 #include "farheap/detail/map_parts.hpp"
+#include "farheap/detail/optional_copy.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/ptr.hpp"
 
@@ -99,7 +100,7 @@ class Group {
 
   /// The same as the map's calls of these names.
   template <class K, Groupable V>
-  detail::ConstCopy<std::optional<V>> get(const HashMap<K, V>& map, typename Stored<K>::In key) {
+  detail::CopyIfFound<V> get(const HashMap<K, V>& map, typename Stored<K>::In key) {
     std::string scratch;
     const auto bytes = read_bytes(map.space(), detail::bytes_of_key<K>(key, scratch));
     if (!bytes) return std::nullopt;
@@ -123,7 +124,7 @@ class Group {
     return erase_bytes(map.space(), detail::bytes_of_key<K>(key, scratch));
   }
   template <class K, class V>
-  detail::ConstCopy<std::optional<V>> get(const OrderedMap<K, V>& map, typename Stored<K>::In key) {
+  detail::CopyIfFound<V> get(const OrderedMap<K, V>& map, typename Stored<K>::In key) {
     return map.get_in(*this, key);
   }
   template <class K, class V>

@@ -20,6 +20,7 @@
 #include "farheap/detail/key_checks.hpp"
 #include "farheap/detail/key_equality.hpp"
 #include "farheap/detail/map_parts.hpp"
+#include "farheap/detail/optional_copy.hpp"
 #include "farheap/detail/outside_group.hpp"
 #include "farheap/detail/plain_reads.hpp"
 #include "farheap/detail/standard_map_calls.hpp"
@@ -60,17 +61,17 @@ class HashMap : public detail::StandardMapCalls<HashMap<K, V>, K, V> {
   {
     detail::erase_each_owner(space, &detail::list_claims<V>);
   }
-  static void check_stored([[maybe_unused]] const ObjectSpace& space) {
-    if constexpr (detail::program_decides_bytes<K>()) {
+  static void check_stored(const ObjectSpace& space) {
+    detail::if_bytes_may_differ<K>(space, [&] {
       detail::respell_stray_keys<K>(space);
       detail::check_map_keys(space, &detail::keeps_bytes<K>);
-    }
+    });
   }
   static std::string type_tag() {
     return "HashMap<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";
   }
 
-  detail::ConstCopy<std::optional<V>> get(Key key, Access access = Access::kNormal) const {
+  detail::CopyIfFound<V> get(Key key, Access access = Access::kNormal) const {
     const ReadPin pin = detail::read_plainly(space(), KeyBytes(key), access);
     if (!pin) return std::nullopt;
     return Stored<V>::load(pin.bytes());

@@ -16,6 +16,7 @@
 #include <utility>
 #include <vector>
 
+#include "farheap/detail/container_handle.hpp"
 #include "farheap/detail/owning_roots.hpp"
 #include "farheap/detail/sanitizer_check.hpp"
 #include "farheap/duration.hpp"
@@ -84,12 +85,18 @@ class Heap {
   /// The named container, made empty on first use. `arguments` go to its constructor.
   /// Throws `TypeMismatch` if the name belongs to another type.
   template <Container C, class... Arguments>
-  C root(std::string_view name, Arguments&&... arguments) {
+  C root(const detail::RootName& name, Arguments&&... arguments) {
     if constexpr (detail::OwningContainer<C>)
       (void)&detail::kListedRootType<&C::type_tag, &open_owner<C>>;
-    ObjectSpace space = detail::for_container<C>(root_space(name, C::type_tag()));
+    ObjectSpace space = detail::for_container<C>(root_space(name.text, C::type_tag()));
     if constexpr (requires { C::check_stored(space); }) C::check_stored(space);
-    return C(std::move(space), std::forward<Arguments>(arguments)...);
+    if constexpr (detail::ContainerHandle<C>) {
+      C container(std::move(space), std::forward<Arguments>(arguments)...);
+      name.expression.mark(container);
+      return container;
+    } else {
+      return C(std::move(space), std::forward<Arguments>(arguments)...);
+    }
   }
   /// The named single object, value-initialised on first use.
   template <class T>

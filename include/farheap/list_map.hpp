@@ -45,10 +45,9 @@ class ListMap {
                   "a ListMap cannot own objects; use a Ptr");
     detail::require_equality_of_bytes<K>();
   }
-  static void check_stored([[maybe_unused]] const ObjectSpace& space) {
-    if constexpr (detail::program_decides_bytes<K>()) {
-      detail::check_list_keys(space, &detail::keeps_bytes<K>);
-    }
+  static void check_stored(const ObjectSpace& space) {
+    detail::if_bytes_may_differ<K>(
+        space, [&] { detail::check_list_keys(space, &detail::keeps_bytes<K>); });
   }
   static std::string type_tag() {
     return "ListMap<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";

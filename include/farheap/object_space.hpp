@@ -113,6 +113,9 @@ class ObjectSpace {
   std::shared_ptr<SpaceAttachment> attachment(
       FunctionRef<std::shared_ptr<SpaceAttachment>()> make) const;
 
+ protected:
+  bool is_empty_handle() const { return !space_; }
+
  private:
   friend runtime::Space& unwrap(const ObjectSpace& handle);
 

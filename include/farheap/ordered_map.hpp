@@ -22,6 +22,7 @@
 #include "farheap/detail/handle.hpp"
 #include "farheap/detail/key_checks.hpp"
 #include "farheap/detail/map_parts.hpp"
+#include "farheap/detail/optional_copy.hpp"
 #include "farheap/detail/plain_reads.hpp"
 #include "farheap/detail/standard_map_calls.hpp"
 #include "farheap/detail/tree.hpp"
@@ -55,7 +56,7 @@ class OrderedMap : public detail::StandardMapCalls<OrderedMap<K, V>, K, V> {
     return "OrderedMap<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";
   }
 
-  detail::ConstCopy<std::optional<V>> get(Key key, Access access = Access::kNormal) const {
+  detail::CopyIfFound<V> get(Key key, Access access = Access::kNormal) const {
     return detail::try_load<V>([&](auto take) { tree_->get(KeyBytes(key), access, take); });
   }
   bool contains(Key key) const {
@@ -162,7 +163,7 @@ class OrderedMap : public detail::StandardMapCalls<OrderedMap<K, V>, K, V> {
 
   static auto open_tree(const ObjectSpace& space) {
     const detail::TreeShape shape{&is_less, kWidth<K>, kWidth<V>};
-    if constexpr (detail::program_decides_order<K>()) detail::check_tree_order(space, shape);
+    detail::if_order_may_differ<K>(space, [&] { detail::check_tree_order(space, shape); });
     return detail::Tree::open(space, shape);
   }
 
@@ -228,11 +229,11 @@ class OrderedMap<K, V>::Range {
 
   iterator begin() const { return iterator(cursor()); }
   iterator end() const { return {}; }
-  detail::ConstCopy<std::optional<value_type>> front() const {
+  detail::CopyIfFound<value_type> front() const {
     const iterator first = begin();
     return first == end() ? std::nullopt : std::optional(*first);
   }
-  detail::ConstCopy<std::optional<value_type>> back() const { return reversed().front(); }
+  detail::CopyIfFound<value_type> back() const { return reversed().front(); }
 
  private:
   friend class OrderedMap;

@@ -44,7 +44,9 @@ template <class T>
 class SharedField;
 
 template <class T>
-struct Codec {};
+struct Codec {
+  using Unspecialised = Codec;
+};
 
 /// Derive a type's `Codec` from this to vouch for what the library cannot see in it: every later
 /// program will give its bytes the same meaning. It changes no name and no byte of a root. An
@@ -63,11 +65,46 @@ struct AsBytes {};
   static_assert(                    \
       sizeof(::farheap::detail::Declares<::farheap::detail::EqualityOf<__VA_ARGS__>, void>) != 0)
 
-template <class T>
-concept HasCodec = requires(const T& value, std::string& out, std::string_view bytes) {
-  Codec<T>::encode(value, out);
-  { Codec<T>::decode(bytes) } -> std::same_as<T>;
+namespace detail {
+
+struct CodecCalls {
+  void encode();
+  void decode();
 };
+/// A name that the codec has too is ambiguous here, whatever it names and however private it is.
+template <class T>
+struct BesideCodecCalls : Codec<T>, CodecCalls {};
+
+template <class T>
+concept CodecLacksCalls =
+    (std::is_final_v<Codec<T>> && !requires { &Codec<T>::encode; } && !requires { &Codec<T>::decode; }) ||
+    (!std::is_final_v<Codec<T>> && requires {
+      &BesideCodecCalls<T>::encode;
+      &BesideCodecCalls<T>::decode;
+    });
+
+/// For a specialised `Codec`, which may only say things about its type.
+template <class T>
+constexpr auto check_codec() {
+  constexpr bool kIsCalled = requires(const T& value, std::string& out, std::string_view bytes) {
+    Codec<T>::encode(value, out);
+    { Codec<T>::decode(bytes) } -> std::same_as<T>;
+  } && !requires(const T& value) { Codec<T>::encode(value, {}); };
+  static_assert(kIsCalled || CodecLacksCalls<T>,
+                "a farheap::Codec needs both of these, public and as they stand: `static void "
+                "encode(const T&, std::string& out)` and `static T decode(std::string_view)`");
+  static_assert(!kIsCalled || !std::is_same_v<T, std::string>,
+                "a std::string is always stored as its characters. Put it in a struct, and give "
+                "that the farheap::Codec");
+  return std::bool_constant<kIsCalled>();
+}
+
+}  // namespace detail
+
+template <class T>
+concept HasCodec = !requires {
+  requires std::is_same_v<typename Codec<T>::Unspecialised, Codec<T>>;
+} && decltype(detail::check_codec<T>())::value;
 
 /// Stored as its own bytes.
 template <class T>

@@ -4,12 +4,12 @@
 
 **How it showed.** `m[k] = x` of a struct with an 18 MiB string throws `BudgetExceeded` under a budget of 32 MiB. `put` works.
 
-**Cause,** from reading. assign_element (include/farheap/detail/element_writes.hpp) takes every `=` that is not trivial for the program's own, and runs it inside an update, which needs room for both values.
+**Cause.** Every `=` that is not trivial was taken for the program's own, and ran inside an update, which needs room for both values.
 
-**Fix.** None yet. One to try: Store directly if T is an aggregate whose parts all keep nothing, as far as that can be told.
+**Fix.** An aggregate that declares an `=` loses its move constructor. So one that moves without throwing, and copies only with it, has the implicit `=`. If its parts do too, it is stored directly.
 
-**Test.** `tests/known_bugs/assigning-a-large-struct-exceeds-the-budget`, which is expected to fail.
+**Test.** `LargeValuesTest.AnAssignmentNeedsRoomForOneValue`. The table's `Named` shows that a program's own `=` still runs.
 
-**Cost.** None yet.
+**Cost.** A type with its own `=` still needs room for both.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

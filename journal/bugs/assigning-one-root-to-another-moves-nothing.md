@@ -4,12 +4,12 @@
 
 **How it showed.** `live = std::move(staged)` on two roots moves only a handle, so the next run finds the old entries.
 
-**Cause,** from reading. ContainerSpace::operator= (src/containers/container_handle.cpp) refuses only a temporary over a root.
+**Cause.** Only a temporary was refused over a root's handle.
 
-**Fix.** None yet. One to try: Refuse a different root too, with the same way out (assign `{}` first). The cost: erase() or sort on a std::vector of roots' handles would throw, as erase() already does when it moves a temporary over a root.
+**Fix.** So is another root, unless it comes straight from `root()` or `share()`. [The design](../handles.md) has the reasons.
 
-**Test.** `tests/known_bugs/assigning-one-root-to-another-moves-nothing`, which is expected to fail.
+**Test.** `HandlesTest.ARootCannotTakeAnothersPlace` and `AHandleFollowsItsHeap`.
 
-**Cost.** None yet.
+**Cost.** `erase`, `insert` or `sort` on a `std::vector` of roots' handles throws. Each `root()` and `share()` makes one more allocation.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

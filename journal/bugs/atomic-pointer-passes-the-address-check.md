@@ -4,12 +4,12 @@
 
 **How it showed.** A type with a `std::atomic<T*>` is accepted, and its address is stored.
 
-**Cause,** from reading. A class that cannot be moved is never probed for addresses (include/farheap/detail/addresses.hpp, `shows_address`), and a standard class is not opaque unless it wraps a class of the program's (`kWrapsProgramsType` in storable.hpp).
+**Cause.** A class that cannot be moved was not probed for addresses, and a standard class needs no vouching.
 
-**Fix.** None yet. One to try: Judge `std::atomic<T>` by its `T`, for addresses and for the layout of what a `Ptr` in it leads to.
+**Fix.** A `std::atomic` is judged by its value. The layout also has what an atomic `Ptr` leads to. A stored layout that lacks it is accepted, and the first opening adds it.
 
-**Test.** `tests/known_bugs/atomic-pointer-passes-the-address-check`, which is expected to fail.
+**Test.** `Refused.ATOMIC_ADDRESS` and `StricterLayouts.WhatAnAtomicPointerLeadsToIsSeen`.
 
-**Cost.** None yet.
+**Cost.** A program that means to store such an address must vouch for the type, and its root then opens as before.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -4,12 +4,12 @@
 
 **How it showed.** A changed bit-field of a large struct is not noticed, so a new program misreads the root.
 
-**Cause,** from reading. bit-fields are located only up to `kMaxCastBytes` (include/farheap/detail/bit_fields.hpp, `locate_bit_fields`), but `has_nameless_fields` in detail/vouching.hpp does not ask for vouching beyond that.
+**Cause.** Bit-fields were located only in structs of up to 32 KiB, whose specimen fitted the stack.
 
-**Fix.** None yet. One to try: Drop the limit, with the specimen off the stack, or require vouching for such a struct.
+**Fix.** The specimen is allocated, and the search skips arrays. A stored layout with no widths is accepted, and the first opening adds them. A lone bit-field whose width cannot be seen needs vouching.
 
-**Test.** `tests/known_bugs/bit-field-of-a-large-struct-passes-the-layout-check`, which is expected to fail.
+**Test.** `StricterLayouts.ABitFieldOfALargeStructIsSeenFromTheFirstOpeningOn`.
 
-**Cost.** None yet.
+**Cost.** A width that changes in the same build as the upgrade cannot be noticed.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -4,12 +4,12 @@
 
 **How it showed.** A `Codec<std::string>` passes a root's checks, and breaks the order of an `OrderedMap`.
 
-**Cause,** from reading. Two tests for `std::string` come before the test for a Codec: in the root's tag (include/farheap/codec.hpp:115), and in the comparison of stored keys (include/farheap/ordered_map.hpp:153).
+**Cause.** Tags, ordered keys, pipelines and agents all take a `std::string` for its characters. So do the library's own records, whose templates a program's `Codec` could replace at link time.
 
-**Fix.** None yet. One to try: Add `&& !HasCodec<T>` to both, or refuse a Codec for `std::string` when compiling.
+**Fix.** Such a `Codec` does not compile. One for a struct with the string does the same job.
 
-**Test.** `tests/known_bugs/codec-of-string-passes-the-checks-and-breaks-order`, which is expected to fail.
+**Test.** `Refused.CODEC_OF_STRING` and `StricterLayouts.StringsThatHadACodecCanBeMigratedAsAStructWithIt`.
 
-**Cost.** None yet.
+**Cost.** A program that had one must migrate its roots. A bare key or value opens as the bytes that the codec wrote, and a field migrates as a struct with that codec.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing. A new tag for such strings was not built: it would need the same migration, and leave agents wrong.

@@ -4,12 +4,12 @@
 
 **How it showed.** A `Codec` whose functions have other signatures is silently ignored.
 
-**Cause,** from reading. `HasCodec` is just false for such a specialisation (include/farheap/storable.hpp:67), so the type is stored part by part. By reading, the same goes for a Codec with only `encode`, or whose functions are not static or are private.
+**Cause.** A specialisation whose calls did not fit was taken for none.
 
-**Fix.** None yet. One to try: Give the primary template a marker, and refuse a specialisation that has a member called `encode` or `decode` but does not satisfy `HasCodec`.
+**Fix.** One that has any member called `encode` or `decode` must have both as the manual gives them. That also refuses an `encode` that takes `out` by value, and so stored nothing.
 
-**Test.** `tests/known_bugs/codec-with-another-signature-is-ignored`, which is expected to fail.
+**Test.** `Refused.DECODES_A_STRING`, `ENCODES_INTO_A_COPY` and `PRIVATE_CODEC`.
 
-**Cost.** None yet.
+**Cost.** Such a program no longer compiles. Its roots open once the unused `Codec` is deleted.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

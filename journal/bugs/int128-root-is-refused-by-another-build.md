@@ -4,12 +4,12 @@
 
 **How it showed.** gnu++20 and c++20 builds get TypeMismatch on one root.
 
-**Cause,** from reading. include/farheap/detail/shape.hpp:185 asks std::is_arithmetic, which libstdc++ makes true for __int128 only in a GNU mode. In the other it is described as an opaque type.
+**Cause.** libstdc++ counts 128-bit numbers as arithmetic only in its GNU modes, so other builds described them as opaque classes.
 
-**Fix.** None yet. One to try: Treat `__int128` as a number, and accept both stored forms.
+**Fix.** They are numbers in every build, and stored layouts are read so.
 
-**Test.** `tests/known_bugs/int128-root-is-refused-by-another-build`, which is expected to fail.
+**Test.** `StricterLayouts.WideIntegersOpenWhicheverBuildStoredThem`.
 
-**Cost.** None yet.
+**Cost.** None.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

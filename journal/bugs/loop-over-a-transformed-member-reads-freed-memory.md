@@ -4,12 +4,12 @@
 
 **How it showed.** A loop of `string_view` over `views::transform(&User::name)` of a `Vector` reads freed memory.
 
-**Cause,** from reading. CopyOfResult (include/farheap/detail/element_results.hpp) returns a bare constant string, which ends before the body.
+**Cause.** The view gave a bare constant string, which ended before the loop's body.
 
-**Fix.** None yet. One to try: Return IteratorCopy of the field, so that a string or collection comes as a CopiedRange.
+**Fix.** It gives what an iterator would, so that loop does not compile. Nor does a write to a number through it, which was lost. `views::keys`, `values` and `elements` over a sequence of pairs had both faults, and now work in the same way.
 
-**Test.** `tests/known_bugs/loop-over-a-transformed-member-reads-freed-memory`, which is expected to fail.
+**Test.** The entries with `views::transform` and `pairs_of` in `tests/statements/statements.txt`.
 
-**Cost.** None yet.
+**Cost.** A loop's `auto x` over such numbers is read-only. Write the type.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -4,12 +4,12 @@
 
 **How it showed.** After a key's own `operator<` is removed, an `OrderedMap` opens and misses stored keys.
 
-**Cause,** from reading. The new build alone decides whether to check, and it has no code of its own in the order (include/farheap/ordered_map.hpp:162, `program_decides_order` in detail/key_checks.hpp). By reading, the same goes for a HashMap's key with a `std::set<int, std::greater<>>` that becomes a `std::set<int>`, and a string's own character traits are never checked.
+**Cause.** The new build alone decided whether to check the keys.
 
-**Fix.** None yet. One to try: Always read the root's key stamp, and check if there is one. Count character traits as the program's code.
+**Fix.** If a key has an enumeration or a set, a build with no code of its own in it reads the root's stamp. If there is one, it checks the keys and erases the stamp. A string's own traits, and a `<` for one pair or vector, now count as the program's code.
 
-**Test.** `tests/known_bugs/ordered-map-misses-keys-after-operator-is-removed`, which is expected to fail.
+**Test.** `StricterLayouts.KeysAreCheckedOnceTheirOperatorIsRemoved` and `KeysAreCheckedOnceTheirSetLosesItsComparison`.
 
-**Cost.** None yet.
+**Cost.** One more read when such a root is opened.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -19,5 +19,16 @@ The private view is open. So is a view that is kept from a member of `*it`, or f
 
 **Test.** `Refused.FIELD_OF_*`, `SPAN_MADE_FROM_GUARD` and `LOOP_IN_DEREFERENCED_*`, and the views in `tests/statements/statements.txt`. For the rest, `tests/known_bugs/reference-outlasts-a-temporary`, which is expected to fail.
 
-**Rejected.** What is left holds of any function that returns a value. To refuse it is to refuse every plain `T` as a result,
-and every class with private fields as a view's. To keep the copies would take memory with no bound.
+**Tried and failed.** `load()` was made to give the string class of the iterators, which refuses views until it has a name. That refused the bad line, and these four right ones with it:
+`m.put(k, v[0].load())`, `m.get(v[0].load())`, `puts(v[0].load().c_str())` and `s.starts_with(v[0].load())`. It was undone.
+
+**Why no library can catch the rest.** In each pair, both lines make the same calls on the library's types, in the same order, and the copy ends at the same semicolon.
+What differs is how long the program keeps a `string_view`, whose copies and destructor run no code.
+
+| Right | Dangles |
+|---|---|
+| `print((*it).name)`, with a `string_view` parameter | `string_view s = (*it).name` |
+| `print(v[0].load())` | `string_view s = v[0].load()` |
+| `print(m.get(k)->name)` | `const auto& s = m.get(k)->name` |
+
+So a library can only refuse both, or never free the copy, which takes memory with no bound. A private field cannot be seen at all: a class with a view and one with a string are both opaque, and both hold an address.

@@ -4,12 +4,12 @@
 
 **How it showed.** `auto& row = *map.get(key)` compiles, and dangles.
 
-**Cause,** from reading. EntryIterator::operator* (include/farheap/detail/map_parts.hpp) gives a prvalue, and elements_view then returns a copy that is not constant. It is also the cause of loop-over-a-maps-keys-view-reads-freed-memory. Cause of 4: get() returns a constant optional, whose `*` gives `const T&&`, to which `auto&` binds.
+**Cause.** `get` gave a constant optional, whose `*` is a reference into it. Writes through `views::values` were lost too, until a map's iterator gave a reference again.
 
-**Fix.** None yet. One to try: Return `const value_type&` from the iterator again. For 4, return a class derived from optional whose `*` and value() on an rvalue give a constant copy, which a reference or a range `for` keeps alive.
+**Fix.** `get` gives a class derived from `std::optional`. While it has no name it takes no write, and its `*` and `value()` give a constant value, which a reference or a loop keeps alive.
 
-**Test.** `tests/known_bugs/write-through-a-maps-values-view-is-lost`, which is expected to fail.
+**Test.** The entries with `c.get` in `tests/statements/statements.txt`, and `ReturnedCopy.IsConstant`.
 
-**Cost.** None yet.
+**Cost.** The result's type is no longer exactly `std::optional<V>`, so a lambda that must return that has to say so. A reference through `->`, and one to a `bool`, [still dangle](reference-outlasts-a-temporary.md).
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** The same class for a value that can be made from a test, such as `optional<bool>`: an optional that was made from an empty result had a value. With libstdc++ 12, `<` on two results did not compile until the class was declared an optional to it.

@@ -79,6 +79,15 @@ void require_same_bytes(const ObjectSpace& space, std::string_view prefix, detai
 
 namespace farheap::detail {
 
+bool had_program_in_keys(const ObjectSpace& space) {
+  const runtime::Space& keys = unwrap(space);
+  return keys.is_flushed() && keys.heap().catalog().key_stamps().may_have(keys.id());
+}
+
+void note_no_program_in_keys(const ObjectSpace& space) {
+  unwrap(space).heap().catalog().key_stamps().erase_if_all_checked(unwrap(space).id());
+}
+
 void check_tree_order(const ObjectSpace& space, const TreeShape& shape) {
   using namespace containers;  // NOLINT(google-build-using-namespace)
   check_keys_once(space, [&](Build build) {

@@ -51,7 +51,7 @@ TEST_F(StrayGuardTest, IsNotUndoneByItsHoldersLastDestructors) {
     *guard = 2;
   });
   is_ending.get_future().wait();
-  reader = std::async(std::launch::async, [&] { return numbers.get(0); });
+  reader = std::async(std::launch::async, [&]() -> std::optional<int> { return numbers.get(0); });
   holder.join();
   guard.reset();
   EXPECT_EQ(reader.get(), 2);

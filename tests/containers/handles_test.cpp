@@ -9,11 +9,13 @@
 #include <vector>
 
 #include "farheap/cache.hpp"
+#include "farheap/dataframe.hpp"
 #include "farheap/list.hpp"
 #include "farheap/list_map.hpp"
 #include "farheap/queue.hpp"
 #include "farheap/set.hpp"
 #include "farheap/vector.hpp"
+#include "runtime/interface/space.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::handles {
@@ -48,6 +50,56 @@ TEST_F(HandlesTest, ATemporaryCannotTakeARootsPlace) {
   expect_no_temporary_over_a_root<HashSet<int>>(heap());
   expect_no_temporary_over_a_root<ListMap<int, int>>(heap());
   expect_no_temporary_over_a_root<Cache<int, int>>(heap(), 1 << 20);
+}
+
+template <class Container>
+void expect_no_root_over_another(Heap& heap, auto... arguments) {
+  struct Day {
+    Container log;
+  };
+  const std::string name = Container::type_tag();
+  Day live{heap.root<Container>("live " + name, arguments...)};
+  Day staged{heap.root<Container>("staged " + name, arguments...)};
+  const auto space_of = [](const Day& day) { return &unwrap(day.log.space()); };
+  const auto* const own = space_of(live);
+  // NOLINTBEGIN(bugprone-use-after-move,clang-analyzer-cplusplus.Move)
+  EXPECT_THROW(live.log = std::move(staged.log), UsageError);
+  EXPECT_EQ(space_of(live), own);
+  live.log = staged.log.share();
+  EXPECT_EQ(space_of(live), space_of(staged));
+  live = Day{heap.root<Container>("live " + name, arguments...)};
+  EXPECT_EQ(space_of(live), own);
+  Container second = staged.log.share();
+  EXPECT_THROW(live.log = std::move(second), UsageError);
+  staged.log = std::move(second);
+  // NOLINTEND(bugprone-use-after-move,clang-analyzer-cplusplus.Move)
+  EXPECT_THROW(std::swap(live, staged), UsageError);
+}
+
+TEST_F(HandlesTest, ARootCannotTakeAnothersPlace) {
+  expect_no_root_over_another<Vector<int>>(heap());
+  expect_no_root_over_another<Queue<int>>(heap());
+  expect_no_root_over_another<List<int>>(heap());
+  expect_no_root_over_another<HashMap<int, int>>(heap());
+  expect_no_root_over_another<OrderedMap<int, int>>(heap());
+  expect_no_root_over_another<HashSet<int>>(heap());
+  expect_no_root_over_another<ListMap<int, int>>(heap());
+  expect_no_root_over_another<DataFrame>(heap());
+}
+
+TEST_F(HandlesTest, AHandleFollowsItsHeap) {
+  struct Shop {
+    Heap heap;
+    Vector<int> sales = heap.root<Vector<int>>("sales");
+  };
+  Shop shop{open_small_heap("first")};
+  Shop next{open_small_heap("second")};
+  next.sales.push_back(7);
+  // NOLINTBEGIN(bugprone-use-after-move,clang-analyzer-cplusplus.Move)
+  EXPECT_THROW(shop.sales = std::move(next.sales), UsageError);
+  shop = std::move(next);
+  // NOLINTEND(bugprone-use-after-move,clang-analyzer-cplusplus.Move)
+  EXPECT_EQ(shop.sales.at(0), 7);
 }
 
 TEST_F(HandlesTest, ASharedHandleKeepsItsTemporary) {
@@ -104,6 +156,21 @@ TEST_F(HandlesTest, AMapsIteratorDoesNotPassTheEnd) {
 
 template <class Result>
 constexpr bool kIsConstant = std::is_const_v<Result>;
+
+/// What `get` gives has no `const`, so that it can be moved from, but takes no more writes.
+template <class Result>
+  requires requires(Result found) { found.has_value(); }
+constexpr bool kIsConstant<Result> = []<class T = typename Result::value_type>() {
+  using Get = Result (*)();
+  using Plain = std::optional<T>;
+  return !std::is_assignable_v<Result, T> && !std::is_assignable_v<Result, Result> &&
+         !std::is_assignable_v<Result, Plain> && !std::is_assignable_v<Result, std::nullopt_t> &&
+         !requires(Get get) { get().emplace(); } && !requires(Get get) { get().reset(); } &&
+         !requires(Get get, Plain other) { get().swap(other); } &&
+         std::is_same_v<decltype(*std::declval<Result>()), const T> &&
+         std::is_same_v<decltype(std::declval<Result>().value()), const T> &&
+         std::is_same_v<decltype(std::declval<Result>().operator->()), const T*>;
+}();
 
 TEST(ReturnedCopy, IsConstant) {
   using Pair = std::pair<Row, int>;

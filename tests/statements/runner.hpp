@@ -63,6 +63,13 @@ inline bool yes = true;
 inline T other;
 inline void show(const T& value) { out << value << ' '; }
 
+/// A sequence of pairs, each with an element of `c` twice.
+inline Vector<std::pair<T, T>> pairs_of(const auto& c) {
+  auto pairs = make_empty<Vector<std::pair<T, T>>>();
+  for (const T& element : c) pairs.push_back({element, element});
+  return pairs;
+}
+
 template <class Container>
 void run(int entry, void (*statement)(Container&)) {
   constexpr bool kIsMap = requires { typename Container::mapped_type; };

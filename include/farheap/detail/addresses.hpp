@@ -2,6 +2,7 @@
 // the views and iterators that hold them. They mean nothing in a far object.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <type_traits>
 #include <utility>
@@ -73,12 +74,19 @@ consteval bool any_initialiser_holds_address(std::index_sequence<kAt...> /*posit
 }
 
 template <class T>
+struct AtomicValue {};
+template <class T>
+struct AtomicValue<std::atomic<T>> : std::type_identity<T> {};
+
+template <class T>
 consteval bool shows_address() {
   if constexpr (!std::is_class_v<T> && !std::is_union_v<T> && !std::is_array_v<T>) {
     return std::is_pointer_v<T> || std::is_reference_v<T> || std::is_member_pointer_v<T>;
   } else if constexpr (requires { requires sizeof(T) >= sizeof(void*); }) {
     if constexpr (kFormOf<T> != Form::kWhole) {
       return any_holds_address(PartsOf<T>{});
+    } else if constexpr (requires { typename AtomicValue<T>::type; }) {
+      return holds_address<typename AtomicValue<T>::type>();
     } else if constexpr (Initialisable<T>) {
       return any_initialiser_holds_address<T>(std::make_index_sequence<kMaxFields>{});
     } else if constexpr (alignof(T) >= alignof(void*) && sizeof(T) <= kMaxCastBytes &&

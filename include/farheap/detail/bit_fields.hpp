@@ -2,8 +2,10 @@
 // to see which field it belongs to.
 #pragma once
 
+#include <array>
 #include <climits>
 #include <cstddef>
+#include <memory>
 #include <new>
 #include <type_traits>
 #include <utility>
@@ -22,17 +24,26 @@ struct BitRange {
 
 template <class Field>
 constexpr bool is_nonzero_number(const Field& field) {
-  if constexpr (std::is_integral_v<Field> || std::is_enum_v<Field>) return field != Field{};
+  if constexpr (AnyNumber<Field> || std::is_enum_v<Field>) return field != Field{};
   return false;
+}
+
+/// No bit-field lies in an array, which may have millions of bits.
+template <class T, std::size_t kIndex, class Field>
+BitRange bits_of_array() {
+  const auto location = locate_field<T, kIndex>();
+  if (kFormOf<Field> != Form::kArray || std::is_empty_v<Field> || !location) return {};
+  return {location->offset * CHAR_BIT, sizeof(Field) * CHAR_BIT};
 }
 
 /// One for each field, or none if they cannot be seen.
 template <class T, class... Fields>
 std::vector<BitRange> locate_bit_fields(TypeList<Fields...> /*types*/) {
-  if constexpr (SpecimenHasValues<T> && sizeof(T) <= kMaxCastBytes &&
-                !(std::is_volatile_v<Fields> || ...)) {
+  if constexpr (SpecimenHasValues<T> && !(std::is_volatile_v<Fields> || ...)) {
     std::vector<BitRange> ranges(sizeof...(Fields));
-    alignas(T) unsigned char bytes[sizeof(T)] = {};  // NOLINT(*-avoid-c-arrays)
+    struct alignas(T) Specimen : ByteArray<sizeof(T)> {};
+    const auto zeros = std::make_unique<Specimen>();
+    unsigned char* const bytes = zeros->bytes;
     const auto note_owner_of = [&]<std::size_t... kIndex>(std::size_t bit,
                                                           std::index_sequence<kIndex...>) {
       const auto note = [&]<std::size_t kField>(const auto* field) {
@@ -45,7 +56,12 @@ std::vector<BitRange> locate_bit_fields(TypeList<Fields...> /*types*/) {
                                        (note.template operator()<kIndex>(fields), ...);
                                      });
     };
-    for (std::size_t bit = 0; bit < sizeof(T) * CHAR_BIT; ++bit) {
+    const auto arrays = []<std::size_t... kIndex>(std::index_sequence<kIndex...>) {
+      return std::array{bits_of_array<T, kIndex, Fields>()...};
+    }(std::index_sequence_for<Fields...>{});
+    for (std::size_t bit = 0;; ++bit) {
+      for (const BitRange& array : arrays) bit += bit == array.first ? array.width : 0;
+      if (bit >= sizeof(T) * CHAR_BIT) break;
       bytes[bit / CHAR_BIT] = static_cast<unsigned char>(1U << (bit % CHAR_BIT));
       note_owner_of(bit, std::index_sequence_for<Fields...>{});
       bytes[bit / CHAR_BIT] = 0;

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
+#include <string_view>
 #include <type_traits>
 
 #include "farheap/object_space.hpp"
@@ -9,27 +11,31 @@
 // NOLINTBEGIN(bugprone-macro-parentheses,*-noexcept-move-*,bugprone-exception-escape)
 /// For the public part of a container. A copy would share the elements, so it must be asked for.
 /// The compiler shows the line that uses this, so put the advice there.
-#define FARHEAP_CONTAINER_HANDLE(Name)    \
- private:                                 \
-  Name& operator=(const Name&) = default; \
-                                          \
- public:                                  \
-  Name(const Name&) = delete;             \
-  Name(Name&&) noexcept = default;        \
-  Name& operator=(Name&&) = default;      \
-  ~Name() = default;                      \
-  using HandleOf = Name;                  \
-  [[nodiscard]] Name share() const {      \
-    Name other;                           \
-    other = *this;                        \
-    return other;                         \
+#define FARHEAP_CONTAINER_HANDLE(Name)                                                         \
+ private:                                                                                      \
+  friend ::farheap::detail::HandleExpression;                                                  \
+  Name& operator=(const Name&) = default;                                                      \
+                                                                                               \
+ public:                                                                                       \
+  Name(const Name&) = delete;                                                                  \
+  Name(Name&&) noexcept = default;                                                             \
+  Name& operator=(Name&&) = default;                                                           \
+  ~Name() = default;                                                                           \
+  using HandleOf = Name;                                                                       \
+  [[nodiscard]] Name share(const ::farheap::detail::HandleExpression& expression = {}) const { \
+    Name other;                                                                                \
+    other = *this;                                                                             \
+    expression.mark(other);                                                                    \
+    return other;                                                                              \
   }
 // NOLINTEND(bugprone-macro-parentheses,*-noexcept-move-*,bugprone-exception-escape)
 
 namespace farheap::detail {
 
-/// A container's first member. An assignment of a temporary's over a root's throws `UsageError`,
-/// even if the root's has been moved from, since later writes would not be saved.
+/// A container's first member. A root's throws `UsageError`, even once moved from, if it is
+/// assigned a temporary's or another root's, since the next run would not find later writes under
+/// its name. The result of `root()` or `share()` says that it is only a handle, so that may be
+/// another root's.
 class ContainerSpace : public ObjectSpace {
  public:
   ContainerSpace() = default;
@@ -45,8 +51,43 @@ class ContainerSpace : public ObjectSpace {
   ~ContainerSpace() = default;
 
  private:
+  friend class HandleExpression;
+
+  bool is_another_root(const ContainerSpace& other) const;
+
   bool is_root_ = false;
   bool is_temporary_ = false;
+  std::size_t heap_name_hash_ = 0;
+  std::size_t root_name_hash_ = 0;
+  std::weak_ptr<const void> expression_;
+};
+
+/// An argument of the calls that give a handle, which lasts until their expression ends. No
+/// overload can tell their result from `std::move(name)`, but this can.
+class HandleExpression {
+ public:
+  template <class Container>
+  void mark(Container& container) const {
+    if constexpr (requires { container.map_; }) {
+      mark(container.map_);
+    } else if constexpr (requires { container.own_space; }) {
+      container.own_space.expression_ = life_;
+    } else {
+      container.space_.expression_ = life_;
+    }
+  }
+
+ private:
+  std::shared_ptr<const void> life_ = std::make_shared<char>();
+};
+
+struct RootName {
+  template <class Text>
+    requires std::is_convertible_v<const Text&, std::string_view>
+  RootName(const Text& name) : text(name) {}  // NOLINT(google-explicit-constructor)
+
+  std::string_view text;
+  HandleExpression expression;
 };
 
 template <class Container>

@@ -1,7 +1,8 @@
 // What a function of an element returns, in a view.
 //
 // A container's iterators give temporaries, so a reference or a view into the element would outlast
-// it. `std::views::transform` is made to copy what such a reference names. The rest is refused.
+// it. `std::views::transform`, `keys` and `values` are made to copy what such a reference names, as
+// an iterator would. The rest is refused.
 #pragma once
 
 #include <concepts>
@@ -11,9 +12,11 @@
 #include <memory>
 #include <ranges>
 #include <string_view>
+#include <tuple>
 #include <type_traits>
 #include <utility>
 
+#include "farheap/detail/iterator_copy.hpp"
 #include "farheap/detail/stand_in.hpp"
 #include "farheap/detail/temporaries.hpp"
 
@@ -96,11 +99,25 @@ struct CallResult<Type Class::*, Argument> : std::invoke_result<Type Class::*, A
 template <class View, class Function>
 using ResultOver = typename CallResult<Function, std::ranges::range_reference_t<View>>::type;
 
+template <class View>
+concept GivesCopies =
+    !std::is_reference_v<std::ranges::range_reference_t<View>> && is_over_container<View>();
+
 template <class View, class Function>
 concept MayDangleOver =
-    !requires { typename Function::CopiesItsResult; } &&
-    !std::is_reference_v<std::ranges::range_reference_t<View>> && is_over_container<View>() &&
+    !requires { typename Function::CopiesItsResult; } && GivesCopies<View> &&
     may_refer_into<ResultOver<View, Function>, std::ranges::range_value_t<View>>();
+
+template <std::size_t kIndex>
+struct PartAt {
+  const auto& operator()(const auto& tuple) const { return std::get<kIndex>(tuple); }
+};
+
+/// Whether a standard container's element could be written through its result.
+template <class Function>
+inline constexpr bool kGivesPart = std::is_member_object_pointer_v<Function>;
+template <std::size_t kIndex>
+inline constexpr bool kGivesPart<PartAt<kIndex>> = true;
 
 template <class Function>
 struct CopyOfResult {
@@ -111,8 +128,13 @@ struct CopyOfResult {
     return copy(std::invoke(function, detail::value_of(std::forward<Element>(element))));
   }
   template <class Result>
-  static FieldCopy<Result> copy(const Result& result) {
-    return copy_field(result);
+  static decltype(auto) copy(const Result& result) {
+    struct Place {
+      auto load() const { return copy_field(*field); }
+      const Result* field;
+    };
+    return iterator_copy<decltype(copy_field(result)), kGivesPart<Function>>(
+        Place{std::addressof(result)});
   }
 
   mutable Function function;
@@ -129,6 +151,18 @@ class CopyingView : public std::ranges::transform_view<View, CopyOfResult<Functi
   CopyingView(View view, Function function)
       : std::ranges::transform_view<View, CopyOfResult<Function>>(std::move(view),
                                                                   {std::move(function)}) {}
+};
+
+/// A tuple that a function has made is not constant, and is a temporary over any container.
+template <class View>
+concept GivesCopiesOfElements =
+    GivesCopies<View> && std::is_const_v<std::ranges::range_reference_t<View>>;
+
+template <class View, std::size_t kIndex>
+class PartsView : public CopyingView<View, PartAt<kIndex>> {
+ public:
+  PartsView() = default;
+  explicit PartsView(View view) : CopyingView<View, PartAt<kIndex>>(std::move(view), {}) {}
 };
 
 }  // namespace farheap::detail
@@ -149,5 +183,21 @@ class std::ranges::transform_view<std::ranges::subrange<Iterator, End, kKind>, F
  public:
   using farheap::detail::CopyingView<std::ranges::subrange<Iterator, End, kKind>,
                                      Function>::CopyingView;
+};
+
+template <template <class...> class View, class... Arguments, std::size_t kIndex>
+  requires farheap::detail::GivesCopiesOfElements<View<Arguments...>>
+class std::ranges::elements_view<View<Arguments...>, kIndex>
+    : public farheap::detail::PartsView<View<Arguments...>, kIndex> {
+ public:
+  using farheap::detail::PartsView<View<Arguments...>, kIndex>::PartsView;
+};
+
+template <class Iterator, class End, std::ranges::subrange_kind kKind, std::size_t kIndex>
+  requires farheap::detail::GivesCopiesOfElements<std::ranges::subrange<Iterator, End, kKind>>
+class std::ranges::elements_view<std::ranges::subrange<Iterator, End, kKind>, kIndex>
+    : public farheap::detail::PartsView<std::ranges::subrange<Iterator, End, kKind>, kIndex> {
+ public:
+  using farheap::detail::PartsView<std::ranges::subrange<Iterator, End, kKind>, kIndex>::PartsView;
 };
 // NOLINTEND(cert-dcl58-cpp)

@@ -43,6 +43,27 @@ void assign_owner(const auto& place, std::type_identity_t<T>&& value) {  // NOLI
   assign_owner<T>(place, *Expiring(value));
 }
 
+/// Whether its `=` is known to copy every part. An aggregate that declares one loses its move
+/// constructor, so it then moves by copying, and one that moves more safely than it copies has
+/// none.
+template <class T>
+consteval bool assigns_every_part() {
+  constexpr bool kHasImplicitCalls = std::is_aggregate_v<T> && std::is_copy_constructible_v<T> &&
+                                     std::is_nothrow_move_constructible_v<T> &&
+                                     !std::is_nothrow_copy_constructible_v<T> &&
+                                     !std::is_assignable_v<T&, Inconvertible>;
+  if constexpr (std::is_trivially_copy_assignable_v<T> || kFormOf<T> == Form::kCollection) {
+    return true;
+  } else if constexpr (kFormOf<T> == Form::kWhole ||
+                       (kFormOf<T> == Form::kStruct && !kHasImplicitCalls)) {
+    return false;
+  } else {
+    return []<class... Types>(TypeList<Types...>) {
+      return (assigns_every_part<Types>() && ...);
+    }(PartsOf<T>{});
+  }
+}
+
 /// Does what `element = operand` does on a `T&`. An `=` of the program's own may keep a part of the
 /// old value, so it runs inside an update.
 template <class T, class U>
@@ -55,8 +76,7 @@ void assign_element(const auto& place, U&& operand) {
     // It moves only afterwards, since an update may run twice, and a store may throw.
     assign_element<T>(place, std::as_const(operand));
     leave_moved_from(operand);
-  } else if constexpr (kIsWhole && (kKeepsNothing || std::is_trivially_copy_assignable_v<T> ||
-                                    !std::is_copy_assignable_v<T>)) {
+  } else if constexpr (kIsWhole && (assigns_every_part<T>() || !std::is_copy_assignable_v<T>)) {
     place.store(operand);
   } else if constexpr (kKeepsNothing) {
     T value{};

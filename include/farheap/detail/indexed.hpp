@@ -277,6 +277,8 @@ class Indexed {
     return {sequence_.get(), sequence_->begin() + std::min<size_type>(index, INT64_MAX)};
   }
 
+  friend HandleExpression;
+
   ContainerSpace space_;
   Handle<ChunkedSequence> sequence_;
 };

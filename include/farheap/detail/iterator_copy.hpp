@@ -171,6 +171,16 @@ template <std::size_t kIndex, class Element, std::size_t kSize>
 struct std::tuple_element<kIndex, farheap::detail::CopiedRange<std::array<Element, kSize>>>
     : std::type_identity<Element> {};
 
+/// For `std::ranges::count(longs, 2)`.
+template <class T, class U, template <class> class A, template <class> class B>
+  requires std::is_arithmetic_v<T> && std::is_arithmetic_v<U>
+struct std::basic_common_reference<farheap::detail::ReadOnlyNumber<T>, U, A, B>
+    : std::common_type<T, U> {};
+template <class T, class U, template <class> class A, template <class> class B>
+  requires std::is_arithmetic_v<T> && std::is_arithmetic_v<U>
+struct std::basic_common_reference<U, farheap::detail::ReadOnlyNumber<T>, A, B>
+    : std::common_type<T, U> {};
+
 #ifdef __cpp_lib_format
 template <class T>
 struct std::formatter<farheap::detail::ReadOnlyNumber<T>> : std::formatter<T> {};

@@ -15,6 +15,15 @@
 
 namespace farheap::detail {
 
+/// libstdc++ counts the last three only in its GNU modes, and builds in either must agree.
+template <class T>
+concept AnyNumber = std::is_arithmetic_v<T> ||
+#ifdef __SIZEOF_FLOAT128__
+                    std::is_same_v<std::remove_cv_t<T>, __float128> ||
+#endif
+                    std::is_same_v<std::remove_cv_t<T>, __int128_t> ||
+                    std::is_same_v<std::remove_cv_t<T>, __uint128_t>;
+
 enum class Form : std::uint8_t {
   /// A scalar, or a class that cannot be taken apart.
   kWhole,

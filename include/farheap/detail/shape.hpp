@@ -172,8 +172,8 @@ template <class T>
 constexpr Shape::Kind kind_of_number() {
   using enum Shape::Kind;
   if (std::is_same_v<T, bool>) return kBool;
-  if (std::is_floating_point_v<T>) return kFloat;
-  return std::is_signed_v<T> ? kSigned : kUnsigned;
+  if (std::is_unsigned_v<T> || std::is_same_v<T, __uint128_t>) return kUnsigned;
+  return std::is_integral_v<T> || std::is_same_v<T, __int128_t> ? kSigned : kFloat;
 }
 
 /// The shape, whether or not the type has a `Codec`.
@@ -182,7 +182,7 @@ Shape structure_of() {
   using enum Shape::Kind;
   const std::type_info* type = is_unnamed<T>() ? nullptr : &typeid(T*);
   constexpr std::size_t kSize = kAsBytes ? sizeof(T) : 0;
-  if constexpr (std::is_arithmetic_v<T>) {
+  if constexpr (AnyNumber<T>) {
     return {kind_of_number<T>(), nullptr, sizeof(T)};
   } else if constexpr (std::is_pointer_v<T> || std::is_member_pointer_v<T>) {
     return {kAddress, nullptr, sizeof(T)};
@@ -212,6 +212,8 @@ Shape structure_of() {
     return {kStandard, type, 0, makers_of<kAsBytes>(PartsOf<T>{})};
   } else if constexpr (!kAsBytes) {
     return {kOpaque, type};
+  } else if constexpr (requires { typename FarTarget<typename AtomicValue<T>::type>::type; }) {
+    return {kOpaque, type, kSize, kMakers<true, typename AtomicValue<T>::type>};
   } else if constexpr (SeenByInitialisers<T>) {
     return {kNameless, type, kSize, kInitialiserMakers<T>};
   } else {

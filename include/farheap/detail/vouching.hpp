@@ -15,8 +15,10 @@ namespace farheap::detail {
 /// beside a `volatile` one, or beside a bit-field in a packed struct, and both must refuse alike.
 template <class T, class... Fields>
 consteval bool has_nameless_fields(TypeList<Fields...> /*fields*/) {
-  if constexpr (sizeof...(Fields) < 2 || (std::is_volatile_v<Fields> || ...)) {
+  if constexpr ((std::is_volatile_v<Fields> || ...)) {
     return sizeof...(Fields) > 1;
+  } else if constexpr (sizeof...(Fields) < 2) {
+    return kHasBitFields<T> && !SpecimenHasValues<T>;  // Then its width cannot be seen.
   } else if constexpr (kHasBitFields<T>) {
     return ((alignof(Fields) > alignof(T)) || ...) ||
            []<std::size_t... kIndex>(std::index_sequence<kIndex...>) {

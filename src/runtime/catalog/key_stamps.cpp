@@ -45,6 +45,21 @@ void KeyStamps::check_once(std::uint64_t container, FunctionRef<void(Build)> che
   checked_.insert(container);
 }
 
+bool KeyStamps::may_have(std::uint64_t container) const {
+  bool exists = true;
+  try_despite_loss([&] { exists = static_cast<bool>(settings_.read(stamp_key(container))); });
+  return exists;
+}
+
+void KeyStamps::erase_if_all_checked(std::uint64_t container) const {
+  try_despite_loss([&] {
+    ReadPin stamp = settings_.read(stamp_key(container));
+    if (!stamp || stamp.bytes().empty()) return;
+    stamp.reset();
+    erase(container);
+  });
+}
+
 void KeyStamps::erase(std::uint64_t container) const {
   settings_.erase_last(stamp_key(container));
   const std::lock_guard lock(mutex_);

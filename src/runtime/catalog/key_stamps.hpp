@@ -21,6 +21,9 @@ class KeyStamps {
   /// Calls `check`, unless that has passed since the heap was opened. If it throws `DataLost`, it
   /// passes, and the next owner checks again.
   void check_once(std::uint64_t container, FunctionRef<void(Build)> check) const;
+  /// True if the container has a stamp, or that is lost.
+  bool may_have(std::uint64_t container) const;
+  void erase_if_all_checked(std::uint64_t container) const;
   void erase(std::uint64_t container) const;
 
  private:

@@ -29,6 +29,17 @@ std::string encode_layouts(const RootLayouts::Record& record) {
   return bytes;
 }
 
+// A number has no layout of its own, but some builds up to 0.5 gave those of 128 bits one.
+std::string without_numbers(const std::string& layouts) {
+  std::string rest;
+  for (const std::string& text : split_layouts(layouts)) {
+    const bool is_number = text.starts_with("opaque n ") || text.starts_with("opaque o ") ||
+                           text.starts_with("opaque g ");
+    if (!is_number) rest.append(text).append("\n\n");
+  }
+  return rest;
+}
+
 }  // namespace
 
 std::vector<std::string> RootLayouts::Record::views() const {
@@ -60,7 +71,9 @@ std::optional<std::string> RootLayouts::Record::find_difference(RootType stored,
 
 RootLayouts::Record RootLayouts::read(std::uint64_t root) const {
   const ReadPin pin = mirrors_.read(unwrap(settings_), layout_key(root));
-  return pin ? StoredLayouts::decode(pin.bytes()) : Record{};
+  if (!pin) return {};
+  const Record stored = StoredLayouts::decode(pin.bytes());
+  return {stored.version, without_numbers(stored.first), without_numbers(stored.later)};
 }
 
 void RootLayouts::write(std::uint64_t root, const Record& record) const {

@@ -79,6 +79,15 @@ std::size_t parse_layout_number(const std::string& text) {
   return number;
 }
 
+// Up to 0.5, a build with no GNU extensions took these for classes.
+Layout::Type with_wide_number_known(Layout::Type type) {
+  if (type.kind != Layout::Kind::kOpaque) return type;
+  if (type.name == "n") return {Layout::Kind::kSigned, "", type.size};
+  if (type.name == "o") return {Layout::Kind::kUnsigned, "", type.size};
+  if (type.name == "g") return {Layout::Kind::kFloat, "", type.size};
+  return type;
+}
+
 Layout::Type parse_layout_line(const std::string& line) {
   constexpr std::size_t kFixedCells = 4;
   const std::vector<std::string> cells = absl::StrSplit(line, ' ');
@@ -128,7 +137,8 @@ Layout::Layout(Shape::Maker root) {
 Layout::Layout(std::string_view text) {
   const std::string whole(text);
   const std::vector<std::string> lines = absl::StrSplit(whole, '\n', absl::SkipEmpty());
-  for (const std::string& line : lines) types_.push_back(parse_layout_line(line));
+  for (const std::string& line : lines)
+    types_.push_back(with_wide_number_known(parse_layout_line(line)));
   check_readable(!types_.empty());
   for (const Type& type : types_) {
     for (const Part& part : type.parts) check_readable(part.type < types_.size());

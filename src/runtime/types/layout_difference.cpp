@@ -10,6 +10,7 @@
 #include "base/demangled.hpp"
 #include "runtime/types/lambda_names.hpp"
 #include "runtime/types/layout.hpp"
+#include "runtime/types/standard_names.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -30,7 +31,9 @@ class LayoutComparison {
     if (old.kind == Kind::kIncomplete || now.kind == Kind::kIncomplete) return std::nullopt;
     if (old.kind == Kind::kCodec) return compare_pointers(stored, wanted, path);
     if (old.kind == Kind::kEnum) return compare_enumerators(old, now, path);
-    if (old.kind == now.kind) {
+    // Up to 0.5, what an atomic `Ptr` leads to was not seen.
+    const bool hides_parts = old.kind == Kind::kOpaque && (old.parts.empty() || now.parts.empty());
+    if (old.kind == now.kind && !hides_parts) {
       if (Difference found = compare_parts(old, now, path)) return found;
     }
     if (old.size != now.size) return differs(path, storage_of(old), storage_of(now));
@@ -67,9 +70,15 @@ class LayoutComparison {
     return has_elements ? path + "[]" : path;
   }
 
+  // A codec is the program's, whatever its type.
+  bool may_rename(const Type& type) const {
+    return renaming_ == Renaming::kAllowed &&
+           (type.kind == Kind::kCodec || !is_wholly_standard(type.name));
+  }
+
   // A type that is not seen in full is known mostly by its name.
   bool is_same_sort(const Type& old, const Type& now) const {
-    const bool same_name = renaming_ == Renaming::kAllowed || old.name == now.name ||
+    const bool same_name = old.name == now.name || (may_rename(old) && may_rename(now)) ||
                            comparable_name(old.name) == comparable_name(now.name);
     if (old.kind == Kind::kIncomplete || now.kind == Kind::kIncomplete) return same_name;
     if (old.kind != now.kind) return is_class(old) && is_class(now) && same_name;

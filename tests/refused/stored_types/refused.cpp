@@ -48,6 +48,36 @@ class Job {
 template <>
 struct farheap::Codec<Job> : farheap::AsBytes {};
 
+struct Current {
+  std::atomic<const Base*> base;
+};
+
+#if defined(DECODES_A_STRING)
+template <>
+struct farheap::Codec<Order> {
+  static void encode(const Order& value, std::string& out);
+  static Order decode(const std::string& bytes);
+};
+#elif defined(ENCODES_INTO_A_COPY)
+template <>
+struct farheap::Codec<Order> {
+  static void encode(const Order& value, std::string out);
+  static Order decode(std::string_view bytes);
+};
+#elif defined(PRIVATE_CODEC)
+template <>
+class farheap::Codec<Order> {
+  static void encode(const Order& value, std::string& out);
+  static Order decode(std::string_view bytes);
+};
+#elif defined(CODEC_OF_STRING)
+template <>
+struct farheap::Codec<std::string> {
+  static void encode(const std::string& value, std::string& out);
+  static std::string decode(std::string_view bytes);
+};
+#endif
+
 template <class V>
 using MapOf = farheap::HashMap<int, V>;
 
@@ -70,6 +100,12 @@ void use(farheap::Heap& heap) {
   heap.root<MapOf<Flags>>("a");
 #elif defined(INCOMPLETE_TARGET)
   heap.root<MapOf<farheap::Ptr<Undefined>>>("a");
+#elif defined(ATOMIC_ADDRESS)
+  heap.root<MapOf<Current>>("a");
+#elif defined(DECODES_A_STRING) || defined(ENCODES_INTO_A_COPY) || defined(PRIVATE_CODEC)
+  heap.temporary<MapOf<Order>>();
+#elif defined(CODEC_OF_STRING)
+  heap.root<MapOf<std::string>>("a");
 #elif defined(HIDDEN_OWNER)
   heap.temporary<MapOf<Job>>();
 #endif
