@@ -1,15 +1,15 @@
-# Batch that awaits a writer starves a handover
+# A batch that awaited a writer starved a handover
 
-**Found by** an independent, model-run test of the write gate and unseen failures.
+**Found by** an independent, model-run test of the write gate.
 
-**How it showed.** A batch whose callback awaits a task that writes keeps the heap from being handed over.
+**How it showed.** A batch's callback waited for a task that wrote. The new process got `HeapInUse` after 30 s.
 
-**Cause,** from reading. The call is inside the gate, but its task is another `Caller`, and waits outside (HeapGate::admits). So the gate never drains. Each try is called off, and the next meets the same.
+**Cause.** The task waited outside the gate and the batch inside, so it never drained. Once the try was called off, the next batch began.
 
-**Fix.** None yet. One to try: let a task pass if the caller that spawned it is inside. For threads and mutexes, let outsiders through while the gate fails to drain, and stop only those who have been inside and come back.
+**Fix.** After a drain that stalls, the gate lets in all but the callers that were inside. Those wait once they have left, and the gate then shuts again. That stage ends after 1 s, and twice as late each time, since one that waits may hold what another needs.
 
-**Test.** `tests/known_bugs/batch-that-awaits-a-writer-starves-a-handover`, which is expected to fail.
+**Test.** `HandoverTraffic.EndsBesideUpdatesThatWaitForAnotherThreadsWrite`.
 
-**Cost.** None yet.
+**Cost.** None while no handover is asked for.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Letting a task pass if its spawner is inside was rejected on paper: it does nothing for threads and mutexes.

@@ -12,8 +12,10 @@ using protocol::Verdict;
 constexpr Duration kBetweenTriesInHandover = std::chrono::milliseconds(4);
 constexpr Duration kBetweenTries = std::chrono::milliseconds(50);
 constexpr Duration kTimeToHeed = std::chrono::seconds(1);
+/// The time alone can run out while nobody leads.
+constexpr int kAnswersToHeed = 10;
 /// An owner that has heard the last request may yet let go, and the heap would then have none.
-constexpr Duration kTimeToLetGo = std::chrono::seconds(1);
+constexpr Duration kTimeToLetGo = protocol::OpenHeap::kSilenceToLetGo + std::chrono::seconds(1);
 
 }  // namespace
 
@@ -54,6 +56,7 @@ void Opening::ask_for_handover() {
     if (reply.verdict != Verdict::kOk) return;
     was_heeded_ = true;
     heed_by_.reset();
+    unheeding_answers_ = 0;
   });
 }
 
@@ -62,7 +65,7 @@ void Opening::on_reply(const protocol::HeapReply& reply) {
     const Instant end = wait_ends_ + (was_heeded_ ? kTimeToLetGo : Duration::zero());
     if (!request_.take_over && context_.has_passed(end)) return decided_(reply);
     if (!heed_by_) heed_by_ = context_.deadline(kTimeToHeed);
-    is_ignored_ = context_.has_passed(*heed_by_);
+    is_ignored_ = ++unheeding_answers_ >= kAnswersToHeed && context_.has_passed(*heed_by_);
   } else if (reply.verdict != Verdict::kRetry) {
     return decided_(reply);
   }

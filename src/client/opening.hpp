@@ -5,6 +5,7 @@
 // handing the heap over.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 
 #include "client/coordinator_link.hpp"
@@ -24,7 +25,7 @@ class Opening {
   void advance();
   /// For the whole open. Time that is spent on waiting for the owner does not count.
   Instant deadline() const { return deadline_; }
-  /// Whether an owner has said that it was handing the heap over.
+  /// Whether an owner may have handed the heap over.
   bool was_heeded() const { return was_heeded_; }
 
  private:
@@ -44,6 +45,7 @@ class Opening {
   std::optional<Instant> next_try_;
   /// By when an owner that answers must heed the request.
   std::optional<Instant> heed_by_;
+  std::int64_t unheeding_answers_ = 0;
   bool has_met_owner_ = false;
   bool was_heeded_ = false;
   bool is_ignored_ = false;

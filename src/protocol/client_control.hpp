@@ -49,10 +49,13 @@ struct OpenHeap {
   std::string label;        // Such as "host:pid", for operators.
 
   /// Opens nothing, but asks the owner to hand the heap over. Repeat it for as long as that is
-  /// wanted. `kOk` says that the owner is at it. With no token, it is invalid to a leader of 0.4.
+  /// wanted. `kInUse` says that the owner ignores it. With no token, it is invalid to a leader of
+  /// 0.4.
   static OpenHeap handover_request(const std::string& name) {
     return {.name = name, .create = false, .take_over = true};
   }
+  /// An owner that has sealed its heap lets go once it has had no such request for so long.
+  static constexpr std::chrono::seconds kSilenceToLetGo{2};
   bool is_handover_request() const { return token == 0 && take_over && !create; }
   FARHEAP_FIELDS(request, name, create, take_over, token, label)
 };

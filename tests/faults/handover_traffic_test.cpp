@@ -9,6 +9,8 @@
 
 #include "base/pause_point.hpp"
 #include "faults/fault_test.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/heap/core_space.hpp"
 
 namespace farheap::faults {
 namespace {
@@ -191,6 +193,42 @@ TEST_F(HandoverTraffic, EndsThoughAThreadHasEndedInAGroup) {
   EXPECT_EQ(ask().root<Numbers>("numbers").get(0), 1);
 }
 
+TEST_F(HandoverTraffic, EndsBesideUpdatesThatWaitForAnotherThreadsWrite) {
+  start_and_open();
+  auto numbers = heap().root<Numbers>("numbers");
+  auto others = heap().root<Numbers>("others");
+  std::atomic<int> pauses = 0;
+  const PauseAction count("handover.paused", [&] { ++pauses; });
+  int returned = 0;
+  Heap next = ask_beside({[&] {
+    const runtime::OpenChange batch(runtime::core_of(heap().objects()).heap().gate());
+    // Each call but the first spans the start of a pause.
+    for (const int before = pauses; returned != 0 && pauses == before;)
+      std::this_thread::sleep_for(1ms);
+    std::jthread([&] { others.put(returned, 0); }).join();
+    numbers.put(returned, 0);
+    ++returned;
+  }});
+  EXPECT_EQ(next.root<Numbers>("numbers").size(), static_cast<std::size_t>(returned));
+}
+
+TEST_F(HandoverTraffic, EndsBesideLongCallsThatOverlap) {
+  start_and_open();
+  auto numbers = heap().root<Numbers>("numbers");
+  std::atomic<int> returned = 0;
+  // The two threads' calls end 2 s apart.
+  const auto calls = [&](Instant first_end) {
+    return [&, end = first_end, is_first = true]() mutable {
+      if (std::exchange(is_first, false)) return;
+      const runtime::OpenChange batch(runtime::core_of(heap().objects()).heap().gate());
+      for (; Clock::now() < end; std::this_thread::sleep_for(1ms)) numbers.put(returned++, 0);
+      end += 4s;
+    };
+  };
+  Heap next = ask_beside({calls(Clock::now() + 2s), calls(Clock::now() + 4s)});
+  EXPECT_EQ(next.root<Numbers>("numbers").size(), static_cast<std::size_t>(returned));
+}
+
 TEST_F(HandoverTraffic, ABatchEndsFirst) {
   start_and_open();
   auto numbers = heap().root<Numbers>("numbers");
@@ -263,6 +301,33 @@ TEST_F(HandoverTraffic, FreesWhatTemporariesOwnUnseenByTheirReaders) {
       ask_beside({[&] { ASSERT_TRUE(map.contains(0)); }, [&] { ASSERT_EQ(vector.size(), 100U); }});
   EXPECT_EQ(count_objects(next), 0U);
   EXPECT_NO_THROW(heap().close());
+}
+
+TEST_F(HandoverTraffic, ASealedOwnerLetsGoBeforeTheAskerGivesUp) {
+  start_and_open();
+  auto map = heap().temporary<HashMap<int, ChainLink>>();
+  map.put(0, ChainLink{make_unique<ChainLink>(heap())});
+  const auto has_asked = std::make_shared<std::atomic<bool>>();
+  const PauseAction slow("temporary.freeing",
+                         [=] { wait_until([&] { return has_asked->load(); }); });
+  try {
+    open_heap({.ask_for_handover = true, .wait_for_owner = 1s});
+  } catch (const HeapInUse&) {
+    EXPECT_FALSE(heap().is_handed_over());
+  }
+  *has_asked = true;
+}
+
+TEST_F(HandoverTraffic, AFlushedOwnerNeedsNoPoolThatCanSave) {
+  start_and_open();
+  heap().root<Numbers>("numbers").put(1, 2);
+  heap().flush();
+  stage().kill(server(0));
+  ASSERT_TRUE(eventually(
+      [&] { return !runtime::core_of(heap().objects()).heap().lost_shards().can_others_save(); }));
+  Heap next = ask();
+  EXPECT_EQ(next.root<Numbers>("numbers").get(1), 2);
+  next.close();
 }
 
 TEST_F(HandoverTraffic, AWriteThatWaitsKeepsItsDeadline) {

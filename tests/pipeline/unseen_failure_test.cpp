@@ -54,6 +54,27 @@ TEST_F(UnseenFailureTest, OneThatNoCallThrowsFailsTheExit) {
   EXPECT_EQ(Victim(kDropsAnError, 0).wait(), 74);
 }
 
+const VictimRole kKeepsAnError("keeps-an-error", [](Progress& /*progress*/, std::uint64_t) {
+  const Heap heap = open_small_heap();
+  TaskGroup tasks;
+  tasks.spawn(fail);
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+});
+
+TEST_F(UnseenFailureTest, OneThatATaskGroupStillHoldsFailsTheExit) {
+  EXPECT_EQ(Victim(kKeepsAnError, 0).wait(), 74);
+}
+
+TEST_F(UnseenFailureTest, EveryFlushInProgressThrowsIt) {
+  Loop loop;
+  auto first = loop.flush(heap());
+  auto second = loop.flush(heap());
+  TaskGroup().spawn(fail);
+  EXPECT_THROW(result_of(loop, std::move(first)), UnseenFailure);
+  EXPECT_THROW(result_of(loop, std::move(second)), UnseenFailure);
+  heap().flush();
+}
+
 const VictimRole kDropsAPut("drops-a-put", [](Progress& /*progress*/, std::uint64_t) {
   Heap heap = open_small_heap();
   Loop loop;

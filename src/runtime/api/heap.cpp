@@ -62,8 +62,8 @@ void save_writes_and_frees(OpenHeap& heap) {
 }
 
 // A flush and a close end with this.
-void throw_stored_errors(OpenHeap& heap) {
-  runtime::throw_unseen_failures();
+void throw_stored_errors(OpenHeap& heap, std::uint64_t seen_at_start) {
+  runtime::throw_unseen_failures(seen_at_start);
   heap.catalog().pending_frees().report_failures(heap.name());
 }
 
@@ -81,7 +81,7 @@ class FlushWork final : public detail::WorkFor<void> {
   void run() override {
     keep_result_of([this] {
       save();
-      throw_stored_errors(*heap_);
+      throw_stored_errors(*heap_, failures_seen_);
     });
   }
   void save() try {
@@ -98,6 +98,7 @@ class FlushWork final : public detail::WorkFor<void> {
   }
 
   const std::shared_ptr<CoreHeap> heap_;
+  const std::uint64_t failures_seen_ = runtime::failures_seen();
   std::uint64_t losses_ = 0;
   bool was_fenced_ = false;
 };
@@ -293,7 +294,7 @@ void Heap::close() {
   if (!was_handed_over) closed->catalog().end_live_temporaries();
   end(take(), CoreHeap::Ending::kKeep);
   if (was_handed_over) core_of(*closed).report_losses();
-  throw_stored_errors(*closed);
+  throw_stored_errors(*closed, runtime::failures_seen());
 }
 
 void Heap::destroy() {
@@ -333,8 +334,9 @@ std::shared_ptr<OpenHeap> Heap::take() noexcept {
 
 void Heap::flush() {
   OpenHeap& heap = owned();
+  const std::uint64_t seen = runtime::failures_seen();
   save_writes_and_frees(heap);
-  throw_stored_errors(heap);
+  throw_stored_errors(heap, seen);
 }
 
 Operation<void> Loop::flush(Heap& heap, Deadline deadline) {

@@ -70,6 +70,9 @@ ObjectSpace hot_pages_of(CoreHeap& heap) {
   return heap.space(kHotKeysContainer, "").unowned_handle();
 }
 
+// Every later flush would wait for them.
+bool may_write_hints(CoreHeap& heap) { return heap.lost_shards().can_others_save(); }
+
 class HotKeyWriter {
  public:
   explicit HotKeyWriter(CoreHeap& heap) : heap_(heap) {
@@ -260,7 +263,7 @@ class HotKeyLoader {
 }  // namespace
 
 void write_hot_keys(CoreHeap& heap) try {
-  HotKeyWriter(heap).write_all();
+  if (may_write_hints(heap)) HotKeyWriter(heap).write_all();
 } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
   // The next owner starts colder. The flush that follows meets any trouble that matters.
 }
@@ -274,6 +277,9 @@ void load_hot_keys(CoreHeap& heap) {
   pause_point("hot_keys.loaded");
 }
 
-void forget_hot_keys(CoreHeap& heap) { hot_pages_of(heap).clear(); }
+void forget_hot_keys(CoreHeap& heap) {
+  const auto clear = [&heap] { hot_pages_of(heap).clear(); };
+  may_write_hints(heap) ? clear() : heap.catalog().spawn_if_pool_saves(clear);
+}
 
 }  // namespace farheap::runtime

@@ -1,7 +1,9 @@
 #include "runtime/interface/heap_gate.hpp"
 
+#include <algorithm>
 #include <chrono>
 #include <cstddef>
+#include <mutex>
 #include <utility>
 
 #include "base/check.hpp"
@@ -60,6 +62,20 @@ void HeapGate::set_stage(Keeper keeper, Stage stage) {
   }
 }
 
+void HeapGate::hold_back(std::vector<const Caller*> slow_callers) {
+  std::ranges::sort(slow_callers);
+  {
+    const std::lock_guard lock(slow_callers_lock_);
+    slow_callers_.swap(slow_callers);
+  }
+  set_stage(Keeper::kHandover, Stage::kSifting);
+}
+
+bool HeapGate::holds_back(const Caller& caller) const {
+  const std::lock_guard lock(slow_callers_lock_);
+  return std::ranges::binary_search(slow_callers_, &caller);
+}
+
 bool HeapGate::try_hold(Keeper keeper, Mark drained_at) {
   std::uint64_t state = state_;
   return state / kPassage == drained_at &&
@@ -93,6 +109,8 @@ bool HeapGate::admits(std::uint64_t state, const Entrant& entrant) const {
       case Stage::kOpen:
       case Stage::kUnchanged:
         return true;
+      case Stage::kSifting:
+        return entrant.is_inside || entrant.is_in_a_writers_way || !holds_back(entrant.caller);
       case Stage::kDraining:
         if (is_exit && entrant.has_waited_long) return true;  // An exit cannot try again later.
         return (is_exit ? entrant.is_changing : entrant.is_inside) || entrant.is_in_a_writers_way;

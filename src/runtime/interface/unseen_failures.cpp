@@ -21,27 +21,31 @@ namespace {
 
 class UnseenFailures {
  public:
-  void add(std::string description, const std::exception_ptr& error) {
+  void add(std::string description, std::exception_ptr error) {
     const std::lock_guard lock(lock_);
-    if (count_++ != 0) return;
-    first_ = error;
+    if (count_++ != seen_) return;
+    std::swap(first_, error);  // The one before ends outside the lock.
     description_ = std::move(description);
   }
-  std::optional<UnseenFailure> take() {
+  std::uint64_t seen() const { return seen_; }
+  std::optional<UnseenFailure> take(std::uint64_t seen_before) {
     const std::lock_guard lock(lock_);
-    if (count_ == 0) return std::nullopt;
+    if (count_ <= seen_before) return std::nullopt;
+    seen_ = count_;
     return UnseenFailure(fmt::format("writes may be missing, because the program never took the "
                                      "errors of {} failed task(s), operation(s) or batch(es). "
                                      "Wait for each before it ends. The first was {}",
-                                     std::exchange(count_, 0), description_),
-                         std::exchange(first_, nullptr));
+                                     count_ - seen_before, description_),
+                         first_);
   }
 
   std::atomic<std::int64_t> dropped_writes{0};
+  std::atomic<std::int64_t> held_task_errors{0};
 
  private:
   SpinLock lock_;
   std::uint64_t count_ = 0;
+  std::atomic<std::uint64_t> seen_{0};
   std::exception_ptr first_;
   std::string description_;
 };
@@ -71,19 +75,30 @@ void report_unseen_batch(const std::exception_ptr& error, bool has_unmade_write)
     report_unseen_failure("a pipeline's batch", error);
 }
 
-void throw_unseen_failures() {
+std::uint64_t failures_seen() { return per_process<UnseenFailures>().seen(); }
+
+void throw_unseen_failures(std::uint64_t seen) {
   if (ErrorsUnheard::on_this_thread()) return;
-  if (const auto failure = per_process<UnseenFailures>().take()) throw UnseenFailure(*failure);
+  if (const auto failure = per_process<UnseenFailures>().take(seen)) throw UnseenFailure(*failure);
 }
 
 void count_dropped_writes(int change) { per_process<UnseenFailures>().dropped_writes += change; }
+
+void count_held_task_errors(int change) {
+  per_process<UnseenFailures>().held_task_errors += change;
+}
 
 bool print_unseen_failures() {
   if (per_process<UnseenFailures>().dropped_writes.exchange(0) > 0) {
     report_unseen_failure("a loop's dropped write",
                           std::make_exception_ptr(Error("the process exited before it was made")));
   }
-  const auto failure = per_process<UnseenFailures>().take();
+  if (per_process<UnseenFailures>().held_task_errors.exchange(0) > 0) {
+    report_unseen_failure(
+        "a task",
+        std::make_exception_ptr(Error("the process exited while its group held its error")));
+  }
+  const auto failure = per_process<UnseenFailures>().take(failures_seen());
   const Uncancellable uncancellable;
   if (failure) std::fprintf(stderr, "farheap: %s\n", failure->what());
   return failure.has_value();

@@ -16,6 +16,22 @@ void GateDrain::start() {
   });
 }
 
+void GateDrain::forget_those_outside() {
+  if (!inside_) return;
+  std::erase_if(*inside_, [this](const std::shared_ptr<PinTable>& table) {
+    return table->is_background() || !gate_.has_inside(*table) ||
+           AbandonedPins::is_left_by_exit(*table);
+  });
+}
+
+std::vector<const Caller*> GateDrain::slow_callers() {
+  forget_those_outside();
+  std::vector<const Caller*> callers;
+  if (!inside_) return callers;
+  for (const std::shared_ptr<PinTable>& table : *inside_) callers.push_back(table.get());
+  return callers;
+}
+
 // A caller that is seen outside stays so, unless the mark moves.
 std::optional<HeapGate::Mark> GateDrain::look() {
   if (!started_at_) start();
@@ -24,10 +40,7 @@ std::optional<HeapGate::Mark> GateDrain::look() {
   });
   if (!looking_up_.empty()) return std::nullopt;
   if (!inside_) inside_ = PinTable::all();
-  std::erase_if(*inside_, [this](const std::shared_ptr<PinTable>& table) {
-    return table->is_background() || !gate_.has_inside(*table) ||
-           AbandonedPins::is_left_by_exit(*table);
-  });
+  forget_those_outside();
   if (!inside_->empty()) return std::nullopt;
   const std::optional<HeapGate::Mark> mark = std::exchange(started_at_, std::nullopt);
   return mark == gate_.mark() ? mark : std::nullopt;
@@ -47,6 +60,11 @@ void ShutGate::open_unless_sealed() {
   using enum HeapGate::Stage;
   if (gate_.stage(keeper_) == kSealed) return;
   gate_.set_stage(keeper_, keeper_ == HeapGate::Keeper::kClose ? kUnchanged : kOpen);
+}
+
+void ShutGate::shut_again() {
+  gate_.set_stage(keeper_, HeapGate::Stage::kDraining);
+  drain_.start_over();
 }
 
 bool ShutGate::try_hold() {

@@ -19,9 +19,14 @@ class GateDrain {
   explicit GateDrain(const HeapGate& gate) : gate_(gate) {}
   /// Gives a mark at which nobody was inside, if there has been one. It never waits.
   std::optional<HeapGate::Mark> look();
+  /// For after a time in which the gate has let callers in.
+  void start_over() { started_at_.reset(); }
+  /// Those that have been inside at every look.
+  std::vector<const Caller*> slow_callers();
 
  private:
   void start();
+  void forget_those_outside();
 
   const HeapGate& gate_;
   std::optional<HeapGate::Mark> started_at_;
@@ -39,6 +44,11 @@ class ShutGate {
   bool try_hold();
   /// False once a caller has had to be let in. The gate must then drain again, and a flush follow.
   bool is_held() const { return gate_.stage(keeper_) >= HeapGate::Stage::kHeld; }
+  /// For a handover whose gate has not drained. It lets in all but those who are still inside, for
+  /// they may be waiting for the others. They wait once they have left.
+  void hold_back_slow_callers() { gate_.hold_back(drain_.slow_callers()); }
+  bool have_slow_callers_left() { return drain_.slow_callers().empty(); }
+  void shut_again();
   bool try_seal() { return gate_.try_seal(keeper_); }
 
  private:

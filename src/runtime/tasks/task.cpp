@@ -17,6 +17,7 @@ TaskGroup::TaskGroup(std::size_t stack_bytes) : stack_bytes_(stack_bytes) {
 
 TaskGroup::~TaskGroup() {
   wait_until([this] { return running_ == 0; });
+  if (must_be_seen_) runtime::count_held_task_errors(-1);
   if (must_be_seen_ && std::uncaught_exceptions() <= exceptions_in_flight_)
     runtime::report_unseen_failure("a task", error_);
 }
@@ -32,13 +33,13 @@ bool TaskGroup::poll() { return Scheduler::of_this_thread().poll(); }
 
 void TaskGroup::wait(std::size_t running) {
   wait_until([&] { return running_ <= running; });
-  must_be_seen_ = false;
+  if (std::exchange(must_be_seen_, false)) runtime::count_held_task_errors(-1);
   if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
 }
 
 void TaskGroup::note_error(std::exception_ptr error, bool must_be_seen) {
   if (!error_ || (must_be_seen && !must_be_seen_)) error_ = std::move(error);
-  must_be_seen_ |= must_be_seen;
+  if (must_be_seen && !std::exchange(must_be_seen_, true)) runtime::count_held_task_errors(1);
 }
 
 void yield() { Scheduler::of_this_thread().yield(); }
