@@ -180,21 +180,6 @@ TEST_F(Ownerships, AnOwnerIsAskedToHandOverOnlyWhileTheStoreAnswers) {
   EXPECT_FALSE(is_passed_on());
 }
 
-TEST_F(Ownerships, AnOwnerIgnoresAHandoverOnlyOnceItHasBeenTold) {
-  const auto verdict_after_asking = [&] {
-    for (int i = 0; i < 5; ++i) {
-      ask(OpenHeap::handover_request("a"), kRival);
-      run_for(100ms);
-    }
-    return ask(OpenHeap::handover_request("a"), kRival).verdict;
-  };
-  EXPECT_EQ(ask(OpenHeap::handover_request("a"), kRival).verdict, Verdict::kOk);
-  EXPECT_EQ(verdict_after_asking(), Verdict::kInUse);
-  run_for(2s);
-  nodes[0].reaches_store = false;
-  EXPECT_EQ(verdict_after_asking(), Verdict::kOk);
-}
-
 TEST_F(Ownerships, OfTwoSimultaneousOpensOneWins) {
   send(OpenHeap{.name = "b", .token = 1}, kRival);
   EXPECT_EQ(ask(OpenHeap{.name = "b", .token = 2}, kThird).verdict, Verdict::kRetry);

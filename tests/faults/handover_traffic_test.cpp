@@ -212,6 +212,24 @@ TEST_F(HandoverTraffic, EndsBesideUpdatesThatWaitForAnotherThreadsWrite) {
   EXPECT_EQ(next.root<Numbers>("numbers").size(), static_cast<std::size_t>(returned));
 }
 
+TEST_F(HandoverTraffic, ACloseEndsBesideAnUpdateThatWaitsForAnotherThreadsWrite) {
+  start_and_open();
+  auto numbers = heap().root<Numbers>("numbers");
+  std::promise<void> is_inside;
+  std::promise<void> is_shut;
+  const PauseAction note("close.shut", [&] { is_shut.set_value(); });
+  const std::jthread updater([&] {
+    numbers.update(0, [&](int&) {
+      is_inside.set_value();
+      is_shut.get_future().wait();
+      std::jthread([&] { numbers.put(1, 1); }).join();
+    });
+  });
+  is_inside.get_future().wait();
+  heap().close();
+  EXPECT_EQ(open_heap().root<Numbers>("numbers").size(), 2U);
+}
+
 TEST_F(HandoverTraffic, EndsBesideLongCallsThatOverlap) {
   start_and_open();
   auto numbers = heap().root<Numbers>("numbers");

@@ -86,6 +86,17 @@ TEST_F(UnseenFailureTest, ADroppedWriteThatIsNotYetMadeFailsTheExit) {
   EXPECT_EQ(Victim(kDropsAPut, 0).wait(), 74);
 }
 
+const VictimRole kDropsACall("drops-a-call", [](Progress& /*progress*/, std::uint64_t) {
+  Heap heap = open_small_heap();
+  Loop loop;
+  (void)loop.call([&] { heap.root<Tabs>("tabs").put(0, {}); });
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+});
+
+TEST_F(UnseenFailureTest, ADroppedCallThatHasNotBegunFailsTheExit) {
+  EXPECT_EQ(Victim(kDropsACall, 0).wait(), 74);
+}
+
 TEST_F(UnseenFailureTest, ADroppedFlushLeavesItForTheNext) {
   Loop loop;
   TaskGroup().spawn(fail);

@@ -23,9 +23,6 @@ namespace {
 // How long a pause lasts with nothing being saved. It doubles with each try that fails.
 constexpr Duration kFirstStall = std::chrono::milliseconds(50);
 constexpr Duration kLongestStall = std::chrono::milliseconds(1600);
-// One that has left may hold what another needs, so the wait for them has an end too.
-constexpr Duration kFirstTimeForSlowCallers = std::chrono::seconds(1);
-constexpr Duration kLongestTimeForSlowCallers = std::chrono::hours(1);
 // It outlasts a change of leader, most times. If not, the handover starts again.
 constexpr Duration kSilenceOfGoneAsker = std::chrono::seconds(3);
 constexpr Duration kTimeToFreeTemporaries = std::chrono::seconds(5);
@@ -56,7 +53,6 @@ class Handover : public std::enable_shared_from_this<Handover> {
   void run() {
     heap_.save_all();  // Frees may wait for a guard until a takeover fences this owner.
     write_hot_keys(heap_);
-    time_for_slow_callers_ = kFirstTimeForSlowCallers;
     for (Duration stall = kFirstStall; is_asked_again(kSilenceOfGoneAsker);
          stall = std::min(2 * stall, kLongestStall)) {
       save_as_flush_does(heap_);
@@ -71,37 +67,18 @@ class Handover : public std::enable_shared_from_this<Handover> {
   bool try_seal(Duration stall) {
     ShutGate gate(heap_.gate(), HeapGate::Keeper::kHandover);
     pause_point("handover.paused");
-    if (!drains(gate, stall) && !outwaits_slow_callers(gate)) return false;
+    const auto gives_up = [this] {
+      return !is_still_asked() || catalog_.is_finishing() || catalog_.is_stopped();
+    };
+    const auto on_stall = [] { pause_point("handover.called_off"); };
     do {
-      if (!drains(gate, stall) || !try_save(stall)) return false;
+      if (!gate.drain(gives_up, on_stall) || !try_save(stall)) return false;
       pause_point("handover.saved");
       if (!is_asked_again(stall)) return false;
     } while (!gate.is_held());
     if (!gate.try_seal()) return false;
     pause_point("handover.sealed");
     return true;
-  }
-
-  // A call that is still making changes will end, however long it takes.
-  bool drains(ShutGate& gate, Duration stall) {
-    while (true) {
-      const HeapGate::Mark before = heap_.gate().mark();
-      if (waits_for(stall, [&] { return gate.try_hold(); })) return true;
-      if (heap_.gate().mark() == before || !is_wanted()) return false;
-    }
-  }
-
-  bool outwaits_slow_callers(ShutGate& gate) {
-    gate.hold_back_slow_callers();
-    pause_point("handover.called_off");
-    waits_for(time_for_slow_callers_,
-              [&] { return gate.have_slow_callers_left() || !is_wanted(); });
-    if (gate.have_slow_callers_left()) {
-      gate.shut_again();
-      return true;
-    }
-    time_for_slow_callers_ = std::min(2 * time_for_slow_callers_, kLongestTimeForSlowCallers);
-    return false;
   }
 
   // The next owner cannot tell what temporaries own. Nobody serves meanwhile, so time is short.
@@ -136,8 +113,6 @@ class Handover : public std::enable_shared_from_this<Handover> {
     return Clock::now() - asked_at_.load() < protocol::OpenHeap::kSilenceToLetGo;
   }
 
-  bool is_wanted() const { return is_still_asked() && !catalog_.is_finishing(); }
-
   bool is_asked_again(Duration within) {
     const std::uint64_t before = requests_;
     waits_for(within, [&] { return requests_ != before || catalog_.is_finishing(); });
@@ -162,7 +137,6 @@ class Handover : public std::enable_shared_from_this<Handover> {
   std::atomic<std::uint64_t> requests_{0};
   std::atomic<Instant> asked_at_;
   std::atomic<bool> is_running_{false};
-  Duration time_for_slow_callers_{};
 };
 
 }  // namespace

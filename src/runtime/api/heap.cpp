@@ -125,9 +125,11 @@ std::shared_ptr<OpenHeap> share(const std::shared_ptr<OpenHeap>& of_handle) {
   return runtime::AbandonedCalls::lock(core_of(heap).ending_mutex());
 }
 
-void drain_to_close(OpenHeap& heap, runtime::ShutGate& gate) try {
-  heap.wait_for_pool([&] { return gate.try_hold(); });
-} catch (const Unavailable&) {
+void drain_to_close(OpenHeap& heap, runtime::ShutGate& gate) {
+  const runtime::Caller& closer = runtime::Caller::current();
+  const Instant deadline = Clock::now() + core_of(heap).timeout();
+  const auto gives_up = [&] { return Clock::now() >= deadline || closer.is_cut_short(); };
+  if (gate.drain(gives_up, [&] { heap.check_owned(); })) return;
   throw Unavailable("heap \"" + heap.name() +
                     "\" cannot close, because another thread or task has stayed in the midst of a "
                     "write for the heap's timeout; it is still open, and nothing was lost");
@@ -153,8 +155,8 @@ QuietSave save_and_seal_quietly(CoreHeap& heap) {
       runtime::AbandonedPins::is_exiting() ? runtime::kTimeToDrainAtExit : heap.timeout();
   runtime::ShutGate gate(heap.gate(), HeapGate::Keeper::kClose);
   do {
-    if (!runtime::wait_no_later_than(Clock::now() + patience, [&] { return gate.try_hold(); }))
-      return QuietSave::kStillInUse;
+    const Instant deadline = Clock::now() + patience;
+    if (!gate.drain([&] { return Clock::now() >= deadline; })) return QuietSave::kStillInUse;
     if (!runtime::flush_or_report(heap)) return QuietSave::kFailed;
   } while (!gate.try_seal());
   return QuietSave::kSealed;

@@ -67,6 +67,8 @@ class Catalog final : public CatalogHooks {
   bool is_finishing() const { return is_finishing_; }
   /// Runs it in the background. Closing waits for it.
   void spawn_chore(std::function<void()> chore);
+  /// For writes that the next owner can make as well.
+  void spawn_if_pool_saves(std::function<void()> chore);
   /// Repeats background work for as long as it throws `Unavailable`, and the heap is open.
   void outlast_outages(FunctionRef<void()> work) const;
   bool is_idle() const override { return chores_ == 0; }
@@ -217,9 +219,6 @@ class Catalog final : public CatalogHooks {
   void leak_owned(std::uint64_t id, std::string_view cause);
   void forget_owned(std::uint64_t id);
   void empty_container(Space& space);
-
-  /// For writes that the next owner can make as well.
-  void spawn_if_pool_saves(std::function<void()> chore);
 
   // In catalog_pointer_ids.cpp.
   void read_pointer_ids();

@@ -58,22 +58,23 @@ void HeapGate::check_not_sealed() const {
 
 void HeapGate::set_stage(Keeper keeper, Stage stage) {
   std::uint64_t state = state_;
-  while (!state_.compare_exchange_weak(state, with_stage(state, keeper, stage))) {
+  while (stage_in(state, keeper) != Stage::kSealed &&
+         !state_.compare_exchange_weak(state, with_stage(state, keeper, stage))) {
   }
 }
 
-void HeapGate::hold_back(std::vector<const Caller*> slow_callers) {
+void HeapGate::hold_back(Keeper keeper, std::vector<const Caller*> slow_callers) {
   std::ranges::sort(slow_callers);
   {
     const std::lock_guard lock(slow_callers_lock_);
-    slow_callers_.swap(slow_callers);
+    slow_callers_.at(static_cast<std::size_t>(keeper)).swap(slow_callers);
   }
-  set_stage(Keeper::kHandover, Stage::kSifting);
+  set_stage(keeper, Stage::kSifting);
 }
 
-bool HeapGate::holds_back(const Caller& caller) const {
+bool HeapGate::holds_back(Keeper keeper, const Caller& caller) const {
   const std::lock_guard lock(slow_callers_lock_);
-  return std::ranges::binary_search(slow_callers_, &caller);
+  return std::ranges::binary_search(slow_callers_.at(static_cast<std::size_t>(keeper)), &caller);
 }
 
 bool HeapGate::try_hold(Keeper keeper, Mark drained_at) {
@@ -110,7 +111,8 @@ bool HeapGate::admits(std::uint64_t state, const Entrant& entrant) const {
       case Stage::kUnchanged:
         return true;
       case Stage::kSifting:
-        return entrant.is_inside || entrant.is_in_a_writers_way || !holds_back(entrant.caller);
+        return entrant.is_inside || entrant.is_in_a_writers_way ||
+               !holds_back(keeper, entrant.caller);
       case Stage::kDraining:
         if (is_exit && entrant.has_waited_long) return true;  // An exit cannot try again later.
         return (is_exit ? entrant.is_changing : entrant.is_inside) || entrant.is_in_a_writers_way;

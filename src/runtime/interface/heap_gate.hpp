@@ -26,7 +26,7 @@ class HeapGate {
     kOpen,
     /// Open again after a close that failed, with no change since.
     kUnchanged,
-    /// Between the tries of a handover: only those wait who were too slow to leave for the last.
+    /// After a drain that has stalled: only those wait who were too slow to leave.
     kSifting,
     kDraining,
     /// For an exit, which cannot wait for all: only those pass who may hold what a flush needs.
@@ -89,7 +89,7 @@ class HeapGate {
   bool is_sealed() const;
   void set_stage(Keeper keeper, Stage stage);
   /// Begins `kSifting`.
-  void hold_back(std::vector<const Caller*> slow_callers);
+  void hold_back(Keeper keeper, std::vector<const Caller*> slow_callers);
   /// Fails unless the mark is still the present one.
   bool try_hold(Keeper keeper, Mark drained_at);
   /// Fails unless it is held. A close comes before a handover.
@@ -128,7 +128,7 @@ class HeapGate {
 
   bool is_open() const { return state_ % kPassage == 0; }
   bool admits(std::uint64_t state, const Entrant& entrant) const;
-  bool holds_back(const Caller& caller) const;
+  bool holds_back(Keeper keeper, const Caller& caller) const;
   bool try_pass(const Entrant& entrant);
   void ask_exit_to_reopen() const;
   [[gnu::cold, gnu::noinline]] bool try_pass_to_pin(const Caller& caller);
@@ -142,8 +142,8 @@ class HeapGate {
   std::atomic<const Caller*> closer_{nullptr};
   std::atomic<const ExitHooks*> exit_hooks_{nullptr};
   mutable SpinLock slow_callers_lock_;
-  std::vector<const Caller*> slow_callers_;
   /// Of a handover, and of a close.
+  std::array<std::vector<const Caller*>, 2> slow_callers_;
   std::array<std::exception_ptr, 2> refusals_;
 };
 

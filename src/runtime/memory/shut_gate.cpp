@@ -1,5 +1,6 @@
 #include "runtime/memory/shut_gate.hpp"
 
+#include <chrono>
 #include <cstdint>
 #include <utility>
 
@@ -52,19 +53,33 @@ ShutGate::ShutGate(HeapGate& gate, HeapGate::Keeper keeper)
     gate.leave(Caller::current());
     gate.set_closer(Caller::current());
   }
-  if (gate.stage(keeper) != HeapGate::Stage::kSealed)
-    gate.set_stage(keeper, HeapGate::Stage::kDraining);
+  gate.set_stage(keeper, HeapGate::Stage::kDraining);
 }
 
 void ShutGate::open_unless_sealed() {
   using enum HeapGate::Stage;
-  if (gate_.stage(keeper_) == kSealed) return;
   gate_.set_stage(keeper_, keeper_ == HeapGate::Keeper::kClose ? kUnchanged : kOpen);
 }
 
-void ShutGate::shut_again() {
-  gate_.set_stage(keeper_, HeapGate::Stage::kDraining);
-  drain_.start_over();
+bool ShutGate::drain(FunctionRef<bool()> gives_up, FunctionRef<void()> on_stall) {
+  constexpr Duration kStall = std::chrono::milliseconds(50);
+  const auto wait_for = [&](Duration longest, FunctionRef<bool()> ready) {
+    return wait_no_later_than(Clock::now() + longest, [&] { return ready() || gives_up(); });
+  };
+  // One that has left may hold what another needs, so the wait for them has an end too.
+  for (Duration time_to_leave = std::chrono::seconds(1);;) {
+    const HeapGate::Mark before = gate_.mark();
+    wait_for(kStall, [this] { return try_hold(); });
+    if (is_held()) return true;
+    if (gives_up()) return false;
+    if (gate_.mark() != before) continue;
+    gate_.hold_back(keeper_, drain_.slow_callers());
+    on_stall();
+    if (!wait_for(time_to_leave, [this] { return drain_.slow_callers().empty(); }))
+      time_to_leave *= 2;
+    gate_.set_stage(keeper_, HeapGate::Stage::kDraining);
+    drain_.start_over();
+  }
 }
 
 bool ShutGate::try_hold() {

@@ -40,18 +40,15 @@ class ShutGate {
  public:
   ShutGate(HeapGate& gate, HeapGate::Keeper keeper);
 
-  /// Holds the gate if it has drained. It never waits.
-  bool try_hold();
+  /// Waits until the gate has drained, and holds it. If those inside stall, they may be waiting for
+  /// one outside. So all others are then let in, until those have left.
+  bool drain(FunctionRef<bool()> gives_up, FunctionRef<void()> on_stall = [] {});
   /// False once a caller has had to be let in. The gate must then drain again, and a flush follow.
   bool is_held() const { return gate_.stage(keeper_) >= HeapGate::Stage::kHeld; }
-  /// For a handover whose gate has not drained. It lets in all but those who are still inside, for
-  /// they may be waiting for the others. They wait once they have left.
-  void hold_back_slow_callers() { gate_.hold_back(drain_.slow_callers()); }
-  bool have_slow_callers_left() { return drain_.slow_callers().empty(); }
-  void shut_again();
   bool try_seal() { return gate_.try_seal(keeper_); }
 
  private:
+  bool try_hold();
   void open_unless_sealed();
 
   HeapGate& gate_;

@@ -105,6 +105,10 @@ void LoopDriver::leave_line(const Work& write) {
   write.awaits_turn_ ? lines_->withdraw(write.target_, &write) : lines_->leave(write.target_);
 }
 
+void LoopDriver::note_not_to_begin(const Work& work) {
+  if (dropped_calls_to_begin_.erase(work.place_.second) != 0) count_dropped_writes(-1);
+}
+
 void LoopDriver::start_batch(const std::shared_ptr<Work>& work, Instant deadline,
                              detail::PipelineCore& pipeline,
                              FunctionRef<detail::VisitBatch*()> start) {
@@ -129,6 +133,7 @@ void LoopDriver::set_waiter(Work& work, std::function<void()> waiter) {
 void LoopDriver::finish(Work& work) {
   if (work.batch_ != nullptr && work.batch_->has_expired) --member_for(work.pipeline_).expired;
   work.is_done = true;
+  note_not_to_begin(work);
   to_resume_.push_back(std::move(in_progress_.extract(work.place_).mapped()));
   if (work.kind_ == Kind::kWrite) leave_line(work);
   if (work.is_dropped_) report_if_failed(work);
@@ -183,6 +188,9 @@ void LoopDriver::drop(Work& work) {
     count_dropped_writes(1);
   } else if (work.kind_ != Kind::kCall) {
     cancel(work);
+  } else if (work.task_ == nullptr) {
+    dropped_calls_to_begin_.insert(work.place_.second);
+    count_dropped_writes(1);
   }
 }
 
@@ -301,6 +309,7 @@ void LoopDriver::begin_calls() {
 
 void LoopDriver::run_call(Work& work) {
   work.task_ = &Caller::current();
+  note_not_to_begin(work);
   const auto follows_dropped_write = [&] {
     return work.kind_ == Kind::kFlush && !dropped_writes_.empty() &&
            *dropped_writes_.begin() < work.place_.second;

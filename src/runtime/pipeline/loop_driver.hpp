@@ -72,6 +72,7 @@ class LoopDriver final : public std::enable_shared_from_this<LoopDriver>,
 
   void start_in_turn(void* call) override;
   void leave_line(const Work& write);
+  void note_not_to_begin(const Work& work);
   static void report_if_failed(const Work& work);
 
   void expire_overdue(Instant now);
@@ -98,6 +99,7 @@ class LoopDriver final : public std::enable_shared_from_this<LoopDriver>,
   const std::shared_ptr<KeyLines> lines_ = std::make_shared<KeyLines>();
   /// The serial numbers of the dropped writes. A later flush waits for them, as nobody else can.
   std::set<std::uint64_t> dropped_writes_;
+  std::set<std::uint64_t> dropped_calls_to_begin_;
   std::deque<std::shared_ptr<Work>> calls_to_begin_;
   std::deque<std::shared_ptr<Work>> to_resume_;
   TaskGroup calls_;

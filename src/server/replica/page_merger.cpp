@@ -58,6 +58,8 @@ DataStatus PageMerger::merge(const std::shared_ptr<HeapCopy>& heap, protocol::Sh
                              std::uint64_t generation, PageDecoder& page, Shortfall* shortfall) {
   ShardCopy& copy = heap->shard(shard);
   Room room = allowed();
+  // Once for the page, whose own first object may make a backlog.
+  room.for_any = !copy.is_backlogged();
   protocol::Version without_undo;
   std::vector<Damage> corrupt;
   // Even an empty page carries the watermark.

@@ -277,6 +277,11 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
   return applied;
 }
 
+bool ShardCopy::is_backlogged() {
+  const std::lock_guard hold(lock_);
+  return log_ && log_->is_backlogged();
+}
+
 Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version saved,
                         std::span<const ContainerWrite> writes, const Room& room) {
   const std::lock_guard hold(lock_);
@@ -286,10 +291,9 @@ Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version 
   raise_watermark(lane, saved);
   Merging merging{.undo_bytes = room.undo_bytes, .is_fill = true};
   Applied& applied = merging.applied;
-  const bool has_room = room.for_any && !(log_ && log_->is_backlogged());
   std::size_t merged_count = 0;
   for (const ContainerWrite& change : writes) {
-    if (!has_room || unmet_growth(change, room, true) != 0) break;
+    if (!room.for_any || unmet_growth(change, room, true) != 0) break;
     merge(lane, change, merging);
     ++merged_count;
   }

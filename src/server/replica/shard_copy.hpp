@@ -182,6 +182,8 @@ class ShardCopy {
   /// `kBehind` means that a drop is still being applied, so the page must be pulled again.
   Applied fill(Lane& lane, std::uint64_t generation, protocol::Version saved,
                std::span<const ContainerWrite> writes, const Room& room);
+  /// Whether so much waits for the disk that no page may be begun.
+  bool is_backlogged();
   Applied mend(Lane& lane, protocol::Epoch owner_epoch, protocol::Version as_of,
                ContainerWrite sound);
 
