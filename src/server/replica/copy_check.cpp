@@ -68,6 +68,7 @@ void CopyCheck::await(ServerId holder) {
 
 // A server of 0.4 hangs up instead of answering.
 void CopyCheck::note_broken_link(ServerId holder) {
+  out_of_reach_.insert(holder);
   if (!protocol::has_disk(holder)) awaited_.erase(holder);
 }
 
@@ -139,6 +140,26 @@ std::optional<Version> CopyCheck::wanted_tail(ServerId holder) const {
   return above;
 }
 
+// No ousted span can grow over an epoch in which a write was saved. So whoever pulls from this copy
+// must first have all that one of the present members holds.
+Epoch CopyCheck::superseded_since() const {
+  Epoch since = 0;
+  Epoch saved_in = 0;
+  for (const protocol::Member& member : shard_.members) {
+    const auto answer = answers_.find(member.server);
+    if (member.complete() || answer == answers_.end() || !answer->second.state.is_checked)
+      return UINT64_MAX;
+    const protocol::Extent& other = answer->second.state.extent;
+    since = std::max({since, other.since, span_before(member.server, UINT64_MAX)});
+    if (other.last_saved.number != 0 && other.undated_before == 0)
+      saved_in = std::max(saved_in, other.saved_in);
+  }
+  const auto has_ended = [&](const protocol::OustedCopy& copy) {
+    return copy.until <= saved_in || shard_.find_member(copy.server) != nullptr;
+  };
+  return std::ranges::all_of(shard_.ousted, has_ended) ? since : UINT64_MAX;
+}
+
 bool CopyCheck::is_settled(const Doubt& doubt) const {
   if (owners_word_ != Version{} && doubt.reach >= owners_word_) return true;
   // All that was saved above a cutoff has been written again without this copy.
@@ -147,7 +168,7 @@ bool CopyCheck::is_settled(const Doubt& doubt) const {
       ousted->until >= doubt.until && doubt.reach >= ousted->cutoff) {
     return true;
   }
-  Epoch until = doubt.until;
+  Epoch until = std::min(doubt.until, superseded_since());
   for (Epoch before = 0; std::exchange(before, until) != until;) {
     for (const auto& [holder, answer] : answers_) {
       const protocol::Extent& other = answer.state.extent;
@@ -195,8 +216,12 @@ Epoch CopyCheck::end_of_other_span(ServerId holder, Epoch before) const {
 CopyCheck::Verdict CopyCheck::weigh_watermark(const Doubt& doubt,
                                               const protocol::Extent& other) const {
   if (other.last_saved.number == 0 || has_all_under_watermark(doubt, other)) return Verdict::kSound;
-  if (other.undated_before != 0)
-    return is_settled(doubt) ? Verdict::kSound : weigh_undated(doubt, other);
+  if (other.undated_before != 0) {
+    // A fill brings saved writes above its source's watermark too, which the reach leaves out.
+    const bool was_pulled =
+        own_.extent.since == 0 && own_.extent.earlier_newest >= other.last_saved;
+    return was_pulled || is_settled(doubt) ? Verdict::kSound : weigh_undated(doubt, other);
+  }
   return other.saved_in < doubt.until ? Verdict::kOld : Verdict::kSound;
 }
 
@@ -257,9 +282,15 @@ bool CopyCheck::is_replaceable() const {
     return found != answers_.end() && found->second.state.is_checked && !wanted_tail(id) &&
            !shard_.is_set_aside(id);
   };
+  const auto may_yet_vouch = [this](const auto& copy) {
+    return !has_nothing_to_add(copy.server) &&
+           (answers_.contains(copy.server) || !out_of_reach_.contains(copy.server));
+  };
+  const bool is_hopeless = seems_behind() || (std::ranges::none_of(shard_.members, may_yet_vouch) &&
+                                              std::ranges::none_of(shard_.ousted, may_yet_vouch));
   return std::ranges::any_of(shard_.members, [&](const protocol::Member& other) {
     return has_passed(other.server) &&
-           (other.complete() || (seems_behind() && shard_.reach(other.since, has_passed) == 0));
+           (other.complete() || (is_hopeless && shard_.reach(other.since, has_passed) == 0));
   });
 }
 

@@ -70,6 +70,9 @@ class CopyCheck {
   protocol::Epoch span_before(protocol::ServerId holder, protocol::Epoch until) const;
   bool shares_epochs(const Doubt& doubt, protocol::ServerId holder) const;
   bool may_take_tail(protocol::ServerId holder) const;
+  /// For a shard with no complete member: the epoch from which nobody can come to rely on this
+  /// copy.
+  protocol::Epoch superseded_since() const;
   bool is_settled(const Doubt& doubt) const;
   /// Whether it lacks a watermark that may have been saved in one of its spans.
   bool seems_behind() const;
@@ -98,6 +101,7 @@ class CopyCheck {
   std::vector<Doubt> doubts_;
   std::map<protocol::ServerId, Answer> answers_;
   std::set<protocol::ServerId> awaited_;
+  std::set<protocol::ServerId> out_of_reach_;
   protocol::Version owners_word_;
   bool is_waived_ = false;
 };

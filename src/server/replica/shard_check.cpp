@@ -58,10 +58,8 @@ void ShardCopy::note_filled(std::uint64_t generation, protocol::Epoch since) {
   const std::lock_guard hold(lock_);
   if (generation != generation_) return;
   extent_.move_start(std::min(extent_.since, since));
-  if (since != 0) {
-    newest_in_own_spans_ = newest_;
-    extent_.earlier_newest = std::max(newest_, extent_.through);
-  }
+  if (since != 0) newest_in_own_spans_ = newest_;
+  extent_.earlier_newest = std::max(newest_, extent_.through);
   log_extent();
 }
 
