@@ -20,7 +20,7 @@ Only the last was built.
 | **Each member says which writes it has in view** | |
 
 A member that an owner has sent a watermark since it joined has every later save, so all above that watermark is *in view*, in any member's tail. So are the writes of the first owner
-that has sent it any, and all writes if it is complete. The number travels in a field of the page that was always zero. A server of 0.5.0 so says "none", which is safe.
+that has sent it any, and all writes if it is complete. The number travels in a field of the page that was always zero. A server of 0.5.0 so says nothing, and [the record stands in for it](bugs/lost-shard-on-old-servers-stops-every-flush.md) in a lost shard.
 
 A write out of view may also be one that was never saved, on which the members must still come to agree. So it cannot simply be skipped.
 

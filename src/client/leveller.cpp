@@ -26,6 +26,15 @@ bool is_catching_up(const protocol::Shard& copies) {
   });
 }
 
+bool has_gap_in_a_copy(const protocol::Shard& copies) {
+  const auto follows_gap = [&](const auto& span) {
+    const auto is_own = [&](protocol::ServerId id) { return id == span.server; };
+    return copies.reach(span.since, is_own) > earliest_held(copies, span.server);
+  };
+  return std::ranges::any_of(copies.members, follows_gap) ||
+         std::ranges::any_of(copies.ousted, follows_gap);
+}
+
 bool has_complete_member(const protocol::Shard& copies) {
   return !protocol::readable_members(copies).empty();
 }
@@ -143,7 +152,12 @@ bool Leveller::is_outdated(ShardIndex shard, const Survey& survey) const {
 bool Leveller::leave_out_writes_out_of_view(ShardIndex shard, Survey& survey) const {
   if (survey.has_complete_member) return true;
   const protocol::Shard& copies = context_.record.shards[shard];
+  // Only the first member of a lost shard pulls from old copies. So unless a server has been away,
+  // what the others alone have was sent to them, and so was every later write.
+  const bool others_have_all_in_view =
+      survey.has_old_server && copies.lost && !has_gap_in_a_copy(copies);
   const auto is_out_of_view = [&](const auto& entry) {
+    if (others_have_all_in_view && !entry.second.is_on_first_member) return false;
     const protocol::Version version = entry.second.version;
     return version > survey.saved && version.owner_epoch < survey.first_owner_in_view;
   };
@@ -182,8 +196,11 @@ void Leveller::ask(ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail
 
 void Leveller::merge(Survey& survey, PageName source, const protocol::ObjectPage& page) {
   survey.saved = std::max(survey.saved, page.saved);
-  if (page.next_container != 0)
+  if (page.next_container == 0) {
+    survey.has_old_server = true;
+  } else {
     survey.first_owner_in_view = std::min(survey.first_owner_in_view, page.next_container);
+  }
   for (const protocol::StoredObject& object : page.objects) {
     survey.pages[source].bytes += object.key.size() + object.value.size();
     Name name(object.container, object.key);

@@ -85,7 +85,8 @@ class Leveller {
     bool provisional = false;
     bool has_complete_member = false;
     protocol::Epoch first_owner_in_view = UINT64_MAX;
-    bool sifted = false;  // Of `objects`, only those that were left in `pages` remain.
+    bool has_old_server = false;  // A member does not say what it has in view.
+    bool sifted = false;          // Of `objects`, only those that were left in `pages` remain.
     bool rewritten = false;
     bool outdated = false;  // A page no longer has what it had.
     /// Of the pages that are being read again, or whose rewrites may be unsaved.

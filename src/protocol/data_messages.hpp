@@ -259,9 +259,8 @@ struct AgentResult {
 /// the present state of each object in the tail. The cursor starts at 0 and is the server's own.
 ///
 /// The page's `next_container` is the first owner whose writes the member has *in view*: whatever
-/// was saved after one of them is in this tail or under this watermark. Zero, which is all that a
-/// server of 0.5.0 says, stands for none. A complete member has every write in view, whatever it
-/// says.
+/// was saved after one of them is in this tail or under this watermark. The largest number stands
+/// for none, and a server of 0.5.0 always says zero. A complete member has every write in view.
 struct ReadTail {
   ShardIndex shard = 0;
   std::uint64_t shard_epoch = 0;

@@ -35,7 +35,7 @@ struct Extent {
   /// Zero if `last_saved` was saved in `saved_in` itself. Otherwise the copy knows only that this
   /// happened before this epoch.
   std::uint64_t undated_before = 0;
-  /// Its spans before `since` hold no newer write.
+  /// Its spans before `since` hold no newer write. Nor did it, when its last fill ended.
   Version earlier_newest;
   /// `first_writer()` and `has_idle_start()`, which share a word because messages cannot grow.
   std::uint64_t beginnings = 0;
@@ -54,7 +54,10 @@ struct Extent {
   }
 
   /// For `ReadTail`.
-  std::uint64_t first_owner_in_view() const { return first_word_in != 0 ? 1 : first_writer(); }
+  std::uint64_t first_owner_in_view() const {
+    if (first_word_in != 0) return 1;
+    return first_writer() != 0 ? first_writer() : UINT64_MAX;
+  }
 
   /// For a watermark from the owner, before the writes that came with it.
   void note_watermark(Version saved, std::uint64_t shard_epoch) {

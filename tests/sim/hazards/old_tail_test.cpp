@@ -90,6 +90,35 @@ TEST_F(OldTail, IsNotSavedAgainInALostShardThoughTheOtherMemberHasPulledIt) {
   expect_everything_back();
 }
 
+TEST_F(OldTail, IsNotSavedAgainInALostShardOnOldServers) {
+  start({.servers = 3, .shards = 1});
+  leave_with_saved_tail(0);
+  crash_owner();
+  rejoin();
+  forget_the_others();
+  for (const auto& server : sim.servers) server->give_tails_as_of_old();
+  reopen();
+  put(kKeys);
+  expect_everything_back();
+}
+
+TEST_F(OldTail, IsToldFromAWriteThatReachedOneOldServerOfALostShard) {
+  start({.servers = 4, .shards = 1});
+  for (const auto& server : sim.servers) server->give_tails_as_of_old();
+  twin = member(0);
+  substitute = member(1);
+  forget_the_others();
+  sim.servers.back()->give_tails_as_of_old();
+  put(kKeys);
+  sim.network.block(owner->address(), server_address(member(0)));
+  write_all();
+  world.run_for(5ms);
+  crash_owner();
+  reopen({.take_over = true});
+  put(kKeys);
+  expect_everything_back();
+}
+
 TEST_F(OldTail, ThatWasNeverSavedEndsUpOnBothMembersOfALostShard) {
   start({.servers = 3, .shards = 1});
   leave_with_unsaved_tail(1);

@@ -169,6 +169,13 @@ void ServerNode::work_soon() {
 }
 
 void ServerNode::send(server::ConnectionId connection, std::string frame) {
+  if (gives_old_tails_ && channels_.contains(connection)) {
+    auto reply = protocol::decode<protocol::DataReply>(frame);
+    if (auto* tail = reply ? std::get_if<protocol::ObjectPage>(&reply->body) : nullptr) {
+      tail->next_container = 0;
+      frame = protocol::encode(*reply);
+    }
+  }
   network().send(connection, std::move(frame));
 }
 

@@ -54,6 +54,8 @@ class ServerNode final : public Process, private server::Outputs {
   bool doubts(protocol::ShardIndex shard) const;
   bool is_synced() const { return gate_.is_open(); }
   void fail_a_sync();
+  /// Its tails no longer say which writes it has in view, as in release 0.5.0.
+  void give_tails_as_of_old() { gives_old_tails_ = true; }
   std::uint64_t discarded_bytes() { return holdings_.store().discarded_bytes(); }
   std::int64_t lent_bytes() { return holdings_.store().lent_bytes(); }
 
@@ -95,6 +97,7 @@ class ServerNode final : public Process, private server::Outputs {
   std::optional<server::StopRequest> stop_;
   std::function<void()> on_leave_;
   bool report_due_ = false;
+  bool gives_old_tails_ = false;
 };
 
 }  // namespace farheap::sim
