@@ -20,7 +20,8 @@ It still gives up a copy if any other holder has proof against it.
 ## An old etcd
 
 If etcd has gone back and every server that knows better is forgotten, the leader sees an old record and old copies that agree. The newest roll's digest shows that some record is missing, but not which.
-Refusing every heap until its own `accept-loss` would turn one word into many, with the same knowledge behind each. It would keep a stale read from coming before that word. It was not built.
+Refusing every heap until its own `accept-loss` would turn one word into many. So only those are refused whose remaining servers may all have slept, by the newest roll's word that they were down or
+by the number in the leader's note. Their records stay as they are, so that newer ones can still return. A leader with no note, or an old one, may have neither sign.
 
 With no operator, that takes an old `state_dir` too, and half of the witnesses restarted. Asking for `pool init` whenever half of them are gone would close it. A pool of two would then stop for an operator
 whenever one server and the leader restart together. It was not built either.

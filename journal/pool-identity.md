@@ -39,7 +39,7 @@ A refusal alone would let their heaps' names open empty, so while such a server 
 - An etcd of 0.5 looks like a backup from before the upgrade. A coordinator with the same prefix and the wrong `etcd` will take it over.
 - A disk whose every roll is damaged names no pool.
 - A pool that is started from copies of another's etcd and disks has its ID.
-- [The mark of a first start](first-starts.md#the-mark) can still stand for an init after a pool has run from a copy of the secret. Copying leaves no trace on the original,
+- [The mark of a first start](first-starts.md#the-mark) can still stand for an init after a pool has run from a copy of the secret, if `pool init` ran on another machine. Copying leaves no trace on the original,
   so every input is that of a new pool. Only requiring `pool init` would close that, and every script that follows the manual of 0.5 would then hang.
 
 ## Wrong guesses

@@ -25,7 +25,7 @@ Json id_of_server(const Access& access, const std::string& name) {
 
 int init_pool(const Access& access) {
   const Json answer = call(access, "pool.init");
-  coordinator::FirstStartMark(access.secret_file, load_secret(access)).spend();
+  coordinator::FirstStartMark(access.secret_file, load_secret(access)).revoke();
   return conclude(access, answer,
                   fmt::format("The pool is ready, and has {} heaps.", text_of(answer["heaps"])));
 }
@@ -37,6 +37,12 @@ int drain_server(const Access& access, const DrainOptions& options) {
   if (!options.wait) return conclude(access, server, "The server is draining.");
   for (Json shown; server["shards"] > 0;) {
     if (server["draining"] == false) throw Error("the drain was cancelled");
+    if (server.value("lacks_room", false)) {
+      throw Error(fmt::format(
+          "no other server has room for the {} shards that are left; the drain goes on when one "
+          "has, unless it is cancelled",
+          text_of(server["shards"])));
+    }
     if (shown != server["shards"])
       fmt::print(stderr, "{} shards left\n", text_of(server["shards"]));
     shown = server["shards"];

@@ -6,10 +6,10 @@
 
 **Cause,** from reading. The check compares totals (src/coordinator/departure.cpp:143-146), and nothing tells the command that the drain is stuck (apps/farheap/admin_commands.cpp:37-44).
 
-**Fix.** None yet. One to try: Refuse or fail it, with the reason.
+**Fix.** The command fails with the reason once nothing has moved for 15 s and no server will take a remaining shard. The server stays draining.
 
-**Test.** `tests/known_bugs/drain-of-a-shard-that-fits-nowhere-never-ends`, which is expected to fail.
+**Test.** `StuckPool.ADrainSaysThatItsShardFitsNowhere`.
 
-**Cost.** None yet.
+**Cost.** None.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

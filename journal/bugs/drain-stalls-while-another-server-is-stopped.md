@@ -6,10 +6,10 @@
 
 **Cause,** from reading. No member pulls while a server is awaited (src/coordinator/shard_review.cpp:383-386), and a shard with a filling member is never moved (shard_review.cpp:39). A drain is not among the reasons to end that wait (catch_up.cpp:55-72).
 
-**Fix.** None yet. One to try: End the wait for a draining member's shards.
+**Fix.** A shard with a draining member waits for no absent server.
 
-**Test.** `tests/known_bugs/drain-stalls-while-another-server-is-stopped`, which is expected to fail.
+**Test.** `CatchUp.ADrainDoesNotWaitForAStoppedTwin`.
 
-**Cost.** None yet.
+**Cost.** Those shards are copied whole.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -6,10 +6,10 @@
 
 **Cause,** from reading. A copy leaves no trace on the original, so every input is that of a new pool. In the control the leader reads the copy.
 
-**Fix.** None yet.
+**Fix.** In part. A pool on a copy of the secret can only be started by `pool init`. That command now leaves an empty object in shared memory, named after the secret, and no mark on that machine counts afterwards. It is still open if the command runs on another machine than `key new` did.
 
-**Test.** `tests/known_bugs/first-start-mark-outlives-a-pool-on-a-copy`, which is expected to fail.
+**Test.** `FirstStartMarkTest.DoesNotCountAfterAnInitWithACopyOfTheSecret`. `tests/known_bugs/first-start-mark-outlives-a-pool-on-a-copy` shows what is left.
 
-**Cost.** None yet.
+**Cost.** One empty file in `/dev/shm` for each such pool, until the machine restarts.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Two ways to close the rest were ruled out on reading. The secret's access time would show a copy, but not on a `noatime` mount, and a pool that copies its secret only to its servers would hang. So would every script that follows the manual of 0.5, if `pool init` were always needed.

@@ -5,11 +5,12 @@
 **How it showed.** If etcd goes back, and the only servers with a heap's newer records are forgotten, the heap returns to older
 copies with no error. It stays so though those servers come back.
 
-**Cause.** The old record's members were sound, and the operator's word ended the wait for the servers that knew better. See [the
-operator's word](../operators-word.md). Read from the trace, and not traced to a line.
+**Cause.** The pool had gone on without its forgotten witnesses. When those returned, they vouched for an etcd that had gone back to their time, while the later servers were silent.
 
-**Fix.** None: it is open.
+**Fix.** A coordinator notes the number of each roll on which the servers or witnesses change. If etcd and all that it hears are behind that, it waits for the noted servers. If two or more are given up, each heap that rests on servers which may have slept is *outdated*: it neither opens nor changes until they return, or until `accept-loss`. It stays open for a leader whose `state_dir` is empty or as old, since every input is then that of a sound pool.
 
-**Test.** `Simulator.KnownBugForgottenWritesVanishAfterEtcdGoesBack`, which is skipped if the seed does not show it.
+**Test.** `ForgottenWitnesses.*`. The simulator's coordinators keep no note, so `Simulator.KnownBugForgottenWritesVanishAfterEtcdGoesBack` shows what is left.
 
-**Tried and failed.** No fix has been tried.
+**Cost.** One more small file in `state_dir`. A heap that had in fact not changed may need `accept-loss`, and a restarted server that holds it waits for that too.
+
+**Tried and failed.** Nothing.

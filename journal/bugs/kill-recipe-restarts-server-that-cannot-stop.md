@@ -6,10 +6,10 @@
 
 **Cause,** from reading. packaging/*.service have Restart=on-failure and RestartSec=1, and no RestartPreventExitStatus=SIGKILL. systemd itself is not run: the script does what those lines of the installed unit ask.
 
-**Fix.** None yet. One to try: A recipe that starts with `systemctl stop --no-block`.
+**Fix.** The manual's recipe now stops the coordinators, and asks systemd to stop each server before killing it. systemd does not restart a unit that it is stopping.
 
-**Test.** `tests/known_bugs/kill-recipe-restarts-server-that-cannot-stop`, which is expected to fail.
+**Test.** None: only the manual changed, and systemd was not run.
 
-**Cost.** None yet.
+**Cost.** None.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** `RestartPreventExitStatus=SIGKILL` was ruled out, since a server that the kernel kills must come back.

@@ -6,10 +6,12 @@ real processes.
 **How it showed.** Rarely, after forgets, power cuts and `accept-loss`, the leader logs `internal error: ... cannot spare its
 copy`. The copy is kept, but the shard's repair may be held up.
 
-**Cause.** Not traced. Some path asks for a change that [the judge of copies](../one-judge-of-copies.md) refuses.
+**Cause.** One review dropped a spare copy, and then found a member complete from its own spans. With a member that serves, a new leader must have it walked before any copy goes. So the whole draft was refused, each time.
 
-**Fix.** None: it is open.
+**Fix.** The member is completed in the next review instead.
 
-**Test.** `Simulator.KnownBugLeaderProposesToDropANeededCopy`, which is skipped if the seed does not show it.
+**Test.** `OneReview.DraftsNothingThatIsRefusedWhenACopyGoesAsAMemberProvesComplete`.
 
-**Tried and failed.** No fix has been tried.
+**Cost.** 250 ms, in that case.
+
+**Tried and failed.** Nothing.

@@ -6,10 +6,10 @@
 
 **Cause,** from reading. One domain may have exactly half of the witnesses (src/coordinator/witnesses.cpp:44-50), and a new leader needs more than half.
 
-**Fix.** None yet. One to try: Give it fewer than half.
+**Fix.** With three failure domains or more, each has fewer than half of the witnesses.
 
-**Test.** `tests/known_bugs/loss-of-the-leaders-rack-stops-saving`, which is expected to fail.
+**Test.** `StuckPool.ANewLeaderOutlivesARackWithHalfOfTheServers`.
 
-**Cost.** None yet.
+**Cost.** Such a pool has one witness fewer.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

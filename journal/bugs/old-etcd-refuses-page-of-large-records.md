@@ -6,10 +6,10 @@
 
 **Cause,** from reading. A new leader reads 256 records at a time, whatever their size (src/coordinator/actions.hpp:35, etcd_client.cpp:62). That etcd's JSON gateway refuses an answer of over 4 MiB, and the same request is repeated for ever.
 
-**Fix.** None yet. One to try: Halve the page on a refusal.
+**Fix.** The page is halved whenever a read fails, and grows by a quarter with each that works.
 
-**Test.** `tests/known_bugs/old-etcd-refuses-page-of-large-records`, which is expected to fail.
+**Test.** `StuckPool.ANewLeaderReadsSmallerPagesIfEtcdRefusesLargeOnes`.
 
-**Cost.** None yet.
+**Cost.** A few more reads after an outage of etcd.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -6,10 +6,10 @@
 
 **Cause,** from reading. 8219bbb8. Membership::admit_newcomer (src/coordinator/membership.cpp:62) looks only at the roll. In the control the other servers stay.
 
-**Fix.** None yet. One to try: If its heartbeat lists no heap, advise only an empty `data_dir`, or take it in without its roll.
+**Fix.** A server with a roll of 0.5 is let in if it holds no heap and the roll's number is below etcd's. Such a roll can never pass for the newest.
 
-**Test.** `tests/known_bugs/own-old-server-is-refused-after-the-upgrade`, which is expected to fail.
+**Test.** `TwoPools.AnEmptyServerWithAnOldRollThatNamesNoPoolJoins`.
 
-**Cost.** None yet.
+**Cost.** None.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

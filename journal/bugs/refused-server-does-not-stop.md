@@ -6,10 +6,10 @@
 
 **Cause,** from reading. 8219bbb8. ControlLink::follow_stop_request (src/server/net/control_link.cpp:100) lets a refused server go only before its briefing. In the control the coordinator's note survives, so the pool keeps its ID.
 
-**Fix.** None yet. One to try: Staying is the safe choice, so have the manual and that line of the log say that it is refused, and needs SIGKILL.
+**Fix.** A refused server that no leader has answered for 10 s ends, if it has a disk or holds no heap. One with heaps in its memory alone stays, as any server with a last copy does, and its log says why and that `SIGKILL` gives them up.
 
-**Test.** `tests/known_bugs/refused-server-does-not-stop`, which is expected to fail.
+**Test.** `RefusedStop.*`.
 
-**Cost.** None yet.
+**Cost.** None.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Letting that one go too was ruled out: a mistaken `pool init` and a routine restart would together lose saved data.

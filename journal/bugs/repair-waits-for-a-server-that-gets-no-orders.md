@@ -6,10 +6,10 @@
 
 **Cause,** from reading. Only a server's own report of a stalled fill counts (src/coordinator/repair.cpp:133; shard_review.cpp:79), and one with no order has no fill. Nothing notices that it lags behind the record, or that it joins anew every 6 s.
 
-**Fix.** None yet. One to try: Count a member that has not reported its record's epoch for 4 s as stalled.
+**Fix.** A filling member that lacks the published record, and has taken no record for 2 s, counts as stalled. And a server whose link to a coordinator has hung dials again with small TCP segments.
 
-**Test.** `tests/known_bugs/repair-waits-for-a-server-that-gets-no-orders`, which is expected to fail.
+**Test.** `StuckPool.ARepairLeavesAServerThatGetsNoRecords`. The small segments were checked only with the firewall script that showed the bug.
 
-**Cost.** None yet.
+**Cost.** More packets on such a link. Not measured.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** The first change alone left the shards whose only source was that server, since a source needs the record too.

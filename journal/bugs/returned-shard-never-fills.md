@@ -5,11 +5,12 @@
 **How it showed.** Rarely, after forgotten servers with disks return, a shard never gets a complete copy again. Its servers then
 cannot stop, and calls can wait for ever.
 
-**Cause.** Not traced to a line. The first member has a source but never ends its fill, and the second waits for it. Seed 9201578
-shows calls that never end. To try: empty a stuck first member once the others suffice.
+**Cause.** The first member had an old disk, and an earlier span that could not pass. No watermark proved it old, so it was not refilled either, and only the first member may pull. Fresh seeds showed two more ways for a member to block a shard for good.
 
-**Fix.** None: it is open.
+**Fix.** Such a copy is given up once no holder within reach can vouch for it, if copies that have passed hold everything. A forgotten first member whose address another server has is emptied if the others suffice. So is an unchecked member of a shard that is lost for good.
 
-**Test.** `Simulator.KnownBugReturnedShardNeverFills`, which is skipped if the seed does not show it.
+**Test.** `StuckCheck.AFillingMemberThatNobodyCanVouchFor*`, `OneReview.AForgottenMember*`, `OneReview.AnUncheckedMember*`.
 
-**Tried and failed.** No fix has been tried.
+**Cost.** A sound copy may be refilled if the holder that could vouch for it is down.
+
+**Tried and failed.** Waiting for every holder's answer left the shards that named a dead one.

@@ -6,10 +6,10 @@
 
 **Cause,** from reading. `reached` (Roster::note_dial, src/coordinator/roster.cpp:224) is the leader's own dial, and a move needs only the newcomer's outward pull. No other server has dialled it when the old copy is released, or detached by the open (Catalog::seal). In the control everyone can reach that address.
 
-**Fix.** None yet. One to try: Before a move ends, have the member that stays dial the newcomer at its address, and treat a failure as a stalled fill.
+**Fix.** Each server dials every other on its roll until that has answered once at its address, and lists the rest in its heartbeats, for as long as it can reach some other. While most servers of other failure domains list one, no copy makes way for it. After 4 s it is unreachable.
 
-**Test.** `tests/known_bugs/server-that-only-the-leader-reaches-counts-as-a-copy`, which is expected to fail.
+**Test.** `StuckPool.AServerThatOnlyTheLeaderReachesTakesNoCopysPlace`, `StuckPool.AServerThatReachesNobodyCondemnsNobody`, `PeerDialsTest.*`.
 
-**Cost.** None yet.
+**Cost.** One handshake for each pair of servers and start. Not measured. Servers of 0.5 dial nobody, and count as having got through.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** At first a server that reached nobody was believed too. `Restart.BesideAPausedServerLosesNothingWhenTheSurvivorDies`, which keeps all servers from each other, then had its newcomer condemned. Acting on any later failure between two servers was ruled out on reading: a cut between racks would have condemned servers that every program reaches.

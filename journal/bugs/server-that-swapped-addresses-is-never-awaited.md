@@ -6,10 +6,10 @@
 
 **Cause,** from reading. It was marked as superseded when the other took its old address. A join clears that mark only for a server whose last address is the joining one (src/coordinator/roster.cpp:98-102). See catch_up.cpp:24 and operator_desk.cpp:142.
 
-**Fix.** None yet. One to try: Clear it in `join`.
+**Fix.** A join at a new address clears the mark.
 
-**Test.** `tests/known_bugs/server-that-swapped-addresses-is-never-awaited`, which is expected to fail.
+**Test.** `SwappedAddresses.NeitherServerIsTakenForReplaced`.
 
-**Cost.** None yet.
+**Cost.** None.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

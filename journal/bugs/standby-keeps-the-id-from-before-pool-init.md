@@ -6,10 +6,10 @@
 
 **Cause,** from reading. 8219bbb8. Membership::objection_to_store (src/coordinator/membership.cpp:32) holds for good, and neither the leader nor `status` hears of it. cli.md's `pool init` does not say to empty the other coordinators' `state_dir`. In the control the second coordinator's `state_dir` is lost too.
 
-**Fix.** None yet. One to try: Have servers report a coordinator's refusal in their heartbeats, and `status` show it and count the pool as degraded.
+**Fix.** A standby goes over to the new ID once its settings, etcd and a server all agree on it, the claim shows a leader at work, and no server of the old ID is heard. A backup has no leader at work, so a restore cannot take it back.
 
-**Test.** `tests/known_bugs/standby-keeps-the-id-from-before-pool-init`, which is expected to fail.
+**Test.** `TwoPools.AStandbyFromBeforeAnInitJoinsThePoolThatHasFollowedItsOwn`, `TwoPools.AStandbyStaysWithItsPoolWhileItHearsAServerOfThat`.
 
-**Cost.** None yet.
+**Cost.** None. A coordinator that was off until the new pool's last leader had died still stands aside, and says why.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

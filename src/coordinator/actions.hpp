@@ -21,6 +21,8 @@ struct StoreEntry {
   bool operator==(const StoreEntry&) const = default;
 };
 
+inline constexpr std::size_t kStorePageEntries = 256;
+
 /// One atomic step on the store, which holds entries, the pool's identity and the leader's claim.
 /// Claims never repeat, so a step also fails on a store that has been restored or emptied.
 struct StoreRequest {
@@ -29,13 +31,12 @@ struct StoreRequest {
   /// Empty: the request only reads the claim.
   std::string new_claim;
   std::vector<StoreEntry> writes;
-  /// Reads up to `kStorePageEntries` entries, in order, from this key on.
+  /// Reads up to `page_entries` entries, in order, from this key on.
   std::optional<std::string> read_from;
   /// Replaces the identity, unless it is empty.
   std::string identity;
+  std::size_t page_entries = kStorePageEntries;
 };
-
-inline constexpr std::size_t kStorePageEntries = 256;
 
 struct StoreReply {
   bool applied = false;
@@ -62,6 +63,7 @@ struct Actions {
   /// The servers that may hold heaps, when they have changed. For the next start's
   /// `recall_servers`.
   std::optional<std::vector<protocol::ServerAddress>> servers_to_note;
+  std::optional<std::uint64_t> roll_number_to_note;
   /// The same for the pool's ID, and `recall_pool`.
   std::optional<protocol::PoolId> pool_to_note;
   /// The pool waits for `init_pool`, and for nothing else.

@@ -87,16 +87,17 @@ struct Heap {
   bool owner_answered = false;
   Streak answers;  // It keeps doing so, as it does while someone waits for it.
   Streak handover_requests;
-  std::optional<Instant> deposed_told_at;   // When that link's owner was sent its fencing.
-  Streak handing_over;                      // The owner keeps saying so.
-  Streak refusals;                          // The owner keeps being refused credit.
-  std::uint64_t refused_bytes = 0;          // The least that it has been refused in that time.
-  Streak found_full;                        // It has been told that there is no room.
-  std::map<ServerId, Streak> complaints;    // Servers that the owner cannot reach.
-  std::map<ServerId, Streak> stalls;        // Servers whose fills get nowhere.
-  std::map<ServerId, Streak> slow_reports;  // Servers that keep the owner waiting.
-  Streak surges;                            // It is growing fast for the size of its servers.
-  Streak readers;                           // A snapshot of it is being read.
+  std::optional<Instant> deposed_told_at;     // When that link's owner was sent its fencing.
+  Streak handing_over;                        // The owner keeps saying so.
+  Streak refusals;                            // The owner keeps being refused credit.
+  std::uint64_t refused_bytes = 0;            // The least that it has been refused in that time.
+  Streak found_full;                          // It has been told that there is no room.
+  std::map<ServerId, Streak> complaints;      // Servers that the owner cannot reach.
+  std::map<ServerId, Streak> stalls;          // Servers whose fills get nowhere.
+  std::map<ServerId, Streak> unheard_orders;  // Fillers that lack the published record.
+  std::map<ServerId, Streak> slow_reports;    // Servers that keep the owner waiting.
+  Streak surges;                              // It is growing fast for the size of its servers.
+  Streak readers;                             // A snapshot of it is being read.
   Instant moved_for_load_at;
   /// Members that have restarted, and get no answer from holders that the leader hears.
   std::map<std::pair<ServerId, ShardIndex>, Streak> stuck_checks;

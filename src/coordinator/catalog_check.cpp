@@ -13,6 +13,8 @@ constexpr const char* kChecking = "etcd is being checked against the servers";
 /// Whether the server has reported since it stopped obeying earlier leaders, and holds no record
 /// that the catalog lacks.
 bool accounted_for(const CatalogCheck& check, const Server& server) {
+  const auto asked = check.pool.asked_for_records.lower_bound({server.id(), 0});
+  if (asked != check.pool.asked_for_records.end() && asked->first == server.id()) return false;
   return server.shown_roll.term == check.term && server.reported &&
          server.heard_at > server.shown_roll.term_since &&
          std::ranges::all_of(server.heaps, [&](const auto& entry) {
@@ -32,7 +34,7 @@ bool most_witnesses_follow(const CatalogCheck& check) {
 ServerList possible_holders(const CatalogCheck& check) {
   ServerList holders = check.newest().servers;
   // Later rolls may have died with the witnesses, and have listed servers that this one lacks.
-  if (!most_witnesses_follow(check)) {
+  if (!most_witnesses_follow(check) || check.is_behind_note()) {
     for (const protocol::ServerAddress& named : check.noted) {
       if (!lists(holders, named.server)) holders.push_back(named);
     }
@@ -82,6 +84,16 @@ bool CatalogCheck::catalog_matches() const {
          pool.catalog.digest() == newest().note(protocol::Roll::Note::kDigest);
 }
 
+ServerList CatalogCheck::unaccounted(ServerList servers) const {
+  std::erase_if(servers, [&](const protocol::ServerAddress& named) {
+    const Server* server = pool.roster.find(named.server);
+    return server != nullptr && accounted_for(*this, *server);
+  });
+  return servers;
+}
+
+ServerList CatalogCheck::missed() const { return unaccounted(possible_holders(*this)); }
+
 std::optional<std::string> CatalogCheck::reason_to_wait(bool thorough) const {
   const std::string cause =
       etcd_went_back() ? "etcd has gone back, and servers that may hold newer records have not "
@@ -91,7 +103,7 @@ std::optional<std::string> CatalogCheck::reason_to_wait(bool thorough) const {
   const Witnesses witnesses = Witnesses::of(newest());
   // With no witnesses on record this is a new pool, unless a server soon says otherwise.
   if (witnesses.present.empty() && !pool.has_heard_every_server()) return kChecking;
-  if (witnesses.present.empty()) {
+  if (witnesses.present.empty() || is_behind_note()) {
     if (const ServerList unheard = unheard_since_noted(*this); !unheard.empty()) {
       return describe_wait("etcd has gone back, and servers that held heaps have not reported",
                            unheard);
@@ -108,7 +120,7 @@ std::optional<std::string> CatalogCheck::reason_to_wait(bool thorough) const {
     if (!poll.silent.empty()) return describe_wait(cause, poll.silent);
     vouched = false;
   }
-  if (vouched) return std::nullopt;
+  if (vouched && (witnesses.present.empty() || !is_behind_note())) return std::nullopt;
   if (!thorough || !pool.catalog.all_taken()) return pool.standstill;
   const ServerList unheard = unheard_holders(*this);
   return unheard.empty() ? std::nullopt : std::optional(describe_wait(cause, unheard));

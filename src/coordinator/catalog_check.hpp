@@ -22,9 +22,16 @@ struct CatalogCheck {
   const protocol::Roll& heard;   // The newest that a server has shown.
   const ServerList& noted;       // On the newest roll that this coordinator ever saw.
   bool has_own_note;             // That list has been up to date at some time.
+  std::uint64_t noted_number;    // Of the last roll on which it saw the servers change.
 
   bool etcd_went_back() const { return heard.number > stored.number; }
   const protocol::Roll& newest() const { return etcd_went_back() ? heard : stored; }
+  /// Whether etcd and every server that is heard are behind the note.
+  bool is_behind_note() const { return newest().number < noted_number; }
+  /// Those of the servers that may hold a record which the catalog lacks.
+  ServerList unaccounted(ServerList servers) const;
+  /// Once there is no reason to wait: the servers that it has gone on without.
+  ServerList missed() const;
   /// Whether the catalog has just the records that etcd had at the newest roll.
   bool catalog_matches() const;
 

@@ -62,6 +62,11 @@ bool awaits_return(Pool& pool, const Heap& heap, ShardIndex index, const protoco
     return is_expected_back(server, pool.now) || (cover.is_sound(id) && !server.assigned.draining);
   };
   if (!covered(shard, is_second_copy, heap.next_epoch())) return false;
+  // A drain cannot move the shard until it has two complete members.
+  const auto is_being_drained = [&](const protocol::Member& member) {
+    return pool.roster.at(member.server).assigned.draining;
+  };
+  if (std::ranges::any_of(shard.members, is_being_drained)) return false;
   const auto is_short_of_room = [&](const protocol::Member& member) {
     return pool.roster.at(member.server).note_on(0, 0, protocol::kTombstoneNoteSource) != nullptr;
   };

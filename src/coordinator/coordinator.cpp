@@ -160,6 +160,7 @@ bool Coordinator::from_server(LinkId id, Link& link) {
                      !server->heaps.empty())) {
       return false;
     }
+    link.pool = roll->pool().id;
     roll_call_.remember(*server, std::move(*roll), now_, leader_ ? &leader_->pool() : nullptr);
   } else if (leader_) {
     leader_->from_server(*server, std::move(message));
@@ -192,10 +193,12 @@ bool Coordinator::join(LinkId id, Link& link) {
     return false;
   }
 
-  if (roll != nullptr &&
-      !is_admitted(id, named,
-                   membership_.admit_newcomer(named.server, *roll, roll_call_.noted_servers()),
-                   !beat->heaps.empty())) {
+  const bool holds_heaps = !beat->heaps.empty();
+  if (roll != nullptr) follow_successor(*roll);
+  if (roll != nullptr && !is_admitted(id, named,
+                                      membership_.admit_newcomer(named.server, *roll, holds_heaps,
+                                                                 roll_call_.noted_servers()),
+                                      holds_heaps)) {
     return false;
   }
   const bool is_restarting = std::ranges::count(beat->fills, protocol::restarting_note()) > 0;
@@ -217,6 +220,24 @@ bool Coordinator::join(LinkId id, Link& link) {
   if (leader_) roll_call_.greet(leader_->pool(), server);
   if (earlier != 0) close(earlier);
   return true;
+}
+
+void Coordinator::follow_successor(const protocol::Roll& roll) {
+  if (leader_ || !membership_.may_be_successor(roll.pool())) return;
+  std::vector<LinkId> own_pools_links;
+  for (const auto& [id, link] : links_) {
+    const Server* server = link.pool != 0 ? roster_.find(link.server) : nullptr;
+    if (server == nullptr) continue;
+    if (now_ - server->heard_at < policy_.server_timeout) return;
+    own_pools_links.push_back(id);
+  }
+  for (const LinkId id : own_pools_links) close(id);
+  actions_.events.push_back(
+      fmt::format("pool {} has taken the place of pool {}, and this coordinator joins it",
+                  hex_id(roll.pool().id), hex_id(membership_.identity().id)));
+  membership_.recall(0);
+  roll_call_.forget_pool();
+  last_term_.reset();
 }
 
 bool Coordinator::is_admitted(LinkId id, const protocol::ServerAddress& server, Admission admission,
@@ -244,7 +265,7 @@ void Coordinator::refuse(LinkId id, const protocol::ServerAddress& server,
 bool Coordinator::refuse_if_followed(LinkId id, const protocol::ServerAddress& process,
                                      std::uint64_t roll) {
   // With a later roll than this leader's, it may have been briefed by another.
-  if (!leader_ || roll > roll_call_.newest_number()) return false;
+  if (!leader_ || roll > roll_call_.catalogs_number()) return false;
   const std::optional<std::string> successor =
       successor_of(leader_->pool(), process, roll_call_.has_checked_catalog());
   if (!successor) return false;
@@ -304,7 +325,8 @@ void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {
   now_ = now;
   const bool has_answer = reply.has_value();
   const Election::Outcome outcome = election_.answered(std::move(reply), now);
-  if (has_answer) membership_.store_shows(election_.identity(), election_.stamp().roll().servers);
+  if (has_answer)
+    membership_.store_shows(election_.identity(), election_.stamp().roll(), election_.claim());
   switch (outcome) {
     case Election::Outcome::kNothing:
       break;
@@ -328,7 +350,8 @@ void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {
 }
 
 void Coordinator::end_term(const std::string& reason) {
-  last_term_ = {leader_->pool().catalog.settings(), roll_call_.stored_roll()};
+  if (!roll_call_.has_been_followed())
+    last_term_ = {leader_->pool().catalog.settings(), roll_call_.stored_roll()};
   leader_.reset();
   actions_.events.push_back("no longer leading: " + reason);
   // Closing their links sends clients and operators to look for the new leader.
@@ -394,6 +417,7 @@ Actions Coordinator::take_actions() {
     roster_.take_changes();
   }
   actions_.servers_to_note = roll_call_.take_servers_to_note();
+  actions_.roll_number_to_note = roll_call_.take_number_to_note();
   actions_.pool_to_note = membership_.take_id_to_note();
   election_.identify(membership_.identity());
   election_.abstain(reason_not_to_lead().has_value());

@@ -38,8 +38,10 @@ class Coordinator {
   Coordinator(const Coordinator&) = delete;
   Coordinator& operator=(const Coordinator&) = delete;
 
-  /// Before any other call: the last `Actions::servers_to_note` of an earlier run.
-  void recall_servers(ServerList servers) { roll_call_.recall(std::move(servers)); }
+  /// Before any other call: the last `Actions::servers_to_note` of an earlier run, and its number.
+  void recall_servers(ServerList servers, std::uint64_t roll_number) {
+    roll_call_.recall(std::move(servers), roll_number);
+  }
   void recall_pool(PoolId id) { membership_.recall(id); }
 
   /// `tenant` is the one whose key the peer proved, or empty for the pool secret.
@@ -76,6 +78,7 @@ class Coordinator {
     /// What a server has sent that cannot be believed until it is known to be this pool's.
     std::deque<protocol::ControlMessage> unread;
     bool is_refused = false;
+    PoolId pool = 0;  // In the last roll that it has shown.
   };
 
   /// What this coordinator knew when it last led, and the roll that etcd then had.
@@ -93,6 +96,8 @@ class Coordinator {
   /// Each of these judges the first unread message, and returns whether it has been taken in.
   bool join(LinkId id, Link& link);
   bool from_server(LinkId id, Link& link);
+  /// Goes over to the pool of this roll, if that has taken the place of its own.
+  void follow_successor(const protocol::Roll& roll);
   /// Refuses the server, or lets it wait for etcd, unless it is.
   bool is_admitted(LinkId id, const protocol::ServerAddress& server, Admission admission,
                    bool holds_heaps);

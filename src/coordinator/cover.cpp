@@ -26,7 +26,8 @@ bool Cover::is_sound(ServerId id) const {
 }
 
 bool Cover::is_at_hand(ServerId id) const {
-  return server(id).audible && server(id).reached && is_sound(id) && !shard_.is_set_aside(id);
+  return server(id).audible && server(id).reached && !server(id).unproven_since && is_sound(id) &&
+         !shard_.is_set_aside(id);
 }
 
 bool Cover::serves(const Member& member) const {

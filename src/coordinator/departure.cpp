@@ -160,6 +160,11 @@ bool pool_can_spare(Pool& pool, const Server& leaver) {
   return space.staying_servers >= 2 && pool.two_copies_bytes() <= space.paired_bytes;
 }
 
+bool drain_lacks_room(const Pool& pool, const Server& server) {
+  return drain_is_stuck(pool, server) &&
+         pool.now - server.assigned.found_no_room_at < std::chrono::seconds(1);
+}
+
 std::string advance_departure(Pool& pool, Repairer& repairer, TwinChecks& checks, Server& leaver) {
   if (!leaver.stop_asked_at) leaver.stop_asked_at = leaver.assigned.transferring_at = pool.now;
   if (!pool.standstill.empty()) return pool.standstill;

@@ -18,6 +18,9 @@ namespace farheap::coordinator {
 /// Whether the other servers can hold two copies of everything.
 bool pool_can_spare(Pool& pool, const Server& leaver);
 
+/// Whether its drain has long had none but shards left that no server will take.
+bool drain_lacks_room(const Pool& pool, const Server& server);
+
 /// Takes the departure a step further. Returns what it waits for, or nothing if the server may go
 /// once all changes so far are stored.
 std::string advance_departure(Pool& pool, Repairer& repairer, TwinChecks& checks, Server& leaver);

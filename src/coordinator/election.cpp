@@ -86,6 +86,7 @@ std::optional<StoreRequest> Election::next_request(std::vector<StoreEntry> write
       pending_->read_from = entries_.empty() ? "" : entries_.back().key + '\0';
     }
   }
+  pending_->page_entries = page_entries_;
   in_flight_ = true;
   return pending_;
 }
@@ -109,6 +110,8 @@ Election::Outcome Election::answered(std::optional<StoreReply> reply, Instant no
     // The same step goes again. The leader gets a fresh term of grace after an outage.
     due_at_ = now + kRetryInterval;
     claim_since_ = now;
+    // The page may have been too large for etcd's gateway, or for the time allowed.
+    if (pending_ && pending_->read_from) page_entries_ = (page_entries_ + 1) / 2;
     return Outcome::kNothing;
   }
   const StoreRequest request = std::move(*pending_);
@@ -133,7 +136,9 @@ Election::Outcome Election::answered(std::optional<StoreReply> reply, Instant no
 
 Election::Outcome Election::step_applied(StoreReply reply, bool was_read) {
   if (!was_read) return Outcome::kCommitted;
-  const bool last_page = reply.applied && reply.entries.size() < kStorePageEntries;
+  const bool last_page = reply.applied && reply.entries.size() < page_entries_;
+  if (reply.applied)
+    page_entries_ = std::min(page_entries_ + (page_entries_ / 4) + 1, kStorePageEntries);
   std::ranges::move(reply.entries, std::back_inserter(entries_));
   phase_ = last_page ? Phase::kLeading : Phase::kLoading;
   return last_page ? Outcome::kElected : Outcome::kNothing;

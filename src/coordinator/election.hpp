@@ -48,6 +48,7 @@ class Election {
   std::vector<StoreEntry> take_entries();
 
   bool store_reachable(Instant now) const;
+  std::string claim() const { return claim_.value_or(""); }
   /// The address in the last claim seen.
   std::string leader() const;
   /// The one in the last claim seen.
@@ -81,6 +82,7 @@ class Election {
   std::optional<StoreRequest> pending_;
   bool in_flight_ = false;
   std::vector<StoreEntry> entries_;
+  std::size_t page_entries_ = kStorePageEntries;
   Instant due_at_;
   Instant claim_since_;
   Instant outheard_since_;

@@ -67,7 +67,7 @@ EtcdJson transaction_for(const StoreRequest& request, const std::string& prefix)
     steps.push_back({{"request_range",
                       {{"key", to_base64(prefix + kEntriesKey + *request.read_from)},
                        {"range_end", to_base64(prefix + kEntriesEnd)},
-                       {"limit", kStorePageEntries}}}});
+                       {"limit", request.page_entries}}}});
   }
   return {{"compare", EtcdJson::array({compare})},
           {"success", std::move(steps)},

@@ -1,6 +1,8 @@
 #include "coordinator/first_start_mark.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -8,6 +10,7 @@
 #include <string>
 #include <utility>
 
+#include "base/file_descriptor.hpp"
 #include "base/system_error.hpp"
 
 namespace farheap::coordinator {
@@ -45,6 +48,17 @@ void FirstStartMark::write() const {
   }
 }
 
+// An empty object of shared memory is seen by every user of the machine, until it restarts.
+std::string FirstStartMark::revocation_name() const {
+  return fmt::format("/farheap-started-{:02x}", fmt::join(secret_.derive("started"), ""));
+}
+
+void FirstStartMark::revoke() const {
+  if (spend()) return;
+  const FileDescriptor revocation(::shm_open(revocation_name().c_str(), O_CREAT | O_RDONLY, 0444));
+  if (revocation) ::fchmod(revocation.get(), 0444);
+}
+
 bool FirstStartMark::spend(Time now) const {
   std::ifstream input(file_);
   std::string made_text;
@@ -54,6 +68,7 @@ bool FirstStartMark::spend(Time now) const {
   if (::stat(file_.c_str(), &found) != 0 || ::unlink(file_.c_str()) != 0) return false;
   const std::int64_t made_at = std::strtoll(made_text.c_str(), nullptr, 10);
   if (seal != seal_of(secret_, found.st_ino, made_at)) return false;
+  if (FileDescriptor(::shm_open(revocation_name().c_str(), O_RDONLY, 0))) return false;
   const Time made = std::chrono::system_clock::from_time_t(made_at);
   return found.st_ctime - made_at <= kLongestMarking.count() && now >= made &&
          now < made + kLifetime;

@@ -24,8 +24,12 @@ class FirstStartMark {
   void write() const;
   /// Removes the mark. Returns whether it counted, which is true for one caller at most.
   bool spend(Time now = std::chrono::system_clock::now()) const;
+  /// For `pool init`. No mark of this secret counts on this machine any more, wherever it lies.
+  void revoke() const;
 
  private:
+  std::string revocation_name() const;
+
   std::filesystem::path file_;
   transport::Credentials secret_;
 };

@@ -89,6 +89,7 @@ void Leader::from_server(Server& server, protocol::ControlMessage message) {
   } else if (auto* traffic = std::get_if<protocol::TrafficReport>(&message)) {
     desk_.traffic().note(server.id(), std::move(*traffic));
   } else if (const auto* digest = std::get_if<protocol::Digest>(&message)) {
+    pool_.asked_for_records.erase({server.id(), digest->heap});
     desk_.digest_arrived(server, *digest);
   }
 }

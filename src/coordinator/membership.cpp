@@ -22,11 +22,18 @@ std::optional<PoolId> Membership::take_id_to_note() {
   return std::exchange(note_due_, false) ? std::optional(agreed_) : std::nullopt;
 }
 
-void Membership::store_shows(PoolIdentity identity, ServerList witnesses) {
+void Membership::store_shows(PoolIdentity identity, protocol::Roll roll, std::string claim) {
+  is_led_ = roll.term != 0 && roll.term == stored_roll_.term && (is_led_ || claim != claim_);
+  claim_ = std::move(claim);
   has_read_store_ = true;
   stored_ = std::move(identity);
-  stored_witnesses_ = std::move(witnesses);
+  stored_roll_ = std::move(roll);
   proposed_ = 0;
+}
+
+bool Membership::may_be_successor(const PoolIdentity& pool) const {
+  return agreed_ != 0 && pool.id != 0 && pool.id != agreed_ && pool == stored_ &&
+         pool.home == home_ && is_led_;
 }
 
 std::optional<std::string> Membership::objection_to_store() const {
@@ -59,7 +66,7 @@ Admission Membership::admit(const protocol::Roll& roll) {
   return {};
 }
 
-Admission Membership::admit_newcomer(ServerId server, const protocol::Roll& roll,
+Admission Membership::admit_newcomer(ServerId server, const protocol::Roll& roll, bool holds_heaps,
                                      const ServerList& noted) {
   if (roll.pool().id != 0 || !roll.has_had_heaps()) return admit(roll);
   const auto is_named = [&](const protocol::ServerAddress& known) {
@@ -67,8 +74,10 @@ Admission Membership::admit_newcomer(ServerId server, const protocol::Roll& roll
   };
   if (std::ranges::any_of(noted, is_named)) return {};
   if (!has_read_store_) return {Admission::Kind::kAwaitsStore};
-  if (std::ranges::any_of(stored_witnesses_, is_named)) return {};
-  if (noted.empty() && stored_witnesses_.empty()) return {};
+  if (std::ranges::any_of(stored_roll_.servers, is_named)) return {};
+  if (noted.empty() && stored_roll_.servers.empty()) return {};
+  // Whoever's that roll is, this pool's will replace it.
+  if (!holds_heaps && roll.number < stored_roll_.number) return {};
   return {Admission::Kind::kRefused,
           "it comes from a pool of release 0.5 or earlier that shares no server with this one; "
           "start it with that pool's settings, or with an empty `data_dir` to give up what it "

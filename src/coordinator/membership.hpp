@@ -2,7 +2,8 @@
 // Rolls and records of different pools must never be compared, so this is asked first.
 //
 // It takes two of the coordinator's settings, etcd and a server to agree on the pool. No single
-// wrong prefix, secret or disk can then decide it. Once decided it stays, and goes into the note.
+// wrong prefix, secret or disk can then decide it. Once decided it goes into the note, and stays
+// unless all three agree on another.
 #pragma once
 
 #include <cstdint>
@@ -38,15 +39,19 @@ class Membership {
   /// The ID, once, when it has been agreed on.
   std::optional<PoolId> take_id_to_note();
 
-  /// What etcd holds now: an identity, and the witnesses in its claim.
-  void store_shows(PoolIdentity identity, ServerList witnesses);
+  /// What etcd holds now: an identity, and a claim with that roll.
+  void store_shows(PoolIdentity identity, protocol::Roll roll, std::string claim);
+  /// Whether another pool has this one's very settings, and a leader at work in its etcd.
+  bool may_be_successor(const PoolIdentity& pool) const;
   /// Why this coordinator may not write to etcd, if it may not.
   std::optional<std::string> objection_to_store() const;
 
   /// For a server that shows this roll.
   Admission admit(const protocol::Roll& roll);
-  /// The same as it joins, when a roll of 0.5 or earlier must name a server that this pool knows.
-  Admission admit_newcomer(ServerId server, const protocol::Roll& roll, const ServerList& noted);
+  /// The same as it joins, when a roll of 0.5 or earlier must name a server that this pool knows,
+  /// unless nothing can come of it.
+  Admission admit_newcomer(ServerId server, const protocol::Roll& roll, bool holds_heaps,
+                           const ServerList& noted);
 
   /// Its ID is zero while the pool has none.
   PoolIdentity identity() const;
@@ -62,7 +67,9 @@ class Membership {
   bool note_due_ = false;
   bool has_read_store_ = false;
   PoolIdentity stored_;
-  ServerList stored_witnesses_;
+  protocol::Roll stored_roll_;
+  std::string claim_;
+  bool is_led_ = false;  // The claim has been seen to change within its term.
 };
 
 }  // namespace farheap::coordinator

@@ -12,6 +12,7 @@
 #include "coordinator/json_names.hpp"
 #include "coordinator/operator_json.hpp"
 #include "coordinator/ownership.hpp"
+#include "coordinator/recovery.hpp"
 #include "coordinator/restarts.hpp"
 #include "coordinator/space.hpp"
 #include "coordinator/spans.hpp"
@@ -213,13 +214,16 @@ class OperatorDesk::Call {
     answer_when_stored(body);
   }
 
+  bool is_outdated(const Heap& heap) const { return pool_.outdated.heaps().contains(heap.id()); }
+
   /// The shards whose copies would pass on trust, less those that the caller has been told of.
   Json list_unannounced_shards(const Heap& heap) {
     Json shards = Json::array();
     if (!arguments_.contains("announced")) return shards;
     const auto announced = arguments_.at("announced").get<std::vector<ShardIndex>>();
     for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
-      if (awaits_check(pool_, heap, index) && std::ranges::count(announced, index) == 0)
+      if ((is_outdated(heap) || awaits_check(pool_, heap, index)) &&
+          std::ranges::count(announced, index) == 0)
         shards.push_back(index);
     }
     return shards;
@@ -249,11 +253,13 @@ class OperatorDesk::Call {
 
   void accept_loss() {
     Heap& heap = find_heap();
-    wait_for(reason_to_doubt(pool_, heap));
+    wait_for(is_outdated(heap) ? pool_.standstill : reason_to_doubt(pool_, heap));
     // Servers that have just come back may make some shards whole.
     review_now(heap);
     if (const Json shards = list_unannounced_shards(heap); !shards.empty())
       return answer({{"may_be_old", shards}});
+    resume_outdated_heap(pool_, heap.id());
+    wait_for(reason_to_doubt(pool_, heap));
     waive_checks(heap);
     abandon_unloaded_copies(pool_, heap);
     if (!heap.abandoned_copies.empty()) review_now(heap);
@@ -309,10 +315,11 @@ class OperatorDesk::Call {
     desk_.finish_comparisons();
   }
 
-  static Json describe(const Server& server) {
+  Json describe(const Server& server) const {
     return {{"id", hex_id(server.id())},
             {"shards", server.assigned.copies},
             {"draining", server.assigned.draining},
+            {"lacks_room", drain_lacks_room(pool_, server)},
             {"replaced", server.superseded}};
   }
 
@@ -346,6 +353,7 @@ class OperatorDesk::Call {
     if (!draining && server.stop_asked_at) {
       throw Refusal(Verdict::kInUse, "the server has been asked to stop, which cannot be undone");
     }
+    if (!server.stop_asked_at) server.assigned.transferring_at = pool_.now;
     pool_.catalog.set_draining(server, draining);
     desk_.repairer_.review_heaps_on(server);
     answer_when_stored(describe(server));

@@ -162,6 +162,7 @@ void send_handover_notice(Pool& pool, const Heap& heap, LinkId asker) {
 
 std::string reason_to_doubt(Pool& pool, const Heap& heap) {
   if (!pool.standstill.empty()) return pool.standstill;
+  if (pool.outdated.heaps().contains(heap.id())) return OutdatedHeaps::kReason;
   return pool.confirmed(heap) ? "" : "the heap's record is being checked against its servers";
 }
 

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "coordinator/catalog.hpp"
+#include "coordinator/outdated_heaps.hpp"
 #include "coordinator/policy.hpp"
 #include "coordinator/refused_servers.hpp"
 #include "coordinator/roster.hpp"
@@ -34,6 +35,10 @@ struct Pool {
   /// Heaps that a server holds and the store lacks, with that server. Any of them may bear the name
   /// that a client is about to create.
   std::set<std::pair<HeapId, ServerId>> unrecovered;
+  /// Heaps whose record has come from a server, and the servers in those records that have yet to
+  /// say whether they have since dropped them.
+  std::set<HeapId> rebuilt;
+  std::set<std::pair<ServerId, HeapId>> asked_for_records;
   /// Requests for a handover that wait for the store, by the link of whoever asks.
   std::set<std::pair<LinkId, HeapId>> waiting_handovers;
   /// Why the servers cannot vouch for the store just now. Until this is empty no heap opens or
@@ -45,6 +50,7 @@ struct Pool {
   bool awaits_init = false;
   bool has_init = false;
   StrayCopies strays;
+  OutdatedHeaps outdated;
   SizeNotes sizes;
   /// Whether the servers that are up and staying lie in more than one failure domain.
   bool spans_domains = false;

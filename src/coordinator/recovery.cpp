@@ -55,6 +55,30 @@ HeapRecord join_histories(Pool& pool, const HeapRecord& ours, const HeapRecord& 
   return joined;
 }
 
+void skip_epochs(Pool& pool, const Heap& heap) {
+  HeapRecord record = heap.record;
+  start_history(pool, record, record.epoch + kMostLostEpochs);
+  pool.catalog.adopt(std::move(record), pool.now);
+}
+
+/// Such a server was being sent every record.
+bool was_up(const protocol::Roll& roll, ServerId id) {
+  const auto listed = std::ranges::find(roll.servers, id, &protocol::ServerAddress::server);
+  return std::cmp_greater(roll.servers.end() - listed, roll.note(protocol::Roll::Note::kDown));
+}
+
+/// Whether the heap has copies to go on from, and all their servers may have missed its records.
+bool rests_on_sleepers(const CatalogCheck& check, const Heap& heap) {
+  bool has_copies = false;
+  for (const protocol::ServerAddress& named : heap.record.servers) {
+    const Server* server = check.pool.roster.find(named.server);
+    if (server == nullptr || server->given_up()) continue;
+    if (!check.is_behind_note() && was_up(check.newest(), named.server)) return false;
+    has_copies = true;
+  }
+  return has_copies;
+}
+
 void remove_again(Pool& pool, Heap& heap) {
   pool.actions.events.push_back(fmt::format(
       "heap {} had been removed before etcd went back, and is removed again", hex_id(heap.id())));
@@ -74,7 +98,13 @@ void reconcile(Pool& pool, const Server& server, HeapId heap) {
   if (known == nullptr) return;
   if (!known->published) {
     // It reports nothing of a heap that has left it, but it remembers the record that said so.
-    if (report == nullptr) pool.actions.send(server.link, protocol::WantRecord{heap});
+    if (report != nullptr) return;
+    pool.actions.send(server.link, protocol::WantRecord{heap});
+    // That has no answer if it remembers none. This one always has, which comes after.
+    if (pool.rebuilt.contains(heap)) {
+      pool.asked_for_records.emplace(server.id(), heap);
+      pool.actions.send(server.link, protocol::WantDigest{heap, 0});
+    }
     return;
   }
   const HeapRecord& record = *known->published;
@@ -101,7 +131,15 @@ Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered) {
   pool.actions.events.push_back(
       fmt::format("etcd is behind server {}: rebuilt the record of heap {} at epoch {}",
                   server.about.address, hex_id(offered.heap), offered.epoch));
-  return &pool.catalog.adopt(std::move(offered), pool.now);
+  Heap& heap = pool.catalog.adopt(std::move(offered), pool.now);
+  if (heap.published) return &heap;
+  pool.rebuilt.insert(heap.id());
+  for (const protocol::ServerAddress& named : heap.record.servers) {
+    const Server& holder = pool.roster.at(named.server);
+    if (holder.reported && holder.report_on(heap.id()) == nullptr)
+      reconcile(pool, holder, heap.id());
+  }
+  return &heap;
 }
 
 bool remove_disowned_heaps(Pool& pool, const protocol::Roll& newest) {
@@ -129,7 +167,9 @@ bool remove_disowned_heaps(Pool& pool, const protocol::Roll& newest) {
   return matches;
 }
 
-void skip_lost_epochs(Pool& pool) {
+void skip_lost_epochs(const CatalogCheck& check) {
+  Pool& pool = check.pool;
+  const ServerList missed = check.missed();
   // Adopting a record changes the list.
   for (const auto& [name, id] : std::multimap(pool.catalog.names())) {
     Heap& heap = *pool.catalog.find(id);
@@ -138,10 +178,20 @@ void skip_lost_epochs(Pool& pool) {
       pool.catalog.remove(heap);
       continue;
     }
-    HeapRecord record = heap.record;
-    start_history(pool, record, record.epoch + kMostLostEpochs);
-    pool.catalog.adopt(std::move(record), pool.now);
+    // Nothing is saved under a record until two servers hold it.
+    if (missed.size() >= 2 && rests_on_sleepers(check, heap)) {
+      pool.outdated.add(id, missed);
+      pool.actions.events.push_back(
+          fmt::format("heap {} does not open: {}", hex_id(id), OutdatedHeaps::kReason));
+    }
+    if (!pool.outdated.heaps().contains(id)) skip_epochs(pool, heap);
   }
+}
+
+void resume_outdated_heap(Pool& pool, HeapId heap) {
+  const Heap* known = pool.catalog.find(heap);
+  if (pool.outdated.erase(heap) && known != nullptr && !known->record.removed)
+    skip_epochs(pool, *known);
 }
 
 }  // namespace farheap::coordinator

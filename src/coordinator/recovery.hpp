@@ -2,6 +2,7 @@
 // the record, and a store that has come back old or empty is rebuilt from the servers.
 #pragma once
 
+#include "coordinator/catalog_check.hpp"
 #include "coordinator/pool.hpp"
 
 namespace farheap::coordinator {
@@ -16,8 +17,12 @@ Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered);
 /// old etcd has brought back, and returns whether the catalog then matches the roll.
 bool remove_disowned_heaps(Pool& pool, const protocol::Roll& newest);
 
-/// Records have been lost that no server holds, but an owner may. Moves every heap past their
-/// epochs, so that none is used twice and the owners accept what comes next.
-void skip_lost_epochs(Pool& pool);
+/// Records have been lost that no server which is heard holds, but an owner may. Moves each heap
+/// past their epochs, so that none is used twice and the owners accept what comes next. One that
+/// may have gone on among the missed servers is listed as outdated instead.
+void skip_lost_epochs(const CatalogCheck& check);
+
+/// Lets the heap go on from the record that it has, if it is listed as outdated.
+void resume_outdated_heap(Pool& pool, HeapId heap);
 
 }  // namespace farheap::coordinator

@@ -30,18 +30,33 @@ bool all_up(Roster& roster, const ServerList& servers) {
 
 void list_holders(Roster& roster, Roll& roll) {
   const ServerList witnesses = roll.servers;
+  ServerList down;
   for (const auto& [id, server] : roster.servers()) {
-    if ((server.up() || server.assigned.copies > 0) && !lists(witnesses, id)) {
-      roll.servers.push_back({id, server.about.address});
-    }
+    if ((server.up() || server.assigned.copies > 0) && !lists(witnesses, id))
+      (server.up() ? roll.servers : down).push_back({id, server.about.address});
   }
+  roll.servers.insert(roll.servers.end(), down.begin(), down.end());
+  if (!down.empty()) roll.notes[Roll::Note::kDown] = down.size();
 }
 
 }  // namespace
 
-void RollCall::recall(ServerList servers) {
+void RollCall::recall(ServerList servers, std::uint64_t roll_number) {
   noted_ = std::move(servers);
   has_own_note_ = !noted_.empty();
+  noted_number_ = has_own_note_ ? roll_number : 0;
+  highest_generation_ = noted_number_ >> Roll::kGenerationShift;
+}
+
+void RollCall::forget_pool() {
+  recall({}, 0);
+  heard_ = {};
+  heard_from_.clear();
+  note_due_ = number_due_ = true;
+}
+
+std::optional<std::uint64_t> RollCall::take_number_to_note() {
+  return std::exchange(number_due_, false) ? std::optional(noted_number_) : std::nullopt;
 }
 
 std::optional<ServerList> RollCall::take_servers_to_note() {
@@ -58,6 +73,14 @@ void RollCall::note_servers(const Server& shown_by, const Roll& roll) {
   const bool had_own_note = has_own_note_;
   has_own_note_ = has_own_note_ || is_fresh || Witnesses::of(roll).most_are(heard_from_);
   if (!roll.has_had_heaps()) return;
+  // Forgotten witnesses hear of no later roll, and would vouch for an etcd that goes back to them.
+  // A fresh roll with a lower number is from a leader that has gone on regardless.
+  const bool has_new_servers = !heard_.has_had_heaps() || roll.servers != heard_.servers ||
+                               Witnesses::of(roll).present != Witnesses::of(heard_).present;
+  if (roll.number > noted_number_ ? has_new_servers : is_fresh && roll.number < noted_number_) {
+    noted_number_ = roll.number;
+    number_due_ = true;
+  }
   ServerList servers = roll.servers;
   // A roll that a server has brought along may be older than the note, so it takes nobody off it.
   for (const protocol::ServerAddress& named : noted_) {
@@ -98,14 +121,23 @@ void RollCall::remember(Server& server, Roll roll, Instant now, Pool* pool) {
   if (pool == nullptr) return;
   const bool overlooked = news && has_checked_catalog() && heard_.number > stored_.number;
   if (outranked && has_followed) rivalry_.note_defection(pool->elected_at, now);
-  if (outranked || overlooked) start_ballot(*pool);
+  if (!outranked && !overlooked) return;
+  has_been_followed_ = true;
+  start_ballot(*pool);
 }
 
 void RollCall::greet(Pool& pool, const Server& server) const {
   if (offered_.term != 0) pool.actions.send(server.link, offered_);
 }
 
+void RollCall::follow_missed_servers(Pool& pool) const {
+  if (!pool.catalog_checked || catalog_check(pool).unaccounted(pool.outdated.missed()).size() >= 2)
+    return;
+  for (const HeapId heap : std::set(pool.outdated.heaps())) resume_outdated_heap(pool, heap);
+}
+
 void RollCall::tick(Pool& pool) {
+  follow_missed_servers(pool);
   if (!pool.standstill.empty() && pool.now - std::max(step_since_, logged_at_) >= kLogInterval) {
     pool.actions.events.push_back(pool.standstill);
     logged_at_ = pool.now;
@@ -148,13 +180,17 @@ void RollCall::check_catalog(Pool& pool, bool thorough) {
   pool.sizes.learn_from(heard_);
   forget_again(pool.roster, catalog_check(pool).newest());
   pool.domain_limit_bytes = catalog_check(pool).newest().note(Roll::Note::kDomainLimit);
-  if (!catalog_check(pool).etcd_went_back()) return;
-  const bool whole = catalog_check(pool).catalog_matches() ||
-                     remove_disowned_heaps(pool, catalog_check(pool).newest());
+  const CatalogCheck check = catalog_check(pool);
+  pool.outdated = {};
+  pool.outdated.learn_from(check.newest());
+  if (!check.etcd_went_back() && !check.is_behind_note()) return;
+  const bool matches = check.catalog_matches() || remove_disowned_heaps(pool, check.newest());
+  const bool whole = matches && !check.is_behind_note();
   pool.actions.events.emplace_back(whole
                                        ? "etcd had gone back, and has caught up with the servers"
                                        : "etcd had gone back, and no server has all that it lost");
-  if (!whole) skip_lost_epochs(pool);
+  if (!whole) skip_lost_epochs(check);
+  if (!check.etcd_went_back()) return;
   if (const auto settings = Settings::of(heard_)) pool.catalog.restore(*settings);
 }
 
@@ -225,12 +261,14 @@ void RollCall::draw_up(Pool& pool) {
   if (const std::string forgotten = list_forgotten(pool.roster); !forgotten.empty()) {
     stored_.attach(Roll::kForgotten, forgotten);
   }
+  pool.outdated.attach_to(stored_);
   step_ = Step::kStoringRoll;
 }
 
 void RollCall::stored(Pool& pool) {
   if (step_ == Step::kStoringBallot) {
     rivalry_.note_stored_ballot();
+    has_been_followed_ = false;
     offered_ = heard_;
     pool.term = term_;
     offered_.move_to_term(term_, stored_.generation());

@@ -25,10 +25,14 @@ class RollCall {
  public:
   explicit RollCall(Membership& membership) : membership_(membership) {}
 
-  void recall(ServerList servers);
+  void recall(ServerList servers, std::uint64_t roll_number);
+  /// For a coordinator that has gone over to another pool.
+  void forget_pool();
   const ServerList& noted_servers() const { return noted_; }
   /// The servers on the newest roll, if they have changed since the last call.
   std::optional<ServerList> take_servers_to_note();
+  /// The same for the number of a roll on which those or the witnesses changed.
+  std::optional<std::uint64_t> take_number_to_note();
 
   void begin_term(Pool& pool, const Stamp& stamp);
   /// A server has shown the roll that it holds. `pool` is null on a standby.
@@ -41,12 +45,16 @@ class RollCall {
 
   /// As in the claim, or as the transaction under way will leave it.
   const protocol::Roll& stored_roll() const { return stored_; }
-  /// Of all the rolls that it has stored or been shown.
-  std::uint64_t newest_number() const { return std::max(stored_.number, heard_.number); }
+  /// Of the newest roll whose records the catalog is known to have.
+  std::uint64_t catalogs_number() const {
+    return has_checked_catalog() ? std::max(stored_.number, heard_.number) : stored_.number;
+  }
   /// The highest that this coordinator has used, or heard of.
   std::uint64_t highest_generation() const { return highest_generation_; }
   /// Whether this term's check has ended, though nothing may have been published yet.
   bool has_checked_catalog() const { return step_ > Step::kCheckingCatalog; }
+  /// Whether another has led since this coordinator last stored a ballot.
+  bool has_been_followed() const { return has_been_followed_; }
   const Rivalry& rivalry() const { return rivalry_; }
   /// Whether the next transaction may carry records.
   bool accepts_writes() const;
@@ -69,9 +77,10 @@ class RollCall {
   void start_ballot(Pool& pool);
   void check_catalog(Pool& pool, bool thorough);
   CatalogCheck catalog_check(Pool& pool) const {
-    return {pool, term_, stored_, heard_, noted_, has_own_note_};
+    return {pool, term_, stored_, heard_, noted_, has_own_note_, noted_number_};
   }
   void note_servers(const Server& shown_by, const protocol::Roll& roll);
+  void follow_missed_servers(Pool& pool) const;
   void choose(Pool& pool);
   void draw_up(Pool& pool);
   /// The witnesses to wait for, or none once the roll has enough.
@@ -84,6 +93,8 @@ class RollCall {
   bool has_own_note_ = false;
   std::set<ServerId> heard_from_;  // Until then.
   bool note_due_ = false;
+  std::uint64_t noted_number_ = 0;
+  bool number_due_ = false;
   protocol::Roll heard_;
   std::uint64_t highest_generation_ = 0;
   Rivalry rivalry_;
@@ -95,6 +106,7 @@ class RollCall {
   protocol::Roll stored_;   // As in the claim.
   protocol::Roll offered_;  // What servers are sent, once it is stored.
   Witnesses witnesses_;     // Of the roll under way, or else of the next.
+  bool has_been_followed_ = false;
   bool choice_due_ = false;
   bool witnesses_change_ = false;
   bool for_every_server_ = false;

@@ -7,6 +7,7 @@
 
 #include "base/units.hpp"
 #include "protocol/span_note.hpp"
+#include "protocol/unreached_note.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -23,6 +24,8 @@ constexpr Duration kFirstAvoidance = 1min;
 constexpr Duration kLongestAvoidance = 1h;
 constexpr Duration kSuspectedFor = 2s;
 constexpr Duration kWatchedFor = 1s;
+/// Longer than a server waits for one dial.
+constexpr Duration kPeersBelievedAfter = 4s;
 constexpr Duration kLeastWaitForLoading = 15s;
 /// Its disk most likely still has its copies, so this wait risks no data.
 constexpr Duration kCrashedServerAwaitedFor = 10s;
@@ -101,7 +104,9 @@ Server& Roster::join(LinkId link, const protocol::Join& join, Instant now) {
   Server& server = servers_[join.server];
   if (server.about.address != join.address) {
     server.reached = server.unreachable = server.unreachable_by_own_fault = false;
+    server.answered_dial = server.keeps_failing_dials = server.superseded = false;
     server.dial_failed_at.reset();
+    server.unproven_since.reset();
   }
   server.about = join;
   if (join.failure_domain.empty()) {
@@ -117,6 +122,11 @@ Server& Roster::join(LinkId link, const protocol::Join& join, Instant now) {
 }
 
 void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant now) {
+  const auto has_new_record = [&](const protocol::HeapReport& report) {
+    const protocol::HeapReport* last = server.report_on(report.heap);
+    return last == nullptr || last->epoch != report.epoch;
+  };
+  if (std::ranges::any_of(heartbeat.heaps, has_new_record)) server.adopted_at = now;
   if (server.reported) {
     const double elapsed_s = std::chrono::duration<double>(now - server.heard_at).count();
     const protocol::Heartbeat& last = server.latest;
@@ -222,14 +232,62 @@ void Roster::declare_gone(Server& server, const std::string& reason) {
 }
 
 void Roster::note_dial(Server& server, bool answered, Instant now) {
-  server.reached = answered;
+  server.answered_dial = answered;
   const auto last =
       std::exchange(server.dial_failed_at, answered ? std::nullopt : std::optional(now));
   // One that is dying or paused fails too, but is not heard all the way from one failure to the
   // next.
   const bool was_heard = last && server.audible && server.audible_since <= *last &&
                          server.heard_at > *last + (2 * kHeartbeatInterval);
-  const bool unreachable = !answered && (server.unreachable || was_heard);
+  server.keeps_failing_dials = !answered && (server.unreachable || was_heard);
+  judge_address(server, now);
+}
+
+void Roster::count_peers_dials(Instant now) {
+  std::map<ServerId, std::set<ServerId>> failed_by_target;
+  for (const auto& [id, peer] : servers_) {
+    for (const protocol::FillReport& note : peer.fills_of(0, 0)) {
+      if (note.source == protocol::kUnreachedNoteSource) failed_by_target[note.since].insert(id);
+    }
+  }
+  for (auto& [id, server] : servers_) {
+    const auto failed = failed_by_target.find(id);
+    if (failed == failed_by_target.end() || !server.answered_dial || !server.up() ||
+        !is_unreached_by_most(server, failed->second)) {
+      server.unproven_since.reset();
+    } else if (!server.unproven_since || (!server.audible && !server.unreachable)) {
+      server.unproven_since = now;
+    }
+    judge_address(server, now);
+  }
+}
+
+// Its own domain may be just where the address works, so that counts only if there is no other.
+bool Roster::is_unreached_by_most(const Server& server, const std::set<ServerId>& failed) const {
+  std::uint64_t oldest_roll = UINT64_MAX;
+  for (const ServerId id : failed)
+    oldest_roll = std::min(oldest_roll, servers_.at(id).shown_roll.number);
+  for (const bool in_own_domain : {false, true}) {
+    std::size_t tried = 0;
+    std::size_t in_vain = 0;
+    for (const auto& [id, peer] : servers_) {
+      if (&peer == &server || !peer.up() || peer.shown_roll.number < oldest_roll ||
+          peer.shares_domain(server) != in_own_domain) {
+        continue;
+      }
+      ++tried;
+      in_vain += failed.count(id);
+    }
+    if (tried > 0) return 2 * in_vain > tried;
+  }
+  return false;
+}
+
+void Roster::judge_address(Server& server, Instant now) {
+  const bool fails_peers =
+      server.unproven_since && now - *server.unproven_since >= kPeersBelievedAfter;
+  server.reached = server.answered_dial && !fails_peers;
+  const bool unreachable = server.keeps_failing_dials || fails_peers;
   if (std::exchange(server.unreachable, unreachable) == unreachable) return;
   judge_dials();
   changes_.push_back(server.id());
@@ -251,6 +309,7 @@ void Roster::note_ended(Server& server, Instant now) {
 void Roster::tick(Instant now) {
   count_silence(std::min(now - std::exchange(ticked_at_, now), kLongestTick), now);
   count_suspects(now);
+  count_peers_dials(now);
   judge_dials();
   for (auto& [id, server] : servers_) {
     judge(server, now);

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <tuple>
@@ -62,7 +63,8 @@ struct Assignment {
   bool repairing = false;            // One of those fills is a repair, and has a source.
   bool is_substitute = false;        // One waits for the server that it has replaced.
   bool draining = false;
-  bool steps_out = false;  // It is giving its places to substitutes, to stop with its copies.
+  Instant found_no_room_at;  // When its drain last had a shard that no server would take.
+  bool steps_out = false;    // It is giving its places to substitutes, to stop with its copies.
   Instant stepped_out_at;
   bool let_go = false;  // It has been told that it may stop.
   PartingWalks walks;
@@ -94,12 +96,16 @@ struct Server {
   Liveness liveness = Liveness::kUp;
   bool reported = false;     // `heaps` is complete.
   bool audible = false;      // Its heartbeats are on time.
-  bool reached = false;      // It answered the last connection to its address.
+  bool reached = false;      // It answers at its address, and not this coordinator alone.
   bool unreachable = false;  // It keeps failing to, though it is heard.
   /// That, while at least two servers, and at least half, can be reached. Otherwise the fault is
   /// likelier to be here, and there is hardly anywhere to move its copies.
   bool unreachable_by_own_fault = false;
+  bool answered_dial = false;  // This coordinator's last one.
+  bool keeps_failing_dials = false;
   std::optional<Instant> dial_failed_at;
+  /// Since when most other servers have had no answer at its address, though this coordinator has.
+  std::optional<Instant> unproven_since;
   bool superseded = false;  // A later server has its address.
   bool outlived = false;    // And that one has been heard since, so its join was no late one.
   bool is_too_old = false;  // Its release is, so its joins are refused.
@@ -118,6 +124,7 @@ struct Server {
   Instant joined_at;
   Instant heard_at;
   Instant audible_since;
+  Instant adopted_at;  // When it last reported a record that was new to it.
   Instant probe_at;
   Instant suspected_until;  // A client has lately failed to reach it.
   Instant watched_until;    // The leader is waiting for it, whether or not it holds copies.
@@ -208,6 +215,9 @@ class Roster {
   void set_liveness(Server& server, Liveness liveness, const std::string& reason);
   void expect_back(Server& server) const;
   void count_silence(Duration elapsed, Instant now);
+  void count_peers_dials(Instant now);
+  bool is_unreached_by_most(const Server& server, const std::set<ServerId>& failed) const;
+  void judge_address(Server& server, Instant now);
   void judge_dials();
   void count_suspects(Instant now);
   static void note_restart(Server& server, Instant now);

@@ -41,6 +41,14 @@ std::optional<ServerList> read_memo(const std::filesystem::path& file) {
   return servers;
 }
 
+std::uint64_t read_noted_number(const std::filesystem::path& file, const char* what) {
+  std::ifstream input(file);
+  if (!input && errno == ENOENT) return 0;
+  if (std::uint64_t number = 0; input >> std::hex >> number) return number;
+  throw InvalidArgument(fmt::format("cannot read {} in {}; remove it, or set another `state_dir`",
+                                    what, file.string()));
+}
+
 /// A power cut leaves the old text or the new, and the new once this has returned.
 void replace_memo(const std::filesystem::path& file, const std::string& text) {
   const std::string draft = fmt::format("{}.{:x}", file.string(), random_id());
@@ -86,21 +94,24 @@ void ServerMemo::save(const ServerList& servers) const {
   replace_memo(file_, text);
 }
 
-std::filesystem::path ServerMemo::pool_file() const {
-  return std::filesystem::path(file_).replace_extension(".pool");
+std::filesystem::path ServerMemo::file_with(const char* extension) const {
+  return std::filesystem::path(file_).replace_extension(extension);
 }
 
 protocol::PoolId ServerMemo::load_pool() const {
-  std::ifstream input(pool_file());
-  if (!input && errno == ENOENT) return 0;
-  if (protocol::PoolId id = 0; input >> std::hex >> id) return id;
-  throw InvalidArgument(
-      fmt::format("cannot read the pool's ID in {}; remove it, or set another `state_dir`",
-                  pool_file().string()));
+  return read_noted_number(file_with(".pool"), "the pool's ID");
 }
 
 void ServerMemo::save_pool(protocol::PoolId id) const {
-  replace_memo(pool_file(), hex_id(id) + '\n');
+  replace_memo(file_with(".pool"), hex_id(id) + '\n');
+}
+
+std::uint64_t ServerMemo::load_roll_number() const {
+  return read_noted_number(file_with(".roll"), "the roll's number");
+}
+
+void ServerMemo::save_roll_number(std::uint64_t number) const {
+  replace_memo(file_with(".roll"), hex_id(number) + '\n');
 }
 
 }  // namespace farheap::coordinator

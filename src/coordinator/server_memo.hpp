@@ -27,9 +27,11 @@ class ServerMemo {
   /// Zero if it has noted none. Otherwise these are as above.
   protocol::PoolId load_pool() const;
   void save_pool(protocol::PoolId id) const;
+  std::uint64_t load_roll_number() const;
+  void save_roll_number(std::uint64_t number) const;
 
  private:
-  std::filesystem::path pool_file() const;
+  std::filesystem::path file_with(const char* extension) const;
 
   std::string stem_;
   std::filesystem::path file_;

@@ -84,7 +84,7 @@ class Service::Driver {
         machine_(options.policy, name_of(listener_.endpoint()), random_id(), Clock::now(),
                  home_of(*keyring_.keys(), options.etcd)) {
     machine_.recall_pool(memo_.load_pool());
-    machine_.recall_servers(memo_.load());
+    machine_.recall_servers(memo_.load(), memo_.load_roll_number());
     if (!options.metrics_listen.empty()) {
       metrics_.emplace(options.metrics_listen, [this] { return survey(); });
     }
@@ -159,6 +159,8 @@ class Service::Driver {
     if (actions.servers_to_note) {
       note([this, servers = std::move(*actions.servers_to_note)] { memo_.save(servers); });
     }
+    if (const auto number = actions.roll_number_to_note)
+      note([this, number = *number] { memo_.save_roll_number(number); });
     if (actions.awaits_init && first_start_.spend()) machine_.init_pool();
     if (actions.store) {
       store_loop_.post([this, request = std::move(*actions.store)] { ask_store(request); });

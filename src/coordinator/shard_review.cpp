@@ -135,7 +135,9 @@ class Review {
       }
       Shard shard = heap_.record.shards[index];
       if (!shard.lost && !others_suffice(shard, id)) continue;
-      if (!lacks_copy(server(id), heap_, index)) {
+      // No read can ever use such a copy, and writes wait for it.
+      const bool is_futile = shard.lost && !shard.has_earliest_writes() && has_stuck_check(id);
+      if (!lacks_copy(server(id), heap_, index) && !is_futile) {
         if (!server(id).restarting) heap_.stuck_checks[{id, index}].extend(pool_.now);
         continue;
       }
@@ -153,6 +155,22 @@ class Review {
     }
   }
 
+  /// A server that gets no records starts no fill, and so cannot report that one has stalled.
+  void note_unheard_orders(ShardIndex index) {
+    if (!heap_.published || heap_.published->removed) return;
+    for (const Member& member : heap_.published->shards[index].members) {
+      const Server& filler = server(member.server);
+      if (member.source == 0 || !filler.audible || !filler.reported || is_in_doubt(member.server))
+        continue;
+      const protocol::HeapReport* report = filler.report_on(heap_.id());
+      if (report != nullptr && report->epoch >= heap_.published->epoch) continue;
+      if (heap_.unheard_orders[member.server].extend(pool_.now) >= kComplaintsBelievedAfter &&
+          pool_.now - filler.adopted_at >= kComplaintsBelievedAfter) {
+        heap_.stalls[member.server].extend(pool_.now);
+      }
+    }
+  }
+
   /// They were counted as room that the repair would give back, which must not be sold any more.
   void count_rejoined_copies(const Shard& before, const Shard& after, ShardIndex index) {
     for (const Member& member : after.members) {
@@ -165,6 +183,7 @@ class Review {
 
   void mend(ShardIndex index) {
     hear_doubts(index);
+    note_unheard_orders(index);
     merging_member_ = 0;
     Shard shard = heap_.record.shards[index];
     const Epoch idle = idle_since(shard);
@@ -313,7 +332,8 @@ class Review {
     std::erase_if(holders, [&](ServerId id) { return !could_join(shard, leaver, id, need); });
     // The other member pulls nothing while that is the leaver's task, which emptying it ends.
     if (!holders.empty() && first_to_fill(shard) == leaver && server(leaver).forgotten &&
-        kept.can_do_without(leaver, leaver)) {
+        (kept.can_do_without(leaver, leaver) ||
+         (server(leaver).outlived && others_suffice(shard, leaver)))) {
       empty_copy(shard, leaver, heap_.next_epoch());
     }
     std::erase_if(holders, [&](ServerId id) { return !kept.can_do_without(id, leaver); });
@@ -458,7 +478,10 @@ class Review {
       if (!member.complete() && member.source == 0 && protocol::has_disk(member.server) &&
           cover(shard).is_at_hand(member.server) && held_since(shard, member) == 0 &&
           knows_it_is_whole(member.server)) {
-        finish_fill(shard, member.server, member.since, 0, heap_.next_epoch());
+        Shard completed = shard;
+        finish_fill(completed, member.server, member.since, 0, heap_.next_epoch());
+        // Once a member serves, it must be walked before a copy goes. One may just have gone.
+        if (cover(completed).find_squandered_copy() == 0) shard = std::move(completed);
       }
     }
   }
@@ -492,6 +515,7 @@ class Review {
     if (target != nullptr) {
       if (!busy_moving(*target)) move_copy(pool_, placer(), heap_, index, leaver, *target);
     } else if (leaver.assigned.draining) {
+      leaver.assigned.found_no_room_at = pool_.now;
       pool_.stranded.extend(pool_.now);
     }
   }

@@ -111,6 +111,9 @@ ShardCounts count_shards(Pool& pool, const Heap& heap) {
     };
     if (shard.lost) {
       ++counts.lost;
+    } else if (pool.outdated.heaps().contains(heap.id())) {
+      ++counts.degraded;
+      ++counts.unchecked;
     } else if (std::ranges::count_if(shard.members, sound) < 2) {
       ++counts.degraded;
       if (awaits_disk(pool, heap, index)) ++counts.offline;

@@ -39,14 +39,14 @@ struct Candidate {
   const Server* server = nullptr;
 };
 
-/// Leaves out what one domain has over half, so that the leader can outlive its loss. That is not
-/// worth having fewer than four.
-void trim_largest_domain(std::vector<Candidate>& chosen) {
+/// Leaves one domain of three or more fewer than half, so that a new leader can outlive its loss.
+/// One of two keeps half, which the present leader can outlive, if that leaves at least four.
+void trim_largest_domain(std::vector<Candidate>& chosen, std::size_t domains) {
   if (chosen.empty()) return;
   const Server& largest = *chosen.back().server;
   const auto others = static_cast<std::size_t>(std::ranges::count_if(
       chosen, [&](const Candidate& one) { return !one.server->shares_domain(largest); }));
-  if (others >= 2 && chosen.size() > 2 * others) chosen.resize(2 * others);
+  if (others >= 2) chosen.resize(std::min(chosen.size(), (2 * others) - (domains >= 3 ? 1 : 0)));
 }
 
 }  // namespace
@@ -93,7 +93,7 @@ ServerList choose_witnesses(Roster& roster, const ServerList& present, std::uint
     return std::tuple(one.place_in_domain, one.newcomer);
   });
   chosen.resize(std::min(chosen.size(), kMostWitnesses));
-  trim_largest_domain(chosen);
+  trim_largest_domain(chosen, in_domain.size());
   ServerList servers;
   for (const Candidate& one : chosen)
     servers.push_back({one.server->id(), one.server->about.address});

@@ -26,6 +26,7 @@ struct Roll {
     kFormerWitnesses = 4,
     kDigest = 6,        // Of the records that etcd held at this number.
     kDomainLimit = 12,  // The most that the pool may hold, so that it can lose a failure domain.
+    kDown = 32,         // So many of the servers, the last ones, are not up.
   };
 
   /// Bytes that are spread over notes: one has their size, and the even keys from `first` on have
@@ -39,6 +40,7 @@ struct Roll {
   static constexpr Attachment kSizes{14, std::uint64_t{1} << 40};
   static constexpr Attachment kPool{16, std::uint64_t{1} << 44};
   static constexpr Attachment kForgotten{18, std::uint64_t{1} << 48};
+  static constexpr Attachment kOutdatedHeaps{30, std::uint64_t{1} << 58};
 
   /// Once a pool has had a heap, a term's numbers start at its generation shifted by this, above
   /// any that an earlier term has used.

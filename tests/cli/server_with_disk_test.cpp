@@ -19,25 +19,32 @@ class ServerWithDisk : public ShellTest {
   }
 
   std::string server_log() { return contents_of(pool().log_file(NodeKind::kServer, 0)); }
+
+  void expect_to_stop_despite(const char* fault, const char* logged) {
+    const std::filesystem::path faults = pool().data_dir(0) / "faults";
+    std::filesystem::create_directory(faults);
+    fill(100);
+    pool().restart(NodeKind::kServer, 0);
+    ASSERT_TRUE(eventually([&] { return !std::filesystem::is_empty(faults); }));
+    fill(200);
+    pool().wait_until_healthy();
+    std::ofstream(faults / fault).close();
+    // A new leader's roll must be synced, whichever shards the server has.
+    pool().restart(NodeKind::kCoordinator, 0);
+    fill(300);
+    ASSERT_TRUE(eventually([&] { return server_log().find(logged) != std::string::npos; }));
+    pool().ask_to_stop(NodeKind::kServer, 0);
+    EXPECT_TRUE(eventually([&] { return pool().exit_status(NodeKind::kServer, 0) == 0; }));
+    expect_filled(300);
+  }
 };
 
 TEST_F(ServerWithDisk, StopsThoughItsDiskHasFailed) {
-  const std::filesystem::path faults = pool().data_dir(0) / "faults";
-  std::filesystem::create_directory(faults);
-  fill(100);
-  pool().restart(NodeKind::kServer, 0);
-  ASSERT_TRUE(eventually([&] { return !std::filesystem::is_empty(faults); }));
-  fill(200);
-  pool().wait_until_healthy();
-  std::ofstream(faults / "failing-sync").close();
-  // A new leader's roll must be synced, whichever shards the server has.
-  pool().restart(NodeKind::kCoordinator, 0);
-  fill(300);
-  ASSERT_TRUE(
-      eventually([&] { return server_log().find("disk has failed") != std::string::npos; }));
-  pool().ask_to_stop(NodeKind::kServer, 0);
-  EXPECT_TRUE(eventually([&] { return pool().exit_status(NodeKind::kServer, 0) == 0; }));
-  expect_filled(300);
+  expect_to_stop_despite("failing-sync", "disk has failed");
+}
+
+TEST_F(ServerWithDisk, StopsThoughItsDiskIsFull) {
+  expect_to_stop_despite("full", "is full: this server");
 }
 
 TEST_F(ServerWithDisk, ReportsTheMemoryBoundThatItLogs) {

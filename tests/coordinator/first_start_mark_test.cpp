@@ -50,6 +50,11 @@ TEST_F(FirstStartMarkTest, DoesNotCountForAnotherSecret) {
   EXPECT_FALSE(FirstStartMark(folder / "secret", other).spend());
 }
 
+TEST_F(FirstStartMarkTest, DoesNotCountAfterAnInitWithACopyOfTheSecret) {
+  FirstStartMark(folder / "copy", secret).revoke();
+  EXPECT_FALSE(mark.spend());
+}
+
 TEST_F(FirstStartMarkTest, Lapses) {
   EXPECT_FALSE(mark.spend(std::chrono::system_clock::now() + FirstStartMark::kLifetime));
 }

@@ -265,6 +265,24 @@ TEST_F(LostStore, GetsItsQuotasAndDrainsBackFromTheLeader) {
   EXPECT_TRUE(status().servers.front().draining);
 }
 
+TEST_F(LostStore, IsNotWhatAFormerLeaderMakesOfItsSuccessorsQuotas) {
+  start(4, 2);
+  open("a", kMiB);
+  call("tenant.quota", {{"tenant", "default"}, {"bytes", 400 * kMiB}});
+  Node& first = leader();
+  Node& second = nodes[1 - first.index];
+  first.reaches_store = false;
+  run_for(5s);
+  first.machine->receive(1, server(1).rolls.held().value(), now);
+  first.reaches_store = true;
+  run_for(2s);
+  ASSERT_EQ(&leader(), &second);
+  call("tenant.quota", {{"tenant", "default"}, {"bytes", 500 * kMiB}});
+  second.paused = true;
+  run_for(5s);
+  EXPECT_EQ(status().tenants.at(0).quota_bytes, 500 * kMiB);
+}
+
 TEST_F(LostStore, GetsItsQuotasAndDrainsBackFromTheServers) {
   start(4);
   open("a", kMiB);

@@ -41,7 +41,7 @@ void ModelPool::restart_coordinator(std::size_t index) {
   node.machine = std::make_unique<Coordinator>(policy, "c" + std::to_string(index), ++seed_, now,
                                                homes[index]);
   if (!noted_servers[index].empty()) node.machine->recall_pool(noted_pools[index]);
-  node.machine->recall_servers(noted_servers[index]);
+  node.machine->recall_servers(noted_servers[index], noted_numbers[index]);
 }
 
 void ModelPool::run_for(Duration duration, const std::function<void()>& each_tick) {
@@ -79,6 +79,7 @@ void ModelPool::settle(Node& node) {
     std::ranges::move(actions.sends, std::back_inserter(node.undelivered));
     if (actions.store) node.request = std::move(actions.store);
     if (actions.servers_to_note) noted_servers[node.index] = std::move(*actions.servers_to_note);
+    if (actions.roll_number_to_note) noted_numbers[node.index] = *actions.roll_number_to_note;
     if (actions.pool_to_note) noted_pools[node.index] = *actions.pool_to_note;
     if (actions.awaits_init && std::exchange(is_first_start, false)) node.machine->init_pool();
     busy = !actions.joins.empty();
@@ -137,6 +138,7 @@ bool ModelPool::serve_store(Node& node) {
       EXPECT_TRUE(shard.lost || covered(shard, [](ServerId) { return true; }));
     }
   }
+  if (reply && reply->entries.size() > most_entries_in_a_reply) reply.reset();
   node.machine->store_answered(lose_store_replies ? std::nullopt : reply, now);
   return true;
 }

@@ -77,10 +77,12 @@ class ModelPool : public ::testing::Test {
   std::size_t transactions_with_writes = 0;
   std::size_t messages_to_servers = 0;
   bool lose_store_replies = false;
+  std::size_t most_entries_in_a_reply = SIZE_MAX;  // A larger one is lost.
   bool is_first_start = true;  // Until a leader has asked for `pool init`, which it then gets.
   std::deque<ModelServer> servers;
   std::deque<Node> nodes;
   std::map<std::size_t, ServerList> noted_servers;  // On each coordinator's disk.
+  std::map<std::size_t, std::uint64_t> noted_numbers;
   std::map<std::size_t, PoolId> noted_pools;
   std::map<std::size_t, protocol::PoolHome> homes;  // In its settings.
   /// For a coordinator that has another etcd than `store`, or another prefix.

@@ -22,7 +22,7 @@ std::optional<ControlMessage> ModelServer::obey(const ControlMessage& message) {
   if (const auto* want = std::get_if<WantDigest>(&message)) {
     return Digest{.heap = want->heap, .shard = want->shard, .steady = true};
   }
-  if (const auto* update = std::get_if<RecordUpdate>(&message)) {
+  if (const auto* update = std::get_if<RecordUpdate>(&message); update && gets_records) {
     const auto held = records.find(update->record.heap);
     const Lineage lineage =
         held == records.end() ? Lineage::kDescendant : lineage_of(update->record, held->second);
@@ -70,7 +70,8 @@ Heartbeat ModelServer::heartbeat(const ShardSizes& sizes,
                                  std::map<HeapId, HeapReport>& told) const {
   Heartbeat beat{.used_bytes = used_bytes(sizes) + overhead_bytes,
                  .credit_bytes = credit_bytes,
-                 .busy_percent = busy_percent};
+                 .busy_percent = busy_percent,
+                 .fills = notes};
   for (const auto& [heap, holding] : holdings_) {
     const HeapRecord& record = records.at(heap);
     HeapReport report{heap, record.epoch, record.id, 0, {}, sees_owners, hears_owners};

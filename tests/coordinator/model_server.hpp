@@ -27,6 +27,8 @@ struct ModelServer {
   protocol::FillState fills = protocol::FillState::kDone;
   bool fills_take_space = false;  // Before they are done.
   bool has_room_for_tombstones = true;
+  bool gets_records = true;
+  std::vector<protocol::FillReport> notes;  // For each heartbeat.
   bool sees_owners = false;
   bool hears_owners = false;
   std::uint64_t credit_bytes = 0;

@@ -206,6 +206,45 @@ TEST_F(TwoPools, NoHeapIsMadeAgainWhileAServerFromBeforeAnInitIsRefused) {
   EXPECT_EQ(insist(theirs).verdict, Verdict::kOk);
 }
 
+TEST_F(TwoPools, AStandbyFromBeforeAnInitJoinsThePoolThatHasFollowedItsOwn) {
+  start_both(own_home());
+  noted_pools[1] = pool_of(1);
+  noted_servers[1] = server(1).rolls.held().value().servers;
+  noted_numbers[1] = server(1).rolls.held().value().number;
+  nodes.resize(2);
+  restart_coordinator(1);
+  run_for(3s);
+  EXPECT_EQ(noted_pools[1], pool_of(4));
+  nodes[0].paused = true;
+  run_for(4s);
+  expect_only_our_heap();
+}
+
+TEST_F(TwoPools, AStandbyStaysWithItsPoolWhileItHearsAServerOfThat) {
+  start_both(own_home());
+  noted_pools[1] = pool_of(1);
+  noted_servers[1] = server(1).rolls.held().value().servers;
+  set_running({1}, true);
+  nodes.resize(2);
+  restart_coordinator(1);
+  run_for(10s);
+  EXPECT_EQ(noted_pools[1], pool_of(1));
+}
+
+TEST_F(TwoPools, AnEmptyServerWithAnOldRollThatNamesNoPoolJoins) {
+  start(2);
+  heap = open("ours", kMiB);
+  const ServerId spare = add_server();
+  protocol::Roll old{.number = std::uint64_t{1} << protocol::Roll::kGenerationShift,
+                     .servers = {{spare, "server-3"}, {99, "long-gone"}}};
+  old.move_to_term(7, 1);
+  server(spare).rolls.offer(old);
+  open("later");
+  run_for(2s);
+  EXPECT_EQ(status().servers_up, 3U);
+  EXPECT_EQ(pool_of(spare), pool_of(1));
+}
+
 TEST_F(TwoPools, AServerKeepsItsPoolUnderALeaderThatNamesNoneAndFollowsNoOther) {
   start_both({2, "/other/"});
   const PoolId own = pool_of(4);

@@ -73,13 +73,7 @@ function(known_simulator_bug name violation seed)
 endfunction()
 known_simulator_bug(ForgottenWritesVanishAfterEtcdGoesBack
                     "read nothing from key" 9106013)
-known_simulator_bug(ReturnedShardNeverFills
-                    "was asked to stop never did" 9200186 --disks)
 known_simulator_bug(SoundDisksNeedAnOperator
-                    "though every disk was sound" 9202697 --disks)
-known_simulator_bug(LastWholeCopyGoesBesideAForgottenServer
-                    "gives up the last whole copy" 9201636 --disks)
-known_simulator_bug(LeaderProposesToDropANeededCopy
-                    "cannot spare its copy" 9301840 --disks --accepts-losses)
+                    "though every disk was sound" 8400530 --disks)
 
 add_subdirectory(hazards)

@@ -28,7 +28,7 @@ struct MemoryStore {
     }
     coordinator::StoreReply reply{.applied = true, .claim = claim};
     auto at = request.read_from ? entries.lower_bound(*request.read_from) : entries.end();
-    for (; at != entries.end() && reply.entries.size() < coordinator::kStorePageEntries; ++at) {
+    for (; at != entries.end() && reply.entries.size() < request.page_entries; ++at) {
       reply.entries.push_back({at->first, at->second});
     }
     return reply;

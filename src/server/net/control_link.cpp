@@ -26,6 +26,8 @@ constexpr transport::StreamOptions kControlStreamOptions{.handshake_timeout = 5s
 // So may one that hangs, while its kernel still acknowledges.
 constexpr unsigned kPingAfterBeats = 1000 / protocol::kHeartbeatIntervalMs;
 constexpr unsigned kHungAfterBeats = 6000 / protocol::kHeartbeatIntervalMs;
+// A link also hangs if its path drops large packets, as with a wrong MTU.
+constexpr int kSmallSegmentBytes = 1024;
 constexpr std::size_t kMostHeldMessages = 16384;
 
 }  // namespace
@@ -101,7 +103,9 @@ void ControlLink::follow_stop_request() {
       holdings_.is_restarting() &&
       std::ranges::any_of(links_, [](const Link& link) { return !link.refusal.empty(); });
   // It can neither ask nor hand anything over, and all that it has confirmed was synced.
-  const bool has_failed = archive_ != nullptr && archive_->log().health() == Log::Health::kFailed;
+  const Log::Health disk = archive_ != nullptr ? archive_->log().health() : Log::Health::kSound;
+  const bool has_failed = disk == Log::Health::kFailed ||
+                          (disk == Log::Health::kFull && stop_->has_long_gone_unanswered());
   if (!replaced_.empty()) {
     stop_.reset();
     may_leave_.set_exception(std::make_exception_ptr(Error(replaced_)));
@@ -119,6 +123,7 @@ void ControlLink::refused(Link& link, const protocol::OperatorReply& reply) {
                                        link.coordinator.text(), reply.body);
   if (std::exchange(link.refusal, line) != line) spdlog::error("{}", line);
   link.complained = true;
+  if (stop_) stop_->refused(line);
   lose(link, line);
   if (reply.verdict == protocol::Verdict::kFenced && std::exchange(replaced_, line).empty()) {
     ::kill(::getpid(), SIGTERM);
@@ -133,6 +138,7 @@ void ControlLink::receive(Link& link, protocol::ControlMessage message) {
     link.term = rolls_.offer(*roll);
     const protocol::Roll held = rolls_.held().value_or(*roll);
     if (archive_ != nullptr) archive_->keep(held);
+    peers_.follow(held.servers);
     broadcast(protocol::encode_control(held));
   } else if (const auto* reply = std::get_if<protocol::OperatorReply>(&message)) {
     link.refusal.clear();
@@ -182,8 +188,10 @@ void ControlLink::dial(Link& link) {
           },
       .on_close = [this,
                    &link](const transport::CloseReason& reason) { lose(link, reason.message); }};
+  transport::StreamOptions options = kControlStreamOptions;
+  if (link.has_hung) options.segment_bytes = kSmallSegmentBytes;
   link.connection = transport::Connection::connect(loop_, link.coordinator, keyring_.in_use(),
-                                                   std::move(handlers), kControlStreamOptions);
+                                                   std::move(handlers), options);
 }
 
 void ControlLink::join(Link& link) {
@@ -193,7 +201,7 @@ void ControlLink::join(Link& link) {
   beat();
   send(link, protocol::encode_control(join_));
   if (const auto& roll = rolls_.held()) send(link, protocol::encode_control(*roll));
-  send(link, protocol::encode_control(reporter_.full_heartbeat()));
+  send(link, encode_heartbeat(reporter_.full_heartbeat()));
   link.term = 0;
   link.joined = ever_joined_ = true;
   link.complained = link.pinged = link.wants_traffic = false;
@@ -217,6 +225,7 @@ void ControlLink::lose(Link& link, const std::string& why) {
 void ControlLink::check_life(Link& link) {
   if (!link.joined) return;
   if (++link.silent_beats >= kHungAfterBeats) {
+    link.has_hung = true;
     lose(link, "it does not answer");
   } else if (link.gate.held_count() > kMostHeldMessages) {
     lose(link, "this server's disk is stuck");
@@ -230,11 +239,16 @@ void ControlLink::ping(Link& link) {
   send(link, protocol::encode_control(protocol::OperatorCall{"ping", "{}"}));
 }
 
-void ControlLink::beat() { broadcast(protocol::encode_control(reporter_.heartbeat(Clock::now()))); }
+std::string ControlLink::encode_heartbeat(protocol::Heartbeat beat) const {
+  peers_.add_notes(beat);
+  return protocol::encode_control(std::move(beat));
+}
+
+void ControlLink::beat() { broadcast(encode_heartbeat(reporter_.heartbeat(Clock::now()))); }
 
 void ControlLink::beat_on_time() {
   TimeSlicer give_way(slices_);
-  broadcast(protocol::encode_control(reporter_.heartbeat(Clock::now(), give_way)));
+  broadcast(encode_heartbeat(reporter_.heartbeat(Clock::now(), give_way)));
   if (const auto load = reporter_.load_report(Clock::now(), give_way)) {
     broadcast(protocol::encode_control(*load));
   }
@@ -247,6 +261,7 @@ void ControlLink::beat_on_time() {
     tell_key_news(link);
     check_life(link);
   }
+  peers_.tick(Clock::now());
   if (!stop_) return;
   broadcast(protocol::encode_control(stop_->next_call()));
   follow_stop_request();

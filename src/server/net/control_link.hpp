@@ -13,6 +13,7 @@
 
 #include "protocol/control.hpp"
 #include "server/disk/sync_gate.hpp"
+#include "server/net/peer_dials.hpp"
 #include "server/replica/reporter.hpp"
 #include "server/replica/stop_request.hpp"
 #include "transport/connection.hpp"
@@ -57,6 +58,7 @@ class ControlLink {
     std::uint64_t term = 0;  // Of the last roll that came on it.
     /// Counted in heartbeats, so that this process's own pauses blame nobody.
     unsigned silent_beats = 0;
+    bool has_hung = false;
     bool pinged = false;
     bool joined = false;
     bool wants_traffic = false;
@@ -74,6 +76,7 @@ class ControlLink {
   void tell_key_news(Link& link);
   void check_life(Link& link);
   void ping(Link& link);
+  std::string encode_heartbeat(protocol::Heartbeat beat) const;
   void beat();
   void beat_on_time();
   void follow_stop_request();
@@ -94,6 +97,7 @@ class ControlLink {
   std::promise<void> may_leave_;
   transport::EventLoop loop_;
   std::list<Link> links_;
+  PeerDials peers_{loop_, keyring_, join_.server};
   transport::Timer heartbeat_;
   transport::Timer early_heartbeat_;
   std::atomic<bool> early_wanted_{false};

@@ -8,16 +8,31 @@
 
 namespace farheap::server {
 
-bool StopRequest::may_leave() const {
+bool StopRequest::has_long_gone_unanswered() const {
   constexpr unsigned kMostUnansweredCalls = 10'000 / protocol::kHeartbeatIntervalMs;
+  return unanswered_calls_ > kMostUnansweredCalls;
+}
+
+bool StopRequest::may_leave() const {
   if (granted_) return true;
-  if (!protocol::has_disk(holdings_.self()) || unanswered_calls_ <= kMostUnansweredCalls)
-    return false;
+  if (!has_long_gone_unanswered()) return false;
+  const bool has_disk = protocol::has_disk(holdings_.self());
+  return holds_heaps() ? has_disk && is_refused_ : has_disk || is_refused_;
+}
+
+bool StopRequest::holds_heaps() const {
   const auto heaps = holdings_.heaps();
-  return std::ranges::all_of(*heaps, [this](const auto& heap) {
+  return std::ranges::any_of(*heaps, [this](const auto& heap) {
     const auto record = heap->record();
-    return record->removed || record->address_of(holdings_.self()) == nullptr;
+    return !record->removed && record->address_of(holdings_.self()) != nullptr;
   });
+}
+
+void StopRequest::refused(const std::string& why) {
+  is_refused_ = true;
+  waiting_for_ = why;
+  if (!protocol::has_disk(holdings_.self()) && holds_heaps())
+    waiting_for_ += ". Its memory may hold the last copies of heaps: SIGKILL gives them up";
 }
 
 protocol::OperatorCall StopRequest::next_call() {
@@ -30,6 +45,7 @@ void StopRequest::answered(const protocol::OperatorReply& reply) {
     granted_ = true;
   } else if (reply.verdict != protocol::Verdict::kNotLeader) {
     unanswered_calls_ = 0;
+    is_refused_ = false;
     waiting_for_ = reply.body;
   }
 }

@@ -18,17 +18,24 @@ class StopRequest {
   /// For replies from a coordinator that the server obeys.
   void answered(const protocol::OperatorReply& reply);
 
+  /// A coordinator has turned the server away, so no leader may ever answer.
+  void refused(const std::string& why);
   /// Even a server that holds nothing needs a leader's word: a record that gives it a new heap's
   /// shards may have been stored, and not have reached it. One with a disk can take those up when
-  /// it is back, and so waits only a while for a leader.
+  /// it is back, and so waits only a while for a leader. So does a refused one, if it loses
+  /// nothing.
   bool may_leave() const;
+  bool has_long_gone_unanswered() const;
   /// For the log.
   const std::string& waiting_for() const { return waiting_for_; }
 
  private:
+  bool holds_heaps() const;
+
   const Holdings& holdings_;
   unsigned unanswered_calls_ = 0;
   bool granted_ = false;
+  bool is_refused_ = false;
   std::string waiting_for_ = "no leading coordinator has answered";
 };
 

@@ -72,6 +72,19 @@ TEST_F(CatchUp, ASilentServerPullsOnlyWhatItMissed) {
   EXPECT_LE(copied_bytes(), kKeys * kObjectBytes);
 }
 
+TEST_F(CatchUp, ADrainDoesNotWaitForAStoppedTwin) {
+  load(kOnDisk);
+  const std::size_t stopped = holder(0, 0);
+  const std::size_t drained = holder(0, 1);
+  stop({stopped});
+  change_some();
+  sim.drain(drained, true);
+  EXPECT_TRUE(
+      eventually([&] { return sim.record().address_of(sim.servers[drained]->id()) == nullptr; }));
+  sim.drain(drained, false);
+  sim.start_server(stopped);
+}
+
 TEST_F(CatchUp, SoDoesOneThatLostPower) {
   load(kOnDisk);
   sim.cut_power(0);

@@ -51,6 +51,25 @@ TEST_F(CopiedDisk, NorUnderALeaderThatNeverHeardItsSuccessor) {
   expect_the_first_to_stay_out();
 }
 
+TEST_F(Hazard, AServerThatMovedIsNotTakenForACopyByADeposedLeader) {
+  start({.servers = 3, .coordinators = 2, .disks = 3});
+  const std::size_t deposed = sim.coordinators[0]->status().leading ? 0 : 1;
+  sim.network.block(coordinator_address(deposed), "etcd");
+  world.run_for(5s);
+  sim.cut_power(0);
+  world.run_for(1500ms);
+  sim.servers[0] = std::make_unique<ServerNode>(
+      sim.network, server_address(3), Shape{}.capacity_bytes, Shape{}.page_bytes,
+      std::vector{coordinator_address(0), coordinator_address(1)}, sim.disk(0));
+  const auto is_turned_away = [&] {
+    return std::ranges::count(sim.coordinators[deposed]->status().servers, server_address(3),
+                              &coordinator::ServerStatus::address) == 0;
+  };
+  ASSERT_TRUE(eventually(std::not_fn(is_turned_away)));
+  EXPECT_FALSE(world.run_until(is_turned_away, 3s));
+  EXPECT_TRUE(sim.coordinators[deposed]->status().leading);
+}
+
 TEST_F(Hazard, AServerThatMovedIsNotTakenForACopyAfterEtcdHasGoneBack) {
   start({.servers = 3, .disks = 3});
   world.run_for(1s);

@@ -1,0 +1,140 @@
+// etcd goes back to a time that only servers which have slept since can vouch for.
+#include <gmock/gmock.h>
+
+#include "coordinator/model_pool.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+class ForgottenWitnesses : public ModelPool {
+ protected:
+  void SetUp() override {
+    start(2);
+    heap = open("a", kMiB);
+    run_for(1s);
+    const testing::MemoryStore backup = store;
+    add_server();
+    add_server();
+    set_state({1, 2}, ModelServer::State::kPaused);
+    run_for(5s);
+    forget({1, 2});
+    ASSERT_EQ(take_over().verdict, Verdict::kOk);
+    run_for(1s);
+    ASSERT_EQ(members(heap), (std::set<ServerId>{3, 4}));
+    set_state({3, 4}, ModelServer::State::kPaused);
+    set_state({1, 2}, ModelServer::State::kRunning);
+    store = backup;
+    restart_coordinator(0);
+    run_for(5s);
+  }
+
+  void set_state(std::initializer_list<ServerId> ids, ModelServer::State state) {
+    for (const ServerId id : ids) server(id).state = state;
+  }
+
+  void forget(std::initializer_list<ServerId> ids) {
+    for (const ServerId id : ids) call("server.forget", {{"server", hex_id(id)}});
+    run_for(2s);
+  }
+
+  protocol::HeapReply take_over() {
+    return insist(protocol::OpenHeap{.name = "a", .take_over = true, .token = ++token});
+  }
+
+  HeapId heap = 0;
+  std::uint64_t token = 100;
+};
+
+TEST_F(ForgottenWitnesses, DoNotVouchForTheOldEtcd) {
+  EXPECT_THAT(take_over().message, ::testing::HasSubstr("server-3"));
+  set_state({3, 4}, ModelServer::State::kRunning);
+  EXPECT_EQ(take_over().record.value().owner_epoch, 3U);
+}
+
+TEST_F(ForgottenWitnesses, TheHeapWaitsForItsLaterServersThoughTheyAreForgottenToo) {
+  forget({3, 4});
+  EXPECT_THAT(take_over().message, ::testing::HasSubstr("accept-loss"));
+  EXPECT_EQ(status().shards.unchecked, policy.shard_count);
+  EXPECT_NE(open("b"), heap);
+  restart_coordinator(0);
+  run_for(2s);
+  EXPECT_THAT(take_over().message, ::testing::HasSubstr("accept-loss"));
+  set_state({3, 4}, ModelServer::State::kRunning);
+  EXPECT_EQ(take_over().record.value().owner_epoch, 3U);
+}
+
+TEST_F(ForgottenWitnesses, AnOperatorIsWarnedAndCanGoOnFromTheOlderCopies) {
+  forget({3, 4});
+  const nlohmann::json unwarned{{"heap", "a"}, {"announced", nlohmann::json::array()}};
+  EXPECT_THAT(call("heap.accept_loss", unwarned).body, ::testing::HasSubstr("may_be_old"));
+  EXPECT_EQ(take_over().verdict, Verdict::kRetry);
+  EXPECT_EQ(call("heap.accept_loss", {{"heap", "a"}}).verdict, Verdict::kOk);
+  restart_coordinator(0);
+  run_for(2s);
+  EXPECT_EQ(take_over().verdict, Verdict::kOk);
+  EXPECT_EQ(members(heap), (std::set<ServerId>{1, 2}));
+}
+
+using LateServer = ModelPool;
+
+TEST_F(LateServer, DoesNotGiveItsOldRecordToAnEmptyEtcdOnceTheOthersHaveDied) {
+  start(3);
+  open("a", kMiB);
+  run_for(1s);
+  server(3).state = ModelServer::State::kPaused;
+  run_for(10s);
+  restart(1);
+  restart(2);
+  server(3).state = ModelServer::State::kRunning;
+  store = {};
+  restart_coordinator(0);
+  run_for(1s);
+  EXPECT_THAT(insist(protocol::OpenHeap{.name = "a", .take_over = true, .token = 9}).message,
+              ::testing::HasSubstr("accept-loss"));
+}
+
+TEST_F(LateServer, NorWhenAServerThatHoldsNothingHasTheNewestRoll) {
+  policy.rebalance = false;
+  start(3);
+  open("a", kMiB);
+  run_for(1s);
+  server(3).state = ModelServer::State::kPaused;
+  run_for(10s);
+  server(add_server()).gets_records = false;
+  run_for(1s);
+  restart(1);
+  restart(2);
+  server(3).state = ModelServer::State::kRunning;
+  store = {};
+  restart_coordinator(0);
+  run_for(2s);
+  for (const ServerId id : {1, 2}) call("server.forget", {{"server", hex_id(id)}});
+  EXPECT_THAT(insist(protocol::OpenHeap{.name = "a", .take_over = true, .token = 9}).message,
+              ::testing::HasSubstr("accept-loss"));
+}
+
+TEST_F(LateServer, DoesNotMakeACompleteMemberOfOneThatHasBeenDrained) {
+  start(2);
+  const HeapId heap = open("a", kMiB);
+  server(1).gets_records = false;
+  add_server();
+  run_for(1s);
+  call("server.drain", {{"server", "server-2"}});
+  run_for(10s);
+  ASSERT_FALSE(members(heap).contains(2));
+  restart(3);
+  server(1).gets_records = true;
+  server(2).fills = protocol::FillState::kRunning;
+  store = {};
+  restart_coordinator(0);
+  bool is_credited = false;
+  run_for(5s, [&] {
+    for (const protocol::Shard& shard : server(2).records.at(heap).shards)
+      is_credited = is_credited || earliest_held(shard, 2) == 0;
+  });
+  EXPECT_FALSE(is_credited);
+  EXPECT_EQ(status().standstill, "");
+}
+
+}  // namespace
+}  // namespace farheap::coordinator

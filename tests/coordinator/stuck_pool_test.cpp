@@ -1,0 +1,105 @@
+// Servers that are heard but are of no use, and drains and leaders that could wait for ever.
+#include <gmock/gmock.h>
+
+#include "coordinator/model_pool.hpp"
+#include "protocol/unreached_note.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using StuckPool = ModelPool;
+
+TEST_F(StuckPool, AServerThatOnlyTheLeaderReachesTakesNoCopysPlace) {
+  start(3);
+  const HeapId heap = open("a", 8 * kMiB);
+  for (ModelServer& peer : servers) peer.notes = {protocol::unreached_note(4)};
+  add_server();
+  call("server.drain", {{"server", "server-1"}});
+  const auto is_usable = [](const protocol::Member& one) {
+    return one.complete() && one.server != 4;
+  };
+  std::ptrdiff_t fewest = 2;
+  run_for(10s, [&] {
+    for (const protocol::Shard& shard : record(heap).shards)
+      fewest = std::min(fewest, std::ranges::count_if(shard.members, is_usable));
+  });
+  EXPECT_EQ(fewest, 2);
+  EXPECT_FALSE(members(heap).contains(4));
+  EXPECT_EQ(std::string(status().servers.back().state), "unreachable");
+  for (ModelServer& peer : servers) peer.notes.clear();
+  run_for(1s);
+  EXPECT_EQ(status().servers_up, 4U);
+}
+
+TEST_F(StuckPool, AServerThatReachesNobodyCondemnsNobody) {
+  start(3);
+  server(1).notes = {protocol::unreached_note(2), protocol::unreached_note(3)};
+  run_for(10s);
+  EXPECT_EQ(status().servers_up, 3U);
+}
+
+TEST_F(StuckPool, ARepairLeavesAServerThatGetsNoRecords) {
+  start(4);
+  open("a", kMiB);
+  run_for(1s);
+  server(1).gets_records = false;
+  kill(2);
+  run_for(15s);
+  EXPECT_EQ(status().shards.degraded, 0U);
+}
+
+TEST_F(StuckPool, ADrainSaysThatItsShardFitsNowhere) {
+  policy.shard_count = 1;
+  start(2);
+  const HeapId heap = open("a", 100 * kMiB);
+  for (int count = 0; count < 6; ++count) add_server("", 64 * kMiB);
+  run_for(20s);
+  const nlohmann::json leaver{{"server", "server-1"}};
+  ASSERT_EQ(call("server.drain", leaver).verdict, Verdict::kOk);
+  run_for(5s);
+  EXPECT_THAT(call("server.show", leaver).body, ::testing::HasSubstr(R"("lacks_room":false)"));
+  run_for(15s);
+  EXPECT_THAT(call("server.show", leaver).body, ::testing::HasSubstr(R"("lacks_room":true)"));
+  add_server();
+  run_for(5s);
+  EXPECT_FALSE(members(heap).contains(1));
+}
+
+TEST_F(StuckPool, ANewLeaderOutlivesARackWithHalfOfTheServers) {
+  for (const char* rack : {"a", "a", "a", "a", "b", "b", "c", "c"}) add_server(rack);
+  start(0);
+  const HeapId heap = open("a", kMiB);
+  run_for(1s);
+  for (const ServerId id : {1, 2, 3, 4}) server(id).state = ModelServer::State::kPaused;
+  restart_coordinator(0);
+  run_for(10s);
+  EXPECT_EQ(status().standstill, "");
+  EXPECT_GT(*members(heap).begin(), 4U);
+}
+
+TEST_F(StuckPool, ANewLeaderReadsSmallerPagesIfEtcdRefusesLargeOnes) {
+  policy.shard_count = 2;
+  start(2);
+  for (int count = 0; count < 50; ++count) open(std::to_string(count));
+  most_entries_in_a_reply = 20;
+  for (ModelServer& model : servers) model.state = ModelServer::State::kPaused;
+  restart_coordinator(0);
+  run_for(2s);
+  EXPECT_EQ(status().heaps, 50U);
+}
+
+TEST(SwappedAddresses, NeitherServerIsTakenForReplaced) {
+  const Policy policy;
+  Actions actions;
+  const Instant now = Instant{} + 1h;
+  Roster roster(policy, actions, now);
+  roster.join(1, {.server = 1, .address = "a:1"}, now);
+  roster.join(2, {.server = 2, .address = "b:1"}, now);
+  roster.join(3, {.server = 1, .address = "b:1"}, now);
+  roster.join(4, {.server = 2, .address = "a:1"}, now);
+  EXPECT_FALSE(roster.at(1).superseded);
+  EXPECT_FALSE(roster.at(2).superseded);
+}
+
+}  // namespace
+}  // namespace farheap::coordinator
