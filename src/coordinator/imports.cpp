@@ -22,6 +22,24 @@ bool is_vouched_for(Pool& pool, const Heap& heap) {
          });
 }
 
+// Until servers hold the name, a leader that has lost etcd would take the heap for abandoned.
+protocol::HeapReply await_servers_of_name(Pool& pool, const Heap& heap) {
+  const Epoch named_in = pool.namings.try_emplace(heap.id(), heap.record.epoch).first->second;
+  std::size_t up = 0;
+  std::size_t told = 0;
+  for (const protocol::ServerAddress& named : heap.record.servers) {
+    const Server* server = pool.roster.find(named.server);
+    if (server == nullptr || !server->up()) continue;
+    ++up;
+    const protocol::HeapReport* report = server->report_on(heap.id());
+    if (report != nullptr && report->epoch >= named_in) ++told;
+  }
+  if (told < std::min<std::size_t>(up, 2))
+    return {.verdict = Verdict::kRetry, .message = "the heap's servers have yet to hear its name"};
+  pool.namings.erase(heap.id());
+  return {};
+}
+
 }  // namespace
 
 protocol::HeapReply check_new_name(Pool& pool, const std::string& tenant, const std::string& name) {
@@ -39,7 +57,7 @@ protocol::HeapReply check_new_name(Pool& pool, const std::string& tenant, const 
 }
 
 protocol::HeapReply name_unfinished_heap(Pool& pool, Heap& heap, const std::string& name) {
-  if (heap.record.name == name) return {};
+  if (heap.record.name == name) return await_servers_of_name(pool, heap);
   if (!protocol::is_unfinished_name(heap.record.name))
     return {.verdict = Verdict::kInvalid, .message = "the heap is not being imported"};
   if (std::string doubt = reason_to_doubt(pool, heap); !doubt.empty())
@@ -51,8 +69,9 @@ protocol::HeapReply name_unfinished_heap(Pool& pool, Heap& heap, const std::stri
   if (std::ranges::any_of(heap.record.shards, &protocol::Shard::lost))
     return {.verdict = Verdict::kRetry, .message = "the new heap has lost every copy of a shard"};
   protocol::HeapReply reply = check_new_name(pool, heap.record.tenant, name);
-  if (reply.verdict == Verdict::kOk) pool.catalog.rename(heap, name);
-  return reply;
+  if (reply.verdict != Verdict::kOk) return reply;
+  pool.catalog.rename(heap, name);
+  return await_servers_of_name(pool, heap);
 }
 
 bool remove_abandoned_imports(Pool& pool) {

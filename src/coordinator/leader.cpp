@@ -39,6 +39,9 @@ void Leader::server_changed(Server& server) {
   }
   if (!server.up() || !server.reported) return;
   allowances_.note_join(server);
+  // Its link may have broken. It is asked again for those that still matter.
+  std::erase_if(pool_.asked_for_records,
+                [&](const auto& asked) { return asked.first == server.id(); });
   std::set<HeapId> heaps;
   for (const auto& [heap, report] : server.heaps) heaps.insert(heap);
   for (const auto& [heap, copies] : server.assigned.copies_by_heap) heaps.insert(heap);

@@ -39,6 +39,8 @@ struct Pool {
   /// say whether they have since dropped them.
   std::set<HeapId> rebuilt;
   std::set<std::pair<ServerId, HeapId>> asked_for_records;
+  /// Imports and clones that have yet to be told of their names, with an epoch that has the name.
+  std::map<HeapId, Epoch> namings;
   /// Requests for a handover that wait for the store, by the link of whoever asks.
   std::set<std::pair<LinkId, HeapId>> waiting_handovers;
   /// Why the servers cannot vouch for the store just now. Until this is empty no heap opens or

@@ -90,6 +90,17 @@ TEST_F(Removal, AnImportStaysWhileItsOwnerIsConnected) {
   EXPECT_TRUE(record(unfinished).removed);
 }
 
+TEST_F(Removal, AnImportSucceedsOnlyOnceItsNameWouldOutliveEtcd) {
+  const auto started = call("heap.start_import", {{"tenant", "default"}, {"name", "b"}});
+  const HeapId imported = open(nlohmann::json::parse(started.body)["heap"]);
+  for (ModelServer& model : servers) model.sees_owners = true;
+  const nlohmann::json arguments{{"id", hex_id(imported)}, {"name", "b"}};
+  EXPECT_EQ(call("heap.finish_import", arguments).verdict, Verdict::kRetry);
+  EXPECT_EQ(call("heap.finish_import", arguments).verdict, Verdict::kRetry);
+  run_for(300ms);  // The servers report the record.
+  EXPECT_EQ(call("heap.finish_import", arguments).verdict, Verdict::kOk);
+}
+
 TEST_F(Removal, AnImportMayEndJustAsOneOfItsShardsStartsToMove) {
   const auto started = call("heap.start_import", {{"tenant", "default"}, {"name", "b"}});
   const HeapId imported = open(nlohmann::json::parse(started.body)["heap"]);
