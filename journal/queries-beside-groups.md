@@ -6,14 +6,15 @@ A query reads a map's shards one after another, so a group that was saved meanwh
 
 ## Options
 
-Only the last was built, and nothing was timed.
+Only the last two were built.
 
 | Option | Verdict |
 |---|---|
 | Run the query again if a group overlapped | Under steady transfers it never ends |
 | Read at a snapshot on the servers | Holds up nobody, but agent calls would need a new message, and servers room for old values |
 | Hold back all saving, as a count does | Stops eviction for the length of a query, which may need room itself |
-| **Groups that change the map wait** | Built, and undone. Plain writes, readers and other maps' groups go on. |
+| Groups that change the map wait | Built, and undone. Plain writes, readers and other maps' groups go on. |
+| **Groups leave their old values with the query** | Built, and kept |
 
 ## How the waiting tried to avoid deadlocks
 
@@ -36,4 +37,16 @@ Only the last was built, and nothing was timed.
 
 Having the query yield was weighed and not built. If a group spoils the query at once, no query ends under steady
 transfers. If it first waits a while, local access still waits for the pool, and every longer query throws where 0.5.0
-answered. So [the bug](bugs/query-of-a-map-sees-half-a-group.md) is open, and the snapshot is the fix left to try.
+answered.
+
+## Old values
+
+The other wrong guess was that a snapshot needs the servers. A heap has one owner, and a group holds each old value as it commits. So it hands
+those to the running queries, which costs no wait and no message.
+
+A server's result for a page of hashes stands if no old value lies in that page once the result has come. Otherwise the query fetches the rest of the shard,
+and puts the old values in place of what it finds. Correcting the server's result would be cheaper, but a minimum or a filter cannot be undone.
+
+- Under steady transfers a query therefore fetches most of its map.
+- Old values are kept only for what the query has yet to read, and within an eighth of the budget. Beyond that the query throws, and the groups go on.
+- `call_agent` without keys has no agent in the process, so it throws where a query would fetch.

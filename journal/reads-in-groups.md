@@ -12,5 +12,18 @@ wrapped in `atomically` was corrected until it ran, and kept its reads: 200,000 
 The third was built, and the others were only reasoned about. A guard gets a snapshot that belongs to no object, so it may outlast the body.
 Counts of a map and loops over one throw, since `group.put(log, log.size(), entry)` loses entries and a group cannot lock the absence of keys.
 
+## What a plain read holds
+
+At first it took the group's write lock. That blocked other readers and an exit's flush, and 400 large values used up the budget.
+It also hid the exception that starts a body again, for `noexcept` readers, and read on. So such a body saw a mix of states.
+
+Now it takes a read pin. Past a share of the budget it takes none, and writers report their keys' hashes to the group. Comparing digests at the commit was
+weighed for that. It would fetch everything twice, miss a value that changed and changed back, and show the body a mix meanwhile.
+
+A read that waits long has three aims, and only a store of old versions for every write could meet them all: hold up no local object, show no mix, and throw nothing.
+The last gives way, as late as it can. The body goes on in the state of before, until it reads an object that has changed since.
+
+## What stays outside
+
 A `Vector`, `Queue`, `List`, `ListMap` or `Cache`, and any other heap, is still read outside the group. No group can write those, so such a read cannot miss the group's own write,
 and it equals the read before the group that an error would ask for.

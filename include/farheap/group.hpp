@@ -145,8 +145,8 @@ class Group {
   }
 
   /// What the typed calls are built on. Each gives nothing, or false, if the object is absent.
-  /// The bytes of `read_bytes` last until the group's next call, and those of `change_bytes` until
-  /// the object changes size.
+  /// The bytes of `read_bytes` last until the group's next call or plain read, and those of
+  /// `change_bytes` until the object changes size.
   std::optional<std::string_view> read_bytes(const ObjectSpace& space, std::string_view key);
   std::optional<std::span<char>> change_bytes(const ObjectSpace& space, std::string_view key);
   void put_bytes(const ObjectSpace& space, std::string_view key, std::string_view value);

@@ -23,7 +23,6 @@
 #include "farheap/detail/key_checks.hpp"
 #include "farheap/detail/map_parts.hpp"
 #include "farheap/detail/optional_copy.hpp"
-#include "farheap/detail/plain_reads.hpp"
 #include "farheap/detail/standard_map_calls.hpp"
 #include "farheap/detail/tree.hpp"
 #include "farheap/detail/typed_bytes.hpp"
@@ -73,8 +72,9 @@ class OrderedMap : public detail::StandardMapCalls<OrderedMap<K, V>, K, V> {
     return !tree_->edit(KeyBytes(key), [&](Old old) { return old ? Edit{} : edit; });
   }
   /// Calls `change(V&)` on the value, or on `V{}` if the key is absent, and returns its result. If
-  /// anything throws, the entry is as it was. `change` must not use the map. It is called again, on
-  /// the newer value, if its result splits a leaf and another writer gets in first.
+  /// anything throws, the entry is as it was. `change` must not use the map. It is called again if
+  /// its result splits a leaf, and meanwhile the map is cleared or an equivalent key with other
+  /// bytes is written.
   template <class Change>
   auto update(Key key, Change change) {
     using Result = std::remove_cvref_t<std::invoke_result_t<Change&, V&>>;
@@ -135,7 +135,9 @@ class OrderedMap : public detail::StandardMapCalls<OrderedMap<K, V>, K, V> {
   iterator upper_bound(Key key) const { return range().after(key).begin(); }
   /// An iterator with a copy of the entry, or one that equals `end()`.
   iterator find(Key key) const {
-    iterator found = lower_bound(key);
+    Range rest = range().from(key);
+    rest.range_.is_lookup = true;
+    iterator found = rest.begin();
     if (found == end() || is_less(KeyBytes(key), KeyBytes(found->first))) return {};
     return found;
   }
@@ -183,7 +185,7 @@ class OrderedMap : public detail::StandardMapCalls<OrderedMap<K, V>, K, V> {
   void rewrite(Key key, FunctionRef<void(V&)> change) {
     std::optional<V> value;
     std::string scratch;
-    tree_->edit(detail::copy_key_bytes<K>(key), [&](Old old) {
+    tree_->update(detail::copy_key_bytes<K>(key), [&](Old old) {
       change(old ? value.emplace(Stored<V>::load(*old)) : value.emplace());
       return Edit{Edit::Kind::kPut, Stored<V>::bytes(*value, scratch)};
     });
@@ -239,10 +241,7 @@ class OrderedMap<K, V>::Range {
   friend class OrderedMap;
   friend detail::SetOf<OrderedMap>;
   explicit Range(const OrderedMap& map) : space_(map.space()), tree_(map.tree_) {}
-  detail::TreeScan cursor() const {
-    detail::check_may_read_whole(space_);
-    return {space_, tree_, range_};
-  }
+  detail::TreeScan cursor() const { return {space_, tree_, range_}; }
   Range with(std::optional<detail::TreeBound> detail::TreeRange::* end, Key key,
              bool inclusive) const {
     Range other = *this;

@@ -1,9 +1,9 @@
 // Running operations where a vector's or a map's objects are, instead of fetching them.
 //
 // Resident objects are processed in this process, so a result includes its unsaved writes. Each
-// object counts once, even if a server fails meanwhile. Writes that overlap a call may or
-// may not be seen, so it can see a part of a group. A call throws `UsageError` if its
-// container is removed or its vector is cut short meanwhile. All calls are thread-safe.
+// object counts once, even if a server fails meanwhile. Single writes that overlap a call may or
+// may not be seen. A call over a whole map sees all of a group or none. A call throws `UsageError`
+// if its container is removed or its vector is cut short meanwhile. All calls are thread-safe.
 #pragma once
 
 #include <cstdint>

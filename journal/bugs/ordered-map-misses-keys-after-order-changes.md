@@ -8,8 +8,8 @@ whose `Codec` now wrote other bytes, although it still read the old ones. A stor
 **Cause.** A root's layout describes data, and these depend on code.
 
 **Fix.** Where the program's code decides a key's order or bytes, the first opening by each build reads every key, and throws `TypeMismatch`
-if one is out of order or encodes otherwise. The heap remembers which build that was, by the linker's build IDs. The same build checks only
-the nodes down to the first leaf, for an order that follows a setting. Decoding a set checks its size.
+if one is out of order or encodes otherwise. The heap remembers which build that was, by the linker's build IDs. An ordered map is now
+[read at every opening](order-that-follows-a-setting-misses-keys.md). Decoding a set checks its size.
 
 | Option | Verdict |
 |---|---|

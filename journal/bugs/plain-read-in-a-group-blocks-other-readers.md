@@ -4,12 +4,12 @@
 
 **How it showed.** A plain read in a group's body locks its object, so it can time out beside a long read guard.
 
-**Cause,** from reading. A plain read in a body now takes the write lock (api/plain_reads.cpp:12, OpenGroup::try_member). That follows from "a group locks each object that it reads", but the upgrade notes list the change only as a fix.
+**Cause.** A plain read in a body now takes the write lock (api/plain_reads.cpp, OpenGroup::try_member). That follows from "a group locks each object that it reads", but the upgrade notes list the change only as a fix.
 
-**Fix.** None yet. One to try: give a member that only plain reads have used a read pin, and upgrade it if the group writes it.
+**Fix.** It takes a read pin, also on an absent key, and exchanges that for the lock if the group goes on to use the object.
 
-**Test.** `tests/known_bugs/plain-read-in-a-group-blocks-other-readers`, which is expected to fail.
+**Test.** `ReadInGroupTest.SharesItsObjectWithOtherReaders`, `LosesNoIncrement`.
 
-**Cost.** None yet.
+**Cost.** The exchange hashes the value twice, and can start the body again. The next run then locks at once.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

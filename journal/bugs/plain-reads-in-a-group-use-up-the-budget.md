@@ -4,12 +4,12 @@
 
 **How it showed.** Plain reads in a group's body stay pinned, so 400 values of 100 KB throw `BudgetExceeded`.
 
-**Cause,** from reading. Each plain read now keeps a write pin on its value or leaf until the group ends (api/plain_reads.cpp:12, containers/tree/tree.cpp:106). The upgrade notes do not say so.
+**Cause.** Each plain read now keeps a write pin on its value or leaf until the group ends (api/plain_reads.cpp, containers/tree/tree.cpp). The upgrade notes do not say so.
 
-**Fix.** None yet. One to try: past a share of the budget, keep a version or digest in place of the pin for members that are only read. At least throw at once with a message that names the cause, and add it to the upgrade notes.
+**Fix.** Past a sixteenth of the budget, plain reads keep no pin, and writers tell the group what they change. See [the decision](../reads-in-groups.md#what-a-plain-read-holds).
 
-**Test.** `tests/known_bugs/plain-reads-in-a-group-use-up-the-budget`, which is expected to fail.
+**Test.** `ReadInGroupTest.MayReadMoreThanTheBudget`.
 
-**Cost.** None yet.
+**Cost.** Two loads for each write, and a shared lock while such a group runs. After eight wasted runs a group pins everything, and may then throw as before.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -6,11 +6,11 @@
 
 **Cause.** The query saved the map once, and read shard after shard while later groups were saved.
 
-**Fix.** None: it is open. It needs agents that read at a snapshot on the servers.
+**Fix.** Groups leave their old values with running queries, which use them in place of the newer ones. Both sides of a join of maps start at one instant.
 
-**Test.** `OneStateTest.KnownBugAQueryOfAMapSeesAPartOfAGroup`, which passes while the bug shows.
+**Test.** `OneStateTest.AQueryOfAMapSeesNoPartOfALaterGroup`, and the three after it.
 
-**Cost.** None.
+**Cost.** A query fetches the shards that groups change meanwhile, and throws if it has too much to remember. `call_agent` without keys throws beside such a group.
 
 **Tried and failed.** Making groups wait for the query gave right totals, but stopped local groups in an outage and could
 deadlock. See [the decision](../queries-beside-groups.md).

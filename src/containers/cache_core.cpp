@@ -22,6 +22,7 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/catalog/lost_keys.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/caller.hpp"
 #include "runtime/interface/headroom.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/interface/oversize_object.hpp"
@@ -184,6 +185,11 @@ class OpenCache final : public CacheCore,
   // The totals count a cleared entry until it is swept, so their reader helps a running clear.
   template <class Read>
   std::invoke_result_t<Read> between_clears(Read read) {
+    if (runtime::GroupHooks* const group = runtime::Caller::current().group()) {
+      std::invoke_result_t<Read> total{};
+      group->step_out([&] { total = between_clears(read); });  // It finishes earlier writes.
+      return total;
+    }
     recovered();
     for (;; yield()) {
       const std::uint64_t clears = clears_cut_off_;

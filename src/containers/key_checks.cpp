@@ -41,16 +41,6 @@ void require_order(const Node& node, const detail::TreeShape& shape) {
       "the old key type under a new name, and convert the root with farheap::migrate_root");
 }
 
-// The same build may still compare otherwise, by its locale or its settings.
-void require_order_down_to_first_leaf(const ObjectSpace& space, const detail::TreeShape& shape) {
-  for (NodeId id = kRootNode; const ReadPin pin = space.read(bytes_of(id));) {
-    const Node node(pin.bytes(), shape);
-    require_order(node, shape);
-    if (node.level() == 0) return;
-    id = node.child(0);
-  }
-}
-
 // A crash in a clear leaves nodes that belong to no tree.
 bool may_have_root_node(const ObjectSpace& space) try {
   return static_cast<bool>(space.read(bytes_of(kRootNode)));
@@ -90,8 +80,8 @@ void note_no_program_in_keys(const ObjectSpace& space) {
 
 void check_tree_order(const ObjectSpace& space, const TreeShape& shape) {
   using namespace containers;  // NOLINT(google-build-using-namespace)
-  check_keys_once(space, [&](Build build) {
-    if (build == Build::kSame) return require_order_down_to_first_leaf(space, shape);
+  // The same build may compare otherwise, by its locale or its settings.
+  check_keys_once(space, [&](Build /*build*/) {
     if (!may_have_root_node(space)) return;
     for (ObjectScan scan = space.scan(); scan.next();) {
       if (scan.key().size() == sizeof(NodeId)) require_order(Node(scan.value(), shape), shape);

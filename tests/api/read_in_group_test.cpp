@@ -1,15 +1,29 @@
 // A plain read in a group's body takes part in the group, or throws.
+#include <algorithm>
+#include <atomic>
+#include <cstdlib>
 #include <optional>
 #include <string>
+#include <thread>
+#include <utility>
 
 #include "base/pause_point.hpp"
 #include "farheap/farheap.hpp"
 #include "support/small_heap.hpp"
+#include "support/victim.hpp"
 
 namespace farheap::testing::read_in_group {
 namespace {
 
 using ReadInGroupTest = SmallHeapTest;
+
+/// A plain read that has fetched the key finds it gone again, and so lets go of the group's
+/// objects.
+struct SlowPlainMiss : PauseAction {
+  SlowPlainMiss(HashMap<int, int>& map, int key)
+      : PauseAction("group.plain_read_waited",
+                    [&map, key] { on_new_thread([&] { map.get(key), map.ref(key).evict(); }); }) {}
+};
 
 TEST_F(ReadInGroupTest, SeesTheGroupsOwnWrites) {
   auto hashed = heap().root<HashMap<int, int>>("hashed");
@@ -52,6 +66,7 @@ TEST_F(ReadInGroupTest, ThrowsNothingThroughItsReaderToStartAgain) {
   map.put(1, 1), map.put(2, 10);
   map.ref(2).evict();
   const auto sum = [&]() noexcept { return map.get(1).value_or(0) + map.get(2).value_or(0); };
+  const SlowPlainMiss slow(map, 2);
   PauseGate missed("group.released");
   std::jthread reader([&] {
     EXPECT_EQ(heap().atomically([&](Group& group) { return group.get(map, 1) ? sum() : 0; }), 17);
@@ -59,6 +74,113 @@ TEST_F(ReadInGroupTest, ThrowsNothingThroughItsReaderToStartAgain) {
   missed.wait_until_reached();
   map.put(1, 7);
   missed.release();
+}
+
+template <class Map>
+void expect_no_mix(Heap& heap, const char* name, int keys_read_first) {
+  auto map = heap.root<Map>(name);
+  auto others = heap.root<HashMap<int, int>>("others");
+  map.put(1, 100), others.put(-1, 0);
+  others.ref(-1).evict();
+  bool has_moved = false;
+  const auto move_once = [&] {
+    if (std::exchange(has_moved, true)) return;
+    on_new_thread([&] {
+      heap.atomically([&](Group& group) { group.put(map, 1, 0), group.put(others, -1, 100); });
+    });
+  };
+  heap.atomically([&](Group&) {
+    for (int key = 0; key < keys_read_first; ++key) EXPECT_FALSE(others.contains(key));
+    const int first = map.get(1).value_or(0);
+    const SlowPlainMiss slow(others, -1);
+    const PauseAction let_go("group.released", move_once);
+    EXPECT_EQ(first + others.get(-1).value_or(0), 100) << name;
+  });
+  EXPECT_TRUE(has_moved);
+}
+
+TEST_F(ReadInGroupTest, NeverSeesHalfOfAnotherGroup) {
+  expect_no_mix<HashMap<int, int>>(heap(), "hashed", 0);
+  expect_no_mix<OrderedMap<int, int>>(heap(), "ordered", 0);
+  expect_no_mix<HashMap<int, int>>(heap(), "unpinned", 50);
+}
+
+TEST_F(ReadInGroupTest, SharesItsObjectWithOtherReaders) {
+  auto map = heap().root<HashMap<int, int>>("map");
+  map.put(1, 5);
+  const auto guard = map.find(1);
+  on_new_thread([&] {
+    heap().atomically([&](Group& group) {
+      const auto sum = [&] { return map.get(1).value_or(0) + map.get(2).value_or(0); };
+      group.put(map, 3, sum());
+      on_new_thread([&] { EXPECT_EQ(sum(), 5); });
+    });
+  });
+  EXPECT_EQ(map.get(3), 5);
+}
+
+TEST_F(ReadInGroupTest, LosesNoIncrement) {
+  auto map = heap().root<HashMap<int, int>>("map");
+  on_threads(4, [&](unsigned thread) {
+    const int own = static_cast<int>(thread % 2);
+    for (int i = 0; i < 500; ++i) {
+      heap().atomically([&](Group& group) {
+        for (int key = 2; i % 10 == 0 && key < 50; ++key) EXPECT_FALSE(map.contains(key));
+        group.put(map, own, std::max(map.get(own).value_or(0), map.get(1 - own).value_or(0)) + 1);
+      });
+    }
+  });
+  EXPECT_EQ(std::max(map.get(0).value_or(0), map.get(1).value_or(0)), 2000);
+}
+
+TEST_F(ReadInGroupTest, MayReadMoreThanTheBudget) {
+  constexpr int kFiles = 100;
+  auto files = heap().root<HashMap<int, std::string>>("files");
+  for (int key = 0; key < kFiles; ++key) files.put(key, pattern(key, 100'000));
+  bool is_first_run = true;
+  heap().atomically([&](Group& group) {
+    int count = 0;
+    for (int key = 0; key < kFiles; ++key) count += files.contains(key) ? 1 : 0;
+    group.put(files, -1, std::to_string(count));
+    if (std::exchange(is_first_run, false)) on_new_thread([&] { files.erase(kFiles - 1); });
+  });
+  EXPECT_EQ(files.get(-1), std::to_string(kFiles - 1));
+}
+
+TEST_F(ReadInGroupTest, FinishesEarlierWritesOfWhatNoGroupWrites) {
+  heap().root<Cache<int, int>>("cache", 1 << 20).put(0, 0);
+  close_heap();
+  auto cache = heap().root<Cache<int, int>>("cache", 1 << 20);
+  auto numbers = heap().root<Vector<int>>("numbers");
+  for (int i = 1; i <= 100; ++i) cache.put(i, i), numbers.push_back(1);
+  heap().atomically([&](Group&) {
+    EXPECT_EQ(cache.size(), 101);
+    EXPECT_EQ(std::get<std::int64_t>(view_of(numbers, field<int>("n")).aggregate(col("n").sum())),
+              100);
+  });
+}
+
+const VictimRole kExitsBesideABody("exits_beside_a_body", [](Progress&, std::uint64_t) {
+  Heap heap = open_small_heap();
+  auto read = heap.root<OrderedMap<int, int>>("read");
+  auto written = heap.root<OrderedMap<int, int>>("written");
+  read.put(1, 7), written.put(1, 7);
+  std::atomic<bool> is_stuck = false;
+  std::thread([&] {
+    heap.atomically([&](Group& group) {
+      group.put(written, 1, read.get(2).value_or(0));
+      is_stuck = true;
+      wait_until([] { return false; });
+    });
+  }).detach();
+  wait_until([&] { return is_stuck.load(); });
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+});
+
+TEST_F(ReadInGroupTest, AnExitSavesWhatAStuckBodyHolds) {
+  EXPECT_EQ(Victim(kExitsBesideABody, 0).wait(), 0);
+  for (const char* name : {"read", "written"})
+    EXPECT_EQ((heap().root<OrderedMap<int, int>>(name).get(1)), 7) << name;
 }
 
 TEST_F(ReadInGroupTest, AGuardMayOutlastTheBody) {
@@ -86,6 +208,20 @@ TEST_F(ReadInGroupTest, AReadOfAWholeMapIsRefused) {
     EXPECT_EQ(elsewhere.size(), 0);
     EXPECT_EQ(elsewhere.get(1), std::nullopt);
   });
+}
+
+TEST_F(ReadInGroupTest, AnOrderedIteratorFindsOneKeyButDoesNotStep) {
+  auto map = heap().root<OrderedMap<int, int>>("map");
+  map.put(1, 1), map.put(3, 3);
+  auto earlier = map.begin();
+  auto found = heap().atomically([&](Group& group) {
+    group.put(map, 1, 10);
+    EXPECT_TRUE(map.find(2) == map.end());
+    EXPECT_THROW(++earlier, UsageError);
+    return map.find(1);
+  });
+  EXPECT_EQ(found->second, 10);
+  EXPECT_EQ((++found)->first, 3);
 }
 
 TEST_F(ReadInGroupTest, AnAbsentKeyIsNotAnEmptyOptional) {

@@ -118,13 +118,19 @@ TEST_F(ChangedKeysTest, TheSameBuildIsRefusedIfItsOrderIsReversed) {
   EXPECT_THROW(heap().root<Ordered>("map"), TypeMismatch);
 }
 
-TEST_F(ChangedKeysTest, EachBuildReadsEveryKeyOnlyOnce) {
+TEST_F(ChangedKeysTest, TheSameBuildIsRefusedIfASettingMovesOneKey) {
   fill<Ordered>();
+  restart(Change::kOneKey);
+  EXPECT_THROW(heap().root<Ordered>("map"), TypeMismatch);
+}
+
+TEST_F(ChangedKeysTest, EachBuildEncodesEveryKeyOnlyOnce) {
+  fill<Hashed>();
   restart_as_another_build(Change::kNone);
-  heap().root<Ordered>("map");
+  heap().root<Hashed>("map");
   EXPECT_GE(keys_looked_at, kKeys);
   restart(Change::kNone);
-  EXPECT_EQ(heap().root<Ordered>("map").get({kOddKey}), kOddKey);
+  EXPECT_EQ(heap().root<Hashed>("map").get({kOddKey}), kOddKey);
   EXPECT_LT(keys_looked_at, kKeys / 5);
 
   ASSERT_TRUE(settings().read(stamp_key()));

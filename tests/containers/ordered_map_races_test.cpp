@@ -41,6 +41,35 @@ class OrderedMapRaceTest : public SmallHeapTest {
   }
 };
 
+TEST_F(OrderedMapRaceTest, AnUpdateThatSplitsItsLeafRunsOnce) {
+  for (const bool rival_is_group : {false, true}) {
+    auto map = heap().root<Numbers>(rival_is_group ? "beside a group" : "beside an update");
+    std::uint64_t key = 0;
+    std::atomic<bool> is_splitting = false;
+    std::atomic<bool> rival_has_tried = false;
+    std::jthread rival;
+    const auto add_ten = [](std::uint64_t& value) { value += 10; };
+    const PauseAction waits("tree.key_is_kept", [&] { rival_has_tried = true; });
+    const PauseAction splits("tree.must_split", [&] {
+      if (is_splitting.exchange(true)) return;
+      rival = std::jthread([&] {
+        rival_is_group ? heap().atomically([&](Group& group) { group.update(map, key, add_ten); })
+                       : map.update(key, add_ten);
+        rival_has_tried = true;
+      });
+      wait_until([&] { return rival_has_tried.load(); });
+    });
+    for (int contested = 0; contested < 3; ++key) {
+      int runs = 0;
+      is_splitting = rival_has_tried = false;
+      map.update(key, [&](std::uint64_t& value) { ++value, ++runs; });
+      if (rival.joinable()) rival.join(), ++contested;
+      ASSERT_EQ(runs, 1);
+      ASSERT_EQ(map.get(key), is_splitting ? 11 : 1);
+    }
+  }
+}
+
 // These are a removal's steps, as a lookup that began before it meets them.
 TEST_F(OrderedMapRaceTest, ALookupThatARemovalOvertakesReportsNoLoss) {
   Numbers map = filled(heap());

@@ -1,6 +1,5 @@
 // A query sees one state of its data, or throws.
-#include <gtest/gtest-spi.h>
-
+#include <array>
 #include <atomic>
 #include <optional>
 #include <sstream>
@@ -48,15 +47,63 @@ class OneStateTest : public SmallHeapTest {
   }
 };
 
-TEST_F(OneStateTest, KnownBugAQueryOfAMapSeesAPartOfAGroup) {
+TEST_F(OneStateTest, AQueryOfAMapSeesNoPartOfALaterGroup) {
   const FrameView rows = open_accounts();
   const PauseAction midway = once_at("agent.took_page", [&] {
     on_new_thread([&] { pay_each_a_cent(); });
     heap().flush();
   });
-  const std::int64_t seen = total(rows);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen % kAccounts, 0) << "a part of a group", "a part of");
+  EXPECT_EQ(total(rows), kAccounts);
   EXPECT_EQ(total(rows), 2 * kAccounts);
+}
+
+TEST_F(OneStateTest, AQueryKeepsTheKeysThatALaterGroupReplaces) {
+  for (const bool is_resident : {true, false}) {
+    for (const Placement placement : {Placement::kLocal, Placement::kServers}) {
+      open_accounts();
+      if (!is_resident) close_heap();
+      Accounts map = accounts();
+      bool has_replaced = false;
+      const PauseAction midway =
+          once_at(placement == Placement::kLocal ? "query.scanned" : "agent.took_page", [&] {
+            heap().atomically([&](Group& group) {
+              for (std::int64_t key = 0; key < 200; ++key)
+                group.erase(map, key), group.put(map, ~key, 1000);
+            });
+            heap().flush();
+            has_replaced = true;
+          });
+      EXPECT_EQ(
+          total(view_of(map, field<std::int64_t>("cents")).with_options({.placement = placement})),
+          kAccounts);
+      EXPECT_TRUE(has_replaced);
+      heap().remove_root("accounts");
+    }
+  }
+}
+
+TEST_F(OneStateTest, NoGroupComesBetweenTheSidesOfAJoinOfMaps) {
+  const FrameView rows = open_accounts();
+  auto rates = heap().root<Accounts>("rates");
+  rates.put(0, 1);
+  Accounts map = accounts();
+  const PauseAction midway = once_at("agent.took_page", [&] {
+    heap().atomically(
+        [&](Group& group) { group.put(map, 0, 2), group.put(map, 1, 2), group.put(rates, 0, 2); });
+    heap().flush();
+  });
+  EXPECT_EQ(rows.join(view_of(rates, field<std::int64_t>("cents")), {"cents"}).size(), kAccounts);
+}
+
+TEST_F(OneStateTest, AQueryThatCannotRememberEnoughThrows) {
+  using Large = std::array<char, 20'000>;
+  auto map = heap().root<HashMap<std::int64_t, Large>>("large");
+  for (std::int64_t key = 0; key < 100; ++key) map.put(key, {});
+  const PauseAction midway = once_at("agent.took_page", [&] {
+    for (std::int64_t key = 0; key < 100; ++key)
+      heap().atomically([&](Group& group) { group.erase(map, key); });
+  });
+  EXPECT_THROW(total(view_of(map, key_field<std::int64_t>("cents"))), BudgetExceeded);
 }
 
 TEST_F(OneStateTest, AGroupDoesNotWaitForAQueryThatWaitsForThePool) {

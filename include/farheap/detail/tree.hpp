@@ -45,6 +45,8 @@ struct TreeRange {
   std::optional<TreeBound> low;
   std::optional<TreeBound> high;
   bool reversed = false;
+  /// The caller wants nothing unless `low` is present.
+  bool is_lookup = false;
 };
 
 /// Goes through a range, with a copy of one leaf at a time. Not thread-safe.
@@ -80,6 +82,8 @@ class Tree {
   virtual bool edit(std::string_view key, Decide decide) = 0;
   virtual bool get(Group& group, std::string_view key, Take take) const = 0;
   virtual bool edit(Group& group, std::string_view key, TreeEdit edit) = 0;
+  /// As `edit`, but other writers of the key wait, so `decide` is asked only once.
+  virtual void update(std::string_view key, Decide decide) = 0;
   virtual void clear() = 0;
   /// The cursor must not outlive the tree.
   virtual std::unique_ptr<TreeCursor> scan(TreeRange range) const = 0;

@@ -1,7 +1,7 @@
 #include "containers/frame/deferred_join.hpp"
 
 #include <algorithm>
-#include <forward_list>
+#include <array>
 #include <mutex>
 #include <utility>
 
@@ -42,6 +42,12 @@ void share_rows(const View& left, View& right) {
   shared.schema = std::move(own.schema);
   shared.layout.columns = std::move(own.layout.columns);
   right.snapshot = [source = std::move(shared)] { return source; };
+}
+
+void read_through(const std::shared_ptr<const runtime::WholeRead>& read, View& map) {
+  Source source = map.snapshot();
+  source.read_of_join = read;
+  map.snapshot = [source = std::move(source)] { return source; };
 }
 
 /// The columns of one side that a join reads. It renumbers them in the shape.
@@ -90,10 +96,12 @@ std::shared_ptr<DeferredJoin> DeferredJoin::make(const View& left, const View& r
   pause_point("join.took_left_rows");
   View right_now = frozen(right);
   share_rows(left_now, right_now);
-  // Each side reads its map in turn, and no clear may come between them.
-  std::forward_list<runtime::WholeRead> maps;
+  // Each side reads its map in turn, and no group or clear may come between them.
+  std::array<std::shared_ptr<const runtime::WholeRead>, 2> maps;
   if (lefts.source.is_map() && rights.source.is_map()) {
-    for (const Job* side : {&lefts, &rights}) maps.emplace_front(unwrap(side->source.space));
+    maps = runtime::WholeRead::of_both(unwrap(lefts.source.space), unwrap(rights.source.space));
+    read_through(maps[0], left_now);
+    read_through(maps[1], right_now);
   }
   auto join = std::make_shared<DeferredJoin>(std::move(left_now), std::move(right_now),
                                              std::move(spec), lefts.source.space.make_temporary());
@@ -103,7 +111,9 @@ std::shared_ptr<DeferredJoin> DeferredJoin::make(const View& left, const View& r
                         join->depth_ < kMostNestedJoins;
   if (may_wait) return announced(std::move(join));
   join->finish();
-  for (const runtime::WholeRead& map : maps) map.check();
+  for (const auto& map : maps) {
+    if (map) map->check();
+  }
   return join;
 }
 

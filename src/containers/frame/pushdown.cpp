@@ -258,34 +258,21 @@ void Pushdown::move_on(Mode next) {
 }
 
 void Pushdown::run_on_map(VisitPiece on_piece) const {
-  const ObjectSpace& space = job_.source.space;
-  if (!is_worthwhile()) {
-    const auto feed_all = [&](VisitObject feed) {
-      const runtime::WholeRead read(unwrap(space));
-      for (ObjectScan scan = space.scan(); scan.next(); read.check())
-        feed(scan.key(), scan.value());
-      read.check();
-    };
-    return run_locally(feed_all, on_piece);
-  }
+  std::shared_ptr<const runtime::WholeRead> read = job_.source.read_of_join.lock();
+  if (!read) read = std::make_shared<runtime::WholeRead>(unwrap(job_.source.space));
+  if (!is_worthwhile()) return run_locally([&](VisitObject feed) { read->scan(feed); }, on_piece);
   const auto replied = [&](std::string_view bytes) {
     agents::Partial partial = decode_partial(bytes);
     for (agents::Piece& piece : partial.pieces) on_piece(piece);
     if (partial.declined.empty()) return;
     const auto feed_declined = [&](VisitObject feed) {
-      for (const std::string& key : partial.declined) {
-        ReadPin pin = space.read(key, Access::kOnce);
-        if (!pin) continue;
-        const std::string value(pin.bytes());
-        pin.reset();  // The caller's code may run inside `feed`.
-        feed(key, value);
-      }
+      for (const std::string& key : partial.declined) read->read(key, feed);
     };
     run_locally(feed_declined, on_piece);
   };
   const Resources& resources = job_.resources;
   runtime::run_agent(
-      space, agents::kQueryAgent, protocol::encode(job_.plan), agents::start_query_agent, replied,
+      *read, agents::kQueryAgent, protocol::encode(job_.plan), agents::start_query_agent, replied,
       {resources.memory_bytes, [&](std::size_t bytes) { resources.memory->expect(bytes); }});
 }
 

@@ -6,6 +6,7 @@
 #include "containers/frame/job.hpp"
 #include "containers/frame/table.hpp"
 #include "runtime/catalog/agent_calls.hpp"
+#include "runtime/catalog/whole_reads.hpp"
 #include "runtime/groups/open_group.hpp"
 #include "runtime/interface/space.hpp"
 
@@ -87,7 +88,8 @@ void call_agent(const ObjectSpace& space, const AgentCall& call, std::span<const
 
 void call_agent(const ObjectSpace& space, const AgentCall& call, OnPartial on_partial) {
   frame::WorkingMemory memory(space, 0);
-  runtime::run_agent(space, call.name, call.arguments, nullptr, on_partial,
+  runtime::run_agent(runtime::WholeRead(unwrap(space)), call.name, call.arguments, nullptr,
+                     on_partial,
                      {memory.limit_bytes(), [&](std::size_t bytes) { memory.expect(bytes); }});
 }
 

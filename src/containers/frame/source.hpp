@@ -16,6 +16,10 @@
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
 
+namespace farheap::runtime {
+class WholeRead;
+}
+
 namespace farheap::frame {
 
 /// Rows in objects whose keys are consecutive numbers.
@@ -81,6 +85,8 @@ struct Source {
   std::shared_ptr<const void> keeper;
   /// Set for a vector: whether chunks may since have lost elements that the extent counts.
   std::function<bool()> has_shrunk;
+  /// Set while a map is being joined to a map.
+  std::weak_ptr<const runtime::WholeRead> read_of_join;
 
   bool is_map() const { return layout.shape == agents::Shape::kEntries; }
   std::uint64_t parts() const { return extent.objects + tail.size(); }

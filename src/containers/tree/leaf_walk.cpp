@@ -104,7 +104,7 @@ void LeafWalk::prefetch_after(const Node& parent, TreePlace place) {
 }
 
 void LeafWalk::take(const Node& leaf) {
-  const auto& [low, high, reversed] = rest_;
+  const auto& [low, high, reversed, is_lookup] = rest_;
   first_ = low ? leaf.rank(TreePlace::at(low->key), !low->inclusive) : 0;
   end_ = high ? leaf.rank(TreePlace::at(high->key), high->inclusive) : leaf.count();
   const auto is_less = shape_.is_less;

@@ -17,15 +17,19 @@
 
 #include "base/pause_point.hpp"
 #include "containers/checkpoint.hpp"
+#include "containers/deadlines.hpp"
 #include "containers/rebuild.hpp"
 #include "containers/tree/descent.hpp"
 #include "containers/tree/entry_count.hpp"
+#include "containers/tree/kept_keys.hpp"
 #include "containers/tree/leaf_walk.hpp"
+#include "containers/tree/program_cursor.hpp"
 #include "containers/tree/tree_editor.hpp"
 #include "farheap/detail/plain_reads.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/groups/open_group.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/errors_unheard.hpp"
 #include "runtime/interface/open_heap.hpp"
 
@@ -122,18 +126,44 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   }
 
   bool edit(std::string_view key, Decide decide) override {
+    return edit(key, decide, /*decides_once=*/false);
+  }
+  void update(std::string_view key, Decide decide) override {
+    edit(key, decide, /*decides_once=*/true);
+  }
+  bool edit(std::string_view key, Decide decide, bool decides_once) {
     recount_.give_way();
     while (true) {
       Outcome outcome;
-      const bool has_leaf = change_leaf(TreePlace::at(key), [&](PinnedLeaf& leaf) {
-        outcome = edit_in_place(leaf, key, decide);
+      bool is_anothers = false;
+      bool keeps_key = false;
+      const runtime::CallCleanup let_go([&] {
+        if (keeps_key) kept_keys_.remove(hash_of(key));
       });
+      const bool has_leaf = change_leaf(TreePlace::at(key), [&](PinnedLeaf& leaf) {
+        is_anothers = kept_keys_.any() && kept_keys_.contains(hash_of(key));
+        if (!is_anothers) outcome = edit_in_place(leaf, key, decide);
+        keeps_key = decides_once && outcome.still_to_put;
+        if (keeps_key) kept_keys_.add(hash_of(key));
+      });
+      if (!has_leaf && decides_once) {
+        const WritePin root = space().write(bytes_of(kRootNode));
+        if (root.exists()) continue;
+        is_anothers = kept_keys_.contains(hash_of(key));
+        keeps_key = !is_anothers;
+        if (keeps_key) kept_keys_.add(hash_of(key));
+      }
+      if (is_anothers) {
+        wait_for_key(hash_of(key));
+        continue;
+      }
       if (!has_leaf) {
         const TreeEdit first = decide(std::nullopt);
         if (first.kind == TreeEdit::Kind::kPut) outcome.still_to_put = first.value;
       }
       if (outcome.has_become_small) merge_if_small(TreePlace::at(key), outcome.has_become_empty);
-      if (!outcome.still_to_put || put_if_unchanged({key, *outcome.still_to_put}, outcome)) {
+      if (!outcome.still_to_put ||
+          put_if_unchanged({key, *outcome.still_to_put}, outcome, keeps_key)) {
         return outcome.was_present;
       }
     }
@@ -148,6 +178,12 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
 
   bool edit(Group& group, std::string_view key, TreeEdit edit) override {
     require_open();
+    const std::uint64_t hash = hash_of(key);
+    if (kept_keys_.contains(hash)) unwrap(group).step_out([&] { wait_for_key(hash); });
+    unwrap(group).commit_only_if([this, hash] { return !kept_keys_.contains(hash); });
+    return edit_own_key(group, key, edit);
+  }
+  bool edit_own_key(Group& group, std::string_view key, TreeEdit edit) {
     const bool puts = edit.kind == TreeEdit::Kind::kPut;
     if (puts) check_entry({key, edit.value});
     if (recount_.is_running()) unwrap(group).step_out([this] { recount_.give_way(); });
@@ -178,7 +214,20 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
 
   std::unique_ptr<detail::TreeCursor> scan(detail::TreeRange range) const override {
     require_open();
-    return std::make_unique<LeafWalk>(space(), shape_, finder_, versions_, std::move(range));
+    std::optional<ProgramCursor::Entry> found;
+    const auto look_up = [&](runtime::OpenGroup& open) {
+      Group group(open);
+      const auto entry = TreeEditor(group, space(), shape_, finder_).find(range.low.value().key);
+      if (entry) found.emplace(entry->key, entry->value);
+    };
+    if (range.is_lookup && range.low &&
+        runtime::OpenGroup::try_read_through(unwrap(space()), look_up)) {
+      if (!found) return std::make_unique<ProgramCursor>(space(), std::nullopt, nullptr);
+      range.low->inclusive = false;
+    }
+    return std::make_unique<ProgramCursor>(
+        space(), std::move(found),
+        std::make_unique<LeafWalk>(space(), shape_, finder_, versions_, std::move(range)));
   }
 
   // A level at a time, so that remote inner nodes share packets too.
@@ -305,14 +354,22 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     return outcome;
   }
 
-  bool put_if_unchanged(NodeEntry entry, const Outcome& found) {
+  bool put_if_unchanged(NodeEntry entry, const Outcome& found, bool keeps_key) {
+    pause_point("tree.must_split");
     return in_group([&](Group& group) {
       const auto value = TreeEditor(group, space(), shape_, finder_).get(entry.key);
       if (value.has_value() != found.was_present || value.value_or("") != found.old_value)
         return false;
-      edit(group, entry.key, {TreeEdit::Kind::kPut, entry.value});
+      const TreeEdit put{TreeEdit::Kind::kPut, entry.value};
+      keeps_key ? edit_own_key(group, entry.key, put) : edit(group, entry.key, put);
       return true;
     });
+  }
+
+  std::uint64_t hash_of(std::string_view key) const { return unwrap(space()).hash(key); }
+  void wait_for_key(std::uint64_t hash) const {
+    pause_point("tree.key_is_kept");
+    wait_with_deadline(space(), [&] { return !kept_keys_.contains(hash); });
   }
 
   // The change that led here has been made, so its caller is told of no failure.
@@ -416,6 +473,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   const bool was_rootless_;
   mutable LeafFinder finder_{space(), shape_};
   mutable LeafVersions versions_;
+  KeptKeys kept_keys_;
 };
 
 }  // namespace

@@ -70,8 +70,16 @@ std::string_view TreeEditor::read_node(NodeId id) {
 }
 
 std::optional<std::string_view> TreeEditor::get(std::string_view key) {
+  const std::optional<NodeEntry> entry = find(key);
+  return entry ? std::optional(entry->value) : std::nullopt;
+}
+
+std::optional<NodeEntry> TreeEditor::find(std::string_view key) {
   const std::optional<Held> leaf = hold(TreePlace::at(key), 0);
-  return leaf ? leaf->node.find(key).value : std::nullopt;
+  if (!leaf) return std::nullopt;
+  const Node::Slot slot = leaf->node.find(key);
+  if (!slot.value) return std::nullopt;
+  return NodeEntry{leaf->node.key(slot.index), *slot.value};
 }
 
 bool TreeEditor::put(NodeEntry entry) {

@@ -22,6 +22,7 @@ class TreeEditor {
 
   /// The bytes last until the group's next call.
   std::optional<std::string_view> get(std::string_view key);
+  std::optional<NodeEntry> find(std::string_view key);
   /// These return whether the key was present. The bytes must not be the tree's own.
   bool put(NodeEntry entry);
   bool erase(std::string_view key);

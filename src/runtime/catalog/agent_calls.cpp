@@ -114,6 +114,11 @@ class AgentCalls {
       start(shard, {some.begin(), some.end()});
     }
   }
+  void start_every_shard(const WholeRead& read) {
+    whole_ = &read;
+    for (protocol::ShardIndex shard = 0; shard < space_.heap().shard_count(); ++shard)
+      start(shard, {});
+  }
   bool is_full() const { return calls_.size() + waiting_.size() >= in_flight_; }
   void finish() {
     while (!calls_.empty()) finish_one();
@@ -153,7 +158,10 @@ class AgentCalls {
     const client::AgentPage page = call.page.take();
     pause_point("agent.took_page");
     check_not_removed(space_);  // To a server, a removed container is an empty one.
-    if (page.handed_back) {
+    const OldValues::Page hashes{call.work.shard, call.work.from_hash, page.next_hash};
+    const bool is_done_here =
+        page.handed_back || (whole_ != nullptr && whole_->old_values().has_any(hashes));
+    if (is_done_here) {
       call.work.keys.empty() ? scan_here(call.work) : read_here(call.work);
     } else {
       learn(page.result.size());
@@ -162,7 +170,9 @@ class AgentCalls {
     for (; !waiting_.empty() && calls_.size() < in_flight_; waiting_.pop_front()) {
       send(std::move(waiting_.front()));
     }
-    if (!page.handed_back) on_partial_(page.result);
+    if (is_done_here) return;
+    on_partial_(page.result);
+    if (whole_ != nullptr) whole_->old_values().pass(hashes);
   }
 
   static Work rest_of(Work work, std::uint64_t cursor) {
@@ -203,24 +213,24 @@ class AgentCalls {
   }
 
   void scan_here(const Work& work) {
-    for (std::optional<std::uint64_t> from = work.from_hash; from;) {
-      const Pending<client::ScanPage> pending;
-      space_.heap().session().scan({space_.id(), work.shard, *from}, pending.callback());
-      const client::ScanPage page = pending.take();
-      check_not_removed(space_);
-      for (const auto& [key, value] : page.objects) {
-        local_->feed(key, value);
-        local_->then();
-      }
-      from = page.next_hash;
+    if (local_ == nullptr) {
+      throw UsageError(
+          "a group has changed this container during call_agent(), which would see only a part of "
+          "it; call again, or keep the two apart with a lock");
     }
+    whole_->scan_shard(work.shard, work.from_hash,
+                       [this](std::string_view key, std::string_view value) {
+                         local_->feed(key, value);
+                         local_->then();
+                       });
   }
 
   Space& space_;
   std::string_view agent_;
   std::string_view arguments_;
   OnResult on_partial_;
-  const LocalWork* local_;  // Null if only servers have the agent.
+  const LocalWork* local_;            // Null if only servers have the agent.
+  const WholeRead* whole_ = nullptr;  // Null if it runs over given keys.
   std::size_t in_flight_;
   std::optional<ReplyMemory> memory_;
   std::size_t largest_bytes_ = 0;
@@ -306,10 +316,9 @@ void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_vi
   });
 }
 
-void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_view arguments,
+void run_agent(const WholeRead& read, std::string_view agent, std::string_view arguments,
                AgentFactory local, OnResult on_partial, ReplyMemory memory) {
-  Space& space = once_cleared(handle);
-  const WholeRead read(space);
+  Space& space = read.space();
   const auto if_whole = [&](std::string_view result) {
     read.check();
     on_partial(result);
@@ -317,9 +326,7 @@ void run_agent(const ObjectSpace& handle, std::string_view agent, std::string_vi
   run_with(local, arguments, if_whole, [&](const LocalWork& work) {
     AgentCalls calls(space, agent, arguments, if_whole, local != nullptr ? &work : nullptr, 1);
     calls.pace_by(memory);
-    for (protocol::ShardIndex shard = 0; shard < space.heap().shard_count(); ++shard) {
-      calls.start(shard, {});
-    }
+    calls.start_every_shard(read);
     calls.finish();
   });
   read.check();

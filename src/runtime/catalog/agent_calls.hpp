@@ -14,6 +14,8 @@
 
 namespace farheap::runtime {
 
+class WholeRead;
+
 inline constexpr std::size_t kMaxAgentRequests = 32;
 
 /// What the replies to one call may take, while they are on their way or wait for `on_partial`.
@@ -37,8 +39,9 @@ void run_agent(const ObjectSpace& space, std::string_view agent, std::string_vie
                std::span<const std::string> keys, AgentFactory local,
                FunctionRef<void(std::string_view partial_result)> on_partial, ReplyMemory memory);
 
-/// Over the whole container, which is saved first. `local` may be null.
-void run_agent(const ObjectSpace& space, std::string_view agent, std::string_view arguments,
+/// Over the whole container. `local` takes the shards that groups change meanwhile. If it is null,
+/// those throw `UsageError`.
+void run_agent(const WholeRead& read, std::string_view agent, std::string_view arguments,
                AgentFactory local, FunctionRef<void(std::string_view partial_result)> on_partial,
                ReplyMemory memory);
 

@@ -35,7 +35,10 @@ bool OpenGroup::try_admit() {
 }
 
 void OpenGroup::commit() {
-  if (lacks_pins_) pin_all();
+  for (Member& member : members_) {
+    if (member.pin.is_held()) member.space->end_guard(member.pin);
+  }
+  if (lacks_pins_ || plain_.has_unpinned_reads) pin_all();
   if (!heap_.catalog().groups().is_started()) [[unlikely]]
     wait_unpinned([this] { heap_.catalog().groups().start(); });
   // Once admitted, always admitted, or a group that waits could be overtaken for ever.
@@ -56,7 +59,10 @@ void OpenGroup::commit() {
   if (holds_frees) list_held_frees();
   enter_gates();
   const absl::Cleanup leave = [this] { leave_gates(used_spaces_.size()); };
-  if (is_cleared()) restart();
+  if (is_outdated() || !std::ranges::all_of(conditions_, [](const auto& holds) { return holds(); }))
+    restart();
+  if (heap_.catalog().groups().queries().any()) [[unlikely]]
+    keep_old_values();
   apply(headrooms);
   // Only now, since a wait for other credit may settle deposits.
   for (const auto [hash, bytes] : std::exchange(mirrors.paid, {}))
@@ -171,6 +177,15 @@ void OpenGroup::gather_headroom(Headrooms& headrooms) {
     return nullptr;
   };
   while (Headroom* headroom = lacking()) wait_unpinned([&] { headroom->wait(); });
+}
+
+void OpenGroup::keep_old_values() {
+  heap_.catalog().groups().queries().for_each([this](OldValues& old_values) {
+    for (const Member& member : members_) {
+      if (member.change != Member::Change::kNone)
+        old_values.keep(*member.space, member.key, member.stored());
+    }
+  });
 }
 
 void OpenGroup::apply(Headrooms& headrooms) {

@@ -5,6 +5,7 @@
 #include <cstddef>
 
 #include "farheap/task.hpp"
+#include "runtime/catalog/old_values.hpp"
 
 namespace farheap::runtime {
 
@@ -25,6 +26,7 @@ class HeapGroups {
   std::size_t most_bytes() const;
   /// Only the group that holds this may wait for an object while it has others pinned.
   Mutex& seniority() { return seniority_; }
+  Queries& queries() { return queries_; }
 
  private:
   void redo_journal();
@@ -33,6 +35,7 @@ class HeapGroups {
   std::atomic<bool> started_{false};
   Mutex start_mutex_;
   Mutex seniority_;
+  Queries queries_;
 };
 
 }  // namespace farheap::runtime

@@ -12,8 +12,9 @@ namespace farheap::runtime {
 static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= kObjectAlignment);
 
 Member::Digest Member::digest() const {
-  if (!pin.exists()) return std::nullopt;
-  const XXH128_hash_t hash = XXH3_128bits(pin.view().data(), pin.view().size());
+  const std::optional<std::string_view> bytes = stored();
+  if (!bytes) return std::nullopt;
+  const XXH128_hash_t hash = XXH3_128bits(bytes->data(), bytes->size());
   return std::array{hash.low64, hash.high64};
 }
 

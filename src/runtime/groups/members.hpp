@@ -15,18 +15,19 @@
 #include <utility>
 
 #include "farheap/pin.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::runtime {
-
-class Space;
 
 struct Member {
   enum class Change : std::uint8_t { kNone, kPut, kErase };
 
   Member(Space& owner, std::string_view own_key) : space(&owner), key(own_key) {}
 
+  bool is_held() const { return pin.is_held() || shared.pin; }
   /// The object as it is outside the group. It needs the pin.
   std::optional<std::string_view> stored() const {
+    if (is_shared) return shared.exists ? std::optional(shared.pin.bytes()) : std::nullopt;
     return pin.exists() ? std::optional(pin.view()) : std::nullopt;
   }
   /// A 128-bit hash of that, or nothing if it is absent.
@@ -43,6 +44,9 @@ struct Member {
   std::string_view key;
   /// Empty while the group waits, and for a new object until the group ends.
   WritePin pin;
+  /// In its place, while only plain reads have used the object.
+  SharedPin shared;
+  bool is_shared = false;
   Change change = Change::kNone;
   bool is_new = false;
   /// The body may depend on what is stored.

@@ -18,15 +18,10 @@
 namespace farheap::runtime {
 namespace {
 
-/// Not a `std::exception`, so that a body's own handlers let it pass.
-struct Overtaken {};
-
 // Pinning everything again after each miss takes time in proportion to the square of this.
 constexpr std::size_t kMostJuniorMembers = 64;
 constexpr int kMostJuniorRestarts = 8;
 
-// A senior keeps its objects through a miss only this long, since others may want to read them.
-constexpr Duration kLongestHeldMiss = std::chrono::milliseconds(20);
 // Or else eviction could take its objects as fast as a slow link brings them.
 constexpr int kMostReleasesForSlowMisses = 8;
 constexpr Duration kPlainReadPatience = std::chrono::microseconds(200);
@@ -50,25 +45,11 @@ OpenGroup::~OpenGroup() {
   caller_.end_unpinned_write();
 }
 
-OpenGroup* OpenGroup::around_read_of(const Space& space) {
-  auto* const group = static_cast<OpenGroup*>(Caller::current().group());
-  return group != nullptr && &group->heap_ == &space.heap() ? group : nullptr;
-}
-
-bool OpenGroup::try_read_through(const Space& space, FunctionRef<void(OpenGroup&)> read) {
-  OpenGroup* const group = around_read_of(space);
-  if (group == nullptr) return false;
-  try {
-    read(*group);
-    return true;
-  } catch (const Overtaken&) {
-    group->release_all();
-    return false;
-  }
-}
-
 void OpenGroup::run(FunctionRef<void()> body) {
   while (!try_once(body)) {
+    has_lost_upgrade_ |= plain_.has_upgraded;
+    if (plain_.has_unpinned_reads) ++lost_unpinned_reads_;
+    plain_ = {};
     members_.clear();
     used_spaces_.clear();
     held_frees_.clear();
@@ -104,8 +85,13 @@ void OpenGroup::settle(bool committed) {
   is_in_body_ = false;
   caller_.set_group(nullptr);
   run_actions(committed);
-  for (Member& member : members_) member.pin.reset();
+  for (Member& member : members_) {
+    member.pin.reset();
+    member.shared.pin.reset();
+  }
+  shared_pins_ = 0;
   for (HeldFree& free : held_frees_) free.note.reset();
+  conditions_.clear();
   when_settled_.clear();
   has_run_actions_ = false;
 }
@@ -117,21 +103,21 @@ void OpenGroup::run_actions(bool committed) {
 
 void OpenGroup::restart() {
   is_overtaken_ = true;
+  plain_.is_behind = false;
   throw Overtaken{};  // NOLINT(*-exception-baseclass)
 }
 
 // The holder may be a group whose body is reading one of this group's objects in the same way.
 void OpenGroup::wait_for_holder(FunctionRef<bool()> ready) {
-  const auto is_pinned = [](const Member& member) { return member.pin.is_held(); };
   const bool gives_way =
-      !seniority_ && (std::ranges::any_of(members_, is_pinned) || body_holds_pins());
+      !seniority_ && (std::ranges::any_of(members_, &Member::is_held) || body_holds_pins());
   if (!wait_no_later_than(gives_way ? Clock::now() + kPlainReadPatience : Instant::max(), ready)) {
     restart();
   }
 }
 
 bool OpenGroup::body_holds_pins() const {
-  return is_in_body_ && caller_.read_pins() > outer_read_pins_;
+  return is_in_body_ && caller_.read_pins() > outer_read_pins_ + shared_pins_;
 }
 
 // Unwinding the body is the only way to release its guards.
@@ -164,7 +150,7 @@ bool OpenGroup::is_cleared() const {
 
 void OpenGroup::check_usable(const Space& space) {
   if (is_overtaken_) [[unlikely]]
-    throw Overtaken{};  // NOLINT(*-exception-baseclass)
+    restart();
   if (&space.heap() != &heap_) [[unlikely]]
     throw UsageError("a group can use only the objects of its own heap");
   if (&caller_ != &Caller::current()) [[unlikely]]
@@ -175,16 +161,43 @@ void OpenGroup::check_usable(const Space& space) {
 
 Member& OpenGroup::try_member(Space& space, std::string_view key) {
   check_usable(space);
-  if (Member* known = members_.find(space, key)) return *known;
+  if (Member* known = members_.find(space, key)) {
+    if (known->is_shared && !plain_.is_reading) [[unlikely]]
+      upgrade(*known);
+    return *known;
+  }
   check_sizes(key, 0);
   note_use_of(space);
-  WritePin pin = space.try_write(key);
+  space.check_open();
   Member& added = members_.add(space, key);
-  lacks_pins_ = !pin.is_held();
-  added.pin = std::move(pin);
-  if (is_cleared()) [[unlikely]]
+  added.is_shared = plain_.is_reading && !has_lost_upgrade_;
+  const auto try_pin = [&] { return pin(added, /*waits=*/false); };
+  lacks_pins_ = true;
+  if (try_pin() || (plain_.is_reading && wait_briefly(space, key, try_pin))) lacks_pins_ = false;
+  if (is_outdated()) [[unlikely]]
     restart();
   return added;
+}
+
+bool OpenGroup::pin(Member& member, bool waits) {
+  Space& space = *member.space;
+  if (member.is_shared) {
+    member.shared = space.share(member.key, waits);
+    if (member.is_held()) ++shared_pins_;
+  } else {
+    member.pin = waits ? space.write(member.key, Access::kNormal) : space.try_write(member.key);
+    // The body changes only copies, so an exit may save the object however long that takes.
+    if (member.is_held() && is_in_body_) member.pin.become_guard();
+  }
+  return member.is_held();
+}
+
+void OpenGroup::release(Member& member) {
+  if (!member.is_held()) return;
+  if (member.was_read && !std::exchange(member.was_released, true)) member.seen = member.digest();
+  if (member.is_shared) --shared_pins_;
+  member.pin.reset();
+  member.shared.pin.reset();
 }
 
 Member& OpenGroup::member(Space& space, std::string_view key) {
@@ -195,6 +208,10 @@ Member& OpenGroup::member(Space& space, std::string_view key) {
 }
 
 std::optional<std::string_view> OpenGroup::read(Space& space, std::string_view key) {
+  return plain_.is_reading ? read_plainly(space, key) : read_member(space, key);
+}
+
+std::optional<std::string_view> OpenGroup::read_member(Space& space, std::string_view key) {
   Member& used = member(space, key);
   used.was_read = used.was_read || used.change == Member::Change::kNone;
   return used.current();
@@ -239,13 +256,19 @@ bool OpenGroup::erase(Space& space, std::string_view key) {
 
 bool OpenGroup::peek(Space& space, std::string_view key,
                      FunctionRef<void(std::string_view)> visit) {
+  if (plain_.is_reading && plain_.is_behind) [[unlikely]] {
+    const auto found = read_behind(space, key, /*is_peek=*/true);
+    if (found) visit(*found);
+    return found.has_value();
+  }
   check_usable(space);
   std::string copy;
   std::optional<ReadPin> pin;
   std::optional<std::string_view> bytes;
-  if (members_.find(space, key) != nullptr) {
-    bytes = read(space, key);
-  } else if ((pin = space.try_read(key))) {
+  const auto try_pin = [&] { return (pin = space.try_read(key)).has_value(); };
+  if (const Member* known = members_.find(space, key)) {
+    bytes = known->is_shared ? known->current() : read(space, key);
+  } else if (try_pin() || (plain_.is_reading && wait_briefly(space, key, try_pin))) {
     if (*pin) bytes = pin->bytes();
   } else {
     const auto read_waiting = [&] {
@@ -260,7 +283,7 @@ bool OpenGroup::peek(Space& space, std::string_view key,
       wait_unpinned(read_waiting);
     }
   }
-  if (is_cleared()) [[unlikely]]
+  if (is_outdated()) [[unlikely]]
     restart();
   if (bytes) visit(*bytes);
   return bytes.has_value();
@@ -313,7 +336,8 @@ void OpenGroup::set_value(Member& member, std::string_view value) {
 }
 
 bool OpenGroup::become_senior_if_due() {
-  const bool is_due = members_.size() > kMostJuniorMembers || restarts_ >= kMostJuniorRestarts;
+  const bool is_due = members_.size() > kMostJuniorMembers || restarts_ >= kMostJuniorRestarts ||
+                      (plain_.has_unpinned_reads && !is_in_body_);
   if (is_due && !AbandonedCalls::try_lock(seniority_)) {
     give_way_if_body_holds_pins();
     release_all();
@@ -322,16 +346,18 @@ bool OpenGroup::become_senior_if_due() {
   return seniority_.owns_lock();
 }
 
+void OpenGroup::keep_known(Space& space) {
+  if (std::ranges::find(kept_spaces_, &space) != kept_spaces_.end()) return;
+  kept_spaces_.push_back(&space);
+  space.count_references(1);
+}
+
 void OpenGroup::release_all() {
+  if (plain_.is_reading && !std::exchange(plain_.has_let_go, true)) watch().forget_changes();
   lacks_pins_ = true;
   for (Member& member : members_) {
-    if (std::ranges::find(kept_spaces_, member.space) == kept_spaces_.end()) {
-      kept_spaces_.push_back(member.space);
-      member.space->count_references(1);
-    }
-    if (!member.pin.is_held()) continue;
-    if (member.was_read && !std::exchange(member.was_released, true)) member.seen = member.digest();
-    member.pin.reset();
+    keep_known(*member.space);
+    release(member);
   }
   pause_point("group.released");
 }
@@ -351,27 +377,26 @@ void OpenGroup::pin_all() {
   std::size_t waits = 0;
   int slow_misses = 0;
   for (Member* member = members_.begin(); member != members_.end();) {
-    if (member->pin.is_held() || member->is_new) {
+    if (member->is_held() || member->is_new) {
       ++member;
       continue;
     }
-    member->pin = member->space->try_write(member->key);
-    bool lets_go = !member->pin.is_held() && !seniority_;
+    bool lets_go = !pin(*member, /*waits=*/false) && !seniority_;
     if (lets_go) {
       give_way_if_body_holds_pins();
       release_all();
       if (++waits > members_.size()) ++restarts_;
       become_senior_if_due();
-    } else if (!member->pin.is_held() && slow_misses < kMostReleasesForSlowMisses) {
+    } else if (!member->is_held() && slow_misses < kMostReleasesForSlowMisses) {
       lets_go = let_go_if_miss_is_slow(*member->space, member->key);
       if (lets_go) ++slow_misses;
     }
-    if (!member->pin.is_held()) member->pin = member->space->write(member->key, Access::kNormal);
+    if (!member->is_held()) pin(*member, /*waits=*/true);
     if (member->was_released && member->digest() != member->seen) restart();
     if (lets_go) member = members_.begin();
   }
   lacks_pins_ = false;
-  if (is_cleared()) restart();
+  if (is_outdated()) restart();
 }
 
 void OpenGroup::wait_unpinned(FunctionRef<void()> step) {

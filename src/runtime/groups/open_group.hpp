@@ -9,11 +9,14 @@
 // keeps its pins while it waits for an object. So does one that would wait while its body holds a
 // read guard, which it cannot let go of. A `clear` of a container that it has used restarts it.
 //
+// The body's plain reads take part too. plain_reads.cpp has their rules.
+//
 // A freed object goes with the group only if every plain write is saved, since one of those may
 // have removed a pointer to it. Otherwise it waits for a barrier, as a plain free does, and what
 // goes with the group is a note for the collector.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <exception>
@@ -23,6 +26,7 @@
 #include <mutex>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -64,9 +68,8 @@ class OpenGroup final : public GroupHooks {
 
   /// The caller's group, if a plain read of this space must take part in it. Otherwise null.
   static OpenGroup* around_read_of(const Space& space);
-  /// Makes a plain read through that group. If false, the caller reads past it. That is also so
-  /// once the body must start again, which waits for its end or its next call on the group, since
-  /// the reader may be `noexcept`.
+  /// Makes a plain read through that group. If false, the caller reads past it. `read` may run
+  /// twice.
   static bool try_read_through(const Space& space, FunctionRef<void(OpenGroup&)> read);
 
   void run(FunctionRef<void()> body);
@@ -91,6 +94,10 @@ class OpenGroup final : public GroupHooks {
   void step_out(FunctionRef<void()> step) override;
   /// For a call that threw halfway: the group throws this, even if the body catches it.
   void fail(std::exception_ptr error) { failure_ = std::move(error); }
+  /// The body starts again unless this is true just before the changes, with all pins held.
+  void commit_only_if(std::function<bool()> condition) {
+    conditions_.push_back(std::move(condition));
+  }
   /// `action` runs once, when the group has made its changes or has dropped them. It must not throw
   /// or wait. After changes, it runs before `Space::end_changes`. It is destroyed after the pins.
   void when_settled(std::function<void(bool committed)> action) {
@@ -98,6 +105,11 @@ class OpenGroup final : public GroupHooks {
   }
 
  private:
+  /// Not a `std::exception`, so that a body's own handlers let it pass.
+  struct Overtaken {};
+  // A group keeps its objects through a miss only this long, since others may want them.
+  static constexpr Duration kLongestHeldMiss = std::chrono::milliseconds(20);
+
   using Headrooms = std::forward_list<Headroom>;
   /// A free that waits for a barrier.
   struct HeldFree {
@@ -112,6 +124,35 @@ class OpenGroup final : public GroupHooks {
     bool spends_credit = false;
   };
 
+  /// About the plain reads of this run of the body.
+  struct PlainReads {
+    bool is_reading = false;
+    /// The one in progress has released the group's objects, and `watch` has seen all changes
+    /// since.
+    bool has_let_go = false;
+    std::size_t pinned_bytes = 0;
+    bool has_unpinned_reads = false;
+    /// The body must start again, but has not been told.
+    bool is_behind = false;
+    /// The group has gone on to lock what one of them had only shared.
+    bool has_upgraded = false;
+    /// Of the last one that kept no pin.
+    std::string copy;
+    std::shared_ptr<ChangeWatch> watch;
+  };
+
+  std::optional<std::string_view> read_plainly(Space& space, std::string_view key);
+  std::optional<std::string_view> read_behind(Space& space, std::string_view key, bool is_peek);
+  std::optional<std::string_view> read_unpinned(Space& space, std::string_view key);
+  /// With the group's objects still held.
+  static bool wait_briefly(Space& space, std::string_view key, FunctionRef<bool()> try_pin);
+  ChangeWatch& watch();
+  void upgrade(Member& member);
+  /// False if it does not wait and would have to.
+  bool pin(Member& member, bool waits);
+  void release(Member& member);
+  std::optional<std::string_view> read_member(Space& space, std::string_view key);
+
   bool try_once(FunctionRef<void()> body);
   void settle(bool committed);
   void run_actions(bool committed);
@@ -124,6 +165,10 @@ class OpenGroup final : public GroupHooks {
   UsedSpace& note_use_of(Space& space);
   bool is_unpaid(const Member& member) { return !note_use_of(*member.space).spends_credit; }
   bool is_cleared() const;
+  /// Whether anything has changed that no pin protects.
+  bool is_outdated() const {
+    return is_cleared() || (plain_.watch && plain_.watch->is_any_read_changed());
+  }
   void set_value(Member& member, std::string_view value);
   /// Throws if the group would write too much.
   void count_change(Member& member, std::size_t value_bytes);
@@ -133,6 +178,7 @@ class OpenGroup final : public GroupHooks {
   /// Runs a step that may wait for the pool, with no pin held.
   void wait_unpinned(FunctionRef<void()> step);
   bool become_senior_if_due();
+  void keep_known(Space& space);
   void release_all();
   /// For a senior that is about to wait for this object. True if it has released its members.
   bool let_go_if_miss_is_slow(Space& space, std::string_view key);
@@ -148,6 +194,7 @@ class OpenGroup final : public GroupHooks {
   void list_held_frees();
   void enter_gates();
   void leave_gates(std::size_t count);
+  void keep_old_values();
   void apply(Headrooms& headrooms);
   void hold_frees();
 
@@ -171,11 +218,17 @@ class OpenGroup final : public GroupHooks {
   bool is_in_body_ = false;
   /// Those of the guards that the caller holds around the group.
   const std::size_t outer_read_pins_ = caller_.read_pins();
+  std::size_t shared_pins_ = 0;
+  PlainReads plain_;
+  /// Runs that were wasted because plain reads held too little.
+  bool has_lost_upgrade_ = false;
+  int lost_unpinned_reads_ = 0;
   int restarts_ = 0;
   std::exception_ptr failure_;
   std::unique_lock<Mutex> seniority_;
   /// The containers that the group keeps known while it has nothing of theirs pinned.
   std::vector<Space*> kept_spaces_;
+  absl::InlinedVector<std::function<bool()>, 2> conditions_;
   std::vector<std::function<void(bool)>> when_settled_;
 };
 

@@ -44,6 +44,8 @@ class CoreSpace final : public Space, public SavedContainer {
   ReadPin read_numbered(std::uint64_t number, Access access) override;
   std::optional<ReadPin> read_if_resident(std::string_view key) override;
   std::optional<ReadPin> try_read(std::string_view key) override;
+  SharedPin share(std::string_view key, bool waits) override;
+  void end_guard(WritePin& pin) noexcept override;
   ReadPin pin_copy(std::string_view key, std::string_view value) override;
   bool is_local(std::string_view key) override;
   std::uint64_t prefetch(std::span<const std::string_view> keys, Access access,
@@ -141,6 +143,8 @@ class CoreSpace final : public Space, public SavedContainer {
   void end_write(WritePin& pin) noexcept;
   /// The same for a lock that has no `WritePin`.
   void end_write_in_place(PinTable& pins, PinTable::Pin pin, bool changed) noexcept;
+  /// For an entry that the caller has locked.
+  void tell_change_watches(const Entry& entry) noexcept;
   /// It never waits.
   void keep_old_size(WritePin& pin);
   /// With no room for a copy of an unsaved value, it sends that to the pool, or throws.

@@ -429,12 +429,19 @@ void CoreSpace::end_write(WritePin& pin) noexcept {
 
 void CoreSpace::end_write_in_place(PinTable& pins, PinTable::Pin pin, bool changed) noexcept {
   Entry& entry = pins.entry(pin);
+  if (changed) tell_change_watches(entry);
   if (changed && !entry.has(State::kDirty)) mark_dirty(pins, entry);
   if (save_requests().has_any()) [[unlikely]]
     save_if_requested(entry);
   entry.change_locked(0, State::kWriter);
   gate().note_changed(pins);
   pins.end_write(pin);
+}
+
+void CoreSpace::tell_change_watches(const Entry& entry) noexcept {
+  ChangeWatches& watches = heap_.change_watches();
+  if (watches.any() && !heap_.is_inherited()) [[unlikely]]
+    watches.note_change(hash(entry.key()));
 }
 
 // The barrier that asks has waited for room.

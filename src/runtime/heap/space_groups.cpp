@@ -5,6 +5,7 @@
 
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
+#include "runtime/heap/write_visit.hpp"
 
 namespace farheap::runtime {
 
@@ -21,6 +22,11 @@ void CoreSpace::save_together(std::span<WritePin* const> pins) {
     pins[i]->space_->count_copies({&copies[i], 1});
     pins[i]->space_->mark_unsaved();
   }
+}
+
+void CoreSpace::end_guard(WritePin& pin) noexcept {
+  const WriteVisit visit(pin);
+  pin.is_guard_ = false;
 }
 
 void CoreSpace::wait_for_group_room() {

@@ -203,6 +203,7 @@ template <class Key>
       pin = make_write_pin(pins, fetch());
     }
   }
+  if (!pin.exists()) check_open();
   if (watch_.is_on()) [[unlikely]]
     ObjectWatch::follow(*this, key, pin.view().size(), access);
   return pin;
@@ -241,6 +242,29 @@ std::optional<ReadPin> CoreSpace::try_read(std::string_view key) {
   if (pinned.pin >= kMissing) return std::nullopt;
   count_access(pins);
   return make_read_pin(pins, pinned);
+}
+
+SharedPin CoreSpace::share(std::string_view key, bool waits) {
+  check_open();
+  PinTable& pins = Scheduler::pins();
+  const Lookup lookup{key, hash(key), true, false};
+  const auto find = [&] {
+    return waits ? pin_fetched(pins, lookup, Access::kNormal) : try_pin_soon(pins, lookup);
+  };
+  Pinned pinned = find();
+  for (; waits && pinned.pin == kCleared; pinned = find())
+    write(key, Access::kNormal);  // It gives the key an entry.
+  if (pinned.pin >= kCleared) return {};
+  count_access(pins);
+  SharedPin shared{.exists = !pinned.entry->has(State::kAbsent)};
+  shared.pin.data_ = pinned.entry->value_data();
+  shared.pin.size_ = static_cast<std::uint32_t>(pinned.entry->value_bytes());
+  shared.pin.table_ = &pins;
+  shared.pin.slot_ = pinned.pin;
+  check_open();  // It may be absent only because the container is ending.
+  // Groups that overlap would otherwise starve the writer.
+  if (!waits && pinned.entry->has(State::kWanted)) return {};
+  return shared;
 }
 
 [[gnu::always_inline]] inline CoreSpace::Pinned CoreSpace::try_pin_soon(PinTable& pins,

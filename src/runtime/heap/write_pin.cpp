@@ -61,7 +61,9 @@ void WritePin::begin_change() {
 
 void WritePin::mark_changed() noexcept {
   changed_ = true;
-  if (table_ != nullptr) table_->note_change(slot_);
+  if (table_ == nullptr) return;
+  table_->note_change(slot_);
+  space_->tell_change_watches(table_->entry(slot_));
 }
 
 void WritePin::assign(std::string_view value) {

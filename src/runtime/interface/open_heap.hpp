@@ -25,6 +25,7 @@
 #include "runtime/formats/mirror_format.hpp"
 #include "runtime/interface/budget.hpp"
 #include "runtime/interface/catalog_hooks.hpp"
+#include "runtime/interface/change_watch.hpp"
 #include "runtime/interface/guard_waits.hpp"
 #include "runtime/interface/heap_gate.hpp"
 #include "runtime/interface/journal_room.hpp"
@@ -60,6 +61,7 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap>, private HeapGate
   virtual void make_unusable(std::exception_ptr error) = 0;
   virtual bool is_closed() const = 0;
   HeapGate& gate() { return gate_; }
+  ChangeWatches& change_watches() { return change_watches_; }
 
   // Containers.
 
@@ -148,6 +150,7 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap>, private HeapGate
 
   const detail::Opening opening_ = next_opening();
   HeapGate gate_{*this};
+  ChangeWatches change_watches_;
 };
 
 }  // namespace farheap::runtime

@@ -28,6 +28,11 @@ class Departures;
 class Headroom;
 class OpenHeap;
 
+struct SharedPin {
+  ReadPin pin;
+  bool exists = false;
+};
+
 class Space {
  public:
   Space(const Space&) = delete;
@@ -64,6 +69,9 @@ class Space {
   virtual std::optional<ReadPin> read_if_resident(std::string_view key) = 0;
   /// Gives nothing where it would wait at all, even for another holder.
   virtual std::optional<ReadPin> try_read(std::string_view key) = 0;
+  /// Unlike `read`, this holds an absent key too. Unless it `waits`, it is empty where `try_read`
+  /// is.
+  virtual SharedPin share(std::string_view key, bool waits) = 0;
   /// A pin on a private copy of these bytes. It holds no object.
   virtual ReadPin pin_copy(std::string_view key, std::string_view value) = 0;
   virtual bool is_local(std::string_view key) = 0;
@@ -95,6 +103,8 @@ class Space {
   /// a value, `leave_unread` ends the pin with the object as it was.
   virtual WritePin pin_unread(std::string_view key) = 0;
   virtual void leave_unread(WritePin& pin) noexcept = 0;
+  /// Undoes `WritePin::become_guard`, as the calls below need.
+  virtual void end_guard(WritePin& pin) noexcept = 0;
   /// A hint that `create` is about to be given this key.
   virtual void expect_create(std::string_view key) const = 0;
 

@@ -1,0 +1,131 @@
+// How the plain reads of a group's body take part in the group.
+//
+// They hold their objects with read pins, so other readers and flushes go on. Beyond a share of the
+// budget they hold nothing, and a `ChangeWatch` tells if what they saw has changed. Such a group
+// commits as the senior, or two could each change what the other has read.
+//
+// The reader may be `noexcept`, so a plain read avoids the exception that starts the body again. It
+// waits a while before it lets go of anything. If the group is overtaken all the same, the body
+// goes on *behind*: it reads the state of before, and is stopped only at an object that has changed
+// since.
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/pause_point.hpp"
+#include "base/units.hpp"
+#include "runtime/groups/open_group.hpp"
+
+namespace farheap::runtime {
+namespace {
+
+constexpr std::size_t kBudgetBytesPerPlainlyPinnedByte = 16;
+// A small object that cannot move also keeps the memory around it from being used again.
+constexpr std::size_t kLeastPlainlyPinnedBytes = 16 * kKiB;
+// After this many wasted runs it pins all that it reads, so that it ends one way or the other.
+constexpr int kMostLostUnpinnedReads = 8;
+
+}  // namespace
+
+OpenGroup* OpenGroup::around_read_of(const Space& space) {
+  auto* const group = static_cast<OpenGroup*>(Caller::current().group());
+  return group != nullptr && &group->heap_ == &space.heap() ? group : nullptr;
+}
+
+bool OpenGroup::try_read_through(const Space& space, FunctionRef<void(OpenGroup&)> read) {
+  OpenGroup* const group = around_read_of(space);
+  if (group == nullptr) return false;
+  PlainReads& plain = group->plain_;
+  if (group->is_overtaken_ && !plain.is_behind) {  // As in a destructor, while the body unwinds.
+    group->release_all();
+    return false;
+  }
+  const absl::Cleanup end_read = [&, was_reading = std::exchange(plain.is_reading, true)] {
+    plain.is_reading = was_reading;
+    plain.has_let_go = false;
+    if (!plain.is_behind && !plain.has_unpinned_reads) plain.watch = nullptr;
+  };
+  if (!plain.is_behind) {
+    const bool held_all = !group->lacks_pins_;
+    try {
+      read(*group);
+      return true;
+    } catch (const Overtaken&) {
+      if (!held_all) throw;
+    }
+    group->release_all();
+    plain.is_behind = true;
+  }
+  read(*group);
+  return true;
+}
+
+std::optional<std::string_view> OpenGroup::read_plainly(Space& space, std::string_view key) {
+  if (plain_.is_behind) return read_behind(space, key, /*is_peek=*/false);
+  if (members_.find(space, key) != nullptr) return read_member(space, key);
+  if (plain_.pinned_bytes > heap_.budget().limit_bytes() / kBudgetBytesPerPlainlyPinnedByte &&
+      lost_unpinned_reads_ < kMostLostUnpinnedReads) {
+    return read_unpinned(space, key);
+  }
+  const std::optional<std::string_view> bytes = read_member(space, key);
+  plain_.pinned_bytes += std::max(bytes.value_or("").size(), kLeastPlainlyPinnedBytes);
+  return bytes;
+}
+
+std::optional<std::string_view> OpenGroup::read_unpinned(Space& space, std::string_view key) {
+  plain_.has_unpinned_reads = true;
+  note_use_of(space);
+  keep_known(space);
+  watch().add_read(space.hash(key));
+  if (!peek(space, key, [this](std::string_view bytes) { plain_.copy = bytes; }))
+    return std::nullopt;
+  return plain_.copy;
+}
+
+std::optional<std::string_view> OpenGroup::read_behind(Space& space, std::string_view key,
+                                                       bool is_peek) {
+  const Member* const known = members_.find(space, key);
+  if (known != nullptr && known->change != Member::Change::kNone) return known->current();
+  const OutsideBody outside(*this);
+  std::optional<ReadPin> pin;
+  // The holder may be waiting for one of the body's guards.
+  if (!body_holds_pins() || !space.is_local(key)) {
+    pin = space.read(key, Access::kNormal);
+  } else if (!wait_briefly(space, key, [&] { return (pin = space.try_read(key)).has_value(); })) {
+    restart();
+  }
+  if (!pin || is_cleared() || (!is_peek && watch().may_be_changed(space.hash(key)))) restart();
+  if (!*pin) return std::nullopt;
+  return plain_.copy = pin->bytes();
+}
+
+// A task's condition runs outside the task, and so cannot take its pin.
+bool OpenGroup::wait_briefly(Space& space, std::string_view key, FunctionRef<bool()> try_pin) {
+  constexpr Duration kLongestWaitForHolder = std::chrono::milliseconds(2);
+  const Instant began = Clock::now();
+  if (!space.is_local(key)) space.await_local(key, began + kLongestHeldMiss);
+  pause_point("group.plain_read_waited");
+  for (; !try_pin(); yield()) {
+    if (Clock::now() >= began + kLongestWaitForHolder) return false;
+  }
+  return true;
+}
+
+ChangeWatch& OpenGroup::watch() {
+  if (!plain_.watch) plain_.watch = heap_.change_watches().start();
+  return *plain_.watch;
+}
+
+void OpenGroup::upgrade(Member& member) {
+  plain_.has_upgraded = true;
+  keep_known(*member.space);
+  release(member);
+  member.is_shared = false;
+  lacks_pins_ = true;
+  if (!pin(member, /*waits=*/false)) return;
+  if (member.was_released && member.digest() != member.seen) restart();
+  lacks_pins_ = false;
+}
+
+}  // namespace farheap::runtime
