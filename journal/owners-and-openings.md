@@ -16,7 +16,7 @@ Only the last was built.
 | Keep claims across a clean close | The manual never allowed it, and another process may have adopted the object meanwhile. |
 | Each claim carries its opening's number | It fits in the padding of `Claim`, and `end_claim` checks it for every free. |
 
-A field has no room for the number. So the table of tickets has it, and voids a heap's tickets when it first meets a later opening.
+A field has no room for the number, so its [local claim](fields-that-move.md) has it.
 The table of local sharers moved from the process to the opening.
 
 ## Objects in another heap
@@ -25,11 +25,3 @@ Three more cases had a field and its object in different heaps. Refusing that wo
 Each had a small fix of its own, so it stays.
 
 A plain `Ptr` into another heap can still dangle after a crash. The library does not see where a `Ptr` is stored, so a free would have to wait for every open heap, and one pool's outage would stop the others' frees.
-
-## A field with a real move
-
-This was not built. What is left has one cause: a field is trivially copyable, so nothing runs when it is moved or overwritten.
-
-- A constructor template can make a field's own move real and leave it trivially copyable, but a struct around it then stops being so. So `Flat`, packed sequences and write guards need another test, for types that may be copied as bytes once stored.
-- The 16 stored bytes need not change.
-- Freeing, at the end of a write, each field that the write made and did not store would end the leak of `field = make_unique(...)` twice. But such a field may have been moved to a local variable, so that would turn a leak into a loss.

@@ -1,5 +1,7 @@
 # Owning fields: which copy is the owner
 
+The tickets that this describes were later replaced by [fields that move](fields-that-move.md).
+
 ## The problem
 
 An owning field is 16 trivially copyable bytes, so `Owner copy = *map.get(1); copy.text.reset();` freed the stored

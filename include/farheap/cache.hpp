@@ -91,13 +91,8 @@ class Cache {
       });
     };
     if constexpr (detail::HoldsClaims<V>) {
-      std::optional<V> computed;
-      detail::Expiring unless_stored(computed);
       detail::OwningReplacement<V> replacement(space_);
-      V value =
-          get_or([&] { return replacement.prepare(computed.emplace(compute())); }, &replacement);
-      unless_stored.note_stored(replacement.is_committed());
-      return value;
+      return get_or([&] { return replacement.prepare(V(compute())); }, &replacement);
     } else {
       const auto encoded = [&] {
         const V value = compute();
@@ -134,7 +129,6 @@ class Cache {
     }
   }
   void put(Key key, Value value) { put(key, value, lifetime_); }
-  /// If a temporary is not stored, these free what it owns.
   void put(Key key, V&& value, TimeToLive lifetime)
     requires detail::HoldsClaims<V>
   {

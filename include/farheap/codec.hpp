@@ -23,7 +23,11 @@ namespace farheap {
 /// - `View` is how it is read in place, from `view(bytes)`;
 /// - `load(bytes)` makes a copy, from bytes of any alignment.
 template <class T>
-struct Stored {
+struct Stored : detail::ShowsOwningFields<T> {
+  static_assert(!detail::HoldsClaims<T>,
+                "farheap cannot see what lies beside this type's owning fields. If it is only "
+                "plain data, derive the class's Codec from farheap::AsBytes, and give that "
+                "`static constexpr bool kCopiesAsBytes = true;`");
   static_assert(
       Storable<T>,
       "this type needs a farheap::Codec: it holds a view or a raw pointer, or cannot be "

@@ -7,7 +7,6 @@
 #pragma once
 
 #include <array>
-#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -149,7 +148,7 @@ class PartReader {
     } else if constexpr (CopiedWhole<T>) {
       ByteArray<sizeof(T)> bytes;
       take_into(bytes);
-      return std::bit_cast<T>(bytes);
+      return from_bytes<T>(bytes);
     } else {
       return take_parts<T>(PartsOf<T>{});
     }

@@ -138,9 +138,13 @@ class WriteGuard {
   /// These invalidate what `*guard` gave. If one throws, the object keeps its old value. They may
   /// wait for the pool, with the guard held.
   void assign(typename Stored<T>::In value) {
-    std::string scratch;
     pin_.keep_old_value();
-    pin_.assign(Stored<T>::bytes(value, scratch));
+    if constexpr (detail::HoldsClaims<T>) {
+      pin_.assign(value);
+    } else {
+      std::string scratch;
+      pin_.assign(Stored<T>::bytes(value, scratch));
+    }
   }
   void resize(std::size_t elements)
     requires Sequence<T>

@@ -114,7 +114,6 @@ class HashMap : public detail::StandardMapCalls<HashMap<K, V>, K, V> {
       return space().insert(KeyBytes(key), Stored<V>::bytes(value, scratch));
     }
   }
-  /// If a temporary is not stored, these free what it owns.
   void put(Key key, V&& value, Access access = Access::kNormal)
     requires detail::HoldsClaims<V>
   {

@@ -127,14 +127,7 @@ class Heap {
   Ptr<T> make(Arguments&&... arguments) {
     const T value = detail::construct<T>(std::forward<Arguments>(arguments)...);
     ObjectId id;
-    const auto store = [&](std::string_view bytes) { id = make_bytes(bytes); };
-    if constexpr (((std::is_lvalue_reference_v<Arguments> &&
-                    detail::HoldsClaims<std::remove_reference_t<Arguments>>) ||
-                   ...)) {
-      detail::add_value<T>(opened(), value, store);
-    } else {
-      detail::add_value<T>(opened(), *detail::Expiring(value), store);
-    }
+    detail::add_value<T>(opened(), value, [&](std::string_view bytes) { id = make_bytes(bytes); });
     return Ptr<T>(id);
   }
   /// Visits every object that has not been freed, whether or not a root reaches it. After a crash,

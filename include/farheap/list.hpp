@@ -126,7 +126,7 @@ class List {
   reference operator[](const_iterator at) { return reference(place_of(at)); }
 
   /// Unlike `[]`, these do not read the element first. `store` frees what the old value owned,
-  /// unless the new one keeps it. If a temporary is not stored, it frees what that owns.
+  /// unless the new one keeps it.
   void store(const_iterator at, const T& value) { place_of(at).store(value); }
   void store(const_iterator at, T&& value)
     requires detail::HoldsClaims<T>
@@ -180,7 +180,6 @@ class List {
     });
     return first;
   }
-  /// If a temporary is not stored, these free what it owns.
   iterator push_back(T&& value)
     requires detail::HoldsClaims<T>
   {

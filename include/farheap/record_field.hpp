@@ -19,6 +19,7 @@
 #include <utility>
 
 #include "farheap/batch.hpp"
+#include "farheap/detail/as_bytes.hpp"
 
 namespace farheap {
 
@@ -74,8 +75,8 @@ FieldPlace place_of(std::string name, bool in_key, std::uint32_t offset = 0) {
 
 template <class Record, class Member>
 std::uint32_t offset_of(Member Record::* member) {
-  static_assert(std::is_trivially_copyable_v<Record>, "agents read only types stored as they are");
-  const auto record = std::bit_cast<Record>(std::array<char, sizeof(Record)>{});
+  static_assert(CopiesAsBytes<Record>, "agents read only types stored as they are");
+  const auto record = from_bytes<Record>(std::array<char, sizeof(Record)>{});
   return static_cast<std::uint32_t>(reinterpret_cast<const char*>(std::addressof(record.*member)) -
                                     reinterpret_cast<const char*>(std::addressof(record)));
 }

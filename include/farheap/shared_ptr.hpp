@@ -97,11 +97,17 @@ SharedPtr<T> make_shared(Heap& heap, Arguments&&... arguments) {
   return farheap::make_unique<T>(heap, std::forward<Arguments>(arguments)...);
 }
 
-/// 16 bytes and trivially copyable. As with a `UniqueField`, a copy of a stored one owns nothing.
+/// 16 bytes. It moves and ends as a `UniqueField` does, and a copy of a stored one owns nothing.
 template <class T>
 class SharedField : public detail::OwningField<SharedField<T>, T, detail::Sharing::kShared> {
  public:
   SharedField() = default;
+  SharedField(const SharedField&) = default;
+  SharedField(SharedField&&) noexcept = default;
+  // Clang would not make these constexpr by itself, which detail/as_bytes.hpp needs.
+  constexpr SharedField& operator=(const SharedField&) = default;
+  constexpr SharedField& operator=(SharedField&&) noexcept = default;
+  ~SharedField() = default;
   /// For a value that is about to be stored.
   SharedField(SharedPtr<T> owner) { this->hold(std::move(owner).into_counted()); }
 

@@ -29,6 +29,8 @@
 #include <vector>
 
 #include "farheap/detail/addresses.hpp"
+#include "farheap/detail/as_bytes.hpp"
+#include "farheap/detail/codec_calls.hpp"
 #include "farheap/detail/parts.hpp"
 #include "farheap/enum.hpp"
 #include "farheap/object_id.hpp"
@@ -108,7 +110,7 @@ concept HasCodec = !requires {
 
 /// Stored as its own bytes.
 template <class T>
-concept Flat = std::is_trivially_copyable_v<T> && alignof(T) <= kObjectAlignment && !HasCodec<T> &&
+concept Flat = detail::CopiesAsBytes<T> && alignof(T) <= kObjectAlignment && !HasCodec<T> &&
                !detail::holds_address<T>();
 
 /// Stored as an array of its elements.
@@ -132,9 +134,6 @@ struct PartByPart {};
 template <class T>
 concept HasOwnCodec = HasCodec<T> && !(std::is_base_of_v<PartByPart, Codec<T>> &&
                                        requires { Codec<T>::encode(PartByPart{}); });
-
-template <class T>
-concept MayHaveParts = std::is_class_v<T> || std::is_union_v<T> || std::is_array_v<T>;
 
 template <class T>
 concept IsVouchedFor = std::is_base_of_v<AsBytes, Codec<T>> || std::is_same_v<NoteOn<T>, AsBytes>;
@@ -311,15 +310,30 @@ void note_use_of_codec() {
 }
 
 template <class T>
+concept MayReachOwningFields =
+    HasOwnCodec<T> && !std::is_trivially_copyable_v<T> && may_hold_far_pointers<T>();
+
+template <class T>
 void encode_with_codec(const T& value, std::string& out) {
   note_use_of_codec<T>();
-  Codec<T>::encode(value, out);
+  if constexpr (MayReachOwningFields<T> && !HoldsClaims<T>) {
+    const CodecCall call(CodecStep::kEncodeUnlisted);
+    Codec<T>::encode(value, out);
+    refuse_unlisted_fields(out);
+  } else {
+    Codec<T>::encode(value, out);
+  }
 }
 
 template <class T>
 T decode_with_codec(std::string_view bytes) {
   note_use_of_codec<T>();
-  return Codec<T>::decode(bytes);
+  if constexpr (MayReachOwningFields<T>) {
+    const CodecCall call(CodecStep::kDecode);
+    return Codec<T>::decode(bytes);
+  } else {
+    return Codec<T>::decode(bytes);
+  }
 }
 
 /// Compilers quote a constraint that fails, and so show the advice.

@@ -79,18 +79,24 @@ UniquePtr<T> make_unique(Heap& heap, Arguments&&... arguments) {
   return UniquePtr<T>(heap.make<T>(std::forward<Arguments>(arguments)...));
 }
 
-/// 16 bytes and trivially copyable. A stored field owns its object, and so does a new one until it
-/// is stored. A copy of a stored field can read the object while that lasts, and owns nothing.
+/// 16 bytes. It moves and ends as a `std::unique_ptr` does. A field that is not yet stored owns its
+/// object together with its copies, until one of them is stored. A copy of a stored field can read
+/// the object while that lasts, and owns nothing.
 template <class T>
 class UniqueField : public detail::OwningField<UniqueField<T>, T, detail::Sharing::kUnique> {
  public:
   UniqueField() = default;
+  UniqueField(const UniqueField&) = default;
+  UniqueField(UniqueField&&) noexcept = default;
+  // Clang would not make these constexpr by itself, which detail/as_bytes.hpp needs.
+  constexpr UniqueField& operator=(const UniqueField&) = default;
+  constexpr UniqueField& operator=(UniqueField&&) noexcept = default;
+  ~UniqueField() = default;
   /// For a value that is about to be stored.
   UniqueField(UniquePtr<T> owner) { this->hold(owner.release_claim()); }
 
   /// Takes the new object. If this field owned the old one, that is freed when the caller's writes
-  /// end, unless an `update` that made this call throws. Throws `UsageError` for an unstored field
-  /// that neither an `Owned` came with nor the caller's open write made: it may be a stale copy.
+  /// end, unless an `update` that made this call throws.
   void reset(UniquePtr<T>&& owner = nullptr) { this->replace_with(std::move(owner)); }
   /// Takes the new object, and hands over the old one, which may go straight into another field.
   /// Throws `UsageError` if this field is a copy.

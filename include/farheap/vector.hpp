@@ -80,7 +80,6 @@ class Vector : public detail::Indexed<T> {
 
   /// If it throws, the vector is as it was.
   void resize(std::uint64_t size, const T& value = T{}) { resize_with(size, value); }
-  /// If it adds no element, it frees what `value` owns.
   void resize(std::uint64_t size, T&& value)
     requires detail::HoldsClaims<T>
   {
@@ -94,6 +93,7 @@ class Vector : public detail::Indexed<T> {
   void read(std::uint64_t first, std::span<T> values, Access access = Access::kNormal) const
     requires detail::Packed<T>
   {
+    detail::clear_fields(values);
     this->sequence().read_run(first, {reinterpret_cast<char*>(values.data()), values.size_bytes()},
                               access);
   }
@@ -175,13 +175,11 @@ class Vector : public detail::Indexed<T> {
     detail::OwningChange<T> claims(this->space());
     std::string run;
     std::string scratch;
-    [[maybe_unused]] bool is_spent = false;
     const auto next = [&](std::uint64_t count) -> std::string_view {
       has_grown = true;
       if constexpr (detail::HoldsClaims<T>) {
         for (run.clear(); count != 0; --count) {
           T stored = detail::copy_of<T>(value);
-          if (std::exchange(is_spent, true)) detail::void_tickets(stored);
           claims.adopt(stored);
           run.append(Stored<T>::bytes(stored, scratch));
         }

@@ -4,12 +4,12 @@
 
 **How it showed.** `field = make_unique(...)` twice in one write leaks the first.
 
-**Cause,** from reading. `=` on a field copies bytes (include/farheap/unique_ptr.hpp:63), and a write settles only the fields of its old and its final value (detail/owning_writes.hpp:72-90 and 254-259).
+**Cause.** `=` on a field copies bytes (include/farheap/unique_ptr.hpp:63), and a write settles only the fields of its old and its final value (detail/owning_writes.hpp:72-90 and 254-259).
 
-**Fix.** None yet. One to try: At the end of a write, drop what it made and did not store.
+**Fix.** Fields have [a real move and a destructor](../fields-that-move.md), and `=` gives up the old claim.
 
-**Test.** `tests/known_bugs/field-assigned-twice-in-one-write-leaks`, which is expected to fail.
+**Test.** `MovedFieldsTest.EachAssignmentInAWriteFreesWhatItReplaces`.
 
-**Cost.** None yet.
+**Cost.** That of the new field.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -6,10 +6,11 @@
 
 **Cause.** `front()` gives a copy, which owns nothing, and the pop's result was dropped.
 
-**Fix.** Only in part: `Owned` is `[[nodiscard]]`, so the compiler warns at the pop. A program that ignores that still loses the payloads. A full fix needs [a field with a real move](../owners-and-openings.md#a-field-with-a-real-move).
+**Fix.** `front()`, `back()` and `[]` no longer convert to an element with owning fields, and the error says to pop it or call `load()`. A real move could not help, since a proxy cannot tell `std::move(q.front())` from `q.front()`.
+`at`, iterators and a constant container still give a copy, even through `std::move`. Storing that elsewhere throws.
 
-**Test.** `Refused.DISCARDED_OWNED`.
+**Test.** `Refused.MOVED_FRONT_OF_QUEUE` and `Refused.MOVED_FRONT_OF_LIST`.
 
-**Cost.** A pop that is meant to free needs `(void)`.
+**Cost.** `Job job = jobs[i]` needs `.load()`.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** `[[nodiscard]]` on the pop, which a cast silences.

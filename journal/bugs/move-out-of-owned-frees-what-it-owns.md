@@ -6,10 +6,10 @@
 
 **Cause.** A field's move is a copy, so the `Owned` still had the fields.
 
-**Fix.** `*` and `value()` on a named `Owned` do not compile, and the error says to write `*std::move(job)`. `get()` gives a pointer. Moving a member out through `->` is still a copy.
+**Fix.** Fields have [a real move and a destructor](../fields-that-move.md).
 
-**Test.** `Refused.MOVED_FROM_NAMED_OWNED` and `Refused.VALUE_OF_NAMED_OWNED`.
+**Test.** `MovedFieldsTest.OneThatIsMovedOutOfAnOwnedOutlastsIt`.
 
-**Cost.** A change of source.
+**Cost.** That of the new field.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** Refusing `*` on a named `Owned`, which missed a member that was moved through `->`.

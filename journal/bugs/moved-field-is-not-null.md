@@ -4,12 +4,12 @@
 
 **How it showed.** `auto job = std::move(slot.waiting)` leaves the field set, so a job is paid three times.
 
-**Cause,** from reading. A field is trivially copyable, so its move is a copy (include/farheap/unique_ptr.hpp:63).
+**Cause.** A field is trivially copyable, so its move is a copy (include/farheap/unique_ptr.hpp:63).
 
-**Fix.** None yet. One to try: A field with a real move.
+**Fix.** Fields have [a real move and a destructor](../fields-that-move.md).
 
-**Test.** `tests/known_bugs/moved-field-is-not-null`, which is expected to fail.
+**Test.** `MovedFieldsTest.OneThatIsMovedInAWriteIsNull` and `FieldsModelTest.*`.
 
-**Cost.** None yet.
+**Cost.** That of the new field.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -7,15 +7,12 @@ Nothing is lost: `Heap::collect` frees those, and keeps the ones that a stored v
 
 **Cause.** The compiler finds a hidden field by the class's layout, and a vector's elements are not in that.
 
-**Fix.** None. Give the class `for_each_owned`.
+**Fix.** The store throws `UsageError` if the codec of a class with no list copies the bytes of an unstored field, or asks for its object. Fields now have [a real move and a destructor](../fields-that-move.md), so the hidden one would otherwise free a stored object.
+A field that a codec makes while it decodes owns nothing.
 
-**Test.** `UnstoredFieldsTest.KnownBugOneInAPrivateVectorIsFreedOnlyByCollect`.
+**Test.** `UnstoredFieldsTest.OneThatACodecHidesIsRefused` and `UnstoredFieldsTest.OneThatACodecMakesFromAStoredIdFreesNothing`.
 
-**Rejected.** To refuse every class with a `Codec` and private members would refuse nearly every use of a `Codec`.
-Adopting fields that are found in the encoded bytes would free live objects of a program that stores copies in several places.
+**Cost.** In a process that has made an owning field, each such encoding is searched for one byte. Not measured. A codec that copies uninitialised bytes could be refused by chance.
 
-**Tried and reverted.** d093f1a0 searched each encoding for a good ticket, and threw `UsageError` if it found one.
-
-- It turned a leak that `Heap::collect` mends, and that 0.4's manual allowed, into an exception at run time.
-- It could refuse correct values, since stale bytes can hold a ticket. 291615e9 mended one such case, an emptied `optional`.
-- In one run on a busy machine, a local `put` went from 0.29 to 0.97 µs at 4 KiB, and from 85 to 169 µs at 1 MiB.
+**Tried and failed.** To refuse every class with a `Codec` and private members would refuse nearly every use of a `Codec`. Adopting the fields that are found would free live objects of a program that stores copies in several places.
+d093f1a0 searched each encoding for a ticket, and was reverted: it turned a mere leak into an exception, it took an emptied `optional` for a field, and a local `put` went from 0.29 to 0.97 µs at 4 KiB. A field's destructor now clears its flag.

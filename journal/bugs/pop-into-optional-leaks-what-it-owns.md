@@ -6,10 +6,10 @@
 
 **Cause.** An `Owned` converted by itself, and so gave up its claims.
 
-**Fix.** The conversion does not compile, and the error says to use `auto`.
+**Fix.** Fields have [a real move and a destructor](../fields-that-move.md), so the `optional` owns.
 
-**Test.** `Refused.OWNED_INTO_OPTIONAL`.
+**Test.** `MovedFieldsTest.AnOptionalFreesWhatAPopGaveIt`.
 
-**Cost.** A change of source.
+**Cost.** That of the new field.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** The conversion was refused at first, which is no longer needed.

@@ -4,12 +4,12 @@
 
 **How it showed.** After 8,191 refusals, a stale copy is stored or exchanged, and frees the payload of the job in hand.
 
-**Cause,** from reading. A worn object's tickets repeat, so the copy has the bytes of the held field (src/containers/fresh_serials.hpp:33).
+**Cause.** A worn object's tickets repeat, so the copy has the bytes of the held field (src/containers/fresh_serials.hpp:33).
 
-**Fix.** None yet. One to try: More bits, or a field with a real copy constructor.
+**Fix.** Fields have [a real move and a destructor](../fields-that-move.md), and tickets are gone.
 
-**Test.** `tests/known_bugs/worn-field-is-stored-twice-and-frees-a-held-object`, which is expected to fail.
+**Test.** `SpentCopiesTest.ResettingACopyFreesNothingAfterManyMoves`.
 
-**Cost.** None yet.
+**Cost.** That of the new field.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** [More serial numbers](spent-ticket-comes-round-again.md), which only made it rarer.

@@ -4,12 +4,12 @@
 
 **How it showed.** A copy that is assigned through a guard becomes null, or leaks its object: 100 of 100 each.
 
-**Cause,** from reading. A guard looks at its fields only as it ends, when it cannot throw (src/containers/value_change.cpp:245, 412).
+**Cause.** A guard looks at its fields only as it ends, when it cannot throw (src/containers/value_change.cpp:245, 412).
 
-**Fix.** None yet. One to try: No write guards for such types, or an error at the next flush.
+**Fix.** A field's `=` sees that it lies under a write guard, and throws `UsageError` for a copy. So does the guard's `assign`. What only the guard's end can see, such as one field in two places, makes the next flush throw `UnseenFailure`.
 
-**Test.** `tests/known_bugs/write-guard-accepts-a-copied-owning-field`, which is expected to fail.
+**Test.** `MovedFieldsTest.AWriteGuardRefusesACopy` and `MovedFieldsTest.AFlushTellsOfAFieldThatAWriteGuardDoubled`.
 
-**Cost.** None yet.
+**Cost.** A `SharedField` that was copied so needs `share()`.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -61,6 +61,8 @@ class OpenClaims {
 
   explicit OpenClaims(ClaimsOfHolder& holder) : holder_(holder) {}
 
+  /// Whether the caller has. It takes no lock.
+  static bool has_any();
   /// The caller's, if it has any.
   static Locked find();
   /// Call `finish_unless_open` after using it.
@@ -105,6 +107,7 @@ class OpenClaims {
   void make_room_to_release(std::size_t count, const runtime::OpenHeap& heap);
   /// Gives the claim up when the caller's writes end.
   void release_later(const detail::Claim& claim) { releases_.push_back(claim); }
+  bool will_release(const detail::Claim& claim) const;
   /// Takes such a claim back. False if there is none like it.
   bool cancel_release(const detail::Claim& claim);
 

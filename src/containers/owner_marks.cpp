@@ -73,12 +73,10 @@ OwnerMarks::OwnerMarks(const ObjectSpace& objects)
       in_doubt_(
           std::min(objects.local_budget_bytes() / kBudgetBytesPerFilterByte, kLargestFilterBytes)),
       first_period_(random_id() % (kPeriodsApart / 2)),
-      background_flush_(std::make_shared<BackgroundFlush>(unwrap(objects).heap())),
-      spilled_tickets_(objects) {}
+      background_flush_(std::make_shared<BackgroundFlush>(unwrap(objects).heap())) {}
 
 void OwnerMarks::close() {
   SharedState::close();
-  spilled_tickets_.close();
   revise_charge();
 }
 

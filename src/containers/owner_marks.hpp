@@ -20,7 +20,6 @@
 #include "containers/carried_claims.hpp"
 #include "containers/id_filter.hpp"
 #include "containers/local_owners.hpp"
-#include "containers/spilled_tickets.hpp"
 #include "containers/unsettled_claims.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/task.hpp"
@@ -65,7 +64,6 @@ class OwnerMarks final : public detail::SharedState {
   /// Add to it only while a change to the object is open.
   UnsettledClaims& unsettled() { return unsettled_; }
   LocalOwners& local_owners() { return local_owners_; }
-  SpilledTickets& spilled_tickets() { return spilled_tickets_; }
 
   /// Whether a full pool may be overdrawn for one more count. Those last, so the answer is soon no.
   bool may_overdraw() { return unpaid_counts_++ < kMostUnpaidCounts; }
@@ -130,7 +128,6 @@ class OwnerMarks final : public detail::SharedState {
   CarriedClaims carried_{*this};
   UnsettledClaims unsettled_;
   const std::shared_ptr<BackgroundFlush> background_flush_;
-  SpilledTickets spilled_tickets_;
 };
 
 }  // namespace farheap::containers

@@ -11,7 +11,6 @@
 #include "base/pause_point.hpp"
 #include "containers/at_hand.hpp"
 #include "containers/carried_claims.hpp"
-#include "containers/loose_claims.hpp"
 #include "containers/open_claims.hpp"
 #include "containers/owner_marks.hpp"
 #include "containers/shared_counts.hpp"
@@ -94,10 +93,6 @@ void end_claim(Claim& claim, std::vector<Claim>& held) {
   if (OpenClaims::defer_if_moving(claim)) return;
   const ObjectSpace objects = objects_of(claim.id.heap);
   if (unwrap(objects).heap().opening() != claim.opening) return;
-  if (has_ticket(claim.id)) {
-    if (!containers::redeem_ticket(claim.id)) return;
-    claim.id = without_ticket(claim.id);
-  }
   if (is_of_another_copy(claim.id)) return;
   OwnerMarks& marks = OwnerMarks::of_heap(claim.id.heap);
   if (marks.unsettled().has(claim.id.number) && try_end_after_writes(claim)) return;
@@ -111,7 +106,6 @@ void end_claim(Claim& claim, std::vector<Claim>& held) {
 
 bool can_end_at_once(const Claim& claim) {
   using containers::DropOutlook;
-  if (has_ticket(claim.id)) return false;
   runtime::Space& objects = unwrap(objects_of(claim.id.heap));
   if (objects.heap().opening() != claim.opening) return true;
   if (claim.sharing == Sharing::kShared) {
@@ -143,7 +137,7 @@ void prefetch_for(std::span<const Claim> claims) {
   const std::uint64_t heap = claims.front().id.heap;
   std::vector<std::string> keys;
   for (const Claim& claim : claims) {
-    if (claim.id.heap != heap || has_ticket(claim.id)) continue;
+    if (claim.id.heap != heap) continue;
     if (claim.sharing == Sharing::kShared) {
       keys.push_back(count_key(claim.id));
     } else if (claim.list_held != nullptr) {

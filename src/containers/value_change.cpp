@@ -1,14 +1,17 @@
 // How claims pass into and out of stored values.
 #include <algorithm>
 #include <exception>
+#include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <ranges>
+#include <span>
 #include <utility>
 #include <vector>
 
 #include "base/pause_point.hpp"
-#include "containers/loose_claims.hpp"
+#include "containers/local_claims.hpp"
 #include "containers/open_claims.hpp"
 #include "containers/owner_marks.hpp"
 #include "containers/shared_counts.hpp"
@@ -24,21 +27,12 @@
 
 namespace farheap::containers {
 
-using detail::AnyOwningField;
 using detail::Claim;
 using detail::Sharing;
 
 namespace {
 
 constexpr std::size_t kMostListedCopies = 1024;
-
-// For a claim that is about to end, where nothing may wait. If the ticket may have been spilled,
-// the claim carries it, and ending the claim redeems it. False if the ticket is void.
-bool redeem_or_keep_ticket(ObjectId field, Claim& claim) {
-  const Redemption redemption = redeem_ticket_locally(field);
-  if (redemption == Redemption::kMaybeSpilled) claim.id = field;
-  return redemption != Redemption::kVoid;
-}
 
 }  // namespace
 
@@ -88,30 +82,46 @@ class OpenValue {
   void set_space(const runtime::Space& space) { space_ = &space; }
   /// Its frees then follow the pin, which may end on another thread.
   void note_pinned() { with_its_frees_.reset(); }
-  void note_made_loose(ObjectId field) { made_loose_.push_back(field); }
-  bool was_made_here(ObjectId field) {
-    if (sorted_ != made_loose_.size()) std::ranges::sort(made_loose_);
-    sorted_ = made_loose_.size();
-    return std::ranges::binary_search(made_loose_, field);
+  void set_bytes(std::span<const char> bytes) { bytes_ = bytes; }
+  bool has_in_place(const void* field) const {
+    const std::less<const void*> before;
+    return !before(field, bytes_.data()) && before(field, bytes_.data() + bytes_.size());
+  }
+  /// For a field that has been moved out of the value. It may yet come back.
+  void lend(const Claim& like, ObjectId& field) {
+    const Claim& claim = *std::ranges::lower_bound(old_, claim_key(like), {}, claim_key);
+    auto local = std::make_shared<LocalClaim>(claim, LocalClaim::State::kBorrowed);
+    if (loans_.size() == loans_.capacity()) {
+      std::erase_if(loans_, [](const auto& loan) { return loan.expired(); });
+      loans_.reserve(2 * loans_.size());
+    }
+    loans_.push_back(local);
+    attach_local_claim(std::move(local), field);
   }
 
-  Source adopt(const AnyOwningField& field) {
-    const Claim& claim = field.claim;
-    if (redeem_ticket(*field.content)) {
-      // A unique object has one claim, even if a `Codec` has wrapped it in a new field.
+  /// `local` is what the field had, if anything.
+  Source adopt(const Claim& claim, const std::shared_ptr<LocalClaim>& local) {
+    if (local && local->try_take(claim.opening)) {
+      // A unique object has one claim, even if the program has wrapped it in a new field.
       if (claim.sharing == Sharing::kShared || !decide(claim, Fate::kKept)) {
-        gained_.push_back({claim, *field.content});
+        gained_.push_back({claim, local});
       }
       return Source::kOwn;
     }
     if (decide(claim, Fate::kKept)) return Source::kOwn;
-    // `std::swap` and `=` between open writes move a claim with no call to the library.
+    // A field that is moved or copied between open writes leaves its claim behind.
     OpenValue* const holder = holder_of(claim);
     if (holder != nullptr ? !holder->decide(claim, Fate::kTaken) : !open_.cancel_release(claim)) {
       return Source::kNone;
     }
-    gained_.push_back({claim, std::nullopt});
+    gained_.push_back({claim, nullptr});
     return Source::kOtherWrite;
+  }
+  /// The last gain came through this field, which gets it if the change is undone.
+  void note_gained_through(const std::shared_ptr<LocalClaim>& local) {
+    if (!local || local->state() != LocalClaim::State::kBorrowed) return;
+    local->set(LocalClaim::State::kSpent);
+    gained_.back().local = local;
   }
   bool has_gained(ObjectId id) const { return !gained_.empty() && gained_.back().claim.id == id; }
   /// Call it before the value is stored with a claim that it had not.
@@ -146,15 +156,11 @@ class OpenValue {
     if (claim.sharing == Sharing::kShared && gained_.size() >= kMostListedCopies) {
       ++repeats_.try_emplace(claim.id, Repeats{claim}).first->second.count;
     } else {
-      gained_.push_back({claim, std::nullopt});
+      gained_.push_back({claim, nullptr});
     }
   }
-  void discard(const AnyOwningField& field) {
-    if (!was_made_here(*field.content)) return;
-    Claim claim = field.claim;
-    if (redeem_or_keep_ticket(*field.content, claim)) open_.release_later(claim);
-  }
   void commit() {
+    settle_loans();
     for (std::size_t i = 0; i < old_.size(); ++i) {
       if (fates_[i] != Fate::kDropped) continue;
       open_.release_later(old_[i]);
@@ -185,8 +191,8 @@ class OpenValue {
   /// A claim that the new value has and the old one had not.
   struct Gain {
     Claim claim;
-    /// The field as it was, if its claim was loose.
-    std::optional<ObjectId> ticket;
+    /// Null unless it came from a local field.
+    std::shared_ptr<LocalClaim> local;
   };
 
   struct Repeats {
@@ -203,11 +209,26 @@ class OpenValue {
     return found == last ? nullptr : &*found;
   }
 
+  void settle_loans() {
+    for (const auto& loan : std::exchange(loans_, {})) {
+      const std::shared_ptr<LocalClaim> local = loan.lock();
+      if (!local || local->state() != LocalClaim::State::kBorrowed) continue;
+      if (is_in_earlier_opening() || !decide(local->claim(), Fate::kTaken)) continue;
+      const runtime::ErrorsUnheard by_the_caller;
+      try {
+        OpenClaims::mark(local->claim().id, OpenClaims::Change::kMoveInPlace);
+        local->set(LocalClaim::State::kHeld);
+      } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+        // The object's heap is not open, so the object stays.
+      }
+    }
+  }
+
   void undo() {
     for (const auto& [id, repeats] : repeats_) drop_owners_later(repeats.claim, repeats.count);
-    for (const auto& [claim, ticket] : gained_) {
-      if (ticket && !was_made_here(*ticket)) {
-        restore_ticket(*ticket, claim.opening);
+    for (const auto& [claim, local] : gained_) {
+      if (local.use_count() > 1) {
+        local->set(LocalClaim::State::kHeld);
       } else {
         open_.release_later(claim);
       }
@@ -225,13 +246,14 @@ class OpenValue {
   detail::Opening opening_ = detail::kNotOpen;
   /// Null if it is not known.
   const runtime::Space* space_ = nullptr;
+  /// Empty unless a write guard has shown them.
+  std::span<const char> bytes_;
   /// The old value's claims in order of key, and what has become of each.
   std::vector<Claim> old_;
   std::vector<Fate> fates_;
   std::vector<Gain> gained_;
   std::map<ObjectId, Repeats> repeats_;
-  std::vector<ObjectId> made_loose_;
-  std::size_t sorted_ = 0;
+  std::vector<std::weak_ptr<LocalClaim>> loans_;
 };
 
 }  // namespace farheap::containers
@@ -239,12 +261,13 @@ class OpenValue {
 namespace farheap::detail {
 namespace {
 
+using containers::LocalClaim;
 using containers::OpenClaims;
 using containers::OpenValue;
 using containers::OwnerMarks;
 
-[[noreturn]] void throw_copy() {
-  throw UsageError(
+UsageError copy_error() {
+  return UsageError(
       "this value has a copy of an owning field, and a copy owns nothing; move the object with "
       "exchange(), swap(), take() or a pop, add an owner with share(), store a Ptr from get(), or "
       "reorder a sequence with sort() or inside rearrange()");
@@ -258,26 +281,35 @@ bool try_carry_over(OwnerMarks& marks, ObjectId id) {
   return true;
 }
 
+// Such a shared field may be stored in several places.
+bool was_new(const LocalClaim* local) {
+  return local != nullptr && local->state() != LocalClaim::State::kBorrowed;
+}
+
 // Finds a claim for a copy, if it is one that may be stored.
-bool try_claim_for_copy(const AnyOwningField& field) {
+bool try_claim_for_copy(const AnyOwningField& field, const LocalClaim* local) {
   const ObjectId id = field.claim.id;
   if (is_of_another_copy(id)) return true;  // It dangles, and so owns nothing.
   OpenClaims::find_or_add()->extend_migrations_to(id);
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
   const bool is_migrating = marks.carried().is_migrating();
   if (field.claim.sharing == Sharing::kUnique) return is_migrating && try_carry_over(marks, id);
-  // A ticket shows that this is one new value, which is being stored in several places.
-  if (!has_ticket(*field.content) && !is_migrating) return false;
+  if (!was_new(local) && !is_migrating) return false;
   add_owner(id);
   return true;
 }
 
+void report_copy_in_place() {
+  runtime::report_unseen_failure("a write guard", std::make_exception_ptr(copy_error()));
+}
+
 // A copy has been written in place, beside the field that owns its object. A unique one gets its
 // owner before the object is looked for, so that no free can come in between.
-void keep_for_copy(const AnyOwningField& field) {
+void keep_for_copy(const AnyOwningField& field, const LocalClaim* local) {
   const ObjectId id = field.claim.id;
-  if (try_claim_for_copy(field)) return;
+  if (try_claim_for_copy(field, local)) return;
   if (field.claim.sharing == Sharing::kShared) return add_owner(id);
+  report_copy_in_place();
   if (!OpenClaims::find_or_add()->try_add_extra_owner(field.claim)) throw_no_object();
   try {
     if (read_object(id, Access::kOnce)) return;
@@ -288,89 +320,46 @@ void keep_for_copy(const AnyOwningField& field) {
   throw_no_object();
 }
 
-void note_made_loose(ObjectId field) {
-  if (const auto open = OpenClaims::find()) {
-    for (OpenValue* value : open->values()) value->note_made_loose(field);
-  }
+void check_can_adopt(const ObjectId& field, Sharing sharing, OpenClaims& open) {
+  const Claim claim{object_of(field), sharing};
+  const auto local = containers::find_local_claim(field);
+  if (local && local->state() == LocalClaim::State::kHeld && sharing == Sharing::kUnique)
+    return check_not_void(local->claim());
+  if (sharing == Sharing::kShared && was_new(local.get())) return;
+  if (OpenValue::holder_of(claim) != nullptr || open.will_release(claim)) return;
+  if (is_of_another_copy(claim.id)) return;
+  open.extend_migrations_to(claim.id);
+  if (!OwnerMarks::of_heap(claim.id.heap).carried().is_migrating()) throw copy_error();
 }
 
-bool was_made_in_open_write(ObjectId field) {
-  const auto open = OpenClaims::find();
-  return open && std::ranges::any_of(open->values(),
-                                     [&](OpenValue* value) { return value->was_made_here(field); });
+void forget(LocalClaim* local) {
+  if (local != nullptr) local->set(LocalClaim::State::kSpent);
 }
 
 }  // namespace
 
-ObjectId make_loose(const Claim& claim) {
-  if (claim.id.number == 0) return claim.id;
-  const ObjectId field = containers::issue_ticket(claim);
-  note_made_loose(field);
-  return field;
+void move_claim(ObjectId& from, ObjectId& to, Sharing sharing) noexcept {
+  std::shared_ptr<LocalClaim> local = containers::detach_local_claim(from);
+  to = std::exchange(from, {});
+  if (local) return containers::attach_local_claim(std::move(local), to);
+  if (!OpenClaims::has_any()) return;
+  const auto locked = OpenClaims::find();
+  const Claim claim{to, sharing};
+  if (OpenValue* const holder = OpenValue::holder_of(claim)) holder->lend(claim, to);
 }
 
-void drop_if_loose_quietly(const AnyOwningField& field) noexcept {
+void check_assignment(const ObjectId& from, const ObjectId& to, Sharing sharing) {
+  if (!OpenClaims::has_any()) return;
+  const auto open = OpenClaims::find();
+  const auto has_it = [&](const OpenValue* value) { return value->has_in_place(&to); };
+  if (open && std::ranges::any_of(open->values(), has_it)) check_can_adopt(from, sharing, *open);
+}
+
+void hold_removed_claim(const AnyOwningField& field) {
   Claim claim = field.claim;
-  if (containers::redeem_or_keep_ticket(*field.content, claim)) give_up_quietly(claim);
-}
-
-void drop_if_surely_loose(const AnyOwningField& field) noexcept {
-  if (containers::has_one_off_ticket(*field.content)) drop_if_loose_quietly(field);
-}
-
-WatchedField make_watched(const AnyOwningField& field) {
-  AnyOwningField taken = field;
-  if (const auto open = OpenClaims::find();
-      open && !open->values().empty() && open->values().back()->is_in_earlier_opening())
-    taken.claim.opening = kNotOpen;
-  const WatchedField watched = containers::issue_watched_ticket(taken);
-  *field.content = watched.ticket;
-  note_made_loose(watched.ticket);
-  return watched;
-}
-
-WatchedField watch(const AnyOwningField& field) {
-  const bool has_claim =
-      containers::has_one_off_ticket(*field.content) && containers::redeem_ticket(*field.content);
-  if (has_claim && field.claim.sharing != Sharing::kUnique) return make_watched(field);
-  const WatchedField watched{*field.content, field.content};
-  containers::start_watch(watched, has_claim, field.claim.opening);
-  return watched;
-}
-
-bool try_drop_watched(WatchedField watched, const Claim& claim) noexcept {
-  const auto has_claim = containers::end_watch(watched, containers::InDoubt::kTakeNone);
-  if (has_claim == true) give_up_quietly(claim);
-  return has_claim.has_value();
-}
-
-bool try_hand_over(WatchedField watched, const AnyOwningField& field) noexcept {
-  const auto has_claim = containers::end_watch(watched, containers::InDoubt::kTakeClaim);
-  if (has_claim != true) return has_claim.has_value();
-  if (field.claim.sharing == Sharing::kUnique) {
-    containers::add_claim_to_ticket(watched.ticket, field.claim.opening);
-  } else {
-    *field.content = make_loose(field.claim);
-  }
-  return true;
-}
-
-void stop_watching(WatchedField watched) noexcept {
-  const Opening opening = opening_of(watched.ticket.heap);
-  if (containers::end_watch(watched, containers::InDoubt::kTakeClaim) == true)
-    containers::add_claim_to_ticket(watched.ticket, opening);
-}
-
-bool has_claim_to_reset(const AnyOwningField& field) {
-  const ObjectId ticket = *field.content;
-  if (!has_ticket(ticket)) return false;
-  const containers::Watcher watcher = containers::watcher_of({ticket, field.content});
-  if (watcher == containers::Watcher::kThisField) return true;
-  if (watcher == containers::Watcher::kNone && was_made_in_open_write(ticket)) return true;
-  if (!containers::is_good_ticket(ticket)) return false;
-  throw UsageError(
-      "reset() cannot tell this unstored field from a copy of it; give an unstored value to a "
-      "farheap::Owned, which frees what it owns, or clear a copy with `field = {}`");
+  if (OpenClaims::find()->values().back()->is_in_earlier_opening()) claim.opening = kNotOpen;
+  leave_claim(*field.content);
+  hold_claim(claim, *field.content);
 }
 
 void prepare_to_store(ObjectId id) {
@@ -383,7 +372,10 @@ void prepare_to_store(ObjectId id) {
 
 void take_claim(const AnyOwningField& field) {
   const ObjectId id = field.claim.id;
-  if (id.number == 0 || containers::redeem_ticket(*field.content)) return;
+  if (id.number == 0) return;
+  if (const auto local = containers::find_local_claim(*field.content);
+      local && local->try_take(field.claim.opening))
+    return leave_claim(*field.content);
   const auto locked = OpenClaims::find();
   OpenValue* const holder = OpenValue::holder_of(field.claim);
   if (holder == nullptr) {
@@ -397,6 +389,7 @@ void take_claim(const AnyOwningField& field) {
   }
   start_move(id);
   holder->decide(field.claim, OpenValue::Fate::kTaken);
+  leave_claim(*field.content);
 }
 
 Succession::Succession(const ObjectSpace& objects, const ObjectSpace* successor)
@@ -436,51 +429,59 @@ void ValueChange::replaces(std::string_view old_value, ListClaims list) {
 }
 
 void ValueChange::adopt(const AnyOwningField& field) {
+  const std::shared_ptr<LocalClaim> local = containers::detach_local_claim(*field.content);
+  if (field.is_left_to_collect) return forget(local.get());
   const auto locked = value_->lock();
-  const OpenValue::Source source = value_->adopt(field);
+  const OpenValue::Source source = value_->adopt(field.claim, local);
   if (source == OpenValue::Source::kOtherWrite) {
     OpenClaims::mark(field.claim.id, OpenClaims::Change::kMove);
+    value_->note_gained_through(local);
   }
   if (source == OpenValue::Source::kNone) {
-    if (!try_claim_for_copy(field)) throw_copy();
+    if (!try_claim_for_copy(field, local.get())) throw copy_error();
     value_->note_gain(field.claim);
   }
   if (source == OpenValue::Source::kNone || value_->has_gained(field.claim.id)) {
     value_->prepare_to_hold(field.claim.id);
   }
-  *field.content = field.claim.id;
+}
+
+void ValueChange::check(const AnyOwningField& field) const {
+  check_can_adopt(*field.content, field.claim.sharing, *value_->lock());
+}
+
+void ValueChange::is_changed_in(std::span<const char> bytes) {
+  const auto locked = value_->lock();
+  value_->set_bytes(bytes);
 }
 
 // It writes to the field only if the guard's holder has, since the object may otherwise be clean.
 void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
   const runtime::ErrorsUnheard by_the_caller;
+  const std::shared_ptr<LocalClaim> local = containers::detach_local_claim(*field.content);
+  if (field.is_left_to_collect) return forget(local.get());
   const auto locked = value_->lock();
+  const auto clear = [&] {  // It would dangle.
+    if (field.claim.sharing == Sharing::kShared && !local) report_copy_in_place();
+    *field.content = {};
+  };
   bool is_accounted = false;
   try {
-    const OpenValue::Source source = value_->adopt(field);
+    const OpenValue::Source source = value_->adopt(field.claim, local);
     if (source == OpenValue::Source::kOtherWrite) {
       OpenClaims::mark(field.claim.id, OpenClaims::Change::kMoveInPlace);
     }
-    if (source == OpenValue::Source::kNone) keep_for_copy(field);
+    if (source == OpenValue::Source::kNone) keep_for_copy(field, local.get());
     is_accounted = true;
     if (source == OpenValue::Source::kNone || value_->has_gained(field.claim.id)) {
       value_->prepare_to_hold_surely(field.claim.id);
     }
   } catch (const NotFound&) {
-    *field.content = {};  // It would dangle.
-    return;
+    return clear();
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
     // The object may well be there, so the field stays.
   }
-  if (!is_accounted && !OpenClaims::find_or_add()->try_add_extra_owner(field.claim)) {
-    *field.content = {};
-  }
-  if (has_ticket(*field.content)) *field.content = field.claim.id;
-}
-
-void ValueChange::discard(const AnyOwningField& field) noexcept {
-  const auto locked = value_->lock();
-  value_->discard(field);
+  if (!is_accounted && !OpenClaims::find_or_add()->try_add_extra_owner(field.claim)) clear();
 }
 
 void ValueChange::commit() noexcept {

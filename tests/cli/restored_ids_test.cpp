@@ -309,7 +309,7 @@ TEST_F(RestoredIds, AnExportWhoseSettingsWereLostGoesByTheirSpareCopies) {
   EXPECT_EQ(second.load(), 2);
 }
 
-TEST_F(RestoredIds, ImportsLeaveTicketsRoomForTheirSerialNumbers) {
+TEST_F(RestoredIds, ImportsLeaveTheTopBitsOfIdsFree) {
   constexpr std::uint64_t kImports = 4;
   const std::uint64_t first = heap().make<int>(0).id().number;
   std::uint64_t last = first;
@@ -317,7 +317,7 @@ TEST_F(RestoredIds, ImportsLeaveTicketsRoomForTheirSerialNumbers) {
     start_next_life();
     last = heap().make<int>(0).id().number;
   }
-  EXPECT_LT(first + ((last - first) / kImports * 60'000), detail::kFirstSerialBit);
+  EXPECT_LT(first + ((last - first) / kImports * 60'000), std::uint64_t{1} << 48);
 }
 
 TEST_F(RestoredIds, OpeningsLeaveTicketsRoomForTheirSerialNumbers) {

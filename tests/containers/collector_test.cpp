@@ -21,10 +21,11 @@ struct Node {
   SharedField<Node> common;
 };
 
-class Unlisted {
+class LeftToCollect {
  public:
-  Unlisted() = default;
-  explicit Unlisted(UniquePtr<Node> owned) : field_(std::move(owned)) {}
+  LeftToCollect() = default;
+  explicit LeftToCollect(UniquePtr<Node> owned) : field_(std::move(owned)) {}
+  void for_each_owned(auto visit) const { visit(field_); }
 
  private:
   UniqueField<Node> field_;
@@ -33,7 +34,7 @@ class Unlisted {
 }  // namespace farheap::testing::collector
 
 template <>
-struct farheap::Codec<farheap::testing::collector::Unlisted> {
+struct farheap::Codec<farheap::testing::collector::LeftToCollect> : farheap::AsBytes {
   static constexpr bool kLeavesOwnedToCollect = true;
 };
 
@@ -62,7 +63,7 @@ UniquePtr<Node> make_chain(Heap& heap, int tag, int length = 1) {
 /// Moves the value between two heaps by a swap of elements.
 template <class Sequence, class Value>
 void swap_into(Heap& to, Heap& from, Value value) {
-  auto source = from.root<Sequence>("source");
+  auto source = from.temporary<Sequence>();
   auto target = to.root<Sequence>(Sequence::type_tag());
   source.push_back(std::move(value));
   target.push_back({});
@@ -98,7 +99,7 @@ const VictimRole kOneOfEach("one-of-each", [](Progress& progress, std::uint64_t)
   heap.root<Vector<Ptr<Node>>>("pointers").push_back(pointed_at.load().child.get());
   const UniquePtr<Node> in_key = make_chain(heap, 5);
   heap.root<HashMap<ObjectId, int>>("keys").put(in_key.id(), 0);
-  heap.root<List<Unlisted>>("unlisted").push_back(Unlisted(make_chain(heap, 6)));
+  heap.root<List<LeftToCollect>>("unlisted").push_back(LeftToCollect(make_chain(heap, 6)));
   heap.root<Cache<int, Named>>("named", 1 << 20).put(0, {"odd", make_chain(heap, 7)});
   auto ordered = heap.root<OrderedMap<ObjectId, Ptr<Node>>>("ordered");
   for (int i = 0; i < 300; ++i) ordered.put(heap.make<Node>(8).id(), heap.make<Node>(9));
@@ -340,7 +341,7 @@ TEST_F(CollectorTest, SeesPointersInTheCopyOfARearrangement) {
 
 TEST_F(CollectorTest, FreesWhatAClassThatListsNoFieldsHasDropped) {
   for (int i = 0; i < 5000; ++i) {
-    heap().root<HashMap<int, Unlisted>>("map").put(0, Unlisted(make_chain(heap(), i)));
+    heap().root<HashMap<int, LeftToCollect>>("map").put(0, LeftToCollect(make_chain(heap(), i)));
   }
   collect();
   EXPECT_EQ(tags(), Tags{4999});

@@ -115,7 +115,7 @@ TEST_F(ElementRefTest, AnOwnerMovesThroughALocalOnlyInARearrange) {
   slots.push_back(Slot{make_unique<std::string>(heap(), "order")});
   slots.push_back(Slot{});
   const auto move_up = [&] {
-    const Slot held = slots[0];
+    const Slot held = slots[0].load();
     slots[0] = Slot{};
     slots[1] = held;
   };

@@ -10,6 +10,7 @@
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"
 #include "support/as_named.hpp"
+#include "support/copy_in_place.hpp"
 #include "support/small_heap.hpp"
 #include "support/victim.hpp"
 
@@ -113,6 +114,7 @@ TEST_F(LentClaimsTest, ErasingACopyOfAGuardedValueFreesNothing) {
     history.put(1, *job);
     on_another_thread([&] { history.erase(1); });
   }
+  EXPECT_THROW(heap().flush(), UnseenFailure);
   expect_owned_once();
 }
 
@@ -162,11 +164,12 @@ TEST_F(LentClaimsTest, ProducersThatThrowBesideConsumersLeaveNoFieldDangling) {
       } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch)
       }
       while (const auto popped = work.pop_front()) EXPECT_TRUE(is_whole(*popped.get()));
-      if (dice.one_in(100)) heap().flush();
+      if (dice.one_in(100)) forgive_doubling([&] { heap().flush(); });
       const Job kept = *mine.get(key);
       EXPECT_TRUE(!kept.payload || is_whole(kept));
     }
   });
+  forgive_doubling(&runtime::throw_unseen_failures);
   jobs().clear();
   EXPECT_EQ(style.owners(), 1U);
 }
@@ -225,9 +228,9 @@ TEST_F(SharedFromUniqueTest, GuardedCopiesOfBothKindsEachKeepTheObject) {
   jobs().update(1, [](Job& job) { job.style.reset(job.payload.exchange(nullptr)); });
   const Job as_shared = *jobs().get(1);
   for (const int key : {2, 3}) jobs().put(key, Job{});
-  *jobs().find_for_write(2) = as_unique;
+  copy_in_place(jobs().find_for_write(2), as_unique);
   jobs().erase(1);
-  *jobs().find_for_write(3) = as_shared;
+  copy_in_place(jobs().find_for_write(3), as_shared);
   jobs().erase(2);
   EXPECT_TRUE(jobs().get(3)->style.exists());
 }
@@ -238,7 +241,7 @@ TEST_F(LentClaimsTest, AGuardedCopyOfAnObjectThatIsBeingFreedBecomesNull) {
   PauseGate gate("owners.freeing");
   std::jthread eraser([&] { jobs().update(1, [](Job& job) { job.payload.reset(); }); });
   gate.wait_until_reached();
-  *jobs().find_for_write(2) = copy;
+  copy_in_place(jobs().find_for_write(2), copy);
   gate.release();
   eraser.join();
   EXPECT_FALSE(copy.payload.exists());
@@ -251,7 +254,7 @@ TEST_F(LentClaimsTest, AMigrationCarriesOverBothOwnersOfADoubledObject) {
   };
   jobs().put(2, Job{});
   const Job copy = *jobs().get(1);
-  *jobs().find_for_write(2) = copy;
+  copy_in_place(jobs().find_for_write(2), copy);
   close_heap();
   EXPECT_TRUE((migrate_root<Jobs, Jobs>(heap(), "jobs", 1, carry_over)));
   jobs().erase(1);

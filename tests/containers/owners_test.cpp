@@ -198,7 +198,7 @@ TEST_F(OwnersTest, CountsAndMarksOfTheFirstVersionStillHold) {
     std::string scratch;
     if (count != 1) heap().objects().put(key + 'c', Stored<std::uint64_t>::bytes(count, scratch));
     if (marked) heap().objects().put(key + 'm', {});
-    return std::bit_cast<SharedField<int>>(object);
+    return detail::from_bytes<SharedField<int>>(object);
   };
   for (const std::uint64_t count : {1, 2}) {
     EXPECT_EQ(old_field(count, true).share().owners(), UINT64_MAX);

@@ -14,6 +14,7 @@
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"
 #include "support/as_named.hpp"
+#include "support/copy_in_place.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::owning_values {
@@ -44,6 +45,9 @@ struct Outline {
 };
 
 }  // namespace farheap::testing::owning_values
+
+template <>
+struct farheap::Codec<farheap::testing::owning_values::Sealed> : farheap::AsBytes {};
 
 template <>
 struct farheap::Codec<farheap::testing::owning_values::Titled> {
@@ -159,9 +163,9 @@ TEST_F(OwningValuesTest, ACopyThatIsChangedAndPutBackKeepsWhatItStillNames) {
   map.ref(1).store(changed(*map.get(1)));
   map.find_for_write(2).assign(changed(*map.get(2)));
   cache.put(0, changed(*cache.get(0)));
-  vector[0].store(changed(vector[0]));
-  list.front().store(changed(list.front()));
-  vector.write(1, std::array{changed(vector[1]), vector.at(2)});
+  vector[0].store(changed(vector[0].load()));
+  list.front().store(changed(list.front().load()));
+  vector.write(1, std::array{changed(vector[1].load()), vector.at(2)});
   vector.update_chunks({3, 5}, [&](std::span<Note> run) { run[1] = changed(run[1]); });
   for (const Note& each : {*map.get(0), *map.get(1), *map.get(2), *cache.get(0), vector.at(0),
                            vector.at(1), vector.at(4), list.front().load()}) {
@@ -174,7 +178,7 @@ TEST_F(OwningValuesTest, ACopyThatAGuardStoresNeverDangles) {
   auto map = heap().root<Notes>("map");
   map.put(1, note(1));
   const Note copy = *map.get(1);
-  map.find_for_write(2).assign(copy);
+  copy_in_place(map.find_for_write(2), copy);
   close_heap();
   map = heap().root<Notes>("map");
   map.erase(1);
@@ -183,7 +187,7 @@ TEST_F(OwningValuesTest, ACopyThatAGuardStoresNeverDangles) {
   map.put(3, note(3));
   const Note stale = *map.get(3);
   map.erase(3);
-  map.find_for_write(3).assign(stale);
+  copy_in_place(map.find_for_write(3), stale);
   EXPECT_FALSE(map.get(3)->text || map.get(3)->style);
 }
 

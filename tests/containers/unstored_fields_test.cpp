@@ -1,4 +1,4 @@
-// Fields that the library never sees stored take bounded memory, and still own their objects.
+// What becomes of fields that are not stored, or that their class keeps from the library.
 #include <absl/types/span.h>
 #include <malloc.h>
 
@@ -19,6 +19,7 @@ class Hidden {
   Hidden() = default;
   explicit Hidden(UniquePtr<int> owned) : field_(std::move(owned)) {}
   int load() const { return field_.load(); }
+  void for_each_owned(auto visit) const { visit(field_); }
 
  private:
   UniqueField<int> field_;
@@ -37,6 +38,16 @@ class HiddenInVector {
   Fields fields_;
 };
 
+class HiddenById {
+ public:
+  explicit HiddenById(UniquePtr<int> owned) { fields_.emplace_back(std::move(owned)); }
+  int load() const { return fields_.at(0).load(); }
+  ObjectId id() const { return fields_.at(0).id(); }
+
+ private:
+  std::vector<UniqueField<int>> fields_;
+};
+
 struct Pair {
   UniqueField<int> own;
   SharedField<int> common;
@@ -45,7 +56,7 @@ struct Pair {
 }  // namespace farheap::testing::unstored_fields
 
 template <>
-struct farheap::Codec<farheap::testing::unstored_fields::Hidden> {
+struct farheap::Codec<farheap::testing::unstored_fields::Hidden> : farheap::AsBytes {
   static constexpr bool kLeavesOwnedToCollect = true;
 };
 
@@ -61,10 +72,22 @@ struct farheap::Codec<farheap::testing::unstored_fields::HiddenInVector> {
   static Value decode(std::string_view bytes) { return Value(Stored<Value::Fields>::load(bytes)); }
 };
 
+template <>
+struct farheap::Codec<farheap::testing::unstored_fields::HiddenById> {
+  using Value = testing::unstored_fields::HiddenById;
+  static constexpr bool kShowsPointers = true;
+
+  static void encode(const Value& value, std::string& out) {
+    std::string scratch;
+    out += Stored<ObjectId>::bytes(value.id(), scratch);
+  }
+  static Value decode(std::string_view bytes) {
+    return Value(UniquePtr<int>(Ptr<int>(Stored<ObjectId>::load(bytes))));
+  }
+};
+
 namespace farheap::testing::unstored_fields {
 namespace {
-
-static_assert(!detail::HoldsClaims<Hidden>);
 
 class UnstoredFieldsTest : public SmallHeapTest {
  protected:
@@ -75,7 +98,7 @@ class UnstoredFieldsTest : public SmallHeapTest {
   }
 };
 
-TEST_F(UnstoredFieldsTest, ThoseInAClassThatCannotBeSeenIntoDoNotGrowTheProcess) {
+TEST_F(UnstoredFieldsTest, ThoseInAClassThatLeavesThemToCollectDoNotGrowTheProcess) {
 #ifdef FARHEAP_SANITIZED
   GTEST_SKIP() << "the sanitizers have allocators of their own";
 #endif
@@ -130,24 +153,26 @@ TEST_F(UnstoredFieldsTest, AResizeFreesATemporaryThatItDoesNotStore) {
   EXPECT_EQ(objects(), 2U);
 }
 
-// The type should not compile, or the erasure should free the object.
-TEST_F(UnstoredFieldsTest, KnownBugOneInAPrivateVectorIsFreedOnlyByCollect) {
-  using Map = HashMap<int, HiddenInVector>;
-  for (const int key : {1, 2}) {
-    heap().root<Map>("map").put(key, HiddenInVector(make_unique<int>(heap(), key)));
-  }
-  heap().root<Map>("map").erase(1);
-  heap().flush();
-  EXPECT_EQ(objects(), 2U);
-  close_heap();
-  EXPECT_EQ(Heap::collect("test"), 1U);
-  EXPECT_EQ(heap().root<Map>("map").get(2).value().load(), 2);
+TEST_F(UnstoredFieldsTest, OneThatACodecHidesIsRefused) {
+  auto in_vectors = heap().root<HashMap<int, HiddenInVector>>("in vectors");
+  EXPECT_THROW(in_vectors.put(1, HiddenInVector(make_unique<int>(heap(), 1))), UsageError);
+  auto by_ids = heap().root<HashMap<int, HiddenById>>("by IDs");
+  EXPECT_THROW(by_ids.put(1, HiddenById(make_unique<int>(heap(), 1))), UsageError);
+  EXPECT_TRUE(in_vectors.empty() && by_ids.empty());
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(UnstoredFieldsTest, OneThatACodecMakesFromAStoredIdFreesNothing) {
+  const Ptr<int> object = heap().make<int>(7);
+  const Ptr<HiddenById> stored(heap().make<ObjectId>(object.id()).id());
+  for (int i = 0; i < 2; ++i) EXPECT_EQ(stored.load().load(), 7);
+  EXPECT_TRUE(object.exists());
 }
 
 TEST_F(UnstoredFieldsTest, ManyThatAreHeldAtOnceAreEachStoredOrFreedOnce) {
   constexpr int kPairs = 60'000;
   auto map = heap().root<HashMap<int, Pair>>("map");
-  constexpr int kSharesEach = 3000;  // Few enough that no ticket repeats.
+  constexpr int kSharesEach = 3000;
   std::vector<SharedPtr<int>> common;
   std::vector<Pair> held;
   for (int i = 0; i < kPairs; ++i) {
@@ -158,12 +183,8 @@ TEST_F(UnstoredFieldsTest, ManyThatAreHeldAtOnceAreEachStoredOrFreedOnce) {
   on_threads(2, [&](unsigned thread) {
     for (int i = static_cast<int>(thread); i < kPairs; i += 2) {
       if (i % 3 == 0) map.put(i, held[i]);
-      if (i % 3 == 1) {
-        EXPECT_THROW(held[i].own.reset(), UsageError);
-        Owned<Pair> owner(held[i]);
-        owner->own.reset(), owner->common.reset();
-      }
-      if (i % 3 == 2) Owned<Pair>(held[i]).reset();
+      if (i % 3 == 1) held[i].own.reset(), held[i].common.reset();
+      if (i % 3 == 2) Owned<Pair>(std::move(held[i])).reset();
     }
   });
   EXPECT_EQ(objects(), kPairs / 3 + common.size());

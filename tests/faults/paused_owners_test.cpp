@@ -9,6 +9,7 @@
 #include "runtime/formats/object_keys.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "support/as_named.hpp"
+#include "support/copy_in_place.hpp"
 #include "support/victim.hpp"
 
 namespace farheap::faults::paused_owners {
@@ -158,7 +159,10 @@ TEST_F(PausedOwners, AFieldThatAGuardAssignsIsKeptAndCounted) {
   ASSERT_TRUE(holders.contains(1));
 
   pause_the_pool();
-  testing::as_named(holders.find_for_write(1))->common = other.common;
+  if (auto guard = holders.find_for_write(1)) {
+    EXPECT_THROW(guard->common = other.common, UsageError);
+    testing::construct_over(guard->common, other.common);
+  }
   resume_the_pool();
   insist([&] { heap().close(); });
   open();

@@ -37,8 +37,6 @@ farheap_refuses("is no reference" KEPT_ENTRY ASSIGNED_KEPT_ENTRY DECREMENTED_COP
 farheap_refuses("CopyTheValueToUseItsMembers" VIEW_OF_AT)
 farheap_refuses("gives a guard, not an iterator" FIND_AGAINST_END)
 farheap_refuses("ends with this iterator" REFERENCE_FROM_FIND LOOP_IN_MAP_ITERATOR)
-farheap_refuses("would lose its objects" MOVED_FROM_NAMED_OWNED VALUE_OF_NAMED_OWNED)
-farheap_refuses("Keep the Owned" OWNED_INTO_OPTIONAL)
 farheap_refuses("nodiscard" DISCARDED_OWNED)
 farheap_refuses("ends in a zero" APPENDED_LITERAL)
 farheap_refuses("share.., which shares" COPIED_HANDLE CAPTURED_HANDLE ASSIGNED_HANDLE)

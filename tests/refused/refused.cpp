@@ -134,14 +134,6 @@ void use(farheap::Heap& heap) {
   for (int item : heap.temporary<farheap::HashMap<int, Order>>().begin()->second.items) (void)item;
 #elif defined(LOOP_IN_POPPED)
   for (int item : farheap::Owned<Order>()->items) (void)item;
-#elif defined(MOVED_FROM_NAMED_OWNED)
-  farheap::Owned<Order> owned;
-  Order order = std::move(*owned);
-#elif defined(VALUE_OF_NAMED_OWNED)
-  farheap::Owned<Order> owned;
-  Order order = std::move(owned.value());
-#elif defined(OWNED_INTO_OPTIONAL)
-  std::optional<Order> order = farheap::Owned<Order>();
 #elif defined(DISCARDED_OWNED)
 #pragma GCC diagnostic error "-Wunused-result"
   [] { return farheap::Owned<Order>(); }();

@@ -7,6 +7,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "farheap/detail/owning_types.hpp"
 #include "farheap/detail/parts.hpp"
 
 namespace farheap {
@@ -35,7 +36,7 @@ struct CastProbe {
 #pragma clang diagnostic pop
 
 template <class T>
-concept CastsFromBytes = requires {
+concept CastsFromBytes = std::is_trivially_copyable_v<T> && requires {
   typename std::bool_constant<(
       static_cast<void>(__builtin_bit_cast(CastProbe<T>, ByteArray<sizeof(CastProbe<T>)>{})),
       true)>;
@@ -87,6 +88,8 @@ consteval bool shows_address() {
       return any_holds_address(PartsOf<T>{});
     } else if constexpr (requires { typename AtomicValue<T>::type; }) {
       return holds_address<typename AtomicValue<T>::type>();
+    } else if constexpr (IsOnlyAField<T>) {
+      return false;
     } else if constexpr (Initialisable<T>) {
       return any_initialiser_holds_address<T>(std::make_index_sequence<kMaxFields>{});
     } else if constexpr (alignof(T) >= alignof(void*) && sizeof(T) <= kMaxCastBytes &&

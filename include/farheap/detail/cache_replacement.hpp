@@ -19,8 +19,7 @@ class OwningReplacement final : public CacheCore::Replacement {
   /// Returns the bytes to store.
   std::string prepare(typename Stored<V>::In value) {
     V stored = copy_of<V>(value_.emplace(copy_of<V>(value)));
-    for_each_owning_field(stored,
-                          [](const AnyOwningField& field) { *field.content = field.claim.id; });
+    leave_claims(stored);
     std::string scratch;
     return std::string(Stored<V>::bytes(stored, scratch));
   }
@@ -32,11 +31,7 @@ class OwningReplacement final : public CacheCore::Replacement {
     V stored = copy_of<V>(*value_);
     claims_->adopt(stored);
   }
-  void commit() override {
-    claims_->commit();
-    is_committed_ = true;
-  }
-  bool is_committed() const { return is_committed_; }
+  void commit() override { claims_->commit(); }
 
  private:
   const ObjectSpace& holder_;
@@ -45,7 +40,6 @@ class OwningReplacement final : public CacheCore::Replacement {
   std::optional<V> value_;
   std::optional<OwningChange<V>> claims_;
   OwningStore store_;
-  bool is_committed_ = false;
 };
 
 }  // namespace farheap::detail

@@ -1,18 +1,15 @@
 // The untyped core of ownership: who has a claim on an object, and how claims change hands.
 //
-// Owning fields are trivially copyable, so their bytes cannot say which copy is the owner. A claim
-// is instead in exactly one of these places:
+// A claim is in exactly one of these places:
 // - a `UniquePtr`, or a family of `SharedPtr`s;
 // - a stored value. Each write compares the old value's fields with the new one's (`ValueChange`);
-// - a local field that is yet to be stored. It is *loose*: the field carries a ticket, which the
-//   first store of any of its copies redeems.
-// Any other field is a copy, and owns nothing.
+// - a local field that is yet to be stored, with its copies (local_claims.hpp).
+// Any other field is a mere copy, and owns nothing.
 //
 // A claim that is not stored belongs to one opening of its object's heap. A later opening may find
 // the object back in a stored value, so there the claim is void.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -60,32 +57,12 @@ struct Claim {
 /// Throws `UsageError` if the heap has been opened again since the claim was made.
 void check_not_void(const Claim& claim);
 
-// A ticket takes the top bits of an object's number: a flag, one that says where its serial number
-// starts, and that. Only a heap that release 0.3 opened very often has numbers from 2^48 up.
-inline constexpr std::uint64_t kLooseBit = std::uint64_t{1} << 63;
-inline constexpr std::uint64_t kFirstSerialBit = std::uint64_t{1} << 48;
-struct SerialBits {
-  std::uint64_t flag;
-  std::uint64_t first;
-};
-inline constexpr std::array<SerialBits, 3> kSerialBits{{{kLooseBit >> 1, kFirstSerialBit},
-                                                        {kLooseBit >> 2, kFirstSerialBit << 4},
-                                                        {kLooseBit >> 3, kFirstSerialBit << 8}}};
-
-constexpr bool has_ticket(ObjectId field) { return (field.number & kLooseBit) != 0; }
-constexpr ObjectId without_ticket(ObjectId field) {
-  if (!has_ticket(field)) return field;
-  for (const auto& [flag, first] : kSerialBits) {
-    if ((field.number & flag) != 0) return {field.heap, field.number & (first - 1)};
-  }
-  return {field.heap, field.number & ~kLooseBit};
-}
-
 /// An owning field, whatever its type.
 struct AnyOwningField {
-  /// With its ticket, if it has one.
   ObjectId* content;
   Claim claim;
+  /// Its class has said that a stored value has no claim through it.
+  bool is_left_to_collect = false;
 };
 
 /// Ends a claim, or throws. If it was the last, frees the object and ends the claims that that
@@ -97,37 +74,12 @@ void give_up_quietly(std::span<const Claim> claims) noexcept;
 /// Frees an object whoever owns it, and ends the claims that it holds.
 void free_with_owned(ObjectId id, ListClaims list_held);
 
-/// Turns the caller's claim into a loose one, and returns the content of a field that carries it.
-ObjectId make_loose(const Claim& claim);
-/// Ends the loose claim that storing the field would have taken.
-void drop_if_loose_quietly(const AnyOwningField& field) noexcept;
-/// For a field that may be a spent copy. An object's first tickets are *one-off*, and its later
-/// ones repeat. This ends only the claim of a one-off ticket, since no other field can have that.
-void drop_if_surely_loose(const AnyOwningField& field) noexcept;
-
-/// An `Owned` watches its tickets, each with the place of its field. So it is sure of those that
-/// were issued to it, even if they repeat.
-struct WatchedField {
-  ObjectId ticket;
-  const ObjectId* place = nullptr;
-};
-/// Gives the field a watched ticket for the caller's claim.
-WatchedField make_watched(const AnyOwningField& field);
-/// Watches a field that has a ticket, and may give it another. Only a one-off one brings its claim.
-WatchedField watch(const AnyOwningField& field);
-/// Stops watching, and ends the claim unless it has been stored. False if it was not watched.
-bool try_drop_watched(WatchedField watched, const Claim& claim) noexcept;
-/// The same, but the claim stays with the field, which may get another ticket.
-bool try_hand_over(WatchedField watched, const AnyOwningField& field) noexcept;
-/// For a field that has left its `Owned`. Its ticket stays good.
-void stop_watching(WatchedField watched) noexcept;
-
-/// Whether the field surely has a loose claim. Throws `UsageError` if it may have another's.
-bool has_claim_to_reset(const AnyOwningField& field);
+/// Gives a copy the claim of the value that the caller's open change has just removed.
+void hold_removed_claim(const AnyOwningField& field);
 /// Call it before a field gets this object. If the caller is writing a value in another heap, it
 /// does the waiting that a write guard would otherwise do as it ends, when it cannot throw.
 void prepare_to_store(ObjectId id);
-/// Takes the claim of a loose field, or of one in a value that the caller is writing. Throws
+/// Takes the claim of a local field, or of one in a value that the caller is writing. Throws
 /// `UsageError` for a copy.
 void take_claim(const AnyOwningField& field);
 /// Call it before a claim leaves a far object other than by being given up. Until the caller's open
@@ -171,18 +123,19 @@ class ValueChange {
 
   /// Notes the value that is there now. Call it under that value's write pin.
   void replaces(std::string_view old_value, ListClaims list);
-  /// Finds the claim for a field of the new value, and clears its ticket. Throws `UsageError` if
-  /// the field is a copy of one that is stored elsewhere.
+  /// Finds the claim for a field of the new value, and leaves it as it is stored. Throws
+  /// `UsageError` if the field is a copy of one that is stored elsewhere.
   void adopt(const AnyOwningField& field);
-  /// The same for a field that is already in place, so that a copy cannot be refused. Its object
-  /// gains an owner, even if the pool is out of reach. A unique one is then left to
+  /// Throws as `adopt` would, unless two of the new value's fields want one claim.
+  void check(const AnyOwningField& field) const;
+  /// The program changes the value in these bytes.
+  void is_changed_in(std::span<const char> bytes);
+  /// Adopts a field that is already in place, so that only the next flush can tell of a copy. Its
+  /// object gains an owner, even if the pool is out of reach. A unique one is then left to
   /// `Heap::collect`.
   void adopt_in_place(const AnyOwningField& field) noexcept;
-  /// For a field of a new value that will not be stored. Ends its claim, if that became loose
-  /// during this change.
-  void discard(const AnyOwningField& field) noexcept;
-  /// The new value is stored. What only the old one owned is given up when the caller's writes have
-  /// all ended.
+  /// The new value is stored. What only the old one owned goes to a field that was moved out of
+  /// it, or else is given up when the caller's writes have all ended.
   void commit() noexcept;
 
  private:

@@ -116,15 +116,10 @@ void swap_with_element(T& local, const auto& place) {
   }
   [[maybe_unused]] const OwningChange<T> keeps_moves_open;
   std::optional<T> old;
-  try {
-    place.update([&](T& stored) {
-      take_claims(old.emplace(std::move(stored)));
-      stored = copy_of<T>(local);
-    });
-  } catch (...) {
-    drop_loose_claims(old);
-    throw;
-  }
+  place.update([&](T& stored) {
+    take_claims(old.emplace(std::move(stored)));
+    stored = copy_of<T>(local);
+  });
   local = std::move(*old);  // NOLINT(bugprone-unchecked-optional-access)
 }
 

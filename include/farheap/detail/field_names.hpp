@@ -10,13 +10,10 @@
 #include <optional>
 #include <type_traits>
 
+#include "farheap/detail/as_bytes.hpp"
 #include "farheap/detail/fields.hpp"
 
 namespace farheap::detail {
-
-template <class T>
-concept ConstantByDefault =
-    requires { typename std::bool_constant<(static_cast<void>(T{}), true)>; };
 
 /// Room for a `T`, which is never made.
 template <class T>
@@ -38,8 +35,7 @@ inline constexpr T kMade{};
 
 /// Visiting a struct with bit-fields reads them, so its specimen needs values.
 template <class T>
-concept SpecimenHasValues =
-    kHasBitFields<T> && std::is_trivially_copyable_v<T> && ConstantByDefault<T>;
+concept SpecimenHasValues = kHasBitFields<T> && CopiesAsBytes<T> && ConstantByDefault<T>;
 
 template <class T>
 constexpr const T& specimen() {

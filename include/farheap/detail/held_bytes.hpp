@@ -40,7 +40,7 @@ std::size_t held_bytes([[maybe_unused]] const T& value, [[maybe_unused]] bool& h
   };
   if constexpr (requires { Codec<T>::allocated_bytes(value); }) {
     return Codec<T>::allocated_bytes(value);
-  } else if constexpr (std::is_trivially_destructible_v<T>) {
+  } else if constexpr (std::is_trivially_destructible_v<T> || CopiesAsBytes<T>) {
     return 0;
   } else if constexpr (kFormOf<T> == Form::kWhole) {
     has_unseen = true;
@@ -56,7 +56,7 @@ std::size_t held_bytes([[maybe_unused]] const T& value, [[maybe_unused]] bool& h
     for (const auto& element : value) add(element);
   } else {
     bytes = bytes_of_slots(value);
-    if constexpr (!std::is_trivially_copyable_v<typename T::value_type>) {
+    if constexpr (!CopiesAsBytes<typename T::value_type>) {
       for (const auto& element : value) add(element);
     }
   }

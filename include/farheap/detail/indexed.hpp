@@ -6,7 +6,6 @@
 #include <bit>
 #include <concepts>
 #include <cstdint>
-#include <exception>
 #include <functional>
 #include <initializer_list>
 #include <iterator>
@@ -28,13 +27,6 @@
 #include "farheap/detail/steps.hpp"
 
 namespace farheap::detail {
-
-/// Unlike a view or a span, it has its own elements, so they are constant when it is.
-template <class Range, class T>
-concept TemporaryContainerOf =
-    !std::is_reference_v<Range> && std::ranges::forward_range<Range> && !std::ranges::view<Range> &&
-    std::same_as<std::ranges::range_reference_t<Range>, T&> &&
-    std::same_as<std::ranges::range_reference_t<const Range>, const T&>;
 
 /// Every call is thread-safe, and one on a single element is atomic.
 /// An index that is out of range throws `std::out_of_range`.
@@ -69,7 +61,7 @@ class Indexed {
   const_reference back() const { return nth(End::kBack, 0); }
 
   /// Unlike `[]`, these do not read the element first. `store` frees what the old value owned,
-  /// unless the new one keeps it. If a temporary is not stored, it frees what that owns.
+  /// unless the new one keeps it.
   void store(size_type index, const T& value) { place(index).store(value); }
   void store(size_type index, T&& value)
     requires HoldsClaims<T>
@@ -117,7 +109,6 @@ class Indexed {
       sequence_->append(bytes);
     });
   }
-  /// If a temporary is not stored, this frees what it owns.
   void push_back(T&& value)
     requires HoldsClaims<T>
   {
@@ -132,22 +123,24 @@ class Indexed {
   void emplace_back(Arguments&&... arguments) {
     push_back(T(std::forward<Arguments>(arguments)...));
   }
-  /// An array of packed elements goes in whole or not at all. Other ranges go one at a time. If it
-  /// throws, it frees what a temporary container's other elements own.
+  /// An array of packed elements goes in whole or not at all. Other ranges go one at a time.
   template <std::ranges::input_range Range>
-  void append(Range&& values) {
-    if constexpr (HoldsClaims<T> && TemporaryContainerOf<Range, T>) {
-      size_type stored = 0;
-      std::exception_ptr error;  // A task must not yield while an exception is in flight.
-      try {
-        return append_each(values, [&] { ++stored; });
-      } catch (...) {
-        error = std::current_exception();
+  void append(Range&& values) {  // NOLINT(*-missing-std-forward)
+    if constexpr (Packed<T> && std::ranges::contiguous_range<Range> &&
+                  std::same_as<std::ranges::range_value_t<Range>, T>) {
+      if constexpr (HoldsClaims<T>) {
+        add_value<std::vector<T>>(space_, values,
+                                  [&](std::string_view all) { sequence_->append(all); });
+      } else {
+        sequence_->append(as_chars<T>(values));
       }
-      for (const T& value : values | std::views::drop(stored)) drop_loose_claims(value);
-      std::rethrow_exception(error);
     } else {
-      append_each(values, [] {});
+      run_in_steps([&](auto stepped) {
+        for (auto&& value : values) {
+          push_back(static_cast<const T&>(std::forward<decltype(value)>(value)));
+          stepped();
+        }
+      });
     }
   }
   void append(std::initializer_list<T> values) { append(std::span(values)); }
@@ -240,33 +233,13 @@ class Indexed {
  private:
   using FromEnd = typename SequencePlace<T>::FromEnd;
 
-  template <class Range>
-  void append_each(Range& values, [[maybe_unused]] auto pushed) {
-    if constexpr (Packed<T> && std::ranges::contiguous_range<Range> &&
-                  std::same_as<std::ranges::range_value_t<Range>, T>) {
-      if constexpr (HoldsClaims<T>) {
-        add_value<std::vector<T>>(space_, values,
-                                  [&](std::string_view all) { sequence_->append(all); });
-      } else {
-        sequence_->append(as_chars<T>(values));
-      }
-    } else {
-      run_in_steps([&](auto stepped) {
-        for (auto&& value : values) {
-          push_back(static_cast<const T&>(std::forward<decltype(value)>(value)));
-          pushed();
-          stepped();
-        }
-      });
-    }
-  }
   // It tells which objects the elements own, in whatever order.
   std::uint64_t sum_of_owned() const {
     std::uint64_t sum = 0;
     if constexpr (HoldsClaims<T>) {
       for (const T& element : scan()) {
-        for_each_owning_field(element, [&](const AnyOwningField& field) {
-          sum += std::hash<std::string_view>()(field.content->key());
+        for_each_claiming_field(element, [&](const AnyOwningField& field) {
+          sum += std::hash<std::string_view>()(field.claim.id.key());
         });
       }
     }

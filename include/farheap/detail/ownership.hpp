@@ -5,6 +5,8 @@
 #include <string_view>
 #include <utility>
 
+#include "farheap/detail/codec_calls.hpp"
+#include "farheap/detail/local_claims.hpp"
 #include "farheap/detail/owning_fields.hpp"
 #include "farheap/ptr.hpp"
 
@@ -23,7 +25,10 @@ class Owner : public Reference<Self, T> {  // NOLINT(bugprone-crtp-constructor-a
  public:
   Ptr<T> get() const { return Ptr<T>(id()); }
   explicit operator bool() const { return content_.number != 0; }
-  ObjectId id() const { return without_ticket(content_); }
+  ObjectId id() const {
+    if (may_have_claim(content_)) refuse_if_unlisted(content_);
+    return object_of(content_);
+  }
   friend bool operator==(const Owner& a, const Owner& b) { return a.id() == b.id(); }
   friend bool operator==(const Owner& a, std::nullptr_t) { return !a; }
 
@@ -33,10 +38,9 @@ class Owner : public Reference<Self, T> {  // NOLINT(bugprone-crtp-constructor-a
   KeyOf key() const { return {id()}; }
 
  protected:
-  Ptr<T> exchange_pointer(Ptr<T> pointer) {
-    return Ptr<T>(without_ticket(std::exchange(content_, pointer.id())));
-  }
-  ObjectId& content() const { return const_cast<ObjectId&>(content_); }  // NOLINT(*-const-cast)
+  Ptr<T> exchange_pointer(Ptr<T> pointer) { return Ptr<T>(std::exchange(content_, pointer.id())); }
+  // NOLINTNEXTLINE(*-const-cast)
+  constexpr ObjectId& content() const { return const_cast<ObjectId&>(content_); }
 
  private:
   ObjectId content_;
@@ -46,6 +50,27 @@ template <class Self, class T, Sharing kSharing>
 // NOLINTNEXTLINE(bugprone-crtp-constructor-accessibility)
 class OwningField : public OwnerMark, public Owner<Self, T> {
  public:
+  OwningField() = default;
+  constexpr OwningField(const OwningField& other) noexcept : OwnerMark(), Owner<Self, T>() {
+    copy_from(other.content());
+  }
+  constexpr OwningField(OwningField&& other) noexcept { move_from(other.content()); }
+  /// Under a write guard, it throws `UsageError` for a copy that could not be stored.
+  constexpr OwningField& operator=(const OwningField& other) {
+    if (this == &other) return *this;
+    if (other.content().number != 0) check_assignment(other.content(), this->content(), kSharing);
+    leave();
+    copy_from(other.content());
+    return *this;
+  }
+  constexpr OwningField& operator=(OwningField&& other) noexcept {
+    if (this == &other) return *this;
+    leave();
+    move_from(other.content());
+    return *this;
+  }
+  constexpr ~OwningField() { leave(); }
+
   /// For the library's own use.
   AnyOwningField as_any_field() const {
     return {&this->content(), claim_on<T>(this->id(), kSharing, opening_of(this->id().heap))};
@@ -53,17 +78,13 @@ class OwningField : public OwnerMark, public Owner<Self, T> {
   void for_each_owned(auto visit) const { visit(static_cast<const Self&>(*this)); }
 
  protected:
-  /// Takes over the caller's claim.
-  void hold(const Claim& claim) { this->content() = make_loose(claim); }
+  /// Takes over the caller's claim. The field must be null.
+  void hold(const Claim& claim) { hold_claim(claim, this->content()); }
   /// If it refuses, the caller still has the owner.
   template <class NewOwner>
   void replace_with(NewOwner&& owner) {
-    const bool has_claim = has_claim_to_reset(as_any_field());
     prepare_to_store(owner.id());
-    const Self old = std::exchange(static_cast<Self&>(*this), Self(std::forward<NewOwner>(owner)));
-    const AnyOwningField field = old.as_any_field();
-    if (has_claim && !try_drop_watched({*field.content, &this->content()}, field.claim))
-      drop_if_surely_loose(field);
+    *this = Self(std::forward<NewOwner>(owner));
   }
   /// Leaves the field null, and the caller with its claim.
   Claim take() {
@@ -75,7 +96,20 @@ class OwningField : public OwnerMark, public Owner<Self, T> {
   void swap_fields(OwningField& other) {
     hold(take());  // If the other is a copy, this one must not be left null.
     other.hold(other.take());
-    std::swap(this->content(), other.content());
+    std::swap(*this, other);
+  }
+
+ private:
+  constexpr void copy_from(const ObjectId& other) {
+    this->content() = other;
+    if (may_have_claim(other)) copy_claim(other, this->content());
+  }
+  constexpr void move_from(ObjectId& other) {
+    this->content() = other;
+    if (other.number != 0) move_claim(other, this->content(), kSharing);
+  }
+  constexpr void leave() {
+    if (may_have_claim(this->content())) leave_claim(this->content());
   }
 };
 

@@ -26,13 +26,18 @@ concept IsOwningField = sizeof(T) < 2 * sizeof(ObjectId) && requires(const T& fi
 
 /// Calls `visit(AnyOwningField)` for each that is not null. It may change them only if the value
 /// is not really const.
-template <class T, class Visit>
+template <bool kIsLeftToCollect = false, class T, class Visit>
 void for_each_owning_field(const T& value, const Visit& visit) {
-  [[maybe_unused]] const auto enter = [&](const auto& part) { for_each_owning_field(part, visit); };
+  [[maybe_unused]] const auto enter = [&](const auto& part) {
+    for_each_owning_field<(kIsLeftToCollect || LeavesOwnedToCollect<T>)>(part, visit);
+  };
   if constexpr (!HoldsClaims<T>) {
     return;
   } else if constexpr (IsOwningField<T>) {
-    if (value) visit(value.as_any_field());
+    if (!value) return;
+    AnyOwningField field = value.as_any_field();
+    field.is_left_to_collect = kIsLeftToCollect;
+    visit(field);
   } else if constexpr (ListsOwned<T>) {
     value.for_each_owned(enter);
   } else if constexpr (kFormOf<T> == Form::kTuple) {
@@ -48,13 +53,21 @@ void for_each_owning_field(const T& value, const Visit& visit) {
   }
 }
 
+/// The same for those through which the value has claims while it is stored.
+template <class T, class Visit>
+void for_each_claiming_field(const T& value, const Visit& visit) {
+  for_each_owning_field(value, [&](const AnyOwningField& field) {
+    if (!field.is_left_to_collect) visit(field);
+  });
+}
+
 template <class T>
 void list_claims(std::string_view value, std::vector<Claim>& claims) {
   if constexpr (std::ranges::borrowed_range<T> && !ListsOwned<T>) {  // A span of packed elements
     list_claims<std::vector<std::ranges::range_value_t<T>>>(value, claims);
   } else {
-    for_each_owning_field(Stored<T>::load(value),
-                          [&](const AnyOwningField& field) { claims.push_back(field.claim); });
+    for_each_claiming_field(Stored<T>::load(value),
+                            [&](const AnyOwningField& field) { claims.push_back(field.claim); });
   }
 }
 

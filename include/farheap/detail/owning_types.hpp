@@ -7,9 +7,18 @@
 #include <ranges>
 #include <type_traits>
 
-#include "farheap/storable.hpp"
+#include "farheap/detail/parts.hpp"
+#include "farheap/object_id.hpp"
+
+namespace farheap {
+template <class T>
+struct Codec;
+}
 
 namespace farheap::detail {
+
+template <class T>
+concept MayHaveParts = std::is_class_v<T> || std::is_union_v<T> || std::is_array_v<T>;
 
 /// An owning field lists itself.
 template <class T>
@@ -39,6 +48,9 @@ concept HoldsClaims = has_owning_fields<T>();
 /// A base of every owning field. Two objects of one class never share an address, so a class with
 /// one anywhere in it, private or not, cannot be laid over a row of them.
 struct OwnerMark {};
+
+template <class T>
+concept IsOnlyAField = std::is_base_of_v<OwnerMark, T> && sizeof(T) == sizeof(ObjectId);
 
 /// An empty class of `kBytes`, with a mark at every `kStride`.
 template <std::size_t kStride, std::size_t kBytes, int kWhich = 0>
@@ -88,7 +100,7 @@ consteval bool outgrows_inherited_list() {
 /// Whether the type may have an owning field that `for_each_owning_field` would not visit.
 template <class T, class... Outer>
 consteval bool hides_owning_field() {
-  if constexpr (MayHaveParts<T> && !(std::is_same_v<T, Outer> || ...) && !LeavesOwnedToCollect<T>) {
+  if constexpr (MayHaveParts<T> && !(std::is_same_v<T, Outer> || ...)) {
     if constexpr (ListsOwned<T>) {
       return outgrows_inherited_list<T>();
     } else if constexpr (kFormOf<T> != Form::kWhole) {
@@ -105,10 +117,11 @@ consteval bool hides_owning_field() {
 /// A base of each `Stored`.
 template <class T>
 struct ShowsOwningFields {
-  static_assert(!hides_owning_field<std::remove_cv_t<T>>(),
-                "a class in this type hides an owning field, whose object would never be freed. "
-                "List its fields with `void for_each_owned(auto visit) const { visit(field_); }`. "
-                "A derived class needs its own, which also calls that of its base");
+  static_assert(
+      !hides_owning_field<std::remove_cv_t<T>>(),
+      "a class in this type hides an owning field, which would not own its object once stored. "
+      "List its fields with `void for_each_owned(auto visit) const { visit(field_); }`. "
+      "A derived class needs its own, which also calls that of its base");
 };
 
 }  // namespace farheap::detail

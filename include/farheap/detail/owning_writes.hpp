@@ -5,12 +5,14 @@
 #include <initializer_list>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <type_traits>
 #include <utility>
 
 #include "farheap/codec.hpp"
+#include "farheap/detail/local_claims.hpp"
 #include "farheap/detail/owning_fields.hpp"
 #include "farheap/object_space.hpp"
 
@@ -42,7 +44,6 @@ class OwningChange {
 
   void replaces(std::string_view /*old_value*/) {}
   void adopt(T& /*value*/) {}
-  void discard(const T& /*value*/) {}
   void commit() {}
 };
 
@@ -57,15 +58,17 @@ class OwningChange<T, true> {
     store_.begin();
     for_each_owning_field(value, [&](const AnyOwningField& field) { change_.adopt(field); });
   }
-  void discard(const T& value) {
-    for_each_owning_field(value, [&](const AnyOwningField& field) { change_.discard(field); });
-  }
   void commit() { change_.commit(); }
 
  private:
   ValueChange change_;
   OwningStore store_;
 };
+
+template <class T>
+void leave_claims(const T& value) noexcept {
+  for_each_owning_field(value, [](const AnyOwningField& field) { leave_claim(*field.content); });
+}
 
 /// Calls `change(value)` and adopts the result, or else ends the claims that `change` put in it.
 template <class T, class Change>
@@ -83,20 +86,33 @@ auto change_and_adopt(OwningChange<T>& claims, T& value, Change&& change) {
         return result;
       }
     } catch (...) {
-      claims.discard(value);
+      leave_claims(value);
       throw;
     }
   }
 }
 
-/// A copy whose fields have the same tickets.
+template <class T>
+void add_claims(const T& from, ClaimsInTransit& claims) {
+  for_each_owning_field(from, [&](const AnyOwningField& field) { claims.add(*field.content); });
+}
+template <class T>
+void give_claims(ClaimsInTransit& claims, const T& to) {
+  for_each_owning_field(to, [&](const AnyOwningField& field) { claims.give(*field.content); });
+}
+
+/// A copy whose fields share the value's local claims.
 template <class T>
 T copy_of(typename Stored<T>::In value) {
   if constexpr (std::is_constructible_v<T, typename Stored<T>::In>) {
     return T(value);
   } else {
     std::string scratch;
-    return Stored<T>::load(Stored<T>::bytes(value, scratch));
+    T copy = Stored<T>::load(Stored<T>::bytes(value, scratch));
+    ClaimsInTransit claims;
+    add_claims(value, claims);
+    give_claims(claims, copy);
+    return copy;
   }
 }
 
@@ -165,7 +181,7 @@ void start_moves(std::optional<T>& value, Lend lend,
   for (int restarts = 0;; ++restarts) {
     try {
       return lend([&](std::string_view bytes) {
-        for_each_owning_field(
+        for_each_claiming_field(
             value.emplace(Stored<T>::load(bytes)), [&](const AnyOwningField& field) {
               if (restarts < kMostRestarts && !can_start_move_at_once(field.claim.id))
                 throw MustWait();
@@ -175,7 +191,7 @@ void start_moves(std::optional<T>& value, Lend lend,
       });
     } catch (const MustWait&) {  // NOLINT(bugprone-empty-catch): the wait follows.
     }
-    for_each_owning_field(value, [&](const AnyOwningField& field) {
+    for_each_claiming_field(value, [&](const AnyOwningField& field) {
       announce(field.claim.id);
       prepare_move(field.claim.id);
     });
@@ -183,39 +199,33 @@ void start_moves(std::optional<T>& value, Lend lend,
   }
 }
 
-/// Makes loose the claims of a copy of a value that the caller is writing.
+/// Gives a copy the claims of the value that the caller is writing.
 template <class T>
 void take_claims(T& copy) {
-  for_each_owning_field(copy, [](const AnyOwningField& field) {
+  for_each_claiming_field(copy, [](const AnyOwningField& field) {
     take_claim(field);
-    *field.content = make_loose(field.claim);
-  });
-}
-
-/// For a copy of a value that has been stored. With no serial number, it matches no other's ticket.
-template <class T>
-void void_tickets(T& copy) {
-  for_each_owning_field(copy, [](const AnyOwningField& field) {
-    if (has_ticket(*field.content)) field.content->number = field.claim.id.number | kLooseBit;
+    hold_claim(field.claim, *field.content);
   });
 }
 
 template <class T>
-void drop_loose_claims(const T& value) noexcept {
-  if constexpr (HoldsClaims<T>) for_each_owning_field(value, &drop_if_loose_quietly);
+void clear_fields(T& value) noexcept {
+  for_each_owning_field(value, [](const AnyOwningField& field) {
+    leave_claim(*field.content);
+    *field.content = {};
+  });
 }
 
-/// For a temporary that is passed to a container. If the call does not store it, nothing else
-/// could, so what it owns is freed at the end of the full expression. A call that returns is taken
-/// to have stored it, after which its tickets may be issued again, to others.
+/// For an rvalue that is passed to a container. If the call stores it, its fields are null at the
+/// end of the full expression. Otherwise it keeps what it owns.
 template <class T>
 class Expiring {
  public:
-  explicit Expiring(const T& value) : value_(value) {}
+  explicit Expiring(T& value) : value_(value) {}
   Expiring(const Expiring&) = delete;
   Expiring& operator=(const Expiring&) = delete;
   ~Expiring() {
-    if (is_refused_ || std::uncaught_exceptions() > exceptions_) drop_loose_claims(value_);
+    if (!is_refused_ && std::uncaught_exceptions() <= exceptions_) clear_fields(value_);
   }
 
   const T& operator*() const { return value_; }
@@ -226,7 +236,7 @@ class Expiring {
   }
 
  private:
-  const T& value_;
+  T& value_;
   const int exceptions_ = std::uncaught_exceptions();
   bool is_refused_ = false;
 };
@@ -251,6 +261,23 @@ class OwningPin : public WritePin {
   OwningPin& operator=(const OwningPin&) = delete;
   ~OwningPin() { reset(); }
 
+  std::span<char> undoable_bytes() {
+    const std::span<char> bytes = WritePin::undoable_bytes();
+    if (change_) change_->is_changed_in(bytes);
+    return bytes;
+  }
+  void assign(typename Stored<T>::In value) {
+    if (change_) for_each_claiming_field(value, [&](const auto& field) { change_->check(field); });
+    ClaimsInTransit old;
+    ClaimsInTransit fresh;
+    add_claims(value, fresh);
+    std::string scratch;
+    replace_bytes(old, fresh, [&] { WritePin::assign(Stored<T>::bytes(value, scratch)); });
+  }
+  void resize(std::size_t bytes) {
+    ClaimsInTransit claims;
+    replace_bytes(claims, claims, [&] { WritePin::resize(bytes); });
+  }
   void reset() noexcept {
     if (change_ && exists()) {
       for_each_owning_field(Stored<T>::view(view()),
@@ -262,6 +289,21 @@ class OwningPin : public WritePin {
   }
 
  private:
+  // The bytes may move, and no field's constructor or destructor runs.
+  void replace_bytes(ClaimsInTransit& old, ClaimsInTransit& fresh, const auto& replace) {
+    if (exists()) {
+      add_claims(Stored<T>::view(view()), old);
+      leave_claims(Stored<T>::view(view()));
+    }
+    try {
+      replace();
+    } catch (...) {
+      if (exists()) give_claims(old, Stored<T>::view(view()));
+      throw;
+    }
+    give_claims(fresh, Stored<T>::view(view()));
+  }
+
   std::optional<ValueChange> change_;
 };
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <bit>
 #include <compare>
 #include <cstddef>
 #include <cstdint>
@@ -67,7 +66,7 @@ struct SequencePlace {
     lifeline.require();
     if constexpr (kCachedBytes != 0) {
       std::array<char, sizeof(T)> bytes;
-      if (try_copy_cached(bytes)) return std::bit_cast<T>(bytes);
+      if (try_copy_cached(bytes)) return from_bytes<T>(bytes);
     }
     return load_slowly(unchecked, position, access);
   }
@@ -76,7 +75,7 @@ struct SequencePlace {
     if constexpr (Packed<T>) {
       std::array<char, sizeof(T)> bytes;
       if (in.try_read_nth<kPackingOf<T>>(asked.side, asked.index, bytes.data())) {
-        return std::bit_cast<T>(bytes);
+        return from_bytes<T>(bytes);
       }
     }
     return detail::load<T>(

@@ -44,7 +44,13 @@ class [[nodiscard("c[i] alone does nothing; to insert into a map, use try_emplac
   ~Slot() = default;
 
   // NOLINTBEGIN(google-explicit-constructor)
-  [[gnu::always_inline]] operator T() && { return std::move(seen()); }
+  [[gnu::always_inline]] operator T() &&
+      requires(kReadsOnceNamed || !HoldsClaims<T>) { return std::move(seen()); } FARHEAP_REFUSED(
+          "this would be a copy that owns nothing, even after std::move. Take the element with a "
+          "pop, "
+          "as in `T x = *c.pop_front()`, or with swap. To read it, write c[i].load()")
+      operator T() &&
+      requires(!kReadsOnceNamed && HoldsClaims<T>);
   operator T() const&
     requires kReadsOnceNamed
   {
@@ -72,7 +78,6 @@ class [[nodiscard("c[i] alone does nothing; to insert into a map, use try_emplac
 
   /// It frees what the old value owned, unless the new one keeps it.
   void store(const T& value) && { place_.store(value); }
-  /// If a temporary is not stored, this frees what it owns.
   void store(T&& value) &&
     requires HoldsClaims<T>
   {

@@ -10,6 +10,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "farheap/detail/as_bytes.hpp"
 #include "farheap/detail/parts.hpp"
 
 /// A call of the function is an error, with this advice.
@@ -44,7 +45,7 @@ template <class T>
 consteval bool may_hide_range() {
   if constexpr (std::is_scalar_v<T>) {
     return false;
-  } else if constexpr (std::is_union_v<T> || !std::is_trivially_copyable_v<T>) {
+  } else if constexpr (std::is_union_v<T> || !CopiesAsBytes<T>) {
     return true;
   } else {
     constexpr bool kIsOneNumber = sizeof(T) == alignof(T) && sizeof(T) <= sizeof(double);

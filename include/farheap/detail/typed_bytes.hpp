@@ -42,7 +42,8 @@ Taken<T> try_take([[maybe_unused]] const ObjectSpace& holder, Lend lend) {
     const ValueChange keeps_moves_open(holder);
     std::optional<T> value;
     start_moves(value, lend);
-    return Owned<T>(std::move(value), JustTaken());
+    for_each_claiming_field(value, &hold_removed_claim);
+    return Owned<T>(std::move(value));
   } else {
     return try_load<T>(lend);
   }
@@ -81,8 +82,9 @@ void rewrite(const ObjectSpace& holder, FunctionRef<void(T&)> change, Update upd
   std::optional<T> value;
   std::string scratch;
   update([&](std::string_view bytes) {
+    T& changed = value.emplace(Stored<T>::load(bytes));
     claims.replaces(bytes);
-    change_and_adopt(claims, value.emplace(Stored<T>::load(bytes)), change);
+    change_and_adopt(claims, changed, change);
     return Stored<T>::bytes(*value, scratch);
   });
   claims.commit();

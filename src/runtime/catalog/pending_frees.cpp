@@ -101,8 +101,7 @@ bool PendingFrees::has_awaited() const {
 bool PendingFrees::may_free(ObjectId id) const {
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(claims_, [&](const detail::Claim& claim) {
-    return claim.id.number == 0 || claim.list_held != nullptr ||
-           detail::without_ticket(claim.id) == id;
+    return claim.id.number == 0 || claim.list_held != nullptr || claim.id == id;
   });
 }
 
@@ -133,7 +132,7 @@ bool PendingFrees::has_removed_temporaries(std::uint64_t first_added) const {
 void PendingFrees::note_failure(ObjectId id, std::string_view cause) {
   const std::lock_guard lock(mutex_);
   if (failures_++ != 0) return;
-  first_failure_ = fmt::format("object {}: {}", detail::without_ticket(id).number, cause);
+  first_failure_ = fmt::format("object {}: {}", id.number, cause);
 }
 
 void PendingFrees::report_failures(std::string_view heap_name) {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/pause_point.hpp"
-#include "farheap/detail/claims.hpp"
+#include "farheap/detail/local_claims.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/formats/object_keys.hpp"
@@ -76,7 +76,7 @@ void CollectorPass::see_pointers_that_hold(std::uint64_t heap_id, std::string_vi
     if (at == std::string_view::npos) return;
     at -= skipped;
     if (at + sizeof(ObjectId) > bytes.size() || bytes.substr(at, kIdBytes) != heap) continue;
-    reach(detail::without_ticket({heap_id, leading_id(bytes.substr(at + kIdBytes))}).number);
+    reach(detail::object_of({heap_id, leading_id(bytes.substr(at + kIdBytes))}).number);
   }
 }
 

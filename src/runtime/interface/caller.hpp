@@ -10,6 +10,7 @@
 
 #include "base/clock.hpp"
 #include "base/spin_lock.hpp"
+#include "farheap/detail/codec_calls.hpp"
 #include "farheap/function_ref.hpp"
 
 namespace farheap::runtime {
@@ -132,6 +133,7 @@ class Caller {
 
   /// For what the containers keep about its open writes. Only it sets this.
   std::shared_ptr<void>& open_claims() { return open_claims_; }
+  detail::CodecStep& codec_step() { return codec_step_; }
 
  protected:
   Caller() = default;
@@ -163,6 +165,7 @@ class Caller {
 
   const bool is_background_ = is_background_thread;
   bool is_cut_short_ = false;
+  detail::CodecStep codec_step_ = detail::CodecStep::kNone;
   /// A sum of `Scope`s.
   std::atomic<std::uint64_t> scopes_{0};
   /// Stale while it has no scope and no write pin.

@@ -1,5 +1,7 @@
 // Types whose changes a root could not notice. CMakeLists.txt compiles each case by itself.
 #include <farheap/hash_map.hpp>
+#include <farheap/list.hpp>
+#include <farheap/queue.hpp>
 #include <farheap/unique_ptr.hpp>
 
 enum class State { kNew, kFirstClosed, kShipped = kFirstClosed };
@@ -78,6 +80,10 @@ struct farheap::Codec<std::string> {
 };
 #endif
 
+struct Parcel {
+  farheap::UniqueField<int> content;
+};
+
 template <class V>
 using MapOf = farheap::HashMap<int, V>;
 
@@ -108,5 +114,9 @@ void use(farheap::Heap& heap) {
   heap.root<MapOf<std::string>>("a");
 #elif defined(HIDDEN_OWNER)
   heap.temporary<MapOf<Job>>();
+#elif defined(MOVED_FRONT_OF_QUEUE)
+  Parcel parcel = std::move(heap.temporary<farheap::Queue<Parcel>>().front());
+#elif defined(MOVED_FRONT_OF_LIST)
+  Parcel parcel = std::move(heap.temporary<farheap::List<Parcel>>().front());
 #endif
 }

@@ -1,9 +1,7 @@
-// A field that has been stored leaves copies behind, whose tickets must not pass for later ones.
-#include <random>
-#include <set>
+// A field that has been stored leaves copies behind, which must never pass for later owners.
+#include <vector>
 
 #include "containers/bytes_of.hpp"
-#include "containers/fresh_serials.hpp"
 #include "farheap/queue.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"
@@ -11,14 +9,14 @@
 #include "runtime/interface/open_heap.hpp"
 #include "support/small_heap.hpp"
 
-namespace farheap::testing::spent_tickets {
+namespace farheap::testing::spent_copies {
 namespace {
 
 using Field = UniqueField<int>;
 
-constexpr int kSerialNumbers = 1 << 14;
+constexpr int kManyMoves = 1 << 14;
 
-class SpentTicketsTest : public SmallHeapTest {
+class SpentCopiesTest : public SmallHeapTest {
  protected:
   /// Leaves the heap as release 0.3 would, and puts one new object in its queue.
   Queue<Field> queue_after_openings(std::uint64_t openings) {
@@ -35,19 +33,19 @@ class SpentTicketsTest : public SmallHeapTest {
     EXPECT_GE(queue.at(0).id().number >> runtime::IdBlocks::kBlockBits, openings);
     return queue;
   }
-  /// Pops and pushes, and returns the field that it pops then. It has had that many tickets.
-  static Field pop_again(Queue<Field>& queue, int tickets) {
-    for (; tickets > 1; --tickets) queue.push_back(*queue.pop_front());
+  /// Pops and pushes, and returns the field that it pops then. That makes so many pops.
+  static Field pop_again(Queue<Field>& queue, int pops) {
+    for (; pops > 1; --pops) queue.push_back(*queue.pop_front());
     return *queue.pop_front();
   }
-  Queue<Field> queue_with_repeating_tickets() {
+  Queue<Field> queue_after_many_moves() {
     Queue<Field> queue = queue_after_openings(1);
-    queue.push_back(pop_again(queue, kSerialNumbers / 4));
+    queue.push_back(pop_again(queue, kManyMoves / 4));
     return queue;
   }
 };
 
-TEST_F(SpentTicketsTest, APoppedValueThatIsStoredAndPoppedAgainKeepsItsObject) {
+TEST_F(SpentCopiesTest, APoppedValueThatIsStoredAndPoppedAgainKeepsItsObject) {
   for (const int bits : {16, 20, 24}) {
     Queue<Field> queue = queue_after_openings(std::uint64_t{1} << bits);
     Owned<Field> popped = queue.pop_front();
@@ -62,16 +60,16 @@ TEST_F(SpentTicketsTest, APoppedValueThatIsStoredAndPoppedAgainKeepsItsObject) {
   }
 }
 
-TEST_F(SpentTicketsTest, APoppedValueThatIsStoredFreesNothingWhenTheSerialNumbersWrap) {
-  Queue<Field> queue = queue_with_repeating_tickets();
+TEST_F(SpentCopiesTest, APoppedValueThatIsStoredFreesNothingAfterManyMoves) {
+  Queue<Field> queue = queue_after_many_moves();
   Owned<Field> spent = queue.pop_front();
   queue.push_back(*spent.get());
-  Field live = pop_again(queue, kSerialNumbers);
+  Field live = pop_again(queue, kManyMoves);
   spent.reset();
   EXPECT_TRUE(live.exists());
 }
 
-TEST_F(SpentTicketsTest, ResettingACopyFreesNothingInAHeapWithLargeIds) {
+TEST_F(SpentCopiesTest, ResettingACopyFreesNothingInAHeapWithLargeIds) {
   for (const int bits : {16, 20}) {
     Queue<Field> queue = queue_after_openings(std::uint64_t{1} << bits);
     Field spent = *queue.pop_front();
@@ -82,49 +80,48 @@ TEST_F(SpentTicketsTest, ResettingACopyFreesNothingInAHeapWithLargeIds) {
   }
 }
 
-TEST_F(SpentTicketsTest, ResettingACopyFreesNothingWhenTheSerialNumbersWrap) {
-  Queue<Field> queue = queue_with_repeating_tickets();
+TEST_F(SpentCopiesTest, ResettingACopyFreesNothingAfterManyMoves) {
+  Queue<Field> queue = queue_after_many_moves();
   Field spent = *queue.pop_front();
   queue.push_back(spent);
-  Field live = pop_again(queue, kSerialNumbers);
-  ASSERT_EQ(containers::bytes_of(spent), containers::bytes_of(live));
-  EXPECT_THROW(spent.reset(), UsageError);
+  Field live = pop_again(queue, kManyMoves);
+  EXPECT_THROW(queue.push_back(spent), UsageError);
+  EXPECT_THROW((void)spent.exchange(nullptr), UsageError);
+  Field(spent).reset();
   EXPECT_TRUE(live.exists());
 
   Owned<Field> owner(live);
-  UniquePtr<int> refused = make_unique<int>(heap(), 2);
-  EXPECT_THROW(spent.reset(std::move(refused)), UsageError);
-  EXPECT_TRUE(refused.exists());  // NOLINT(bugprone-use-after-move)
+  spent.reset(make_unique<int>(heap(), 2));
   EXPECT_TRUE(live.exists());
   queue.push_back(*owner.get());
   queue.pop_front()->reset();
   EXPECT_FALSE(live.exists());
 }
 
-TEST_F(SpentTicketsTest, AValueThatIsGivenToAnOwnedAndStoredFreesNothingWhenTheyWrap) {
-  Queue<Field> queue = queue_with_repeating_tickets();
+TEST_F(SpentCopiesTest, AValueThatIsGivenToAnOwnedAndStoredFreesNothingAfterManyMoves) {
+  Queue<Field> queue = queue_after_many_moves();
   Owned<Field> spent(*queue.pop_front());
   queue.push_back(*spent.get());
-  const Field live = pop_again(queue, kSerialNumbers);
+  const Field live = pop_again(queue, kManyMoves);
   spent.reset();
   EXPECT_TRUE(live.exists());
 }
 
-TEST_F(SpentTicketsTest, AFieldThatAnOwnedGainedAndStoredFreesNothingWhenTheyWrap) {
-  Queue<Field> queue = queue_with_repeating_tickets();
+TEST_F(SpentCopiesTest, AFieldThatAnOwnedGainedAndStoredFreesNothingAfterManyMoves) {
+  Queue<Field> queue = queue_after_many_moves();
   Owned<Field> spent{Field()};
   *spent.get() = *queue.pop_front();
   queue.push_back(*spent.get());
-  const Field live = pop_again(queue, kSerialNumbers);
+  const Field live = pop_again(queue, kManyMoves);
   spent.reset();
   EXPECT_TRUE(live.exists());
 }
 
-TEST_F(SpentTicketsTest, NoOwnedOfASpentCopyTakesTheClaimOfAnyLaterTicket) {
+TEST_F(SpentCopiesTest, NoOwnedOfASpentCopyTakesTheClaimOfAnyLaterField) {
   for (const int bits : {0, 16, 20, 24}) {
     Queue<Field> queue = queue_after_openings(std::uint64_t{1} << bits);
     std::vector<Field> spent;
-    for (int round = 0; round <= kSerialNumbers; ++round) {
+    for (int round = 0; round <= kManyMoves; ++round) {
       const Field live = *queue.pop_front();
       for (const Field& copy : spent) {
         Owned<Field>(copy).reset();
@@ -138,12 +135,12 @@ TEST_F(SpentTicketsTest, NoOwnedOfASpentCopyTakesTheClaimOfAnyLaterTicket) {
   }
 }
 
-TEST_F(SpentTicketsTest, NoOwnedOfASpentCopyTakesALaterShare) {
+TEST_F(SpentCopiesTest, NoOwnedOfASpentCopyTakesALaterShare) {
   using Share = SharedField<int>;
   const Ptr<Share> holder = heap().root<Share>("holder");
   const SharedPtr<int> shared = make_shared<int>(heap(), 7);
   std::vector<Share> spent;
-  for (int round = 0; round <= kSerialNumbers; ++round) {
+  for (int round = 0; round <= kManyMoves; ++round) {
     const Share live(shared);
     for (const Share& copy : spent) {
       Owned<Share>(copy).reset();
@@ -156,21 +153,21 @@ TEST_F(SpentTicketsTest, NoOwnedOfASpentCopyTakesALaterShare) {
   }
 }
 
-TEST_F(SpentTicketsTest, AResizeTakesNoShareOfAnotherFieldWithItsTicket) {
+TEST_F(SpentCopiesTest, AResizeTakesNoShareOfAnotherField) {
   using Share = SharedField<int>;
   auto shares = heap().root<Vector<Share>>("shares");
   const SharedPtr<int> shared = make_shared<int>(heap(), 7);
   std::vector<Share> held;
-  while (held.size() < kSerialNumbers) held.emplace_back(shared);
+  while (held.size() < kManyMoves) held.emplace_back(shared);
   shares.resize(10, Share(shared));
   EXPECT_EQ(shared.owners(), 1 + held.size() + shares.size());
 }
 
-TEST_F(SpentTicketsTest, ResettingACopyFreesNothingInAWriteThatMovesItsObject) {
+TEST_F(SpentCopiesTest, ResettingACopyFreesNothingInAWriteThatMovesItsObject) {
   const Ptr<Field> holder = heap().root<Field>("holder");
   std::vector spent{Field(make_unique<int>(heap(), 1))};
   holder.store(spent[0]);
-  for (int round = 1; round <= kSerialNumbers; ++round) {
+  for (int round = 1; round <= kManyMoves; ++round) {
     Field live;
     holder.update([&](Field& field) {
       live = field.exchange(nullptr);
@@ -182,8 +179,8 @@ TEST_F(SpentTicketsTest, ResettingACopyFreesNothingInAWriteThatMovesItsObject) {
   }
 }
 
-TEST_F(SpentTicketsTest, AnOwnedFreesTheUnstoredFieldsThatItGainsBesideABusyObject) {
-  Queue<Field> queue = queue_with_repeating_tickets();
+TEST_F(SpentCopiesTest, AnOwnedFreesTheUnstoredFieldsThatItGainsBesideABusyObject) {
+  Queue<Field> queue = queue_after_many_moves();
   const Ptr<int> busy = queue.at(0).get();
   queue.pop_front().reset();
   EXPECT_FALSE(busy.exists());
@@ -197,41 +194,17 @@ TEST_F(SpentTicketsTest, AnOwnedFreesTheUnstoredFieldsThatItGainsBesideABusyObje
   }
 }
 
-// Both should be freed at once, but nothing tells these fields from spent copies.
-TEST_F(SpentTicketsTest, KnownBugAFieldWithARepeatingTicketThatAnOwnedIsGivenIsLeftToCollect) {
-  const Field unique = *queue_with_repeating_tickets().pop_front();
-  Owned<Field>(unique).reset();
+TEST_F(SpentCopiesTest, AnOwnedFreesAFieldThatItIsGivenAfterManyMoves) {
+  Field unique = *queue_after_many_moves().pop_front();
   SharedPtr<int> shared = make_shared<int>(heap(), 7);
-  for (int i = 0; i < kSerialNumbers; ++i) Owned<SharedField<int>>(shared).reset();
-  const std::vector left{unique.get(), shared.get()};
+  const std::vector objects{unique.get(), shared.get()};
+  Owned<Field>(std::move(unique)).reset();
+  for (int i = 0; i < kManyMoves; ++i) Owned<SharedField<int>>(shared).reset();
   shared.reset();
-  for (const Ptr<int> object : left) EXPECT_TRUE(object.exists());
-  heap().remove_root("queue");  // A popped element's bytes would count as a pointer.
-  close_heap();
-  Heap::collect("test");
-  heap();
-  for (const Ptr<int> object : left) EXPECT_FALSE(object.exists());
+  for (const Ptr<int> object : objects) EXPECT_FALSE(object.exists());
 }
 
-TEST(FreshSerialsTest, NoneComesTwiceEvenIfOnlyTheHistoryIsKept) {
-  static containers::FreshSerials::History history;
-  static std::uint64_t heap = 0;
-  ++heap;
-  std::set<std::pair<std::uint64_t, std::uint64_t>> dealt;
-  std::mt19937 random(1);
-  std::optional<containers::FreshSerials> serials;
-  for (std::uint64_t step = 0; step < 100'000; ++step) {
-    if (step % 10'000 == 0) serials.emplace(history, heap);
-    const std::uint64_t object = 1 + (step / 20) + (random() % 200);
-    if (const auto serial = serials->next(object, 8)) {
-      ASSERT_LT(*serial, 8U);
-      ASSERT_TRUE(dealt.emplace(object, *serial).second) << step;
-    }
-  }
-  EXPECT_GT(dealt.size(), 10'000U);
-}
-
-TEST_F(SpentTicketsTest, AFieldThatHasBeenStoredCanBeResetAndUsedAgain) {
+TEST_F(SpentCopiesTest, AFieldThatHasBeenStoredCanBeResetAndUsedAgain) {
   auto queue = heap().root<Queue<Field>>("queue");
   Field reused;
   for (int i = 0; i < 3; ++i) {
@@ -241,7 +214,7 @@ TEST_F(SpentTicketsTest, AFieldThatHasBeenStoredCanBeResetAndUsedAgain) {
   for (int i = 0; i < 3; ++i) EXPECT_EQ(queue.at(i).load(), i);
 }
 
-TEST_F(SpentTicketsTest, AFieldThatAnOpenWriteMadeCanBeResetThere) {
+TEST_F(SpentCopiesTest, AFieldThatAnOpenWriteMadeCanBeResetThere) {
   const Ptr<Field> holder = heap().root<Field>("holder");
   Ptr<int> first;
   holder.update([&](Field& field) {
@@ -253,7 +226,7 @@ TEST_F(SpentTicketsTest, AFieldThatAnOpenWriteMadeCanBeResetThere) {
   EXPECT_EQ(holder.load().load(), 2);
 }
 
-// The parameter is how many pops are held: a few, or more than there are serial numbers.
+// The parameter is how many pops are held: a few, or very many.
 class HeldPopsTest : public SmallHeapTest, public ::testing::WithParamInterface<int> {
  protected:
   using Share = SharedField<int>;
@@ -286,7 +259,7 @@ class HeldPopsTest : public SmallHeapTest, public ::testing::WithParamInterface<
 };
 
 TEST_P(HeldPopsTest, GiveUpTheirSharesWhateverIsStoredMeanwhile) {
-  push(kSerialNumbers + 100);
+  push(kManyMoves + 100);
   expect_no_owner_left();
 }
 
@@ -297,12 +270,12 @@ TEST_P(HeldPopsTest, GiveUpTheirSharesIfOthersAreStoredResetOrHandedOver) {
     held_[i + 1]->reset();
     handed_over.push_back(*std::move(held_[i + 2]));
   }
-  for (int i = 0; i < kSerialNumbers; ++i) queue_->push_back(*queue_->pop_front());
+  for (int i = 0; i < kManyMoves; ++i) queue_->push_back(*queue_->pop_front());
   for (const Share& share : handed_over) queue_->push_back(share);
   expect_no_owner_left();
 }
 
-INSTANTIATE_TEST_SUITE_P(FewAndMany, HeldPopsTest, ::testing::Values(64, kSerialNumbers + 1001));
+INSTANTIATE_TEST_SUITE_P(FewAndMany, HeldPopsTest, ::testing::Values(64, kManyMoves + 1001));
 
 }  // namespace
-}  // namespace farheap::testing::spent_tickets
+}  // namespace farheap::testing::spent_copies

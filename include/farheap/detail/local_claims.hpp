@@ -1,0 +1,65 @@
+// The claims of owning fields that are not stored.
+//
+// A field and its copies share one such claim. The first store of any of them takes it, and the
+// last to end gives it up. The process knows each of them by its address, so a copy of a field's
+// bytes never has a claim. A field is named here by its content. Thread-safe.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+
+#include "farheap/detail/claims.hpp"
+#include "farheap/object_id.hpp"
+
+namespace farheap::detail {
+
+/// A field without this bit in its object's number has no local claim, and needs no look-up.
+inline constexpr std::uint64_t kLocalBit = std::uint64_t{1} << 63;
+
+constexpr bool may_have_claim(ObjectId field) { return (field.number & kLocalBit) != 0; }
+
+/// Up to release 0.5, a field that its class did not list was stored with that bit, a serial
+/// number, and a bit that says where that starts.
+constexpr ObjectId object_of(ObjectId field) {
+  if (!may_have_claim(field)) return field;
+  std::uint64_t flag = kLocalBit;
+  for (const int number_bits : std::array{48, 52, 56}) {
+    if (flag >>= 1; (field.number & flag) != 0)
+      return {field.heap, field.number & ((std::uint64_t{1} << number_bits) - 1)};
+  }
+  return {field.heap, field.number & ~kLocalBit};
+}
+
+// In these three, `to` has no claim yet.
+/// Takes over the caller's claim.
+void hold_claim(const Claim& claim, ObjectId& to);
+void copy_claim(const ObjectId& from, ObjectId& to) noexcept;
+/// Leaves `from` null. If it is in a value that the caller is writing, `to` gets its claim when
+/// that write ends, unless a stored value has it then.
+void move_claim(ObjectId& from, ObjectId& to, Sharing sharing) noexcept;
+/// Throws `UsageError` if `to` is under one of the caller's write guards, and could not be stored.
+void check_assignment(const ObjectId& from, const ObjectId& to, Sharing sharing);
+/// The field goes on as a mere copy.
+void leave_claim(ObjectId& field) noexcept;
+/// So do its copies.
+void end_local_claim(ObjectId& field) noexcept;
+
+/// Shares the claims of a value's fields while that value is copied or moved as bytes.
+class ClaimsInTransit {
+ public:
+  ClaimsInTransit() = default;
+  ClaimsInTransit(const ClaimsInTransit&) = delete;
+  ClaimsInTransit& operator=(const ClaimsInTransit&) = delete;
+  ~ClaimsInTransit();
+
+  void add(const ObjectId& from);
+  /// Does nothing unless it has a claim on the field's object.
+  void give(ObjectId& to) noexcept;
+
+ private:
+  /// By their objects.
+  std::multimap<ObjectId, ObjectId> fields_;
+};
+
+}  // namespace farheap::detail

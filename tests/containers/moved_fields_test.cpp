@@ -1,0 +1,168 @@
+// An owning field moves and ends as a `std::unique_ptr` does, and is stored as it always was.
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <tuple>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "farheap/hash_map.hpp"
+#include "farheap/shared_ptr.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::testing::moved_fields {
+
+using Field = UniqueField<int>;
+
+struct Desk {
+  Field waiting, running;
+};
+struct Wrapped {
+  std::optional<Field> optional;
+  std::variant<int, SharedField<int>> variant;
+  std::array<Desk, 2> array;
+};
+struct WithDestructor {  // NOLINT(*-special-member-functions)
+  ~WithDestructor() {}   // NOLINT(*-use-equals-default)
+  Field field;
+};
+struct WithDefaults {  // NOLINT(*-special-member-functions)
+  ~WithDefaults() = default;
+  Field field;
+};
+struct WithAssignment {  // NOLINT(*-special-member-functions)
+  WithAssignment& operator=(const WithAssignment& other);
+  Field field;
+};
+struct MoveOnly {  // NOLINT(*-special-member-functions)
+  static constexpr std::size_t kFarheapFields = 2;
+  MoveOnly() = default;
+  MoveOnly(MoveOnly&&) = default;
+  MoveOnly& operator=(MoveOnly&&) = default;
+
+  std::string name;
+  Field field;
+};
+
+namespace {
+
+static_assert(sizeof(Field) == 16 && Flat<Field> && Flat<Desk> && Flat<Wrapped>);
+static_assert(Flat<WithDefaults> && Sequence<std::vector<Wrapped>>);
+static_assert(Encoded<std::pair<int, Field>> && Encoded<std::tuple<Field>>);
+static_assert(Encoded<WithDestructor> && !Flat<WithAssignment>);
+
+class MovedFieldsTest : public SmallHeapTest {
+ protected:
+  void SetUp() override {
+    SmallHeapTest::SetUp();
+    desks().put(1, Desk{fresh(100), {}});
+  }
+  HashMap<int, Desk> desks() { return heap().root<HashMap<int, Desk>>("desks"); }
+  Field fresh(int value) { return make_unique<int>(heap(), value); }
+  std::uint64_t objects() {
+    std::uint64_t count = 0;
+    heap().for_each_object([&](ObjectId, std::string_view) { ++count; });
+    return count;
+  }
+};
+
+TEST_F(MovedFieldsTest, OneThatIsMovedInAWriteIsNull) {
+  {
+    auto desk = desks().find_for_write(1);
+    desk->running = std::move(desk->waiting);
+  }
+  EXPECT_FALSE(desks().get(1)->waiting);
+  int paid = 0;
+  for (int turn = 0; turn < 3; ++turn) {
+    desks().update(1, [&](Desk& desk) {
+      if (const Field job = std::move(desk.running)) paid += job.load();
+    });
+  }
+  EXPECT_EQ(paid, 100);
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(MovedFieldsTest, OneThatIsMovedOutOfAWriteOwnsUnlessThatIsUndone) {
+  Field job;
+  const auto undone = [&](Desk& desk) {
+    job = std::move(desk.waiting);
+    throw std::runtime_error("undone");
+  };
+  EXPECT_THROW(desks().update(1, undone), std::runtime_error);
+  job = desks().update(1, [](Desk& desk) { return std::move(desk.waiting); });
+  heap().flush();
+  EXPECT_EQ(job.load(), 100);
+  job = {};
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(MovedFieldsTest, OneThatIsMovedOutOfAnOwnedOutlastsIt) {
+  Desk kept;
+  if (auto taken = desks().take(1)) kept = std::move(*taken);
+  desks().put(1, std::move(kept));
+  const Field job = std::move(desks().take(1)->waiting);
+  EXPECT_EQ(job.load(), 100);
+}
+
+TEST_F(MovedFieldsTest, AnOptionalFreesWhatAPopGaveIt) {
+  std::optional<Desk> taken = desks().take(1);
+  EXPECT_EQ(objects(), 1U);
+  taken.reset();
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(MovedFieldsTest, EachAssignmentInAWriteFreesWhatItReplaces) {
+  const auto edit = [&](Desk& desk) {
+    for (int draft = 0; draft < 2; ++draft) desk.waiting = make_unique<int>(heap(), draft);
+  };
+  desks().update(1, edit);
+  EXPECT_EQ(objects(), 1U);
+  if (auto desk = desks().find_for_write(1)) edit(*desk);
+  EXPECT_EQ(objects(), 1U);
+}
+
+TEST_F(MovedFieldsTest, AWriteGuardRefusesACopy) {
+  const Desk copy = *desks().get(1);
+  desks().put(2, Desk{fresh(2), {}});
+  if (auto desk = desks().find_for_write(2)) {
+    EXPECT_THROW(desk->waiting = copy.waiting, UsageError);
+    EXPECT_THROW(desk.assign(copy), UsageError);
+  }
+  EXPECT_EQ(desks().get(2)->waiting.load(), 2);
+  desks().clear();
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(MovedFieldsTest, AFlushTellsOfAFieldThatAWriteGuardDoubled) {
+  if (auto desk = desks().find_for_write(1)) desk->running = desk->waiting;
+  EXPECT_THROW(heap().flush(), UnseenFailure);
+}
+
+TEST_F(MovedFieldsTest, AValueThatCannotBeCopiedHandsOverItsObject) {
+  auto map = heap().root<HashMap<int, MoveOnly>>("move only");
+  MoveOnly value;
+  value.field = fresh(7);
+  map.put(1, std::move(value));
+  EXPECT_EQ(map.take(1).value().field.load(), 7);
+  EXPECT_EQ(objects(), 1U);
+}
+
+TEST_F(MovedFieldsTest, OneThatWasStoredWithASerialNumberKeepsItsObject) {
+  const Ptr<int> object = heap().make<int>(7);
+  ObjectId stored = object.id();
+  stored.number |= std::uint64_t{0xE123} << 48;
+  const Ptr<Field> root = heap().root<Field>("root");
+  Ptr<ObjectId>(root.id()).store(stored);
+  close_heap();
+  EXPECT_EQ(Heap::collect("test"), 0U);
+  heap();
+  for (int i = 0; i < 2; ++i) EXPECT_EQ(root.load().load(), 7);
+  root.store(Field());
+  EXPECT_FALSE(object.exists());
+}
+
+}  // namespace
+}  // namespace farheap::testing::moved_fields
