@@ -4,12 +4,12 @@
 
 **How it showed.** A migration takes 72 B for each object that it carries over, and so can throw `PoolFull` in a half-empty pool.
 
-**Cause,** from reading. CarriedClaims::mark_all (src/containers/carried_claims.cpp) stores a mark of 72 B for each carried object.
+**Cause.** CarriedClaims::mark_all (src/containers/carried_claims.cpp) stores a mark of 72 B for each carried object.
 
-**Fix.** None yet. One to try: Keep the marks in pages of object numbers, or turn each list entry into its mark. Otherwise record the cost.
+**Fix.** Each entry of the list is replaced by its mark. The marks of one migration share a number, so they can be looked up as the entries were.
 
-**Test.** `tests/known_bugs/migration-of-owners-fills-a-half-empty-pool`, which is expected to fail.
+**Test.** `ContainersInFullPoolTest.AMigrationOfOwnersNeedsNoRoomForAMarkBesideEachEntry`.
 
-**Cost.** None yet.
+**Cost.** A mark takes 8 B more than an entry. Dropping the old root looks up both. Not measured.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -82,6 +82,13 @@ void CarriedClaims::settle_list() {
     marks_.put_in_doubt(object);
     if (!scan.value().empty()) marks_.remove_lone_mark(object, MarkNumber::load(scan.value()));
   }
+  if (replacements_ != 0) {
+    marks_.for_each_lone_mark(replacement_number_, [this](std::uint64_t object) {
+      marks_.put_in_doubt(object);
+      try_take_replacement(object);
+    });
+  }
+  replacement_number_ = 0;
   has_list_ = false;
   list_.reset();
 }
@@ -93,16 +100,24 @@ std::optional<ObjectSpace> CarriedClaims::list() {
 
 bool CarriedClaims::try_add(ObjectId id) {
   const std::optional<ObjectSpace> listed = list();
-  return listed && is_migrating() && listed->insert(id.key(), {});
+  if (!listed || !is_migrating()) return false;
+  if (replacements_ != 0 && marks_.has_lone_mark(id.number, replacement_number_)) return false;
+  return listed->insert(id.key(), {});
 }
 
 bool CarriedClaims::try_take_listed(ObjectId id) {
   const std::optional<ObjectSpace> listed = list();
   if (!listed) return false;
   WritePin entry = listed->write(id.key(), Access::kOnce);
-  if (!entry.exists()) return false;
+  if (!entry.exists()) return try_take_replacement(id.number);
   if (!entry.view().empty()) marks_.remove_lone_mark(id.number, MarkNumber::load(entry.view()));
   entry.erase();
+  return true;
+}
+
+bool CarriedClaims::try_take_replacement(std::uint64_t object) {
+  if (replacements_ == 0 || !marks_.try_remove_lone_mark(object, replacement_number_)) return false;
+  --replacements_;
   return true;
 }
 
@@ -122,6 +137,15 @@ void CarriedClaims::mark_listed(const ObjectSpace& listed, std::uint64_t object)
   entry.assign(bytes_of(marks_.add_lone_mark(object)));
 }
 
+void CarriedClaims::replace_by_mark(const ObjectSpace& listed, std::uint64_t object) {
+  WritePin entry = listed.write(bytes_of(object), Access::kOnce);
+  if (!entry.exists() || !entry.view().empty()) return;
+  if (!marks_.try_add_lone_mark(object, replacement_number_))
+    return entry.assign(bytes_of(marks_.add_lone_mark(object)));
+  ++replacements_;
+  entry.erase();
+}
+
 void CarriedClaims::mark_all() {
   const std::lock_guard extending(extending_mutex_);
   for (const auto& [heap, started_with] : extended_to_)
@@ -132,12 +156,14 @@ void CarriedClaims::mark_all() {
 void CarriedClaims::mark_all_here() {
   const std::optional<ObjectSpace> listed = list();
   if (!listed) return;
+  std::uint64_t none = 0;
+  replacement_number_.compare_exchange_strong(none, marks_.new_lone_number());
   ObjectScan scan = listed->scan(/*keys_only=*/true);
   for (bool more = true; more;) {
     std::vector<std::string> keys;
     while (keys.size() < kEntriesPerFetch && (more = scan.next())) keys.emplace_back(scan.key());
     listed->prefetch(std::vector<std::string_view>(keys.begin(), keys.end()), Access::kOnce);
-    for (const std::string& key : keys) mark_listed(*listed, Stored<std::uint64_t>::load(key));
+    for (const std::string& key : keys) replace_by_mark(*listed, Stored<std::uint64_t>::load(key));
   }
   unwrap(*listed).heap().save_queued();
 }

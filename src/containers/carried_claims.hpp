@@ -53,6 +53,8 @@ class CarriedClaims {
   bool try_take_listed(ObjectId id);
   void mark_if_exposed(ObjectId id, const runtime::Space* holder);
   void mark_listed(const ObjectSpace& listed, std::uint64_t object);
+  void replace_by_mark(const ObjectSpace& listed, std::uint64_t object);
+  bool try_take_replacement(std::uint64_t object);
   void mark_all_here();
   bool outlasts_crash(const runtime::Space* holder);
   void settle_list();
@@ -67,6 +69,9 @@ class CarriedClaims {
   Mutex mutex_;
   /// An entry's value is its mark's number, or empty.
   std::optional<ObjectSpace> list_;
+  /// Marks with this number stand for entries, so that the pool need not hold both.
+  std::atomic<std::uint64_t> replacement_number_{0};
+  std::atomic<std::uint64_t> replacements_{0};
   std::multiset<const runtime::Space*> successors_;
   /// Taken before any heap's `mutex_`.
   Mutex extending_mutex_;

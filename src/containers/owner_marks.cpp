@@ -19,6 +19,7 @@
 #include "runtime/catalog/unpaid_records.hpp"
 #include "runtime/formats/object_keys.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/heap_gate.hpp"
 #include "runtime/interface/open_heap.hpp"
 
 namespace farheap::containers {
@@ -178,12 +179,14 @@ void OwnerMarks::open_change_surely(std::uint64_t object) {
 }
 
 void OwnerMarks::open_change(std::uint64_t object, FunctionRef<void(const Key&)> save) {
+  const runtime::OpenChange change(unwrap(marks_).gate());  // A flush needs the lock.
   Shard& shard = shard_of(object);
   const auto lock = runtime::AbandonedCalls::lock(shard.mutex);
   auto found = shard.marks.find(object);
   if (found == shard.marks.end()) {
     Key key{object, period_};
     while (runtime::should_avoid(unwrap(marks_), bytes_of(key))) key.period += kPeriodsApart;
+    pause_point("marks.saving");
     save(key);
     found = shard.marks.emplace(object, Mark{key.period}).first;
     ++marked_;
@@ -239,12 +242,41 @@ void OwnerMarks::put_in_doubt(std::uint64_t object) {
   close_change(object, /*in_doubt=*/true);
 }
 
-std::uint64_t OwnerMarks::add_lone_mark(std::uint64_t object) {
-  read_old_marks_once();  // It would later pass for one of those.
-  Key key{object, random_id() / 2};
-  while (runtime::should_avoid(unwrap(marks_), bytes_of(key))) ++key.period;
+std::uint64_t OwnerMarks::new_lone_number() {
+  read_old_marks_once();  // Its marks would later pass for those.
+  return 1 + (random_id() / 2);
+}
+
+bool OwnerMarks::try_add_lone_mark(std::uint64_t object, std::uint64_t number) {
+  const Key key{object, number};
+  if (runtime::should_avoid(unwrap(marks_), bytes_of(key))) return false;
   marks_.put_first(bytes_of(key), {}, Access::kOnce);
-  return key.period;
+  return true;
+}
+
+std::uint64_t OwnerMarks::add_lone_mark(std::uint64_t object) {
+  std::uint64_t number = new_lone_number();
+  while (!try_add_lone_mark(object, number)) ++number;
+  return number;
+}
+
+bool OwnerMarks::has_lone_mark(std::uint64_t object, std::uint64_t number) const {
+  return static_cast<bool>(marks_.read(bytes_of(Key{object, number}), Access::kOnce));
+}
+
+bool OwnerMarks::try_remove_lone_mark(std::uint64_t object, std::uint64_t number) {
+  WritePin mark = marks_.write(bytes_of(Key{object, number}), Access::kOnce);
+  if (!mark.exists()) return false;
+  mark.erase_last();
+  return true;
+}
+
+void OwnerMarks::for_each_lone_mark(std::uint64_t number,
+                                    FunctionRef<void(std::uint64_t)> visit) const {
+  for (ObjectScan scan = marks_.scan(/*keys_only=*/true); scan.next();) {
+    const Key key = Stored<Key>::load(scan.key());
+    if (key.period == number) visit(key.object);
+  }
 }
 
 void OwnerMarks::remove_lone_mark(std::uint64_t object, std::uint64_t number) {

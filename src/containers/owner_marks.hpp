@@ -56,6 +56,14 @@ class OwnerMarks final : public detail::SharedState {
   std::uint64_t add_lone_mark(std::uint64_t object);
   /// It is saved after every write that has ended.
   void remove_lone_mark(std::uint64_t object, std::uint64_t number);
+  /// The same for marks that share a number, by which they can be looked up. Adding one fails if it
+  /// would lie in a lost shard, and removing one if it is not there.
+  std::uint64_t new_lone_number();
+  bool try_add_lone_mark(std::uint64_t object, std::uint64_t number);
+  bool has_lone_mark(std::uint64_t object, std::uint64_t number) const;
+  bool try_remove_lone_mark(std::uint64_t object, std::uint64_t number);
+  void for_each_lone_mark(std::uint64_t number,
+                          FunctionRef<void(std::uint64_t object)> visit) const;
 
   /// What a migration of one of the heap's roots has carried over.
   CarriedClaims& carried() { return carried_; }

@@ -5,6 +5,7 @@
 #include "farheap/cache.hpp"
 #include "farheap/hash_map.hpp"
 #include "farheap/list.hpp"
+#include "farheap/migrate.hpp"
 #include "farheap/ordered_map.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"
@@ -54,6 +55,29 @@ TEST_F(ContainersInFullPoolTest, ARootWhoseRemovalACrashCutShortIsFreed) {
   EXPECT_TRUE(heap().root_names().empty());
   close_heap();
   EXPECT_EQ(unwrap(heap().objects()).heap().open_space(id, "").count(), 0U);
+}
+
+TEST_F(ContainersInFullPoolTest, AMigrationOfOwnersNeedsNoRoomForAMarkBesideEachEntry) {
+  using Lines = std::vector<UniqueField<int>>;
+  using Orders = HashMap<int, Lines>;
+  constexpr int kOrders = 1000;
+  for (int key = 0; key < kOrders; ++key) {
+    Lines lines(100);
+    for (UniqueField<int>& line : lines) line = make_unique<int>(heap(), key);
+    heap().root<Orders>("orders").put(key, lines);
+  }
+  auto ballast = heap().root<HashMap<std::uint64_t, std::array<char, 1000>>>("ballast");
+  migrate_root<Orders, Orders>(heap(), "orders", 1, [&](Orders& old, Orders& fresh) {
+    for (const auto& [key, lines] : old) fresh.put(key, lines);
+    fill([&](std::uint64_t key) { ballast.put(key, {}); });
+    for (std::uint64_t key = 0; key < 3000; ++key) ballast.discard(key);
+    heap().flush();
+  });
+  EXPECT_EQ(heap().objects().count(), 100U * kOrders);
+  close_heap();
+  heap().root<Orders>("orders").clear();
+  heap().flush();
+  EXPECT_EQ(heap().objects().count(), 0U);
 }
 
 // Like a list of owners that finds no room for its first record.
