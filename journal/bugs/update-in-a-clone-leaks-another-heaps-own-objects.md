@@ -6,11 +6,11 @@
 
 **Cause.** If any of the caller's open writes was to a copy of a heap, every release in other heaps was dropped, whichever value had given it up.
 
-**Fix.** A claim that a value in the object's own heap drops is noted, and is still released. All others are dropped as before, since a wrong free would lose the original's data.
-So an object that is taken or popped, and not erased, inside such an update still stays allocated.
+**Fix.** Each claim is judged by the value that it leaves. One that a value in the object's own heap drops or hands over is freed as usual. So is a local owner's, since all that leaves a clone is in doubt already.
+A swap of two elements, or a field that is stored straight into another open write, is still judged by all of the caller's writes, and so leaks there.
 
-**Test.** `RightfulFreesTest.AHeapFreesItsOwnObjectsInsideAnUpdateOfAClone`.
+**Test.** `RightfulFreesTest.AHeapFreesItsOwnObjectsInsideAnUpdateOfAClone` and `RightfulFreesTest.AHeapFreesWhatIsTakenFromItInsideAnUpdateOfAClone`.
 
-**Cost.** A set entry for each such claim until the writes end. Not measured.
+**Cost.** None.
 
 **Tried and failed.** Nothing.

@@ -124,7 +124,7 @@ OpenClaims::Locked OpenClaims::find() {
 
 OpenClaims::Locked OpenClaims::find_or_add() { return {&claims_in_use(), true}; }
 
-void OpenClaims::mark(ObjectId id, Change change) {
+void OpenClaims::mark(ObjectId id, Change change, bool is_from_home) {
   const detail::Opening opening = detail::opening_of(id.heap);
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
   const bool is_move = change != Change::kCount;
@@ -137,7 +137,8 @@ void OpenClaims::mark(ObjectId id, Change change) {
   open->marked_.push_back({id, is_move, opening});
   if (!is_move) open->counted_.insert({id.heap, id.number});
   open->has_moves_ |= is_move;
-  if (is_move && open->has_copied_holder_outside(id.heap)) marks.put_in_doubt(id.number);
+  if (is_move && !is_from_home && open->has_copied_holder_outside(id.heap))
+    marks.put_in_doubt(id.number);
   open->finish_unless_open();
 }
 
@@ -200,8 +201,13 @@ void OpenClaims::save_to_move(ObjectId id) {
 bool OpenClaims::defer_if_moving(const detail::Claim& claim) {
   const Locked open = find();
   if (!open || !open->has_moves_) return false;
-  open->release_later(claim);
+  open->put_off(claim);
   return true;
+}
+
+void OpenClaims::put_off(const detail::Claim& claim) {
+  release_later(claim);
+  note_dropped_by(claim.id.heap, claim);
 }
 
 void OpenClaims::make_room_to_release(std::size_t count, const runtime::OpenHeap& heap) {

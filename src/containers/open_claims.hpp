@@ -78,7 +78,8 @@ class OpenClaims {
     kMoveInPlace,
   };
   /// Marks the object until the caller's writes have ended and are saved.
-  static void mark(ObjectId id, Change change);
+  /// `is_from_home` says that a claim that moves leaves a value in the object's own heap.
+  static void mark(ObjectId id, Change change, bool is_from_home = false);
   /// Puts off the end of a claim, if the caller may be holding one that its field could get back.
   static bool defer_if_moving(const detail::Claim& claim);
   /// A claim was taken from a value whose write was then undone, so that is an extra owner.
@@ -107,6 +108,8 @@ class OpenClaims {
   void make_room_to_release(std::size_t count, const runtime::OpenHeap& heap);
   /// Gives the claim up when the caller's writes end.
   void release_later(const detail::Claim& claim) { releases_.push_back(claim); }
+  /// The same for one that could otherwise have ended now.
+  void put_off(const detail::Claim& claim);
   bool will_release(const detail::Claim& claim) const;
   /// Takes such a claim back. False if there is none like it.
   bool cancel_release(const detail::Claim& claim);
@@ -157,7 +160,7 @@ class OpenClaims {
   std::vector<Marked> marked_for_extras_;
   std::vector<detail::Claim> doubled_;
   std::vector<detail::Claim> releases_;
-  /// Those of them that a value in the object's own heap gave up, beside a write to a copied heap.
+  /// Those of them that no value in another heap gave up, beside a write to a copied heap.
   std::multiset<std::pair<ObjectId, bool>> dropped_at_home_;
   std::shared_ptr<void> charge_for_releases_;
 };

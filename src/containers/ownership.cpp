@@ -83,7 +83,7 @@ runtime::OpenHeap& heap_of(const Claim& claim) { return unwrap(objects_of(claim.
 bool try_end_after_writes(const Claim& claim) {
   if (runtime::Caller::current().write_pins() == 0) return false;
   const auto open = OpenClaims::find_or_add();
-  open->release_later(claim);
+  open->put_off(claim);
   open->finish_unless_open();
   return true;
 }
@@ -266,12 +266,6 @@ void free_with_owned(ObjectId id, ListClaims list_held) {
   std::vector<Claim> held;
   free_object(objects_of(id), id, list_held, held);
   end_claims_now_or_later(std::move(held));
-}
-
-void start_move(ObjectId id) {
-  OpenClaims::mark(id, OpenClaims::Change::kMove);
-  const auto open = OpenClaims::find();
-  if (open && open->must_save_to_move(id)) open->save_for_other_heaps(id);
 }
 
 bool can_start_move_at_once(ObjectId id) {

@@ -79,6 +79,9 @@ class OpenValue {
   }
   /// Whether its heap has been opened again, so that the change will never be saved.
   bool is_in_earlier_opening() const { return detail::opening_of(heap_id_) != opening_; }
+  bool is_home_of(ObjectId id) const {
+    return heap_id_ != 0 && runtime::is_same_heap(heap_id_, id.heap);
+  }
   void set_space(const runtime::Space& space) { space_ = &space; }
   /// Its frees then follow the pin, which may end on another thread.
   void note_pinned() { with_its_frees_.reset(); }
@@ -216,7 +219,8 @@ class OpenValue {
       if (is_in_earlier_opening() || !decide(local->claim(), Fate::kTaken)) continue;
       const runtime::ErrorsUnheard by_the_caller;
       try {
-        OpenClaims::mark(local->claim().id, OpenClaims::Change::kMoveInPlace);
+        const ObjectId id = local->claim().id;
+        OpenClaims::mark(id, OpenClaims::Change::kMoveInPlace, is_home_of(id));
         local->set(LocalClaim::State::kHeld);
       } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
         // The object's heap is not open, so the object stays.
@@ -332,6 +336,15 @@ void check_can_adopt(const ObjectId& field, Sharing sharing, OpenClaims& open) {
   if (!OwnerMarks::of_heap(claim.id.heap).carried().is_migrating()) throw copy_error();
 }
 
+// `holder` is null if it is not known.
+void start_move_from(const OpenValue* holder, ObjectId id) {
+  OpenClaims::mark(id, OpenClaims::Change::kMove, holder != nullptr && holder->is_home_of(id));
+  const auto open = OpenClaims::find();
+  if (open && open->must_save_to_move(id)) open->save_for_other_heaps(id);
+}
+
+const OpenValue* innermost_value() { return OpenClaims::find()->values().back(); }
+
 void forget(LocalClaim* local) {
   if (local != nullptr) local->set(LocalClaim::State::kSpent);
 }
@@ -355,9 +368,13 @@ void check_assignment(const ObjectId& from, const ObjectId& to, Sharing sharing)
   if (open && std::ranges::any_of(open->values(), has_it)) check_can_adopt(from, sharing, *open);
 }
 
+void start_move(ObjectId id, bool is_from_innermost) {
+  start_move_from(is_from_innermost ? innermost_value() : nullptr, id);
+}
+
 void hold_removed_claim(const AnyOwningField& field) {
   Claim claim = field.claim;
-  if (OpenClaims::find()->values().back()->is_in_earlier_opening()) claim.opening = kNotOpen;
+  if (innermost_value()->is_in_earlier_opening()) claim.opening = kNotOpen;
   leave_claim(*field.content);
   hold_claim(claim, *field.content);
 }
@@ -387,7 +404,7 @@ void take_claim(const AnyOwningField& field) {
     throw Fenced(
         "this write began before its heap was opened again, so it cannot give up an object");
   }
-  start_move(id);
+  start_move_from(holder, id);
   holder->decide(field.claim, OpenValue::Fate::kTaken);
   leave_claim(*field.content);
 }

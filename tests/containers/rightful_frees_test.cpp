@@ -2,6 +2,7 @@
 #include <atomic>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "base/pause_point.hpp"
 #include "farheap/hash_map.hpp"
@@ -77,6 +78,27 @@ TEST_F(RightfulFreesTest, AHeapFreesItsOwnObjectsInsideAnUpdateOfAClone) {
   trial.flush();
   documents.flush();
   EXPECT_FALSE(erased.exists());
+  EXPECT_TRUE(of_the_original.exists());
+}
+
+TEST_F(RightfulFreesTest, AHeapFreesWhatIsTakenFromItInsideAnUpdateOfAClone) {
+  Heap documents = open_small_heap("documents");
+  auto own = documents.root<Fields>("own");
+  for (const int key : {0, 1, 2}) own.put(key, make_unique<int>(documents, key));
+  heap().root<Fields>("fields").put(0, make_unique<int>(documents, 3));
+  const Ptr<int> of_the_original = heap().root<Fields>("fields").get(0)->get();
+  close_heap();
+  Heap::clone("test", "trial");
+  Heap trial = open_small_heap("trial");
+  trial.root<Fields>("fields").update(0, [&](Field& field) {
+    (void)own.take(0);
+    own.update(1, [](Field& taken) { return taken.exchange(nullptr); });
+    own.update(2, [](Field& taken) { return std::move(taken); });
+    return std::move(field);
+  });
+  trial.flush();
+  documents.flush();
+  EXPECT_EQ(documents.objects().count(), 1U);
   EXPECT_TRUE(of_the_original.exists());
 }
 

@@ -85,7 +85,8 @@ void take_claim(const AnyOwningField& field);
 /// Call it before a claim leaves a far object other than by being given up. Until the caller's open
 /// writes are saved, a crash makes the object one that only `Heap::collect` frees. Until they end,
 /// no one frees it.
-void start_move(ObjectId id);
+/// `is_from_innermost` says that it leaves the value of the caller's innermost `ValueChange`.
+void start_move(ObjectId id, bool is_from_innermost);
 /// If not, `start_move` would wait for the pool. `prepare_move` does that waiting, and its effect
 /// lasts as long as the caller's open writes.
 bool can_start_move_at_once(ObjectId id);

@@ -186,7 +186,7 @@ void start_moves(std::optional<T>& value, Lend lend,
               if (restarts < kMostRestarts && !can_start_move_at_once(field.claim.id))
                 throw MustWait();
               announce(field.claim.id);
-              start_move(field.claim.id);
+              start_move(field.claim.id, /*is_from_innermost=*/receivers.size() == 0);
             });
       });
     } catch (const MustWait&) {  // NOLINT(bugprone-empty-catch): the wait follows.
