@@ -170,6 +170,8 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   Fetcher& fetcher() { return fetcher_; }
   Outbox& outbox() { return outbox_; }
   Barrier& barrier() { return barrier_; }
+  /// It changes while the pool is taking or saving writes.
+  std::uint64_t saving_progress() const;
 
  private:
   enum class Standing : std::uint8_t { kOwned, kFenced, kClosed };
@@ -191,8 +193,6 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   std::uint64_t flushable_bytes() override;
   std::shared_ptr<void> keep_alive() override { return shared_from_this(); }
   std::shared_ptr<client::HeapSession> attach(const HeapOptions& options);
-  /// It changes while the pool is taking or saving writes.
-  std::uint64_t saving_progress() const;
   /// Returns how long the pool had saved nothing by then.
   Duration wait_patiently(FunctionRef<bool()> ready, Backlog* backlog);
   HeapCredit::Needs needs_of_credit();
