@@ -169,7 +169,7 @@ TEST_F(LentClaimsTest, ProducersThatThrowBesideConsumersLeaveNoFieldDangling) {
       EXPECT_TRUE(!kept.payload || is_whole(kept));
     }
   });
-  forgive_doubling(&runtime::throw_unseen_failures);
+  forgive_doubling();
   jobs().clear();
   EXPECT_EQ(style.owners(), 1U);
 }

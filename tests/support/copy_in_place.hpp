@@ -22,13 +22,17 @@ inline void forgive_doubling(FunctionRef<void()> flush) try {
     throw;
 }
 
+inline void forgive_doubling() {
+  forgive_doubling([] { runtime::throw_unseen_failures(runtime::failures_seen()); });
+}
+
 /// It ends the guard, and takes the failure that the next flush would throw.
 template <class T>
 void copy_in_place(WriteGuard<T> guard, const T& copy) {
   if (!guard) guard.assign(T{});
   construct_over(*guard, copy);
   guard.reset();
-  forgive_doubling(&runtime::throw_unseen_failures);
+  forgive_doubling();
 }
 
 }  // namespace farheap::testing
