@@ -87,11 +87,14 @@ struct Heap {
   bool owner_answered = false;
   Streak answers;  // It keeps doing so, as it does while someone waits for it.
   Streak handover_requests;
-  std::optional<Instant> deposed_told_at;     // When that link's owner was sent its fencing.
-  Streak handing_over;                        // The owner keeps saying so.
-  Streak refusals;                            // The owner keeps being refused credit.
-  std::uint64_t refused_bytes = 0;            // The least that it has been refused in that time.
-  Streak found_full;                          // It has been told that there is no room.
+  std::optional<Instant> deposed_told_at;  // When that link's owner was sent its fencing.
+  Streak taker_requests;            // The new owner has no link here while the last is being told.
+  Streak host_answers;              // The owner's kernel keeps acknowledging pings.
+  Streak handover_notices;          // They keep going out to the owner.
+  Streak handing_over;              // The owner keeps saying so.
+  Streak refusals;                  // The owner keeps being refused credit.
+  std::uint64_t refused_bytes = 0;  // The least that it has been refused in that time.
+  Streak found_full;                // It has been told that there is no room.
   std::map<ServerId, Streak> complaints;      // Servers that the owner cannot reach.
   std::map<ServerId, Streak> stalls;          // Servers whose fills get nowhere.
   std::map<ServerId, Streak> unheard_orders;  // Fillers that lack the published record.

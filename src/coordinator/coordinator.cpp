@@ -62,6 +62,10 @@ void Coordinator::link_closed(LinkId link, Instant now) {
   if (leader_) leader_->link_closed(link);
 }
 
+void Coordinator::host_acknowledged(LinkId link) {
+  if (leader_) leader_->host_acknowledged(link);
+}
+
 void Coordinator::close(LinkId link) {
   actions_.closes.push_back(link);
   link_closed(link, now_);

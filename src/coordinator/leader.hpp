@@ -31,6 +31,7 @@ class Leader {
   void from_server(Server& server, protocol::ControlMessage message);
   void from_client(LinkId link, const std::string& tenant, const protocol::ControlMessage& message);
   void link_closed(LinkId link);
+  void host_acknowledged(LinkId link);
   /// Brings every server and the catalog into step.
   void review_servers();
   void tick();
@@ -61,6 +62,7 @@ class Leader {
   void serve(LinkId link, const std::string& tenant, const protocol::CloseHeap& request);
   void serve(LinkId link, const std::string& tenant, const protocol::OwnerPing& request);
   void serve(LinkId link, const std::string& tenant, const protocol::HandingOver& request);
+  void open(LinkId link, const std::string& tenant, const protocol::OpenHeap& request);
 
   Pool pool_;
   Repairer repairer_{pool_};
@@ -71,6 +73,7 @@ class Leader {
   Allowances allowances_{pool_, balancer_};
   OperatorDesk desk_{pool_, repairer_, allowances_};
   std::map<LinkId, std::set<HeapId>> heaps_by_link_;
+  std::map<LinkId, int> takeovers_awaiting_store_;
 };
 
 }  // namespace farheap::coordinator

@@ -360,8 +360,10 @@ class OperatorDesk::Call {
   }
 
   void stop_server() {
-    wait_for(advance_departure(pool_, desk_.repairer_, desk_.twin_checks_, find_server()));
-    answer_when_stored(Json::object());
+    Server& server = find_server();
+    wait_for(advance_departure(pool_, desk_.repairer_, desk_.twin_checks_, server));
+    pool_.catalog.when_stored(
+        [&desk = desk_, link = link_, id = server.id()] { desk.answer_stop(link, id); });
   }
 
   void forget_server() {
@@ -424,6 +426,15 @@ void OperatorDesk::answer_forget(Forget asked, bool is_stored) {
   const auto [link, server] = asked;
   const Json body{{"id", hex_id(server)}, {"stored", is_stored}};
   pool_.actions.send(link, OperatorReply{.body = to_text(body)});
+}
+
+// The store may have taken any time, so the pool is judged again.
+void OperatorDesk::answer_stop(LinkId link, ServerId id) {
+  Server* server = pool_.roster.find(id);
+  if (server == nullptr) return;
+  const std::string reason = advance_departure(pool_, repairer_, twin_checks_, *server);
+  pool_.actions.send(link, reason.empty() ? OperatorReply{.body = to_text(Json::object())}
+                                          : OperatorReply{Verdict::kRetry, reason});
 }
 
 void OperatorDesk::tick() {

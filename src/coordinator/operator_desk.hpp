@@ -48,6 +48,7 @@ class OperatorDesk {
   void finish_comparisons();
   /// Unless it has been answered already.
   void answer_forget(Forget asked, bool is_stored);
+  void answer_stop(LinkId link, ServerId id);
 
   Pool& pool_;
   Repairer& repairer_;

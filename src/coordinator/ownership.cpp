@@ -19,6 +19,7 @@ using protocol::Verdict;
 
 constexpr Duration kDeposedOwnerPatience = std::chrono::seconds(1);
 constexpr std::size_t kDeposedOwnersKept = 64;
+constexpr Duration kTimeToHeedNotices = std::chrono::milliseconds(250);
 
 HeapReply refusal(Verdict verdict, std::string message) {
   return {.verdict = verdict, .message = std::move(message)};
@@ -73,6 +74,12 @@ HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::
   return {};
 }
 
+// A crashed machine acknowledges nothing. One who asks for a handover means to replace the owner.
+bool protects_paused_owner(const Pool& pool, const Heap& heap) {
+  return heap.owner_link != 0 && heap.host_answers.length(pool.now) != Duration::zero() &&
+         !heap.handover_requests.active(pool.now);
+}
+
 HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   if (heap.record.owner_token == request.token) return {};
   // Were its repeats to take the heap back, two takeovers would depose each other for ever.
@@ -87,7 +94,11 @@ HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& reque
   switch (request.take_over ? OwnerState::kAbsent : contest_owner(pool, heap)) {
     case OwnerState::kAbsent:
     case OwnerState::kOutOfReach:
-      return {};
+      if (request.take_over || !protects_paused_owner(pool, heap)) return {};
+      return refusal(Verdict::kInUse,
+                     fmt::format("heap '{}' is open in {}, which is paused; resume or end that "
+                                 "process, or ask to take it over",
+                                 request.name, protocol::owner_name(heap.record)));
     case OwnerState::kAnswering:
       return refusal(Verdict::kInUse,
                      fmt::format("heap '{}' is open in {}; close it there, or ask to take it over",
@@ -135,7 +146,8 @@ void make_owner(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   record.owner_label =
       valid_name(request.label) ? request.label : protocol::keepers_label("an unnamed process");
   protocol::set_kept_since(record, kept_since);
-  heap.contest = heap.answers = heap.handing_over = heap.refusals = {};
+  heap.contest = heap.answers = heap.host_answers = heap.handover_notices = heap.handing_over =
+      heap.refusals = {};
   heap.complaints.clear();
 }
 
@@ -153,8 +165,9 @@ void send_handover_notice(Pool& pool, const Heap& heap, LinkId asker) {
   pool.catalog.when_still_leading([&pool, asker, id = heap.id()] {
     Heap* const asked = pool.catalog.find(id);
     if (pool.waiting_handovers.erase({asker, id}) == 0 || asked == nullptr) return;
-    if (asked->handover_requests.active(pool.now))
-      pool.actions.send(asked->owner_link, HeapReply::handover_notice());
+    if (!asked->handover_requests.active(pool.now) || asked->owner_link == 0) return;
+    pool.actions.send(asked->owner_link, HeapReply::handover_notice());
+    asked->handover_notices.extend(pool.now);
   });
 }
 
@@ -181,6 +194,14 @@ bool valid_name(const std::string& name) {
          std::ranges::none_of(name, absl::ascii_iscntrl);
 }
 
+bool would_depose(Pool& pool, const std::string& tenant, const protocol::OpenHeap& request) {
+  return request.take_over &&
+         std::ranges::any_of(pool.catalog.named(tenant, request.name), [&](const Heap* heap) {
+           return heap->record.owner_token != 0 && heap->record.owner_token != request.token &&
+                  reason_to_doubt(pool, *heap).empty();
+         });
+}
+
 OwnerState contest_owner(Pool& pool, Heap& heap) {
   if (heap.record.owner_token == 0) return OwnerState::kAbsent;
   // An owner whose open is still on its way to the store could not answer yet.
@@ -197,8 +218,9 @@ OwnerState contest_owner(Pool& pool, Heap& heap) {
   const Sightings seen = sightings_of_owner(pool, heap);
   // One who keeps asking would otherwise win the heap at the first reset of the owner's
   // connections.
-  const bool may_redial =
-      heap.handover_requests.active(pool.now) || heap.answers.length(pool.now) != Duration::zero();
+  const bool may_redial = heap.taker_requests.active(pool.now) ||
+                          heap.handover_requests.active(pool.now) ||
+                          heap.answers.length(pool.now) != Duration::zero();
   if (heap.owner_link == 0 && seen.any_witness && !seen.connected && !may_redial)
     return OwnerState::kAbsent;
   if (heap.contest.extend(pool.now) < pool.policy.owner_timeout) return OwnerState::kNotYetKnown;
@@ -224,6 +246,7 @@ Heap* open_heap(Pool& pool, LinkId link, const std::string& tenant,
   if (heaps.empty()) place_new_heap(pool, heap);
   if (heap.record.owner_token != request.token) make_owner(pool, heap, request);
   if (request.take_over && awaits_deposed_owner(pool, heap, link)) {
+    heap.taker_requests.extend(pool.now);
     pool.actions.send(link, HeapReply{request.request, Verdict::kRetry,
                                       "the heap's last owner is being told that it is fenced"});
     return nullptr;
@@ -245,8 +268,11 @@ void pass_on_handover_request(Pool& pool, LinkId link, const std::string& tenant
   // An owner must not let go of a heap that the other could not then open.
   const bool may_pass = heaps.size() == 1 && reason_to_doubt(pool, *heaps.front()).empty();
   if (may_pass) send_handover_notice(pool, *heaps.front(), link);
-  const bool is_heeded = may_pass && heaps.front()->handing_over.active(pool.now);
-  pool.actions.send(link, HeapReply{request.request, is_heeded ? Verdict::kOk : Verdict::kInUse});
+  // A takeover fences an owner that ignores it, so that must not be a guess.
+  const bool is_ignored = may_pass && !heaps.front()->handing_over.active(pool.now) &&
+                          heaps.front()->handover_notices.length(pool.now) >= kTimeToHeedNotices;
+  pool.actions.send(link, HeapReply{request.request,
+                                    is_ignored || heaps.empty() ? Verdict::kInUse : Verdict::kOk});
 }
 
 HeapReply check_owner(Pool& pool, const std::string& tenant, const protocol::Ownership& owner) {

@@ -19,6 +19,9 @@ enum class OwnerState : std::uint8_t {
   kNotYetKnown,
 };
 
+/// Whether it takes a heap by force from an owner that may be alive.
+bool would_depose(Pool& pool, const std::string& tenant, const protocol::OpenHeap& request);
+
 /// Finds out whether the heap's owner is alive. Call it again, within a second, while it is
 /// `kNotYetKnown`.
 OwnerState contest_owner(Pool& pool, Heap& heap);

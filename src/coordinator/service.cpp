@@ -150,7 +150,12 @@ class Service::Driver {
     tell_key_news(actions);
     for (const Outgoing& outgoing : actions.sends) {
       const auto link = links_.find(outgoing.link);
-      if (link != links_.end()) link->second->send(protocol::encode_control(outgoing.message));
+      if (link == links_.end()) continue;
+      if (std::holds_alternative<protocol::OwnerPing>(outgoing.message) &&
+          link->second->queued_bytes() + link->second->unacknowledged_bytes() == 0) {
+        machine_.host_acknowledged(outgoing.link);
+      }
+      link->second->send(protocol::encode_control(outgoing.message));
     }
     for (const LinkId link : actions.closes) forget(link);
     for (const protocol::ServerAddress& server : actions.probes) probe(server);

@@ -180,6 +180,40 @@ TEST_F(Ownerships, AnOwnerIsAskedToHandOverOnlyWhileTheStoreAnswers) {
   EXPECT_FALSE(is_passed_on());
 }
 
+TEST_F(Ownerships, AnOwnerIgnoresAHandoverOnlyOnceItHasBeenTold) {
+  const auto verdict_after_asking = [&] {
+    for (int i = 0; i < 5; ++i) {
+      ask(OpenHeap::handover_request("a"), kRival);
+      run_for(100ms);
+    }
+    return ask(OpenHeap::handover_request("a"), kRival).verdict;
+  };
+  EXPECT_EQ(ask(OpenHeap::handover_request("a"), kRival).verdict, Verdict::kOk);
+  EXPECT_EQ(verdict_after_asking(), Verdict::kInUse);
+  run_for(2s);
+  nodes[0].reaches_store = false;
+  EXPECT_EQ(verdict_after_asking(), Verdict::kOk);
+}
+
+TEST_F(Ownerships, ATakeoverThatIsGivenUpDuringAStallFencesNobody) {
+  nodes[0].reaches_store = false;
+  send(OpenHeap{.name = "a", .take_over = true, .token = 77}, kRival);
+  run_for(200ms);
+  nodes[0].machine->link_closed(kRival, now);
+  nodes[0].reaches_store = true;
+  run_for(2s);
+  EXPECT_EQ(record(heap).owner_epoch, first.owner_epoch);
+}
+
+TEST_F(Ownerships, APlainOpenDoesNotDeposeATakerThatIsStillAsking) {
+  const OpenHeap taker{.name = "a", .take_over = true, .token = 77};
+  ASSERT_EQ(ask(taker, kRival).verdict, Verdict::kRetry);
+  nodes[0].machine->link_closed(kClient, now);
+  run_for(300ms);
+  EXPECT_EQ(ask(OpenHeap{.name = "a", .token = 78}, kThird).verdict, Verdict::kRetry);
+  EXPECT_EQ(ask(taker, kRival).verdict, Verdict::kOk);
+}
+
 TEST_F(Ownerships, OfTwoSimultaneousOpensOneWins) {
   send(OpenHeap{.name = "b", .token = 1}, kRival);
   EXPECT_EQ(ask(OpenHeap{.name = "b", .token = 2}, kThird).verdict, Verdict::kRetry);

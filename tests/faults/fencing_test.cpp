@@ -50,7 +50,7 @@ TEST_F(Fencing, RefusesAPausedOwnerThatWakes) {
   OtherOwner other(pool());
   strand_writes(other);
   other.pause();
-  open();  // Its silence is enough.
+  open({.ask_for_handover = true});  // Its silence is enough.
   write_then_deliver();
   other.resume();
   EXPECT_EQ(other.answer(), "fenced");
@@ -123,6 +123,19 @@ TEST_F(Fencing, AnOwnerThatIsCutOffSeesOnlyItsOwnWritesAndSavesNone) {
   other.kill();
   Heap next = open_heap();
   EXPECT_EQ(Table(next).tally(kKeys), all(kKeys, 2));
+}
+
+TEST_F(Fencing, APausedOwnerKeepsItsHeapFromAPlainOpen) {
+  start(2);
+  OtherOwner other(pool());
+  other.run({"write 0 2000 1"});
+  other.pause();
+  EXPECT_THROW(open_heap(), HeapInUse);
+  other.resume();
+  other.run({"flush"});
+  other.kill();
+  open({.create = false});
+  EXPECT_EQ(table().tally(kKeys), all(kKeys, 1));
 }
 
 TEST_F(Fencing, AQuietOwnerLosesNothing) {

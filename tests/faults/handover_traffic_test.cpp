@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/pause_point.hpp"
+#include "farheap/migrate.hpp"
 #include "faults/fault_test.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
@@ -259,6 +260,20 @@ TEST_F(HandoverTraffic, ABatchEndsFirst) {
     });
   });
   EXPECT_EQ(next.root<Numbers>("numbers").size(), 0U);
+}
+
+TEST_F(HandoverTraffic, AMigrationEndsFirst) {
+  using Wider = HashMap<int, std::int64_t>;
+  start_and_open();
+  heap().root<Numbers>("numbers").put(1, 2);
+  Heap next = ask_in_the_midst_of([&](const auto& ask_now) {
+    migrate_root<Numbers, Wider>(heap(), "numbers", 1, [&](Numbers& /*old*/, Wider& fresh) {
+      fresh.put(0, 0);
+      ask_now();
+      fresh.put(1, 2);
+    });
+  });
+  EXPECT_EQ(next.root<Wider>("numbers").size(), 2U);
 }
 
 TEST_F(HandoverTraffic, ASortEndsFirst) {

@@ -2,6 +2,7 @@
 
 #include <exception>
 
+#include "farheap/detail/whole_call.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/interface/space.hpp"
@@ -34,6 +35,7 @@ void run_or_undo(FunctionRef<void()> run, FunctionRef<void()> undo) {
 
 bool migrate_container(const ObjectSpace& objects, const Migration& migration,
                        FunctionRef<void(ObjectSpace old, ObjectSpace fresh)> fill) {
+  const WholeCall whole;
   runtime::OpenHeap& heap = unwrap(objects).heap();
   const Catalog::Migration step = for_catalog(heap, migration, false);
   const std::optional<std::uint64_t> old = heap.catalog().start_migration(step, {});
@@ -52,6 +54,7 @@ bool migrate_object(const ObjectSpace& objects, const Migration& migration,
                     std::string_view initial, FunctionRef<ObjectId(ObjectId old)> make_successor,
                     FunctionRef<void()> prepare_to_rename,
                     FunctionRef<void(ObjectId)> free_successor) {
+  const WholeCall whole;
   runtime::OpenHeap& heap = unwrap(objects).heap();
   const Catalog::Migration step = for_catalog(heap, migration, true);
   const std::optional<std::uint64_t> old = heap.catalog().start_migration(step, initial);

@@ -111,6 +111,20 @@ TEST_F(Stop, ATwinThatHasDiedUnnoticedDoesNotCount) {
   read_all();
 }
 
+TEST_F(Stop, APermissionThatWaitedForEtcdIsJudgedAgain) {
+  start({.servers = 2});
+  world.run_for(2s);
+  sim.network.block(coordinator_address(0), kEtcdAddress);
+  sim.stop_server(0);
+  world.run_for(2s);
+  sim.servers[1] = nullptr;
+  world.run_for(3s);
+  sim.network.unblock_all();
+  world.run_for(1min);
+  ASSERT_EQ(running(), 1);
+  read_all();
+}
+
 TEST_F(Stop, WithNoLeaderNoServerGoes) {
   start({.servers = 3});
   const std::size_t empty = sim.add_server(std::uint64_t{1} << 20);
