@@ -23,6 +23,7 @@
 #include "farheap/detail/steps.hpp"
 #include "farheap/key_batch.hpp"
 #include "runtime/catalog/lost_keys.hpp"
+#include "runtime/interface/errors_unheard.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -251,6 +252,8 @@ class OpenLists final : public KeyedLists, public SharedState {
   }
   // The call's outcome is settled by now, so what this cannot do is left to the next opening.
   void free_chunks(std::string_view key, const ListHead& head, std::uint64_t first) try {
+    const runtime::ErrorsUnheard by_the_caller;
+    pause_point("lists.freeing");
     for (std::uint64_t number = first; number < head.chunks; ++number) {
       space().erase_last(ListKey::of_chunk(key, {head.generation, number}));
     }

@@ -164,6 +164,8 @@ const VictimRole kExitsBesideABody("exits_beside_a_body", [](Progress&, std::uin
   Heap heap = open_small_heap();
   auto read = heap.root<OrderedMap<int, int>>("read");
   auto written = heap.root<OrderedMap<int, int>>("written");
+  read.put(1, 1), written.put(1, 1);
+  heap.flush();
   read.put(1, 7), written.put(1, 7);
   std::atomic<bool> is_stuck = false;
   std::thread([&] {
@@ -197,12 +199,16 @@ TEST_F(ReadInGroupTest, AGuardMayOutlastTheBody) {
 TEST_F(ReadInGroupTest, AReadOfAWholeMapIsRefused) {
   const auto hashed = heap().root<HashMap<int, int>>("hashed");
   const auto ordered = heap().root<OrderedMap<int, int>>("ordered");
+  const FrameView rows = view_of(hashed, field<int>("n"));
   Heap other = open_small_heap("other");
   const auto elsewhere = other.root<OrderedMap<int, int>>("ordered");
   heap().atomically([&](Group&) {
     EXPECT_THROW(hashed.size(), UsageError);
     EXPECT_THROW((void)hashed.empty(), UsageError);
     EXPECT_THROW(hashed.begin(), UsageError);
+    EXPECT_THROW(rows.aggregate(col("n").sum()), UsageError);
+    EXPECT_THROW(rows.size(), UsageError);
+    EXPECT_THROW(call_agent(hashed.space(), {"any", ""}, [](std::string_view) {}), UsageError);
     EXPECT_THROW(ordered.size(), UsageError);
     EXPECT_THROW(ordered.lower_bound(1), UsageError);
     EXPECT_EQ(elsewhere.size(), 0);

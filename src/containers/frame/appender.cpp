@@ -95,6 +95,7 @@ Appender::Appender(const ObjectSpace& space, const Schema& schema)
 Appender::~Appender() {
   if (committed_) return;
   try {
+    const runtime::ErrorsUnheard by_the_caller;
     erase_uncounted_groups(space_, header_.stored, writer_->stored().objects);
     state_->swept = true;
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
@@ -167,6 +168,7 @@ void Appender::commit() {
   committed_ = state_->swept = true;
   if (reserved_groups_ == 0) return;
   try {
+    const runtime::ErrorsUnheard by_the_caller;
     space_.erase_last(kReservationKey);
   } catch (const Error&) {
     state_->swept = false;  // The append has happened, so it must not appear to fail.

@@ -5,6 +5,7 @@
 #include "containers/frame/table.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/caller.hpp"
+#include "runtime/interface/errors_unheard.hpp"
 #include "runtime/interface/space.hpp"
 
 namespace farheap::frame {
@@ -87,6 +88,7 @@ bool FrameState::free_unkept_rows(std::uint64_t most_groups) {
 }
 
 bool FrameState::try_free(Drop& drop, std::uint64_t& most_groups) const try {
+  const runtime::ErrorsUnheard by_the_caller;
   const Dropped& before = drop.before;
   for (; drop.next_group < drop.after.groups; ++drop.next_group, --most_groups) {
     if (most_groups == 0) return false;

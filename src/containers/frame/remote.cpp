@@ -5,6 +5,7 @@
 #include "agents/slice_agent.hpp"
 #include "containers/frame/job.hpp"
 #include "containers/frame/table.hpp"
+#include "farheap/detail/plain_reads.hpp"
 #include "runtime/catalog/agent_calls.hpp"
 #include "runtime/catalog/whole_reads.hpp"
 #include "runtime/groups/open_group.hpp"
@@ -52,6 +53,7 @@ FrameView detail::view_of_chunks(const ObjectSpace& space, std::uint64_t chunk_r
 FrameView detail::view_of_entries(const ObjectSpace& space, const std::vector<FieldPlace>& fields) {
   return make_view([source = source_of(space, agents::Shape::kEntries, fields)] {
     unwrap(source.space).check_open();
+    check_may_read_whole(source.space);
     await_clear_of_owners(source.space);
     return source;
   });
@@ -81,12 +83,14 @@ std::optional<std::string> read_part(const ObjectSpace& space, std::string_view 
 void call_agent(const ObjectSpace& space, const AgentCall& call, std::span<const std::string> keys,
                 AgentFactory local, OnPartial on_partial) {
   if (local == nullptr) throw InvalidArgument("call_agent needs an agent for resident objects");
+  detail::check_may_read_whole(space);
   frame::WorkingMemory memory(space, 0);
   runtime::run_agent(space, call.name, call.arguments, keys, local, on_partial,
                      {memory.limit_bytes(), [&](std::size_t bytes) { memory.expect(bytes); }});
 }
 
 void call_agent(const ObjectSpace& space, const AgentCall& call, OnPartial on_partial) {
+  detail::check_may_read_whole(space);
   frame::WorkingMemory memory(space, 0);
   runtime::run_agent(runtime::WholeRead(unwrap(space)), call.name, call.arguments, nullptr,
                      on_partial,

@@ -19,6 +19,7 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/formats/object_keys.hpp"
 #include "runtime/heap/core_heap.hpp"
+#include "runtime/interface/errors_unheard.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -263,6 +264,7 @@ class HotKeyLoader {
 }  // namespace
 
 void write_hot_keys(CoreHeap& heap) try {
+  const ErrorsUnheard by_the_caller;
   if (may_write_hints(heap)) HotKeyWriter(heap).write_all();
 } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
   // The next owner starts colder. The flush that follows meets any trouble that matters.
@@ -270,6 +272,7 @@ void write_hot_keys(CoreHeap& heap) try {
 
 void load_hot_keys(CoreHeap& heap) {
   try {
+    const ErrorsUnheard by_the_caller;
     HotKeyLoader(heap).load_all();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the program's own misses do the rest.
   }

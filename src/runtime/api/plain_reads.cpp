@@ -19,9 +19,9 @@ ReadPin read_plainly_slowly(const ObjectSpace& space, std::string_view key, Acce
 void check_may_read_whole(const ObjectSpace& space) {
   if (runtime::OpenGroup::around_read_of(unwrap(space)) == nullptr) return;
   throw UsageError(
-      "the body of atomically() cannot count a map or iterate over it, since that would be no part "
-      "of the "
-      "group; do so before it, and read the entries that matter again in the body");
+      "the body of atomically() cannot count, query or iterate over a map, or call an agent, since "
+      "that would be no part of the group; do so before it, and read the entries that matter again "
+      "in the body");
 }
 
 }  // namespace farheap::detail

@@ -245,6 +245,8 @@ void CoreHeap::revoke_abandoned(AbandonedPins::Kind kind) const {
 bool CoreHeap::has_write_guard() const {
   bool found = false;
   PinTable::look_at_guards(engine_->store().arena.whole(), [&](PinTable& pins, PinTable::Pin pin) {
+    // A group's pins rest too, but the gate can drain those, unless their thread is in `exit`.
+    if (pins.has_open_change() && !AbandonedPins::is_exiting()) return;
     found = found || contains(pins.entry(pin));
   });
   return found;
