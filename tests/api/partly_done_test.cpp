@@ -31,5 +31,16 @@ TEST_F(PartlyDoneTest, ARetryGoesOnFromTheStepThatFailed) {
   for (const int key : keys) EXPECT_EQ(map.get(key), 1);
 }
 
+TEST_F(PartlyDoneTest, AnotherHeapsHandoverAfterAStepIsNotSafeToRepeat) {
+  auto numbers = heap().root<HashMap<int, int>>("handed");
+  for (const int key : {1, 2}) numbers.put(key, 0);
+  bool is_first = true;
+  const auto reads_another_heap = [&](const auto& /*entry*/) {
+    if (!std::exchange(is_first, false)) throw HandedOver("the other heap was handed over");
+    return true;
+  };
+  EXPECT_THROW(numbers.erase_if(reads_another_heap), PartlyDone);
+}
+
 }  // namespace
 }  // namespace farheap::testing::partly_done

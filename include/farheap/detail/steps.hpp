@@ -9,10 +9,11 @@
 namespace farheap::detail {
 
 /// Throws `PartlyDone`.
-[[noreturn]] void throw_partly_done(const Unavailable& cause, std::size_t steps);
+[[noreturn]] void throw_partly_done(const Error& cause, std::size_t steps);
 
 /// Calls `run(stepped)`, which calls `stepped()` after each change. From the first on, the call
-/// cannot simply be repeated, so `Unavailable` becomes `PartlyDone`.
+/// cannot simply be repeated, so `Unavailable`, or another heap's `HandedOver`, becomes
+/// `PartlyDone`.
 template <class Run>
 void run_in_steps(Run run) {
   const WholeCall whole;
@@ -20,6 +21,9 @@ void run_in_steps(Run run) {
   try {
     run([&steps] { ++steps; });
   } catch (const Unavailable& cause) {
+    if (steps != 0) throw_partly_done(cause, steps);
+    throw;
+  } catch (const HandedOver& cause) {
     if (steps != 0) throw_partly_done(cause, steps);
     throw;
   } catch (const PartlyDone& inner) {

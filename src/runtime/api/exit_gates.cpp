@@ -68,7 +68,15 @@ void order_flush_or_stop() {
   while (true) std::this_thread::sleep_for(std::chrono::hours(1));
 }
 
-constexpr HeapGate::ExitHooks kExitHooks{reopen_gates_if_due, order_flush_or_stop};
+bool is_any_flush_held_up() {
+  auto& state = per_process<ExitState>();
+  const std::lock_guard lock(state.mutex);
+  return std::ranges::any_of(
+      state.heaps, [](const auto& heap) { return heap->barrier().guard_waits().is_held_up(); });
+}
+
+constexpr HeapGate::ExitHooks kExitHooks{reopen_gates_if_due, order_flush_or_stop,
+                                         is_any_flush_held_up};
 
 // It needs the lock.
 void shut_for_exit(ExitState& state, const std::shared_ptr<CoreHeap>& heap, HeapGate::Stage stage) {

@@ -20,7 +20,7 @@ runtime::CoreHeap& open_heap_of(const ObjectSpace& handle) {
 
 }  // namespace
 
-void detail::throw_partly_done(const Unavailable& cause, std::size_t steps) {
+void detail::throw_partly_done(const Error& cause, std::size_t steps) {
   throw PartlyDone(
       std::string(cause.what()) + "; the call has made some of its changes, and they stay", steps);
 }

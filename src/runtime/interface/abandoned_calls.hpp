@@ -28,6 +28,7 @@ class AbandonedCalls {
     return lock.owns_lock();
   }
 
+  static bool has_locked_any() { return first_locked != nullptr; }
   /// Any thread may then unlock it.
   static void unlist(Mutex& mutex) { mutex.unlist(); }
 

@@ -8,6 +8,7 @@
 
 #include "base/check.hpp"
 #include "base/pause_point.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -117,7 +118,7 @@ bool HeapGate::admits(std::uint64_t state, const Entrant& entrant) const {
         if (is_exit && entrant.has_waited_long) return true;  // An exit cannot try again later.
         return (is_exit ? entrant.is_changing : entrant.is_inside) || entrant.is_in_a_writers_way;
       case Stage::kParking:
-        return entrant.may_hold_locks || entrant.is_in_a_writers_way;
+        return entrant.may_hold_locks || entrant.is_in_a_writers_way || entrant.may_hold_up_exit;
       case Stage::kHeld:
         return !is_exit && entrant.is_in_a_writers_way;
       case Stage::kSealed:
@@ -127,6 +128,12 @@ bool HeapGate::admits(std::uint64_t state, const Entrant& entrant) const {
   };
   return gets_past(Keeper::kHandover) && gets_past(Keeper::kExit) &&
          (gets_past(Keeper::kClose) || &entrant.caller == closer_);
+}
+
+bool HeapGate::may_hold_up_exit(const Entrant& entrant) const {
+  return stage(Keeper::kExit) == Stage::kParking &&
+         (entrant.is_changing || AbandonedCalls::has_locked_any()) &&
+         exit_hooks_.load()->is_flush_held_up();
 }
 
 void HeapGate::ask_exit_to_reopen() const {
@@ -174,6 +181,7 @@ void HeapGate::enter_slowly(Caller& caller, bool was_inside) {
       if (is_sealed()) return true;
       ask_exit_to_reopen();
       entrant.is_in_a_writers_way = host_.is_in_a_writers_way(caller);
+      entrant.may_hold_up_exit = may_hold_up_exit(entrant);
       entrant.has_waited_long = Clock::now() - began >= kLongWait;
       return admits(state_, entrant);
     });

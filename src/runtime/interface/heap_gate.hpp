@@ -52,6 +52,8 @@ class HeapGate {
     void (*reopen_if_due)();
     /// The caller has ended a change. It returns only if another flush will follow.
     void (*save_late_change)();
+    /// Whether its flush is waiting for a write in progress.
+    bool (*is_flush_held_up)();
   };
 
   explicit HeapGate(const Host& host);
@@ -118,6 +120,8 @@ class HeapGate {
     bool is_in_a_writers_way = false;
     /// It may hold a lock of the program's that a caller inside needs.
     bool has_waited_long = false;
+    /// A write that holds up the flush of an exit may be waiting for its call.
+    bool may_hold_up_exit = false;
   };
 
   static constexpr unsigned kBitsPerStage = 4;
@@ -130,6 +134,7 @@ class HeapGate {
   bool admits(std::uint64_t state, const Entrant& entrant) const;
   bool holds_back(Keeper keeper, const Caller& caller) const;
   bool try_pass(const Entrant& entrant);
+  bool may_hold_up_exit(const Entrant& entrant) const;
   void ask_exit_to_reopen() const;
   [[gnu::cold, gnu::noinline]] bool try_pass_to_pin(const Caller& caller);
   [[gnu::cold, gnu::noinline]] void enter_slowly(Caller& caller, bool was_inside);
