@@ -32,7 +32,8 @@ int init_pool(const Access& access) {
 
 int drain_server(const Access& access, const DrainOptions& options) {
   const Json id = id_of_server(access, options.server);
-  Json server = call(access, "server.drain", {{"server", id}, {"cancel", options.cancel}});
+  Json server = call(access, "server.drain",
+                     {{"server", id}, {"cancel", options.cancel}, {"force", options.force}});
   if (options.cancel) return conclude(access, server, "The server takes shards again.");
   if (!options.wait) return conclude(access, server, "The server is draining.");
   for (Json shown; server["shards"] > 0;) {

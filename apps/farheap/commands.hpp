@@ -39,6 +39,7 @@ struct DrainOptions {
   std::string server;
   bool wait = true;
   bool cancel = false;
+  bool force = false;
 };
 
 int run_server(const server::ServerOptions& options);

@@ -194,6 +194,7 @@ class Program {
                                        [this] { return drain_server(access_, drain_); });
     drain.add_option("server", drain_.server, "Its address or ID")->required();
     drain.add_flag("!--no-wait", drain_.wait, "Return once the drain has started");
+    drain.add_flag("--force", drain_.force, "Drain it even if that leaves the pool full");
     drain.add_flag("--cancel", drain_.cancel, "Let the server take shards again");
     operator_command(node, "forget", "Declare that a silent server will never come back",
                      [this] { return forget_server(access_, drain_.server); })

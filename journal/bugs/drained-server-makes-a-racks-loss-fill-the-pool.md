@@ -4,12 +4,12 @@
 
 **How it showed.** With one drained server still running, a rack's loss takes the pool from 71% to 109%.
 
-**Cause,** from reading. While any server is draining or forgotten, the limit follows all losses, failures too (src/coordinator/space.cpp:308-312).
+**Cause.** While any server was draining or forgotten, the limit followed all losses, failures too.
 
-**Fix.** None yet. One to try: Lower it only by that server.
+**Fix.** Such a server lowers the limit once, by no more than its capacity.
 
-**Test.** `tests/known_bugs/drained-server-makes-a-racks-loss-fill-the-pool`, which is expected to fail.
+**Test.** `Racks.ADrainedServerDoesNotLetARacksLossLowerTheLimit`.
 
-**Cost.** None yet.
+**Cost.** While a rack is down, each new leader lowers it once more for that server.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

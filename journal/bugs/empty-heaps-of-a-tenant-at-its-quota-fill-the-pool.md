@@ -4,12 +4,12 @@
 
 **How it showed.** A tenant at a quota of 2 MiB opens and closes 475 heaps. A pool of 240 MiB is full for everyone. Each heap is counted at about 300 KiB a server, where server.md says 50.
 
-**Cause,** from reading. A new heap is checked against the pool only (src/coordinator/ownership.cpp:48-68), and the servers' memory for it is booked to no tenant (src/server/replica/ledger.cpp:60-65,168).
+**Cause.** A new heap was checked against the pool only, and the servers' memory for it is booked to no tenant.
 
-**Fix.** None yet. One to try: Charge it, and refuse a new heap at the quota.
+**Fix.** A quota allows 16 heaps, and one more for each MiB. Past that, a new heap gets `PoolFull`.
 
-**Test.** `tests/known_bugs/empty-heaps-of-a-tenant-at-its-quota-fill-the-pool`, which is expected to fail.
+**Test.** `RoomOfOthers.IsNotTakenByTheEmptyHeapsOfATenantWithAQuota`.
 
-**Cost.** None yet.
+**Cost.** That memory still comes on top of the quota: about half as much again, on three servers.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Taking it out of the quota was not built: an upgrade would put tenants past theirs.

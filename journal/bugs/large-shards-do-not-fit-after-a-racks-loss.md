@@ -4,12 +4,12 @@
 
 **How it showed.** The room for large shards allows for a server's loss, and not for a rack's.
 
-**Cause,** from reading. Large shards are packed, on paper, without the largest server and not the largest domain (src/coordinator/packing.cpp:123-125), and `At risk` compares only totals (status.cpp:125).
+**Cause.** Large shards were packed, on paper, without the largest server and not the largest domain.
 
-**Fix.** None yet. One to try: Pack them without the largest domain.
+**Fix.** They are packed without the largest domain whenever the pool keeps room for its loss.
 
-**Test.** `tests/known_bugs/large-shards-do-not-fit-after-a-racks-loss`, which is expected to fail.
+**Test.** `LargeShards.AreRepairedAfterTheLossOfARack`.
 
-**Cost.** None yet.
+**Cost.** A heap with large shards can get `PoolFull` sooner.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

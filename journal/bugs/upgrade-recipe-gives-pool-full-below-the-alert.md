@@ -4,12 +4,12 @@
 
 **How it showed.** Four servers are 71% full, and the upgrade recipe's first drain gives `PoolFull`.
 
-**Cause,** from reading. A drain is checked against the others' whole capacity (src/coordinator/departure.cpp:143-146), but lowers the limit to far less (space.cpp:268,286).
+**Cause.** A drain was checked against the others' whole capacity, but lowers the limit to far less.
 
-**Fix.** None yet. One to try: Refuse that drain unless it is forced.
+**Fix.** `server drain` refuses to leave the pool past its limit, unless it is given `--force`.
 
-**Test.** `tests/known_bugs/upgrade-recipe-gives-pool-full-below-the-alert`, which is expected to fail.
+**Test.** `RoomOfOthers.IsTakenByADrainOnlyIfThatIsForced`.
 
-**Cost.** None yet.
+**Cost.** Such a pool needs another server, or `--force`, to upgrade without disks.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

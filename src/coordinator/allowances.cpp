@@ -124,7 +124,7 @@ void Allowances::tick() {
 }
 
 void Allowances::divide_pool() {
-  revise_domain_limit(pool_);
+  revise_domain_limit(pool_, leavers_);
   space_ = measure_space(pool_);
   std::vector<Ration::Demand> demands;
   for (const Server* server : counted_servers(pool_.roster)) {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <variant>
@@ -92,6 +93,7 @@ class Allowances {
   Pool& pool_;
   Balancer& balancer_;
   std::map<ServerId, Account> accounts_;
+  std::set<ServerId> leavers_;
   Recall recall_{pool_};
   Space space_;  // As of the last round.
   /// What would be spare if the shards of unknown size were empty.

@@ -34,13 +34,6 @@ const Server* expected_back(Pool& pool, const Server& leaver, bool even_if_stuck
   return nullptr;
 }
 
-/// Whether the pool would also keep its repair headroom, and so refuse no allocation.
-bool pool_can_easily_spare(Pool& pool, const Server& leaver) {
-  const Space space = measure_space(pool.roster, &leaver);
-  return space.staying_servers >= 2 &&
-         pool.two_copies_bytes() + space.credit_bytes <= space.limit_bytes();
-}
-
 /// Whether the server has no permission to go: this leader has given it none, and it has gone on
 /// running since it stopped listening to earlier leaders.
 bool will_stay(const Pool& pool, const Server& server, const Server& leaver) {
@@ -154,6 +147,12 @@ std::string step_out(Pool& pool, Repairer& repairer, TwinChecks& checks, Server&
 }
 
 }  // namespace
+
+bool pool_can_easily_spare(Pool& pool, const Server& leaver) {
+  const Space space = measure_space(pool.roster, &leaver);
+  return space.staying_servers >= 2 &&
+         pool.two_copies_bytes() + space.credit_bytes <= space.limit_bytes();
+}
 
 bool pool_can_spare(Pool& pool, const Server& leaver) {
   const Space space = measure_space(pool.roster, &leaver);

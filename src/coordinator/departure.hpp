@@ -17,6 +17,8 @@ namespace farheap::coordinator {
 
 /// Whether the other servers can hold two copies of everything.
 bool pool_can_spare(Pool& pool, const Server& leaver);
+/// Whether the pool would also keep its repair headroom, and so refuse no allocation.
+bool pool_can_easily_spare(Pool& pool, const Server& leaver);
 
 /// Whether its drain has long had none but shards left that no server will take.
 bool drain_lacks_room(const Pool& pool, const Server& server);

@@ -350,6 +350,13 @@ class OperatorDesk::Call {
                     "the other servers are all in one failure domain; add a server in another "
                     "first, or stop this one to accept that");
     }
+    // The command of 0.5.0 has no such flag.
+    if (draining && !server.assigned.draining && server.up() && !arguments_.value("force", true) &&
+        !pool_can_easily_spare(pool_, server)) {
+      throw Refusal(Verdict::kPoolFull,
+                    "the pool would be past its limit without this server, and allocations would "
+                    "throw PoolFull; add a server first, or give --force");
+    }
     if (!draining && server.stop_asked_at) {
       throw Refusal(Verdict::kInUse, "the server has been asked to stop, which cannot be undone");
     }

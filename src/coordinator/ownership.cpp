@@ -1,4 +1,6 @@
 #include "coordinator/ownership.hpp"
+#include <utility>
+#include "base/units.hpp"
 
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
@@ -49,6 +51,22 @@ Sightings sightings_of_owner(Pool& pool, const Heap& heap) {
   return seen;
 }
 
+/// A quota counts only objects and credit, but servers hold memory for each heap too.
+HeapReply check_heap_count(Pool& pool, const std::string& tenant) {
+  constexpr std::uint64_t kHeapsInAnyQuota = 16;
+  const auto quota = pool.catalog.quotas().find(tenant);
+  if (quota == pool.catalog.quotas().end()) return {};
+  const auto& names = pool.catalog.names();
+  const std::uint64_t most = kHeapsInAnyQuota + (quota->second / kMiB);
+  const auto is_tenants = [&](const auto& named) { return named.first.first == tenant; };
+  if (names.size() < most || std::cmp_less(std::ranges::count_if(names, is_tenants), most))
+    return {};
+  return refusal(Verdict::kPoolFull,
+                 fmt::format("tenant '{}' has all {} heaps that its quota allows; remove some, or "
+                             "raise the quota by 1 MiB for each",
+                             tenant, most));
+}
+
 HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::OpenHeap& request) {
   if (!knows_every_name(pool)) {
     return refusal(Verdict::kRetry, "etcd's list of heaps is being checked against the servers");
@@ -71,7 +89,7 @@ HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::
                    "the pool is past its limit, and has no room for another heap; free some "
                    "objects, close or remove some heaps, or add a server");
   }
-  return {};
+  return check_heap_count(pool, tenant);
 }
 
 // A crashed machine acknowledges nothing. One who asks for a handover means to replace the owner.

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <queue>
 #include <set>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -114,15 +115,27 @@ std::set<HeapId> heaps_with_a_shard_over(double bytes, const std::vector<const S
 
 std::map<HeapId, std::uint64_t> packing_limits(Pool& pool) {
   const std::vector<const Server*> servers = counted_servers(pool.roster);
+  const bool by_domain = keeps_room_for_a_domain(pool);
+  // What may fail at once.
+  const auto unit_of = [&](const Server* server) -> std::string_view {
+    return by_domain ? server->about.failure_domain : server->about.address;
+  };
+  std::map<std::string_view, double> units;
+  for (const Server* server : servers) {
+    if (!server->assigned.draining) units[unit_of(server)] += server->capacity();
+  }
+  if (units.empty()) return {};
+  const auto [largest, largest_bytes] =
+      *std::ranges::max_element(units, {}, [](const auto& unit) { return unit.second; });
   std::vector<double> capacities;
   for (const Server* server : servers) {
-    if (!server->assigned.draining) capacities.push_back(server->capacity());
+    if (!server->assigned.draining && unit_of(server) != largest)
+      capacities.push_back(server->capacity());
   }
   // Two survivors hold every shard, and so have no gaps.
-  if (capacities.size() <= 3) return {};
+  if (capacities.size() <= 2) return {};
   std::ranges::sort(capacities);
-  const double covered_gap = capacities.back() / 8 / static_cast<double>(capacities.size() - 1);
-  capacities.pop_back();
+  const double covered_gap = largest_bytes / 8 / static_cast<double>(capacities.size());
   // That is left for credit, which follows a shard and is not spread evenly.
   for (double& bytes : capacities) bytes -= covered_gap / 2;
 

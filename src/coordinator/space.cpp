@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string_view>
+#include <utility>
 
 #include "coordinator/placement.hpp"
 #include "protocol/released_copy.hpp"
@@ -304,14 +305,26 @@ Space measure_space(Pool& pool) {
   return space;
 }
 
-void revise_domain_limit(Pool& pool) {
+bool keeps_room_for_a_domain(Pool& pool) {
+  return pool.domain_limit_bytes != 0 &&
+         pool.domain_limit_bytes <= domain_limit_of(measure_space(pool.roster));
+}
+
+void revise_domain_limit(Pool& pool, std::set<ServerId>& leavers) {
   const Space space = measure_space(pool.roster);
   const std::uint64_t limit = domain_limit_of(space);
-  const bool is_shrinking = std::ranges::any_of(pool.roster.servers(), [](const auto& entry) {
-    return entry.second.assigned.draining || entry.second.forgotten;
-  });
+  const std::set<ServerId> earlier = std::exchange(leavers, {});
+  for (const auto& [id, server] : pool.roster.servers()) {
+    if (!server.assigned.draining && !server.forgotten) continue;
+    leavers.insert(id);
+    if (earlier.contains(id) || pool.domain_limit_bytes == 0) continue;
+    const std::uint64_t bytes = server.about.capacity_bytes != 0 ? server.about.capacity_bytes
+                                                                 : largest_capacity(pool.roster);
+    pool.domain_limit_bytes =
+        limit == 0 ? 0 : std::max(excess(pool.domain_limit_bytes, bytes), limit);
+  }
   if (pool.domain_limit_bytes != 0) {
-    pool.domain_limit_bytes = is_shrinking ? limit : std::max(pool.domain_limit_bytes, limit);
+    pool.domain_limit_bytes = std::max(pool.domain_limit_bytes, limit);
   } else if (limit != 0 && space.used_bytes <= limit &&
              std::ranges::all_of(counted_servers(pool.roster), &Server::reported) &&
              space.used_bytes + measure_pending(pool).incoming <= limit) {

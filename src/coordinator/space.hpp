@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "coordinator/pool.hpp"
@@ -36,8 +37,11 @@ Space measure_space(Roster& roster, const Server* leaver = nullptr);
 Space measure_space(Pool& pool);
 
 /// Follows the servers with `Pool::domain_limit_bytes`. A failure does not lower it, since that is
-/// what the room was kept for. A drain does, and so does forgetting a server.
-void revise_domain_limit(Pool& pool);
+/// what the room was kept for. A server that is drained or forgotten lowers it by no more than its
+/// own capacity. `leavers` are those that have done so.
+void revise_domain_limit(Pool& pool, std::set<ServerId>& leavers);
+/// Whether that limit applies, and no failure has used up the room that it keeps.
+bool keeps_room_for_a_domain(Pool& pool);
 
 /// Whether the pool is past its limit, and some server has overhead, which a new heap would add to.
 bool is_overrun_by_overhead(Roster& roster);

@@ -90,6 +90,18 @@ TEST_F(Racks, ADrainLowersTheLimit) {
   EXPECT_EQ(limit_bytes(), limit - kGiB);
 }
 
+TEST_F(Racks, ADrainedServerDoesNotLetARacksLossLowerTheLimit) {
+  start_racks({3, 3, 3, 4});
+  call("server.drain", {{"server", hex_id(13)}});
+  fill_with(7 * kGiB);
+  for (ServerId id = 1; id <= 3; ++id) kill(id);
+  run_for(20s);
+  EXPECT_FALSE(refuses());
+  restart_coordinator(0);
+  run_for(10s);
+  EXPECT_FALSE(refuses());
+}
+
 TEST_F(Racks, APoolThatIsAlreadyPastTheLimitOnlyAlerts) {
   start_racks({4, 4});
   fill_with(6 * kGiB);

@@ -64,6 +64,22 @@ class LargeShards : public Hazard {
   Key next_ = kKeys;
 };
 
+TEST_F(LargeShards, AreRepairedAfterTheLossOfARack) {
+  start({.servers = 8,
+         .shards = 7,
+         .capacity_bytes = kServerBytes / 2,
+         .page_bytes = 64 * kKiB,
+         .rebalance = true,
+         .racks = 4});
+  for (int round = 0; round < 2; ++round) {
+    fill({owner});
+    world.run_for(3s);
+  }
+  ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+  for (const std::size_t server : {0, 4}) sim.kill(server);
+  EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
+}
+
 class LargeShardsInAFullPool : public LargeShards,
                                public ::testing::WithParamInterface<PackedPool> {};
 
