@@ -50,7 +50,7 @@ Credit now outlasts a link. The cost is that a crashed program's heap keeps its 
 ## What still has no credit
 
 - The library's own small records, which have fixed bounds, and a merge of two nodes.
-- The redo of a crashed owner's journal, of 4 MiB at most.
+- The redo of a crashed owner's journal, on a server that has since restarted or joined the shard.
 - A journal on a member that joins a shard while the pool is full.
 - Writes for a member that is out of reach, which the leader counts instead.
 

@@ -4,12 +4,12 @@
 
 **How it showed.** A map is cleared and loaded again while a server of three is stopped. On its return it fills to 100%, stays degraded, and the pool gives `PoolFull`. With five servers it was replaced after 5 s.
 
-**Cause,** from reading. A pull goes in the order of containers, and drops are in container 1 << 63 (src/protocol/container_drop.hpp:19), so the new objects come before the drop that would free the old. All shards fill by turns (src/server/replica/ fill_board.cpp:76), so none ends, and a full server pulls no more (src/server/replica/filler.cpp:160).
+**Cause.** A pull goes in the order of containers, and drops come last, so the new objects came before the drop that would free the old. A full server pulls no more. Erasures in a later container did the same.
 
-**Fix.** None yet. One to try: Pull drops first.
+**Fix.** A copy from an earlier span pulls the saved drops first, unless its server is mostly empty. If it still runs out of room, it reads the rest of the shard for its saved tombstones, and then goes on.
 
-**Test.** `tests/known_bugs/catching-up-after-a-clear-overfills-the-server`, which is expected to fail.
+**Test.** `RoomToReturn.ComesFromADropBeforeAnythingIsPulled` and `ComesFromErasuresInALaterContainer`.
 
-**Cost.** None yet.
+**Cost.** One more round trip for each shard that catches up. One that runs out of room reads the rest twice. Not measured. Overwrites that shrink values are not looked ahead for.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -4,12 +4,12 @@
 
 **How it showed.** A small, 80% full server loses power 2 s before a larger twin, under overwrites. Its copies never pass, and the heaps do not open.
 
-**Cause,** from reading. To pass, a copy must merge its twin's unsaved tail (src/server/replica/copy_check.cpp:76-98), and keep the old values too (src/server/replica/shard_copy.cpp:420-426). A merge that lacks room is only tried again (src/server/replica/comparer.cpp:169-172), and just an owner could shorten the tail.
+**Cause.** To pass, a copy must merge its twin's unsaved tail, and it kept the old values too. Only an owner could shorten the tail, and none could open the heap.
 
-**Fix.** None yet. One to try: Refill such a copy, or let a new owner level without it.
+**Fix.** When the two are the shard's only members, both then have the write, so no old value is needed: the same holds for an owner's writes. Old values are kept until they take half of the unused room, and stand-ins after that.
 
-**Test.** `tests/known_bugs/copy-with-no-room-for-its-twins-tail-never-passes`, which is expected to fail.
+**Test.** `RoomToReturn.IsNotNeededForWhatTheTwinsTailReplaces`.
 
-**Cost.** None yet.
+**Cost.** None known. A copy that is ousted, or whose shard has three members, still keeps every old value.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -4,12 +4,12 @@
 
 **How it showed.** The redo of crashed programs' groups takes a pool to 109%, and a heap does not reopen.
 
-**Cause,** from reading. An open returns the crashed owner's credit (src/server/replica/ledger.cpp:98), which the other program buys, and the journal is then redone with none (journal/paid-writes.md).
+**Cause.** An open returned the crashed owner's credit, which another heap bought. The journal was then redone with none, and small entries take far more room than their journal.
 
-**Fix.** None yet. One to try: Count the redo against the limit.
+**Fix.** A server that holds a part of a journal keeps the last owner's credit apart. It pays for the next owner's writes, and lapses when the journal is erased.
 
-**Test.** `tests/known_bugs/crashed-groups-overfill-a-pool-when-reopened`, which is expected to fail.
+**Test.** `Credit.OfAnOwnerThatLeftAJournalIsKeptForTheRedo`.
 
-**Cost.** None yet.
+**Cost.** None known. A server that has restarted, or is new to the shard, has no such credit, so a redo is still unpaid there.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Buying the room again was not built: a full pool would refuse the open, and the heap could then free nothing.

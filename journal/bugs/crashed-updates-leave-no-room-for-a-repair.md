@@ -4,12 +4,12 @@
 
 **How it showed.** A tenant's programs are killed while they change large values in place. The pool goes from 87% to 116%, and a server's death is then not repaired.
 
-**Cause,** from reading. The values that those writes replaced were kept in a server's margin. With no owner they count as used, with no regard for the limit or the quota (src/server/replica/ledger.cpp:134,168-171). The known issue about a crashed program's room has only an early PoolFull.
+**Cause.** The values that those writes replaced could take a part of the unused capacity without counting, and in a nearly full pool that is the room for repairs. They outlast a crash.
 
-**Fix.** None yet. One to try: Keep counting them in the margin, or let a repair drop them.
+**Fix.** They get only a part of the server's margin, and what it could still sell. Past the allowance, the part in the margin is reported as credit, so it holds up no repair. It can still make `PoolFull` come early, until the heap is opened.
 
-**Test.** `tests/known_bugs/crashed-updates-leave-no-room-for-a-repair`, which is expected to fail.
+**Test.** `CrashedOverwrites.LeaveRoomForARepair`.
 
-**Cost.** None yet.
+**Cost.** In a nearly full pool, more overwrites are held and sent twice. Not measured.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -4,12 +4,12 @@
 
 **How it showed.** A server with 500 MiB restarts with 128 MiB. It passes its bound (513 of 420 MiB), and not even a `clear` is saved. A third server with room avoids the hang.
 
-**Cause,** from reading. Nothing compares what is loaded with the capacity (src/server/server.cpp:189-213). Past its budget, a server ignores a new heap's record (src/server/replica/holdings.cpp:39) and refuses writes (shard_copy.cpp:222, 246).
+**Cause.** Nothing compared what was loaded with the capacity. Past its budget, a server refuses every write.
 
-**Fix.** None yet. One to try: Refuse to start, and name the capacity needed.
+**Fix.** A server whose objects are too many for it to work refuses to start, and names the capacity that it needs.
 
-**Test.** `tests/known_bugs/restart-with-less-capacity-hangs-the-pool`, which is expected to fail.
+**Test.** `RoomToReturn.IsCheckedBeforeAServerWithLessCapacityStarts`.
 
-**Cost.** None yet.
+**Cost.** It must load the disk to know, so it passes its bound until it exits.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -145,8 +145,8 @@ struct AskCredit {
 };
 
 /// Raises the credit to this, whatever the allowance: the owner has already bought it, on a link
-/// that has broken or from a server that a shard has left, or will soon return it. Answered by
-/// `Acknowledged`.
+/// that has broken or from a server that a shard has left. Answered by `Acknowledged`. For a loan,
+/// see protocol/loan.hpp.
 struct ClaimCredit {
   std::uint64_t bytes = 0;
   FARHEAP_FIELDS(bytes)

@@ -3,7 +3,11 @@
 
 #include <cstdint>
 
+#include "protocol/object.hpp"
+
 namespace farheap::protocol {
+
+inline constexpr ContainerId kJournalContainer = 5;
 
 struct JournalFootprint {
   /// Of each of its three copies: the pieces, their twins and the shards' shares.

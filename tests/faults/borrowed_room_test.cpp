@@ -109,8 +109,7 @@ TEST_F(BorrowedRoom, IsNotNeededByAPlainWriteThatEnlargesAJustGroupedObject) {
   EXPECT_EQ(grower.root<TextMap>("texts").get(1), "b");
 }
 
-// It stalls in most runs: journal/bugs/loan-and-repair-wait-for-each-other.md.
-TEST_F(BorrowedRoom, KnownBugLeavesARepairNoRoom) {
+TEST_F(BorrowedRoom, LeavesARepairItsRoom) {
   constexpr int kInGroup = 280;  // Its journal is well over what a full pool leaves unused.
   start(3, 24 * kMiB);
   Heap borrower = open_named("borrower");
@@ -133,12 +132,7 @@ TEST_F(BorrowedRoom, KnownBugLeavesARepairNoRoom) {
     journaled.release();
   }
   wait_for_servers(2);
-  bool has_stalled = false;
-  try {
-    borrower.flush();
-  } catch (const Unavailable&) {
-    has_stalled = true;
-  }
+  EXPECT_NO_THROW(borrower.flush());
 
   stage().restart(server(0));
   wait_until_whole();
@@ -147,7 +141,6 @@ TEST_F(BorrowedRoom, KnownBugLeavesARepairNoRoom) {
   borrower = open_named("borrower");
   texts = borrower.root<TextMap>("texts");
   for (int key = 0; key < kInGroup; ++key) ASSERT_EQ(texts.get(key).value()[0], 'c');
-  if (!has_stalled) GTEST_SKIP() << "the bug did not show; if it never does, require the flush";
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Credit, quotas and a full server.
+#include "protocol/journal_footprint.hpp"
 #include "server/replica_fixture.hpp"
 
 namespace farheap::server {
@@ -56,6 +57,30 @@ TEST_F(Credit, NeverExceedsTheAllowanceAndLapsesAtACloseOrAnOpen) {
   ++record.owner_epoch;
   publish();
   EXPECT_EQ(server(1).holdings.ledger().server_balance().credit_bytes, 0U);
+}
+
+TEST_F(Credit, OfAnOwnerThatLeftAJournalIsKeptForTheRedo) {
+  server(1).replica.on_control(protocol::Allowance{100'000});
+  Ledger& ledger = server(1).holdings.ledger();
+  TestOwner crashed = owner_at(1);
+  ask(crashed, 90'000, 90'000);
+  crashed.write(1, {{"piece", "a group", protocol::kJournalContainer}});
+  crashed.hang_up();
+  ++record.owner_epoch;
+  publish();
+  TestOwner heir = owner_at(1);
+  ask(heir, 0, 0);
+  ++record.heap;
+  publish();
+  TestOwner rival = owner_at(1);
+  EXPECT_LT(ask(rival, 50'000, 50'000).balance.credit_bytes, 10'000U);
+  ask(rival, 0, 0);
+  --record.heap;
+
+  ASSERT_EQ(heir.write(1, {{"k", std::string(60'000, 'v')}}), DataStatus::kOk);
+  EXPECT_EQ(heir.balance.used_bytes + ledger.server_balance().credit_bytes, 90'000U);
+  ASSERT_EQ(heir.write(2, {{"piece", std::nullopt, protocol::kJournalContainer}}), DataStatus::kOk);
+  EXPECT_EQ(ledger.server_balance().credit_bytes, 0U);
 }
 
 TEST_F(Credit, AQuotaBindsOnlyItsTenant) {

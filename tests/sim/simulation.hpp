@@ -53,6 +53,8 @@ class Simulation {
   /// Asks a server to stop, and runs `then` once it has left of its own accord.
   void stop_server(std::size_t index, std::function<void()> then = [] {});
   std::size_t add_server(std::uint64_t capacity_bytes);
+  /// For its next start.
+  void set_capacity(std::size_t server, std::uint64_t bytes) { capacities_[server] = bytes; }
   void start_coordinator(std::size_t index);
   Owner& start_owner(const OpenOptions& options = {});
   std::unique_ptr<Reader> start_reader(protocol::FindHeap heap = {.name = "heap"});

@@ -35,7 +35,7 @@ namespace farheap::runtime {
 
 class GroupJournal {
  public:
-  static constexpr protocol::ContainerId kContainer = 5;
+  static constexpr protocol::ContainerId kContainer = protocol::kJournalContainer;
   static constexpr std::size_t kMostJournalBytes = 4 * kMiB;
   /// Of a journal of records of this size in all.
   static protocol::JournalFootprint footprint(std::size_t record_bytes);

@@ -1,8 +1,11 @@
 #include "server/disk/archive.hpp"
 
+#include <fmt/core.h>
+
 #include <array>
 #include <exception>
 
+#include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "server/disk/blocking.hpp"
 #include "server/disk/loader.hpp"
@@ -87,6 +90,12 @@ void Archive::restore(Holdings& holdings) {
     }
   }
   disk_.finish();  // So that `on_progress` can be set.
+  if (const auto bytes = holdings.ledger().overload_bytes()) {
+    throw InvalidArgument(fmt::format(
+        "data_dir holds {} of objects, and the capacity is {}: set `capacity` to at least {}MiB, "
+        "on a machine with that much free. Nothing on the disk is lost",
+        format_bytes(*bytes), format_bytes(holdings.capacity_bytes()), (*bytes / kMiB) + 1));
+  }
 }
 
 }  // namespace farheap::server

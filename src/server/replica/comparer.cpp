@@ -95,6 +95,7 @@ void Comparer::follow(Copy& copy, protocol::ShardIndex index,
   } else if (!copy.check || before->shards[index] != copy.record->shards[index]) {
     copy.check.emplace(copy.record->shards[index], holdings_.self(), shard.state(),
                        copy.briefed_in);
+    copy.pulls.clear();
     copy.ask_at = {};
     copy.pause = {};
   }
@@ -164,25 +165,36 @@ void Comparer::take_answer(const Request& request, protocol::ServerId holder,
       !copy.record->shards[index].holds(holder)) {
     return;
   }
-  std::uint64_t cursor = 0;
+  TailPull& pull = copy.pulls[holder];
   if (const auto* state = std::get_if<protocol::CopyState>(&answer)) {
+    const auto was_wanted = copy.check->wanted_tail(holder);
     copy.check->hear(holder, *state);
+    const ConnectionId connection = links_.at(holder).connection;
+    if (connection != pull.connection || state->saved != pull.saved ||
+        state->newest != pull.newest || copy.check->wanted_tail(holder) != was_wanted) {
+      pull = {connection, state->saved, state->newest};
+    }
   } else {
     std::optional<PageDecoder> page = PageDecoder::open(frame);
-    if (!page || !copy.check->wanted_tail(holder) ||
-        merger_.merge(copy.heap, index, copy.generation, *page) != protocol::DataStatus::kOk) {
-      return;
-    }
+    if (!page || !copy.check->wanted_tail(holder)) return;
+    const protocol::Shard& copies = copy.record->shards[index];
+    const bool are_the_members = copies.members.size() == 2 &&
+                                 copies.find_member(holder) != nullptr &&
+                                 copies.find_member(holdings_.self()) != nullptr;
+    const protocol::DataStatus status =
+        are_the_members ? merger_.merge_twins_tail(copy.heap, index, copy.generation, *page)
+                        : merger_.merge(copy.heap, index, copy.generation, *page);
+    if (status != protocol::DataStatus::kOk) return;
     const std::optional<std::uint64_t> next = std::get<protocol::ObjectPage>(answer).next;
+    pull.cursor = next.value_or(0);
     if (!next) {
       copy.check->note_pulled(holder);
       return ask(copy, request.name, holder, protocol::AskState{heap, index, request.shard_epoch});
     }
-    cursor = *next;
   }
   if (const auto above = copy.check->wanted_tail(holder)) {
     ask(copy, request.name, holder,
-        protocol::PullTail{{heap, index, request.shard_epoch}, *above, cursor});
+        protocol::PullTail{{heap, index, request.shard_epoch}, *above, pull.cursor});
   }
 }
 

@@ -29,6 +29,14 @@ class Comparer {
   using Name = std::pair<protocol::HeapId, protocol::ShardIndex>;
 
   /// One that is unchecked or missing.
+  /// How far a holder's tail has been merged. It stands while the link and the tail are the same.
+  struct TailPull {
+    ConnectionId connection = 0;
+    protocol::Version saved;
+    protocol::Version newest;
+    std::uint64_t cursor = 0;
+  };
+
   struct Copy {
     std::shared_ptr<HeapCopy> heap;
     protocol::Epoch briefed_in = 0;
@@ -37,6 +45,7 @@ class Comparer {
     std::uint64_t generation = 0;  // At the last review. A record may have ended the copy since.
     bool is_old = false;
     std::set<protocol::ServerId> asked;
+    std::map<protocol::ServerId, TailPull> pulls;
     Instant ask_at;
     Duration pause{};
   };

@@ -37,6 +37,7 @@ bool FillBoard::follow(const std::shared_ptr<HeapCopy>& heap, const protocol::He
     Fill& fill = *waiting_.emplace_back(
         new Fill{heap, index, *member, address != nullptr ? *address : "", generation});
     fill.only_mends = fill.pulled_all = is_complete;
+    fill.may_read_ahead = record.shards[index].find_ousted(self) != nullptr;
     if (is_complete) fill.put_off = unmended_.at(name);
     fills_[name] = waiting_.back();
     began = true;

@@ -47,6 +47,14 @@ struct Fill {
   std::uint64_t next_hash = 0;
   /// The copy lacks nothing up to here. Empty until the source has offered to leave that out.
   std::optional<protocol::Version> above;
+  /// A copy from an earlier span may need the room of what has been erased since. So a fill can
+  /// read ahead to the shard's end, for saved tombstones alone.
+  struct Cursor {
+    protocol::ContainerId container = 0;
+    std::uint64_t hash = 0;
+  };
+  std::optional<Cursor> ahead;
+  bool may_read_ahead = false;
   std::optional<Instant> unanswered_since;
   Instant not_before;
   int timeouts = 0;

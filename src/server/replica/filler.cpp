@@ -31,8 +31,8 @@ protocol::DataRequest::Body next_request(const Fill& fill) {
   protocol::Pull pull{.heap = fill.heap->id(),
                       .shard = fill.shard,
                       .shard_epoch = fill.asked_in,
-                      .from_container = fill.next_container,
-                      .from_hash = fill.next_hash};
+                      .from_container = fill.ahead ? fill.ahead->container : fill.next_container,
+                      .from_hash = fill.ahead ? fill.ahead->hash : fill.next_hash};
   if (fill.damage.empty() && fill.above) return protocol::PullNewer{pull, *fill.above};
   if (fill.damage.empty()) return pull;
   const auto [first, last] = fill.damage.front().hashes;
@@ -42,6 +42,15 @@ protocol::DataRequest::Body next_request(const Fill& fill) {
                                       last == UINT64_MAX ? std::nullopt : std::optional(last + 1)};
   if (fill.twins.back().is_unchecked) return protocol::PullUnchecked{stretch};
   return stretch;
+}
+
+/// It reads the rest of the shard twice, so it is done only for want of room.
+bool try_read_ahead(Fill& fill) {
+  if (!fill.may_read_ahead || !fill.damage.empty() || fill.next_container == protocol::kKeptForUndo)
+    return false;
+  fill.may_read_ahead = false;
+  fill.ahead = {fill.next_container, fill.next_hash};
+  return true;
 }
 
 /// The holders that may have what the fill's source lacks, with complete members last.
@@ -158,7 +167,9 @@ bool Filler::pull_next() {
     return true;
   }
   if (!fill->unanswered_since) fill->unanswered_since = now_;
-  if (!fill->only_mends && !ledger_.has_room_to_repair()) {
+  const bool takes_room = !fill->only_mends && !fill->ahead &&
+                          !(fill->may_read_ahead && fill->next_container == protocol::kHeldWrites);
+  if (takes_room && !ledger_.has_room_to_repair() && !try_read_ahead(*fill)) {
     retry_later(std::move(fill));
     return true;
   }
@@ -225,6 +236,7 @@ void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
   if (fill->next_container == protocol::kHeldWrites) return take_held_page(std::move(fill), page);
   ShardCopy& copy = fill->heap->shard(fill->shard);
   if (!fill->above) copy.doubt_watermark(page.saved());
+  if (fill->ahead) return take_tombstones(std::move(fill), page);
   const bool is_kept = fill->next_container == protocol::kKeptForUndo;
   Shortfall shortfall;
   bool has_all = false;
@@ -260,6 +272,19 @@ void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
   go_on(std::move(fill));
 }
 
+void Filler::take_tombstones(std::shared_ptr<Fill> fill, PageDecoder& page) {
+  const protocol::DataStatus status = merger_.merge_saved_tombstones(*fill, page);
+  if (status == protocol::DataStatus::kBehind) fill->unanswered_since.reset();
+  std::optional<std::uint64_t> next_hash;
+  protocol::ContainerId next_container = 0;
+  if (status != protocol::DataStatus::kOk || !page.finish(next_hash, next_container)) {
+    return retry_later(std::move(fill));
+  }
+  fill->ahead.reset();
+  if (next_hash) fill->ahead = {next_container, *next_hash};
+  go_on(std::move(fill));
+}
+
 void Filler::take_held_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
   std::optional<std::uint64_t> next_hash;
   protocol::ContainerId next_container = 0;
@@ -273,6 +298,8 @@ void Filler::take_held_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
     copy.date_pages(fill->generation, date.value_or(protocol::SaveDate{.epoch = UINT64_MAX}));
     if (date) fill->above = copy.whole_through();
     fill->next_container = 0;
+    if (fill->may_read_ahead && !ledger_.is_mostly_empty())
+      fill->ahead = {protocol::kDropsContainer, 0};
   }
   fill->next_hash = next_hash.value_or(0);
   go_on(std::move(fill));

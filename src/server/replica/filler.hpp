@@ -51,6 +51,7 @@ class Filler {
   bool pull_next();
   Puller& free_puller_for(const Fill& fill);
   void take_page(std::shared_ptr<Fill> fill, PageDecoder& page);
+  void take_tombstones(std::shared_ptr<Fill> fill, PageDecoder& page);
   void take_held_page(std::shared_ptr<Fill> fill, PageDecoder& page);
   void take_twins_page(std::shared_ptr<Fill> fill, const PageDecoder& page);
   /// Chooses whom to ask about the first damage. It drops what there is nobody left to ask about.

@@ -6,6 +6,7 @@
 
 #include "base/check.hpp"
 #include "base/crc32c.hpp"
+#include "protocol/journal_footprint.hpp"
 
 namespace farheap::server {
 
@@ -18,6 +19,7 @@ HeapCopy::HeapCopy(Store& store, Ledger& ledger, const protocol::HeapRecord& fir
       store_(store),
       charge_(store.budget().charge_lasting(bare_bytes(first.shards.size()))),
       account_(ledger.open(first.tenant, first.heap)),
+      bequest_(ledger.open(first.tenant, 0)),
       record_(std::make_shared<protocol::HeapRecord>()),
       record_checksum_(crc32c(protocol::encode(*record_))),
       notice_checksum_(crc32c(protocol::encode(save_notice_))) {
@@ -72,6 +74,10 @@ void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::S
     if (owner_connections_ > 0) {
       deposed_epoch_ = former;
       deposed_connections_ = std::exchange(owner_connections_, 0);
+    }
+    if (owner_epoch != 0 && has_journal()) {
+      ledger_.pass_on_credit(account_, bequest_);
+      has_bequest_ = true;
     }
     ledger_.cancel_credit(account_);
   }
@@ -158,6 +164,19 @@ bool HeapCopy::disconnect_owner(protocol::Epoch owner_epoch) {
 void HeapCopy::cancel_unusable_credit() {
   if (owner_connections_ == 0 && (record_->owner_token == 0 || !is_member_))
     ledger_.cancel_credit(account_);
+  if (has_bequest_ && !(is_member_ && has_journal())) {
+    ledger_.cancel_credit(bequest_);
+    has_bequest_ = false;
+    changed_ = true;
+  }
+}
+
+bool HeapCopy::has_journal() const {
+  return std::ranges::any_of(shards_, [](const auto& shard) {
+    const TableMap* tables = shard->held();
+    const Table* pieces = tables != nullptr ? tables->find(protocol::kJournalContainer) : nullptr;
+    return pieces != nullptr && pieces->live_count() != 0;
+  });
 }
 
 void HeapCopy::reserve_for_owner() {
@@ -202,6 +221,14 @@ std::optional<LoanAnswer> HeapCopy::lend(protocol::Epoch owner_epoch, std::uint6
 protocol::Balance HeapCopy::book_writes(protocol::Epoch owner_epoch, std::int64_t growth_bytes) {
   const std::lock_guard hold(lock_);
   if (growth_bytes != 0) changed_ = true;
+  if (has_bequest_) [[unlikely]] {
+    const auto credit = static_cast<std::int64_t>(ledger_.balance(bequest_).credit_bytes);
+    const std::int64_t paid = std::clamp<std::int64_t>(growth_bytes, 0, credit);
+    ledger_.adjust(account_, paid);
+    ledger_.ask(bequest_, {.wanted_bytes = static_cast<std::uint64_t>(credit - paid)});
+    growth_bytes -= paid;
+    cancel_unusable_credit();
+  }
   if (is_owner(owner_epoch)) return ledger_.spend(account_, growth_bytes);
   ledger_.adjust(account_, growth_bytes);
   return {};
@@ -217,7 +244,8 @@ protocol::HeapReport HeapCopy::report() const {
   protocol::HeapReport report{.heap = id_,
                               .epoch = record_->epoch,
                               .record = record_->id,
-                              .credit_bytes = ledger_.balance(account_).credit_bytes,
+                              .credit_bytes = ledger_.balance(account_).credit_bytes +
+                                              ledger_.balance(bequest_).credit_bytes,
                               .owner_connected = owner_connections_ > 0};
   hold.unlock();
   for (protocol::ShardIndex index = 0; index < shard_count(); ++index) {

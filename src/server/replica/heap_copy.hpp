@@ -111,6 +111,7 @@ class HeapCopy {
   /// A full pool must let an owner in to free space, so its connection is counted in advance.
   void reserve_for_owner();
   void cancel_unusable_credit();
+  bool has_journal() const;
 
   const protocol::HeapId id_;
   std::atomic<protocol::Epoch> owner_epoch_{0};           // Zero once the heap is removed.
@@ -126,6 +127,9 @@ class HeapCopy {
   Log* log_ = nullptr;
   const MemoryBudget::Charge charge_;
   Ledger::Account account_;
+  /// The credit of an owner that left a journal. It pays for the next owner's redo.
+  Ledger::Account bequest_;
+  bool has_bequest_ = false;
   std::atomic<bool> changed_{true};
   std::atomic<std::uint32_t> hung_plug_ins_{0};
   mutable SpinLock lock_;

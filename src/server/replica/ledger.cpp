@@ -122,6 +122,13 @@ void Ledger::cancel_credit(Account& account) {
   book(account, 0, 0);
 }
 
+void Ledger::pass_on_credit(Account& from, Account& to) {
+  const std::lock_guard hold(lock_);
+  to.wanted_bytes = to.totals.credit_bytes + from.totals.credit_bytes;
+  book(to, 0, to.wanted_bytes);
+  book(from, 0, 0);
+}
+
 protocol::Balance Ledger::balance(const Account& account) {
   const std::lock_guard hold(lock_);
   return balance_of(account.totals);
@@ -129,13 +136,38 @@ protocol::Balance Ledger::balance(const Account& account) {
 
 protocol::Balance Ledger::server_balance() {
   const std::lock_guard hold(lock_);
-  return balance_of({totals_.used_bytes + store_.kept_bytes() + overhead() + refused_bytes_,
-                     totals_.credit_bytes});
+  // A loan counts as credit however it is spent. It comes back only once its heap has saved, so it
+  // must not keep the leader from giving that heap's shards a second member.
+  const std::int64_t lent = std::clamp<std::int64_t>(totals_.used_bytes, 0, loans_.lent_bytes());
+  const std::int64_t passing = lent + kept_in_margin();
+  return balance_of(
+      {totals_.used_bytes + store_.kept_bytes() + overhead() + refused_bytes_ - passing,
+       totals_.credit_bytes + passing});
 }
 
 bool Ledger::has_room_to_repair() {
   const std::lock_guard hold(lock_);
-  return committed_bytes() < capacity_bytes_;
+  // A borrower's overwrites take room in a copy that is being filled.
+  return committed_bytes() + (loans_.lent_bytes() / 2) < capacity_bytes_ + kept_in_margin();
+}
+
+bool Ledger::is_mostly_empty() {
+  const std::lock_guard hold(lock_);
+  return committed_bytes() < capacity_bytes_ / 4;
+}
+
+bool Ledger::has_room_to_keep() {
+  const std::lock_guard hold(lock_);
+  return capped(store_.discarded_bytes()) < capacity_bytes_ - committed_bytes();
+}
+
+std::optional<std::uint64_t> Ledger::overload_bytes() {
+  const std::lock_guard hold(lock_);
+  const std::int64_t margin = capped(store_.budget().plan().held_bytes) - capacity_bytes_;
+  const bool fits = totals_.used_bytes <=
+                        capacity_bytes_ + (capacity_bytes_ / kOverdraftDivisor) + (margin / 8) ||
+                    store_.budget().room_to_hold() > margin / 2;
+  return fits ? std::nullopt : std::optional<std::uint64_t>(totals_.used_bytes);
 }
 
 bool Ledger::needs_lent_room() {
@@ -149,15 +181,17 @@ Ledger::Strain Ledger::strain(bool filling) {
   const std::int64_t left =
       capacity_bytes_ + (capacity_bytes_ / kOverdraftDivisor) - totals_.used_bytes;
   // Other workers are given the same room at the same time. Past the slack, what is kept counts as
-  // used, and may take what the server could still sell.
+  // used, and may take what the server could still sell. Old values outlast an owner's crash, so
+  // they get none of the unused capacity, which a repair may need.
   const std::int64_t spare = slack();
   const std::int64_t unsold = limit_bytes_ - committed_bytes() + overhead();
-  const std::int64_t undo_bytes = std::min(spare, spare / 2) + std::max<std::int64_t>(unsold, 0);
+  const std::int64_t firm = firm_slack();
+  const std::int64_t undo_bytes = std::min(firm, firm / 2) + std::max<std::int64_t>(unsold, 0);
   return {.growth_bytes = left < 0 ? 0 : std::max(left, capped(kLargeBufferBytes)),
           .crowded = overhead() > 0 && committed_bytes() >= limit_bytes_,
           .undo_bytes = undo_bytes,
           .has_room_for_tombstones =
-              (filling ? -firm_slack() : -spare) < std::max<std::int64_t>(unsold / 2, 0)};
+              (filling ? -firm : -spare) < std::max<std::int64_t>(unsold / 2, 0)};
 }
 
 bool Ledger::has_ample_room_for_tombstones() {
@@ -190,6 +224,12 @@ std::int64_t Ledger::room_under(const std::string& name, const Totals& totals) c
 std::int64_t Ledger::committed_bytes() const {
   return totals_.used_bytes + totals_.credit_bytes + capped(store_.discarded_bytes()) + overhead() +
          refused_bytes_;
+}
+
+// A survivor of three servers is given half as much again.
+std::int64_t Ledger::kept_in_margin() const {
+  return std::max<std::int64_t>(
+      std::min({store_.kept_bytes(), firm_slack() * 3 / 2, committed_bytes() - limit_bytes_}), 0);
 }
 
 std::int64_t Ledger::overhead() const {

@@ -11,6 +11,7 @@
 #include <atomic>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <variant>
 
@@ -87,10 +88,17 @@ class Ledger {
   /// Books a repair or a drop, which leaves credit alone.
   void adjust(Account& account, std::int64_t growth_bytes);
   void cancel_credit(Account& account);
+  /// Moves all the credit to another account of the same tenant.
+  void pass_on_credit(Account& from, Account& to);
 
   protocol::Balance balance(const Account& account);
   protocol::Balance server_balance();
   bool has_room_to_repair();
+  bool is_mostly_empty();
+  /// Whether what is kept for absent owners has taken less than half of the room that it could.
+  bool has_room_to_keep();
+  /// The footprints, if they are so far past the capacity that not even an erasure would be taken.
+  std::optional<std::uint64_t> overload_bytes();
   /// Whether snapshots have borrowed more of the unused capacity than it can spare.
   bool needs_lent_room();
   /// While the server is `filling`, tombstones get none of its unused capacity.
@@ -104,6 +112,8 @@ class Ledger {
   /// What the allowance of a tenant or a heap has left, if it has one.
   std::int64_t room_under(const std::string& name, const Totals& totals) const;
   std::int64_t committed_bytes() const;
+  /// The part of what unsaved writes replaced that is in no repair's way. It is reported as credit.
+  std::int64_t kept_in_margin() const;
   std::int64_t overhead() const;
   /// How much more can be held beside the footprints before it counts as overhead.
   std::int64_t slack() const;

@@ -39,6 +39,12 @@ LoanLine::Answer LoanLine::ask(protocol::HeapId heap, std::int64_t bytes, std::i
   return {.is_lent = fits};
 }
 
+std::int64_t LoanLine::lent_bytes() const {
+  std::int64_t bytes = 0;
+  for (const Place& place : places_) bytes += place.lent_bytes;
+  return bytes;
+}
+
 void LoanLine::leave(protocol::HeapId heap) {
   std::erase_if(places_, [&](const Place& place) { return place.heap == heap; });
 }

@@ -21,6 +21,7 @@ class LoanLine {
 
   Answer ask(protocol::HeapId heap, std::int64_t bytes, std::int64_t free_bytes, Instant now);
   void leave(protocol::HeapId heap);
+  std::int64_t lent_bytes() const;
 
  private:
   struct Place {

@@ -54,10 +54,10 @@ PageMerger::PageMerger(Holdings& holdings, std::size_t worker, Outputs& outputs,
       upkeep_(upkeep),
       run_(lane_, holdings.store().budget(), outputs) {}
 
-DataStatus PageMerger::merge(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
-                             std::uint64_t generation, PageDecoder& page, Shortfall* shortfall) {
+DataStatus PageMerger::merge_within(Room room, const std::shared_ptr<HeapCopy>& heap,
+                                    protocol::ShardIndex shard, std::uint64_t generation,
+                                    PageDecoder& page, Shortfall* shortfall) {
   ShardCopy& copy = heap->shard(shard);
-  Room room = allowed();
   // Once for the page, whose own first object may make a backlog.
   room.for_any = !copy.is_backlogged();
   protocol::Version without_undo;
@@ -104,6 +104,37 @@ DataStatus PageMerger::merge(const std::shared_ptr<HeapCopy>& heap, protocol::Sh
     if (copy.holds_corrupt(each)) shortfall->damage.push_back(each);
   }
   return DataStatus::kOk;
+}
+
+// Only an owner can shorten that tail, and none can open the heap until this copy has it.
+DataStatus PageMerger::merge_twins_tail(const std::shared_ptr<HeapCopy>& heap,
+                                        protocol::ShardIndex shard, std::uint64_t generation,
+                                        PageDecoder& page) {
+  Room room = allowed();
+  if (!ledger_.has_room_to_keep()) {
+    room.undo_bytes = 0;
+    room.is_seen_by_all = true;
+  }
+  return merge_within(room, heap, shard, generation, page, nullptr);
+}
+
+DataStatus PageMerger::merge_saved_tombstones(const Fill& fill, PageDecoder& page) {
+  Room room{.for_any = !fill.heap->shard(fill.shard).is_backlogged()};
+  DataStatus status = DataStatus::kOk;
+  while (status == DataStatus::kOk && page.has_objects()) {
+    protocol::StoredObject object;
+    if (!page.next(object)) return DataStatus::kBadRequest;
+    if (!object.erased || protocol::take_stray_mark(object.version) ||
+        object.version == protocol::Version{} || object.version > page.saved())
+      continue;
+    if (!run_.add(*fill.heap, fill.shard, write_of(object))) return DataStatus::kBadRequest;
+    if (is_sound(run_.last()))
+      status = apply_run(fill.heap, fill.shard, fill.generation, page.saved(), room);
+    run_.clear();
+    lane_.quiesce();
+    outputs_.serve_reads();
+  }
+  return status;
 }
 
 DataStatus PageMerger::merge_kept(const Fill& fill, PageDecoder& page, bool& has_all) {

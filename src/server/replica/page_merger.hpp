@@ -28,7 +28,15 @@ class PageMerger {
   /// applying a drop, and `kStale` that it has left this generation.
   protocol::DataStatus merge(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
                              std::uint64_t generation, PageDecoder& page,
-                             Shortfall* shortfall = nullptr);
+                             Shortfall* shortfall = nullptr) {
+    return merge_within(allowed(), heap, shard, generation, page, shortfall);
+  }
+  /// The same for the tail of the shard's only other member.
+  protocol::DataStatus merge_twins_tail(const std::shared_ptr<HeapCopy>& heap,
+                                        protocol::ShardIndex shard, std::uint64_t generation,
+                                        PageDecoder& page);
+  /// The same, but it leaves out everything else in the page.
+  protocol::DataStatus merge_saved_tombstones(const Fill& fill, PageDecoder& page);
   /// The same for a page of `kKeptForUndo`. It sets `has_all` if the source vouches for it.
   protocol::DataStatus merge_kept(const Fill& fill, PageDecoder& page, bool& has_all);
   /// Takes back the unsaved writes among these. All that they replaced must have been merged.
@@ -47,6 +55,9 @@ class PageMerger {
   protocol::DataStatus give_up_if_unsaved(Fill& fill,
                                           const std::optional<protocol::StoredObject>& theirs);
   Room allowed() const;
+  protocol::DataStatus merge_within(Room room, const std::shared_ptr<HeapCopy>& heap,
+                                    protocol::ShardIndex shard, std::uint64_t generation,
+                                    PageDecoder& page, Shortfall* shortfall);
   protocol::DataStatus apply_run(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
                                  std::uint64_t generation, protocol::Version saved, Room& allowed);
   protocol::DataStatus book(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,

@@ -289,15 +289,16 @@ Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version 
   if (standing_ == Standing::kCurrent && member_ && !member_->complete())
     extent_.note_page(saved, member_->since, date_of_pages_);
   raise_watermark(lane, saved);
-  Merging merging{.undo_bytes = room.undo_bytes, .is_fill = true};
+  Merging merging{.undo_bytes = room.undo_bytes, .is_fill = !room.is_seen_by_all};
   Applied& applied = merging.applied;
   std::size_t merged_count = 0;
   for (const ContainerWrite& change : writes) {
-    if (!room.for_any || unmet_growth(change, room, true) != 0) break;
+    if (!room.for_any || unmet_growth(change, room, merging.is_fill) != 0) break;
     merge(lane, change, merging);
     ++merged_count;
   }
-  if (log_) log_->merged({Cause::kFill, saved_, room.undo_bytes}, writes.first(merged_count));
+  const Cause cause = merging.is_fill ? Cause::kFill : Cause::kOwner;
+  if (log_) log_->merged({cause, saved_, room.undo_bytes}, writes.first(merged_count));
   if (merged_count < writes.size()) return {DataStatus::kNoSpace, applied.growth_bytes};
   if (!sweeps_.empty()) applied.status = DataStatus::kBehind;
   return applied;

@@ -60,6 +60,9 @@ struct Room {
   std::int64_t undo_bytes = 0;
   /// False refuses erasures in a shard that has many tombstones, and cannot forget them yet.
   bool for_tombstones = true;
+  /// Every other member has the pulled writes. So, as for an owner's (protocol/seen_note.hpp), what
+  /// they replace is kept only within `undo_bytes`.
+  bool is_seen_by_all = false;
 };
 
 /// How far a copy that is set aside has taken back the writes above the cutoff.

@@ -88,9 +88,12 @@ class WriteRun {
   /// What the server's memory leaves of `allowed`, for the run that has been prepared.
   Room room(Room allowed = {}) const {
     const std::int64_t room = budget_.room_to_hold() + static_cast<std::int64_t>(copied_bytes_);
-    return {std::min(allowed.growth_bytes, room), allowed.for_long_logs && room > 0,
-            allowed.for_any && has_room_, std::min(allowed.undo_bytes, room),
-            allowed.for_tombstones};
+    return {std::min(allowed.growth_bytes, room),
+            allowed.for_long_logs && room > 0,
+            allowed.for_any && has_room_,
+            std::min(allowed.undo_bytes, room),
+            allowed.for_tombstones,
+            allowed.is_seen_by_all};
   }
 
  private:
