@@ -248,6 +248,22 @@ TEST_F(HandoverTraffic, EndsBesideLongCallsThatOverlap) {
   EXPECT_EQ(next.root<Numbers>("numbers").size(), static_cast<std::size_t>(returned));
 }
 
+TEST_F(HandoverTraffic, EndsBesideStalledCallsThatOverlap) {
+  start_and_open();
+  auto numbers = heap().root<Numbers>("numbers");
+  std::atomic<int> returned = 0;
+  const auto calls = [&](Duration delay) {
+    return [&, delay, is_first = true]() mutable {
+      if (std::exchange(is_first, false)) return std::this_thread::sleep_for(delay);
+      const runtime::OpenChange batch(runtime::core_of(heap().objects()).heap().gate());
+      std::this_thread::sleep_for(1600ms);
+      numbers.put(returned++, 0);
+    };
+  };
+  Heap next = ask_beside({calls(0ms), calls(800ms)});
+  EXPECT_EQ(next.root<Numbers>("numbers").size(), static_cast<std::size_t>(returned));
+}
+
 TEST_F(HandoverTraffic, ABatchEndsFirst) {
   start_and_open();
   auto numbers = heap().root<Numbers>("numbers");

@@ -102,9 +102,10 @@ class Handover : public std::enable_shared_from_this<Handover> {
       is_saved = true;
     });
     while (true) {
-      const Ticket before = heap_.outbox().saved_ticket();
+      const auto before = heap_.saving_progress();
       if (waits_for(stall, [&] { return saved.ready(); })) return saved.take();
-      if (heap_.outbox().saved_ticket() == before || heap_.barrier().guard_waits().is_held_up())
+      if (heap_.saving_progress() == before || !is_still_asked() ||
+          heap_.barrier().guard_waits().is_held_up())
         return false;
     }
   }

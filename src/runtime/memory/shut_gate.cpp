@@ -1,7 +1,9 @@
 #include "runtime/memory/shut_gate.hpp"
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <iterator>
 #include <utility>
 
 #include "runtime/memory/abandoned_pins.hpp"
@@ -66,6 +68,7 @@ bool ShutGate::drain(FunctionRef<bool()> gives_up, FunctionRef<void()> on_stall)
   const auto wait_for = [&](Duration longest, FunctionRef<bool()> ready) {
     return wait_no_later_than(Clock::now() + longest, [&] { return ready() || gives_up(); });
   };
+  std::vector<const Caller*> held_back;
   // One that has left may hold what another needs, so the wait for them has an end too.
   for (Duration time_to_leave = std::chrono::seconds(1);;) {
     const HeapGate::Mark before = gate_.mark();
@@ -73,10 +76,13 @@ bool ShutGate::drain(FunctionRef<bool()> gives_up, FunctionRef<void()> on_stall)
     if (is_held()) return true;
     if (gives_up()) return false;
     if (gate_.mark() != before) continue;
-    gate_.hold_back(keeper_, drain_.slow_callers());
+    std::ranges::copy(drain_.slow_callers(), std::back_inserter(held_back));
+    gate_.hold_back(keeper_, held_back);
     on_stall();
-    if (!wait_for(time_to_leave, [this] { return drain_.slow_callers().empty(); }))
+    if (!wait_for(time_to_leave, [this] { return drain_.slow_callers().empty(); })) {
       time_to_leave *= 2;
+      held_back.clear();
+    }
     gate_.set_stage(keeper_, HeapGate::Stage::kDraining);
     drain_.start_over();
   }
