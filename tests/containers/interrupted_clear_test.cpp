@@ -11,6 +11,7 @@
 #include "base/pause_point.hpp"
 #include "base/units.hpp"
 #include "farheap/farheap.hpp"
+#include "runtime/interface/open_heap.hpp"
 #include "support/small_heap.hpp"
 #include "support/victim.hpp"
 
@@ -137,6 +138,39 @@ class InterruptedClear : public SmallHeapTest {
     expect_cleared(text_cache(heap()));
   }
 };
+
+const VictimRole kFreesAfterClear("frees-after-clear", [](Progress& progress, std::uint64_t ends) {
+  Heap heap = open_small_heap();
+  const Ptr<int> page = heap.root<Ptr<int>>("page").load();
+  std::atomic<bool> has_failed = false;
+  std::atomic<bool> may_go_on = false;
+  const PauseAction outage("owners.cleared_batch", [&] {
+    if (!has_failed.exchange(true)) throw Unavailable("injected");
+  });
+  const PauseAction held("owners.finishing_clear",
+                         [&] { wait_until([&] { return may_go_on.load(); }); });
+  owning_map(heap).clear();
+  page.free();
+  unwrap(page.space()).heap().save_all();  // As the runtime soon would by itself.
+  may_go_on = ends != 0;
+  if (may_go_on) heap.flush();
+  progress.flushed = 1;
+  sleep_for(std::chrono::hours(1));
+});
+
+TEST_F(InterruptedClear, AFreeIsSavedOnlyAfterAnEarlierClearThatWasPostponed) {
+  const Ptr<int> page = heap().make<int>(7);
+  heap().root<Ptr<int>>("page").store(page);
+  for (const bool clear_ends : {false, true}) {
+    fill(heap(), owning_map(heap()));
+    close_heap();
+    Victim(kFreesAfterClear, clear_ends ? 1 : 0).kill_when([](const Progress& now) {
+      return now.flushed != 0;
+    });
+    heap();
+    ASSERT_EQ(page.exists(), !clear_ends);
+  }
+}
 
 TEST_F(InterruptedClear, OfAMapGoesOnPastACodecsError) {
   fill(heap(), owning_map(heap()));

@@ -72,6 +72,9 @@ class Catalog final : public CatalogHooks {
   /// Repeats background work for as long as it throws `Unavailable`, and the heap is open.
   void outlast_outages(FunctionRef<void()> work) const;
   bool is_idle() const override { return chores_ == 0; }
+  bool is_behind_clear(const GuardWaits* waits) const override {
+    return unfinished_clears_.has_only_others(waits);
+  }
   OwningStores& owning_stores() { return owning_stores_; }
   PendingFrees& pending_frees() { return pending_frees_; }
   /// Waits for the frees that are pending now, unless the caller's guard could be in their way.

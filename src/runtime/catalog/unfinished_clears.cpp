@@ -72,6 +72,14 @@ void UnfinishedClears::await_all() const {
   }
 }
 
+bool UnfinishedClears::has_only_others(const GuardWaits* waits) const {
+  if (!has_any_) return false;
+  const std::lock_guard lock(mutex_);
+  return !clears_.empty() && std::ranges::none_of(clears_, [&](const auto& clear) {
+    return &clear->guard_waits == waits;
+  });
+}
+
 bool UnfinishedClears::is_held_up() const {
   const auto clear = oldest();
   return clear && clear->guard_waits.is_held_up();

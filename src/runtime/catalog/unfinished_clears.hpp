@@ -30,6 +30,8 @@ class UnfinishedClears {
   void await_all() const;
   /// Whether the oldest is waiting for a guard of the program's.
   bool is_held_up() const;
+  /// Whether there are any, and none is run by the task with these `waits`.
+  bool has_only_others(const GuardWaits* waits) const;
 
  private:
   struct Clear {

@@ -191,6 +191,9 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   void flush_attachments() override;
   void around_saving(FunctionRef<void()> save) override;
   std::uint64_t flushable_bytes() override;
+  bool is_behind_clear(const GuardWaits* waits) const override {
+    return catalog_->is_behind_clear(waits);
+  }
   std::shared_ptr<void> keep_alive() override { return shared_from_this(); }
   std::shared_ptr<client::HeapSession> attach(const HeapOptions& options);
   /// Returns how long the pool had saved nothing by then.

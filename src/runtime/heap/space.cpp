@@ -126,7 +126,9 @@ void CoreSpace::wait_to_erase_last() {
 
 // Only briefly, since the barrier may be waiting for something that the caller holds.
 void CoreSpace::wait_to_list() {
-  const auto has_room = [this] { return heap_.barrier().has_room_to_list(); };
+  const auto has_room = [this, &pins = Scheduler::pins()] {
+    return heap_.barrier().has_room_to_list(pins);
+  };
   if (has_room()) return;
   const PacedTime paced(*this);
   wait({.ready = has_room, .deadline = Clock::now() + std::chrono::milliseconds(1)});

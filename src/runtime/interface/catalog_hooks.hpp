@@ -14,6 +14,8 @@ namespace farheap::runtime {
 class OpenHeap;
 class Space;
 
+class GuardWaits;
+
 class CatalogHooks {
  public:
   /// Runs last in the making of a heap.
@@ -25,6 +27,9 @@ class CatalogHooks {
   virtual void stop() = 0;
   /// Closing waits for this.
   virtual bool is_idle() const = 0;
+  /// Whether a clear has returned and has yet to end. False for the task of such a clear, which is
+  /// known by its `waits`.
+  virtual bool is_behind_clear(const GuardWaits* waits) const = 0;
   /// Must be shown every object that comes from the pool, before the program is.
   virtual void see(protocol::ContainerId container, std::string_view key,
                    std::string_view value) = 0;

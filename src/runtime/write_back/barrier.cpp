@@ -48,6 +48,7 @@ Barrier::Barrier(Host& host, Store& store, const void* group, Outbox& outbox,
       job_(job),
       pass_(store, group, outbox, partitions, [&background] { background.wake_chores(); }),
       held_(store.arena),
+      behind_clears_(store.arena),
       listed_(store.arena) {}
 
 void Barrier::Round::end() {
@@ -202,11 +203,23 @@ void Barrier::note_first_plain_write() {
   &Scheduler::pins() == own_pins_ ? plain_writes_.note_in_barrier() : plain_writes_.note();
 }
 
+void Barrier::admit_those_behind_ended_clears() {
+  const auto must_wait = [this] { return host_.is_behind_clear(nullptr) && !outbox_.has_failed(); };
+  const std::lock_guard lock(admitting_mutex_);
+  if (behind_clears_.bytes() == 0 || must_wait()) return;
+  std::deque<ObjectList> erasures = behind_clears_.take();
+  HeldErasures& next = must_wait() ? behind_clears_ : held_;  // Another may just have come.
+  for (ObjectList& list : erasures) {
+    while (!list.empty()) next.add(list.pop(), 0);
+  }
+}
+
 // This barrier covers the erasures that came before, and those that its attachments make. One that
 // another thread makes meanwhile may follow a change, such as a pop, that its container will not
 // write until the next barrier.
 void Barrier::save_heap(ObjectList& unsaved) {
   plain_writes_.begin_barrier();
+  admit_those_behind_ended_clears();
   std::deque<ObjectList> erasures = held_.take();
   held_since_ = Instant::max();
   // If it fails, a later barrier must take them up.
@@ -488,12 +501,12 @@ std::uint32_t Barrier::hold_erasure(SavedContainer& container, std::string_view 
     return serial;
   }
   // An open write may be the one that unlinks this object.
-  pins.after_writes([this, thread, is_plain = pins.group() == nullptr,
+  pins.after_writes([this, thread, waits = pins.guard_waits(), is_plain = pins.group() == nullptr,
                      alive = pins.write_pins() > 1 ? host_.keep_alive() : nullptr,
                      erasure = ListedObject{&container, std::string(key), serial}]() mutable {
     if (process_.is_inherited()) return;
     SavedContainer& erased_from = *erasure.container;
-    held_.add(std::move(erasure), thread);
+    (host_.is_behind_clear(waits) ? behind_clears_ : held_).add(std::move(erasure), thread);
     erased_from.mark_unsaved();
     if (is_plain) note_plain_write();
     background_.keep_awake(job_);
@@ -505,8 +518,10 @@ std::int64_t Barrier::most_held_bytes() const {
   return static_cast<std::int64_t>(store_.arena.limit_bytes() / kBudgetBytesPerHeldByte);
 }
 
-bool Barrier::has_room_to_list() const {
-  return held_.bytes() + listed_.total() < 2 * most_held_bytes() || outbox_.has_failed();
+bool Barrier::has_room_to_list(const PinTable& pins) const {
+  const std::int64_t behind =
+      host_.is_behind_clear(pins.guard_waits()) ? behind_clears_.bytes() : 0;
+  return held_.bytes() + behind + listed_.total() < 2 * most_held_bytes() || outbox_.has_failed();
 }
 
 bool Barrier::is_worth_its_cost(Duration held_for) const {
@@ -518,8 +533,9 @@ bool Barrier::is_worth_its_cost(Duration held_for) const {
 
 bool Barrier::tick(Instant now) {
   if (running_) return true;
+  if (behind_clears_.bytes() != 0) admit_those_behind_ended_clears();
   if (held_.bytes() != 0 && outbox_.has_failed()) held_.take();
-  if (held_.bytes() == 0) return false;
+  if (held_.bytes() == 0) return behind_clears_.bytes() != 0;
   if (held_since_ == Instant::max()) {
     held_since_ = now;
     next_look_ = now + kShortestHold;

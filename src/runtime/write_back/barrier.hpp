@@ -48,6 +48,8 @@ class Barrier {
     virtual void around_saving(FunctionRef<void()> save) = 0;
     /// About how much a barrier would now save.
     virtual std::uint64_t flushable_bytes() = 0;
+    /// As `CatalogHooks::is_behind_clear`.
+    virtual bool is_behind_clear(const GuardWaits* waits) const = 0;
     virtual std::shared_ptr<void> keep_alive() = 0;
   };
 
@@ -86,7 +88,7 @@ class Barrier {
   /// Adds an object to the pass that is under way.
   void save_by_key(SavedContainer& container, std::string_view key);
   /// Callers of those two should wait a little while this is false.
-  bool has_room_to_list() const;
+  bool has_room_to_list(const PinTable& pins) const;
   const GuardWaits& guard_waits() const { return guard_waits_; }
   DirtyPass& pass() { return pass_; }
   /// For a container that is being forgotten, which a running barrier may still have listed.
@@ -126,6 +128,7 @@ class Barrier {
   void run_rounds();
   void run(Round& round);
   void note_first_plain_write();
+  void admit_those_behind_ended_clears();
   void save_heap(ObjectList& unsaved);
   void release(std::deque<ObjectList>& erasures);
   /// It lists in `unsaved` those that have moved, or are being written.
@@ -165,6 +168,9 @@ class Barrier {
   std::atomic<bool> waiting_for_guard_{false};
   GuardWaits guard_waits_;
   HeldErasures held_;
+  /// They came after a clear that has yet to remove its entries, which may point to their objects.
+  HeldErasures behind_clears_;
+  std::mutex admitting_mutex_;
   const SavedContainer* released_last_ = nullptr;
   PlainWrites plain_writes_;
 
