@@ -45,5 +45,7 @@ The first guess was that `noexcept` would do for everything. But libstdc++'s `op
 Times were not measured.
 
 - An unstored field takes an allocation and an entry in the table, about 100 B, which no longer spills to the pool. Each of its moves takes a spin lock twice.
+- A write guard on such a value takes a lock of the process twice, so that a field can find it from any thread.
+- A class that lists its own fields is encoded twice for each store, to look for one that it omits.
 - `resize` through a write guard visits every field of the vector.
 - A class that leaves its objects to `Heap::collect` must list its fields, or their destructors would free stored objects.

@@ -23,7 +23,7 @@ CodecStep& current_codec_step() {
 void refuse_if_held(ObjectId field) {
   if (!containers::is_held_locally(object_of(field))) return;
   throw UsageError(
-      "a Codec has encoded an owning field that its class hides; list the class's fields with "
+      "this value has an owning field that its class hides; list all of the class's fields with "
       "`void for_each_owned(auto visit) const { visit(fields_); }`");
 }
 

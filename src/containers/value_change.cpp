@@ -1,7 +1,6 @@
 // How claims pass into and out of stored values.
 #include <algorithm>
 #include <exception>
-#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -10,7 +9,9 @@
 #include <utility>
 #include <vector>
 
+#include "base/fork.hpp"
 #include "base/pause_point.hpp"
+#include "containers/guarded_values.hpp"
 #include "containers/local_claims.hpp"
 #include "containers/open_claims.hpp"
 #include "containers/owner_marks.hpp"
@@ -56,6 +57,7 @@ class OpenValue {
   OpenValue& operator=(const OpenValue&) = delete;
   ~OpenValue() {
     const auto locked = lock();
+    set_bytes({});
     undo();
     std::erase(open_.values(), this);
     open_.finish_unless_open();
@@ -85,10 +87,13 @@ class OpenValue {
   void set_space(const runtime::Space& space) { space_ = &space; }
   /// Its frees then follow the pin, which may end on another thread.
   void note_pinned() { with_its_frees_.reset(); }
-  void set_bytes(std::span<const char> bytes) { bytes_ = bytes; }
-  bool has_in_place(const void* field) const {
-    const std::less<const void*> before;
-    return !before(field, bytes_.data()) && before(field, bytes_.data() + bytes_.size());
+  void set_bytes(std::span<const char> bytes) {
+    if (bytes.data() == bytes_.data() && bytes.size() == bytes_.size()) return;
+    per_process<GuardedValues>().remove(std::exchange(bytes_, bytes));
+    per_process<GuardedValues>().add(bytes, *this);
+  }
+  static OpenValue* guarded_around(const ObjectId& field) {
+    return per_process<GuardedValues>().around(&field);
   }
   /// For a field that has been moved out of the value. It may yet come back.
   void lend(const Claim& like, ObjectId& field) {
@@ -355,17 +360,16 @@ void move_claim(ObjectId& from, ObjectId& to, Sharing sharing) noexcept {
   std::shared_ptr<LocalClaim> local = containers::detach_local_claim(from);
   to = std::exchange(from, {});
   if (local) return containers::attach_local_claim(std::move(local), to);
-  if (!OpenClaims::has_any()) return;
-  const auto locked = OpenClaims::find();
+  const OpenValue* const guarded = OpenValue::guarded_around(from);
+  if (guarded == nullptr && !OpenClaims::has_any()) return;
+  const auto locked = guarded != nullptr ? guarded->lock() : OpenClaims::find();
   const Claim claim{to, sharing};
   if (OpenValue* const holder = OpenValue::holder_of(claim)) holder->lend(claim, to);
 }
 
 void check_assignment(const ObjectId& from, const ObjectId& to, Sharing sharing) {
-  if (!OpenClaims::has_any()) return;
-  const auto open = OpenClaims::find();
-  const auto has_it = [&](const OpenValue* value) { return value->has_in_place(&to); };
-  if (open && std::ranges::any_of(open->values(), has_it)) check_can_adopt(from, sharing, *open);
+  if (const OpenValue* const guarded = OpenValue::guarded_around(to))
+    check_can_adopt(from, sharing, *guarded->lock());
 }
 
 void start_move(ObjectId id, bool is_from_innermost) {

@@ -46,6 +46,13 @@ struct MoveOnly {  // NOLINT(*-special-member-functions)
   std::string name;
   Field field;
 };
+struct HalfListed {
+  Field listed, omitted;
+  void for_each_owned(auto visit) const { visit(listed); }
+};
+struct LongerRow : std::array<Field, 1> {
+  Field omitted;
+};
 
 namespace {
 
@@ -105,6 +112,20 @@ TEST_F(MovedFieldsTest, OneThatIsMovedOutOfAnOwnedOutlastsIt) {
   desks().put(1, std::move(kept));
   const Field job = std::move(desks().take(1)->waiting);
   EXPECT_EQ(job.load(), 100);
+}
+
+TEST_F(MovedFieldsTest, OneThatAnotherThreadMovesOutOfAGuardOwns) {
+  Field job;
+  if (auto desk = desks().find_for_write(1)) on_new_thread([&] { job = std::move(desk->waiting); });
+  EXPECT_TRUE(job.exists());
+  job = {};
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(MovedFieldsTest, OneThatItsClassOmitsIsRefused) {
+  EXPECT_THROW(heap().make<HalfListed>(HalfListed{fresh(1), fresh(2)}), UsageError);
+  EXPECT_THROW(heap().make<LongerRow>(LongerRow{{}, fresh(2)}), UsageError);
+  EXPECT_EQ(objects(), 1U);
 }
 
 TEST_F(MovedFieldsTest, AnOptionalFreesWhatAPopGaveIt) {

@@ -10,7 +10,7 @@ namespace farheap::detail {
 
 enum class CodecStep : std::uint8_t {
   kNone,
-  /// Of a type that shows no owning field.
+  /// Of a value that shows no field with a local claim.
   kEncodeUnlisted,
   /// The result is a copy, so a field that is made meanwhile owns nothing.
   kDecode,

@@ -38,7 +38,7 @@ void copy_claim(const ObjectId& from, ObjectId& to) noexcept;
 /// Leaves `from` null. If it is in a value that the caller is writing, `to` gets its claim when
 /// that write ends, unless a stored value has it then.
 void move_claim(ObjectId& from, ObjectId& to, Sharing sharing) noexcept;
-/// Throws `UsageError` if `to` is under one of the caller's write guards, and could not be stored.
+/// Throws `UsageError` if `to` is under a write guard, and could not be stored.
 void check_assignment(const ObjectId& from, const ObjectId& to, Sharing sharing);
 /// The field goes on as a mere copy.
 void leave_claim(ObjectId& field) noexcept;

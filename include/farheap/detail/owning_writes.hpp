@@ -35,6 +35,32 @@ class OwningStore {
   std::shared_ptr<void> begun_;
 };
 
+/// Whether the program says where some of its fields are, and so may have left one out.
+template <class T, class... Outer>
+consteval bool may_omit_fields() {
+  if constexpr ((std::is_same_v<T, Outer> || ...) || !HoldsClaims<T> || IsOwningField<T>) {
+    return false;
+  } else if constexpr (ListsOwned<T> || HasOwnCodec<T> || kFormOf<T> == Form::kWhole) {
+    return true;
+  } else {
+    return []<class... Types>(TypeList<Types...>) {
+      return (may_omit_fields<std::remove_cv_t<Types>, T, Outer...>() || ...);
+    }(PartsOf<T>{});
+  }
+}
+
+/// For a value whose listed fields have no local claims left.
+template <class T>
+void refuse_omitted_fields(const T& value) {
+  if constexpr (std::ranges::borrowed_range<T> && !ListsOwned<T>) {  // A span of packed elements
+    for (const auto& element : value) refuse_omitted_fields(element);
+  } else if constexpr (may_omit_fields<T>()) {
+    const CodecCall call(CodecStep::kEncodeUnlisted);
+    std::string scratch;
+    refuse_unlisted_fields(Stored<T>::bytes(value, scratch));
+  }
+}
+
 /// What a `ValueChange` does, for all the fields of a `T`. For a type with none, it is nothing.
 template <class T, bool kOwns = HoldsClaims<T>>
 class OwningChange {
@@ -57,6 +83,7 @@ class OwningChange<T, true> {
   void adopt(T& value) {
     store_.begin();
     for_each_owning_field(value, [&](const AnyOwningField& field) { change_.adopt(field); });
+    refuse_omitted_fields(value);
   }
   void commit() { change_.commit(); }
 
@@ -268,6 +295,11 @@ class OwningPin : public WritePin {
   }
   void assign(typename Stored<T>::In value) {
     if (change_) for_each_claiming_field(value, [&](const auto& field) { change_->check(field); });
+    if constexpr (may_omit_fields<T>()) {
+      T copy = copy_of<T>(value);
+      leave_claims(copy);
+      refuse_omitted_fields(copy);
+    }
     ClaimsInTransit old;
     ClaimsInTransit fresh;
     add_claims(value, fresh);
@@ -291,6 +323,7 @@ class OwningPin : public WritePin {
  private:
   // The bytes may move, and no field's constructor or destructor runs.
   void replace_bytes(ClaimsInTransit& old, ClaimsInTransit& fresh, const auto& replace) {
+    if (change_) change_->is_changed_in({});
     if (exists()) {
       add_claims(Stored<T>::view(view()), old);
       leave_claims(Stored<T>::view(view()));
