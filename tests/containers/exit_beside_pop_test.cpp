@@ -23,24 +23,24 @@ const VictimRole kExitsBesidePop("exits-beside-pop", [](Progress&, std::uint64_t
   Heap heap = open_small_heap();
   auto jobs = heap.root<Queue<UniqueField<int>>>("jobs");
   auto log = heap.root<Queue<int>>("log");
-  jobs.push_back(make_unique<int>(heap, 1));
+  for (const int job : {0, 1}) jobs.push_back(make_unique<int>(heap, job));
   heap.flush();
   for (int number = 0; number < 100; ++number) log.push_back(number);
 
   const HeapGate& gate = unwrap(heap.objects()).gate();
-  std::atomic<bool> is_marking = false;
+  std::atomic<int> marks = 0;
   const PauseAction slow("marks.saving", [&] {
-    is_marking = true;
+    if (++marks == 1) return;  // A flush takes the locks only if there is a mark.
     wait_until([&] { return gate.stage(HeapGate::Keeper::kExit) >= HeapGate::Stage::kParking; });
   });
   std::thread([&] {
     {  // What a pop does first, if the pool is behind.
       const detail::ValueChange change(jobs.space());
-      detail::prepare_move(jobs.at(0).id());
+      for (const int job : {0, 1}) detail::prepare_move(jobs.at(job).id());
     }
     std::this_thread::sleep_for(std::chrono::hours(1));
   }).detach();
-  wait_until([&] { return is_marking.load(); });
+  wait_until([&] { return marks == 2; });
   std::exit(0);  // NOLINT(concurrency-mt-unsafe)
 });
 
