@@ -7,6 +7,7 @@
 **Cause,** from reading. A free is saved in the background after earlier writes, and does not wait for the program's next flush (include/farheap/ptr.hpp:54, src/runtime/write_back/barrier.cpp:481-500).
 
 **Fix.** None yet. One to try: Hold frees until the next flush.
+That alone cannot end it. A program need never flush, and held frees take local memory and room in the pool, so some must go early, and nothing says which still have a pointer.
 
 **Test.** `tests/known_bugs/free-before-erase-dangles-after-a-crash`, which is expected to fail.
 
