@@ -94,6 +94,7 @@ consteval bool parts_copy_as_bytes(TypeList<Types...> /*parts*/) {
   }
 }
 
+// NOLINTBEGIN(bugprone-branch-clone): each test spares the compiler those after it.
 template <class T>
 consteval bool copies_as_bytes() {
   if constexpr (std::is_trivially_copyable_v<T>) {
@@ -113,6 +114,7 @@ consteval bool copies_as_bytes() {
     return kHasOwnerMark<T>;
   }
 }
+// NOLINTEND(bugprone-branch-clone)
 
 template <class T>
 concept CopiesAsBytes = std::is_trivially_copyable_v<T> || copies_as_bytes<std::remove_cv_t<T>>();

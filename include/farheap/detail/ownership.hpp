@@ -47,14 +47,15 @@ class Owner : public Reference<Self, T> {  // NOLINT(bugprone-crtp-constructor-a
 };
 
 template <class Self, class T, Sharing kSharing>
-// NOLINTNEXTLINE(bugprone-crtp-constructor-accessibility)
 class OwningField : public OwnerMark, public Owner<Self, T> {
  public:
+  // NOLINTBEGIN(bugprone-crtp-constructor-accessibility)
   OwningField() = default;
   constexpr OwningField(const OwningField& other) noexcept : OwnerMark(), Owner<Self, T>() {
     copy_from(other.content());
   }
   constexpr OwningField(OwningField&& other) noexcept { move_from(other.content()); }
+  // NOLINTEND(bugprone-crtp-constructor-accessibility)
   /// Under a write guard, it throws `UsageError` for a copy that could not be stored.
   constexpr OwningField& operator=(const OwningField& other) {
     if (this == &other) return *this;

@@ -146,7 +146,7 @@ inline constexpr auto kInitialiserMakers = note_initialisers<T>();
 
 /// A cast leaves padding without a value, and reading that is not a constant expression.
 template <class T, std::size_t kByte>
-concept UsesByte = requires {
+concept UsesByte = std::is_trivially_copyable_v<T> && requires {
   typename std::bool_constant<__builtin_bit_cast(ByteArray<sizeof(T)>,
                                                  __builtin_bit_cast(T, ByteArray<sizeof(T)>{}))
                                   .bytes[kByte] == 0>;
