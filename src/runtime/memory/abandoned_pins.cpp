@@ -67,7 +67,6 @@ void leave_own_tables() {
 
 void end_thread() {
   leave_own_tables();
-  const NoFork no_fork;  // A child would inherit the lock on exit handlers.
   abi::__cxa_finalize(&exit_handler_tag);
 }
 
@@ -75,7 +74,6 @@ void end_thread() {
 
 void AbandonedPins::add(std::shared_ptr<PinTable> pins) {
   abandon_table(std::move(pins), false);
-  const NoFork no_fork;
   // Which of the two runs tells `exit` from a thread's end. The newest exit handler runs first.
   abi::__cxa_atexit([](void*) { note_exit(); }, nullptr, &exit_handler_tag);
   static constinit thread_local AtThreadEnd unless_at_exit(&end_thread);
