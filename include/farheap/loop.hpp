@@ -92,9 +92,8 @@ class Loop {
     static_assert(!detail::HoldsClaims<V>,
                   "a change to values that own objects cannot have a deadline; use Loop::call");
     std::string key_bytes = detail::copy_key_bytes<K>(key);
-    auto body = [to = map.share(), key = std::move(key), write = std::move(write)]() mutable {
-      return write(to, key);
-    };
+    auto body = [to = map.share(detail::HandleExpression(nullptr)), key = std::move(key),
+                 write = std::move(write)]() mutable { return write(to, key); };
     auto work = work_for(detail::Work::Kind::kWrite, std::move(body));
     core_.start_write(work, deadline.time(), map.space(), std::move(key_bytes));
     return Operation<ResultOf<decltype(body)>>(std::move(work));

@@ -50,6 +50,9 @@ class OrderedMap : public detail::StandardMapCalls<OrderedMap<K, V>, K, V> {
   explicit OrderedMap(ObjectSpace space) : space_(std::move(space)), tree_(open_tree(space_)) {
     static_assert(Groupable<K> && Groupable<V>, "an OrderedMap cannot own objects; use a Ptr");
     static_assert(!Flat<V> || sizeof(V) <= kMaxOrderedValueBytes, "too large a value; use a Ptr");
+    static_assert(detail::HasStockLess<K> == detail::HasStockLess<int>,
+                  "keys are ordered by their operator<, and this one's std::less is never called. "
+                  "Remove that, or wrap the key in a struct whose operator< calls it");
   }
   static std::string type_tag() {
     return "OrderedMap<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";

@@ -66,6 +66,10 @@ class ContainerSpace : public ObjectSpace {
 /// overload can tell their result from `std::move(name)`, but this can.
 class HandleExpression {
  public:
+  HandleExpression() = default;
+  /// For a handle that is never assigned. It allocates nothing.
+  explicit HandleExpression(std::nullptr_t) : life_(nullptr) {}
+
   template <class Container>
   void mark(Container& container) const {
     if constexpr (requires { container.map_; }) {

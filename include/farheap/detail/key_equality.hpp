@@ -24,6 +24,9 @@ void take_base(const Base<T, T, bool>*);
 template <class T>
 concept HasStockEqualTo = requires(const std::equal_to<T>* equal) { detail::take_base(equal); };
 
+template <class T>
+concept HasStockLess = requires(const std::less<T>* less) { detail::take_base(less); };
+
 /// Whether a standard map would compare it with code of the program's, apart from its parts' code.
 template <class T>
 consteval bool program_decides_equality() {

@@ -62,7 +62,7 @@ class OptionalCopy : public std::optional<T> {
 
 template <class T>
 const std::optional<T>& plain(const std::optional<T>& copy) {
-  return copy;
+  return copy;  // NOLINT(bugprone-return-const-ref-from-parameter)
 }
 
 // These outrank those of `std`, which take a derived class for a value that is present.

@@ -51,7 +51,8 @@ class StandardMapCalls {
   auto operator[](Key key) {
     static_assert(!HoldsClaims<V>, "for values with owning fields, use get(), put() and update()");
     using Place = MapPlace<Map, K, V>;
-    return Slot<V, Place, std::optional<V>>(Place{map().share(), copy_key<K>(key)});
+    return Slot<V, Place, std::optional<V>>(
+        Place{map().share(HandleExpression(nullptr)), copy_key<K>(key)});
   }
   /// A copy. Throws `std::out_of_range` if the key is absent.
   decltype(auto) at(Key key) const {

@@ -2,6 +2,7 @@
 #include <farheap/cache.hpp>
 #include <farheap/hash_map.hpp>
 #include <farheap/heap.hpp>
+#include <farheap/ordered_map.hpp>
 
 template <int kWhich>
 struct Login {
@@ -59,6 +60,15 @@ struct User {
 };
 bool operator==(const std::pair<User, int>& a, const std::pair<User, int>& b);
 
+struct Rank {
+  int number;
+  auto operator<=>(const Rank&) const = default;
+};
+template <>
+struct std::less<Rank> {
+  bool operator()(Rank a, Rank b) const { return a > b; }
+};
+
 template <class K>
 using MapBy = farheap::HashMap<K, int>;
 
@@ -75,6 +85,8 @@ void use(farheap::Heap& heap) {
   heap.temporary<MapBy<Signup>>();
 #elif defined(KEY_WITH_OWN_EQUAL_TO)
   heap.temporary<MapBy<Visit>>();
+#elif defined(KEY_WITH_OWN_LESS)
+  heap.temporary<farheap::OrderedMap<Rank, int>>();
 #elif defined(ENUM_KEY_WITH_EQUALITY)
   heap.temporary<MapBy<Colour>>();
 #elif defined(PAIR_KEY_WITH_EQUALITY)

@@ -45,6 +45,30 @@ std::string exact_format(std::string_view format, std::string_view zone, std::st
   return exact;
 }
 
+/// The last would silently win, as where `%H:%m` is written for `%H:%M`.
+void require_each_field_once(std::string_view format, const std::string& fields) {
+  const std::string parts = absl::StrReplaceAll(fields, {{"F", "Ymd"},
+                                                         {"D", "Ymd"},
+                                                         {"x", "Ymd"},
+                                                         {"c", "YmdHMS"},
+                                                         {"T", "HMS"},
+                                                         {"X", "HMS"},
+                                                         {"r", "HMS"},
+                                                         {"R", "HM"},
+                                                         {"y", "Y"},
+                                                         {"e", "d"},
+                                                         {"B", "m"},
+                                                         {"b", "m"},
+                                                         {"h", "m"},
+                                                         {"I", "H"}});
+  for (const char part : std::string_view("YmdHMS")) {
+    if (std::ranges::count(parts, part) < 2) continue;
+    throw InvalidArgument(fmt::format(
+        "the timestamp format {:?} gives the field %{} twice; %m is the month, and %M the minute",
+        format, part));
+  }
+}
+
 std::optional<absl::Time> parse_as(const std::string& format, std::string_view text) {
   const PlainLocale locale;
   absl::Time time;
@@ -87,6 +111,7 @@ TimeFormat::TimeFormat(std::string format) : format_(std::move(format)), digit_r
   std::string fields;
   const auto has = [&](char field) { return fields.find(field) != std::string::npos; };
   exact_formats_.push_back(exact_format(format_, "UTC", fields));
+  require_each_field_once(format_, fields);
   if (has('I') != has('p')) {
     throw InvalidArgument(fmt::format(
         "the timestamp format {:?} needs both %I and %p for a 12-hour clock, or else %H", format_));
