@@ -18,6 +18,7 @@
 
 #include "farheap/detail/map_parts.hpp"
 #include "farheap/detail/optional_copy.hpp"
+#include "farheap/detail/working_copy.hpp"
 #include "farheap/object_space.hpp"
 #include "farheap/ptr.hpp"
 
@@ -36,17 +37,6 @@ class OrderedMap;
 /// Owning fields keep a crash protocol of their own, which a group cannot take part in.
 template <class T>
 concept Groupable = Storable<T> && !detail::HoldsClaims<T>;
-
-namespace detail {
-template <class T, class... Arguments>
-T construct(Arguments&&... arguments) {
-  if constexpr (std::is_aggregate_v<T>) {
-    return T{std::forward<Arguments>(arguments)...};
-  } else {
-    return T(std::forward<Arguments>(arguments)...);
-  }
-}
-}  // namespace detail
 
 class Group {
  public:
@@ -75,8 +65,9 @@ class Group {
   /// the group throws `UsageError`.
   template <Groupable T, class Change>
   auto update(Ptr<T> pointer, Change&& change) {
-    return change_object(pointer.space(), pointer.key(), T(load(pointer)),
-                         std::forward<Change>(change));
+    detail::WorkingCopy<T> copy;
+    T& value = copy.load(existing(read_bytes(pointer.space(), pointer.key())));
+    return change_object(pointer.space(), pointer.key(), value, std::forward<Change>(change));
   }
   template <Groupable T>
   bool exists(Ptr<T> pointer) {
@@ -86,7 +77,8 @@ class Group {
   /// Outside the group, the object does not exist until the body has returned.
   template <Groupable T, class... Arguments>
   Ptr<T> make(Arguments&&... arguments) {
-    const T value = detail::construct<T>(std::forward<Arguments>(arguments)...);
+    detail::WorkingCopy<T> copy;
+    const T& value = copy.emplace(std::forward<Arguments>(arguments)...);
     std::string scratch;
     return Ptr<T>(make_object(Stored<T>::bytes(value, scratch)));
   }
@@ -115,7 +107,8 @@ class Group {
   auto update(HashMap<K, V>& map, typename Stored<K>::In key, Change&& change) {
     const std::string own_key = detail::copy_key_bytes<K>(key);
     const auto bytes = read_bytes(map.space(), own_key);
-    return change_object(map.space(), own_key, bytes ? Stored<V>::load(*bytes) : V{},
+    detail::WorkingCopy<V> copy;
+    return change_object(map.space(), own_key, bytes ? copy.load(*bytes) : copy.emplace(),
                          std::forward<Change>(change));
   }
   template <class K, Groupable V>
@@ -134,9 +127,9 @@ class Group {
   template <class K, class V, class Change>
   auto update(OrderedMap<K, V>& map, typename Stored<K>::In key, Change&& change) {
     const std::string own_key = detail::copy_key_bytes<K>(key);
+    V changed = map.get_in(*this, key).value_or(V{});
     return change_value(
-        map.get_in(*this, key).value_or(V{}), std::forward<Change>(change),
-        [&] { return map.bytes_in(*this, own_key); },
+        changed, std::forward<Change>(change), [&] { return map.bytes_in(*this, own_key); },
         [&](const V& value) { map.put_in(*this, own_key, value); });
   }
   template <class K, class V>
@@ -177,14 +170,14 @@ class Group {
     put_bytes(space, key, Stored<T>::bytes(value, scratch));
   }
   template <class T, class Change>
-  auto change_object(const ObjectSpace& space, std::string_view key, T value, Change&& change) {
+  auto change_object(const ObjectSpace& space, std::string_view key, T& value, Change&& change) {
     return change_value(
-        std::move(value), std::forward<Change>(change), [&] { return read_bytes(space, key); },
+        value, std::forward<Change>(change), [&] { return read_bytes(space, key); },
         [&](const T& changed) { put_value<T>(space, key, changed); });
   }
   // `change` has a copy, so storing that would undo whatever else has written the entry meanwhile.
   template <class T, class Change>
-  auto change_value(T value, Change&& change, auto stored_bytes, auto store_value) {
+  auto change_value(T& value, Change&& change, auto stored_bytes, auto store_value) {
     const std::optional<std::string> before(stored_bytes());
     const auto finish = [&] {
       if (stored_bytes() != before) fail_for_nested_write();

@@ -23,6 +23,7 @@
 #include "farheap/detail/owning_writes.hpp"
 #include "farheap/detail/pinned_view.hpp"
 #include "farheap/detail/temporaries.hpp"
+#include "farheap/detail/working_copy.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/pin.hpp"
 
@@ -87,6 +88,22 @@ template <class T>
 concept Appendable = Sequence<T> && !detail::HoldsClaims<T>;
 
 namespace detail {
+/// It is `std::span<const char>`, but for string literals.
+struct AppendedCharacters : std::span<const char> {
+  AppendedCharacters() = default;
+  AppendedCharacters(auto first, auto end_or_count) : std::span<const char>(first, end_or_count) {}
+  // NOLINTBEGIN(google-explicit-constructor,*-avoid-c-arrays,*-forwarding-reference-overload)
+  template <std::convertible_to<std::span<const char>> Range>
+  AppendedCharacters(Range&& range) : std::span<const char>(std::forward<Range>(range)) {}
+  template <std::same_as<const char> Character, std::size_t kSize>
+  FARHEAP_REFUSED("a string literal ends in a zero, which would be appended; pass a string_view")
+  AppendedCharacters(Character (&)[kSize]);
+  // NOLINTEND(google-explicit-constructor,*-avoid-c-arrays,*-forwarding-reference-overload)
+};
+template <class T>
+using Appended = std::conditional_t<std::is_same_v<T, std::vector<char>>, AppendedCharacters,
+                                    typename Stored<T>::In>;
+
 /// `bytes` may be a part of the pinned value.
 void append_pinned(WritePin& pin, std::string_view bytes);
 }  // namespace detail
@@ -154,7 +171,7 @@ class WriteGuard {
     pin_.resize(elements > SIZE_MAX / kElementBytes ? SIZE_MAX : elements * kElementBytes);
   }
   /// It creates the object if that does not exist.
-  void append(typename Stored<T>::In elements)
+  void append(detail::Appended<T> elements)
     requires Appendable<T>
   {
     std::string scratch;
@@ -187,14 +204,15 @@ T copy_with_room(std::string_view pinned) {
 /// `change` throws, the object keeps its old value.
 template <class T, class Change>
 auto update_pinned(WritePin& pin, Change&& change) {
-  T value = [&] {
+  WorkingCopy<T> copy;
+  T& value = [&]() -> T& {
     if constexpr (std::is_default_constructible_v<T>) {
-      if (!pin.exists()) return T{};
+      if (!pin.exists()) return copy.emplace();
     }
     if constexpr (requires { copy_with_room<T>(pin.view()); }) {
-      return copy_with_room<T>(pin.view());
+      return copy.emplace(copy_with_room<T>(pin.view()));
     } else {
-      return Stored<T>::load(pin.view());
+      return copy.load(pin.view());
     }
   }();
   OwningChange<T> claims(pin);

@@ -136,7 +136,7 @@ class HashMap : public detail::StandardMapCalls<HashMap<K, V>, K, V> {
     return detail::update_pinned<V>(pin, std::forward<Change>(change));
   }
   /// Adds to the end of a string or vector, which starts empty, without copying it.
-  void append(Key key, Value elements)
+  void append(Key key, detail::Appended<V> elements)
     requires Appendable<V>
   {
     find_for_write(key).append(elements);

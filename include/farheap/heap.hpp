@@ -19,6 +19,7 @@
 #include "farheap/detail/container_handle.hpp"
 #include "farheap/detail/owning_roots.hpp"
 #include "farheap/detail/sanitizer_check.hpp"
+#include "farheap/detail/working_copy.hpp"
 #include "farheap/duration.hpp"
 #include "farheap/group.hpp"
 #include "farheap/object_space.hpp"
@@ -103,7 +104,8 @@ class Heap {
     requires(!Container<T> && Storable<T>)
   Ptr<T> root(std::string_view name) {
     std::string scratch;
-    const ObjectId id = root_object(name, type_tag<T>(), Stored<T>::bytes(T{}, scratch));
+    const ObjectId id = root_object(name, type_tag<T>(),
+                                    Stored<T>::bytes(detail::WorkingCopy<T>().emplace(), scratch));
     if constexpr (detail::HoldsClaims<T>) {
       (void)&detail::kListedRootType<&type_tag<T>, &open_owner<T>>;
       detail::drop_claims_when_freed(id, &detail::list_claims<T>);
@@ -125,7 +127,8 @@ class Heap {
 
   template <Storable T, class... Arguments>
   Ptr<T> make(Arguments&&... arguments) {
-    const T value = detail::construct<T>(std::forward<Arguments>(arguments)...);
+    detail::WorkingCopy<T> copy;
+    const T& value = copy.emplace(std::forward<Arguments>(arguments)...);
     ObjectId id;
     detail::add_value<T>(opened(), value, [&](std::string_view bytes) { id = make_bytes(bytes); });
     return Ptr<T>(id);

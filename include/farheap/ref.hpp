@@ -69,7 +69,7 @@ class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
   /// Adds to the end of a string or vector, atomically and without copying it.
   template <class Value = T>
     requires Appendable<Value>
-  void append(typename Stored<Value>::In elements) const {
+  void append(detail::Appended<Value> elements) const {
     write().append(elements);
   }
 

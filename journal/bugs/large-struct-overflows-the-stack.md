@@ -4,12 +4,12 @@
 
 **How it showed.** A large struct overflows the stack inside the library's calls.
 
-**Cause,** from reading. The headers put whole values on the stack, some twice (include/farheap/heap.hpp:99, 121; codec.hpp:51; guards.hpp:198). By reading, so do `detail::rewrite`, `Group::update`, `migrate_root` and a map's iterator.
+**Cause.** `root`, `make`, each `update` and a map's iterator put whole values on the stack, some twice.
 
-**Fix.** None yet. One to try: Keep a value of over a few KiB that the caller does not get by value in ordinary allocated memory.
+**Fix.** Their working copy is allocated if it has over 4 KiB.
 
-**Test.** `tests/known_bugs/large-struct-overflows-the-stack`, which is expected to fail.
+**Test.** `LargeValuesTest.ACallThatReturnsNoValuePutsNoneOnTheStack`.
 
-**Cost.** None yet.
+**Cost.** An allocation for each such call. Not measured. A call that returns a value, as `get` and `[]` do, still needs the stack for it. So does one on a large struct that has owning fields or is stored part by part.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -208,6 +208,10 @@ void use(farheap::Heap& heap) {
   return void(map.find(1) != map.end());
 #elif defined(REFERENCE_FROM_FIND)
   const int& count = farheap::OrderedMap<int, int>().find(1)->second;
+#elif defined(LITERAL_IN_VECTOR)
+  farheap::Vector<char>().append("abc");
+#elif defined(LITERAL_IN_VALUE)
+  farheap::HashMap<int, std::vector<char>>().append(1, "abc");
 #elif defined(APPENDED_LITERAL)
   farheap::ListMap<int, char>().append(1, "abc");
 #elif defined(NESTED)

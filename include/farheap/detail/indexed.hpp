@@ -126,6 +126,8 @@ class Indexed {
   /// An array of packed elements goes in whole or not at all. Other ranges go one at a time.
   template <std::ranges::input_range Range>
   void append(Range&& values) {  // NOLINT(*-missing-std-forward)
+    static_assert(!std::is_same_v<std::decay_t<Range>, const char*>,
+                  "a string literal ends in a zero, which would be appended; pass a string_view");
     if constexpr (Packed<T> && std::ranges::contiguous_range<Range> &&
                   std::same_as<std::ranges::range_value_t<Range>, T>) {
       if constexpr (HoldsClaims<T>) {

@@ -20,6 +20,7 @@
 #include "farheap/detail/element_results.hpp"
 #include "farheap/detail/iterator_copy.hpp"
 #include "farheap/detail/temporaries.hpp"
+#include "farheap/detail/working_copy.hpp"
 #include "farheap/key_batch.hpp"
 
 namespace farheap::detail {
@@ -193,18 +194,23 @@ class EntryIterator {
       return *value;
     }
 
-    std::optional<value_type> value;
+    std::conditional_t<FitsTheStack<value_type>, std::optional<value_type>,
+                       std::shared_ptr<const value_type>>
+        value;
   };
 
   const Entry& entry() const { return entries_[steps_ % 2]; }
   void step() {
     const bool has_entry = pass_->cursor.next();
     steps_ = ++pass_->steps;
-    std::optional<value_type>& next = entries_[steps_ % 2].value;
+    auto& next = entries_[steps_ % 2].value;
     if (!has_entry) {
       next.reset();
     } else if constexpr (std::is_void_v<V>) {
       next.emplace(Stored<K>::load(pass_->cursor.key()));
+    } else if constexpr (!FitsTheStack<value_type>) {
+      next = std::make_shared<value_type>(Stored<K>::load(pass_->cursor.key()),
+                                          std::move(WorkingCopy<V>().load(pass_->cursor.value())));
     } else {
       next.emplace(Stored<K>::load(pass_->cursor.key()), Stored<V>::load(pass_->cursor.value()));
     }

@@ -9,6 +9,7 @@
 
 #include "farheap/codec.hpp"
 #include "farheap/detail/owning_writes.hpp"
+#include "farheap/detail/working_copy.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/owned.hpp"
 
@@ -79,13 +80,13 @@ T load(Lend lend) {
 template <class T, class Update>
 void rewrite(const ObjectSpace& holder, FunctionRef<void(T&)> change, Update update) {
   OwningChange<T> claims(holder);
-  std::optional<T> value;
+  WorkingCopy<T> copy;
   std::string scratch;
   update([&](std::string_view bytes) {
-    T& changed = value.emplace(Stored<T>::load(bytes));
+    T& changed = copy.load(bytes);
     claims.replaces(bytes);
     change_and_adopt(claims, changed, change);
-    return Stored<T>::bytes(*value, scratch);
+    return Stored<T>::bytes(changed, scratch);
   });
   claims.commit();
 }
