@@ -22,11 +22,13 @@ const VictimRole kErasesAList("erases_a_list", [](Progress& progress, std::uint6
   for (int i = 0; i < 100; ++i) lists.push_back(1, pattern(i, 1000));
   heap.flush();
   lists.push_back(2, "unsaved");
-  const PauseAction await_takeover("lists.freeing", [&] {
-    progress.started = 1;
-    wait_until([&] { return !unwrap(lists.space()).is_open(); });
-  });
-  lists.erase(1);
+  {
+    const PauseAction await_takeover("lists.freeing", [&] {
+      progress.started = 1;
+      wait_until([&] { return !unwrap(lists.space()).is_open(); });
+    });
+    lists.erase(1);
+  }
   std::exit(0);  // NOLINT(concurrency-mt-unsafe)
 });
 

@@ -1,6 +1,5 @@
 #include "runtime/groups/joint_save.hpp"
 
-#include <absl/container/inlined_vector.h>
 #include <fmt/core.h>
 
 #include <utility>
@@ -77,13 +76,14 @@ void JointSave::wait() {
 
 void JointSave::save(Pins& pins) {
   if (!is_needed()) return;
-  absl::InlinedVector<WritePin*, 4> held;
+  std::array<WritePin*, 4> held{};
+  std::size_t count = 0;
   for (Pins* some : {&pins, &headers_}) {
     for (WritePin& pin : *some) {
-      if (pin.is_held()) held.push_back(&pin);
+      if (pin.is_held()) held.at(count++) = &pin;
     }
   }
-  if (held.size() > 1) heap_->save_together(held);
+  if (count > 1) heap_->save_together({held.data(), count});
   headers_ = {};
 }
 

@@ -24,7 +24,7 @@ Batches::Batches(const ObjectSpace& handle, const detail::VisitorCalls& calls, c
       lines_(is_in_loop_ ? lines_of_loop : std::make_shared<KeyLines>()),
       dispatcher_(space_, heap_.deal(), membership_),
       errands_(space_, membership_, calls, Scheduler::pins().thread()),
-      settled_{.lines = *lines_, .container = &unwrap(handle)},
+      settled_(*lines_, &unwrap(handle)),
       stragglers_(handle, calls, visitor, settled_) {}
 
 // Only `exit` leaves any.

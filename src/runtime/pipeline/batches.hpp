@@ -28,7 +28,7 @@ class Batches final : private KeyLines::Starter {
           const std::shared_ptr<KeyLines>& lines_of_loop);
   Batches(const Batches&) = delete;
   Batches& operator=(const Batches&) = delete;
-  ~Batches();
+  ~Batches() override;
 
   std::uint32_t thread_number() const { return thread_number_; }
   bool is_inherited() const { return process_.is_inherited(); }

@@ -28,6 +28,9 @@ class Dispatcher {
  public:
   /// What `settle` has found. The caller empties these.
   struct Settled {
+    Settled(KeyLines& own_lines, const void* own_container)
+        : lines(own_lines), container(own_container) {}
+
     void finish(detail::VisitRequest& request, VisitOutcome outcome) {
       lines.leave({container, request.key});
       finish_withdrawn(request, outcome);

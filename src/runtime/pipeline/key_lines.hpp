@@ -24,11 +24,9 @@ class KeyLines {
 
   class Starter {
    public:
+    virtual ~Starter() = default;
     /// The call's turn has come. This must not use the lines.
     virtual void start_in_turn(void* call) = 0;
-
-   protected:
-    ~Starter() = default;
   };
   struct Waiter {
     Starter* starter;
