@@ -13,5 +13,8 @@ Only the last was built. Joining the two objects is not enough:
 - A flushed value can move to a position that was pushed after the last flush, which a restart does not see. So the swap first publishes a header that shows both, and the header goes into the same group.
 - In a list it can move to a node whose link is unsaved. A chain of new nodes has no bound, so the swap saves the list first.
 
-The price is that swaps wait in an outage once the room for groups is full. No design with a bounded journal avoids that.
+Random swaps in a vector of a million numbers took 850 to 870 µs each, against 0.9 to 1.5 before, since each sends two chunks of 32 KiB through the journal.
+That is from two runs of each, lightly optimised, with the pool on the same four cores of a busy machine. A journal of parts of objects would be far cheaper, but is a new format.
+
+Swaps also wait in an outage once the room for groups is full. No design with a bounded journal avoids that.
 Nothing can join two heaps, so such a swap throws.
