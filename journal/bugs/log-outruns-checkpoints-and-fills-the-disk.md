@@ -1,15 +1,15 @@
-# Log outruns checkpoints and fills the disk
+# The log outran its checkpoints, and filled the disk
 
-**Found by** an independent, model-run test of 0.5.0.
+**Found by** an independent, model-run test of the disks.
 
-**How it showed.** Plain overwrites that saturate disks of 100 MB/s fill 3.3 x capacity in 10 s. The pool saves nothing more, even when idle.
+**How it showed.** Overwrites that saturated disks of 100 MB/s filled 3.3 times the capacity in 10 s. The pool then saved nothing more.
 
-**Cause,** from reading. Nothing slows writes when checkpoints are far behind. The log may have 32 MiB on its way to the disk, and all checkpoints 2 MiB (src/server/disk/log.hpp:96, 129, 135-136), so the log takes most of a busy disk. A full disk then starts no checkpoint (src/server/disk/log_cutting.cpp:26).
+**Cause.** The log may have 32 MiB on its way to the disk and checkpoints only 2, and nothing slowed writes when those fell behind.
 
-**Fix.** None yet. One to try: Refuse writes while `is_far_behind_`. Keep room for one checkpoint.
+**Fix.** Once the log is 32 MiB past the size at which checkpoints go at full speed, writes are refused whenever a checkpoint has bytes on their way. A checkpoint that cannot begin therefore stops no write.
 
-**Test.** `tests/known_bugs/log-outruns-checkpoints-and-fills-the-disk`, which is expected to fail.
+**Test.** `ArchiveTest.ALogThatHasOutrunItsCheckpointsWaitsForThem`.
 
-**Cost.** None yet.
+**Cost.** Sustained writes are held to what the disk can also checkpoint.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -104,6 +104,23 @@ class ArchiveTest : public testing::Test {
   std::unique_ptr<LoneReplica> server;
 };
 
+TEST_F(ArchiveTest, ALogThatHasOutrunItsCheckpointsWaitsForThem) {
+  for (int round = 0; round < 40; ++round) {
+    script.save(0);
+    for (std::uint64_t key = 0; key < 128; ++key) put(0, key, std::string(8 * kKiB, 'x'));
+    server->archive->log().sync_through(server->archive->log().last());
+    disk.finish();
+  }
+  bool has_waited = false;
+  for (int turn = 0; turn < 10; ++turn, disk.finish()) {
+    server->work();
+    has_waited |= server->archive->log().is_backlogged();
+  }
+  EXPECT_TRUE(has_waited);
+  server->settle();
+  EXPECT_FALSE(server->archive->log().is_backlogged());
+}
+
 TEST_F(ArchiveTest, AnswersOnlyReadsBeforeTheSync) {
   const Input write = script.write(0, {{1, script.key(0, 1), "value"}});
   server->take(write);

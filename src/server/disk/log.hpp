@@ -100,9 +100,10 @@ class Log {
   /// A record has ended a missing copy. If it is an unloaded one, its checkpoint is set aside.
   void give_up(CopyName name);
   bool is_unloaded(CopyName name);
-  /// So much waits for the disk that writes must be refused.
+  /// Writes must be refused: much waits for the disk, or checkpoints need it to catch up.
   bool is_backlogged() const {
-    return unsynced_bytes_.load(std::memory_order_relaxed) > kMostUnsyncedBytes;
+    return unsynced_bytes_.load(std::memory_order_relaxed) > kMostUnsyncedBytes ||
+           (is_outrunning_.load(std::memory_order_relaxed) && queued_bytes_ > 0);
   }
 
   // ---- Syncing ----
@@ -211,6 +212,7 @@ class Log {
   std::atomic<bool> owes_census_{false};
   std::atomic<bool> has_spent_segments_{false};
   std::atomic<bool> wants_checkpoint_{false};
+  std::atomic<bool> is_outrunning_{false};
   std::atomic<std::int64_t> queued_bytes_{0};
   std::atomic<std::int64_t> allowed_bytes_{0};
   std::atomic<std::uint64_t> written_bytes_{0};

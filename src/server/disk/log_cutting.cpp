@@ -143,6 +143,7 @@ void Log::cut() {
       (whole_bytes / 4 * 3) + least_bytes_ + (kSparePreambles * preamble_bytes_);
   wants_checkpoint_ = log_bytes_ + stale_bytes > most_bytes;
   is_far_behind_ = log_bytes_ + stale_bytes > most_bytes / 4 * 7;
+  is_outrunning_ = log_bytes_ > (most_bytes / 4 * 7) + kMostUnsyncedBytes;
   if (wants_checkpoint_ && segments.size() == 1 && !std::exchange(wants_new_segment_, true)) {
     append_census();  // A segment ends with a batch.
   }
