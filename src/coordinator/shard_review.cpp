@@ -455,8 +455,12 @@ class Review {
     const ServerId pilot = first_to_fill(shard);
     for (Member& member : shard.members) {
       if (member.complete() || member.server == merging_member_) continue;
+      // One that was complete before the pilot would never get all that the pilot had pulled.
+      const bool may_overtake =
+          pilot != 0 && may_be_uneven(shard) && shard.find_member(pilot)->source != 0;
       member.source = best_source(shard, member, [&](ServerId id) {
-        return usable(id) && (pilot == 0 || pilot == member.server || pilot == id);
+        return usable(id) &&
+               (pilot == 0 || pilot == member.server || (pilot == id && !may_overtake));
       });
       // With no whole copy at hand, the members still share what has been saved since.
       for (const Member& other : shard.members) {

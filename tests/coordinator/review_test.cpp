@@ -62,6 +62,15 @@ TEST_F(OneReview, DraftsNothingThatIsRefusedWhenACopyGoesAsAMemberProvesComplete
   EXPECT_TRUE(review(shard).members[0].complete());
 }
 
+TEST_F(OneReview, NoMemberOfAnUnevenShardOvertakesTheOneThatPullsFromOldCopies) {
+  protocol::Shard shard{.epoch = 31, .members = {{ids[0], 23}, {ids[1], 20}}};
+  shard.ousted = {{ids[0], 0, 20}, {ids[2], 0, 24}};
+  mark_returned_copies(shard);
+  shard = review(shard);
+  EXPECT_EQ(shard.members[0].source, ids[2]);
+  EXPECT_EQ(shard.members[1].source, 0U);
+}
+
 TEST_F(OneReview, AForgottenMemberWhoseDiskWasReplacedDoesNotKeepTheTaskOfFillingFirst) {
   protocol::Shard shard{.epoch = 35, .members = {{ids[0], 31, ids[2]}, {ids[1], 32}}};
   shard.ousted = {{ids[2], 0, 35}, {ids[3], 0, 35}};

@@ -74,6 +74,6 @@ endfunction()
 known_simulator_bug(ForgottenWritesVanishAfterEtcdGoesBack
                     "read nothing from key" 9106013)
 known_simulator_bug(SoundDisksNeedAnOperator
-                    "though every disk was sound" 8400530 --disks)
+                    "though every disk was sound" 5100308 --disks)
 
 add_subdirectory(hazards)
