@@ -92,7 +92,7 @@ void serve_reader(Pool& pool, LinkId link, const std::string& tenant,
                   const protocol::FindHeap& request) {
   HeapReply reply = look_up(pool, tenant, request);
   reply.request = request.request;
-  if (!reply.record) return pool.actions.send(link, std::move(reply));
+  if (!reply.record) return send_refusal(pool, link, std::move(reply));
   // A leader that has been deposed may not know it, and could miss a change of members.
   pool.catalog.when_still_leading([&pool, link, id = request.request, of = reply.record->heap] {
     const Heap* heap = pool.catalog.find(of);

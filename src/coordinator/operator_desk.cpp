@@ -411,6 +411,8 @@ void OperatorDesk::serve(LinkId link, const protocol::OperatorCall& call,
   try {
     Call(*this, link, call.arguments).run(call.command, leader);
   } catch (const Refusal& refusal) {
+    if (call.command.starts_with("heap.") && pool_.standstill.empty())
+      return send_refusal(pool_, link, refusal.reply());
     pool_.actions.send(link, refusal.reply());
   } catch (const Json::exception& error) {
     pool_.actions.send(link, OperatorReply{Verdict::kInvalid, error.what()});

@@ -255,7 +255,7 @@ Heap* open_heap(Pool& pool, LinkId link, const std::string& tenant,
   HeapReply reply = check_open(pool, tenant, request);
   reply.request = request.request;
   if (reply.verdict != Verdict::kOk) {
-    pool.actions.send(link, std::move(reply));
+    send_refusal(pool, link, std::move(reply));
     return nullptr;
   }
   const std::vector<Heap*> heaps = pool.catalog.named(tenant, request.name);

@@ -49,4 +49,13 @@ bool knows_every_name(Pool& pool);
 /// Whether a name is fit for a heap or a tenant: not empty, not too long, no control characters.
 bool valid_name(const std::string& name);
 
+/// A leader that has been deposed may not know it, so it asks etcd before it calls a heap absent.
+template <class Reply>
+void send_refusal(Pool& pool, LinkId link, Reply reply) {
+  if (reply.verdict != protocol::Verdict::kNotFound)
+    return pool.actions.send(link, std::move(reply));
+  pool.catalog.when_still_leading(
+      [&pool, link, reply = std::move(reply)] { pool.actions.send(link, reply); });
+}
+
 }  // namespace farheap::coordinator

@@ -24,8 +24,9 @@ std::ptrdiff_t holders_of(Roster& roster, const HeapRecord& record) {
 }
 
 bool is_held(Roster& roster, HeapId heap) {
-  return std::ranges::any_of(
-      roster.servers(), [&](const auto& entry) { return entry.second.report_on(heap) != nullptr; });
+  return std::ranges::any_of(roster.servers(), [&](const auto& entry) {
+    return !entry.second.dead() && entry.second.report_on(heap) != nullptr;
+  });
 }
 
 /// Gives the record no ancestors, so that every node with a lower epoch accepts it.

@@ -143,6 +143,26 @@ TEST_F(LostStore, IsANewPoolOnceTheOldServersHaveRestartedOrBeenForgotten) {
   EXPECT_NE(open("a"), heap);
 }
 
+TEST_F(LostStore, BringsBackNoHeapThatOnlyADeadServerHasReported) {
+  start(3);
+  const HeapId doomed = open("a", kMiB);
+  run_for(1s);
+  const testing::MemoryStore backup = store;
+  restart(1);
+  run_for(2s);
+  ASSERT_EQ(call("heap.remove", {{"heap", "a"}, {"force", true}}).verdict, Verdict::kOk);
+  const HeapId namesake = open("a", kMiB);
+  for (const ServerId id : {2, 3, 4}) {
+    run_for(2s);
+    restart(id);
+  }
+  run_for(2s);
+  store = backup;
+  run_for(5s);
+  EXPECT_TRUE(record(doomed).removed);
+  EXPECT_FALSE(record(namesake).removed);
+}
+
 TEST_F(LostStore, BringsBackNoHeapWhoseRemovalNoServerRemembers) {
   start(4);
   const HeapId doomed = open("a", kMiB);
