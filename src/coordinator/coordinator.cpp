@@ -392,7 +392,7 @@ void Coordinator::tick(Instant now) {
   }
   if (!leader_) return;
   roll_call_.tick(leader_->pool());
-  leader_->tick();
+  if (now >= rests_until_) leader_->tick();
 }
 
 Actions Coordinator::take_actions() {

@@ -66,6 +66,8 @@ class Coordinator {
   void init_pool();
   /// Call it every `kTickInterval`.
   void tick(Instant now);
+  /// Puts off the leader's periodic walks over its heaps, so that messages get their turn.
+  void rest_until(Instant end) { rests_until_ = end; }
 
   /// Call it after any of the above, or after several.
   Actions take_actions();
@@ -118,6 +120,7 @@ class Coordinator {
   Policy policy_;
   std::string name_;
   Instant started_at_;
+  Instant rests_until_;
   std::optional<std::string> logged_objection_;
   Instant now_;
   std::mt19937_64 random_;

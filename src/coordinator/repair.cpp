@@ -18,6 +18,9 @@ using protocol::Member;
 using protocol::Shard;
 
 constexpr Duration kSweepInterval = 250ms;
+constexpr std::size_t kMostHeapsReviewedAtOnce = 256;
+constexpr std::size_t kHeapsInASlice = 32;
+constexpr Duration kSliceInterval = 50ms;
 constexpr Duration kSlownessRememberedFor = 30s;
 constexpr Duration kDoubtfulSlownessLasts = 1s;
 /// An owner reports only when a late answer comes.
@@ -122,12 +125,12 @@ void Repairer::note_fills(const Server& server) {
     if (fill.state == FillState::kRunning) continue;
     Heap* heap = pool_.catalog.find(fill.heap);
     if (heap == nullptr || fill.shard >= heap->record.shards.size()) continue;
-    Shard shard = heap->record.shards[fill.shard];
-    const Member* member = shard.find_member(server.id());
+    const Member* member = heap->record.shards[fill.shard].find_member(server.id());
     if (member == nullptr || *member != Member{server.id(), fill.since, fill.source}) continue;
     if (fill.state == FillState::kDone && pool_.confirmed(*heap)) {
       const Merge merge{fill.shard, server.id(), fill.source};
       const bool is_merge = heap->merges.contains(merge);
+      Shard shard = heap->record.shards[fill.shard];
       finish_fill(shard, server.id(), fill.since, fill.source, heap->next_epoch(),
                   server.recorded_since(fill.heap, fill.shard));
       pool_.catalog.set_shard(*heap, fill.shard, std::move(shard));
@@ -241,8 +244,30 @@ void Repairer::check_domains() {
   }
 }
 
+// Records are stored in order, so a crowd of closed heaps goes in slices, and open ones at once.
+std::set<HeapId> Repairer::take_due() {
+  if (due_.size() <= kMostHeapsReviewedAtOnce) return std::exchange(due_, {});
+  std::set<HeapId> taken;
+  for (const HeapId id : due_) {
+    const Heap* heap = pool_.catalog.find(id);
+    if (heap == nullptr || heap->record.owner_token != 0 || heap->readers.active(pool_.now))
+      taken.insert(id);
+    pool_.unsettled.insert(id);
+  }
+  if (pool_.now >= slice_at_ && pool_.catalog.all_taken()) {
+    slice_at_ = pool_.now + kSliceInterval;
+    auto next = due_.upper_bound(last_in_slice_);
+    for (std::size_t count = 0; count < kHeapsInASlice; ++count, ++next) {
+      if (next == due_.end()) next = due_.begin();
+      taken.insert(last_in_slice_ = *next);
+    }
+  }
+  for (const HeapId id : taken) due_.erase(id);
+  return taken;
+}
+
 void Repairer::run() {
-  for (const HeapId id : std::exchange(due_, {})) {
+  for (const HeapId id : take_due()) {
     Heap* heap = pool_.catalog.find(id);
     if (heap == nullptr || (pool_.confirmed(*heap) && review_shards(pool_, *heap))) {
       pool_.unsettled.erase(id);

@@ -48,11 +48,14 @@ class Repairer {
 
  private:
   bool believes_slow(const Server& server, bool is_being_filled);
+  std::set<HeapId> take_due();
   void recount_transfers();
   void check_domains();
 
   Pool& pool_;
   std::set<HeapId> due_;
+  HeapId last_in_slice_ = 0;
+  Instant slice_at_;
   std::map<ServerId, Streak> slow_reports_;
   std::map<ServerId, Instant> slow_at_;  // When a report was last believed.
   bool recount_due_ = false;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <ctime>
 #include <future>
 #include <map>
 #include <set>
@@ -45,6 +46,12 @@ protocol::PoolHome home_of(const transport::PoolKeys& keys, const EtcdOptions& e
   return home;
 }
 
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 void run_until_stopped(const std::stop_token& stop, transport::EventLoop& loop) {
   const std::stop_callback stopping(stop, [&] { loop.stop(); });
   loop.run();
@@ -77,7 +84,7 @@ class Service::Driver {
         first_start_(options.secret_file, keyring_.in_use()),
         listener_(loop_, Endpoint::parse(options.listen), keyring_.in_use(),
                   [this](std::unique_ptr<Connection> connection) { accept(std::move(connection)); },
-                  {.stream = {.max_frame_bytes = kMaxMessageBytes},
+                  {.stream = {.max_frame_bytes = kMaxMessageBytes, .slice_bytes = kMaxMessageBytes},
                    .max_handshakes = 8192,
                    .on_refused = [this](const auto& reason) { peer_log_.warn(reason.message); },
                    .keyring = &keyring_}),
@@ -93,10 +100,7 @@ class Service::Driver {
   void run(int stop_fd) {
     spdlog::info("coordinator listening on {}", listener_.endpoint().to_string());
     const transport::Watcher stopper(loop_, stop_fd, [this](auto) { loop_.stop(); });
-    transport::Timer ticker(loop_, [this] {
-      machine_.tick(Clock::now());
-      act_soon();
-    });
+    transport::Timer ticker(loop_, [this] { tick(); });
     ticker.start_every(kTickInterval);
     act_soon();
     const std::jthread store_thread(run_until_stopped, std::ref(store_loop_));
@@ -105,6 +109,15 @@ class Service::Driver {
   }
 
  private:
+  /// With thousands of heaps in repair, a tick can take longer than the interval of its walks.
+  void tick() {
+    const Duration before = thread_cpu_time();
+    machine_.tick(Clock::now());
+    const Duration spent = thread_cpu_time() - before;
+    if (spent >= kTickInterval) machine_.rest_until(Clock::now() + (3 * spent));
+    act_soon();
+  }
+
   void accept(std::unique_ptr<Connection> connection) {
     const LinkId link = ++last_link_;
     machine_.link_opened(link, connection->identity().tenant);

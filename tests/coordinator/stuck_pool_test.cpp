@@ -88,6 +88,38 @@ TEST_F(StuckPool, ANewLeaderReadsSmallerPagesIfEtcdRefusesLargeOnes) {
   EXPECT_EQ(status().heaps, 50U);
 }
 
+TEST_F(StuckPool, AnOpenHeapIsRepairedBeforeACrowdOfClosedOnes) {
+  policy.shard_count = 4;
+  start(3);
+  for (int count = 0; count < 400; ++count) {
+    const HeapId closed = open(std::to_string(count));
+    ASSERT_EQ(ask(protocol::CloseHeap{.owner = owner(closed)}).verdict, Verdict::kOk);
+  }
+  const HeapId wanted = open("wanted");
+  run_for(1s);
+  ASSERT_TRUE(members(wanted).contains(1));
+  const std::uint64_t before = status().changes_stored;
+  kill(1);
+  while (members(wanted).contains(1)) run_for(kTickInterval);
+  EXPECT_LT(status().changes_stored - before, 100U);
+  run_for(10s);
+  EXPECT_EQ(status().shards.degraded, 0U);
+}
+
+TEST_F(StuckPool, ALeaderThatRestsStillAnswersAndRepairs) {
+  start(3);
+  leader().machine->rest_until(now + 10s);
+  const HeapId heap = open("a", kMiB);
+  kill(1);
+  run_for(3s);
+  EXPECT_EQ(status().shards.degraded, 0U);
+  const ServerId spare = add_server();
+  run_for(5s);
+  EXPECT_FALSE(members(heap).contains(spare));
+  run_for(10s);
+  EXPECT_TRUE(members(heap).contains(spare));
+}
+
 TEST(SwappedAddresses, NeitherServerIsTakenForReplaced) {
   const Policy policy;
   Actions actions;

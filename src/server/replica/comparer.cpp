@@ -7,6 +7,8 @@ namespace farheap::server {
 namespace {
 
 constexpr Duration kReviewInterval = std::chrono::milliseconds(15);
+/// With more, the worker would have no time for the answers, and take the holders for silent.
+constexpr std::size_t kMostCopiesInAReview = 2048;
 constexpr Duration kLongestAskingPause = std::chrono::milliseconds(250);
 constexpr Duration kWantRecordsInterval = std::chrono::seconds(1);
 constexpr Duration kSilentHolderRedialledAfter = std::chrono::seconds(1);
@@ -27,6 +29,8 @@ void Comparer::begin(const protocol::Briefing& briefing) {
       copies_[{heap->id(), index}] = {heap, epoch};
     }
   }
+  // No copy may pass while the server still says that it is restarting.
+  if (copies_.size() > kMostCopiesInAReview) list_doubts();
   review();
 }
 
@@ -34,6 +38,7 @@ void Comparer::waive(const protocol::WaiveCheck& waiver) {
   if (!copies_.empty()) review();
   const auto found = copies_.find({waiver.heap, waiver.shard});
   if (found == copies_.end()) return;
+  follow(found->second, waiver.shard, found->second.heap->record());
   std::optional<CopyCheck>& check = found->second.check;
   if (check && check->shard_epoch() == waiver.shard_epoch) check->waive();
 }
@@ -54,17 +59,30 @@ void Comparer::tick(Instant now) {
 }
 
 void Comparer::review() {
+  std::shared_ptr<const protocol::HeapRecord> record;
+  auto entry = copies_.lower_bound(next_to_review_);
+  for (std::size_t count = 0; entry != copies_.end() && count < kMostCopiesInAReview;
+       ++count, ++entry) {
+    auto& [name, copy] = *entry;
+    const auto [heap, index] = name;
+    if (!record || record->heap != heap) record = copy.heap->record();
+    follow(copy, index, record);
+    if (copy.check) judge(copy, name);
+    copy.heap->shard(index).set_cannot_pass(copy.is_old ||
+                                            (copy.check && copy.check->has_heard_every_holder()));
+  }
+  next_to_review_ = entry != copies_.end() ? entry->first : Name{};
+  if (entry == copies_.end()) list_doubts();
+}
+
+void Comparer::list_doubts() {
   std::vector<protocol::FillReport> notes;
   std::set<protocol::HeapId> with_missing_copies;
-  std::shared_ptr<const protocol::HeapRecord> record;
   for (auto entry = copies_.begin(); entry != copies_.end();) {
     auto& [name, copy] = *entry;
     const auto [heap, index] = name;
     ShardCopy& shard = copy.heap->shard(index);
-    if (!record || record->heap != heap) record = copy.heap->record();
-    follow(copy, index, record);
-    if (copy.check) judge(copy, name);
-    shard.set_cannot_pass(copy.is_old || (copy.check && copy.check->has_heard_every_holder()));
+    const auto record = copy.heap->record();
     const Standing standing = shard.standing();
     if (standing == Standing::kRestored && !copy.is_old) {
       notes.push_back(protocol::unchecked_note(heap, index));

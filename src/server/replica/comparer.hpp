@@ -65,6 +65,7 @@ class Comparer {
 
   /// Gives the verdicts that are due, asks again where there is none, and lists what is left.
   void review();
+  void list_doubts();
   void follow(Copy& copy, protocol::ShardIndex index,
               std::shared_ptr<const protocol::HeapRecord> record) const;
   void judge(Copy& copy, const Name& name);
@@ -82,6 +83,7 @@ class Comparer {
   Links links_;
   std::uint64_t last_request_ = 0;
   Instant now_;
+  Name next_to_review_;
   Instant review_at_;
   Instant want_records_at_;
 };
