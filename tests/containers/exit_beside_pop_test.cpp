@@ -29,7 +29,7 @@ const VictimRole kExitsBesidePop("exits-beside-pop", [](Progress&, std::uint64_t
 
   const HeapGate& gate = unwrap(heap.objects()).gate();
   std::atomic<int> marks = 0;
-  const PauseAction slow("marks.saving", [&] {
+  static const PauseAction slow("marks.saving", [&] {
     if (++marks == 1) return;  // A flush takes the locks only if there is a mark.
     wait_until([&] { return gate.stage(HeapGate::Keeper::kExit) >= HeapGate::Stage::kParking; });
   });
