@@ -114,6 +114,11 @@ void ChunkedSequence::end_reordering() { order_ += order_ % 2; }
 std::uint64_t ChunkedSequence::await_order() const {
   std::uint64_t order = order_;
   if (is_rearranged_by_caller()) return order;
+  if (runtime::GroupHooks* const group = runtime::Caller::current().group()) {
+    // The rearranger may want to read the group's objects.
+    while ((order = order_) % 2 != 0) group->step_out([this] { await_order(); });
+    return order;
+  }
   pause_point("sequence.pass_waits");
   try {
     containers::wait_with_deadline(space(), [&] { return (order = order_) % 2 == 0; });

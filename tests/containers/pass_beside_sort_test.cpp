@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/pause_point.hpp"
+#include "farheap/group.hpp"
 #include "farheap/remote.hpp"
 #include "farheap/task.hpp"
 #include "farheap/vector.hpp"
@@ -64,6 +65,26 @@ TEST_P(PassBesideSortTest, WaitsForOneThatIsMovingElements) {
   });
   reader.join();
   EXPECT_EQ(sum, kCount * (kCount - 1) / 2);
+}
+
+TEST_P(PassBesideSortTest, LetsGoOfItsGroupsObjectsWhileItWaits) {
+  Numbers numbers = filled();
+  const auto weight = heap().make<int>(1);
+  std::atomic<bool> is_waiting = false;
+  const PauseAction waits("sequence.pass_waits", [&] { is_waiting = true; });
+  std::jthread reader;
+  numbers.rearrange([&] {
+    reader = std::jthread([&] {
+      heap().atomically([&](Group& group) {
+        group.store(weight, 2);
+        pass(numbers, [](std::int64_t) {});
+      });
+    });
+    wait_until([&] { return is_waiting.load(); });
+    EXPECT_EQ(weight.load(), 1);
+  });
+  reader.join();
+  EXPECT_EQ(weight.load(), 2);
 }
 
 TEST_P(PassBesideSortTest, ThrowsIfOneOvertakesIt) {
