@@ -4,12 +4,12 @@
 
 **How it showed.** A smaller third server takes a pool from 54% to 116%. Only the internals give that rule.
 
-**Cause,** from reading. The headroom for three servers applies as soon as one joins (src/coordinator/space.cpp:286-292). That for a third rack waits until the pool is within it (space.cpp:313).
+**Cause.** The headroom for three servers applied as soon as one joined.
 
-**Fix.** None yet. One to try: Apply it once the pool is within it, as for racks.
+**Fix.** The limit of the two largest stays until the pool is within the new one. Meanwhile the status says `At risk`.
 
-**Test.** `tests/known_bugs/adding-a-third-server-fills-the-pool`, which is expected to fail.
+**Test.** `RoomOfOthers.IsNotTakenByASmallThirdServer`.
 
-**Cost.** None yet.
+**Cost.** This is not stored, so a new leader applies the lower limit to a pool that is past it by less than an eighth.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -124,6 +124,7 @@ void Allowances::tick() {
 }
 
 void Allowances::divide_pool() {
+  revise_pair_limit(pool_);
   revise_domain_limit(pool_, leavers_);
   space_ = measure_space(pool_);
   std::vector<Ration::Demand> demands;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <random>
 #include <set>
 #include <string>
@@ -59,6 +60,9 @@ struct Pool {
   /// The most that it may hold, so that it can lose a failure domain. Zero until it has been within
   /// such a limit. Each roll carries it.
   std::uint64_t domain_limit_bytes = 0;
+  /// Whether it has had too much data for a repair ever since it had two servers. It then keeps the
+  /// limit of two. Empty until this leader has heard the servers.
+  std::optional<bool> keeps_pair_limit;
   /// When a failed or draining member last had to stay, because no server would take its place.
   Streak stranded;
   /// The same for a member that is down, alone.

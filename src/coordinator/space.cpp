@@ -282,6 +282,7 @@ Space measure_space(Roster& roster, const Server* leaver) {
     if (by_domain.size() > 1) largest_domain = std::max(largest_domain, bytes);
   }
   space.largest_domain_bytes = largest_domain;
+  space.pair_limit_bytes = std::min(2 * second_largest, largest + second_largest - (largest / 8));
   space.paired_bytes = std::min(space.capacity_bytes, 2 * (space.capacity_bytes - largest_domain));
   // The others can absorb any one server when all the data fits without the largest. Shards move
   // whole, and never next to their other copy, so an exact fit would leave the last ones stranded.
@@ -298,11 +299,31 @@ Space measure_space(Roster& roster, const Server* leaver) {
 
 Space measure_space(Pool& pool) {
   Space space = measure_space(pool.roster);
+  if (pool.keeps_pair_limit.value_or(false) && space.pair_limit_bytes > space.limit_bytes()) {
+    space.headroom_bytes = space.capacity_bytes - space.pair_limit_bytes;
+    space.lacks_repair_room = true;
+  }
   if (space.can_spare_a_domain() && pool.domain_limit_bytes != 0) {
     const std::uint64_t limit = std::max(pool.domain_limit_bytes, domain_limit_of(space));
     space.headroom_bytes = std::max(space.headroom_bytes, excess(space.capacity_bytes, limit));
   }
   return space;
+}
+
+void revise_pair_limit(Pool& pool) {
+  const auto is_unheard = [](const auto& entry) {
+    return entry.second.up() && !entry.second.reported;
+  };
+  if (!pool.has_heard_every_server() || std::ranges::any_of(pool.roster.servers(), is_unheard))
+    return;
+  const Space space = measure_space(pool.roster);
+  // A new leader must not take a pool that is a little past its limit for such a one.
+  const std::uint64_t most_bytes =
+      space.limit_bytes() + (pool.keeps_pair_limit.has_value() ? 0 : space.limit_bytes() / 8);
+  pool.keeps_pair_limit =
+      space.staying_servers < 3 ||
+      (pool.keeps_pair_limit.value_or(true) && space.pair_limit_bytes > space.limit_bytes() &&
+       pool.two_copies_bytes() > most_bytes);
 }
 
 bool keeps_room_for_a_domain(Pool& pool) {

@@ -19,6 +19,8 @@ struct Space {
   /// The part of the capacity that can hold pairs of copies in different failure domains.
   std::uint64_t paired_bytes = 0;
   std::uint64_t largest_domain_bytes = 0;
+  std::uint64_t pair_limit_bytes = 0;  // What the two largest servers would be allowed alone.
+  bool lacks_repair_room = false;      // That is the limit, though it is too high for a repair.
   std::size_t staying_servers = 0;
   std::size_t staying_domains = 0;
 
@@ -42,6 +44,8 @@ Space measure_space(Pool& pool);
 void revise_domain_limit(Pool& pool, std::set<ServerId>& leavers);
 /// Whether that limit applies, and no failure has used up the room that it keeps.
 bool keeps_room_for_a_domain(Pool& pool);
+
+void revise_pair_limit(Pool& pool);
 
 /// Whether the pool is past its limit, and some server has overhead, which a new heap would add to.
 bool is_overrun_by_overhead(Roster& roster);

@@ -145,8 +145,9 @@ PoolStatus survey_pool(Pool& pool) {
   status.old_owners = list_old_owners(pool.catalog);
   status.awaits_init = pool.awaits_init;
   status.can_lose_a_domain =
-      !space.can_spare_a_domain() ||
-      pool.two_copies_bytes() <= space.capacity_bytes - space.largest_domain_bytes;
+      !space.lacks_repair_room &&
+      (!space.can_spare_a_domain() ||
+       pool.two_copies_bytes() <= space.capacity_bytes - space.largest_domain_bytes);
   std::set<HeapId> troubled = pool.unsettled;
   const bool is_down_to_one_domain = !pool.spans_domains && has_several_domains(pool.roster);
   for (const auto& [name, id] : pool.catalog.names()) {

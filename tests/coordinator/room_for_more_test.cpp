@@ -17,6 +17,26 @@ TEST_F(RoomOfOthers, IsNotTakenByTheEmptyHeapsOfATenantWithAQuota) {
   EXPECT_EQ(insist(another).verdict, Verdict::kOk);
 }
 
+TEST_F(RoomOfOthers, IsNotTakenByASmallThirdServer) {
+  const auto limit_bytes = [&] { return status().capacity_bytes - status().headroom_bytes; };
+  start(2);
+  open("a", 10 * kMiB);
+  run_for(5s);
+  const std::uint64_t before = limit_bytes();
+  add_server("", kGiB / 4);
+  run_for(5s);
+  EXPECT_EQ(limit_bytes(), before);
+  EXPECT_FALSE(status().can_lose_a_domain);
+  restart_coordinator(0);
+  run_for(10s);
+  EXPECT_EQ(limit_bytes(), before);
+
+  call("heap.remove", {{"tenant", "default"}, {"heap", "a"}, {"force", true}});
+  run_for(5s);
+  EXPECT_LT(limit_bytes(), kGiB / 2);
+  EXPECT_TRUE(status().can_lose_a_domain);
+}
+
 TEST_F(RoomOfOthers, IsTakenByADrainOnlyIfThatIsForced) {
   start(4);
   open("a", 16 * kMiB);
