@@ -1,6 +1,4 @@
 #include "coordinator/ownership.hpp"
-#include <utility>
-#include "base/units.hpp"
 
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
@@ -8,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/units.hpp"
 #include "coordinator/imports.hpp"
 #include "coordinator/placement.hpp"
 #include "coordinator/space.hpp"
