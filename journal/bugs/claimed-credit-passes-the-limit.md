@@ -28,5 +28,6 @@ An owner that is cut off looks like one that has crashed, and its credit was sol
 
 ## Still open
 
+- 7 of 2,400 fresh full-pool seeds pass the tolerance, and were not traced. Six end about 1% over, and `7920247 --full-pool --clones --absences` 10%. Withholding the room that a fill frees changed none of the six.
 - A paused server takes the writes that were in flight, and the owner then claims their credit again (seed `9502000 --full-pool`). `Credit.KnownBugWritesThatAPausedServerTookAreClaimedAgain`.
 - An old disk sells, under its stored allowance, the room of what it lacks (seed `9402712 --full-pool --disks`). `Credit.KnownBugAnOldDiskSellsTheRoomOfWhatItLacks`.
