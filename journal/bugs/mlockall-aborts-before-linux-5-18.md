@@ -4,12 +4,12 @@
 
 **How it showed.** A program with `mlockall` aborts on Linux 5.14 to 5.17, which install.md allows. A seccomp filter stands in for the kernel.
 
-**Cause,** from reading. Mapping::release (src/base/mapping.cpp:103) checks that MADV_DONTNEED_LOCKED succeeds, and that came with Linux 5.18. No such kernel is run here: old-kernel.cpp is a seccomp filter that answers that one advice with EINVAL, as they do.
+**Cause.** Mapping::release checks that MADV_DONTNEED_LOCKED succeeds, and that came with Linux 5.18. No such kernel is run here: old-kernel.cpp is a seccomp filter that answers that one advice with EINVAL, as they do.
 
-**Fix.** None yet. One to try: `munlock` the range first.
+**Fix.** Where the kernel refuses that advice, the range is unlocked, dropped, and locked again for its next use.
 
-**Test.** `tests/known_bugs/mlockall-aborts-before-linux-5-18`, which is expected to fail.
+**Test.** `MemorySurroundingsTest.LockedPagesAreGivenBackBeforeLinux518`, with the same filter.
 
-**Cost.** None yet.
+**Cost.** On those kernels, three more system calls for each range.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -33,7 +33,7 @@ bool lists(const std::string& controllers, std::string_view wanted) {
 /// On a hybrid host both versions have a line, and the controller belongs to version 1.
 std::optional<Membership> read_membership(const fs::path& root, std::string_view controller) {
   std::optional<Membership> unified;
-  std::istringstream file = plain_stream(read_text(root / "proc/self/cgroup"));
+  std::istringstream file = plain_stream(read_text(root / "proc/thread-self/cgroup"));
   for (std::string line; std::getline(file, line);) {
     const Fields fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
     if (fields.size() != 3) continue;
@@ -72,10 +72,11 @@ struct Group {
   fs::path directory;
 };
 
+/// `/proc/self` would be the first thread, which may have ended.
 std::optional<Group> find_group(const fs::path& root, std::string_view controller) {
   const auto member = read_membership(root, controller);
   if (!member) return std::nullopt;
-  std::istringstream file = plain_stream(read_text(root / "proc/self/mountinfo"));
+  std::istringstream file = plain_stream(read_text(root / "proc/thread-self/mountinfo"));
   for (std::string line; std::getline(file, line);) {
     // ID PARENT DEVICE ROOT MOUNT-POINT OPTIONS [TAG...] - TYPE SOURCE SUPER-OPTIONS
     const Fields fields = absl::StrSplit(line, ' ');

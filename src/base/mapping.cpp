@@ -99,9 +99,14 @@ void Mapping::release(std::size_t offset, std::size_t bytes) const {
   const std::size_t first = round_up(offset, page_bytes());
   const std::size_t end = round_down(offset + bytes, page_bytes());
   // The first call refuses pages that the program has locked.
-  if (first < end && madvise(data_ + first, end - first, MADV_DONTNEED) != 0) {
-    FARHEAP_CHECK(madvise(data_ + first, end - first, MADV_DONTNEED_LOCKED) == 0);
+  if (first >= end || madvise(data_ + first, end - first, MADV_DONTNEED) == 0 ||
+      madvise(data_ + first, end - first, MADV_DONTNEED_LOCKED) == 0) {
+    return;
   }
+  // The second came with Linux 5.18. Before that, the pages are unlocked until their next use.
+  munlock(data_ + first, end - first);
+  FARHEAP_CHECK(madvise(data_ + first, end - first, MADV_DONTNEED) == 0);
+  mlock2(data_ + first, end - first, MLOCK_ONFAULT);
 }
 
 // Each call holds up the process's page faults, so it goes in steps that grow with the range.

@@ -32,8 +32,8 @@ class CgroupTest : public testing::Test {
     std::ofstream(root / path) << text << '\n';
   }
   void enter_version_2() {
-    write("proc/self/cgroup", "0::/a/b:c");
-    write("proc/self/mountinfo", "30 23 0:26 / /cg rw shared:4 - cgroup2 cgroup2 rw");
+    write("proc/thread-self/cgroup", "0::/a/b:c");
+    write("proc/thread-self/mountinfo", "30 23 0:26 / /cg rw shared:4 - cgroup2 cgroup2 rw");
   }
   std::vector<MemoryCgroup::Limit> limits() { return MemoryCgroup::find(root).value().limits(); }
 
@@ -64,8 +64,8 @@ TEST_F(CgroupTest, NumbersAreReadAlikeInALocaleThatGroupsDigitsWithSpaces) {
 }
 
 TEST_F(CgroupTest, AVersion1CpuQuotaIsFoundAmongOtherControllers) {
-  write("proc/self/cgroup", "3:cpuset:/\n2:cpu,cpuacct:/job\n0::/");
-  write("proc/self/mountinfo",
+  write("proc/thread-self/cgroup", "3:cpuset:/\n2:cpu,cpuacct:/job\n0::/");
+  write("proc/thread-self/mountinfo",
         "30 23 0:26 / /set rw - cgroup cgroup rw,cpuset\n"
         "31 23 0:27 / /cpu rw - cgroup cgroup rw,cpu,cpuacct");
   write("cpu/job/cpu.cfs_period_us", "100000");
@@ -86,8 +86,8 @@ TEST_F(CgroupTest, Version2HasALimitForEachAncestorThatSetsOne) {
 }
 
 TEST_F(CgroupTest, AHybridHostUsesVersion1) {
-  write("proc/self/cgroup", "0::/x\n4:cpu,memory:/job\n3:pids:/y");
-  write("proc/self/mountinfo",
+  write("proc/thread-self/cgroup", "0::/x\n4:cpu,memory:/job\n3:pids:/y");
+  write("proc/thread-self/mountinfo",
         "30 23 0:26 / /cg/unified rw - cgroup2 cgroup2 rw\n"
         "31 23 0:27 / /cg/pids rw - cgroup cgroup rw,pids\n"
         "32 23 0:28 / /cg/my\\040memory rw - cgroup cgroup rw,cpu,memory");
@@ -99,8 +99,8 @@ TEST_F(CgroupTest, AHybridHostUsesVersion1) {
 }
 
 TEST_F(CgroupTest, AContainerSeesOnlyItsOwnSubtree) {
-  write("proc/self/cgroup", "4:memory:/docker/abc");
-  write("proc/self/mountinfo", "32 23 0:28 /docker/abc /cg ro - cgroup cgroup rw,memory");
+  write("proc/thread-self/cgroup", "4:memory:/docker/abc");
+  write("proc/thread-self/mountinfo", "32 23 0:28 /docker/abc /cg ro - cgroup cgroup rw,memory");
   write("cg/memory.limit_in_bytes", "4096");
   write("memory.limit_in_bytes", "1");
   EXPECT_THAT(limits(), ElementsAre(FieldsAre(4096, 0)));
@@ -157,7 +157,7 @@ TEST_F(CgroupTest, ADefaultBudgetFollowsALimitThatIsSetLaterOrInAnotherGroup) {
   EXPECT_THAT(limit.revise(limit.most_bytes(), 0, now += 1s),
               Optional(AllOf(Gt(700 * kMiB), Lt(880 * kMiB))));
   write("cg/other/memory.max", std::to_string(kGiB / 2));
-  write("proc/self/cgroup", "0::/other");
+  write("proc/thread-self/cgroup", "0::/other");
   EXPECT_THAT(limit.revise(700 * kMiB, 0, now += 1s), Optional(Lt(440 * kMiB)));
 }
 

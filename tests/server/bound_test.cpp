@@ -374,8 +374,8 @@ TEST(MachineMemoryTest, TheLimitIsTheLeastOfTheRamAndTheCgroups) {
   write("proc/meminfo", "MemTotal: 4096 kB\nHugePages_Total: 0\nMemAvailable: 3000 kB\n");
   EXPECT_EQ(MachineMemory::read(root.path()).limit_bytes, 4 * kMiB);
   EXPECT_EQ(MachineMemory::read(root.path()).free_bytes, 3000 * kKiB);
-  write("proc/self/cgroup", "0::/outer/inner\n");
-  write("proc/self/mountinfo", "30 24 0:26 / /cg rw - cgroup2 cgroup2 rw\n");
+  write("proc/thread-self/cgroup", "0::/outer/inner\n");
+  write("proc/thread-self/mountinfo", "30 24 0:26 / /cg rw - cgroup2 cgroup2 rw\n");
   write("cg/outer/memory.max", "2000000\n");
   write("cg/outer/memory.stat", "anon 500000\n");
   write("cg/outer/inner/memory.max", "max\n");

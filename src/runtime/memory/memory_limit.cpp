@@ -39,7 +39,8 @@ std::size_t margin_of(std::size_t limit) { return burst_of(limit) + overhead_of(
 
 MemoryLimit::MemoryLimit(const RuntimeOptions& options, const std::filesystem::path& root)
     : root_(root), most_bytes_(options.budget_bytes) {
-  follow_move();
+  // This thread may end, so its files are not kept. The one that calls `revise` opens its own.
+  group_ = MemoryCgroup::find(root_);  // NOLINT(*-prefer-member-initializer)
   const char* source = "RuntimeOptions::budget_bytes";
   const char* setting = std::getenv("FARHEAP_BUDGET");  // NOLINT(concurrency-mt-unsafe)
   if (most_bytes_ == 0 && setting != nullptr) {
@@ -72,19 +73,20 @@ std::size_t MemoryLimit::anonymous_bytes() {
   std::size_t mapped = 0;
   std::size_t resident = 0;
   std::size_t from_files = 0;
-  plain_stream(files_.read("/proc/self/statm").value_or("")) >> mapped >> resident >> from_files;
+  plain_stream(files_.read("/proc/thread-self/statm").value_or("")) >> mapped >> resident >>
+      from_files;
   return (resident - from_files) * page_bytes();
 }
 
 // A running process can be put into another group.
 void MemoryLimit::follow_move() {
-  if (files_.read(root_ / "proc/self/cgroup") == membership_) return;
+  if (files_.read(root_ / "proc/thread-self/cgroup") == membership_) return;
   const std::optional<MemoryCgroup> group = MemoryCgroup::find(root_);
   if (!group) return;
   group_ = group;
   files_ = {};
-  files_.keep_open("/proc/self/statm");
-  membership_ = files_.read(root_ / "proc/self/cgroup");
+  files_.keep_open("/proc/thread-self/statm");
+  membership_ = files_.read(root_ / "proc/thread-self/cgroup");
 }
 
 std::optional<MemoryLimit::Share> MemoryLimit::read_share(std::size_t own_bytes) {
