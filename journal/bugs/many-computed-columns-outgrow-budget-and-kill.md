@@ -4,12 +4,12 @@
 
 **How it showed.** `collect()` of 1,000 computed columns takes 240 MB with a budget of 32 MiB.
 
-**Cause,** from reading. A stored part of 4,096 rows widens to 32 MB on each thread. Only computed text makes a scan split its parts or use fewer threads (src/containers/frame/row_scan.cpp:27-35; src/containers/frame/job.cpp:82-94).
+**Cause.** A stored part of 4,096 rows widens to 32 MB on each thread. Only computed text makes a scan split its parts or use fewer threads.
 
-**Fix.** None yet. One to try: Count computed cells too.
+**Fix.** `Job::computed_part_bytes` counts added columns as well as text. It decides both the threads, and whether parts are split.
 
-**Test.** `tests/known_bugs/many-computed-columns-outgrow-budget-and-kill`, which is expected to fail.
+**Test.** `ReservationsTest.ComputedColumnsAreMadeASliceAtATime`, which counts `operator new` at two scales, one ten times the other.
 
-**Cost.** None yet.
+**Cost.** A query whose added columns take over an eighth of its memory for one part runs on one thread. Not measured.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -4,12 +4,12 @@
 
 **How it showed.** A query of a vector of strings passes its memory, and a capped process is killed.
 
-**Cause,** from reading. A vector's rows are taken to have 8 B a column, whatever they hold (src/containers/frame/remote.cpp:41). So a batch has up to 64 elements (`batch_parts` in row_scan.cpp), and each thread holds several batches outside the budget.
+**Cause.** A vector's rows are taken to have 8 B a column, whatever they hold. So a batch has up to 64 elements (`batch_parts` in row_scan.cpp), and each thread holds several batches outside the budget.
 
-**Fix.** None yet. One to try: For a whole-string field, cut batches by the bytes that were read, and size threads and fetches by the longest element seen.
+**Fix.** A scan that gives a vector's strings ends each batch by the bytes that it has read. It uses one thread where it keeps their order, and at most four otherwise.
 
-**Test.** `tests/known_bugs/query-of-a-vector-of-strings-outgrows-cap-and-kills`, which is expected to fail.
+**Test.** `ReservationsTest.AQueryOfAVectorOfStringsCutsBatchesByBytes`, which counts `operator new` at two scales, one ten times the other.
 
-**Cost.** None yet.
+**Cost.** Fewer threads, for short strings too. Not measured.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -4,12 +4,12 @@
 
 **How it showed.** 1,024 means, or `distinct()` of 2,000 columns, take 195 MB with a budget of 32 MiB.
 
-**Cause,** from reading. Rows of 16 KiB or more are dealt into as many as 256 partitions, whatever the memory, as if they were long text (src/containers/frame/partitions.cpp:26-30). Each partition has a buffer and a plan for every column.
+**Cause.** Rows of 16 KiB or more are dealt into as many as 256 partitions, whatever the memory, as if they were long text. Each partition has a buffer and a plan for every column.
 
-**Fix.** None yet. One to try: Bound the fan-out by the columns too.
+**Fix.** The number of partitions allows 1 KiB for each column of each, in sorts and joins too. The number of threads allows 2 KiB for each output.
 
-**Test.** `tests/known_bugs/wide-group-by-outgrows-budget-and-kills`, which is expected to fail.
+**Test.** `ReservationsTest.AWideGroupByHasFewPartitions`, which counts `operator new` at two scales, one ten times the other.
 
-**Cost.** None yet.
+**Cost.** Wide rows are dealt out in more rounds, by fewer threads. Not measured.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Bounding only the partitions, at 512 B a column, took the test's peak from 65 MiB to 21. Each thread has buffers for every column too.

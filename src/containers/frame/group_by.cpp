@@ -74,7 +74,8 @@ class Grouping {
             job.source.is_map() ? Job::kUnknownBytes
                                 : job.source.extent.rows *
                                       (agents::decoded_bytes(state) / agents::row_count(state));
-        partitions.emplace(job, state_schema_, fan_out(resources, bound, job.source.extent.rows));
+        partitions.emplace(job, state_schema_,
+                           fan_out(resources, bound, job.source.extent.rows, state_schema_.size()));
       }
       const std::vector<const Column*> rows = agents::borrow(state);
       partitions->add_by_hash(rows, std::span(rows).first(keys_), level);

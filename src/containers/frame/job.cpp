@@ -10,6 +10,8 @@ namespace farheap::frame {
 namespace {
 
 constexpr std::size_t kLeastThreadBytes = std::size_t{1} << 20;
+/// A thread's buffers, accumulators and plan take about half of this for each output, rows apart.
+constexpr std::size_t kThreadColumnBytes = 2048;
 constexpr unsigned kMaxThreads = 256;
 /// A thread decodes a row, adds it to a batch and encodes it. An operator may keep two more.
 constexpr std::size_t kPassingCopies = 3;
@@ -86,8 +88,12 @@ void make_room_for_threads(Job& job) {
   const std::size_t loaded_bytes =
       job.gives_text() ? std::min<std::size_t>(text_bytes_of(job.source), part.text_bytes) : 0;
   const std::size_t thread_bytes = 2 * evaluator_bytes + kWorkingCopies * loaded_bytes +
-                                   kPassingCopies * cost.computed_text_bytes(part);
+                                   kPassingCopies * job.computed_part_bytes() +
+                                   kThreadColumnBytes * job.plan.outputs.size();
   Resources& resources = job.resources;
+  if (job.gives_unmeasured_text()) {
+    resources.threads = std::min<unsigned>(resources.threads, kMostLongRowThreads);
+  }
   if (thread_bytes > kLeastThreadBytes) {
     resources.threads = static_cast<unsigned>(
         std::clamp<std::size_t>(resources.memory_bytes / thread_bytes, 1, resources.threads));
@@ -141,6 +147,23 @@ agents::BlockSize Job::part_size() const {
   const std::uint64_t count = std::max<std::uint64_t>(source.parts(), 1);
   const std::uint64_t bytes = std::max(source.extent.decoded_bytes / count, text_bytes_of(source));
   return {source.extent.rows / count + 1, std::min<std::uint64_t>(bytes, agents::kMaxDecodedBytes)};
+}
+
+std::uint64_t Job::computed_part_bytes() const {
+  if (is_plain()) return 0;
+  const agents::BlockSize part = part_size();
+  // A reduction takes its outputs a slice at a time.
+  const std::size_t kept =
+      std::holds_alternative<agents::Select>(plan.reduction) ? plan.outputs.size() : 0;
+  const std::size_t added = kept - std::min(kept, source.schema.size());
+  return agents::PlanCost(plan).computed_text_bytes(part) +
+         (part.rows * added * agents::kCellBytes);
+}
+
+bool Job::gives_unmeasured_text() const {
+  return source.layout.shape == agents::Shape::kChunks && gives_text() &&
+         std::ranges::count(source.layout.columns, detail::FieldEncoding::kWholeString,
+                            &agents::FieldLayout::encoding) > 0;
 }
 
 bool Job::gives_text() const {

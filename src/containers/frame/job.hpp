@@ -46,7 +46,11 @@ struct Job {
   std::vector<std::uint64_t> list_parts(std::uint64_t begin, std::uint64_t end) const;
   /// What to allow for a part: the average, except that all of a frame's text may lie in a few.
   agents::BlockSize part_size() const;
+  /// What a part's rows take as outputs beyond what is stored: more columns, and computed text.
+  std::uint64_t computed_part_bytes() const;
   bool gives_text() const;
+  /// Whether it gives the strings of a vector, whose lengths are not known until they are read.
+  bool gives_unmeasured_text() const;
   /// Keeps only these outputs, in this order.
   void keep_outputs(const std::vector<std::size_t>& columns);
   /// Whether it gives the stored rows just as they are.

@@ -77,7 +77,8 @@ class Joiner {
 
     const std::size_t count =
         fan_out(resources, smaller(left, right) * 2,
-                std::max(left.source.extent.rows, right.source.extent.rows) * 2);
+                std::max(left.source.extent.rows, right.source.extent.rows) * 2,
+                left.schema.size() + right.schema.size());
     std::vector<Job> rights = deal(right, shape_.build_keys, false, count, level);
     std::vector<Job> lefts = deal(left, shape_.probe_keys, keep_unmatched_, count, level);
     const auto fits = [&](std::size_t i) {

@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kMaxLeafBytes = std::size_t{16} << 20;
 constexpr std::size_t kAimedPartitionBytes = std::size_t{2} << 20;
 constexpr std::size_t kMaxFanOut = 256;
+/// Each partition has a buffer, a name and a step of its plan for every column.
+constexpr std::size_t kPartitionColumnBytes = 1024;
 constexpr int kPartitionKeyShift = 48;
 
 }  // namespace
@@ -21,13 +23,14 @@ std::size_t leaf_bytes(const Resources& resources) {
   return std::min(resources.spare_thread_bytes() / 3, kMaxLeafBytes);
 }
 
-std::size_t fan_out(const Resources& resources, std::uint64_t decoded_bytes, std::uint64_t rows) {
+std::size_t fan_out(const Resources& resources, std::uint64_t decoded_bytes, std::uint64_t rows,
+                    std::size_t columns) {
   // Each partition holds rows that it has not yet stored, unless one row nearly fills a group.
   const bool rows_wait = rows == 0 || decoded_bytes / rows < kMaxChunkBytes / 2;
+  const std::size_t partition_bytes =
+      std::max(rows_wait ? agents::kMaxDecodedBytes : 1, columns * kPartitionColumnBytes);
   const std::size_t most =
-      rows_wait ? std::clamp<std::size_t>(resources.memory_bytes / agents::kMaxDecodedBytes, 4,
-                                          kMaxFanOut)
-                : kMaxFanOut;
+      std::clamp<std::size_t>(resources.memory_bytes / partition_bytes, 4, kMaxFanOut);
   return std::clamp<std::size_t>(
       decoded_bytes / std::min(leaf_bytes(resources) / 2 + 1, kAimedPartitionBytes), 2, most);
 }

@@ -16,8 +16,9 @@ namespace farheap::frame {
 
 /// The rows that one thread may hold while it sorts, groups or joins them.
 std::size_t leaf_bytes(const Resources& resources);
-/// How many partitions should share about this many bytes, in this many rows.
-std::size_t fan_out(const Resources& resources, std::uint64_t decoded_bytes, std::uint64_t rows);
+/// How many partitions should share about this many bytes, in this many rows and columns.
+std::size_t fan_out(const Resources& resources, std::uint64_t decoded_bytes, std::uint64_t rows,
+                    std::size_t columns);
 
 class Partitions {
  public:

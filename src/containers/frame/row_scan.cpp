@@ -24,14 +24,15 @@ constexpr std::uint64_t kMaxBatchParts = 64;
 constexpr std::uint64_t kFetchWindowParts = 1 << 16;
 constexpr std::uint64_t kLeastPartBytes = std::uint64_t{128} << 10;
 
-std::uint64_t computed_part_bytes(const Job& job) {
+std::uint64_t computed_text_bytes(const Job& job) {
   return job.is_plain() ? 0 : agents::PlanCost(job.plan).computed_text_bytes(job.part_size());
 }
 
-/// Whether the text that the job computes for one part is too much for a batch.
+/// Whether what the job computes for one part is too much for a batch.
 bool must_split_parts(const Job& job) {
-  return !job.source.is_map() && computed_part_bytes(job) > std::max(job.resources.memory_bytes / 8,
-                                                                     agents::kRegisterBytes);
+  return !job.source.is_map() &&
+         job.computed_part_bytes() >
+             std::max(job.resources.memory_bytes / 8, agents::kRegisterBytes);
 }
 
 /// About what one part's rows take as the job's columns.
@@ -43,7 +44,7 @@ std::uint64_t part_bytes(const Job& job) {
   const std::uint64_t text_bytes = job.gives_text() ? job.part_size().text_bytes : 0;
   return std::max({widening * std::max(average, kLeastPartBytes), text_bytes,
                    job.resources.long_row_bytes}) +
-         computed_part_bytes(job);
+         computed_text_bytes(job);
 }
 
 std::uint64_t part_rows(const Job& job) {
@@ -72,9 +73,10 @@ class BatchMaker {
     if (!evaluator_.reader().feed(key, value)) return;
     evaluator_.for_each_slice([this] { agents::append_all(rows_, evaluator_.outputs()); });
   }
-  void add_parts(std::span<const std::uint64_t> parts) {
+  void add_parts(std::span<const std::uint64_t> parts,
+                 const std::function<void()>& after_each = {}) {
     job_.source.read(parts, std::bind_front(&BatchMaker::add_object, this),
-                     plain_ ? nullptr : &evaluator_);
+                     plain_ ? nullptr : &evaluator_, after_each);
   }
   Columns& rows() { return rows_; }
 
@@ -106,6 +108,8 @@ void scan_share(const Job& job, Pushdown& pushdown, std::uint64_t most_claims,
     process(batch.rows());
     batch.clear();
   };
+  std::function<void()> after_each_part;
+  if (job.gives_unmeasured_text()) after_each_part = [&] { process_from(full_bytes); };
   for (std::vector<std::uint64_t> parts;
        most_claims-- > 0 && !(parts = pushdown.claim_parts()).empty();) {
     if (pushdown.is_worthwhile()) {
@@ -126,7 +130,8 @@ void scan_share(const Job& job, Pushdown& pushdown, std::uint64_t most_claims,
       parts.insert(parts.begin(), resident.begin(), resident.end());
     }
     for (std::size_t done = 0; done < parts.size(); done += step) {
-      batch.add_parts(std::span(parts).subspan(done, std::min(step, parts.size() - done)));
+      batch.add_parts(std::span(parts).subspan(done, std::min(step, parts.size() - done)),
+                      after_each_part);
       process_from(full_bytes);
     }
   }
@@ -236,8 +241,41 @@ class RowScan {
     return std::max(rows, part_rows(job_) * most_bytes / kLeastPartBytes);
   }
 
+  /// On this thread alone, since only reading shows where a batch must end.
+  void process_by_bytes(const Window& window) {
+    BatchMaker batch(job_);
+    batch.clear();
+    const auto deliver = [&] {
+      deliver_now(batch.rows());
+      batch.clear();
+    };
+    const std::function<void()> deliver_if_full = [&] {
+      if (agents::decoded_bytes(batch.rows()) >= kLeastPartBytes ||
+          agents::row_count(batch.rows()) >= kMaxBatchParts)
+        deliver();
+    };
+    for (std::span<const std::uint64_t> parts = window.parts; !parts.empty(); deliver_if_full()) {
+      parts = add_some(batch, window, parts, deliver_if_full);
+    }
+    if (agents::row_count(batch.rows()) != 0) deliver();
+  }
+
+  /// Adds parts up to and including the first that is reduced, and returns the rest.
+  static std::span<const std::uint64_t> add_some(
+      BatchMaker& batch, const Window& window, std::span<const std::uint64_t> parts,
+      const std::function<void()>& after_each_read = {}) {
+    const auto next_reduced = std::ranges::find_if(
+        parts, [&](std::uint64_t part) { return window.reduced.contains(part); });
+    if (next_reduced != parts.begin())
+      batch.add_parts({parts.begin(), next_reduced}, after_each_read);
+    if (next_reduced == parts.end()) return {};
+    for (const std::string& group : window.reduced.at(*next_reduced).groups) batch.add_group(group);
+    return {next_reduced + 1, parts.end()};
+  }
+
   /// Cuts the window into batches of about equal size. A reduced part counts for its rows' share.
   void process(const Window& window) {
+    if (job_.gives_unmeasured_text()) return process_by_bytes(window);
     const std::uint64_t whole = part_rows(job_);
     std::vector<std::span<const std::uint64_t>> batches;
     const std::uint64_t batch_rows = batch_parts(job_) * whole;
@@ -263,15 +301,7 @@ class RowScan {
     if (job_.plan.filters.empty() && !job_.plan.rows) {
       agents::reserve_rows(batch.rows(), parts.size() * part_rows(job_) * 9 / 8);
     }
-    while (!parts.empty()) {
-      const auto next_reduced = std::ranges::find_if(
-          parts, [&](std::uint64_t part) { return window.reduced.contains(part); });
-      if (next_reduced != parts.begin()) batch.add_parts({parts.begin(), next_reduced});
-      if (next_reduced == parts.end()) break;
-      for (const std::string& group : window.reduced.at(*next_reduced).groups)
-        batch.add_group(group);
-      parts = {next_reduced + 1, parts.end()};
-    }
+    while (!parts.empty()) parts = add_some(batch, window, parts);
     return agents::row_count(batch.rows()) == 0 ? nullptr : process_(thread, batch.rows());
   }
 

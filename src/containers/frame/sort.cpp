@@ -175,7 +175,8 @@ class Sorter {
   }
 
   std::vector<Job> split(const Job& range, bool cuts_keys) const {
-    std::size_t wanted = fan_out(range.resources, range.most_bytes(), range.source.extent.rows);
+    std::size_t wanted =
+        fan_out(range.resources, range.most_bytes(), range.source.extent.rows, range.schema.size());
     if (is_wide(range)) {
       // The sample is small, so ranges aim at two thirds of what fits.
       wanted =

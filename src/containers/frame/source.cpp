@@ -44,7 +44,7 @@ void Source::check_intact() const {
 }
 
 void Source::read(std::span<const std::uint64_t> parts, VisitObject visit,
-                  agents::Evaluator* evaluator) const {
+                  agents::Evaluator* evaluator, const std::function<void()>& after_each) const {
   const std::size_t object_bytes = std::max(row_bytes(), kMaxChunkBytes);
   const std::size_t ahead =
       std::min(space.local_budget_bytes() / kBudgetShare / object_bytes, kMaxAhead);
@@ -72,6 +72,8 @@ void Source::read(std::span<const std::uint64_t> parts, VisitObject visit,
       throw_missing_object();
     }
     visit(key, pin.bytes());
+    pin.reset();
+    if (after_each) after_each();
   }
 }
 

@@ -99,8 +99,10 @@ struct Source {
   void check_intact() const;
   /// Visits these objects or tail groups in order, non-temporally, fetching ahead. If the
   /// visits feed an `evaluator`, that gets to prefetch from each object during the visit before.
+  /// `after_each` runs between visits, with no object pinned.
   void read(std::span<const std::uint64_t> parts, VisitObject visit,
-            agents::Evaluator* evaluator = nullptr) const;
+            agents::Evaluator* evaluator = nullptr,
+            const std::function<void()>& after_each = {}) const;
   /// If the call runs out of budget and the rows are long, the error names their size.
   void explain_budget_errors(FunctionRef<void()> call) const;
 };
