@@ -4,12 +4,12 @@
 
 **How it showed.** `Heap::clone` of 20 MiB values is killed at a cap of 128 MiB with the default budget, in most tries. Values of 8 MiB or less pass, and so does a cap of 256 MiB with values of up to 50 MB.
 
-**Cause,** from reading. A clone has pages of eight shards in flight, each with a whole value, and charges them to no budget (src/runtime/api/heap_image.cpp:18, 162).
+**Cause.** A clone has pages of eight shards in flight, each with a whole value, and charges them to no budget.
 
-**Fix.** None yet. One to try: Bound the pages by bytes, and charge them.
+**Fix.** A clone or an export follows [a loop's rule](loop-over-large-values-outgrows-cap-and-kills.md) for each container, with the same limit. `Heap::clone` first reserves room for two copies of the largest object, or half of the budget, from the program's runtime if it has one.
 
-**Test.** `tests/known_bugs/clone-of-large-values-outgrows-cap-and-kills`, which is expected to fail.
+**Test.** `ReservationsTest.ACloneHoldsOneLargePage`, which counts `operator new` at two scales, one ten times the other.
 
-**Cost.** None yet.
+**Cost.** Up to eight more round trips for each container, and large values are read one at a time. A clone evicts up to 128 MiB. Not measured.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -4,12 +4,14 @@
 
 **How it showed.** A loop over a map of 20 MiB values is killed at 128 MiB, with the default budget. `get` is not.
 
-**Cause,** from reading. A loop asks for four pages beyond the one that it holds (src/runtime/heap/scan.cpp:13, 82-85), and a page has at least one whole value. Pages are not charged to the budget, and their number does not follow their size.
+**Cause.** A loop asks for four pages beyond the one that it holds, and a page has at least one whole value. Pages are not charged to the budget, and their number does not follow their size.
 
-**Fix.** None yet. One to try: Charge pages, and ask for fewer when they are large.
+**Fix.** Only a page's arrival tells its size. So values are asked for one page at a time until four pages were small, and for good once one was large (`PageSizes`). Meanwhile pages of keys go ahead, so empty shards are still passed four at a time. Room is reserved before each large page after the first, and a large page's memory goes back to the kernel.
 
-**Test.** `tests/known_bugs/loop-over-large-values-outgrows-cap-and-kills`, which is expected to fail.
+A container whose first four pages are small can still get up to four large ones at once, one time. Ending that needs a request that bounds its reply, which older servers would refuse.
 
-**Cost.** None yet.
+**Test.** `ReservationsTest.AScanHoldsOneLargePage`, which counts `operator new` at two scales, one ten times the other.
 
-**Tried and failed.** No fix has been tried.
+**Cost.** Up to four more round trips at the start of a scan, and no reading ahead of large values. Not measured.
+
+**Tried and failed.** The script still peaks at 116 MiB resident, of which 14 are code. Freed pages that `malloc` kept were a wrong guess: giving them back left the peak as it was. It is five copies of one value: the frame, the page, and three on the loop's own thread.

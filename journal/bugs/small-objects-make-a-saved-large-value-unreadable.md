@@ -4,12 +4,12 @@
 
 **How it showed.** After 2 million small puts, a saved value of 24 MiB throws `BudgetExceeded` under a budget of 32 MiB.
 
-**Cause,** from reading. The index has grown for the small objects. Engine::evictable_bytes (src/runtime/engine.cpp:279-284) counts it as fixed, so allocate (:314) refuses the read and evicts nothing, and the index never shrinks.
+**Cause.** The index has grown for the small objects. Engine::evictable_bytes counts it as fixed, so allocate refuses the read and evicts nothing, and the index never shrinks.
 
-**Fix.** None yet. One to try: Count the smallest index, then evict and shrink it.
+**Fix.** A read is refused only if it would not fit beside the smallest index. Otherwise it evicts, and waits for the index to shrink. The largest value that can be written still depends on the index as it stands.
 
-**Test.** `tests/known_bugs/small-objects-make-a-saved-large-value-unreadable`, which is expected to fail.
+**Test.** `BudgetSharesTest.TheIndexShrinksForASavedLargeValue`.
 
-**Cost.** None yet.
+**Cost.** Such a read evicts nearly everything, and waits for the next look at the index, which comes once a second.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

@@ -5,6 +5,8 @@
 
 #include "client/soundness.hpp"
 
+#include "client/page_storage.hpp"
+
 namespace farheap::client {
 namespace {
 
@@ -29,7 +31,7 @@ Done failing(Reply<Result> reply) {
 ScanPage copy_page(const protocol::ScanResult& result) {
   std::size_t bytes = 0;
   for (const protocol::ScanItem& item : result.items) bytes += item.key.size() + item.value.size();
-  const auto storage = std::make_shared<std::string>();
+  const auto storage = make_page_storage();
   storage->reserve(bytes);
   const auto keep = [&](std::string_view text) {
     storage->append(text);

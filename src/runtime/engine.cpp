@@ -278,9 +278,8 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
   return nullptr;
 }
 
-std::size_t Engine::evictable_bytes() const {
-  const std::size_t fixed = index_fitter_.bytes() + fetches_.bytes() +
-                            write_back_.allowance_bytes() +
+std::size_t Engine::bytes_beside_index(std::size_t index_bytes) const {
+  const std::size_t fixed = index_bytes + fetches_.bytes() + write_back_.allowance_bytes() +
                             static_cast<std::size_t>(store_.log.reserve_bytes(Urgency::kNormal));
   return store_.arena.limit_bytes() - std::min(fixed, store_.arena.limit_bytes());
 }
@@ -311,10 +310,12 @@ Entry* Engine::allocate(Allocation wanted, Duration timeout, FunctionRef<bool()>
                         Instant asked_at) {
   const std::size_t block_bytes = block_bytes_for(wanted);
   const bool large = block_bytes != store_.arena.segment_bytes();
-  // One that is only read needs nothing beside it.
+  // One that is only read needs nothing beside it, and the index shrinks as the rest leaves.
   const bool is_write = wanted.urgency == Urgency::kNormal;
-  if (large && block_bytes > (is_write ? largest_block_bytes() : evictable_bytes()))
+  if (large && block_bytes > (is_write ? largest_block_bytes()
+                                       : bytes_beside_index(index_fitter_.least_bytes()))) {
     throw_oversize(wanted);
+  }
   const auto demand = static_cast<std::int64_t>(large ? block_bytes : 0);
   store_.log.add_demand(demand);
   CallCleanup withdraw([&] { store_.log.add_demand(-demand); });
@@ -332,6 +333,10 @@ Entry* Engine::allocate(Allocation wanted, Duration timeout, FunctionRef<bool()>
     const Instant now = Clock::now();
     with_pool.look(now);
     with_guards.look(now);
+    if (large && block_bytes > evictable_bytes() && index_fitter_.has_work() &&
+        !with_pool.is_spent()) {
+      with_guards.note_progress();
+    }
     if (write_back_.is_empty()) {
       blamed_guards_at_ = now;
       if (in_line + with_guards.waited() < std::min(kPinnedTime, timeout)) continue;
@@ -445,6 +450,10 @@ std::shared_ptr<void> Engine::reserve_for_read(std::size_t bytes, std::size_t ob
   const Instant since = found_pinned_at_.load() > asked_at ? asked_at : Clock::now();
   wait({.ready = is_over, .deadline = since + std::min(kPinnedTime, timeout)});
   return held;
+}
+
+std::shared_ptr<void> Engine::reserve_for_page(std::size_t bytes, Duration timeout) {
+  return reserve_for_read(std::min(bytes, evictable_bytes() / 2), 0, timeout, Clock::now());
 }
 
 std::shared_ptr<char> Engine::try_lend(std::size_t bytes) {

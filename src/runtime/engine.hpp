@@ -62,6 +62,8 @@ class Engine final : public Backlog, private Job {
   /// The same for a miss's buffers, but only as much as still lets its object in.
   std::shared_ptr<void> reserve_for_read(std::size_t bytes, std::size_t object_bytes,
                                          Duration timeout, Instant asked_at);
+  /// The same for a page of a scan. It leaves half of the budget to others.
+  std::shared_ptr<void> reserve_for_page(std::size_t bytes, Duration timeout);
   /// Gives the kernel all memory but what objects of this size need. The budget stays as it is.
   void release_memory_beyond(std::size_t resident_bytes);
   /// For the background thread. Closed heaps may keep a runtime alive for long, so its memory
@@ -118,7 +120,8 @@ class Engine final : public Backlog, private Job {
   void follow_memory_limit();
   void repay_overdraft();
   void stop_shedding();
-  std::size_t evictable_bytes() const;
+  std::size_t evictable_bytes() const { return bytes_beside_index(index_fitter_.bytes()); }
+  std::size_t bytes_beside_index(std::size_t index_bytes) const;
   std::size_t bytes_beyond(std::size_t resident_bytes) const;
   std::size_t block_bytes_for(const Allocation& wanted) const;
   /// Of the largest value that can be written. Eviction can always make room for that one.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/units.hpp"
+#include "client/page_storage.hpp"
 #include "client/snapshot/snapshot_core.hpp"
 #include "protocol/checksum.hpp"
 #include "protocol/corrupt_key.hpp"
@@ -64,7 +65,8 @@ bool SnapshotCore::advance_read(PageRead& read) {
   read.asked = copies.back();  // The owner's misses prefer the first.
   read.id = ++last_read_id_;
   const auto& [container, shard, from_hash, keys_only] = read.request;
-  const protocol::DataRequest request{read.id, protocol::Scan{shard, container, from_hash}};
+  const protocol::DataRequest request{read.id,
+                                      protocol::Scan{shard, container, from_hash, keys_only}};
   context_.send(peers_.at(read.asked).link, protocol::encode(request));
   return false;
 }
@@ -116,7 +118,9 @@ bool SnapshotCore::on_page(PageRead& read, const protocol::DataReply::Body& answ
     }
     return false;
   }
-  ScanPage page{.storage = std::make_shared<std::string>(frame), .next_hash = result->next_hash};
+  const auto storage = make_page_storage();
+  storage->assign(frame);
+  ScanPage page{.storage = storage, .next_hash = result->next_hash};
   const auto kept = [&](std::string_view part) {
     return std::string_view(*page.storage).substr(part.data() - frame.data(), part.size());
   };
@@ -124,7 +128,7 @@ bool SnapshotCore::on_page(PageRead& read, const protocol::DataReply::Body& answ
   page.objects.reserve(result->items.size());
   for (const protocol::ScanItem& item : result->items) {
     const std::uint64_t hash = protocol::key_hash(seed, item.key);
-    if (item.checksum == protocol::object_checksum(hash, item.value)) {
+    if (read.request.keys_only || item.checksum == protocol::object_checksum(hash, item.value)) {
       page.objects.push_back({kept(item.key), kept(item.value)});
       continue;
     }

@@ -176,6 +176,12 @@ bool stays_under_write_guard(const CoreHeap& heap) {
                                       [&] { return !heap.has_write_guard(); });
 }
 
+std::shared_ptr<runtime::Engine> running_default_engine() {
+  auto& shared = per_process<DefaultRuntime>();
+  const std::lock_guard lock(shared.mutex);
+  return shared.engine.lock();
+}
+
 }  // namespace
 
 Runtime::Runtime(RuntimeOptions options)
@@ -412,6 +418,11 @@ void Heap::clone(std::string_view name, std::string_view clone_name, const HeapO
   client::check_heap_name(name);
   client::check_heap_name(clone_name);
   const protocol::FindHeap heap{.name = std::string(name), .clone_name = std::string(clone_name)};
+  // Any page may hold the largest object, and arrives as two copies.
+  const auto engine = options.runtime ? options.runtime->engine() : running_default_engine();
+  const auto room = engine ? engine->reserve_for_page(2 * kMaxObjectBytes,
+                                                      client::checked_timeout(options.timeout))
+                           : nullptr;
   runtime::outlast_lost_snapshots([&] { runtime::clone_once(heap, options, [](auto, auto) {}); });
 }
 

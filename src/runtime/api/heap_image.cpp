@@ -10,6 +10,7 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/engine.hpp"
 #include "runtime/formats/group_journal.hpp"
+#include "runtime/heap/page_sizes.hpp"
 #include "runtime/interface/pending.hpp"
 
 namespace farheap::runtime {
@@ -144,31 +145,47 @@ void HeapImage::for_each_page(VisitPage visit) {
   }
 }
 
+Pending<client::ScanPage> HeapImage::send(const client::ScanRequest& request) {
+  Pending<client::ScanPage> page;
+  const auto reply = page.callback();
+  if (owned_) {
+    owned_->scan(request, reply);
+  } else {
+    snapshot_->post([=](client::SnapshotCore& core) { core.scan(request, reply); });
+  }
+  return page;
+}
+
 void HeapImage::scan(const std::vector<protocol::ContainerId>& containers, bool is_last,
                      VisitPage visit) {
   struct Cursor {
-    protocol::ShardIndex shard;
+    client::ScanRequest request;
     std::size_t container;
     Pending<client::ScanPage> page;
   };
   std::deque<Cursor> asked;
+  std::vector<PageSizes> sizes(containers.size(), PageSizes(engine_->store().arena.limit_bytes()));
   const auto ask = [&](protocol::ShardIndex shard, std::size_t container, std::uint64_t from_hash) {
-    const client::ScanRequest request{containers[container], shard, from_hash};
-    const auto reply = asked.emplace_back(Cursor{shard, container}).page.callback();
-    if (owned_) return owned_->scan(request, reply);
-    snapshot_->post([=](client::SnapshotCore& core) { core.scan(request, reply); });
+    const bool is_probe = !sizes[container].may_read_ahead();
+    const client::ScanRequest request{containers[container], shard, from_hash, is_probe};
+    asked.push_back({request, container, send(request)});
   };
   for (protocol::ShardIndex begun = 0; begun < shard_count_ || !asked.empty();) {
     while (begun < shard_count_ && asked.size() < kShardsReadAtOnce) ask(begun++, 0, 0);
     const Cursor at = std::move(asked.front());
     asked.pop_front();
-    const client::ScanPage page = at.page.take();
+    client::ScanPage page = at.page.take();
+    const protocol::ShardIndex shard = at.request.shard;
+    if (at.request.keys_only && !page.objects.empty()) {
+      page = send({at.request.container, shard, at.request.from_hash}).take();
+    }
+    sizes[at.container].note(page);
     if (page.next_hash) {
-      ask(at.shard, at.container, *page.next_hash);
+      ask(shard, at.container, *page.next_hash);
     } else if (at.container + 1 < containers.size()) {
-      ask(at.shard, at.container + 1, 0);
+      ask(shard, at.container + 1, 0);
     } else if (is_last && !owned_) {
-      snapshot_->post([shard = at.shard](client::SnapshotCore& core) { core.release(shard); });
+      snapshot_->post([shard](client::SnapshotCore& core) { core.release(shard); });
     }
     if (!page.objects.empty()) visit(containers[at.container], page.objects);
   }

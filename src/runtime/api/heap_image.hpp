@@ -14,6 +14,7 @@
 #include "client/heap_session.hpp"
 #include "farheap/heap.hpp"
 #include "protocol/client_control.hpp"
+#include "runtime/interface/pending.hpp"
 
 namespace farheap::client {
 class SnapshotDriver;
@@ -46,6 +47,7 @@ class HeapImage {
 
   explicit HeapImage(const HeapOptions& options);
   void own(const protocol::FindHeap& heap, const HeapOptions& options, const char* why);
+  Pending<client::ScanPage> send(const client::ScanRequest& request);
   /// With `is_last`, each shard is given up once it has been read.
   void scan(const std::vector<protocol::ContainerId>& containers, bool is_last, VisitPage visit);
   void read_records();

@@ -27,7 +27,8 @@ Scan::Scan(CoreSpace& space, bool keys_only, std::shared_ptr<void> keep_alive)
     : space_(space),
       keys_only_(keys_only),
       keep_alive_(std::move(keep_alive)),
-      resident_keys_(space) {
+      resident_keys_(space),
+      sizes_(space.heap().budget().limit_bytes()) {
   space_.check_open();
   if (space_.is_wholly_resident()) return;
   space_.save_all();
@@ -69,15 +70,40 @@ bool Scan::next() {
 }
 
 void Scan::ask(client::ScanRequest request) {
-  request.keys_only = keys_only_ || residency_ >= kValuesPerFetch / 2;
+  const bool wants_values = !keys_only_ && residency_ < kValuesPerFetch / 2;
+  request.keys_only = !wants_values || !sizes_.may_read_ahead();
+  asked_.emplace_back(send(request)).is_probe = wants_values && request.keys_only;
+}
+
+Scan::Asked Scan::send(const client::ScanRequest& request) {
   Age age;
   if (!request.keys_only) {
     if (!departures_) departures_ = space_.departures();
     age = {space_.saved_version(), space_.drop_gate().stamp(), departures_->now()};
     if (space_.drop_gate().unsaved_drops() != 0) age.drop_stamp.reset();
   }
-  Asked& asked = asked_.emplace_back(Asked{.request = request, .age = age});
+  Asked asked{.request = request, .age = age};
   space_.heap().session().scan(request, asked.page.callback());
+  return asked;
+}
+
+client::ScanPage Scan::receive(Asked& asked) {
+  client::ScanPage page = asked.page.take();
+  if (asked.is_probe && !page.objects.empty()) {
+    key_ = value_ = {};
+    page_ = {};
+    position_ = prefetched_ = 0;
+    std::shared_ptr<void> room;
+    if (sizes_.has_large()) {
+      room =
+          space_.heap().engine().reserve_for_page(sizes_.arriving_bytes(), space_.heap().timeout());
+    }
+    asked.request.keys_only = false;
+    asked = send(asked.request);
+    page = asked.page.take();
+  }
+  if (!asked.request.keys_only) sizes_.note(page);
+  return page;
 }
 
 bool Scan::turn_page() {
@@ -89,7 +115,7 @@ bool Scan::turn_page() {
   Asked asked = std::move(asked_.front());
   asked_.pop_front();
   try {
-    page_ = asked.page.take();
+    page_ = receive(asked);
   } catch (const DataLost&) {
     loss_ = std::current_exception();
     page_ = {};

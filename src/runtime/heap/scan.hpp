@@ -15,6 +15,7 @@
 #include <string_view>
 
 #include "client/heap_session.hpp"
+#include "runtime/heap/page_sizes.hpp"
 #include "runtime/heap/resident_keys.hpp"
 #include "runtime/interface/departures.hpp"
 #include "runtime/interface/pending.hpp"
@@ -46,10 +47,14 @@ class Scan {
     client::ScanRequest request;
     Pending<client::ScanPage> page;
     Age age;
+    bool is_probe = false;
   };
 
   bool next_resident();
   void ask(client::ScanRequest request);
+  Asked send(const client::ScanRequest& request);
+  /// A probe that finds objects is replaced with a request for their values.
+  client::ScanPage receive(Asked& asked);
   bool turn_page();
   bool take(const client::ScannedObject& object);
   bool is_current(std::string_view remote_key) const;
@@ -62,6 +67,7 @@ class Scan {
   const bool keys_only_;
   std::shared_ptr<void> keep_alive_;
   ResidentKeys resident_keys_;
+  PageSizes sizes_;
   bool uses_pool_ = false;
   protocol::ShardIndex next_shard_ = 0;
   std::shared_ptr<Departures> departures_;

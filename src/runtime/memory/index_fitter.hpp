@@ -35,6 +35,10 @@ class IndexFitter {
 
   /// What the index takes of the budget.
   std::size_t bytes() const { return paid_buckets_ * sizeof(Index::Bucket); }
+  /// What it shrinks to once nothing is resident.
+  std::size_t least_bytes() const {
+    return store_.index.partitions() * Index::kMinPartitionBuckets * sizeof(Index::Bucket);
+  }
 
  private:
   void advance(bool must_grow);
