@@ -4,12 +4,12 @@
 
 **How it showed.** 64 threads with pipelines on 4 tiny maps fill 32 MiB in seconds. Visits throw `BudgetExceeded`.
 
-**Cause,** from reading. Each pair of a map's pipelines that has ever passed a visit gets a ring of 15 KB, which is charged to the budget with no bound, and kept until the last of them ends (src/runtime/pipeline/circle.cpp:50-54, 66-74). The keepers change as threads come and go (src/runtime/partitions/roster.cpp:111), so a map can take 64 x 64 rings, 58 MiB.
+**Cause.** Each pair of a map's pipelines that has ever passed a visit gets a ring of 15 KB, which is charged to the budget with no bound, and kept until the last of them ends. The keepers change as threads come and go, so a map can take 64 x 64 rings, 58 MiB.
 
-**Fix.** None yet. One to try: Bound rings to a share of the budget. Past it, run visits at home.
+**Fix.** A process's rings between pipelines take about an eighth of the budget at most. A pipeline that can get no ring to a keeper runs those visits itself. Each pipeline still has one ring of its own.
 
-**Test.** `tests/known_bugs/pipelines-of-many-threads-use-up-the-budget`, which is expected to fail.
+**Test.** `BudgetSharesTest.RingsBetweenPipelinesTakeAnEighthAtMost`.
 
-**Cost.** None yet.
+**Cost.** Past the bound, visits are not passed to their keepers. Not measured.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

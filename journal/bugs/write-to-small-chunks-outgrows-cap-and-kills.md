@@ -4,12 +4,12 @@
 
 **How it showed.** `write()` of 72 MiB to a `Vector<uint64_t, 64>`, with a budget of 192 MiB, is killed at 300 MiB.
 
-**Cause,** from reading. try_pin_run (src/containers/sequence_runs.cpp:79-97) weighs only the chunks' bytes. It then makes a list entry, a WritePin and a pin-table slot for each chunk, all outside the budget, which take more than the chunks do.
+**Cause.** try_pin_run weighs only the chunks' bytes. It then makes a list entry, a WritePin and a pin-table slot for each chunk, all outside the budget, which take more than the chunks do.
 
-**Fix.** None yet. One to try: Count each chunk's overhead, and charge it.
+**Fix.** A run is pinned whole only if its pins take at most a 64th of the budget, or number at most 4,096. A longer one is written as a rearrangement, as one that does not fit already was.
 
-**Test.** `tests/known_bugs/write-to-small-chunks-outgrows-cap-and-kills`, which is expected to fail.
+**Test.** `ReservationsTest.AWriteToSmallChunksPinsFewAtOnce`, which counts `operator new` at two scales, one ten times the other.
 
-**Cost.** None yet.
+**Cost.** Such a write waits for the pool, though its chunks are local. Chunks of the default size never reach the bound. Not measured.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

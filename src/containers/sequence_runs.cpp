@@ -20,6 +20,15 @@ namespace {
 constexpr std::size_t kBudgetBytesPerSurePin = 64;
 // Remote ones that take more than this share would push each other out.
 constexpr std::size_t kBudgetBytesPerFetchedPin = 2;
+// A pin and its places in the tables, as those grow. They lie outside the budget, so all of a run's
+// may take only a small share of it. Chunks of the default size never reach that.
+constexpr std::size_t kBytesPerPin = 384;
+constexpr std::size_t kBudgetBytesPerPinByte = 64;
+constexpr std::size_t kPinsAlwaysAllowed = 4096;
+
+std::size_t most_pins(std::size_t budget_bytes) {
+  return std::max(budget_bytes / kBudgetBytesPerPinByte / kBytesPerPin, kPinsAlwaysAllowed);
+}
 
 void for_each_part(const Packing& packing, ItemRange positions,
                    FunctionRef<void(ItemRange)> visit) {
@@ -76,6 +85,7 @@ void ChunkedSequence::write_run(std::uint64_t first, std::string_view elements, 
 std::vector<WritePin> ChunkedSequence::try_pin_run(ItemRange positions, Access access) {
   note_writer();
   if (positions.end > stored_end()) settle();
+  if (packing_.chunk_of(positions.size()) > most_pins(space().local_budget_bytes())) return {};
   std::vector<containers::NumberedObject> chunks;
   for_each_part(packing_, positions, [&](ItemRange part) {
     chunks.push_back({&space(), packing_.chunk_of(part.begin)});

@@ -106,6 +106,23 @@ TEST_F(IndexFitterTest, AnInsertThatStillHasRoomLeavesLateMemoryToOthers) {
   EXPECT_EQ(fitter_.bytes(), bytes);
 }
 
+TEST_F(IndexFitterTest, GrowthLeavesMissesTheirReserve) {
+  std::uint32_t count = 0;
+  while (count < 500'000) insert(count++);
+  settle();
+  crowd_budget();
+  settle();
+  while (count % 1000 != 0 || store_.index.load() < 0.66) insert(count++);
+  const std::int64_t unsaved_bytes = store_.log.free_bytes();
+  store_.arena.charge(unsaved_bytes);
+  for (int steps = 0; steps < 100; ++steps) step();
+  EXPECT_TRUE(fitter_.has_memory_to_fit());
+  EXPECT_GE(store_.arena.room(), store_.log.reserve_bytes(Urgency::kEviction));
+
+  store_.arena.charge(-unsaved_bytes);
+  EXPECT_TRUE(fitter_.fit_memory());
+}
+
 TEST_F(IndexFitterTest, MemoryTakenAheadMakesWayForObjects) {
   for (std::uint32_t number = 0; number < 500'000; ++number) insert(number);
   settle();

@@ -81,8 +81,10 @@ bool IndexFitter::fit_memory() {
     pay_for(buckets_to_hold_);
     return true;
   }
-  // Eviction first makes up for the last step.
-  if (!has_memory_to_fit() || store_.arena.room() < 0) return false;
+  // Eviction first makes up for the last step. Writers stop sooner, and misses keep their reserve.
+  const std::int64_t needed_bytes = store_.log.reserve_bytes(Urgency::kEviction) +
+                                    std::int64_t{kBucketsToTakeAtOnce * sizeof(Index::Bucket)};
+  if (!has_memory_to_fit() || store_.arena.room() < needed_bytes) return false;
   take_memory();
   return true;
 }

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <mutex>
+#include <utility>
 
 #include "base/bits.hpp"
 #include "base/fork.hpp"
@@ -20,9 +21,11 @@ struct Circles {
 
   std::mutex mutex;
   std::vector<Listed> all;
+  std::atomic<std::int64_t> rings_between_members{0};
 };
 
 constexpr auto kRingBytes = static_cast<std::int64_t>(sizeof(VisitRing));
+constexpr std::size_t kBudgetBytesPerRing = 8 * sizeof(VisitRing);
 
 }  // namespace
 
@@ -48,6 +51,7 @@ Circle::Membership::Membership(const ObjectSpace& space, const detail::VisitorCa
 }
 
 Circle::~Circle() {
+  per_process<Circles>().rings_between_members -= rings_between_members_;
   for (const auto& senders : senders_) {
     unwrap(space_).heap().budget().charge(-kRingBytes * std::popcount(senders.load()));
   }
@@ -61,6 +65,17 @@ MemberIndex Circle::member_on(std::uint32_t thread_number, MemberIndex otherwise
     }
   });
   return found;
+}
+
+bool Circle::try_open_ring(MemberIndex from, MemberIndex to) {
+  if (rings_[to][from]) return true;
+  std::atomic<std::int64_t>& in_process = per_process<Circles>().rings_between_members;
+  const std::size_t most = unwrap(space_).heap().budget().limit_bytes() / kBudgetBytesPerRing;
+  if (std::cmp_greater_equal(in_process.load(), most)) return false;
+  open_ring(from, to);
+  ++in_process;
+  ++rings_between_members_;
+  return true;
 }
 
 VisitRing& Circle::open_ring(MemberIndex from, MemberIndex to) {

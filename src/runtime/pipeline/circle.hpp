@@ -53,6 +53,8 @@ class Circle {
 
   /// For the sender. The first call makes it.
   VisitRing& open_ring(MemberIndex from, MemberIndex to);
+  /// The same between two members, unless such rings already have their share of the budget.
+  bool try_open_ring(MemberIndex from, MemberIndex to);
   /// A bit for each member that has a ring to this one.
   std::uint64_t senders_to(MemberIndex to) const {
     return senders_[to].load(std::memory_order_acquire);
@@ -62,6 +64,7 @@ class Circle {
  private:
   const ObjectSpace space_;
   std::atomic<std::uint64_t> present_{0};
+  std::atomic<std::int64_t> rings_between_members_{0};
   std::array<std::atomic<std::uint32_t>, kMostMembers> thread_numbers_{};
   std::array<std::atomic<const void*>, kMostMembers> visitors_{};
   std::array<std::atomic<std::uint64_t>, kMostMembers> senders_{};

@@ -81,7 +81,9 @@ void Dispatcher::follow(const Roster::View& view, std::size_t partitions, Instan
   for (std::size_t share = 0; share < view.shares; ++share) {
     const MemberIndex keeper =
         share == view.own_share ? own_ : circle_.member_on(view.prompt_keepers[share], own_);
-    keeper_of_[share] = (deaf_ & only_bit(keeper)) != 0 ? own_ : keeper;
+    const bool is_in_reach =
+        keeper != own_ && (deaf_ & only_bit(keeper)) == 0 && circle_.try_open_ring(own_, keeper);
+    keeper_of_[share] = is_in_reach ? keeper : own_;
     keepers_ |= only_bit(keeper_of_[share]);
   }
 }
