@@ -20,8 +20,11 @@ The top bit now says only that the table is worth a look, so a copy of a stored 
 
 ## Moving a stored field
 
-A move cannot tell the stored field from a copy of it, and must not throw or wait. Taking the claim at once would also mark every field of a vector that is shifted in an `update`, and a crash would then leak them all.
+A move must not throw or wait. Taking the claim at once would also mark every field of a vector that is shifted in an `update`, and a crash would then leak them all.
 So the new field only *borrows*. When the write is committed, the stored value has first choice, and a claim that it dropped goes to a borrower that is still alive. A write that throws has nothing to take back.
+
+At first any field that was moved borrowed from the innermost open write with its object. An independent, model-run test [lost objects in six ways](bugs/moved-fields-lose-their-objects.md) so.
+Now an `update` lends to each field of its value before the program sees it, and a move under a write guard finds its lender by address.
 
 ## Stored bytes
 
@@ -47,5 +50,6 @@ Times were not measured.
 - An unstored field takes an allocation and an entry in the table, about 100 B, which no longer spills to the pool. Each of its moves takes a spin lock twice.
 - A write guard on such a value takes a lock of the process twice, so that a field can find it from any thread.
 - A class that lists its own fields is encoded twice for each store, to look for one that it omits.
+- An `update` makes such an entry for each field of its value, until it ends.
 - `resize` through a write guard visits every field of the vector.
 - A class that leaves its objects to `Heap::collect` must list its fields, or their destructors would free stored objects.

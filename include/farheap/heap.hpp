@@ -133,6 +133,15 @@ class Heap {
     detail::add_value<T>(opened(), value, [&](std::string_view bytes) { id = make_bytes(bytes); });
     return Ptr<T>(id);
   }
+  /// If it throws, the value keeps what it owns.
+  template <Storable T, class Given>
+    requires detail::OneOwningRvalue<T, Given>
+  Ptr<T> make(Given&& value) {  // NOLINT(*-missing-std-forward)
+    ObjectId id;
+    detail::add_value<T>(opened(), *detail::Expiring(value),
+                         [&](std::string_view bytes) { id = make_bytes(bytes); });
+    return Ptr<T>(id);
+  }
   /// Visits every object that has not been freed, whether or not a root reaches it. After a crash,
   /// it first waits until the frees that groups had made are finished.
   void for_each_object(FunctionRef<void(ObjectId id, std::string_view bytes)> visit);

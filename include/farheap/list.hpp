@@ -208,7 +208,11 @@ class List {
   // NOLINTEND(*-missing-std-forward)
   template <class... Arguments>
   iterator emplace_back(Arguments&&... arguments) {
-    return push_back(T(std::forward<Arguments>(arguments)...));
+    if constexpr (detail::OneOwningRvalue<T, Arguments...>) {
+      return push_back(std::forward<Arguments>(arguments)...);
+    } else {
+      return push_back(T(std::forward<Arguments>(arguments)...));
+    }
   }
 
   /// Returns the position that followed.

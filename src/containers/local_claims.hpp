@@ -13,7 +13,7 @@ namespace farheap::containers {
 class LocalClaim {
  public:
   enum class State : std::uint8_t {
-    /// The field was moved out of a value whose write is open, and which still has the claim.
+    /// The field comes from a value whose write is open, and which still has the claim.
     kBorrowed,
     kHeld,
     /// A stored value or an owning pointer has taken it.

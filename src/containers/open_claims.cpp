@@ -36,8 +36,7 @@ struct ClaimsOfHolder {
   std::atomic<const ClaimsOfHolder*> locked_by{nullptr};
   /// They stay in place, and keep their buffers.
   std::deque<OpenClaims> all;
-  /// It may be tested without the lock.
-  std::atomic<OpenClaims*> open{nullptr};
+  OpenClaims* open = nullptr;
   /// The first of those that finish once the lock is released.
   OpenClaims* due = nullptr;
 };
@@ -94,7 +93,7 @@ OpenClaims::Locked::Locked(ClaimsOfHolder* holder, bool adds) : holder_(holder) 
     const auto spare = std::ranges::find_if(
         holder->all, [](const OpenClaims& each) { return each.is_spare_.load(); });
     holder->open = spare == holder->all.end() ? &holder->all.emplace_back(*holder) : &*spare;
-    holder->open.load()->is_spare_.store(false, std::memory_order_relaxed);
+    holder->open->is_spare_.store(false, std::memory_order_relaxed);
     holder->caller.expect_actions();
   }
   claims_ = holder->open;
@@ -111,11 +110,6 @@ OpenClaims::Locked::~Locked() {
     OpenClaims* const next = due->next_due_;
     std::exchange(due, next)->finish();
   }
-}
-
-bool OpenClaims::has_any() {
-  runtime::Caller* const caller = runtime::running_caller;
-  return caller != nullptr && caller->open_claims() && claims_in_use().open != nullptr;
 }
 
 OpenClaims::Locked OpenClaims::find() {

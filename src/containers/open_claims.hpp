@@ -61,8 +61,6 @@ class OpenClaims {
 
   explicit OpenClaims(ClaimsOfHolder& holder) : holder_(holder) {}
 
-  /// Whether the caller has. It takes no lock.
-  static bool has_any();
   /// The caller's, if it has any.
   static Locked find();
   /// Call `finish_unless_open` after using it.

@@ -35,6 +35,13 @@ namespace {
 
 constexpr std::size_t kMostListedCopies = 1024;
 
+// For a field whose claim has been found a place. False unless it had only borrowed that.
+bool try_end_loan(LocalClaim* local) {
+  if (local == nullptr || local->state() != LocalClaim::State::kBorrowed) return false;
+  local->set(LocalClaim::State::kSpent);
+  return true;
+}
+
 }  // namespace
 
 /// One stored value that is being changed.
@@ -95,10 +102,11 @@ class OpenValue {
   static OpenValue* guarded_around(const ObjectId& field) {
     return per_process<GuardedValues>().around(&field);
   }
-  /// For a field that has been moved out of the value. It may yet come back.
+  /// For a field of the old value, which may leave it.
   void lend(const Claim& like, ObjectId& field) {
-    const Claim& claim = *std::ranges::lower_bound(old_, claim_key(like), {}, claim_key);
-    auto local = std::make_shared<LocalClaim>(claim, LocalClaim::State::kBorrowed);
+    const auto same = std::ranges::equal_range(old_, claim_key(like), {}, claim_key);
+    if (same.empty()) return;
+    auto local = std::make_shared<LocalClaim>(same.front(), LocalClaim::State::kBorrowed);
     if (loans_.size() == loans_.capacity()) {
       std::erase_if(loans_, [](const auto& loan) { return loan.expired(); });
       loans_.reserve(2 * loans_.size());
@@ -116,7 +124,10 @@ class OpenValue {
       }
       return Source::kOwn;
     }
-    if (decide(claim, Fate::kKept)) return Source::kOwn;
+    if (decide(claim, Fate::kKept)) {
+      if (try_end_loan(local.get()) && local.use_count() > 1) kept_through_.push_back(local);
+      return Source::kOwn;
+    }
     // A field that is moved or copied between open writes leaves its claim behind.
     OpenValue* const holder = holder_of(claim);
     if (holder != nullptr ? !holder->decide(claim, Fate::kTaken) : !open_.cancel_release(claim)) {
@@ -127,9 +138,7 @@ class OpenValue {
   }
   /// The last gain came through this field, which gets it if the change is undone.
   void note_gained_through(const std::shared_ptr<LocalClaim>& local) {
-    if (!local || local->state() != LocalClaim::State::kBorrowed) return;
-    local->set(LocalClaim::State::kSpent);
-    gained_.back().local = local;
+    if (try_end_loan(local.get())) gained_.back().local = local;
   }
   bool has_gained(ObjectId id) const { return !gained_.empty() && gained_.back().claim.id == id; }
   /// Call it before the value is stored with a claim that it had not.
@@ -176,6 +185,7 @@ class OpenValue {
     }
     old_.clear();
     gained_.clear();
+    kept_through_.clear();
     repeats_.clear();
   }
 
@@ -217,16 +227,29 @@ class OpenValue {
     return found == last ? nullptr : &*found;
   }
 
+  bool try_claim_for_borrower(const Claim& claim) {
+    const bool is_own = decide(claim, Fate::kTaken);
+    // A store that failed may have taken it and let it go.
+    if (is_own || open_.cancel_release(claim)) {
+      OpenClaims::mark(claim.id, OpenClaims::Change::kMoveInPlace, is_own && is_home_of(claim.id));
+      return true;
+    }
+    if (claim.sharing != Sharing::kShared) return false;
+    try {  // A copy of another field has taken its place.
+      detail::add_owner(claim.id);
+      return true;
+    } catch (const Error&) {
+      return open_.try_add_extra_owner(claim);
+    }
+  }
   void settle_loans() {
     for (const auto& loan : std::exchange(loans_, {})) {
       const std::shared_ptr<LocalClaim> local = loan.lock();
       if (!local || local->state() != LocalClaim::State::kBorrowed) continue;
-      if (is_in_earlier_opening() || !decide(local->claim(), Fate::kTaken)) continue;
       const runtime::ErrorsUnheard by_the_caller;
       try {
-        const ObjectId id = local->claim().id;
-        OpenClaims::mark(id, OpenClaims::Change::kMoveInPlace, is_home_of(id));
-        local->set(LocalClaim::State::kHeld);
+        if (!is_in_earlier_opening() && try_claim_for_borrower(local->claim()))
+          local->set(LocalClaim::State::kHeld);
       } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
         // The object's heap is not open, so the object stays.
       }
@@ -234,6 +257,7 @@ class OpenValue {
   }
 
   void undo() {
+    for (const auto& local : kept_through_) local->set(LocalClaim::State::kBorrowed);
     for (const auto& [id, repeats] : repeats_) drop_owners_later(repeats.claim, repeats.count);
     for (const auto& [claim, local] : gained_) {
       if (local.use_count() > 1) {
@@ -263,6 +287,8 @@ class OpenValue {
   std::vector<Gain> gained_;
   std::map<ObjectId, Repeats> repeats_;
   std::vector<std::weak_ptr<LocalClaim>> loans_;
+  /// Borrowers that have stood in for one of the old fields.
+  std::vector<std::shared_ptr<LocalClaim>> kept_through_;
 };
 
 }  // namespace farheap::containers
@@ -350,8 +376,13 @@ void start_move_from(const OpenValue* holder, ObjectId id) {
 
 const OpenValue* innermost_value() { return OpenClaims::find()->values().back(); }
 
-void forget(LocalClaim* local) {
-  if (local != nullptr) local->set(LocalClaim::State::kSpent);
+void leave_to_collect(LocalClaim* local) {
+  if (local == nullptr) return;
+  if (local->state() != LocalClaim::State::kBorrowed) return local->set(LocalClaim::State::kSpent);
+  const ObjectId id = local->claim().id;  // The lender may yet drop it.
+  OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
+  marks.open_change_surely(id.number);
+  marks.close_change(id.number, /*in_doubt=*/true);
 }
 
 }  // namespace
@@ -360,11 +391,10 @@ void move_claim(ObjectId& from, ObjectId& to, Sharing sharing) noexcept {
   std::shared_ptr<LocalClaim> local = containers::detach_local_claim(from);
   to = std::exchange(from, {});
   if (local) return containers::attach_local_claim(std::move(local), to);
-  const OpenValue* const guarded = OpenValue::guarded_around(from);
-  if (guarded == nullptr && !OpenClaims::has_any()) return;
-  const auto locked = guarded != nullptr ? guarded->lock() : OpenClaims::find();
-  const Claim claim{to, sharing};
-  if (OpenValue* const holder = OpenValue::holder_of(claim)) holder->lend(claim, to);
+  if (OpenValue* const guarded = OpenValue::guarded_around(from)) {
+    const auto locked = guarded->lock();
+    guarded->lend({to, sharing}, to);
+  }
 }
 
 void check_assignment(const ObjectId& from, const ObjectId& to, Sharing sharing) {
@@ -410,7 +440,7 @@ void take_claim(const AnyOwningField& field) {
   }
   start_move_from(holder, id);
   holder->decide(field.claim, OpenValue::Fate::kTaken);
-  leave_claim(*field.content);
+  containers::try_end_loan(containers::detach_local_claim(*field.content).get());
 }
 
 Succession::Succession(const ObjectSpace& objects, const ObjectSpace* successor)
@@ -449,9 +479,15 @@ void ValueChange::replaces(std::string_view old_value, ListClaims list) {
   value_->replaces(old_value, list);
 }
 
+void ValueChange::lend(const AnyOwningField& field) {
+  leave_claim(*field.content);
+  const auto locked = value_->lock();
+  value_->lend(field.claim, *field.content);
+}
+
 void ValueChange::adopt(const AnyOwningField& field) {
   const std::shared_ptr<LocalClaim> local = containers::detach_local_claim(*field.content);
-  if (field.is_left_to_collect) return forget(local.get());
+  if (field.is_left_to_collect) return leave_to_collect(local.get());
   const auto locked = value_->lock();
   const OpenValue::Source source = value_->adopt(field.claim, local);
   if (source == OpenValue::Source::kOtherWrite) {
@@ -480,7 +516,6 @@ void ValueChange::is_changed_in(std::span<const char> bytes) {
 void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
   const runtime::ErrorsUnheard by_the_caller;
   const std::shared_ptr<LocalClaim> local = containers::detach_local_claim(*field.content);
-  if (field.is_left_to_collect) return forget(local.get());
   const auto locked = value_->lock();
   const auto clear = [&] {  // It would dangle.
     if (field.claim.sharing == Sharing::kShared && !local) report_copy_in_place();
@@ -488,8 +523,10 @@ void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
   };
   bool is_accounted = false;
   try {
+    if (field.is_left_to_collect) return leave_to_collect(local.get());
     const OpenValue::Source source = value_->adopt(field.claim, local);
     if (source == OpenValue::Source::kOtherWrite) {
+      containers::try_end_loan(local.get());
       OpenClaims::mark(field.claim.id, OpenClaims::Change::kMoveInPlace);
     }
     if (source == OpenValue::Source::kNone) keep_for_copy(field, local.get());

@@ -10,7 +10,9 @@
 #include <vector>
 
 #include "farheap/hash_map.hpp"
+#include "farheap/list.hpp"
 #include "farheap/shared_ptr.hpp"
+#include "farheap/vector.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::moved_fields {
@@ -53,7 +55,18 @@ struct HalfListed {
 struct LongerRow : std::array<Field, 1> {
   Field omitted;
 };
+struct Archived {
+  Field field;
+};
 
+}  // namespace farheap::testing::moved_fields
+
+template <>
+struct farheap::Codec<farheap::testing::moved_fields::Archived> {
+  static constexpr bool kLeavesOwnedToCollect = true;
+};
+
+namespace farheap::testing::moved_fields {
 namespace {
 
 static_assert(sizeof(Field) == 16 && Flat<Field> && Flat<Desk> && Flat<Wrapped>);
@@ -127,6 +140,78 @@ TEST_F(MovedFieldsTest, OneThatItsClassOmitsIsRefused) {
   EXPECT_THROW(heap().make<LongerRow>(LongerRow{{}, fresh(2)}), UsageError);
   EXPECT_EQ(objects(), 1U);
 }
+
+TEST_F(MovedFieldsTest, AVectorThatIsMovedOutOfAnUpdateOwns) {
+  const auto inbox = heap().make<std::vector<Field>>(std::vector{fresh(1), fresh(2)});
+  auto batch = inbox.update([](std::vector<Field>& mails) { return std::move(mails); });
+  EXPECT_TRUE(batch.at(0).exists() && batch.at(1).exists());
+  batch.clear();
+  EXPECT_EQ(objects(), 2U);
+}
+
+TEST_F(MovedFieldsTest, ACopyFromTheSameUpdateDoesNotFreeIt) {
+  std::vector<Desk> log;
+  const Desk in_hand = desks().update(1, [&](Desk& desk) {
+    log.push_back(Desk{desk});
+    return std::move(desk);
+  });
+  log.clear();
+  EXPECT_TRUE(in_hand.waiting.exists());
+}
+
+TEST_F(MovedFieldsTest, OneThatIsLeftToCollectInsideAnUpdateStays) {
+  const Ptr<Archived> archived =
+      desks().update(1, [&](Desk& desk) { return heap().make<Archived>(std::move(desk.waiting)); });
+  EXPECT_TRUE(archived.load().field.exists());
+}
+
+TEST_F(MovedFieldsTest, ASharedOneOwnsWhateverElseHasItsObject) {
+  using Share = SharedField<int>;
+  for (const bool under_guards : {false, true}) {
+    const Share blank = make_shared<int>(heap(), 7);
+    const Ptr<Share> first = heap().make<Share>(blank);
+    const Ptr<Share> second = heap().make<Share>(blank);
+    Share kept;
+    if (under_guards) {
+      auto from = first.write();
+      const auto twin = second.write();
+      kept = std::move(*from);
+    } else {
+      kept = first.update([&](Share& share) { return std::exchange(share, blank); });
+    }
+    first.free(), second.free();
+    EXPECT_TRUE(kept.exists()) << under_guards;
+  }
+  EXPECT_EQ(objects(), 1U);
+}
+
+// NOLINTBEGIN(bugprone-use-after-move)
+TEST_F(MovedFieldsTest, OneThatAStoreRefusedInsideAWriteCanBeMovedOut) {
+  auto done = heap().root<Vector<Desk>>("done");
+  const Field copy = desks().get(1)->waiting;
+  std::vector<Field> aside;
+  const auto set_aside = [&](Desk& desk) {
+    desk.running = Field(copy);
+    EXPECT_THROW(done.push_back(std::move(desk)), UsageError);
+    aside.push_back(std::exchange(desk, {}).waiting);
+  };
+  for (const int key : {2, 3}) desks().put(key, Desk{fresh(key), {}});
+  desks().update(2, set_aside);
+  if (auto desk = desks().find_for_write(3)) set_aside(*desk);
+  for (const Field& field : aside) EXPECT_TRUE(field.exists());
+  aside.clear();
+  EXPECT_EQ(objects(), 1U);
+}
+
+TEST_F(MovedFieldsTest, ARefusedEmplaceLeavesItsArgument) {
+  Desk desk{fresh(2), desks().get(1)->waiting};
+  EXPECT_THROW(heap().root<Vector<Desk>>("vector").emplace_back(std::move(desk)), UsageError);
+  EXPECT_THROW(heap().root<List<Desk>>("list").emplace_back(std::move(desk)), UsageError);
+  EXPECT_THROW(desks().try_emplace(2, std::move(desk)), UsageError);
+  EXPECT_THROW(heap().make<Desk>(std::move(desk)), UsageError);
+  EXPECT_EQ(desk.waiting.load(), 2);
+}
+// NOLINTEND(bugprone-use-after-move)
 
 TEST_F(MovedFieldsTest, AnOptionalFreesWhatAPopGaveIt) {
   std::optional<Desk> taken = desks().take(1);

@@ -124,6 +124,9 @@ class ValueChange {
 
   /// Notes the value that is there now. Call it under that value's write pin.
   void replaces(std::string_view old_value, ListClaims list);
+  /// For a field of the copy that the program is about to change. Wherever it is moved, it gets its
+  /// claim at the commit, unless a stored value has that.
+  void lend(const AnyOwningField& field);
   /// Finds the claim for a field of the new value, and leaves it as it is stored. Throws
   /// `UsageError` if the field is a copy of one that is stored elsewhere.
   void adopt(const AnyOwningField& field);

@@ -121,7 +121,11 @@ class Indexed {
   }
   template <class... Arguments>
   void emplace_back(Arguments&&... arguments) {
-    push_back(T(std::forward<Arguments>(arguments)...));
+    if constexpr (OneOwningRvalue<T, Arguments...>) {
+      push_back(std::forward<Arguments>(arguments)...);
+    } else {
+      push_back(T(std::forward<Arguments>(arguments)...));
+    }
   }
   /// An array of packed elements goes in whole or not at all. Other ranges go one at a time.
   template <std::ranges::input_range Range>

@@ -35,7 +35,7 @@ constexpr ObjectId object_of(ObjectId field) {
 /// Takes over the caller's claim.
 void hold_claim(const Claim& claim, ObjectId& to);
 void copy_claim(const ObjectId& from, ObjectId& to) noexcept;
-/// Leaves `from` null. If it is in a value that the caller is writing, `to` gets its claim when
+/// Leaves `from` null. If it is in a value that is being written, `to` gets its claim when
 /// that write ends, unless a stored value has it then.
 void move_claim(ObjectId& from, ObjectId& to, Sharing sharing) noexcept;
 /// Throws `UsageError` if `to` is under a write guard, and could not be stored.

@@ -80,6 +80,9 @@ class OwningChange<T, true> {
   explicit OwningChange(auto& holder) : change_(holder), store_(holder) {}
 
   void replaces(std::string_view old_value) { change_.replaces(old_value, &list_claims<T>); }
+  void lend(T& value) {
+    for_each_claiming_field(value, [&](const AnyOwningField& field) { change_.lend(field); });
+  }
   void adopt(T& value) {
     store_.begin();
     for_each_owning_field(value, [&](const AnyOwningField& field) { change_.adopt(field); });
@@ -104,6 +107,7 @@ auto change_and_adopt(OwningChange<T>& claims, T& value, Change&& change) {
     return std::forward<Change>(change)(value);
   } else {
     try {
+      claims.lend(value);
       if constexpr (std::is_void_v<std::invoke_result_t<Change, T&>>) {
         std::forward<Change>(change)(value);
         claims.adopt(value);
@@ -242,6 +246,11 @@ void clear_fields(T& value) noexcept {
     *field.content = {};
   });
 }
+
+/// One that must not be moved into a temporary, which would free its objects if the call failed.
+template <class T, class... Arguments>
+concept OneOwningRvalue =
+    sizeof...(Arguments) == 1 && (std::is_same_v<Arguments, T> && ...) && HoldsClaims<T>;
 
 /// For an rvalue that is passed to a container. If the call stores it, its fields are null at the
 /// end of the full expression. Otherwise it keeps what it owns.

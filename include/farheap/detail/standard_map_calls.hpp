@@ -89,6 +89,8 @@ class StandardMapCalls {
       if (!map().insert(key, std::as_const(arguments)...)) return {};
       leave_moved_from(arguments...);
       return {{}, true};
+    } else if constexpr (OneOwningRvalue<V, Arguments...>) {
+      return {{}, map().insert(key, std::forward<Arguments>(arguments)...)};
     } else {
       const K own_key = copy_key<K>(key);
       return {{}, map().insert(own_key, V(std::forward<Arguments>(arguments)...))};
