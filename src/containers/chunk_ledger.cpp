@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "containers/bytes_of.hpp"
 #include "containers/chunk_turns.hpp"
 #include "containers/deposit.hpp"
@@ -93,6 +94,26 @@ void ChunkLedger::save_new(ItemRange positions, ItemRange saved) const {
   save_first({saved.end, positions.end});
 }
 
+ItemRange ChunkLedger::save_new_until_held(ItemRange positions, ItemRange& saved) const {
+  saved = overlap(positions, saved);
+  if (saved.empty()) saved = {positions.begin, positions.begin};
+  while (saved != positions) {
+    const ItemRange rest = saved.end < positions.end ? ItemRange{saved.end, positions.end}
+                                                     : ItemRange{positions.begin, saved.begin};
+    const std::uint64_t chunk =
+        packing_.chunk_of(saved.end < positions.end ? rest.begin : rest.end - 1);
+    const ItemRange part =
+        overlap(rest, {chunk << packing_.chunk_shift, (chunk + 1) << packing_.chunk_shift});
+    saved = {std::min(saved.begin, part.begin), std::max(saved.end, part.end)};
+    if (!space_.is_local(bytes_of(chunk))) continue;
+    unwrap(space_).wait_for_outbox();
+    WritePin pin = unwrap(space_).try_write(bytes_of(chunk));
+    if (!pin.is_held()) return part;
+    unwrap(space_).save_first(pin);
+  }
+  return {};
+}
+
 void ChunkLedger::publish(ItemRange saved, ItemRange positions) {
   write_header(overlap(saved, positions), positions);
 }
@@ -122,6 +143,7 @@ void ChunkLedger::write_header(ItemRange header, ItemRange positions) {
 
 void ChunkLedger::save_first(ItemRange positions) const {
   if (positions.empty()) return;
+  pause_point("ledger.saving_first");
   const ItemRange chunks = chunks_of(positions);
   for (std::uint64_t chunk = chunks.begin; chunk < chunks.end; ++chunk) {
     if (!space_.is_local(bytes_of(chunk))) continue;

@@ -6,6 +6,8 @@
 #include <array>
 #include <functional>
 #include <mutex>
+#include <optional>
+#include <utility>
 
 #include "base/pause_point.hpp"
 #include "containers/chunk_ledger.hpp"
@@ -67,9 +69,20 @@ void ChunkedSequence::prepare_to_swap(std::uint64_t position) {
 void ChunkedSequence::publish_position(std::uint64_t position) {
   if (intact_.load().contains(position)) return;
   pause_point("swap.publishing");
-  const auto lock = lock_after_rearranging();
-  drain();
-  publish_all();
+  ItemRange saved;
+  for (std::optional<std::uint64_t> removals;;) {
+    std::unique_lock lock = lock_after_rearranging();
+    drain();
+    // A removal lets saved positions be refilled.
+    if (std::exchange(removals, removals_.load()) != removals_.load()) saved = intact_.load();
+    const ItemRange held = ledger_->save_new_until_held({begin(), end()}, saved);
+    if (held.empty()) {
+      take_snapshot();
+      return publish_snapshot();
+    }
+    lock.unlock();  // Its holder may be waiting for a push.
+    ledger_->save_first(held);
+  }
 }
 
 bool ChunkedSequence::try_swap_unpacked(const std::array<Element, 2>& pair,

@@ -105,6 +105,31 @@ TEST_F(ReadInGroupTest, NeverSeesHalfOfAnotherGroup) {
   expect_no_mix<HashMap<int, int>>(heap(), "unpinned", 50);
 }
 
+// Otherwise it could go on to read what came after that group, or a part of it.
+TEST_F(ReadInGroupTest, AnUnpinnedReadIsOutdatedOnceAnotherGroupBeginsItsChanges) {
+  auto map = heap().root<HashMap<int, int>>("map");
+  const auto large = heap().make<std::string>(pattern(0, kSmallBudgetBytes / 12));
+  for (const int key : {1, 2, 3}) map.put(key, 0);
+  heap().flush();
+  PauseGate midway("group.applied_one");
+  std::jthread writer;
+  const int sum = heap().atomically([&](Group&) {
+    if (writer.joinable()) midway.release();
+    EXPECT_TRUE(large.exists());
+    const int changed_last = map.get(2).value_or(0);
+    if (!writer.joinable()) {
+      writer = std::jthread([&] {
+        heap().atomically([&](Group& group) { group.put(map, 1, 1), group.put(map, 2, 1); });
+      });
+      midway.wait_until_reached();
+      on_new_thread([&] { map.put(3, 1); });
+    }
+    return changed_last + map.get(3).value_or(0);
+  });
+  midway.release();
+  EXPECT_EQ(sum, 2);
+}
+
 TEST_F(ReadInGroupTest, SharesItsObjectWithOtherReaders) {
   auto map = heap().root<HashMap<int, int>>("map");
   map.put(1, 5);

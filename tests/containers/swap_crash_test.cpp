@@ -1,10 +1,13 @@
 // A crash never leaves half a swap.
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <numeric>
 #include <string>
+#include <thread>
 #include <vector>
 
+#include "base/pause_point.hpp"
 #include "farheap/list.hpp"
 #include "farheap/task.hpp"
 #include "farheap/vector.hpp"
@@ -86,6 +89,23 @@ TEST_P(SwapCrashTest, LosesNoFlushedElement) {
   const auto texts = heap().root<Texts>("texts");
   const std::vector<std::string> all(texts.begin(), texts.end());
   for (std::uint64_t i = 0; i < 4; ++i) EXPECT_EQ(std::ranges::count(all, text_of(i)), 1) << i;
+}
+
+using NewSwapTest = SmallHeapTest;
+
+TEST_F(NewSwapTest, HoldsUpNoPushWhileItWaitsForAnotherElement) {
+  auto texts = heap().root<Texts>("texts");
+  texts.append({"a", "b", "c"});
+  std::atomic<bool> is_waiting = false;
+  const PauseAction waits("ledger.saving_first", [&] { is_waiting = true; });
+  std::jthread swapper;
+  texts.update(1, [&](std::string&) {
+    swapper = std::jthread([&] { swap(texts[0], texts[2]); });
+    wait_until([&] { return is_waiting.load(); });
+    on_new_thread([&] { texts.push_back("d"); });
+  });
+  swapper.join();
+  EXPECT_TRUE(texts.at(0) == "c" && texts.at(3) == "d");
 }
 
 using UnsafeSwapTest = SmallHeapTest;

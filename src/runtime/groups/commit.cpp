@@ -38,7 +38,7 @@ void OpenGroup::commit() {
   for (Member& member : members_) {
     if (member.pin.is_held()) member.space->end_guard(member.pin);
   }
-  if (lacks_pins_ || plain_.has_unpinned_reads) pin_all();
+  if (lacks_pins_) pin_all();
   if (!heap_.catalog().groups().is_started()) [[unlikely]]
     wait_unpinned([this] { heap_.catalog().groups().start(); });
   // Once admitted, always admitted, or a group that waits could be overtaken for ever.
@@ -61,6 +61,8 @@ void OpenGroup::commit() {
   const absl::Cleanup leave = [this] { leave_gates(used_spaces_.size()); };
   if (is_outdated() || !std::ranges::all_of(conditions_, [](const auto& holds) { return holds(); }))
     restart();
+  if (heap_.change_watches().any()) [[unlikely]]
+    announce_changes();
   if (heap_.catalog().groups().queries().any()) [[unlikely]]
     keep_old_values();
   apply(headrooms);
@@ -177,6 +179,17 @@ void OpenGroup::gather_headroom(Headrooms& headrooms) {
     return nullptr;
   };
   while (Headroom* headroom = lacking()) wait_unpinned([&] { headroom->wait(); });
+}
+
+// To readers that hold no pins, this is the instant at which the group happens.
+void OpenGroup::announce_changes() {
+  std::vector<std::uint64_t> hashes;
+  for (const Member& member : members_) {
+    if (member.change != Member::Change::kNone) hashes.push_back(member.space->hash(member.key));
+  }
+  for (const HeldFree& free : held_frees_)
+    hashes.push_back(free.object->space->hash(free.object->key));
+  if (!heap_.change_watches().try_note_changes(hashes, plain_.watch.get())) restart();
 }
 
 void OpenGroup::keep_old_values() {

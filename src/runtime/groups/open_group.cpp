@@ -336,8 +336,7 @@ void OpenGroup::set_value(Member& member, std::string_view value) {
 }
 
 bool OpenGroup::become_senior_if_due() {
-  const bool is_due = members_.size() > kMostJuniorMembers || restarts_ >= kMostJuniorRestarts ||
-                      (plain_.has_unpinned_reads && !is_in_body_);
+  const bool is_due = members_.size() > kMostJuniorMembers || restarts_ >= kMostJuniorRestarts;
   if (is_due && !AbandonedCalls::try_lock(seniority_)) {
     give_way_if_body_holds_pins();
     release_all();

@@ -194,6 +194,7 @@ class OpenGroup final : public GroupHooks {
   void list_held_frees();
   void enter_gates();
   void leave_gates(std::size_t count);
+  void announce_changes();
   void keep_old_values();
   void apply(Headrooms& headrooms);
   void hold_frees();

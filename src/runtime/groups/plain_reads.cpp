@@ -1,8 +1,7 @@
 // How the plain reads of a group's body take part in the group.
 //
 // They hold their objects with read pins, so other readers and flushes go on. Beyond a share of the
-// budget they hold nothing, and a `ChangeWatch` tells if what they saw has changed. Such a group
-// commits as the senior, or two could each change what the other has read.
+// budget they hold nothing, and a `ChangeWatch` tells if what they saw has changed.
 //
 // The reader may be `noexcept`, so a plain read avoids the exception that starts the body again. It
 // waits a while before it lets go of anything. If the group is overtaken all the same, the body

@@ -23,7 +23,6 @@ void ChangeWatch::forget_changes() {
 }
 
 void ChangeWatches::for_each(auto visit) {
-  const std::lock_guard lock(lock_);
   std::erase_if(watches_, [&](const std::weak_ptr<ChangeWatch>& each) {
     const std::shared_ptr<ChangeWatch> watch = each.lock();
     if (!watch) return true;
@@ -43,16 +42,23 @@ std::shared_ptr<ChangeWatch> ChangeWatches::start() {
   return watch;
 }
 
-void ChangeWatches::note_change(std::uint64_t hash) {
-  for_each([hash](ChangeWatch& watch) {
-    constexpr std::size_t kMostListedChanges = 50'000;
-    if (watch.changed_.size() == kMostListedChanges) watch.may_all_be_changed_ = true;
-    if (!watch.may_all_be_changed_) watch.changed_.insert(hash);
-    if (watch.reads_.contains(hash)) watch.is_any_read_changed_ = true;
+bool ChangeWatches::try_note_changes(std::span<const std::uint64_t> hashes,
+                                     const ChangeWatch* own) {
+  constexpr std::size_t kMostListedChanges = 50'000;
+  const std::lock_guard lock(lock_);
+  if (own != nullptr && own->is_any_read_changed()) return false;
+  for_each([hashes](ChangeWatch& watch) {
+    for (const std::uint64_t hash : hashes) {
+      if (watch.changed_.size() == kMostListedChanges) watch.may_all_be_changed_ = true;
+      if (!watch.may_all_be_changed_) watch.changed_.insert(hash);
+      if (watch.reads_.contains(hash)) watch.is_any_read_changed_ = true;
+    }
   });
+  return true;
 }
 
 void ChangeWatches::note_clear() {
+  const std::lock_guard lock(lock_);
   for_each([](ChangeWatch& watch) { watch.may_all_be_changed_ = true; });
 }
 

@@ -9,6 +9,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/spin_lock.hpp"
@@ -41,11 +42,14 @@ class alignas(kCacheLineBytes) ChangeWatches {
   std::shared_ptr<ChangeWatch> start();
 
   bool any() const { return any_; }
-  void note_change(std::uint64_t hash);
+  void note_change(std::uint64_t hash) { try_note_changes({&hash, 1}, nullptr); }
+  /// Reports them all at one instant, unless a read of `own` has been changed by then.
+  bool try_note_changes(std::span<const std::uint64_t> hashes, const ChangeWatch* own);
   /// Before and after a container is cleared. Its earlier readers must ask its `DropGate`.
   void note_clear();
 
  private:
+  /// It needs the lock.
   void for_each(auto visit);
 
   std::atomic<bool> any_{false};
