@@ -83,6 +83,17 @@ TEST_F(SelfWaitTest, APipelineDoesNotWaitForItsCallersGuard) {
   EXPECT_EQ(total(map, 0), 1);
 }
 
+TEST_F(SelfWaitTest, NorDoesItsDestructor) {
+  const Tabs map = fill(1);
+  const auto guard = map.find(0);
+  {
+    Plain pipeline(map);
+    for (int i = 0; i < 2; ++i) pipeline.start(additions(0, 1), [](auto, const auto&) {});
+  }
+  EXPECT_THROW(heap().flush(), UnseenFailure);
+  EXPECT_EQ(total(map, 0), 0);
+}
+
 TEST_F(SelfWaitTest, ACallMayDestroyItsLoopAndItsPipelines) {
   const Tabs map = fill(1);
   const auto guard = anothers_read_guard(map, 0);

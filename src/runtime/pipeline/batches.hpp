@@ -37,6 +37,10 @@ class Batches final : private KeyLines::Starter {
   bool waits_only_for_caller() const {
     return !has_own_work() && stragglers_.all_wait_for_caller();
   }
+  void expire_stragglers() {
+    stragglers_.expire_all();
+    withdraw_expired();
+  }
   void expire_those_of_ended_tasks() { stragglers_.expire_those_of_ended_tasks(); }
   /// Leaves every visit that is not running to the ordinary calls.
   void give_up_all();

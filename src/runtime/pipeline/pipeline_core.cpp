@@ -44,6 +44,7 @@ PipelineCore::~PipelineCore() {
         if (std::uncaught_exceptions() > exceptions_in_flight_) continue;  // It is being told.
         runtime::report_unseen_batch(batch->error, batch->has_unmade_write());
       }
+      if (is_home && batches_->waits_only_for_caller()) batches_->expire_stragglers();
       if (!(takes_turns && batches_->take_turn()) && !batches_->rest()) break;
     }
   } catch (const Forked&) {  // NOLINT(bugprone-empty-catch): the batches are the parent's.

@@ -62,12 +62,16 @@ bool Stragglers::all_wait_for_caller() const {
          std::ranges::all_of(waiting_, is_stuck);
 }
 
-void Stragglers::expire_those_of_ended_tasks() {
-  while (!any() && !waiting_.empty()) {
-    detail::VisitBatch& batch = *waiting_.begin()->first;
+void Stragglers::expire_all() {
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    detail::VisitBatch& batch = *next++->first;
     batch.has_expired = true;
     cut_short(batch);
   }
+}
+
+void Stragglers::expire_those_of_ended_tasks() {
+  if (!any()) expire_all();
 }
 
 // After one timeout the rest fail too, and do not each wait as long again.

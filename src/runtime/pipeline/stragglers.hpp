@@ -38,6 +38,7 @@ class Stragglers {
   bool all_wait_for_caller() const;
   /// For a batch that has expired: ends the wait of its task, if it has one.
   void cut_short(detail::VisitBatch& batch);
+  void expire_all();
   /// For batches whose tasks have ended with their thread, and which would never finish.
   void expire_those_of_ended_tasks();
 
