@@ -4,12 +4,12 @@
 
 **How it showed.** It threw `Unavailable` after 30 s.
 
-**Cause.** It waited for its own caller's write.
+**Cause.** One of its threads waited for the chunk that its caller was writing.
 
-**Fix.** It throws `UsageError` at once, as that of a map does.
+**Fix.** A query whose caller is writing runs on the caller's thread alone.
 
-**Test.** `QueryInUpdateTest.IsRefusedAtOnce`.
+**Test.** `QueryInUpdateTest.SeesTheElementAsItWas`.
 
-**Cost.** None.
+**Cost.** Such a query is slower. Not measured.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** To throw `UsageError`, as a map's query does. That also refused the many such queries that worked. "Refuse a repeated time field, an ignored std::less and a query in an update" has it, and "Run a query inside an update on its caller's thread" removes it.

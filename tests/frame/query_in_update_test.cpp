@@ -11,15 +11,18 @@ struct Trip {
   std::int64_t cents;
 };
 
-TEST_F(QueryInUpdateTest, IsRefusedAtOnce) {
+TEST_F(QueryInUpdateTest, SeesTheElementAsItWas) {
   auto trips = heap().temporary<Vector<Trip>>();
-  trips.resize(100'000);
-  const FrameView unpaid = view_of(trips, field("cents", &Trip::cents)).filter(col("cents") == 0);
-  trips.update(5, [&](Trip& trip) {
-    EXPECT_THROW(static_cast<void>(unpaid.size()), UsageError);
-    trip.cents = 1;
-  });
-  EXPECT_EQ(unpaid.size(), 99'999);
+  for (int i = 0; i < 100'000; ++i) trips.push_back({0});
+  const FrameView unpaid = view_of(trips, field("cents", &Trip::cents))
+                               .with_options({.placement = Placement::kServers, .threads = 4})
+                               .filter(col("cents") == 0);
+  for (std::uint64_t paid = 0; paid < 50; ++paid) {
+    trips.update((paid * 2000) + 1999, [&](Trip& trip) {
+      trip.cents = 1;
+      EXPECT_EQ(unpaid.size(), 100'000 - paid);
+    });
+  }
 }
 
 }  // namespace

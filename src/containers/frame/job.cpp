@@ -5,6 +5,7 @@
 
 #include "base/cpus.hpp"
 #include "containers/frame/deferred_join.hpp"
+#include "runtime/interface/caller.hpp"
 
 namespace farheap::frame {
 namespace {
@@ -27,8 +28,10 @@ Resources resolve(const QueryOptions& options, const ObjectSpace& space) {
   const std::size_t threads = options.threads != 0
                                   ? options.threads
                                   : std::min(usable_cpu_count(), memory_bytes / kLeastThreadBytes);
+  // Another thread would wait for what the caller is writing.
+  const unsigned most_threads = runtime::Caller::current().write_pins() != 0 ? 1 : kMaxThreads;
   return {options.placement,
-          static_cast<unsigned>(std::clamp<std::size_t>(threads, 1, kMaxThreads)), memory_bytes,
+          static_cast<unsigned>(std::clamp<std::size_t>(threads, 1, most_threads)), memory_bytes,
           std::move(memory)};
 }
 

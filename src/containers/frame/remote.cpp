@@ -9,8 +9,6 @@
 #include "runtime/catalog/agent_calls.hpp"
 #include "runtime/catalog/whole_reads.hpp"
 #include "runtime/groups/open_group.hpp"
-#include "runtime/interface/caller.hpp"
-#include "runtime/interface/open_heap.hpp"
 #include "runtime/interface/space.hpp"
 
 namespace farheap {
@@ -27,13 +25,6 @@ frame::Source source_of(const ObjectSpace& space, agents::Shape shape,
   return source;
 }
 
-// The query would wait for that write to end.
-void check_not_written_by_caller(const runtime::Space& vector) {
-  if (runtime::Caller::current().write_pins() == 0 || !vector.heap().is_guarded_by_caller(vector))
-    return;
-  throw UsageError("a vector cannot be queried inside an update of it; run the query first");
-}
-
 FrameView make_view(std::function<frame::Source()> snapshot) {
   return FrameView(std::make_shared<frame::View>(frame::View{std::move(snapshot)}));
 }
@@ -47,7 +38,6 @@ FrameView detail::view_of_chunks(const ObjectSpace& space, std::uint64_t chunk_r
   return make_view([empty = source_of(space, agents::Shape::kChunks, fields), chunk_records,
                     size = std::move(size), chunk_cuts = std::move(chunk_cuts)] {
     frame::Source source = empty;
-    check_not_written_by_caller(unwrap(source.space));
     size();  // It waits out a sort, which would otherwise fail the query.
     source.has_shrunk = [chunk_cuts, before = chunk_cuts()] { return chunk_cuts() != before; };
     const std::uint64_t rows = size();
