@@ -179,8 +179,10 @@ class HashMap : public detail::StandardMapCalls<HashMap<K, V>, K, V> {
   detail::ConstCopy<std::vector<std::optional<V>>> get_many(std::span<const K> keys,
                                                             Access access = Access::kNormal) const {
     std::vector<std::optional<V>> values(keys.size());
-    for_each_prefetched(keys, access,
-                        [&](std::size_t i) { values[i] = std::optional<V>(get(keys[i], access)); });
+    for_each_prefetched(keys, access, [&](std::size_t i) {
+      auto value = get(keys[i], access);
+      values[i] = std::move(value);
+    });
     return values;
   }
   /// Calls `visit(index, const ReadGuard<V>&)` for each key in order.

@@ -114,7 +114,8 @@ class OrderedMap : public detail::StandardMapCalls<OrderedMap<K, V>, K, V> {
     for (std::size_t i = 0; i < keys.size(); ++i) {
       if (i % kBatchKeys == 0)
         prefetch(keys.subspan(i, std::min(kBatchKeys, keys.size() - i)), access);
-      values.push_back(std::optional<V>(get(keys[i], access)));
+      auto value = get(keys[i], access);
+      values.push_back(std::move(value));
     }
     return values;
   }

@@ -6,7 +6,7 @@
 
 **Cause.** A migration let any class that is known by its name have another.
 
-**Fix.** A name with only standard types in it must stay the same.
+**Fix.** A name with only standard types in it must stay the same, and so must the units of a time on the program's own clock.
 
 **Test.** `StricterLayouts.AMigrationTakesNoStandardTypeForAnother`.
 

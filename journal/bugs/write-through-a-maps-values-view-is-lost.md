@@ -10,6 +10,7 @@
 
 **Test.** The entries with `c.get` in `tests/statements/statements.txt`, and `ReturnedCopy.IsConstant`.
 
-**Cost.** The result's type is no longer exactly `std::optional<V>`, so a lambda that must return that has to say so. A reference through `->`, and one to a `bool`, [still dangle](reference-outlasts-a-temporary.md).
+**Cost.** `*map.get(key)`, and a conversion to `std::optional`, copy the value. Not measured. The result's type is no longer exactly `std::optional<V>`, so a lambda that must return that has to say so. A reference through `->`, and one to a `bool`, [still dangle](reference-outlasts-a-temporary.md).
 
-**Tried and failed.** The same class for a value that can be made from a test, such as `optional<bool>`: an optional that was made from an empty result had a value. With libstdc++ 12, `<` on two results did not compile until the class was declared an optional to it.
+**Tried and failed.** A first version was not constant, so that it could move its value out. An independent, model-run test found that `string_view s = *std::move(named)` then dangled, and that `std::optional hit = map.get(key)` always had a value, which a deduction guide mends. A helper that forwards a constant result, and returns a view of its `*`, still dangles.
+The same class for a value that can be made from a test, such as `optional<bool>`: an optional that was made from an empty result had a value. With libstdc++ 12, `<` on two results did not compile until the class was declared an optional to it.

@@ -28,6 +28,7 @@ template <class Unit>
 struct Job {
   Unit timeout;
 };
+struct Clock {};
 struct Text {
   std::string characters;
 };
@@ -125,6 +126,11 @@ TEST_F(StricterLayouts, AMigrationTakesNoStandardTypeForAnother) {
   EXPECT_TRUE((migrate_root<Coarse, Fine>(heap(), "skipped", 1, [](auto&, auto&) {})));
   heap().root<Fine>("new");
   EXPECT_FALSE((migrate_root<Coarse, Fine>(heap(), "new", 1, never)));
+
+  using Early = HashMap<int, std::chrono::time_point<depot::Clock, seconds>>;
+  using Late = HashMap<int, std::chrono::time_point<depot::Clock, milliseconds>>;
+  heap().root<Early>("times");
+  EXPECT_THROW((migrate_root<Late, Fine>(heap(), "times", 2, never)), TypeMismatch);
 }
 
 TEST_F(StricterLayouts, StringsThatHadACodecCanBeMigratedAsAStructWithIt) {

@@ -157,21 +157,6 @@ TEST_F(HandlesTest, AMapsIteratorDoesNotPassTheEnd) {
 template <class Result>
 constexpr bool kIsConstant = std::is_const_v<Result>;
 
-/// What `get` gives has no `const`, so that it can be moved from, but takes no more writes.
-template <class Result>
-  requires requires(Result found) { found.has_value(); }
-constexpr bool kIsConstant<Result> = []<class T = typename Result::value_type>() {
-  using Get = Result (*)();
-  using Plain = std::optional<T>;
-  return !std::is_assignable_v<Result, T> && !std::is_assignable_v<Result, Result> &&
-         !std::is_assignable_v<Result, Plain> && !std::is_assignable_v<Result, std::nullopt_t> &&
-         !requires(Get get) { get().emplace(); } && !requires(Get get) { get().reset(); } &&
-         !requires(Get get, Plain other) { get().swap(other); } &&
-         std::is_same_v<decltype(*std::declval<Result>()), const T> &&
-         std::is_same_v<decltype(std::declval<Result>().value()), const T> &&
-         std::is_same_v<decltype(std::declval<Result>().operator->()), const T*>;
-}();
-
 TEST(ReturnedCopy, IsConstant) {
   using Pair = std::pair<Row, int>;
   const HashMap<int, Row> hashed;

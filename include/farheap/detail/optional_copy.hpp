@@ -11,8 +11,8 @@
 namespace farheap::detail {
 namespace optional_copies {
 
-/// Once named, it is an optional like any other. Until then it takes no write, which would not
-/// reach the container, and gives its value as a constant, which a reference or a loop keeps alive.
+/// `get` returns a constant one, which takes no write, and whose `*` gives a copy that a reference
+/// or a loop keeps alive. `auto` drops the `const`, and it is then an optional like any other.
 template <class T>
 class OptionalCopy : public std::optional<T> {
   using Base = std::optional<T>;
@@ -20,43 +20,28 @@ class OptionalCopy : public std::optional<T> {
  public:
   using Base::Base;
   // NOLINTBEGIN(google-explicit-constructor)
-  OptionalCopy(const Base& found)
-    requires std::is_copy_constructible_v<T>
-      : Base(found) {}
+  OptionalCopy(const Base& found) : Base(found) {}
   OptionalCopy(Base&& found) : Base(std::move(found)) {}
   // NOLINTEND(google-explicit-constructor)
   OptionalCopy() = default;
-  OptionalCopy(const OptionalCopy&) = default;
-  // NOLINTBEGIN(*-noexcept-move-*,*-noexcept-swap,bugprone-exception-escape): they are as `T`'s.
-  OptionalCopy(OptionalCopy&&) = default;
-  OptionalCopy& operator=(const OptionalCopy&) & = default;
-  OptionalCopy& operator=(OptionalCopy&&) & = default;
-  ~OptionalCopy() = default;
-  void swap(Base& other) & { Base::swap(other); }
-  // NOLINTEND(*-noexcept-move-*,*-noexcept-swap,bugprone-exception-escape)
 
   template <class U = std::conditional_t<std::is_scalar_v<T>, Base, T>>
     requires(!std::is_same_v<std::remove_cvref_t<U>, OptionalCopy> &&
              std::is_assignable_v<Base&, U>)
-  OptionalCopy& operator=(U&& value) & {
+  OptionalCopy& operator=(U&& value) {
     Base::operator=(std::forward<U>(value));
     return *this;
   }
-  template <class... Arguments>
-  T& emplace(Arguments&&... arguments) & {
-    return Base::emplace(std::forward<Arguments>(arguments)...);
-  }
-  void reset() & noexcept { Base::reset(); }
 
   // NOLINTBEGIN(bugprone-unchecked-optional-access)
   T& operator*() & { return Base::operator*(); }
   const T& operator*() const& { return Base::operator*(); }
-  ConstCopy<T> operator*() && { return std::move(Base::value()); }
+  T&& operator*() && { return std::move(Base::operator*()); }
+  ConstCopy<T> operator*() const&& { return Base::value(); }
   T& value() & { return Base::value(); }
   const T& value() const& { return Base::value(); }
-  ConstCopy<T> value() && { return std::move(Base::value()); }
-  T* operator->() & { return Base::operator->(); }
-  const T* operator->() const& { return Base::operator->(); }
+  T&& value() && { return std::move(Base::value()); }
+  ConstCopy<T> value() const&& { return Base::value(); }
   // NOLINTEND(bugprone-unchecked-optional-access)
 };
 
@@ -95,10 +80,18 @@ struct OnlyTested {
 
 /// A `std::optional<bool>` that was made from a derived class would say whether that has a value.
 template <class T>
-using CopyIfFound = std::conditional_t<std::is_constructible_v<T, OnlyTested>,
-                                       const std::optional<T>, optional_copies::OptionalCopy<T>>;
+using CopyIfFound =
+    std::conditional_t<std::is_constructible_v<T, OnlyTested> || !std::is_copy_constructible_v<T>,
+                       const std::optional<T>, const optional_copies::OptionalCopy<T>>;
 
 }  // namespace farheap::detail
+
+namespace std {  // NOLINT(cert-dcl58-cpp)
+/// `std::optional hit = map.get(key)` would otherwise wrap the result, and always have a value.
+template <class T>
+optional(farheap::detail::optional_copies::OptionalCopy<T>)
+    -> optional<T>;  // NOLINT(cert-dcl58-cpp)
+}  // namespace std
 
 // Older releases lack LWG 3746, and their `<=>` on a class derived from an optional asks for
 // itself.

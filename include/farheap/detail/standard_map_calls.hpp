@@ -56,7 +56,7 @@ class StandardMapCalls {
   }
   /// A copy. Throws `std::out_of_range` if the key is absent.
   decltype(auto) at(Key key) const {
-    std::optional<V> value = map().get(key);
+    auto value = map().get(key);
     if (!value) throw std::out_of_range("the map has no such key");
     return element_copy<V>([&] { return std::move(*value); });
   }

@@ -78,7 +78,9 @@ class LayoutComparison {
 
   // A type that is not seen in full is known mostly by its name.
   bool is_same_sort(const Type& old, const Type& now) const {
-    const bool same_name = old.name == now.name || (may_rename(old) && may_rename(now)) ||
+    const bool same_name = old.name == now.name ||
+                           (may_rename(old) && may_rename(now) &&
+                            (old.kind == Kind::kCodec || have_same_units(old.name, now.name))) ||
                            comparable_name(old.name) == comparable_name(now.name);
     if (old.kind == Kind::kIncomplete || now.kind == Kind::kIncomplete) return same_name;
     if (old.kind != now.kind) return is_class(old) && is_class(now) && same_name;

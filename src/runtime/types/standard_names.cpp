@@ -25,4 +25,16 @@ bool is_wholly_standard(const std::string& mangled) {
          });
 }
 
+bool have_same_units(const std::string& mangled, const std::string& other) {
+  const auto ratios_in = [](const std::string& spelling) {
+    std::string ratios;
+    if (!spelling.starts_with("std::")) return ratios;
+    constexpr std::string_view kRatio = "std::ratio<";
+    for (auto at = spelling.find(kRatio); at < spelling.size(); at = spelling.find(kRatio, at + 1))
+      ratios += spelling.substr(at, spelling.find('>', at) - at);
+    return ratios;
+  };
+  return ratios_in(demangled(mangled)) == ratios_in(demangled(other));
+}
+
 }  // namespace farheap::runtime
