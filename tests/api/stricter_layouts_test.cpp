@@ -7,6 +7,7 @@
 #include <chrono>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "farheap/farheap.hpp"
 #include "runtime/interface/open_heap.hpp"
@@ -142,6 +143,13 @@ TEST_F(StricterLayouts, StringsThatHadACodecCanBeMigratedAsAStructWithIt) {
     for (const auto& [key, note] : old) fresh.put(key, note);
   });
   EXPECT_EQ(heap().root<Notes>("notes").get(1).value().timeout.characters, "hello");
+
+  using Lines = HashMap<int, std::vector<depot::Text>>;
+  heap().root_space(
+      "lines", absl::StrReplaceAll(
+                   tag_with_old_name<Lines, std::vector<depot::Text>, std::vector<std::string>>(),
+                   {{typeid(depot::Text).name(), typeid(std::string).name()}}));
+  EXPECT_TRUE((migrate_root<Lines, Lines>(heap(), "lines", 1, [](auto&, auto&) {})));
 }
 
 TEST_F(StricterLayouts, KeysAreCheckedOnceTheirOperatorIsRemoved) {

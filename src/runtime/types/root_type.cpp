@@ -9,7 +9,6 @@
 
 #include "base/demangled.hpp"
 #include "runtime/types/lambda_names.hpp"
-#include "runtime/types/standard_names.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -37,9 +36,8 @@ bool is_class_name(const std::string& type) {
 }
 
 std::string without_class_names(const std::string& name) {
-  return with_types_replaced(name, [](const std::string& type) {
-    return is_class_name(type) && !is_wholly_standard(type) ? std::string() : type;
-  });
+  return with_types_replaced(
+      name, [](const std::string& type) { return is_class_name(type) ? std::string() : type; });
 }
 
 std::optional<std::string> find_layout_difference(const RootType& stored, const RootType& wanted,
