@@ -68,11 +68,9 @@ using farheap::detail::for_std::shift_right;
 // the slot, which ends before the projection's result is used.
 // NOLINTBEGIN(cert-dcl58-cpp)
 template <class T>
-requires std::is_class_v<T>
-struct std::common_type<farheap::detail::Slot<T, farheap::detail::RearrangedPlace<T>>, T> {
-};
+  requires std::is_class_v<T>
+struct std::common_type<farheap::detail::Slot<T, farheap::detail::RearrangedPlace<T>>, T> {};
 template <class T>
-requires std::is_class_v<T>
-struct std::common_type<T, farheap::detail::Slot<T, farheap::detail::RearrangedPlace<T>>> {
-};
+  requires std::is_class_v<T>
+struct std::common_type<T, farheap::detail::Slot<T, farheap::detail::RearrangedPlace<T>>> {};
 // NOLINTEND(cert-dcl58-cpp)

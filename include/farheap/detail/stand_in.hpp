@@ -43,13 +43,12 @@ concept StandInForClass = StandIn<U> && !std::is_scalar_v<typename std::remove_c
 
 /// One that works only unnamed, and has been given a name.
 template <class U>
-concept KeptStandIn = StandIn<U> && !requires {
-  StandInBase::value(std::declval<U>());
-};
+concept KeptStandIn = StandIn<U> && !requires { StandInBase::value(std::declval<U>()); };
 
 /// A stand-in's value, or any other operand as it is.
 template <class U>
-requires(!KeptStandIn<U>) decltype(auto) value_of(U&& operand) {
+  requires(!KeptStandIn<U>)
+decltype(auto) value_of(U&& operand) {
   if constexpr (StandIn<U>) {
     return StandInBase::value(std::forward<U>(operand));
   } else {
@@ -60,11 +59,10 @@ requires(!KeptStandIn<U>) decltype(auto) value_of(U&& operand) {
 /// In `test ? stand_in : other`, the stand-in would be cut down to the other's kind of number, or
 /// would turn the other into a temporary copy. A refused constructor from it makes that ambiguous.
 template <class Other, class T>
-concept MisleadsConditional = (std::is_scalar_v<T> &&
-                               std::is_scalar_v<std::remove_reference_t<Other>> &&
-                               !std::is_same_v<std::remove_cvref_t<Other>, T>) ||
-                              (std::is_lvalue_reference_v<Other> &&
-                               std::is_base_of_v<std::remove_cvref_t<Other>, T>);
+concept MisleadsConditional =
+    (std::is_scalar_v<T> && std::is_scalar_v<std::remove_reference_t<Other>> &&
+     !std::is_same_v<std::remove_cvref_t<Other>, T>) ||
+    (std::is_lvalue_reference_v<Other> && std::is_base_of_v<std::remove_cvref_t<Other>, T>);
 
 namespace stand_ins {
 
@@ -72,26 +70,27 @@ namespace stand_ins {
 // NOLINTBEGIN(bugprone-macro-parentheses)
 #define FARHEAP_COMPARISON(op)                                                           \
   template <class A, class B>                                                            \
-  requires(StandInForClass<A> || StandInForClass<B>) && requires {                       \
-    detail::value_of(std::declval<A>()) op detail::value_of(std::declval<B>());          \
-  }                                                                                      \
+    requires(StandInForClass<A> || StandInForClass<B>) && requires {                     \
+      detail::value_of(std::declval<A>()) op detail::value_of(std::declval<B>());        \
+    }                                                                                    \
   auto operator op(A&& a, B&& b) {                                                       \
     return detail::value_of(std::forward<A>(a)) op detail::value_of(std::forward<B>(b)); \
   }                                                                                      \
   template <template <class...> class S, class A, class... Rest, class B>                \
-  requires StandIn<S<std::optional<A>, Rest...>>                                         \
+    requires StandIn<S<std::optional<A>, Rest...>>                                       \
   auto operator op(const S<std::optional<A>, Rest...>& a, const std::optional<B>& b)     \
       ->decltype(detail::value_of(a) op b) {                                             \
     return detail::value_of(a) op b;                                                     \
   }                                                                                      \
   template <template <class...> class S, class A, class... Rest, class B>                \
-  requires StandIn<S<std::optional<B>, Rest...>>                                         \
+    requires StandIn<S<std::optional<B>, Rest...>>                                       \
   auto operator op(const std::optional<A>& a, const S<std::optional<B>, Rest...>& b)     \
       ->decltype(a op detail::value_of(b)) {                                             \
     return a op detail::value_of(b);                                                     \
   }                                                                                      \
   template <class A, class B>                                                            \
-  requires(KeptStandIn<A> || KeptStandIn<B>) FARHEAP_NOT_ONCE_NAMED bool operator op(A&&, B&&);
+    requires(KeptStandIn<A> || KeptStandIn<B>)                                           \
+  FARHEAP_NOT_ONCE_NAMED bool operator op(A&&, B&&);
 // NOLINTEND(bugprone-macro-parentheses)
 FARHEAP_COMPARISON(==)
 FARHEAP_COMPARISON(!=)
@@ -103,7 +102,7 @@ FARHEAP_COMPARISON(<=>)
 #undef FARHEAP_COMPARISON
 
 template <class Char, StandInForClass U>
-requires requires(std::basic_ostream<Char>& out) { out << detail::value_of(std::declval<U>()); }
+  requires requires(std::basic_ostream<Char>& out) { out << detail::value_of(std::declval<U>()); }
 std::basic_ostream<Char>& operator<<(std::basic_ostream<Char>& out, U&& element) {
   return out << detail::value_of(std::forward<U>(element));
 }
