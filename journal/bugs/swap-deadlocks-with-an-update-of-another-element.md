@@ -6,7 +6,7 @@
 
 **Cause.** To publish a header, the swap waited for every new chunk under the sequence's lock.
 
-**Fix.** It unlocks while it waits for a chunk's holder, and goes on from there. A swap inside an update of the same vector, which must not use its container, still throws `UsageError`.
+**Fix.** It unlocks while it waits for a chunk's holder, and goes on from there. A swap inside an update of the same vector, which must not use its container, still throws `UsageError`. One form is open: a swap of a new element under a write guard or inside an update times out if the holder of another new element waits for that guard.
 
 **Test.** `NewSwapTest`.
 
