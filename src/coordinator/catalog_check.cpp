@@ -59,7 +59,7 @@ ServerList unheard_holders(const CatalogCheck& check) {
   };
   std::erase_if(unheard, [&](const auto& named) { return accounted_for(check, server(named)); });
   // Nothing is saved under a record until two servers hold it.
-  const bool whole = check.catalog_matches();
+  const bool whole = check.catalog_matches() && !check.is_behind_note();
   if (unheard.size() == 1 && (whole || server(unheard.front()).given_up())) return {};
   std::erase_if(unheard, [&](const auto& named) { return server(named).forgotten; });
   // The dead will never answer, so they need an operator only if something is missing.

@@ -112,6 +112,7 @@ HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& reque
     case OwnerState::kAbsent:
     case OwnerState::kOutOfReach:
       if (request.take_over || !protects_paused_owner(pool, heap)) return {};
+      heap.contest = {};  // The next to ask gets a fresh look.
       return refusal(Verdict::kInUse,
                      fmt::format("heap '{}' is open in {}, which is paused; resume or end that "
                                  "process, or ask to take it over",

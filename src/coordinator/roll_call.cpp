@@ -76,6 +76,7 @@ void RollCall::note_servers(const Server& shown_by, const Roll& roll) {
   // Forgotten witnesses hear of no later roll, and would vouch for an etcd that goes back to them.
   // A fresh roll with a lower number is from a leader that has gone on regardless.
   const bool has_new_servers = !heard_.has_had_heaps() || roll.servers != heard_.servers ||
+                               roll.note(Roll::Note::kDown) != heard_.note(Roll::Note::kDown) ||
                                Witnesses::of(roll).present != Witnesses::of(heard_).present;
   if (roll.number > noted_number_ ? has_new_servers : is_fresh && roll.number < noted_number_) {
     noted_number_ = roll.number;

@@ -89,8 +89,45 @@ TEST_F(LateServer, DoesNotGiveItsOldRecordToAnEmptyEtcdOnceTheOthersHaveDied) {
   store = {};
   restart_coordinator(0);
   run_for(1s);
+  EXPECT_EQ(insist(protocol::OpenHeap{.name = "a", .take_over = true, .token = 9}).verdict,
+            Verdict::kRetry);
+  for (const ServerId id : {1, 2}) call("server.forget", {{"server", hex_id(id)}});
+  run_for(2s);
   EXPECT_THAT(insist(protocol::OpenHeap{.name = "a", .take_over = true, .token = 9}).message,
               ::testing::HasSubstr("accept-loss"));
+}
+
+TEST_F(LateServer, DoesNotLetALaterHeapsNameOpenEmpty) {
+  start(3);
+  open("a", kMiB);
+  run_for(1s);
+  server(3).state = ModelServer::State::kPaused;
+  run_for(10s);
+  open("later", kMiB);
+  run_for(1s);
+  restart(1);
+  restart(2);
+  server(3).state = ModelServer::State::kRunning;
+  store = {};
+  restart_coordinator(0);
+  run_for(1s);
+  EXPECT_EQ(insist(protocol::OpenHeap{.name = "later", .token = 9}).verdict, Verdict::kRetry);
+}
+
+TEST_F(LateServer, ThatIsNoWitnessDoesNotVouchForAnOldEtcd) {
+  start(4);
+  open("a", kMiB);
+  run_for(1s);
+  const testing::MemoryStore backup = store;
+  server(4).state = ModelServer::State::kPaused;
+  run_for(10s);
+  for (const ServerId id : {1, 2, 3}) restart(id);
+  server(4).state = ModelServer::State::kRunning;
+  store = backup;
+  restart_coordinator(0);
+  run_for(10s);
+  EXPECT_EQ(insist(protocol::OpenHeap{.name = "a", .take_over = true, .token = 9}).verdict,
+            Verdict::kRetry);
 }
 
 TEST_F(LateServer, NorWhenAServerThatHoldsNothingHasTheNewestRoll) {

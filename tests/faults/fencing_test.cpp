@@ -1,6 +1,7 @@
 // A heap has one owner, and an old one changes nothing.
 #include "base/pause_point.hpp"
 #include "faults/fault_test.hpp"
+#include "faults/forget_connections.hpp"
 #include "faults/other_owner.hpp"
 #include "support/one_of_each.hpp"
 
@@ -136,6 +137,20 @@ TEST_F(Fencing, APausedOwnerKeepsItsHeapFromAPlainOpen) {
   other.kill();
   open({.create = false});
   EXPECT_EQ(table().tally(kKeys), all(kKeys, 1));
+}
+
+TEST_F(Fencing, APlainOpenReplacesAnOwnerWhoseHostVanished) {
+  start(2);
+  open();
+  table().write(kKeys, 1);
+  heap().flush();
+  network().partition(kMe, "*");
+  ASSERT_GT(forget_connections({pool().pool()}), 0);
+  OtherOwner other(pool());
+  other.run({"write 0 2000 2", "flush"});
+  table().write({1, 2}, 3);
+  stage().heal();
+  EXPECT_THROW(insist([&] { heap().flush(); }), Fenced);
 }
 
 TEST_F(Fencing, AQuietOwnerLosesNothing) {

@@ -110,7 +110,9 @@ void fault_client(Supervisor& client, Chronicle& chronicle, Dice& dice) {
     chronicle.note((replaces ? "pause and replace " : "pause ") + client.name());
     chronicle.excuse_delay();
     client.pause();
-    if (replaces) client.depose(dice.one_in(2));
+    if (!replaces) return;
+    (void)dice.one_in(2);  // The draw keeps each seed's schedule.
+    client.depose(true);
   }
 }
 
