@@ -246,10 +246,7 @@ class OperatorDesk::Call {
       wait_for(fmt::format("the copies of {} shards have yet to be accepted", waived));
   }
 
-  void review_now(const Heap& heap) {
-    desk_.repairer_.review(heap.id());
-    desk_.repairer_.run();
-  }
+  void review_now(const Heap& heap) { desk_.repairer_.review_now(heap.id()); }
 
   void accept_loss() {
     Heap& heap = find_heap();

@@ -266,8 +266,16 @@ std::set<HeapId> Repairer::take_due() {
   return taken;
 }
 
-void Repairer::run() {
-  for (const HeapId id : take_due()) {
+void Repairer::run() { run_reviews(take_due()); }
+
+void Repairer::review_now(HeapId id) {
+  std::set<HeapId> heaps = take_due();
+  heaps.insert(id);
+  run_reviews(heaps);
+}
+
+void Repairer::run_reviews(const std::set<HeapId>& heaps) {
+  for (const HeapId id : heaps) {
     Heap* heap = pool_.catalog.find(id);
     if (heap == nullptr || (pool_.confirmed(*heap) && review_shards(pool_, *heap))) {
       pool_.unsettled.erase(id);

@@ -45,10 +45,13 @@ class Repairer {
   void tick();
   /// Carries out the reviews that are due.
   void run();
+  /// The same, and this one however many are due.
+  void review_now(HeapId id);
 
  private:
   bool believes_slow(const Server& server, bool is_being_filled);
   std::set<HeapId> take_due();
+  void run_reviews(const std::set<HeapId>& heaps);
   void recount_transfers();
   void check_domains();
 

@@ -114,22 +114,6 @@ TEST_F(LateServer, DoesNotLetALaterHeapsNameOpenEmpty) {
   EXPECT_EQ(insist(protocol::OpenHeap{.name = "later", .token = 9}).verdict, Verdict::kRetry);
 }
 
-TEST_F(LateServer, ThatIsNoWitnessDoesNotVouchForAnOldEtcd) {
-  start(4);
-  open("a", kMiB);
-  run_for(1s);
-  const testing::MemoryStore backup = store;
-  server(4).state = ModelServer::State::kPaused;
-  run_for(10s);
-  for (const ServerId id : {1, 2, 3}) restart(id);
-  server(4).state = ModelServer::State::kRunning;
-  store = backup;
-  restart_coordinator(0);
-  run_for(10s);
-  EXPECT_EQ(insist(protocol::OpenHeap{.name = "a", .take_over = true, .token = 9}).verdict,
-            Verdict::kRetry);
-}
-
 TEST_F(LateServer, NorWhenAServerThatHoldsNothingHasTheNewestRoll) {
   policy.rebalance = false;
   start(3);

@@ -106,6 +106,33 @@ TEST_F(StuckPool, AnOpenHeapIsRepairedBeforeACrowdOfClosedOnes) {
   EXPECT_EQ(status().shards.degraded, 0U);
 }
 
+TEST_F(StuckPool, AcceptLossSeesReturnedServersAmongACrowdOfClosedHeaps) {
+  const auto order = [&](const std::string& command, const nlohmann::json& arguments) {
+    send(protocol::OperatorCall{command, arguments.dump()}, kOperator);
+  };
+  policy.shard_count = 4;
+  start(2);
+  for (int count = 0; count < 800; ++count) {
+    const HeapId closed = open(std::to_string(count));
+    ASSERT_EQ(ask(protocol::CloseHeap{.owner = owner(closed)}).verdict, Verdict::kOk);
+  }
+  run_for(1s);
+  for (const ServerId id : {1, 2}) server(id).state = ModelServer::State::kPaused;
+  run_for(5s);
+  for (const ServerId id : {1, 2}) {
+    add_server();
+    order("server.forget", {{"server", hex_id(id)}});
+  }
+  run_for(20s);
+  ASSERT_GT(status().shards.lost, 3000U);
+  for (const ServerId id : {1, 2}) server(id).state = ModelServer::State::kRunning;
+  run_for(300ms);
+  for (int count = 0; count < 800; count += 80)
+    order("heap.accept_loss", {{"heap", std::to_string(count)}});
+  run_for(60s);
+  EXPECT_EQ(status().shards.lost, 0U);
+}
+
 TEST_F(StuckPool, ALeaderThatRestsStillAnswersAndRepairs) {
   start(3);
   leader().machine->rest_until(now + 10s);
