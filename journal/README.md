@@ -94,6 +94,9 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | What can a proxy safely stand for? | [proxies](proxies.md) |
 | May a handle pass for a value? | [handles](handles.md) |
 | What may an owner free? | [owners-and-openings](owners-and-openings.md) |
+| How does an owning field move? | [fields-that-move](fields-that-move.md) |
+| How is a swap saved whole? | [whole-swaps](whole-swaps.md) |
+| Which caveats can the library not remove? | [what-the-library-cannot-know](what-the-library-cannot-know.md) |
 | What does a plain read mean in a group's body? | [reads-in-groups](reads-in-groups.md) |
 
 ## Dataframes
@@ -173,3 +176,4 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How does CI stay short? | [build-time](build-time.md) |
 | Which tests were eased before 0.3, and were they right to be? | [eased-tests](eased-tests.md) |
 | Which have changed since? | [changed-tests](changed-tests.md) |
+| What became of each weakness that 0.5.0 admitted? | [verdicts](verdicts.md) |

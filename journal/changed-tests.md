@@ -461,4 +461,33 @@ An independent, model-run review compared the changed tests, checkers and simula
 | `LoopTest.AVisitThatIsRunningAtItsDeadlineCountsAsVisited` | It cancels each earlier visit, since a dropped one that expired now fails a flush. | As strict. |
 | `OneStateTest` (added since 0.5.0) | The wait of a group for a query was undone. Three tests of it give way to an expected failure, and two tests that a group does not wait. | **Weaker, since the bug is open again.** Nothing that 0.5.0 checked is lost. |
 
-Since that review, `fail_at` accepts `PartlyDone` only for `Unavailable`, and `LoopTest.ADestroyedCoroutinesWritesAreMade` and `GroupTest.AnotherThreadSeesNothingOfABodyThatHasNotEnded` check what was lost, in the forms that it proposed. The vector test is not yet restored.
+Since that review, `fail_at` accepts `PartlyDone` only for `Unavailable`, and `LoopTest.ADestroyedCoroutinesWritesAreMade` and `GroupTest.AnotherThreadSeesNothingOfABodyThatHasNotEnded` check what was lost, in the forms that it proposed.
+
+## With the second set of fixes for 0.6
+
+A model that wrote none of these changes read them, from 70600e23 to a1476f07. It ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Fencing.RefusesAPausedOwnerThatWakes` | It asks for a handover, since a plain open now leaves a paused owner its heap. | Needed, and fencing is checked as before. **Weaker:** only a model now checks that a plain open replaces a silent machine. |
+| `farheap-chaos`: "pause and replace" | None, but half of these faults use a plain open, which is now refused. | **Weaker.** In those, the successor no longer writes while the old owner is paused. |
+| `Refused`: three cases of a named or converted `Owned` | Removed, since fields now move and the statements are right. | Needed. `MovedFieldsTest` runs two. **Weaker:** nothing runs `std::move(owned.value())`. |
+| A copy of the script `refused-server-does-not-stop` | It also accepts a server that stays and logs why. | **Weaker,** and no proof of a fix. The repository keeps the original, as an open bug. |
+| `first-start-mark-outlives-a-pool-on-a-copy` | `pool init` runs as if on another machine. | As strict. It shows what is still open, and `FirstStartMarkTest` checks the fixed part. |
+| `loop-over-a-transformed-member-reads-freed-memory` | The faulty loop no longer compiles, so it is built apart from the control. | As strict. Only the library's own message counts as a refusal. |
+| Expected failures in `BorrowedRoom`, `Credit`, `OneStateTest`, `SpentCopiesTest` and `UnstoredFieldsTest`, and the program simulator's seed 230 | They now require the right result, or a refusal of the hidden field. | Stricter. Faults, loads and seeds are the same. |
+| `Simulator.KnownBug*` | Three seeds are removed, and one gives way to a seed that still shows its bug. | As strict: they could only pass or be skipped. `StuckCheck` and `OneReview` force the fixed cases. Seed 9201636 was a false alarm, which the checker can still give. |
+| `SpentTicketsTest` (now `SpentCopiesTest`), `FreshSerialsTest`, `UnstoredFieldsTest.ManyThatAreHeld…` | Tickets are gone, with their tests. `reset()` no longer throws, but storing or exchanging a spent copy must. | As strict. The same objects must survive or be freed, after as many moves. |
+| `LentClaimsTest`, `SharedFromUniqueTest`, `OwningValuesTest`, `PausedOwners.AFieldThatAGuardAssignsIsKeptAndCounted` | A guard refuses an assigned copy, so they construct it in place. Some expect or allow the failure that a flush then reports. | As strict. The assertions are the same, and only that message is allowed. |
+| `SwapBesideUpdateTest` | It runs for a temporary and a root. The paused flush is released before the swap ends, since a swap of roots now saves. | As strict about the deadlock. The temporary keeps the old pause, and the update must still end first. |
+| `ChangedKeysTest.EachBuildReadsEveryKeyOnlyOnce` | It uses a `HashMap`, since every opening now reads an ordered map's keys. | The old one required the shortcut that missed a changed order. The bounds are the same, and a new test requires the refusal. |
+| `ReadInGroupTest.ThrowsNothingThroughItsReaderToStartAgain` | It evicts the key again after the new brief wait. | As strict. It reaches the same release, and needs the same sum. |
+| `ReturnedCopy.IsConstant` | The result of `get` is no longer `const`, so each way to write to it is checked. | As strict. |
+| `CollectorTest`, `UnstoredFieldsTest` | Classes list their private fields, and a swap between heaps starts from a temporary. | As strict. The old forms are now refused. |
+| `AppendTest.TheNextHandleFreesWhatACrashedOneLeftBehind` | The leftovers must be gone before the append. | Stricter. |
+| `VectorTest.WorksWithAlgorithmsAndViews` | It uses `std::ranges::sort` and `std::ranges::transform` again. | Restored. |
+| `ReadInGroupTest.AReadOfAWholeMapIsRefused`, `ConnectionTest`, the table of statements | More assertions and cases. | Stricter. |
+| `ModelPool`, `ModelServer`, `MemoryStore`, the simulated nodes | They follow the protocol, and have new faults that are off by default. | As strict. No assertion changed. |
+| `CgroupTest`, `MachineMemoryTest`, `RestoredIds`, `ServerWithDisk`, `StrayGuardTest`, `ElementRefTest`, `OwnersTest` | New paths, names or syntax. | As strict. Values and limits are the same. |
+
+Since that review, `Fencing.APlainOpenReplacesAnOwnerWhoseHostVanished` checks the first, and `farheap-chaos` replaces a paused owner by force, both in the forms that it proposed. `std::move(owned.value())` is still not run.

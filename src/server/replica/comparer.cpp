@@ -82,11 +82,11 @@ void Comparer::list_doubts() {
     auto& [name, copy] = *entry;
     const auto [heap, index] = name;
     ShardCopy& shard = copy.heap->shard(index);
-    const auto record = copy.heap->record();
     const Standing standing = shard.standing();
     if (standing == Standing::kRestored && !copy.is_old) {
       notes.push_back(protocol::unchecked_note(heap, index));
     } else if (standing != Standing::kCurrent) {
+      const auto record = copy.heap->record();
       const protocol::Epoch since = earliest_held(record->shards[index], holdings_.self());
       notes.push_back(shard.is_unloaded() ? protocol::unloaded_note(heap, index, since)
                                           : protocol::missing_note(heap, index, since));
