@@ -465,7 +465,7 @@ Since that review, `fail_at` accepts `PartlyDone` only for `Unavailable`, and `L
 
 ## With the second set of fixes for 0.6
 
-A model that wrote none of these changes read them, from 70600e23 to a1476f07. It ran nothing.
+A model that wrote none of these changes read them, from 70600e23 to c6699976. It ran nothing.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -490,4 +490,4 @@ A model that wrote none of these changes read them, from 70600e23 to a1476f07. I
 | `ModelPool`, `ModelServer`, `MemoryStore`, the simulated nodes | They follow the protocol, and have new faults that are off by default. | As strict. No assertion changed. |
 | `CgroupTest`, `MachineMemoryTest`, `RestoredIds`, `ServerWithDisk`, `StrayGuardTest`, `ElementRefTest`, `OwnersTest` | New paths, names or syntax. | As strict. Values and limits are the same. |
 
-Since that review, `Fencing.APlainOpenReplacesAnOwnerWhoseHostVanished` checks the first, and `farheap-chaos` replaces a paused owner by force, both in the forms that it proposed. `std::move(owned.value())` is still not run.
+Since that review, `Fencing.APlainOpenReplacesAnOwnerWhoseHostVanished` checks the first, and `farheap-chaos` replaces a paused owner by force, both in the forms that it proposed. `MovedFieldsTest` runs `std::move(owned.value())`.
