@@ -1,5 +1,7 @@
 # What the correctness fixes cost the main job
 
+**The [second set of fixes](#after-the-second-set-of-fixes) cost pipelines a third of their rate.** The rest of this opening concerns the first set.
+
 Without disks the fixes cost little. Flat out, pipelines make 0.99 of their old rate, which is within the old runs' range. Tasks make 0.97, and the ranges overlap.
 **With disks and a killed server, the tail was worse in every new run than in any old one:** the median p99 went from 170 µs to 29 ms, and the longest flush from 1.2 to 2.0 s. The cause is not known.
 Every answer and every key was right in all runs.
@@ -83,3 +85,51 @@ With three runs a side, two like programs have ranges apart for about one figure
 - **A killed server without disks** still costs no bad second. The p99 is 2% higher and the p99.9 6%.
 - **A killed server with disks** is the one large difference. The goal of at most 2 bad seconds was met in two old runs and one new one. Loading and the last check took about a tenth longer, and reattaching was quicker.
   The size of the loss is uncertain: one old run also had a p99 of 5 ms, and the disk's own speed was not recorded. No job ran with disks and without a kill, so these runs cannot say whether ordinary saving or recovery became slower.
+
+## After the second set of fixes
+
+**Pipelines have lost a third of their flat-out rate,** from 14.72 to 9.92 M/s. At 8 M/s their p99 went from 182 µs to 4.5 ms, and nearly every second was bad.
+Tasks show no cost. With disks, two new runs of three had long stalls, and one old run did. Every answer and every key was right.
+
+The old commit is again `a5dcad16`, run afresh. The new one is `c6699976`, 149 commits later. Later fixes are not measured.
+The machine was of the same kind as above. The commits ran in turn, the old one first, three times each, with no warm-up run and none discarded. Each run was the two jobs above, and then one with disks and no kill:
+
+```sh
+build/bin/farheap-bench main-job --seconds 15 --disk --data 3200MiB --rate 2e6
+```
+
+| Case | Figure | `a5dcad16` | `c6699976` | Ratio | Ranges |
+|---|---|---|---|---|---|
+| Pipelines, flat out | M/s | 13.52; 15.76; 14.72 | 9.92; 9.40; 10.13 | 0.67 | **Apart** |
+|  | p99, µs | 396; 343; 359 | 896; 970; 867 | 2.50 | **Apart** |
+|  | Bad seconds | 15; 15; 15 | 15; 15; 15 | 1.00 | Within |
+|  | Longest flush, ms | 809; 753; 759 | 676; 723; 719 | 0.95 | **Apart** |
+| Tasks, flat out | M/s | 12.30; 13.81; 13.29 | 13.73; 13.23; 13.74 | 1.03 | Within |
+|  | p99, µs | 217; 205; 210 | 212; 225; 199 | 1.01 | Within |
+|  | Bad seconds | 15; 12; 15 | 15; 15; 6 | 1.00 | Within |
+|  | Longest flush, ms | 736; 736; 737 | 756; 773; 759 | 1.03 | **Apart** |
+| Pipelines at 8 M/s | M/s | 7.995; 7.997; 7.995 | 7.998; 7.995; 7.998 | 1.00 | Overlap |
+|  | p99, µs | 186; 182; 179 | 7,383; 4,512; 4,356 | 25 | **Apart** |
+|  | Bad seconds | 0; 1; 1 | 15; 15; 14 | 15 | **Apart** |
+|  | Longest flush, ms | 713; 720; 712 | 727; 630; 726 | 1.02 | Overlap |
+| A server killed at 2 M/s | M/s | 2.001; 2.001; 2.001 | 2.001; 2.001; 2.001 | 1.00 | Within |
+|  | p99, µs | 127; 134; 125 | 139; 128; 124 | 1.01 | Within |
+|  | Bad seconds | 0; 0; 0 | 0; 0; 0 |  | Within |
+|  | Longest flush, ms | 197; 235; 196 | 287; 197; 290 | 1.46 | Overlap |
+| The same with disks | M/s | 1.998; 1.998; 1.999 | 1.998; 1.998; 1.998 | 1.00 | Within |
+|  | p99, µs | 166; 182; 165 | 123,330; 15,502; 182 | 93 | Overlap |
+|  | Bad seconds | 0; 2; 0 | 8; 2; 0 |  | Within |
+|  | Longest flush, ms | 515; 300; 264 | 2,048; 1,642; 288 | 5.47 | Overlap |
+| Disks at 2 M/s, no kill | M/s | 1.999; 1.999; 1.997 | 1.998; 1.995; 1.999 | 1.00 | Within |
+|  | p99, µs | 169; 164; 186,779 | 68,526; 231,861; 163 | 405 | Within |
+|  | Bad seconds | 0; 0; 4 | 4; 8; 0 |  | Within |
+|  | Longest flush, ms | 393; 276; 2,388 | 1,497; 2,386; 309 | 3.81 | Within |
+| All three jobs | Wrong answers | 0; 0; 0 | 0; 0; 0 |  | Within |
+
+All eighteen jobs ended with exit code 0, after a new process had checked every key with one server dead.
+
+- **Pipelines** made 0.99 of the old rate at `2c849c8a`, so the loss came in the 85 commits since. The likeliest cause is `324318f8`, which [keeps a thread's visits of one key in order](bugs/pipeline-visits-of-one-key-change-places.md) and enters every visit in a line for its key. These runs measure no fix by itself.
+  Flat out, pipelines are now slower than tasks. At 8 M/s they held the budget in one old run and no new one.
+- **A killed server without disks** held the budget in all six runs.
+- **With disks** a job either had a p99 under 200 µs, or one of 15 to 232 ms with a flush of 1.5 s or more. Four new jobs of six stalled so, and one old job of six.
+  So a stall needs neither a kill nor the fixes. The fixes may make it more frequent, as the first comparison also suggests, but the runs are few and the shared disk's own speed was not recorded. The cause is still not known, and the ratios of these medians say little about the size of the cost.
