@@ -123,8 +123,9 @@ TEST_F(MovedFieldsTest, OneThatIsMovedOutOfAnOwnedOutlastsIt) {
   Desk kept;
   if (auto taken = desks().take(1)) kept = std::move(*taken);
   desks().put(1, std::move(kept));
-  if (auto taken = desks().take(1)) kept = std::move(taken.value());
-  desks().put(1, std::move(kept));
+  Desk again;
+  if (auto taken = desks().take(1)) again = std::move(taken.value());
+  desks().put(1, std::move(again));
   const Field job = std::move(desks().take(1)->waiting);
   EXPECT_EQ(job.load(), 100);
 }
