@@ -34,15 +34,17 @@ class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
   UniquePtr() = default;
   UniquePtr(std::nullptr_t) {}
   explicit UniquePtr(Ptr<T> adopted) : UniquePtr(adopted, detail::opening_of(adopted.id().heap)) {}
-  UniquePtr(UniquePtr&& other) noexcept : UniquePtr(other.release(), other.opening_) {}
+  UniquePtr(UniquePtr&& other) noexcept : UniquePtr(other.move_out(), other.opening_) {}
   UniquePtr& operator=(UniquePtr&& other) noexcept {
-    const UniquePtr old(this->exchange_pointer(other.release()),
+    detail::forget_move_from(this->content());
+    const UniquePtr old(this->exchange_pointer(other.move_out()),
                         std::exchange(opening_, other.opening_));
     return *this;
   }
   UniquePtr(const UniquePtr&) = delete;
   UniquePtr& operator=(const UniquePtr&) = delete;
   ~UniquePtr() {
+    detail::forget_move_from(this->content());
     if (*this) detail::give_up_quietly(claim());
   }
 
@@ -60,6 +62,10 @@ class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
 
   UniquePtr(Ptr<T> adopted, detail::Opening opening) : opening_(opening) {
     this->exchange_pointer(adopted);
+  }
+  Ptr<T> move_out() noexcept {
+    if (*this) detail::note_move_from(this->content(), detail::MoveSource::kUniquePtr);
+    return release();
   }
   detail::Claim claim() const {
     return detail::claim_on<T>(this->id(), detail::Sharing::kUnique, opening_);

@@ -1,15 +1,19 @@
 # Refused update frees the job and its retry stores none
 
-**Found by** an independent, model-run test of the fixes to owning fields.
+**Found by** an independent, model-run test of the fixes to owning fields. No release had it.
 
-**How it showed.** An `update` that moves an owning field into its value and then throws `PoolFull` frees the object, and a retry stores null. Assign it without `std::move`. This worked in 0.5.0.
+**How it showed.** An `update` that moved an owning field into its value and then threw `PoolFull` freed the object, and a retry stored null.
 
-**Cause,** from reading: the moved field was the claim's only holder, so undo() releases it (src/containers/value_change.cpp:237).
+**Cause.** The moved field was the claim's only holder, so the claim ended with the update's copy of the value.
+The same befell a `UniquePtr` (in 0.5.0 too), a field of an enclosing write, and a copy of the stored field, whose retry then freed the stored object.
 
-**Fix.** None yet.
+**Fix.** While an update is open, each move notes its source by address (`src/containers/moved_from.hpp`). A source that is assigned or ends is forgotten.
+If the update is undone, each field of its value goes back to the first source that is left. The last would not do: the retry of `b = std::move(a); slot = std::move(b)` overwrites `b`.
 
-**Test.** `tests/known_bugs/refused-update-frees-the-job-and-its-retry-stores-none`, which is expected to fail.
+**Test.** `RefusedUpdateTest`.
 
-**Cost.** None yet.
+**Cost.** Not timed. Each move of a field or `UniquePtr` takes its caller's own lock. Inside an update it also takes a lock of the process, as its source does when it ends. Every destructor and assignment makes a call and a load.
 
-**Tried and failed.** No fix has been tried.
+**What it leaves.** These end as they would with standard pointers: a source that was assigned, as in `std::swap(slot, job)`, a `SharedPtr` that was moved and not copied, and a temporary argument such as `Job{std::move(field)}` of a call that throws.
+
+**Rejected on paper.** To move by copying, as 0.5.0 did, leaves the source set after a good update. To clear it at the commit writes to it on every call, when a lock that the callback took has gone.

@@ -7,9 +7,9 @@
 **Cause.** If any of the caller's open writes was to a copy of a heap, every release in other heaps was dropped, whichever value had given it up.
 
 **Fix.** Each claim is judged by the value that it leaves. One that a value in the object's own heap drops or hands over is freed as usual. So is a local owner's, since all that leaves a clone is in doubt already.
-A swap of two elements, or a field that is stored straight into another open write, is still judged by all of the caller's writes, and so leaks there.
+A swap is judged by its two containers, and a field that is stored straight into another open write by the value that had it.
 
-**Test.** `RightfulFreesTest.AHeapFreesItsOwnObjectsInsideAnUpdateOfAClone` and `RightfulFreesTest.AHeapFreesWhatIsTakenFromItInsideAnUpdateOfAClone`.
+**Test.** `RightfulFreesTest.AHeapFreesItsOwnObjectsInsideAnUpdateOfAClone`, `AHeapFreesWhatIsTakenFromItInsideAnUpdateOfAClone` and `AHeapFreesWhatMovedWithinItInsideAnUpdateOfAClone`.
 
 **Cost.** None.
 

@@ -170,9 +170,12 @@ void OpenClaims::note_dropped_by(std::uint64_t heap, const detail::Claim& claim)
 }
 
 void OpenClaims::keep_those_dropped_at_home(std::vector<detail::Claim>& releases) {
-  std::erase_if(releases, [this](const detail::Claim& claim) {
-    return dropped_at_home_.extract(claim_key(claim)).empty();
-  });
+  std::erase_if(releases,
+                [this](const detail::Claim& claim) { return !take_dropped_at_home(claim); });
+}
+
+bool OpenClaims::take_dropped_at_home(const detail::Claim& claim) {
+  return !dropped_at_home_.extract(claim_key(claim)).empty();
 }
 
 void OpenClaims::extend_migrations_to(ObjectId id) {

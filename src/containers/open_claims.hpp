@@ -90,6 +90,8 @@ class OpenClaims {
   void note_holder(runtime::OpenHeap& heap);
   /// For a claim that a value in `heap` has just given up.
   void note_dropped_by(std::uint64_t heap, const detail::Claim& claim);
+  /// For a claim whose release has been cancelled. False unless that call noted it as at home.
+  bool take_dropped_at_home(const detail::Claim& claim);
   /// If one of those heaps is being migrated, the object's heap takes part.
   void extend_migrations_to(ObjectId id);
   /// Call it before a value gets a claim. If that value may be in another heap, it waits until the

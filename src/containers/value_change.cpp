@@ -13,6 +13,7 @@
 #include "base/pause_point.hpp"
 #include "containers/guarded_values.hpp"
 #include "containers/local_claims.hpp"
+#include "containers/moved_from.hpp"
 #include "containers/open_claims.hpp"
 #include "containers/owner_marks.hpp"
 #include "containers/shared_counts.hpp"
@@ -66,6 +67,7 @@ class OpenValue {
     const auto locked = lock();
     set_bytes({});
     undo();
+    if (update_) per_process<MovedFrom>().end(*update_);
     std::erase(open_.values(), this);
     open_.finish_unless_open();
   }
@@ -96,11 +98,26 @@ class OpenValue {
   void note_pinned() { with_its_frees_.reset(); }
   void set_bytes(std::span<const char> bytes) {
     if (bytes.data() == bytes_.data() && bytes.size() == bytes_.size()) return;
+    detail::forget_moves_from(std::as_bytes(bytes_));
     per_process<GuardedValues>().remove(std::exchange(bytes_, bytes));
     per_process<GuardedValues>().add(bytes, *this);
   }
   static OpenValue* guarded_around(const ObjectId& field) {
     return per_process<GuardedValues>().around(&field);
+  }
+  /// The innermost that is open, or null.
+  static const MovedFrom::Update* update_of(OpenClaims& open) {
+    for (const OpenValue* value : open.values() | std::views::reverse) {
+      if (value->update_) return &*value->update_;
+    }
+    return nullptr;
+  }
+  void begin_update() {
+    if (!update_) update_ = per_process<MovedFrom>().begin(update_of(open_));
+  }
+  /// It needs no lock.
+  void give_back(const Claim& claim, const std::shared_ptr<LocalClaim>& local) const {
+    if (update_) per_process<MovedFrom>().give_back(*update_, claim, local);
   }
   /// For a field of the old value, which may leave it.
   void lend(const Claim& like, ObjectId& field) {
@@ -117,6 +134,7 @@ class OpenValue {
 
   /// `local` is what the field had, if anything.
   Source adopt(const Claim& claim, const std::shared_ptr<LocalClaim>& local) {
+    if (update_) adopted_.emplace_back(claim, local);
     if (local && local->try_take(claim.opening)) {
       // A unique object has one claim, even if the program has wrapped it in a new field.
       if (claim.sharing == Sharing::kShared || !decide(claim, Fate::kKept)) {
@@ -133,8 +151,14 @@ class OpenValue {
     if (holder != nullptr ? !holder->decide(claim, Fate::kTaken) : !open_.cancel_release(claim)) {
       return Source::kNone;
     }
-    gained_.push_back({claim, nullptr});
+    const bool is_from_home =
+        holder != nullptr ? holder->is_home_of(claim.id) : open_.take_dropped_at_home(claim);
+    gained_.push_back({claim, nullptr, is_from_home});
     return Source::kOtherWrite;
+  }
+  /// For a gain from another write.
+  void mark_last_gain(OpenClaims::Change change) const {
+    OpenClaims::mark(gained_.back().claim.id, change, gained_.back().is_from_home);
   }
   /// The last gain came through this field, which gets it if the change is undone.
   void note_gained_through(const std::shared_ptr<LocalClaim>& local) {
@@ -185,6 +209,7 @@ class OpenValue {
     }
     old_.clear();
     gained_.clear();
+    adopted_.clear();
     kept_through_.clear();
     repeats_.clear();
   }
@@ -211,6 +236,8 @@ class OpenValue {
     Claim claim;
     /// Null unless it came from a local field.
     std::shared_ptr<LocalClaim> local;
+    /// It left a value in its object's own heap.
+    bool is_from_home = false;
   };
 
   struct Repeats {
@@ -259,12 +286,14 @@ class OpenValue {
   void undo() {
     for (const auto& local : kept_through_) local->set(LocalClaim::State::kBorrowed);
     for (const auto& [id, repeats] : repeats_) drop_owners_later(repeats.claim, repeats.count);
-    for (const auto& [claim, local] : gained_) {
-      if (local.use_count() > 1) {
-        local->set(LocalClaim::State::kHeld);
-      } else {
-        open_.release_later(claim);
-      }
+    for (const Gain& gain : gained_) {
+      if (gain.local) gain.local->set(LocalClaim::State::kHeld);
+    }
+    for (const auto& [claim, local] : adopted_) give_back(claim, local.lock());
+    for (const Gain& gain : gained_) {
+      const auto& local = gain.local;
+      if (!local || (local.use_count() == 1 && local->try_take(local->claim().opening)))
+        open_.release_later(gain.claim);
     }
     for (std::size_t i = 0; i < old_.size(); ++i) {
       if (fates_[i] == Fate::kTaken) open_.note_doubled(old_[i]);
@@ -285,6 +314,10 @@ class OpenValue {
   std::vector<Claim> old_;
   std::vector<Fate> fates_;
   std::vector<Gain> gained_;
+  /// Empty unless the program changes a copy of the value.
+  std::optional<MovedFrom::Update> update_;
+  /// The fields of that copy.
+  std::vector<std::pair<Claim, std::weak_ptr<LocalClaim>>> adopted_;
   std::map<ObjectId, Repeats> repeats_;
   std::vector<std::weak_ptr<LocalClaim>> loans_;
   /// Borrowers that have stood in for one of the old fields.
@@ -367,9 +400,8 @@ void check_can_adopt(const ObjectId& field, Sharing sharing, OpenClaims& open) {
   if (!OwnerMarks::of_heap(claim.id.heap).carried().is_migrating()) throw copy_error();
 }
 
-// `holder` is null if it is not known.
-void start_move_from(const OpenValue* holder, ObjectId id) {
-  OpenClaims::mark(id, OpenClaims::Change::kMove, holder != nullptr && holder->is_home_of(id));
+void mark_and_save_move(ObjectId id, bool is_from_home) {
+  OpenClaims::mark(id, OpenClaims::Change::kMove, is_from_home);
   const auto open = OpenClaims::find();
   if (open && open->must_save_to_move(id)) open->save_for_other_heaps(id);
 }
@@ -387,7 +419,15 @@ void leave_to_collect(LocalClaim* local) {
 
 }  // namespace
 
+void note_move_from(ObjectId& source, MoveSource kind) noexcept {
+  const auto open = OpenClaims::find();
+  if (const auto* const update = open ? OpenValue::update_of(*open) : nullptr)
+    per_process<containers::MovedFrom>().note(*update, source, kind);
+}
+
 void move_claim(ObjectId& from, ObjectId& to, Sharing sharing) noexcept {
+  note_move_from(from,
+                 sharing == Sharing::kShared ? MoveSource::kSharedField : MoveSource::kUniqueField);
   std::shared_ptr<LocalClaim> local = containers::detach_local_claim(from);
   to = std::exchange(from, {});
   if (local) return containers::attach_local_claim(std::move(local), to);
@@ -402,8 +442,11 @@ void check_assignment(const ObjectId& from, const ObjectId& to, Sharing sharing)
     check_can_adopt(from, sharing, *guarded->lock());
 }
 
-void start_move(ObjectId id, bool is_from_innermost) {
-  start_move_from(is_from_innermost ? innermost_value() : nullptr, id);
+void start_move(ObjectId id, std::size_t innermost) {
+  const bool is_from_home =
+      std::ranges::all_of(std::span(OpenClaims::find()->values()).last(innermost),
+                          [&](const OpenValue* value) { return value->is_home_of(id); });
+  mark_and_save_move(id, is_from_home);
 }
 
 void hold_removed_claim(const AnyOwningField& field) {
@@ -438,7 +481,7 @@ void take_claim(const AnyOwningField& field) {
     throw Fenced(
         "this write began before its heap was opened again, so it cannot give up an object");
   }
-  start_move_from(holder, id);
+  mark_and_save_move(id, holder->is_home_of(id));
   holder->decide(field.claim, OpenValue::Fate::kTaken);
   containers::try_end_loan(containers::detach_local_claim(*field.content).get());
 }
@@ -479,6 +522,15 @@ void ValueChange::replaces(std::string_view old_value, ListClaims list) {
   value_->replaces(old_value, list);
 }
 
+void ValueChange::begin_update() {
+  const auto locked = value_->lock();
+  value_->begin_update();
+}
+
+void ValueChange::give_back(const AnyOwningField& field) noexcept {
+  value_->give_back(field.claim, containers::detach_local_claim(*field.content));
+}
+
 void ValueChange::lend(const AnyOwningField& field) {
   leave_claim(*field.content);
   const auto locked = value_->lock();
@@ -491,7 +543,7 @@ void ValueChange::adopt(const AnyOwningField& field) {
   const auto locked = value_->lock();
   const OpenValue::Source source = value_->adopt(field.claim, local);
   if (source == OpenValue::Source::kOtherWrite) {
-    OpenClaims::mark(field.claim.id, OpenClaims::Change::kMove);
+    value_->mark_last_gain(OpenClaims::Change::kMove);
     value_->note_gained_through(local);
   }
   if (source == OpenValue::Source::kNone) {
@@ -527,7 +579,7 @@ void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
     const OpenValue::Source source = value_->adopt(field.claim, local);
     if (source == OpenValue::Source::kOtherWrite) {
       containers::try_end_loan(local.get());
-      OpenClaims::mark(field.claim.id, OpenClaims::Change::kMoveInPlace);
+      value_->mark_last_gain(OpenClaims::Change::kMoveInPlace);
     }
     if (source == OpenValue::Source::kNone) keep_for_copy(field, local.get());
     is_accounted = true;

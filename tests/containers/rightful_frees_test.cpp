@@ -8,6 +8,7 @@
 #include "farheap/hash_map.hpp"
 #include "farheap/migrate.hpp"
 #include "farheap/shared_ptr.hpp"
+#include "farheap/vector.hpp"
 #include "support/small_heap.hpp"
 #include "support/victim.hpp"
 
@@ -97,6 +98,30 @@ TEST_F(RightfulFreesTest, AHeapFreesWhatIsTakenFromItInsideAnUpdateOfAClone) {
     return std::move(field);
   });
   trial.flush();
+  documents.flush();
+  EXPECT_EQ(documents.objects().count(), 1U);
+  EXPECT_TRUE(of_the_original.exists());
+}
+
+TEST_F(RightfulFreesTest, AHeapFreesWhatMovedWithinItInsideAnUpdateOfAClone) {
+  Heap documents = open_small_heap("documents");
+  auto own = documents.root<Fields>("own");
+  auto row = documents.root<Vector<Field>>("row");
+  for (const int number : {0, 1}) row.push_back(make_unique<int>(documents, number));
+  own.put(0, make_unique<int>(documents, 2));
+  documents.flush();
+  heap().root<Fields>("fields").put(0, make_unique<int>(documents, 3));
+  const Ptr<int> of_the_original = heap().root<Fields>("fields").get(0)->get();
+  close_heap();
+  Heap::clone("test", "trial");
+  Heap trial = open_small_heap("trial");
+  trial.root<Fields>("fields").update(0, [&](Field& field) {
+    swap(row[0], row[1]);
+    own.update(0, [&](Field& moved) { row.push_back(std::move(moved)); });
+    row.push_back(std::move(field));
+  });
+  trial.flush();
+  row.clear();
   documents.flush();
   EXPECT_EQ(documents.objects().count(), 1U);
   EXPECT_TRUE(of_the_original.exists());

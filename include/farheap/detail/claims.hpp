@@ -10,6 +10,7 @@
 // the object back in a stored value, so there the claim is void.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -85,8 +86,8 @@ void take_claim(const AnyOwningField& field);
 /// Call it before a claim leaves a far object other than by being given up. Until the caller's open
 /// writes are saved, a crash makes the object one that only `Heap::collect` frees. Until they end,
 /// no one frees it.
-/// `is_from_innermost` says that it leaves the value of the caller's innermost `ValueChange`.
-void start_move(ObjectId id, bool is_from_innermost);
+/// It leaves the value of one of the caller's `innermost` last `ValueChange`s.
+void start_move(ObjectId id, std::size_t innermost);
 /// If not, `start_move` would wait for the pool. `prepare_move` does that waiting, and its effect
 /// lasts as long as the caller's open writes.
 bool can_start_move_at_once(ObjectId id);
@@ -124,6 +125,11 @@ class ValueChange {
 
   /// Notes the value that is there now. Call it under that value's write pin.
   void replaces(std::string_view old_value, ListClaims list);
+  /// The program is about to change a copy of the value. Unless that is committed, what it moves
+  /// into the copy goes back to where it was.
+  void begin_update();
+  /// For a field of such a copy that will not be adopted. It goes on as a mere copy.
+  void give_back(const AnyOwningField& field) noexcept;
   /// For a field of the copy that the program is about to change. Wherever it is moved, it gets its
   /// claim at the commit, unless a stored value has that.
   void lend(const AnyOwningField& field);

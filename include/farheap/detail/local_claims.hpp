@@ -6,8 +6,10 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 #include <map>
+#include <span>
 
 #include "farheap/detail/claims.hpp"
 #include "farheap/object_id.hpp"
@@ -44,6 +46,14 @@ void check_assignment(const ObjectId& from, const ObjectId& to, Sharing sharing)
 void leave_claim(ObjectId& field) noexcept;
 /// So do its copies.
 void end_local_claim(ObjectId& field) noexcept;
+
+enum class MoveSource : std::uint8_t { kUniqueField, kSharedField, kUniquePtr };
+/// Call it before a move. If the object goes into the value of an update that then throws, `source`
+/// gets it back.
+void note_move_from(ObjectId& source, MoveSource kind) noexcept;
+/// Call it before a field or a `UniquePtr` is assigned or ends.
+void forget_move_from(const ObjectId& source) noexcept;
+void forget_moves_from(std::span<const std::byte> fields) noexcept;
 
 /// Shares the claims of a value's fields while that value is copied or moved as bytes.
 class ClaimsInTransit {

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <string_view>
+#include <type_traits>
 #include <utility>
 
 #include "farheap/detail/codec_calls.hpp"
@@ -110,6 +111,7 @@ class OwningField : public OwnerMark, public Owner<Self, T> {
     if (other.number != 0) move_claim(other, this->content(), kSharing);
   }
   constexpr void leave() {
+    if (!std::is_constant_evaluated()) forget_move_from(this->content());
     if (may_have_claim(this->content())) leave_claim(this->content());
   }
 };

@@ -1,6 +1,7 @@
 // The writes that containers make, with the accounting that values with owning fields need.
 #pragma once
 
+#include <algorithm>
 #include <exception>
 #include <initializer_list>
 #include <memory>
@@ -81,9 +82,15 @@ class OwningChange<T, true> {
 
   void replaces(std::string_view old_value) { change_.replaces(old_value, &list_claims<T>); }
   void lend(T& value) {
+    change_.begin_update();
     for_each_claiming_field(value, [&](const AnyOwningField& field) { change_.lend(field); });
   }
+  void give_back(T& value) noexcept {
+    forget_moves_within(value);
+    for_each_owning_field(value, [&](const AnyOwningField& field) { change_.give_back(field); });
+  }
   void adopt(T& value) {
+    forget_moves_within(value);
     store_.begin();
     for_each_owning_field(value, [&](const AnyOwningField& field) { change_.adopt(field); });
     refuse_omitted_fields(value);
@@ -91,6 +98,11 @@ class OwningChange<T, true> {
   void commit() { change_.commit(); }
 
  private:
+  // No destructor runs in a span of packed elements.
+  static void forget_moves_within([[maybe_unused]] const T& value) {
+    if constexpr (requires { std::as_bytes(value); }) forget_moves_from(std::as_bytes(value));
+  }
+
   ValueChange change_;
   OwningStore store_;
 };
@@ -100,7 +112,7 @@ void leave_claims(const T& value) noexcept {
   for_each_owning_field(value, [](const AnyOwningField& field) { leave_claim(*field.content); });
 }
 
-/// Calls `change(value)` and adopts the result, or else ends the claims that `change` put in it.
+/// Calls `change(value)` and adopts the result, or else gives back what `change` put in it.
 template <class T, class Change>
 auto change_and_adopt(OwningChange<T>& claims, T& value, Change&& change) {
   if constexpr (!HoldsClaims<T>) {
@@ -117,7 +129,7 @@ auto change_and_adopt(OwningChange<T>& claims, T& value, Change&& change) {
         return result;
       }
     } catch (...) {
-      leave_claims(value);
+      claims.give_back(value);
       throw;
     }
   }
@@ -217,7 +229,7 @@ void start_moves(std::optional<T>& value, Lend lend,
               if (restarts < kMostRestarts && !can_start_move_at_once(field.claim.id))
                 throw MustWait();
               announce(field.claim.id);
-              start_move(field.claim.id, /*is_from_innermost=*/receivers.size() == 0);
+              start_move(field.claim.id, std::max<std::size_t>(receivers.size(), 1));
             });
       });
     } catch (const MustWait&) {  // NOLINT(bugprone-empty-catch): the wait follows.

@@ -1,0 +1,89 @@
+#include "containers/moved_from.hpp"
+
+#include <functional>
+#include <mutex>
+
+#include "base/fork.hpp"
+
+namespace farheap::containers {
+
+using detail::MoveSource;
+
+MovedFrom::Update MovedFrom::begin(const Update* around) {
+  const std::uint64_t now = ++time_;
+  return {around != nullptr ? around->outermost : now, now};
+}
+
+void MovedFrom::end(const Update& update) {
+  if (update.start != update.outermost) return;
+  const std::lock_guard lock(lock_);
+  auto at = sources_.lower_bound({update.outermost, ObjectId(), 0});
+  while (at != sources_.end() && std::get<0>(at->first) == update.outermost) at = erase(at);
+}
+
+void MovedFrom::note(const Update& update, ObjectId& source, MoveSource kind) {
+  forget(source);
+  const Move move{update.outermost, detail::object_of(source), ++time_};
+  const std::lock_guard lock(lock_);
+  sources_.emplace(move, Source{&source, kind});
+  moves_.emplace(&source, move);
+  ++count_near(&source);
+}
+
+void MovedFrom::forget(const ObjectId& source) {
+  if (count_near(&source) != 0) forget_all_in(std::as_bytes(std::span(&source, 1)));
+}
+
+void MovedFrom::forget_all_in(std::span<const std::byte> bytes) {
+  if (bytes.empty()) return;
+  const void* const end = bytes.data() + bytes.size();
+  const std::lock_guard lock(lock_);
+  for (auto at = moves_.lower_bound(bytes.data());
+       at != moves_.end() && std::less()(at->first, end); at = moves_.lower_bound(bytes.data())) {
+    erase(sources_.find(at->second));
+  }
+}
+
+void MovedFrom::give_back(const Update& update, const detail::Claim& claim,
+                          const std::shared_ptr<LocalClaim>& local) {
+  const bool is_shared = claim.sharing == detail::Sharing::kShared;
+  const std::lock_guard lock(lock_);
+  const auto last = sources_.lower_bound({update.outermost, claim.id, UINT64_MAX});
+  for (auto at = sources_.lower_bound({update.outermost, claim.id, update.start}); at != last;
+       ++at) {
+    const auto [content, kind] = at->second;
+    if (content->number != 0 || (kind == MoveSource::kSharedField) != is_shared) continue;
+    if (kind == MoveSource::kUniquePtr) {
+      if (!local || !local->try_take(local->claim().opening)) continue;
+    } else if (local) {
+      attach_local_claim(local, *content);
+    }
+    if (content->number == 0) *content = claim.id;
+    erase(at);
+    return;
+  }
+}
+
+std::atomic<std::uint32_t>& MovedFrom::count_near(const ObjectId* source) {
+  return counts_[std::hash<const ObjectId*>()(source) % counts_.size()];
+}
+
+MovedFrom::Sources::iterator MovedFrom::erase(Sources::iterator source) {
+  --count_near(source->second.content);
+  moves_.erase(source->second.content);
+  return sources_.erase(source);
+}
+
+}  // namespace farheap::containers
+
+namespace farheap::detail {
+
+void forget_move_from(const ObjectId& source) noexcept {
+  per_process<containers::MovedFrom>().forget(source);
+}
+
+void forget_moves_from(std::span<const std::byte> fields) noexcept {
+  per_process<containers::MovedFrom>().forget_all_in(fields);
+}
+
+}  // namespace farheap::detail

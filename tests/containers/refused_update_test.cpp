@@ -1,0 +1,139 @@
+// An update that throws gives back the objects that were moved into its value.
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <utility>
+
+#include "farheap/hash_map.hpp"
+#include "farheap/shared_ptr.hpp"
+#include "farheap/vector.hpp"
+#include "support/small_heap.hpp"
+
+namespace farheap::testing::refused_update {
+
+struct Job {
+  UniqueField<int> payload, spare;
+  SharedField<int> style;
+};
+struct NotedJob {
+  std::string notes;
+  UniqueField<int> payload;
+};
+
+namespace {
+
+// NOLINTBEGIN(bugprone-use-after-move)
+class RefusedUpdateTest : public SmallHeapTest {
+ protected:
+  HashMap<int, Job> jobs() { return heap().root<HashMap<int, Job>>("jobs"); }
+  Job fresh() { return {make_unique<int>(heap(), 1), {}, make_shared<int>(heap(), 2)}; }
+  std::uint64_t objects() {
+    std::uint64_t count = 0;
+    heap().for_each_object([&](ObjectId, std::string_view) { ++count; });
+    return count;
+  }
+  static auto then_throwing(auto change) {
+    return [change](auto&& value) {
+      change(value);
+      throw std::runtime_error("undone");
+    };
+  }
+  void fail_and_repeat(const auto& change) {
+    EXPECT_THROW(jobs().update(1, then_throwing(change)), std::runtime_error);
+    jobs().update(1, change);
+  }
+  void expect_stored_once() {
+    heap().flush();
+    const Job stored = *jobs().get(1);
+    EXPECT_TRUE(stored.payload && stored.payload.exists());
+    jobs().erase(1);
+    EXPECT_EQ(objects(), 0U);
+  }
+};
+
+TEST_F(RefusedUpdateTest, OneThatTheLibraryRefusesCanBeRepeated) {
+  auto noted = heap().root<HashMap<int, NotedJob>>("noted");
+  NotedJob job{std::string(kMaxObjectBytes + 1, 'n'), make_unique<int>(heap(), 1)};
+  const auto change = [&](NotedJob& slot) {
+    slot.notes = job.notes;
+    slot.payload = std::move(job.payload);
+  };
+  EXPECT_THROW(noted.update(1, change), Error);
+  job.notes.clear();
+  noted.update(1, change);
+  EXPECT_FALSE(job.payload);
+  heap().flush();
+  ASSERT_TRUE(noted.get(1)->payload);
+  EXPECT_EQ(noted.get(1)->payload.load(), 1);
+}
+
+TEST_F(RefusedUpdateTest, AFieldGoesBackToWhereItStarted) {
+  Job job = fresh();
+  Job between;
+  fail_and_repeat([&](Job& slot) {
+    between = Job{std::move(job.payload), {}, std::move(job.style)};
+    slot = std::move(between);
+  });
+  EXPECT_FALSE(job.payload || job.style || between.payload);
+  EXPECT_TRUE(jobs().get(1)->style);
+  expect_stored_once();
+}
+
+TEST_F(RefusedUpdateTest, AnOwningPointerGetsItsObjectBack) {
+  UniquePtr<int> owner = make_unique<int>(heap(), 1);
+  fail_and_repeat([&](Job& slot) { slot.payload = std::move(owner); });
+  EXPECT_FALSE(owner);
+  expect_stored_once();
+}
+
+TEST_F(RefusedUpdateTest, ACopyOfTheStoredFieldGoesBackToo) {
+  jobs().put(1, fresh());
+  Job copy = *jobs().get(1);
+  fail_and_repeat([&](Job& slot) { slot = std::move(copy); });
+  expect_stored_once();
+}
+
+TEST_F(RefusedUpdateTest, AFieldGoesBackToTheWriteAroundIt) {
+  const auto outer = heap().make<Job>(fresh());
+  outer.update([&](Job& job) { fail_and_repeat([&](Job& slot) { slot = std::move(job); }); });
+  outer.free();
+  expect_stored_once();
+
+  const auto guarded = heap().make<Job>(fresh());
+  if (auto job = guarded.write()) fail_and_repeat([&](Job& slot) { slot = std::move(*job); });
+  guarded.free();
+  expect_stored_once();
+}
+
+TEST_F(RefusedUpdateTest, AFieldThatHasEndedOrBeenAssignedGetsNothing) {
+  auto ended = std::make_unique<Job>(fresh());
+  Job assigned = fresh();
+  const auto change = [&](Job& slot) {
+    slot = std::move(*ended);
+    ended.reset();
+    slot.spare = std::move(assigned.payload);
+    assigned = {};
+  };
+  EXPECT_THROW(jobs().update(1, then_throwing(change)), std::runtime_error);
+  EXPECT_FALSE(assigned.payload);
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(RefusedUpdateTest, AChunkGivesBackWhatCameFromOutside) {
+  auto row = heap().root<Vector<Job>>("row");
+  row.resize(2);
+  Job job{make_unique<int>(heap(), 1), {}, {}};
+  const auto change = [&](std::span<Job> chunk) {
+    chunk[0] = std::move(job);
+    chunk[1].payload = make_unique<int>(heap(), 2);
+    chunk[1].spare = std::move(chunk[1].payload);
+  };
+  EXPECT_THROW(row.update_chunks(then_throwing(change)), std::runtime_error);
+  EXPECT_EQ(objects(), 1U);
+  job = {};
+  EXPECT_EQ(objects(), 0U);
+}
+// NOLINTEND(bugprone-use-after-move)
+
+}  // namespace
+}  // namespace farheap::testing::refused_update
