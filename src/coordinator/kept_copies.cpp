@@ -11,6 +11,8 @@
 #include "coordinator/twin_checks.hpp"
 #include "protocol/idle_note.hpp"
 #include "protocol/released_copy.hpp"
+#include "protocol/returned_copy.hpp"
+#include "protocol/tombstone_note.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -191,6 +193,7 @@ void KeptCopies::drop_needless() {
   }
   if (!std::ranges::all_of(shard_.members, &Member::complete)) {
     drop_covered_spans();
+    drop_for_tombstones();
     return give_up_for_good();
   }
   if (heap_.maybe_unmended.contains(index_)) {
@@ -237,6 +240,21 @@ void KeptCopies::drop_covered_spans() {
     // A server's spans share one memory, so they go together.
     return earliest_held(before, copy.server) >= held_by_all && cover.can_spare(copy.server);
   });
+}
+
+// A repair from a complete member needs no tombstones but for the copies that it has replaced.
+void KeptCopies::drop_for_tombstones() {
+  const auto is_short_of_room = [&](const Member& member) {
+    return server(member.server).note_on(0, 0, protocol::kTombstoneNoteSource) != nullptr;
+  };
+  if (shard_.lost || has_returned_copies(shard_) ||
+      std::ranges::none_of(shard_.members, is_short_of_room)) {
+    return;
+  }
+  protocol::Shard without = shard_;
+  std::erase_if(without.ousted,
+                [&](const OustedCopy& copy) { return server(copy.server).given_up(); });
+  if (!without.may_have_stale_copy()) shard_ = std::move(without);
 }
 
 // Members keep every tombstone for as long as the record names a copy that could bring back what

@@ -3,8 +3,8 @@
 // No guess about a server ever costs a copy, or the record of one. A copy goes only when the
 // shard can spare it (cover.hpp), or when its own server says that it has erased it or has no use
 // for it.
-// The one exception is a shard that is lost by proof or by an operator's word, and would otherwise
-// take no more writes.
+// The one exception is a copy that is lost by proof or by an operator's word, if the shard would
+// otherwise take no more erasures.
 #pragma once
 
 #include "coordinator/cover.hpp"
@@ -59,6 +59,7 @@ class KeptCopies {
   void hear_released(const protocol::OustedCopy& copy);
   void follow_mends();
   void drop_covered_spans();
+  void drop_for_tombstones();
   void give_up_for_good();
   void mark(ServerId id, protocol::OustedCopy::State state, protocol::Version cutoff);
   void erase(ServerId id);

@@ -93,6 +93,16 @@ bool Shard::settled() const {
   return ousted.empty() && std::ranges::all_of(members, &Member::complete);
 }
 
+bool Shard::may_have_stale_copy() const {
+  const auto complete = std::ranges::count_if(members, &Member::complete);
+  // A pull from an ousted copy would have changed the epoch.
+  const auto joined_earlier = [this](const Member& member) {
+    return !member.complete() && member.since != epoch;
+  };
+  return !ousted.empty() || complete == 0 ||
+         (complete == 1 && std::ranges::any_of(members, joined_earlier));
+}
+
 Epoch Shard::reach(Epoch since, const ServerTest& usable) const {
   for (bool extended = true; extended && since > 0;) {
     extended = false;

@@ -96,8 +96,11 @@ struct Shard {
   bool has_earliest_writes() const;
   /// Whether some member's source is an ousted copy.
   bool pulls_from_ousted() const;
-  /// No member is filling and no copy is ousted, so saved tombstones may go.
+  /// No member is filling and no copy is ousted.
   bool settled() const;
+  /// Whether some copy may hold an object and have missed its saved erasure. Only an ousted copy
+  /// can, or a member that has pulled from one.
+  bool may_have_stale_copy() const;
   /// Where a span that starts at `since` starts once the usable ousted copies are merged into it.
   Epoch reach(Epoch since, const ServerTest& usable) const;
   /// Where a filling member's span will start once it has merged its source.

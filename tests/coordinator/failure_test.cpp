@@ -146,6 +146,30 @@ TEST_F(Failure, ASilentServerIsAwaitedOnlyWhileTombstonesHaveRoom) {
   EXPECT_EQ(readable_members(shard()).size(), 2U);
 }
 
+TEST_F(Failure, ARepairKeepsADeadServersCopyOnRecordOnlyWhileTombstonesHaveRoom) {
+  start_one_shard(4);
+  set_fills(FillState::kRunning);
+  kill(first);
+  run_for(5s);
+  EXPECT_TRUE(shard().may_have_stale_copy());
+  server(second).has_room_for_tombstones = false;
+  run_for(1s);
+  EXPECT_FALSE(shard().may_have_stale_copy());
+  EXPECT_FALSE(shard().settled());
+}
+
+TEST_F(Failure, TombstonesCostASilentServersCopyOnlyOnceItIsForgotten) {
+  start_one_shard(4);
+  set_fills(FillState::kRunning);
+  server(first).state = State::kPaused;
+  server(second).has_room_for_tombstones = false;
+  run_for(10s);
+  EXPECT_NE(shard().find_ousted(first), nullptr);
+  call("server.forget", {{"server", hex_id(first)}});
+  run_for(1s);
+  EXPECT_FALSE(shard().may_have_stale_copy());
+}
+
 TEST_F(Failure, ASlowServerIsReplacedOnlyOnceAnotherMemberServesReads) {
   start_long_repair();
   const auto report_slow = [&] {

@@ -80,7 +80,7 @@ TEST_F(Repair, RacesWithWritesAndErasesAndServesNoReadUntilComplete) {
     ASSERT_EQ(owner_at(3).read_datagram("1"), protocol::ReadStatus::kNotServed);
   }
   EXPECT_GT(rounds, 20);
-  EXPECT_GT(tombstones(1), 0U);
+  EXPECT_EQ(tombstones(1), 0U) << "no copy could have missed an erasure";
   complete_and_check(3);
   EXPECT_EQ(used_bytes(3), used_bytes(1));
   EXPECT_EQ(digest(3), digest(1));

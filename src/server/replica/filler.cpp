@@ -249,6 +249,7 @@ void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
   if (status != protocol::DataStatus::kOk || !page.finish(next_hash, next_container)) {
     return retry_later(std::move(fill));
   }
+  merger_.end_page(*fill, page.saved());
   fill->damage = std::move(shortfall.damage);
   if (shortfall.without_undo != protocol::Version{}) {
     std::ranges::copy(fill->damage, std::back_inserter(fill->awaiting_undo));

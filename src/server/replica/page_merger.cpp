@@ -155,6 +155,11 @@ DataStatus PageMerger::merge_kept(const Fill& fill, PageDecoder& page, bool& has
   return status;
 }
 
+void PageMerger::end_page(const Fill& fill, protocol::Version saved) {
+  fill.heap->shard(fill.shard).end_page(fill.generation, saved);
+  upkeep_.offer(fill.heap, fill.shard);
+}
+
 void PageMerger::take_back(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
                            std::uint64_t generation, std::span<const Damage> corrupt) {
   for (const Damage& each : corrupt) {

@@ -39,6 +39,8 @@ class PageMerger {
   protocol::DataStatus merge_saved_tombstones(const Fill& fill, PageDecoder& page);
   /// The same for a page of `kKeptForUndo`. It sets `has_all` if the source vouches for it.
   protocol::DataStatus merge_kept(const Fill& fill, PageDecoder& page, bool& has_all);
+  /// Lets the copy forget the tombstones that only that page, or an earlier one, could need.
+  void end_page(const Fill& fill, protocol::Version saved);
   /// Takes back the unsaved writes among these. All that they replaced must have been merged.
   void take_back(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
                  std::uint64_t generation, std::span<const Damage> corrupt);

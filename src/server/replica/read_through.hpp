@@ -61,6 +61,7 @@ class ReadThrough {
     Pulled pulled;
     std::size_t pulls_left = 0;  // Zero once it has ended, however it did.
     MemoryBudget::Charge charge;
+    std::shared_ptr<void> keeps_tombstones = heap->shard(shard).await_other_page();
   };
 
   struct Pull {

@@ -84,6 +84,7 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
   if (member != member_) {
     ++generation_;
     date_of_pages_ = {};
+    pages_clean_through_ = {};
     if (member_ && member_->source != 0) had_other_source_ = true;
   }
   // In records that never arrived, it may have been out of the shard while writes were saved.
@@ -110,6 +111,7 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
   if (shard.epoch != epochs_.shard) seen_by_all_.number = 0;
   epochs_ = {.owner = record.owner_epoch, .shard = shard.epoch};
   settled_ = member && (shard.settled() || is_lost_for_good(shard));
+  may_have_stale_copy_ = shard.may_have_stale_copy();
   may_be_idle_ = member && !settled_;
   lost_ = shard.lost;
   can_save_ = shard.members.size() > 1 && !shard.lost;
@@ -146,7 +148,7 @@ std::uint64_t ShardCopy::discard_all(Lane& lane) {
   TableMap::discard_all(lane, std::move(tables_));
   ++generation_;
   largest_table_bytes_ = 0;
-  saved_ = newest_ = whole_through_ = newest_at_sweep_ = {};
+  saved_ = newest_ = whole_through_ = newest_at_sweep_ = pages_clean_through_ = {};
   extent_ = {};
   had_other_source_ = false;
   earlier_word_in_ = word_wanted_in_ = 0;
@@ -288,6 +290,8 @@ Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version 
   if (generation != generation_) return {DataStatus::kStale};
   if (standing_ == Standing::kCurrent && member_ && !member_->complete())
     extent_.note_page(saved, member_->since, date_of_pages_);
+  // A source that has restarted may send again what it no longer knows to be erased for good.
+  pages_clean_through_ = std::min(pages_clean_through_, saved);
   raise_watermark(lane, saved);
   Merging merging{.undo_bytes = room.undo_bytes, .is_fill = !room.is_seen_by_all};
   Applied& applied = merging.applied;
@@ -302,6 +306,18 @@ Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version 
   if (merged_count < writes.size()) return {DataStatus::kNoSpace, applied.growth_bytes};
   if (!sweeps_.empty()) applied.status = DataStatus::kBehind;
   return applied;
+}
+
+void ShardCopy::end_page(std::uint64_t generation, protocol::Version saved) {
+  const std::lock_guard hold(lock_);
+  if (generation != generation_ || other_pages_awaited_ > 0) return;
+  pages_clean_through_ = saved;
+  offer_upkeep();
+}
+
+std::shared_ptr<void> ShardCopy::await_other_page() {
+  ++other_pages_awaited_;
+  return {this, [](ShardCopy* copy) { --copy->other_pages_awaited_; }};
 }
 
 Applied ShardCopy::mend(Lane& lane, protocol::Epoch owner_epoch, protocol::Version as_of,
@@ -353,6 +369,11 @@ ShardCopy::Upkeep ShardCopy::keep_up(Lane& lane) {
   sweeps_.empty() ? forget_some(lane, applied) : sweep_some(lane, applied);
   in_upkeep_ = needs_upkeep();
   return {in_upkeep_, static_cast<std::uint64_t>(-applied.growth_bytes)};
+}
+
+bool ShardCopy::may_forget_beside_a_fill() const {
+  return member_ && !may_have_stale_copy_ &&
+         (member_->complete() || saved_tombstones_.front().version <= pages_clean_through_);
 }
 
 void ShardCopy::forget_some(Lane& lane, Applied& applied) {

@@ -2,8 +2,9 @@
 //
 // Every change checks its epochs under the same lock that a new record takes, so once a record is
 // adopted no write from an older epoch or owner can follow. Reads take no lock. Everything applied
-// above the watermark is in the tail. A tombstone stays until it is saved, and the shard is settled
-// or lost for good. With a disk, every change is logged before the lock is let go of.
+// above the watermark is in the tail. A tombstone stays until it is saved, and no copy or page
+// could bring back what it erased. With a disk, every change is logged before the lock is let go
+// of.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -185,6 +186,10 @@ class ShardCopy {
   /// `kBehind` means that a drop is still being applied, so the page must be pulled again.
   Applied fill(Lane& lane, std::uint64_t generation, protocol::Version saved,
                std::span<const ContainerWrite> writes, const Room& room);
+  /// The fill has merged a page with that watermark. No later one has what was erased up to there.
+  void end_page(std::uint64_t generation, protocol::Version saved);
+  /// To be held while anything but the fill awaits a page, which may be older than the fill's last.
+  std::shared_ptr<void> await_other_page();
   /// Whether so much waits for the disk that no page may be begun.
   bool is_backlogged();
   Applied mend(Lane& lane, protocol::Epoch owner_epoch, protocol::Version as_of,
@@ -342,8 +347,10 @@ class ShardCopy {
   void follow_change(Lane& lane, const ContainerWrite& change, const Table::Change& made,
                      Merging& merging);
   bool may_forget() const {
-    return settled_ && !in_checkpoint_ && !saved_tombstones_.empty() && saved_ >= newest_at_sweep_;
+    return !in_checkpoint_ && !saved_tombstones_.empty() && saved_ >= newest_at_sweep_ &&
+           (settled_ || may_forget_beside_a_fill());
   }
+  bool may_forget_beside_a_fill() const;
   bool needs_upkeep() const { return !sweeps_.empty() || may_forget(); }
   void publish_readable();
   /// Nobody counts any longer on what the disk had, or should have had.
@@ -448,6 +455,7 @@ class ShardCopy {
   const HashRange range_;
 
   alignas(kCacheLineBytes) bool settled_ = false;
+  bool may_have_stale_copy_ = true;
   bool lost_ = false;
   bool can_save_ = false;
   bool serves_ = false;  // By the record.
@@ -499,6 +507,8 @@ class ShardCopy {
   protocol::Version newest_compared_;
   protocol::Version whole_through_;
   protocol::Version doubted_watermark_;
+  /// No page that is still to be merged has an object whose erasure is up to here.
+  protocol::Version pages_clean_through_;
   /// Zero until a fill begins. What a read pulls adds nothing to the span, and so needs no date.
   protocol::SaveDate date_of_pages_;
   bool restored_stand_ins_ = false;
@@ -511,6 +521,7 @@ class ShardCopy {
   std::atomic<Rollback> rollback_{Rollback::kNone};
   std::atomic<Standing> standing_{Standing::kCurrent};
   std::atomic<bool> cannot_pass_{false};
+  std::atomic<int> other_pages_awaited_{0};
   std::atomic<std::uint64_t> bytes_{0};
 };
 
