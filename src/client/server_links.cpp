@@ -74,6 +74,14 @@ bool ServerLinks::leader_knows_of(ServerId server) const {
   return peer != nullptr && context_.now < peer->known_until;
 }
 
+bool ServerLinks::withholds_answer(ServerId server) const {
+  const Peer& peer = peers_.at(server);
+  const auto next =
+      std::ranges::find_if(peer.pending, [](const auto& one) { return one.second.in_turn; });
+  return next != peer.pending.end() && next->first < peer.newest_answered &&
+         context_.now - peer.answered_write_at >= kReportAfter;
+}
+
 std::size_t ServerLinks::unanswered_requests(ServerId server) const {
   return peers_.at(server).pending.size();
 }
@@ -253,6 +261,9 @@ void ServerLinks::on_frame(LinkId link, std::string_view frame) {
   auto pending = peer->pending.extract(reply->id);
   if (pending.empty()) return;
   peer->unanswered_bytes -= pending.mapped().bytes;
+  peer->newest_answered = std::max(peer->newest_answered, reply->id);
+  if (std::holds_alternative<protocol::Written>(reply->body))
+    peer->answered_write_at = context_.now;
   time_answer(*peer, pending.mapped(), frame.size());
   pending.mapped().on_reply(&reply->body);
 }

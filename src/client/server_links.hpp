@@ -35,6 +35,9 @@ class ServerLinks {
   bool unreachable(protocol::ServerId server) const;
   /// Whether a leader has just answered a report of that.
   bool leader_knows_of(protocol::ServerId server) const;
+  /// Whether it has passed over a request, and lately answered no write. Only reads go round a disk
+  /// that does not sync.
+  bool withholds_answer(protocol::ServerId server) const;
   std::size_t unanswered_requests(protocol::ServerId server) const;
   std::size_t unanswered_bytes(protocol::ServerId server) const;
 
@@ -83,6 +86,8 @@ class ServerLinks {
     std::vector<protocol::ChannelOffer> channels;
     std::map<std::uint64_t, Pending> pending;
     std::size_t unanswered_bytes = 0;
+    std::uint64_t newest_answered = 0;
+    Instant answered_write_at;
     /// Since when it has owed us a sign of life: a welcome, or else any answer.
     Instant owing_since;
     std::uint64_t received_bytes = 0;  // As of then.

@@ -26,7 +26,7 @@ void UploadWatch::advance() {
 bool UploadWatch::is_moving(const ShardStream& stream) const {
   return stream.awaits_only([this](protocol::ServerId server) {
     return links_.ready(server) && !links_.unreachable(server) &&
-           links_.unanswered_requests(server) != 0;
+           links_.unanswered_requests(server) != 0 && !links_.withholds_answer(server);
   });
 }
 

@@ -398,6 +398,20 @@ TEST_F(Disks, AServerWhoseDiskIsFullOrHasFailedIsReplaced) {
   read_all();
 }
 
+TEST_F(Disks, ReadsFromAFullDiskDoNotPassForProgressInSaving) {
+  start_with(2);
+  sim.disk(holder(0, 0))->set_capacity(0);
+  const Ticket write = owner->write({{0, 100}});
+  const auto read_for_a_second = [&] {
+    for (int count = 0; count < 100; ++count, world.run_for(10ms)) owner->read_by_stream(0);
+  };
+  read_for_a_second();
+  const std::uint64_t progress = owner->upload_progress();
+  read_for_a_second();
+  ASSERT_EQ(write->outcome, Outcome::kPending);
+  EXPECT_EQ(owner->upload_progress(), progress);
+}
+
 TEST_F(Disks, AnOldDiskAndAnOldEtcdDoNotHideANewerRecord) {
   start_with(3);
   const std::size_t ousted = holder(0, 0);

@@ -59,6 +59,7 @@ class Owner final : public SessionNode {
   std::uint64_t credit_waits() const { return credit_waits_; }
   std::size_t pending_calls() const { return pending_calls_; }
   std::uint64_t runs_to_lost_shards() { return core().runs_to_lost_shards(); }
+  std::uint64_t upload_progress() { return core().upload_progress(); }
 
  private:
   struct Purchase {
