@@ -93,7 +93,7 @@ class Allowances {
   Pool& pool_;
   Balancer& balancer_;
   std::map<ServerId, Account> accounts_;
-  std::set<ServerId> leavers_;
+  std::optional<std::set<ServerId>> leavers_;
   Recall recall_{pool_};
   Space space_;  // As of the last round.
   /// What would be spare if the shards of unknown size were empty.

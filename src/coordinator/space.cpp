@@ -331,14 +331,14 @@ bool keeps_room_for_a_domain(Pool& pool) {
          pool.domain_limit_bytes <= domain_limit_of(measure_space(pool.roster));
 }
 
-void revise_domain_limit(Pool& pool, std::set<ServerId>& leavers) {
+void revise_domain_limit(Pool& pool, std::optional<std::set<ServerId>>& leavers) {
   const Space space = measure_space(pool.roster);
   const std::uint64_t limit = domain_limit_of(space);
-  const std::set<ServerId> earlier = std::exchange(leavers, {});
+  const auto earlier = std::exchange(leavers, std::set<ServerId>());
   for (const auto& [id, server] : pool.roster.servers()) {
     if (!server.assigned.draining && !server.forgotten) continue;
-    leavers.insert(id);
-    if (earlier.contains(id) || pool.domain_limit_bytes == 0) continue;
+    leavers->insert(id);
+    if (!earlier || earlier->contains(id) || pool.domain_limit_bytes == 0) continue;
     const std::uint64_t bytes = server.about.capacity_bytes != 0 ? server.about.capacity_bytes
                                                                  : largest_capacity(pool.roster);
     pool.domain_limit_bytes =

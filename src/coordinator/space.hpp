@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -40,8 +41,9 @@ Space measure_space(Pool& pool);
 
 /// Follows the servers with `Pool::domain_limit_bytes`. A failure does not lower it, since that is
 /// what the room was kept for. A server that is drained or forgotten lowers it by no more than its
-/// own capacity. `leavers` are those that have done so.
-void revise_domain_limit(Pool& pool, std::set<ServerId>& leavers);
+/// own capacity. `leavers` are those that have done so. It starts empty in each term, whose first
+/// limit comes from the last leader, and so allows for those that have left already.
+void revise_domain_limit(Pool& pool, std::optional<std::set<ServerId>>& leavers);
 /// Whether that limit applies, and no failure has used up the room that it keeps.
 bool keeps_room_for_a_domain(Pool& pool);
 

@@ -102,6 +102,17 @@ TEST_F(Racks, ADrainedServerDoesNotLetARacksLossLowerTheLimit) {
   EXPECT_FALSE(refuses());
 }
 
+TEST_F(Racks, ANewLeaderDoesNotSubtractADrainedServerAgain) {
+  start_racks({3, 3, 3, 4});
+  call("server.drain", {{"server", hex_id(13)}});
+  fill_with(7 * kGiB);
+  for (ServerId id = 1; id <= 3; ++id) kill(id);
+  restart_coordinator(0);
+  run_for(30s);
+  EXPECT_FALSE(refuses());
+  EXPECT_EQ(limit_bytes(), (8 * kGiB) - (kGiB / 8));
+}
+
 TEST_F(Racks, APoolThatIsAlreadyPastTheLimitOnlyAlerts) {
   start_racks({4, 4});
   fill_with(6 * kGiB);
