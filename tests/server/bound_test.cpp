@@ -41,6 +41,12 @@ class Bound : public ReplicaTest {
       }
     }
   }
+  /// Server 3 takes the place of server 2, whose copy may yet be needed.
+  void begin_repair(protocol::ServerId source) {
+    shard().ousted = {{2, 0, record.epoch + 1}};
+    set_members({{1}, filling(3, source)});
+    publish({1});
+  }
   static std::string long_key(std::uint64_t number) {
     return std::string(500, 'k') + std::to_string(number);
   }
@@ -115,22 +121,21 @@ TEST_F(CrowdedServer, ThatIsTheOnlyMemberTakesNoMoreForHavingSeenItAll) {
 TEST_F(Bound, TombstonesDuringARepairStopShortOfTheRoomThatIsKeptForIt) {
   server(1).replica.on_control(protocol::Allowance{kCapacityBytes / 2});
   server(3).paused = true;
-  set_members({{1}, filling(3, 1)});
-  publish({1});
+  begin_repair(1);
   TestOwner owner = owner_at(1);
   const std::uint64_t end = write_until_refused(
       owner, true, [](std::uint64_t number) { return Change{long_key(number), std::nullopt}; });
   EXPECT_TRUE(server(1).holdings.ledger().has_room_to_repair());
 
   shard().members = {{1}, {3}};
+  shard().ousted.clear();
   publish({1});
   EXPECT_EQ(owner.write(end, {{"k", std::nullopt}}, end - 1), DataStatus::kOk);
   EXPECT_EQ(used_bytes(1), 0U);
 }
 
 TEST_F(Bound, TombstonesLeaveHalfOfTheRoomToOthers) {
-  set_members({{1}, filling(3, 1)});
-  publish({1});
+  begin_repair(1);
   TestOwner owner = owner_at(1);
   write_until_refused(owner, true,
                       [](std::uint64_t number) { return Change{long_key(number), std::nullopt}; });
@@ -144,8 +149,7 @@ TEST_F(Bound, TombstonesLeaveHalfOfTheRoomToOthers) {
 }
 
 TEST_F(Bound, TheLeaderHearsOfTombstonesBeforeAnErasureIsRefused) {
-  set_members({{1}, filling(3, 0)});
-  publish({1});
+  begin_repair(0);
   TestOwner owner = owner_at(1);
   std::uint64_t first_noted = 0;
   const std::uint64_t end = write_until_refused(owner, true, [&](std::uint64_t number) {
@@ -155,6 +159,34 @@ TEST_F(Bound, TheLeaderHearsOfTombstonesBeforeAnErasureIsRefused) {
   });
   EXPECT_GT(first_noted, end / 4);
   EXPECT_LT(first_noted, end * 7 / 8);
+}
+
+/// Their tombstones would not fit on a server.
+class ManyErasures : public Bound {
+ protected:
+  bool are_all_taken() {
+    constexpr std::uint64_t kRun = 500;
+    TestOwner owner = owner_at(1);
+    const std::uint64_t count = budget().plan().held_bytes / (2 * long_key(0).size());
+    for (std::uint64_t first = 1; first < count; first += kRun) {
+      std::vector<Change> erasures;
+      for (std::uint64_t i = 0; i < kRun; ++i) erasures.push_back({long_key(first + i), {}});
+      if (owner.write(first, erasures, first - 1) != DataStatus::kOk) return false;
+    }
+    return true;
+  }
+};
+
+TEST_F(ManyErasures, AreTakenDuringAMove) {
+  set_members({{1}, {2}, filling(3, 2)});
+  publish({1});
+  EXPECT_TRUE(are_all_taken());
+}
+
+// Expected to fail: journal/bugs/adding-a-server-stops-saves-of-an-erasing-heap.md.
+TEST_F(ManyErasures, KnownBugWaitForTheRepairOfAServerThatMayReturn) {
+  begin_repair(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_all_taken()), "are_all_taken");
 }
 
 TEST_F(Bound, ALostShardSaysWhenTombstonesChokeItAndForgetsThemOnceNoCopyCanReturn) {
