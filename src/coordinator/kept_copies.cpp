@@ -252,8 +252,7 @@ void KeptCopies::drop_for_tombstones() {
     return;
   }
   protocol::Shard without = shard_;
-  std::erase_if(without.ousted,
-                [&](const OustedCopy& copy) { return server(copy.server).given_up(); });
+  std::erase_if(without.ousted, [&](const OustedCopy& copy) { return server(copy.server).dead(); });
   if (!without.may_have_stale_copy()) shard_ = std::move(without);
 }
 

@@ -158,7 +158,7 @@ TEST_F(Failure, ARepairKeepsADeadServersCopyOnRecordOnlyWhileTombstonesHaveRoom)
   EXPECT_FALSE(shard().settled());
 }
 
-TEST_F(Failure, TombstonesCostASilentServersCopyOnlyOnceItIsForgotten) {
+TEST_F(Failure, TombstonesCostNoSilentServerItsCopyThoughItIsForgotten) {
   start_one_shard(4);
   set_fills(FillState::kRunning);
   server(first).state = State::kPaused;
@@ -167,7 +167,7 @@ TEST_F(Failure, TombstonesCostASilentServersCopyOnlyOnceItIsForgotten) {
   EXPECT_NE(shard().find_ousted(first), nullptr);
   call("server.forget", {{"server", hex_id(first)}});
   run_for(1s);
-  EXPECT_FALSE(shard().may_have_stale_copy());
+  EXPECT_NE(shard().find_ousted(first), nullptr);
 }
 
 TEST_F(Failure, ASlowServerIsReplacedOnlyOnceAnotherMemberServesReads) {
