@@ -77,7 +77,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | C7 | Silent witnesses stop opens | open | One rack's loss no longer does, with three racks or more. | [bug](bugs/loss-of-the-leaders-rack-stops-saving.md) |
 | C8 | A call that destroys its `Loop` hangs, or a pipeline's end aborts | open | The hang is fixed. Ending a pipeline whose visit is another live thread's task is still fatal. | [bug](bugs/call-that-ends-its-loop-hangs.md), [bug](bugs/pipelines-destructor-aborts.md) |
 | C9 | `close()` or `destroy()` beside another thread | open | `close()` waits for calls in progress. By reading, `destroy()` does not. | [bug](bugs/close-beside-running-thread-crashes.md) |
-| C10 | A lost shard's tombstones stop saves | not yet examined | No fix was tried. | [bug](bugs/tombstones-stall-repair-and-saves.md) |
+| C10 | A lost shard's tombstones stop saves | open | A move, or the repair of a server that is proved gone, no longer keeps them. A copy that may return still does. | [bug](bugs/adding-a-server-stops-saves-of-an-erasing-heap.md) |
 | C11 | A flush has no upper bound | needs a feature | Only a `Loop`'s flush takes a deadline. | [manual](../docs/reference/failures.md#while-the-pool-is-slow-or-down) |
 | C12 | Deadlocked guards end in `Unavailable` | needs a feature | It takes a detector of cycles. | [manual](../docs/reference/library.md#guards) |
 | C13 | A stuck heap fills a shared budget | not yet examined | No fix was tried. | [journal](many-threads-and-heaps.md) |

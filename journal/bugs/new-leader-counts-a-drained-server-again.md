@@ -4,12 +4,12 @@
 
 **How it showed.** With drained servers still listed, a rack dies with the leader. The new leader subtracts their room again, and allocations throw `PoolFull`.
 
-**Cause,** from reading: Allowances::leavers_ starts empty in each term, while the limit comes from the roll (src/coordinator/space.cpp:337-346).
+**Cause:** Allowances::leavers_ starts empty in each term, while the limit comes from the roll (src/coordinator/space.cpp:337-346).
 
-**Fix.** None yet. One to try: In a term's first revision, only list the leavers.
+**Fix.** A term's first revision only lists the servers that have left, since the inherited limit allows for them.
 
-**Test.** `tests/known_bugs/new-leader-counts-a-drained-server-again`, which is expected to fail.
+**Test.** `Racks.ANewLeaderDoesNotSubtractADrainedServerAgain`, which failed before.
 
-**Cost.** None yet.
+**Cost.** If a leader dies between a drain and the roll that carries the lower limit, the next keeps the higher one. Its status then says that the pool cannot lose a domain.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.
