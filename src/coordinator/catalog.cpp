@@ -156,6 +156,12 @@ HeapRecord& Catalog::edit(Heap& heap) {
   return record;
 }
 
+HeapRecord& Catalog::retract(Heap& heap) {
+  HeapRecord& record = edit(heap);
+  retracted_through_ = queued_;
+  return record;
+}
+
 void Catalog::rename(Heap& heap, std::string name) {
   unname(heap);
   edit(heap).name = std::move(name);
@@ -421,6 +427,7 @@ void Catalog::publish_stored() {
   for (HeapRecord& record : std::exchange(loaded_, {})) {
     if (Heap* heap = find(record.heap)) heap->published = std::move(record);
   }
+  if (taken_ < retracted_through_) return;
   for (auto& [id, record] : std::exchange(sealed_, {})) publish(std::move(record));
   stored_ = taken_;
   while (!waiters_.empty() && waiters_.front().first <= stored_) {

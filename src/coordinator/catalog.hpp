@@ -143,6 +143,8 @@ class Catalog {
   Heap& create(std::string tenant, std::string name, std::uint32_t shard_count);
   /// For changes to anything but the name and the shards.
   HeapRecord& edit(Heap& heap);
+  /// The same, and the heap's records that are not yet published never will be.
+  HeapRecord& retract(Heap& heap);
   void rename(Heap& heap, std::string name);
   /// Changes nothing, and logs why, if the shard would lose a copy that it cannot spare.
   void set_shard(Heap& heap, ShardIndex index, protocol::Shard shard);
@@ -208,6 +210,7 @@ class Catalog {
   std::uint64_t queued_ = 0;
   std::uint64_t taken_ = 0;
   std::uint64_t stored_ = 0;
+  std::uint64_t retracted_through_ = 0;  // Nothing is published until so many have been taken.
   std::deque<std::pair<std::uint64_t, std::function<void()>>> waiters_;
 };
 

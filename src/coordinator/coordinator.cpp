@@ -72,7 +72,7 @@ void Coordinator::close(LinkId link) {
 }
 
 std::optional<std::string> Coordinator::reason_not_to_lead() const {
-  if (auto objection = membership_.objection_to_store()) return objection;
+  if (auto objection = membership_.objection_to_store(roll_call_.noted_servers())) return objection;
   if (roll_call_.rivalry().gives_way(now_)) return kHasRival;
   if (fitness_ > 0) return std::nullopt;
   const std::vector<std::string> refused = refused_.lines();
@@ -345,6 +345,7 @@ void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {
       break;
     case Election::Outcome::kCommitted:
       roll_call_.stored(leader_->pool());
+      leader_->desk().note_commit();
       break;
     case Election::Outcome::kDeposed:
       end_term("the claim in etcd has changed");
@@ -386,7 +387,8 @@ void Coordinator::tick(Instant now) {
   roster_.tick(now);
   fitness_ = roster_.fitness_to_lead();
   refused_.tick(now);
-  const std::optional<std::string> objection = membership_.objection_to_store();
+  const std::optional<std::string> objection =
+      membership_.objection_to_store(roll_call_.noted_servers());
   if (std::exchange(logged_objection_, objection) != objection && objection) {
     actions_.events.push_back("this coordinator stands aside: " + *objection);
   }

@@ -79,9 +79,11 @@ bool remove_abandoned_imports(Pool& pool) {
   for (const auto& [name, id] : pool.catalog.names()) {
     if (!protocol::is_unfinished_name(name.second)) continue;
     Heap& heap = *pool.catalog.find(id);
-    if (is_vouched_for(pool, heap) && contest_owner(pool, heap) == OwnerState::kAbsent) {
+    if (!is_vouched_for(pool, heap)) continue;
+    const OwnerState owner = contest_owner(pool, heap);
+    const bool is_silent = owner == OwnerState::kOutOfReach || owner == OwnerState::kPaused;
+    if (owner == OwnerState::kAbsent || (is_silent && heap.owner_link != 0))
       abandoned.push_back(&heap);
-    }
   }
   for (Heap* heap : abandoned) pool.catalog.remove(*heap);
   return !abandoned.empty();

@@ -112,7 +112,7 @@ void Leader::from_client(LinkId link, const std::string& tenant,
 
 void Leader::link_closed(LinkId link) {
   desk_.link_closed(link);
-  takeovers_awaiting_store_.erase(link);
+  takeovers_.link_closed(link);
   std::erase_if(pool_.waiting_handovers, [=](const auto& each) { return each.first == link; });
   const auto node = heaps_by_link_.extract(link);
   if (node.empty()) return;
@@ -121,6 +121,7 @@ void Leader::link_closed(LinkId link) {
     if (heap == nullptr || heap->owner_link != link) continue;
     heap->owner_link = 0;
     heap->owner_answered = false;
+    heap->host_answers = {};
   }
 }
 
@@ -190,18 +191,11 @@ Heap* Leader::owned(LinkId link, const std::string& tenant, const Request& reque
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::OpenHeap& request) {
   if (request.is_handover_request()) return pass_on_handover_request(pool_, link, tenant, request);
   if (!would_depose(pool_, tenant, request)) return open(link, tenant, request);
-  // A draft cannot be taken back, so it waits until the store is seen to work.
-  ++takeovers_awaiting_store_[link];
-  pool_.catalog.when_still_leading([this, link, tenant, request] {
-    const auto waiting = takeovers_awaiting_store_.find(link);
-    if (waiting == takeovers_awaiting_store_.end()) return;
-    if (--waiting->second == 0) takeovers_awaiting_store_.erase(waiting);
-    open(link, tenant, request);
-  });
+  takeovers_.when_store_works(link, [this, link, tenant, request] { open(link, tenant, request); });
 }
 
 void Leader::open(LinkId link, const std::string& tenant, const protocol::OpenHeap& request) {
-  Heap* heap = open_heap(pool_, link, tenant, request);
+  Heap* heap = open_heap(pool_, takeovers_, link, tenant, request);
   if (heap == nullptr) return;
   if (heap->owner_link != link && heap->owner_link != 0) {
     // The last owner learns that it is fenced.

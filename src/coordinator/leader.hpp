@@ -15,6 +15,7 @@
 #include "coordinator/repair.hpp"
 #include "coordinator/restarts.hpp"
 #include "coordinator/starvation.hpp"
+#include "coordinator/takeovers.hpp"
 
 namespace farheap::coordinator {
 
@@ -73,7 +74,7 @@ class Leader {
   Allowances allowances_{pool_, balancer_};
   OperatorDesk desk_{pool_, repairer_, allowances_};
   std::map<LinkId, std::set<HeapId>> heaps_by_link_;
-  std::map<LinkId, int> takeovers_awaiting_store_;
+  Takeovers takeovers_{pool_};
 };
 
 }  // namespace farheap::coordinator

@@ -36,7 +36,26 @@ bool Membership::may_be_successor(const PoolIdentity& pool) const {
          pool.home == home_ && is_led_;
 }
 
-std::optional<std::string> Membership::objection_to_store() const {
+// A server with no disk has a new ID after each start, so its address counts too.
+bool Membership::is_store_of_strangers(const ServerList& known) const {
+  const auto is_same = [](const protocol::ServerAddress& one,
+                          const protocol::ServerAddress& other) {
+    return one.server == other.server || one.address == other.address;
+  };
+  return stored_.id == 0 && stored_roll_.has_had_heaps() && !stored_roll_.servers.empty() &&
+         !known.empty() &&
+         std::ranges::find_first_of(known, stored_roll_.servers, is_same) == known.end();
+}
+
+std::optional<std::string> Membership::objection_to_store(const ServerList& known) const {
+  if (is_store_of_strangers(known)) {
+    return fmt::format(
+        "the prefix '{}' in its etcd holds a pool of release 0.5 or earlier that shares no server "
+        "with this one; correct `etcd` or `etcd_prefix`, or delete that prefix if it is an old "
+        "backup "
+        "or its pool has ended for good",
+        home_.etcd_prefix);
+  }
   const bool is_own = agreed_ != 0 ? stored_.id == agreed_ : stored_.home.secret == home_.secret;
   if (stored_.id == 0 || is_own) return std::nullopt;
   return fmt::format(
@@ -60,7 +79,8 @@ Admission Membership::admit(const protocol::Roll& roll) {
   if (theirs.id == 0 || theirs.id == agreed_) return {};
   if (agreed_ == 0 && !has_read_store_) return {Admission::Kind::kAwaitsStore};
   const PoolId own = identity().id;
-  if (own != 0 ? theirs.id != own : theirs.home != home_) return refuse(theirs);
+  if (own != 0 ? theirs.id != own : theirs.home != home_) return refuse(roll);
+  if (is_store_of_strangers(roll.servers)) return refuse(roll);
   agreed_ = theirs.id;
   note_due_ = true;
   return {};
@@ -85,8 +105,9 @@ Admission Membership::admit_newcomer(ServerId server, const protocol::Roll& roll
           "empty etcd and `state_dir`"};
 }
 
-Admission Membership::refuse(const PoolIdentity& theirs) const {
-  if (const auto objection = objection_to_store(); objection && agreed_ == 0) {
+Admission Membership::refuse(const protocol::Roll& roll) const {
+  const PoolIdentity theirs = roll.pool();
+  if (const auto objection = objection_to_store(roll.servers); objection && agreed_ == 0) {
     return {Admission::Kind::kRefused, "this coordinator stands aside: " + *objection};
   }
   const PoolId own = identity().id;

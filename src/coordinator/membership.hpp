@@ -43,8 +43,8 @@ class Membership {
   void store_shows(PoolIdentity identity, protocol::Roll roll, std::string claim);
   /// Whether another pool has this one's very settings, and a leader at work in its etcd.
   bool may_be_successor(const PoolIdentity& pool) const;
-  /// Why this coordinator may not write to etcd, if it may not.
-  std::optional<std::string> objection_to_store() const;
+  /// Why this coordinator may not write to etcd, if it may not. `known` are its pool's servers.
+  std::optional<std::string> objection_to_store(const ServerList& known) const;
 
   /// For a server that shows this roll.
   Admission admit(const protocol::Roll& roll);
@@ -59,7 +59,9 @@ class Membership {
   void propose(PoolId id) { proposed_ = id; }
 
  private:
-  Admission refuse(const PoolIdentity& theirs) const;
+  /// Whether etcd has heaps and no identity, and names none of these servers.
+  bool is_store_of_strangers(const ServerList& known) const;
+  Admission refuse(const protocol::Roll& roll) const;
 
   protocol::PoolHome home_;
   PoolId agreed_ = 0;

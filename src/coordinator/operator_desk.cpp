@@ -81,7 +81,7 @@ class OperatorDesk::Call {
       forget_server();
     } else if (command == "tenant.list") {
       wait_for_settings();
-      answer(tenants_json(desk_.tenants()));
+      answer_as_leader(tenants_json(desk_.tenants()));
     } else if (command == "tenant.quota") {
       set_quota();
     } else {
@@ -91,6 +91,8 @@ class OperatorDesk::Call {
 
  private:
   void answer(const Json& body) { pool_.actions.send(link_, OperatorReply{.body = to_text(body)}); }
+
+  void answer_as_leader(const Json& body) { desk_.reply_as_leader(link_, {.body = to_text(body)}); }
 
   void answer_when_stored(const Json& body) {
     pool_.catalog.when_stored([&actions = pool_.actions, link = link_, text = to_text(body)] {
@@ -170,17 +172,17 @@ class OperatorDesk::Call {
         heaps.push_back(heap_json(pool_, *pool_.catalog.find(id)));
       }
     }
-    answer(heaps);
+    answer_as_leader(heaps);
   }
 
   void show_heap() {
     const bool confirmed = arguments_.value("confirmed", false);
     if (confirmed) wait_for_every_name();
     const Heap& heap = find_heap();
-    if (confirmed) wait_for(reason_to_doubt(pool_, heap));
+    if (confirmed) wait_for_record(heap);
     Json body = heap_json(pool_, heap);
     body["shards"] = shards_json(pool_, heap);
-    answer(body);
+    answer_as_leader(body);
   }
 
   void remove_heap() {
@@ -191,7 +193,7 @@ class OperatorDesk::Call {
       return;
     }
     Heap& heap = find_heap();
-    wait_for(reason_to_doubt(pool_, heap));
+    wait_for_record(heap);
     const OwnerState owner =
         arguments_.value("force", false) ? OwnerState::kAbsent : contest_owner(pool_, heap);
     if (owner == OwnerState::kNotYetKnown) {
@@ -202,19 +204,25 @@ class OperatorDesk::Call {
                     fmt::format("heap '{}' is open in {}; stop that process first",
                                 heap.record.name, protocol::owner_name(heap.record)));
     }
-    if (owner == OwnerState::kOutOfReach) {
+    if (owner != OwnerState::kAbsent) {
       throw Refusal(Verdict::kInUse,
                     fmt::format("heap '{}' is open in {}, which is silent but still connected to "
                                 "its servers; stop that process first, or use --force",
                                 heap.record.name, protocol::owner_name(heap.record)));
     }
     const Json body = heap_json(pool_, heap);
+    resume_outdated_heap(pool_, heap.id());
     pool_.catalog.remove(heap);
     desk_.allowances_.note_removal();
     answer_when_stored(body);
   }
 
   bool is_outdated(const Heap& heap) const { return pool_.outdated.heaps().contains(heap.id()); }
+
+  /// An outdated heap's record stays in doubt until an operator acts.
+  void wait_for_record(const Heap& heap) {
+    wait_for(is_outdated(heap) ? pool_.standstill : reason_to_doubt(pool_, heap));
+  }
 
   /// The shards whose copies would pass on trust, less those that the caller has been told of.
   Json list_unannounced_shards(const Heap& heap) {
@@ -250,7 +258,7 @@ class OperatorDesk::Call {
 
   void accept_loss() {
     Heap& heap = find_heap();
-    wait_for(is_outdated(heap) ? pool_.standstill : reason_to_doubt(pool_, heap));
+    wait_for_record(heap);
     // Servers that have just come back may make some shards whole.
     review_now(heap);
     if (const Json shards = list_unannounced_shards(heap); !shards.empty())
@@ -408,12 +416,31 @@ void OperatorDesk::serve(LinkId link, const protocol::OperatorCall& call,
   try {
     Call(*this, link, call.arguments).run(call.command, leader);
   } catch (const Refusal& refusal) {
-    if (call.command.starts_with("heap.") && pool_.standstill.empty())
-      return send_refusal(pool_, link, refusal.reply());
+    if (call.command.starts_with("heap.") && refusal.reply().verdict == Verdict::kNotFound)
+      return reply_as_leader(link, refusal.reply());
     pool_.actions.send(link, refusal.reply());
   } catch (const Json::exception& error) {
     pool_.actions.send(link, OperatorReply{Verdict::kInvalid, error.what()});
   }
+}
+
+void OperatorDesk::reply_as_leader(LinkId link, OperatorReply reply) {
+  // The transaction that is under way may be older than the call, so it takes the next too.
+  held_replies_[++last_held_] = {{link, std::move(reply)}, commits_ + 2};
+  // A write is quicker than renewals of the claim, unless a standstill holds it up.
+  if (pool_.standstill.empty())
+    pool_.catalog.when_still_leading([this, number = last_held_] { send_held_reply(number); });
+}
+
+void OperatorDesk::note_commit() {
+  ++commits_;
+  while (!held_replies_.empty() && held_replies_.begin()->second.due_at_commit <= commits_)
+    send_held_reply(held_replies_.begin()->first);
+}
+
+void OperatorDesk::send_held_reply(std::uint64_t number) {
+  if (auto held = held_replies_.extract(number))
+    pool_.actions.sends.push_back(std::move(held.mapped().reply));
 }
 
 void OperatorDesk::digest_arrived(const Server& server, const protocol::Digest& digest) {

@@ -25,6 +25,8 @@ class OperatorDesk {
   void serve(LinkId link, const protocol::OperatorCall& call, const std::string& leader);
   void digest_arrived(const Server& server, const protocol::Digest& digest);
   void tick();
+  /// A transaction has gone through, which only the leader's can.
+  void note_commit();
   void link_closed(LinkId link) { comparisons_.erase(link); }
 
   std::vector<TenantStatus> tenants() const;
@@ -42,9 +44,17 @@ class OperatorDesk {
     std::map<std::string, protocol::Digest> digests;  // By address.
   };
 
-  /// Answers those that wait for no more digests.
+  struct HeldReply {
+    Outgoing reply;
+    std::uint64_t due_at_commit = 0;
+  };
+
   using Forget = std::pair<LinkId, ServerId>;
 
+  /// A leader that has been deposed may not know it, so this waits until etcd has shown otherwise.
+  void reply_as_leader(LinkId link, protocol::OperatorReply reply);
+  void send_held_reply(std::uint64_t number);
+  /// Answers those that wait for no more digests.
   void finish_comparisons();
   /// Unless it has been answered already.
   void answer_forget(Forget asked, bool is_stored);
@@ -57,6 +67,9 @@ class OperatorDesk {
   TrafficBoard traffic_{pool_};
   std::map<LinkId, Comparison> comparisons_;
   std::set<Forget> unanswered_forgets_;
+  std::map<std::uint64_t, HeldReply> held_replies_;
+  std::uint64_t last_held_ = 0;
+  std::uint64_t commits_ = 0;
 };
 
 }  // namespace farheap::coordinator

@@ -91,12 +91,6 @@ HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::
   return check_heap_count(pool, tenant);
 }
 
-// A crashed machine acknowledges nothing. One who asks for a handover means to replace the owner.
-bool protects_paused_owner(const Pool& pool, const Heap& heap) {
-  return heap.owner_link != 0 && heap.host_answers.length(pool.now) != Duration::zero() &&
-         !heap.handover_requests.active(pool.now);
-}
-
 HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   if (heap.record.owner_token == request.token) return {};
   // Were its repeats to take the heap back, two takeovers would depose each other for ever.
@@ -111,8 +105,10 @@ HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& reque
   switch (request.take_over ? OwnerState::kAbsent : contest_owner(pool, heap)) {
     case OwnerState::kAbsent:
     case OwnerState::kOutOfReach:
-      if (request.take_over || !protects_paused_owner(pool, heap)) return {};
-      heap.contest = {};  // The next to ask gets a fresh look.
+      return {};
+    case OwnerState::kPaused:
+      // One who asks for a handover means to replace the owner.
+      if (heap.handover_requests.active(pool.now)) return {};
       return refusal(Verdict::kInUse,
                      fmt::format("heap '{}' is open in {}, which is paused; resume or end that "
                                  "process, or ask to take it over",
@@ -242,15 +238,14 @@ OwnerState contest_owner(Pool& pool, Heap& heap) {
   if (heap.owner_link == 0 && seen.any_witness && !seen.connected && !may_redial)
     return OwnerState::kAbsent;
   if (heap.contest.extend(pool.now) < pool.policy.owner_timeout) return OwnerState::kNotYetKnown;
-  if (!seen.active) {
-    return heap.owner_link == 0 && seen.connected ? OwnerState::kOutOfReach : OwnerState::kAbsent;
-  }
+  if (!seen.active && heap.host_answers.length(pool.now) == Duration::zero())
+    return seen.connected ? OwnerState::kOutOfReach : OwnerState::kAbsent;
   // The next to ask gets a fresh look, since the owner may die meanwhile.
   heap.contest = {};
-  return OwnerState::kAnswering;
+  return seen.active ? OwnerState::kAnswering : OwnerState::kPaused;
 }
 
-Heap* open_heap(Pool& pool, LinkId link, const std::string& tenant,
+Heap* open_heap(Pool& pool, Takeovers& takeovers, LinkId link, const std::string& tenant,
                 const protocol::OpenHeap& request) {
   HeapReply reply = check_open(pool, tenant, request);
   reply.request = request.request;
@@ -262,6 +257,7 @@ Heap* open_heap(Pool& pool, LinkId link, const std::string& tenant,
   Heap& heap = heaps.empty() ? pool.catalog.create(tenant, request.name, pool.policy.shard_count)
                              : *heaps.front();
   if (heaps.empty()) place_new_heap(pool, heap);
+  if (request.take_over) takeovers.note_request(heap, request.token, link);
   if (heap.record.owner_token != request.token) make_owner(pool, heap, request);
   if (request.take_over && awaits_deposed_owner(pool, heap, link)) {
     heap.taker_requests.extend(pool.now);

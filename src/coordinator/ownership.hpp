@@ -7,14 +7,16 @@
 #include <string>
 
 #include "coordinator/pool.hpp"
+#include "coordinator/takeovers.hpp"
 
 namespace farheap::coordinator {
 
 enum class OwnerState : std::uint8_t {
   kAbsent,
-  /// Silent, but connected to servers and with no link to be asked on. That is enough to take its
-  /// heap over, but not to destroy it.
+  /// Silent, but still connected. That is enough to take its heap over, but not to destroy it.
   kOutOfReach,
+  /// Silent, while its kernel acknowledges pings. A crashed machine acknowledges nothing.
+  kPaused,
   kAnswering,
   kNotYetKnown,
 };
@@ -27,7 +29,7 @@ bool would_depose(Pool& pool, const std::string& tenant, const protocol::OpenHea
 OwnerState contest_owner(Pool& pool, Heap& heap);
 
 /// The record is sent once it is in the store, and a refusal at once. Returns the heap if opened.
-Heap* open_heap(Pool& pool, LinkId link, const std::string& tenant,
+Heap* open_heap(Pool& pool, Takeovers& takeovers, LinkId link, const std::string& tenant,
                 const protocol::OpenHeap& request);
 
 /// It changes no record, so a new leader needs to know nothing of it.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/dark_domains.hpp"
 #include "coordinator/forgotten_servers.hpp"
 #include "coordinator/recovery.hpp"
 
@@ -139,6 +140,7 @@ void RollCall::follow_missed_servers(Pool& pool) const {
 
 void RollCall::tick(Pool& pool) {
   follow_missed_servers(pool);
+  watch_dark_domains(pool);
   if (!pool.standstill.empty() && pool.now - std::max(step_since_, logged_at_) >= kLogInterval) {
     pool.actions.events.push_back(pool.standstill);
     logged_at_ = pool.now;
@@ -179,6 +181,7 @@ void RollCall::check_catalog(Pool& pool, bool thorough) {
   step_ = Step::kFirstRollDue;
   pool.strays.learn_from(heard_, pool.now);
   pool.sizes.learn_from(heard_);
+  learn_dark_domains(pool, catalog_check(pool).newest());
   forget_again(pool.roster, catalog_check(pool).newest());
   pool.domain_limit_bytes = catalog_check(pool).newest().note(Roll::Note::kDomainLimit);
   const CatalogCheck check = catalog_check(pool);
@@ -263,6 +266,7 @@ void RollCall::draw_up(Pool& pool) {
     stored_.attach(Roll::kForgotten, forgotten);
   }
   pool.outdated.attach_to(stored_);
+  attach_dark_domains(pool, stored_);
   step_ = Step::kStoringRoll;
 }
 

@@ -245,38 +245,64 @@ void Roster::note_dial(Server& server, bool answered, Instant now) {
 
 void Roster::count_peers_dials(Instant now) {
   std::map<ServerId, std::set<ServerId>> failed_by_target;
+  std::map<ServerId, std::set<ServerId>> blamers_by_target;
   for (const auto& [id, peer] : servers_) {
     for (const protocol::FillReport& note : peer.fills_of(0, 0)) {
-      if (note.source == protocol::kUnreachedNoteSource) failed_by_target[note.since].insert(id);
+      if (note.source != protocol::kUnreachedNoteSource) continue;
+      failed_by_target[note.since].insert(id);
+      if (note == protocol::unreached_note(note.since)) blamers_by_target[note.since].insert(id);
     }
   }
-  for (auto& [id, server] : servers_) {
+  // Of two groups that cannot reach each other, the one with less data must give way.
+  std::vector<Server*> lightest_first;
+  for (auto& [id, server] : servers_) lightest_first.push_back(&server);
+  std::ranges::stable_sort(lightest_first, {},
+                           [](const Server* one) { return one->latest.used_bytes; });
+  std::set<ServerId> unproven;
+  for (Server* next : lightest_first) {
+    Server& server = *next;
+    const ServerId id = server.id();
     const auto failed = failed_by_target.find(id);
     if (failed == failed_by_target.end() || !server.answered_dial || !server.up() ||
-        !is_unreached_by_most(server, failed->second)) {
+        !(is_unreached_by_all(server, failed->second) ||
+          is_unreached_by_most(server, blamers_by_target[id], unproven))) {
       server.unproven_since.reset();
     } else if (!server.unproven_since || (!server.audible && !server.unreachable)) {
       server.unproven_since = now;
     }
+    if (server.unproven_since) unproven.insert(id);
     judge_address(server, now);
   }
 }
 
+// Whose fault that is cannot be told, and does not matter: no other server could pull its copies.
+bool Roster::is_unreached_by_all(const Server& server, const std::set<ServerId>& failed) const {
+  bool has_peer = false;
+  for (const auto& [id, peer] : servers_) {
+    if (&peer == &server || !peer.up()) continue;
+    if (!failed.contains(id)) return false;
+    has_peer = true;
+  }
+  return has_peer;
+}
+
 // Its own domain may be just where the address works, so that counts only if there is no other.
-bool Roster::is_unreached_by_most(const Server& server, const std::set<ServerId>& failed) const {
+bool Roster::is_unreached_by_most(const Server& server, const std::set<ServerId>& failed,
+                                  const std::set<ServerId>& unproven) const {
   std::uint64_t oldest_roll = UINT64_MAX;
   for (const ServerId id : failed)
     oldest_roll = std::min(oldest_roll, servers_.at(id).shown_roll.number);
   for (const bool in_own_domain : {false, true}) {
-    std::size_t tried = 0;
-    std::size_t in_vain = 0;
+    std::uint64_t tried = 0;
+    std::uint64_t in_vain = 0;
     for (const auto& [id, peer] : servers_) {
-      if (&peer == &server || !peer.up() || peer.shown_roll.number < oldest_roll ||
-          peer.shares_domain(server) != in_own_domain) {
+      if (&peer == &server || !peer.up() || unproven.contains(id) ||
+          peer.shown_roll.number < oldest_roll || peer.shares_domain(server) != in_own_domain) {
         continue;
       }
-      ++tried;
-      in_vain += failed.count(id);
+      const std::uint64_t votes = 1 + peer.latest.used_bytes;
+      tried += votes;
+      if (failed.contains(id)) in_vain += votes;
     }
     if (tried > 0) return 2 * in_vain > tried;
   }
@@ -348,7 +374,8 @@ void Roster::judge_dials() {
     if (server.up() && server.link != 0) ++(server.reached ? reached : unreached);
   }
   for (auto& [id, server] : servers_) {
-    const bool is_at_fault = server.unreachable && reached >= 2 && reached >= unreached;
+    const bool is_at_fault =
+        server.unreachable && reached >= 2 && (reached >= unreached || server.answered_dial);
     if (std::exchange(server.unreachable_by_own_fault, is_at_fault) != is_at_fault)
       changes_.push_back(id);
   }

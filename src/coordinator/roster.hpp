@@ -98,8 +98,9 @@ struct Server {
   bool audible = false;      // Its heartbeats are on time.
   bool reached = false;      // It answers at its address, and not this coordinator alone.
   bool unreachable = false;  // It keeps failing to, though it is heard.
-  /// That, while at least two servers, and at least half, can be reached. Otherwise the fault is
-  /// likelier to be here, and there is hardly anywhere to move its copies.
+  /// That, while at least two servers can be reached, and half if it fails this coordinator's
+  /// dials. Otherwise there is hardly anywhere to move its copies, or the fault is likelier to be
+  /// here.
   bool unreachable_by_own_fault = false;
   bool answered_dial = false;  // This coordinator's last one.
   bool keeps_failing_dials = false;
@@ -216,7 +217,9 @@ class Roster {
   void expect_back(Server& server) const;
   void count_silence(Duration elapsed, Instant now);
   void count_peers_dials(Instant now);
-  bool is_unreached_by_most(const Server& server, const std::set<ServerId>& failed) const;
+  bool is_unreached_by_all(const Server& server, const std::set<ServerId>& failed) const;
+  bool is_unreached_by_most(const Server& server, const std::set<ServerId>& failed,
+                            const std::set<ServerId>& unproven) const;
   void judge_address(Server& server, Instant now);
   void judge_dials();
   void count_suspects(Instant now);

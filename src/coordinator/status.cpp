@@ -6,6 +6,7 @@
 
 #include "coordinator/catch_up.hpp"
 #include "coordinator/cover.hpp"
+#include "coordinator/dark_domains.hpp"
 #include "coordinator/pool.hpp"
 #include "coordinator/restarts.hpp"
 #include "coordinator/space.hpp"
@@ -65,19 +66,6 @@ bool awaits_disk(Pool& pool, const Heap& heap, ShardIndex index) {
   };
   return !covered(shard, is_up) &&
          covered(shard, [&](ServerId id) { return is_up(id) || protocol::has_disk(id); });
-}
-
-/// Servers that are down count too, for as long as the status lists them and they may return.
-bool has_several_domains(Roster& roster) {
-  std::set<std::string_view> domains;
-  for (const auto& [id, server] : roster.servers()) {
-    if (server.joined_at != Instant{} && !server.forgotten && (server.up() || !server.superseded) &&
-        !server.assigned.draining) {
-      domains.insert(server.about.failure_domain);
-    }
-    if (domains.size() > 1) return true;
-  }
-  return false;
 }
 
 std::vector<OldOwner> list_old_owners(Catalog& catalog) {

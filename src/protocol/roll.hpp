@@ -40,6 +40,7 @@ struct Roll {
   static constexpr Attachment kSizes{14, std::uint64_t{1} << 40};
   static constexpr Attachment kPool{16, std::uint64_t{1} << 44};
   static constexpr Attachment kForgotten{18, std::uint64_t{1} << 48};
+  static constexpr Attachment kDarkDomains{22, std::uint64_t{1} << 54};
   static constexpr Attachment kOutdatedHeaps{30, std::uint64_t{1} << 58};
 
   /// Once a pool has had a heap, a term's numbers start at its generation shifted by this, above

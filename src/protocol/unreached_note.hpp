@@ -9,8 +9,10 @@ namespace farheap::protocol {
 
 inline constexpr ServerId kUnreachedNoteSource = UINT64_MAX - 16;
 
-inline FillReport unreached_note(ServerId peer) {
-  return {0, 0, peer, kUnreachedNoteSource, FillState::kRunning};
+/// Unless it `reaches_others`, the fault may be its own.
+inline FillReport unreached_note(ServerId peer, bool reaches_others = true) {
+  return {0, 0, peer, kUnreachedNoteSource,
+          reaches_others ? FillState::kRunning : FillState::kStalled};
 }
 
 }  // namespace farheap::protocol

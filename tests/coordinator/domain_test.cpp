@@ -87,5 +87,22 @@ TEST_F(Domains, APoolIsNotHealthyWhileOneOfItsTwoRacksIsDark) {
   EXPECT_TRUE(status().healthy());
 }
 
+TEST_F(Domains, ADarkRackIsMissedForAsLongAsItIsDarkAndByEachLeader) {
+  start_racks(2);
+  open("heap", kMiB);
+  set_rack(0, ModelServer::State::kPaused);
+  for (const ServerId id : {1, 2}) nodes[0].machine->link_closed(id, now);
+  run_for(11min);
+  EXPECT_FALSE(status().healthy());
+  restart_coordinator(0);
+  run_for(11min);
+  ASSERT_FALSE(status().healthy());
+  for (const ServerId id : {1, 2}) call("server.forget", {{"server", hex_id(id)}});
+  EXPECT_TRUE(status().healthy());
+  restart_coordinator(0);
+  run_for(2s);
+  EXPECT_TRUE(status().healthy());
+}
+
 }  // namespace
 }  // namespace farheap::coordinator

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include <gtest/gtest-spi.h>
 #include "base/random_id.hpp"
 #include "coordinator/model_pool.hpp"
 #include "coordinator/server_memo.hpp"
@@ -134,6 +135,17 @@ TEST_F(DeadWitnesses, AnOldEtcdWaitsForAnOperatorIfTheLeaderHasNoNote) {
   noted_servers.clear();
   expect_to_wait_for("farheap pool init");
   expect_the_latest_heap();
+}
+
+// Expected to fail: journal/operators-word.md.
+TEST_F(DeadWitnesses, KnownBugAnOldEtcdOpensTheOldHeapIfTheNoteIsAsOld) {
+  const protocol::Roll old = server(1).rolls.held().value();
+  noted_servers[0] = old.servers;
+  noted_numbers[0] = old.number;
+  restart_coordinator(0);
+  run_for(15s);
+  const Verdict verdict = insist(OpenHeap{.name = "a", .take_over = true, .token = 9}).verdict;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::kOk), "verdict");
 }
 
 TEST_F(LostStore, IsANewPoolOnceTheOldServersHaveRestartedOrBeenForgotten) {

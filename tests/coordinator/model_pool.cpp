@@ -127,7 +127,7 @@ bool ModelPool::serve_store(Node& node) {
   const StoreRequest request = *std::exchange(node.request, std::nullopt);
   std::optional<StoreReply> reply;
   const auto other = other_stores.find(node.index);
-  if (node.reaches_store)
+  if (node.reaches_store && transactions_with_writes < stalls_after_transactions)
     reply = (other != other_stores.end() ? other->second : store).apply(request);
   if (reply && reply->applied && !request.writes.empty()) ++transactions_with_writes;
   EXPECT_LT(request.writes.size(), 127U);

@@ -75,6 +75,7 @@ class ModelPool : public ::testing::Test {
   Instant now = Instant{} + 1h;
   testing::MemoryStore store;
   std::size_t transactions_with_writes = 0;
+  std::size_t stalls_after_transactions = SIZE_MAX;  // The store does.
   std::size_t messages_to_servers = 0;
   bool lose_store_replies = false;
   std::size_t most_entries_in_a_reply = SIZE_MAX;  // A larger one is lost.

@@ -1,6 +1,7 @@
 // etcd goes back to a time that only servers which have slept since can vouch for.
 #include <gmock/gmock.h>
 
+#include <gtest/gtest-spi.h>
 #include "coordinator/model_pool.hpp"
 
 namespace farheap::coordinator {
@@ -8,6 +9,8 @@ namespace {
 
 class ForgottenWitnesses : public ModelPool {
  protected:
+  virtual bool keeps_note() const { return true; }
+
   void SetUp() override {
     start(2);
     heap = open("a", kMiB);
@@ -24,6 +27,7 @@ class ForgottenWitnesses : public ModelPool {
     set_state({3, 4}, ModelServer::State::kPaused);
     set_state({1, 2}, ModelServer::State::kRunning);
     store = backup;
+    if (!keeps_note()) noted_servers.clear();
     restart_coordinator(0);
     run_for(5s);
   }
@@ -73,6 +77,28 @@ TEST_F(ForgottenWitnesses, AnOperatorIsWarnedAndCanGoOnFromTheOlderCopies) {
   run_for(2s);
   EXPECT_EQ(take_over().verdict, Verdict::kOk);
   EXPECT_EQ(members(heap), (std::set<ServerId>{1, 2}));
+}
+
+TEST_F(ForgottenWitnesses, AnOperatorCanLookTheHeapUpAndRemoveIt) {
+  forget({3, 4});
+  EXPECT_EQ(call("heap.show", {{"heap", "a"}, {"confirmed", true}}).verdict, Verdict::kOk);
+  EXPECT_EQ(take_over().verdict, Verdict::kRetry);
+  ASSERT_EQ(call("heap.remove", {{"heap", "a"}, {"force", true}}).verdict, Verdict::kOk);
+  set_state({3, 4}, ModelServer::State::kRunning);
+  run_for(5s);
+  EXPECT_TRUE(record(heap).removed);
+  for (const ModelServer& model : servers) EXPECT_EQ(model.used_bytes(sizes), 0U);
+}
+
+class ForgottenWitnessesAndNoNote : public ForgottenWitnesses {
+ protected:
+  bool keeps_note() const override { return false; }
+};
+
+// Expected to fail: journal/bugs/forgotten-servers-writes-vanish-after-etcd-goes-back.md.
+TEST_F(ForgottenWitnessesAndNoNote, KnownBugTheHeapOpensOnItsOlderCopies) {
+  const Verdict verdict = take_over().verdict;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::kOk), "verdict");
 }
 
 using LateServer = ModelPool;

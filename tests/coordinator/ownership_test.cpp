@@ -258,5 +258,56 @@ TEST_F(Ownerships, BadRequestsAreRefused) {
   EXPECT_EQ(call("heap.list", nlohmann::json::object()).verdict, Verdict::kOk);
 }
 
+TEST_F(Ownerships, ASilentOwnerThatIsStillConnectedKeepsItsHeapFromRemoval) {
+  for (const bool kernel_answers : {true, false}) {
+    for (ModelServer& model : servers) model.sees_owners = !kernel_answers;
+    Verdict verdict = Verdict::kRetry;
+    while (verdict == Verdict::kRetry) {
+      run_for(100ms);
+      if (kernel_answers) nodes[0].machine->host_acknowledged(kClient);
+      verdict = call("heap.remove", {{"heap", "a"}}).verdict;
+    }
+    ASSERT_EQ(verdict, Verdict::kInUse);
+  }
+}
+
+class StalledTakeover : public Ownerships {
+ protected:
+  /// The store stalls after the write that shows it to work, and before the new owner's.
+  void SetUp() override {
+    Ownerships::SetUp();
+    stalls_after_transactions = transactions_with_writes + 1;
+    send(takeover, kRival);
+    run_for(200ms);
+  }
+
+  void give_up(LinkId link) {
+    nodes[0].machine->link_closed(link, now);
+    stalls_after_transactions = SIZE_MAX;
+    run_for(2s);
+  }
+
+  const OpenHeap takeover{.name = "a", .take_over = true, .token = 77};
+};
+
+TEST_F(StalledTakeover, FencesNobodyIfItIsGivenUp) {
+  const HeapRecord before = record(heap);
+  give_up(kRival);
+  ASSERT_GT(record(heap).epoch, before.epoch);
+  EXPECT_EQ(record(heap).owner_token, before.owner_token);
+  for (const ControlMessage& message : inboxes[kClient]) {
+    const auto* update = std::get_if<RecordUpdate>(&message);
+    EXPECT_TRUE(update == nullptr || update->record.owner_epoch == first.owner_epoch);
+  }
+  for (const ServerId id : members(heap)) EXPECT_EQ(server(id).records.at(heap), record(heap));
+  EXPECT_EQ(ask(Watch{.owner = first}).verdict, Verdict::kOk);
+}
+
+TEST_F(StalledTakeover, SucceedsIfItsAskerHasOnlyDialledAgain) {
+  give_up(kRival);
+  EXPECT_EQ(insist(takeover, kThird).record.value().owner_epoch, 2U);
+  EXPECT_EQ(ask(Watch{.owner = first}).verdict, Verdict::kFenced);
+}
+
 }  // namespace
 }  // namespace farheap::coordinator

@@ -1,6 +1,7 @@
 // A coordinator uses nothing of another pool's: no server, roll or etcd.
 #include <gmock/gmock.h>
 
+#include <gtest/gtest-spi.h>
 #include "coordinator/model_pool.hpp"
 
 namespace farheap::coordinator {
@@ -253,6 +254,52 @@ TEST_F(TwoPools, AServerKeepsItsPoolUnderALeaderThatNamesNoneAndFollowsNoOther) 
   remove_identity({1});
   EXPECT_TRUE(rolls.obeys(rolls.offer(server(1).rolls.held().value())));
   EXPECT_EQ(pool_of(4), own);
+}
+
+class EtcdOfAnOlderPool : public TwoPools, public ::testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutANote, EtcdOfAnOlderPool, ::testing::Bool());
+
+TEST_P(EtcdOfAnOlderPool, IsNotTakenForABackup) {
+  start_both({2, "/own/"});
+  earlier_store.identity.clear();
+  other_stores[0] = earlier_store;
+  if (!GetParam()) noted_servers.clear();
+  restart_coordinator(0);
+  run_for(10s);
+  EXPECT_TRUE(other_stores[0].entries == earlier_store.entries);
+  EXPECT_EQ(other_stores[0].identity, "");
+  EXPECT_THAT(call("status", {}).body, ::testing::HasSubstr("release 0.5"));
+  other_stores.clear();
+  run_for(5s);
+  expect_only_our_heap();
+}
+
+TEST_F(TwoPools, ABackupFromBeforePoolsHadIdentitiesServesThoughEveryServerHasRestarted) {
+  start(3);
+  heap = open("ours", kMiB);
+  run_for(1s);
+  testing::MemoryStore backup = store;
+  backup.identity.clear();
+  for (const ServerId id : {1, 2, 3}) {
+    restart(id);
+    run_for(5s);
+  }
+  store = backup;
+  restart_coordinator(0);
+  run_for(5s);
+  expect_only_our_heap();
+}
+
+// Expected to fail: journal/bugs/etcd-of-an-older-pool-passes-for-a-backup.md.
+TEST_F(TwoPools, KnownBugAnEmptyEtcdWithNoNoteTakesTheFirstPoolThatHasNoIdentity) {
+  start_both(own_home());
+  remove_identity({1, 2, 3, 4, 5, 6});
+  store = {};
+  noted_servers.clear();
+  restart_with_the_strangers_first();
+  const Verdict verdict = insist(protocol::FindHeap{.name = "ours"}).verdict;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::kNotFound), "verdict");
 }
 
 }  // namespace

@@ -160,5 +160,55 @@ TEST(SwappedAddresses, NeitherServerIsTakenForReplaced) {
   EXPECT_FALSE(roster.at(2).superseded);
 }
 
+TEST_F(StuckPool, AServerStaysUntilItHasReachedItsOnlyTwin) {
+  start(2);
+  open("a", kMiB);
+  const auto is_let_go = [&] {
+    bool granted = false;
+    run_for(6s, [&] {
+      granted = granted || call("server.stop", {{"server", "server-2"}}).verdict == Verdict::kOk;
+    });
+    return granted;
+  };
+  server(2).notes = {protocol::unreached_note(1, /*reaches_others=*/false)};
+  EXPECT_FALSE(is_let_go());
+  EXPECT_FALSE(status().healthy());
+  server(2).notes.clear();
+  EXPECT_TRUE(is_let_go());
+}
+
+TEST_F(StuckPool, TheOnlyServerOfAnotherRackCondemnsNobodyWhileItReachesNobody) {
+  for (const char* rack : {"a", "b", "b"}) add_server(rack);
+  start(0);
+  for (const ServerId id : {2, 3})
+    server(1).notes.push_back(protocol::unreached_note(id, /*reaches_others=*/false));
+  run_for(10s);
+  EXPECT_EQ(status().servers_up, 3U);
+}
+
+class UnroutedNewcomers : public ModelPool, public ::testing::WithParamInterface<std::string> {};
+
+INSTANTIATE_TEST_SUITE_P(BesideOneRackOrThree, UnroutedNewcomers, ::testing::Values("old", ""));
+
+TEST_P(UnroutedNewcomers, DoNotOutvoteTheServersThatHoldTheData) {
+  for (int count = 0; count < 3; ++count) add_server(GetParam());
+  start(0);
+  const HeapId heap = open("a", kMiB);
+  run_for(1s);
+  for (int count = 0; count < 6; ++count) {
+    const ServerId newcomer = add_server();
+    server(newcomer).fills = protocol::FillState::kRunning;
+    for (const ServerId old : {1, 2, 3}) {
+      server(old).notes.push_back(protocol::unreached_note(newcomer));
+      server(newcomer).notes.push_back(protocol::unreached_note(old));
+    }
+  }
+  run_for(10s);
+  server(1).state = ModelServer::State::kPaused;
+  run_for(20s);
+  EXPECT_EQ(members(heap), (std::set<ServerId>{2, 3}));
+  EXPECT_EQ(status().shards.degraded, 0U);
+}
+
 }  // namespace
 }  // namespace farheap::coordinator

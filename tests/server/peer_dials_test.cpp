@@ -47,7 +47,7 @@ TEST(PeerDialsTest, ListsAServerUntilItHasAnsweredAtItsAddress) {
   // It blames nobody while it reaches nobody.
   listening = 0;
   now += std::chrono::seconds(3);
-  EXPECT_TRUE(comes_to_say({}));
+  EXPECT_TRUE(comes_to_say({protocol::unreached_note(3, /*reaches_others=*/false)}));
   listening = 2;
   EXPECT_TRUE(comes_to_say({protocol::unreached_note(3)}));
   listening = 3;

@@ -69,10 +69,11 @@ void PeerDials::dial(protocol::ServerId id, Peer& peer) {
 }
 
 void PeerDials::add_notes(protocol::Heartbeat& beat) const {
-  if (ticked_at_ - got_through_at_ > kAnswerCountsFor) return;
+  const bool gets_through = ticked_at_ - got_through_at_ <= kAnswerCountsFor;
   for (const auto& [id, peer] : peers_) {
-    if (!peer.has_answered && peer.first_dialled_at <= got_through_at_)
-      beat.fills.push_back(protocol::unreached_note(id));
+    if (peer.has_answered || peer.first_dialled_at > ticked_at_) continue;
+    beat.fills.push_back(
+        protocol::unreached_note(id, gets_through && peer.first_dialled_at <= got_through_at_));
   }
 }
 

@@ -1,7 +1,7 @@
 // Tries the address of each other server on the roll, until that server has answered there once.
 //
 // An address may work from the leader's machine alone, so the leader's own dial is not enough.
-// A failure is reported only while another server can be reached, or the fault may be this one's.
+// Each report says whether another server can be reached, or the fault may be this one's.
 #pragma once
 
 #include <map>
