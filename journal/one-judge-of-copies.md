@@ -28,4 +28,3 @@ Only the chosen options were built.
 ## What is left
 
 - In the two cases above, the death of the one copy before the fill ends loses the shard.
-- A server that is down leaves the status after ten minutes. If it was the last of the second failure domain, the pool then has one, and is healthy again.

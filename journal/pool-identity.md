@@ -36,7 +36,7 @@ A refusal alone would let their heaps' names open empty, so while such a server 
 ## What is left
 
 - Two pools that are both still of 0.5 are told apart only by the servers that they name. With an empty etcd and no note, the first to be heard is believed.
-- An etcd of 0.5 looks like a backup from before the upgrade. A coordinator with the same prefix and the wrong `etcd` will take it over.
+- An etcd of 0.5 is [told from a backup](bugs/etcd-of-an-older-pool-passes-for-a-backup.md) only by the servers that it names.
 - A disk whose every roll is damaged names no pool.
 - A pool that is started from copies of another's etcd and disks has its ID.
 - [The mark of a first start](first-starts.md#the-mark) can still stand for an init after a pool has run from a copy of the secret, if `pool init` ran on another machine. Copying leaves no trace on the original,

@@ -6,9 +6,9 @@
 
 **Cause.** It answered from memory.
 
-**Fix.** It calls a heap absent only after a write to etcd that only the leader could make. `heap list` and `tenant list` still answer from memory, as `status` does, and so does an operator's call during a standstill.
+**Fix.** It calls a heap absent only after a write to etcd that only the leader could make. So it does with `heap list`, `heap show` and `tenant list`. During a standstill, which holds up writes, two renewals of its claim stand for that, and take up to 0.8 s. `status` answers from memory, and names the coordinator.
 
-**Test.** `UnwittingLeader.DoesNotSayThatItsSuccessorsHeapIsAbsent`.
+**Test.** `UnwittingLeader.*`.
 
 **Cost.** One transaction in etcd for each batch of such answers. Not measured.
 

@@ -1,15 +1,15 @@
-# Pool of two trusts an unproven address
+# A pool of two trusted an unproven address
 
 **Found by** an independent, model-run test of the pool's fixes.
 
-**How it showed.** In a pool of two with no disks, a server whose `advertise` works only from the leader's machine counts as a copy. Its twin is let go, and the restart that corrects the address loses everything.
+**How it showed.** In a pool of two with no disks, a server whose `advertise` worked only from the leader's machine counted as a copy. Its twin was let go, and the restart that corrected the address lost everything.
 
-**Cause,** from reading: PeerDials::add_notes (src/server/net/peer_dials.cpp:72) reports a failure only while some third server answers, and there is none.
+**Cause.** A server reported a failed dial only while some third server answered it, and there was none.
 
-**Fix.** None yet. One to try: Let a server go only once it has itself reached its heirs. With no other live peer, report the failure.
+**Fix.** It reports every peer that it has never reached, and says whether it reaches others. The leader weighs that. A server that no other has reached is `unreachable`, whoever is at fault, since nobody could pull its copies.
 
-**Test.** `tests/known_bugs/pool-of-two-trusts-an-unproven-address`, which is expected to fail.
+**Test.** `PeerDialsTest.*`, `StuckPool.AServerStaysUntilItHasReachedItsOnlyTwin` and `StuckPool.TheOnlyServerOfAnotherRackCondemnsNobodyWhileItReachesNobody`. The script that first showed it now holds.
 
-**Cost.** None yet.
+**Cost.** Two servers that cannot reach each other make no healthy pool, and take no new heap. A twin of 0.5.0 reports nothing.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Counting every failure alike was ruled out on reading: one newcomer in a second rack, with no route out, would have condemned the whole first rack.
