@@ -8,11 +8,15 @@
 
 **Fix.** One that a later apostrophe closes is text. Where its guard would look like that, the writer puts three. Two
 would not do: that is how 0.5.0 guards the quotation itself.
+Nor is it a guard if the quotes have another cause: the cell needs them, or the column's name shows a program that quotes all text.
 
-**Test.** `CsvDoubtTest.AnApostropheThatOpensAQuotationIsNoGuard` and
+**Test.** `CsvDoubtTest.AnApostropheThatOpensAQuotationIsNoGuard`, `AnApostropheIsNoGuardIfItsQuotesHaveAnotherCause` and
 `CsvRoundTripTest.EveryShortMixOfApostrophesAndFormulasReadsBack`.
 
-**Cost.** Other programs see three apostrophes before text such as `@James' car`. Their `"'-5"`, which nothing closes,
-cannot be told from a guarded cell, and still loses its apostrophe unless `guard_formulas` is false.
+**Cost.** Other programs see three apostrophes before text such as `@James' car` or `-5, or so`.
+
+**What it leaves.** A program that quotes `"'-5"` needlessly, but not its header, writes the very file that `write_csv` writes for `-5`. Any other guard would have such a twin.
+The same holds for a file of only text with no header, and for rows of nulls at a file's end, which is how spreadsheets pad. To throw would refuse the far commoner twin.
+`CsvDoubtTest.KnownBugAFileIsReadAsItsCommonerTwin` has all three.
 
 **Tried and failed.** Nothing.

@@ -1,5 +1,6 @@
 // Where a file could mean two things, a load keeps the text or says so, and never guesses.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "frame/csv_fixture.hpp"
 
@@ -138,6 +139,39 @@ TEST_F(CsvDoubtTest, AnApostropheThatOpensAQuotationIsNoGuard) {
     EXPECT_EQ(rows("message\n" + line, {.guard_formulas = true})[0], Row{text.substr(1)});
   }
   EXPECT_EQ(rows("message\n\"'@bob didn't say 'hi'\"\n")[0], Row{"@bob didn't say 'hi'"});
+}
+
+TEST_F(CsvDoubtTest, AnApostropheIsNoGuardIfItsQuotesHaveAnotherCause) {
+  EXPECT_EQ(rows("\"reading\",\"n\"\n\"'-5\",1\n")[0], (Row{"'-5", 1}));
+  for (const std::string text : {"'-5, or so", "'1,234", "'=a\nb"}) {
+    const std::string line = '"' + text + "\"\n";
+    EXPECT_EQ(rows("reading\n" + line)[0], Row{text});
+    EXPECT_EQ(load(line + "x\n").schema()[0].name, text);
+    EXPECT_EQ(rows("reading\n" + line, {.guard_formulas = true})[0], Row{text.substr(1)});
+  }
+}
+
+// Each is also, byte for byte, a common file that loads rightly.
+TEST_F(CsvDoubtTest, KnownBugAFileIsReadAsItsCommonerTwin) {
+  const Table unguarded = rows("reading\n\"'-5\"\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unguarded[0], Row{"'-5"}), "unguarded");
+  const Table headless = rows("Ann,Oslo\nBob,Rome\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(headless.size(), 2), "headless");
+  const Table ending_in_nulls = rows("a,b\n1,2\n,\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ending_in_nulls.size(), 2), "ending_in_nulls");
+}
+
+TEST_F(CsvDoubtTest, CodesThatPassForExponentsAreText) {
+  for (const std::string code : {"12E3", "1E3", "40e17"}) {
+    const std::string text = "well,n\n7,1\n,2\n" + code + ",3\n";
+    EXPECT_EQ(rows(text)[2], (Row{code, 3}));
+    EXPECT_THAT(summary(text).notes, ElementsAre(names(4, "types")));
+  }
+  EXPECT_EQ(rows("a\n12E3\n", {.types = {{"a", ColumnType::kFloat64}}})[0], Row{12000.0});
+  for (const std::string number : {"0.5", "-2", "1E+05", "1E-5", "1.0E5"}) {
+    EXPECT_EQ(rows("a\n12E3\n" + number)[0], Row{12000.0}) << number;
+  }
+  EXPECT_EQ(rows("a\n1e3\n7\n")[0], Row{1000.0});
 }
 
 TEST_F(CsvDoubtTest, QuotesMakeTextOnlyUnderABareName) {

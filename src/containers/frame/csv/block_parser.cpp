@@ -103,8 +103,8 @@ inline bool BlockParser::push(const Record& record, std::size_t cell, const Cell
   if (column.type == ColumnType::kString) {
     const std::string_view text = record.cells[cell];
     const bool quoted = record.is_quoted(cell);
-    const bool guarded =
-        cells_.may_have_guard(text, quoted) && may_guard_cell(text, columns_[cell].name_quotes);
+    const NameQuotes name = columns_[cell].name_quotes;
+    const bool guarded = cells_.may_have_guard(text, quoted, name) && may_guard_cell(text, name);
     cells_.is_null_string(text, quoted)
         ? column.push_null()
         : column.push_text(guarded ? without_guard(text, quoted) : text);

@@ -26,6 +26,14 @@ std::optional<bool> to_bool(std::string_view text) {
   return std::nullopt;
 }
 
+// Programs put a point or a sign beside an exponent, or else write it like 1e21.
+bool is_like_code(std::string_view number) {
+  const auto letter = std::ranges::find_if_not(number, absl::ascii_isdigit);
+  if (letter == number.end()) return true;
+  return (*letter == 'E' || (*letter == 'e' && letter > number.begin() + 1)) &&
+         absl::ascii_isdigit(letter[1]);
+}
+
 void allow_time(Timestamp time, CellValue& value) {
   value.readings |= kAnyTime | kNeedsNoOrder;
   value.time = value.month_first_time = time.time_since_epoch().count();
@@ -66,6 +74,7 @@ inline CellValue CellParser::classify_unformatted(std::string_view text) const {
   CellValue value = numbers_.parse(text);
   if (value.readings != 0) {
     if (text.size() == 1 && value.whole <= 1) value.readings |= set_of(Reading::kBoolOrDigit);
+    if (is_like_code(text)) value.readings |= set_of(Reading::kLikeCode);
     return value;
   }
   if (const std::optional<bool> truth = to_bool(text))

@@ -41,9 +41,10 @@ class CellParser {
   /// Whether the cell is null in a string column. Text that points nowhere is.
   bool is_null_string(std::string_view text, bool quoted) const;
   /// Whether the cell starts with an apostrophe that the options allow to be a guard.
-  bool may_have_guard(std::string_view text, bool quoted) const {
+  bool may_have_guard(std::string_view text, bool quoted, NameQuotes name) const {
     return text.starts_with('\'') &&
-           options_.guard_formulas.value_or(quoted && !starts_with_quotation(text));
+           options_.guard_formulas.value_or(quoted && name != NameQuotes::kNeedless &&
+                                            !has_own_apostrophe(text));
   }
 
  private:

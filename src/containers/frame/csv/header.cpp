@@ -57,7 +57,8 @@ std::vector<CsvColumn> columns_in(const Record& header, const CellParser& cells,
         looks_guarded ? without_guard(text, header.is_quoted(cell)) : text;
     std::string name(trim(text));
     if (name.empty()) name = fmt::format("column_{}", cell + 1);
-    if (looks_guarded && cells.may_have_guard(text, header.is_quoted(cell))) name = bare;
+    if (looks_guarded && cells.may_have_guard(text, header.is_quoted(cell), NameQuotes::kNoHeader))
+      name = bare;
     // The frame's own names are known with or without their guards.
     for (const std::string_view spelling : {unguarded ? text : bare, text}) {
       if (places.contains(std::string(spelling))) {

@@ -57,6 +57,8 @@ class ColumnJudge {
                       "`timestamp_format` or `timestamp_formats`", notes);
     }
     if (may_be(kNumberReadings)) {
+      if (!column_.type && tally_.allows(Reading::kLikeCode) && !tally_.allows(kPlainInteger))
+        return in_doubt(kPlainInteger, "may be a code, or have an exponent", "`types`", notes);
       if (const auto reading = number_reading_as(column_.type)) return *reading;
       return in_doubt(kPlainInteger, "has a mark whose meaning is in doubt",
                       "`decimal` or `thousands`", notes);

@@ -35,10 +35,12 @@ enum class Reading : std::uint8_t {
   kQuoted,
   /// A time in a form that has one order, unlike 1/1/2023, after which either may yet show.
   kNeedsNoOrder,
+  /// Only digits, or digits round an E that may well be a letter, as in 12E3.
+  kLikeCode,
 };
 
-using Readings = std::uint32_t;
-inline constexpr Readings kEveryReading = UINT32_MAX;
+using Readings = std::uint64_t;
+inline constexpr Readings kEveryReading = UINT64_MAX;
 
 template <class... More>
 constexpr Readings set_of(Reading first, More... more) {

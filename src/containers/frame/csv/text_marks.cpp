@@ -49,6 +49,11 @@ bool has_special_byte(std::string_view text) {
   return std::ranges::any_of(text, [](char c) { return kSpecial[static_cast<unsigned char>(c)]; });
 }
 
+/// Whether another program may well write this cell, in quotes, and mean its apostrophe.
+bool is_likely_text(std::string_view cell) {
+  return has_closed_apostrophe(cell) || has_special_byte(cell);
+}
+
 /// Text that a reader would take for a null, or for a sign about the file.
 bool is_reserved_word(std::string_view text) {
   const bool names_delimiter = text.size() <= 5 && text.starts_with("sep=");
@@ -97,17 +102,17 @@ bool may_guard_name(std::string_view name) {
 std::string with_guard(std::string_view text) {
   std::string cell(1, '\'');
   cell.append(text);
-  if (has_closed_apostrophe(cell)) return std::string(kLongGuard).append(text);
+  if (is_likely_text(cell)) return std::string(kLongGuard).append(text);
   return cell;
 }
 
 std::string_view without_guard(std::string_view cell, bool quoted) {
-  const bool is_long = quoted && cell.starts_with(kLongGuard) && has_closed_apostrophe(cell);
+  const bool is_long = quoted && cell.starts_with(kLongGuard) && is_likely_text(cell);
   return cell.substr(is_long ? kLongGuard.size() : 1);
 }
 
-bool starts_with_quotation(std::string_view cell) {
-  return !cell.starts_with(kLongGuard) && has_closed_apostrophe(cell);
+bool has_own_apostrophe(std::string_view cell) {
+  return !cell.starts_with(kLongGuard) && is_likely_text(cell);
 }
 
 }  // namespace farheap::frame

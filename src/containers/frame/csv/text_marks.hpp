@@ -3,9 +3,9 @@
 // Many programs quote everything, so quotes alone say nothing. They make a column text if its name
 // has none, all its cells have them, and one does not need them. Where that cannot be, and before a
 // formula, the writer puts a *guard*: an apostrophe, inside quotes. Text that already looks guarded
-// gets one more, so removing one always restores it. A lone apostrophe that opens a quotation, as
-// in
-// `'--force' is unknown`, is text. So a guard that would look like that is three apostrophes.
+// gets one more, so removing one always restores it. A lone apostrophe is text if it opens a
+// quotation, as in `'--force' is unknown`, or if the cell needs its quotes anyway. So a guard that
+// would look like that is three apostrophes.
 #pragma once
 
 #include <cstdint>
@@ -37,7 +37,7 @@ bool may_guard_name(std::string_view name);
 std::string with_guard(std::string_view text);
 /// `cell` must start with an apostrophe.
 std::string_view without_guard(std::string_view cell, bool quoted);
-/// Whether it starts with a lone apostrophe that a later one closes. No guarded text does.
-bool starts_with_quotation(std::string_view cell);
+/// Whether it starts with a lone apostrophe that is text. No guarded cell does.
+bool has_own_apostrophe(std::string_view cell);
 
 }  // namespace farheap::frame
