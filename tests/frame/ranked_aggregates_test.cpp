@@ -1,7 +1,10 @@
 // Quantiles, counts of distinct values and time arithmetic, at the edges. pandas_test.cpp has the
 // usual cases.
+#include <malloc.h>
+
 #include <cmath>
 
+#include "base/pause_point.hpp"
 #include "farheap/remote.hpp"
 #include "frame/model.hpp"
 #include "support/small_heap.hpp"
@@ -21,6 +24,31 @@ TEST_F(RankedAggregatesTest, AreExactOverMoreValuesThanFitTheBudget) {
                                     {"median", col("n").median()},
                                     {"most", col("n").quantile(1)}});
   EXPECT_EQ(row.row(0), (Row{kValues, 0.0, 500'000.0, 1'000'000.0}));
+}
+
+// A sanitizer has its own allocator, so there this checks only the answers.
+TEST_F(RankedAggregatesTest, ManyQuantilesTakeLittleMemory) {
+  constexpr std::int64_t kGroups = 2000;
+  constexpr int kSteps = 512;
+  Batch batch(Schema{{"key"}, {"n"}});
+  for (std::int64_t row = 0; row < 2 * kGroups; ++row) batch.push_back({row / 2, row * kSteps});
+  auto frame = heap().temporary<DataFrame>();
+  frame.append(batch);
+  std::vector<NamedAggregate> quantiles;
+  for (int step = kSteps; step >= 0; --step)
+    quantiles.push_back({std::to_string(step), col("n").quantile(1.0 * step / kSteps)});
+
+  const std::size_t before = ::mallinfo2().uordblks;
+  std::size_t most = 0;
+  const PauseAction measure("ranked.made_rows",
+                            [&] { most = std::max(most, ::mallinfo2().uordblks); });
+  const Batch result =
+      frame.group_by({"key"}, quantiles).select({"key", "0", "7", "512"}).to_batch();
+  EXPECT_LT(most, before + (std::size_t{8} << 20));
+  for (std::int64_t key = 0; key < kGroups; ++key) {
+    const double least = 2.0 * kSteps * static_cast<double>(key);
+    ASSERT_EQ(result.row(key), (Row{key, least, least + 7, least + kSteps}));
+  }
 }
 
 TEST_F(RankedAggregatesTest, TakeNoValuesAndInfiniteOnesAndTimes) {

@@ -11,6 +11,7 @@
 #include <map>
 #include <optional>
 
+#include "base/pause_point.hpp"
 #include "containers/frame/appender.hpp"
 #include "containers/frame/binder.hpp"
 #include "containers/frame/operators.hpp"
@@ -21,12 +22,11 @@ namespace {
 /// Gives a frame's rows when they are asked for, where a scan would push them.
 class RowCursor {
  public:
-  explicit RowCursor(const DataFrame& frame)
-      : source_(snapshot_table(frame.space())),
-        columns_(agents::empty_columns(agents::types_of(source_.schema))) {}
+  explicit RowCursor(const DataFrame& frame) : source_(snapshot_table(frame.space())) { rest(); }
 
   /// Moves on, and returns the row's place in `columns()`. There must be one.
   std::size_t next_row() {
+    if (next_row_ > agents::row_count(columns_)) read_part(next_part_ - 1);
     if (next_row_ == agents::row_count(columns_) && !next_group()) throw_missing_object();
     return next_row_++;
   }
@@ -38,44 +38,67 @@ class RowCursor {
       const std::string key = source_.extent.key(next_part_ + kGroupsAhead);
       source_.space.prefetch(std::array{std::string_view(key)}, Access::kOnce);
     }
-    agents::clear_rows(columns_);
-    source_.read(std::array{next_part_++}, [&](std::string_view /*key*/, std::string_view group) {
-      agents::RowGroup(group).append_to(columns_);
-    });
+    read_part(next_part_++);
     next_row_ = 0;
     return true;
   }
   const agents::Columns& columns() const { return columns_; }
+  /// Frees the rows until the next is asked for.
+  void rest() { columns_ = agents::empty_columns(agents::types_of(source_.schema)); }
 
  private:
+  void read_part(std::uint64_t part) {
+    agents::clear_rows(columns_);
+    source_.read(std::array{part}, [&](std::string_view /*key*/, std::string_view group) {
+      agents::RowGroup(group).append_to(columns_);
+    });
+  }
+
   Source source_;
   agents::Columns columns_;
   std::uint64_t next_part_ = 0;
   std::size_t next_row_ = 0;
 };
 
-/// Reads one quantile of each group from sorted tallies, whose last columns are a value and its
+/// Reads all the quantiles of one input from sorted tallies, whose last columns are a value and its
 /// count.
 class QuantileReader {
  public:
-  QuantileReader(const DataFrame& tallies, double fraction)
-      : tallies_(tallies), fraction_(fraction) {}
+  /// `counts` is the folded column that has each group's number of values.
+  QuantileReader(const DataFrame& tallies, std::size_t counts)
+      : tallies_(tallies), counts_(counts) {}
 
-  void add_next(std::int64_t values, Column& out) {
-    if (values == 0) return out.push_null();
-    const double rank = fraction_ * static_cast<double>(values - 1);
-    const auto below = std::min(static_cast<std::int64_t>(rank), values - 1);
-    const long double share = rank - static_cast<double>(below);
-    passed_ = 0;
-    const long double low = value_at(below);
-    const long double high = value_at(std::min(below + 1, values - 1));
-    value_at(values - 1);
-    const long double between = share == 0 || low == high ? low : low * (1 - share) + high * share;
-    out.type == ColumnType::kTimestamp ? out.push_int(std::llround(std::clamp(between, low, high)))
-                                       : out.push_float(static_cast<double>(between));
+  void add_quantile(double fraction, std::size_t result_column) {
+    result_columns_.emplace(fraction, result_column);
+  }
+  void read(const agents::Columns& folded, agents::Columns& result) {
+    for (const std::int64_t values : folded[counts_].ints) {
+      passed_ = 0;
+      below_ = -1;
+      for (const auto& [fraction, column] : result_columns_)
+        add_next(fraction, values, result[column]);
+      if (values != 0) value_at(values - 1);
+    }
+    tallies_.rest();
   }
 
  private:
+  // A group's fractions come in rising order.
+  void add_next(double fraction, std::int64_t values, Column& out) {
+    if (values == 0) return out.push_null();
+    const double rank = fraction * static_cast<double>(values - 1);
+    if (const auto below = std::min(static_cast<std::int64_t>(rank), values - 1); below != below_) {
+      below_ = below;
+      low_ = value_at(below);
+      high_ = value_at(std::min(below + 1, values - 1));
+    }
+    const long double share = rank - static_cast<double>(below_);
+    const long double between =
+        share == 0 || low_ == high_ ? low_ : low_ * (1 - share) + high_ * share;
+    out.type == ColumnType::kTimestamp
+        ? out.push_int(std::llround(std::clamp(between, low_, high_)))
+        : out.push_float(static_cast<double>(between));
+  }
   long double value_at(std::int64_t rank) {
     while (passed_ <= rank) {
       row_ = tallies_.next_row();
@@ -87,9 +110,14 @@ class QuantileReader {
   }
 
   RowCursor tallies_;
-  double fraction_;
+  std::size_t counts_;
+  std::multimap<double, std::size_t> result_columns_;
   std::int64_t passed_ = 0;
   std::size_t row_ = 0;
+  /// The last rank that was asked for, its value, and the next.
+  std::int64_t below_ = -1;
+  long double low_ = 0;
+  long double high_ = 0;
 };
 
 class RankedGrouping {
@@ -106,26 +134,25 @@ class RankedGrouping {
     job.resources = {};
     rows_ = FrameView(std::make_shared<View>(
         View{[source = job.source] { return source; }, options_, job.plan, job.schema}));
-    for (std::size_t i = 0; i < aggregates.size(); ++i) prepare(aggregates[i].aggregate, inputs[i]);
+    for (std::size_t i = 0; i < aggregates.size(); ++i)
+      prepare(aggregates[i].aggregate, inputs[i], keys.size() + i);
   }
 
   ObjectSpace run() {
     if (folds_.empty()) folds_.push_back({"rows", count_rows()});
     RowCursor groups(by_keys(rows_, folds_));
+    constexpr std::size_t kCellsAtOnce = std::size_t{1} << 17;
+    const std::size_t step = kCellsAtOnce / schema_.size();
     return make_result(unwrap(rows_).start(), schema_, [&](Appender& out) {
-      while (groups.next_group()) out.add(finish(groups.columns()));
+      while (groups.next_group()) {
+        const std::size_t rows = agents::row_count(groups.columns());
+        for (std::size_t row = 0; row < rows; row += step)
+          out.add(finish(groups.columns(), row, std::min(row + step, rows)));
+      }
     });
   }
 
  private:
-  /// Where an aggregate comes from.
-  struct Output {
-    /// Among the folded columns: itself, or a quantile's number of values.
-    std::size_t column = 0;
-    std::optional<QuantileReader> quantile;
-    std::optional<RowCursor> distinct;
-  };
-
   // Makes the job give each key and each distinct input once. Returns the aggregates' columns.
   std::vector<std::string> select_inputs(Job& job, const std::vector<std::string>& keys,
                                          const std::vector<NamedAggregate>& aggregates) {
@@ -143,9 +170,9 @@ class RankedGrouping {
     };
     for (const std::string& key : keys) {
       const Field field = select(col(key));
-      schema_.push_back({key, field.type});
       const auto place = std::ranges::find(keys_, field.name);
-      key_columns_.push_back(static_cast<std::size_t>(place - keys_.begin()));
+      folded_columns_[schema_.size()] = static_cast<std::size_t>(place - keys_.begin());
+      schema_.push_back({key, field.type});
       if (place == keys_.end()) keys_.push_back(field.name);
     }
     std::vector<std::string> inputs;
@@ -160,27 +187,29 @@ class RankedGrouping {
     return inputs;
   }
 
-  void prepare(const Aggregate& aggregate, const std::string& input) {
-    Output& output = outputs_.emplace_back(Output{.column = keys_.size() + folds_.size()});
-    const std::string fold_name = fmt::format("fold {}", folds_.size());
+  void prepare(const Aggregate& aggregate, const std::string& input, std::size_t result_column) {
     std::vector<std::string> tally_keys = keys_;
     tally_keys.emplace_back("value");
     const FrameView values = rows_.with_column("value", col(input));
     if (aggregate.kind == Aggregate::Kind::kCountDistinct) {
-      output.distinct.emplace(
-          by_keys(values.group_by(tally_keys, {}), {{"count", col("value").count()}}));
+      distinct_counts_.try_emplace(result_column, by_keys(values.group_by(tally_keys, {}),
+                                                          {{"count", col("value").count()}}));
     } else if (aggregate.kind == Aggregate::Kind::kQuantile) {
-      const auto [tallies, is_new] = tallies_.try_emplace(input);
-      if (is_new) {
-        tallies->second = values.filter(!col("value").is_null())
-                              .group_by(tally_keys, {{"count", count_rows()}})
-                              .sort({tally_keys.begin(), tally_keys.end()});
+      if (!quantiles_.contains(input)) {
+        const DataFrame tallies = values.filter(!col("value").is_null())
+                                      .group_by(tally_keys, {{"count", count_rows()}})
+                                      .sort({tally_keys.begin(), tally_keys.end()});
+        quantiles_.try_emplace(input, tallies, add_fold(col(input).count()));
       }
-      output.quantile.emplace(tallies->second, aggregate.fraction);
-      folds_.push_back({fold_name, col(input).count()});
+      quantiles_.at(input).add_quantile(aggregate.fraction, result_column);
     } else {
-      folds_.push_back({fold_name, {aggregate.kind, col(input)}});
+      folded_columns_[result_column] = add_fold({aggregate.kind, col(input)});
     }
+  }
+  // Returns its place among the folded columns.
+  std::size_t add_fold(const Aggregate& fold) {
+    folds_.push_back({fmt::format("fold {}", folds_.size()), fold});
+    return keys_.size() + folds_.size() - 1;
   }
 
   DataFrame by_keys(const FrameView& rows, const std::vector<NamedAggregate>& folds) const {
@@ -190,23 +219,21 @@ class RankedGrouping {
     return one_row;
   }
 
-  agents::Columns finish(const agents::Columns& folded) {
-    agents::Columns result;
-    for (const std::size_t column : key_columns_) result.push_back(folded[column]);
-    for (Output& output : outputs_) {
-      Column& out = result.emplace_back(Column{.type = schema_[result.size()].type});
-      if (output.quantile) {
-        for (const std::int64_t values : folded[output.column].ints)
-          output.quantile->add_next(values, out);
-      } else if (output.distinct) {
-        while (out.size() < agents::row_count(folded)) {
-          const std::size_t row = output.distinct->next_row();
-          out.push_int(output.distinct->columns().back().ints[row]);
-        }
-      } else {
-        out = folded[output.column];
+  agents::Columns finish(const agents::Columns& groups, std::size_t begin, std::size_t end) {
+    agents::Columns folded;
+    for (const Column& column : groups)
+      agents::append_range(folded.emplace_back(Column{.type = column.type}), column, begin, end);
+    agents::Columns result = agents::empty_columns(agents::types_of(schema_));
+    for (const auto& [column, source] : folded_columns_) result[column] = folded[source];
+    for (auto& [input, reader] : quantiles_) reader.read(folded, result);
+    for (auto& [column, counts] : distinct_counts_) {
+      while (result[column].size() < end - begin) {
+        const std::size_t row = counts.next_row();
+        result[column].push_int(counts.columns().back().ints[row]);
       }
+      counts.rest();
     }
+    pause_point("ranked.made_rows");
     return result;
   }
 
@@ -215,10 +242,11 @@ class RankedGrouping {
   /// Its columns are named by their registers, so that no name of the program's can clash.
   FrameView rows_;
   std::vector<std::string> keys_;
-  std::vector<std::size_t> key_columns_;
   std::vector<NamedAggregate> folds_;
-  std::map<std::string, DataFrame> tallies_;
-  std::vector<Output> outputs_;
+  /// These two are by the result's columns.
+  std::map<std::size_t, std::size_t> folded_columns_;
+  std::map<std::size_t, RowCursor> distinct_counts_;
+  std::map<std::string, QuantileReader> quantiles_;
 };
 
 }  // namespace
