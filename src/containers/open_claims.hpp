@@ -110,6 +110,7 @@ class OpenClaims {
   void release_later(const detail::Claim& claim) { releases_.push_back(claim); }
   /// The same for one that could otherwise have ended now.
   void put_off(const detail::Claim& claim);
+  std::size_t releases() const { return releases_.size(); }
   bool will_release(const detail::Claim& claim) const;
   /// Takes such a claim back. False if there is none like it.
   bool cancel_release(const detail::Claim& claim);

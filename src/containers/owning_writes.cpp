@@ -2,10 +2,12 @@
 
 #include <exception>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/pause_point.hpp"
+#include "containers/open_claims.hpp"
 #include "farheap/detail/whole_call.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
@@ -13,6 +15,10 @@
 
 namespace farheap::detail {
 namespace {
+
+constexpr std::size_t kFreesPerBatch = 1024;
+
+std::size_t waiting_frees() { return containers::OpenClaims::find()->releases(); }
 
 // Each value is read again under its pin, since another thread may have changed it since the scan.
 // It throws `DataLost` only when all that can be read has gone.
@@ -32,8 +38,9 @@ void erase_each(const ObjectSpace& space, ListClaims list, bool& has_erased) {
     while (keys.size() < kDropsPerBatch && (more = unless_lost([&] { return scan.next(); })))
       keys.emplace_back(scan.key());
     space.prefetch(std::vector<std::string_view>(keys.begin(), keys.end()), Access::kOnce);
-    const ValueChange frees_come_together;
+    std::optional<DropBatch> batch;
     for (const std::string& key : keys) {
+      while (!batch || !batch->try_add()) batch.emplace();
       has_erased |= unless_lost([&] {
         WritePin pin = space.write(key, Access::kOnce);
         if (!pin.exists()) return false;
@@ -58,6 +65,12 @@ void finish_clear_later(const ObjectSpace& space, ListClaims list) {
 }
 
 }  // namespace
+
+DropBatch::DropBatch() : earlier_frees_(waiting_frees()) {}
+
+bool DropBatch::try_add() {
+  return ++drops_ <= kDropsPerBatch && waiting_frees() < earlier_frees_ + kFreesPerBatch;
+}
 
 OwningStore::OwningStore(const ObjectSpace& holder) : holder_(&unwrap(holder)) {}
 OwningStore::OwningStore(const WritePin& holder) : holder_(&unwrap(holder)) {}

@@ -30,14 +30,11 @@ void Remains::free(std::shared_ptr<Remains> remains) {
 }
 
 void Remains::free_all() {
-  const std::size_t batch = is_batched() ? detail::kDropsPerBatch : 1;
-  while (!is_empty()) {
-    std::optional<detail::ValueChange> frees_come_together;
-    if (list_ != nullptr) frees_come_together.emplace();
-    for (std::size_t i = 0; i < batch && !is_empty(); ++i) {
-      pause_point("remains.freeing");
-      free_next();
-    }
+  for (std::optional<detail::DropBatch> batch; !is_empty();) {
+    while (list_ != nullptr && (!batch || !batch->try_add())) batch.emplace();
+    pause_point("remains.freeing");
+    free_next();
+    if (!is_batched()) batch.reset();
   }
 }
 

@@ -196,6 +196,19 @@ void erase_pinned(WritePin& pin) {
 /// The frees of this many values are made together, so that their fetches share packets.
 inline constexpr std::size_t kDropsPerBatch = 64;
 
+/// Holds back the frees of the values that are dropped while it lasts.
+class DropBatch {
+ public:
+  DropBatch();
+  /// Counts one more value, unless it has enough values or frees.
+  bool try_add();
+
+ private:
+  ValueChange change_;
+  std::size_t earlier_frees_;
+  std::size_t drops_ = 0;
+};
+
 /// Erases every object of a container whose objects are its values, and ends their claims.
 void erase_each_owner(const ObjectSpace& space, ListClaims list);
 /// The same, but once it has erased one it does not throw, and leaves the rest to the background.

@@ -64,8 +64,7 @@ auto drop(const ObjectSpace& holder, Lend lend) {
 template <class T, class Lend>
 void drop_each(const ObjectSpace& holder, Lend lend) {
   for (bool more = true; more;) {
-    const ValueChange frees_come_together;
-    for (std::size_t i = 0; i < kDropsPerBatch && more; ++i) more = drop<T>(holder, lend);
+    for (DropBatch batch; more && batch.try_add();) more = drop<T>(holder, lend);
   }
 }
 
