@@ -309,6 +309,21 @@ TEST_F(CollectorTest, CanBeRepeatedAfterItCrashes) {
   EXPECT_EQ(heap().objects().count(), reachable_of_each().size()) << "a count is left";
 }
 
+TEST_F(CollectorTest, OneThatFailsMidwayLeavesNothingDangling) {
+  (void)make_chain(heap(), 1, 100).release();
+  {
+    int freed = 0;
+    const PauseAction fail("collector.freed_one", [&] {
+      if (++freed == 50) throw Unavailable("the pool went away");
+    });
+    EXPECT_THROW(collect(), Unavailable);
+  }
+  heap().for_each_object([](ObjectId, std::string_view bytes) {
+    const Node node = Stored<Node>::load(bytes);
+    EXPECT_TRUE((!node.child || node.child.exists()) && (!node.parent || node.parent.exists()));
+  });
+}
+
 TEST_F(CollectorTest, LeavesJustWhatIsReachableAfterCrashesAtAnyInstant) {
   for (std::uint64_t round = 0; round < kRounds; ++round) {
     SCOPED_TRACE(round);

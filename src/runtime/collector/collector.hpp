@@ -1,8 +1,9 @@
 // Frees objects that no stored pointer reaches. journal/collecting.md has the reasons.
 //
 // By itself it frees only those that a group has freed already. Such a free may wait for a barrier,
-// so the group leaves a note, and after a crash a pass in the background finishes it. Any other
-// object may be one that the program means to reattach to, and waits for `collect`. Thread-safe.
+// so the group leaves a note, and after a crash a pass in the background finishes it. `collect`
+// leaves such notes too. Any other object may be one that the program means to reattach to.
+// Thread-safe.
 #pragma once
 
 #include <atomic>

@@ -60,6 +60,12 @@ bool CollectorPass::may_free(std::uint64_t object) {
          (!knows_all_candidates_ || table_.is_unreached_candidate(object));
 }
 
+bool CollectorPass::may_have_pointer(std::string_view bytes) const {
+  return std::ranges::any_of(pointer_ids_.entries(), [&](const PointerIds::Entry& entry) {
+    return bytes.find(ObjectId{0, entry.heap}.key()) != std::string_view::npos;
+  });
+}
+
 void CollectorPass::see_pointers(std::string_view bytes) {
   for (const PointerIds::Entry& entry : pointer_ids_.entries()) {
     see_pointers_that_hold(entry.heap, bytes);
@@ -106,9 +112,12 @@ void CollectorPass::finish_noted_frees() {
 std::uint64_t CollectorPass::free_all_unreached(Keep keep) {
   const absl::Cleanup close = [this] { table_.close(); };
   read_roots();
+  bool candidates_have_pointers = false;
   read_objects([&](ObjectId id, std::string_view bytes) {
     if (!table_.is_reached(id.number) && keep(id, bytes)) reach(id.number);
-    return table_.try_add_candidate(id.number);
+    if (!table_.try_add_candidate(id.number)) return false;
+    candidates_have_pointers = candidates_have_pointers || may_have_pointer(bytes);
+    return true;
   });
   follow_reached();
   if (table_.has_overflowed()) {
@@ -117,13 +126,32 @@ std::uint64_t CollectorPass::free_all_unreached(Keep keep) {
         "none was freed; use a runtime with a larger one",
         heap_.name()));
   }
+  if (candidates_have_pointers) note_unreached_with_pointers();
   const std::uint64_t freed = free_unreached();
   heap_.flush();  // No object may outlast its count or its marks.
   pause_point("collector.freed");
-  for (const protocol::ContainerId container : {unwrap(objects_).id(), kMarksContainer}) {
+  for (const protocol::ContainerId container :
+       {unwrap(objects_).id(), kMarksContainer, kNotesContainer}) {
     erase_records(container, [&](std::uint64_t object) { return !table_.is_reached(object); });
   }
   return freed;
+}
+
+// If the frees are cut short, the next opening takes these too, and so leaves no pointer dangling.
+// If the notes are, it frees only what no other object points to.
+void CollectorPass::note_unreached_with_pointers() {
+  const ObjectSpace notes = heap_.space(kNotesContainer, "").unowned_handle();
+  try {
+    for_each_saved(unwrap(objects_).id(), Content::kKeysAndValues, [&](const auto& object) {
+      if (object.key.size() == kIdBytes && table_.is_unreached_candidate(leading_id(object.key)) &&
+          may_have_pointer(object.value)) {
+        heap_.catalog().allow_format_3_records();
+        notes.put(object.key, {}, Access::kOnce);
+      }
+    });
+  } catch (const PoolFull&) {  // NOLINT(bugprone-empty-catch): the frees are what makes room.
+  }
+  heap_.flush();
 }
 
 // This owner finishes the frees that it notes itself.
@@ -187,6 +215,7 @@ std::uint64_t CollectorPass::free_unreached() {
     follow_reached();
     table_.take_unreached(shard, [&](std::uint64_t object) {
       take_step([&] { objects_.erase_last(pointer_ids_.name(object).key()); });
+      pause_point("collector.freed_one");
       if (++freed % kObjectsPerTurn == 0) rest();
     });
   }

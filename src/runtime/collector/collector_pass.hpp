@@ -30,7 +30,7 @@ class CollectorPass {
 
   CollectorPass(OpenHeap& heap, Setting setting);
 
-  /// One of these runs, once. The first frees only what a group has noted, and throws nothing.
+  /// One of these runs, once. The first frees only what has a note, and throws nothing.
   void finish_noted_frees();
   /// Returns how many it has freed.
   std::uint64_t free_all_unreached(Keep keep);
@@ -48,6 +48,7 @@ class CollectorPass {
   using Content = SavedPages::Content;
   using Visit = FunctionRef<void(const client::ScannedObject&)>;
 
+  bool may_have_pointer(std::string_view bytes) const;
   void see_pointers(std::string_view bytes);
   void see_pointers_that_hold(std::uint64_t heap_id, std::string_view bytes);
   void reach(std::uint64_t object);
@@ -58,6 +59,7 @@ class CollectorPass {
   /// The pointers in a candidate count only once it has been reached.
   void read_objects(Keep is_candidate);
   void follow_reached();
+  void note_unreached_with_pointers();
   std::uint64_t free_unreached();
   /// Of a container whose keys start with an object's ID.
   void erase_records(protocol::ContainerId container, FunctionRef<bool(std::uint64_t)> is_obsolete);
