@@ -20,9 +20,9 @@ A handle remembers that after it is moved from, which catches a swap made of thr
 One root could at first be assigned over another, since `std::vector::erase` needs it. But [`live = std::move(staged)`](bugs/assigning-one-root-to-another-moves-nothing.md) is the same call, so both now throw.
 `log = heap.root<Log>("tuesday")` is right as it stands, and no overload tells its operand from a moved name. A by-value `operator=` would, but would destroy a refused temporary.
 So `root()` and `share()` take an argument that lasts until their expression ends, and their result may replace another root until then.
-The gap is a whole function that runs within that expression, as in `rotate(heap.root<Log>("a"), heap.root<Log>("b"))`.
+A whole function can run within that expression, as in `rotate(heap.root<Log>("a"), heap.root<Log>("b"))`, so [two handles of one expression](bugs/one-argument-replaces-another-root.md) may not replace each other.
 A root of another heap may also replace a handle that is closed or moved from, so that a struct with a heap and its handles can be moved.
 
 `std::swap` is refused by an assertion in its body. A deleted one would make containers fail `std::movable`, which views ask for.
 
-`DataFrame` can still be copied, and its copies share their rows.
+`DataFrame` [followed later](bugs/copy-of-a-dataframe-shares-its-rows.md).

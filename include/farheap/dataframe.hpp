@@ -1,7 +1,7 @@
 // A far table of typed, nullable columns. Rows are added at its end, are dropped from its
 // front, and never change.
 //
-// A handle is cheap to copy and thread-safe, and frame_view.hpp has its queries. Each append is
+// A handle is thread-safe, and frame_view.hpp has its queries. Each append is
 // atomic: a query, or a restart after a crash, sees all of its rows or none, and if it throws, the
 // frame is as it was. Appends to one frame take turns, and do not hold up queries.
 #pragma once
@@ -32,13 +32,7 @@ class DataFrame : private detail::FrameSpace, public FrameView {
   /// Get one from `Heap::root` or `Heap::temporary`. With no schema, a new frame takes that of its
   /// first append. Throws `TypeMismatch` if the frame already has another.
   explicit DataFrame(ObjectSpace space, const Schema& schema = {});
-  using HandleOf = DataFrame;
-  /// Another handle, which unlike a copy may be assigned over that of another root.
-  [[nodiscard]] DataFrame share(const detail::HandleExpression& expression = {}) const {
-    DataFrame other = *this;
-    expression.mark(other);
-    return other;
-  }
+  FARHEAP_CONTAINER_HANDLE(DataFrame)  // Pass a reference, or share(), which shares the data.
   static std::string type_tag() { return "DataFrame"; }
 
   /// The rows must have the frame's columns, in its order.

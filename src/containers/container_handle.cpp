@@ -25,6 +25,13 @@ bool ContainerSpace::is_another_root(const ContainerSpace& other) const {
   return !is_empty_handle() && unwrap(*this).is_open();
 }
 
+// A function has one expression under way at a time.
+bool ContainerSpace::is_only_a_handle(const ContainerSpace& other) const {
+  const auto ours = expression_.lock();
+  const auto theirs = other.expression_.lock();
+  return theirs && (!ours || std::string_view(ours->function_name()) != theirs->function_name());
+}
+
 // NOLINTNEXTLINE(*-noexcept-move-*,bugprone-exception-escape)
 ContainerSpace& ContainerSpace::operator=(ContainerSpace&& other) {
   if (is_root_ && other.is_temporary_) {
@@ -32,7 +39,7 @@ ContainerSpace& ContainerSpace::operator=(ContainerSpace&& other) {
         "a temporary cannot take a root's place by assignment or swap, since no flush would save "
         "it. Clear the root, and copy the elements in");
   }
-  if (other.expression_.expired() && is_another_root(other) && !other.is_empty_handle()) {
+  if (is_another_root(other) && !is_only_a_handle(other) && !other.is_empty_handle()) {
     throw UsageError(fmt::format(
         "root \"{}\" cannot take another root's place by assignment or swap, since each keeps its "
         "name. Copy the elements, or to change only the handle, assign the result of root() or "

@@ -74,6 +74,7 @@ void expect_no_root_over_another(Heap& heap, auto... arguments) {
   staged.log = std::move(second);
   // NOLINTEND(bugprone-use-after-move,clang-analyzer-cplusplus.Move)
   EXPECT_THROW(std::swap(live, staged), UsageError);
+  EXPECT_FALSE(std::is_copy_constructible_v<Container> || std::is_copy_assignable_v<Container>);
 }
 
 TEST_F(HandlesTest, ARootCannotTakeAnothersPlace) {
@@ -85,6 +86,22 @@ TEST_F(HandlesTest, ARootCannotTakeAnothersPlace) {
   expect_no_root_over_another<HashSet<int>>(heap());
   expect_no_root_over_another<ListMap<int, int>>(heap());
   expect_no_root_over_another<DataFrame>(heap());
+}
+
+using Log = Vector<int>;
+void promote(Log live, Log staged) { live = std::move(staged); }
+void rotate(Log live, Log staged) { (void)std::exchange(live, std::move(staged)); }
+void go_on_to_tuesday(Heap& heap, Log log) {
+  log = heap.root<Log>("tuesday");
+  log.push_back(2);
+}
+
+TEST_F(HandlesTest, OneArgumentCannotTakeAnothersPlace) {
+  EXPECT_THROW(promote(heap().root<Log>("a"), heap().root<Log>("b")), UsageError);
+  const Log a = heap().root<Log>("a");
+  EXPECT_THROW(rotate(a.share(), heap().root<Log>("b")), UsageError);
+  go_on_to_tuesday(heap(), heap().root<Log>("monday"));
+  EXPECT_EQ(heap().root<Log>("tuesday").size(), 1U);
 }
 
 TEST_F(HandlesTest, AHandleFollowsItsHeap) {

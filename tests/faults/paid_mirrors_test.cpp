@@ -26,7 +26,7 @@ class PaidMirrors : public FaultTest {
   static Heap open_frames() {
     return Heap::open("frames", {.runtime = Runtime({.budget_bytes = 128 * kMiB})});
   }
-  static void append_unless_full(DataFrame frame, const Batch& rows) {
+  static void append_unless_full(DataFrame& frame, const Batch& rows) {
     try {
       frame.append(rows);
     } catch (const PoolFull&) {  // NOLINT(bugprone-empty-catch)
@@ -57,7 +57,7 @@ TEST_F(PaidMirrors, KeepTheirRoomThoughTheHeapIsFlushedMeanwhile) {
     filled.wait();
   });
   std::vector<std::future<void>> appends;
-  for (const DataFrame& frame : frames) {
+  for (DataFrame& frame : frames) {
     appends.push_back(std::async(std::launch::async, [&] {
       is_appender = true;
       append_unless_full(frame, rows);

@@ -62,7 +62,7 @@ TEST_F(DeferredJoinTest, EveryReaderSeesTheSameRows) {
 
   // These can see the order, so they must agree on it.
   const Cell first_id = pairs.filter(row_number() == 0).aggregate(col("id").max());
-  const Table ids = table_of(DataFrame(pairs).select({"id"}));
+  const Table ids = table_of(pairs.share().select({"id"}));
   const Table all = table_of(pairs);
   EXPECT_EQ(first_id, all[0][kId]);
   EXPECT_TRUE(same_rows(ids, projected(all, {kId})));
@@ -117,7 +117,7 @@ TEST_F(DeferredJoinTest, AJoinThatFailsLetsItsSideBeRemovedAndKeepsTheError) {
   const DataFrame nested = failing.join(frame.select({"id"}), {"id"});
   const DataFrame sound = frame.join(frame, {"id"});
   heap().remove_root("sample");
-  for (const DataFrame& join : {failing, nested}) {
+  for (const DataFrame& join : {failing.share(), nested.share()}) {
     EXPECT_THAT(refusal([&] { join.head(1); }), ::testing::HasSubstr("overflows"));
     EXPECT_THAT(refusal([&] { join.size(); }), ::testing::HasSubstr("overflows"));
   }

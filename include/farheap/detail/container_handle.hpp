@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <source_location>
 #include <string_view>
 #include <type_traits>
 
@@ -11,22 +12,23 @@
 // NOLINTBEGIN(bugprone-macro-parentheses,*-noexcept-move-*,bugprone-exception-escape)
 /// For the public part of a container. A copy would share the elements, so it must be asked for.
 /// The compiler shows the line that uses this, so put the advice there.
-#define FARHEAP_CONTAINER_HANDLE(Name)                                                         \
- private:                                                                                      \
-  friend ::farheap::detail::HandleExpression;                                                  \
-  Name& operator=(const Name&) = default;                                                      \
-                                                                                               \
- public:                                                                                       \
-  Name(const Name&) = delete;                                                                  \
-  Name(Name&&) noexcept = default;                                                             \
-  Name& operator=(Name&&) = default;                                                           \
-  ~Name() = default;                                                                           \
-  using HandleOf = Name;                                                                       \
-  [[nodiscard]] Name share(const ::farheap::detail::HandleExpression& expression = {}) const { \
-    Name other;                                                                                \
-    other = *this;                                                                             \
-    expression.mark(other);                                                                    \
-    return other;                                                                              \
+#define FARHEAP_CONTAINER_HANDLE(Name)                                             \
+ private:                                                                          \
+  friend ::farheap::detail::HandleExpression;                                      \
+  Name& operator=(const Name&) = default;                                          \
+                                                                                   \
+ public:                                                                           \
+  Name(const Name&) = delete;                                                      \
+  Name(Name&&) noexcept = default;                                                 \
+  Name& operator=(Name&&) = default;                                               \
+  ~Name() = default;                                                               \
+  using HandleOf = Name;                                                           \
+  [[nodiscard]] Name share(const ::farheap::detail::HandleExpression& expression = \
+                               std::source_location::current()) const {            \
+    Name other;                                                                    \
+    other = *this;                                                                 \
+    expression.mark(other);                                                        \
+    return other;                                                                  \
   }
 // NOLINTEND(bugprone-macro-parentheses,*-noexcept-move-*,bugprone-exception-escape)
 
@@ -35,7 +37,7 @@ namespace farheap::detail {
 /// A container's first member. A root's throws `UsageError`, even once moved from, if it is
 /// assigned a temporary's or another root's, since the next run would not find later writes under
 /// its name. The result of `root()` or `share()` says that it is only a handle, so that may be
-/// another root's.
+/// another root's, unless both are arguments of one call.
 class ContainerSpace : public ObjectSpace {
  public:
   ContainerSpace() = default;
@@ -53,22 +55,32 @@ class ContainerSpace : public ObjectSpace {
  private:
   friend class HandleExpression;
 
+  /// It stays with a handle that is moved from.
+  struct Expression : std::weak_ptr<const std::source_location> {  // NOLINT(*-special-member-*)
+    Expression() = default;
+    Expression(const Expression&) = default;
+    using weak_ptr::operator=;
+  };
+
   bool is_another_root(const ContainerSpace& other) const;
+  bool is_only_a_handle(const ContainerSpace& other) const;
 
   bool is_root_ = false;
   bool is_temporary_ = false;
   std::size_t heap_name_hash_ = 0;
   std::size_t root_name_hash_ = 0;
-  std::weak_ptr<const void> expression_;
+  Expression expression_;
 };
 
 /// An argument of the calls that give a handle, which lasts until their expression ends. No
 /// overload can tell their result from `std::move(name)`, but this can.
 class HandleExpression {
  public:
-  HandleExpression() = default;
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  HandleExpression(std::source_location place = std::source_location::current())
+      : life_(std::make_shared<std::source_location>(place)) {}
   /// For a handle that is never assigned. It allocates nothing.
-  explicit HandleExpression(std::nullptr_t) : life_(nullptr) {}
+  explicit HandleExpression(std::nullptr_t) {}
 
   template <class Container>
   void mark(Container& container) const {
@@ -82,13 +94,15 @@ class HandleExpression {
   }
 
  private:
-  std::shared_ptr<const void> life_ = std::make_shared<char>();
+  std::shared_ptr<const std::source_location> life_;
 };
 
 struct RootName {
   template <class Text>
     requires std::is_convertible_v<const Text&, std::string_view>
-  RootName(const Text& name) : text(name) {}  // NOLINT(google-explicit-constructor)
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  RootName(const Text& name, std::source_location place = std::source_location::current())
+      : text(name), expression(place) {}
 
   std::string_view text;
   HandleExpression expression;
