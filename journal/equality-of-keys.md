@@ -20,4 +20,4 @@ and is void inside a trivially copyable struct, where no codec runs. The first c
 
 `AsBytes` and `kIsStableKey` were not reused. Every class with private fields in a root needs `AsBytes`, so a case-insensitive name would have passed with no thought of its `==`.
 
-**Limits.** The statements are trusted. A specialised `std::equal_to` is seen by a member that libstdc++'s own has, so one that also declares `first_argument_type` passes.
+**Limits.** The statements are trusted. A specialised `std::equal_to` is seen by its base class, or by the `std::hash` that goes with it.

@@ -31,7 +31,8 @@ farheap_refuses("NameTheGuardForAReference" REFERENCE_FROM_WRITE_GUARD)
 farheap_refuses("could outlast the temporary guard" STRING_VIEW_FROM_GUARD SPAN_FROM_GUARD
                 SPAN_FROM_WRITE_GUARD CONSTANT_SPAN_FROM_WRITE_GUARD SPAN_MADE_FROM_GUARD
                 SPAN_DEDUCED_FROM_GUARD DATA_OF_GUARD ELEMENT_OF_WRITE_GUARD)
-farheap_refuses("may point into a copy" VIEW_OF_SPANS VIEW_OF_VIEWS VIEW_OF_STRUCTS VIEW_OF_ITERATORS)
+farheap_refuses("may point into a copy" VIEW_OF_SPANS VIEW_OF_VIEWS VIEW_OF_STRUCTS VIEW_OF_ITERATORS
+                VIEW_OF_PRIVATE_VIEWS)
 farheap_refuses("call to .*sort_fn" TIED_PROJECTION BOUND_PROJECTION WRAPPED_PROJECTION)
 farheap_refuses("is no reference" KEPT_ENTRY ASSIGNED_KEPT_ENTRY DECREMENTED_COPY ACCUMULATED_INTO)
 farheap_refuses("CopyTheValueToUseItsMembers" VIEW_OF_AT)

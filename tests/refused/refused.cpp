@@ -154,6 +154,16 @@ void use(farheap::Heap& heap) {
 #elif defined(VIEW_OF_STRUCTS)
   auto names = heap.temporary<farheap::Vector<std::string>>();
   auto view = names | std::views::transform([](const std::string& name) { return Named{name}; });
+#elif defined(VIEW_OF_PRIVATE_VIEWS)
+  class Label {
+   public:
+    explicit Label(const std::string& text) : text_(text) {}
+
+   private:
+    std::string_view text_;
+  };
+  auto names = heap.temporary<farheap::Vector<std::string>>();
+  auto view = names | std::views::transform([](const std::string& name) { return Label(name); });
 #elif defined(VIEW_OF_ITERATORS)
   auto orders = heap.temporary<farheap::Vector<Order>>();
   auto view = orders | std::views::transform([](const Order& o) { return o.items.begin(); });

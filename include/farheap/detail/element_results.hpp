@@ -16,6 +16,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "farheap/detail/addresses.hpp"
 #include "farheap/detail/iterator_copy.hpp"
 #include "farheap/detail/stand_in.hpp"
 #include "farheap/detail/temporaries.hpp"
@@ -67,6 +68,10 @@ consteval bool may_refer_into() {
     return may_refer_into<std::ranges::range_reference_t<Plain>, T>();
   } else if constexpr (std::input_iterator<Plain>) {
     return may_refer_into<std::iter_reference_t<Plain>, T>();
+  } else if constexpr (std::is_class_v<Plain> && kFormOf<Plain> == Form::kWhole &&
+                       std::is_trivially_copyable_v<Plain>) {
+    // It cannot own what an address in it leads to.
+    return (Iterable<T> || may_hold_range<T>()) && holds_address<Plain>();
   } else {
     return []<class... Part>(TypeList<Part...>) {
       return (may_refer_into<Part, T, Plain, Outer...>() || ...);

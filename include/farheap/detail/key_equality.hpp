@@ -38,7 +38,8 @@ consteval bool program_decides_equality() {
   } else if constexpr (std::is_enum_v<T>) {
     return !is_library_type<T>() && requires(T a) { operator==(a, a); };
   } else if constexpr (!is_library_type<T>() || (kFormOf<T> == Form::kWhole && is_opaque<T>())) {
-    return requires(const T& a) { a == a; };
+    // One with a hash and no `==` has a `std::equal_to`, which may pass for the stock one.
+    return requires(const T& a) { a == a; } || std::is_default_constructible_v<std::hash<T>>;
   } else if constexpr (requires { typename T::traits_type; }) {
     return !is_library_type<typename T::traits_type>();
   } else {

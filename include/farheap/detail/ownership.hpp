@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "farheap/detail/codec_calls.hpp"
+#include "farheap/detail/constant_moves.hpp"
 #include "farheap/detail/local_claims.hpp"
 #include "farheap/detail/owning_fields.hpp"
 #include "farheap/ptr.hpp"

@@ -18,6 +18,7 @@ class Label {
 
  private:
   Text text_;
+  std::string language_;  // With this, no compiler shows what the class holds.
 };
 
 /// `Text` is a view, or a value.
@@ -41,6 +42,11 @@ int count_wrong(farheap::Heap& heap) {
 
   const auto label = [](const std::string& text) { return Label<Text>(text); };
   check("a view in a private field", (names | std::views::transform(label)).front().is(name));
+
+  auto by_id = heap.temporary<farheap::HashMap<int, std::string>>();
+  by_id.put(1, name);
+  const auto text_of = [](auto&& found) -> Text { return *std::forward<decltype(found)>(found); };
+  check("a view of a forwarded result of get", text_of(by_id.get(1)) == name);
   return wrong;
 }
 

@@ -53,6 +53,17 @@ struct std::equal_to<Signup> {
   using first_argument_type = Signup;
   bool operator()(Signup a, Signup b) const { return a.user == b.user; }
 };
+struct Guest {
+  int user, attempt;
+};
+template <>
+struct std::equal_to<Guest> : std::binary_function<Guest, Guest, bool> {
+  bool operator()(const Guest& a, const Guest& b) const { return a.user == b.user; }
+};
+template <>
+struct std::hash<Guest> {
+  std::size_t operator()(const Guest& guest) const { return guest.user; }
+};
 enum class Colour { kGrey, kGray };
 bool operator==(Colour a, Colour b);
 struct User {
@@ -83,6 +94,8 @@ void use(farheap::Heap& heap) {
   heap.temporary<MapBy<std::basic_string<char, AnyCase>>>();
 #elif defined(KEY_WITH_OLD_STYLE_EQUAL_TO)
   heap.temporary<MapBy<Signup>>();
+#elif defined(KEY_WITH_BINARY_FUNCTION)
+  heap.temporary<MapBy<Guest>>();
 #elif defined(KEY_WITH_OWN_EQUAL_TO)
   heap.temporary<MapBy<Visit>>();
 #elif defined(KEY_WITH_OWN_LESS)
