@@ -18,7 +18,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 |---|---|---|---|---|
 | A1 | A write through `get(key)->` is lost | fixed | It does not compile. | [bug](bugs/assignment-through-get-writes-nothing.md) |
 | A2 | `~TaskGroup` discards errors | fixed | The next flush or the exit reports them. | [bug](bugs/task-group-swallows-pool-full.md) |
-| A3 | A container's copy shares the original | open | Copies no longer compile, except a `DataFrame`'s. | [journal](handles.md) |
+| A3 | A container's copy shares the original | fixed | Copies no longer compile. | [journal](handles.md) |
 | A4 | A CSV round trip adds apostrophes | fixed | The reader removes the writer's guards. | [bug](bugs/csv-round-trip-adds-apostrophes.md) |
 | A5 | A crash in `std::sort` or a swap loses elements | fixed | Iterators only read, and a swap is saved as a group. | [bug](bugs/crash-in-std-sort-loses-flushed-elements.md), [bug](bugs/crash-after-swap-loses-flushed-element.md) |
 | A6 | `~Pipeline` hides failed updates | fixed | The next flush reports them. | [bug](bugs/ended-pipeline-hides-failed-updates.md) |
@@ -27,7 +27,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | A9 | A plain open takes a silent owner's heap | open | A paused owner keeps it, unless the leader changes. One that is cut off loses it. | [bug](bugs/plain-open-takes-a-paused-owners-heap.md) |
 | A10 | A replaced owner reads old local objects | impossible | Cut off, it cannot tell this from an outage, in which local objects must work. | [journal](cut-off-owners.md) |
 | A11 | `collect` frees what only a file or another heap points to | impossible | The heap's bytes are the same with or without that pointer. | [journal](what-the-library-cannot-know.md) |
-| A12 | CSV loads guess | open | The guesses at numbers and nulls are gone. Empty rows at a file's end are still left out, with a note. | [journal](csv-one-column-at-a-time.md) |
+| A12 | CSV loads guess | open | The guesses at numbers, codes and nulls are gone. Empty rows at a file's end are still left out, with a note: a spreadsheet's padding has the same bytes. | [journal](csv-one-column-at-a-time.md) |
 | A13 | A free before its pointer's erasure dangles after a crash | open | Holding frees back would only narrow it. | [bug](bugs/free-before-erase-dangles-after-a-crash.md) |
 | A14 | A `Codec` or vouched type changes unnoticed | impossible | The same bytes can mean two things. | [journal](what-the-library-cannot-know.md) |
 | A15 | An order that follows a setting misses keys | fixed | Each opening checks the order, unless the program vouches for it. | [bug](bugs/order-that-follows-a-setting-misses-keys.md) |
@@ -206,7 +206,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | N1 | A flipped bit ends a server with a last copy | not yet examined | Correction was only weighed. | [bug](bugs/flipped-bit-in-a-tail-or-a-shards-state.md) |
 | N2 | A repeated serial number frees a live object | fixed | As A17. | [bug](bugs/worn-field-is-stored-twice-and-frees-a-held-object.md) |
 | N3 | A map from 0.3 can hold a key twice | not yet examined | No fix was tried. | [bug](bugs/upgrade-hides-keys-with-empty-part.md) |
-| N4 | An old-style `std::equal_to` is ignored | open | It is refused, unless it derives from `std::binary_function`. | [bug](bugs/old-style-equal-to-is-ignored.md) |
+| N4 | An old-style `std::equal_to` is ignored | fixed | It is refused, by its base or by its `std::hash`. | [bug](bugs/old-style-equal-to-is-ignored.md) |
 | N5 | A new secret's mark passes for `pool init` | open | Only if `pool init` ran on another machine. | [bug](bugs/first-start-mark-outlives-a-pool-on-a-copy.md) |
 | N6 | A reference to an element misses later writes | open | To refuse it would refuse `f(v[i])` too. | [journal](proxies.md) |
 | N7 | Some slow servers are never replaced | not yet examined | The three cases were not run. | [journal](slow-and-hot-servers.md) |

@@ -13,4 +13,5 @@ still a standard type.
 
 **Cost.** Traits such as `std::variant_size` need `Cell::variant`.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** A `Timestamp` that the program makes itself still overflows inside `std::chrono`, as it does for a `std::vector` (`tests/known_bugs/distant-time-overflows-a-timestamp`).
+Only a class of our own could saturate. In a sketch of one, `std::max(t, t + 1h)`, `std::min(t, Timestamp::max())` and `std::get` by the standard type no longer compiled.

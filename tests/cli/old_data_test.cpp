@@ -1,4 +1,6 @@
 // What release 0.3.0 stored opens whole. tests/upgrade/fixtures/make wrote the file.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "cli/shell.hpp"
@@ -42,6 +44,13 @@ TEST_F(OldData, KeysWithAnEmptyPartAreFound) {
     for (const auto& [key, value] : map) values.insert(value);
     EXPECT_EQ(values, expected);
   }
+}
+
+TEST_F(OldData, KnownBugAKeyThatWasStoredTwiceOutlastsItsErasure) {
+  Heap old = open_small_heap("old");
+  auto map = old.root<fixture::NullKeys>("nulls");
+  map.erase({fixture::kTwice, {}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(map.size(), fixture::kEntries - 1), "size");
 }
 
 TEST_F(OldData, KeysAreReadOnlyAtTheFirstOpening) {

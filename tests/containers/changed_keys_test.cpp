@@ -1,4 +1,6 @@
 // A program that orders or encodes keys in a new way is refused, and does not miss them.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "containers/bytes_of.hpp"
@@ -122,6 +124,20 @@ TEST_F(ChangedKeysTest, TheSameBuildIsRefusedIfASettingMovesOneKey) {
   fill<Ordered>();
   restart(Change::kOneKey);
   EXPECT_THROW(heap().root<Ordered>("map"), TypeMismatch);
+}
+
+TEST_F(ChangedKeysTest, KnownBugAnOrderThatChangesWhileOpenMissesAKey) {
+  fill<Ordered>();
+  const auto map = heap().root<Ordered>("map");
+  change = Change::kOneKey;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(map.contains({kOddKey})), "contains");
+}
+
+TEST_F(ChangedKeysTest, KnownBugAnOrderThatWasCalledStableMissesAKey) {
+  fill<OrderedMap<StableRanked, int>>();
+  restart(Change::kOneKey);
+  const auto map = heap().root<OrderedMap<StableRanked, int>>("map");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(map.contains({{kOddKey}})), "contains");
 }
 
 TEST_F(ChangedKeysTest, EachBuildEncodesEveryKeyOnlyOnce) {
