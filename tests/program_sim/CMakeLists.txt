@@ -40,6 +40,11 @@ math(EXPR disk_seeds "${seeds} / 4")
 add_test(NAME ProgramSimulator.Disks COMMAND farheap-program-sim --disks --seeds ${disk_seeds})
 add_test(NAME ProgramSimulator.Handovers
          COMMAND farheap-program-sim --handovers --seeds ${disk_seeds})
+add_test(NAME ProgramSimulator.Closes COMMAND farheap-program-sim --closes --seeds ${disk_seeds})
+add_test(NAME ProgramSimulator.Exits COMMAND farheap-program-sim --exits --seeds ${disk_seeds})
+add_test(NAME ProgramSimulator.DroppedCalls
+         COMMAND farheap-program-sim --mix dropped-calls --handovers --closes --exits --seeds
+                 ${disk_seeds})
 
 math(EXPR replayed_seeds "${seeds} / 3")
 add_test(NAME ProgramSimulator.ASeedGivesOneHistory

@@ -28,6 +28,31 @@ using farheap::sim::Extras;
 constexpr const char* kAsChild = "--in-this-process";
 constexpr unsigned kStuckAfterSeconds = 300;
 
+struct Flag {
+  const char* name;
+  bool Extras::* is_set;
+  const char* help;
+};
+constexpr std::array kFlags{
+    Flag{"--disks", &Extras::disks, "Give the servers disks, and cut their power"},
+    Flag{"--handovers", &Extras::handovers, "End runs with a handover, in place of a crash"},
+    Flag{"--closes", &Extras::closes, "Or with a close, beside running threads"},
+    Flag{"--exits", &Extras::exits, "Or with an exit, beside running threads"}};
+
+std::string flags_of(Extras extras) {
+  std::string flags;
+  for (const Flag& flag : kFlags) {
+    if (extras.*flag.is_set) flags += fmt::format(" {}", flag.name);
+  }
+  return flags;
+}
+
+Extras extras_in(const char* flags) {
+  Extras extras;
+  for (const Flag& flag : kFlags) extras.*flag.is_set = std::strstr(flags, flag.name) != nullptr;
+  return extras;
+}
+
 struct Result {
   std::string history;
   std::string failure;  // Empty if it passed.
@@ -60,12 +85,8 @@ Result run_in_child(std::uint64_t seed, const std::string& mix, Extras extras) {
   for (const int to : {STDOUT_FILENO, STDERR_FILENO}) {
     posix_spawn_file_actions_adddup2(&actions, output.get(), to);
   }
-  std::array<std::string, 6> words{"/proc/self/exe",
-                                   kAsChild,
-                                   std::to_string(seed),
-                                   mix,
-                                   extras.disks ? "--disks" : "",
-                                   extras.handovers ? "--handovers" : ""};
+  std::array<std::string, 5> words{"/proc/self/exe", kAsChild, std::to_string(seed), mix,
+                                   flags_of(extras)};
   std::array<char*, words.size() + 1> arguments{};
   for (std::size_t i = 0; i < words.size(); ++i) arguments[i] = words[i].data();
   pid_t child = 0;
@@ -86,8 +107,8 @@ Result run_in_child(std::uint64_t seed, const std::string& mix, Extras extras) {
 
 // NOLINTNEXTLINE(bugprone-exception-escape): an exception is a failed run, with its own message.
 int main(int argc, char** argv) {
-  if (argc == 6 && std::strcmp(argv[1], kAsChild) == 0)
-    run_here(argv[2], argv[3], {*argv[4] != '\0', *argv[5] != '\0'});
+  if (argc == 5 && std::strcmp(argv[1], kAsChild) == 0)
+    run_here(argv[2], argv[3], extras_in(argv[4]));
 
   std::uint64_t first = 1;
   std::uint64_t count = 1;
@@ -102,8 +123,7 @@ int main(int argc, char** argv) {
   app.add_option("--most-failures", most_failures, "Stop after this many")->capture_default_str();
   app.add_option("--mix", mix, "Use only this container")
       ->check(CLI::IsMember(&farheap::sim::Mix::makers()));
-  app.add_flag("--disks", extras.disks, "Give the servers disks, and cut their power");
-  app.add_flag("--handovers", extras.handovers, "End runs with a handover, in place of a crash");
+  for (const Flag& flag : kFlags) app.add_flag(flag.name, extras.*flag.is_set, flag.help);
   app.add_flag("--trace", traces, "Print each call, answer and fault");
   app.add_flag("--twice", twice, "Run each seed again, and fail it if its history differs");
   CLI11_PARSE(app, argc, argv);
@@ -120,9 +140,8 @@ int main(int argc, char** argv) {
       result.failure = "it does not replay";
     if (result.failure.empty()) continue;
     ++failures;
-    fmt::print("seed {0}: {1}\n  replay: farheap-program-sim --trace --seed {0}{2}{3}{4}\n", seed,
-               result.failure, mix.empty() ? "" : " --mix " + mix, extras.disks ? " --disks" : "",
-               extras.handovers ? " --handovers" : "");
+    fmt::print("seed {0}: {1}\n  replay: farheap-program-sim --trace --seed {0}{2}{3}\n", seed,
+               result.failure, mix.empty() ? "" : " --mix " + mix, flags_of(extras));
     std::fflush(stdout);
   }
   fmt::print("{{\"seeds\": {}, \"failed_seeds\": {}}}\n", seed - first, failures);

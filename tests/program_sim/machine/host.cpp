@@ -99,11 +99,14 @@ void Host::send_datagram(transport::ChannelId channel, std::string request,
   });
   if (server == pool_.servers.end()) return;
   ServerNode& node = **server;
-  const auto serve = [=, &node, &net = network(), home = address(), request = std::move(request)] {
+  // A real socket's sealing refuses a packet that comes twice, in either direction.
+  const auto unread = std::make_shared<std::optional<std::string>>(std::move(request));
+  const auto serve = [=, &node, &net = network(), home = address()] {
+    const auto asked = std::exchange(*unread, std::nullopt);
+    if (!asked) return;
     auto reply =
-        std::make_shared<std::optional<std::string>>(node.answer_datagram(channel, request));
+        std::make_shared<std::optional<std::string>>(node.answer_datagram(channel, *asked));
     if (!*reply) return;
-    // A real socket's sealing refuses a packet that comes twice.
     net.send_datagram(node.address(), home, [replies, reply] {
       if (auto whole = std::exchange(*reply, std::nullopt)) replies->push_back(std::move(*whole));
     });

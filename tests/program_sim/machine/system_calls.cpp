@@ -132,6 +132,18 @@ WRAPS(_ZNSt6thread4joinEv, void, (pthread_t * handle)) {
 }
 WRAPS(_ZNSt6thread6detachEv, void, (pthread_t * handle)) { *handle = {}; }
 
+// The end of a process.
+
+WRAPS(on_exit, int, (Machine::ExitHandler handler, void* argument)) {
+  if (is_simulated()) return Machine::get().try_add_exit_handler(handler) ? 0 : -1;
+  Machine::first_exit_handler = handler;
+  return __real_on_exit(handler, argument);
+}
+WRAPS(exit, void, (int status)) {
+  if (is_simulated()) Machine::get().exit(status);
+  __real_exit(status);
+}
+
 // Locks, and the `wait`, `notify_one` and `notify_all` of `condition_variable`.
 
 WRAPS(pthread_mutex_lock, int, (pthread_mutex_t * mutex)) {

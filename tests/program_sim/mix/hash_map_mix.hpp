@@ -40,7 +40,7 @@ class HashMapMix : public KeyedMix {
   }
 
  protected:
-  const HashMap<Key, V>& map() const { return map_; }
+  HashMap<Key, V>& map() { return map_; }
 
  private:
   State read_all() override {

@@ -80,9 +80,18 @@ class KeyedMix : public Mix {
       if (tag == kAbsent || !std::ranges::all_of(states, has_tag)) return;
       const auto effect = [=](State& state) { return state[key] == tag ? erases(key)(state) : 0; };
       call(fmt::format("erase_if {} is {}", key, tag), effect, [&] {
-        return map.erase_if([&](const auto& entry) {
-          return tag_of_value(entry.second) == tag && (linger(), true);
+        Answer erased = kNotMade;
+        attempt("erase_if", [&] {
+          try {
+            erased = map.erase_if([&](const auto& entry) {
+              return tag_of_value(entry.second) == tag && (linger(), true);
+            });
+          } catch (const PartlyDone& error) {
+            erased = error.steps();
+            throw;
+          }
         });
+        return erased;
       });
     });
   }

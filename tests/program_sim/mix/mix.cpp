@@ -9,10 +9,13 @@ namespace farheap::sim {
 namespace {
 
 // A freeze does not count, since it may stop the caller, or a thread whose lock the caller needs.
-void require_applied_by(Instant unfrozen, History& history, Moment call) {
-  Machine::get().host()->after(Machine::get().threads.time_until(unfrozen), [=, &history] {
+// Nor is there a bound while the heap ends, since every new write then waits.
+void require_applied_by(Instant unfrozen, const ProgramModel& model, History& history,
+                        Moment call) {
+  Machine::get().host()->after(Machine::get().threads.time_until(unfrozen), [=, &model, &history] {
+    if (model.run.is_ending()) return;
     if (Machine::get().threads.unfrozen_now() >= unfrozen) return history.note_applied(call);
-    require_applied_by(unfrozen, history, call);
+    require_applied_by(unfrozen, model, history, call);
   });
 }
 
@@ -86,26 +89,29 @@ bool Mix::call(const std::string& what, Effect effect, FunctionRef<Answer()> mak
   if (timing == Timing::kBeforeAnyWait) {
     // Far more than interruptions add up to, and less than an outage.
     const Duration soon = 5ms + (20 * Machine::get().threads.longest_stall());
-    require_applied_by(Machine::get().threads.unfrozen_now() + soon, history_, call);
+    require_applied_by(Machine::get().threads.unfrozen_now() + soon, model_, history_, call);
   }
   model_.world().trace("#{} on thread {}: {} {}", call, Threads::self()->number, name_, what);
   Answer answer = kOutOfRange;
-  const bool has_returned = attempt(fmt::format("#{} {}", call, what), [&] {
+  const bool must_throw = model_.run.has_let_go;
+  const Result result = model_.result_of(fmt::format("{} #{} {}", name_, call, what), [&] {
     try {
       Machine::get().threads.note_call();
       answer = make();
     } catch (const std::out_of_range&) {  // NOLINT(bugprone-empty-catch): that is the answer.
     }
   });
-  if (!has_returned && timing == Timing::kPerhapsIfItThrows) {
+  if (result == Result::kFailed && timing == Timing::kPerhapsIfItThrows) {
     return history_.end_in_doubt(call), false;
   }
-  if (!has_returned || answer == kNotMade) {
+  if (result != Result::kReturned || answer == kNotMade) {
     require(history_.cancel(call), fmt::format("#{} {} threw, but had an effect", call, what));
     return false;
   }
   model_.world().trace("#{} gave {}", call, answer);
   if (answer == kInDoubt) return history_.end_in_doubt(call), true;
+  if (must_throw && answer != kUnchecked)
+    model_.fail(fmt::format("{} #{} {} returned, though the heap had gone", name_, call, what));
   std::set<Answer> allowed;
   if (!history_.end(call, answer == kUnchecked ? std::nullopt : std::optional(answer), allowed)) {
     model_.fail(fmt::format("{} #{} {} gave {}, and not {}", name_, call, what, answer, allowed));

@@ -4,6 +4,7 @@
 // `ListedMix`. A mix lasts for one run of the program, and its history for the whole seed.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -38,6 +39,8 @@ class Mix {
   void step();
 
  protected:
+  using Result = ProgramModel::Result;
+
   /// The answer of a call that returns nothing, and of one that finds no such element.
   static constexpr Answer kDone = 0;
   static constexpr Answer kOutOfRange = 999'999'999;
@@ -48,7 +51,7 @@ class Mix {
   /// The call may have had its effect, or none.
   static constexpr Answer kInDoubt = UINT64_MAX - 2;
 
-  /// When a call has its effect. The first two have none if they throw.
+  /// When a call has its effect. The first two have none if they throw, and no refused call has.
   enum class Timing : std::uint8_t { kAnyInstant, kBeforeAnyWait, kPerhapsIfItThrows };
 
   Mix(const MixSetting& setting, const State& initial);
@@ -104,8 +107,8 @@ class Mix {
   bool is_reserved_ = false;
 };
 
-/// No seed picks this mix by itself, since that would change what every seed picks.
-inline constexpr const char* kMixOnlyByName = "loop";
+/// No seed picks these by itself, since that would change what every seed picks.
+inline constexpr std::array kMixesOnlyByName{"loop", "dropped-calls"};
 
 template <class Kind>
 struct ListedMix {

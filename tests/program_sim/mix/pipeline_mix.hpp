@@ -35,6 +35,21 @@ class PipelineMix : public HashMapMix<std::string> {
  protected:
   using Visits = Pipeline<Key, std::string, RunNote>;
   using Visit = Visits::Visit;
+  using Action = std::function<void(std::span<char>)>;
+
+  static Effect replaces(Key key, Tag fresh) {
+    return [=](State& state) {
+      const Tag old = state[key];
+      if (old != kAbsent) state[key] = tag_to_replace(old, fresh);
+      return old;
+    };
+  }
+  void replace(std::span<char> value, Tag fresh) {
+    const std::string text = text_of(tag_to_replace(tag_of(value), fresh));
+    std::ranges::fill(value, 0);
+    block();
+    text.copy(value.data(), value.size());
+  }
 
   /// Returns the last one's outcome.
   virtual VisitOutcome run(std::span<const Visit> visits, std::exception_ptr& error) {
@@ -82,19 +97,8 @@ class PipelineMix : public HashMapMix<std::string> {
     });
   }
   void change(Key key, Tag fresh) {
-    const auto effect = [=](State& state) {
-      const Tag old = state[key];
-      if (old != kAbsent) state[key] = tag_to_replace(old, fresh);
-      return old;
-    };
-    call(fmt::format("visit {} to store {}", key, fresh), effect, [&] {
-      return visit(key, true, [&](std::span<char> value) {
-        const std::string text = text_of(tag_to_replace(tag_of(value), fresh));
-        std::ranges::fill(value, 0);
-        block();
-        text.copy(value.data(), value.size());
-      });
-    });
+    call(fmt::format("visit {} to store {}", key, fresh), replaces(key, fresh),
+         [&] { return visit(key, true, [&](std::span<char> value) { replace(value, fresh); }); });
   }
   void change_and_throw(Key key) {
     abandon(fmt::format("visit {} and throw", key), [&] {
@@ -110,7 +114,7 @@ class PipelineMix : public HashMapMix<std::string> {
   /// Returns the tag that the visitor found.
   Tag visit(Key key, bool writes, FunctionRef<void(std::span<char>)> action) {
     Tag found = kAbsent;
-    const std::function<void(std::span<char>)> note = [&](std::span<char> value) {
+    const Action note = [&](std::span<char> value) {
       const InLibrary as_model(false);
       require(std::exchange(found, tag_of(value)) == kAbsent, "a visitor ran twice");
       action(value);

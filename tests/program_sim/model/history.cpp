@@ -130,6 +130,13 @@ void History::note_saved(Moment moment, std::size_t slot) {
   slots_saved_at_[slot] = std::max(slots_saved_at_[slot], quiet_before(moment));
 }
 
+void History::note_ended_calls_saved() {
+  // A running call's effect may have been seen, and yet be lost.
+  const auto has_only_ended = [](const auto& entry) { return entry.first.second.empty(); };
+  if (std::ranges::none_of(orders_, has_only_ended)) return note_saved(next_moment());
+  saved_at_ = next_moment();
+}
+
 States History::since_saved() const {
   States states = since(saved_at_);
   for (const auto& [moment, state] : unseen_) {

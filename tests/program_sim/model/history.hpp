@@ -56,6 +56,8 @@ class History {
   /// What had ended by then is saved, in all of the container or in one slot.
   void note_saved(Moment moment) { saved_at_ = std::max(saved_at_, quiet_before(moment)); }
   void note_saved(Moment moment, std::size_t slot);
+  /// Every call that has ended is saved, however long others have been running.
+  void note_ended_calls_saved();
   /// For a state that a failed call may leave to a restart, though it is not seen before.
   void allow_at_restart(State state) { unseen_.emplace_back(next_moment(), std::move(state)); }
   /// A crash in a sort leaves every element, in any order.

@@ -1,5 +1,8 @@
 #include "program_sim/model/model.hpp"
 
+#include <absl/strings/match.h>
+#include <sysexits.h>
+
 #include <cstdio>
 #include <cstdlib>
 
@@ -7,6 +10,23 @@
 #include "farheap/task.hpp"
 
 namespace farheap::sim {
+namespace {
+
+// A read waits longer after each loss, so this many can take it past a timeout of 300 ms.
+constexpr std::uint64_t kLossesToTimeOut = 3;
+
+std::uint64_t datagrams_lost() { return Machine::get().pool.network.datagrams_lost(); }
+
+bool was_etcd_slow_since(Instant time) {
+  return Machine::get().pool.coordinators.front()->slow_commit_ends() >= time;
+}
+
+template <class Kind>
+bool is_a(const std::exception& error) {
+  return dynamic_cast<const Kind*>(&error) != nullptr;
+}
+
+}  // namespace
 
 void ProgramModel::fail(const std::string& what) {
   const Shield shield;
@@ -15,24 +35,57 @@ void ProgramModel::fail(const std::string& what) {
   std::_Exit(EXIT_FAILURE);
 }
 
-bool ProgramModel::attempt(std::string_view what, FunctionRef<void()> calls) {
+std::optional<ProgramModel::Result> ProgramModel::explain(const std::exception& error,
+                                                          Instant began,
+                                                          std::uint64_t losses) const {
+  const bool says_closed = is_a<Forked>(error) || absl::StrContains(error.what(), "closed") ||
+                           absl::StrContains(error.what(), "not open");
+  if (is_a<HandedOver>(error) && run.is_asked_for_heap) return Result::kRefused;
+  if (is_a<UsageError>(error) && says_closed && run.is_closing) return Result::kRefused;
+  if (is_a<UnseenFailure>(error) && dropped_call.was_in_force_since(began))
+    return Result::kReported;
+  if (is_a<PoolFull>(error) && full_pool.was_in_force_since(began)) return Result::kFailed;
+  const bool is_open_waiting_for_owner = absl::StrContains(error.what(), "last owner");
+  const bool may_time_out =
+      outage.was_in_force_since(began) || full_pool.was_in_force_since(began) ||
+      losses >= kLossesToTimeOut || was_etcd_slow_since(began - kAftermath) ||
+      (is_open_waiting_for_owner &&
+       outage.was_in_force_since(began - coordinator::Policy().owner_timeout));
+  if ((is_a<Unavailable>(error) || is_a<OutcomeUnknown>(error)) && has_short_timeout &&
+      may_time_out)
+    return Result::kFailed;
+  return std::nullopt;
+}
+
+ProgramModel::Result ProgramModel::result_of(std::string_view what, FunctionRef<void()> calls) {
+  const Instant began = world_.now();
+  const std::uint64_t lost_before = datagrams_lost();
   try {
     const InLibrary interruptible(true);
     calls();
-    return true;
-  } catch (const HandedOver& error) {
-    if (!may_be_handed_over) fail(fmt::format("{} threw: {}", what, error.what()));
+    return Result::kReturned;
   } catch (const std::exception& error) {
-    const bool is_excused =
-        (may_be_unavailable && dynamic_cast<const Unavailable*>(&error) != nullptr) ||
-        (may_be_unavailable && dynamic_cast<const OutcomeUnknown*>(&error) != nullptr) ||
-        (may_be_full && dynamic_cast<const PoolFull*>(&error) != nullptr);
-    if (!is_excused) fail(fmt::format("{} threw: {}", what, error.what()));
+    const Shield shield;
+    const std::optional<Result> result = explain(error, began, datagrams_lost() - lost_before);
+    if (!result) fail(fmt::format("{} threw with no cause: {}", what, error.what()));
     world_.trace("{} threw: {}", what, error.what());
     may_have_leaked = true;
-    return false;
+    if (result == Result::kReported) ++run.reports_heard;
+    return *result;
   }
-  while (true) rest(std::chrono::hours(1));
+}
+
+ProgramModel::Result ProgramModel::save(std::string_view what, FunctionRef<void()> call) {
+  const Moment began = next_moment();
+  world_.trace("#{} {}", began, what);
+  ++run.saves_running;
+  const Result result = result_of(what, call);
+  --run.saves_running;
+  if (result == Result::kReturned || result == Result::kReported) {
+    world_.trace("#{} has saved", began);
+    note_saved(began);
+  }
+  return result;
 }
 
 void ProgramModel::rest(Duration duration) {
@@ -49,6 +102,18 @@ void ProgramModel::await(FunctionRef<bool()> ready) {
 
 void ProgramModel::note_saved(Moment moment) {
   for (auto& [name, history] : histories) history.note_saved(moment);
+}
+
+void ProgramModel::note_exit(int status) {
+  const Instant began = run.exit_began;
+  world_.trace("the program has exited with status {}", status);
+  if (status == EXIT_SUCCESS) {
+    if (run.after_clean_exit) run.after_clean_exit();
+    for (auto& [name, history] : histories) history.note_ended_calls_saved();
+  } else if (status != EX_IOERR ||
+             !(outage.was_in_force_since(began) || dropped_call.was_in_force_since(began))) {
+    fail(fmt::format("the exit had status {}, with no cause", status));
+  }
 }
 
 }  // namespace farheap::sim

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -10,12 +12,42 @@
 
 #include "farheap/function_ref.hpp"
 #include "program_sim/machine/machine.hpp"
+#include "program_sim/model/cause.hpp"
 #include "program_sim/model/history.hpp"
 
 namespace farheap::sim {
 
 class ProgramModel {
+  World& world_;
+
  public:
+  enum class Result : std::uint8_t {
+    kReturned,
+    /// For an outage or a full pool.
+    kFailed,
+    /// The heap is handed over or closed, so the call has changed nothing.
+    kRefused,
+    /// A flush or a close has saved all, and thrown `UnseenFailure`.
+    kReported,
+  };
+  /// What each run of the program starts without.
+  struct Run {
+    bool is_asked_for_heap = false;
+    bool is_closing = false;
+    bool is_exiting = false;
+    Instant exit_began;
+    /// The heap is known to be handed over or closed, so no call on it may return.
+    bool has_let_go = false;
+    bool has_closed = false;
+    std::size_t saves_running = 0;
+    /// How many calls have thrown `UnseenFailure`.
+    std::uint64_t reports_heard = 0;
+    /// What else follows from an exit with status 0.
+    std::function<void()> after_clean_exit;
+
+    bool is_ending() const { return is_asked_for_heap || is_closing || is_exiting; }
+  };
+
   explicit ProgramModel(World& world) : world_(world) {}
 
   World& world() { return world_; }
@@ -26,28 +58,43 @@ class ProgramModel {
   /// Prints the violation, and ends the process.
   [[noreturn]] void fail(const std::string& what);
 
-  /// Runs calls of the library. False if they threw an error that the seed's faults explain.
-  bool attempt(std::string_view what, FunctionRef<void()> calls);
+  /// Runs calls of the library. An error is a violation unless its cause was in force meanwhile.
+  Result result_of(std::string_view what, FunctionRef<void()> calls);
+  bool attempt(std::string_view what, FunctionRef<void()> calls) {
+    return result_of(what, calls) == Result::kReturned;
+  }
+  /// The same for a flush or a close, and it notes what that has saved.
+  Result save(std::string_view what, FunctionRef<void()> call);
   /// The model's own waits. Other tasks of the thread run meanwhile.
   static void rest(Duration duration);
   static void await(FunctionRef<bool()> ready);
   /// Everything that had ended by then is saved.
   void note_saved(Moment moment);
+  /// The process has ended in an `exit`.
+  void note_exit(int status);
 
   std::map<std::string, History> histories;
   std::set<std::uint64_t> object_numbers;
 
   /// For the program's own work under a guard, which then outlasts a flush.
   bool next_linger_is_long = false;
-  bool may_be_unavailable = false;
-  bool may_be_full = false;
-  /// A call that throws `HandedOver` then never ends, as if a crash had cut it short.
-  bool may_be_handed_over = false;
+  /// For the pool to notice, and for the program to dial or ask again.
+  static constexpr Duration kAftermath = 1s;
+  Cause outage{world_, kAftermath};
+  /// It explains a timeout too, since it can take the pool 3 s to find that it is full.
+  Cause full_pool{world_, kAftermath};
+  Cause dropped_call{world_, 0s};
+  /// Otherwise no fault outlasts it.
+  bool has_short_timeout = false;
+  Run run;
   /// Only a crash or a failed call excuses an object that nothing reaches.
   bool may_have_leaked = false;
 
  private:
-  World& world_;
+  /// Empty if nothing explains it.
+  std::optional<Result> explain(const std::exception& error, Instant began,
+                                std::uint64_t losses) const;
+
   Tag last_tag_ = 1000;
 };
 

@@ -6,7 +6,8 @@
 
 namespace farheap::sim {
 
-Faults::Faults(Machine& machine, Duration timeout) : machine_(machine), timeout_(timeout) {
+Faults::Faults(Machine& machine, Duration timeout, Cause& outage)
+    : machine_(machine), timeout_(timeout), outage_(outage) {
   for (const Fault fault : {&Faults::cut_off_program, &Faults::cut_one_link, &Faults::reset_streams,
                             &Faults::pause_server, &Faults::pause_all_servers, &Faults::kill_server,
                             &Faults::pause_coordinators}) {
@@ -48,9 +49,11 @@ void Faults::freeze_thread_soon() {
 
 void Faults::undo_after(Duration length, std::function<void()> undo) {
   ++running_;
+  outage_.begin();
   world_.after(length, [this, undo = std::move(undo)] {
     undo();
     --running_;
+    outage_.end();
   });
 }
 

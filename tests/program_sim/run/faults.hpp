@@ -7,13 +7,14 @@
 #include <vector>
 
 #include "program_sim/machine/machine.hpp"
+#include "program_sim/model/cause.hpp"
 
 namespace farheap::sim {
 
 class Faults {
  public:
   /// A fault lasts up to twice `timeout`, so that some calls outlast it and some fail.
-  Faults(Machine& machine, Duration timeout);
+  Faults(Machine& machine, Duration timeout, Cause& outage);
 
   /// Starts one in a moment, so that it falls within the call that is about to be made.
   void strike_soon();
@@ -49,6 +50,7 @@ class Faults {
   World& world_ = machine_.world;
   Simulation& pool_ = machine_.pool;
   Duration timeout_;
+  Cause& outage_;
   std::vector<Fault> menu_;
   std::size_t running_ = 0;
   bool has_blacked_out_ = false;

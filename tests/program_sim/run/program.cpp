@@ -1,5 +1,7 @@
 #include "program_sim/run/program.hpp"
 
+#include <algorithm>
+#include <cstdlib>
 #include <thread>
 #include <utility>
 
@@ -45,10 +47,12 @@ void Program::open(bool reads_all) {
 
 void Program::close() {
   mixes_.clear();
-  const Moment began = next_moment();
-  persist("close", [&] { heap_->close(); });
-  model_.note_saved(began);
-  world_.trace("the heap is closed");
+  close_heap();
+}
+
+void Program::close_heap() {
+  while (model_.save("close", [&] { heap_->close(); }) == ProgramModel::Result::kFailed)
+    ProgramModel::rest(50ms);
 }
 
 void Program::work(std::uint64_t steps, std::optional<std::uint64_t> crash_at_step) {
@@ -56,10 +60,10 @@ void Program::work(std::uint64_t steps, std::optional<std::uint64_t> crash_at_st
   options_.runtime = Runtime({.budget_bytes = plan_.budget_bytes});
   steps_left_ = steps;
   crash_at_step_ = crash_at_step;
-  if (crash_at_step && !plan_.hands_over && world_.one_in(6))
+  if (crash_at_step && plan_.endings.empty() && world_.one_in(6))
     faults_.crash_soon();  // It may be finishing a recovery.
   open(/*reads_all=*/false);
-  if (plan_.hands_over) {
+  if (!plan_.endings.empty()) {
     persist("finding the loop", [&] {
       loop_ = &runtime::core_of(heap_->objects()).heap().engine().background().loop();
     });
@@ -67,9 +71,9 @@ void Program::work(std::uint64_t steps, std::optional<std::uint64_t> crash_at_st
   if (plan_.fills_pool && world_.one_in(2)) fill_or_empty_pool();
   std::vector<std::thread> threads(plan_.races ? 2 + world_.below(2) : 1 + world_.below(4));
   for (std::thread& thread : threads) thread = std::thread([this] { work_on_thread(); });
-  if (crash_at_step && plan_.hands_over) ask_for_heap();
+  if (crash_at_step && !plan_.endings.empty()) end_beside_threads();
   for (std::thread& thread : threads) thread.join();
-  close();
+  close();  // If the heap has gone, this saves nothing, and yet every call that returned must last.
 }
 
 void Program::audit() {
@@ -97,7 +101,7 @@ void Program::work_on_thread() {
 void Program::take_steps() {
   const InLibrary as_model(false);
   while (steps_left_ != 0) {
-    if (--steps_left_ == crash_at_step_ && !plan_.hands_over) crash();
+    if (--steps_left_ == crash_at_step_ && plan_.endings.empty()) crash();
     if (chance(plan_.fault_odds)) faults_.strike_soon();
     if (chance(plan_.flush_odds)) {
       flush();
@@ -114,10 +118,9 @@ void Program::take_steps() {
 
 void Program::flush() {
   const Moment began = next_moment();
-  world_.trace("#{} flush", began);
-  if (!model_.attempt("flush", [&] { heap_->flush(); })) return;
-  world_.trace("#{} has flushed", began);
-  model_.note_saved(began);
+  const bool has_saved =
+      model_.save("flush", [&] { heap_->flush(); }) == ProgramModel::Result::kReturned;
+  if (has_saved && emptied_at_ < began) model_.full_pool.end_all();
 }
 
 // What a flush saves beside a call that is half done must hold by itself.
@@ -138,11 +141,34 @@ void Program::crash() {
   faults_.crash_after(world_.one_in(2) ? 0us : world_.up_to(2ms));
 }
 
-// A bare session stands in for the other process, and closes the heap as soon as it has it.
-void Program::ask_for_heap() {
+void Program::end_beside_threads() {
   ProgramModel::await([this] { return steps_left_ <= crash_at_step_; });
   if (steps_left_ != 0) steps_left_ += 150;
   longest_rest_ = world_.pick<Duration>({100us, 1ms, 5ms});
+  const Ending ending = world_.pick(plan_.endings);
+  if (world_.one_in(4)) faults_.freeze_thread_soon();
+  if (ending == Ending::kExit) exit();
+  if (ending == Ending::kHandover) hand_over();
+  model_.run.is_closing = true;
+  close_heap();
+  model_.run.has_let_go = model_.run.has_closed = true;
+  steps_left_ = std::min<std::uint64_t>(steps_left_, 20);
+}
+
+void Program::exit() {
+  world_.trace("the program exits");
+  model_.run.is_exiting = true;
+  model_.run.exit_began = world_.now();
+  model_.run.is_closing = world_.one_in(3);  // As when `main` returns, with the heap on its stack.
+  const InLibrary interruptible(true);
+  if (model_.run.is_closing) const Heap ended(std::move(*heap_));
+  std::exit(EXIT_SUCCESS);  // NOLINT(concurrency-mt-unsafe)
+}
+
+// A bare session stands in for the other process, and closes the heap as soon as it has it.
+void Program::hand_over() {
+  world_.trace("another process asks for the heap");
+  model_.run.is_asked_for_heap = true;
   std::shared_ptr<client::HeapSession> session;
   persist("asking for the heap", [&] {
     const runtime::Pending<std::shared_ptr<client::HeapSession>> opened;
@@ -157,13 +183,10 @@ void Program::ask_for_heap() {
   });
   if (!heap_->is_handed_over()) model_.fail("the heap was taken from an owner that answers");
   world_.trace("the heap is handed over");
+  model_.run.has_let_go = true;
   const runtime::Pending<> closed;
   session->close(closed.callback());
   ProgramModel::await([&] { return closed.ready(); });
-  ProgramModel::rest(100ms);
-  model_.note_saved(next_moment());
-  faults_.crash_after(0us);
-  ProgramModel::rest(1h);
 }
 
 // More than the budget goes through a temporary, so the evictor runs.
@@ -181,12 +204,17 @@ void Program::press_on_budget() {
 
 void Program::fill_or_empty_pool() {
   const bool empties = world_.one_in(3);
-  model_.attempt("filling the pool", [&] {
+  if (!empties) {
+    emptied_at_ = UINT64_MAX;
+    model_.full_pool.begin();
+  }
+  const bool has_emptied = model_.attempt("filling the pool", [&] {
     auto ballast = heap_->root<Ballast>("ballast");
     if (empties) return ballast.clear();
     const std::string value(kBallastBytes / 4, 'b');
     for (;;) ballast.put(model_.new_tag(), value);
   });
+  if (has_emptied) emptied_at_ = next_moment();
 }
 
 }  // namespace farheap::sim

@@ -13,6 +13,8 @@
 
 namespace farheap::sim {
 
+enum class Ending : std::uint8_t { kHandover, kClose, kExit };
+
 /// What a seed has chosen for all of its runs. Odds are for each step, and zero means never.
 struct Plan {
   HeapOptions options;
@@ -24,7 +26,8 @@ struct Plan {
   bool fills_pool = false;
   /// Several threads make a few kinds of call on a few elements, and do not rest.
   bool races = false;
-  bool hands_over = false;
+  /// How a run may be cut short. With none, it crashes.
+  std::vector<Ending> endings;
 };
 
 class Program {
@@ -40,12 +43,15 @@ class Program {
   void persist(const std::string& what, FunctionRef<void()> calls);
   void open(bool reads_all);
   void close();
+  void close_heap();
   void work_on_thread();
   void take_steps();
   bool chance(std::uint64_t odds) { return odds != 0 && world_.one_in(odds); }
   void flush();
   void crash();
-  void ask_for_heap();
+  void end_beside_threads();
+  void hand_over();
+  [[noreturn]] void exit();
   void press_on_budget();
   void fill_or_empty_pool();
 
@@ -56,6 +62,8 @@ class Program {
   HeapOptions options_ = plan_.options;
   std::optional<Heap> heap_;
   transport::EventLoop* loop_ = nullptr;
+  /// When the ballast was cleared, unless it has grown since.
+  Moment emptied_at_ = UINT64_MAX;
   std::vector<std::unique_ptr<Mix>> mixes_;
   std::uint64_t steps_left_ = 0;
   std::optional<std::uint64_t> crash_at_step_;

@@ -38,7 +38,7 @@ Plan choose_plan(World& world, const char* only_mix) {
   if (plan.fault_odds == 0) plan.options.timeout = 30s;
   const auto names = std::views::keys(Mix::makers());
   std::vector<std::string> all(names.begin(), names.end());
-  std::erase(all, kMixOnlyByName);
+  for (const char* name : kMixesOnlyByName) std::erase(all, name);
   std::set<std::string> chosen;
   for (int left = plan.races ? 1 : world.pick<int>({1, 1, 2, 4}); left != 0; --left)
     chosen.insert(world.pick(all));
@@ -66,16 +66,17 @@ void run_programs(Machine& machine, const char* only_mix, Extras extras) {
   ProgramModel model(world);
   Plan plan = choose_plan(world, only_mix);
   while (extras.disks && plan.fault_odds == 0) plan = choose_plan(world, only_mix);
-  plan.hands_over = model.may_be_handed_over = extras.handovers;
+  if (extras.handovers) plan.endings.push_back(Ending::kHandover);
+  if (extras.closes) plan.endings.push_back(Ending::kClose);
+  if (extras.exits) plan.endings.push_back(Ending::kExit);
   world.trace("mixes {}{}", plan.mixes, plan.races ? ", racing" : "");
   {
     const Shield in_pool;
     start_pool(machine.pool, plan, extras.disks);
   }
   if (plan.races) machine.threads.use_breakpoints(world.pick<int>({1, 3}));
-  model.may_be_unavailable = plan.fault_odds != 0;
-  model.may_be_full = plan.fills_pool;
-  Faults faults(machine, plan.options.timeout);
+  model.has_short_timeout = plan.fault_odds != 0;
+  Faults faults(machine, plan.options.timeout, model.outage);
 
   std::size_t runs_ended = 0;
   const auto run = [&](const std::function<void(Program&)>& body) {
@@ -88,6 +89,9 @@ void run_programs(Machine& machine, const char* only_mix, Extras extras) {
       body(program);
     });
     ++runs_ended;
+    if (const auto status = machine.exit_status()) model.note_exit(*status);
+    model.dropped_call.end_all();
+    model.run = {};
     model.may_have_leaked |= faults.has_blacked_out();
     if (!world.violations().empty()) model.fail("in the pool: " + world.violations().front());
   };

@@ -8,8 +8,10 @@ namespace farheap::sim {
 struct Extras {
   /// Servers have disks, and lose power too.
   bool disks = false;
-  /// A run that would have crashed hands its heap over instead.
+  /// A run that would have crashed ends in one of these ways instead, beside its threads.
   bool handovers = false;
+  bool closes = false;
+  bool exits = false;
 };
 
 /// Prints the history, and ends the process with status 0 if it broke no promise. Unless `only_mix`

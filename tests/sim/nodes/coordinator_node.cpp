@@ -7,6 +7,7 @@ namespace farheap::sim {
 namespace {
 
 constexpr Duration kStoreTimeout = 1s;
+constexpr Duration kUsualCommit = 3ms;
 /// No socket has this number, so what is sent on it goes nowhere.
 constexpr coordinator::LinkId kOperatorLink = 1;
 
@@ -105,7 +106,9 @@ void CoordinatorNode::ask_store(coordinator::StoreRequest request) {
     *reply = store(request);
     net.carry(kEtcdAddress, home, deliver);
   };
-  const Duration commit_time = world().up_to(world().one_in(300) ? 2 * kStoreTimeout : 3ms);
+  const Duration commit_time =
+      world().up_to(world().one_in(300) ? 2 * kStoreTimeout : kUsualCommit);
+  if (commit_time > kUsualCommit) slow_commit_ends_ = world().now() + commit_time;
   network().carry(address(), kEtcdAddress,
                   [=, &world = world()] { world.after(commit_time, apply); });
 }

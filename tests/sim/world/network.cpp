@@ -130,7 +130,8 @@ bool Network::deliver_one(Socket to) {
 void Network::send_datagram(const std::string& from, const std::string& to,
                             std::function<void()> arrive) {
   const auto mishap = [this] { return world_.below(100) < weather_.datagram_mishap_percent; };
-  if (blocked(from, to) || mishap()) return;
+  if (blocked(from, to)) return;
+  if (mishap()) return void(++datagrams_lost_);
   if (mishap()) world_.after(world_.up_to(20ms), arrive);
   world_.after(mishap() ? world_.up_to(20ms) : hop(), std::move(arrive));
 }

@@ -57,6 +57,8 @@ class Network {
   void send(Socket socket, std::string frame);
   void close(Socket socket);
   void send_datagram(const std::string& from, const std::string& to, std::function<void()> arrive);
+  /// To the weather.
+  std::uint64_t datagrams_lost() const { return datagrams_lost_; }
   /// Like a datagram, but lost only to a block.
   void carry(const std::string& from, const std::string& to, std::function<void()> arrive);
   bool listens(const std::string& address) const { return hosts_.contains(address); }
@@ -91,6 +93,7 @@ class Network {
 
   World& world_;
   Weather weather_;
+  std::uint64_t datagrams_lost_ = 0;
   std::function<void()> after_frame_;
   std::map<std::string, Process*> hosts_;
   std::map<Socket, End> ends_;
