@@ -56,6 +56,10 @@ add_test(NAME Simulator.Forgets COMMAND farheap-sim --forgets --absences --disks
 add_test(NAME Simulator.AcceptedLosses COMMAND farheap-sim --forgets --accepts-losses --absences
                                                --disks --seeds ${absence_seeds})
 
+add_test(NAME Simulator.Losses COMMAND farheap-sim --losses --seeds ${absence_seeds})
+add_test(NAME Simulator.LossesWithDisks COMMAND farheap-sim --losses --disks --seeds
+                                                ${absence_seeds})
+
 # The first violation of the first seed that fails must be a wrong read.
 foreach(bug one-ack incomplete-read no-levelling)
   add_test(NAME Simulator.Catches.${bug} COMMAND farheap-sim-planted --seeds 1000 --most-failures 1)

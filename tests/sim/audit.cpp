@@ -12,7 +12,8 @@ constexpr Duration kPatience = 25s;
 
 class Auditor {
  public:
-  explicit Auditor(Simulation& simulation) : simulation_(simulation), world_(simulation.world) {}
+  Auditor(Simulation& simulation, ShardSet doomed)
+      : simulation_(simulation), world_(simulation.world), doomed_(std::move(doomed)) {}
 
   /// Returns whether it got that far.
   bool check_reads() {
@@ -32,19 +33,26 @@ class Auditor {
     owner_ = &simulation_.start_owner();
     if (!await("a new owner attaches", [&] { return owner_->opened() == Outcome::kOk; }))
       return false;
+    lost_ = simulation_.copies.shards_in_doubt();
+    for (const protocol::ShardIndex shard : doomed_) {
+      if (simulation_.record().shards.at(shard).lost) lost_.insert(shard);
+    }
     read_everything();
     return true;
   }
 
   void run() {
-    if (!check_reads() || simulation_.copies.awaits_word()) return;
-    check_counts();
-    await("every shard has two copies", [&] { return simulation_.healthy(); });
+    if (!check_reads()) return;
+    // A count needs every shard, and what is left of a lost one is kept.
+    if (lost_.empty()) check_counts();
+    await("every shard has two copies", [&] { return is_healthy(); });
     await("the copies are equal, with no tombstone",
-          [&] { return simulation_.healthy() && copies_agree(); });
-    await("no server holds more than its copies",
-          [&] { return simulation_.balance().used_bytes == footprint(); });
-    await("an idle session sleeps", [&] { return owner_->asleep(); });
+          [&] { return is_healthy() && copies_agree(); });
+    if (lost_.empty()) {
+      await("no server holds more than its copies",
+            [&] { return simulation_.balance().used_bytes == footprint(); });
+      await("an idle session sleeps", [&] { return owner_->asleep(); });
+    }
     succeed("the heap is destroyed", owner_->close(true));
     await("all space returns", [&] {
       return simulation_.balance().used_bytes + simulation_.balance().credit_bytes == 0;
@@ -66,7 +74,7 @@ class Auditor {
   }
 
   /// From each copy, so that copies that differ give a wrong read. It then erases the keys that
-  /// were corrupted, whose copies need not agree.
+  /// may have no sound copy.
   void read_everything() {
     std::map<Key, Ticket> reads;
     for (const Key key : simulation_.model.keys()) {
@@ -77,7 +85,8 @@ class Auditor {
     std::vector<Change> changes;
     for (const auto& [key, read] : reads) {
       if (read->outcome == Outcome::kUnavailable) world_.violate("a healthy pool was unavailable");
-      if (simulation_.model.excused(key) || simulation_.was_corrupted(key)) {
+      if (lost_.contains(owner_->shard_of(key))) continue;
+      if (simulation_.model.excused(key)) {
         changes.push_back({key});
         values_[key] = std::nullopt;
       } else {
@@ -86,11 +95,12 @@ class Auditor {
     }
     // One write to every shard, so that all of them get a watermark.
     for (auto shard = owner_->record().shards.size(); shard-- > 0;) {
+      if (lost_.contains(shard)) continue;
       Key key = 1'000'000;
       while (owner_->shard_of(key) != shard) ++key;
       changes.push_back({key});
     }
-    succeed("a write is saved", owner_->write(std::move(changes)));
+    if (!changes.empty()) succeed("a write is saved", owner_->write(std::move(changes)));
   }
 
   void check_counts() {
@@ -104,6 +114,14 @@ class Auditor {
     }
   }
 
+  bool is_healthy() const {
+    const auto& shards = simulation_.record().shards;
+    for (protocol::ShardIndex index = 0; index < shards.size(); ++index) {
+      if (!lost_.contains(index) && !simulation_.is_healthy(shards[index])) return false;
+    }
+    return true;
+  }
+
   bool copies_agree() const {
     const protocol::HeapRecord& record = simulation_.record();
     for (const auto& [key, value] : values_) {
@@ -111,6 +129,8 @@ class Auditor {
         ServerNode& server = *simulation_.find_server(member.server);
         if (server.stored(record.heap, key) != value || server.has_tombstone(record.heap, key)) {
           world_.trace("{} differs at key {}", server.address(), key);
+          // The datagram that would have had it mended may have been lost.
+          if (server.has_corrupt(record.heap, key)) owner_->read_each_copy(key);
           return false;
         }
       }
@@ -128,14 +148,16 @@ class Auditor {
 
   Simulation& simulation_;
   World& world_;
+  ShardSet doomed_;
+  ShardSet lost_;
   Owner* owner_ = nullptr;
   std::map<Key, Value> values_;
 };
 
 }  // namespace
 
-void audit(Simulation& simulation) { Auditor(simulation).run(); }
-
-void audit_reads(Simulation& simulation) { Auditor(simulation).check_reads(); }
+void audit(Simulation& simulation, ShardSet doomed) {
+  Auditor(simulation, std::move(doomed)).run();
+}
 
 }  // namespace farheap::sim

@@ -7,8 +7,7 @@ namespace farheap::sim {
 
 /// Every call must end, and every shard must get two complete copies. Then a new owner reads and
 /// counts everything, the copies must be equal, and no tombstone, space or credit may have leaked.
-void audit(Simulation& simulation);
-/// Only as far as the reads, for a heap of which an operator has given up a shard.
-void audit_reads(Simulation& simulation);
+/// The `doomed` shards may be lost instead, and are then only read.
+void audit(Simulation& simulation, ShardSet doomed = {});
 
 }  // namespace farheap::sim

@@ -43,6 +43,12 @@ bool CopyWatch::is_beyond_telling(const protocol::HeapRecord& record,
          record.owner_epoch > doubt->second.owner_epoch;
 }
 
+ShardSet CopyWatch::shards_in_doubt() const {
+  ShardSet shards;
+  for (const auto& [shard, doubt] : doubts_) shards.insert(shard);
+  return shards;
+}
+
 bool CopyWatch::awaits_word(std::optional<Epoch> owner_epoch) const {
   return std::ranges::any_of(doubts_, [&](const auto& entry) {
     const Doubt& doubt = entry.second;

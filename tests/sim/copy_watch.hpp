@@ -8,11 +8,14 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "protocol/heap_record.hpp"
 #include "sim/world/world.hpp"
 
 namespace farheap::sim {
+
+using ShardSet = std::set<protocol::ShardIndex>;
 
 class CopyWatch {
  public:
@@ -28,6 +31,7 @@ class CopyWatch {
   bool is_beyond_telling(const protocol::HeapRecord& record, protocol::ShardIndex shard) const;
   /// Whether some shard still waits for the word of this owner, or of any.
   bool awaits_word(std::optional<protocol::Epoch> owner_epoch = {}) const;
+  ShardSet shards_in_doubt() const;
 
  private:
   struct Doubt {

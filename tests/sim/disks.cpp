@@ -61,33 +61,8 @@ bool Simulation::keeps_copy(protocol::ShardIndex shard, protocol::ServerId id) c
   return keeps_data(id) || (server != nullptr && !server->doubts(shard));
 }
 
-bool Simulation::is_corrupt_beyond_a_restarted_copy(Key key) const {
-  const protocol::HeapId heap = record_.heap;
-  const auto shard = protocol::shard_of(hash_of(heap, key), shape_.shards);
-  protocol::Version corrupt;
-  for (const auto& server : servers) {
-    if (server && server->has_corrupt(heap, key))
-      corrupt = std::max(corrupt, server->version(heap, key));
-  }
-  const auto can_mend = [&](const protocol::Member& member) {
-    ServerNode* server = find_server(member.server);
-    return server != nullptr && member.complete() && !server->has_doubts() &&
-           !server->has_corrupt(heap, key) && server->version(heap, key) >= corrupt;
-  };
-  if (!record_.shards.empty() && std::ranges::any_of(record_.shards[shard].members, can_mend))
-    return false;
-  // A disk that has never heard of its span looks just like an old one.
-  const auto is_holder = [&](ServerNode& server) {
-    return server.holds(heap, shard) ||
-           (!record_.shards.empty() && record_.shards[shard].holds(server.id()));
-  };
-  return std::ranges::any_of(servers, [&](const auto& server) {
-    return server && server->has_doubts() && is_holder(*server) &&
-           server->version(heap, key) < corrupt;
-  });
-}
-
 void Simulation::accept_loss() {
+  has_accepted_loss_ = true;
   call("heap.accept_loss", fmt::format(R"({{"id": "{:016x}"}})", record_.heap));
 }
 
@@ -116,6 +91,37 @@ void Simulation::check_spans_of_disks(const protocol::HeapRecord& record) {
   }
 }
 
+bool Simulation::is_settled(protocol::ShardIndex shard) const {
+  return std::ranges::none_of(servers,
+                              [&](const auto& one) { return one && one->doubts(shard); }) &&
+         std::ranges::all_of(record_.shards[shard].members, [&](const protocol::Member& member) {
+           return keeps_copy(shard, member.server);
+         });
+}
+
+void Simulation::note_weakened_shards() {
+  for (protocol::ShardIndex index = 0; index < record_.shards.size(); ++index) {
+    const protocol::Shard& shard = record_.shards[index];
+    const auto is_destroyed = [&](const auto& copy) { return !keeps_copy(index, copy.server); };
+    if (std::ranges::any_of(shard.members, is_destroyed) ||
+        std::ranges::any_of(shard.ousted, is_destroyed)) {
+      weakened_.insert(index);
+    } else if (weakened_.contains(index) && is_healthy(shard) && is_settled(index)) {
+      weakened_.erase(index);
+    }
+  }
+}
+
+void Simulation::check_causes_of_waits() {
+  // A leader that waits for its witnesses judges no copy.
+  const auto stands_still = [](const auto& one) { return one && one->stands_still(); };
+  if (has_lost_a_server() && std::ranges::any_of(coordinators, stands_still)) return;
+  for (protocol::ShardIndex shard = 0; shard < record_.shards.size(); ++shard) {
+    if (is_settled(shard) || weakened_.contains(shard)) continue;
+    world.violate(fmt::format("shard {} needed an operator, though every disk was sound", shard));
+  }
+}
+
 bool Simulation::give_up_lost_disks() {
   const auto is_settled = [&] {
     return std::ranges::none_of(servers,
@@ -127,6 +133,8 @@ bool Simulation::give_up_lost_disks() {
            });
   };
   const bool needs_operator = !world.run_until(is_settled, 25s);
+  // An `accept-loss` that was cut short has given up copies, and must be run again.
+  if (needs_operator && !has_accepted_loss_) check_causes_of_waits();
   for (int round = 0; round == 0 || (round < 50 && !is_settled()); ++round) {
     for (const protocol::ServerId id : servers_started_) {
       const auto has_it = [&](const auto& entry) { return entry.second.id == id; };

@@ -27,6 +27,7 @@ int main(int argc, char** argv) {
   app.add_flag("--accepts-losses", mode.accepts_losses, "Keep running accept-loss too")
       ->needs("--forgets");
   app.add_flag("--racks", mode.racks, "Pause whole racks, and restart servers out of reach");
+  app.add_flag("--losses", mode.losses, "Destroy last copies too");
   CLI11_PARSE(app, argc, argv);
   std::string flags;
   for (const CLI::Option* option : app.parse_order()) {

@@ -110,9 +110,35 @@ void Model::observed_at_one_instant(const std::map<Key, std::string>& found, Ins
   }
 }
 
+bool Model::is_current(Key key, const Value& value) {
+  constexpr std::uint64_t kLastOwner = UINT64_MAX - 1;
+  return holds(history(key), oldest_allowed(kLastOwner, key), {kLastOwner, 0}, digest_of(value));
+}
+
+void Model::excuse_until_overwritten(Key key, Instant struck_at) {
+  if (std::exchange(ruined_at_[key], struck_at) != struck_at)
+    world_.trace("key {} may have no sound copy", key);
+}
+
+bool Model::excused(Key key, Instant began, std::uint64_t owner) const {
+  const auto ruin = ruined_at_.find(key);
+  return excused_.contains(key) ||
+         (ruin != ruined_at_.end() && !is_overwritten(key, ruin->second, began, owner));
+}
+
+bool Model::is_overwritten(Key key, Instant since, Instant by, std::uint64_t owner) const {
+  const auto found = histories_.find(key);
+  return found != histories_.end() && std::ranges::any_of(found->second, [&](const auto& each) {
+           const auto& [moment, entry] = each;
+           return moment.call != 0 && moment.owner <= owner && entry.written_at > since &&
+                  entry.saved && entry.saved_at < by;
+         });
+}
+
 void Model::reported_lost(const protocol::HeapRecord& record, protocol::ShardIndex shard,
-                          const std::vector<Key>& keys) {
-  if (std::ranges::any_of(keys, [&](Key key) { return excused(key); })) return;
+                          const std::vector<Key>& keys, Instant began) {
+  if (std::ranges::any_of(keys, [&](Key key) { return excused(key, began, record.owner_epoch); }))
+    return;
   if (is_in_doubt_ && is_in_doubt_(record, shard)) return;
   world_.violate(fmt::format("DataLost in shard {} for keys {}, of which a copy survives", shard,
                              fmt::join(keys, " ")));

@@ -40,19 +40,27 @@ class Model {
   /// Call it as a read begins, and give the result to `observed`.
   Moment oldest_allowed(std::uint64_t owner, Key key);
   void observed(std::uint64_t owner, Key key, Moment oldest, const Value& value);
+  /// Whether it is that of the newest saved write, or of a later one.
+  bool is_current(Key key, const Value& value);
   /// A crash at some one time in that span must have been able to leave just these keys and values.
   void observed_at_one_instant(const std::map<Key, std::string>& found, Instant from,
                                Instant until);
 
   /// Says that a fault may really have destroyed the key.
   void excuse_loss(Key key) { excused_.insert(key); }
-  bool excused(Key key) const { return excused_.contains(key); }
+  /// The same, but only until a write that was made after `struck_at` is saved.
+  void excuse_until_overwritten(Key key, Instant struck_at);
+  /// For a read by that owner, which began then.
+  bool excused(Key key, Instant began = Instant::max(), std::uint64_t owner = UINT64_MAX) const;
+  /// Whether that owner or an earlier one made a write after `since`, and had it saved `by` then.
+  bool is_overwritten(Key key, Instant since, Instant by = Instant::max(),
+                      std::uint64_t owner = UINT64_MAX) const;
   /// Says whether an owner with that record cannot be told that the shard's copies are whole.
   using DoubtTest = std::function<bool(const protocol::HeapRecord&, protocol::ShardIndex)>;
   void doubt(DoubtTest is_in_doubt) { is_in_doubt_ = std::move(is_in_doubt); }
   /// `keys` are those that the call had to read, which all lie in `shard`.
   void reported_lost(const protocol::HeapRecord& record, protocol::ShardIndex shard,
-                     const std::vector<Key>& keys);
+                     const std::vector<Key>& keys, Instant began);
 
   std::vector<Key> keys() const;
   std::uint64_t reads_checked() const { return reads_checked_; }
@@ -75,6 +83,7 @@ class Model {
   std::uint64_t last_call_ = 0;
   std::uint64_t reads_checked_ = 0;
   std::set<Key> excused_;
+  std::map<Key, Instant> ruined_at_;
   DoubtTest is_in_doubt_;
 };
 

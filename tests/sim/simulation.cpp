@@ -64,6 +64,8 @@ void Simulation::start(const Shape& shape) {
 
 void Simulation::watch_limit() {
   note_mended_disks();
+  note_mended_keys();
+  note_weakened_shards();
   // The margin is for the few writes that have no credit: journal/paid-writes.md.
   if (heap_bytes() > limit_bytes() + (shape_.capacity_bytes / 64)) {
     world.violate(fmt::format("the heap takes {} bytes, and the pool's limit is {}", heap_bytes(),
@@ -141,7 +143,12 @@ void Simulation::start_coordinator(std::size_t index) {
   coordinators[index] = std::make_unique<CoordinatorNode>(
       network, coordinator_addresses_[index], policy,
       [this](const coordinator::StoreRequest& request) { return apply(request); });
-  coordinators[index]->on_init = [this] { ++inits; };
+  coordinators[index]->on_init = [this] {
+    ++inits;
+    if (record_.heap != 0 && !restored_ && !has_lost_a_server() && forgotten_.empty())
+      world.violate(
+          "the pool needed `pool init`, though etcd and every server had kept their data");
+  };
 }
 
 Owner& Simulation::start_owner(const OpenOptions& options) {
@@ -167,6 +174,8 @@ void Simulation::drain(std::size_t server, bool draining) {
 }
 
 void Simulation::forget(protocol::ServerId server) {
+  forgotten_.insert(server);
+  excuse_ruined_keys();
   call("server.forget", fmt::format(R"({{"server": "{:016x}"}})", server));
 }
 
@@ -186,7 +195,9 @@ coordinator::StoreReply Simulation::apply(const coordinator::StoreRequest& reque
     copies.check(without_erased_copies(record_), *stored);
     check_spans_of_disks(*stored);
     catch_ups += count_catch_ups(*stored);
+    note_weakened_shards();
     record_ = std::move(*stored);
+    excuse_keys_of_ended_owners();
   }
   return reply;
 }
@@ -223,43 +234,30 @@ bool Simulation::is_covered_without(protocol::Shard shard,
   });
 }
 
-bool Simulation::can_lose(protocol::ServerId victim) const {
-  return std::ranges::all_of(record_.shards, [&](const protocol::Shard& shard) {
-    return is_covered_without(shard, [&](protocol::ServerId id) { return id == victim; });
-  });
-}
-
-bool Simulation::corrupt(std::size_t server, Key key) {
-  if (!servers[server]->corrupt(record_.heap, key)) return false;
-  corrupted_[key].insert(servers[server]->id());
-  excuse_if_ruined(key);
-  return true;
+ShardSet Simulation::shards_that_need(protocol::ServerId server) const {
+  ShardSet shards;
+  for (protocol::ShardIndex index = 0; index < record_.shards.size(); ++index) {
+    if (!is_covered_without(record_.shards[index],
+                            [&](protocol::ServerId id) { return id == server; }))
+      shards.insert(index);
+  }
+  return shards;
 }
 
 void Simulation::kill(std::size_t server) {
+  note_mended_keys();
   if (servers[server] && disk(server) != nullptr)
     drives_.at(server).last_roll = servers[server]->roll().number;
   servers[server] = nullptr;
   excuse_ruined_keys();
 }
 
-void Simulation::excuse_ruined_keys() {
-  for (const auto& [key, holders] : corrupted_) excuse_if_ruined(key);
+bool Simulation::has_lost_a_server() const {
+  return !std::ranges::all_of(servers_started_, std::bind_front(&Simulation::keeps_data, this));
 }
 
-void Simulation::excuse_if_ruined(Key key) {
-  const std::set<protocol::ServerId>& struck = corrupted_.at(key);
-  // One that has a later value may yet roll back to the corrupt one.
-  const auto is_unsound = [&](protocol::ServerId id) {
-    ServerNode* server = find_server(id);
-    return struck.contains(id) || (server != nullptr && server->has_corrupt(record_.heap, key));
-  };
-  const auto index = protocol::shard_of(hash_of(record_.heap, key), shape_.shards);
-  if (may_forget_sound_copies || struck.size() > 1 || is_corrupt_beyond_a_restarted_copy(key) ||
-      record_.shards.empty() || !is_covered_without(record_.shards[index], is_unsound)) {
-    world.trace("key {} may have no sound copy", key);
-    model.excuse_loss(key);
-  }
+protocol::ShardIndex Simulation::shard_of(Key key) const {
+  return protocol::shard_of(hash_of(record_.heap, key), shape_.shards);
 }
 
 protocol::Balance Simulation::balance() const {
@@ -272,13 +270,15 @@ protocol::Balance Simulation::balance() const {
   return sum;
 }
 
+bool Simulation::is_healthy(const protocol::Shard& shard) const {
+  return shard.settled() && shard.members.size() == 2 &&
+         std::ranges::all_of(shard.members, [&](const protocol::Member& member) {
+           return find_server(member.server) != nullptr;
+         });
+}
+
 bool Simulation::healthy() const {
-  return std::ranges::all_of(record_.shards, [&](const protocol::Shard& shard) {
-    return shard.settled() && shard.members.size() == 2 &&
-           std::ranges::all_of(shard.members, [&](const protocol::Member& member) {
-             return find_server(member.server) != nullptr;
-           });
-  });
+  return std::ranges::all_of(record_.shards, std::bind_front(&Simulation::is_healthy, this));
 }
 
 }  // namespace farheap::sim

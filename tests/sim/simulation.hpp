@@ -60,11 +60,10 @@ class Simulation {
   std::unique_ptr<Reader> start_reader(protocol::FindHeap heap = {.name = "heap"});
   void crash(const Owner& owner);
   void drain(std::size_t server, bool draining);
-  /// Both excuse the loss of a corrupted key only if they leave it no sound copy. False if the
-  /// server has no value to corrupt.
+  /// Both excuse the loss of a corrupted key only if they leave it no sound copy, and only until it
+  /// is overwritten. False if the server has no value to corrupt.
   bool corrupt(std::size_t server, Key key);
   void kill(std::size_t server);
-  bool was_corrupted(Key key) const { return corrupted_.contains(key); }
   void forget(protocol::ServerId server);
   /// Ends the server, and gives it an empty disk in place of any other.
   void give_disk(std::size_t server);
@@ -76,7 +75,8 @@ class Simulation {
   bool has_spoiled_disk() const;
   void accept_loss();
   /// Forgets the servers that cannot return. If the pool is waiting for that or for `accept_loss`,
-  /// it does both until copies pass, and returns true.
+  /// it does both until copies pass, and returns true. Only a shard that has lost a copy may wait
+  /// so.
   bool give_up_lost_disks();
   void restore_etcd(const testing::MemoryStore& backup);
   /// Whether enough servers are left to show that etcd had gone back to this.
@@ -92,9 +92,12 @@ class Simulation {
   ServerNode* find_server(protocol::ServerId id) const;
   std::size_t index_of(protocol::ServerId id) const;
   /// Whether the other running servers hold, between them, every saved write.
-  bool can_lose(protocol::ServerId victim) const;
+  bool can_lose(protocol::ServerId victim) const { return shards_that_need(victim).empty(); }
+  ShardSet shards_that_need(protocol::ServerId server) const;
+  protocol::ShardIndex shard_of(Key key) const;
   /// Every shard has just two copies, complete and on running servers.
   bool healthy() const;
+  bool is_healthy(const protocol::Shard& shard) const;
   /// Summed over the running servers.
   protocol::Balance balance() const;
   /// The footprint of two copies of the heap, however many it has just now.
@@ -108,8 +111,6 @@ class Simulation {
   Model model{world};
   CopyWatch copies{world, std::bind_front(&Simulation::keeps_copy, this)};
   testing::MemoryStore etcd;
-  /// An operator may give up the server that could have mended a corrupted key.
-  bool may_forget_sound_copies = false;
   /// How often a leader has needed `pool init`.
   std::size_t inits = 0;
   /// How often a server has become a filling member again with the whole copy that it once had.
@@ -119,14 +120,29 @@ class Simulation {
   std::vector<std::unique_ptr<Owner>> owners;
 
  private:
+  /// Of one key, since it was last overwritten.
+  struct Corruption {
+    Instant last_at;
+    /// The version that each server has yet to mend.
+    std::map<protocol::ServerId, protocol::Version> struck;
+    /// The owner who alone knows whether a corrupt version was saved.
+    std::optional<protocol::Epoch> only_witness;
+  };
+
   void call(const std::string& command, const std::string& arguments);
   void watch_limit();
   bool is_covered_without(protocol::Shard shard, const protocol::ServerTest& is_left_out) const;
   void excuse_if_ruined(Key key);
   void excuse_ruined_keys();
-  /// Whether a version that an unchecked copy lacks is corrupt. Nobody can tell that it was
-  /// unsaved.
-  bool is_corrupt_beyond_a_restarted_copy(Key key) const;
+  void excuse_keys_of_ended_owners();
+  void note_mended_keys();
+  /// A corrupt version that an unchecked copy lacks, and that no complete member has sound.
+  std::optional<protocol::Version> corrupt_version_beyond_a_restarted_copy(Key key) const;
+  /// No server doubts its copy, and no member has lost one.
+  bool is_settled(protocol::ShardIndex shard) const;
+  void note_weakened_shards();
+  void check_causes_of_waits();
+  bool has_lost_a_server() const;
   void note_mended_disks();
   /// It is a violation for a disk's last span to start earlier on record than the disk knows.
   void check_spans_of_disks(const protocol::HeapRecord& record);
@@ -142,7 +158,12 @@ class Simulation {
   std::vector<std::string> coordinator_addresses_;
   std::vector<std::uint64_t> capacities_;
   std::vector<protocol::ServerId> servers_started_;
-  std::map<Key, std::set<protocol::ServerId>> corrupted_;
+  std::map<Key, Corruption> corrupted_;
+  /// Those that an operator has tried to forget. The pool need not mend a key from one.
+  std::set<protocol::ServerId> forgotten_;
+  /// Each has lost a copy since it last had two sound ones.
+  ShardSet weakened_;
+  bool has_accepted_loss_ = false;
   bool restored_ = false;
   std::size_t owners_started_ = 0;
   std::size_t readers_started_ = 0;

@@ -100,10 +100,13 @@ class ListMapMix final : public KeyedMix {
       calls.push_back(history().begin(erases(key)));
     }
     model().world().trace("clear");
-    const bool is_done = attempt("clear", [&] { lists_.clear(); });
+    const Result result = model().result_of("clear", [&] { lists_.clear(); });
     std::set<Answer> allowed;
     for (const Moment each : calls) {
-      is_done ? void(history().end(each, std::nullopt, allowed)) : history().end_in_doubt(each);
+      if (result == Result::kReturned) history().end(each, std::nullopt, allowed);
+      if (result == Result::kFailed) history().end_in_doubt(each);
+      if (result == Result::kRefused)
+        require(history().cancel(each), "a refused clear had an effect");
     }
   }
 

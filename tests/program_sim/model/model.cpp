@@ -17,10 +17,6 @@ constexpr std::uint64_t kLossesToTimeOut = 3;
 
 std::uint64_t datagrams_lost() { return Machine::get().pool.network.datagrams_lost(); }
 
-bool was_etcd_slow_since(Instant time) {
-  return Machine::get().pool.coordinators.front()->slow_commit_ends() >= time;
-}
-
 template <class Kind>
 bool is_a(const std::exception& error) {
   return dynamic_cast<const Kind*>(&error) != nullptr;
@@ -48,7 +44,7 @@ std::optional<ProgramModel::Result> ProgramModel::explain(const std::exception& 
   const bool is_open_waiting_for_owner = absl::StrContains(error.what(), "last owner");
   const bool may_time_out =
       outage.was_in_force_since(began) || full_pool.was_in_force_since(began) ||
-      losses >= kLossesToTimeOut || was_etcd_slow_since(began - kAftermath) ||
+      losses >= kLossesToTimeOut || world_.slow_disk_until() >= began - kAftermath ||
       (is_open_waiting_for_owner &&
        outage.was_in_force_since(began - coordinator::Policy().owner_timeout));
   if ((is_a<Unavailable>(error) || is_a<OutcomeUnknown>(error)) && has_short_timeout &&

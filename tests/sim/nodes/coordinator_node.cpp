@@ -108,7 +108,7 @@ void CoordinatorNode::ask_store(coordinator::StoreRequest request) {
   };
   const Duration commit_time =
       world().up_to(world().one_in(300) ? 2 * kStoreTimeout : kUsualCommit);
-  if (commit_time > kUsualCommit) slow_commit_ends_ = world().now() + commit_time;
+  if (commit_time > kUsualCommit) world().note_slow_disk(commit_time);
   network().carry(address(), kEtcdAddress,
                   [=, &world = world()] { world.after(commit_time, apply); });
 }

@@ -24,8 +24,6 @@ class CoordinatorNode final : public Process {
   void call(std::string command, std::string arguments);
   coordinator::PoolStatus status() { return machine_.status(world().now()); }
   bool leads() { return machine_.status(world().now()).leading; }
-  /// Of the last time that etcd took long.
-  Instant slow_commit_ends() const { return slow_commit_ends_; }
   bool stands_still() { return !machine_.status(world().now()).standstill.empty(); }
 
   void on_accept(Socket socket, const std::string& peer_address) override;
@@ -46,7 +44,6 @@ class CoordinatorNode final : public Process {
 
   coordinator::Coordinator machine_;
   Store store_;
-  Instant slow_commit_ends_ = Instant::min();
   std::set<protocol::ServerId> joined_;
 };
 

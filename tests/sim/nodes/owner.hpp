@@ -72,6 +72,7 @@ class Owner final : public SessionNode {
   /// Reads of several keys that began at one moment.
   struct Sweep {
     Key key = 0;
+    Instant began;
     std::map<Key, Model::Moment> oldest;
     std::map<Key, std::string> found;
   };

@@ -19,11 +19,12 @@ Ticket Owner::read_by_stream(Key key) {
 }
 
 void Owner::fetch(const Ticket& ticket, Key key, Model::Moment oldest) {
+  const Instant began = world().now();
   core().read(container_of(key), bytes_of(key),
               [=, this](const std::exception_ptr& error, std::optional<std::string_view> value) {
                 const Outcome outcome = outcome_of(error);
                 if (outcome == Outcome::kDataLost)
-                  model_.reported_lost(record(), shard_of(key), {key});
+                  model_.reported_lost(record(), shard_of(key), {key}, began);
                 if (error) {
                   finish(ticket, outcome);
                 } else {
@@ -109,7 +110,7 @@ std::vector<Key> Owner::keys_around(Key key) const {
 }
 
 std::shared_ptr<Owner::Sweep> Owner::start_sweep(Key key) {
-  auto sweep = std::make_shared<Sweep>(Sweep{key});
+  auto sweep = std::make_shared<Sweep>(Sweep{key, world().now()});
   for (const Key other : keys_around(key))
     sweep->oldest[other] = model_.oldest_allowed(epoch(), other);
   return sweep;
@@ -170,7 +171,9 @@ void Owner::note_found(Sweep& sweep, std::string_view key, std::string_view valu
 
 void Owner::finish_sweep(const Ticket& ticket, const Sweep& sweep, Outcome outcome) {
   if (outcome == Outcome::kDataLost) {
-    model_.reported_lost(record(), shard_of(sweep.key), keys_around(sweep.key));
+    std::vector<Key> unread = keys_around(sweep.key);
+    std::erase_if(unread, [&](Key key) { return sweep.found.contains(key); });
+    model_.reported_lost(record(), shard_of(sweep.key), unread, sweep.began);
   }
   for (const auto& [key, oldest] : sweep.oldest) {
     const auto found = sweep.found.find(key);

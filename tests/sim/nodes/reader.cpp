@@ -31,7 +31,7 @@ void Reader::read_page(const client::ScanRequest& request) {
     if (request.container <= kContainers) {
       core().scan(request, [=, this](const std::exception_ptr& error, const auto& page) {
         if (outcome_of(error) == Outcome::kDataLost)
-          model_.reported_lost(core_.record(), request.shard, model_.keys());
+          model_.reported_lost(core_.record(), request.shard, unread_keys(request), began_at_);
         error ? finish(error) : on_page(request, page);
       });
       return;
@@ -41,6 +41,17 @@ void Reader::read_page(const client::ScanRequest& request) {
     model_.observed_at_one_instant(found_, began_at_, taken_at_);
     finish(nullptr);
   });
+}
+
+std::vector<Key> Reader::unread_keys(const client::ScanRequest& request) const {
+  const protocol::HeapRecord& record = core_.record();
+  const auto shards = static_cast<std::uint32_t>(record.shards.size());
+  std::vector<Key> keys = model_.keys();
+  std::erase_if(keys, [&](Key key) {
+    return found_.contains(key) || container_of(key) != request.container ||
+           protocol::shard_of(hash_of(record.heap, key), shards) != request.shard;
+  });
+  return keys;
 }
 
 void Reader::on_page(client::ScanRequest request, const client::ScanPage& page) {

@@ -33,6 +33,7 @@ class Reader final : public Process, private client::SessionIo {
   /// Each use is followed by an `advance`.
   client::SnapshotCore& core();
   void read_page(const client::ScanRequest& request);
+  std::vector<Key> unread_keys(const client::ScanRequest& request) const;
   void on_page(client::ScanRequest request, const client::ScanPage& page);
   void finish(const std::exception_ptr& error);
 

@@ -37,9 +37,11 @@ ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capa
       reads_(holdings_.counts(0)) {
   world().trace("{} starts as {:x}", this->address(), id());
   if (disk != nullptr) {
-    const auto delay = [](const auto& below) {
+    const auto delay = [this](const auto& below) {
       const Duration most = below(200) == 0 ? 300ms : 2ms;
-      return Duration(below(most.count() + 1));
+      const Duration drawn(below(most.count() + 1));
+      if (drawn > 2ms) world().note_slow_disk(drawn);
+      return drawn;
     };
     disk->on_request = guarded([this, delay] {
       after(delay([&](std::uint64_t bound) { return world().below(bound); }),
@@ -229,7 +231,7 @@ std::uint64_t ServerNode::shard_bytes(protocol::HeapId heap, protocol::ShardInde
 
 const server::Object* ServerNode::find(protocol::HeapId heap, Key key) {
   const auto copy = holdings_.find(heap);
-  if (!copy) return nullptr;
+  if (!copy || copy->shard_count() == 0) return nullptr;
   const std::uint64_t hash = hash_of(heap, key);
   const auto* tables = copy->shard(protocol::shard_of(hash, copy->shard_count())).held();
   const server::Table* table = tables == nullptr ? nullptr : tables->find(container_of(key));

@@ -61,7 +61,7 @@ void Cloners::audit() {
     world_.violate("a snapshot's reader never ended");
   count_ended();
   if (simulation_.healthy() && std::ranges::none_of(simulation_.model.keys(), [this](Key key) {
-        return simulation_.was_corrupted(key);
+        return simulation_.model.excused(key);
       })) {
     const auto& last = readers_.emplace_back(simulation_.start_reader());
     last->read_all();

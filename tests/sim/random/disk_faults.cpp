@@ -68,12 +68,12 @@ void Nemesis::restore_recent_image() {
 
 void Nemesis::spoil(std::size_t index, std::uint64_t kind) {
   const auto& server = simulation_.servers[index];
-  if (!server || simulation_.has_spoiled_disk() || simulation_.etcd_is_behind() ||
-      !simulation_.can_lose(server->id())) {
-    return;
-  }
+  if (!server || simulation_.has_spoiled_disk() || simulation_.etcd_is_behind()) return;
+  const bool empties =
+      simulation_.disk(index) == nullptr || kind == 4 || !simulation_.can_lose(server->id());
+  if (!try_doom(server->id())) return;
   has_destroyed_data_ = true;
-  if (simulation_.disk(index) == nullptr || kind == 4) {
+  if (empties) {
     world_.trace("FAULT: {} gets an empty disk", server_address(index));
     images_.erase(index);
     simulation_.give_disk(index);

@@ -7,7 +7,6 @@ HastyOperator::HastyOperator(Simulation& simulation, bool accepts_losses)
       world_(simulation.world),
       accepts_losses_(accepts_losses),
       longest_gap_(world_.pick<Duration>({200ms, 1s, 3s})) {
-  simulation.may_forget_sound_copies = true;
   simulation.model.doubt([](const protocol::HeapRecord& record, protocol::ShardIndex shard) {
     return record.shards[shard].lost;
   });

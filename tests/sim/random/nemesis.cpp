@@ -74,11 +74,19 @@ std::string Nemesis::random_address() {
   return random_server();
 }
 
+bool Nemesis::try_doom(protocol::ServerId server) {
+  if (!destroys_last_copies_) return simulation_.can_lose(server);
+  destroyed_shards_.merge(simulation_.shards_that_need(server));
+  return true;
+}
+
 void Nemesis::kill_server() { kill(world_.below(simulation_.servers.size())); }
 
 void Nemesis::kill(std::size_t index) {
   auto& server = simulation_.servers[index];
-  if (!server || simulation_.etcd_is_behind() || !simulation_.can_lose(server->id())) return;
+  if (!server || simulation_.etcd_is_behind()) return;
+  const bool has_disk = simulation_.disk(index) != nullptr;
+  if (!(has_disk ? simulation_.can_lose(server->id()) : try_doom(server->id()))) return;
   world_.trace("FAULT: {} dies", server->address());
   // A host that loses power closes no connection.
   if (world_.one_in(4)) block(server->address(), "*");

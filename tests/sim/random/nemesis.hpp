@@ -23,6 +23,10 @@ class Nemesis {
   void favour_absences();
   /// From now on some faults pause one of so many racks, or restart a server out of reach.
   void favour_racks(std::size_t racks);
+  /// From now on a server may lose its memory or its disk though no other has its writes.
+  void destroy_last_copies() { destroys_last_copies_ = true; }
+  /// Those that this has left with no whole copy.
+  const ShardSet& destroyed_shards() const { return destroyed_shards_; }
   void stop() { stopped_ = true; }
   std::uint64_t faults() const { return faults_; }
   /// Whether any server has lost what it held. Until then no power cut may call for an operator.
@@ -38,6 +42,8 @@ class Nemesis {
   std::string random_server();
   std::string random_address();
 
+  /// Whether the server may lose all that it has. If so, it must.
+  bool try_doom(protocol::ServerId server);
   void kill_server();
   void kill(std::size_t index);
   void stop_server();
@@ -89,6 +95,8 @@ class Nemesis {
   bool stopped_ = false;
   std::map<std::size_t, SimulatedDisk::Image> images_;
   bool has_destroyed_data_ = false;
+  bool destroys_last_copies_ = false;
+  ShardSet destroyed_shards_;
 };
 
 }  // namespace farheap::sim

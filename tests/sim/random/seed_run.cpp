@@ -6,11 +6,22 @@
 #include "base/units.hpp"
 #include "sim/audit.hpp"
 #include "sim/random/cloners.hpp"
+#include "sim/random/content_watch.hpp"
 #include "sim/random/hasty_operator.hpp"
 #include "sim/random/health_watch.hpp"
 #include "sim/random/nemesis.hpp"
 
 namespace farheap::sim {
+namespace {
+
+void excuse_only(Simulation& simulation, const ShardSet& doomed) {
+  simulation.model.doubt([&](const protocol::HeapRecord& record, protocol::ShardIndex shard) {
+    return simulation.copies.is_beyond_telling(record, shard) ||
+           (record.shards[shard].lost && doomed.contains(shard));
+  });
+}
+
+}  // namespace
 
 SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   Simulation simulation(seed);
@@ -50,6 +61,11 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
     nemesis.favour_racks(shape.racks);
     health.emplace(simulation, shape.racks);
   }
+  if (mode.losses) {
+    nemesis.destroy_last_copies();
+    excuse_only(simulation, nemesis.destroyed_shards());
+  }
+  ContentWatch contents(simulation);
   std::optional<HastyOperator> hasty;
   if (mode.forgets) hasty.emplace(simulation, mode.accepts_losses);
   world.run_for(12s);
@@ -64,7 +80,6 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   const bool needed_operator =
       mode.disks ? simulation.give_up_lost_disks() : simulation.forget_the_dead();
   const bool accepted_loss = hasty && hasty->has_accepted();
-  // An `accept-loss` that was cut short has given up copies, and must be run again.
   if (needed_operator && !accepted_loss && shape.disks == shape.servers &&
       !nemesis.has_destroyed_data()) {
     world.violate("the pool needed an operator, though every disk was sound");
@@ -77,13 +92,16 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
     world.violate("a server that was asked to stop never did");
   }
   if (cloners) cloners->audit();
-  const bool may_stay_lost =
-      accepted_loss && std::ranges::any_of(simulation.record().shards, &protocol::Shard::lost);
-  if (health && !may_stay_lost && !simulation.copies.awaits_word()) health->await_health();
+  ShardSet doomed = nemesis.destroyed_shards();
+  for (protocol::ShardIndex shard = 0; shard < simulation.record().shards.size(); ++shard) {
+    if (accepted_loss && simulation.record().shards[shard].lost) doomed.insert(shard);
+  }
+  if (health && doomed.empty() && !simulation.copies.awaits_word()) health->await_health();
   // The forgotten servers are back, so a record that says "lost" is no longer an excuse.
-  if (!may_stay_lost)
-    simulation.model.doubt(std::bind_front(&CopyWatch::is_beyond_telling, &simulation.copies));
-  may_stay_lost ? audit_reads(simulation) : audit(simulation);
+  excuse_only(simulation, doomed);
+  contents.stop();
+  audit(simulation, doomed);
+  contents.report();
   return {world.violations(),
           nemesis.faults(),
           simulation.model.reads_checked(),

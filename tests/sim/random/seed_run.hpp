@@ -12,8 +12,7 @@ struct SeedResult {
   std::uint64_t faults = 0;
   std::uint64_t reads_checked = 0;
   std::uint64_t catch_ups = 0;
-  /// Both members of a shard died, and so did the owner that knew an older copy to be whole. Only
-  /// the reads were audited.
+  /// Both members of a shard died, and so did the owner that knew an older copy to be whole.
   bool lost_two = false;
   /// etcd went back or a disk was lost, and the pool waited until its dead servers were forgotten.
   bool needed_operator = false;
@@ -32,6 +31,8 @@ struct Mode {
   bool forgets = false;
   bool accepts_losses = false;
   bool racks = false;
+  /// Servers lose their memory or their disk even with a shard's last copy.
+  bool losses = false;
 };
 
 SeedResult run_seed(std::uint64_t seed, const Mode& mode = {});

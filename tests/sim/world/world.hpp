@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -50,6 +51,12 @@ class World {
   void witness(std::string_view bytes);
   std::uint64_t fingerprint() const { return fingerprint_; }
 
+  /// Now and then a server's disk or etcd's takes long, though no fault was asked for.
+  void note_slow_disk(Duration delay) {
+    slow_disk_until_ = std::max(slow_disk_until_, now_ + delay);
+  }
+  Instant slow_disk_until() const { return slow_disk_until_; }
+
   void violate(const std::string& what);
   const std::vector<std::string>& violations() const { return violations_; }
 
@@ -59,6 +66,7 @@ class World {
 
   std::mt19937_64 random_;
   Instant now_;
+  Instant slow_disk_until_ = Instant::min();
   std::multimap<Instant, std::function<void()>> events_;  // Equal times keep their order.
   bool tracing_;
   std::uint64_t fingerprint_ = 0;
