@@ -62,10 +62,15 @@ add_test(NAME Simulator.LossesWithDisks COMMAND farheap-sim --losses --disks --s
 
 # The first violation of the first seed that fails must be a wrong read.
 foreach(bug one-ack incomplete-read no-levelling)
-  add_test(NAME Simulator.Catches.${bug} COMMAND farheap-sim-planted --seeds 1000 --most-failures 1)
+  add_test(NAME Simulator.Catches.${bug}
+           COMMAND farheap-sim-planted --trust-copies --seeds 1000 --most-failures 1)
   set_tests_properties(Simulator.Catches.${bug} PROPERTIES ENVIRONMENT FARHEAP_PLANTED_BUG=${bug}
                        PASS_REGULAR_EXPRESSION "seed [0-9]+: [ 0-9.]+ owner [0-9]+ read")
 endforeach()
+add_test(NAME Simulator.Catches.one-ack.InTheCopies COMMAND farheap-sim-planted --seeds 20)
+set_tests_properties(
+  Simulator.Catches.one-ack.InTheCopies PROPERTIES ENVIRONMENT FARHEAP_PLANTED_BUG=one-ack
+                                                   PASS_REGULAR_EXPRESSION "lacks the saved write")
 
 # An open bug (journal/bugs). The test passes while its seed shows the bug. Otherwise it is skipped,
 # since another compiler, or any change, can give the seed another schedule.

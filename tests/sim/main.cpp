@@ -28,6 +28,7 @@ int main(int argc, char** argv) {
       ->needs("--forgets");
   app.add_flag("--racks", mode.racks, "Pause whole racks, and restart servers out of reach");
   app.add_flag("--losses", mode.losses, "Destroy last copies too");
+  app.add_flag("--trust-copies", mode.trusts_copies, "Do not look into the servers during faults");
   CLI11_PARSE(app, argc, argv);
   std::string flags;
   for (const CLI::Option* option : app.parse_order()) {

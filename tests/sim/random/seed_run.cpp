@@ -101,7 +101,7 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   excuse_only(simulation, doomed);
   contents.stop();
   audit(simulation, doomed);
-  contents.report();
+  if (!mode.trusts_copies) contents.report();
   return {world.violations(),
           nemesis.faults(),
           simulation.model.reads_checked(),

@@ -33,6 +33,8 @@ struct Mode {
   bool racks = false;
   /// Servers lose their memory or their disk even with a shard's last copy.
   bool losses = false;
+  /// A copy that lacks a saved write is a violation only if a client meets it.
+  bool trusts_copies = false;
 };
 
 SeedResult run_seed(std::uint64_t seed, const Mode& mode = {});
