@@ -9,6 +9,7 @@
 #include "base/units.hpp"
 #include "coordinator/imports.hpp"
 #include "coordinator/packing.hpp"
+#include "protocol/drop_note.hpp"
 #include "protocol/heap_allowance.hpp"
 #include "protocol/unfinished_name.hpp"
 
@@ -130,6 +131,8 @@ void Allowances::divide_pool() {
   std::vector<Ration::Demand> demands;
   for (const Server* server : counted_servers(pool_.roster)) {
     demands.push_back({server->id(), server->committed_bytes(), room_on(*server)});
+    if (const protocol::FillReport* note = server->note_on(0, 0, protocol::kDropNoteSource))
+      accounts_[server->id()].counted_drops = note->since;
   }
   const PendingBytes pending = measure_pending(pool_);
   moving_ = pending.outgoing > 0;
@@ -229,6 +232,8 @@ void Allowances::send_allowance(const Server& server) {
       allowance.tenants.push_back({protocol::allowance_name(std::get<HeapId>(scope)), limit});
     }
   }
+  if (const auto drops = accounts_[server.id()].counted_drops)
+    allowance.tenants.push_back({std::string(protocol::kCountedDropsName), *drops});
   accounts_[server.id()].left_bytes = excess(allowance.limit_bytes, server.committed_bytes());
   std::optional<protocol::Allowance>& sent = accounts_[server.id()].sent;
   if (sent == allowance) return;

@@ -1,4 +1,5 @@
 // Credit, quotas and a full server.
+#include "protocol/drop_note.hpp"
 #include "protocol/journal_footprint.hpp"
 #include "server/replica_fixture.hpp"
 
@@ -57,6 +58,28 @@ TEST_F(Credit, NeverExceedsTheAllowanceAndLapsesAtACloseOrAnOpen) {
   ++record.owner_epoch;
   publish();
   EXPECT_EQ(server(1).holdings.ledger().server_balance().credit_bytes, 0U);
+}
+
+TEST_F(Credit, IsNotSoldFromTheRoomOfADropThatTheAllowanceHasNotCounted) {
+  const auto allow = [this](std::uint64_t counted_drops) {
+    server(1).replica.on_control(
+        protocol::Allowance{100'000, {{std::string(protocol::kCountedDropsName), counted_drops}}});
+  };
+  allow(0);
+  ASSERT_EQ(owner_at(1).write(1, {{"k", std::string(90'000, 'v')}}), DataStatus::kOk);
+  set_members({{2}, {3}});
+  publish();
+  ++record.heap;
+  set_members({{1}, {2}});
+  publish();
+  TestOwner rival = owner_at(1);
+  EXPECT_LT(ask(rival, 50'000, 50'000).balance.credit_bytes, 10'000U);
+  allow(0);
+  EXPECT_LT(ask(rival, 50'000, 50'000).balance.credit_bytes, 10'000U);
+  const auto notes = server(1).reporter.heartbeat({}).fills;
+  EXPECT_EQ(std::ranges::count(notes, protocol::drop_note(1)), 1);
+  allow(1);
+  EXPECT_EQ(ask(rival, 50'000, 50'000).balance.credit_bytes, 50'000U);
 }
 
 TEST_F(Credit, OfAnOwnerThatLeftAJournalIsKeptForTheRedo) {

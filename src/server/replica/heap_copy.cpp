@@ -90,7 +90,11 @@ void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::S
                             doubt == DiskDoubt::kMayLackRecords},
                            self);
   }
-  ledger_.adjust(account_, growth_bytes);
+  if (growth_bytes < 0 && !record.removed) {
+    ledger_.drop(account_, -growth_bytes);
+  } else {
+    ledger_.adjust(account_, growth_bytes);
+  }
   is_member_ = std::ranges::any_of(record.shards, [&](const protocol::Shard& each) {
     return each.find_member(self) != nullptr;
   });
@@ -236,6 +240,11 @@ protocol::Balance HeapCopy::book_writes(protocol::Epoch owner_epoch, std::int64_
 
 void HeapCopy::book_change(std::int64_t growth_bytes) {
   ledger_.adjust(account_, growth_bytes);
+  changed_ = true;
+}
+
+void HeapCopy::erase(Lane& lane, protocol::ShardIndex index) {
+  ledger_.drop(account_, -shard(index).erase(lane));
   changed_ = true;
 }
 

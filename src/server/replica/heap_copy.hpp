@@ -88,6 +88,8 @@ class HeapCopy {
   protocol::Balance book_writes(protocol::Epoch owner_epoch, std::int64_t growth_bytes);
   /// For any other change, which leaves credit alone.
   void book_change(std::int64_t growth_bytes);
+  /// For a released copy.
+  void erase(Lane& lane, protocol::ShardIndex index);
 
   void note_hung_plug_in() { ++hung_plug_ins_; }
   std::uint32_t hung_plug_ins() const { return hung_plug_ins_; }

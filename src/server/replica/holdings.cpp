@@ -96,14 +96,10 @@ std::vector<protocol::FillReport> Holdings::doubts() const {
   return doubts_.value_or(std::vector{protocol::restarting_note()});
 }
 
-void Holdings::allow(const protocol::Allowance& allowance) {
-  if (archive_ != nullptr)
-    archive_->log().keep(Log::Kind::kAllowance, 0, protocol::encode(allowance));
-  ledger_.allow(allowance);
-}
+void Holdings::allow(const protocol::Allowance& allowance) { ledger_.allow(allowance); }
 
 void Holdings::erase_released(Lane& lane, HeapCopy& heap, protocol::ShardIndex shard) {
-  heap.book_change(heap.shard(shard).erase(lane));
+  heap.erase(lane, shard);
   if (heap.answers_for_any()) return;
   const std::lock_guard hold(mutex_);
   dropped_.push_back(heap.id());

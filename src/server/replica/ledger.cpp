@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <mutex>
+#include <utility>
 
 #include "base/check.hpp"
+#include "protocol/drop_note.hpp"
 #include "protocol/heap_allowance.hpp"
 
 namespace farheap::server {
@@ -40,6 +42,21 @@ void Ledger::allow(const protocol::Allowance& allowance) {
   limit_bytes_ = std::min(capped(allowance.limit_bytes), capacity_bytes_);
   tenant_limits_.clear();
   for (const auto& [tenant, bytes] : allowance.tenants) tenant_limits_[tenant] = capped(bytes);
+  const auto counted = tenant_limits_.extract(std::string(protocol::kCountedDropsName));
+  leader_counts_drops_ = !counted.empty();
+  std::erase_if(drops_, [&](const Drop& drop) {
+    return counted.empty() || std::cmp_less_equal(drop.number, counted.mapped());
+  });
+  for (const Drop& drop : drops_) lower_limits(drop);
+}
+
+void Ledger::lower_limits(const Drop& drop) {
+  const auto lower = [&](std::int64_t& limit) { limit -= std::min(limit, drop.bytes); };
+  lower(limit_bytes_);
+  for (const std::string& name : {drop.tenant, drop.heap_name}) {
+    if (const auto limit = tenant_limits_.find(name); limit != tenant_limits_.end())
+      lower(limit->second);
+  }
 }
 
 protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& request) {
@@ -113,6 +130,20 @@ protocol::Balance Ledger::spend(Account& account, std::int64_t growth_bytes) {
 void Ledger::adjust(Account& account, std::int64_t growth_bytes) {
   const std::lock_guard hold(lock_);
   book(account, growth_bytes, account.totals.credit_bytes);
+}
+
+void Ledger::drop(Account& account, std::int64_t bytes) {
+  if (bytes == 0) return;
+  Drop drop{0, account.tenant, protocol::allowance_name(account.heap), bytes};
+  const std::lock_guard hold(lock_);
+  book(account, -bytes, account.totals.credit_bytes);
+  drop.number = ++drop_count_;
+  if (leader_counts_drops_) lower_limits(drops_.emplace_back(std::move(drop)));
+}
+
+std::uint64_t Ledger::drop_count() {
+  const std::lock_guard hold(lock_);
+  return drop_count_;
 }
 
 void Ledger::cancel_credit(Account& account) {

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -87,6 +88,9 @@ class Ledger {
   protocol::Balance spend(Account& account, std::int64_t growth_bytes);
   /// Books a repair or a drop, which leaves credit alone.
   void adjust(Account& account, std::int64_t growth_bytes);
+  /// The same for a copy that now lies elsewhere. See protocol/drop_note.hpp.
+  void drop(Account& account, std::int64_t bytes);
+  std::uint64_t drop_count();
   void cancel_credit(Account& account);
   /// Moves all the credit to another account of the same tenant.
   void pass_on_credit(Account& from, Account& to);
@@ -108,6 +112,14 @@ class Ledger {
   std::uint64_t overhead_bytes();
 
  private:
+  struct Drop {
+    std::uint64_t number = 0;
+    std::string tenant;
+    std::string heap_name;
+    std::int64_t bytes = 0;
+  };
+
+  void lower_limits(const Drop& drop);
   void book(Account& account, std::int64_t used_change, std::int64_t credit);
   /// What the allowance of a tenant or a heap has left, if it has one.
   std::int64_t room_under(const std::string& name, const Totals& totals) const;
@@ -131,6 +143,10 @@ class Ledger {
   LoanLine loans_;
   std::map<std::string, Totals> tenant_totals_;
   std::map<std::string, std::int64_t> tenant_limits_;
+  std::uint64_t drop_count_ = 0;
+  /// The last allowance did not count these.
+  std::deque<Drop> drops_;
+  bool leader_counts_drops_ = false;
 };
 
 }  // namespace farheap::server

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/drop_note.hpp"
 #include "protocol/idle_note.hpp"
 #include "protocol/release_note.hpp"
 #include "protocol/released_copy.hpp"
@@ -25,6 +26,7 @@ bool has_released_copy(const protocol::HeapRecord& record, protocol::ShardIndex 
 
 protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between_heaps) {
   measure_load(now);
+  drop_count_ = holdings_.ledger().drop_count();
   protocol::Heartbeat beat = totals();
   for (const auto heaps = holdings_.heaps(); const auto& heap : *heaps) {
     between_heaps();
@@ -88,6 +90,7 @@ void Reporter::add_notes(protocol::Heartbeat& beat) const {
   std::ranges::copy(holdings_.doubts(), std::back_inserter(beat.fills));
   if (!holdings_.ledger().has_ample_room_for_tombstones())
     beat.fills.push_back(protocol::tombstone_note());
+  beat.fills.push_back(protocol::drop_note(drop_count_));
   if (forwarded_) beat.fills.push_back(protocol::FillReport::forwarded());
   for (const auto& [heap, last] : reported_) {
     beat.fills.insert(beat.fills.end(), last.shard_notes.begin(), last.shard_notes.end());

@@ -42,6 +42,7 @@ class Reporter {
   Holdings& holdings_;
   const bool forwarded_;  // See `FillReport::forwarded`.
   std::map<protocol::HeapId, Reported> reported_;
+  std::uint64_t drop_count_ = 0;  // As of before those reports.
   Instant load_reported_at_;
   Instant traffic_reported_at_;
   Instant measured_at_;

@@ -164,8 +164,7 @@ TEST_F(Credit, KnownBugWritesThatAPausedServerTookAreClaimedAgain) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(promised, sim.limit_bytes()), "promised");
 }
 
-// Expected to fail: journal/bugs/claimed-credit-passes-the-limit.md.
-TEST_F(Credit, KnownBugAnOldDiskSellsTheRoomOfWhatItLacks) {
+TEST_F(Credit, AnOldDiskDoesNotSellTheRoomOfWhatItLacks) {
   start({.servers = 2, .shards = 1, .capacity_bytes = kMiB, .disks = 2});
   ASSERT_EQ(fill(700 * kKiB), Outcome::kOk);
   world.run_for(2s);
@@ -178,7 +177,7 @@ TEST_F(Credit, KnownBugAnOldDiskSellsTheRoomOfWhatItLacks) {
   owner->write({{next, 8 * kValueBytes}});
   world.run_for(50ms);
   const std::uint64_t promised = sim.heap_bytes() + sim.servers[1]->balance().credit_bytes;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(promised, sim.limit_bytes()), "promised");
+  EXPECT_LE(promised, sim.limit_bytes());
 }
 
 TEST_F(Credit, AFullPoolOfLargeShardsHasRoomToRepair) {
