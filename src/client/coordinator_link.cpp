@@ -189,6 +189,8 @@ void CoordinatorLink::advance() {
   });
   if (overdue) {
     ++timeouts_;
+    if (context_.record.heap != 0)
+      context_.send(link_, protocol::encode_control(protocol::ReportFull::farewell(ownership())));
     move_on("the coordinator at " + addresses_[address_] + " does not answer");
   }
   if (link_ == 0) {

@@ -77,6 +77,15 @@ void Allowances::note_join(const Server& server) {
   joined_ = true;
 }
 
+void Allowances::note_owners_end(const Heap& heap) {
+  ended_owners_[heap.id()] = heap.owner_link_epoch;
+  for (const auto& named : heap.record.servers) {
+    const Server* server = pool_.roster.find(named.server);
+    if (server != nullptr && server->audible && accounts_[named.server].sent)
+      send_allowance(*server);
+  }
+}
+
 void Allowances::run() {
   if (!std::exchange(joined_, false)) return;
   hurry();
@@ -115,6 +124,10 @@ void Allowances::tick() {
   std::erase_if(accounts_, [&](const auto& entry) {
     const Server* server = pool_.roster.find(entry.first);
     return server == nullptr || !server->up();
+  });
+  std::erase_if(ended_owners_, [&](const auto& entry) {
+    const Heap* heap = pool_.catalog.find(entry.first);
+    return heap == nullptr || heap->owner_link != 0 || pool_.heap_credit(*heap) == 0;
   });
   divide_pool();
   divide_caps();
@@ -231,6 +244,10 @@ void Allowances::send_allowance(const Server& server) {
     } else if (accounts_[server.id()].find(scope) != nullptr) {
       allowance.tenants.push_back({protocol::allowance_name(std::get<HeapId>(scope)), limit});
     }
+  }
+  for (const auto& [heap, epoch] : ended_owners_) {
+    if (server.assigned.copies_by_heap.contains(heap))
+      allowance.tenants.push_back({protocol::ended_owner_name(heap), epoch});
   }
   if (const auto drops = accounts_[server.id()].counted_drops)
     allowance.tenants.push_back({std::string(protocol::kCountedDropsName), *drops});

@@ -31,6 +31,8 @@ class Allowances {
   void note_join(const Server& server);
   /// Space is about to come back, so the pool is not called full until it has been counted.
   void note_removal() { removal_.extend(pool_.now); }
+  /// The owner's process has ended, so nothing can spend its credit.
+  void note_owners_end(const Heap& heap);
   /// Something has happened that should not wait for the next round.
   void hurry() { due_at_ = {}; }
   /// Call it before the records that end moves go out.
@@ -95,6 +97,7 @@ class Allowances {
   Balancer& balancer_;
   std::map<ServerId, Account> accounts_;
   std::optional<std::set<ServerId>> leavers_;
+  std::map<HeapId, Epoch> ended_owners_;  // Until their credit has lapsed.
   Recall recall_{pool_};
   Space space_;  // As of the last round.
   /// What would be spare if the shards of unknown size were empty.

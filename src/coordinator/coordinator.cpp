@@ -62,6 +62,10 @@ void Coordinator::link_closed(LinkId link, Instant now) {
   if (leader_) leader_->link_closed(link);
 }
 
+void Coordinator::host_closed(LinkId link) {
+  if (leader_) leader_->host_closed(link);
+}
+
 void Coordinator::host_acknowledged(LinkId link) {
   if (leader_) leader_->host_acknowledged(link);
 }

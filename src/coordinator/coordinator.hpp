@@ -47,6 +47,8 @@ class Coordinator {
   /// `tenant` is the one whose key the peer proved, or empty for the pool secret.
   void link_opened(LinkId link, std::string tenant);
   void link_closed(LinkId link, Instant now);
+  /// Comes before that if the peer's host has closed the link in good order.
+  void host_closed(LinkId link);
   /// An owner is about to be pinged, and its kernel has acknowledged all that was sent before.
   void host_acknowledged(LinkId link);
   void receive(LinkId link, protocol::ControlMessage message, Instant now);

@@ -125,6 +125,15 @@ void Leader::link_closed(LinkId link) {
   }
 }
 
+void Leader::host_closed(LinkId link) {
+  const auto found = heaps_by_link_.find(link);
+  if (found == heaps_by_link_.end()) return;
+  for (const HeapId id : found->second) {
+    const Heap* heap = pool_.catalog.find(id);
+    if (heap != nullptr && heap->owner_link == link) allowances_.note_owners_end(*heap);
+  }
+}
+
 void Leader::host_acknowledged(LinkId link) {
   const auto found = heaps_by_link_.find(link);
   if (found == heaps_by_link_.end()) return;
@@ -236,6 +245,7 @@ void Leader::serve(LinkId link, const std::string& tenant,
 }
 
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::ReportFull& request) {
+  if (request.is_farewell()) return link_closed(link);
   if (!pool_.catalog_checked &&
       check_owner(pool_, tenant, request.owner).verdict == Verdict::kRetry) {
     return pool_.actions.send(

@@ -32,6 +32,7 @@ class Leader {
   void from_server(Server& server, protocol::ControlMessage message);
   void from_client(LinkId link, const std::string& tenant, const protocol::ControlMessage& message);
   void link_closed(LinkId link);
+  void host_closed(LinkId link);
   void host_acknowledged(LinkId link);
   /// Brings every server and the catalog into step.
   void review_servers();

@@ -122,7 +122,11 @@ class Service::Driver {
     const LinkId link = ++last_link_;
     machine_.link_opened(link, connection->identity().tenant);
     connection->set_handlers({.on_frame = [this, link](auto frame) { receive(link, frame); },
-                              .on_close = [this, link](const auto&) { drop(link); }});
+                              .on_close =
+                                  [this, link](const transport::CloseReason& reason) {
+                                    if (reason.orderly) machine_.host_closed(link);
+                                    drop(link);
+                                  }});
     links_[link] = std::move(connection);
   }
 

@@ -158,6 +158,10 @@ struct ReportFull {
   /// Asks whether the coordinator still leads. It names no server, so a leader changes nothing,
   /// and answers `kRetry` without the record.
   static ReportFull heartbeat(const Ownership& owner) { return {.owner = owner}; }
+  /// A last heartbeat, from an owner that hangs up and lives on. Without it, a link that its host
+  /// closes in good order shows that the process has ended.
+  static ReportFull farewell(const Ownership& owner) { return {.owner = owner, .bytes = 1}; }
+  bool is_farewell() const { return server == 0 && bytes == 1; }
   FARHEAP_FIELDS(request, owner, server, shard, bytes)
 };
 

@@ -164,10 +164,20 @@ bool HeapCopy::disconnect_owner(protocol::Epoch owner_epoch) {
   return true;
 }
 
+void HeapCopy::note_owners_end() {
+  const std::lock_guard hold(lock_);
+  cancel_unusable_credit();
+  changed_ = true;
+}
+
 // An owner that is cut off goes on spending, so a broken link alone cancels nothing.
 void HeapCopy::cancel_unusable_credit() {
-  if (owner_connections_ == 0 && (record_->owner_token == 0 || !is_member_))
+  // The next owner needs a journal's credit to redo it.
+  if (owner_connections_ == 0 &&
+      (record_->owner_token == 0 || !is_member_ ||
+       (ledger_.has_ended(account_, record_->owner_epoch) && !has_journal()))) {
     ledger_.cancel_credit(account_);
+  }
   if (has_bequest_ && !(is_member_ && has_journal())) {
     ledger_.cancel_credit(bequest_);
     has_bequest_ = false;

@@ -88,6 +88,8 @@ class HeapCopy {
   protocol::Balance book_writes(protocol::Epoch owner_epoch, std::int64_t growth_bytes);
   /// For any other change, which leaves credit alone.
   void book_change(std::int64_t growth_bytes);
+  /// An allowance has said so.
+  void note_owners_end();
   /// For a released copy.
   void erase(Lane& lane, protocol::ShardIndex index);
 

@@ -1,4 +1,5 @@
 #include "server/replica/holdings.hpp"
+#include "protocol/heap_allowance.hpp"
 #include "protocol/restart.hpp"
 
 #include <algorithm>
@@ -96,7 +97,13 @@ std::vector<protocol::FillReport> Holdings::doubts() const {
   return doubts_.value_or(std::vector{protocol::restarting_note()});
 }
 
-void Holdings::allow(const protocol::Allowance& allowance) { ledger_.allow(allowance); }
+void Holdings::allow(const protocol::Allowance& allowance) {
+  ledger_.allow(allowance);
+  for (const protocol::TenantAllowance& listed : allowance.tenants) {
+    const protocol::HeapId id = protocol::heap_of_ended_owner(listed.tenant);
+    if (const auto heap = id != 0 ? find(id) : nullptr) heap->note_owners_end();
+  }
+}
 
 void Holdings::erase_released(Lane& lane, HeapCopy& heap, protocol::ShardIndex shard) {
   heap.erase(lane, shard);

@@ -146,6 +146,13 @@ std::uint64_t Ledger::drop_count() {
   return drop_count_;
 }
 
+bool Ledger::has_ended(const Account& account, protocol::Epoch owner_epoch) {
+  const std::string name = protocol::ended_owner_name(account.heap);
+  const std::lock_guard hold(lock_);
+  const auto listed = tenant_limits_.find(name);
+  return listed != tenant_limits_.end() && std::cmp_equal(listed->second, owner_epoch);
+}
+
 void Ledger::cancel_credit(Account& account) {
   const std::lock_guard hold(lock_);
   account.wanted_bytes = 0;

@@ -91,6 +91,8 @@ class Ledger {
   /// The same for a copy that now lies elsewhere. See protocol/drop_note.hpp.
   void drop(Account& account, std::int64_t bytes);
   std::uint64_t drop_count();
+  /// By the last allowance.
+  bool has_ended(const Account& account, protocol::Epoch owner_epoch);
   void cancel_credit(Account& account);
   /// Moves all the credit to another account of the same tenant.
   void pass_on_credit(Account& from, Account& to);

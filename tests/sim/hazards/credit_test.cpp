@@ -40,6 +40,12 @@ class Credit : public Hazard {
     return other;
   }
 
+  /// The leader never hears its link end.
+  void crash_owners_machine() {
+    sim.network.block(owner->address(), coordinator_address(0));
+    crash_owner();
+  }
+
   void borrow_and_then_free_half() {
     start({.servers = 2, .shards = 4, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
     ASSERT_EQ(fill(), Outcome::kPoolFull);
@@ -178,6 +184,20 @@ TEST_F(Credit, AnOldDiskDoesNotSellTheRoomOfWhatItLacks) {
   world.run_for(50ms);
   const std::uint64_t promised = sim.heap_bytes() + sim.servers[1]->balance().credit_bytes;
   EXPECT_LE(promised, sim.limit_bytes());
+}
+
+// Expected to fail: journal/bugs/loan-and-repair-wait-for-each-other.md.
+TEST_F(Credit, KnownBugACrashedBorrowersWritesHoldUpARepair) {
+  constexpr std::uint64_t kJournalBytes = 600 * kKiB;
+  start({.servers = 3, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  ASSERT_EQ(await(owner->cover_journal(kJournalBytes)), Outcome::kOk);
+  for (std::uint64_t bytes = 0; bytes < kJournalBytes; bytes += kValueBytes)
+    ASSERT_EQ(await(owner->write({{next++, kValueBytes, false}})), Outcome::kOk);
+  crash_owner();
+  sim.kill(0);
+  const bool heals = eventually([&] { return sim.healthy(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals), "heals");
 }
 
 TEST_F(Credit, AFullPoolOfLargeShardsHasRoomToRepair) {
@@ -884,6 +904,28 @@ TEST_F(Credit, OverchargesComeBack) {
   }
 }
 
+TEST_F(Credit, AnIdleHeapHoldsLittleAndACrashedOneNone) {
+  start({.shards = 64});
+  ASSERT_EQ(fill(16 * kMiB), Outcome::kOk);
+  EXPECT_GT(sim.balance().credit_bytes, kMiB);
+  world.run_for(3s);
+  EXPECT_LT(sim.balance().credit_bytes, kMiB);
+  world.run_for(5s);
+  EXPECT_TRUE(owner->asleep());
+  crash_owner();
+  world.run_for(10ms);
+  EXPECT_EQ(sim.balance().credit_bytes, 0);
+}
+
+TEST_F(Credit, OutlastsLinksThatALivingOwnerHangsUp) {
+  start({.shards = 1});
+  owner->write({{next, kMiB}}, 60s);
+  world.run_for(1s);
+  sim.network.block("*", owner->address());
+  world.run_for(30s);
+  EXPECT_GT(sim.balance().credit_bytes, 2 * kMiB);
+}
+
 class CrashedCredit : public Credit {
  protected:
   void SetUp() override {
@@ -897,7 +939,7 @@ class CrashedCredit : public Credit {
     idle_bytes = sim.balance().credit_bytes;
   }
   void crash_and_reopen() {
-    crash_owner();
+    crash_owners_machine();
     world.run_for(10s);
     EXPECT_EQ(sim.balance().credit_bytes, idle_bytes);
     // The new owner reaches no server, so the open alone must cancel the credit.
@@ -916,7 +958,7 @@ TEST_F(CrashedCredit, IsAsLittleAsAnIdleHeapsAndReturnsAtTheNextOpen) { crash_an
 
 TEST_F(CrashedCredit, ReturnsWhenTheHeapIsRemoved) {
   const std::string name = owner->record().name;
-  crash_owner();
+  crash_owners_machine();
   world.run_for(10s);
   sim.coordinators[0]->call("heap.remove",
                             fmt::format(R"({{"tenant": "{}", "heap": "{}"}})", kTenant, name));
@@ -938,7 +980,9 @@ class CreditOfABusyCrash : public Credit {
     start({.servers = 4, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
     for (; next < kKeys + 500; ++next) owner->write({{next, kValueBytes}}, 20s);
     world.run_for(5s);
-    crash_owner();
+  }
+
+  void fill_other_heap() {
     world.run_for(60s);
     Owner& other = start_other_heap(0, 0);
     Key key = kOtherKeys;
@@ -948,13 +992,23 @@ class CreditOfABusyCrash : public Credit {
   }
 };
 
+TEST_F(CreditOfABusyCrash, GoesToOthers) {
+  crash_owner();
+  fill_other_heap();
+  EXPECT_GT(sim.balance().used_bytes, sim.limit_bytes() * 85 / 100);
+}
+
 // Expected to fail: journal/bugs/crashed-heap-keeps-its-credit.md.
-TEST_F(CreditOfABusyCrash, KnownBugGivesOthersAnEarlyPoolFull) {
+TEST_F(CreditOfABusyCrash, KnownBugOfAMachineGivesOthersAnEarlyPoolFull) {
+  crash_owners_machine();
+  fill_other_heap();
   const std::uint64_t used_bytes = sim.balance().used_bytes;
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(used_bytes, sim.limit_bytes() * 85 / 100), "used_bytes");
 }
 
 TEST_F(CreditOfABusyCrash, LeavesRoomForARepair) {
+  crash_owners_machine();
+  fill_other_heap();
   sim.servers[0] = nullptr;
   world.run_for(5s);
   EXPECT_TRUE(eventually([&] { return sim.healthy(); }));

@@ -47,6 +47,11 @@ void CoordinatorNode::on_frame(Socket socket, std::string_view frame) {
 }
 
 void CoordinatorNode::on_close(Socket socket) {
+  machine_.host_closed(socket);
+  on_reset(socket);
+}
+
+void CoordinatorNode::on_reset(Socket socket) {
   machine_.link_closed(socket, world().now());
   act();
 }

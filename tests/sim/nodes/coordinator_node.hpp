@@ -29,6 +29,7 @@ class CoordinatorNode final : public Process {
   void on_accept(Socket socket, const std::string& peer_address) override;
   void on_frame(Socket socket, std::string_view frame) override;
   void on_close(Socket socket) override;
+  void on_reset(Socket socket) override;
 
   /// Runs whenever it asks for `pool init`, which it gets at once.
   std::function<void()> on_init = [] {};

@@ -70,7 +70,7 @@ void Network::reset_streams(const std::string& address) {
   for (auto& [socket, end] : ends_) {
     if (end.address != address || end.process == nullptr) continue;
     end.incoming.clear();
-    push(socket, Segment::Kind::kClose);
+    push(socket, Segment::Kind::kReset);
   }
 }
 
@@ -120,6 +120,10 @@ bool Network::deliver_one(Socket to) {
     world_.witness(frame);
     process->on_frame(to, frame);
     if (after_frame_) after_frame_();
+  } else if (kind == Segment::Kind::kReset) {
+    ends_.erase(to);
+    push(peer_of(to), kind);
+    process->on_reset(to);
   } else {
     close(to);
     process->on_close(to);

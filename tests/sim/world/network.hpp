@@ -67,7 +67,7 @@ class Network {
   friend class Process;
 
   struct Segment {
-    enum class Kind : std::uint8_t { kOpen, kFrame, kClose };
+    enum class Kind : std::uint8_t { kOpen, kFrame, kClose, kReset };
     Kind kind = Kind::kFrame;
     Instant due;
     std::string frame;
@@ -124,6 +124,8 @@ class Process {
   virtual void on_accept(Socket /*socket*/, const std::string& /*peer_address*/) {}
   virtual void on_frame(Socket socket, std::string_view frame) = 0;
   virtual void on_close(Socket socket) = 0;
+  /// Something other than the peer's host has ended it.
+  virtual void on_reset(Socket socket) { on_close(socket); }
 
  protected:
   Network& network() { return network_; }
