@@ -82,6 +82,24 @@ bool ServerLinks::withholds_answer(ServerId server) const {
          context_.now - peer.answered_write_at >= kReportAfter;
 }
 
+bool ServerLinks::crawls(ServerId server) const {
+  const Peer* peer = find(server);
+  return peer != nullptr && peer->download.crawls();
+}
+
+bool ServerLinks::may_outpace(ServerId other, ServerId slow) const {
+  if (!crawls(slow) || !responsive(other) || crawls(other)) return false;
+  const DownloadRate& rate = peers_.at(other).download;
+  return !rate.is_known(waking_time()) || rate.is_far_above(peers_.at(slow).download);
+}
+
+bool ServerLinks::is_outpaced(const Peer& peer) const {
+  return peer.download.crawls() && std::ranges::any_of(peers_, [&](const auto& other) {
+           const DownloadRate& rate = other.second.download;
+           return rate.was_measured_beside(peer.download) && rate.is_far_above(peer.download);
+         });
+}
+
 std::size_t ServerLinks::unanswered_requests(ServerId server) const {
   return peers_.at(server).pending.size();
 }
@@ -111,6 +129,7 @@ void ServerLinks::request(ServerId server, std::uint64_t id,
   Peer& peer = peers_.at(server);
   if (!owes(peer)) {
     peer.owing_since = context_.now;
+    peer.download.restart(peer.received_bytes, waking_time());
     peer.may_be_forgotten = context_.now - peer.heard_at >= kIdleAfter;
   }
   std::size_t bytes = 0;
@@ -151,6 +170,7 @@ bool ServerLinks::is_taking_a_request(Peer& peer) const {
 void ServerLinks::seek_life(ServerId server, Peer& peer) {
   if (!peer.welcomed || !owes(peer) || !context_.due(overdue_at(peer, kPingAfter))) return;
   const std::uint64_t received = context_.io.received_bytes(peer.link);
+  if (received != peer.received_bytes) peer.download.note(received, waking_time());
   if (std::exchange(peer.received_bytes, received) != received || is_taking_a_request(peer)) {
     peer.owing_since = context_.now;
     peer.may_be_forgotten = false;
@@ -252,6 +272,8 @@ void ServerLinks::on_frame(LinkId link, std::string_view frame) {
   peer->uploading = false;
   peer->may_be_forgotten = false;
   peer->received_bytes = context_.io.received_bytes(link);
+  if (frame.size() > kLargestTimedBytes) peer->download.note(peer->received_bytes, waking_time());
+  peer->download.restart(peer->received_bytes, waking_time());
   if (const auto* refusal = answer_in<protocol::Refusal>(&reply->body)) {
     context_.heed(refusal->status);
     if (reply->id == 0 && refusal->status == protocol::DataStatus::kStale) {
@@ -272,7 +294,10 @@ void ServerLinks::time_answer(Peer& peer, const Pending& answered, std::size_t r
   // A large message, and those that wait behind it, take long on any server.
   if (std::max(answered.bytes, reply_bytes) > kLargestTimedBytes) peer.timed_from = context_.now;
   if (!peer.welcomed || !answered.in_turn || answered.asked_at < peer.timed_from) return;
-  if (!lag_.answered(peer.server, answered.asked_at, context_.now)) return;
+  if (lag_.answered(peer.server, answered.asked_at, context_.now)) report_slow(peer);
+}
+
+void ServerLinks::report_slow(Peer& peer) {
   if (context_.now < peer.report_slow_at || peer.slow_report_pending) return;
   peer.report_slow_at = context_.now + kReportAfter;
   peer.slow_report_pending = true;
@@ -346,6 +371,7 @@ void ServerLinks::disconnect(Peer& peer) {
   peer.may_be_forgotten = false;
   peer.uploading = false;
   peer.welcomed = false;
+  peer.download.restart(0, waking_time());
   peer.unanswered_bytes = 0;
   back_off(peer);
   for (auto& [id, pending] : std::exchange(peer.pending, {})) pending.on_reply(nullptr);
@@ -370,6 +396,7 @@ void ServerLinks::connect() {
 void ServerLinks::watch() {
   for (auto& [server, peer] : peers_) {
     if (!peer.local_trouble.empty()) continue;  // The server is not to blame.
+    if (is_outpaced(peer)) report_slow(peer);
     if (owes(peer)) context_.due(overdue_at(peer, kPingAfter));
     if (owes(peer) && context_.due(overdue_at(peer, kReportAfter)) &&
         context_.due(peer.report_at)) {

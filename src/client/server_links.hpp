@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "client/coordinator_link.hpp"
+#include "client/download_rate.hpp"
 #include "client/lag_watch.hpp"
 #include "client/session_context.hpp"
 #include "protocol/container_drop.hpp"
@@ -38,6 +39,12 @@ class ServerLinks {
   /// Whether it has passed over a request, and lately answered no write. Only reads go round a disk
   /// that does not sync.
   bool withholds_answer(protocol::ServerId server) const;
+  /// Whether one answer has been arriving for a second, at a rate that no sound link has.
+  bool crawls(protocol::ServerId server) const;
+  /// Whether `slow` crawls, and nothing shows that `other` would, as on a slow link of our own.
+  bool may_outpace(protocol::ServerId other, protocol::ServerId slow) const;
+  /// The only way to stop an answer. Its requests end as on any broken link.
+  void redial(protocol::ServerId server) { disconnect(peers_.at(server)); }
   std::size_t unanswered_requests(protocol::ServerId server) const;
   std::size_t unanswered_bytes(protocol::ServerId server) const;
 
@@ -91,6 +98,7 @@ class ServerLinks {
     /// Since when it has owed us a sign of life: a welcome, or else any answer.
     Instant owing_since;
     std::uint64_t received_bytes = 0;  // As of then.
+    DownloadRate download;
     std::uint64_t taken_bytes = 0;
     bool uploading = false;  // As of the last look.
     bool pinged = false;
@@ -124,6 +132,8 @@ class ServerLinks {
   static bool owes(const Peer& peer) { return !peer.welcomed || !peer.pending.empty(); }
   static Instant overdue_at(const Peer& peer, Duration limit);
 
+  /// It stands still while this process is stopped, which no server is blamed for.
+  Instant waking_time() const { return context_.now - context_.overslept; }
   bool needs_new_link(const Peer& peer);
   void greet(protocol::ServerId server, Peer& peer);
   void on_greeted(Peer& peer, const protocol::DataReply::Body& reply);
@@ -134,6 +144,8 @@ class ServerLinks {
   void seek_life(protocol::ServerId server, Peer& peer);
   void report(protocol::ServerId server, Peer& peer);
   void time_answer(Peer& peer, const Pending& answered, std::size_t reply_bytes);
+  bool is_outpaced(const Peer& peer) const;
+  void report_slow(Peer& peer);
 
   SessionContext& context_;
   CoordinatorLink& coordinator_;

@@ -68,7 +68,7 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
     fail(*progress, make_error<Unavailable>("the call has ended"));
     return;
   }
-  if (std::ranges::any_of(progress->asked, responsive)) return;
+  if (std::ranges::any_of(progress->asked, responsive)) return overtake_if_slow(progress);
   const bool is_call = std::holds_alternative<protocol::CallAgent>(request.body);
   if (!progress->asked.empty() &&
       !context_.due(progress->asked_at + kQuietPerAnswerByte * request.expected_bytes)) {
@@ -127,6 +127,8 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
   if (is_long(request.body) && copies.size() > 1 && load(copies[1]) < load(copies[0])) {
     std::swap(copies[0], copies[1]);
   }
+  if (copies.size() > 1 && links_.may_outpace(copies[1], copies[0]))
+    std::swap(copies[0], copies[1]);
   if (const auto best = std::ranges::find_if(copies, responsive); best != copies.end()) {
     if (agent_objects(request.body) > 0 && agent_objects_[*best] >= kMostAgentObjects) return;
     copies = {*best};
@@ -134,6 +136,28 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
     return;
   }
   for (const ServerId copy : copies) ask(progress, copy);
+}
+
+void ShardRequests::overtake_if_slow(const std::shared_ptr<Progress>& progress) {
+  const ShardRequest& request = progress->request;
+  const ServerSet& asked = progress->asked;
+  if (std::holds_alternative<protocol::CallAgent>(request.body) ||
+      !std::ranges::all_of(asked, [this](ServerId server) { return links_.crawls(server); })) {
+    return;
+  }
+  if (asked.size() > 1) {
+    // The slow link is this process's own, and two answers would only share it.
+    if (links_.unanswered_requests(asked.back()) == 1) links_.redial(asked.back());
+    return;
+  }
+  const protocol::Shard& shard = context_.record.shards[request.shard];
+  if (shard.lost || !replicator_.stream(request.shard).levelled()) return;
+  for (const ServerId copy : protocol::readable_members(shard)) {
+    if (links_.may_outpace(copy, asked.front()) && !contains(request.shunned, copy) &&
+        !contains(progress->refused, copy)) {
+      return ask(progress, copy);
+    }
+  }
 }
 
 bool ShardRequests::may_send_call(Progress& progress) {

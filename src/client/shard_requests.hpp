@@ -1,9 +1,9 @@
 // Gets one answer to a read-only request from whichever complete copy of a shard can give it.
 //
 // The preferred copy is asked first, or for a long request the less busy one. The next is asked too
-// when that one refuses, disconnects or goes quiet, and the first answer wins. No coordinator is
-// involved. An agent call waits here while both copies have plenty of others, so a slow server
-// gets fewer.
+// when that one refuses, disconnects, crawls or goes quiet, and the first answer wins. No
+// coordinator is involved. An agent call waits here while both copies have plenty of others, so a
+// slow server gets fewer.
 //
 // An agent call may be what ends a server, so it runs on one at a time. If that one dies, the call
 // is handed back to the program, or else is sent once more when no shard is down to its last copy.
@@ -83,6 +83,7 @@ class ShardRequests {
   };
 
   void pursue(const std::shared_ptr<Progress>& progress);
+  void overtake_if_slow(const std::shared_ptr<Progress>& progress);
   /// Whether an agent call may go to a server now. If not, it may have ended.
   bool may_send_call(Progress& progress);
   void note_no_room(Progress& progress, protocol::ServerId server) const;

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/units.hpp"
+#include "client/shard_requests.hpp"
 #include "client/upload_watch.hpp"
 
 namespace farheap::client {
@@ -138,6 +139,104 @@ TEST_F(SlowSave, IsProgressAfterAResetButNotAfterEndlessOnes) {
     goes_on();
   }
   EXPECT_FALSE(goes_on());
+}
+
+/// A read of a long value from two servers, which send at rates of the test's choice.
+class SlowRead : public ::testing::Test, private SessionIo {
+ protected:
+  static constexpr std::uint64_t kValueBytes = 8 * kMiB;
+  static constexpr int kStepsPerS = 40;
+
+  struct Sender {
+    std::uint64_t bytes_per_s = 0;
+    LinkId link = 0;
+    std::optional<std::uint64_t> greeting;
+    std::optional<std::uint64_t> read;
+    std::uint64_t sent_bytes = 0;
+  };
+
+  Duration time_read(std::uint64_t preferred_bytes_per_s, std::uint64_t other_bytes_per_s) {
+    senders_ = {{"1", {preferred_bytes_per_s}}, {"2", {other_bytes_per_s}}};
+    const Instant start = context_.now = Instant() + 1h;
+    context_.record.shards = {{.epoch = 1, .members = {{1}, {2}}}};
+    context_.record.servers = {{1, "1"}, {2, "2"}};
+    links_.follow_record();
+    replicator_.follow_record();
+    replicator_.start(0);
+    bool is_answered = false;
+    requests_.submit({.body = protocol::Read{},
+                      .deadline = Instant::max(),
+                      .on_answer = [&](const auto&...) { return is_answered = true; }});
+    while (!is_answered && context_.now < start + 30s) step();
+    return context_.now - start;
+  }
+
+  int slow_reports = 0;
+  std::uint64_t all_sent_bytes = 0;
+
+ private:
+  void step() {
+    context_.now += Duration(1s) / kStepsPerS;
+    for (auto& [address, sender] : senders_) {
+      if (const auto id = std::exchange(sender.greeting, {}))
+        links_.on_frame(sender.link,
+                        protocol::encode(protocol::DataReply{*id, protocol::Welcome{}}));
+      if (!sender.read) continue;
+      sender.sent_bytes += sender.bytes_per_s / kStepsPerS;
+      all_sent_bytes += sender.bytes_per_s / kStepsPerS;
+      if (sender.sent_bytes < kValueBytes) continue;
+      const std::string value(kValueBytes, 'v');
+      const protocol::DataReply reply{*std::exchange(sender.read, {}),
+                                      protocol::ReadResult{{{.value = value}}}};
+      links_.on_frame(sender.link, protocol::encode(reply));
+    }
+    links_.connect();
+    requests_.advance();
+    links_.watch();
+    coordinator_.advance();
+  }
+
+  void dial(LinkId link, const std::string& address) override {
+    if (senders_.contains(address)) senders_[address] = {senders_[address].bytes_per_s, link};
+  }
+  void send(LinkId link, std::span<const transport::SharedBytes> parts) override {
+    for (auto& [address, sender] : senders_) {
+      if (sender.link != link) continue;
+      const auto request = protocol::decode<protocol::DataRequest>(parts.front().bytes).value();
+      (std::holds_alternative<protocol::Hello>(request.body) ? sender.greeting : sender.read) =
+          request.id;
+      return;
+    }
+    ++slow_reports;  // The coordinator is told nothing else.
+  }
+  std::uint64_t received_bytes(LinkId link) const override {
+    for (const auto& [address, sender] : senders_) {
+      if (sender.link == link) return sender.sent_bytes;
+    }
+    return 0;
+  }
+  void hang_up(LinkId /*link*/) override {}
+  void publish(const RouteTable& /*routes*/) override {}
+  void release() override {}
+
+  std::map<std::string, Sender> senders_;
+  SessionContext context_{*this, 30s};
+  CoordinatorLink coordinator_{context_, {"coordinator"}, [](const auto&...) {}};
+  ServerLinks links_{context_, coordinator_};
+  CreditBook credit_{context_, links_, coordinator_, [] {}};
+  Replicator replicator_{context_, links_, credit_};
+  ShardRequests requests_{context_, links_, replicator_};
+};
+
+TEST_F(SlowRead, FromOneServerIsOvertakenAndReported) {
+  EXPECT_LT(time_read(kMiB, 100 * kMiB), 2s);
+  EXPECT_EQ(slow_reports, 1);
+}
+
+TEST_F(SlowRead, FromEveryServerBlamesNoneAndIsNotSentTwice) {
+  EXPECT_LT(time_read(kMiB, kMiB), 9s);
+  EXPECT_EQ(slow_reports, 0);
+  EXPECT_LT(all_sent_bytes, kValueBytes + (2 * kMiB));
 }
 
 }  // namespace
