@@ -183,7 +183,7 @@ TEST_F(ArchiveTest, RefusesWritesWhileMuchWaitsForAStuckDisk) {
               ElementsAre(protocol::DataStatus::kNoSpace));
 }
 
-TEST_F(ArchiveTest, KeepsRecordsRollsAndNoticesAndSellsNothingUnasked) {
+TEST_F(ArchiveTest, KeepsRecordsRollsNoticesAndAllowances) {
   EXPECT_FALSE(server->archive->is_restart());
   server->ask(protocol::SaveNotice{1, {3, 4}});
   server->archive->keep({.term = 5, .number = 6});

@@ -80,8 +80,10 @@ void Archive::restore(Holdings& holdings) {
   log_.open(contents);
   holdings.log_to(*this);
   loader.hand_over(log_);
-  // The disk may be old, and only a leader knows how much it lacks.
-  if (is_restart()) holdings.allow({});
+  if (const auto allowance = find_state<protocol::Allowance>(contents, Log::Kind::kAllowance)) {
+    holdings.allow(*allowance);
+    holdings.ledger().await_allowance();
+  }
   for (const auto heaps = holdings.heaps(); const auto& heap : *heaps) {
     if (const auto notice =
             find_state<protocol::SaveNotice>(contents, Log::Kind::kNotice, heap->id())) {

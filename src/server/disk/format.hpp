@@ -78,7 +78,7 @@ struct BatchHeader {
 enum class Kind : std::uint8_t {
   // Of the server or of a heap. The last of each kind counts.
   kRoll,
-  kAllowance,  // Written by 0.5 and earlier, and ignored.
+  kAllowance,
   kRecord,
   kNotice,  // That of heap zero is a flag: damage may have taken records.
   kCensus,

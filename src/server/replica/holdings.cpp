@@ -98,6 +98,8 @@ std::vector<protocol::FillReport> Holdings::doubts() const {
 }
 
 void Holdings::allow(const protocol::Allowance& allowance) {
+  if (archive_ != nullptr)
+    archive_->log().keep(Log::Kind::kAllowance, 0, protocol::encode(allowance));
   ledger_.allow(allowance);
   for (const protocol::TenantAllowance& listed : allowance.tenants) {
     const protocol::HeapId id = protocol::heap_of_ended_owner(listed.tenant);

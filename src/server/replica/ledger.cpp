@@ -40,6 +40,7 @@ Ledger::Account Ledger::open(const std::string& tenant, protocol::HeapId heap) {
 void Ledger::allow(const protocol::Allowance& allowance) {
   const std::lock_guard hold(lock_);
   limit_bytes_ = std::min(capped(allowance.limit_bytes), capacity_bytes_);
+  awaits_allowance_ = false;
   tenant_limits_.clear();
   for (const auto& [tenant, bytes] : allowance.tenants) tenant_limits_[tenant] = capped(bytes);
   const auto counted = tenant_limits_.extract(std::string(protocol::kCountedDropsName));
@@ -78,6 +79,7 @@ protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& r
   const std::int64_t others_credit =
       (quota_room < room ? *account.tenant_totals : totals_).credit_bytes - held;
   room = std::min({room, quota_room, room_under(heap_name, account.totals)});
+  if (awaits_allowance_) room = std::min<std::int64_t>(room, 0);
   if (room > 0) account.debt_bytes = 0;
   const std::int64_t available = held + room;
   const std::int64_t met = needed <= available ? needed : 0;

@@ -76,6 +76,8 @@ class Ledger {
 
   Account open(const std::string& tenant, protocol::HeapId heap);
   void allow(const protocol::Allowance& allowance);
+  /// Nothing is sold until the next. A disk may be old, and only a leader knows how much it lacks.
+  void await_allowance() { awaits_allowance_ = true; }
 
   protocol::CreditGrant ask(Account& account, const protocol::AskCredit& request);
   /// Goes past the allowance, but not the capacity.
@@ -139,6 +141,7 @@ class Ledger {
   std::atomic<std::int64_t> expected_bytes_{0};
   std::atomic<std::int64_t> refused_bytes_{0};
   std::atomic<std::int64_t> kept_for_silent_bytes_{0};
+  std::atomic<bool> awaits_allowance_{false};
   SpinLock lock_;
   Totals totals_;
   std::int64_t limit_bytes_;

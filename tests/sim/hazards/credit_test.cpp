@@ -40,9 +40,9 @@ class Credit : public Hazard {
     return other;
   }
 
-  /// The leader never hears its link end.
+  /// No host closes its link to the leader, which only breaks.
   void crash_owners_machine() {
-    sim.network.block(owner->address(), coordinator_address(0));
+    sim.network.reset_streams(coordinator_address(0));
     crash_owner();
   }
 
@@ -188,11 +188,11 @@ TEST_F(Credit, AnOldDiskDoesNotSellTheRoomOfWhatItLacks) {
 
 // Expected to fail: journal/bugs/loan-and-repair-wait-for-each-other.md.
 TEST_F(Credit, KnownBugACrashedBorrowersWritesHoldUpARepair) {
-  constexpr std::uint64_t kJournalBytes = 600 * kKiB;
+  constexpr std::uint64_t kJournalBytes = 300 * kKiB;
   start({.servers = 3, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
   ASSERT_EQ(fill(), Outcome::kPoolFull);
   ASSERT_EQ(await(owner->cover_journal(kJournalBytes)), Outcome::kOk);
-  for (std::uint64_t bytes = 0; bytes < kJournalBytes; bytes += kValueBytes)
+  for (std::uint64_t bytes = 0; bytes < 3 * kJournalBytes; bytes += kValueBytes)
     ASSERT_EQ(await(owner->write({{next++, kValueBytes, false}})), Outcome::kOk);
   crash_owner();
   sim.kill(0);
