@@ -190,11 +190,12 @@ TEST_F(Credit, AnOldDiskDoesNotSellTheRoomOfWhatItLacks) {
 TEST_F(Credit, KnownBugACrashedBorrowersWritesHoldUpARepair) {
   constexpr std::uint64_t kJournalBytes = 300 * kKiB;
   start({.servers = 3, .shards = 64, .capacity_bytes = 4 * kMiB, .page_bytes = 64 * kKiB});
+  Owner& borrower = start_other_heap(0, 0);
   ASSERT_EQ(fill(), Outcome::kPoolFull);
-  ASSERT_EQ(await(owner->cover_journal(kJournalBytes)), Outcome::kOk);
+  ASSERT_EQ(await(borrower.cover_journal(kJournalBytes)), Outcome::kOk);
   for (std::uint64_t bytes = 0; bytes < 3 * kJournalBytes; bytes += kValueBytes)
-    ASSERT_EQ(await(owner->write({{next++, kValueBytes, false}})), Outcome::kOk);
-  crash_owner();
+    ASSERT_EQ(await(borrower.write({{kOtherKeys + bytes, kValueBytes, false}})), Outcome::kOk);
+  sim.crash(borrower);
   sim.kill(0);
   const bool heals = eventually([&] { return sim.healthy(); });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals), "heals");
