@@ -194,7 +194,7 @@ TEST_F(Credit, KnownBugACrashedBorrowersWritesHoldUpARepair) {
   ASSERT_EQ(fill(), Outcome::kPoolFull);
   ASSERT_EQ(await(borrower.cover_journal(kJournalBytes)), Outcome::kOk);
   for (std::uint64_t bytes = 0; bytes < 3 * kJournalBytes; bytes += kValueBytes)
-    ASSERT_EQ(await(borrower.write({{kOtherKeys + bytes, kValueBytes, false}})), Outcome::kOk);
+    ASSERT_EQ(await(borrower.write({{kOtherKeys + next++, kValueBytes, false}})), Outcome::kOk);
   sim.crash(borrower);
   sim.kill(0);
   const bool heals = eventually([&] { return sim.healthy(); });
