@@ -28,6 +28,8 @@ using protocol::Shard;
 /// How long complaints about a server that the coordinator hears must last to be believed.
 constexpr Duration kComplaintsBelievedAfter = 2s;
 constexpr Duration kWhenOverloaded = 20s;
+/// An owner repeats a complaint after longer than this, so it is a lone one.
+constexpr Duration kHiccup = 100ms;
 
 class Review {
  public:
@@ -297,14 +299,15 @@ class Review {
   }
 
   /// The complete member, if it is well and the other is a substitute. Otherwise null.
-  const Member* survivor_of(const Shard& shard) const {
+  const Member* survivor_of(const Shard& shard, Duration excused_complaints = {}) const {
     if (shard.members.size() != 2 || shard.lost || may_be_uneven(shard)) return nullptr;
     const std::size_t place = shard.members[0].complete() ? 0 : 1;
     const Member& survivor = shard.members[place];
     const auto complaints = heap_.complaints.find(survivor.server);
     const bool is_well =
         survivor.complete() && !failed(survivor) && !is_in_doubt(survivor.server) &&
-        (complaints == heap_.complaints.end() || !complaints->second.active(pool_.now));
+        (complaints == heap_.complaints.end() || !complaints->second.active(pool_.now) ||
+         complaints->second.length(pool_.now) < excused_complaints);
     return is_well && earliest_held(shard, shard.members[1 - place].server) != 0 ? &survivor
                                                                                  : nullptr;
   }
@@ -448,7 +451,7 @@ class Review {
     const auto usable = [&](ServerId id) {
       return cover(shard).is_sound(id) && !shard.is_set_aside(id);
     };
-    if (survivor_of(shard) != nullptr && awaits_return(pool_, heap_, index_, shard)) {
+    if (survivor_of(shard, kHiccup) != nullptr && awaits_return(pool_, heap_, index_, shard)) {
       for (Member& member : shard.members) member.source = 0;
       return;
     }

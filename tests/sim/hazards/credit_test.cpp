@@ -195,9 +195,17 @@ TEST_F(Credit, KnownBugACrashedBorrowersWritesHoldUpARepair) {
   ASSERT_EQ(await(borrower.cover_journal(kJournalBytes)), Outcome::kOk);
   for (std::uint64_t bytes = 0; bytes < 3 * kJournalBytes; bytes += kValueBytes)
     ASSERT_EQ(await(borrower.write({{kOtherKeys + next++, kValueBytes, false}})), Outcome::kOk);
+  const protocol::HeapId crashed = borrower.record().heap;
   sim.crash(borrower);
   sim.kill(0);
-  const bool heals = eventually([&] { return sim.healthy(); });
+  const bool heals = eventually([&] {
+    const auto is_on_survivors = [&](const protocol::Shard& shard) {
+      return shard.settled() && shard.holds(sim.servers[1]->id()) &&
+             shard.holds(sim.servers[2]->id());
+    };
+    return sim.healthy() &&
+           std::ranges::all_of(sim.servers[1]->record(crashed)->shards, is_on_survivors);
+  });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals), "heals");
 }
 
