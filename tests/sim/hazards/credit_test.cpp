@@ -203,7 +203,7 @@ TEST_F(Credit, KnownBugACrashedBorrowersWritesHoldUpARepair) {
       return shard.settled() && shard.holds(sim.servers[1]->id()) &&
              shard.holds(sim.servers[2]->id());
     };
-    return sim.healthy() &&
+    return std::ranges::all_of(owner->record().shards, is_on_survivors) &&
            std::ranges::all_of(sim.servers[1]->record(crashed)->shards, is_on_survivors);
   });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals), "heals");
