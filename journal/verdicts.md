@@ -260,7 +260,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | T1 | The simulator's excuse for `DataLost` was widened | not yet examined | As J1. | [journal](changed-tests.md) |
 | T2 | A test of a corrupt tail came to require the loss | impossible | As G1. | [journal](changed-tests.md) |
 | T3 | Guarded writes in a paused pool came to throw | open | As K10. The old tests are not back. | [bug](bugs/guarded-write-has-no-reserve.md) |
-| T4 | A crashed heap came to keep its room | open | As K9. The old test is not back. | [test](../tests/sim/hazards/credit_test.cpp) |
+| T4 | A crashed heap came to keep its room | fixed | The old test is back, unchanged. K9 has the rest. | [bug](bugs/crashed-heap-keeps-its-credit.md) |
 | T5 | 60,000 shares of one object became 3,000 | open | The limit is gone (K12), but the old workload is not back. | [test](../tests/containers/unstored_fields_test.cpp) |
 | T6 | Reads beside a writer were tested only unnamed | fixed | As C4. | [bug](bugs/reading-loop-throws-beside-writer.md) |
 | T7 | Tests came to require a refusal and a stall | open | As F16 and K4. | [journal](changed-tests.md) |
@@ -279,7 +279,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | T20 | A test of `collect` failed at times | fixed | `WhatWasInHandAtAFlushOutlastsTwoCrashesAndAClose` evicts first. | [journal](changed-tests.md) |
 | T21 | A test of exits failed at times | fixed | `NeedsNoLockThatAWaitingTaskHas` waits for a put. | [journal](changed-tests.md) |
 | T22 | Seeds with full disks failed | not yet examined | The simulator was changed for 0.5.0, and that was not looked at again. | [journal](changed-tests.md) |
-| T23 | A repair's test makes room by a close | open | As K9. | [journal](changed-tests.md) |
+| T23 | A repair's test makes room by a close | open | As K9. That test has no leader, and a server cannot tell a crash from a broken link. | [journal](changed-tests.md) |
 | T24 | Two tests raced their set-up | fixed | `StartsAgainIfBothServersOfAShardAreDrained` and one of `RestoredIds` wait for it. | [journal](changed-tests.md) |
 | T25 | A test of hot servers chooses its heaps | not yet examined | As S17. | [journal](changed-tests.md) |
 | T26 | A benchmark reported stale keys in pipelines | not yet examined | Only a rough count put that down to its ledger. | [journal](changed-tests.md) |
@@ -297,13 +297,13 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 |---|---|---|---|---|
 | K1 | A view outlasts a temporary | open | More forms are refused, but not all. | [bug](bugs/reference-outlasts-a-temporary.md) |
 | K2 | A moved `const auto` shows a later write | fixed | A proxy reads at once. | [bug](bugs/constant-copy-shows-another-threads-write.md) |
-| K3 | A group's journal takes the repair's room | fixed | The repair goes ahead. By reading, a crashed borrower's journal can still hold it up. | [bug](bugs/loan-and-repair-wait-for-each-other.md) |
+| K3 | A group's journal takes the repair's room | fixed | The repair goes ahead. A test shows that a crashed borrower's journal can still hold it up. | [bug](bugs/loan-and-repair-wait-for-each-other.md) |
 | K4 | No saves until a coordinator leads | open | A test shows it, and no more was tried. | [test](../tests/sim/hazards/partition_test.cpp) |
 | K5 | A huge miss fails while saving stalls | open | A script shows it. | [bug](bugs/huge-miss-fails-while-saving-stalls.md) |
 | K6 | A proxy keeps each version | fixed | It holds one value. | [bug](bugs/stand-in-keeps-each-changed-string.md) |
 | K7 | A write waits out a loan though room has appeared | fixed | It asks the server again. | [bug](bugs/put-and-borrower-wait-for-each-other.md) |
 | K8 | A sort's block and its spare share servers | open | A test shows it, and no more was tried. | [bug](bugs/move-brings-a-block-and-its-twin-together.md) |
-| K9 | A crashed heap keeps its room | open | The same. | [test](../tests/sim/hazards/credit_test.cpp) |
+| K9 | A crashed heap keeps its room | open | It no longer does when its process ends. It still does when its machine dies. | [bug](bugs/crashed-heap-keeps-its-credit.md) |
 | K10 | A guarded write gets `Unavailable` | open | It still does while a small pool is down. | [bug](bugs/guarded-write-has-no-reserve.md) |
 | K11 | Open containers keep memory outside the budget | open | A test shows it, and no more was tried. | [test](../tests/api/budget_test.cpp) |
 | K12 | A much-moved object leaks from an `Owned` | fixed | As A17. | [bug](bugs/worn-field-is-stored-twice-and-frees-a-held-object.md) |
@@ -312,4 +312,4 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | K15 | No export with a lost shard | open | A script shows it. | [bug](bugs/export-refuses-heap-with-a-lost-shard.md) |
 | K16 | A coroutine reads half of a change | open | The library cannot tell a thread's coroutines apart. | [journal](what-the-library-cannot-know.md) |
 | K17 | Frees wait while guards overlap | open | The same. | [journal](what-the-library-cannot-know.md) |
-| K18 | A full pool passes its limit a little | open | Tests show both causes. | [bug](bugs/claimed-credit-passes-the-limit.md) |
+| K18 | A full pool passes its limit a little | open | An old disk and a stale allowance no longer do it. A renewed claim still can. | [bug](bugs/claimed-credit-passes-the-limit.md) |

@@ -26,8 +26,19 @@ at half of a quota.
 
 An owner that is cut off looks like one that has crashed, and its credit was sold again. It now lasts until the heap is closed, opened or removed. See [No write without credit](../paid-writes.md).
 
+## Allowances that outlived what they rested on
+
+About 7 of 2,400 fresh seeds of `--full-pool --clones --absences` passed the tolerance, by up to 13%. A trace of each server's balance and limit explained the worst.
+A server returns, and reports 874 KB. The leader allows it 874 KB, so nothing to sell. It then hears the records that it missed, drops everything, and sells the lot.
+Lowering the limit as the record goes out could not help, since the next round raised it again from the old report.
+
+A server now counts its drops, each allowance says which it has counted, and the server subtracts the rest (`protocol/drop_note.hpp`). Then none of 3,200 seeds failed.
+`Credit.IsNotSoldFromTheRoomOfADropThatTheAllowanceHasNotCounted` checks the rule. Servers of 0.5 still need the leader's own lowering, so for one round a leaver's limit is lowered twice.
+
+A server that restarts from its disk sells nothing until a leader sends it an allowance. `Credit.AnOldDiskDoesNotSellTheRoomOfWhatItLacks` was the expected failure.
+Starting with a limit of zero was tried first, and failed the disk's tests.
+
 ## Still open
 
-- 7 of 2,400 fresh full-pool seeds pass the tolerance, and were not traced. Six end about 1% over, and `7920247 --full-pool --clones --absences` 10%. Withholding the room that a fill frees changed none of the six.
-- A paused server takes the writes that were in flight, and the owner then claims their credit again (seed `9502000 --full-pool`). `Credit.KnownBugWritesThatAPausedServerTookAreClaimedAgain`.
-- An old disk sells, under its stored allowance, the room of what it lacks (seed `9402712 --full-pool --disks`). `Credit.KnownBugAnOldDiskSellsTheRoomOfWhatItLacks`.
+A paused server takes the writes that were in flight, and the owner then claims their credit again. `Credit.KnownBugWritesThatAPausedServerTookAreClaimedAgain`.
+One of the traced seeds, which ended 1% over, showed such claims.

@@ -1,15 +1,20 @@
 # A crashed heap keeps its credit
 
-**Open.** Found by an independent, model-run test of [paid writes](../paid-writes.md). In 0.4.0 that credit lapsed with the connection.
+**Found by** an independent, model-run test of [paid writes](../paid-writes.md). In 0.4.0 that credit lapsed with the connection.
 
-**How it shows.** In the simulator, an owner crashes with 4 MB of unsaved writes in a pool of 12 MB. A minute later another heap gets `PoolFull` with 26% of the pool used.
-A repair still finds room. Opening or removing the crashed heap returns the credit.
+**How it showed.** In the simulator, an owner crashes with 4 MB of unsaved writes in a pool of 12 MB. A minute later another heap gets `PoolFull` with 26% of the pool used.
 
 **Cause.** A server cannot tell a crash from a broken link, and an owner that is cut off goes on spending.
 
-**Why it stays open.** A lapse after some time would sell a cut-off owner's room twice again, unless the owner stopped spending by then, and its dirty objects are paid for already.
+**Fix.** The leader can. An ended process's kernel closes its link in good order, where a firewall resets it, and a living owner now says farewell before it hangs up.
+The leader lists such an owner in its allowances. A server cancels the credit once the owner has no connection there either, unless a journal needs it. Nobody is fenced.
 
-**Test.** `CreditOfABusyCrash.KnownBugGivesOthersAnEarlyPoolFull`.
+**Test.** `Credit.AnIdleHeapHoldsLittleAndACrashedOneNone` is back as it was in 0.4.0. `CreditOfABusyCrash.GoesToOthers` was the expected failure. `Credit.OutlastsLinksThatALivingOwnerHangsUp` checks the farewell.
 
-**Weighed, and not built.** Proof that the owner's process has ended would not cover the death of its machine. Making an owner that returns after a lapse buy its credit again
-would stop its saves in a full pool, which is worse than this.
+**Cost.** The verdict is wrong if a proxy that carries all of an owner's links ends, or a cut-off program of 0.5.0 hangs them all up. The owner claims its credit again when it is back, as in 0.4.0,
+so nothing is lost, but a full pool can pass its limit by that much.
+
+**Still open.** A machine's death, or a crash while no coordinator leads, looks just like a cut-off. So does a crash with unread bytes on that link, which the kernel resets.
+`CreditOfABusyCrash.KnownBugOfAMachineGivesOthersAnEarlyPoolFull`.
+
+**Weighed, and not built.** A lapse after some time would sell a cut-off owner's room twice. Fencing a long-silent owner would lose its writes to make room for another's.

@@ -13,7 +13,7 @@ overwrites in the copies that are being filled. So the group is saved, the loan 
 
 **Test.** `BorrowedRoom.LeavesARepairItsRoom`, which stalled in 23 of 24 runs.
 
-**Cost.** While a loan lasts, the status shows less used and more credit. The journal of a borrower that has crashed is no loan, and can still hold up a repair. A sort was not tried.
+**Cost.** While a loan lasts, the status shows less used and more credit. The journal of a borrower that has crashed is no loan, and can still hold up a repair, as `Credit.KnownBugACrashedBorrowersWritesHoldUpARepair` shows. It cannot be dropped, since half of its group may be saved. A sort was not tried.
 
 **Weighed, and not built.** The largest journal takes 24 MiB, with its twin, its shares and their second copies, and the eighth covers that only on servers of 192 MiB.
 Keeping it apart would halve a pool of three 24 MiB servers. Lending only the eighth would refuse the large groups that a full pool now takes, and needs a new request, since a server
