@@ -128,9 +128,15 @@ class Heap {
   template <Storable T, class... Arguments>
   Ptr<T> make(Arguments&&... arguments) {
     detail::WorkingCopy<T> copy;
-    const T& value = copy.emplace(std::forward<Arguments>(arguments)...);
     ObjectId id;
-    detail::add_value<T>(opened(), value, [&](std::string_view bytes) { id = make_bytes(bytes); });
+    detail::store_built<T>(
+        [&]() -> T&& {
+          return static_cast<T&&>(copy.emplace(std::forward<Arguments>(arguments)...));
+        },
+        [&](T&& value) {  // NOLINT(*-not-moved)
+          detail::add_value<T>(opened(), *detail::Expiring(value),
+                               [&](std::string_view bytes) { id = make_bytes(bytes); });
+        });
     return Ptr<T>(id);
   }
   /// If it throws, the value keeps what it owns.

@@ -211,7 +211,8 @@ class List {
     if constexpr (detail::OneOwningRvalue<T, Arguments...>) {
       return push_back(std::forward<Arguments>(arguments)...);
     } else {
-      return push_back(T(std::forward<Arguments>(arguments)...));
+      return detail::store_built<T>([&] { return T(std::forward<Arguments>(arguments)...); },
+                                    [&](T&& value) { return push_back(std::move(value)); });
     }
   }
 

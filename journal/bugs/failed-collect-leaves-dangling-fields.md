@@ -13,6 +13,6 @@ If the noting itself is cut short, that pass spares whatever another object poin
 
 **Cost.** If any garbage holds a pointer: a second scan of the objects, two more writes for each such object, and heap format 3, which 0.2 refuses. Not timed.
 
-**What it leaves.** If the pool has no room for the notes, the frees go ahead without them, since they are what makes room.
+**What it leaves.** If the pool has no room for the notes, the frees go ahead without them, since they are what makes room (`ContainersInFullPoolTest.KnownBugACollectThatFailsMidwayLeavesPointersDangling`).
 
 **Tried and failed.** The first version left the format alone, and no opening then looked for notes.

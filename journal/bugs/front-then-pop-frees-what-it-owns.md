@@ -8,7 +8,7 @@
 
 **Fix.** `front()`, `back()` and `[]` no longer convert to an element with owning fields, and the error says to pop it or call `load()`. A real move could not help, since a proxy cannot tell `std::move(q.front())` from `q.front()`.
 `at`, `get` and iterators give constant copies, which a field cannot tell from any other. But `std::move` can: an overload refuses every constant with owning fields, and so a loop's `auto& job` too. So do the algorithm `std::move` and `std::make_move_iterator`, on a container's iterators.
-A copy that the program has named, as in `Job copy = *map.get(k)`, stays a copy however it is moved. Storing it elsewhere throws.
+A copy that the program has named, as in `Job copy = *map.get(k)`, stays a copy however it is moved, since it has the type of a value that does own (`RefusedUpdateTest.KnownBugAMoveFromANamedCopyTakesNothing`). Storing it elsewhere throws.
 
 **Test.** `Refused.MOVED_*` and `Refused.MOVING_ITERATOR`.
 

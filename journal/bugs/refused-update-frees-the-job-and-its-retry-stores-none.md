@@ -9,11 +9,13 @@ The same befell a `UniquePtr` (in 0.5.0 too), a field of an enclosing write, and
 
 **Fix.** While an update is open, each move notes its source by address (`src/containers/moved_from.hpp`). A source that is assigned or ends is forgotten.
 If the update is undone, each field of its value goes back to the first source that is left. The last would not do: the retry of `b = std::move(a); slot = std::move(b)` overwrites `b`.
+`emplace_back`, `try_emplace` and `make` give back the parts of a refused value in the same way.
 
 **Test.** `RefusedUpdateTest`.
 
 **Cost.** Not timed. Each move of a field or `UniquePtr` takes its caller's own lock. Inside an update it also takes a lock of the process, as its source does when it ends. Every destructor and assignment makes a call and a load.
 
-**What it leaves.** These end as they would with standard pointers: a source that was assigned, as in `std::swap(slot, job)`, a `SharedPtr` that was moved and not copied, and a temporary argument such as `Job{std::move(field)}` of a call that throws.
+**What it leaves.** These end as they would with standard pointers: a source that was assigned, as in `std::swap(slot, job)`, a `SharedPtr` that was moved and not copied, and a temporary argument such as `Job{std::move(field)}` of a call that throws (`RefusedUpdateTest.KnownBugATemporaryThatIsRefusedFreesItsParts`).
+The last move is made before the call begins. To undo it, every move would have to be noted, and `{ lock; job = std::move(ring[i]); } put(k, std::move(job))` would write to `ring[i]` without the lock.
 
 **Rejected on paper.** To move by copying, as 0.5.0 did, leaves the source set after a good update. To clear it at the commit writes to it on every call, when a lock that the callback took has gone.

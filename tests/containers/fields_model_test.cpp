@@ -142,7 +142,7 @@ class World {
       case 8:
         return use_front(local, model);
       case 9:
-        return update_and_throw(key);
+        return update_and_throw(key, local);
       case 10:
         return grow_row_under_guard(local, model);
       case 11:
@@ -170,10 +170,11 @@ class World {
     model = std::move(model_queue_.front());
     model_queue_.pop_front();
   }
-  void update_and_throw(int key) {
+  void update_and_throw(int key, Job& local) {
     Job outside;
     const auto undone = [&](Job& job) {
       if (edit_ != 7) edit(job, outside);  // `swap` takes the object at once, and so doubles it.
+      if (number_ % 4 == 0) job = std::move(local);
       throw std::runtime_error("undone");
     };
     EXPECT_THROW(map_.update(key, undone), std::runtime_error);

@@ -1,4 +1,5 @@
 // In a full pool, growth fails cleanly, while flushing and removal still work.
+#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include "base/pause_point.hpp"
@@ -55,6 +56,32 @@ TEST_F(ContainersInFullPoolTest, ARootWhoseRemovalACrashCutShortIsFreed) {
   EXPECT_TRUE(heap().root_names().empty());
   close_heap();
   EXPECT_EQ(unwrap(heap().objects()).heap().open_space(id, "").count(), 0U);
+}
+
+TEST_F(ContainersInFullPoolTest, KnownBugACollectThatFailsMidwayLeavesPointersDangling) {
+  ObjectId last = heap().make<ObjectId>().id();
+  for (int i = 0; i < 20'000; ++i) last = heap().make<ObjectId>(last).id();
+  auto ballast = heap().root<HashMap<std::uint64_t, std::array<char, 1000>>>("ballast");
+  fill([&](std::uint64_t key) { ballast.put(key, {}); });
+  const std::uint64_t garbage =
+      20'000 + fill([&](std::uint64_t) { last = heap().make<ObjectId>(last).id(); });
+  close_heap();
+  {
+    std::uint64_t freed = 0;
+    const PauseAction fail("collector.freed_one", [&] {
+      if (++freed == garbage / 2) throw Unavailable("the pool went away");
+    });
+    EXPECT_THROW(Heap::collect("test"), Unavailable);
+  }
+  bool dangles = false;
+  heap().for_each_object([&](ObjectId, std::string_view bytes) {
+    const Ptr<ObjectId> next(Stored<ObjectId>::load(bytes));
+    dangles = dangles || (next && !next.exists());
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(dangles), "dangles");
+  close_heap();
+  Heap::collect("test");
+  EXPECT_EQ(heap().objects().count(), 0U);
 }
 
 TEST_F(ContainersInFullPoolTest, AMigrationOfOwnersNeedsNoRoomForAMarkBesideEachEntry) {

@@ -1,10 +1,13 @@
 // An update that throws gives back the objects that were moved into its value.
+#include <gtest/gtest-spi.h>
+
 #include <span>
 #include <stdexcept>
 #include <string>
 #include <utility>
 
 #include "farheap/hash_map.hpp"
+#include "farheap/list.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"
 #include "support/small_heap.hpp"
@@ -132,6 +135,41 @@ TEST_F(RefusedUpdateTest, AChunkGivesBackWhatCameFromOutside) {
   EXPECT_EQ(objects(), 1U);
   job = {};
   EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(RefusedUpdateTest, AValueThatTheLibraryBuiltGivesBackItsParts) {
+  jobs().put(1, fresh());
+  const UniqueField<int> unstorable = jobs().get(1)->payload;
+  UniquePtr<int> owner = make_unique<int>(heap(), 7);
+  EXPECT_THROW(heap().make<Job>(std::move(owner), unstorable), UsageError);
+  EXPECT_THROW(jobs().try_emplace(2, std::move(owner), unstorable), UsageError);
+  UniqueField<int> field = std::move(owner);
+  auto row = heap().root<Vector<Job>>("row");
+  EXPECT_THROW(row.emplace_back(std::move(field), unstorable), UsageError);
+  EXPECT_THROW(heap().root<List<Job>>("list").emplace_back(std::move(field), unstorable),
+               UsageError);
+  ASSERT_TRUE(field);
+  const Ptr<Job> made = heap().make<Job>(std::move(field));
+  EXPECT_FALSE(field);
+  EXPECT_EQ(made.load().payload.load(), 7);
+  made.free();
+  expect_stored_once();
+}
+
+TEST_F(RefusedUpdateTest, KnownBugATemporaryThatIsRefusedFreesItsParts) {
+  jobs().put(1, fresh());
+  const UniqueField<int> unstorable = jobs().get(1)->payload;
+  Job job = fresh();
+  EXPECT_THROW(jobs().put(2, Job{std::move(job.payload), unstorable, {}}), UsageError);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(job.payload), "payload");
+}
+
+TEST_F(RefusedUpdateTest, KnownBugAMoveFromANamedCopyTakesNothing) {
+  jobs().put(1, fresh());
+  auto found = jobs().get(1);
+  const Job job = std::move(*found);
+  jobs().erase(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(job.payload.exists()), "exists");
 }
 // NOLINTEND(bugprone-use-after-move)
 

@@ -124,7 +124,8 @@ class Indexed {
     if constexpr (OneOwningRvalue<T, Arguments...>) {
       push_back(std::forward<Arguments>(arguments)...);
     } else {
-      push_back(T(std::forward<Arguments>(arguments)...));
+      store_built<T>([&] { return T(std::forward<Arguments>(arguments)...); },
+                     [&](T&& value) { push_back(std::move(value)); });
     }
   }
   /// An array of packed elements goes in whole or not at all. Other ranges go one at a time.

@@ -302,6 +302,24 @@ class Expiring {
   bool is_refused_ = false;
 };
 
+/// Calls `store(build())`, where `build` makes a `T` from a call's arguments. If the store refuses
+/// that rvalue, they get back what they owned.
+template <class T>
+auto store_built(const auto& build, const auto& store) {
+  if constexpr (HoldsClaims<T>) {
+    ValueChange moves;
+    moves.begin_update();
+    T&& value = build();
+    const auto give_back = [&](const T* left) {
+      for_each_owning_field(*left, [&](const AnyOwningField& field) { moves.give_back(field); });
+    };
+    const std::unique_ptr<T, decltype(give_back)> at_the_end(std::addressof(value), give_back);
+    return store(std::move(value));
+  } else {
+    return store(build());
+  }
+}
+
 /// The pin of a write guard on a value with owning fields. The change is committed as it ends.
 template <class T>
 class OwningPin : public WritePin {

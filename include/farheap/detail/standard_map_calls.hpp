@@ -93,7 +93,9 @@ class StandardMapCalls {
       return {{}, map().insert(key, std::forward<Arguments>(arguments)...)};
     } else {
       const K own_key = copy_key<K>(key);
-      return {{}, map().insert(own_key, V(std::forward<Arguments>(arguments)...))};
+      return {{},
+              store_built<V>([&] { return V(std::forward<Arguments>(arguments)...); },
+                             [&](V&& value) { return map().insert(own_key, std::move(value)); })};
     }
   }
   template <class Argument = V>
