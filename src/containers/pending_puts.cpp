@@ -16,18 +16,25 @@
 namespace farheap::containers {
 namespace {
 
-// These lie outside the budget.
 constexpr std::size_t kMostBytes = std::size_t{256} << 10;
-constexpr std::size_t kMostKeptBytes = 1024;
 constexpr std::size_t kLookupBatch = 64;
 
 }  // namespace
 
 PendingPuts::PendingPuts(runtime::Space& space, EntryHeaders& headers, Apply apply)
-    : space_(space), headers_(headers), apply_(std::move(apply)) {}
+    : space_(space),
+      headers_(headers),
+      apply_(std::move(apply)),
+      room_(space.heap().budget().for_pending_puts()) {}
 
-bool PendingPuts::has_room(std::size_t bytes) const {
-  return added_ - applied_ < kMostPuts && bytes_ + bytes <= kMostBytes;
+bool PendingPuts::try_take_room(std::size_t bytes) {
+  return added_ - applied_ < kMostPuts && bytes_ + bytes <= kMostBytes &&
+         room_.try_grow_to(kBytesOfSlots + bytes_ + bytes);
+}
+
+void PendingPuts::give_back_spare_room() {
+  if (applied_ == added_) slots_ = std::vector<Slot>();
+  room_.shrink_to(slots_.empty() ? 0 : kBytesOfSlots + bytes_);
 }
 
 bool PendingPuts::try_add(std::string_view key, std::string_view value, std::int64_t expires_ms,
@@ -36,10 +43,17 @@ bool PendingPuts::try_add(std::string_view key, std::string_view value, std::int
   const std::size_t bytes = key.size() + value.size();
   const runtime::OpenChange change(space_.gate());
   std::unique_lock lock(add_mutex_);
-  while (!has_room(bytes)) {
+  while (!try_take_room(bytes)) {
+    if (applied_ == added_) return false;
     lock.unlock();
     apply_before(std::min(applied_ + kLookupBatch / 4, added_.load()));
     lock.lock();
+  }
+  const std::uint64_t hash = space_.hash(key);
+  const std::uint64_t cost = protocol::footprint(key.size(), sizeof(EntryHeader) + value.size());
+  if (!space_.try_charge(hash, cost)) {
+    give_back_spare_room();
+    return false;
   }
   slots_.resize(kMostPuts);
   Slot& next = slot(added_);
@@ -47,9 +61,7 @@ bool PendingPuts::try_add(std::string_view key, std::string_view value, std::int
   next.put.value = value;
   next.put.expires_ms = expires_ms;
   next.put.used = next.handed_over = false;
-  next.hash = space_.hash(key);
-  const std::uint64_t cost = protocol::footprint(key.size(), sizeof(EntryHeader) + value.size());
-  if (!space_.try_charge(next.hash, cost)) return false;
+  next.hash = hash;
   next.credit_bytes = cost;
   bytes_ += bytes;
   ++listed(next.hash);
@@ -146,9 +158,11 @@ void PendingPuts::apply_first() {
   refund(first);
   const std::lock_guard lock(add_mutex_);
   bytes_ -= first.put.key.size() + first.put.value.size();
-  if (first.put.value.capacity() > kMostKeptBytes) std::string().swap(first.put.value);
+  std::string().swap(first.put.key);
+  std::string().swap(first.put.value);
   --listed(first.hash);
   ++applied_;
+  give_back_spare_room();
 }
 
 void PendingPuts::refund(Slot& slot) {
@@ -158,6 +172,7 @@ void PendingPuts::refund(Slot& slot) {
 void PendingPuts::abandon() {
   const std::scoped_lock lock(apply_mutex_, add_mutex_);
   for (Slot& each : slots_) refund(each);
+  room_ = {};  // Handles may keep this for longer than the runtime lasts.
 }
 
 }  // namespace farheap::containers

@@ -17,6 +17,7 @@
 
 #include "farheap/function_ref.hpp"
 #include "farheap/task.hpp"
+#include "runtime/interface/buffer_share.hpp"
 #include "runtime/interface/headroom.hpp"
 
 namespace farheap::containers {
@@ -76,9 +77,12 @@ class PendingPuts {
     bool handed_over = false;
   };
 
+  static constexpr std::size_t kBytesOfSlots = kMostPuts * sizeof(Slot);
+
   Slot& slot(std::uint64_t number) { return slots_[number % kMostPuts]; }
   std::atomic<std::uint16_t>& listed(std::uint64_t hash) { return listed_[hash % listed_.size()]; }
-  bool has_room(std::size_t bytes) const;
+  bool try_take_room(std::size_t bytes);
+  void give_back_spare_room();
   bool find_if_listed(std::string_view key, FunctionRef<void(Put&)> visit);
   void settle_if_listed(std::string_view key);
   void apply_before(std::uint64_t number);
@@ -101,6 +105,8 @@ class PendingPuts {
   std::atomic<std::uint64_t> added_{0};
   std::atomic<std::uint64_t> cleared_{0};
   std::atomic<std::size_t> bytes_{0};
+  /// For the slots, which exist only while a put waits, and for what they hold.
+  runtime::BufferShare::Loan room_;
   std::vector<Slot> slots_;
 };
 

@@ -71,6 +71,56 @@ TEST_P(ReservationsTest, ACloneHoldsOneLargePage) {
   }
 }
 
+TEST_P(ReservationsTest, LoopsShareTheRoomForTheirPages) {
+  constexpr std::uint64_t kKeys = 12'000;
+  Heap heap = open_heap();
+  Files files = heap.root<Files>("files");
+  for (std::uint64_t key = 0; key < kKeys; ++key) files.put(key, pattern(key, 500));
+  heap.close();
+  heap = open_heap();
+  const ObjectSpace space = heap.root<Files>("files").space();
+  std::vector<ObjectScan> loops;
+  const std::size_t peak = peak_allocated_bytes([&] {
+    while (loops.size() < std::size_t{GetParam()} * 12) {
+      ObjectScan& loop = loops.emplace_back(space.scan());
+      for (std::uint64_t step = 0; step < kKeys / 4; ++step) ASSERT_TRUE(loop.next());
+    }
+  });
+  EXPECT_LT(peak, kConstantBytes);
+  std::vector<int> visits(kKeys);
+  for (const auto& [key, value] : heap.root<Files>("files")) {
+    ASSERT_TRUE(value == pattern(key, 500));
+    ++visits.at(key);
+  }
+  EXPECT_EQ(visits, std::vector<int>(kKeys, 1));
+}
+
+TEST_P(ReservationsTest, CachesShareTheRoomForTheirPendingPuts) {
+  using Texts = Cache<std::uint64_t, std::string>;
+  constexpr std::uint64_t kKeys = 240;
+  const auto open_caches = [](Heap& heap) {
+    std::vector<Texts> caches;
+    while (caches.size() < std::size_t{GetParam()} * 10) {
+      caches.push_back(heap.root<Texts>(std::to_string(caches.size()), kGiB));
+    }
+    return caches;
+  };
+  Heap heap = open_heap();
+  open_caches(heap);
+  heap.close();
+  heap = open_heap();
+  std::vector<Texts> caches = open_caches(heap);
+  const std::size_t peak = peak_allocated_bytes([&] {
+    for (std::uint64_t key = 0; key < kKeys; ++key) {
+      for (Texts& cache : caches) cache.put(key, pattern(key, 1000));
+    }
+  });
+  EXPECT_LT(peak, (kBudgetBytes / 8) + kConstantBytes);
+  for (std::uint64_t key = 0; key < kKeys; ++key) {
+    for (Texts& cache : caches) ASSERT_TRUE(cache.get(key) == pattern(key, 1000));
+  }
+}
+
 TEST_P(ReservationsTest, AWriteToSmallChunksPinsFewAtOnce) {
   Heap heap = open_heap();
   auto vector = heap.root<Vector<std::uint64_t, 64>>("vector");

@@ -19,10 +19,13 @@ class PageSizes {
       : most_small_bytes_(std::max<std::size_t>(budget_bytes / kBudgetBytesPerPageByte, kMiB)) {}
 
   void note(const client::ScanPage& page) {
-    if (page.objects.empty()) return;
-    ++seen_;
-    largest_bytes_ = std::max(largest_bytes_, page.storage->size());
+    if (!page.objects.empty()) note(page.storage->size());
   }
+  void note(std::size_t page_bytes) {
+    if (page_bytes != 0) ++seen_;
+    largest_bytes_ = std::max(largest_bytes_, page_bytes);
+  }
+  std::size_t most_small_bytes() const { return most_small_bytes_; }
   bool may_read_ahead() const { return seen_ >= kPagesToJudgeBy && !has_large(); }
   bool has_large() const { return largest_bytes_ > most_small_bytes_; }
   /// What to set aside while a page arrives: it, and the frame that it is copied from.

@@ -70,40 +70,51 @@ bool Scan::next() {
 }
 
 void Scan::ask(client::ScanRequest request) {
-  const bool wants_values = !keys_only_ && residency_ < kValuesPerFetch / 2;
-  request.keys_only = !wants_values || !sizes_.may_read_ahead();
-  asked_.emplace_back(send(request)).is_probe = wants_values && request.keys_only;
+  request.keys_only = keys_only_ || residency_ >= kValuesPerFetch / 2;
+  Asked& asked = asked_.emplace_back(Asked{.request = request});
+  if (space_.heap().budget().for_pages().is_half_used()) return;
+  const bool is_probe = !request.keys_only && !sizes_.may_read_ahead();
+  asked.page = send(asked, is_probe ? PageKeeper::Purpose::kProbe : PageKeeper::Purpose::kAhead);
 }
 
-Scan::Asked Scan::send(const client::ScanRequest& request) {
-  Age age;
+Pending<KeptPage> Scan::send(Asked& asked, PageKeeper::Purpose purpose) {
+  client::ScanRequest request = asked.request;
+  request.keys_only |= purpose == PageKeeper::Purpose::kProbe;
   if (!request.keys_only) {
     if (!departures_) departures_ = space_.departures();
-    age = {space_.saved_version(), space_.drop_gate().stamp(), departures_->now()};
-    if (space_.drop_gate().unsaved_drops() != 0) age.drop_stamp.reset();
+    asked.age = {space_.saved_version(), space_.drop_gate().stamp(), departures_->now()};
+    if (space_.drop_gate().unsaved_drops() != 0) asked.age.drop_stamp.reset();
   }
-  Asked asked{.request = request, .age = age};
-  space_.heap().session().scan(request, asked.page.callback());
-  return asked;
+  CoreHeap& heap = space_.heap();
+  const PageKeeper keeper{&heap.budget().for_pages(), purpose, sizes_.most_small_bytes(),
+                          protocol::container_seed(heap.id(), space_.id())};
+  Pending<KeptPage> kept;
+  heap.session().scan(
+      request, [keeper, done = kept.callback()](std::exception_ptr error, client::ScanPage page) {
+        done(std::move(error), keeper.keep(std::move(page)));
+      });
+  return kept;
 }
 
-client::ScanPage Scan::receive(Asked& asked) {
-  client::ScanPage page = asked.page.take();
-  if (asked.is_probe && !page.objects.empty()) {
-    key_ = value_ = {};
-    page_ = {};
-    position_ = prefetched_ = 0;
-    std::shared_ptr<void> room;
-    if (sizes_.has_large()) {
-      room =
-          space_.heap().engine().reserve_for_page(sizes_.arriving_bytes(), space_.heap().timeout());
-    }
-    asked.request.keys_only = false;
-    asked = send(asked.request);
-    page = asked.page.take();
+KeptPage Scan::receive(Asked& asked) {
+  const auto await = [&](const Pending<KeptPage>& pending) {
+    KeptPage page = pending.take();
+    const bool is_large = page.whole_bytes > sizes_.most_small_bytes();
+    if (!asked.request.keys_only && (is_large || !page.is_dropped)) sizes_.note(page.whole_bytes);
+    return page;
+  };
+  if (asked.page) {
+    if (KeptPage page = await(*asked.page); !page.is_dropped) return page;
   }
-  if (!asked.request.keys_only) sizes_.note(page);
-  return page;
+  key_ = value_ = {};
+  page_ = {};
+  position_ = prefetched_ = 0;
+  std::shared_ptr<void> room;
+  if (sizes_.has_large() && !asked.request.keys_only) {
+    room =
+        space_.heap().engine().reserve_for_page(sizes_.arriving_bytes(), space_.heap().timeout());
+  }
+  return await(send(asked, PageKeeper::Purpose::kDue));
 }
 
 bool Scan::turn_page() {

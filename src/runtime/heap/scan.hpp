@@ -15,6 +15,7 @@
 #include <string_view>
 
 #include "client/heap_session.hpp"
+#include "runtime/heap/kept_page.hpp"
 #include "runtime/heap/page_sizes.hpp"
 #include "runtime/heap/resident_keys.hpp"
 #include "runtime/interface/departures.hpp"
@@ -45,16 +46,15 @@ class Scan {
   };
   struct Asked {
     client::ScanRequest request;
-    Pending<client::ScanPage> page;
+    /// Empty if the request waits for its turn.
+    std::optional<Pending<KeptPage>> page;
     Age age;
-    bool is_probe = false;
   };
 
   bool next_resident();
   void ask(client::ScanRequest request);
-  Asked send(const client::ScanRequest& request);
-  /// A probe that finds objects is replaced with a request for their values.
-  client::ScanPage receive(Asked& asked);
+  Pending<KeptPage> send(Asked& asked, PageKeeper::Purpose purpose);
+  KeptPage receive(Asked& asked);
   bool turn_page();
   bool take(const client::ScannedObject& object);
   bool is_current(std::string_view remote_key) const;
@@ -81,7 +81,7 @@ class Scan {
   /// Set while the caller has an object that was remote.
   std::optional<std::uint64_t> misses_before_caller_;
 
-  client::ScanPage page_;
+  KeptPage page_;
   std::size_t position_ = 0;
   std::size_t prefetched_ = 0;
   /// Empty if the page's values cannot be used.

@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "runtime/interface/buffer_share.hpp"
+
 namespace farheap::runtime {
 
 class Budget {
@@ -14,8 +16,15 @@ class Budget {
   /// waits: eviction makes up for it. `ObjectSpace::reserve_local` waits for the room first.
   virtual void charge(std::int64_t bytes) = 0;
 
+  BufferShare& for_pages() { return for_pages_; }
+  BufferShare& for_pending_puts() { return for_pending_puts_; }
+
  protected:
   ~Budget() = default;
+
+ private:
+  BufferShare for_pages_{*this};
+  BufferShare for_pending_puts_{*this};
 };
 
 }  // namespace farheap::runtime
