@@ -119,6 +119,15 @@ TEST(ArrowTest, ImportsOtherWidthsOffsetsAndDictionaries) {
   EXPECT_THAT(refusal([&] { Foreign("+l", 1, {}).import(); }), HasSubstr("\"c\" has the format"));
 }
 
+TEST(ArrowTest, RefusesANameThatItCannotExportWhole) {
+  for (const std::string& name : {std::string("a\0b", 3), std::string("caf\xE9")}) {
+    ArrowSchema schema;
+    ArrowArray array;
+    EXPECT_THAT(refusal([&] { export_arrow(Batch(Schema{{name}}), &schema, &array); }),
+                HasSubstr("rename"));
+  }
+}
+
 TEST(ArrowTest, ImportsHalfFloats) {
   const std::array<std::uint16_t, 6> halves = {0x3E00, 0xFBFF, 0x0001, 0x0400, 0xFC00, 0x7E00};
   EXPECT_TRUE(same_rows(Foreign("e", 6, {nullptr, halves.data()}).import(),

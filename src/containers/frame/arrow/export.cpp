@@ -1,5 +1,7 @@
 // Each exported structure owns its own memory, because a receiver may move a child out of its
 // parent and release the two separately.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <memory>
@@ -136,6 +138,12 @@ void export_arrow(Batch batch, ArrowSchema* schema, ArrowArray* array) {
     throw InvalidArgument("export_arrow needs a schema and an array to fill");
   }
   frame::check_batch(batch);
+  for (const auto& [name, type] : batch.schema) {
+    if (name.find('\0') == std::string::npos && frame::sound_text_bytes(name) == name.size())
+      continue;
+    throw InvalidArgument(
+        fmt::format("Arrow needs names in UTF-8 with no NUL; rename the column {:?}", name));
+  }
   const std::size_t rows = batch.size();
   const std::size_t columns = batch.columns.size();
   auto fields = std::make_unique<SchemaMemory>(columns);
