@@ -101,6 +101,12 @@ TEST_F(CsvDoubtTest, AHeaderMayHaveNumbersForNames) {
   EXPECT_EQ(rows("country,2019\nPeru,1\n", {.trust_header = true}).size(), 1);
 }
 
+TEST_F(CsvDoubtTest, QuotesRoundWhatMayBeRowsOfTabsLeaveANote) {
+  EXPECT_THAT(summary("id\ttext\n0\tHi\n1\t\"Hello\n2\tbig\n3\tworld\"\n").notes,
+              ElementsAre(AllOf(StartsWith("line 3: "), HasSubstr("quote"))));
+  EXPECT_THAT(summary("id\ttext\n1\t\"Hello\nbig\tworld\n!\"\n").notes, ElementsAre());
+}
+
 TEST_F(CsvDoubtTest, ARowOfUnitsLeavesANote) {
   EXPECT_THAT(summary("item,weight\n,kg\nnut,1.5\n").notes, ElementsAre(names(2, "skip_lines")));
 }
@@ -159,6 +165,8 @@ TEST_F(CsvDoubtTest, KnownBugAFileIsReadAsItsCommonerTwin) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(headless.size(), 2), "headless");
   const Table ending_in_nulls = rows("a,b\n1,2\n,\n");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ending_in_nulls.size(), 2), "ending_in_nulls");
+  const Table unescaped = rows("id\ttext\n1\t\"Hello\n2\tworld\"\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unescaped.size(), 2), "unescaped");
 }
 
 TEST_F(CsvDoubtTest, CodesThatPassForExponentsAreText) {

@@ -19,6 +19,13 @@ bool is_marked_null_row(const Record& record) {
                              [](std::string_view cell) { return cell.data() == nullptr; });
 }
 
+// Many programs write tabs with no quoting, so that a quote in their text means nothing.
+bool may_be_rows_of_tabs(const Record& record, std::uint64_t further_lines) {
+  std::size_t tabs = 0;
+  for (const std::string_view cell : record.cells) tabs += std::ranges::count(cell, '\t');
+  return tabs != 0 && tabs == further_lines * (record.size() - 1);
+}
+
 }  // namespace
 
 BlockParser::BlockParser(const CsvReadOptions& options, char delimiter, const CellParser& cells,
@@ -69,6 +76,11 @@ BlockSummary BlockParser::for_each_row(Block& block, const CsvFormat* format, Vi
                     fmt::format("the row has {} cells, but the header has {}; check the quotes, "
                                 "and the options `delimiter` and `skip_lines`",
                                 record.size(), columns_.size()));
+    }
+    if (const std::uint64_t further_lines = records.line() - record.line - 1;
+        further_lines != 0 && delimiter_ == '\t' && summary.first_joined_line == 0 &&
+        may_be_rows_of_tabs(record, further_lines)) {
+      summary.first_joined_line = record.line;
     }
     if (is_marked_null_row(record)) record.cells[0] = {};
     visit(record);

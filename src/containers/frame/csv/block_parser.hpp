@@ -18,6 +18,8 @@ struct BlockSummary {
   std::uint64_t first_undecided_line = 0;
   /// The first empty row that was kept because a row follows it, or zero.
   std::uint64_t first_kept_line = 0;
+  /// The first row whose quotes join lines that could each be a row, or zero.
+  std::uint64_t first_joined_line = 0;
 };
 
 /// One for each thread. Malformed text throws `InvalidArgument`, with its line.

@@ -74,6 +74,7 @@ class Loader {
       convert(format);
     }
     note_empty_rows();
+    note_joined_lines();
     progress_.fraction = 1;
     if (options_.on_progress) options_.on_progress(progress_);
     out_->commit();
@@ -236,6 +237,7 @@ class Loader {
     }
     if (total_.first_kept_line == 0) total_.first_kept_line = block.first_kept_line;
     if (total_.undecided_rows == 0) total_.first_undecided_line = block.first_undecided_line;
+    if (total_.first_joined_line == 0) total_.first_joined_line = block.first_joined_line;
     total_.rows += block.rows;
     total_.skipped_lines += block.skipped_lines;
     total_.undecided_rows += block.undecided_rows;
@@ -261,6 +263,14 @@ class Loader {
                       "`keep_empty_rows`",
                       total_.first_undecided_line));
     }
+  }
+
+  void note_joined_lines() {
+    if (total_.first_joined_line == 0) return;
+    notes_.push_back(
+        fmt::format("line {}: a quote makes one row of lines that could each be one; if it is "
+                    "text, quote its cell, and double it",
+                    total_.first_joined_line));
   }
 
   void deliver(Parsed& parsed, std::uint64_t end) {

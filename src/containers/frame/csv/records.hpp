@@ -38,6 +38,8 @@ class Records {
 
   /// False at the end. Throws for malformed text once the records before it have been given.
   bool next(Record& record);
+  /// That of the next record.
+  std::uint64_t line() const { return line_; }
   /// Leaves in the block only the records that have not been given.
   void drop_given();
 
