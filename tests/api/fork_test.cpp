@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "base/pause_point.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "support/one_of_each.hpp"
@@ -211,6 +212,24 @@ TEST_F(ForkTest, InheritedOwnersFreeNothingInTheChildsOpening) {
                 return object.exists();
               }),
               0);
+  }
+}
+
+// The child would have glibc's list of exit handlers locked for good.
+TEST_F(ForkTest, WaitsForAnEndingThreadThatIsChangingTheExitHandlers) {
+  const Ptr<int> number = heap().make<int>(1);
+  for (const char* point : {"pins.adding_exit_handler", "pins.removing_exit_handler"}) {
+    PauseGate changing(point);
+    ReadGuard<int> guard;
+    const std::jthread ending([&] { guard = number.read(); });
+    changing.wait_until_reached();
+    std::atomic<bool> is_released = false;
+    const std::jthread releaser([&] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      is_released = true;
+      changing.release();
+    });
+    EXPECT_EQ(run_in_child([&] { return is_released.load(); }), 0) << point;
   }
 }
 

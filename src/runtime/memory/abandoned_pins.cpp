@@ -1,11 +1,13 @@
 #include "runtime/memory/abandoned_pins.hpp"
 
 #include <cxxabi.h>
+#include <gnu/libc-version.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <chrono>
+#include <cstring>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -13,6 +15,7 @@
 
 #include "base/clock.hpp"
 #include "base/fork.hpp"
+#include "base/pause_point.hpp"
 #include "base/per_thread.hpp"
 
 namespace farheap::runtime {
@@ -67,6 +70,10 @@ void leave_own_tables() {
 
 void end_thread() {
   leave_own_tables();
+  // An older glibc keeps a lock that this needs while a fork waits. The handler does no harm.
+  if (strverscmp(gnu_get_libc_version(), "2.36") < 0) return;
+  const NoFork no_fork;
+  pause_point("pins.removing_exit_handler");
   abi::__cxa_finalize(&exit_handler_tag);
 }
 
@@ -74,6 +81,8 @@ void end_thread() {
 
 void AbandonedPins::add(std::shared_ptr<PinTable> pins) {
   abandon_table(std::move(pins), false);
+  const NoFork no_fork;  // A child would find the list of exit handlers locked for good.
+  pause_point("pins.adding_exit_handler");
   // Which of the two runs tells `exit` from a thread's end. The newest exit handler runs first.
   abi::__cxa_atexit([](void*) { note_exit(); }, nullptr, &exit_handler_tag);
   static constinit thread_local AtThreadEnd unless_at_exit(&end_thread);
