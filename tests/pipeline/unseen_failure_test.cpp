@@ -4,6 +4,7 @@
 #include <stdexcept>
 #include <string>
 
+#include "farheap/group.hpp"
 #include "farheap/task.hpp"
 #include "pipeline/loop_test.hpp"
 #include "support/small_heap.hpp"
@@ -172,6 +173,60 @@ TEST_F(LoopWritesTest, ADroppedOneIsMadeBeforeTheNextFlushEnds) {
   result_of(loop, loop.flush(heap()));
   EXPECT_EQ(loop.in_progress(), 0U);
   EXPECT_FALSE(map.contains(0));
+}
+
+TEST_F(LoopWritesTest, ADroppedOneComesBeforeItsThreadsLaterCalls) {
+  Tabs map = fill(0);
+  Loop loop;
+  Loop other_loop;
+  const auto add_one = [](Tab& tab) { ++tab.total; };
+  const std::vector<std::function<void(std::uint64_t)>> later_calls{
+      [&](auto key) { map.put(key, {.total = 6}); },
+      [&](auto key) { map.update(key, add_one); },
+      [&](auto key) { map.put(key, {.total = map.get(key).value_or(Tab{}).total + 1}); },
+      [&](auto key) { map.discard(key), map.insert(key, {.total = 6}); },
+      [&](auto key) { map.put(key, {.total = map.size() + 5}); },
+      [&](auto key) { map.clear(), map.insert(key, {.total = 6}); },
+      [&](auto key) { heap().atomically([&](Group& group) { group.update(map, key, add_one); }); },
+      [&](auto key) { result_of(other_loop, other_loop.put(map, key, {.total = 6})); },
+      [&](auto key) { PlainAdditions(map).start(additions(key, 1), [](auto, const auto&) {}); }};
+  for (std::uint64_t key = 0; key < later_calls.size(); ++key) {
+    (void)loop.put(map, key, {.total = 5});
+    later_calls[key](key);
+    run_until(loop, [&] { return loop.in_progress() == 0; });
+    EXPECT_EQ(total(map, key), 6U) << key;
+    map.erase(key);
+  }
+}
+
+TEST_F(LoopWritesTest, ADroppedOneBehindAVisitHoldsUpOnlyCallsOnItsKey) {
+  const Tabs map = fill(1, 1);
+  Loop loop;
+  Additions pipeline(loop, map);
+  pause_pool();
+  const auto visit = pipeline.visit(additions(1, 1));
+  (void)loop.put(map, 1, {.total = 5});
+  auto read = loop.call([&] { return total(map, 1); });
+  poll_a_while(loop);
+  EXPECT_EQ(total(map, 0), 0U);
+  resume_pool();
+  EXPECT_EQ(total(map, 1), 5U);
+  EXPECT_EQ(result_of(loop, std::move(read)), 5U);
+}
+
+TEST_F(LoopWritesTest, ADroppedOneIsMadeBeforeAPlainFlushOrClose) {
+  const Tabs map = fill(1);
+  Loop loop;
+  {
+    const auto guard = map.find(0);
+    (void)loop.put(map, 0, {.total = 5});
+    EXPECT_THROW(heap().flush(), UsageError);
+  }
+  heap().flush();
+  EXPECT_EQ(loop.in_progress(), 0U);
+  (void)loop.put(map, 0, {.total = 7});
+  heap().close();
+  EXPECT_EQ(total(Heap::open("test").root<Tabs>("tabs"), 0), 7U);
 }
 
 TEST_F(LoopWritesTest, ADroppedOneThatExpiresIsReportedButACancelledOneIsNot) {

@@ -9,6 +9,7 @@
 #include "runtime/catalog/agent_calls.hpp"
 #include "runtime/catalog/whole_reads.hpp"
 #include "runtime/groups/open_group.hpp"
+#include "runtime/interface/dropped_writes.hpp"
 #include "runtime/interface/space.hpp"
 
 namespace farheap {
@@ -67,6 +68,7 @@ std::optional<std::string> read_part(const ObjectSpace& space, std::string_view 
     if (whole) part = whole->substr(std::min<std::uint64_t>(offset, whole->size()), length);
   };
   if (runtime::OpenGroup::try_read_through(unwrap(space), read)) return part;
+  runtime::DroppedWrites::await(unwrap(space), key);
   const auto take = [&](std::string_view bytes) {
     auto slices = protocol::decode<agents::SliceResult>(bytes);
     if (!slices) throw InvalidArgument("a server's slice agent gave a malformed result");

@@ -23,6 +23,7 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/dropped_writes.hpp"
 #include "runtime/interface/errors_unheard.hpp"
 #include "runtime/interface/unseen_failures.hpp"
 #include "runtime/memory/shut_gate.hpp"
@@ -284,6 +285,7 @@ void Heap::close_quietly() noexcept {
 void Heap::close() {
   const std::shared_ptr<OpenHeap> closed = share(heap_);
   if (!closed) return;
+  runtime::DroppedWrites::await({.heap = closed.get()});
   const auto alone = lock_to_end(*closed);
   if (closed->is_closed()) return;
   if (core_of(*heap_).is_unusable()) return end(take(), CoreHeap::Ending::kKeep);
@@ -343,6 +345,7 @@ std::shared_ptr<OpenHeap> Heap::take() noexcept {
 void Heap::flush() {
   OpenHeap& heap = owned();
   const std::uint64_t seen = runtime::failures_seen();
+  runtime::DroppedWrites::await({.heap = &heap});
   save_writes_and_frees(heap);
   throw_stored_errors(heap, seen);
 }

@@ -18,6 +18,11 @@ runtime::CoreHeap& open_heap_of(const ObjectSpace& handle) {
   return runtime::core_of(handle).heap();
 }
 
+runtime::CoreSpace& whole_in_turn(const ObjectSpace& handle) {
+  runtime::DroppedWrites::await({.space = &unwrap(handle)});
+  return runtime::core_of(handle);
+}
+
 }  // namespace
 
 void detail::throw_partly_done(const Error& cause, std::size_t steps) {
@@ -32,36 +37,37 @@ void detail::throw_empty_handle() {
 }
 
 void ObjectSpace::put(std::string_view key, std::string_view value, Access access) const {
-  runtime::core_of(*this).overwrite(key, value, access);
+  runtime::core_in_turn(*this, key).overwrite(key, value, access);
 }
 
 std::optional<WritePin> ObjectSpace::write_if_local(std::string_view key) const {
+  if (runtime::DroppedWrites::precede({.space = &unwrap(*this), .key = key})) return std::nullopt;
   return runtime::core_of(*this).write_if_local(key);
 }
 
 bool ObjectSpace::insert(std::string_view key, std::string_view value) const {
-  return runtime::core_of(*this).assign_if(/*exists=*/false, key, value);
+  return runtime::core_in_turn(*this, key).assign_if(/*exists=*/false, key, value);
 }
 
 bool ObjectSpace::replace(std::string_view key, std::string_view value) const {
-  return runtime::core_of(*this).assign_if(/*exists=*/true, key, value);
+  return runtime::core_in_turn(*this, key).assign_if(/*exists=*/true, key, value);
 }
 
 void ObjectSpace::erase(std::string_view key) const {
-  runtime::core_of(*this).overwrite(key, std::nullopt, Access::kOnce).erase();
+  runtime::core_in_turn(*this, key).overwrite(key, std::nullopt, Access::kOnce).erase();
 }
 
 void ObjectSpace::put_first(std::string_view key, std::string_view value, Access access) const {
   runtime::core_of(*this).check_open();
   runtime::core_of(*this).wait_for_outbox();
-  WritePin pin = runtime::core_of(*this).overwrite(key, value, access);
+  WritePin pin = runtime::core_in_turn(*this, key).overwrite(key, value, access);
   runtime::core_of(*this).save_first(pin);
 }
 
 void ObjectSpace::erase_last(std::string_view key) const {
   runtime::core_of(*this).check_open();
   runtime::core_of(*this).wait_to_erase_last();
-  runtime::core_of(*this).overwrite(key, std::nullopt, Access::kOnce).erase_last();
+  runtime::core_in_turn(*this, key).overwrite(key, std::nullopt, Access::kOnce).erase_last();
 }
 
 std::uint64_t ObjectSpace::prefetch(std::span<const std::string_view> keys, Access access) const {
@@ -73,25 +79,27 @@ bool ObjectSpace::is_local(std::string_view key) const {
   return runtime::core_of(*this).is_local(key);
 }
 
-void ObjectSpace::evict(std::string_view key) const { runtime::core_of(*this).evict(key); }
+void ObjectSpace::evict(std::string_view key) const {
+  runtime::core_in_turn(*this, key).evict(key);
+}
 
 std::uint64_t ObjectSpace::count() const {
-  const std::uint64_t objects = runtime::core_of(*this).count();
+  const std::uint64_t objects = whole_in_turn(*this).count();
   unwrap(*this).check_open();  // It may have been emptied meanwhile, since it is ending.
   return objects;
 }
 
 bool ObjectSpace::empty() const {
-  const bool is_empty = runtime::core_of(*this).is_empty();
+  const bool is_empty = whole_in_turn(*this).is_empty();
   unwrap(*this).check_open();
   return is_empty;
 }
 
 ObjectScan ObjectSpace::scan(bool keys_only) const {
-  return ObjectScan(std::make_unique<runtime::Scan>(runtime::core_of(*this), keys_only, space_));
+  return ObjectScan(std::make_unique<runtime::Scan>(whole_in_turn(*this), keys_only, space_));
 }
 
-void ObjectSpace::clear() const { runtime::core_of(*this).clear(); }
+void ObjectSpace::clear() const { whole_in_turn(*this).clear(); }
 
 std::uint64_t ObjectSpace::new_id() const {
   runtime::Catalog& catalog = open_heap_of(*this).catalog();

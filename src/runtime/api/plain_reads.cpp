@@ -2,6 +2,7 @@
 
 #include "farheap/errors.hpp"
 #include "runtime/groups/open_group.hpp"
+#include "runtime/interface/dropped_writes.hpp"
 #include "runtime/interface/space.hpp"
 
 namespace farheap::detail {
@@ -17,7 +18,8 @@ ReadPin read_plainly_slowly(const ObjectSpace& space, std::string_view key, Acce
 }
 
 void check_may_read_whole(const ObjectSpace& space) {
-  if (runtime::OpenGroup::around_read_of(unwrap(space)) == nullptr) return;
+  if (runtime::OpenGroup::around_read_of(unwrap(space)) == nullptr)
+    return runtime::DroppedWrites::await({.space = &unwrap(space)});
   throw UsageError(
       "the body of atomically() cannot count, query or iterate over a map, or call an agent, since "
       "that would be no part of the group; do so before it, and read the entries that matter again "

@@ -13,6 +13,7 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/caller.hpp"
+#include "runtime/interface/dropped_writes.hpp"
 #include "runtime/interface/open_heap.hpp"
 
 namespace farheap::runtime {
@@ -181,6 +182,10 @@ Member& OpenGroup::try_member(Space& space, std::string_view key) {
 
 bool OpenGroup::pin(Member& member, bool waits) {
   Space& space = *member.space;
+  if (DroppedWrites::precede({.space = &space, .key = member.key})) [[unlikely]] {
+    if (!waits) return false;
+    DroppedWrites::await(space, member.key);
+  }
   if (member.is_shared) {
     member.shared = space.share(member.key, waits);
     if (member.is_held()) ++shared_pins_;

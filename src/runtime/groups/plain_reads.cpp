@@ -15,6 +15,7 @@
 #include "base/pause_point.hpp"
 #include "base/units.hpp"
 #include "runtime/groups/open_group.hpp"
+#include "runtime/interface/dropped_writes.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -64,7 +65,8 @@ std::optional<std::string_view> OpenGroup::read_plainly(Space& space, std::strin
   if (plain_.is_behind) return read_behind(space, key, /*is_peek=*/false);
   if (members_.find(space, key) != nullptr) return read_member(space, key);
   if (plain_.pinned_bytes > heap_.budget().limit_bytes() / kBudgetBytesPerPlainlyPinnedByte &&
-      lost_unpinned_reads_ < kMostLostUnpinnedReads) {
+      lost_unpinned_reads_ < kMostLostUnpinnedReads &&
+      !DroppedWrites::precede({.space = &space, .key = key})) {
     return read_unpinned(space, key);
   }
   const std::optional<std::string_view> bytes = read_member(space, key);

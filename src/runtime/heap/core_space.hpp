@@ -21,6 +21,7 @@
 #include "runtime/heap/paid_tables.hpp"
 #include "runtime/interface/departures.hpp"
 #include "runtime/interface/drop_gate.hpp"
+#include "runtime/interface/dropped_writes.hpp"
 #include "runtime/interface/headroom.hpp"
 #include "runtime/interface/space.hpp"
 #include "runtime/memory/pin_table.hpp"
@@ -360,5 +361,11 @@ class PacedTime {
 
 inline CoreSpace& core_of(Space& space) { return static_cast<CoreSpace&>(space); }
 inline CoreSpace& core_of(const ObjectSpace& handle) { return core_of(unwrap(handle)); }
+/// For one of the program's calls on this key.
+inline CoreSpace& core_in_turn(const ObjectSpace& handle, std::string_view key) {
+  CoreSpace& space = core_of(handle);
+  DroppedWrites::await(space, key);
+  return space;
+}
 
 }  // namespace farheap::runtime

@@ -457,11 +457,11 @@ bool CoreSpace::is_local(std::string_view key) {
 namespace farheap {
 
 ReadPin ObjectSpace::read(std::string_view key, Access access) const {
-  return runtime::core_of(*this).read(key, access);
+  return runtime::core_in_turn(*this, key).read(key, access);
 }
 
 WritePin ObjectSpace::write(std::string_view key, Access access) const {
-  return runtime::core_of(*this).write(key, access);
+  return runtime::core_in_turn(*this, key).write(key, access);
 }
 
 void ReadPin::release() const noexcept {

@@ -123,6 +123,10 @@ class Caller {
   /// Throws `DeadlinePassed` if it is.
   void check_not_cut_short() const;
 
+  /// The serial number of the loop's write that this task makes. Any other caller comes last.
+  std::uint64_t place_among_writes() const { return place_among_writes_; }
+  void set_place_among_writes(std::uint64_t serial) { place_among_writes_ = serial; }
+
   struct RevocableCalls {
     /// Guards what follows, and the calls.
     SpinLock lock;
@@ -172,6 +176,7 @@ class Caller {
   std::atomic<Gates> gates_{0};
   GroupHooks* group_ = nullptr;
   GuardWaits* guard_waits_ = nullptr;
+  std::uint64_t place_among_writes_ = UINT64_MAX;
   std::shared_ptr<void> open_claims_;
   RevocableCalls revocable_calls_;
 };

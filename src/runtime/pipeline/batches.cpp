@@ -10,6 +10,7 @@
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/heap/upkeep.hpp"
+#include "runtime/interface/dropped_writes.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -37,6 +38,7 @@ void Batches::start(detail::VisitBatch& batch) {
   for (const detail::VisitRequest& request : batch.requests) {
     if (request.key.size() > kMaxKeyBytes) [[unlikely]]
       check_sizes(request.key, 0);
+    DroppedWrites::await({.space = &space_, .key = request.key, .lines = lines_.get()});
   }
   batch.unfinished = batch.requests.size();
   batch.has_timed_out = batch.has_expired = false;

@@ -37,6 +37,7 @@ class KeyLines {
 
   /// True if the call may begin now. Otherwise it waits.
   bool enter(Target target, const Waiter& waiter);
+  bool has_line(Target target) const { return lines_.contains(target); }
   /// For a call that has had its turn.
   void leave(Target target);
   /// These two are for calls that are waiting.

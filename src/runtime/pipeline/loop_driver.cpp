@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "farheap/errors.hpp"
+#include "runtime/heap/core_space.hpp"
 #include "runtime/interface/unseen_failures.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -21,6 +22,9 @@ constexpr Duration kAwakeForReply = std::chrono::microseconds(250);
 // A nap is this share of how long nothing has moved, so it adds little to any wait.
 constexpr int kWaitPerNap = 8;
 constexpr Duration kLongestLoopNap = std::chrono::milliseconds(2);
+
+// It orders the operations of all the loops of a thread.
+constinit thread_local std::uint64_t last_serial = 0;
 
 [[noreturn]] void throw_loop_is_elsewhere() {
   throw UsageError(
@@ -71,7 +75,7 @@ LoopDriver::Member& LoopDriver::member_for(const detail::PipelineCore* pipeline)
 
 void LoopDriver::admit(const std::shared_ptr<Work>& work, Instant deadline) {
   work->loop_ = shared_from_this();
-  work->place_ = {deadline, ++last_serial_};
+  work->place_ = {deadline, ++last_serial};
   in_progress_.emplace_hint(in_progress_.end(), work->place_, work);
   has_new_work_ = true;
   alarm_.ring();
@@ -101,7 +105,10 @@ void LoopDriver::start_in_turn(void* call) {
 
 void LoopDriver::leave_line(const Work& write) {
   const std::uint64_t serial = write.place_.second;
-  if (dropped_writes_.erase(serial) != 0) count_dropped_writes(-1);
+  if (dropped_writes_.erase(serial) != 0) {
+    count_dropped_writes(-1);
+    if (dropped_writes_.empty()) DroppedWrites::remove(*this);
+  }
   write.awaits_turn_ ? lines_->withdraw(write.target_, &write) : lines_->leave(write.target_);
 }
 
@@ -184,7 +191,8 @@ void LoopDriver::drop(Work& work) {
   if (work.is_done) {
     report_if_failed(work);
   } else if (work.kind_ == Kind::kWrite) {
-    dropped_writes_.insert(work.place_.second);
+    if (dropped_writes_.empty()) DroppedWrites::add(shared_from_this());
+    dropped_writes_.emplace(work.place_.second, &work);
     count_dropped_writes(1);
   } else if (work.kind_ != Kind::kCall) {
     cancel(work);
@@ -192,6 +200,29 @@ void LoopDriver::drop(Work& work) {
     dropped_calls_to_begin_.insert(work.place_.second);
     count_dropped_writes(1);
   }
+}
+
+bool LoopDriver::has_dropped_write(const DroppedWrites::Use& use) const {
+  if (is_closed_ || process_.is_inherited() || use.lines == lines_.get()) return false;
+  if (use.key && !lines_->has_line({use.space, *use.key})) return false;
+  for (const auto& [serial, write] : dropped_writes_) {
+    if (serial >= Caller::current().place_among_writes()) break;
+    const auto& [container, key] = write->target_;
+    Space& space = *static_cast<Space*>(const_cast<void*>(container));
+    const bool has_ended_with_thread = write->task_ != nullptr && calls_.running() == 0;
+    if (has_ended_with_thread || !use.covers(space, key)) continue;
+    if (!core_of(space).is_kept_by_caller(key, /*for_write=*/true)) return true;
+    throw UsageError(
+        "this call must follow a loop's write whose operation was dropped, and that is waiting for "
+        "the caller's own guard; release the guard first");
+  }
+  return false;
+}
+
+void LoopDriver::advance_writes() {
+  expire_overdue(Clock::now());
+  poll_pipelines();  // A write may be in line behind a visit.
+  begin_calls();
 }
 
 void LoopDriver::cancel(Work& work) {
@@ -309,10 +340,12 @@ void LoopDriver::begin_calls() {
 
 void LoopDriver::run_call(Work& work) {
   work.task_ = &Caller::current();
+  if (work.kind_ == Kind::kWrite) work.task_->set_place_among_writes(work.place_.second);
+  const absl::Cleanup leave_place = [] { Caller::current().set_place_among_writes(UINT64_MAX); };
   note_not_to_begin(work);
   const auto follows_dropped_write = [&] {
     return work.kind_ == Kind::kFlush && !dropped_writes_.empty() &&
-           *dropped_writes_.begin() < work.place_.second;
+           dropped_writes_.begin()->first < work.place_.second;
   };
   wait_until([&] { return !follows_dropped_write() || work.task_->is_cut_short(); });
   follows_dropped_write() ? void(work.error = deadline_error()) : work.run();
@@ -323,6 +356,8 @@ void LoopDriver::run_call(Work& work) {
 
 // What an idle pipeline does for other threads does not keep this one awake.
 bool LoopDriver::poll_pipelines() {
+  if (std::exchange(is_polling_pipelines_, true)) return false;
+  const absl::Cleanup end_poll = [this] { is_polling_pipelines_ = false; };
   bool moved = false;
   for (const Member& member : pipelines_) {
     if (member.expired != 0) member.core->try_withdraw_expired();

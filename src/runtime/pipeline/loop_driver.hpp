@@ -22,12 +22,14 @@
 #include "base/fork.hpp"
 #include "farheap/detail/loop_core.hpp"
 #include "farheap/task.hpp"
+#include "runtime/interface/dropped_writes.hpp"
 #include "runtime/pipeline/alarm.hpp"
 #include "runtime/pipeline/key_lines.hpp"
 
 namespace farheap::runtime {
 
 class LoopDriver final : public std::enable_shared_from_this<LoopDriver>,
+                         public DroppedWrites::Source,
                          private KeyLines::Starter {
  public:
   using Work = detail::Work;
@@ -50,6 +52,9 @@ class LoopDriver final : public std::enable_shared_from_this<LoopDriver>,
   void finish(Work& work);
   void cancel(Work& work);
   void drop(Work& work);
+
+  bool has_dropped_write(const DroppedWrites::Use& use) const override;
+  void advance_writes() override;
 
  private:
   struct Member : detail::LoopMember {
@@ -89,16 +94,16 @@ class LoopDriver final : public std::enable_shared_from_this<LoopDriver>,
   bool is_closed_ = false;
   const Work* closing_call_ = nullptr;
   bool is_polling_ = false;
+  bool is_polling_pipelines_ = false;
   bool has_new_work_ = false;
   Instant moved_at_;
 
   std::list<Member> pipelines_;
   /// By deadline. One that has expired has none.
   std::map<std::pair<Instant, std::uint64_t>, std::shared_ptr<Work>> in_progress_;
-  std::uint64_t last_serial_ = 0;
   const std::shared_ptr<KeyLines> lines_ = std::make_shared<KeyLines>();
-  /// The serial numbers of the dropped writes. A later flush waits for them, as nobody else can.
-  std::set<std::uint64_t> dropped_writes_;
+  /// By serial number.
+  std::map<std::uint64_t, const Work*> dropped_writes_;
   std::set<std::uint64_t> dropped_calls_to_begin_;
   std::deque<std::shared_ptr<Work>> calls_to_begin_;
   std::deque<std::shared_ptr<Work>> to_resume_;

@@ -109,10 +109,10 @@ void Stragglers::prefetch(std::span<detail::VisitRequest* const> requests) const
 
 VisitOutcome Stragglers::visit(detail::VisitRequest& request) const {
   if (!request.writes) {
-    const ReadPin pin = space_.read(request.key);
+    const ReadPin pin = unwrap(space_).read(request.key, Access::kNormal);
     return pin ? call(request, pin.bytes()) : VisitOutcome::kAbsent;
   }
-  WritePin pin = space_.write(request.key);
+  WritePin pin = unwrap(space_).write(request.key, Access::kNormal);
   if (!pin.exists()) return VisitOutcome::kAbsent;
   const VisitOutcome outcome = call(request, pin.view());
   if (outcome == VisitOutcome::kVisited) pin.bytes();  // This marks it as changed.
