@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "farheap/pipeline.hpp"
+#include "farheap/task.hpp"
 #include "support/small_heap.hpp"
 #include "support/victim.hpp"
 
@@ -116,6 +117,17 @@ TEST_F(PipelineEndingTest, AThreadLocalOneFinishesItsVisitsAsItsThreadEnds) {
     earlier.join();
   }).join();
   EXPECT_EQ(twins(0), (Twins{3, 3}));
+}
+
+TEST_F(PipelineEndingTest, AVisitThatIsATaskOfAnotherLiveThreadFailsAndNeverRuns) {
+  const TwinMap map = unsaved_twos(heap());
+  std::optional<Raises<>> pipeline(std::in_place, map);
+  start_raise(*pipeline);
+  hold_up(*pipeline, map);
+  on_new_thread([&] { pipeline.reset(); });
+  yield();
+  EXPECT_THROW(heap().flush(), UnseenFailure);
+  EXPECT_EQ(twins(0), (Twins{2, 2}));
 }
 
 TEST_F(PipelineEndingTest, OneThatOutlivesItsThreadFinishesItsVisitsAsItEnds) {

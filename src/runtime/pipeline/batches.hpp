@@ -42,6 +42,11 @@ class Batches final : private KeyLines::Starter {
     withdraw_expired();
   }
   void expire_those_of_ended_tasks() { stragglers_.expire_those_of_ended_tasks(); }
+  /// Another thread can neither run nor end this one's tasks.
+  void dismiss_tasks_of_other_thread() {
+    if (has_tasks() && thread_number_ != Caller::current().thread_number())
+      stragglers_.dismiss_tasks();
+  }
   /// Leaves every visit that is not running to the ordinary calls.
   void give_up_all();
 

@@ -32,7 +32,7 @@ PipelineCore::~PipelineCore() {
   if (in_progress_ == 0 || batches_->is_inherited()) return;
   const runtime::Caller& caller = runtime::Caller::current();
   const bool is_home = batches_->thread_number() == caller.thread_number();
-  if (!is_home && batches_->has_tasks()) throw_busy_elsewhere();
+  batches_->dismiss_tasks_of_other_thread();
   // It is in a turn if a visitor has called `exit`.
   const bool takes_turns = is_home && !batches_->is_in_turn() && caller.group() == nullptr;
   try {
@@ -96,12 +96,9 @@ void PipelineCore::step_out() { of_this_thread().step_out(); }
 
 void PipelineCore::fall_asleep() { of_this_thread().fall_asleep(); }
 
-// Like the destructor, these two may run on another thread once the batches' own has ended.
+// Like the destructor, these two may run on another thread than the batches' own.
 void PipelineCore::expire(VisitBatch& batch) {
-  if (batches_->has_tasks() &&
-      batches_->thread_number() != runtime::Caller::current().thread_number()) {
-    throw_busy_elsewhere();
-  }
+  batches_->dismiss_tasks_of_other_thread();
   batches_->expire(batch);
 }
 

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <exception>
+#include <mutex>
 #include <string>
 #include <utility>
 
+#include "base/fork.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/interface/space.hpp"
@@ -17,6 +19,23 @@ namespace {
 constexpr std::size_t kStragglersFetchedTogether = 16;
 
 }  // namespace
+
+auto Stragglers::Crew::stand_by_for(auto step) {
+  --working;
+  decltype(step()) result;
+  std::exception_ptr error;
+  try {
+    result = step();
+  } catch (...) {
+    error = std::current_exception();
+  }
+  int others = working;
+  do {
+    if (others == kDismissed) throw Dismissed{};  // NOLINT(*-exception-baseclass)
+  } while (!working.compare_exchange_weak(others, others + 1));
+  if (error) std::rethrow_exception(error);
+  return result;
+}
 
 void Stragglers::take_on() {
   for (detail::VisitRequest* request : std::exchange(settled_.given_up, {})) {
@@ -31,14 +50,35 @@ void Stragglers::take_on() {
 void Stragglers::start_tasks() {
   Scheduler& scheduler = Scheduler::of_this_thread();
   while (!in_line_.empty() && (!any() || scheduler.has_spare_mappings())) {
-    scheduler.start(tasks_, [this] {
-      while (!in_line_.empty()) {
-        detail::VisitBatch& batch = *in_line_.front();
-        in_line_.pop_front();
-        serve(batch);
-      }
-    });
+    scheduler.start(crew_->tasks, [this, handle = space_] { serve_line(); });
   }
+}
+
+void Stragglers::serve_line() try {
+  ++crew_->working;
+  while (!in_line_.empty()) {
+    detail::VisitBatch& batch = *in_line_.front();
+    in_line_.pop_front();
+    serve(batch);
+  }
+  --crew_->working;
+} catch (const Crew::Dismissed&) {  // NOLINT(bugprone-empty-catch)
+}
+
+// Only their own thread could tell when they have ended, so their group is kept for good.
+void Stragglers::dismiss_tasks() {
+  struct DismissedCrews {
+    std::mutex mutex;
+    std::vector<std::unique_ptr<Crew>> all;
+  };
+  for (int none = 0; !crew_->working.compare_exchange_strong(none, Crew::kDismissed); none = 0)
+    yield();
+  auto& dismissed = per_process<DismissedCrews>();
+  {
+    const std::lock_guard lock(dismissed.mutex);
+    dismissed.all.push_back(std::exchange(crew_, std::make_unique<Crew>()));
+  }
+  expire_all();
 }
 
 void Stragglers::cut_short(detail::VisitBatch& batch) {
@@ -87,6 +127,8 @@ void Stragglers::serve(detail::VisitBatch& batch) {
         if (i % kStragglersFetchedTogether == 0) prefetch(std::span(requests).subspan(i + 1));
         outcome = visit(*requests[i]);
       }
+    } catch (const Crew::Dismissed&) {
+      throw;
     } catch (const Unavailable&) {
       if (settled_.try_expire(*requests[i])) continue;
       batch.has_timed_out = true;
@@ -108,11 +150,13 @@ void Stragglers::prefetch(std::span<detail::VisitRequest* const> requests) const
 }
 
 VisitOutcome Stragglers::visit(detail::VisitRequest& request) const {
+  Space& space = unwrap(space_);
+  const std::string key(request.key);
   if (!request.writes) {
-    const ReadPin pin = unwrap(space_).read(request.key, Access::kNormal);
+    const ReadPin pin = crew_->stand_by_for([&] { return space.read(key, Access::kNormal); });
     return pin ? call(request, pin.bytes()) : VisitOutcome::kAbsent;
   }
-  WritePin pin = unwrap(space_).write(request.key, Access::kNormal);
+  WritePin pin = crew_->stand_by_for([&] { return space.write(key, Access::kNormal); });
   if (!pin.exists()) return VisitOutcome::kAbsent;
   const VisitOutcome outcome = call(request, pin.view());
   if (outcome == VisitOutcome::kVisited) pin.bytes();  // This marks it as changed.

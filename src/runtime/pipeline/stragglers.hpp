@@ -6,8 +6,10 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <atomic>
 #include <cstddef>
 #include <deque>
+#include <memory>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -30,9 +32,9 @@ class Stragglers {
     if (!settled_.given_up.empty() || !in_line_.empty()) take_on();
   }
   void poll() {
-    if (any()) tasks_.poll();
+    if (any()) crew_->tasks.poll();
   }
-  std::size_t tasks() const { return tasks_.running(); }
+  std::size_t tasks() const { return crew_->tasks.running(); }
   bool any() const { return tasks() != 0; }
   /// Whether none can go on until the caller releases a guard.
   bool all_wait_for_caller() const;
@@ -41,6 +43,9 @@ class Stragglers {
   void expire_all();
   /// For batches whose tasks have ended with their thread, and which would never finish.
   void expire_those_of_ended_tasks();
+  /// For another thread than the tasks' own. Their batches expire, and they touch nothing here
+  /// again.
+  void dismiss_tasks();
 
  private:
   struct Waiting {
@@ -50,8 +55,22 @@ class Stragglers {
     Caller* task = nullptr;
   };
 
+  /// The tasks, and what they still need once they are dismissed.
+  struct Crew {
+    static constexpr int kDismissed = -1;
+    struct Dismissed {};
+
+    /// Runs a step that may wait, during which the task may be dismissed. It then throws that.
+    auto stand_by_for(auto step);
+
+    /// How many are not standing by.
+    std::atomic<int> working{0};
+    TaskGroup tasks{TaskGroup::kDefaultStackBytes};
+  };
+
   void take_on();
   void start_tasks();
+  void serve_line();
   void serve(detail::VisitBatch& batch);
   void prefetch(std::span<detail::VisitRequest* const> requests) const;
   VisitOutcome visit(detail::VisitRequest& request) const;
@@ -64,7 +83,7 @@ class Stragglers {
   /// A batch is here while it has a task, or is in line for one.
   absl::node_hash_map<detail::VisitBatch*, Waiting> waiting_;
   std::deque<detail::VisitBatch*> in_line_;
-  TaskGroup tasks_;
+  std::unique_ptr<Crew> crew_ = std::make_unique<Crew>();
 };
 
 }  // namespace farheap::runtime
