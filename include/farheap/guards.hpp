@@ -218,12 +218,16 @@ auto update_pinned(WritePin& pin, Change&& change) {
   OwningChange<T> claims(pin);
   if (pin.exists()) claims.replaces(pin.view());
   std::string scratch;
+  const auto call_back = [&](T& own) {
+    const DuringCallback during(pin);
+    return std::forward<Change>(change)(own);
+  };
   if constexpr (std::is_void_v<std::invoke_result_t<Change, T&>>) {
-    change_and_adopt(claims, value, std::forward<Change>(change));
+    change_and_adopt(claims, value, call_back);
     pin.assign(Stored<T>::bytes(value, scratch));
     claims.commit();
   } else {
-    auto result = change_and_adopt(claims, value, std::forward<Change>(change));
+    auto result = change_and_adopt(claims, value, call_back);
     pin.assign(Stored<T>::bytes(value, scratch));
     claims.commit();
     return result;

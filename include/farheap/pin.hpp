@@ -27,6 +27,8 @@ inline constexpr std::size_t kObjectAlignment = 16;
 
 namespace detail {
 
+class DuringCallback;
+
 struct ReadPinState {
   /// Null in an empty pin.
   const char* data_ = nullptr;
@@ -139,6 +141,7 @@ class WritePin : detail::WritePinState {
 
  private:
   friend class runtime::CoreSpace;
+  friend class detail::DuringCallback;
   friend runtime::Space& unwrap(const WritePin& held);
   void copy_old_value();
   void begin_change();
@@ -147,5 +150,22 @@ class WritePin : detail::WritePinState {
   void release() noexcept;
   runtime::CoreSpace& open_space() const;
 };
+
+namespace detail {
+
+/// Lasts while the program's callback changes a copy of a pinned value. The object is as it was
+/// meanwhile, so whoever cannot wait for the callback may save it.
+class DuringCallback {
+ public:
+  explicit DuringCallback(WritePin& pin) noexcept;
+  DuringCallback(const DuringCallback&) = delete;
+  DuringCallback& operator=(const DuringCallback&) = delete;
+  ~DuringCallback();
+
+ private:
+  WritePin& pin_;
+};
+
+}  // namespace detail
 
 }  // namespace farheap

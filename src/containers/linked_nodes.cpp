@@ -239,7 +239,10 @@ class Ring final : public LinkedNodes, public SharedState {
   void update(Id id, FunctionRef<std::string_view(std::string_view)> change) override {
     require_element(id);
     WritePin node = pin_for_write(id);
-    const std::string_view value = change(node.view().substr(sizeof(Links)));
+    const std::string_view value = [&] {
+      const detail::DuringCallback during(node);
+      return change(node.view().substr(sizeof(Links)));
+    }();
     if (node.view().size() != sizeof(Links) + value.size())
       node.resize(sizeof(Links) + value.size());
     std::ranges::copy(value, node.bytes().begin() + sizeof(Links));

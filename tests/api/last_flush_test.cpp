@@ -14,6 +14,7 @@
 
 #include "base/pause_point.hpp"
 #include "farheap/farheap.hpp"
+#include "runtime/interface/heap_gate.hpp"
 #include "support/pool_test.hpp"
 #include "support/victim.hpp"
 
@@ -87,6 +88,26 @@ TEST_F(LastFlush, OfACloseLeavesAnotherThreadsGuardValid) {
   }
 }
 
+// Most of the gates have no heap, which is quicker.
+TEST_F(LastFlush, OfACloseWaitsOnlyForGuardsOnItsOwnHeapHoweverManyAreOpen) {
+  struct NoHeap final : runtime::HeapGate::Host {
+    bool is_in_a_writers_way(const runtime::Caller& /*caller*/) const override { return false; }
+    runtime::HeapGate gate{*this};
+  };
+  const std::vector<NoHeap> others(64);
+  Heap guarded = Heap::open("guarded", {.timeout = 2s});
+  Heap written = Heap::open("written");
+  Heap idle = Heap::open("idle");
+  const Ptr<int> number = written.root<int>("number");
+  auto guard = guarded.root<int>("number").write();
+  number.store(1);
+  std::jthread([&] {
+    EXPECT_NO_THROW(idle.close());
+    EXPECT_NO_THROW(written.close());
+    EXPECT_THROW(guarded.close(), Unavailable);
+  }).join();
+}
+
 TEST_F(LastFlush, OfACloseMayOverlapAnyCall) {
   for (int round = 0; round < 6; ++round) {
     Heap heap = Heap::open("last" + std::to_string(round));
@@ -112,6 +133,41 @@ TEST_F(LastFlush, OfACloseMayOverlapAnyCall) {
     if (round % 2 == 0) threads.emplace_back([&] { heap.close(); });
     round % 2 == 0 ? heap.close() : heap.destroy();
   }
+}
+
+TEST_F(LastFlush, OfADestroyIsNoneAndWritesInProgressThrow) {
+  const Runtime shared({.budget_bytes = 8 << 20});
+  Heap heap = Heap::open("last", {.runtime = shared});
+  Receipts receipts(heap);
+  const Ptr<int> number = heap.make<int>(1);
+  const Ptr<int> guarded = heap.make<int>(2);
+  std::atomic<std::uint64_t> returned = 0;
+  std::atomic<int> begun = 0;
+  std::atomic<bool> has_ended = false;
+  const auto stay = [&](int& value) {
+    ++begun;
+    wait_until([&] { return has_ended.load(); });
+    return ++value;
+  };
+  const auto stay_in_group = [&](Group& group) { stay(group.write(number)); };
+  std::vector<std::jthread> threads;
+  threads.emplace_back([&] { EXPECT_THROW(while (true) receipts.add(returned), UsageError); });
+  threads.emplace_back([&] { EXPECT_THROW(receipts.map.update(1, stay), UsageError); });
+  threads.emplace_back([&] { EXPECT_THROW(heap.atomically(stay_in_group), UsageError); });
+  threads.emplace_back([&] {
+    auto guard = guarded.write();
+    EXPECT_EQ(stay(*guard), 3);
+  });
+  wait_until([&] { return begun == 3 && returned > 100; });
+  heap.destroy();
+  // The next heap turns the runtime's memory over, before and after those writes end.
+  Heap next = Heap::open("next", {.runtime = shared});
+  auto texts = next.root<HashMap<int, std::string>>("texts");
+  for (int key = 0; key < 4000; ++key) {
+    texts.put(key, std::string(5000, 'x'));
+    if (key == 2000) has_ended = true, threads.clear();
+  }
+  EXPECT_EQ(texts.size(), 4000U);
 }
 
 // What a victim never destroys.
@@ -223,6 +279,36 @@ void stay_in_updates(LastingApp& app, std::atomic<std::uint64_t>& returned) {
   }
 }
 
+// Each value has an unsaved write, and a flush that waits for one is in the way of the last pushes.
+void stay_in_updates_of_values(Heap& heap, std::atomic<std::uint64_t>& returned) {
+  static std::atomic<int> begun = 0;
+  static constexpr auto kStay = [](int& value) {
+    value = -1;
+    ++begun;
+    std::this_thread::sleep_for(1h);
+  };
+  const auto start = [](auto root, auto body) { std::thread(body, std::move(root)).detach(); };
+  const auto in_map = [](auto&& map) { map.put(0, 1), map.update(0, kStay); };
+  Receipts receipts(heap);
+  start(heap.root<HashMap<int, int>>("hashed"), in_map);
+  start(heap.root<OrderedMap<int, int>>("ordered"), in_map);
+  start(heap.root<int>("number"), [](auto&& number) { number.store(1), number.update(kStay); });
+  start(heap.root<List<int>>("list"),
+        [](auto&& list) { list.push_back(1), list.update(list.begin(), kStay); });
+  wait_until([] { return begun == 4; });
+  Loop loop;
+  const auto flush = loop.flush(heap, 50ms);
+  while (!flush.is_done()) loop.poll();
+  for (int i = 0; i < 10; ++i) receipts.add(returned);
+}
+
+const VictimRole kStaysInValues("stays-in-values", [](Progress& progress, std::uint64_t ends_heap) {
+  static auto& heap = *new std::optional(Heap::open("last", {.timeout = 3s}));
+  stay_in_updates_of_values(*heap, progress.started);
+  if (ends_heap != 0) heap.reset();
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+});
+
 // An update that stays makes the close fail, and then the exit's flush.
 void clear_after_a_failed_close(Progress& /*progress*/, std::uint64_t /*argument*/) {
   static auto* const heap = new Heap(Heap::open("last", {.timeout = 2s}));
@@ -297,6 +383,20 @@ TEST_F(LastFlush, OfAnExitPassesUpdatesOfElementsThatAreStuck) {
   Victim victim(kStaysInUpdates, 0);
   ASSERT_EQ(victim.wait(), 0);
   EXPECT_EQ(Receipts::count_saved(), victim.progress().started);
+}
+
+TEST_F(LastFlush, OfAnExitSavesWhatWasWrittenBeforeUpdatesThatAreStuck) {
+  for (const std::uint64_t ends_heap : {0, 1}) {
+    Victim victim(kStaysInValues, ends_heap);
+    ASSERT_EQ(victim.wait(), 0);
+    Heap heap = Heap::open("last");
+    EXPECT_EQ((heap.root<HashMap<int, int>>("hashed").get(0)), 1);
+    EXPECT_EQ((heap.root<OrderedMap<int, int>>("ordered").get(0)), 1);
+    EXPECT_EQ(heap.root<int>("number").load(), 1);
+    EXPECT_EQ(heap.root<List<int>>("list").pop_front(), 1);
+    heap.close();
+    EXPECT_EQ(Receipts::count_saved(), victim.progress().started);
+  }
 }
 
 TEST_F(LastFlush, OfAStaticHeapLeavesUpdatesOfOtherHeapsAlone) {

@@ -142,7 +142,12 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
       });
       const bool has_leaf = change_leaf(TreePlace::at(key), [&](PinnedLeaf& leaf) {
         is_anothers = kept_keys_.any() && kept_keys_.contains(hash_of(key));
-        if (!is_anothers) outcome = edit_in_place(leaf, key, decide);
+        const auto call_back = [&](std::optional<std::string_view> old) {
+          const detail::DuringCallback during(leaf.pin);
+          return decide(old);
+        };
+        if (!is_anothers)
+          outcome = edit_in_place(leaf, key, decides_once ? Decide(call_back) : decide);
         keeps_key = decides_once && outcome.still_to_put;
         if (keeps_key) kept_keys_.add(hash_of(key));
       });

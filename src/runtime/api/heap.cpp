@@ -149,8 +149,20 @@ void save_and_seal(OpenHeap& heap) {
 
 enum class QuietSave : std::uint8_t { kSealed, kFailed, kStillInUse };
 
+// A flush would fail for such an update, and lose writes that the exit can save.
+bool stays_in_update(CoreHeap& heap) {
+  if (runtime::AbandonedPins::is_exiting() || !heap.is_in_update()) return false;
+  runtime::ShutGate gate(heap.gate(), HeapGate::Keeper::kClose);
+  const Instant deadline = Clock::now() + heap.timeout();
+  heap.start_flush();
+  if (gate.drain([&] { return Clock::now() >= deadline; })) return false;
+  heap.barrier().try_save_objects_alone();
+  return true;
+}
+
 // The same where nobody could catch an error. It flushes first, since the gate may never drain.
 QuietSave save_and_seal_quietly(CoreHeap& heap) {
+  if (stays_in_update(heap)) return QuietSave::kStillInUse;
   if (!runtime::flush_or_report(heap)) return QuietSave::kFailed;
   const Duration patience =
       runtime::AbandonedPins::is_exiting() ? runtime::kTimeToDrainAtExit : heap.timeout();

@@ -18,6 +18,7 @@
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/errors_unheard.hpp"
 #include "runtime/interface/pending.hpp"
+#include "runtime/interface/revocable_call.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -247,7 +248,17 @@ bool CoreHeap::has_write_guard() const {
   PinTable::look_at_guards(engine_->store().arena.whole(), [&](PinTable& pins, PinTable::Pin pin) {
     // A group's pins rest too, but the gate can drain those, unless their thread is in `exit`.
     if (pins.has_open_change() && !AbandonedPins::is_exiting()) return;
-    found = found || contains(pins.entry(pin));
+    found = found || (!pins.is_in_callback(pin) && contains(pins.entry(pin)));
+  });
+  return found;
+}
+
+bool CoreHeap::is_in_update() {
+  bool found = std::ranges::any_of(PinTable::all(), [this](const auto& caller) {
+    return RevocableCall::outermost(*caller, gate()).has_value();
+  });
+  PinTable::look_at_guards(engine_->store().arena.whole(), [&](PinTable& pins, PinTable::Pin pin) {
+    found = found || (pins.is_in_callback(pin) && contains(pins.entry(pin)));
   });
   return found;
 }

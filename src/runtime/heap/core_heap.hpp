@@ -139,6 +139,8 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   void revoke_abandoned(AbandonedPins::Kind kind) const;
   /// Whether any thread or task has a write guard on it, and is not in a call on that.
   bool has_write_guard() const;
+  /// Whether any thread or task is in the callback of an `update`.
+  bool is_in_update();
 
   bool try_charge(CoreSpace& space, std::uint64_t hash, std::uint64_t bytes) {
     return credit_.try_charge(space.paid_tables(), shard_of(hash), bytes);

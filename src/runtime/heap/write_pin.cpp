@@ -32,6 +32,19 @@ void WritePin::become_guard() noexcept {
   is_guard_ = true;
 }
 
+detail::DuringCallback::DuringCallback(WritePin& pin) noexcept : pin_(pin) {
+  const runtime::WriteVisit visit(pin_);
+  pin_.table_->set_in_callback(pin_.slot_, true);
+  pin_.is_guard_ = true;
+}
+
+// An exit may have let go of the pin.
+detail::DuringCallback::~DuringCallback() {
+  const runtime::WriteVisit visit(pin_);
+  if (pin_.is_held() && !visit.is_revoked()) pin_.table_->set_in_callback(pin_.slot_, false);
+  pin_.is_guard_ = false;
+}
+
 void WritePin::copy_old_value() {
   if (table_ == nullptr) return;
   const PinCall call(*this);

@@ -20,7 +20,7 @@ PinTable::Pin PinTable::remember(Entry& entry, bool write) {
   }
   Held& held = place(pin);
   held.write = write;
-  held.changed = false;
+  held.changed = held.in_callback = false;
   held.fate = Fate::kOpen;
   held.set(&entry);
   return pin;
@@ -167,7 +167,8 @@ std::size_t PinTable::read_pins() const {
 }
 
 std::size_t PinTable::guards_at_rest() const {
-  return std::ranges::count_if(held(), &Held::is_at_rest);
+  return std::ranges::count_if(
+      held(), [](const Held& each) { return each.is_at_rest() && !each.in_callback; });
 }
 
 // A write that is lent, or that has no pin, may be anywhere.

@@ -100,6 +100,10 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
       wait_for_onlooker();
   }
   void end_call(Pin pin) { place(pin).set_at_rest(true); }
+  /// An update's pin is at rest too while its callback runs, though it is no guard of the
+  /// program's.
+  void set_in_callback(Pin pin, bool is_in) { place(pin).in_callback = is_in; }
+  bool is_in_callback(Pin pin) { return place(pin).in_callback; }
   /// Calls `look`, if the caller is still writing this entry, with visitors held off.
   void look_at_own_write(const Entry& entry, FunctionRef<void()> look) const;
   /// For `revoke`. The caller fills it in, and clears it before the pin ends.
@@ -183,6 +187,7 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
     mutable bool at_rest = false;
     bool write = false;
     bool changed = false;
+    bool in_callback = false;
     /// Only in an abandoned table.
     Fate fate = Fate::kOpen;
   };
