@@ -1,5 +1,9 @@
 #include "runtime/interface/caller.hpp"
 
+#include <algorithm>
+#include <mutex>
+
+#include "base/bits.hpp"
 #include "farheap/detail/whole_call.hpp"
 #include "farheap/errors.hpp"
 
@@ -24,7 +28,49 @@ void Caller::end_write_with_actions() {
 
 void Caller::leave_unused_gates_slowly() {
   if (scopes_ != 0 || reasons_to_look_ != 0) return;
-  leave_gates(~gates_of_write_pins());
+  const auto is_unused = [this](Gates gate) { return !may_have_write_pin_in(gate); };
+  for_each_bit(gates_ & ~kListedGate, [&](std::size_t bit) {
+    if (is_unused(only_bit(bit))) leave_gates(only_bit(bit));
+  });
+  if (gates_ >= kListedGate) leave_listed_if(is_unused);
+}
+
+void Caller::enter_gates_of(const Caller& holder) {
+  const Gates set = holder.gates();
+  std::vector<Gates> listed;
+  if (set >= kListedGate) {
+    const std::lock_guard lock(holder.listed_gates_lock_);
+    listed = holder.listed_gates_;
+  }
+  newest_gates_ = kAllGates;
+  enter_all(set, listed);
+}
+
+void Caller::enter_all(Gates set, std::span<const Gates> listed) {
+  const Gates before = gates();
+  const std::lock_guard lock(listed_gates_lock_);
+  if (before < kListedGate) listed_gates_.clear();
+  for (const Gates gate : listed) {
+    if (std::ranges::count(listed_gates_, gate) == 0) listed_gates_.push_back(gate);
+  }
+  gates_.store(before | set, std::memory_order_release);
+}
+
+bool Caller::is_inside_listed(Gates gate) const {
+  if (gates() < kListedGate) return false;
+  const std::lock_guard lock(listed_gates_lock_);
+  return std::ranges::count(listed_gates_, gate) != 0;
+}
+
+void Caller::leave_gate(Gates gate) {
+  gate > kListedGate ? leave_listed_if([gate](Gates each) { return each == gate; })
+                     : leave_gates(gate);
+}
+
+void Caller::leave_listed_if(FunctionRef<bool(Gates)> test) {
+  const std::lock_guard lock(listed_gates_lock_);
+  std::erase_if(listed_gates_, test);
+  if (listed_gates_.empty()) leave_gates(kListedGate);
 }
 
 std::exception_ptr deadline_error() {

@@ -7,6 +7,8 @@
 #include <exception>
 #include <functional>
 #include <memory>
+#include <span>
+#include <vector>
 
 #include "base/clock.hpp"
 #include "base/spin_lock.hpp"
@@ -35,8 +37,11 @@ extern constinit thread_local Caller* running_caller;
 
 class Caller {
  public:
-  /// A bit for each `HeapGate`.
+  /// A bit for each `HeapGate`. Once those run out, a gate has `kListedGate` and a number, and a
+  /// set has only that bit for it. The caller then lists such gates.
   using Gates = std::uint64_t;
+  static constexpr Gates kListedGate = Gates{1} << 63;
+  static constexpr Gates kAllGates = ~Gates{0};
   enum class Scope : std::uint64_t {
     /// A call of several steps, between which it holds nothing that a flush needs.
     kCall = 1,
@@ -85,8 +90,17 @@ class Caller {
   /// For the write pin or the scope that it is about to begin.
   void enter(Gates entered) {
     newest_gates_ = entered;
+    if (entered > kListedGate) [[unlikely]]
+      return enter_listed(entered);
     gates_.store(gates() | entered, std::memory_order_release);
   }
+  /// For a write pin that it borrows, which then keeps it inside all of its gates.
+  void enter_gates_of(const Caller& holder);
+  /// These two take one gate. Any thread may ask the first.
+  bool is_inside(Gates gate) const {
+    return gate > kListedGate ? is_inside_listed(gate) : (gates() & gate) != 0;
+  }
+  void leave_gate(Gates gate);
   void leave_gates(Gates left) { gates_.store(gates_ & ~left, std::memory_order_release); }
   /// Between these two it leaves no gate. The first is a fence.
   void begin_scope(Scope scope, Gates entered = 0) {
@@ -155,12 +169,16 @@ class Caller {
   static Caller& of_new_thread();
   [[noreturn]] static void throw_inside_group();
   virtual void run_due_actions() = 0;
-  virtual Gates gates_of_write_pins() const = 0;
+  virtual bool may_have_write_pin_in(Gates gate) const = 0;
+  [[gnu::cold]] void enter_listed(Gates gate) { enter_all(kListedGate, {&gate, 1}); }
+  void enter_all(Gates set, std::span<const Gates> listed);
+  [[gnu::cold]] bool is_inside_listed(Gates gate) const;
+  void leave_listed_if(FunctionRef<bool(Gates)> test);
   void end_write_with_actions();
   /// So that a guard on one heap does not keep its holder inside another's gate.
   void leave_unused_gates() {
-    if (const Gates all = gates_.load(std::memory_order_relaxed); (all & (all - 1)) != 0)
-        [[unlikely]]
+    if (const Gates all = gates_.load(std::memory_order_relaxed);
+        (all & ((all - 1) | kListedGate)) != 0) [[unlikely]]
       leave_unused_gates_slowly();
   }
   void leave_unused_gates_slowly();
@@ -174,6 +192,9 @@ class Caller {
   std::atomic<std::uint64_t> scopes_{0};
   /// Stale while it has no scope and no write pin.
   std::atomic<Gates> gates_{0};
+  mutable SpinLock listed_gates_lock_;
+  /// Stale unless `gates()` has `kListedGate`.
+  std::vector<Gates> listed_gates_;
   GroupHooks* group_ = nullptr;
   GuardWaits* guard_waits_ = nullptr;
   std::uint64_t place_among_writes_ = UINT64_MAX;

@@ -13,22 +13,23 @@
 namespace farheap::runtime {
 namespace {
 
-// Beyond 63 heaps, gates share this one. Each then also waits for those inside the others.
-constexpr Caller::Gates kSharedGateBit = Caller::Gates{1} << 63;
+constinit std::atomic<Caller::Gates> last_listed_gate{Caller::kListedGate};
 constinit std::atomic<Caller::Gates> taken_gate_bits{0};
 
 Caller::Gates take_gate_bit() {
-  for (Caller::Gates bit = 1; bit != kSharedGateBit; bit <<= 1) {
+  for (Caller::Gates bit = 1; bit != Caller::kListedGate; bit <<= 1) {
     if ((taken_gate_bits.fetch_or(bit) & bit) == 0) return bit;
   }
-  return kSharedGateBit;
+  return ++last_listed_gate;
 }
 
 }  // namespace
 
 HeapGate::HeapGate(const Host& host) : bit_(take_gate_bit()), host_(host) {}
 
-HeapGate::~HeapGate() { taken_gate_bits &= ~bit_; }
+HeapGate::~HeapGate() {
+  if (bit_ < Caller::kListedGate) taken_gate_bits &= ~bit_;
+}
 
 HeapGate::Stage HeapGate::stage_in(std::uint64_t state, Keeper keeper) {
   return static_cast<Stage>((state >> (static_cast<unsigned>(keeper) * kBitsPerStage)) %
@@ -165,7 +166,7 @@ void HeapGate::enter_slowly(Caller& caller, bool was_inside) {
   constexpr Duration kLongWait = std::chrono::milliseconds(50);
   const auto step_back = [&] {
     caller.end_scope(Caller::Scope::kChange);
-    if (!was_inside) caller.leave_gates(bit_);
+    if (!was_inside) caller.leave_gate(bit_);
   };
   step_back();
   Entrant entrant{caller, was_inside, caller.gates() != 0,

@@ -76,7 +76,7 @@ class HeapGate {
     if (!is_open()) [[unlikely]]
       note_changed_while_shut(caller);
   }
-  bool has_inside(const Caller& caller) const { return (caller.gates() & bit_) != 0; }
+  bool has_inside(const Caller& caller) const { return caller.is_inside(bit_); }
   /// Whether the caller is the closer or a background task.
   [[gnu::cold]] bool lets_caller_tidy_up() const;
   /// Throws what it was sealed with, if it is.
@@ -103,7 +103,7 @@ class HeapGate {
   /// Its own changes get past the close.
   void set_closer(const Caller& closer) { closer_ = &closer; }
   /// For one who has no guard on the heap, and closes it in the midst of a call on another.
-  void leave(Caller& closer) const { closer.leave_gates(bit_); }
+  void leave(Caller& closer) const { closer.leave_gate(bit_); }
   void set_exit_hooks(const ExitHooks& hooks) { exit_hooks_ = &hooks; }
   void open_in_child() { state_ = 0; }
 

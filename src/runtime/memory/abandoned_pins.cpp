@@ -91,7 +91,7 @@ void AbandonedPins::add(std::shared_ptr<PinTable> pins) {
 
 void AbandonedPins::add_of_task(std::shared_ptr<PinTable> pins) {
   pins->revoke(/*reads_too=*/true, [](const Entry&) { return true; });
-  pins->leave_gates(~Caller::Gates{0});
+  pins->leave_gates(Caller::kAllGates);
   abandon_table(std::move(pins), true);
 }
 

@@ -172,15 +172,14 @@ std::size_t PinTable::guards_at_rest() const {
 }
 
 // A write that is lent, or that has no pin, may be anywhere.
-Caller::Gates PinTable::gates_of_write_pins() const {
-  Gates gates = 0;
+bool PinTable::may_have_write_pin_in(Gates gate) const {
   std::uint32_t writes = 0;
   for (const Held& each : held()) {
     if (each.get() == nullptr || !each.write) continue;
-    gates |= each.gates;
+    if (each.gates == gate || each.gates == kAllGates) return true;
     ++writes;
   }
-  return writes == write_pins() ? gates : ~Gates{0};
+  return writes != write_pins();
 }
 
 bool PinTable::try_drop_lent_values() {

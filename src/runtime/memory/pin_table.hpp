@@ -217,7 +217,7 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
 
   void defer(ActionList Actions::* list, std::function<void()> action);
   void run_due_actions() override;
-  Gates gates_of_write_pins() const override;
+  bool may_have_write_pin_in(Gates gate) const override;
   /// Call these four under the lock.
   Actions take_due_actions();
   bool try_keep(Pin pin);

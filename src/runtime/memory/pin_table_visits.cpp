@@ -45,7 +45,7 @@ std::optional<PinTable::Pin> PinTable::lend_write(Pin pin, PinTable& visitor) {
   place(pin).set(nullptr);
   const bool changed = place(pin).changed;
   OldValue old = std::exchange(old_values_[pin], {});
-  visitor.enter(gates());
+  visitor.enter_gates_of(*this);
   lock.unlock();
 
   const Pin borrowed = visitor.adopt_write(entry);
