@@ -28,7 +28,7 @@ inline std::unique_lock<Mutex> lock_with_resident(
   for (std::optional<std::uint64_t> fetched;;) {
     std::unique_lock lock = take_lock();
     const std::optional<std::uint64_t> number = needed();
-    if (!number || number == fetched) return lock;
+    if (!number || number == fetched || space.is_local(bytes_of(*number))) return lock;
     std::optional<ChunkTurns::Place> place;
     if (turns != nullptr) place.emplace(*turns, *number);
     if (is_resident(unwrap(space), bytes_of(*number))) return lock;

@@ -94,7 +94,7 @@ void ChunkLedger::save_new(ItemRange positions, ItemRange saved) const {
   save_first({saved.end, positions.end});
 }
 
-ItemRange ChunkLedger::save_new_until_held(ItemRange positions, ItemRange& saved) const {
+bool ChunkLedger::try_save_new(ItemRange positions, ItemRange& saved) const {
   saved = overlap(positions, saved);
   if (saved.empty()) saved = {positions.begin, positions.begin};
   while (saved != positions) {
@@ -104,14 +104,19 @@ ItemRange ChunkLedger::save_new_until_held(ItemRange positions, ItemRange& saved
         packing_.chunk_of(saved.end < positions.end ? rest.begin : rest.end - 1);
     const ItemRange part =
         overlap(rest, {chunk << packing_.chunk_shift, (chunk + 1) << packing_.chunk_shift});
+    const ItemRange before = saved;
     saved = {std::min(saved.begin, part.begin), std::max(saved.end, part.end)};
     if (!space_.is_local(bytes_of(chunk))) continue;
     unwrap(space_).wait_for_outbox();
     WritePin pin = unwrap(space_).try_write(bytes_of(chunk));
-    if (!pin.is_held()) return part;
-    unwrap(space_).save_first(pin);
+    if (pin.is_held()) {
+      unwrap(space_).save_first(pin);
+    } else if (!unwrap(space_).try_save_first_past_callback(bytes_of(chunk))) {
+      saved = before;
+      return false;
+    }
   }
-  return {};
+  return true;
 }
 
 void ChunkLedger::publish(ItemRange saved, ItemRange positions) {

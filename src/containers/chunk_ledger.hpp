@@ -43,9 +43,8 @@ class ChunkLedger {
   /// `saved`. Unlike the rest, they are thread-safe.
   void save_first(ItemRange positions) const;
   void save_new(ItemRange positions, ItemRange saved) const;
-  /// The same, but it extends `saved` as it goes. It stops at a chunk that is held, and returns its
-  /// positions for the caller to save. They are empty if it has finished.
-  ItemRange save_new_until_held(ItemRange positions, ItemRange& saved) const;
+  /// The same, but it extends `saved` as it goes. It waits for no chunk's holder.
+  bool try_save_new(ItemRange positions, ItemRange& saved) const;
 
  private:
   ItemRange chunks_of(ItemRange positions) const;

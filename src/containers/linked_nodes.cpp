@@ -43,6 +43,7 @@
 #include "farheap/detail/whole_call.hpp"
 #include "farheap/guards.hpp"
 #include "runtime/catalog/lost_keys.hpp"
+#include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/headroom.hpp"
 #include "runtime/prefetch/thread_prefetcher.hpp"
 
@@ -264,6 +265,8 @@ class Ring final : public LinkedNodes, public SharedState {
       WritePin node = deposit.put(added, std::string(bytes_of(links)).append(value));
       unwrap(space()).save_first(node);
       node.reset();
+      being_linked_ = added;
+      const runtime::CallCleanup end_linking([this] { being_linked_ = kEnd; });
       auto [near, far] = pin_together(std::array{id, links.on(side)});
       change_links(near).on(side) = added;
       change_links(far.exists() ? far : near).on(opposite(side)) = added;
@@ -328,12 +331,13 @@ class Ring final : public LinkedNodes, public SharedState {
   void save_links_to(Id id) {
     if (const std::lock_guard lock(linked_lock_); linked_.has_used(id)) return;
     const runtime::OpenChange change(unwrap(space()).gate());
-    std::unique_lock no_insertion = containers::lock_with_deadline(space(), mutex_);
-    const ListSummary covered = summary_;
-    no_insertion.unlock();
-    unwrap(space()).save_all();
+    // The holder of the lock may be waiting for the caller's update.
+    std::optional<ListSummary> covered;
+    if (const std::unique_lock no_insertion{mutex_, std::try_to_lock}) covered = summary_;
+    containers::wait_with_deadline(space(), [&] { return being_linked_ != id; });
+    unwrap(space()).save_all_even_under_pins();
     const std::lock_guard lock(linked_lock_);
-    linked_ = covered;
+    linked_ = covered.value_or(linked_);
   }
 
   void require_whole() const {
@@ -493,6 +497,7 @@ class Ring final : public LinkedNodes, public SharedState {
   std::atomic<Id> cleared_middle_end_{kFirstMiddleId};
   /// The nodes whose links are known to be saved.
   ListSummary linked_;
+  std::atomic<Id> being_linked_{kEnd};
   SpinLock linked_lock_;
   SpinLock cursors_lock_;
   std::vector<Cursor*> cursors_;

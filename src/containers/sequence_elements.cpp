@@ -66,6 +66,8 @@ class ChunkedSequence::WritableRun {
       chunk_.reset();
     };
     runtime::HeapGate& gate = unwrap(sequence_.space()).gate();
+    std::optional<DuringCallback> during;
+    if (!stage_) during.emplace(chunk_);
     runtime::RevocableCall call(gate, let_go);
     const auto abandon = [&] {
       if (call.try_end()) unlock_stage();

@@ -128,6 +128,10 @@ void ChunkedSequence::note_removal() {
 
 void ChunkedSequence::publish_snapshot() {
   prepare_to_free();
+  publish_saved();
+}
+
+void ChunkedSequence::publish_saved() {
   ledger_->publish(intact_since_snapshot_, {begin(), std::max(end(), kept_end_.load())});
   intact_.store(ledger_->published());
 }
@@ -319,6 +323,14 @@ void ChunkedSequence::push_front(std::string_view element) {
   }
 }
 
+// The update that holds the element may be waiting for that swap.
+std::optional<ReadPin> ChunkedSequence::hold_unless_swap_waits(std::uint64_t position) {
+  if (!has_had_writer_) return ReadPin();
+  const std::uint64_t chunk = packing_.chunk_of(position);
+  return unwrap(space()).read_unless(containers::bytes_of(chunk),
+                                     [this] { return waiting_swaps_ != 0; });
+}
+
 bool ChunkedSequence::pop(End side, Take take) {
   require_outside_group();
   if (size() == 0) return false;  // A consumer that polls would keep the lock from the producer.
@@ -330,7 +342,7 @@ bool ChunkedSequence::pop(End side, Take take) {
     return packing_.chunk_of(outermost());
   };
   for (containers::RangeLeases::Removal removal(*leases_);; removal.wait(space())) {
-    const auto lock = containers::lock_with_resident(space(), take_lock, its_chunk, turns_.get());
+    auto lock = containers::lock_with_resident(space(), take_lock, its_chunk, turns_.get());
     if (begin() == end()) return false;
     trim_if_much_is_dead();
     const std::uint64_t position = outermost();
@@ -351,10 +363,14 @@ bool ChunkedSequence::pop(End side, Take take) {
       take_and_remove({staged(position, packing_), packing_.element_bytes});
     } else {
       const containers::ChunkTurns::Place place(*turns_, packing_.chunk_of(position));
-      try_read_stored(position, visit(position, Access::kNormal, &pop_prefetcher_),
-                      take_and_remove);
+      if (const std::optional<ReadPin> held = hold_unless_swap_waits(position)) {
+        try_read_stored(position, visit(position, Access::kNormal, &pop_prefetcher_),
+                        take_and_remove);
+      }
     }
     if (removed) return true;
+    lock.unlock();
+    containers::wait_with_deadline(space(), [this] { return waiting_swaps_ == 0; });
   }
 }
 

@@ -4,6 +4,7 @@
 // neither element.
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -71,18 +72,27 @@ void ChunkedSequence::publish_position(std::uint64_t position) {
   pause_point("swap.publishing");
   ItemRange saved;
   for (std::optional<std::uint64_t> removals;;) {
-    std::unique_lock lock = lock_after_rearranging();
-    drain();
+    std::unique_lock lock = lock_ahead_of_pops();
+    // The caller may be in an update that holds the stage, or its chunk.
+    if (position >= stored_end()) drain();
     // A removal lets saved positions be refilled.
     if (std::exchange(removals, removals_.load()) != removals_.load()) saved = intact_.load();
-    const ItemRange held = ledger_->save_new_until_held({begin(), end()}, saved);
-    if (held.empty()) {
-      take_snapshot();
-      return publish_snapshot();
+    const ItemRange stored{begin(), stored_end()};
+    if (!stored.contains(position)) return;
+    if (ledger_->try_save_new(stored, saved)) {
+      intact_since_snapshot_ = stored;
+      return publish_saved();
     }
-    lock.unlock();  // Its holder may be waiting for a push.
-    ledger_->save_first(held);
+    lock.unlock();  // The holder runs none of the program's code, so it ends in time.
+    runtime::Caller::current().check_not_cut_short();
+    sleep_for(std::chrono::microseconds(200));
   }
+}
+
+std::unique_lock<Mutex> ChunkedSequence::lock_ahead_of_pops() {
+  ++waiting_swaps_;
+  const runtime::CallCleanup leave([this] { --waiting_swaps_; });
+  return lock_after_rearranging();
 }
 
 bool ChunkedSequence::try_swap_unpacked(const std::array<Element, 2>& pair,

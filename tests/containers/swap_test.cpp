@@ -134,6 +134,46 @@ TEST_P(SwapBesideUpdateTest, HoldsNothingWhileItWaitsForANewestElement) {
   EXPECT_EQ(stored.at(1), 2);
 }
 
+using SwapInUpdateTest = SmallHeapTest;
+
+TEST_F(SwapInUpdateTest, MovesUnflushedElementsOfAnySequence) {
+  auto texts = heap().root<Vector<std::string>>("texts");
+  texts.append({"a", "b", "c"});
+  texts.update(0, [&](std::string& text) { swap(texts[1], texts[2]), text = "x"; });
+  auto list = heap().root<List<int>>("list");
+  for (const int number : {1, 2, 3}) list.push_back(number);
+  list.update(std::next(list.begin()), [&](int& own) { swap(list.front(), list.back()), own = 0; });
+  auto numbers = heap().root<Vector<int, 64>>("numbers");
+  for (const int updated : {99, 180}) {  // The first is staged.
+    const auto first = static_cast<int>(numbers.size());
+    for (int i = first; i < first + 100; ++i) numbers.push_back(i);
+    numbers.update(updated, [&](int& own) { swap(numbers[first], numbers[first + 40]), own = 0; });
+  }
+  close_heap();
+  EXPECT_TRUE(std::ranges::equal(heap().root<Vector<std::string>>("texts"),
+                                 std::vector<std::string>{"x", "c", "b"}));
+  EXPECT_TRUE(std::ranges::equal(heap().root<List<int>>("list"), std::vector{3, 0, 1}));
+  numbers = heap().root<Vector<int, 64>>("numbers");
+  for (const auto& [index, number] : {std::pair{0, 40}, {140, 100}, {99, 0}, {180, 0}, {199, 199}})
+    EXPECT_EQ(numbers.at(index), number);
+}
+
+TEST_F(SwapInUpdateTest, WaitsNeitherForAnotherUpdateNorForAPopBehindThat) {
+  auto texts = heap().root<Vector<std::string>>("texts");
+  texts.append({"a", "b", "c", "d"});
+  std::jthread popper;
+  texts.update(3, [&](std::string& last) {
+    popper = std::jthread([&] { EXPECT_EQ(texts.pop_back(), "y"); });
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));  // For it to take the lock.
+    on_new_thread([&] {
+      EXPECT_NO_THROW(texts.update(0, [&](std::string& /*first*/) { swap(texts[1], texts[2]); }));
+    });
+    last = "y";
+  });
+  popper.join();
+  EXPECT_TRUE(std::ranges::equal(texts, std::vector<std::string>{"a", "c", "b"}));
+}
+
 using LargeSwapTest = SmallHeapTest;
 
 // The second is fetched into the reserve for read misses, and has no room to move out of it.

@@ -427,6 +427,9 @@ class ChunkedSequence final : public SharedState {
   void write_or_fail_rearrangement(std::uint64_t first, std::string_view elements, Access access);
   void prepare_to_swap(std::uint64_t position);
   void publish_position(std::uint64_t position);
+  /// A pop that has the lock lets go of it, rather than wait for its element.
+  std::unique_lock<Mutex> lock_ahead_of_pops();
+  std::optional<ReadPin> hold_unless_swap_waits(std::uint64_t position);
   static void swap_pair(const std::array<Element, 2>& pair, runtime::JointSave& joint, Take moving);
   static bool try_swap_packed(const std::array<Element, 2>& pair, runtime::JointSave& joint,
                               Take moving);
@@ -446,6 +449,8 @@ class ChunkedSequence final : public SharedState {
   /// These two need the lock. In between, the ledger's `save_new` does not.
   ItemRange take_snapshot();
   void publish_snapshot();
+  /// The same, but it leaves the stage alone. Some element must be stored.
+  void publish_saved();
   /// All three steps under the lock, once the stage is drained.
   void publish_all();
   /// Tells the heap that the sequence has a removal which only a barrier will save.
@@ -526,6 +531,7 @@ class ChunkedSequence final : public SharedState {
   /// Zero, or the end of the positions whose chunks a resize needs. It is set under the main lock.
   std::atomic<std::uint64_t> kept_end_{0};
   std::atomic<bool> flush_waits_{false};
+  std::atomic<std::uint32_t> waiting_swaps_{0};
   /// Since the last snapshot.
   bool has_noted_removal_ = false;
   /// Positions below this fit the stage, and their chunk exists.

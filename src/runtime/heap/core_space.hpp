@@ -45,6 +45,7 @@ class CoreSpace final : public Space, public SavedContainer {
   ReadPin read_numbered(std::uint64_t number, Access access) override;
   std::optional<ReadPin> read_if_resident(std::string_view key) override;
   std::optional<ReadPin> try_read(std::string_view key) override;
+  std::optional<ReadPin> read_unless(std::string_view key, FunctionRef<bool()> gives_up) override;
   SharedPin share(std::string_view key, bool waits) override;
   void end_guard(WritePin& pin) noexcept override;
   ReadPin pin_copy(std::string_view key, std::string_view value) override;
@@ -83,8 +84,10 @@ class CoreSpace final : public Space, public SavedContainer {
   void clear_for_good() override;
   void scan_only_used_shards(bool only) override { scans_only_used_shards_ = only; }
   void save_first(WritePin& pin) override;
+  bool try_save_first_past_callback(std::string_view key) override;
   void rewrite(std::string_view key) override;
   void save_all() override;
+  void save_all_even_under_pins() override;
   bool try_begin_changes() override;
   void end_changes() override;
   void wait_to_begin_changes() override;
@@ -243,7 +246,8 @@ class CoreSpace final : public Space, public SavedContainer {
   /// The same, after spinning briefly if another holds it.
   Pinned try_pin_soon(PinTable& pins, const Lookup& lookup);
   Pinned spin_for_pin(PinTable& pins, const Lookup& lookup);
-  Pinned wait_for_pin(PinTable& pins, const Lookup& lookup);
+  Pinned wait_for_pin(
+      PinTable& pins, const Lookup& lookup, FunctionRef<bool()> gives_up = [] { return false; });
   /// Waits out other holders. The result is a pin, or `kMissing`, which is certain if `surely`.
   Pinned pin_resident(PinTable& pins, const Lookup& lookup, bool surely);
   /// The same, or `kGateShut`.

@@ -244,6 +244,16 @@ std::optional<ReadPin> CoreSpace::try_read(std::string_view key) {
   return make_read_pin(pins, pinned);
 }
 
+std::optional<ReadPin> CoreSpace::read_unless(std::string_view key, FunctionRef<bool()> gives_up) {
+  check_open();
+  PinTable& pins = Scheduler::pins();
+  const Lookup lookup{key, hash(key), false, false};
+  Pinned pinned = try_pin_soon(pins, lookup);
+  if (pinned.pin == PinTable::kBusy) pinned = wait_for_pin(pins, lookup, gives_up);
+  if (pinned.pin == PinTable::kBusy) return std::nullopt;
+  return pinned.pin < kMissing ? make_read_pin(pins, pinned) : ReadPin();
+}
+
 SharedPin CoreSpace::share(std::string_view key, bool waits) {
   check_open();
   PinTable& pins = Scheduler::pins();
@@ -291,11 +301,12 @@ CoreSpace::Pinned CoreSpace::try_pin_once(PinTable& pins, const Lookup& lookup) 
   return pinned;
 }
 
-CoreSpace::Pinned CoreSpace::wait_for_pin(PinTable& pins, const Lookup& lookup) {
+CoreSpace::Pinned CoreSpace::wait_for_pin(PinTable& pins, const Lookup& lookup,
+                                          FunctionRef<bool()> gives_up) {
   Pinned pinned{};
   const auto is_wanted = [&](const Entry& entry) { return shows(entry, *pinned.entry); };
   // A heap that closes waits for the library's tasks, and the guard may never end.
-  const auto must_end = [&] { return !is_open() && gate().is_sealed(); };
+  const auto must_end = [&] { return (!is_open() && gate().is_sealed()) || gives_up(); };
   // The guard may have come to this very thread, with a coroutine. Whoever waits for one of the
   // library's tasks keeps the time for it.
   Patience patience(std::max(heap_.timeout(), kLeastPatienceForGuard), Clock::now());

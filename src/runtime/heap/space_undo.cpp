@@ -1,4 +1,4 @@
-// How a space undoes, or saves past, the change of a write guard that `exit` has cut short.
+// How a space saves past a write in progress, or undoes one that `exit` has cut short.
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
@@ -95,6 +95,29 @@ void CoreSpace::save_earlier_write(PinTable& pins, PinTable::Pin slot) {
   heap_.outbox().save({&copy, 1}, Saver::kBarrier, false);
   count_copies({&copy, 1});
   save_requests().note_saved(key, [&] { return !is_stale(entry); });
+}
+
+bool CoreSpace::try_save_first_past_callback(std::string_view key) {
+  bool is_found = false;
+  PinTable::look_at_guards(store_.arena.whole(), [&](PinTable& pins, PinTable::Pin slot) {
+    Entry& entry = pins.entry(slot);
+    if (!pins.is_in_callback(slot) || !entry.is(index(), key)) return;
+    is_found = true;
+    Outbox::Copy copy{{&entry, hash(key)}, &source_};
+    if (entry.has(State::kHeld) || (!entry.has(State::kDirty) && is_saved(copy))) return;
+    heap_.outbox().save_first(copy);
+    count_copies({&copy, 1});
+    mark_unsaved();
+  });
+  return is_found;
+}
+
+void CoreSpace::save_all_even_under_pins() {
+  if (Caller::current().write_pins() == 0) return save_all();
+  check_open();
+  if (writes_ == Writes::kSaved) return;
+  heap_.barrier().flush_aside(
+      *this, [this](std::string_view key) { return try_save_first_past_callback(key); });
 }
 
 // It cannot wait, so it takes what room and credit it needs, whether or not they are to be had.

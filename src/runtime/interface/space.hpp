@@ -69,6 +69,10 @@ class Space {
   virtual std::optional<ReadPin> read_if_resident(std::string_view key) = 0;
   /// Gives nothing where it would wait at all, even for another holder.
   virtual std::optional<ReadPin> try_read(std::string_view key) = 0;
+  /// Waits for the object's writer, but gives nothing once `gives_up`. It does not fetch, and the
+  /// pin is empty unless the object is resident.
+  virtual std::optional<ReadPin> read_unless(std::string_view key,
+                                             FunctionRef<bool()> gives_up) = 0;
   /// Unlike `read`, this holds an absent key too. Unless it `waits`, it is empty where `try_read`
   /// is.
   virtual SharedPin share(std::string_view key, bool waits) = 0;
@@ -147,10 +151,14 @@ class Space {
 
   /// As the call of `WritePin`, but it does not pace the caller.
   virtual void save_first(WritePin& pin) = 0;
+  /// The same for an object that an update's callback holds. False if none does.
+  virtual bool try_save_first_past_callback(std::string_view key) = 0;
   /// Saves it first as it is, even if it is absent or saved already.
   virtual void rewrite(std::string_view key) = 0;
   /// Returns once every write to this container that has ended is saved.
   virtual void save_all() = 0;
+  /// The same. Under a write pin it leaves out held erasures, and waits for no update's callback.
+  virtual void save_all_even_under_pins() = 0;
   /// A group applies its changes between these two, and waits for nothing meanwhile.
   virtual bool try_begin_changes() = 0;
   virtual void end_changes() = 0;

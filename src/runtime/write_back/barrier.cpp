@@ -261,7 +261,28 @@ bool Barrier::try_save_objects_alone() try {
   return false;
 }
 
+void Barrier::flush_aside(SavedContainer& container,
+                          FunctionRef<bool(std::string_view)> try_save_held) {
+  run_aside([&](ObjectList& unsaved) {
+    pass_over_dirty(&container, unsaved);
+    while (!unsaved.empty()) {
+      wait_for_room();
+      const ListedObject object = unsaved.pop();
+      const SaveRequests::Request request(container.save_requests(), object.key);
+      wait_for_guard([&] {
+        return request.is_met() || try_save_listed(object, State::kDirty) ||
+               try_save_held(object.key);
+      });
+    }
+  });
+  wait_until_saved();
+}
+
 void Barrier::save_objects_aside(DirtyPass::Extra extra) {
+  run_aside([&](ObjectList& unsaved) { save_unguarded_objects(unsaved, extra); });
+}
+
+void Barrier::run_aside(FunctionRef<void(ObjectList&)> pass) {
   {
     const std::lock_guard lock(lock_);
     ++passes_aside_;
@@ -272,7 +293,7 @@ void Barrier::save_objects_aside(DirtyPass::Extra extra) {
     if (--passes_aside_ == 0 && !running_) unused.swap(kept_);
   };
   ObjectList unsaved(listed_);
-  save_unguarded_objects(unsaved, extra);
+  pass(unsaved);
 }
 
 void Barrier::save_unguarded_objects(ObjectList& unsaved, DirtyPass::Extra extra) {

@@ -62,6 +62,10 @@ class Barrier {
   /// The same for one container's writes, but not its held erasures. `keys`, if given, are all its
   /// dirty ones, as `DirtyKeys` lists them.
   void flush_container(SavedContainer& container, std::optional<std::string> keys);
+  /// The same for a caller that a round may be waiting for. `try_save_held` is offered each object
+  /// that is being written.
+  void flush_aside(SavedContainer& container,
+                   FunctionRef<bool(std::string_view key)> try_save_held);
   /// Puts in the outbox whatever a barrier can without waiting for a write pin, such as the
   /// caller's. `wait_for` does each wait, and returns false to give up.
   void queue_unguarded(FunctionRef<bool(FunctionRef<bool()> is_done)> wait_for);
@@ -146,6 +150,7 @@ class Barrier {
   void save_unguarded(ObjectList& unsaved);
   void save_unguarded_objects(ObjectList& unsaved, DirtyPass::Extra extra = {});
   /// The same in the caller's task, beside any round.
+  void run_aside(FunctionRef<void(ObjectList& unsaved)> pass);
   void save_objects_aside(DirtyPass::Extra extra);
   /// Call it while handling `Unavailable`.
   [[noreturn]] void rethrow_after_guard_wait();
