@@ -107,6 +107,30 @@ TEST_P(PassBesideSortTest, DoesNotWaitForOneThatIsSavingItsCopy) {
   EXPECT_EQ(next, kCount);
 }
 
+// The elements make several runs, and only the last merge compares those of the first two.
+TEST_P(PassBesideSortTest, MayHoldAGuardThatTheComparisonNeeds) {
+  constexpr std::int64_t kMany = 200'000;
+  auto numbers = heap().root<Numbers>("numbers");
+  for (std::int64_t i = 0; i < kMany; ++i) numbers.push_back(i);
+  const auto total = heap().make<std::int64_t>(0);
+  std::jthread reader;
+  numbers.sort([&](std::int64_t a, std::int64_t b) {
+    if (!reader.joinable() && std::max(a, b) == kMany - 1 && std::min(a, b) < 131'072) {
+      std::atomic<bool> is_held = false;
+      reader = std::jthread([&] {
+        auto guard = total.write();
+        is_held = true;
+        EXPECT_NO_THROW(pass(numbers, [&](std::int64_t number) { *guard += number; }));
+      });
+      wait_until([&] { return is_held.load(); });
+      EXPECT_EQ(total.load(), kMany * (kMany - 1) / 2);
+    }
+    return a > b;
+  });
+  EXPECT_TRUE(reader.joinable());
+  EXPECT_EQ(numbers.at(0), kMany - 1);
+}
+
 using OwnSortTest = SmallHeapTest;
 
 TEST_F(OwnSortTest, LeavesIteratorsValid) {

@@ -1,7 +1,8 @@
 // A merge sort whose sorted runs are also the sequence's undo copy.
 //
-// It reads the elements once to make the runs, and merges those into place. Only when there are too
-// many to merge at once does it first merge them into longer ones.
+// It reads the elements once to make the runs, merges those into one, and copies that into place.
+// Loops wait only during that last step, which compares nothing, so they may hold a guard that the
+// comparison needs.
 #pragma once
 
 #include <algorithm>
@@ -32,7 +33,7 @@ class MergeSort {
     const std::size_t most =
         std::clamp<std::size_t>(memory_bytes_ / bytes_per_cursor(), 2, kMostRuns);
     UndoCopy::Area area = 0;
-    for (; runs.size() > most; area ^= 1) runs = merge_groups(area, runs, most);
+    for (; runs.size() > 1; area ^= 1) runs = merge_groups(area, runs, most);
     copy_.arm(area);
     copy_.write_all([&](Write write) { merge(area, runs, write); });
   }
@@ -115,7 +116,6 @@ class MergeSort {
       runs = runs.subspan(group.size());
       merge(from, group, [&](std::string_view part) { writer.add(part); });
       longer.push_back(writer.end_run());
-      copy_.erase(from, {group.front().begin, group.back().end});
     }
     return longer;
   }
@@ -146,7 +146,7 @@ class MergeSort {
     std::size_t winner = 0;
     for (std::size_t run = 0; run < count; ++run) {
       cursors.push_back({UndoCopy::Reader(copy_, from, runs[run], blocks_ahead), {}});
-      heads[run] = refill(cursors.back());
+      heads[run] = refill(from, cursors.back());
       winner = play(run);
     }
     std::vector<Item> output;
@@ -155,15 +155,18 @@ class MergeSort {
       for (; output.size() < part_items_ && heads[winner] != nullptr; winner = play(winner)) {
         Item*& head = heads[winner];
         output.push_back(std::move(*head));
-        head = head != &cursors[winner].items.back() ? head + 1 : refill(cursors[winner]);
+        head = head != &cursors[winner].items.back() ? head + 1 : refill(from, cursors[winner]);
       }
       write(encode(output));
     }
   }
 
-  static Item* refill(Cursor& cursor) {
+  // A run that is not the armed copy is freed as it is read, so merging takes little more room.
+  Item* refill(UndoCopy::Area from, Cursor& cursor) {
     cursor.items.clear();
+    const std::uint64_t first = cursor.reader.next_block();
     cursor.reader.next([&](std::string_view part) { decode(part, cursor.items); });
+    if (!copy_.is_armed()) copy_.erase(from, {first, cursor.reader.next_block()});
     return cursor.items.empty() ? nullptr : cursor.items.data();
   }
 
