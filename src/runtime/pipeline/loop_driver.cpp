@@ -204,6 +204,7 @@ void LoopDriver::drop(Work& work) {
 
 bool LoopDriver::has_dropped_write(const DroppedWrites::Use& use) const {
   if (is_closed_ || process_.is_inherited() || use.lines == lines_.get()) return false;
+  if (Caller::current().thread_number() != thread_number_) return false;
   if (use.key && !lines_->has_line({use.space, *use.key})) return false;
   for (const auto& [serial, write] : dropped_writes_) {
     if (serial >= Caller::current().place_among_writes()) break;

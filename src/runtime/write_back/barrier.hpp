@@ -150,8 +150,8 @@ class Barrier {
   void save_unguarded(ObjectList& unsaved);
   void save_unguarded_objects(ObjectList& unsaved, DirtyPass::Extra extra = {});
   /// The same in the caller's task, beside any round.
-  void run_aside(FunctionRef<void(ObjectList& unsaved)> pass);
   void save_objects_aside(DirtyPass::Extra extra);
+  void run_aside(FunctionRef<void(ObjectList& unsaved)> pass);
   /// Call it while handling `Unavailable`.
   [[noreturn]] void rethrow_after_guard_wait();
   void wait_for_room();
