@@ -19,6 +19,7 @@
 #include "runtime/interface/errors_unheard.hpp"
 #include "runtime/interface/pending.hpp"
 #include "runtime/interface/revocable_call.hpp"
+#include "runtime/memory/stalled_readers.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -395,6 +396,7 @@ std::uint64_t CoreHeap::saving_progress() const {
 }
 
 Duration CoreHeap::wait_patiently(FunctionRef<bool()> ready, Backlog* backlog) {
+  const StalledReaders::Wait for_pool(Scheduler::pins());
   for (Patience left = patience(Clock::now());;) {
     const std::uint64_t progress = saving_progress();
     bool done = false;

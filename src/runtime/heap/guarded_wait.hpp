@@ -11,6 +11,7 @@
 
 #include "base/clock.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/memory/stalled_readers.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -40,6 +41,7 @@ class GuardedWait {
   static constexpr Duration kLongestDelay = std::chrono::milliseconds(250);
 
   PinTable& pins_ = Scheduler::pins();
+  const StalledReaders::Wait for_pool_{pins_};
   Instant asked_at_ = Instant::max();
 };
 

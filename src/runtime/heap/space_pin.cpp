@@ -16,6 +16,7 @@
 #include "runtime/interface/guard_waits.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
 #include "runtime/memory/snapshots.hpp"
+#include "runtime/memory/stalled_readers.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -312,10 +313,8 @@ CoreSpace::Pinned CoreSpace::wait_for_pin(PinTable& pins, const Lookup& lookup,
   Patience patience(std::max(heap_.timeout(), kLeastPatienceForGuard), Clock::now());
   // A writer that holds readers off may be a task whose thread has stopped polling. It loses its
   // turn if the object is unused at two looks in a row, and asks again when it returns.
-  Duration next_look = kTimeForWriterToWake;
   bool was_unused = false;
   const auto pass_absent_writer = [&] {
-    next_look = patience.waited() + kTimeForWriterToWake;
     const HazardScope hazard(pins.lookup_slot());
     Entry* entry = store_.protect_surely(lookup.hash, index(), lookup.key, hazard.slot());
     const bool is_unused = entry != nullptr && try_lock_unused(*entry);
@@ -323,19 +322,29 @@ CoreSpace::Pinned CoreSpace::wait_for_pin(PinTable& pins, const Lookup& lookup,
     if (is_unused && was_unused) stop_wanting(*entry);
     was_unused = is_unused;
   };
-  const auto ready = [&] {
-    pinned = try_pin(pins, lookup, true);
-    if (pins.guard_waits() == nullptr) patience.look(Clock::now());
-    if (pinned.pin != PinTable::kBusy || must_end() || patience.is_spent()) return true;
-    if (!lookup.for_write && patience.waited() >= next_look) pass_absent_writer();
-    AbandonedPins::revoke(AbandonedPins::Kind::kAll, is_wanted);
-    if (AbandonedPins::has_own(is_wanted)) pinned.pin = PinTable::kDeadlock;
-    return pinned.pin != PinTable::kBusy;
-  };
   const auto withdraw = [&] {
     const HazardScope hazard(pins.lookup_slot());
     Entry* entry = store_.protect_surely(lookup.hash, index(), lookup.key, hazard.slot());
     if (entry != nullptr) stop_wanting(*entry);
+  };
+  bool insists = true;
+  const auto let_readers_pass_stalled_one = [&] {
+    if (!std::exchange(insists, !StalledReaders::hold_up(*pinned.entry)) || insists) return;
+    withdraw();
+    pins.forget_upgrade();
+  };
+  Instant next_look = Clock::now() + kTimeForWriterToWake;
+  const auto ready = [&] {
+    pinned = try_pin(pins, lookup, insists);
+    if (pins.guard_waits() == nullptr) patience.look(Clock::now());
+    if (pinned.pin != PinTable::kBusy || must_end() || patience.is_spent()) return true;
+    if (const Instant now = Clock::now(); now >= next_look) {
+      next_look = now + kTimeForWriterToWake;
+      lookup.for_write ? let_readers_pass_stalled_one() : pass_absent_writer();
+    }
+    AbandonedPins::revoke(AbandonedPins::Kind::kAll, is_wanted);
+    if (AbandonedPins::has_own(is_wanted)) pinned.pin = PinTable::kDeadlock;
+    return pinned.pin != PinTable::kBusy;
   };
   const OnAbandon on_exit(withdraw);
   const GuardWaits::Wait shown(pins.guard_waits());
@@ -429,6 +438,7 @@ ReadPin CoreSpace::pin_copy(std::string_view key, std::string_view value) {
   AwaitedKeys::Count& waiters = store_.awaited.count_of(lookup.hash, pins.thread().thread_number());
   ++waiters;
   const absl::Cleanup stop_waiting = [&] { --waiters; };
+  const StalledReaders::Wait for_pool(pins);
   const bool is_watched = watch_.begin_miss(*this, lookup.key, access);
   for (std::optional<Patience> patience; pinned.pin == kMissing;
        pinned = pin_resident(pins, lookup, false)) {

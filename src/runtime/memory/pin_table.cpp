@@ -142,6 +142,16 @@ bool PinTable::holds_any_of(Matches matches) const {
       held(), [&](const Held& held) { return held.get() != nullptr && matches(*held.get()); });
 }
 
+bool PinTable::may_hold(const Entry& object) const {
+  const auto is_its = [&](const Entry* pinned) {
+    return pinned != nullptr && shows(*pinned, object);
+  };
+  const std::lock_guard lock(lock_);
+  return std::ranges::any_of(places_, is_its, &Held::get) ||
+         std::ranges::any_of(std::span(thread_.slots).subspan<ThreadHazards::kLookupSlot + 1>(),
+                             is_its);
+}
+
 bool PinTable::has_biased_pin(const Entry& entry) const {
   for (std::uint32_t slot = 0; slot < ThreadHazards::kSlots; ++slot) {
     if (biased_pin(slot) == &entry) return true;

@@ -81,6 +81,8 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   /// Locks the entry that the lookup slot protects. `insist` holds off new readers if it is busy.
   /// If the caller `has_readers_of` it, it must move or unlock it before it waits for anything.
   Pin try_write(Entry& entry, bool counts_as_use, bool insist);
+  /// For a writer that stops insisting.
+  void forget_upgrade() { upgrading_ = nullptr; }
   /// Records a write lock that the caller already has, and whose gate it has just entered.
   Pin adopt_write(Entry& entry) {
     begin_unpinned_write();
@@ -158,6 +160,8 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   Entry& entry(Pin pin) const { return *places_[pin].entry; }
   bool holds_any() const;
   bool holds_any_of(Matches matches) const;
+  /// Any thread may ask. It also counts the biased pins of the thread's other holders.
+  bool may_hold(const Entry& object) const;
   /// Whether the holder has a read pin on the entry, or on a snapshot of it.
   bool is_reading(const Entry& entry) const;
   /// For an entry that the holder has write-locked: whether read pins show its own bytes.
