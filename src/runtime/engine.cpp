@@ -337,7 +337,7 @@ Entry* Engine::allocate(Allocation wanted, Duration timeout, FunctionRef<bool()>
         !with_pool.is_spent()) {
       with_guards.note_progress();
     }
-    if (write_back_.is_empty()) {
+    if (write_back_.is_empty() && !try_take_back_lent()) {
       blamed_guards_at_ = now;
       if (in_line + with_guards.waited() < std::min(kPinnedTime, timeout)) continue;
       found_pinned_at_ = now;
@@ -456,12 +456,12 @@ std::shared_ptr<void> Engine::reserve_for_page(std::size_t bytes, Duration timeo
   return reserve_for_read(std::min(bytes, evictable_bytes() / 2), 0, timeout, Clock::now());
 }
 
-std::shared_ptr<char> Engine::try_lend(std::size_t bytes) {
+std::shared_ptr<char> Engine::try_lend(std::size_t bytes, bool may_pass_share) {
   if (is_inherited()) return nullptr;
   Arena& arena = store_.arena;
-  const std::size_t lent_bytes = lent_bytes_ += bytes;
+  lent_bytes_ += bytes;
   absl::Cleanup refuse = [&] { lent_bytes_ -= bytes; };
-  if (lent_bytes > arena.limit_bytes() / 4) return nullptr;
+  if (has_lent_past_share() && !may_pass_share) return nullptr;
   evict_for(bytes);
   // Read misses keep the other half of their margin.
   const std::int64_t keep_bytes = store_.log.reserve_bytes(Urgency::kLateReadMiss) / 2;
@@ -484,6 +484,17 @@ std::shared_ptr<char> Engine::try_lend(std::size_t bytes) {
             if (!is_inherited()) store_.arena.give_back(lent);
             lent_bytes_ -= bytes;
           }};
+}
+
+bool Engine::try_take_back_lent() {
+  if (!has_lent_past_share()) return false;
+  bool has_taken = false;
+  PinTable::look_at_guards(store_.arena.whole(), [&](PinTable& pins, PinTable::Pin pin) {
+    const OldValue* const old = pins.old_value(pin);
+    has_taken = has_taken ||
+                (old != nullptr && old->lent && old->try_leave_to_pool(*old->space, pins, pin));
+  });
+  return has_taken;
 }
 
 void Engine::evict_for(std::size_t bytes) {

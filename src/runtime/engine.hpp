@@ -72,7 +72,8 @@ class Engine final : public Backlog, private Job {
   void note_heap_closed();
   /// Memory from the budget, or null. It evicts if it must, and never waits. All that is lent may
   /// take a quarter of the budget.
-  std::shared_ptr<char> try_lend(std::size_t bytes);
+  /// With `may_pass_share` it takes any room, which an allocation that needs it then takes back.
+  std::shared_ptr<char> try_lend(std::size_t bytes, bool may_pass_share);
   /// Two stages of a turn. Each returns whether it did anything.
   bool make_room(const Turn& turn);
   bool run_streams(const Turn& turn);
@@ -130,6 +131,8 @@ class Engine final : public Backlog, private Job {
   void evict_for(std::size_t bytes);
   std::shared_ptr<void> charge(std::size_t bytes);
   [[noreturn]] void throw_pinned() const;
+  bool has_lent_past_share() const { return lent_bytes_ > store_.arena.limit_bytes() / 4; }
+  bool try_take_back_lent();
 
   const ProcessMark process_;
   MemoryLimit limit_;

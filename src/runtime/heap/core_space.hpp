@@ -297,6 +297,7 @@ class CoreSpace final : public Space, public SavedContainer {
   void save_old_value(WritePin& pin);
   static void forget_old_value(WritePin& pin);
   bool try_restore(PinTable& pins, PinTable::Pin slot);
+  bool try_leave_old_value_to_pool(PinTable& pins, PinTable::Pin slot);
   void count_new_object(const PinTable& pins, const Resident& resident);
   /// Nothing if the number keeps changing.
   std::optional<std::uint64_t> resident_objects() const;

@@ -29,6 +29,9 @@ void CoreSpace::keep_old_size(WritePin& pin) {
   old.try_restore = [](CoreSpace& space, PinTable& table, PinTable::Pin slot) {
     return space.try_restore(table, slot);
   };
+  old.try_leave_to_pool = [](CoreSpace& space, PinTable& table, PinTable::Pin slot) {
+    return space.try_leave_old_value_to_pool(table, slot);
+  };
 }
 
 [[gnu::flatten]] void CoreSpace::keep_old_value(WritePin& pin) {
@@ -63,7 +66,8 @@ bool CoreSpace::try_copy_old_value(const WritePin& pin, OldValue& old) {
     if (old.spare.size() < value.size()) old.spare.resize(value.size());
     value.copy(old.spare.data(), value.size());
   } else {
-    old.lent = engine_.try_lend(value.size());
+    const bool is_unsaved = !temporary_ && pin.table_->entry(pin.slot_).has(State::kDirty);
+    old.lent = engine_.try_lend(value.size(), /*may_pass_share=*/is_unsaved);
     if (!old.lent) return false;
     value.copy(old.lent.get(), value.size());
   }
@@ -95,6 +99,16 @@ void CoreSpace::save_earlier_write(PinTable& pins, PinTable::Pin slot) {
   heap_.outbox().save({&copy, 1}, Saver::kBarrier, false);
   count_copies({&copy, 1});
   save_requests().note_saved(key, [&] { return !is_stale(entry); });
+}
+
+// Saving the earlier write of a value that has changed size would spend the credit for the new
+// size.
+bool CoreSpace::try_leave_old_value_to_pool(PinTable& pins, PinTable::Pin slot) {
+  OldValue& old = *pins.old_value(slot);
+  if (!is_open() || pins.entry(slot).value_bytes() != old.size_bytes) return false;
+  save_earlier_write(pins, slot);
+  old.clear();
+  return true;
 }
 
 bool CoreSpace::try_save_first_past_callback(std::string_view key) {

@@ -23,6 +23,8 @@ struct OldValue {
 
   /// Null unless this is in use. It never waits.
   bool (*try_restore)(CoreSpace&, PinTable&, std::uint32_t pin) = nullptr;
+  /// Queues the value to be saved, if it is not, and ends this copy. It never waits.
+  bool (*try_leave_to_pool)(CoreSpace&, PinTable&, std::uint32_t pin) = nullptr;
   CoreSpace* space = nullptr;
   bool exists = false;
   /// If not, the object has only grown, and still starts with them.
