@@ -6,6 +6,7 @@
 #include <string>
 #include <thread>
 #include <utility>
+#include <vector>
 
 #include "base/pause_point.hpp"
 #include "farheap/farheap.hpp"
@@ -94,7 +95,10 @@ void expect_no_mix(Heap& heap, const char* name, int keys_read_first) {
     const int first = map.get(1).value_or(0);
     const SlowPlainMiss slow(others, -1);
     const PauseAction let_go("group.released", move_once);
-    EXPECT_EQ(first + others.get(-1).value_or(0), 100) << name;
+    [&]() noexcept {
+      EXPECT_EQ(first + others.get(-1).value_or(0), 100) << name;
+      EXPECT_EQ(map.get(1), first) << name;
+    }();
   });
   EXPECT_TRUE(has_moved);
 }
@@ -103,6 +107,34 @@ TEST_F(ReadInGroupTest, NeverSeesHalfOfAnotherGroup) {
   expect_no_mix<HashMap<int, int>>(heap(), "hashed", 0);
   expect_no_mix<OrderedMap<int, int>>(heap(), "ordered", 0);
   expect_no_mix<HashMap<int, int>>(heap(), "unpinned", 50);
+}
+
+TEST_F(ReadInGroupTest, ThrowsNothingWhateverChangesWhileItWaits) {
+  auto map = heap().root<HashMap<int, int>>("map");
+  auto tree = heap().root<OrderedMap<int, int>>("tree");
+  const auto seen_beside = [&](const auto& change) {
+    map.put(1, 1), map.put(2, 1), tree.put(5000, 1);
+    map.ref(2).evict();
+    std::vector<int> sums;
+    heap().atomically([&](Group&) noexcept {
+      const int first = map.get(1).value_or(0);
+      const SlowPlainMiss slow(map, 2);
+      bool has_changed = !sums.empty();
+      const PauseAction let_go("group.released", [&] {
+        if (!std::exchange(has_changed, true)) on_new_thread(change);
+      });
+      const int second = map.get(2).value_or(0);
+      sums.push_back(first + second + tree.get(5000).value_or(0));
+    });
+    return sums;
+  };
+  const auto write_each = [&] {
+    for (const int key : {1, 2}) map.update(key, [](int& value) { value = 10; });
+    for (int key = 0; key <= 5000; ++key) tree.put(key, 10);
+  };
+  EXPECT_EQ(seen_beside(write_each), (std::vector{3, 30}));
+  EXPECT_EQ(seen_beside([&] { map.put(1, 10), map.put(2, 10); }).back(), 21);
+  EXPECT_EQ(seen_beside([&] { map.clear(), tree.clear(); }).back(), 0);
 }
 
 // Otherwise it could go on to read what came after that group, or a part of it.

@@ -183,13 +183,15 @@ void OpenGroup::gather_headroom(Headrooms& headrooms) {
 
 // To readers that hold no pins, this is the instant at which the group happens.
 void OpenGroup::announce_changes() {
-  std::vector<std::uint64_t> hashes;
+  std::vector<LockedObject> changing;
+  const auto add = [&](const Member& member) {
+    changing.push_back({member.space, member.key, member.stored()});
+  };
   for (const Member& member : members_) {
-    if (member.change != Member::Change::kNone) hashes.push_back(member.space->hash(member.key));
+    if (member.change != Member::Change::kNone) add(member);
   }
-  for (const HeldFree& free : held_frees_)
-    hashes.push_back(free.object->space->hash(free.object->key));
-  if (!heap_.change_watches().try_note_changes(hashes, plain_.watch.get())) restart();
+  for (const HeldFree& free : held_frees_) add(*free.object);
+  if (!heap_.change_watches().try_note_changes(changing, plain_.watch.get())) restart();
 }
 
 void OpenGroup::keep_old_values() {

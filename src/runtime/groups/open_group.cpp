@@ -357,10 +357,10 @@ void OpenGroup::keep_known(Space& space) {
 }
 
 void OpenGroup::release_all() {
-  if (plain_.is_reading && !std::exchange(plain_.has_let_go, true)) watch().forget_changes();
   lacks_pins_ = true;
   for (Member& member : members_) {
     keep_known(*member.space);
+    if (plain_.is_reading && member.was_read) watch().add_read(member.space->hash(member.key));
     release(member);
   }
   pause_point("group.released");

@@ -127,9 +127,6 @@ class OpenGroup final : public GroupHooks {
   /// About the plain reads of this run of the body.
   struct PlainReads {
     bool is_reading = false;
-    /// The one in progress has released the group's objects, and `watch` has seen all changes
-    /// since.
-    bool has_let_go = false;
     std::size_t pinned_bytes = 0;
     bool has_unpinned_reads = false;
     /// The body must start again, but has not been told.

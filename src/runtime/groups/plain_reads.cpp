@@ -3,10 +3,10 @@
 // They hold their objects with read pins, so other readers and flushes go on. Beyond a share of the
 // budget they hold nothing, and a `ChangeWatch` tells if what they saw has changed.
 //
-// The reader may be `noexcept`, so a plain read avoids the exception that starts the body again. It
-// waits a while before it lets go of anything. If the group is overtaken all the same, the body
-// goes on *behind*: it reads the state of before, and is stopped only at an object that has changed
-// since.
+// The reader may be `noexcept`, so a plain read never throws the exception that starts the body
+// again. It waits a while before it lets go of anything. If the group is overtaken all the same,
+// the body goes on *behind*: it reads the state of before, from the old values that writers leave.
+// An object whose old value nobody had, or that found no room, it reads as it stands.
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
@@ -43,22 +43,18 @@ bool OpenGroup::try_read_through(const Space& space, FunctionRef<void(OpenGroup&
   }
   const absl::Cleanup end_read = [&, was_reading = std::exchange(plain.is_reading, true)] {
     plain.is_reading = was_reading;
-    plain.has_let_go = false;
     if (!plain.is_behind && !plain.has_unpinned_reads) plain.watch = nullptr;
   };
-  if (!plain.is_behind) {
-    const bool held_all = !group->lacks_pins_;
+  for (bool was_behind = false; !was_behind; plain.is_behind = true) {
+    was_behind = plain.is_behind;
     try {
       read(*group);
       return true;
-    } catch (const Overtaken&) {
-      if (!held_all) throw;
+    } catch (const Overtaken&) {  // NOLINT(bugprone-empty-catch): a task must not wait in here.
     }
     group->release_all();
-    plain.is_behind = true;
   }
-  read(*group);
-  return true;
+  return false;
 }
 
 std::optional<std::string_view> OpenGroup::read_plainly(Space& space, std::string_view key) {
@@ -89,6 +85,12 @@ std::optional<std::string_view> OpenGroup::read_behind(Space& space, std::string
   const Member* const known = members_.find(space, key);
   if (known != nullptr && known->change != Member::Change::kNone) return known->current();
   const OutsideBody outside(*this);
+  const auto show = [this](const auto& value) -> std::optional<std::string_view> {
+    if (!value) return std::nullopt;
+    return plain_.copy = *value;
+  };
+  if (const auto old = watch().old_value(space, key)) return show(*old);
+  watch().add_read(space.hash(key));
   std::optional<ReadPin> pin;
   // The holder may be waiting for one of the body's guards.
   if (!body_holds_pins() || !space.is_local(key)) {
@@ -96,9 +98,9 @@ std::optional<std::string_view> OpenGroup::read_behind(Space& space, std::string
   } else if (!wait_briefly(space, key, [&] { return (pin = space.try_read(key)).has_value(); })) {
     restart();
   }
+  if (const auto old = watch().old_value(space, key)) return show(*old);
   if (!pin || is_cleared() || (!is_peek && watch().may_be_changed(space.hash(key)))) restart();
-  if (!*pin) return std::nullopt;
-  return plain_.copy = pin->bytes();
+  return show(*pin ? std::optional(pin->bytes()) : std::nullopt);
 }
 
 // A task's condition runs outside the task, and so cannot take its pin.

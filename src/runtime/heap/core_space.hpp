@@ -149,6 +149,8 @@ class CoreSpace final : public Space, public SavedContainer {
   void end_write_in_place(PinTable& pins, PinTable::Pin pin, bool changed) noexcept;
   /// For an entry that the caller has locked.
   void tell_change_watches(const Entry& entry) noexcept;
+  /// The same, before any change.
+  void show_to_change_watches(const Entry& entry);
   /// It never waits.
   void keep_old_size(WritePin& pin);
   /// With no room for a copy of an unsaved value, it sends that to the pool, or throws.

@@ -174,6 +174,7 @@ WritePin CoreSpace::insert_blind(PinTable& pins, const Lookup& lookup,
   count_references(1);
   if (value) count_new_object(pins, {&entry, lookup.hash});
   heap_.expect_credit_back();
+  tell_change_watches(entry);  // First, since it has no old value to show them.
   WritePin pin = make_write_pin(pins, {&entry, held});
   pin.mark_changed();
   return pin;
@@ -442,6 +443,14 @@ void CoreSpace::tell_change_watches(const Entry& entry) noexcept {
   ChangeWatches& watches = heap_.change_watches();
   if (watches.any() && !heap_.is_inherited()) [[unlikely]]
     watches.note_change(hash(entry.key()));
+}
+
+void CoreSpace::show_to_change_watches(const Entry& entry) {
+  ChangeWatches& watches = heap_.change_watches();
+  if (!watches.any() || heap_.is_inherited()) [[likely]]
+    return;
+  watches.note_locked(
+      {this, entry.key(), entry.has(State::kAbsent) ? std::nullopt : std::optional(entry.value())});
 }
 
 // The barrier that asks has waited for room.

@@ -84,6 +84,7 @@ std::string_view key_bytes(const std::uint64_t& number) {
 }
 
 WritePin CoreSpace::make_write_pin(PinTable& pins, Pinned pinned) {
+  show_to_change_watches(*pinned.entry);
   WritePin pin;
   pin.table_ = &pins;
   pin.space_ = this;

@@ -1,7 +1,11 @@
 #include "runtime/interface/change_watch.hpp"
 
+#include <algorithm>
 #include <cstddef>
 #include <mutex>
+
+#include "base/units.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::runtime {
 
@@ -15,11 +19,40 @@ bool ChangeWatch::may_be_changed(std::uint64_t hash) const {
   return may_all_be_changed_ || changed_.contains(hash);
 }
 
-void ChangeWatch::forget_changes() {
+std::optional<ChangeWatch::Value> ChangeWatch::old_value(const Space& space,
+                                                         std::string_view key) const {
   const std::lock_guard lock(lock_);
-  if (is_any_read_changed_) return;
-  changed_.clear();
-  may_all_be_changed_ = false;
+  const auto found = old_values_.find(std::pair(&space, std::string(key)));
+  if (found == old_values_.end()) return std::nullopt;
+  return std::optional<Value>(std::in_place, found->second);
+}
+
+void ChangeWatch::keep(const LockedObject& object, std::size_t most_bytes) {
+  constexpr std::size_t kBytesPerOldValue = 128;
+  const std::uint64_t hash = object.space->hash(object.key);
+  if (!is_any_read_changed_ && !reads_.contains(hash)) return;
+  const std::size_t bytes =
+      kBytesPerOldValue + object.key.size() + object.value.value_or("").size();
+  if (may_all_be_changed_ || changed_.contains(hash) || old_bytes_ + bytes > most_bytes) return;
+  if (old_values_.try_emplace({object.space, std::string(object.key)}, object.value).second)
+    old_bytes_ += bytes;
+}
+
+void ChangeWatch::note_if_read(std::span<const std::uint64_t> hashes) {
+  if (std::ranges::any_of(hashes, [this](auto hash) { return reads_.contains(hash); }))
+    is_any_read_changed_ = true;
+}
+
+void ChangeWatch::note_changes(std::span<const std::uint64_t> hashes) {
+  constexpr std::size_t kMostListedChanges = 50'000;
+  note_if_read(hashes);
+  if (!is_any_read_changed_) return;
+  if (changed_.size() + hashes.size() > kMostListedChanges) may_all_be_changed_ = true;
+  if (!may_all_be_changed_) changed_.insert(hashes.begin(), hashes.end());
+}
+
+std::size_t ChangeWatches::most_old_bytes_each() const {
+  return 4 * kMiB / std::max<std::size_t>(watches_.size(), 1);
 }
 
 void ChangeWatches::for_each(auto visit) {
@@ -42,17 +75,26 @@ std::shared_ptr<ChangeWatch> ChangeWatches::start() {
   return watch;
 }
 
-bool ChangeWatches::try_note_changes(std::span<const std::uint64_t> hashes,
+void ChangeWatches::note_locked(const LockedObject& object) {
+  const std::lock_guard lock(lock_);
+  for_each([&, most = most_old_bytes_each()](ChangeWatch& watch) { watch.keep(object, most); });
+}
+
+void ChangeWatches::note_change(std::uint64_t hash) {
+  const std::lock_guard lock(lock_);
+  for_each([hash](ChangeWatch& watch) { watch.note_changes({&hash, 1}); });
+}
+
+bool ChangeWatches::try_note_changes(std::span<const LockedObject> objects,
                                      const ChangeWatch* own) {
-  constexpr std::size_t kMostListedChanges = 50'000;
+  std::vector<std::uint64_t> hashes;
+  for (const LockedObject& object : objects) hashes.push_back(object.space->hash(object.key));
   const std::lock_guard lock(lock_);
   if (own != nullptr && own->is_any_read_changed()) return false;
-  for_each([hashes](ChangeWatch& watch) {
-    for (const std::uint64_t hash : hashes) {
-      if (watch.changed_.size() == kMostListedChanges) watch.may_all_be_changed_ = true;
-      if (!watch.may_all_be_changed_) watch.changed_.insert(hash);
-      if (watch.reads_.contains(hash)) watch.is_any_read_changed_ = true;
-    }
+  for_each([&, most = most_old_bytes_each()](ChangeWatch& watch) {
+    watch.note_if_read(hashes);
+    for (const LockedObject& object : objects) watch.keep(object, most);
+    watch.note_changes(hashes);
   });
   return true;
 }

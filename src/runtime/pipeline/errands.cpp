@@ -294,6 +294,7 @@ std::size_t Errands::sort_out() {
     put_off_.push_back(errand);
     return false;
   }
+  if (errand.writes) space_.show_to_change_watches(*entry);
   const VisitStage stage = visit(errand, *entry);
   errand.writes ? space_.end_write_in_place(*pins_, pin, stage == VisitStage::kVisited)
                 : pins_->end_read(pin);
