@@ -83,8 +83,10 @@ void CreditBook::withdraw(ChargeName name) {
       waiters_, [&](const Waiter& each) { return each.shard == waiter->shard && !each.done; });
   const Done done = std::exchange(waiter->done, nullptr);
   waiter->name = nullptr;
+  const std::exception_ptr error =
+      waiter->is_hurried() ? explain_hurry(*waiter) : links_.unavailable("cannot allocate");
   if (another_stays) waiters_.erase(waiter);
-  done(links_.unavailable("cannot allocate"));
+  done(error);
 }
 
 void CreditBook::settle(ShardIndex shard, std::uint64_t charged_bytes) {

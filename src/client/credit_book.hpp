@@ -204,6 +204,7 @@ class CreditBook {
   bool try_finish(Waiter& waiter, bool settled);
   void report_full(protocol::ServerId server, protocol::ShardIndex shard, std::uint64_t bytes);
   std::exception_ptr explain(const Waiter& waiter) const;
+  std::exception_ptr explain_hurry(const Waiter& waiter) const;
 
   SessionContext& context_;
   ServerLinks& links_;

@@ -142,10 +142,7 @@ bool CreditBook::refuse_in_a_hurry(Waiter& waiter) {
   if (!context_.due(std::min(heard_at + kLongestSilenceForOthers,
                              waiter.hurried_since + kLongestWaitOfOthers)))
     return false;
-  waiter.done(make_error<Unavailable>(fmt::format(
-      "cannot allocate {} in heap '{}': the pool has not granted it yet, and others are waiting "
-      "for the caller's write guard; check `farheap status` and try again",
-      format_bytes(waiter.bytes), context_.record.name)));
+  waiter.done(explain_hurry(waiter));
   return true;
 }
 
@@ -200,6 +197,13 @@ bool CreditBook::try_finish(Waiter& waiter, bool settled) {
     }
   }
   return false;
+}
+
+std::exception_ptr CreditBook::explain_hurry(const Waiter& waiter) const {
+  return make_error<Unavailable>(fmt::format(
+      "cannot allocate {} in heap '{}': the pool has not granted it yet, and others are waiting "
+      "for the caller's write guard; check `farheap status` and try again",
+      format_bytes(waiter.bytes), context_.record.name));
 }
 
 std::exception_ptr CreditBook::explain(const Waiter& waiter) const {

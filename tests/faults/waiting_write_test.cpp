@@ -393,6 +393,68 @@ TEST_F(WaitingWrite, LetsNoFlushSaveWhatItHasHalfWritten) {
   EXPECT_EQ(table().read(0), 3);
 }
 
+TEST_F(WaitingWrite, OfAnyKindLeavesEveryLocalObjectReadable) {
+  start(2);
+  open_with(kKeys);
+  auto tree = heap().root<OrderedMap<int, int>>("tree");
+  auto sorted = heap().root<Vector<int>>("sorted");
+  auto queue = heap().root<Queue<std::string>>("queue");
+  auto list = heap().root<List<int>>("list");
+  auto cache = heap().root<Cache<int, int>>("cache", kMiB);
+  const auto number = heap().root<int>("number");
+  tree.put(0, 1), cache.put(0, 1), number.store(1);
+  for (int i = 0; i < 2; ++i) sorted.push_back(1), queue.push_back("1"), list.push_back(1);
+  heap().flush();
+  for (const std::uint32_t key : {0, 1, 2}) ASSERT_EQ(table().read(key), 1);
+  pause_the_pool();
+  table().write({3, 4}, 1);
+  auto missing_reader = in_background([&] {
+    const auto guard = map().find(1);
+    table().read(100);
+  });
+  ASSERT_TRUE(is_waiting(missing_reader));
+  const auto miss = [&](Group& group) { group.store(number, 1), group.get(map(), 101); };
+  std::array calls{in_background([&] { map().put(0, kLarge); }),
+                   in_background([&] { table().write({1, 2}, 1); }),
+                   in_background([&] { heap().atomically(miss); }),
+                   in_background([&] { map().ref(3).evict(); }),
+                   in_background([&] { heap().flush(); }),
+                   in_background([&] { sorted.sort(); }),
+                   in_background([&] { queue.push_back(std::string(kMiB, 'q')); }),
+                   in_background([&] { swap(list.front(), list.back()); })};
+  ASSERT_TRUE(is_waiting(calls[1]));
+
+  auto reads = in_background([&] {
+    for (const std::uint32_t key : {0, 1, 2, 3}) EXPECT_EQ(table().read(key), 1);
+    EXPECT_TRUE(tree.get(0) == 1 && cache.get(0) == 1 && number.load() == 1);
+    EXPECT_TRUE(sorted.at(1) == 1 && queue.at(0) == "1" && list.back().load() == 1);
+  });
+  EXPECT_TRUE(ends(reads));
+  stage().heal();
+  for (auto& call : calls) call.get();
+}
+
+TEST_F(WaitingWrite, ThatCopiesALargeValueTakesFreeRoomUntilAnotherNeedsIt) {
+  start(2);
+  Heap large = Heap::open("large", {.runtime = Runtime({.budget_bytes = 32 * kMiB})});
+  const auto remote = large.make<std::string>(14 * kMiB, 'r');
+  remote.evict();
+  const auto text = large.make<std::string>(9 * kMiB, 'a');
+  large.flush();
+  pause_the_pool();
+  WriteGuard<std::string> guard;
+  for (int turn = 0; turn < 4; ++turn) {
+    guard.reset();
+    guard = text.write();
+    EXPECT_NO_THROW((*guard)[turn] = 'b');
+  }
+  stage().heal();
+  EXPECT_EQ(in_background([&] { return remote.load().size(); }).get(), 14 * kMiB);
+  guard.reset();
+  text.evict();
+  EXPECT_EQ(text.load().substr(0, 5), "bbbba");
+}
+
 /// A second heap, with the budget for large values. It has not heard that the pool is full.
 class LargeOverdraft : public WaitingWrite {
  protected:
@@ -507,6 +569,21 @@ TEST_F(LargeOverdraft, KnownBugIsNotGivenByASmallPoolThatHasRoom) {
   const auto grow = [](std::string& value) { value.resize(3 * kMiB); };
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(update_until_a_reader_comes(values, grow)),
                           "Unavailable");
+}
+
+// Without a reader, the write waits four seconds for a leader that keeps answering.
+TEST_F(LargeOverdraft, IsNotAwaitedLongWhileAReaderWaits) {
+  start(3, 64 * kMiB);
+  Heap roomy = make_roomy();
+  Map values = roomy.root<Map>("map");
+  network().delay("coordinator-*", "server-*", 5s);  // A larger allowance is on its way.
+  auto write = in_background([&] { values.find_for_write(0).resize(24 * kMiB); });
+  ASSERT_TRUE(is_waiting(write));
+  auto read = in_background([&] { return values.get(0) == "small"; });
+  EXPECT_EQ(read.wait_for(3s), std::future_status::ready);
+  EXPECT_THROW(write.get(), Unavailable);
+  network().heal();
+  EXPECT_TRUE(read.get());
 }
 
 TEST_F(LargeOverdraft, IsNotGivenInParts) {

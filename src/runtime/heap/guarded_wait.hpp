@@ -26,6 +26,13 @@ class GuardedWait {
     asked_at_ = std::min(asked_at_, now);
     return now - asked_at_ >= kPatience;
   }
+  /// For polling, after that. Writers may be kept longer, since they are promised nothing.
+  bool has_kept_reader_too_long() const {
+    const auto has_reader = [](const Entry& entry) {
+      return entry.is_asked_for() && entry.has(State::kReaderWaits);
+    };
+    return Clock::now() - asked_at_ >= kLongestDelayForCredit && pins_.holds_any_of(has_reader);
+  }
   /// Runs the rest of the wait, which must not throw, when the caller's write guards have ended.
   void resume_later(std::function<void()> rest) { pins_.last_after_writes(std::move(rest)); }
   /// For a caller that the reserve cannot serve.
@@ -39,6 +46,7 @@ class GuardedWait {
  private:
   static constexpr Duration kPatience = std::chrono::milliseconds(1);
   static constexpr Duration kLongestDelay = std::chrono::milliseconds(250);
+  static constexpr Duration kLongestDelayForCredit = std::chrono::milliseconds(450);
 
   PinTable& pins_ = Scheduler::pins();
   const StalledReaders::Wait for_pool_{pins_};

@@ -72,6 +72,8 @@ void HeapCredit::buy(protocol::ShardIndex shard, std::uint64_t bytes) {
     return static_cast<void>(granted.take());
   }
   session_.hurry(&granted);
+  wait_until([&] { return granted.ready() || guarded.has_kept_reader_too_long(); });
+  if (!granted.ready()) session_.withdraw(&granted);
   granted.take();
   guarded.resume_later([alive = needs_.keep_alive(), &session = session_, shard] {
     const Pending<> covered;

@@ -322,6 +322,7 @@ CoreSpace::Pinned CoreSpace::wait_for_pin(PinTable& pins, const Lookup& lookup,
     if (is_unused) entry->change_locked(0, State::kWriter);
     if (is_unused && was_unused) stop_wanting(*entry);
     was_unused = is_unused;
+    if (entry != nullptr) entry->ask_for(State::kAskedFor | State::kReaderWaits);
   };
   const auto withdraw = [&] {
     const HazardScope hazard(pins.lookup_slot());

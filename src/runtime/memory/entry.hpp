@@ -59,6 +59,8 @@ struct State {
   static constexpr std::uint32_t kStreak = 15 * kStreakUnit;
   /// With `kWriter`, which ends a streak: another thread or task is waiting for this guard.
   static constexpr std::uint32_t kAskedFor = 8 * kStreakUnit;
+  /// With both: one of those is a reader, who has waited long.
+  static constexpr std::uint32_t kReaderWaits = 4 * kStreakUnit;
 
   static constexpr std::uint32_t after_use(std::uint32_t state) {
     if ((state & kFresh) != 0) return state & ~kFresh;
@@ -176,10 +178,10 @@ class Entry {
   }
 
   /// Tells the writer, if there is one, that the caller is waiting.
-  void ask_for() {
+  void ask_for(std::uint32_t marks = State::kAskedFor) {
     std::uint32_t seen = state.load();
-    if ((seen & (State::kWriter | State::kAskedFor)) == State::kWriter) {
-      state.compare_exchange_strong(seen, seen | State::kAskedFor);
+    if ((seen & State::kWriter) != 0 && (seen & marks) != marks) {
+      state.compare_exchange_strong(seen, seen | marks);
     }
   }
   bool is_asked_for() const { return has(State::kWriter) && has(State::kAskedFor); }
