@@ -118,12 +118,13 @@ TEST_F(ReadInGroupTest, ThrowsNothingWhateverChangesWhileItWaits) {
     std::vector<int> sums;
     heap().atomically([&](Group&) noexcept {
       const int first = map.get(1).value_or(0);
-      const SlowPlainMiss slow(map, 2);
+      std::optional<SlowPlainMiss> slow(std::in_place, map, 2);
       bool has_changed = !sums.empty();
       const PauseAction let_go("group.released", [&] {
         if (!std::exchange(has_changed, true)) on_new_thread(change);
       });
       const int second = map.get(2).value_or(0);
+      slow.reset();
       sums.push_back(first + second + tree.get(5000).value_or(0));
     });
     return sums;

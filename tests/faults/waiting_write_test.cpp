@@ -455,6 +455,23 @@ TEST_F(WaitingWrite, ThatCopiesALargeValueTakesFreeRoomUntilAnotherNeedsIt) {
   EXPECT_EQ(text.load().substr(0, 5), "bbbba");
 }
 
+// Expected to fail: journal/whole-swaps.md.
+TEST_F(WaitingWrite, KnownBugSwapsOfLocalElementsWaitOnceTheRoomForGroupsIsFull) {
+  start(2);
+  open();
+  auto numbers = heap().root<Vector<int>>("numbers");
+  numbers.resize(kMiB / sizeof(int));
+  swap(numbers.front(), numbers.back());
+  heap().flush();
+  pause_the_pool();
+  auto swaps = in_background([&] {
+    for (std::uint64_t i = 0; i < numbers.size(); i += 8192) swap(numbers[i], numbers.back());
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_waiting(swaps)), "is_waiting");
+  stage().heal();
+  swaps.get();
+}
+
 /// A second heap, with the budget for large values. It has not heard that the pool is full.
 class LargeOverdraft : public WaitingWrite {
  protected:
