@@ -222,14 +222,17 @@ auto update_pinned(WritePin& pin, Change&& change) {
     const DuringCallback during(pin);
     return std::forward<Change>(change)(own);
   };
+  const auto store = [&] {
+    if constexpr (HoldsClaims<T>) pin.keep_old_value();  // The commit may wait, and an exit come.
+    pin.assign(Stored<T>::bytes(value, scratch));
+    claims.commit();
+  };
   if constexpr (std::is_void_v<std::invoke_result_t<Change, T&>>) {
     change_and_adopt(claims, value, call_back);
-    pin.assign(Stored<T>::bytes(value, scratch));
-    claims.commit();
+    store();
   } else {
     auto result = change_and_adopt(claims, value, call_back);
-    pin.assign(Stored<T>::bytes(value, scratch));
-    claims.commit();
+    store();
     return result;
   }
 }

@@ -84,6 +84,7 @@ void ChunkedSequence::publish_position(std::uint64_t position) {
       return publish_saved();
     }
     lock.unlock();  // The holder runs none of the program's code, so it ends in time.
+    pause_point("swap.chunk_is_held");
     runtime::Caller::current().check_not_cut_short();
     sleep_for(std::chrono::microseconds(200));
   }
@@ -169,10 +170,14 @@ bool ChunkedSequence::try_swap_packed(const std::array<Element, 2>& pair, runtim
     joint.wait();
     return false;
   }
+  // This may wait, so no chunk is marked as changed yet, and an exit can still give the swap up.
+  for (const std::size_t i : {0, 1}) {
+    moving(bytes[i] != nullptr ? std::string_view(bytes[i], packing.element_bytes)
+                               : packing.part_of(pin_of(i).view(), pair[i].position, 1));
+  }
   for (const std::size_t i : {0, 1}) {
     if (bytes[i] == nullptr) bytes[i] = &pin_of(i).bytes()[packing.chunk_offset(pair[i].position)];
   }
-  for (const char* element : bytes) moving({element, packing.element_bytes});
   std::swap_ranges(bytes[0], bytes[0] + packing.element_bytes, bytes[1]);
   for (const std::size_t i : {0, 1}) {
     pair[i].sequence->note_written(pair[i].position, {bytes[i], packing.element_bytes});

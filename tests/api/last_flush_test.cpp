@@ -15,6 +15,8 @@
 #include "base/pause_point.hpp"
 #include "farheap/farheap.hpp"
 #include "runtime/interface/heap_gate.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/space.hpp"
 #include "support/pool_test.hpp"
 #include "support/victim.hpp"
 
@@ -309,20 +311,19 @@ const VictimRole kStaysInValues("stays-in-values", [](Progress& progress, std::u
   std::exit(0);  // NOLINT(concurrency-mt-unsafe)
 });
 
-// An update that stays makes the close fail, and then the exit's flush.
+// A pin that stays makes the close fail, and then the exit's flush.
 void clear_after_a_failed_close(Progress& /*progress*/, std::uint64_t /*argument*/) {
   static auto* const heap = new Heap(Heap::open("last", {.timeout = 2s}));
   auto events = heap->root<Vector<int>>("events");
   events.resize(100);
-  const Ptr<int> number = heap->root<int>("number");
+  const ObjectSpace raw = heap->root_space("raw", "raw");
   heap->flush();
   std::atomic<bool> has_begun = false;
   std::thread([&] {
-    number.store(1);
-    number.update([&](int&) {
-      has_begun = true;
-      std::this_thread::sleep_for(1h);
-    });
+    raw.put("key", "unsaved");
+    const WritePin pin = raw.write("key");
+    has_begun = true;
+    std::this_thread::sleep_for(1h);
   }).detach();
   wait_until([&] { return has_begun.load(); });
   try {
@@ -332,6 +333,50 @@ void clear_after_a_failed_close(Progress& /*progress*/, std::uint64_t /*argument
   }
   std::exit(0);  // NOLINT(concurrency-mt-unsafe)
 }
+
+// An earlier barrier keeps that of the close from beginning, so the push still takes no pin.
+const VictimRole kPushesAfterAFailedClose("pushes-after-a-failed-close", [](Progress&,
+                                                                            std::uint64_t) {
+  static auto* const heap = new Heap(Heap::open("last", {.timeout = 2s}));
+  auto events = heap->root<Vector<int>>("events");
+  static std::atomic<bool> is_stuck = false;
+  const PauseAction stay("flush.saved", [] { is_stuck = true, sleep_for(1h); });
+  unwrap(events.space()).heap().start_flush();
+  wait_until([] { return is_stuck.load(); });
+  events.push_back(0);
+  try {
+    heap->close();
+  } catch (const Unavailable&) {
+    events.push_back(1);
+  }
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+});
+
+struct Errand {
+  int serial = 0;
+  UniqueField<int> payload;
+};
+
+const VictimRole kExitsWhileMarking("exits-while-marking", [](Progress&, std::uint64_t swaps) {
+  static auto* const heap = new Heap(Heap::open("last"));
+  auto slots = heap->root<Vector<Errand>>("slots");
+  auto errands = heap->root<HashMap<int, Errand>>("errands");
+  slots.resize(2);
+  swap(slots[0], slots[1]);
+  heap->flush();
+  slots.store(0, {1, make_unique<int>(*heap, 2)});
+  errands.put(0, {1, make_unique<int>(*heap, 2)});
+  static bool is_marking = false;
+  const PauseAction marking("marks.saving", [] { is_marking = true, sleep_for(1h); });
+  TaskGroup tasks;
+  tasks.spawn([&] {
+    UniqueField<int> taken;
+    if (swaps != 0) swap(slots[0], slots[1]);
+    errands.update(0, [&](Errand& errand) { taken = std::move(errand.payload); });
+  });
+  wait_until([] { return is_marking; });
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+});
 
 // The update lasts until the other heap has ended, and is joined before its own heap ends.
 void end_another_static_heap(Progress& progress, std::uint64_t /*argument*/) {
@@ -407,6 +452,22 @@ TEST_F(LastFlush, OfAStaticHeapLeavesUpdatesOfOtherHeapsAlone) {
 
 TEST_F(LastFlush, OfAnExitIsExcusedByAFailedCloseOnlyUntilTheNextChange) {
   EXPECT_EQ(Victim(kClearsAfterAFailedClose, 0).wait(), EX_IOERR);
+}
+
+TEST_F(LastFlush, OfAnExitIsNotExcusedAfterAPushThatTakesNoPin) {
+  EXPECT_EQ(Victim(kPushesAfterAFailedClose, 0).wait(), EX_IOERR);
+}
+
+TEST_F(LastFlush, OfAnExitUndoesATasksMoveThatWaitsForItsMark) {
+  for (const std::uint64_t swaps : {0, 1}) {
+    EXPECT_EQ(Victim(kExitsWhileMarking, swaps).wait(), 0) << swaps;
+    Heap heap = Heap::open("last");
+    const Errand slot = heap.root<Vector<Errand>>("slots").at(0);
+    const Errand errand = heap.root<HashMap<int, Errand>>("errands").get(0).value_or(Errand{});
+    EXPECT_TRUE(slot.serial == 1 && slot.payload.load() == 2) << swaps;
+    EXPECT_TRUE(errand.serial == 1 && errand.payload.load() == 2) << swaps;
+    heap.destroy();
+  }
 }
 
 TEST_F(LastFlush, OfAnExitIsMadeWhateverTheStatus) {

@@ -141,13 +141,17 @@ TEST_F(RearrangeTest, AnExceptionLosesNoElement) {
   EXPECT_THROW(far.rearrange(rotate_and_nest), UsageError);
   EXPECT_TRUE(contents(far) == model);
 
-  int written = 0;
-  const PauseAction count("undo.written", [&] { ++written; });
   const auto greater_until_merging = [&](int a, int b) {
-    if (written > 20) throw std::runtime_error("cut short");
+    if (std::max(a, b) == 900'000 && std::min(a, b) < 600'000)
+      throw std::runtime_error("cut short");
     return a > b;
   };
   EXPECT_THROW(far.sort(greater_until_merging), std::runtime_error);
+  int written = 0;
+  const PauseAction count("undo.written", [&] {
+    if (++written == 21) throw std::runtime_error("cut short");
+  });
+  EXPECT_THROW(far.sort(std::greater()), std::runtime_error);
   far.sort();
   EXPECT_TRUE(contents(far) == model);
 }

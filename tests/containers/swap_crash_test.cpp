@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/pause_point.hpp"
+#include "containers/bytes_of.hpp"
 #include "farheap/list.hpp"
 #include "farheap/task.hpp"
 #include "farheap/vector.hpp"
@@ -97,13 +98,13 @@ TEST_F(NewSwapTest, HoldsUpNoPushWhileItWaitsForAnotherElement) {
   auto texts = heap().root<Texts>("texts");
   texts.append({"a", "b", "c"});
   std::atomic<bool> is_waiting = false;
-  const PauseAction waits("ledger.saving_first", [&] { is_waiting = true; });
-  std::jthread swapper;
-  texts.update(1, [&](std::string&) {
-    swapper = std::jthread([&] { swap(texts[0], texts[2]); });
-    wait_until([&] { return is_waiting.load(); });
-    on_new_thread([&] { texts.push_back("d"); });
-  });
+  const PauseAction waits("swap.chunk_is_held", [&] { is_waiting = true; });
+  const std::uint64_t held = 1;  // By a pin, since a swap does not wait for an update.
+  WritePin pin = texts.space().write(containers::bytes_of(held));
+  std::jthread swapper([&] { swap(texts[0], texts[2]); });
+  wait_until([&] { return is_waiting.load(); });
+  on_new_thread([&] { texts.push_back("d"); });
+  pin.reset();
   swapper.join();
   EXPECT_TRUE(texts.at(0) == "c" && texts.at(3) == "d");
 }

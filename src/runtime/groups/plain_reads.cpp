@@ -3,7 +3,7 @@
 // They hold their objects with read pins, so other readers and flushes go on. Beyond a share of the
 // budget they hold nothing, and a `ChangeWatch` tells if what they saw has changed.
 //
-// The reader may be `noexcept`, so a plain read never throws the exception that starts the body
+// The reader may be `noexcept`, so a plain read avoids the exception that starts the body
 // again. It waits a while before it lets go of anything. If the group is overtaken all the same,
 // the body goes on *behind*: it reads the state of before, from the old values that writers leave.
 // An object whose old value nobody had, or that found no room, it reads as it stands.
