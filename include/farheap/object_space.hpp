@@ -141,6 +141,8 @@ class SpaceAttachment {
   /// The heap has been taken over, or this is the child of a `fork()`: stop answering from local
   /// state. It may run during any other call, and must take no lock.
   virtual void refuse_calls() noexcept {}
+  /// Rises with each change that only this state has, so that an exit knows of its loss.
+  virtual std::uint64_t local_changes() const noexcept { return 0; }
 
  protected:
   /// The container given to the constructor. This handle does not keep it alive.

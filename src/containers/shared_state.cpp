@@ -26,6 +26,7 @@ class Attachment : public SpaceAttachment {
   }
 
   void before_flush() override { state_->before_flush(); }
+  std::uint64_t local_changes() const noexcept override { return state_->local_changes(); }
   void refuse_calls() noexcept override { state_->refuse_calls(); }
   void after_last_handle() noexcept override { state_->end_life(); }
   const std::shared_ptr<SharedState>& state() const { return state_; }

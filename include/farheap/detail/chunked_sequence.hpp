@@ -305,6 +305,8 @@ class ChunkedSequence final : public SharedState {
   std::size_t batch_positions() const;
 
   void before_flush() override;
+  /// A pop of the back lowers the end by one.
+  std::uint64_t local_changes() const noexcept override { return end() + (2 * removals_); }
   void refuse_calls() noexcept override;
 
  private:

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 
 #include "farheap/detail/lifeline.hpp"
@@ -32,6 +33,8 @@ class SharedState {
   }
 
   virtual void before_flush() = 0;
+  /// As `SpaceAttachment`'s.
+  virtual std::uint64_t local_changes() const noexcept { return 0; }
   /// Makes `require_open` throw. It may run during any other call, and must take no lock.
   virtual void refuse_calls() noexcept { closed_.store(true, std::memory_order_relaxed); }
   /// The container has been removed, or its heap closed.

@@ -162,10 +162,17 @@ void CoreHeap::check_owned() {
   std::rethrow_exception(outbox_.failure());
 }
 
+std::uint64_t CoreHeap::count_uses() {
+  std::uint64_t uses = stats().total.accesses;
+  for (const auto& space : spaces_.all()) {
+    if (const auto attachment = space->attachment()) uses += attachment->local_changes();
+  }
+  return uses;
+}
+
 bool CoreHeap::has_told_of_loss() {
-  return told_fenced_ ||
-         (accesses_at_failed_close_ && accesses_at_failed_close_ == stats().total.accesses &&
-          gate().stage(HeapGate::Keeper::kClose) == HeapGate::Stage::kUnchanged);
+  return told_fenced_ || (uses_at_failed_close_ && uses_at_failed_close_ == count_uses() &&
+                          gate().stage(HeapGate::Keeper::kClose) == HeapGate::Stage::kUnchanged);
 }
 
 bool CoreHeap::was_fenced_with_unsaved_writes() {

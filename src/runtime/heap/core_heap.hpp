@@ -110,7 +110,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   void check_own_process() const;
 
   /// `Heap::close` has thrown, and left writes unsaved.
-  void note_failed_close() { accesses_at_failed_close_ = stats().total.accesses; }
+  void note_failed_close() { uses_at_failed_close_ = count_uses(); }
   /// A program that takes a heap over from itself needs no telling.
   void note_deposed_by_own_process() { told_fenced_ = true; }
   bool is_unusable() const { return is_unusable_; }
@@ -203,6 +203,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   HeapCredit::Needs needs_of_credit();
   JournalCredit::Needs needs_of_journal_credit();
   bool save_unguarded();
+  std::uint64_t count_uses();
 
   const ProcessMark process_;
   std::atomic<Standing> standing_{Standing::kOwned};
@@ -211,7 +212,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   std::atomic<bool> told_fenced_{false};
   std::atomic<std::uint64_t> lost_writes_{0};
   std::atomic<std::uint64_t> told_losses_{0};
-  std::optional<std::uint64_t> accesses_at_failed_close_;
+  std::optional<std::uint64_t> uses_at_failed_close_;
 
   const std::shared_ptr<Engine> engine_;
   const std::string name_;
