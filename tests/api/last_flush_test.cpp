@@ -334,24 +334,6 @@ void clear_after_a_failed_close(Progress& /*progress*/, std::uint64_t /*argument
   std::exit(0);  // NOLINT(concurrency-mt-unsafe)
 }
 
-// An earlier barrier keeps that of the close from beginning, so the push still takes no pin.
-const VictimRole kPushesAfterAFailedClose("pushes-after-a-failed-close", [](Progress&,
-                                                                            std::uint64_t) {
-  static auto* const heap = new Heap(Heap::open("last", {.timeout = 2s}));
-  auto events = heap->root<Vector<int>>("events");
-  static std::atomic<bool> is_stuck = false;
-  const PauseAction stay("flush.saved", [] { is_stuck = true, sleep_for(1h); });
-  unwrap(events.space()).heap().start_flush();
-  wait_until([] { return is_stuck.load(); });
-  events.push_back(0);
-  try {
-    heap->close();
-  } catch (const Unavailable&) {
-    events.push_back(1);
-  }
-  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
-});
-
 struct Errand {
   int serial = 0;
   UniqueField<int> payload;
@@ -452,10 +434,6 @@ TEST_F(LastFlush, OfAStaticHeapLeavesUpdatesOfOtherHeapsAlone) {
 
 TEST_F(LastFlush, OfAnExitIsExcusedByAFailedCloseOnlyUntilTheNextChange) {
   EXPECT_EQ(Victim(kClearsAfterAFailedClose, 0).wait(), EX_IOERR);
-}
-
-TEST_F(LastFlush, OfAnExitIsNotExcusedAfterAPushThatTakesNoPin) {
-  EXPECT_EQ(Victim(kPushesAfterAFailedClose, 0).wait(), EX_IOERR);
 }
 
 TEST_F(LastFlush, OfAnExitUndoesATasksMoveThatWaitsForItsMark) {

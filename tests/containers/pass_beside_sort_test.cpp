@@ -1,6 +1,7 @@
 // A loop beside another thread's sort sees each element once, or throws.
 #include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <span>
@@ -129,6 +130,27 @@ TEST_P(PassBesideSortTest, MayHoldAGuardThatTheComparisonNeeds) {
   });
   EXPECT_TRUE(reader.joinable());
   EXPECT_EQ(numbers.at(0), kMany - 1);
+}
+
+using KnownBugOfPasses = PoolTest;
+
+// Expected to fail: journal/bugs/loop-under-a-guard-waits-for-a-sort.md.
+TEST_F(KnownBugOfPasses, OneUnderAGuardThatARearrangementNeedsTimesOut) {
+  Heap heap = Heap::open("test", {.timeout = std::chrono::seconds(2)});
+  auto numbers = heap.temporary<Numbers>();
+  numbers.append({1, 2});
+  const auto total = heap.make<std::int64_t>(0);
+  std::atomic<bool> is_held = false;
+  std::jthread reader;
+  numbers.rearrange([&] {
+    reader = std::jthread([&] {
+      const auto guard = total.write();
+      is_held = true;
+      EXPECT_THROW(numbers.for_each_chunk([](auto /*chunk*/) {}), Unavailable);
+    });
+    wait_until([&] { return is_held.load(); });
+    EXPECT_EQ(total.load(), 0);
+  });
 }
 
 using OwnSortTest = SmallHeapTest;

@@ -81,12 +81,13 @@ TEST_P(ExitBesideAStuckUpdate, EndsAndSavesAllElseThoughOtherSavesGoOn) {
   EXPECT_EQ(heap().root<Vector<std::uint32_t>>("numbers").size(), 2U);
 }
 
-TEST_P(ExitBesideAStuckUpdate, OfAMapFailsAndSavesAllElse) {
+TEST_P(ExitBesideAStuckUpdate, OfAMapSavesItsEarlierWriteAndAllElse) {
   owner().run({"push 1 2", "stick-in-map", "write 0 2000 2"});
   network().delay("client-other", "server-*", 50ms);
-  expect_failure_from(GetParam());
+  GetParam() == "exit" ? expect_success_from("exit") : expect_failure_from(GetParam());
   open();
   EXPECT_EQ(table().tally(kKeys), all(kKeys, 2));
+  EXPECT_EQ((heap().root<HashMap<int, std::uint32_t>>("stuck").get(0)), 0U);
 }
 
 /// The heap ends with its scope, as a static, or never.
