@@ -21,7 +21,10 @@ Now it takes a read pin. Past a share of the budget it takes none, and writers r
 weighed for that. It would fetch everything twice, miss a value that changed and changed back, and show the body a mix meanwhile.
 
 A read that waits long has three aims, and only a store of old versions for every write could meet them all: hold up no local object, show no mix, and throw nothing.
-The last gives way, as late as it can. The body goes on in the state of before, until it reads an object that has changed since.
+At first the last gave way: the body went on in the state of before, and was stopped at an object that had changed since. That [aborted programs](bugs/plain-read-in-a-group-aborts-noexcept.md) that worked in 0.5.0.
+
+Now writers leave old values for such a body, from the first change to anything that it has read. Where there is none, the second aim gives way, and the read shows the object as it stands.
+That run's result is thrown away, and 0.5.0 promised nothing of its plain reads.
 
 ## What stays outside
 

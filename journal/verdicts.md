@@ -22,7 +22,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | A4 | A CSV round trip adds apostrophes | fixed | The reader removes the writer's guards. | [bug](bugs/csv-round-trip-adds-apostrophes.md) |
 | A5 | A crash in `std::sort` or a swap loses elements | fixed | Iterators only read, and a swap is saved as a group. | [bug](bugs/crash-in-std-sort-loses-flushed-elements.md), [bug](bugs/crash-after-swap-loses-flushed-element.md) |
 | A6 | `~Pipeline` hides failed updates | fixed | The next flush reports them. | [bug](bugs/ended-pipeline-hides-failed-updates.md) |
-| A7 | A dropped `Operation` cancels its write | fixed | The write goes on. | [bug](bugs/dropped-operation-cancels-its-put.md) |
+| A7 | A dropped `Operation` cancels its write | fixed | The write goes on, and its thread's later calls follow it. | [bug](bugs/dropped-operation-cancels-its-put.md) |
 | A8 | An awaited visit never throws | fixed | It throws. | [bug](bugs/awaited-visit-fails-without-throwing.md) |
 | A9 | A plain open takes a silent owner's heap | open | A paused owner keeps it, unless the leader changes. One that is cut off loses it. | [bug](bugs/plain-open-takes-a-paused-owners-heap.md) |
 | A10 | A replaced owner reads old local objects | impossible | Cut off, it cannot tell this from an outage, in which local objects must work. | [journal](cut-off-owners.md) |
@@ -70,13 +70,13 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 |---|---|---|---|---|
 | C1 | A task with a `std::mutex` hangs its thread | open | The lock tells the library nothing. | [bug](bugs/static-handle-in-tasks-hangs-thread.md) |
 | C2 | Sudden allocations or unseen limits kill | not yet examined | Cgroup v2 has still run only in an emulator. | [journal](budget.md) |
-| C3 | An exit beside a stuck update loses writes | open | Elements and visitors are safe. A map's or `Ptr`'s value can lose its earlier write, with status 74. | [bug](bugs/exit-beside-slow-update-loses-pushes.md) |
+| C3 | An exit beside a stuck update loses writes | fixed | The exit saves what the update holds. | [bug](bugs/exit-beside-slow-update-loses-pushes.md) |
 | C4 | A reading loop throws beside a writer | fixed | An iterator gives a copy. | [bug](bugs/reading-loop-throws-beside-writer.md) |
 | C5 | A huge frame jumps a task's guard pages | not yet examined | Only the library's own large copies have left the stack. | [bug](bugs/large-struct-overflows-the-stack.md) |
 | C6 | A program that reaches only a standby opens nothing | needs a feature | Standbys would have to forward. | [journal](coordinator.md) |
 | C7 | Silent witnesses stop opens | open | One rack's loss no longer does, with three racks or more. | [bug](bugs/loss-of-the-leaders-rack-stops-saving.md) |
-| C8 | A call that destroys its `Loop` hangs, or a pipeline's end aborts | open | The hang is fixed. Ending a pipeline whose visit is another live thread's task is still fatal. | [bug](bugs/call-that-ends-its-loop-hangs.md), [bug](bugs/pipelines-destructor-aborts.md) |
-| C9 | `close()` or `destroy()` beside another thread | open | `close()` waits for calls in progress. By reading, `destroy()` does not. | [bug](bugs/close-beside-running-thread-crashes.md) |
+| C8 | A call that destroys its `Loop` hangs, or a pipeline's end aborts | fixed | The call runs to its end, and a visit that is another thread's task fails. | [bug](bugs/call-that-ends-its-loop-hangs.md), [bug](bugs/pipelines-destructor-aborts.md) |
+| C9 | `close()` or `destroy()` beside another thread | fixed | `close()` waits for calls in progress. Beside `destroy()` they throw `UsageError`, as a test shows. | [bug](bugs/close-beside-running-thread-crashes.md) |
 | C10 | A lost shard's tombstones stop saves | open | A move, or the repair of a server that is proved gone, no longer keeps them. A copy that may return still does. | [bug](bugs/adding-a-server-stops-saves-of-an-erasing-heap.md) |
 | C11 | A flush has no upper bound | needs a feature | Only a `Loop`'s flush takes a deadline. | [manual](../docs/reference/failures.md#while-the-pool-is-slow-or-down) |
 | C12 | Deadlocked guards end in `Unavailable` | needs a feature | It takes a detector of cycles. | [manual](../docs/reference/library.md#guards) |
@@ -125,8 +125,8 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | ID | What | Verdict | Why | See |
 |---|---|---|---|---|
 | F1 | Programs must change | impossible | A lasting `T&` needs page faults or a compiler's help. | [journal](proxies.md) |
-| F2 | Readers wait behind a write that grows an object | open | The wait can now last 4 s while the leader makes room. | [bug](bugs/guarded-write-has-no-reserve.md) |
-| F3 | A write guard on a local value waits for the pool | open | A script shows it. | [bug](bugs/write-guard-on-local-value-waits-for-pool.md) |
+| F2 | Readers wait behind a write that grows an object | open | They wait 450 ms at most, as in 0.5.0. | [bug](bugs/guarded-write-has-no-reserve.md) |
+| F3 | A write guard on a local value waits for the pool | open | Now only if the budget has no room for a copy. | [bug](bugs/write-guard-on-local-value-waits-for-pool.md) |
 | F4 | An append or a sort waits with the container's lock | not yet examined | No fix was tried. | [journal](waiting-writes.md) |
 | F5 | Only misses have a 5 s bound | not yet examined | No bound for saves was worked out. | [journal](real-power-loss.md) |
 | F6 | With no leader, allocation ends in `Unavailable` | not yet examined | No fix was tried. | [journal](credit.md) |
@@ -286,7 +286,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | T27 | Three tests changed an error, a size and a status | not yet examined | They were judged as strict for 0.5.0, and not looked at again. | [journal](changed-tests.md) |
 | T28 | Heaps' turns at loans failed under load | fixed | As N15. | [bug](bugs/waiting-for-a-loan-gives-pool-full.md) |
 | T29 | Many small maps got an early `PoolFull` | not yet examined | As S13. | [journal](build-time.md) |
-| T30 | A full pool gave `Unavailable` with no fault | fixed | The write waits while the leader makes room. K10 has the rest. | [bug](bugs/guarded-write-has-no-reserve.md) |
+| T30 | A full pool gave `Unavailable` with no fault | open | It still can, if a reader has waited 450 ms. Otherwise the write waits while the leader makes room. | [bug](bugs/guarded-write-has-no-reserve.md) |
 | T31 | The test of a loan beside a repair skipped some runs | fixed | As K3. It is now an ordinary test. | [bug](bugs/loan-and-repair-wait-for-each-other.md) |
 | T32 | Fixed seeds shift with any change | open | Two open bugs still have only a seed, which is skipped if it passes. | [test](../tests/sim/CMakeLists.txt) |
 | T33 | Tests of budgets, credit and prefetching failed at times | not yet examined | The library was changed for 0.5.0, and their rates were not measured again. | [journal](changed-tests.md) |

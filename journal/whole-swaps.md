@@ -18,3 +18,8 @@ That is from two runs of each, lightly optimised, with the pool on the same four
 
 Swaps also wait in an outage once the room for groups is full. No design with a bounded journal avoids that.
 Nothing can join two heaps, so such a swap throws.
+
+## Why swaps still wait
+
+A swap that never waited would have to tie its chunks, up to all that are resident. Saving those at one stroke takes as much room again in the pool, which a flush may not need, since it must work
+in a full one. Buying that room beforehand is itself a wait. This was reasoned, and not built. `WaitingWrite.KnownBugSwapsOfLocalElementsWaitOnceTheRoomForGroupsIsFull` shows the wait.

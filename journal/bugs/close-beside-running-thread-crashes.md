@@ -13,3 +13,6 @@
 **Cost.** Nothing on a read. A closed heap's runtime, with its memory and thread, lasts until each such thread has ended or used another heap.
 
 **Tried and failed.** Counting the reads in progress was not built. It would add a store and a fence to each local read.
+
+**`destroy()`** does not wait for calls in progress, which a reading took for the same bug. `LastFlush.OfADestroyIsNoneAndWritesInProgressThrow` holds an update, a group and a write guard
+across it, beside puts and pushes, and then reuses the memory. The calls throw `UsageError` and the guard stays valid, with no change to the code.

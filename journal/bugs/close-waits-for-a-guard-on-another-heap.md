@@ -6,10 +6,10 @@
 
 **Cause,** from reading. From the 64th on, gates share one bit (src/runtime/interface/heap_gate.cpp:14).
 
-**Fix.** None yet. One to try: have a caller keep a small list of the gates that it is inside, for those that have no bit of their own.
+**Fix.** Such a gate has a number, and a caller lists those that it is inside.
 
-**Test.** `tests/known_bugs/close-waits-for-a-guard-on-another-heap`, which is expected to fail.
+**Test.** `LastFlush.OfACloseWaitsOnlyForGuardsOnItsOwnHeapHoweverManyAreOpen`.
 
-**Cost.** None yet.
+**Cost.** Two uncontended locks for each write to the 64th heap or a later one.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

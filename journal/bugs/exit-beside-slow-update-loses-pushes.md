@@ -13,3 +13,9 @@
 **Cost.** Two atomic exchanges for each `update` of an element. Not measured.
 
 **Tried and failed.** Lending the stage to the flush was not built. It does nothing for an update that holds a chunk, or for a push that waits behind one with the main lock.
+
+## Updates of other values
+
+A stuck `update` of a map's, a list's or a `Ptr`'s value still lost that value's earlier write, and the pushes behind a flush that waited for it.
+Its pin now rests during the callback, as a guard does, so the exit saves past it (`DuringCallback`). A `Heap`'s destructor that cannot drain such an update leaves the heap to the exit.
+`LastFlush.OfAnExitSavesWhatWasWrittenBeforeUpdatesThatAreStuck` shows both. It costs two calls for each `update`, which was not measured.

@@ -6,10 +6,10 @@
 
 **Cause,** from reading: each such thread's end calls __cxa_atexit and __cxa_finalize (src/runtime/memory/abandoned_pins.cpp:78), and a fork can come while it has that lock.
 
-**Fix.** None yet.
+**Fix.** Both calls hold off forks. Before glibc 2.36, as a model recalls it, a fork keeps a lock that `__cxa_finalize` needs while its handlers run. So there the exit handler is left in place. That branch was not run.
 
-**Test.** `tests/known_bugs/forked-child-hangs-in-exit-when-a-thread-ends`, which is expected to fail.
+**Test.** `ForkTest.WaitsForAnEndingThreadThatIsChangingTheExitHandlers`.
 
-**Cost.** None yet.
+**Cost.** With an older glibc, an entry in its list for each such thread.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing.

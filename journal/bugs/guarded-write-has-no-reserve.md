@@ -16,3 +16,7 @@ To accept the write unpaid, and keep it out of the stream until credit comes, wo
 **With no fault: fixed.** A nearly full pool gave the same error in 4 of 1,614 runs of the program simulator that fill the pool. In one, the write gave up just before the leader's verdict of "full".
 In another the pool had room, but an allowance takes over 500 ms to move between servers. The 450 ms now count from the leader's last answer, up to 4 s in all, and whoever waits for that object waits as long.
 `Credit.AHurriedWriteWaitsForAnAllowanceThatIsOnItsWay` forces it.
+
+**Readers wait 450 ms again.** The 4 s broke a bound of 0.5.0, so they now apply only while no reader waits (`LargeOverdraft.IsNotAwaitedLongWhileAReaderWaits`). Beside a reader, the error with no fault can come again.
+Showing readers the old value was weighed again, as was an update that lets go and compares afterwards. Both show half of a change to a program that keeps its own data in step under the guard,
+which `WaitingWrite.UnderTheProgramsOwnGuardEndsBeforeAReaderGetsIn` forbids. With no credit, either the reader waits or the write fails.

@@ -12,4 +12,5 @@ so could find itself with another thread number.
 
 **Tests.** `PipelineEndingTest.AThreadLocalOneFinishesItsVisitsAsItsThreadEnds` and `OneThatOutlivesItsThreadFinishesItsVisitsAsItEnds`.
 
-**Limit.** A visit that is a task of another live thread cannot be taken from it. Ending the pipeline then is still a fatal misuse.
+**A task of another live thread** cannot be taken from it, and ending its pipeline was still fatal. The task is now dismissed while it waits: its visit fails, and it touches nothing of the
+pipeline again. Each such ending keeps about 50 B for good. `PipelineEndingTest.AVisitThatIsATaskOfAnotherLiveThreadFailsAndNeverRuns` shows it.

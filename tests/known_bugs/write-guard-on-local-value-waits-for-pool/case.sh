@@ -1,17 +1,15 @@
 # shellcheck shell=bash
 # Kind: broken promise.
 # Promise: P5, "Reading a local object, or changing it in place, never waits on the network" (docs/promises.md).
-# A local, unsaved array takes 10 MiB of a budget of 32. While the servers are paused, a write guard that changes one
-# element waits for seconds, and so does another thread that only reads the array. The guard then throws BudgetExceeded,
-# though two thirds of the budget are free. docs/reference/process.md:51-52 admits the wait.
-# Cause: the guard's copy for an exit may take only a quarter of the budget, and beyond that the value is sent to the
-# pool under the object's lock (src/runtime/heap/space_undo.cpp:39-57).
+# A local, unsaved array takes 17 MiB of a budget of 32. While the servers are paused, a write guard that changes one
+# element waits for seconds, and so does another thread that only reads the array. The guard then throws BudgetExceeded.
+# Cause: with no room for the guard's copy for an exit, the value is sent to the pool under the object's lock
+# (CoreSpace::save_old_value).
 # Shows every time. The control has the same pause, with an array of 2 MiB.
-# A fix to try: Use the free room.
 # seconds: 9
 # timing
 pool
-prog "$(triggered && echo 10 || echo 2)" >job.out 2>&1 &
+prog "$(triggered && echo 17 || echo 2)" >job.out 2>&1 &
 job=$!
 wait_for 20 test -e opened || unclear "the job did not start"
 kill -STOP "${server_at[@]}"
