@@ -334,6 +334,26 @@ void clear_after_a_failed_close(Progress& /*progress*/, std::uint64_t /*argument
   std::exit(0);  // NOLINT(concurrency-mt-unsafe)
 }
 
+// An earlier barrier keeps that of the close from beginning, so the push still takes no pin.
+const VictimRole kPushesAfterAFailedClose("pushes-after-a-failed-close", [](Progress&,
+                                                                            std::uint64_t) {
+  static auto* const heap = new Heap(Heap::open("last", {.timeout = 2s}));
+  auto events = heap->root<Vector<int>>("events");
+  static std::atomic<bool> is_stuck = false;
+  std::optional<PauseAction> stay(std::in_place, "flush.saved",
+                                  [] { is_stuck = true, sleep_for(1h); });
+  unwrap(events.space()).heap().start_flush();
+  wait_until([] { return is_stuck.load(); });
+  stay.reset();
+  events.push_back(0);
+  try {
+    heap->close();
+  } catch (const Unavailable&) {
+    events.push_back(1);
+  }
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+});
+
 struct Errand {
   int serial = 0;
   UniqueField<int> payload;
@@ -349,7 +369,8 @@ const VictimRole kExitsWhileMarking("exits-while-marking", [](Progress&, std::ui
   slots.store(0, {1, make_unique<int>(*heap, 2)});
   errands.put(0, {1, make_unique<int>(*heap, 2)});
   static bool is_marking = false;
-  const PauseAction marking("marks.saving", [] { is_marking = true, sleep_for(1h); });
+  std::optional<PauseAction> marking(std::in_place, "marks.saving",
+                                     [] { is_marking = true, sleep_for(1h); });
   TaskGroup tasks;
   tasks.spawn([&] {
     UniqueField<int> taken;
@@ -357,6 +378,7 @@ const VictimRole kExitsWhileMarking("exits-while-marking", [](Progress&, std::ui
     errands.update(0, [&](Errand& errand) { taken = std::move(errand.payload); });
   });
   wait_until([] { return is_marking; });
+  marking.reset();
   std::exit(0);  // NOLINT(concurrency-mt-unsafe)
 });
 
@@ -434,6 +456,10 @@ TEST_F(LastFlush, OfAStaticHeapLeavesUpdatesOfOtherHeapsAlone) {
 
 TEST_F(LastFlush, OfAnExitIsExcusedByAFailedCloseOnlyUntilTheNextChange) {
   EXPECT_EQ(Victim(kClearsAfterAFailedClose, 0).wait(), EX_IOERR);
+}
+
+TEST_F(LastFlush, OfAnExitIsNotExcusedAfterAPushThatTakesNoPin) {
+  EXPECT_EQ(Victim(kPushesAfterAFailedClose, 0).wait(), EX_IOERR);
 }
 
 TEST_F(LastFlush, OfAnExitUndoesATasksMoveThatWaitsForItsMark) {
