@@ -441,9 +441,10 @@ TEST_F(WaitingWrite, ThatCopiesALargeValueTakesFreeRoomUntilAnotherNeedsIt) {
   remote.evict();
   const auto text = large.make<std::string>(9 * kMiB, 'a');
   large.flush();
+  WriteGuard<std::string> guard = text.write();  // Until it is changed, it may be evicted.
+  (*guard)[0] = 'b';
   pause_the_pool();
-  WriteGuard<std::string> guard;
-  for (int turn = 0; turn < 4; ++turn) {
+  for (int turn = 1; turn < 4; ++turn) {
     guard.reset();
     guard = text.write();
     EXPECT_NO_THROW((*guard)[turn] = 'b');
