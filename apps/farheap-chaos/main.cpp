@@ -103,6 +103,10 @@ int run_command(int argc, char** argv) {
            "Of each server, such as 32MiB, to run in a full pool");
   add_size(app, "--server-memory", options.server_memory_bytes,
            "Each server's memory limit (default: the bound for its capacity)");
+  app.add_option("--racks", options.racks, "Deal the servers among so many failure domains")
+      ->check(CLI::Range(3, 64));
+  app.add_flag("--all-scenarios", options.all_scenarios,
+               "Also play handovers, clones and an operator's mistakes");
   app.add_flag("--disk", options.disk, "Give the servers disks, and make every kill a power cut");
   app.add_flag("--lose-two", options.lose_two, "End by killing two servers at once")
       ->excludes("--disk");
@@ -126,6 +130,7 @@ int run_command(int argc, char** argv) {
   owner->add_option("--owner", client.owner);
   owner->add_option("--create", client.create);
   owner->add_option("--take-over", client.take_over);
+  owner->add_option("--ask-for-handover", client.ask_for_handover);
   owner->add_option("--audit-only", client.audit_only);
 
   app.require_subcommand(0, 1);

@@ -98,6 +98,14 @@ void limit_servers(std::optional<cluster::MemoryGroups>& groups, std::size_t ser
   fmt::print(stderr, "The servers have no memory limit: {}.\n", error.what());
 }
 
+std::vector<cluster::ServerOptions> deal_among_racks(const cluster::ServerOptions& server,
+                                                     const RunOptions& options) {
+  std::vector servers(options.racks == 0 ? 0 : options.servers, server);
+  for (std::size_t i = 0; i < servers.size(); ++i)
+    servers[i].failure_domain = fmt::format("rack{}", i % options.racks);
+  return servers;
+}
+
 // Each episode has dice of its own, so that what one draws does not depend on how another went.
 Dice dice_for(const RunOptions& options, std::uint64_t episode) {
   return {options.client.seed, ~episode};
@@ -109,6 +117,8 @@ void run_with_faults(const RunOptions& options, Report& report) {
   const std::filesystem::path& folder = options.client.folder;
   if (!options.disk && needs_disks(options.scenario))
     throw InvalidArgument("that scenario needs --disk");
+  if (options.racks == 0 && needs_racks(options.scenario))
+    throw InvalidArgument("that scenario needs --racks");
   const bool may_fill = options.capacity_bytes != 0;
   const std::uint64_t capacity_bytes =
       may_fill ? options.capacity_bytes : ample_capacity_bytes(options);
@@ -123,13 +133,16 @@ void run_with_faults(const RunOptions& options, Report& report) {
     for (std::size_t i = 0; groups && i < options.servers; ++i)
       report.server_peak_bytes = std::max(report.server_peak_bytes, groups->peak_bytes(i));
   };
-  if (may_fill) append_episode(folder, {.may_fill = true});
+  append_episode(folder, {.may_fill = may_fill, .is_whole_log = true});
+  const cluster::ServerOptions server{
+      .capacity_bytes = capacity_bytes, .workers = kWorkers, .disk = options.disk};
   Network network(folder / "network-rules");
   cluster::LocalCluster pool(
       {.etcd_members = 3,
        .coordinators = 2,
        .servers = options.servers,
-       .server = {.capacity_bytes = capacity_bytes, .workers = kWorkers, .disk = options.disk},
+       .server = server,
+       .uneven_servers = deal_among_racks(server, options),
        .folder = folder / "pool",
        .before_launch = [&](cluster::Launch& launch) {
          network.connect(launch);
@@ -149,7 +162,8 @@ void run_with_faults(const RunOptions& options, Report& report) {
     Dice dice = dice_for(options, episode);
     linger(dice, 200, 1500);
     report_errors(report, [&] {
-      play_scenario(options.scenario, {stage, clients, chronicle, dice, report});
+      play_scenario(options.scenario, options.all_scenarios,
+                    {stage, clients, chronicle, dice, report});
     });
     recovered = recover(stage, clients, report);
     chronicle.close(folder);

@@ -23,6 +23,9 @@ struct RunOptions {
   std::string scenario;
   /// Ends by killing two servers at once, which may lose data.
   bool lose_two = false;
+  /// With none, each server is a failure domain of its own.
+  std::size_t racks = 0;
+  bool all_scenarios = false;
   bool disk = false;
 };
 

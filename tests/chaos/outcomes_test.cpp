@@ -46,6 +46,35 @@ TEST_F(CheckOutcomes, AnOwnerThatEndsLateAddsNothingToItsSuccessorsPeakRate) {
   EXPECT_EQ(check().peak_operations_per_s, 1);
 }
 
+TEST_F(CheckOutcomes, APromptUnavailableNeedsAFaultInForce) {
+  episodes = {{.begin_us = kSecond / 2, .end_us = kSecond / 2, .faults = {"kill server-0"}}};
+  take(1, Call::kRead, Outcome::kUnavailable);
+  take(1, Call::kRead, Outcome::kUnavailable);
+  EXPECT_THAT(violations(), IsEmpty());
+  episodes.push_back({.is_whole_log = true});
+  EXPECT_THAT(violations(), ElementsAre(Violation::kUnavailable));
+}
+
+TEST_F(CheckOutcomes, AHandoverSavesEveryWriteThatReturned) {
+  for (const Token error : {kAbsent, kHandedOver}) {
+    const Token flushed = put();
+    flush();
+    const Position last = begin(Call::kPut);
+    call(Call::kRead, error, Outcome::kFenced);
+    end(last);
+    restart();
+    read(flushed);
+    EXPECT_EQ(check().counts[Violation::kLostSave], error == kHandedOver ? 1 : 0);
+  }
+}
+
+TEST_F(CheckOutcomes, OnlyAnUnknownOutcomeLetsAFailedRearrangeShow) {
+  read(call(Call::kRearrange, kAbsent, Outcome::kUnavailable));
+  EXPECT_THAT(violations(), IsEmpty());
+  read(call(Call::kRearrange, kChangedNothing, Outcome::kUnavailable));
+  EXPECT_THAT(violations(), ElementsAre(Violation::kStaleRead));
+}
+
 TEST_F(CheckOutcomes, ACallThatNeverEndsIsAHang) {
   begin(Call::kPut);
   for (int i = 0; i < 100; ++i) take(1, Call::kFlush);

@@ -35,6 +35,19 @@ TEST(Value, ACellIsAbsentOnlyWhenWhollyZero) {
   EXPECT_EQ(Cell::make(kKey, 9).token(kKey), 9);
 }
 
+TEST(Recorder, NotesTheShardThatADataLostNames) {
+  const auto path =
+      History::path_for(::testing::TempDir(), "farheap-" + std::to_string(::getpid()));
+  History history(path);
+  std::filesystem::remove(path);
+  const auto place_in = [&](const char* message) {
+    Recorder(history, 1).act(Call::kScan, kKey, [&](Token) { throw DataLost(message); });
+    return history.at(history.end() - 1).seen;
+  };
+  EXPECT_EQ(place_in("every copy of the data in shard 17 of heap 'h' is gone"), 17 + 1);
+  EXPECT_EQ(place_in("some writes went to a shard that has lost every copy"), kAbsent);
+}
+
 void record_and_die(History& history) {
   Recorder recorder(history, 1);
   recorder.act(Call::kFlush, {}, [](Token) { throw Unavailable("no pool"); });

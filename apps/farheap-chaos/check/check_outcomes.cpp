@@ -18,12 +18,14 @@ constexpr WallTime kFlushLimit = 31 * kSecond;
 constexpr WallTime kHangLimit = 60 * kSecond;
 /// Far more than a busy machine's scheduling, and less than most faults last.
 constexpr std::uint64_t kLocalWaitLimitMs = 500;
+/// A write that others wait for gives up after this long, which a busy machine can cause.
+constexpr WallTime kLockedWriteLimit = kSecond / 4;
 
 class OutcomeCheck {
  public:
   OutcomeCheck(std::string_view heap, std::span<const Event> events,
                std::span<const Episode> episodes, Report& report)
-      : heap_(heap), events_(events), report_(report) {
+      : heap_(heap), events_(events), episodes_(episodes), report_(report) {
     for (const Episode& episode : episodes) {
       may_fill_ = may_fill_ || episode.may_fill;
       if (episode.filled_us != 0) fills_.push_back(&episode);
@@ -51,7 +53,7 @@ class OutcomeCheck {
         count(event);
         // An owner that is losing its heap is promised nothing but `Fenced` in the end.
         if (position < contested) check_time(position, events_[event.began].time, event.time);
-        if (event.call == Call::kLocal) check_local_wait(position);
+        if (event.call == Call::kLocal && event.outcome == Outcome::kOk) check_local_wait(position);
         if (event.call == Call::kFork) check_children(position);
         check_error(position, position >= contested || follows_failed_open);
       }
@@ -130,6 +132,18 @@ class OutcomeCheck {
            });
   }
 
+  bool may_be_unavailable(const Event& event, WallTime began) const {
+    const bool may_lock = writes(event.call) || event.call == Call::kOther ||
+                          event.call == Call::kMake || event.call == Call::kLocal;
+    if (may_lock && event.time - began >= kLockedWriteLimit) return true;
+    return may_be_full(began, event.time) ||
+           std::ranges::none_of(episodes_, &Episode::is_whole_log) ||
+           std::ranges::any_of(episodes_, [&](const Episode& episode) {
+             return !episode.faults.empty() && episode.begin_us <= event.time &&
+                    began <= episode.end_us;
+           });
+  }
+
   bool may_be_lost(const Event& event) const {
     return std::ranges::any_of(losses_, [&](const auto& loss) {
       const auto [shard, since] = loss;
@@ -144,6 +158,11 @@ class OutcomeCheck {
       flag(Violation::kWronglyFenced, position, time);
     if (event.outcome == Outcome::kDataLost && !may_be_lost(event))
       flag(Violation::kDataLost, position, time);
+    // `check_time` judges the slower ones.
+    if (event.outcome == Outcome::kUnavailable && time <= kFailoverLimit && !contested &&
+        !may_be_unavailable(event, event.time - time)) {
+      flag(Violation::kUnavailable, position, time);
+    }
     if ((event.outcome == Outcome::kPoolFull && !may_be_full(event.time - time, event.time)) ||
         event.outcome == Outcome::kOtherError) {
       flag(Violation::kUnexpectedError, position, time);
@@ -157,6 +176,7 @@ class OutcomeCheck {
 
   std::string_view heap_;
   std::span<const Event> events_;
+  std::span<const Episode> episodes_;
   Report& report_;
   std::vector<const Episode*> excuses_;
   std::vector<const Episode*> fills_;

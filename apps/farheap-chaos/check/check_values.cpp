@@ -20,15 +20,23 @@ constexpr bool is_on_one_key(Call call) {
   return writes(call) || call == Call::kRead || call == Call::kScanned || call == Call::kSave;
 }
 
+constexpr bool is_in_doubt(const Event& event) {
+  if (event.call == Call::kRearrange && event.seen == kChangedNothing) return false;
+  return event.outcome == Outcome::kUnknown ||
+         (reorders(event.call) && event.outcome != Outcome::kDeclined);
+}
+
 class ValueCheck {
  public:
   ValueCheck(std::string_view heap, std::span<const Event> events, KeyShare share, Report& report)
       : heap_(heap), events_(events), share_(share), report_(report) {}
 
   void replay(const Tenure& tenure) {
+    bool was_handed_over = false;
     for (Position position = tenure.first; position <= tenure.last; ++position) {
       const Event& event = events_[position];
       if (event.owner != tenure.owner || event.outcome == Outcome::kUnwritten) continue;
+      if (event.outcome == Outcome::kFenced && event.seen == kHandedOver) was_handed_over = true;
       if (is_on_one_key(event.call) && event.key.index % share_.count != share_.index) continue;
       if (event.outcome == Outcome::kBegun) {
         begin(position, event);
@@ -36,6 +44,9 @@ class ValueCheck {
         end(position, event);
       }
     }
+    if (!was_handed_over) return;
+    flushed_ = kNever;
+    if (share_.index == 0) ++report_.handovers;
   }
 
   void hand_over(const Tenure& next) {
@@ -63,8 +74,7 @@ class ValueCheck {
     if (event.call != Call::kScanned) open_calls_.erase(event.began);
     if (event.outcome == Outcome::kOk) {
       succeed(position, event);
-    } else if (event.outcome == Outcome::kUnknown ||
-               (reorders(event.call) && event.outcome != Outcome::kDeclined)) {
+    } else if (is_in_doubt(event)) {
       keys_[event.key.packed()].end_doubtful_write(event.began, position);
     } else if (writes(event.call)) {
       keys_[event.key.packed()].cancel_write(event.began);

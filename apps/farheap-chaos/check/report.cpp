@@ -51,7 +51,8 @@ void Report::merge(const Report& other) {
   for (const auto& [kind, count] : other.container_operations) container_operations[kind] += count;
   for (const auto& [kind, count] : other.errors) errors[kind] += count;
   for (const auto sum : {&Report::operations, &Report::opens, &Report::flushes, &Report::evictions,
-                         &Report::reads_across_restarts, &Report::fenced_calls, &Report::forks}) {
+                         &Report::reads_across_restarts, &Report::fenced_calls, &Report::forks,
+                         &Report::handovers}) {
     this->*sum += other.*sum;
   }
   for (const auto most :
@@ -83,6 +84,7 @@ std::string Report::json() const {
                                       {"reads_across_restarts", reads_across_restarts},
                                       {"fenced_calls", fenced_calls},
                                       {"forks", forks},
+                                      {"handovers", handovers},
                                       {"server_limit_mib", server_limit_bytes / kMiB},
                                       {"server_peak_mib", server_peak_bytes / kMiB},
                                       {"violations_by_kind", by_name(counts)},

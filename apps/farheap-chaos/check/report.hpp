@@ -70,6 +70,7 @@ struct Report {
   std::uint64_t fenced_calls = 0;
   /// Times that an owner forked its round of children.
   std::uint64_t forks = 0;
+  std::uint64_t handovers = 0;
   /// Zero if the servers ran under no limit.
   std::uint64_t server_limit_bytes = 0;
   std::uint64_t server_peak_bytes = 0;

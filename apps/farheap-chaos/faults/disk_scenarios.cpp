@@ -23,6 +23,13 @@ void restart_in_any_order(const Scene& scene, std::vector<Node> nodes) {
   }
 }
 
+// So that none replaces a server meanwhile.
+void pause_coordinators(const Scene& scene) {
+  for (const Node node : scene.stage.shuffled(NodeKind::kCoordinator, scene.dice)) {
+    scene.stage.pause(node);
+  }
+}
+
 void flip_a_bit(const fs::path& data_dir, Dice& dice) {
   std::vector<fs::path> files;
   for (const fs::directory_entry& entry : fs::directory_iterator(data_dir)) {
@@ -36,6 +43,21 @@ void flip_a_bit(const fs::path& data_dir, Dice& dice) {
   std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
   const int byte = file.seekg(offset).get();
   file.seekp(offset).put(static_cast<char>(byte ^ (1 << dice.below(8))));
+}
+
+void garble_end_of_newest_log(const fs::path& data_dir, Dice& dice) {
+  fs::path newest;
+  for (const fs::directory_entry& entry : fs::directory_iterator(data_dir)) {
+    if (entry.path().filename().string().starts_with("log") && entry.file_size() > 0)
+      newest = std::max(newest, entry.path());
+  }
+  if (newest.empty()) return;
+  const std::string garbage(
+      std::min<std::uintmax_t>(fs::file_size(newest), dice.between(1, 20'000)),
+      dice.one_in(2) ? '\0' : 'x');
+  std::fstream(newest, std::ios::in | std::ios::out | std::ios::binary)
+          .seekp(-std::ssize(garbage), std::ios::end)
+      << garbage;
 }
 
 }  // namespace
@@ -87,10 +109,7 @@ void restore_old_disk(const Scene& scene) {
   fs::copy(data_dir, image, fs::copy_options::recursive);
   scene.stage.resume(servers[0]);
   linger(scene.dice, 0, scene.dice.one_in(2) ? 100 : 3000);
-  // No coordinator may replace it meanwhile.
-  for (const Node node : scene.stage.shuffled(NodeKind::kCoordinator, scene.dice)) {
-    scene.stage.pause(node);
-  }
+  pause_coordinators(scene);
   for (const Node server : servers) {
     if (server == servers[0] || scene.dice.one_in(3)) kill(scene, server);
   }
@@ -107,9 +126,7 @@ void spoil_disk(const Scene& scene) {
   const bool is_replaced = scene.dice.one_in(3);
   scene.chronicle.note(
       fmt::format("{} the disk of {}", is_replaced ? "replace" : "corrupt", server.name()));
-  for (const Node node : scene.stage.shuffled(NodeKind::kCoordinator, scene.dice)) {
-    scene.stage.pause(node);
-  }
+  pause_coordinators(scene);
   scene.stage.kill(server);
   if (is_replaced) {
     scene.stage.pool().replace_disk(server.index);
@@ -119,6 +136,35 @@ void spoil_disk(const Scene& scene) {
   }
   scene.stage.restart_unnoticed(server);
   linger(scene.dice, 0, 2000);
+}
+
+void garble_log(const Scene& scene) {
+  const Node server = scene.any(NodeKind::kServer);
+  scene.chronicle.note("garble the end of the log of " + server.name());
+  pause_coordinators(scene);
+  scene.stage.kill(server);
+  garble_end_of_newest_log(scene.stage.pool().data_dir(server.index), scene.dice);
+  if (scene.dice.one_in(2)) crash(scene.any_client(), scene.chronicle);
+  scene.stage.restart_unnoticed(server);
+  linger(scene.dice, 0, 2000);
+}
+
+// No byte is wrong, so any number of disks may do this at once.
+void fail_reads(const Scene& scene) {
+  std::vector<Node> servers = scene.stage.shuffled(NodeKind::kServer, scene.dice);
+  servers.resize(scene.dice.between(1, servers.size()));
+  for (const Node server : servers) kill(scene, server);
+  for (const Node server : servers) {
+    scene.chronicle.note("fail the reads of one start of " + server.name());
+    scene.stage.disk_of(server).set(server::DiskFaults::kFailingReads, true);
+    scene.stage.restart(server);
+  }
+  linger(scene.dice, 500, 3000);
+  for (const Node server : servers) {
+    scene.stage.kill(server);
+    scene.stage.disk_of(server).set(server::DiskFaults::kFailingReads, false);
+  }
+  restart_in_any_order(scene, servers);
 }
 
 void break_disk(const Scene& scene) {

@@ -257,6 +257,21 @@ void takeovers(const Scene& scene) {
   }
 }
 
+// An owner that is told `HandedOver` has had every write saved, with no flush of its own.
+void handovers(const Scene& scene) {
+  Supervisor& client = scene.any_client();
+  for (int left = 3; left > 0; --left) {
+    scene.chronicle.mention("ask " + client.name() + " to hand over");
+    client.ask_for_handover();
+    if (left == 1) break;
+    if (!client.settle(Clock::now() + kRecoveryLimit)) return;
+    linger(scene.dice, 0, 500);
+  }
+  linger(scene.dice, 0, 200);
+  scene.dice.one_in(3) ? fault_control_plane(scene) : fault_server(scene);
+  linger(scene.dice, 0, 3000);
+}
+
 // An exit with status 0 promises as much as a flush, even if the owner cannot reach its servers.
 void exit_owner(const Scene& scene) {
   Supervisor& client = scene.any_client();
@@ -316,11 +331,15 @@ void inspect(const Scene& scene) {
   inspect_closed_heaps(scene.stage.pool(), scene.report);
 }
 
+enum class Need : std::uint8_t { kNothing, kDisks, kRacks };
+
 struct Scenario {
   std::string_view name;
   void (*play)(const Scene&);
   unsigned weight;
-  bool needs_disks = false;
+  Need need = Need::kNothing;
+  /// No seed picks it unless asked to, since that would change what every seed picks.
+  bool is_extra = false;
 };
 
 constexpr std::array kScenarios{
@@ -351,12 +370,26 @@ constexpr std::array kScenarios{
     Scenario{"rival", rival, 1},
     Scenario{"collect", collect, 1},
     Scenario{"inspect", inspect, 2},
-    Scenario{"power-cut", cut_power, 5, true},
-    Scenario{"blackout", black_out, 5, true},
-    Scenario{"old-disk", restore_old_disk, 3, true},
-    Scenario{"spoilt-disk", spoil_disk, 3, true},
-    Scenario{"broken-disk", break_disk, 3, true},
+    Scenario{"power-cut", cut_power, 5, Need::kDisks},
+    Scenario{"blackout", black_out, 5, Need::kDisks},
+    Scenario{"old-disk", restore_old_disk, 3, Need::kDisks},
+    Scenario{"spoilt-disk", spoil_disk, 3, Need::kDisks},
+    Scenario{"broken-disk", break_disk, 3, Need::kDisks},
+    Scenario{"handovers", handovers, 5, Need::kNothing, true},
+    Scenario{"clone", clone_heap, 5, Need::kNothing, true},
+    Scenario{"hasty-operator", forget_hastily, 5, Need::kNothing, true},
+    Scenario{"out-of-reach", restart_out_of_reach, 3, Need::kNothing, true},
+    Scenario{"garbled-log", garble_log, 3, Need::kDisks, true},
+    Scenario{"failing-reads", fail_reads, 3, Need::kDisks, true},
+    Scenario{"copied-disk", copy_disk, 3, Need::kDisks, true},
+    Scenario{"foreign-disk", mount_foreign_disk, 3, Need::kDisks, true},
+    Scenario{"lose-rack", lose_rack, 8, Need::kRacks},
 };
+
+Need need_of(std::string_view scenario) {
+  const auto* found = std::ranges::find(kScenarios, scenario, &Scenario::name);
+  return found != kScenarios.end() ? found->need : Need::kNothing;
+}
 
 }  // namespace
 
@@ -367,15 +400,16 @@ std::vector<std::string> scenario_names() {
   return names;
 }
 
-bool needs_disks(std::string_view scenario) {
-  const auto* found = std::ranges::find(kScenarios, scenario, &Scenario::name);
-  return found != kScenarios.end() && found->needs_disks;
-}
+bool needs_disks(std::string_view scenario) { return need_of(scenario) == Need::kDisks; }
 
-void play_scenario(std::string_view name, const Scene& scene) {
+bool needs_racks(std::string_view scenario) { return need_of(scenario) == Need::kRacks; }
+
+void play_scenario(std::string_view name, bool among_all, const Scene& scene) {
   std::vector<const Scenario*> choices;
   for (const Scenario& scenario : kScenarios) {
-    if (scenario.needs_disks && !scene.stage.has_disks()) continue;
+    if (scenario.need == Need::kDisks && !scene.stage.has_disks()) continue;
+    if (scenario.need == Need::kRacks && !scene.stage.has_racks()) continue;
+    if (scenario.is_extra && name.empty() && !among_all) continue;
     if (name.empty() || name == scenario.name)
       choices.insert(choices.end(), scenario.weight, &scenario);
   }

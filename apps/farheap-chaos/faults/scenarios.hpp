@@ -58,7 +58,19 @@ void black_out(const Scene& scene);
 void restore_old_disk(const Scene& scene);
 void spoil_disk(const Scene& scene);
 void break_disk(const Scene& scene);
+void garble_log(const Scene& scene);
+void fail_reads(const Scene& scene);
 
+/// An operator's mistakes. The last two need disks.
+void forget_hastily(const Scene& scene);
+void restart_out_of_reach(const Scene& scene);
+void copy_disk(const Scene& scene);
+void mount_foreign_disk(const Scene& scene);
+
+void lose_rack(const Scene& scene);
+
+/// Clones a heap while its owner works, and reads the clone.
+void clone_heap(const Scene& scene);
 /// Replaces a heap by its own export.
 void back_up(const Scene& scene);
 
@@ -67,7 +79,8 @@ void lose_two_servers(const Scene& scene);
 
 std::vector<std::string> scenario_names();
 bool needs_disks(std::string_view scenario);
+bool needs_racks(std::string_view scenario);
 /// Plays the named scenario, or a random one if the name is empty. It leaves its faults in force.
-void play_scenario(std::string_view name, const Scene& scene);
+void play_scenario(std::string_view name, bool among_all, const Scene& scene);
 
 }  // namespace farheap::chaos

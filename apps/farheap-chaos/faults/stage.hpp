@@ -36,6 +36,7 @@ class Stage {
 
   bool may_lose_memory() const { return lost_servers_.empty(); }
   bool has_disks() const { return pool_.options().server.disk; }
+  bool has_racks() const { return !pool_.options().uneven_servers.empty(); }
   server::DiskFaults disk_of(Node server) const {
     return server::DiskFaults(pool_.data_dir(server.index));
   }

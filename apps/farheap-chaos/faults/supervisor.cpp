@@ -28,6 +28,15 @@ Supervisor::Supervisor(ClientOptions options, std::vector<std::string> environme
   start();
 }
 
+Supervisor::Supervisor(const Supervisor& original, const std::string& clone)
+    : options_(original.options_),
+      environment_(original.environment_),
+      report_(original.report_),
+      history_(History::path_for(options_.folder, clone)) {
+  options_.heap = clone;
+  options_.create = false;
+}
+
 std::string Supervisor::name() const { return owner_.name; }
 
 void Supervisor::kill() {
@@ -57,6 +66,8 @@ void Supervisor::start() {
       .environment = environment_,
       .log_file = options_.folder / (options_.heap + ".log")};
   if (!options_.only.empty()) child.command.push_back("--only=" + options_.only);
+  if (std::exchange(options_.ask_for_handover, false))
+    child.command.emplace_back("--ask-for-handover=true");
   child.environment.push_back("FARHEAP_NAME=" + owner_.name);
   owner_.process = std::make_unique<cluster::ChildProcess>(child);
 }
@@ -128,6 +139,11 @@ void Supervisor::depose(bool take_over) {
   deposed_.push_back(std::move(old));
 }
 
+void Supervisor::ask_for_handover() {
+  options_.ask_for_handover = true;
+  depose(false);
+}
+
 bool Supervisor::wait_for_save(Instant deadline) {
   Position since = history_.end();
   for (int starts = 0; Clock::now() < deadline; std::this_thread::sleep_for(kPollInterval)) {
@@ -170,6 +186,22 @@ bool Supervisor::audit(Duration patience) {
 
 void Supervisor::finish(Duration patience) {
   if (!audit(patience)) report_.add(Violation::kHang, owner_.name + " did not finish reading");
+}
+
+bool Supervisor::audit_clone(const std::string& clone, FunctionRef<bool()> make) {
+  const Position began = history_.end();
+  const WallTime began_us = wall_time();
+  if (!make()) return false;
+  const Position ended = history_.end();
+  Supervisor of_clone(*this, clone);
+  for (Position at = of_clone.history_.end(); at < ended; ++at) {
+    Event event = history_.at(at);
+    event.time = std::min(event.time, began_us);  // Or calls that lose their ends would seem slow.
+    const bool may_show = event.outcome == Outcome::kBegun && !lies_within_call(event.call);
+    of_clone.history_.append(at < began || may_show ? event : Event{});
+  }
+  of_clone.finish(kRequestPatience);
+  return true;
 }
 
 bool Supervisor::alive(Child& child) {

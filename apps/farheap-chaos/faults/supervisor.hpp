@@ -11,6 +11,7 @@
 #include "base/clock.hpp"
 #include "check/report.hpp"
 #include "cluster/child_process.hpp"
+#include "farheap/function_ref.hpp"
 #include "history/history.hpp"
 #include "workload/client.hpp"
 
@@ -44,6 +45,7 @@ class Supervisor {
   void quieten();
   /// Starts a successor beside the owner, whether that is paused or running.
   void depose(bool take_over);
+  void ask_for_handover();
 
   /// Waits until the present owner has saved something. False at the deadline, or if one owner
   /// after another gives up.
@@ -55,12 +57,18 @@ class Supervisor {
   bool audit(Duration patience);
   /// The same, but reports a hang.
   void finish(Duration patience);
+  /// Runs `make`, and has an owner read the clone if it returns true. The clone's history is this
+  /// heap's, as if its owner had crashed at some moment of that call.
+  bool audit_clone(const std::string& clone, FunctionRef<bool()> make);
 
  private:
   struct Child {
     std::string name;
     std::unique_ptr<cluster::ChildProcess> process;
   };
+
+  /// For a clone. It starts no owner.
+  Supervisor(const Supervisor& original, const std::string& clone);
 
   void request(int signal, Call answer);
   bool alive(Child& child);

@@ -22,6 +22,10 @@ inline constexpr Token kAbsent = 0;
 inline constexpr Token kTorn = kNever;
 /// A stored pointer whose object does not exist.
 inline constexpr Token kDangling = kNever - 1;
+/// In place of what a call saw: its `Fenced` was a `HandedOver`.
+inline constexpr Token kHandedOver = kNever - 2;
+/// The same: its error was no `OutcomeUnknown`, but one that promises that nothing has changed.
+inline constexpr Token kChangedNothing = kNever - 3;
 
 /// Counts the processes that have tried to own one heap, from one.
 using Owner = std::uint16_t;
@@ -54,6 +58,7 @@ enum class Container : std::uint8_t {
   kGroups,
   kTree,
   kClears,
+  kVisits,
 };
 
 struct Key {
@@ -108,7 +113,7 @@ enum class Outcome : std::uint8_t {
 
 struct Event {
   Position began = 0;
-  /// After `DataLost` in a call on one key that lies in one object, that object's shard plus one.
+  /// After `DataLost`, one more than the shard of the call's one object, or that the error names.
   Token seen = kAbsent;
   WallTime time = 0;
   Key key;

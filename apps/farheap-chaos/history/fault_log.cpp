@@ -10,7 +10,8 @@
 namespace farheap::chaos {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Episode, begin_us, end_us, faults, excuses_delay,
-                                                lost_shards, may_fill, filled_us, deposed)
+                                                lost_shards, may_fill, filled_us, deposed,
+                                                is_whole_log)
 
 namespace {
 

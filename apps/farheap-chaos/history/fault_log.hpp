@@ -29,6 +29,8 @@ struct Episode {
   WallTime filled_us = 0;
   /// Heaps and their owners that were running when another took over.
   std::vector<std::pair<std::string, Owner>> deposed;
+  /// The log has every fault of the whole run.
+  bool is_whole_log = false;
 };
 
 void append_episode(const std::filesystem::path& folder, const Episode& episode);

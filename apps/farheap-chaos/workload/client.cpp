@@ -57,7 +57,8 @@ constexpr std::array kSubjectKinds{SubjectKind{Container::kMap, open_map, 16},
                                    SubjectKind{Container::kAppends, open_appends, 4},
                                    SubjectKind{Container::kGroups, open_groups, 6, true},
                                    SubjectKind{Container::kTree, open_tree, 6, true},
-                                   SubjectKind{Container::kClears, open_clears, 4, true}};
+                                   SubjectKind{Container::kClears, open_clears, 4, true},
+                                   SubjectKind{Container::kVisits, open_visits, 4}};
 
 class Client {
  public:
@@ -85,11 +86,13 @@ class Client {
 
  private:
   Heap open() const {
-    return Heap::open(options_.heap, {.create = options_.create,
-                                      .take_over = options_.take_over,
-                                      .timeout = kClientDeadline,
-                                      .runtime = Runtime({.budget_bytes = options_.budget_bytes()}),
-                                      .wait_for_owner = Milliseconds(0)});
+    return Heap::open(options_.heap,
+                      {.create = options_.create,
+                       .take_over = options_.take_over,
+                       .timeout = kClientDeadline,
+                       .runtime = Runtime({.budget_bytes = options_.budget_bytes()}),
+                       .ask_for_handover = options_.ask_for_handover,
+                       .wait_for_owner = options_.ask_for_handover ? kClientDeadline : 0s});
   }
 
   /// Calls `exit(0)`, or returns to have the heap destroyed.

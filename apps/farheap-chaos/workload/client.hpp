@@ -46,6 +46,7 @@ struct ClientOptions {
   BulkOptions bulk;
   bool create = false;
   bool take_over = false;
+  bool ask_for_handover = false;
   /// Reads everything, closes the heap and exits.
   bool audit_only = false;
 };

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
+#include <string_view>
+
 #include "farheap/errors.hpp"
 
 namespace farheap::chaos {
@@ -15,6 +18,18 @@ Outcome outcome_of(const std::exception& error) {
   if (dynamic_cast<const Fenced*>(&error) != nullptr) return Outcome::kFenced;
   if (dynamic_cast<const DataLost*>(&error) != nullptr) return Outcome::kDataLost;
   return Outcome::kOtherError;
+}
+
+// One more than the number after "shard", if there is one.
+Token place_named_in(std::string_view message) {
+  constexpr std::string_view kWord = " shard ";
+  const std::size_t at = message.find(kWord);
+  if (at == std::string_view::npos) return kAbsent;
+  const char* const end = message.data() + message.size();
+  Token shard = 0;
+  return std::from_chars(message.data() + at + kWord.size(), end, shard).ec == std::errc()
+             ? shard + 1
+             : kAbsent;
 }
 
 }  // namespace
@@ -41,7 +56,7 @@ Outcome Recorder::call(Call call, Key key, FunctionRef<Seen(Token)> body) {
     event.outcome = seen ? Outcome::kOk : Outcome::kDeclined;
   } catch (const std::exception& error) {
     event.outcome = outcome_of(error);
-    if (event.outcome == Outcome::kDataLost) event.seen = lost_place(event);
+    event.seen = detail_of(error, event);
     if (event.outcome != Outcome::kFenced || !fenced_)
       fmt::print(stderr, "{}: {}\n", describe(event.began, event), error.what());
   }
@@ -49,11 +64,16 @@ Outcome Recorder::call(Call call, Key key, FunctionRef<Seen(Token)> body) {
   return event.outcome;
 }
 
-Token Recorder::lost_place(const Event& event) const {
+Token Recorder::detail_of(const std::exception& error, const Event& event) const {
+  if (dynamic_cast<const HandedOver*>(&error) != nullptr) return kHandedOver;
+  if (dynamic_cast<const Unavailable*>(&error) != nullptr || event.outcome == Outcome::kPoolFull)
+    return kChangedNothing;
+  if (event.outcome != Outcome::kDataLost) return kAbsent;
   const bool has_one_key =
       event.call == Call::kRead || event.call == Call::kSave || writes(event.call);
   const auto locator = locators_.find(event.key.container);
-  return has_one_key && locator != locators_.end() ? locator->second(event.key) + 1 : kAbsent;
+  return has_one_key && locator != locators_.end() ? locator->second(event.key) + 1
+                                                   : place_named_in(error.what());
 }
 
 Outcome Recorder::act(Call call, Key key, FunctionRef<void(Token)> body) {

@@ -39,7 +39,7 @@ class Recorder {
   bool fenced() const { return fenced_; }
 
  private:
-  Token lost_place(const Event& event) const;
+  Token detail_of(const std::exception& error, const Event& event) const;
 
   History& history_;
   Owner owner_;

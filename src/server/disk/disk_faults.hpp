@@ -17,7 +17,8 @@ class DiskFaults {
   // Each is in force while the folder has a file of that name.
   static constexpr std::string_view kFull = "full";
   static constexpr std::string_view kFailingSync = "failing-sync";
-  static constexpr std::string_view kStuck = "stuck";  // Syncs wait.
+  static constexpr std::string_view kFailingReads = "failing-reads";  // But of the identity.
+  static constexpr std::string_view kStuck = "stuck";                 // Syncs wait.
 
   explicit DiskFaults(const std::filesystem::path& data_dir)
       : data_dir_(data_dir), folder_(data_dir / "faults") {}

@@ -146,6 +146,8 @@ void FileDisk::read(const std::string& file, std::uint64_t offset, std::span<cha
   };
   const FileDescriptor opened = open(file, O_RDONLY);
   if (!opened) refuse();
+  if (faults_ && file != disk_format::kIdentityFile && faults_->has(DiskFaults::kFailingReads))
+    throw Unreadable(failure + ", for a test");
   while (!into.empty()) {
     const ssize_t count =
         ::pread(opened.get(), into.data(), into.size(), static_cast<off_t>(offset));
