@@ -150,6 +150,9 @@ class DroppedCallsMix final : public LoopMix {
       }
       linger();
       hear_reports();
+      // The exit may have taken the report, and then only its status tells.
+      ProgramModel::await(
+          [&] { return !model().run.is_exiting || model().run.reports_heard != heard; });
       model().run.after_clean_exit = nullptr;
       model().dropped_call.end();
       const bool is_told = model().run.reports_heard != heard;

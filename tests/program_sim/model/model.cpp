@@ -12,9 +12,6 @@
 namespace farheap::sim {
 namespace {
 
-// A read waits longer after each loss, so this many can take it past a timeout of 300 ms.
-constexpr std::uint64_t kLossesToTimeOut = 3;
-
 std::uint64_t datagrams_lost() { return Machine::get().pool.network.datagrams_lost(); }
 
 template <class Kind>
@@ -41,12 +38,15 @@ std::optional<ProgramModel::Result> ProgramModel::explain(const std::exception& 
   if (is_a<UnseenFailure>(error) && dropped_call.was_in_force_since(began))
     return Result::kReported;
   if (is_a<PoolFull>(error) && full_pool.was_in_force_since(began)) return Result::kFailed;
-  const bool is_open_waiting_for_owner = absl::StrContains(error.what(), "last owner");
-  const bool may_time_out =
-      outage.was_in_force_since(began) || full_pool.was_in_force_since(began) ||
-      losses >= kLossesToTimeOut || world_.slow_disk_until() >= began - kAftermath ||
-      (is_open_waiting_for_owner &&
-       outage.was_in_force_since(began - coordinator::Policy().owner_timeout));
+  // After a fault or a request for a handover, an open gives the last owner time to dial again.
+  const Instant contested = began - coordinator::Policy().owner_timeout;
+  const bool awaits_owner =
+      absl::StrContains(error.what(), "cannot open") &&
+      (outage.was_in_force_since(contested) || handover.was_in_force_since(contested));
+  // An exit holds writes back, and so whatever waits for one.
+  const bool may_time_out = run.is_exiting || outage.was_in_force_since(began) ||
+                            full_pool.was_in_force_since(began) || losses != 0 ||
+                            world_.slow_disk_until() >= began - kAftermath || awaits_owner;
   if ((is_a<Unavailable>(error) || is_a<OutcomeUnknown>(error)) && has_short_timeout &&
       may_time_out)
     return Result::kFailed;

@@ -83,6 +83,7 @@ class ProgramModel {
   Cause outage{world_, kAftermath};
   /// It explains a timeout too, since it can take the pool 3 s to find that it is full.
   Cause full_pool{world_, kAftermath};
+  Cause handover{world_, kAftermath};
   Cause dropped_call{world_, 0s};
   /// Otherwise no fault outlasts it.
   bool has_short_timeout = false;

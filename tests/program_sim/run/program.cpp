@@ -169,6 +169,7 @@ void Program::exit() {
 void Program::hand_over() {
   world_.trace("another process asks for the heap");
   model_.run.is_asked_for_heap = true;
+  model_.handover.begin();
   std::shared_ptr<client::HeapSession> session;
   persist("asking for the heap", [&] {
     const runtime::Pending<std::shared_ptr<client::HeapSession>> opened;
@@ -184,6 +185,7 @@ void Program::hand_over() {
   if (!heap_->is_handed_over()) model_.fail("the heap was taken from an owner that answers");
   world_.trace("the heap is handed over");
   model_.run.has_let_go = true;
+  model_.handover.end();
   const runtime::Pending<> closed;
   session->close(closed.callback());
   ProgramModel::await([&] { return closed.ready(); });

@@ -28,6 +28,8 @@ class ServerNode final : public Process, private server::Outputs {
   /// As SIGTERM does. `on_leave` is called, from outside this object, when the process may end.
   void ask_to_stop(std::function<void()> on_leave);
   bool stopping() const { return stop_.has_value(); }
+  /// Why it has not stopped yet.
+  std::string waiting_for() const { return stop_ ? stop_->waiting_for() : ""; }
   /// Empty unless the channel is open.
   std::optional<std::string> answer_datagram(std::uint64_t channel, std::string_view request);
 

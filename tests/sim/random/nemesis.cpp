@@ -75,7 +75,8 @@ std::string Nemesis::random_address() {
 }
 
 bool Nemesis::try_doom(protocol::ServerId server) {
-  if (!destroys_last_copies_) return simulation_.can_lose(server);
+  // With no other copy, `accept-loss` would take an old disk on trust.
+  if (!destroys_last_copies_ || simulation_.has_spoiled_disk()) return simulation_.can_lose(server);
   destroyed_shards_.merge(simulation_.shards_that_need(server));
   return true;
 }
@@ -189,7 +190,8 @@ void Nemesis::stop_etcd() {
 }
 
 void Nemesis::restore_etcd() {
-  if (!simulation_.can_restore(backup_)) return;
+  // If all of a heap's servers are gone too, nothing is left that knows its name.
+  if (!simulation_.can_restore(backup_) || !destroyed_shards_.empty()) return;
   world_.trace("FAULT: etcd is restored from a backup");
   simulation_.restore_etcd(backup_);
 }

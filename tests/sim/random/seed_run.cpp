@@ -89,7 +89,11 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   // Servers that were asked to stop go in turn, each once the last is back.
   const auto restarted = [](const auto& server) { return server && !server->stopping(); };
   if (!world.run_until([&] { return std::ranges::all_of(simulation.servers, restarted); }, 120s)) {
-    world.violate("a server that was asked to stop never did");
+    std::string reasons;
+    for (const auto& server : simulation.servers) {
+      if (server && server->stopping()) reasons += "; " + server->waiting_for();
+    }
+    world.violate("a server that was asked to stop never did" + reasons);
   }
   if (cloners) cloners->audit();
   ShardSet doomed = nemesis.destroyed_shards();
