@@ -8,6 +8,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
@@ -60,6 +61,8 @@ class EvictionLog {
   void push(std::uint64_t ticket, std::string_view key);
   /// Takes the next ticket too, so `end_serial` covers every ticket that has been taken.
   std::uint64_t push_next(std::atomic<std::uint64_t>& last_ticket, std::string_view key);
+  /// `push_next` waits meanwhile.
+  std::unique_lock<SpinLock> hold_tickets() const { return std::unique_lock(back_lock_); }
   /// It also looks ahead to the entries that the next records name. The record is in the caller's
   /// hands until `finish`. It gives none once `end_serial` have been popped.
   std::optional<Record> pop(std::uint64_t end_serial = UINT64_MAX);

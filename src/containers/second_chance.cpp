@@ -485,10 +485,11 @@ void SecondChance::note_leak() const {
 // Whoever sweeps next drops the older entries, so none can slip past by going to the back.
 void SecondChance::cut_off() {
   pause_point("cache.cutting_off");
+  // A store with a later ticket must not return while the older entries still show.
+  const auto no_new_ticket = log_.hold_tickets();
   const std::uint64_t newest = last_ticket_;
-  for (std::uint64_t first = first_ticket_since_clear_; first <= newest;) {
-    if (first_ticket_since_clear_.compare_exchange_weak(first, newest + 1)) break;
-  }
+  pause_point("cache.chose_cut_off");
+  first_ticket_since_clear_ = newest + 1;
 }
 
 void SecondChance::drop_cut_off() {

@@ -111,6 +111,24 @@ TEST_F(CacheLimitsTest, ClearDropsNoPutThatFollowsOneThatItKeeps) {
   EXPECT_EQ(cache.contains(kEntries - 1), cache.contains(0));
 }
 
+TEST_F(CacheLimitsTest, ClearDropsNoOverwriteThatFollowsANewEntryThatItKeeps) {
+  auto cache = heap().root<Texts>("cache", 2U << 20);
+  cache.put(0, "old");
+  ASSERT_EQ(cache.size(), 1);
+
+  std::future<void> stores;
+  const PauseAction store_twice("cache.chose_cut_off", [&] {
+    stores = std::async(std::launch::async, [&] {
+      cache.get_or_compute(1, [] { return std::string("added"); });
+      cache.put(0, "new");
+    });
+    stores.wait_for(std::chrono::milliseconds(200));  // They may rightly be waiting for the clear.
+  });
+  cache.clear();
+  stores.get();
+  EXPECT_EQ(cache.contains(1), cache.contains(0));
+}
+
 TEST_F(CacheLimitsTest, TheTotalsLeaveOutWhatARunningClearHasDropped) {
   auto cache = filled(2U << 20);
   PauseGate cut_off("cache.cut_off");
