@@ -59,20 +59,29 @@ void Simulation::start(const Shape& shape) {
     start_coordinator(index);
   }
   for (std::size_t index = 0; index < shape.servers; ++index) add_server(shape.capacity_bytes);
-  watch_limit();
+  watch_copies();
+  world.after_each_event([this] {
+    const std::uint64_t used = balance().used_bytes;
+    // The heap may have only one copy.
+    if (std::exchange(last_used_bytes_, used) != used && 2 * used > limit_bytes()) check_limit();
+  });
 }
 
-void Simulation::watch_limit() {
+void Simulation::watch_copies() {
   note_mended_disks();
   note_mended_keys();
   note_weakened_shards();
+  check_limit();
+  world.after(100ms, [this] { watch_copies(); });
+}
+
+void Simulation::check_limit() {
+  if (!world.violations().empty()) return;
   // The margin is for the few writes that have no credit: journal/paid-writes.md.
   if (heap_bytes() > limit_bytes() + (shape_.capacity_bytes / 64)) {
     world.violate(fmt::format("the heap takes {} bytes, and the pool's limit is {}", heap_bytes(),
                               limit_bytes()));
-    return;
   }
-  world.after(100ms, [this] { watch_limit(); });
 }
 
 std::uint64_t Simulation::heap_bytes() const {

@@ -100,7 +100,8 @@ class Simulation {
   bool is_healthy(const protocol::Shard& shard) const;
   /// Summed over the running servers.
   protocol::Balance balance() const;
-  /// The footprint of two copies of the heap, however many it has just now.
+  /// The footprint of two copies of the heap, however many it has just now. A journal lies in
+  /// borrowed room, and is left out.
   std::uint64_t heap_bytes() const;
   /// The capacity of all servers, running or not, less the room to repair the largest. It is a
   /// violation for `heap_bytes()` ever to pass this by more than a 64th of one server.
@@ -130,7 +131,8 @@ class Simulation {
   };
 
   void call(const std::string& command, const std::string& arguments);
-  void watch_limit();
+  void watch_copies();
+  void check_limit();
   bool is_covered_without(protocol::Shard shard, const protocol::ServerTest& is_left_out) const;
   void excuse_if_ruined(Key key);
   void excuse_ruined_keys();
@@ -165,6 +167,7 @@ class Simulation {
   ShardSet weakened_;
   bool has_accepted_loss_ = false;
   bool restored_ = false;
+  std::uint64_t last_used_bytes_ = 0;
   std::size_t owners_started_ = 0;
   std::size_t readers_started_ = 0;
   protocol::HeapRecord record_;

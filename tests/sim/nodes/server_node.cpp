@@ -1,5 +1,6 @@
 #include "sim/nodes/server_node.hpp"
 
+#include "protocol/journal_footprint.hpp"
 #include "sim/nodes/names.hpp"
 
 namespace farheap::sim {
@@ -226,7 +227,10 @@ protocol::Extent ServerNode::extent(protocol::HeapId heap, protocol::ShardIndex 
 }
 
 std::uint64_t ServerNode::shard_bytes(protocol::HeapId heap, protocol::ShardIndex shard) {
-  return holds(heap, shard) ? holdings_.find(heap)->shard(shard).bytes() : 0;
+  if (!holds(heap, shard)) return 0;
+  const server::ShardCopy& copy = holdings_.find(heap)->shard(shard);
+  const server::Table* journal = copy.held()->find(protocol::kJournalContainer);
+  return copy.bytes() - (journal != nullptr ? journal->footprint() : 0);
 }
 
 const server::Object* ServerNode::find(protocol::HeapId heap, Key key) {

@@ -46,6 +46,7 @@ class ServerNode final : public Process, private server::Outputs {
   void keep_busy(Duration duration) { busy_until_ = world().now() + duration; }
   bool holds(protocol::HeapId heap, protocol::ShardIndex shard);
   protocol::Extent extent(protocol::HeapId heap, protocol::ShardIndex shard);
+  /// Without the journal.
   std::uint64_t shard_bytes(protocol::HeapId heap, protocol::ShardIndex shard);
   protocol::Balance balance() { return holdings_.ledger().server_balance(); }
   std::uint64_t repaired_bytes() const {

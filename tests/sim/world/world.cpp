@@ -29,6 +29,7 @@ bool World::run_until(const std::function<bool()>& condition, Duration limit) {
     auto event = events_.extract(events_.begin());
     now_ = event.key();
     event.mapped()();
+    after_event_();
   }
   return true;
 }

@@ -28,6 +28,7 @@ class World {
   /// Runs until `condition` holds, and returns false if it does not within `limit`.
   bool run_until(const std::function<bool()>& condition, Duration limit);
   void run_for(Duration duration);
+  void after_each_event(std::function<void()> check) { after_event_ = std::move(check); }
 
   // The standard distributions differ between libraries, so they would not replay. Nor would two
   // draws among the arguments of one call or operator, whose order differs between compilers.
@@ -68,6 +69,7 @@ class World {
   Instant now_;
   Instant slow_disk_until_ = Instant::min();
   std::multimap<Instant, std::function<void()>> events_;  // Equal times keep their order.
+  std::function<void()> after_event_ = [] {};
   bool tracing_;
   std::uint64_t fingerprint_ = 0;
   std::vector<std::string> violations_;
