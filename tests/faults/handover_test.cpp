@@ -186,6 +186,28 @@ TEST_F(Handover, AGuardPutsItOffWhileOthersWriteAndIsThenSavedWhole) {
               ::testing::ElementsAre(2, 1, 2));
 }
 
+TEST_F(Handover, HotKeysGiveTheirRoomToTheOwnersWrites) {
+  start_patient(2);
+  pool().call("tenant.quota", R"({"tenant": "default", "bytes": 11000000})");
+  open();
+  // Over both copies, these take 4 MiB, and so do their hints and the later values.
+  auto texts = heap().root<HashMap<std::string, std::string>>("texts");
+  for (int key = 0; key < 2000; ++key) texts.put(std::string(950, 'k') + std::to_string(key), "");
+  heap().flush();
+  std::atomic<bool> was_called_off = false;
+  const PauseAction note("handover.called_off", [&] { was_called_off = true; });
+  std::future<Heap> asking;
+  texts.update("held", [&](std::string& /*text*/) {
+    asking = start_asking();
+    EXPECT_TRUE(eventually([&] { return was_called_off.load(); }));
+    std::jthread([&] {
+      for (int key = 0; key < 20; ++key)
+        ASSERT_NO_THROW(texts.put(std::to_string(key), std::string(100'000, 'v')));
+    }).join();
+  });
+  asking.get().close();
+}
+
 TEST_F(Handover, AnOwnerThatCannotFlushKeepsItsHeapAndItsWrites) {
   start_patient(2);
   OtherOwner other(pool());

@@ -1,5 +1,6 @@
 #include "runtime/api/hot_keys.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
@@ -261,11 +262,26 @@ class HotKeyLoader {
   std::size_t loaded_bytes_ = 0;
 };
 
+void forget_once_room_is_needed(CoreHeap& heap) {
+  Catalog& catalog = heap.catalog();
+  HintRoom& room = catalog.hint_room();
+  wait_until([&] {
+    return room.is_needed() || !room.is_taken() || catalog.is_stopped() || catalog.is_finishing();
+  });
+  if (room.is_needed() && room.is_taken()) forget_hot_keys(heap);
+}
+
 }  // namespace
 
 void write_hot_keys(CoreHeap& heap) try {
   const ErrorsUnheard by_the_caller;
-  if (may_write_hints(heap)) HotKeyWriter(heap).write_all();
+  if (!may_write_hints(heap)) return;
+  heap.catalog().hint_room().take();
+  const absl::Cleanup watch = [&heap] {
+    heap.catalog().hint_room().end_writing();
+    heap.catalog().spawn_chore([&heap] { const ErrorsUnheard by_anyone; forget_once_room_is_needed(heap); });
+  };
+  HotKeyWriter(heap).write_all();
 } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
   // The next owner starts colder. The flush that follows meets any trouble that matters.
 }
@@ -281,6 +297,7 @@ void load_hot_keys(CoreHeap& heap) {
 }
 
 void forget_hot_keys(CoreHeap& heap) {
+  const absl::Cleanup give_back = [&heap] { heap.catalog().hint_room().give_back(); };
   const auto clear = [&heap] { hot_pages_of(heap).clear(); };
   may_write_hints(heap) ? clear() : heap.catalog().spawn_if_pool_saves(clear);
 }

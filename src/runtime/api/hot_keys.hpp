@@ -8,7 +8,7 @@ namespace farheap::runtime {
 
 class CoreHeap;
 
-/// The most used come first. It stops where the pool has no room for more.
+/// The most used come first. All are forgotten as soon as the pool refuses any write of the heap.
 void write_hot_keys(CoreHeap& heap);
 /// Fetches as many as the budget holds, and then forgets them all.
 void load_hot_keys(CoreHeap& heap);

@@ -79,6 +79,7 @@ class Catalog final : public CatalogHooks {
   PendingFrees& pending_frees() { return pending_frees_; }
   /// Waits for the frees that are pending now, unless the caller's guard could be in their way.
   void await_pending_frees();
+  HintRoom& hint_room() override { return hint_room_; }
   UnfinishedClears& unfinished_clears() { return unfinished_clears_; }
 
   /// Throws `DataLost` if every copy of their record is lost.
@@ -279,6 +280,7 @@ class Catalog final : public CatalogHooks {
                      [this](Space& temporary) { disown_temporary(temporary); },
                      [this](Space& temporary) { empty_temporary(temporary); }};
   PendingFrees pending_frees_{*this};
+  HintRoom hint_room_;
   UnfinishedClears unfinished_clears_{heap_};
   Collector collector_;
 };

@@ -29,6 +29,7 @@ using namespace std::chrono_literals;
 
 // Threads that wait take in their own replies. This is for prefetches that no one waits for yet.
 constexpr Duration kReadPollPeriod = 500us;
+constexpr Duration kTimeToForgetHints = 5s;
 
 std::exception_ptr closed_error(std::string_view heap) {
   return std::make_exception_ptr(UsageError(fmt::format("heap \"{}\" is closed", heap)));
@@ -275,7 +276,17 @@ void CoreHeap::charge(CoreSpace& space, std::uint64_t hash, std::uint64_t bytes)
   pause_point("credit.needed");
   if (try_charge(space, hash, bytes)) return;
   const PacedTime paced(space);
+  HintRoom& hints = hooks().hint_room();
+  const bool had_hints = hints.is_taken();
   try {
+    try {
+      return credit_.charge(space.paid_tables(), shard_of(hash), bytes);
+    } catch (const PoolFull&) {
+      if (!(had_hints || hints.is_taken()) || !hints.ask_back()) throw;
+    }
+    GuardedWait guarded;
+    wait_no_later_than(Clock::now() + kTimeToForgetHints,
+                       [&] { return !hints.is_taken() || guarded.must_end(); });
     credit_.charge(space.paid_tables(), shard_of(hash), bytes);
   } catch (const Fenced&) {
     check_owned();

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "protocol/object.hpp"
+#include "runtime/interface/hint_room.hpp"
 
 namespace farheap::runtime {
 
@@ -27,6 +28,7 @@ class CatalogHooks {
   virtual void stop() = 0;
   /// Closing waits for this.
   virtual bool is_idle() const = 0;
+  virtual HintRoom& hint_room() = 0;
   /// Whether a clear has returned and has yet to end. False for the task of such a clear, which is
   /// known by its `waits`.
   virtual bool is_behind_clear(const GuardWaits* waits) const = 0;
