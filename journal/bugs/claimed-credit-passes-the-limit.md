@@ -32,7 +32,7 @@ About 7 of 2,400 fresh seeds of `--full-pool --clones --absences` passed the tol
 A server returns, and reports 874 KB. The leader allows it 874 KB, so nothing to sell. It then hears the records that it missed, drops everything, and sells the lot.
 Lowering the limit as the record goes out could not help, since the next round raised it again from the old report.
 
-A server now counts its drops, each allowance says which it has counted, and the server subtracts the rest (`protocol/drop_note.hpp`). Then none of 3,200 seeds failed.
+A server now counts its drops, each allowance says which it has counted, and the server subtracts the rest (`protocol/drop_note.hpp`). Then 2 of 3,800 seeds failed.
 `Credit.IsNotSoldFromTheRoomOfADropThatTheAllowanceHasNotCounted` checks the rule. Servers of 0.5 still need the leader's own lowering, so for one round a leaver's limit is lowered twice.
 
 A server that restarts from its disk sells nothing until a leader sends it an allowance. `Credit.AnOldDiskDoesNotSellTheRoomOfWhatItLacks` was the expected failure.
@@ -42,3 +42,5 @@ Starting with a limit of zero was tried first, and failed the disk's tests.
 
 A paused server takes the writes that were in flight, and the owner then claims their credit again. `Credit.KnownBugWritesThatAPausedServerTookAreClaimedAgain`.
 One of the traced seeds, which ended 1% over, showed such claims.
+
+Seeds 9100370 and 9100373 end 1% and 4% over. In the second, a server dies during moves, and the leader then allows both survivors far more than is spare. That was not traced to a line.
