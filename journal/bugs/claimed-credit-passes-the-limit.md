@@ -43,4 +43,5 @@ Starting with a limit of zero was tried first, and failed the disk's tests.
 A paused server takes the writes that were in flight, and the owner then claims their credit again. `Credit.KnownBugWritesThatAPausedServerTookAreClaimedAgain`.
 One of the traced seeds, which ended 1% over, showed such claims.
 
-Seeds 9100370 and 9100373 end 1% and 4% over. In the second, a server dies during moves, and the leader then allows both survivors far more than is spare. That was not traced to a line.
+Seeds 9100370 and 9100373 end 1% and 4% over. In the second, a server dies during moves, and its replacements drop old copies that the leader had counted as theirs already.
+The pool is divided before `Repairer::recount_transfers` has run again, so 385 KB of the repair goes uncounted. A fix to try: recount first whenever a server's count of drops has changed.

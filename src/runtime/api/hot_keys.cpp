@@ -279,7 +279,10 @@ void write_hot_keys(CoreHeap& heap) try {
   heap.catalog().hint_room().take();
   const absl::Cleanup watch = [&heap] {
     heap.catalog().hint_room().end_writing();
-    heap.catalog().spawn_chore([&heap] { const ErrorsUnheard by_anyone; forget_once_room_is_needed(heap); });
+    heap.catalog().spawn_chore([&heap] {
+      const ErrorsUnheard by_anyone;
+      forget_once_room_is_needed(heap);
+    });
   };
   HotKeyWriter(heap).write_all();
 } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
