@@ -398,7 +398,7 @@ A second reader agreed that the test was wrong, and that it is as strict.
 
 ## A substitute that can never pass
 
-`CorruptTailOnDisks.KnownBugAnUncheckedSubstituteIsNotWaitedFor` asked for [a value that could be stale](bugs/unchecked-substitute-is-not-waited-for.md#what-no-fix-can-reach). Its history is now `IsDataLostIfTheSubstitutesDiskMayBeOld`, and three new tests require the value where the substitute can pass. The model's excuse for that case now also covers a holder whose disk has nothing of the shard, which is looser.
+`CorruptTailOnDisks.KnownBugAnUncheckedSubstituteIsNotWaitedFor` asked for [a value that could be stale](bugs/unchecked-substitute-is-not-waited-for.md#what-no-fix-can-reach). Its history is now `KnownBugIsDataLostIfTheSubstitutesDiskMayBeOld`, and three new tests require the value where the substitute can pass. The model's excuse for that case now also covers a holder whose disk has nothing of the shard, which is looser.
 
 A second reader upheld both. The promises at 499a7529 already had this limit. With the unchecked copy's word counted, the old history reads its value,
 and `IsNotTakenBackOnTheWordOfAnOldDisk` reads a stale one. The model's excuse is wider than the limit, as it was before: it also covers a copy that passes later. Only the three new tests check that case.

@@ -32,4 +32,4 @@ A write out of view may also be one that was never saved, on which the members m
 
 ## What is left
 
-A program of 0.5.0 levels as it did, so it must be rebuilt. Servers could refuse it the tail, but cannot tell it from a newer one.
+A program of 0.5.0 levels as it did, so new servers [refuse it such a tail](bugs/old-program-saves-a-rejoined-servers-old-values.md), and give it only to a newer one.

@@ -13,3 +13,5 @@
 **Cost.** One empty file in `/dev/shm` for each such pool, until the machine restarts.
 
 **Tried and failed.** Two ways to close the rest were ruled out on reading. The secret's access time would show a copy, but not on a `noatime` mount, and a pool that copies its secret only to its servers would hang. So would every script that follows the manual of 0.5, if `pool init` were always needed.
+
+**Why it stays.** Take two histories. In one, `key new` is followed by a first start on that file. In the other, a pool has run from a copy on another machine in between, and is silent. The file, the mark, etcd and every server that is heard are the same in both. The manual of 0.5.0 promises that the first needs no `pool init`, so the second gets none either. Only withdrawing that promise closes it.

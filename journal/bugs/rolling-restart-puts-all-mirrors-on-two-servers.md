@@ -12,7 +12,7 @@ An owner looks at where its mirrors lie only when it opens the heap.
 **Test.** `MirrorShards.StayOnEveryServerWhenThePoolEvensOutInRuns`.
 
 **What remains.** Mirrors are best effort, and a root without one throws `DataLost`. Other moves can bring all four together by chance, until the next open
-(`LostRecords.MirrorsThatHaveComeToShareTheirServersAreLostTogether`, which plants the mark). A closed heap has no owner to move them,
+(`LostRecords.KnownBugMirrorsThatHaveComeToShareTheirServersAreLostTogether`, which plants the mark). A closed heap has no owner to move them,
 and the leader knows nothing of mirrors. Telling it would change the heap's record, and was not tried. Nor would it be enough: while one of three servers
 is drained, only two exist.
 

@@ -20,7 +20,7 @@ the shard's epoch, which makes that word final, and stores the longer span.
 ## Why the rest is `DataLost`
 
 If the owner and both members end before that word is stored, which takes under a second with a leader at work, the shard is lost and
-the copy only stays on record. `LastCopy.IsNotTrustedIfTheOwnerDiesWithBothMembers` asserts that a read throws `DataLost`. It takes a paused server,
+the copy only stays on record. `LastCopy.KnownBugIsNotTrustedIfTheOwnerDiesWithBothMembers` asserts that a read throws `DataLost`. It takes a paused server,
 two dead ones and a dead owner, and P1 promises to outlast one server.
 
 No protocol can close it, given three things that the pool promises:

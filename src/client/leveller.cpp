@@ -177,10 +177,15 @@ bool Leveller::is_turn_of(protocol::ServerId server) const {
   });
 }
 
+protocol::ReadTail Leveller::request_for(ShardIndex shard, const Survey& survey, PageName page) {
+  const bool is_wary = survey.wary_servers.contains(page.first);
+  return {shard, survey.epoch, page.second | (is_wary ? protocol::ReadTail::kWeighsView : 0)};
+}
+
 void Leveller::ask(ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail& tail) {
   tail.asked = true;
   ++tails_owed_[tail.server];
-  links_.request(tail.server, protocol::ReadTail{shard, survey->epoch, tail.cursor.value_or(0)},
+  links_.request(tail.server, request_for(shard, *survey, {tail.server, tail.cursor.value_or(0)}),
                  [this, survey, &tail](const protocol::DataReply::Body* reply) {
                    tail.asked = false;
                    if (--tails_owed_[tail.server] == 0) tails_owed_.erase(tail.server);
@@ -188,6 +193,9 @@ void Leveller::ask(ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail
                      merge(*survey, {tail.server, *tail.cursor}, *page);
                      tail.cursor = page->next;
                    } else {
+                     const auto* refusal = answer_in<protocol::Refusal>(reply);
+                     if (refusal != nullptr && refusal->reason == protocol::ReadTail::kOutOfView)
+                       survey->wary_servers.insert(tail.server);
                      if (reply != nullptr) links_.note_behind(tail.server);
                      tail.ask_at = context_.now + kTailRetryPause;
                    }
@@ -320,7 +328,7 @@ bool Leveller::rewrite_the_rest(ShardIndex shard, const std::shared_ptr<Survey>&
     page.asked = true;
     busy_bytes_ += page.bytes;
     survey->busy_bytes += page.bytes;
-    links_.request(name.first, protocol::ReadTail{shard, survey->epoch, name.second},
+    links_.request(name.first, request_for(shard, *survey, name),
                    [this, shard, survey, name](const protocol::DataReply::Body* reply) {
                      const auto current = surveys_.find(shard);
                      if (current == surveys_.end() || current->second != survey) return;

@@ -85,8 +85,9 @@ class Leveller {
     bool provisional = false;
     bool has_complete_member = false;
     protocol::Epoch first_owner_in_view = UINT64_MAX;
-    bool has_old_server = false;  // A member does not say what it has in view.
-    bool sifted = false;          // Of `objects`, only those that were left in `pages` remain.
+    bool has_old_server = false;                // A member does not say what it has in view.
+    std::set<protocol::ServerId> wary_servers;  // They have refused a page as out of view.
+    bool sifted = false;  // Of `objects`, only those that were left in `pages` remain.
     bool rewritten = false;
     bool outdated = false;  // A page no longer has what it had.
     /// Of the pages that are being read again, or whose rewrites may be unsaved.
@@ -105,6 +106,8 @@ class Leveller {
   /// Returns whether the shard's stream has started.
   bool pursue(protocol::ShardIndex shard, std::shared_ptr<Survey>& survey);
   void ask(protocol::ShardIndex shard, const std::shared_ptr<Survey>& survey, Tail& tail);
+  static protocol::ReadTail request_for(protocol::ShardIndex shard, const Survey& survey,
+                                        PageName page);
   bool is_turn_of(protocol::ServerId server) const;
   void merge(Survey& survey, PageName source, const protocol::ObjectPage& page);
   /// Returns whether none is left.

@@ -89,6 +89,10 @@ void Leader::from_server(Server& server, protocol::ControlMessage message) {
       }
     }
     if (!load->heaps.empty()) load_spreader_.note(server, std::move(*load));
+  } else if (const auto* ping = std::get_if<protocol::OwnerPing>(&message)) {
+    Heap* heap = pool_.catalog.find(ping->owner.heap);
+    if (heap != nullptr && heap->record.owner_epoch == ping->owner.owner_epoch)
+      heap->host_answers.extend(pool_.now);
   } else if (auto* traffic = std::get_if<protocol::TrafficReport>(&message)) {
     desk_.traffic().note(server.id(), std::move(*traffic));
   } else if (const auto* digest = std::get_if<protocol::Digest>(&message)) {

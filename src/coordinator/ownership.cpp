@@ -91,6 +91,17 @@ HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::
   return check_heap_count(pool, tenant);
 }
 
+// An owner that was paused before this leader began has no link here, but still has them there.
+void ping_through_servers(Pool& pool, const Heap& heap) {
+  for (const auto& named : heap.record.servers) {
+    const Server* server = pool.roster.find(named.server);
+    const auto* report =
+        server != nullptr && server->audible ? server->report_on(heap.id()) : nullptr;
+    if (report != nullptr && report->owner_connected && !report->owner_active)
+      pool.actions.send(server->link, protocol::OwnerPing{{heap.id(), heap.record.owner_epoch}});
+  }
+}
+
 HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   if (heap.record.owner_token == request.token) return {};
   // Were its repeats to take the heap back, two takeovers would depose each other for ever.
@@ -118,6 +129,7 @@ HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& reque
                      fmt::format("heap '{}' is open in {}; close it there, or ask to take it over",
                                  request.name, protocol::owner_name(heap.record)));
     case OwnerState::kNotYetKnown:
+      if (heap.owner_link == 0) ping_through_servers(pool, heap);
       break;
   }
   return refusal(Verdict::kRetry, protocol::OpenHeap::kOwnerIsAsked);

@@ -29,6 +29,12 @@ bool all_up(Roster& roster, const ServerList& servers) {
   });
 }
 
+bool has_new_address(const ServerList& now, const ServerList& before) {
+  return now != before && std::ranges::any_of(now, [&](const protocol::ServerAddress& named) {
+           return std::ranges::count(before, named) == 0;
+         });
+}
+
 void list_holders(Roster& roster, Roll& roll) {
   const ServerList witnesses = roll.servers;
   ServerList down;
@@ -280,11 +286,13 @@ void RollCall::stored(Pool& pool) {
     for_every_server_ = true;
     step_ = Step::kCheckingCatalog;
   } else if (step_ == Step::kStoringRoll) {
-    offered_ = stored_;
+    const ServerList listed_before = std::exchange(offered_, stored_).servers;
     if (offered_.has_had_heaps()) {
       offered_.attach(Roll::kPool, protocol::encode(membership_.identity()));
     }
     list_holders(pool.roster, offered_);
+    // Each server tries the others' addresses, and would go on failing at an old one.
+    for_every_server_ = for_every_server_ || has_new_address(offered_.servers, listed_before);
     pool.catalog.settings().attach_to(offered_);
     pool.strays.update(pool.roster, pool.catalog, pool.now);
     pool.strays.attach_to(offered_);

@@ -167,11 +167,14 @@ void Roster::note_restart(Server& server, Instant now) {
         return note.source == protocol::kUncheckedNoteSource ||
                note.source == protocol::kMissingNoteSource;
       });
-  if (!server.restarting || server.reported) return;
+  if (server.reported) return;
+  // The link may have missed a restart. A server that still wants to stop asks again.
+  const bool wanted_to_stop = std::exchange(server.wants_to_stop, false);
+  if (!server.restarting) return;
   server.ended_at.reset();
   server.stop_asked_at.reset();
   server.assigned.steps_out = false;
-  if (std::exchange(server.wants_to_stop, false)) server.avoided_until = {};
+  if (wanted_to_stop) server.avoided_until = {};
   if (server.heaps.empty() || server.assigned.let_go) return;
   server.returned_at = now;
   server.left_at = now - server.was_away_for;

@@ -169,7 +169,7 @@ class Service::Driver {
       const auto link = links_.find(outgoing.link);
       if (link == links_.end()) continue;
       if (std::holds_alternative<protocol::OwnerPing>(outgoing.message) &&
-          link->second->queued_bytes() + link->second->unacknowledged_bytes() == 0) {
+          link->second->host_answers()) {
         machine_.host_acknowledged(outgoing.link);
       }
       link->second->send(protocol::encode_control(outgoing.message));

@@ -261,7 +261,14 @@ struct AgentResult {
 /// The page's `next_container` is the first owner whose writes the member has *in view*: whatever
 /// was saved after one of them is in this tail or under this watermark. The largest number stands
 /// for none, and a server of 0.5.0 always says zero. A complete member has every write in view.
+///
+/// A program of 0.5.0 would save a write that is out of view again. So while no member is complete,
+/// a page with one is refused for `kOutOfView`, unless the cursor has `kWeighsView` added.
 struct ReadTail {
+  static constexpr std::string_view kOutOfView = "the tail may be old; upgrade this program";
+  /// Only for a server that has given that reason.
+  static constexpr std::uint64_t kWeighsView = std::uint64_t{1} << 63;
+
   ShardIndex shard = 0;
   std::uint64_t shard_epoch = 0;
   std::uint64_t cursor = 0;

@@ -151,7 +151,7 @@ struct Server::Parts {
                         options.workers};
     control.emplace(holdings, coordinators, group.keyring, std::move(join),
                     !is_direct(reached_at, listening),
-                    [this](auto message) { group.workers.front()->deliver(std::move(message)); });
+                    [this](auto message) { deliver(std::move(message)); });
     group.control = &*control;
     group.disk = disk.get();
     if (!options.metrics_listen.empty())
@@ -184,6 +184,12 @@ struct Server::Parts {
   ~Parts() {
     for (const auto& worker : group.workers) worker->stop();
     if (disk) disk->abandon();
+  }
+
+  void deliver(protocol::ControlMessage message) const {
+    if (!std::holds_alternative<protocol::OwnerPing>(message))
+      return group.workers.front()->deliver(std::move(message));
+    for (const auto& worker : group.workers) worker->deliver(message);
   }
 
   void restore(const std::string& data_dir) {

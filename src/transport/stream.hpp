@@ -43,6 +43,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   std::uint64_t received_bytes() const { return wire_ ? wire_->bytes_received() : 0; }
   std::uint64_t sent_bytes() const { return wire_ ? wire_->bytes_sent() : 0; }
   std::size_t unacknowledged_bytes() const { return wire_ ? wire_->unacknowledged_bytes() : 0; }
+  bool host_answers() const { return wire_ && wire_->host_answers(); }
   std::size_t queued_bytes() const {
     return (sender_ ? sender_->queued_bytes() : 0) + (wire_ ? wire_->unsent_bytes() : 0);
   }

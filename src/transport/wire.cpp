@@ -137,6 +137,15 @@ void Wire::push() {
   }
 }
 
+bool Wire::host_answers() const {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  if (::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &length) != 0) return false;
+  // A host whose socket is full takes no more, but still answers each probe and retransmission.
+  return info.tcpi_probes == 0 &&
+         (info.tcpi_unacked == 0 || info.tcpi_last_ack_recv <= info.tcpi_last_data_sent);
+}
+
 std::size_t Wire::unacknowledged_bytes() const {
   int bytes = 0;
   return ::ioctl(socket_.get(), SIOCOUTQ, &bytes) == 0 ? static_cast<std::size_t>(bytes) : 0;

@@ -47,6 +47,7 @@ class Wire {
   std::size_t unsent_bytes() const { return outbound_.bytes; }
   /// Of those sent, what the peer's host has yet to acknowledge. It asks the kernel.
   std::size_t unacknowledged_bytes() const;
+  bool host_answers() const;
   std::uint16_t local_port() const;
   std::uint32_t segment_bytes() const;
   std::uint64_t bytes_sent() const { return bytes_sent_; }

@@ -1,6 +1,7 @@
 // Two copies in one failure domain are the last choice, do not last, and are never healthy.
 #include <algorithm>
 
+#include <gtest/gtest-spi.h>
 #include "coordinator/model_pool.hpp"
 
 namespace farheap::coordinator {
@@ -74,6 +75,20 @@ TEST_F(Domains, ARepairWithRoomOnlyInItsTwinsRackIsNotHealthyUntilAServerJoins) 
   run_for(5s);
   EXPECT_EQ(count_in_one_rack(heap), 0U);
   EXPECT_TRUE(status().healthy());
+}
+
+// Expected to fail: journal/bugs/repair-puts-both-copies-in-one-rack-and-says-healthy.md.
+TEST_F(Domains, KnownBugANearlyFullPoolOfTwoRacksDoesNotOutliveAServerAndThenTheOtherRack) {
+  start_racks(2);
+  const HeapId heap = open("heap", 19 * kMiB);
+  run_for(5s);
+  kill(1);
+  run_for(20s);
+  ASSERT_TRUE(settled(heap));
+  for (const ServerId id : {3, 4}) kill(id);
+  run_for(5s);
+  const std::uint64_t lost = status().shards.lost;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0U), "lost");
 }
 
 TEST_F(Domains, APoolIsNotHealthyWhileOneOfItsTwoRacksIsDark) {

@@ -1,4 +1,5 @@
 // Who may open a heap, and when.
+#include <gtest/gtest-spi.h>
 #include "coordinator/model_pool.hpp"
 #include "protocol/owner_label.hpp"
 
@@ -307,6 +308,17 @@ TEST_F(StalledTakeover, SucceedsIfItsAskerHasOnlyDialledAgain) {
   give_up(kRival);
   EXPECT_EQ(insist(takeover, kThird).record.value().owner_epoch, 2U);
   EXPECT_EQ(ask(Watch{.owner = first}).verdict, Verdict::kFenced);
+}
+
+// Expected to fail: journal/bugs/abandoned-take-over-fences-the-owner-later.md.
+TEST_F(StalledTakeover, KnownBugFencesTheOwnerIfTheLeaderEndsBeforeItHasBeenTakenBack) {
+  lose_store_replies = true;
+  give_up(kRival);
+  lose_store_replies = false;
+  restart_coordinator(0);
+  run_for(2s);
+  const Verdict verdict = insist(Watch{.owner = first}).verdict;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::kFenced), "verdict");
 }
 
 }  // namespace

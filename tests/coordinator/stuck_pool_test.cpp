@@ -210,5 +210,32 @@ TEST_P(UnroutedNewcomers, DoNotOutvoteTheServersThatHoldTheData) {
   EXPECT_EQ(status().shards.degraded, 0U);
 }
 
+TEST(PlannedStop, IsOverForAStandbyThatHasMissedTheRestart) {
+  const Policy policy;
+  Actions actions;
+  const Instant now = Instant{} + 1h;
+  Roster roster(policy, actions, now);
+  const protocol::Join join{.server = 0x10d15c, .address = "a:1"};
+  Server& server = roster.join(1, join, now);
+  ASSERT_TRUE(server.has_disk());
+  server.wants_to_stop = true;
+  roster.heartbeat(roster.join(2, join, now), {}, now);
+  roster.note_ended(server, now);
+  EXPECT_LT(server.awaited_until, now + 1min);
+}
+
+TEST_F(StuckPool, EveryServerLearnsOfANewAddressThoughFewAreWitnesses) {
+  start(20);
+  open("a");
+  const protocol::ServerAddress moved{20, "elsewhere"};
+  nodes[0].machine->link_closed(moved.server, now);
+  nodes[0].told.erase(moved.server);
+  server(moved.server).about.address = moved.address;
+  run_for(1s);
+  open("b");
+  for (const ModelServer& model : servers)
+    EXPECT_EQ(std::ranges::count(model.rolls.held().value().servers, moved), 1);
+}
+
 }  // namespace
 }  // namespace farheap::coordinator

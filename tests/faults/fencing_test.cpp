@@ -1,4 +1,5 @@
 // A heap has one owner, and an old one changes nothing.
+#include <gtest/gtest-spi.h>
 #include "base/pause_point.hpp"
 #include "faults/fault_test.hpp"
 #include "faults/forget_connections.hpp"
@@ -126,6 +127,27 @@ TEST_F(Fencing, AnOwnerThatIsCutOffSeesOnlyItsOwnWritesAndSavesNone) {
   EXPECT_EQ(Table(next).tally(kKeys), all(kKeys, 2));
 }
 
+// Expected to fail: journal/cut-off-owners.md.
+TEST_F(Fencing, KnownBugAnOwnerThatIsCutOffIsReplacedByAPlainOpenAndReadsOn) {
+  start(2);
+  open();
+  table().write({0, 1}, 1);
+  heap().flush();
+  network().partition(kMe, "*");
+  forget_connections(
+      {pool().pool(), pool().address(NodeKind::kServer, 0), pool().address(NodeKind::kServer, 1)});
+  OtherOwner other(pool());
+  other.run({"write 0 1 2", "flush"});
+  const Version read = table().read({0, 1}).front();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(read, Version{1}), "read");
+  stage().heal();
+  EXPECT_THROW(insist([&] {
+                 table().write({0, 1}, 3);
+                 heap().flush();
+               }),
+               Fenced);
+}
+
 TEST_F(Fencing, APausedOwnerKeepsItsHeapFromAPlainOpen) {
   start(2);
   OtherOwner other(pool());
@@ -139,13 +161,27 @@ TEST_F(Fencing, APausedOwnerKeepsItsHeapFromAPlainOpen) {
   EXPECT_EQ(table().tally(kKeys), all(kKeys, 1));
 }
 
+TEST_F(Fencing, APausedOwnerKeepsItsHeapThoughTheLeaderChanges) {
+  start(2);
+  OtherOwner other(pool());
+  other.run({"write 0 2000 1", "flush"});
+  other.pause();
+  pool().kill(NodeKind::kCoordinator, 0);
+  pool().restart(NodeKind::kCoordinator, 0);
+  ASSERT_THROW(open_heap(), HeapInUse);
+  other.resume();
+  other.run({"write 0 2000 2", "flush"});
+}
+
 TEST_F(Fencing, APlainOpenReplacesAnOwnerWhoseHostVanished) {
   start(2);
   open();
   table().write(kKeys, 1);
   heap().flush();
   network().partition(kMe, "*");
-  ASSERT_GT(forget_connections({pool().pool()}), 0);
+  ASSERT_GT(forget_connections({pool().pool(), pool().address(NodeKind::kServer, 0),
+                                pool().address(NodeKind::kServer, 1)}),
+            0);
   OtherOwner other(pool());
   other.run({"write 0 2000 2", "flush"});
   table().write({1, 2}, 3);

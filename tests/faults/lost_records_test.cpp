@@ -599,7 +599,8 @@ TEST_F(LostRecords, ALeafBelowALostInnerNodeIsNotCalledLostUnderAWriteGuard) {
   EXPECT_GT(refused, 0);
 }
 
-TEST_F(LostRecords, MirrorsThatHaveComeToShareTheirServersAreLostTogether) {
+// It passes while the bug shows: journal/bugs/rolling-restart-puts-all-mirrors-on-two-servers.md.
+TEST_F(LostRecords, KnownBugMirrorsThatHaveComeToShareTheirServersAreLostTogether) {
   make_vectors();
   own_heap().flush();
   const std::string survivor = summary_of(2).address;
@@ -613,7 +614,8 @@ TEST_F(LostRecords, MirrorsThatHaveComeToShareTheirServersAreLostTogether) {
   expect_each_vector_right_or_lost();
 }
 
-TEST_F(LostRecords, AListEndsAtItsFirstLostNode) {
+// It passes while the bug shows: a node is reached only through its neighbours.
+TEST_F(LostRecords, KnownBugAListEndsAtItsFirstLostNode) {
   constexpr int kElements = 300;
   for (int i = 0; i < kElements; ++i) own_heap().root<List<int>>("list").push_back(i);
   lose_shards_and_restart();

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include <gtest/gtest-spi.h>
 #include "protocol/wire.hpp"
 
 namespace farheap::runtime::group_journal {
@@ -138,6 +139,13 @@ TEST(GroupJournalTest, AGroupFromOnePairOfServersIsInDoubtIfAPieceIsLostAlone) {
   EXPECT_EQ(restart.finished, Shards{});
   EXPECT_EQ(restart.in_doubt, Shards{1});
   EXPECT_EQ(restart_without({}, kShards, 1, kWrittenAt, one_pair).in_doubt, Shards{});
+}
+
+// Expected to fail: journal/bugs/group-from-two-servers-torn-after-they-spread.md.
+TEST(GroupJournalTest, KnownBugAGroupFromOnePairOfServersIsNotFinishedInTheSoundShards) {
+  const GroupJournal::Detours one_pair{.twin_of = [](auto) { return std::nullopt; }};
+  const Shards finished = restart_without({1}, kShards, 1, kWrittenAt, one_pair).finished;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finished.size(), kShards - 1), "finished");
 }
 
 TEST(GroupJournalTest, LostShardsAreInDoubtOnlyIfAPieceIsLostWithItsTwin) {

@@ -149,6 +149,20 @@ TEST_F(FlippedRecordBitDeathTest, InAWatermarkEndsTheServerBeforeItIgnoresAWrite
   EXPECT_DEATH(write(), "seal_");
 }
 
+// It passes while the bug shows: journal/bugs/flipped-bit-in-a-tail-or-a-shards-state.md.
+TEST_F(FlippedRecordBitDeathTest, KnownBugEndsAServerWhoseSoundObjectsAreTheLastCopy) {
+  constexpr std::uint64_t kSaved = 0x1234;
+  owner_at(1).write(kSaved + 1, {{"key", "value"}}, kSaved);
+  set_members({{1}, filling(3, 0)});
+  publish();
+  ASSERT_EQ(owner_at(1).read("key"), "value");
+  const auto look_at_the_shard = [&] {
+    flip_bit_of(heap().shard(0), kSaved, 20);
+    heap().shard(0).progress();
+  };
+  EXPECT_DEATH(look_at_the_shard(), "seal_");
+}
+
 TEST_F(FlippedRecordBitDeathTest, InAHeapsRecordEndsTheServerBeforeItIsPassedOn) {
   const auto pass_on = [&copy = heap()] {
     const_cast<protocol::HeapRecord&>(*copy.record()).shards[0].members[1].server ^= 1;

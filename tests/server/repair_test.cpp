@@ -192,5 +192,20 @@ TEST_F(Repair, StallsWhileThereIsNoRoom) {
   complete_and_check(3);
 }
 
+TEST_F(ReplicaTest, AnOldTailGoesOnlyToAnOwnerThatWeighsWhatIsInView) {
+  ASSERT_EQ(owner_at(1).write(1, {{"key", "old"}}), protocol::DataStatus::kOk);
+  shard().ousted = {{1, 0, record.epoch + 1}};
+  set_members({{2}, filling(3, 0)});
+  publish();
+  publish();
+  shard().ousted.push_back({2, 0, record.epoch + 1});
+  set_members({filling(1, 0), filling(4, 0)});
+  ++record.owner_epoch;
+  publish();
+  TestOwner next = owner_at(1);
+  EXPECT_EQ(next.status_of(protocol::ReadTail{0, shard().epoch}), protocol::DataStatus::kNotServed);
+  EXPECT_EQ(next.tail().at("key"), "old");
+}
+
 }  // namespace
 }  // namespace farheap::server

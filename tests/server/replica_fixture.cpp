@@ -126,7 +126,8 @@ protocol::ReadStatus TestOwner::read_datagram(const std::string& key) {
 std::map<std::string, std::optional<std::string>> TestOwner::tail() {
   std::map<std::string, std::optional<std::string>> objects;
   for (std::optional<std::uint64_t> cursor = 0; cursor;) {
-    const auto page = ask_for<protocol::ObjectPage>(protocol::ReadTail{0, shard_epoch, *cursor});
+    const auto page = ask_for<protocol::ObjectPage>(
+        protocol::ReadTail{0, shard_epoch, *cursor | protocol::ReadTail::kWeighsView});
     for (const protocol::StoredObject& object : page.objects) {
       const auto value = object.erased ? std::nullopt : std::optional(std::string(object.value));
       EXPECT_TRUE(objects.emplace(object.key, value).second);

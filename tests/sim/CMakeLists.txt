@@ -72,17 +72,4 @@ set_tests_properties(
   Simulator.Catches.one-ack.InTheCopies PROPERTIES ENVIRONMENT FARHEAP_PLANTED_BUG=one-ack
                                                    PASS_REGULAR_EXPRESSION "lacks the saved write")
 
-# An open bug (journal/bugs). The test passes while its seed shows the bug. Otherwise it is skipped,
-# since another compiler, or any change, can give the seed another schedule.
-function(known_simulator_bug name violation seed)
-  add_test(NAME Simulator.KnownBug${name}
-           COMMAND sh -c "\"$@\" | grep '${violation}' || exit 77" sh $<TARGET_FILE:farheap-sim>
-                   --forgets --absences --seed ${seed} ${ARGN})
-  set_tests_properties(Simulator.KnownBug${name} PROPERTIES SKIP_RETURN_CODE 77)
-endfunction()
-known_simulator_bug(ForgottenWritesVanishAfterEtcdGoesBack
-                    "read nothing from key" 9106013)
-known_simulator_bug(SoundDisksNeedAnOperator
-                    "though every disk was sound" 5100308 --disks)
-
 add_subdirectory(hazards)

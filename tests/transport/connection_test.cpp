@@ -189,5 +189,24 @@ TEST_F(ConnectionTest, ChannelKeysAgreeAcrossALinkAndDifferEverywhereElse) {
   EXPECT_NE(keys.request_key, ChannelKeys::derive(*open_link().first.connection, 7).request_key);
 }
 
+TEST_F(ConnectionTest, TheHostOfAPeerThatReadsNothingAnswersThoughItsSocketIsFull) {
+  listen();
+  EventLoop peers_loop;
+  const auto peer = Connection::connect(peers_loop, listener->endpoint(), secret, {});
+  while (accepted.empty()) {
+    peers_loop.run_once(1ms);
+    loop.run_once(1ms);
+  }
+  Connection& connection = *accepted.back().connection;
+  connection.send(random_bytes(32 * kMiB));
+  run_for(500ms);
+  ASSERT_GT(connection.unacknowledged_bytes(), 0U);
+  const Instant deadline = Clock::now() + 20s;
+  while (!connection.host_answers()) {
+    ASSERT_LT(Clock::now(), deadline);
+    run_for(10ms);
+  }
+}
+
 }  // namespace
 }  // namespace farheap::transport

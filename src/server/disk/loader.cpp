@@ -104,6 +104,7 @@ void Loader::note_gap_before(Log::Position number) {
   if (first >= number) return;
   spdlog::error("the log on the disk has lost its entries from {} to {}", first, number - 1);
   may_lack_records_ = true;
+  gapless_since_ = number;
   for (auto& [name, copy] : copies_)
     copy.is_doubted = copy.is_doubted || copy.logged.last < number - 1;
 }
@@ -131,6 +132,12 @@ void Loader::take_record(const disk_format::Entry& entry) {
 void Loader::take_census(const disk_format::Entry& entry) {
   const auto census = protocol::decode<disk_format::Census>(entry.body);
   if (!census) return;
+  // A segment starts with every record and then a census, so an earlier gap hides none.
+  const auto has_whole_start = [&](const Log::Segment& segment) {
+    return gapless_since_ <= segment.first && segment.first <= entry.number;
+  };
+  if (may_lack_records_ && std::ranges::any_of(contents_.segments, has_whole_start))
+    may_lack_records_ = false;
   for (auto next = copies_.begin(); next != copies_.end();) {
     auto& [name, copy] = *next;
     const auto counted =

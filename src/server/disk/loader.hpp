@@ -65,6 +65,7 @@ class Loader {
   std::set<Log::CopyName> work_;
   std::set<std::string> unloaded_files_;
   bool may_lack_records_ = false;
+  Log::Position gapless_since_ = 0;
 };
 
 }  // namespace farheap::server

@@ -335,6 +335,11 @@ void Worker::mark_irreplaceable(ConnectionId connection) {
   if (link != links_.end()) link->second.connection->keep_its_key();
 }
 
+bool Worker::host_answers(ConnectionId connection) {
+  const auto link = links_.find(connection);
+  return link != links_.end() && link->second.connection->host_answers();
+}
+
 bool Worker::congested(ConnectionId connection) {
   const auto link = links_.find(connection);
   return link != links_.end() && link->second.connection->queued_bytes() > kCongestedBytes;

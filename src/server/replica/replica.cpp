@@ -71,6 +71,8 @@ void Replica::on_control(const protocol::ControlMessage& message) {
     comparer_.begin(*briefing);
   } else if (const auto* waiver = std::get_if<protocol::WaiveCheck>(&message)) {
     comparer_.waive(*waiver);
+  } else if (const auto* ping = std::get_if<protocol::OwnerPing>(&message)) {
+    probe_owners_host(*ping);
   } else if (const auto* want = std::get_if<protocol::WantRecord>(&message)) {
     if (const auto heap = holdings_.find(want->heap)) {
       outputs_.tell_coordinators(protocol::RecordUpdate{*heap->record()});
@@ -197,6 +199,20 @@ void Replica::expel(ConnectionId connection) {
   counts_.refused_connections.add(1);
   on_close(connection);
   outputs_.close(connection);
+}
+
+// The leader keeps asking, so each answer is about the frame that the last ping sent.
+void Replica::probe_owners_host(const protocol::OwnerPing& ping) {
+  for (const auto& [connection, peer] : peers_) {
+    const Owner& owner = peer.owner;
+    if (!owner.heap || owner.heap->id() != ping.owner.heap || owner.epoch != ping.owner.owner_epoch)
+      continue;
+    if (outputs_.host_answers(connection)) {
+      outputs_.tell_coordinators(ping);
+      // It answers no request, so every release ignores it.
+      outputs_.send(connection, protocol::encode(protocol::DataReply{0, protocol::Acknowledged{}}));
+    }
+  }
 }
 
 // An owner that cannot hear the coordinator would otherwise go on answering from its own memory.

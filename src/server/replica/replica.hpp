@@ -35,7 +35,7 @@ class Replica {
                  protocol::ChannelOffer seen = {});
   void on_frame(ConnectionId connection, std::string_view frame);
   void on_close(ConnectionId connection);
-  /// All control messages go to the same worker.
+  /// All control messages go to the same worker, except that each gets an `OwnerPing`.
   void on_control(const protocol::ControlMessage& message);
 
   /// Gives the time. Call it before other input, and every 20 ms or so while `wants_ticks()`.
@@ -127,6 +127,7 @@ class Replica {
   /// Starts the work that a heap's record calls for.
   void follow(const std::shared_ptr<HeapCopy>& heap, const protocol::HeapRecord& record);
   void start_digest(const protocol::WantDigest& request);
+  void probe_owners_host(const protocol::OwnerPing& ping);
   void tell_deposed_owners();
   void answer_held_greetings();
   bool run_job(JobQueue& jobs, bool other_work);

@@ -4,6 +4,7 @@
 #include <type_traits>
 
 #include "protocol/loan.hpp"
+#include "protocol/safety_rules.hpp"
 #include "server/replica/replica.hpp"
 #include "server/replica/replies.hpp"
 
@@ -78,6 +79,12 @@ Stretches stretches_of(protocol::HeapId heap, const protocol::CallAgent& call) {
     stretches.push_back(stretch_of_key(heap, call.container, key));
   }
   return stretches;
+}
+
+/// Whether every member lacks saved writes that an ousted copy may yet bring.
+bool awaits_saved_writes(const protocol::HeapRecord& record, protocol::ShardIndex index) {
+  return !record.removed && readable_members(record.shards[index]).empty() &&
+         record.shards[index].has_earliest_writes();
 }
 
 }  // namespace
@@ -358,12 +365,15 @@ void Replica::serve(const Call& call, const protocol::ReadTail& request) {
   }
   const ShardCopy::Progress progress = shard.progress();
   PageEncoder page = PageEncoder::object_page(holdings_.store().pages(), call.id, progress.saved);
-  std::optional<std::uint64_t> cursor = request.cursor;
+  std::optional<std::uint64_t> cursor = request.cursor & ~protocol::ReadTail::kWeighsView;
+  const bool weighs_view = cursor != request.cursor;
+  bool is_out_of_view = false;
   const DataStatus status = shard.read_tail(
       lane_, {owner.epoch, request.shard_epoch}, cursor,
       [&](protocol::ContainerId container, const Object& object, protocol::Version version) {
         if (page.holds(page_bytes_)) return false;
         page.add_stored(container, object, version);
+        is_out_of_view = is_out_of_view || version.owner_epoch < progress.first_owner_in_view;
         return true;
       });
   if (status == DataStatus::kBehind) want_record(owner.heap->id());
@@ -371,6 +381,8 @@ void Replica::serve(const Call& call, const protocol::ReadTail& request) {
     refuse(call, status);
     return;
   }
+  if (is_out_of_view && !weighs_view && awaits_saved_writes(*owner.heap->record(), request.shard))
+    return refuse(call, DataStatus::kNotServed, protocol::ReadTail::kOutOfView);
   send(call.connection, page.finish(cursor, progress.first_owner_in_view));
 }
 

@@ -1,4 +1,5 @@
 // A crashed owner's write that is still in a tail, and corrupt there.
+#include <gtest/gtest-spi.h>
 #include "base/units.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
@@ -311,13 +312,15 @@ TEST_F(CorruptTailOnDisks, GivesWayThoughTheSubstituteRestartsAfterTheFill) {
 
 // In these two, the substitute's disk ends within its span and lacks the write. Only the owner knew
 // whether that was saved.
-TEST_F(CorruptTailOnDisks, IsDataLostIfTheSubstitutesDiskMayBeOld) {
+// Expected to fail: journal/bugs/unchecked-substitute-is-not-waited-for.md.
+TEST_F(CorruptTailOnDisks, KnownBugIsDataLostIfTheSubstitutesDiskMayBeOld) {
   strike();
   wake_the_sleeper();
   sim.cut_power(behind);
   sim.start_server(behind);
   sim.model.excuse_loss(0);
-  EXPECT_EQ(read_after_catching_up(), Outcome::kDataLost);
+  const Outcome outcome = read_after_catching_up();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kDataLost), "outcome");
 }
 
 TEST_F(CorruptTailOnDisks, IsNotTakenBackOnTheWordOfAnOldDisk) {

@@ -1,4 +1,5 @@
 // Servers that restart with their disks, which may be old, empty or damaged.
+#include <gtest/gtest-spi.h>
 #include "server/disk/log.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
@@ -237,6 +238,60 @@ TEST_F(Disks, ACopyThatHasBeenEmptiedVouchesForATwinThatNeverHeardOfThat) {
   read_each_copy();
 }
 
+TEST_F(Disks, ASubstituteWithAnOldGapInItsLogVouchesForAShardThatItNeverHeardOf) {
+  start({.servers = 3, .shards = 1, .disks = 3});
+  const std::size_t replaced = holder(0, 0);
+  const std::size_t spare = 3 - replaced - holder(0, 1);
+  const protocol::ServerId spares_id = sim.servers[spare]->id();
+  sim.cut_power(spare);
+  // A start that cannot read a checkpoint keeps old segments, and cuts the next ones.
+  const std::string first = sim.disk(spare)->image().lower_bound("log-")->first;
+  const std::string kept = sim.disk(spare)->image().at(first).substr(0, server::kDiskBlockBytes);
+  for (int starts = 0; starts < 3; ++starts) {
+    sim.start_server(spare);
+    world.run_for(5s);
+  }
+  sim.network.block(coordinator_address(0), server_address(spare));
+  sim.cut_power(replaced);
+  ASSERT_TRUE(eventually([&] { return shard(0).find_member(spares_id) != nullptr; }));
+  black_out();
+  SimulatedDisk::Image image = sim.disk(spare)->image();
+  image[first] = kept;
+  sim.disk(spare)->restore(image);
+  heal();
+  power_up();
+  ASSERT_TRUE(becomes_whole());
+  reopen();
+  read_each_copy();
+}
+
+class UnsavedWriteAfterAnOusting : public Disks, public ::testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutASaveBetween, UnsavedWriteAfterAnOusting, ::testing::Bool());
+
+TEST_P(UnsavedWriteAfterAnOusting, StaysOutOfTheOustedCopyAsThatIsCompared) {
+  start({.servers = 3, .shards = 1, .disks = 3});
+  const std::size_t ousted = holder(0, 0);
+  const std::size_t twin = holder(0, 1);
+  hold_repairs();
+  sim.cut_power(ousted);
+  ASSERT_TRUE(eventually([&] { return !shard(0).ousted.empty(); }));
+  const std::size_t substitute = holder(0, 0);
+  if (GetParam()) put(1);
+  world.run_for(1s);
+  const Value saved = stored(twin, 0);
+  sim.network.block(owner->address(), server_address(substitute));
+  owner->write({{0, 100, false}});
+  world.run_for(100ms);
+  crash_owner();
+  for (const std::size_t server : {twin, substitute}) sim.cut_power(server);
+  heal();
+  for (const std::size_t server : {twin, ousted}) sim.start_server(server);
+  ASSERT_NE(stored(twin, 0), saved);
+  ASSERT_TRUE(eventually([&] { return !sim.servers[ousted]->has_doubts(); }));
+  EXPECT_EQ(stored(ousted, 0), saved);
+}
+
 TEST_F(Disks, AnotherServerAtItsAddressProvesNothing) {
   start_with(5);
   for (const std::size_t server : {holder(0, 0), holder(0, 1)}) {
@@ -261,6 +316,20 @@ TEST_F(Disks, AnOldDiskIsRefilledAndBringsNoErasedKeyBack) {
   ASSERT_TRUE(becomes_whole());
   read_each_copy();
   EXPECT_EQ(stored(0, 0), std::nullopt);
+}
+
+// Expected to fail: journal/operators-word.md.
+TEST_F(Disks, KnownBugTwoOldDisksPassWithTheirOldValues) {
+  start_with(2);
+  const std::array images{sim.disk(0)->image(), sim.disk(1)->image()};
+  put_all();
+  const Value saved = stored(0, 0);
+  black_out();
+  for (const std::size_t server : {0, 1}) go_back(server, images.at(server));
+  power_up();
+  ASSERT_TRUE(becomes_whole());
+  const Value served = stored(0, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served, saved), "served");
 }
 
 TEST_F(Disks, ADiskFromBeforeTheHeapDoesNotPassForAnEmptyHeap) {

@@ -1,4 +1,5 @@
 // No copy is dropped, let go or awaited on the strength of one that is dead, corrupt or in doubt.
+#include <gtest/gtest-spi.h>
 #include "protocol/released_copy.hpp"
 #include "sim/hazards/last_copy_test.hpp"
 
@@ -67,6 +68,28 @@ TEST_F(RecalledSoundCopy, MakesWayOnlyOnceItHasMendedTheSurvivor) {
   ASSERT_TRUE(eventually([&] { return is_member(0); }));
   sim.start_server(replacement);
   expect_everything_back();
+}
+
+// Expected to fail: journal/one-judge-of-copies.md.
+TEST_F(Judge, KnownBugACopyThatHasMadeWayIsMissedIfItsHeirDiesInTheRefill) {
+  start({.servers = 2, .shards = 1});
+  world.run_for(1s);
+  sim.servers[0]->pause();
+  const std::size_t replacement = add_server();
+  ASSERT_TRUE(eventually([&] { return is_complete(replacement); }));
+  world.run_for(1s);
+  sim.servers[replacement]->pause();
+  world.run_for(5s);
+  hold_repairs();
+  sim.servers[0]->resume();
+  ASSERT_TRUE(eventually([&] { return is_member(0); }));
+  world.run_for(1s);
+  for (const std::size_t server : {std::size_t{1}, replacement}) sim.start_server(server);
+  heal();
+  world.run_for(10s);
+  sim.model.excuse_loss(0);
+  const Outcome outcome = await(owner->read_by_stream(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kDataLost), "outcome");
 }
 
 TEST_F(Judge, ASoundCopyStaysBesideAReturnedServerThatIsCorrupt) {
