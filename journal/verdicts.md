@@ -24,7 +24,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | A6 | `~Pipeline` hides failed updates | fixed | The next flush reports them. | [bug](bugs/ended-pipeline-hides-failed-updates.md) |
 | A7 | A dropped `Operation` cancels its write | fixed | The write goes on, and its thread's later calls follow it. | [bug](bugs/dropped-operation-cancels-its-put.md) |
 | A8 | An awaited visit never throws | fixed | It throws. | [bug](bugs/awaited-visit-fails-without-throwing.md) |
-| A9 | A plain open takes a silent owner's heap | open | A paused owner keeps it, unless the leader changes. One that is cut off loses it. | [bug](bugs/plain-open-takes-a-paused-owners-heap.md) |
+| A9 | A plain open takes a silent owner's heap | open | A paused owner keeps it, under a new leader too. One that is cut off loses it. | [bug](bugs/plain-open-takes-a-paused-owners-heap.md) |
 | A10 | A replaced owner reads old local objects | impossible | Cut off, it cannot tell this from an outage, in which local objects must work. | [journal](cut-off-owners.md) |
 | A11 | `collect` frees what only a file or another heap points to | impossible | The heap's bytes are the same with or without that pointer. | [journal](what-the-library-cannot-know.md) |
 | A12 | CSV loads guess | open | The guesses at numbers, codes and nulls are gone. Empty rows at a file's end are still left out, with a note: a spreadsheet's padding has the same bytes. | [journal](csv-one-column-at-a-time.md) |
