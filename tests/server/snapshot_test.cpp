@@ -96,5 +96,16 @@ TEST_F(SnapshotTest, EndsWhenAWriteReplacesAnObjectWithACorruptKey) {
   EXPECT_EQ(reader.status_of(protocol::Scan{0, kContainer}), Status::kStale);
 }
 
+TEST_F(SnapshotTest, KeepsNothingOfAContainerThatWasMadeLater) {
+  constexpr protocol::ContainerId kLater = kContainer + 1;
+  protocol::ContainerDrop drop{kLater, {record.owner_epoch, 3}};
+  ASSERT_EQ(owner.write(3, {{"x", "1", kLater}}), Status::kOk);
+  owner.write(4, {{drop.key_in(kHeap, 0, 1), std::nullopt, protocol::kDropsContainer}});
+  owner.write(5, {}, 4);
+  ASSERT_EQ(owner.read("x", kLater), std::nullopt);
+  EXPECT_EQ(server(1).holdings.store().lent_bytes(), 0);
+  expect_as_frozen();
+}
+
 }  // namespace
 }  // namespace farheap::server

@@ -58,12 +58,18 @@ std::optional<MemoryBudget::Charge> reserve_copy(MemoryBudget& budget, const Obj
   return budget.try_charge(2 * bytes);
 }
 
+std::int64_t whole_footprint(const Table& table) {
+  return static_cast<std::int64_t>(table.footprint() + protocol::kTableFootprint);
+}
+
 }  // namespace
 
 bool ShardSnapshots::begin(SnapshotId id, protocol::Version cut) {
   if (snapshots_.size() == protocol::kMostSnapshots) return false;
-  snapshots_.emplace(id,
-                     Snapshot{.cut = cut, .parts = decltype(Snapshot::parts)(&store_.metadata())});
+  snapshots_.emplace(id, Snapshot{.id = id,
+                                  .cut = cut,
+                                  .parts = decltype(Snapshot::parts)(&store_.metadata()),
+                                  .later_tables = std::pmr::set<const Table*>(&store_.metadata())});
   return true;
 }
 
@@ -92,6 +98,12 @@ void ShardSnapshots::discard_parts(Lane& lane, Snapshot& snapshot) {
     if (part.dropped.use_count() == 1) discard(lane, std::move(*part.dropped));
   }
   snapshot.parts.clear();
+  borrow(snapshot, -snapshot.borrowed_bytes);
+}
+
+void ShardSnapshots::borrow(Snapshot& snapshot, std::int64_t bytes) {
+  snapshot.borrowed_bytes += bytes;
+  store_.borrowers().add(snapshot.id, bytes);
 }
 
 void ShardSnapshots::end_all(Lane& lane) {
@@ -99,7 +111,7 @@ void ShardSnapshots::end_all(Lane& lane) {
 }
 
 void ShardSnapshots::discard(Lane& lane, std::unique_ptr<Table> table) {
-  store_.count_as_lent(-static_cast<std::int64_t>(table->footprint() + protocol::kTableFootprint));
+  store_.count_as_lent(-whole_footprint(*table));
   lane.discard(std::move(table));
 }
 
@@ -118,6 +130,11 @@ void ShardSnapshots::prefetch(std::span<const ContainerWrite> writes) const {
 
 void ShardSnapshots::before_write(Lane& lane, protocol::ContainerId container, const Table& table,
                                   const Write& write) {
+  if (table.empty()) {
+    for (auto& [id, snapshot] : snapshots_) {
+      if (write.version > snapshot.cut) snapshot.later_tables.insert(&table);
+    }
+  }
   const Object* old = table.find_or_stray(write.hash, write.key);
   if (old == nullptr || old->erased()) return;
   if (old->key() != write.key) return end_all(lane);  // Nobody knows what this replaces.
@@ -143,40 +160,43 @@ void ShardSnapshots::keep(Lane& lane, Snapshot& snapshot, protocol::ContainerId 
     return discard_parts(lane, snapshot);
   }
   std::unique_ptr<Table>& replaced = snapshot.parts[container].replaced;
-  if (!replaced) {
-    replaced = Table::make(store_, protocol::container_seed(heap_, container), range_);
-    store_.count_as_lent(protocol::kTableFootprint);
-  }
+  std::int64_t bytes = replaced ? 0 : protocol::kTableFootprint;
+  if (!replaced) replaced = Table::make(store_, protocol::container_seed(heap_, container), range_);
   std::string scratch;
-  const Table::Change made =
-      replaced->merge(lane, write_again(hash, object.key(), object, scratch));
-  store_.count_as_lent(made.footprint_bytes);
+  bytes += replaced->merge(lane, write_again(hash, object.key(), object, scratch)).footprint_bytes;
+  store_.count_as_lent(bytes);
+  borrow(snapshot, bytes);
 }
 
 std::unique_ptr<Table> ShardSnapshots::offer_dropped(protocol::ContainerId container,
                                                      protocol::Version drop,
                                                      std::unique_ptr<Table> table) {
+  const std::int64_t bytes = whole_footprint(*table);
   const auto shared = std::make_shared<std::unique_ptr<Table>>(std::move(table));
   for (auto& [id, snapshot] : snapshots_) {
-    if (drop > snapshot.cut && !snapshot.lacked_room && !snapshot.parts[container].dropped)
-      snapshot.parts[container].dropped = shared;
+    const bool is_later = snapshot.later_tables.erase(shared->get()) > 0;
+    if (is_later || drop <= snapshot.cut || snapshot.lacked_room ||
+        snapshot.parts[container].dropped) {
+      continue;
+    }
+    snapshot.parts[container].dropped = shared;
+    borrow(snapshot, bytes);
   }
   if (shared.use_count() == 1) return std::move(*shared);
-  store_.count_as_lent(
-      static_cast<std::int64_t>((*shared)->footprint() + protocol::kTableFootprint));
+  store_.count_as_lent(bytes);
   return nullptr;
 }
 
 SnapshotRead ShardSnapshots::read(Lane& lane, SnapshotId id, protocol::ContainerId container,
                                   Tables tables, std::optional<std::uint64_t>& cursor, Take take) {
-  const auto& [cut, is_frozen, parts, lacked_room] = snapshots_.at(id);
-  if (lacked_room) return SnapshotRead::kNoRoom;
-  if (const auto part = parts.find(container); part != parts.end()) {
+  const Snapshot& snapshot = snapshots_.at(id);
+  if (snapshot.lacked_room) return SnapshotRead::kNoRoom;
+  if (const auto part = snapshot.parts.find(container); part != snapshot.parts.end()) {
     if (part->second.replaced) tables.push_back(part->second.replaced.get());
     if (part->second.dropped) tables.push_back(part->second.dropped->get());
   }
   const std::uint64_t from_hash = cursor.value_or(0);
-  auto [objects, end] = list_up_to(lane, cut, tables, from_hash);
+  auto [objects, end] = list_up_to(lane, snapshot.cut, tables, from_hash);
   if (const auto stray = std::ranges::find_if(objects, &HashedObject::stray);
       stray != objects.end()) {
     if (stray->hash <= from_hash) return SnapshotRead::kBlocked;

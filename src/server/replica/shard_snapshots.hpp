@@ -2,8 +2,8 @@
 // rules.
 //
 // A snapshot is the objects up to a version, its *cut*. Each is either still in its table, or has
-// been copied aside by the write that replaced it. A dropped table is kept whole. None of this is
-// logged or repaired. Every call needs the copy's lock.
+// been copied aside by the write that replaced it. A dropped table is kept whole, unless it was
+// made after the cut. None of this is logged or repaired. Every call needs the copy's lock.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -11,6 +11,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -19,9 +20,6 @@
 namespace farheap::server {
 
 struct ContainerWrite;
-
-/// Unique within a server, and never zero.
-using SnapshotId = std::uint64_t;
 
 enum class SnapshotRead : std::uint8_t {
   kOk,
@@ -71,14 +69,18 @@ class ShardSnapshots {
   };
 
   struct Snapshot {
+    SnapshotId id = 0;
     protocol::Version cut;
     bool is_frozen = true;
     std::pmr::map<protocol::ContainerId, Part> parts;
+    std::pmr::set<const Table*> later_tables;
+    std::int64_t borrowed_bytes = 0;
     bool lacked_room = false;  // Then it keeps nothing.
   };
 
   void keep(Lane& lane, Snapshot& snapshot, protocol::ContainerId container, std::uint64_t hash,
             const Object& object);
+  void borrow(Snapshot& snapshot, std::int64_t bytes);
   void discard_parts(Lane& lane, Snapshot& snapshot);
   void discard(Lane& lane, std::unique_ptr<Table> table);
 

@@ -100,7 +100,8 @@ void SnapshotReaders::tick(Instant now) {
   next_look_ = now + kTimeBetweenReaderLooks;
   for (auto& [connection, reader] : readers_) {
     if (reader.snapshot == 0) continue;
-    reader.lacked_room = holdings_.ledger().needs_lent_room();
+    reader.lacked_room = holdings_.ledger().needs_lent_room() &&
+                         holdings_.store().borrowers().largest() == reader.snapshot;
     const bool holds_up_owner = now - reader.frozen_at.value_or(now) >= protocol::kLongestFreeze &&
                                 reader.heap->report().owner_connected;
     if (reader.lacked_room || now - reader.heard_at >= protocol::kLongestReaderSilence ||

@@ -1,7 +1,7 @@
 // Serves one worker's connections that read snapshots. protocol/snapshot.hpp has the rules.
 //
-// A snapshot lasts no longer than its connection, and only borrows its memory: it ends when the
-// server needs that for anything else.
+// A snapshot lasts no longer than its connection, and only borrows its memory: the largest ends
+// when the server needs that for anything else.
 #pragma once
 
 #include <map>

@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "server/store/borrowers.hpp"
 #include "server/store/lane.hpp"
 #include "server/store/memory_budget.hpp"
 #include "server/store/metadata_heap.hpp"
@@ -42,6 +43,7 @@ class Store {
   /// The footprint of what snapshots keep. It is not counted as used, since it can be taken back.
   void count_as_lent(std::int64_t bytes) { lent_bytes_ += bytes; }
   std::int64_t lent_bytes() const { return lent_bytes_.load(std::memory_order_relaxed); }
+  Borrowers& borrowers() { return borrowers_; }
 
  private:
   friend class Lane;
@@ -63,6 +65,7 @@ class Store {
   std::atomic<std::int64_t> kept_bytes_{0};
   std::vector<std::unique_ptr<Lane>> lanes_;
   alignas(kCacheLineBytes) std::atomic<std::int64_t> lent_bytes_{0};
+  Borrowers borrowers_;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> epoch_{1};
 };
 
