@@ -35,11 +35,14 @@ bool evens_out(const Server& source, const Server& target, std::uint64_t bytes) 
 }
 
 /// Those that a move would part from their partners come first.
-std::vector<ShardIndex> movable_shards(Pool& pool, const Heap& heap, const Server& source) {
+std::vector<ShardIndex> movable_shards(Pool& pool, const Heap& heap, const Server& source,
+                                       bool urgent) {
   std::vector<ShardIndex> shards;
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     const Shard& shard = heap.record.shards[index];
-    if (shard.holds(source.id()) && is_movable(pool, shard)) shards.push_back(index);
+    if (!shard.holds(source.id())) continue;
+    if (urgent ? is_movable(pool, shard) : can_spare(pool, heap, index, source))
+      shards.push_back(index);
   }
   std::ranges::stable_partition(shards, [&](ShardIndex index) {
     return shares_pair_with_partner(heap.record.shards, index);
@@ -193,7 +196,7 @@ bool Balancer::unload(Server& source, bool urgent) {
                          pool_.now - heap.moved_for_load_at < kMoveForLoadStandsFor;
       if (stays || (!may_widen && heap.readers.active(pool_.now)) || !pool_.confirmed(heap))
         continue;
-      const std::vector<ShardIndex> shards = movable_shards(pool_, heap, source);
+      const std::vector<ShardIndex> shards = movable_shards(pool_, heap, source, urgent);
       moved |= pass == Pass::kGroups ? move_group(source, heap, shards)
                                      : move_singly(source, heap, shards, pass, urgent);
     }

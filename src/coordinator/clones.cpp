@@ -8,6 +8,7 @@
 #include "coordinator/imports.hpp"
 #include "coordinator/ownership.hpp"
 #include "coordinator/space.hpp"
+#include "protocol/safety_rules.hpp"
 #include "protocol/unfinished_name.hpp"
 
 namespace farheap::coordinator {
@@ -104,9 +105,11 @@ void serve_reader(Pool& pool, LinkId link, const std::string& tenant,
 
 void serve_reader(Pool& pool, LinkId link, const std::string& tenant,
                   const protocol::NameHeap& request) {
-  HeapReply reply = check_owner(pool, tenant, request.owner);
-  if (reply.verdict == Verdict::kOk)
-    reply = name_unfinished_heap(pool, *pool.catalog.find(request.owner.heap), request.name);
+  // The caller asks until servers hold the name, by when a program may have taken the heap over.
+  Heap* heap = tenants_heap(pool, tenant, request.owner.heap);
+  const bool is_named = heap != nullptr && heap->record.name == request.name;
+  HeapReply reply = is_named ? HeapReply{} : check_owner(pool, tenant, request.owner);
+  if (reply.verdict == Verdict::kOk) reply = name_unfinished_heap(pool, *heap, request.name);
   reply.request = request.request;
   if (reply.verdict != Verdict::kOk) return pool.actions.send(link, std::move(reply));
   pool.catalog.when_stored([&pool, link, reply] { pool.actions.send(link, reply); });
@@ -115,6 +118,11 @@ void serve_reader(Pool& pool, LinkId link, const std::string& tenant,
 void serve_reader(Pool& pool, LinkId link, const std::string& tenant,
                   const protocol::StillReading& request) {
   if (Heap* heap = tenants_heap(pool, tenant, request.heap)) {
+    if (!heap->readers.active(pool.now)) {
+      heap->snapshot_holders.clear();
+      for (const protocol::Shard& shard : heap->record.shards)
+        heap->snapshot_holders.push_back(protocol::readable_members(shard));
+    }
     heap->readers.expect_next_within(3 * protocol::StillReading::kInterval);
     heap->readers.extend(pool.now);
   }

@@ -135,7 +135,7 @@ bool LoadSpreader::move_preferred_copies(Server& server, Heap& heap, double shar
   const std::vector<ShardIndex> shards = shards_read_from(heap, server);
   std::uint64_t bytes = 0;
   for (const ShardIndex index : shards) {
-    if (!is_movable(pool_, heap.record.shards[index])) return false;
+    if (!can_spare(pool_, heap, index, server)) return false;
     bytes += pool_.shard_bytes(heap, index);
   }
   Placer placer(pool_, heap);

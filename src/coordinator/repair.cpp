@@ -93,12 +93,22 @@ bool is_movable(Pool& pool, const Shard& shard) {
          });
 }
 
+bool can_spare(Pool& pool, const Heap& heap, ShardIndex index, const Server& from) {
+  const Shard& shard = heap.record.shards[index];
+  if (!is_movable(pool, shard)) return false;
+  if (!heap.readers.active(pool.now)) return true;
+  std::vector<ServerId> holders = heap.snapshot_holders.at(index);
+  std::erase_if(holders, [&](ServerId holder) { return !shard.holds(holder); });
+  return holders != std::vector{from.id()};
+}
+
 void move_copy(Pool& pool, Placer& placer, Heap& heap, ShardIndex index, Server& from, Server& to) {
   Shard shard = heap.record.shards[index];
   const std::uint64_t bytes = pool.shard_bytes(heap, index);
   placer.book(from.id(), to, role_of(shard, from.id()), pool.shard_bytes_with_credit(heap, index));
   from.assigned.outgoing_bytes += bytes;
   ++from.assigned.transfers;
+  if (heap.readers.active(pool.now)) std::erase(heap.snapshot_holders.at(index), to.id());
   begin_move(shard, from.id(), to.id(), heap.next_epoch());
   pool.catalog.set_shard(heap, index, std::move(shard));
 }

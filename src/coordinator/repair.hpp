@@ -21,6 +21,10 @@ bool is_at_rest(Pool& pool, const protocol::Shard& shard);
 /// Whether it is, and both members are heard.
 bool is_movable(Pool& pool, const protocol::Shard& shard);
 
+/// Whether it is, and `from` has not the last copy of a snapshot that is being read. A move that
+/// can wait asks this.
+bool can_spare(Pool& pool, const Heap& heap, ShardIndex index, const Server& from);
+
 /// Makes the second copy the preferred one, which moves no data and stalls no write.
 void swap_copies(Pool& pool, Placer& placer, Heap& heap, ShardIndex index);
 

@@ -133,7 +133,10 @@ void Widener::widen(const Surge& surge, Placer& placer) {
     Server& second = pool_.roster.at(shard.members[1].server);
     if (!first.takes_shards() || !second.takes_shards()) continue;
     Server& source = outlook(first) >= outlook(second) ? first : second;
-    if (outlook(source) <= levels.crowded() || busy_moving(source)) continue;
+    if (outlook(source) <= levels.crowded() || busy_moving(source) ||
+        !can_spare(pool_, heap, index, source)) {
+      continue;
+    }
 
     const auto rank = [&](const Server& server) {
       const bool roomy = outlook(server, surge.shard.expected) <= kRoomyOutlook;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "coordinator/model_pool.hpp"
+#include "protocol/unfinished_name.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -99,6 +100,15 @@ TEST_F(Removal, AnImportSucceedsOnlyOnceItsNameWouldOutliveEtcd) {
   EXPECT_EQ(call("heap.finish_import", arguments).verdict, Verdict::kRetry);
   run_for(300ms);  // The servers report the record.
   EXPECT_EQ(call("heap.finish_import", arguments).verdict, Verdict::kOk);
+}
+
+TEST_F(Removal, AClonesMakerHearsThatItIsNamedThoughAProgramHasTakenItOver) {
+  const HeapId clone = open(unfinished_name(7));
+  const NameHeap naming{.owner = owner(clone), .name = "b"};
+  ASSERT_EQ(ask(naming).verdict, Verdict::kRetry);
+  ASSERT_EQ(insist(OpenHeap{.name = "b", .take_over = true, .token = 77}, kClient + 1).verdict,
+            Verdict::kOk);
+  EXPECT_EQ(insist(naming).verdict, Verdict::kOk);
 }
 
 TEST_F(Removal, AnImportMayEndJustAsOneOfItsShardsStartsToMove) {

@@ -20,6 +20,7 @@ class Widening : public ModelPool {
       for (ModelServer& model : servers) {
         model.fills = step % 16 < 2 ? FillState::kDone : FillState::kRunning;
       }
+      if (is_being_read) ask(StillReading{.heap = heaps.front()});
       run_for(kStep);
       for (const ModelServer& model : servers) {
         fullest = std::max(fullest, static_cast<double>(model.used_bytes(sizes)) / kGiB);
@@ -32,6 +33,8 @@ class Widening : public ModelPool {
   static std::uint64_t shard_bytes_for(double servers, std::size_t heaps = 1) {
     return static_cast<std::uint64_t>(servers * kGiB / (2 * kDefaultShardCount)) / heaps;
   }
+
+  bool is_being_read = false;
 };
 
 TEST_F(Widening, KeepsAheadOfABulkLoad) {
@@ -62,6 +65,21 @@ TEST_F(Widening, LeavesHeapsNarrowInAPoolThatFillsEvenly) {
   for (int index = 0; index < 8; ++index) heaps.push_back(open(std::to_string(index)));
   load(heaps, shard_bytes_for(16 * 0.8, heaps.size()), 10s);
   for (const HeapId heap : heaps) EXPECT_EQ(members(heap, 0).size(), 4U);
+}
+
+TEST_F(Widening, LeavesEachShardACopyWithTheSnapshotThatIsBeingRead) {
+  start(24);
+  const HeapId heap = open("exported");
+  const HeapRecord before = record(heap);
+  is_being_read = true;
+  EXPECT_LT(load({heap}, shard_bytes_for(8 * 0.8), 20s), 0.95);
+  EXPECT_GT(members(heap).size(), 8U);
+  const HeapRecord after = record(heap);
+  for (std::size_t index = 0; index < before.shards.size(); ++index) {
+    EXPECT_TRUE(std::ranges::any_of(before.shards[index].members, [&](const Member& member) {
+      return after.shards[index].holds(member.server);
+    })) << index;
+  }
 }
 
 }  // namespace
