@@ -103,6 +103,7 @@ void SnapshotCore::on_frame(LinkId link, std::string_view frame) {
   if (peer == peers_.end()) return;
   const ServerId server = peer->first;
   peer->second.heard_at = context_.now;
+  peer->second.has_sent_frame = true;
   const auto reply = protocol::decode<protocol::DataReply>(frame);
   if (!reply) return forget(server);
   if (peer->second.passed != Stage::kThawing) return on_stage_answer(server, reply->body);

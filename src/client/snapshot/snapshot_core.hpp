@@ -73,6 +73,7 @@ class SnapshotCore {
     std::vector<protocol::Epoch> shard_epochs;
     Instant heard_at;
     std::uint64_t received_bytes = 0;
+    bool has_sent_frame = false;  // Since the last look at its bytes.
   };
 
   struct PageRead {
@@ -103,6 +104,8 @@ class SnapshotCore {
 
   // Reading it, in snapshot_reads.cpp.
   void keep_alive();
+  /// Its pages come one after another, so those behind have not been waiting in vain.
+  void note_page_arriving(protocol::ServerId server);
   /// These three return whether the read has been called back.
   bool advance_read(PageRead& read);
   bool on_page(PageRead& read, const protocol::DataReply::Body& answer, std::string_view frame);

@@ -38,12 +38,22 @@ void SnapshotCore::keep_alive() {
   context_.due(keep_alive_at_);
   for (auto& [server, peer] : peers_) {
     const std::uint64_t received = context_.io.received_bytes(peer.link);
-    if (std::exchange(peer.received_bytes, received) != received) peer.heard_at = context_.now;
+    const bool has_sent_frame = std::exchange(peer.has_sent_frame, false);
+    if (std::exchange(peer.received_bytes, received) != received) {
+      peer.heard_at = context_.now;
+      if (!has_sent_frame) note_page_arriving(server);  // Nothing else is so long.
+    }
     context_.send(peer.link, protocol::encode(protocol::DataRequest{0, protocol::Ping{}}));
   }
   if (std::exchange(is_telling_leader_, true)) return;
   coordinator_.ask(protocol::StillReading{.heap = record_.heap},
                    [this](const auto& /*reply*/) { is_telling_leader_ = false; });
+}
+
+void SnapshotCore::note_page_arriving(protocol::ServerId server) {
+  for (PageRead& read : reads_) {
+    if (read.asked == server) read.deadline = context_.deadline();
+  }
 }
 
 bool SnapshotCore::advance_read(PageRead& read) {
@@ -118,6 +128,7 @@ bool SnapshotCore::on_page(PageRead& read, const protocol::DataReply::Body& answ
     }
     return false;
   }
+  note_page_arriving(server);
   const auto storage = make_page_storage();
   storage->assign(frame);
   ScanPage page{.storage = storage, .next_hash = result->next_hash};

@@ -262,5 +262,35 @@ TEST_F(Snapshot, KeepsItsHeapFromBeingEvenedOut) {
   EXPECT_TRUE(eventually([&] { return sim.record().servers.size() > 2; }));
 }
 
+TEST_F(Snapshot, ThatHasBorrowedNothingOutlastsOneThatHasBorrowedTooMuch) {
+  start({.servers = 2, .shards = 16, .capacity_bytes = kMiB});
+  take();
+  std::unique_ptr<Reader> modest = std::move(reader);
+  Key end = 2 * kKeys;
+  while (await(owner->write({{end, 8000}})) == Outcome::kOk) ++end;
+  start_reader();
+  for (Key key = 2 * kKeys; key < end; ++key)
+    ASSERT_EQ(await(owner->write({{key, 8000, /*charged=*/false}})), Outcome::kOk);
+  EXPECT_EQ(read_to_the_end(), Outcome::kPoolFull);
+  reader = std::move(modest);
+  expect_as_taken();
+}
+
+TEST_F(Snapshot, WaitsForAPageOnlyWhileItKeepsArriving) {
+  start({});
+  for (const bool arrives : {true, false}) {
+    take();
+    sim.network.block("*", reader->address());
+    reader->read_all();
+    for (int second = 0; second < 60; ++second) {
+      if (arrives) reader->receive_part_of_a_frame();
+      world.run_for(1s);
+    }
+    heal();
+    eventually([&] { return reader->outcome() != Outcome::kPending; });
+    EXPECT_EQ(reader->outcome(), arrives ? Outcome::kOk : Outcome::kUnavailable);
+  }
+}
+
 }  // namespace
 }  // namespace farheap::sim

@@ -18,6 +18,8 @@ class Reader final : public Process, private client::SessionIo {
   Outcome outcome() const { return outcome_; }
   const std::string& message() const { return message_; }
   const std::map<Key, std::string>& found() const { return found_; }
+  /// On every link.
+  void receive_part_of_a_frame() { ++parts_; }
 
   void on_frame(Socket socket, std::string_view frame) override;
   void on_close(Socket socket) override;
@@ -25,7 +27,7 @@ class Reader final : public Process, private client::SessionIo {
  private:
   void dial(client::LinkId link, const std::string& address) override;
   void send(client::LinkId link, std::span<const transport::SharedBytes> parts) override;
-  std::uint64_t received_bytes(client::LinkId /*link*/) const override { return 0; }
+  std::uint64_t received_bytes(client::LinkId /*link*/) const override { return parts_; }
   void hang_up(client::LinkId link) override;
   void publish(const client::RouteTable& /*routes*/) override {}
   void release() override;
@@ -43,6 +45,7 @@ class Reader final : public Process, private client::SessionIo {
   client::SnapshotCore core_;
   std::map<client::LinkId, Socket> sockets_;
   std::map<Socket, client::LinkId> links_;
+  std::uint64_t parts_ = 0;
   bool advance_due_ = false;
   Instant wake_at_ = Instant::max();
 
