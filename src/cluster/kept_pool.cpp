@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file_descriptor.hpp"
+#include "base/replace_file.hpp"
 #include "base/system_error.hpp"
 #include "farheap/errors.hpp"
 
@@ -30,16 +31,20 @@ bool holds_kept_pool(const std::filesystem::path& folder) {
 void keep_pool_in(const std::filesystem::path& folder, const ClusterOptions& options,
                   const std::vector<std::string>& addresses) {
   for (const auto& entry : std::filesystem::directory_iterator(folder)) sync_path(entry);
+  note_pool_in(folder, options, addresses);
+  sync_path(folder / "..");
+}
+
+void note_pool_in(const std::filesystem::path& folder, const ClusterOptions& options,
+                  const std::vector<std::string>& addresses) {
   const nlohmann::json shape{
       {"servers", options.servers},           {"capacity_bytes", options.server.capacity_bytes},
       {"workers", options.server.workers},    {"coordinators", options.coordinators},
       {"etcd_members", options.etcd_members}, {"etcd_tls", options.etcd_tls},
       {"metrics", options.metrics},           {"addresses", addresses}};
   const std::filesystem::path path = folder / kShapeFile;
-  if (!(std::ofstream(path) << shape.dump(2) << '\n' << std::flush)) {
-    throw_errno("cannot write " + path.string());
-  }
-  for (const auto& each : {path, folder, folder / ".."}) sync_path(each);
+  if (const std::error_code error = replace_file(path, shape.dump(2) + '\n'))
+    throw Error(fmt::format("cannot write {}: {}", path.string(), error.message()));
 }
 
 std::vector<std::string> recall_kept_pool(ClusterOptions& options) {

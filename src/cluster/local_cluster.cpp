@@ -85,10 +85,13 @@ class LocalCluster::Nodes {
       keys.in_use().save(layout.secret_file());
       if (options.etcd_tls) write_etcd_certificates(layout.folder);
     }
+    bool have_peers_moved = false;
     for (std::size_t i = 0; i < options.etcd_members; ++i) {
       layout.etcd_clients.push_back(reserve_address());
-      layout.etcd_peers.push_back(reserve_address());
+      const std::string before = is_new() ? "" : addresses_.at(ports_.size());
+      have_peers_moved |= layout.etcd_peers.emplace_back(reserve_address()) != before;
     }
+    if (!is_new() && options.etcd_members > 1 && have_peers_moved) found_etcd_again();
     for (std::size_t i = 0; i < options.coordinators; ++i) {
       layout.coordinators.push_back(reserve_address());
     }
@@ -115,6 +118,13 @@ class LocalCluster::Nodes {
     if (addresses_.size() == ports_.size()) addresses_.emplace_back();
     std::string& address = addresses_[ports_.size()];
     return address = ports_.emplace_back(address).address();
+  }
+
+  /// Its members would dial each other's old ports for ever. The servers have all that it held.
+  void found_etcd_again() const {
+    for (std::size_t i = 0; i < options.etcd_members; ++i)
+      std::filesystem::remove_all(layout.folder / node_name(NodeKind::kEtcd, i));
+    note_pool_in(layout.folder, options, addresses_);
   }
 
   void remove_retired_keys() const {

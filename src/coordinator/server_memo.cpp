@@ -1,20 +1,15 @@
 #include "coordinator/server_memo.hpp"
 
-#include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
-#include <cstdio>
+#include <cerrno>
 #include <fstream>
 #include <optional>
 #include <span>
 #include <system_error>
 #include <utility>
 
-#include "base/file_descriptor.hpp"
-#include "base/random_id.hpp"
-#include "base/system_error.hpp"
+#include "base/replace_file.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::coordinator {
@@ -49,18 +44,11 @@ std::uint64_t read_noted_number(const std::filesystem::path& file, const char* w
                                     what, file.string()));
 }
 
-/// A power cut leaves the old text or the new, and the new once this has returned.
 void replace_memo(const std::filesystem::path& file, const std::string& text) {
-  const std::string draft = fmt::format("{}.{:x}", file.string(), random_id());
-  const absl::Cleanup discard = [&] { ::unlink(draft.c_str()); };
-  const FileDescriptor folder(::open(file.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  const FileDescriptor output(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644));
-  if (!folder || !output || ::write(output.get(), text.data(), text.size()) != std::ssize(text) ||
-      ::fsync(output.get()) != 0 || std::rename(draft.c_str(), file.c_str()) != 0 ||
-      ::fsync(folder.get()) != 0) {
+  if (const std::error_code error = replace_file(file, text)) {
     throw Error(fmt::format(
         "cannot write {}: {}; without it an empty etcd can pass for a new pool, so set `state_dir`",
-        file.string(), errno_text(errno)));
+        file.string(), error.message()));
   }
 }
 

@@ -1,5 +1,8 @@
 // `farheap cluster up` and `down`, and what a local pool leaves behind.
+#include <sys/socket.h>
+
 #include "cli/shell.hpp"
+#include "transport/socket.hpp"
 
 namespace farheap::testing {
 namespace {
@@ -80,6 +83,37 @@ TEST_F(ClusterCommand, APoolWithDisksStartsAgainAfterAKillOrADown) {
   heap.close();
   EXPECT_EQ(in_folder(R"("$farheap" cluster down --erase)").status, 0);
   EXPECT_FALSE(fs::exists(folder));
+}
+
+TEST_F(ClusterCommand, AKeptPoolStartsThoughItsEtcdMembersPortsAreTaken) {
+  const auto open = [&] {
+    const Outcome up = in_folder(R"("$farheap" cluster up --servers 2 --disk --etcd-members 3)");
+    EXPECT_EQ(up.status, 0) << up.output;
+    std::string pool = contents_of(folder / "pool");
+    pool.pop_back();
+    return Heap::open("kept", {.pool = pool, .key_file = folder / "tenant-default.key"});
+  };
+  const auto expect_start_number = [&](int number) {
+    Heap heap = open();
+    EXPECT_EQ(heap.root<int>("starts").load(), number - 1);
+    heap.root<int>("starts").store(number);
+    heap.close();
+    EXPECT_EQ(in_folder(R"("$farheap" cluster down)").status, 0);
+  };
+  expect_start_number(1);
+  {
+    const auto addresses = nlohmann::json::parse(contents_of(folder / "shape.json"))["addresses"];
+    std::vector<FileDescriptor> others;
+    for (const int peer : {1, 3, 5}) {
+      const auto address = transport::Endpoint::parse(addresses[peer].get<std::string>());
+      others.push_back(transport::open_socket(address, SOCK_STREAM));
+      transport::set_option(others.back(), SOL_SOCKET, SO_REUSEADDR, 1);
+      transport::bind_socket(others.back(), address);
+      ASSERT_EQ(::listen(others.back().get(), 1), 0);
+    }
+    expect_start_number(2);
+  }
+  expect_start_number(3);
 }
 
 TEST_F(ClusterCommand, DownFromAnotherPidNamespaceIsRefused) {
