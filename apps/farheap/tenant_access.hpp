@@ -28,4 +28,9 @@ class TenantAccess {
 
 inline runtime::OpenHeap& inside(const Heap& heap) { return unwrap(heap.objects()).heap(); }
 
+/// An older leader lets an open take the heap even then, if that owner is paused.
+inline bool has_connected_owner(const Json& heap) {
+  return !heap["owner"].is_null() && heap["owner_connected"] == true;
+}
+
 }  // namespace farheap::cli

@@ -13,8 +13,7 @@ namespace {
 
 // The opening finishes the heap's journal.
 void upgrade_heap(TenantAccess& tenant, const Json& about) {
-  // An open would take the heap from an owner that is only paused.
-  if (!about["owner"].is_null() && about["owner_connected"] == true) {
+  if (has_connected_owner(about)) {
     throw HeapInUse(fmt::format("it is open in {}", text_of(about["owner"])));
   }
   Heap heap = tenant.open(get_name(about, "name"), /*create=*/false);

@@ -28,7 +28,7 @@ HeapImage::HeapImage(const HeapOptions& options)
           engine_->background().loop(), client::load_credentials(options.key_file))) {}
 
 // It delegates, so that the destructor runs if this throws.
-HeapImage::HeapImage(const protocol::FindHeap& heap, const HeapOptions& options)
+HeapImage::HeapImage(const protocol::FindHeap& heap, const HeapOptions& options, bool may_own)
     : HeapImage(options) {
   const Pending<protocol::HeapRecord> taken;
   snapshot_->start({client::coordinators_in(client::pool_or_default(options.pool)), heap,
@@ -41,6 +41,7 @@ HeapImage::HeapImage(const protocol::FindHeap& heap, const HeapOptions& options)
     succession_ = client::Succession::in(record);
   } catch (const client::NoSnapshots& refusal) {
     if (heap.clone_name) throw;
+    if (!may_own) throw HeapInUse(refusal.what());
     own(heap, options, refusal.what());
   }
   read_records();

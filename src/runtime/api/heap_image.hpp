@@ -27,8 +27,8 @@ class HeapImage {
   using Objects = std::span<const client::ScannedObject>;
   using VisitPage = FunctionRef<void(protocol::ContainerId, Objects)>;
 
-  /// A pool of release 0.4 has no snapshots. There, an image for an export owns the heap instead.
-  HeapImage(const protocol::FindHeap& heap, const HeapOptions& options);
+  /// A pool of release 0.4 has no snapshots. There, it owns the heap instead if it may.
+  HeapImage(const protocol::FindHeap& heap, const HeapOptions& options, bool may_own = false);
   HeapImage(const HeapImage&) = delete;
   HeapImage& operator=(const HeapImage&) = delete;
   ~HeapImage();
