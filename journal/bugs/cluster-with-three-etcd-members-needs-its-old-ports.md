@@ -4,12 +4,12 @@
 
 **How it showed.** A kept pool with three etcd members does not start if their ports are taken.
 
-**Cause,** from reading. ReservedPort (src/cluster/scratch.cpp) falls back on any port, but an etcd that has data ignores --initial-cluster (launch_plan.cpp, plan_etcd), and dials its peers at their old ports. In the control, the servers' ports are taken instead.
+**Cause.** ReservedPort (src/cluster/scratch.cpp) falls back on any port, but an etcd that has data ignores --initial-cluster (launch_plan.cpp, plan_etcd), and dials its peers at their old ports. In the control, the servers' ports are taken instead.
 
-**Fix.** None yet. One to try: Start etcd empty if a peer port has changed, since the servers can rebuild it. At least fail at once, and name the port.
+**Fix.** If a peer's port has changed, `cluster up` starts etcd empty, and notes the new ports. The leader rebuilds the records from the servers' disks.
 
-**Test.** `tests/known_bugs/cluster-with-three-etcd-members-needs-its-old-ports`, which is expected to fail.
+**Test.** `ClusterCommand.AKeptPoolStartsThoughItsEtcdMembersPortsAreTaken`.
 
-**Cost.** None yet.
+**Cost.** None.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** The first version noted the ports with the call that syncs every file of the folder. That opened and closed `keeper.lock`, which ended the keeper's lock, so `cluster down` stopped nothing. The test's third start caught it.

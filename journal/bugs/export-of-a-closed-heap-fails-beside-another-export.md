@@ -4,12 +4,12 @@
 
 **How it showed.** Another tenant's export runs out of room for old values. The export of a closed heap, which borrows nothing, fails with `PoolFull` too.
 
-**Cause,** from reading. SnapshotReaders::tick (src/server/replica/snapshot_readers.cpp:99-107) ends readers in the order that they connected until the server's total is low enough, whatever each has borrowed. So the longest export always goes first.
+**Cause.** SnapshotReaders::tick (src/server/replica/snapshot_readers.cpp:99-107) ends readers in the order that they connected until the server's total is low enough, whatever each has borrowed. So the longest export always goes first.
 
-**Fix.** None yet. One to try: Count what each snapshot has borrowed, and end the largest.
+**Fix.** A server counts what each snapshot has borrowed (`Borrowers`). When it needs room, only the largest ends.
 
-**Test.** `tests/known_bugs/export-of-a-closed-heap-fails-beside-another-export`, which is expected to fail.
+**Test.** `Snapshot.ThatHasBorrowedNothingOutlastsOneThatHasBorrowedTooMuch`.
 
-**Cost.** None yet.
+**Cost.** A spin lock for each old value that a snapshot keeps. It was not timed.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing else was tried.

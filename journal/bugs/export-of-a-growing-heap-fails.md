@@ -4,12 +4,12 @@
 
 **How it showed.** A program adds keys during an export to a pipe. With no fault, and no server over 45% full, the leader moves both copies of a shard, and the export fails.
 
-**Cause,** from reading. Widener::tick and Widener::widen (src/coordinator/widener.cpp:46, 157) never look at `heap.readers`, as balancer.cpp:194 and gatherer.cpp:54 do. Moving at most one copy of each shard would have kept the snapshot.
+**Cause.** Widener::tick and Widener::widen (src/coordinator/widener.cpp:46, 157) never look at `heap.readers`, as balancer.cpp:194 and gatherer.cpp:54 do. Moving at most one copy of each shard would have kept the snapshot.
 
-**Fix.** None yet. One to try: While a heap has readers, move at most one copy of each shard.
+**Fix.** The leader notes which servers held each shard when reading began. Every move that can wait asks `can_spare`, which keeps the last of those. The balancer of crowded servers and the mover of hot shards had the same mistake. Drains, repairs and a server that is about to be full still come first.
 
-**Test.** `tests/known_bugs/export-of-a-growing-heap-fails`, which is expected to fail.
+**Test.** `Widening.LeavesEachShardACopyWithTheSnapshotThatIsBeingRead`.
 
-**Cost.** None yet.
+**Cost.** During a copy, a growing heap spreads only one copy of each shard early. A new leader starts its note afresh, so a change of leader in mid-copy can still lose the snapshot.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Weighed only: with no widening at all during a copy, the owner could get `PoolFull`.

@@ -4,12 +4,12 @@
 
 **How it showed.** A program only makes and drops temporaries during an export, which fails with `PoolFull` though nothing of its instant has changed. (protocol.md does say that a dropped container is kept whole.)
 
-**Cause,** from reading. ShardSnapshots::offer_dropped (src/server/replica/shard_snapshots.cpp:136-148) keeps any table that is dropped after the cut, even one whose every object is newer than the cut, and that no reader will ever ask for.
+**Cause.** ShardSnapshots::offer_dropped (src/server/replica/shard_snapshots.cpp:136-148) keeps any table that is dropped after the cut, even one whose every object is newer than the cut, and that no reader will ever ask for.
 
-**Fix.** None yet. One to try: Skip tables that were made after the cut.
+**Fix.** A snapshot notes each table that was empty at a write after its cut, and does not keep such a table when it is dropped.
 
-**Test.** `tests/known_bugs/temporaries-make-an-export-fail-with-pool-full`, which is expected to fail.
+**Test.** `SnapshotTest.KeepsNothingOfAContainerThatWasMadeLater`.
 
-**Cost.** None yet.
+**Cost.** One pointer for each such table.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Weighed only: listing the tables at the cut would lengthen the freeze, and scanning a dropped table would hold its shard's lock.
