@@ -7,6 +7,7 @@
 #include <chrono>
 #include <cstring>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/cgroup.hpp"
@@ -28,6 +29,7 @@ namespace {
 using Blobs = HashMap<std::uint64_t, std::string>;
 constexpr std::uint64_t kManyTasks = 6000;
 constexpr std::uint64_t kManyRoots = 3000;
+constexpr std::uint64_t kManyMembers = 200'000;
 
 std::uint64_t anonymous_bytes() { return bench::process_memory_bytes(getpid(), "RssAnon"); }
 
@@ -102,6 +104,31 @@ const VictimRole kMakingRoots("making-roots", [](Progress& progress, std::uint64
   } catch (const BudgetExceeded&) {  // NOLINT(bugprone-empty-catch)
   }
   heap.close();
+  progress.flushed = 1;
+});
+
+// Reports how many objects its group used in `started`.
+const VictimRole kGrowingGroup("growing-group", [](Progress& progress, std::uint64_t makes) {
+  const bench::MemoryCap cap(64 * kMiB);
+  cap.enter();
+  Heap heap = Heap::open("group", {.runtime = Runtime({.budget_bytes = 32 * kMiB})});
+  fill(heap, 40 * kMiB, kKiB);
+  auto numbers = heap.root<HashMap<std::uint64_t, int>>("numbers");
+  for (std::uint64_t key = 0; key < kManyMembers; ++key) numbers.put(key, 1);
+  try {
+    heap.atomically([&](Group& group) {
+      for (std::uint64_t key = 0; key < kManyMembers; progress.started = ++key) {
+        if (makes != 0) {
+          std::ignore = group.make<char>('x');
+        } else {
+          std::ignore = group.get(numbers, key);
+        }
+      }
+    });
+  } catch (const BudgetExceeded&) {  // NOLINT(bugprone-empty-catch)
+  }
+  heap.atomically([&](Group& group) { group.put(numbers, 0, 2); });
+  heap.destroy();
   progress.flushed = 1;
 });
 
@@ -180,6 +207,31 @@ TEST_F(BudgetTest, KnownBugRootsWithNoHandleFillTheLimitThoughTheyKillNothing) {
   EXPECT_LT(made, kManyRoots);
   Heap heap = Heap::open("roots");
   EXPECT_EQ((heap.root<Cache<int, int>>(std::to_string(made - 1), 1000).get(1)), 1);
+}
+
+TEST_F(BudgetTest, AGroupWithTooManyObjectsForTheLimitThrows) {
+  if (bench::MemoryCap(48 * kMiB).report().json().find("cgroup") == std::string::npos) {
+    GTEST_SKIP() << "this user may make no memory cgroup";
+  }
+  for (const std::uint64_t makes : {0, 1}) {
+    const std::uint64_t used = run(kGrowingGroup, makes);
+    EXPECT_GT(used, kManyMembers / 10);
+    EXPECT_LT(used, kManyMembers);
+  }
+}
+
+TEST_F(BudgetTest, AGroupMayOutgrowItsShareWhereTheProcessHasRoom) {
+  constexpr int kKeys = 40'000;
+  Heap heap = Heap::open("group", {.runtime = Runtime({.budget_bytes = 16 * kMiB})});
+  fill(heap, 20 * kMiB, kKiB);
+  auto numbers = heap.root<HashMap<int, int>>("numbers");
+  for (int key = 0; key < kKeys; ++key) numbers.put(key, key);
+  heap.atomically([&](Group& group) {
+    for (int key = 0; key < kKeys; ++key) {
+      group.put(numbers, key, group.get(numbers, key).value_or(-1) + 1);
+    }
+  });
+  for (int key = 0; key < kKeys; ++key) ASSERT_EQ(numbers.get(key), key + 1);
 }
 
 TEST_F(BudgetTest, ARuntimeGivesItsMemoryBackWheneverItsLastHeapCloses) {

@@ -52,6 +52,7 @@ void OpenGroup::run(FunctionRef<void()> body) {
     if (plain_.has_unpinned_reads) ++lost_unpinned_reads_;
     plain_ = {};
     members_.clear();
+    member_room_.forget_members();
     used_spaces_.clear();
     held_frees_.clear();
     changed_bytes_ = 0;
@@ -170,14 +171,22 @@ Member& OpenGroup::try_member(Space& space, std::string_view key) {
   check_sizes(key, 0);
   note_use_of(space);
   space.check_open();
-  Member& added = members_.add(space, key);
+  Member& added = add_member(space, key);
   added.is_shared = plain_.is_reading && !has_lost_upgrade_;
   const auto try_pin = [&] { return pin(added, /*waits=*/false); };
   lacks_pins_ = true;
-  if (try_pin() || (plain_.is_reading && wait_briefly(space, key, try_pin))) lacks_pins_ = false;
+  if (try_pin() || (plain_.is_reading && wait_briefly(space, key, try_pin))) {
+    lacks_pins_ = awaits_eviction_;
+  }
   if (is_outdated()) [[unlikely]]
     restart();
   return added;
+}
+
+Member& OpenGroup::add_member(Space& space, std::string_view key) {
+  if (member_room_.add_member(key.size())) [[unlikely]]
+    awaits_eviction_ = heap_.budget().room() < 0;
+  return members_.add(space, key);
 }
 
 bool OpenGroup::pin(Member& member, bool waits) {
@@ -245,7 +254,7 @@ void OpenGroup::create(Space& space, std::string_view key, std::string_view valu
   space.check_open();
   check_sizes(key, value.size());
   note_use_of(space).spends_credit |= !unpaid;
-  Member& added = members_.add(space, key);
+  Member& added = add_member(space, key);
   added.is_new = true;
   set_value(added, value);
 }
@@ -297,6 +306,7 @@ bool OpenGroup::peek(Space& space, std::string_view key,
 Catalog& OpenGroup::catalog_with_ids() {
   Catalog& catalog = heap_.catalog();
   check_usable(catalog.objects());
+  if (awaits_eviction_) pin_all();
   if (!catalog.has_ids()) wait_unpinned([&] { catalog.new_id(); });
   return catalog;
 }
@@ -377,6 +387,10 @@ bool OpenGroup::let_go_if_miss_is_slow(Space& space, std::string_view key) {
 // A junior waits for one object with no other pinned, and then tries the rest without waiting.
 void OpenGroup::pin_all() {
   const OutsideBody outside(*this);
+  if (std::exchange(awaits_eviction_, false)) [[unlikely]] {
+    release_all();
+    heap_.catalog().objects().unowned_handle().reserve_local(0);
+  }
   become_senior_if_due();
   std::size_t waits = 0;
   int slow_misses = 0;

@@ -34,6 +34,7 @@
 #include "farheap/group.hpp"
 #include "farheap/object_id.hpp"
 #include "farheap/task.hpp"
+#include "runtime/groups/member_room.hpp"
 #include "runtime/groups/members.hpp"
 #include "runtime/interface/caller.hpp"
 #include "runtime/interface/headroom.hpp"
@@ -159,6 +160,7 @@ class OpenGroup final : public GroupHooks {
   /// It sets `lacks_pins_` where pinning the object would wait.
   Member& try_member(Space& space, std::string_view key);
   Member& member(Space& space, std::string_view key);
+  Member& add_member(Space& space, std::string_view key);
   UsedSpace& note_use_of(Space& space);
   bool is_unpaid(const Member& member) { return !note_use_of(*member.space).spends_credit; }
   bool is_cleared() const;
@@ -201,6 +203,7 @@ class OpenGroup final : public GroupHooks {
   Caller& caller_;
   /// The body may end the last of the program's handles, and the group's changes come later.
   std::vector<std::shared_ptr<Space>> temporaries_;
+  MemberRoom member_room_{heap_.budget()};
   Members members_;
   absl::InlinedVector<UsedSpace, 4> used_spaces_;
   std::vector<HeldFree> held_frees_;
@@ -209,6 +212,8 @@ class OpenGroup final : public GroupHooks {
   /// The body must start again, even if it has swallowed the exception that says so.
   bool is_overtaken_ = false;
   bool lacks_pins_ = false;
+  /// The next `pin_all` first waits for eviction to make up for `member_room_`.
+  bool awaits_eviction_ = false;
   bool is_admitted_ = false;
   bool may_wait_for_pool_ = true;
   bool has_run_actions_ = false;

@@ -15,7 +15,10 @@ class Budget {
   /// Counts memory that the caller has taken, or with a negative number, given back. It never
   /// waits: eviction makes up for it. `ObjectSpace::reserve_local` waits for the room first.
   virtual void charge(std::int64_t bytes) = 0;
+  /// Below zero while eviction has yet to make up for a charge.
+  virtual std::int64_t room() const = 0;
 
+  BufferShare& for_groups() { return for_groups_; }
   BufferShare& for_pages() { return for_pages_; }
   BufferShare& for_pending_puts() { return for_pending_puts_; }
 
@@ -23,8 +26,9 @@ class Budget {
   ~Budget() = default;
 
  private:
-  BufferShare for_pages_{*this};
-  BufferShare for_pending_puts_{*this};
+  BufferShare for_groups_{*this, 2};
+  BufferShare for_pages_{*this, 16};
+  BufferShare for_pending_puts_{*this, 16};
 };
 
 }  // namespace farheap::runtime

@@ -9,9 +9,7 @@
 namespace farheap::runtime {
 namespace {
 
-constexpr std::size_t kUnchargedBufferBytes = 4 * kMiB;
 constexpr std::size_t kBufferChargeStepBytes = 64 * kKiB;
-constexpr std::size_t kBudgetBytesPerBufferByte = 16;
 
 }  // namespace
 
@@ -36,12 +34,12 @@ void BufferShare::Loan::shrink_to(std::size_t bytes) {
 }
 
 std::size_t BufferShare::most_bytes() const {
-  return kUnchargedBufferBytes + (budget_.limit_bytes() / kBudgetBytesPerBufferByte);
+  return kUnchargedBytes + (budget_.limit_bytes() / budget_bytes_per_byte_);
 }
 
 void BufferShare::charge(std::size_t lent_before, std::size_t lent_now) {
   const auto due = [](std::size_t lent) {
-    const std::size_t beyond = lent - std::min(lent, kUnchargedBufferBytes);
+    const std::size_t beyond = lent - std::min(lent, kUnchargedBytes);
     return static_cast<std::int64_t>(beyond - (beyond % kBufferChargeStepBytes));
   };
   if (const std::int64_t more = due(lent_now) - due(lent_before)) budget_.charge(more);

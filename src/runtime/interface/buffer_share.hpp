@@ -1,4 +1,4 @@
-// The part of a budget for one kind of buffer that a caller can do without, however many have one.
+// The part of a budget for one kind of buffer, however many callers have one.
 // Its first few megabytes are not charged. It never waits. Thread-safe, but each loan is not.
 #pragma once
 
@@ -8,6 +8,7 @@
 
 #include "base/fork.hpp"
 #include "base/spin_lock.hpp"
+#include "base/units.hpp"
 
 namespace farheap::runtime {
 
@@ -15,6 +16,8 @@ class Budget;
 
 class alignas(kCacheLineBytes) BufferShare {
  public:
+  static constexpr std::size_t kUnchargedBytes = 4 * kMiB;
+
   class Loan {
    public:
     Loan() = default;
@@ -38,7 +41,8 @@ class alignas(kCacheLineBytes) BufferShare {
     ProcessMark process_;
   };
 
-  explicit BufferShare(Budget& budget) : budget_(budget) {}
+  BufferShare(Budget& budget, std::size_t budget_bytes_per_byte)
+      : budget_(budget), budget_bytes_per_byte_(budget_bytes_per_byte) {}
 
   bool is_half_used() const { return lent_bytes_ > most_bytes() / 2; }
 
@@ -47,6 +51,7 @@ class alignas(kCacheLineBytes) BufferShare {
   void charge(std::size_t lent_before, std::size_t lent_now);
 
   Budget& budget_;
+  const std::size_t budget_bytes_per_byte_;
   std::atomic<std::size_t> lent_bytes_{0};
 };
 

@@ -63,7 +63,7 @@ class Arena final : public Budget {
   void limit_closing_time(Instant now);
 
   /// What could be taken without evicting. It is negative when the budget is overdrawn.
-  std::int64_t room() const { return room_.load(std::memory_order_relaxed); }
+  std::int64_t room() const override { return room_.load(std::memory_order_relaxed); }
   std::size_t limit_bytes() const override { return static_cast<std::size_t>(limit_.load()); }
   std::size_t committed_bytes() const { return static_cast<std::size_t>(committed_.load()); }
 
