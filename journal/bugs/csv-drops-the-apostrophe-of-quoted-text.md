@@ -17,6 +17,7 @@ Nor is it a guard if the quotes have another cause: the cell needs them, or the 
 
 **What it leaves.** A program that quotes `"'-5"` needlessly, but not its header, writes the very file that `write_csv` writes for `-5`. Any other guard would have such a twin.
 The same holds for a file of only text with no header, and for rows of nulls at a file's end, which is how spreadsheets pad. To throw would refuse the far commoner twin.
-`CsvDoubtTest.KnownBugAFileIsReadAsItsCommonerTwin` has all three.
+`CsvDoubtTest.KnownBugAFileIsReadAsItsCommonerTwin` has all three, and the converse, which an independent, model-run test of this fix found:
+in a file from an earlier `write_csv`, a cell that needs its quotes keeps its guard unless `guard_formulas` is true. The reader of 0.5.0 kept every guard so.
 
 **Tried and failed.** Nothing.

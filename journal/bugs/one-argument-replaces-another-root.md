@@ -11,6 +11,7 @@ Over a handle that had a name before, such an argument still only changes the ha
 
 **Test.** `HandlesTest.OneArgumentCannotTakeAnothersPlace`.
 
-**Cost.** A function that passes a new handle to itself, and there points it at another root, is refused too.
+**Cost.** A function that passes a new handle to itself, and there points it at another root, is refused too, as an independent, model-run test showed (`HandlesTest.KnownBugARecursiveFunctionCannotChangeItsHandle`).
+A frame's address would tell the two calls apart, but not once one is inlined. The fix stays, since the old bug was silent.
 
 **Tried and failed.** Nothing.

@@ -58,6 +58,28 @@ TEST_F(ContainersInFullPoolTest, ARootWhoseRemovalACrashCutShortIsFreed) {
   EXPECT_EQ(unwrap(heap().objects()).heap().open_space(id, "").count(), 0U);
 }
 
+TEST_F(ContainersInFullPoolTest, AnUpdateThatMovesAFieldInCanBeRepeated) {
+  using Job = std::pair<std::string, UniqueField<int>>;
+  auto jobs = heap().root<HashMap<int, Job>>("jobs");
+  jobs.put(1, Job{std::string(2'000'000, 'n'), make_unique<int>(heap(), 7)});
+  heap().flush();
+  Job job = *jobs.take(1);
+  heap().flush();
+  auto ballast = heap().root<HashMap<std::uint64_t, std::array<char, 1000>>>("ballast");
+  fill([&](std::uint64_t key) { ballast.put(key, {}); });
+  const auto change = [&](Job& slot) {
+    slot.first = job.first;
+    slot.second = std::move(job.second);
+  };
+  EXPECT_THROW(jobs.update(2, change), PoolFull);
+  ballast.clear();
+  heap().flush();
+  jobs.update(2, change);
+  const Job stored = *jobs.get(2);
+  ASSERT_TRUE(stored.second);
+  EXPECT_EQ(stored.second.load(), 7);
+}
+
 TEST_F(ContainersInFullPoolTest, KnownBugACollectThatFailsMidwayLeavesPointersDangling) {
   ObjectId last = heap().make<ObjectId>().id();
   for (int i = 0; i < 20'000; ++i) last = heap().make<ObjectId>(last).id();

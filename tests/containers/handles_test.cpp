@@ -1,5 +1,6 @@
 // A container's handle never passes for a value, and its calls treat arguments as standard ones do.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <chrono>
 #include <iterator>
@@ -102,6 +103,15 @@ TEST_F(HandlesTest, OneArgumentCannotTakeAnothersPlace) {
   EXPECT_THROW(rotate(a.share(), heap().root<Log>("b")), UsageError);
   go_on_to_tuesday(heap(), heap().root<Log>("monday"));
   EXPECT_EQ(heap().root<Log>("tuesday").size(), 1U);
+}
+
+void end_on_tuesday(Heap& heap, Log log, int depth) {
+  if (depth > 0) return end_on_tuesday(heap, heap.root<Log>("monday"), depth - 1);
+  log = heap.root<Log>("tuesday");
+}
+
+TEST_F(HandlesTest, KnownBugARecursiveFunctionCannotChangeItsHandle) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(end_on_tuesday(heap(), {}, 1)), "another root's place");
 }
 
 TEST_F(HandlesTest, AHandleFollowsItsHeap) {

@@ -161,6 +161,8 @@ TEST_F(CsvDoubtTest, AnApostropheIsNoGuardIfItsQuotesHaveAnotherCause) {
 TEST_F(CsvDoubtTest, KnownBugAFileIsReadAsItsCommonerTwin) {
   const Table unguarded = rows("reading\n\"'-5\"\n");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unguarded[0], Row{"'-5"}), "unguarded");
+  const Table guarded = rows("reading\n\"'-5, or so\"\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(guarded[0], Row{"-5, or so"}), "guarded");
   const Table headless = rows("Ann,Oslo\nBob,Rome\n");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(headless.size(), 2), "headless");
   const Table ending_in_nulls = rows("a,b\n1,2\n,\n");

@@ -1,0 +1,11 @@
+# A transform to an error code is refused
+
+**Found by** an independent, model-run test of the [refusal of private views](reference-outlasts-a-temporary.md). No release had it.
+
+**How it showed.** A `views::transform` over a `Vector<std::string>` did not compile if it returned a `std::error_code`, or a class with a private `std::optional<long>`.
+
+**Cause.** A `bit_cast` at compile time fails alike for a view, any other pointer and a union.
+
+**Fix.** None for a program's own class, whose `Codec` can vouch for it with `AsBytes`. The refusal stays, since the old bug read freed memory.
+
+**Test.** `tests/known_bugs/transform-to-an-error-code-is-refused`, which is expected to fail.
