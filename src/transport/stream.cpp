@@ -207,6 +207,7 @@ void Stream::read_slice() {
     const std::size_t wanted = std::min(left, opened_ ? kReadBytes : kMaxHandshakeBytes);
     const std::string_view input = wire_->read(std::span(sealed).first(wanted));
     if (input.empty()) return;
+    if (!opened_) handshake_bytes_ += input.size();
     give_way();
     const std::string_view decrypted = tls_.decrypt(input, plain);
     give_way();
@@ -293,7 +294,7 @@ std::optional<CloseReason> Stream::find_failure() const {
   if (failure_) return failure_;
   if (!undelivered_.empty()) return std::nullopt;  // What arrived before the end is still owed.
   if (tls_.failure()) return tls_.failure();
-  if (!opened_ && wire_->bytes_received() >= kMaxHandshakeBytes) {
+  if (!opened_ && handshake_bytes_ >= kMaxHandshakeBytes) {
     return CloseReason{Kind::kMalformed, "sent too long a handshake"};
   }
   const auto error = wire_->ending();

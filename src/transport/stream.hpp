@@ -102,6 +102,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   StallMeter output_stall_;
   std::optional<CloseReason> failure_;  ///< Found outside a turn, and reported in the next.
   std::shared_ptr<void> enrolment_;
+  std::size_t handshake_bytes_ = 0;
   bool opened_ = false;
   bool paused_ = false;
   bool owes_drained_ = false;

@@ -40,6 +40,19 @@ TEST_F(StreamFaultsTest, JitterAndLossKeepEveryByteInOrder) {
   EXPECT_TRUE(client.frames == frames && server.frames == frames);
 }
 
+TEST_F(StreamFaultsTest, WhatIsDelayedBehindAHandshakeIsNoPartOfIt) {
+  faults.set_rules("to=server delay=100ms");
+  listen();
+  const End& client = connect(secret);
+  run_until([&] { return client.connection->is_open(); });
+  const std::string frame = random_bytes(30'000);
+  client.connection->send(frame);
+  run_until(
+      [&] { return client.closed || (!accepted.empty() && !accepted.back().frames.empty()); });
+  ASSERT_FALSE(client.closed);
+  EXPECT_TRUE(accepted.back().frames.front() == frame);
+}
+
 TEST_F(StreamFaultsTest, AOneWayBlockHoldsOnlyThatWayUntilItHeals) {
   auto [client, server] = open_link();
   faults.set_rules("from=" + process_name() + " to=server block");
