@@ -9,6 +9,7 @@
 
 #include "base/fork.hpp"
 #include "base/spin_lock.hpp"
+#include "containers/open_build.hpp"
 #include "farheap/detail/codec_calls.hpp"
 
 namespace farheap::containers {
@@ -40,6 +41,7 @@ LocalClaimShard& local_claims_on(ObjectId object) {
 
 void attach_local_claim(std::shared_ptr<LocalClaim> local, ObjectId& field) {
   if (!any_local_claim_made) any_local_claim_made = true;
+  if (OpenBuild* const build = OpenBuild::find()) build->keep(local);
   field = local->claim().id;
   LocalClaimShard& shard = local_claims_on(field);
   const std::lock_guard lock(shard.lock);

@@ -21,11 +21,11 @@ void MovedFrom::end(const Update& update) {
   while (at != sources_.end() && std::get<0>(at->first) == update.outermost) at = erase(at);
 }
 
-void MovedFrom::note(const Update& update, ObjectId& source, MoveSource kind) {
+void MovedFrom::note(const Update& update, ObjectId& source, MoveSource kind, bool is_swapped) {
   forget(source);
   const Move move{update.outermost, detail::object_of(source), ++time_};
   const std::lock_guard lock(lock_);
-  sources_.emplace(move, Source{&source, kind});
+  sources_.emplace(move, Source{&source, kind, is_swapped});
   moves_.emplace(&source, move);
   ++count_near(&source);
 }
@@ -47,12 +47,15 @@ void MovedFrom::forget_all_in(std::span<const std::byte> bytes) {
 void MovedFrom::give_back(const Update& update, const detail::Claim& claim,
                           const std::shared_ptr<LocalClaim>& local) {
   const bool is_shared = claim.sharing == detail::Sharing::kShared;
-  const std::lock_guard lock(lock_);
+  std::unique_lock lock(lock_);
   const auto last = sources_.lower_bound({update.outermost, claim.id, UINT64_MAX});
+  auto last_swapped = last;
   for (auto at = sources_.lower_bound({update.outermost, claim.id, update.start}); at != last;
        ++at) {
-    const auto [content, kind] = at->second;
-    if (content->number != 0 || (kind == MoveSource::kSharedField) != is_shared) continue;
+    const auto [content, kind, is_swapped] = at->second;
+    if ((kind == MoveSource::kSharedField) != is_shared) continue;
+    if (is_swapped) last_swapped = at;
+    if (content->number != 0) continue;
     if (kind == MoveSource::kUniquePtr) {
       if (!local || !local->try_take(local->claim().opening)) continue;
     } else if (local) {
@@ -62,6 +65,14 @@ void MovedFrom::give_back(const Update& update, const detail::Claim& claim,
     erase(at);
     return;
   }
+  if (last_swapped == last || !local) return;
+  ObjectId& swapped = *last_swapped->second.content;
+  erase(last_swapped);
+  lock.unlock();
+  const std::shared_ptr<LocalClaim> displaced = detach_local_claim(swapped);
+  if (!displaced) return;  // It has been stored since.
+  attach_local_claim(local, swapped);
+  give_back(update, displaced->claim(), displaced);
 }
 
 std::atomic<std::uint32_t>& MovedFrom::count_near(const ObjectId* source) {

@@ -29,12 +29,13 @@ class MovedFrom {
   Update begin(const Update* around);
   void end(const Update& update);
 
-  void note(const Update& update, ObjectId& source, detail::MoveSource kind);
+  void note(const Update& update, ObjectId& source, detail::MoveSource kind,
+            bool is_swapped = false);
   void forget(const ObjectId& source);
   /// For fields whose destructors do not run.
   void forget_all_in(std::span<const std::byte> bytes);
-  /// Gives it to the first source from which the update moved it, of those that are left. `local`
-  /// is null for a mere copy.
+  /// Gives it to the first source from which the update moved it, of those that are left null. With
+  /// none, it is swapped back. `local` is null for a mere copy.
   void give_back(const Update& update, const detail::Claim& claim,
                  const std::shared_ptr<LocalClaim>& local);
 
@@ -44,6 +45,7 @@ class MovedFrom {
   struct Source {
     ObjectId* content;
     detail::MoveSource kind;
+    bool is_swapped;
   };
   using Sources = absl::btree_map<Move, Source>;
 

@@ -14,6 +14,7 @@
 #include "containers/guarded_values.hpp"
 #include "containers/local_claims.hpp"
 #include "containers/moved_from.hpp"
+#include "containers/open_build.hpp"
 #include "containers/open_claims.hpp"
 #include "containers/owner_marks.hpp"
 #include "containers/shared_counts.hpp"
@@ -105,15 +106,18 @@ class OpenValue {
   static OpenValue* guarded_around(const ObjectId& field) {
     return per_process<GuardedValues>().around(&field);
   }
-  /// The innermost that is open, or null.
-  static const MovedFrom::Update* update_of(OpenClaims& open) {
-    for (const OpenValue* value : open.values() | std::views::reverse) {
+  /// One of the caller's open updates or builds, which all have the same outermost. Otherwise null.
+  static const MovedFrom::Update* open_update() {
+    if (const OpenBuild* const build = OpenBuild::find()) return &build->moves();
+    const auto open = OpenClaims::find();
+    if (!open) return nullptr;
+    for (const OpenValue* value : open->values() | std::views::reverse) {
       if (value->update_) return &*value->update_;
     }
     return nullptr;
   }
   void begin_update() {
-    if (!update_) update_ = per_process<MovedFrom>().begin(update_of(open_));
+    if (!update_) update_ = per_process<MovedFrom>().begin(open_update());
   }
   /// It needs no lock.
   void give_back(const Claim& claim, const std::shared_ptr<LocalClaim>& local) const {
@@ -406,6 +410,10 @@ void mark_and_save_move(ObjectId id, bool is_from_home) {
   if (open && open->must_save_to_move(id)) open->save_for_other_heaps(id);
 }
 
+MoveSource field_source(Sharing sharing) {
+  return sharing == Sharing::kShared ? MoveSource::kSharedField : MoveSource::kUniqueField;
+}
+
 const OpenValue* innermost_value() { return OpenClaims::find()->values().back(); }
 
 void leave_to_collect(LocalClaim* local) {
@@ -420,14 +428,12 @@ void leave_to_collect(LocalClaim* local) {
 }  // namespace
 
 void note_move_from(ObjectId& source, MoveSource kind) noexcept {
-  const auto open = OpenClaims::find();
-  if (const auto* const update = open ? OpenValue::update_of(*open) : nullptr)
+  if (const auto* const update = OpenValue::open_update())
     per_process<containers::MovedFrom>().note(*update, source, kind);
 }
 
 void move_claim(ObjectId& from, ObjectId& to, Sharing sharing) noexcept {
-  note_move_from(from,
-                 sharing == Sharing::kShared ? MoveSource::kSharedField : MoveSource::kUniqueField);
+  note_move_from(from, field_source(sharing));
   std::shared_ptr<LocalClaim> local = containers::detach_local_claim(from);
   to = std::exchange(from, {});
   if (local) return containers::attach_local_claim(std::move(local), to);
@@ -435,6 +441,32 @@ void move_claim(ObjectId& from, ObjectId& to, Sharing sharing) noexcept {
     const auto locked = guarded->lock();
     guarded->lend({to, sharing}, to);
   }
+}
+
+void swap_claims(ObjectId& a, ObjectId& b, Sharing sharing) noexcept {
+  if (&a == &b) return;
+  const auto* const update = OpenValue::open_update();
+  for (ObjectId* const field : {&a, &b}) {
+    if (update != nullptr && field->number != 0)
+      per_process<containers::MovedFrom>().note(*update, *field, field_source(sharing),
+                                                /*is_swapped=*/true);
+  }
+  auto of_a = containers::detach_local_claim(a);
+  auto of_b = containers::detach_local_claim(b);
+  std::swap(a, b);
+  if (of_a) containers::attach_local_claim(std::move(of_a), b);
+  if (of_b) containers::attach_local_claim(std::move(of_b), a);
+}
+
+ValueBuild::ValueBuild()
+    : build_(std::make_unique<containers::OpenBuild>(OpenValue::open_update())) {}
+ValueBuild::~ValueBuild() = default;
+
+void ValueBuild::note_built() noexcept { build_->note_built(); }
+
+void ValueBuild::give_back(const AnyOwningField& field) noexcept {
+  per_process<containers::MovedFrom>().give_back(build_->moves(), field.claim,
+                                                 containers::detach_local_claim(*field.content));
 }
 
 void check_assignment(const ObjectId& from, const ObjectId& to, Sharing sharing) {

@@ -156,6 +156,52 @@ TEST_F(RefusedUpdateTest, AValueThatTheLibraryBuiltGivesBackItsParts) {
   expect_stored_once();
 }
 
+TEST_F(RefusedUpdateTest, AFieldThatWasSwappedInGetsItsObjectBack) {
+  for (const int number : {1, 2}) {  // The stored field is null only the first time.
+    UniqueField<int> field = make_unique<int>(heap(), number);
+    const auto change = [&](Job& slot) { swap(slot.payload, field); };
+    EXPECT_THROW(jobs().update(1, then_throwing(change)), std::runtime_error);
+    ASSERT_TRUE(field);
+    EXPECT_EQ(field.load(), number);
+    jobs().update(1, change);
+    EXPECT_TRUE(number == 1 ? !field : field.load() == 1);
+    const UniqueField<int> stored = jobs().get(1)->payload;
+    EXPECT_EQ(stored.load(), number);
+  }
+}
+
+/// An argument that runs the program's code while the library builds a value.
+struct MadeBy {
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  operator UniqueField<int>() const { return make(); }
+
+  FunctionRef<UniqueField<int>()> make;
+};
+
+TEST_F(RefusedUpdateTest, AValueWhoseBuildingThrowsGivesBackItsParts) {
+  const auto fail = []() -> UniqueField<int> { throw Unavailable("planted"); };
+  UniquePtr<int> owner = make_unique<int>(heap(), 7);
+  EXPECT_THROW(heap().make<Job>(std::move(owner), MadeBy{fail}), Unavailable);
+  UniqueField<int> field = std::move(owner);
+  EXPECT_THROW(heap().make<Job>(std::move(field), MadeBy{fail}), Unavailable);
+  ASSERT_TRUE(field);
+  EXPECT_EQ(field.load(), 7);
+  field = {};
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(RefusedUpdateTest, BuildingAValueHoldsBackNoFreesOfStoredValues) {
+  Job job = fresh();
+  const Ptr<int> replaced = job.payload.get();
+  jobs().put(1, std::move(job));
+  const auto overwrite = [&] {
+    jobs().put(1, Job{});
+    EXPECT_FALSE(replaced.exists());
+    return UniqueField<int>();
+  };
+  heap().make<Job>(UniqueField<int>(), MadeBy{overwrite});
+}
+
 TEST_F(RefusedUpdateTest, KnownBugATemporaryThatIsRefusedFreesItsParts) {
   jobs().put(1, fresh());
   const UniqueField<int> unstorable = jobs().get(1)->payload;

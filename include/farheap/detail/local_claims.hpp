@@ -9,10 +9,15 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <span>
 
 #include "farheap/detail/claims.hpp"
 #include "farheap/object_id.hpp"
+
+namespace farheap::containers {
+class OpenBuild;
+}
 
 namespace farheap::detail {
 
@@ -40,6 +45,8 @@ void copy_claim(const ObjectId& from, ObjectId& to) noexcept;
 /// Leaves `from` null. If it is in a value that is being written, `to` gets its claim when
 /// that write ends, unless a stored value has it then.
 void move_claim(ObjectId& from, ObjectId& to, Sharing sharing) noexcept;
+/// For two fields that hold their claims. It counts as a move from each.
+void swap_claims(ObjectId& a, ObjectId& b, Sharing sharing) noexcept;
 /// Throws `UsageError` if `to` is under a write guard, and could not be stored.
 void check_assignment(const ObjectId& from, const ObjectId& to, Sharing sharing);
 /// The field goes on as a mere copy.
@@ -54,6 +61,23 @@ void note_move_from(ObjectId& source, MoveSource kind) noexcept;
 /// Call it before a field or a `UniquePtr` is assigned or ends.
 void forget_move_from(const ObjectId& source) noexcept;
 void forget_moves_from(std::span<const std::byte> fields) noexcept;
+
+/// While the library builds a value from a call's arguments, and stores it, this notes what is
+/// moved from. If it ends before the value is built, those get their objects back.
+class ValueBuild {
+ public:
+  ValueBuild();
+  ValueBuild(const ValueBuild&) = delete;
+  ValueBuild& operator=(const ValueBuild&) = delete;
+  ~ValueBuild();
+
+  void note_built() noexcept;
+  /// For a field that the store has left in the value.
+  void give_back(const AnyOwningField& field) noexcept;
+
+ private:
+  std::unique_ptr<containers::OpenBuild> build_;
+};
 
 /// Shares the claims of a value's fields while that value is copied or moved as bytes.
 class ClaimsInTransit {

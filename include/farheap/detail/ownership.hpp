@@ -99,7 +99,7 @@ class OwningField : public OwnerMark, public Owner<Self, T> {
   void swap_fields(OwningField& other) {
     hold(take());  // If the other is a copy, this one must not be left null.
     other.hold(other.take());
-    std::swap(*this, other);
+    swap_claims(this->content(), other.content(), kSharing);
   }
 
  private:

@@ -307,9 +307,9 @@ class Expiring {
 template <class T>
 auto store_built(const auto& build, const auto& store) {
   if constexpr (HoldsClaims<T>) {
-    ValueChange moves;
-    moves.begin_update();
+    ValueBuild moves;
     T&& value = build();
+    moves.note_built();
     const auto give_back = [&](const T* left) {
       for_each_owning_field(*left, [&](const AnyOwningField& field) { moves.give_back(field); });
     };

@@ -151,6 +151,8 @@ class Caller {
 
   /// For what the containers keep about its open writes. Only it sets this.
   std::shared_ptr<void>& open_claims() { return open_claims_; }
+  /// The same for the innermost value that it is building.
+  void*& open_build() { return open_build_; }
   detail::CodecStep& codec_step() { return codec_step_; }
 
  protected:
@@ -199,6 +201,7 @@ class Caller {
   GuardWaits* guard_waits_ = nullptr;
   std::uint64_t place_among_writes_ = UINT64_MAX;
   std::shared_ptr<void> open_claims_;
+  void* open_build_ = nullptr;
   RevocableCalls revocable_calls_;
 };
 
