@@ -284,7 +284,7 @@ void stay_in_updates(LastingApp& app, std::atomic<std::uint64_t>& returned) {
 // Each value has an unsaved write, and a flush that waits for one is in the way of the last pushes.
 void stay_in_updates_of_values(Heap& heap, std::atomic<std::uint64_t>& returned) {
   static std::atomic<int> begun = 0;
-  static constexpr auto kStay = [](int& value) {
+  [[maybe_unused]] static constexpr auto kStay = [](int& value) {
     value = -1;
     ++begun;
     std::this_thread::sleep_for(1h);
