@@ -10,6 +10,7 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/engine.hpp"
 #include "runtime/formats/group_journal.hpp"
+#include "runtime/heap/kept_page.hpp"
 #include "runtime/heap/page_sizes.hpp"
 #include "runtime/interface/pending.hpp"
 
@@ -146,15 +147,13 @@ void HeapImage::for_each_page(VisitPage visit) {
   }
 }
 
-Pending<client::ScanPage> HeapImage::send(const client::ScanRequest& request) {
-  Pending<client::ScanPage> page;
-  const auto reply = page.callback();
+void HeapImage::send(const client::ScanRequest& request,
+                     const client::Reply<client::ScanPage>& reply) {
   if (owned_) {
     owned_->scan(request, reply);
   } else {
     snapshot_->post([=](client::SnapshotCore& core) { core.scan(request, reply); });
   }
-  return page;
 }
 
 void HeapImage::scan(const std::vector<protocol::ContainerId>& containers, bool is_last,
@@ -162,23 +161,34 @@ void HeapImage::scan(const std::vector<protocol::ContainerId>& containers, bool 
   struct Cursor {
     client::ScanRequest request;
     std::size_t container;
-    Pending<client::ScanPage> page;
+    Pending<KeptPage> page;
   };
   std::deque<Cursor> asked;
   std::vector<PageSizes> sizes(containers.size(), PageSizes(engine_->store().arena.limit_bytes()));
   const auto ask = [&](protocol::ShardIndex shard, std::size_t container, std::uint64_t from_hash) {
     const bool is_probe = !sizes[container].may_read_ahead();
     const client::ScanRequest request{containers[container], shard, from_hash, is_probe};
-    asked.push_back({request, container, send(request)});
+    const PageKeeper keeper{
+        .share = &engine_->store().arena.for_pages(),
+        .purpose = is_probe ? PageKeeper::Purpose::kProbe : PageKeeper::Purpose::kAhead,
+        .most_small_bytes = sizes[container].most_small_bytes()};
+    asked.push_back({request, container, {}});
+    send(request, [keeper, done = asked.back().page.callback()](std::exception_ptr error,
+                                                                client::ScanPage page) {
+      done(std::move(error), keeper.keep(std::move(page)));
+    });
   };
   for (protocol::ShardIndex begun = 0; begun < shard_count_ || !asked.empty();) {
     while (begun < shard_count_ && asked.size() < kShardsReadAtOnce) ask(begun++, 0, 0);
     const Cursor at = std::move(asked.front());
     asked.pop_front();
-    client::ScanPage page = at.page.take();
+    KeptPage early = at.page.take();
+    client::ScanPage& page = early;
     const protocol::ShardIndex shard = at.request.shard;
-    if (at.request.keys_only && !page.objects.empty()) {
-      page = send({at.request.container, shard, at.request.from_hash}).take();
+    if (early.is_dropped) {
+      const Pending<client::ScanPage> again;
+      send({at.request.container, shard, at.request.from_hash}, again.callback());
+      page = again.take();
     }
     sizes[at.container].note(page);
     if (page.next_hash) {

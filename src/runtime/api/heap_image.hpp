@@ -47,7 +47,7 @@ class HeapImage {
 
   explicit HeapImage(const HeapOptions& options);
   void own(const protocol::FindHeap& heap, const HeapOptions& options, const char* why);
-  Pending<client::ScanPage> send(const client::ScanRequest& request);
+  void send(const client::ScanRequest& request, const client::Reply<client::ScanPage>& reply);
   /// With `is_last`, each shard is given up once it has been read.
   void scan(const std::vector<protocol::ContainerId>& containers, bool is_last, VisitPage visit);
   void read_records();

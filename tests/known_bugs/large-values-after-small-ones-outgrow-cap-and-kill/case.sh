@@ -1,8 +1,8 @@
 # Kind: crash or hang.
 # Promise: docs/reference/library.md: the budget covers buffers.
-# A map of small values has one of 24 MiB in each of its last eight pages. A clone of it is killed at a limit of 96 MiB.
+# A map of small values has one of 32 MiB in each of its last eight pages. A loop or a clone is killed at a limit of 96 MiB.
 # Cause: after four small pages a clone asks for eight at once, and a loop for four, and no request can bound its reply.
-# A loop drops a large page that comes early, but each link to a server first takes in its whole frame.
+# Both drop a large page that comes early, but each link to a server first takes in its whole frame.
 # The control has one large value.
 # timing
 # seconds: 8
