@@ -6,7 +6,7 @@
 
 **Cause.** Each server was judged by a count of the others' failed dials, so two groups that cannot reach each other condemned each other.
 
-**Fix.** A server's word weighs as much as the data that it holds. The lightest are judged first, and the word of one that has failed does not count against the rest. Their copies move even if they are the majority.
+**Fix.** Those that fail must also hold most of the data. The lightest are judged first, and the word of one that has failed does not count against the rest. Their copies move even if they are the majority.
 
 **Test.** `UnroutedNewcomers.*`.
 

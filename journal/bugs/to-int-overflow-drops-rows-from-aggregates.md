@@ -6,10 +6,10 @@
 
 **Cause.** The kernel made such a result null.
 
-**Fix.** It throws `InvalidArgument`, as other overflows do. A server of 0.5.0 gives null until it is upgraded.
+**Fix.** It throws `InvalidArgument`, as other overflows do. A server of 0.5.0 still makes a null, so the plan negates the least integer wherever one has appeared, which that server refuses.
 
-**Test.** `UnfitValuesTest.ANumberTooLargeForAnIntegerThrows`.
+**Test.** `UnfitValuesTest.ANumberTooLargeForAnIntegerThrows`, `OldServersAgent.*`.
 
-**Cost.** A query that relied on the null must filter first.
+**Cost.** A query that relied on the null must filter first. Each `to_int` of a float takes six more operations, which was not timed.
 
 **Tried and failed.** Nothing.

@@ -279,14 +279,15 @@ void Roster::count_peers_dials(Instant now) {
 }
 
 // Whose fault that is cannot be told, and does not matter: no other server could pull its copies.
+// But a newcomer with little of the data must not condemn the last server.
 bool Roster::is_unreached_by_all(const Server& server, const std::set<ServerId>& failed) const {
-  bool has_peer = false;
+  bool has_twin = false;
   for (const auto& [id, peer] : servers_) {
     if (&peer == &server || !peer.up()) continue;
     if (!failed.contains(id)) return false;
-    has_peer = true;
+    has_twin = has_twin || 2 * peer.latest.used_bytes >= server.latest.used_bytes;
   }
-  return has_peer;
+  return has_twin;
 }
 
 // Its own domain may be just where the address works, so that counts only if there is no other.
@@ -298,16 +299,22 @@ bool Roster::is_unreached_by_most(const Server& server, const std::set<ServerId>
   for (const bool in_own_domain : {false, true}) {
     std::uint64_t tried = 0;
     std::uint64_t in_vain = 0;
+    std::uint64_t tried_bytes = 0;
+    std::uint64_t in_vain_bytes = 0;
     for (const auto& [id, peer] : servers_) {
       if (&peer == &server || !peer.up() || unproven.contains(id) ||
           peer.shown_roll.number < oldest_roll || peer.shares_domain(server) != in_own_domain) {
         continue;
       }
-      const std::uint64_t votes = 1 + peer.latest.used_bytes;
-      tried += votes;
-      if (failed.contains(id)) in_vain += votes;
+      const std::uint64_t bytes = 1 + peer.latest.used_bytes;
+      ++tried;
+      tried_bytes += bytes;
+      in_vain += failed.count(id);
+      in_vain_bytes += failed.count(id) * bytes;
     }
-    if (tried > 0) return 2 * in_vain > tried;
+    // Neither one large server nor many empty ones may decide it.
+    if (in_vain >= 2 && 2 * in_vain == tried) return 4 * in_vain_bytes > 3 * tried_bytes;
+    if (tried > 0) return 2 * in_vain > tried && 2 * in_vain_bytes > tried_bytes;
   }
   return false;
 }

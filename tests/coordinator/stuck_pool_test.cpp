@@ -195,7 +195,7 @@ TEST_P(UnroutedNewcomers, DoNotOutvoteTheServersThatHoldTheData) {
   start(0);
   const HeapId heap = open("a", kMiB);
   run_for(1s);
-  for (int count = 0; count < 6; ++count) {
+  for (int count = 0; count < 3; ++count) {
     const ServerId newcomer = add_server();
     server(newcomer).fills = protocol::FillState::kRunning;
     for (const ServerId old : {1, 2, 3}) {
@@ -235,6 +235,46 @@ TEST_F(StuckPool, EveryServerLearnsOfANewAddressThoughFewAreWitnesses) {
   open("b");
   for (const ModelServer& model : servers)
     EXPECT_EQ(std::ranges::count(model.rolls.held().value().servers, moved), 1);
+}
+
+TEST_F(StuckPool, AnEmptyNewcomerThatReachesNobodyDoesNotCondemnTheLastServer) {
+  start(2);
+  open("a", kMiB);
+  run_for(1s);
+  ModelServer& newcomer = server(restart(2));
+  newcomer.notes = {protocol::unreached_note(1, /*reaches_others=*/false)};
+  newcomer.fills = protocol::FillState::kStalled;
+  run_for(10s);
+  EXPECT_EQ(status().servers.front().state, "up");
+}
+
+TEST_F(StuckPool, ACrowdOfUnroutedNewcomersDoesNotKeepASilentServerFromBeingReplaced) {
+  start(3);
+  const HeapId heap = open("a", kMiB);
+  run_for(1s);
+  for (int count = 0; count < 6; ++count) {
+    ModelServer& newcomer = server(add_server());
+    newcomer.fills = protocol::FillState::kRunning;
+    for (const ServerId old : {1, 2, 3}) {
+      server(old).notes.push_back(protocol::unreached_note(newcomer.about.server));
+      newcomer.notes.push_back(protocol::unreached_note(old));
+    }
+  }
+  run_for(10s);
+  server(1).state = ModelServer::State::kPaused;
+  run_for(20s);
+  EXPECT_FALSE(members(heap).contains(1));
+  EXPECT_EQ(status().servers.at(1).state, "up");
+}
+
+TEST_F(StuckPool, OneLargeServerWithNoRouteCondemnsNoRack) {
+  add_server("a", 8 * kGiB);
+  for (const char* rack : {"a", "a", "b", "b", "b"}) add_server(rack);
+  start(0);
+  server(1).overhead_bytes = kGiB;
+  for (const ServerId id : {4, 5, 6}) server(1).notes.push_back(protocol::unreached_note(id));
+  run_for(10s);
+  EXPECT_EQ(status().servers_up, 6U);
 }
 
 }  // namespace

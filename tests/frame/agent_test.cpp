@@ -220,5 +220,15 @@ TEST(RegistryTest, NamesWhatIsWrongWithAPlugIn) {
   EXPECT_THAT(refusal([&] { registry.load_plugin(FARHEAP_GREP_PLUGIN); }), HasSubstr("already"));
 }
 
+TEST(OldServersAgent, APlanRefusesTheNullThatAnOldServerMakesOfAnOverflow) {
+  const Schema schema{{"number", ColumnType::kFloat64}, {"as_of_old", ColumnType::kInt64}};
+  Plan plan = plan_for(schema);
+  const agents::Instruction old_result = plan.program.at(plan.outputs.at(1));
+  plan.outputs = {frame::Binder(schema, plan).bind(col("number").to_int())};
+  *std::ranges::find(plan.program, agents::Op::kToInt, &agents::Instruction::op) = old_result;
+  EXPECT_NO_THROW(run(plan, encode(batch_of(schema, {{5.5, 5}, {Cell(), Cell()}}))));
+  EXPECT_THROW(run(plan, encode(batch_of(schema, {{5.5, 5}, {1e19, Cell()}}))), InvalidArgument);
+}
+
 }  // namespace
 }  // namespace farheap::testing

@@ -126,7 +126,19 @@ Register Binder::emit_operation(Op op, std::vector<Register> operands, bool wrap
   if (*type == ColumnType::kInt64 && (!wraps || op == Op::kToInt))
     instruction.number = agents::kRefuseOverflow;
   std::ranges::copy(operands, instruction.operands.begin());
-  return emit(std::move(instruction));
+  const Register result = emit(std::move(instruction));
+  const bool may_not_fit = op == Op::kToInt && given[0] == ColumnType::kFloat64;
+  return may_not_fit ? refuse_new_nulls(operands[0], result) : result;
+}
+
+// A server of 0.5.0 makes a null of a number that does not fit, but does refuse to negate the
+// least.
+Register Binder::refuse_new_nulls(Register number, Register integer) {
+  const Register is_new = emit_operation(Op::kNotEqual, {emit_operation(Op::kIsNull, {number}),
+                                                         emit_operation(Op::kIsNull, {integer})});
+  const Register trap = emit_operation(Op::kIfElse, {is_new, emit_constant(std::int64_t{INT64_MIN}),
+                                                     emit_constant(std::int64_t{0})});
+  return emit_operation(Op::kAdd, {integer, emit_operation(Op::kNegate, {trap})}, /*wraps=*/true);
 }
 
 Register Binder::emit_is_in(Register cell, const std::vector<Cell>& list) {
