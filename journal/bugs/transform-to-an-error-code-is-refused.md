@@ -6,6 +6,6 @@
 
 **Cause.** A `bit_cast` at compile time fails alike for a view, any other pointer and a union.
 
-**Fix.** None for a program's own class, whose `Codec` can vouch for it with `AsBytes`. The refusal stays, since the old bug read freed memory.
+**Fix.** The standard library's classes are no longer searched. There is none for a program's own class, whose `Codec` can vouch for it with `AsBytes`. The refusal stays, since the old bug read freed memory.
 
 **Test.** `tests/known_bugs/transform-to-an-error-code-is-refused`, which is expected to fail.

@@ -69,7 +69,8 @@ consteval bool may_refer_into() {
   } else if constexpr (std::input_iterator<Plain>) {
     return may_refer_into<std::iter_reference_t<Plain>, T>();
   } else if constexpr (std::is_class_v<Plain> && kFormOf<Plain> == Form::kWhole &&
-                       std::is_trivially_copyable_v<Plain>) {
+                       std::is_trivially_copyable_v<Plain> &&
+                       spelling<Plain>().find("T = std::") == std::string_view::npos) {
     // It cannot own what an address in it leads to.
     return (Iterable<T> || may_hold_range<T>()) && holds_address<Plain>();
   } else {
@@ -149,7 +150,8 @@ template <class View, class Function>
 class CopyingView : public std::ranges::transform_view<View, CopyOfResult<Function>> {
   static_assert(std::is_reference_v<ResultOver<View, Function>>,
                 "this function's result may point into a copy of the element, which ends first. "
-                "Return a value, such as a std::string or std::tuple(a, b)");
+                "Return a value, such as a std::string or std::tuple(a, b). If it is a class "
+                "with no view in it, derive its farheap::Codec from farheap::AsBytes");
 
  public:
   CopyingView() = default;
