@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # Kind: crash or hang.
 # Promise: docs/reference/library.md: the budget covers buffers.
 # A map of small values has one of 32 MiB in each of its last eight pages. A loop or a clone is killed at a limit of 96 MiB.

@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # Kind: crash or hang (every program of a tenant is shut out).
 # Promise: ROT-1, a key works until it is retired. ROT-6, `key status` shows each node's step. cli.md allows pools that share a
 # secret, and operations.md says: "To move a server to another pool, drain it, empty its `data_dir` and run `--init`."
