@@ -31,10 +31,8 @@ void ProgramModel::fail(const std::string& what) {
 std::optional<ProgramModel::Result> ProgramModel::explain(const std::exception& error,
                                                           Instant began,
                                                           std::uint64_t losses) const {
-  const bool says_closed = is_a<Forked>(error) || absl::StrContains(error.what(), "closed") ||
-                           absl::StrContains(error.what(), "not open");
   if (is_a<HandedOver>(error) && run.is_asked_for_heap) return Result::kRefused;
-  if (is_a<UsageError>(error) && says_closed && run.is_closing) return Result::kRefused;
+  if (is_a<UsageError>(error) && run.is_closing) return Result::kRefused;
   if (is_a<UnseenFailure>(error) && dropped_call.was_in_force_since(began))
     return Result::kReported;
   if (is_a<PoolFull>(error) && full_pool.was_in_force_since(began)) return Result::kFailed;
