@@ -1,0 +1,71 @@
+# Taking the excuses out of the checkers
+
+## The problem
+
+A few hours of independent, model-run testing found 187 cases that the project's checkers had passed. Many of their excuses were granted for a whole seed: one fault excused every `Unavailable`, and one corruption excused its key for good.
+The rule is now that an error needs a cause that was in force during the call.
+
+## The program simulator
+
+| Before | Now |
+|---|---|
+| A call that threw `HandedOver` never ended in the model, so it could have had any effect. | It must have had none, and its thread goes on. |
+| Runs ended in a crash, a handover, or a close with no other thread. | Also in a close or an exit beside running threads. |
+| Every asynchronous result was taken. | `--mix dropped-calls` takes none. A write is made, or else reported. |
+
+`exit` and `on_exit` are wrapped like the other system calls, so the library's own handler runs. A child process for each run would also cover static destructors, but the pool and the model live in the same process.
+
+Tying errors to faults first failed about one seed in 100, with no fault in sight.
+
+| What showed | Cause | What was done |
+|---|---|---|
+| A miss took over 300 ms. | The stand-in for a socket answered a repeated request twice, which real sealing refuses. The client took the second answer for a trip of 200 ms, and then waited 400 ms after the next loss. | The stand-in refuses it too. |
+| The same, in one later seed of about 10,000 | Not traced. The first guess, that a timeout takes three lost datagrams, was wrong in every seed that was. | One lost datagram counts as a fault. |
+| An open took over 300 ms. | One commit of etcd in 300, and one sync in 200, is slow. | Those count as faults. |
+| An open after an exit waited for the dead owner. | For a while after a request for a handover, the leader lets an owner dial again. | It counts as a cause, for opens. |
+| A write in a full pool timed out. | The pool takes up to 3 s to find that it is full. | It counts as a cause. |
+| `count_distinct` timed out during an exit. | By reading, the writes to its temporary are held back. | An exit counts as a cause. |
+| A flush returned during an exit, after a dropped write had failed. | The exit had printed the report, and its status was 74. | The model waits for the status. |
+| A push beside a close threw `UsageError` about "a copy of an owning field". | By reading, its claim went with the heap. The type is right, and the text misleads. | The model asks only for the type. |
+
+Two seeds passed the pool's limit just after a `swap` in a full pool. A swap's journal is on loan from the repair headroom, which the check did not allow for.
+
+## The pool simulator
+
+- A corrupted key's excuse ends when a later write is saved, and a mended copy no longer counts as struck. The audit compares every other corrupted key.
+- Corruption beside a restarted copy excuses a key only once the writer has gone.
+- A lost shard no longer ends the audit of the others.
+- A wait for `accept-loss` needs a lost copy of that very shard, and `pool init` a restored etcd or a lost server.
+- Complete members are compared with the saved writes twice a second. That catches the planted `one-ack` in seed 1, where no read does.
+- `--losses` destroys last copies.
+
+Five of 46,000 fresh seeds failed.
+
+| Seed | What happened | Verdict |
+|---|---|---|
+| `620001417` and `620007794`, with `--losses --disks` | An old value | A disk was old, its twin was destroyed, and `accept-loss` took it on trust: [a known issue](operators-word.md#old-disks). The second was not traced in full. The mode now leaves that out. |
+| `610001251 --losses` | A heap opened empty. | etcd went back to empty, both holders were destroyed, and the operator forgot them. No node knew the name. The mode now leaves that out. |
+| `620001814 --losses --disks` | A server did not stop. | [Open](bugs/server-with-part-of-a-lost-shard-does-not-stop.md) |
+| `610011250 --clones` | One `DataLost` | Both members had died, and the owner was vouching for a displaced copy. The read came 0.1 ms after the record that made it whole was stored, which still said "lost". It fails on the old checker too, and is open. |
+
+| Options | Seeds |
+|---|---|
+| None | 6,000 |
+| `--losses`; `--absences`; `--forgets --absences`; `--racks`; `--clones` | 5,000 each |
+| `--disks`, alone and with `--losses` or `--absences` | 3,000 each |
+| `--disks --absences`, with `--clones`, `--forgets`, or that and `--accepts-losses` | 2,000 each |
+
+The program simulator ran 13,500 fresh seeds, about 2,000 in each of seven modes. Twelve failed, all as above. None lost a write that had returned.
+
+## farheap-chaos
+
+A clone is checked by copying its heap's history: all of it up to the command, and then only the beginnings of calls. To the checker that is a crash with those calls in flight.
+
+The new scenarios are picked only with `--all-scenarios`, so that no seed of the suite changes its faults. Each ran once alone. Longer runs took 120 s with disks, 150 s with racks, and 60 s each of `handovers` (35 of them), `clone`, `hasty-operator` and `copied-disk`.
+
+## What is left
+
+- The pool simulator still has one heap and one worker a server, and no server dies while etcd is behind. A second pool and a copied disk have random runs of their own.
+- A power cut in chaos still trusts the note that the server makes after each sync, and spares etcd. The simulated disk does not.
+- With `--capacity`, chaos accepts every `PoolFull`. It accepts a `DataLost` that names no shard once any is lost.
+- The program simulator does not check that local calls never wait, and one crash still excuses every leak.
