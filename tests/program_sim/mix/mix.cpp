@@ -2,20 +2,40 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <stdexcept>
 #include <utility>
+
+#include "runtime/api/process_heaps.hpp"
+#include "runtime/heap/core_heap.hpp"
 
 namespace farheap::sim {
 namespace {
 
+bool is_gate_shut() {
+  using Gate = runtime::HeapGate;
+  const auto heaps = runtime::copy_of_open_heaps();
+  const std::array keepers{Gate::Keeper::kHandover, Gate::Keeper::kClose, Gate::Keeper::kExit};
+  return heaps.empty() || std::ranges::any_of(keepers, [&](Gate::Keeper keeper) {
+           return heaps.front()->gate().stage(keeper) > Gate::Stage::kUnchanged;
+         });
+}
+
+// Far more than interruptions add up to, and less than an outage.
+Instant soon() {
+  return Machine::get().threads.unfrozen_now() + 5ms +
+         (20 * Machine::get().threads.longest_stall());
+}
+
 // A freeze does not count, since it may stop the caller, or a thread whose lock the caller needs.
-// Nor is there a bound while the heap ends, since every new write then waits.
+// The time starts again while the heap's gate is shut, since every new write then waits.
 void require_applied_by(Instant unfrozen, const ProgramModel& model, History& history,
                         Moment call) {
-  Machine::get().host()->after(Machine::get().threads.time_until(unfrozen), [=, &model, &history] {
-    if (model.run.is_ending()) return;
-    if (Machine::get().threads.unfrozen_now() >= unfrozen) return history.note_applied(call);
-    require_applied_by(unfrozen, model, history, call);
+  const Duration next_look = std::min<Duration>(Machine::get().threads.time_until(unfrozen), 500us);
+  Machine::get().host()->after(next_look, [=, &model, &history] {
+    const Instant due = model.run.is_ending() && is_gate_shut() ? soon() : unfrozen;
+    if (Machine::get().threads.unfrozen_now() >= due) return history.note_applied(call);
+    require_applied_by(due, model, history, call);
   });
 }
 
@@ -86,11 +106,7 @@ void Mix::step() {
 
 bool Mix::call(const std::string& what, Effect effect, FunctionRef<Answer()> make, Timing timing) {
   const Moment call = history_.begin(std::move(effect));
-  if (timing == Timing::kBeforeAnyWait) {
-    // Far more than interruptions add up to, and less than an outage.
-    const Duration soon = 5ms + (20 * Machine::get().threads.longest_stall());
-    require_applied_by(Machine::get().threads.unfrozen_now() + soon, model_, history_, call);
-  }
+  if (timing == Timing::kBeforeAnyWait) require_applied_by(soon(), model_, history_, call);
   model_.world().trace("#{} on thread {}: {} {}", call, Threads::self()->number, name_, what);
   Answer answer = kOutOfRange;
   const bool must_throw = model_.run.has_let_go;
