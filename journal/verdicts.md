@@ -173,30 +173,30 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 
 | ID | What | Verdict | Why | See |
 |---|---|---|---|---|
-| J1 | The pool simulator excuses corrupt keys too widely | not yet examined | The excuse is unchanged. | [test](../tests/sim/disks.cpp) |
-| J2 | A key's excuse never ends | not yet examined | The same. | [test](../tests/sim/model.cpp) |
-| J3 | The audit skips keys that were ever corrupt | not yet examined | The same. | [test](../tests/sim/audit.cpp) |
-| J4 | A seed that loses a shard skips most checks | not yet examined | The same. | [test](../tests/sim/audit.cpp) |
+| J1 | The pool simulator excuses corrupt keys too widely | fixed | It needs the writer to have gone, and ends at an overwrite. | [test](../tests/sim/corruptions.cpp) |
+| J2 | A key's excuse never ends | fixed | It ends at a saved overwrite. A mended copy no longer counts, and a scan is excused only by a key that it had yet to give. | [test](../tests/sim/model.cpp) |
+| J3 | The audit skips keys that were ever corrupt | fixed | Every key with a sound copy must be mended and equal. | [test](../tests/sim/audit.cpp) |
+| J4 | A seed that loses a shard skips most checks | fixed | The other shards' copies are audited, and all space must return. Counts need every shard. | [test](../tests/sim/audit.cpp) |
 | J5 | Some fresh seeds fail | open | About one in 1,000 with `--forgets`, and one full pool in 350. | [manual](../docs/internals/simulator.md) |
-| J6 | The simulator plays the operator freely | not yet examined | No cause is required for such a wait. | [test](../tests/sim/random/seed_run.cpp) |
+| J6 | The simulator plays the operator freely | fixed | A shard may wait for `accept-loss` only if it has lost a copy. `pool init` needs a restored etcd or a lost server. | [test](../tests/sim/disks.cpp) |
 | J7 | It does not time misses | not yet examined | No check was added. | [test](../tests/sim/audit.cpp) |
 | J8 | Chaos drops time bounds after a second fault | not yet examined | Its checker is unchanged. | [test](../apps/farheap-chaos/check/check_outcomes.cpp) |
 | J9 | It bounds only reads to 5 s | not yet examined | The same. | [test](../apps/farheap-chaos/check/check_outcomes.cpp) |
-| J10 | It accepts any prompt `Unavailable` | not yet examined | The same. | [test](../apps/farheap-chaos/check/check_outcomes.cpp) |
+| J10 | It accepts any prompt `Unavailable` | fixed | It needs a fault in force, but for a write that has waited 250 ms. `OutcomeUnknown` is told apart. | [test](../tests/chaos/outcomes_test.cpp) |
 | J11 | It lets a local access wait 0.5 s | not yet examined | The same. | [test](../apps/farheap-chaos/check/check_outcomes.cpp) |
 | J12 | Its limit for flushes is thrice the timeout | not yet examined | The same. | [test](../apps/farheap-chaos/check/check_outcomes.cpp) |
-| J13 | It excuses `DataLost` and `PoolFull` widely | not yet examined | The same. | [test](../apps/farheap-chaos/check/check_outcomes.cpp) |
+| J13 | It excuses `DataLost` and `PoolFull` widely | open | A `DataLost` is now held to the shard that it names. Those that name none, and `PoolFull`, are excused as before. | [journal](strict-checkers.md#what-is-left) |
 | J14 | It cannot see a leaked object | not yet examined | The same. | [test](../apps/farheap-chaos/faults/inspection.cpp) |
-| J15 | The program simulator ties no error to a fault | not yet examined | The excuse is unchanged. | [test](../tests/program_sim/model/model.cpp) |
+| J15 | The program simulator ties no error to a fault | open | Each error now needs a cause in force. Local calls are still not held to P5. | [journal](strict-checkers.md) |
 | J16 | One crash there excuses every leak | not yet examined | The same. | [test](../tests/program_sim/run/seed.cpp) |
 | J17 | It accepts a size that never held | not yet examined | The same. | [manual](../docs/internals/program-simulator.md) |
-| J18 | Chaos records none of 0.5's calls | not yet examined | None was added. | [manual](../docs/internals/chaos.md) |
+| J18 | Chaos records none of 0.5's calls | open | Pipelines, loops, handovers and clones are recorded. The other calls are not. | [manual](../docs/internals/chaos.md) |
 | J19 | Their one checker is not in the repository | not yet examined | It was not added. | [journal](release-check-0.5.md) |
 | J20 | Chaos omits corruption, quotas and budgets | not yet examined | None was added. | [manual](../docs/internals/chaos.md#what-it-does-not-check) |
-| J21 | No random checker has racks | fixed | The pool simulator has `--racks`, in `Simulator.Racks`. Chaos has none. | [test](../tests/sim/random/rack_faults.cpp) |
-| J22 | The pool simulator avoids hard cases | open | It gained a hasty operator and other pools' servers. The rest stays out. | [manual](../docs/internals/simulator.md#what-it-leaves-out) |
-| J23 | The program simulator omits exits, forks and takeovers | not yet examined | None was added. | [manual](../docs/internals/program-simulator.md#what-it-leaves-out) |
-| J24 | Power cuts trust the server's account of its syncs | not yet examined | No test drops writes below it. | [journal](real-power-loss.md) |
+| J21 | No random checker has racks | fixed | The pool simulator has `--racks`, in `Simulator.Racks`, and so has chaos. | [test](../tests/sim/random/rack_faults.cpp) |
+| J22 | The pool simulator avoids hard cases | open | It gained a hasty operator, other pools' servers and `--losses`. The rest stays out. | [manual](../docs/internals/simulator.md#what-it-leaves-out) |
+| J23 | The program simulator omits exits, forks and takeovers | open | It gained exits, closes beside threads, and dropped calls. The rest stays out. | [manual](../docs/internals/program-simulator.md#what-it-leaves-out) |
+| J24 | Power cuts trust the server's account of its syncs | open | No test of real files drops writes below the server. The simulated disk does. | [journal](real-power-loss.md) |
 | J25 | No random fault outlasts the long timers | not yet examined | No seed shortens them. | [test](../tests/sim/random/nemesis.hpp) |
 
 ## Bugs that the journal had left
