@@ -5,10 +5,10 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 
 | Verdict | Rows | Meaning |
 |---|---|---|
-| fixed | 51 | The fix and its test are in the repository. |
-| open | 53 | It is known to happen, in whole or in part. |
+| fixed | 57 | The fix and its test are in the repository. |
+| open | 58 | It is known to happen, in whole or in part. |
 | not reproduced | 6 | It was tried, and did not show. |
-| not yet examined | 91 | Nobody has tried to show or fix it since 0.5.0. |
+| not yet examined | 80 | Nobody has tried to show or fix it since 0.5.0. |
 | needs a feature | 25 | Only a new call, format or service would end it. |
 | impossible | 16 | No fix can end it while the other promises hold. Some could be narrowed. |
 
