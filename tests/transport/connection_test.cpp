@@ -208,5 +208,14 @@ TEST_F(ConnectionTest, TheHostOfAPeerThatReadsNothingAnswersThoughItsSocketIsFul
   }
 }
 
+TEST_F(ConnectionTest, APeerThatHungUpDoesNotAnswerThoughItsEndIsUnread) {
+  auto [client, server] = open_link();
+  server.connection->pause_reading(true);
+  run_until([&] { return server.connection->host_answers(); });
+  client.connection = nullptr;
+  run_until([&] { return !server.connection->host_answers(); });
+  EXPECT_TRUE(server.connection->is_open());
+}
+
 }  // namespace
 }  // namespace farheap::transport
