@@ -1,4 +1,6 @@
 // A plain read in a group's body takes part in the group, or throws.
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <atomic>
 #include <cstdlib>
@@ -109,33 +111,108 @@ TEST_F(ReadInGroupTest, NeverSeesHalfOfAnotherGroup) {
   expect_no_mix<HashMap<int, int>>(heap(), "unpinned", 50);
 }
 
-TEST_F(ReadInGroupTest, ThrowsNothingWhateverChangesWhileItWaits) {
-  auto map = heap().root<HashMap<int, int>>("map");
-  auto tree = heap().root<OrderedMap<int, int>>("tree");
-  const auto seen_beside = [&](const auto& change) {
-    map.put(1, 1), map.put(2, 1), tree.put(5000, 1);
-    map.ref(2).evict();
+class OvertakenBodyTest : public SmallHeapTest {
+ protected:
+  using Files = HashMap<int, std::string>;
+  static constexpr std::size_t kFileBytes = 50'000;
+
+  auto map() { return heap().root<HashMap<int, int>>("map"); }
+  auto tree() { return heap().root<OrderedMap<int, int>>("tree"); }
+  auto files() { return heap().root<Files>("files"); }
+
+  /// The sums of three values, each 1, that the runs of a body saw. The first run waits for
+  /// `change` between its reads.
+  template <bool kIsNoexcept>
+  std::vector<int> sums_beside(const auto& change) {
+    auto hashed = map();
+    auto ordered = tree();
+    hashed.put(1, 1), hashed.put(2, 1), ordered.put(5000, 1);
+    hashed.ref(2).evict();
     std::vector<int> sums;
-    heap().atomically([&](Group&) noexcept {
-      const int first = map.get(1).value_or(0);
-      std::optional<SlowPlainMiss> slow(std::in_place, map, 2);
-      bool has_changed = !sums.empty();
+    bool has_changed = false;
+    heap().atomically([&](Group&) noexcept(kIsNoexcept) {
+      const int first = hashed.get(1).value_or(0);
+      std::optional<SlowPlainMiss> slow(std::in_place, hashed, 2);
       const PauseAction let_go("group.released", [&] {
         if (!std::exchange(has_changed, true)) on_new_thread(change);
       });
-      const int second = map.get(2).value_or(0);
+      const int second = hashed.get(2).value_or(0);
       slow.reset();
-      sums.push_back(first + second + tree.get(5000).value_or(0));
+      sums.push_back(first + second + ordered.get(5000).value_or(0));
     });
     return sums;
-  };
+  }
+  void make_files(int count) {
+    for (int key = 0; key < count; ++key) files().put(key, pattern(key, kFileBytes));
+    for (int key = 0; key < 500; ++key) map().put(1000 + key, 0);
+  }
+  /// Sets all three to 10, and changes that many files on the way.
+  auto write_each_after_files(int count) {
+    return [this, count] {
+      for (const int key : {1, 2}) map().update(key, [](int& value) { value = 10; });
+      for (int key = 0; key < count; ++key) files().update(key, [](auto& text) { ++text[0]; });
+      // These take up the room that no file fits in.
+      for (int key = 0; key < 500; ++key) map().update(1000 + key, [](int& value) { ++value; });
+      tree().put(5000, 10);
+    };
+  }
+};
+
+TEST_F(OvertakenBodyTest, ReadsOldValuesAndThrowsNothing) {
   const auto write_each = [&] {
-    for (const int key : {1, 2}) map.update(key, [](int& value) { value = 10; });
-    for (int key = 0; key <= 5000; ++key) tree.put(key, 10);
+    for (const int key : {1, 2}) map().update(key, [](int& value) { value = 10; });
+    for (int key = 0; key <= 5000; ++key) tree().put(key, 10);
   };
-  EXPECT_EQ(seen_beside(write_each), (std::vector{3, 30}));
-  EXPECT_EQ(seen_beside([&] { map.put(1, 10), map.put(2, 10); }).back(), 21);
-  EXPECT_EQ(seen_beside([&] { map.clear(), tree.clear(); }).back(), 0);
+  EXPECT_EQ(sums_beside<true>(write_each), (std::vector{3, 30}));
+}
+
+TEST_F(OvertakenBodyTest, KeepsOldValuesWithinTheBudgetToo) {
+  constexpr int kFiles = 100;  // Over 4 MiB.
+  make_files(kFiles);
+  EXPECT_EQ(sums_beside<true>(write_each_after_files(kFiles)), (std::vector{3, 30}));
+}
+
+TEST_F(OvertakenBodyTest, StartsAgainWhereAnOldValueFoundNoRoom) {
+  constexpr int kFiles = 200;
+  make_files(kFiles);
+  EXPECT_EQ(sums_beside<false>(write_each_after_files(kFiles)), std::vector{30});
+}
+
+TEST_F(OvertakenBodyTest, StartsAgainWhereAWriterHadNoOldValue) {
+  const auto overwrite = [&] { map().put(1, 10), map().put(2, 10); };
+  for (const int sum : sums_beside<false>(overwrite)) EXPECT_TRUE(sum == 3 || sum == 21) << sum;
+  EXPECT_EQ(sums_beside<false>([&] { map().clear(), tree().clear(); }), std::vector{0});
+}
+
+// It passes while the bug shows: journal/bugs/plain-read-in-a-group-aborts-noexcept.md.
+TEST_F(OvertakenBodyTest, KnownBugAPlainReadWithNoOldValueThrowsThroughItsReader) {
+  auto hashed = map();
+  hashed.put(1, 1);
+  int runs = 0;
+  heap().atomically([&](Group&) {
+    EXPECT_EQ(hashed.contains(1), ++runs == 1);
+    if (runs != 1) return;
+    on_new_thread([&] { hashed.clear(); });
+    EXPECT_ANY_THROW(hashed.get(2));  // That would end a `noexcept` reader's process.
+  });
+  EXPECT_EQ(runs, 2);
+}
+
+TEST_F(OvertakenBodyTest, ReadsNothingOnceItHasSwallowedTheException) {
+  auto hashed = map();
+  hashed.put(1, 1), hashed.put(2, 1);
+  std::vector<int> sums;
+  bool has_changed = false;
+  heap().atomically([&](Group& group) {
+    const absl::Cleanup read_in_destructor = [&] { EXPECT_FALSE(hashed.contains(3)); };
+    const int first = hashed.get(1).value_or(0);
+    if (!std::exchange(has_changed, true)) {
+      on_new_thread([&] { hashed.clear(), hashed.put(2, 10); });
+      EXPECT_ANY_THROW(group.get(hashed, 4));
+    }
+    sums.push_back(first + hashed.get(2).value_or(0));
+  });
+  EXPECT_EQ(sums, std::vector{10});
 }
 
 // Otherwise it could go on to read what came after that group, or a part of it.

@@ -271,7 +271,7 @@ bool OpenGroup::erase(Space& space, std::string_view key) {
 bool OpenGroup::peek(Space& space, std::string_view key,
                      FunctionRef<void(std::string_view)> visit) {
   if (plain_.is_reading && plain_.is_behind) [[unlikely]] {
-    const auto found = read_behind(space, key, /*is_peek=*/true);
+    const auto found = read_behind(space, key);
     if (found) visit(*found);
     return found.has_value();
   }

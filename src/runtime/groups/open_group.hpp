@@ -140,7 +140,7 @@ class OpenGroup final : public GroupHooks {
   };
 
   std::optional<std::string_view> read_plainly(Space& space, std::string_view key);
-  std::optional<std::string_view> read_behind(Space& space, std::string_view key, bool is_peek);
+  std::optional<std::string_view> read_behind(Space& space, std::string_view key);
   std::optional<std::string_view> read_unpinned(Space& space, std::string_view key);
   /// With the group's objects still held.
   static bool wait_briefly(Space& space, std::string_view key, FunctionRef<bool()> try_pin);
@@ -221,6 +221,7 @@ class OpenGroup final : public GroupHooks {
   bool is_in_body_ = false;
   /// Those of the guards that the caller holds around the group.
   const std::size_t outer_read_pins_ = caller_.read_pins();
+  const int outer_exceptions_ = std::uncaught_exceptions();
   std::size_t shared_pins_ = 0;
   PlainReads plain_;
   /// Runs that were wasted because plain reads held too little.

@@ -6,10 +6,11 @@
 // The reader may be `noexcept`, so a plain read avoids the exception that starts the body
 // again. It waits a while before it lets go of anything. If the group is overtaken all the same,
 // the body goes on *behind*: it reads the state of before, from the old values that writers leave.
-// An object whose old value nobody had, or that found no room, it reads as it stands.
+// Only at an object whose old value nobody had, or found no room, does the read throw.
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <exception>
 #include <utility>
 
 #include "base/pause_point.hpp"
@@ -37,28 +38,31 @@ bool OpenGroup::try_read_through(const Space& space, FunctionRef<void(OpenGroup&
   OpenGroup* const group = around_read_of(space);
   if (group == nullptr) return false;
   PlainReads& plain = group->plain_;
-  if (group->is_overtaken_ && !plain.is_behind) {  // As in a destructor, while the body unwinds.
-    group->release_all();
-    return false;
-  }
   const absl::Cleanup end_read = [&, was_reading = std::exchange(plain.is_reading, true)] {
     plain.is_reading = was_reading;
     if (!plain.is_behind && !plain.has_unpinned_reads) plain.watch = nullptr;
   };
-  for (bool was_behind = false; !was_behind; plain.is_behind = true) {
-    was_behind = plain.is_behind;
+  const auto try_read = [&] {
     try {
       read(*group);
       return true;
     } catch (const Overtaken&) {  // NOLINT(bugprone-empty-catch): a task must not wait in here.
     }
     group->release_all();
-  }
-  return false;
+    return false;
+  };
+  // Writers leave no old values for objects that the group let go of before this read.
+  const bool may_fall_behind = !group->is_overtaken_ && !group->lacks_pins_;
+  if (try_read()) return true;
+  plain.is_behind = may_fall_behind;
+  if (may_fall_behind && try_read()) return true;
+  // A destructor is reading, and the body is on its way out.
+  if (std::uncaught_exceptions() > group->outer_exceptions_) return false;
+  group->restart();
 }
 
 std::optional<std::string_view> OpenGroup::read_plainly(Space& space, std::string_view key) {
-  if (plain_.is_behind) return read_behind(space, key, /*is_peek=*/false);
+  if (plain_.is_behind) return read_behind(space, key);
   if (members_.find(space, key) != nullptr) return read_member(space, key);
   if (plain_.pinned_bytes > heap_.budget().limit_bytes() / kBudgetBytesPerPlainlyPinnedByte &&
       lost_unpinned_reads_ < kMostLostUnpinnedReads &&
@@ -80,10 +84,11 @@ std::optional<std::string_view> OpenGroup::read_unpinned(Space& space, std::stri
   return plain_.copy;
 }
 
-std::optional<std::string_view> OpenGroup::read_behind(Space& space, std::string_view key,
-                                                       bool is_peek) {
+std::optional<std::string_view> OpenGroup::read_behind(Space& space, std::string_view key) {
   const Member* const known = members_.find(space, key);
   if (known != nullptr && known->change != Member::Change::kNone) return known->current();
+  // The clear may have come before the watch, whose old values are then too new.
+  if (is_cleared()) restart();
   const OutsideBody outside(*this);
   const auto show = [this](const auto& value) -> std::optional<std::string_view> {
     if (!value) return std::nullopt;
@@ -99,7 +104,7 @@ std::optional<std::string_view> OpenGroup::read_behind(Space& space, std::string
     restart();
   }
   if (const auto old = watch().old_value(space, key)) return show(*old);
-  if (!pin || is_cleared() || (!is_peek && watch().may_be_changed(space.hash(key)))) restart();
+  if (!pin || is_cleared() || watch().may_be_changed(space.hash(key))) restart();
   return show(*pin ? std::optional(pin->bytes()) : std::nullopt);
 }
 
@@ -116,7 +121,7 @@ bool OpenGroup::wait_briefly(Space& space, std::string_view key, FunctionRef<boo
 }
 
 ChangeWatch& OpenGroup::watch() {
-  if (!plain_.watch) plain_.watch = heap_.change_watches().start();
+  if (!plain_.watch) plain_.watch = heap_.change_watches().start(heap_.budget().for_old_values());
   return *plain_.watch;
 }
 

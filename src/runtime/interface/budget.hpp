@@ -19,6 +19,7 @@ class Budget {
   virtual std::int64_t room() const = 0;
 
   BufferShare& for_groups() { return for_groups_; }
+  BufferShare& for_old_values() { return for_old_values_; }
   BufferShare& for_pages() { return for_pages_; }
   BufferShare& for_pending_puts() { return for_pending_puts_; }
 
@@ -27,6 +28,7 @@ class Budget {
 
  private:
   BufferShare for_groups_{*this, 2};
+  BufferShare for_old_values_{*this, 4};
   BufferShare for_pages_{*this, 16};
   BufferShare for_pending_puts_{*this, 16};
 };

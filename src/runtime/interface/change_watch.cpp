@@ -4,7 +4,6 @@
 #include <cstddef>
 #include <mutex>
 
-#include "base/units.hpp"
 #include "runtime/interface/space.hpp"
 
 namespace farheap::runtime {
@@ -27,13 +26,14 @@ std::optional<ChangeWatch::Value> ChangeWatch::old_value(const Space& space,
   return std::optional<Value>(std::in_place, found->second);
 }
 
-void ChangeWatch::keep(const LockedObject& object, std::size_t most_bytes) {
+void ChangeWatch::keep(const LockedObject& object) {
   constexpr std::size_t kBytesPerOldValue = 128;
   const std::uint64_t hash = object.space->hash(object.key);
   if (!is_any_read_changed_ && !reads_.contains(hash)) return;
   const std::size_t bytes =
       kBytesPerOldValue + object.key.size() + object.value.value_or("").size();
-  if (may_all_be_changed_ || changed_.contains(hash) || old_bytes_ + bytes > most_bytes) return;
+  if (may_all_be_changed_ || changed_.contains(hash)) return;
+  if (!loan_.try_grow_to(old_bytes_ + bytes)) return;
   if (old_values_.try_emplace({object.space, std::string(object.key)}, object.value).second)
     old_bytes_ += bytes;
 }
@@ -44,15 +44,12 @@ void ChangeWatch::note_if_read(std::span<const std::uint64_t> hashes) {
 }
 
 void ChangeWatch::note_changes(std::span<const std::uint64_t> hashes) {
-  constexpr std::size_t kMostListedChanges = 50'000;
+  constexpr std::size_t kMostChangesWithoutOldValues = 50'000;
   note_if_read(hashes);
   if (!is_any_read_changed_) return;
-  if (changed_.size() + hashes.size() > kMostListedChanges) may_all_be_changed_ = true;
+  if (changed_.size() + hashes.size() > old_values_.size() + kMostChangesWithoutOldValues)
+    may_all_be_changed_ = true;
   if (!may_all_be_changed_) changed_.insert(hashes.begin(), hashes.end());
-}
-
-std::size_t ChangeWatches::most_old_bytes_each() const {
-  return 4 * kMiB / std::max<std::size_t>(watches_.size(), 1);
 }
 
 void ChangeWatches::for_each(auto visit) {
@@ -66,8 +63,8 @@ void ChangeWatches::for_each(auto visit) {
   any_ = !watches_.empty();
 }
 
-std::shared_ptr<ChangeWatch> ChangeWatches::start() {
-  auto watch = std::make_shared<ChangeWatch>();
+std::shared_ptr<ChangeWatch> ChangeWatches::start(BufferShare& for_old_values) {
+  auto watch = std::make_shared<ChangeWatch>(for_old_values);
   const std::lock_guard lock(lock_);
   std::erase_if(watches_, [](const auto& each) { return each.expired(); });
   watches_.push_back(watch);
@@ -77,7 +74,7 @@ std::shared_ptr<ChangeWatch> ChangeWatches::start() {
 
 void ChangeWatches::note_locked(const LockedObject& object) {
   const std::lock_guard lock(lock_);
-  for_each([&, most = most_old_bytes_each()](ChangeWatch& watch) { watch.keep(object, most); });
+  for_each([&](ChangeWatch& watch) { watch.keep(object); });
 }
 
 void ChangeWatches::note_change(std::uint64_t hash) {
@@ -91,9 +88,9 @@ bool ChangeWatches::try_note_changes(std::span<const LockedObject> objects,
   for (const LockedObject& object : objects) hashes.push_back(object.space->hash(object.key));
   const std::lock_guard lock(lock_);
   if (own != nullptr && own->is_any_read_changed()) return false;
-  for_each([&, most = most_old_bytes_each()](ChangeWatch& watch) {
+  for_each([&](ChangeWatch& watch) {
     watch.note_if_read(hashes);
-    for (const LockedObject& object : objects) watch.keep(object, most);
+    for (const LockedObject& object : objects) watch.keep(object);
     watch.note_changes(hashes);
   });
   return true;

@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "base/spin_lock.hpp"
+#include "runtime/interface/buffer_share.hpp"
 
 namespace farheap::runtime {
 
@@ -38,6 +39,8 @@ class ChangeWatch {
  public:
   using Value = std::optional<std::string>;
 
+  explicit ChangeWatch(BufferShare& for_old_values) : loan_(for_old_values) {}
+
   /// Call it before reading the object.
   void add_read(std::uint64_t hash);
   bool is_any_read_changed() const { return is_any_read_changed_; }
@@ -52,7 +55,7 @@ class ChangeWatch {
 
   /// These three need the lock.
   void note_if_read(std::span<const std::uint64_t> hashes);
-  void keep(const LockedObject& object, std::size_t most_bytes);
+  void keep(const LockedObject& object);
   void note_changes(std::span<const std::uint64_t> hashes);
 
   std::atomic<bool> is_any_read_changed_{false};
@@ -62,12 +65,13 @@ class ChangeWatch {
   bool may_all_be_changed_ = false;
   absl::flat_hash_map<std::pair<const Space*, std::string>, Value> old_values_;
   std::size_t old_bytes_ = 0;
+  BufferShare::Loan loan_;
 };
 
 class alignas(kCacheLineBytes) ChangeWatches {
  public:
   /// It is told of changes for as long as it lasts.
-  std::shared_ptr<ChangeWatch> start();
+  std::shared_ptr<ChangeWatch> start(BufferShare& for_old_values);
 
   bool any() const { return any_; }
   void note_locked(const LockedObject& object);
@@ -78,9 +82,8 @@ class alignas(kCacheLineBytes) ChangeWatches {
   void note_clear();
 
  private:
-  /// These two need the lock.
+  /// It needs the lock.
   void for_each(auto visit);
-  std::size_t most_old_bytes_each() const;
 
   std::atomic<bool> any_{false};
   SpinLock lock_;
