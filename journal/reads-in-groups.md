@@ -23,8 +23,8 @@ weighed for that. It would fetch everything twice, miss a value that changed and
 A read that waits long has three aims, and only a store of old versions for every write could meet them all: hold up no local object, show no mix, and throw nothing.
 At first the last gave way: the body went on in the state of before, and was stopped at an object that had changed since. That [aborted programs](bugs/plain-read-in-a-group-aborts-noexcept.md) that worked in 0.5.0.
 
-Now writers leave old values for such a body, from the first change to anything that it has read. Where there is none, the second aim gives way, and the read shows the object as it stands.
-That run's result is thrown away, and 0.5.0 promised nothing of its plain reads.
+Now writers leave old values for such a body, from the first change to anything that it has read. Where there is none, the read at first showed the object as it stood, which was [a wrong answer](bugs/body-sees-a-mixed-state-past-4-mib.md).
+Now the last aim gives way there, and the read throws.
 
 ## What stays outside
 

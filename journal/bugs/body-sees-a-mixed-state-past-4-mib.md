@@ -7,6 +7,11 @@ With accounts of 1 KB, none did.
 
 **Cause.** An overtaken body reads old values, of which 4 MiB are kept. Past that the read tries to start the body again. `try_read_through` swallows the exception, and the read gives the newest value.
 
-**Fix.** None yet. The guide had promised that no body sees a mix, and now lists exceptions, which is no fix. To try: keep the old values within the budget, or hold writers off. To throw again would abort a `noexcept` reader.
+**Fix.** A read with no old value lets the exception through, so the guide promises again that no body sees a mix. The same goes for a `clear`, a put of a key that is not local,
+a tree's inner nodes, and a body that has swallowed the exception. So that it seldom comes to that, old values may take a quarter of the budget too, and are charged to it.
 
-**Test.** `tests/known_bugs/body-sees-a-mixed-state-past-4-mib`, which is expected to fail.
+**Test.** `OvertakenBodyTest.*`. They replace `ReadInGroupTest.ThrowsNothingWhateverChangesWhileItWaits`, two of whose three parts required the mix.
+
+**Cost.** Such a read [ends a `noexcept` reader's process](plain-read-in-a-group-aborts-noexcept.md) again. An overtaken body can evict a quarter of the budget.
+
+**Tried and failed.** Nothing else was built. Holding writers off would deadlock with a body that waits for one, and a put of a remote key has no old value to keep.

@@ -6,10 +6,11 @@
 
 **Cause.** Nothing kept the old value, and the body was never shown a mix of states.
 
-**Fix.** Writers [leave old values](../reads-in-groups.md#what-a-plain-read-holds). With none, a body that will run again reads the object as it stands. As in 0.5.0, a read can still throw if the body holds a guard and must wait for a writer.
+**Fix,** in part. Writers [leave old values](../reads-in-groups.md#what-a-plain-read-holds). With none, the read still throws.
 
-**Test.** `ReadInGroupTest.ThrowsNothingWhateverChangesWhileItWaits` and `NeverSeesHalfOfAnotherGroup`.
+**Test.** `OvertakenBodyTest.ReadsOldValuesAndThrowsNothing` and `ReadInGroupTest.NeverSeesHalfOfAnotherGroup`. `OvertakenBodyTest.KnownBug*` shows what remains.
 
-**Cost.** Up to 4 MiB for each heap outside the budget, while such a body runs. Its plain reads can show a mix, for example after a `clear` or a put of a key that is not local.
+**Cost.** Up to 4 MiB outside the budget and a quarter of it, while such a body runs.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** Reading the object as it stands [gave wrong answers](body-sees-a-mixed-state-past-4-mib.md). A read that has no right value to return can only throw or never return,
+so a whole fix needs every old value kept, even those of a cleared map that is larger than the budget.
