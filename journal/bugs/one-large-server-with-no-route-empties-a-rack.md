@@ -10,6 +10,6 @@
 
 **Test.** `StuckPool.OneLargeServerWithNoRouteCondemnsNoRack`.
 
-**Cost.** Newcomers with no route that outnumber the old servers are no longer called `unreachable`, as in 0.5.0. `UnroutedNewcomers.*` had six of them, and now has the three that showed that bug. `StuckPool.ACrowdOfUnroutedNewcomers*` has six, and asks only that the old servers go on.
+**Cost.** None now. At first it let [six newcomers condemn the old servers](six-unrouted-newcomers-condemn-the-old-servers.md).
 
 **Tried and failed.** Nothing.

@@ -296,6 +296,8 @@ bool Roster::is_unreached_by_most(const Server& server, const std::set<ServerId>
   std::uint64_t oldest_roll = UINT64_MAX;
   for (const ServerId id : failed)
     oldest_roll = std::min(oldest_roll, servers_.at(id).shown_roll.number);
+  std::uint64_t pool_bytes = 0;
+  for (const auto& [id, any] : servers_) pool_bytes += any.up() ? 1 + any.latest.used_bytes : 0;
   for (const bool in_own_domain : {false, true}) {
     std::uint64_t tried = 0;
     std::uint64_t in_vain = 0;
@@ -312,7 +314,9 @@ bool Roster::is_unreached_by_most(const Server& server, const std::set<ServerId>
       in_vain += failed.count(id);
       in_vain_bytes += failed.count(id) * bytes;
     }
-    // Neither one large server nor many empty ones may decide it.
+    // Neither one large server nor many empty ones may decide it. The servers of one rack never
+    // have this share of the pool's data if another rack has the second copies.
+    if (in_vain >= 2 && 4 * in_vain_bytes > 3 * pool_bytes) return true;
     if (in_vain >= 2 && 2 * in_vain == tried) return 4 * in_vain_bytes > 3 * tried_bytes;
     if (tried > 0) return 2 * in_vain > tried && 2 * in_vain_bytes > tried_bytes;
   }

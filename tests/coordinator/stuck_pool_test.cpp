@@ -186,16 +186,19 @@ TEST_F(StuckPool, TheOnlyServerOfAnotherRackCondemnsNobodyWhileItReachesNobody) 
   EXPECT_EQ(status().servers_up, 3U);
 }
 
-class UnroutedNewcomers : public ModelPool, public ::testing::WithParamInterface<std::string> {};
+class UnroutedNewcomers : public ModelPool,
+                          public ::testing::WithParamInterface<std::tuple<std::string, int>> {};
 
-INSTANTIATE_TEST_SUITE_P(BesideOneRackOrThree, UnroutedNewcomers, ::testing::Values("old", ""));
+INSTANTIATE_TEST_SUITE_P(BesideOneRackOrThree, UnroutedNewcomers,
+                         ::testing::Combine(::testing::Values("old", ""), ::testing::Values(3, 6)));
 
 TEST_P(UnroutedNewcomers, DoNotOutvoteTheServersThatHoldTheData) {
-  for (int count = 0; count < 3; ++count) add_server(GetParam());
+  const auto& [old_rack, newcomers] = GetParam();
+  for (int count = 0; count < 3; ++count) add_server(old_rack);
   start(0);
   const HeapId heap = open("a", kMiB);
   run_for(1s);
-  for (int count = 0; count < 3; ++count) {
+  for (int count = 0; count < newcomers; ++count) {
     const ServerId newcomer = add_server();
     server(newcomer).fills = protocol::FillState::kRunning;
     for (const ServerId old : {1, 2, 3}) {
@@ -208,6 +211,7 @@ TEST_P(UnroutedNewcomers, DoNotOutvoteTheServersThatHoldTheData) {
   run_for(20s);
   EXPECT_EQ(members(heap), (std::set<ServerId>{2, 3}));
   EXPECT_EQ(status().shards.degraded, 0U);
+  EXPECT_EQ(status().servers.at(1).state, "up");
 }
 
 TEST(PlannedStop, IsOverForAStandbyThatHasMissedTheRestart) {
@@ -248,23 +252,18 @@ TEST_F(StuckPool, AnEmptyNewcomerThatReachesNobodyDoesNotCondemnTheLastServer) {
   EXPECT_EQ(status().servers.front().state, "up");
 }
 
-TEST_F(StuckPool, ACrowdOfUnroutedNewcomersDoesNotKeepASilentServerFromBeingReplaced) {
-  start(3);
-  const HeapId heap = open("a", kMiB);
-  run_for(1s);
-  for (int count = 0; count < 6; ++count) {
-    ModelServer& newcomer = server(add_server());
-    newcomer.fills = protocol::FillState::kRunning;
-    for (const ServerId old : {1, 2, 3}) {
-      server(old).notes.push_back(protocol::unreached_note(newcomer.about.server));
-      newcomer.notes.push_back(protocol::unreached_note(old));
+TEST_F(StuckPool, TwoLargeServersWithNoRouteCondemnNoRackThatHasACopyOfEverything) {
+  for (const char* rack : {"a", "a", "a", "a", "a", "b", "b", "b", "b"}) add_server(rack);
+  start(0);
+  for (const ServerId large : {1, 2}) {
+    server(large).overhead_bytes = 200 * kMiB;
+    for (const ServerId id : {6, 7, 8, 9}) {
+      server(id).overhead_bytes = 100 * kMiB;
+      server(large).notes.push_back(protocol::unreached_note(id));
     }
   }
   run_for(10s);
-  server(1).state = ModelServer::State::kPaused;
-  run_for(20s);
-  EXPECT_FALSE(members(heap).contains(1));
-  EXPECT_EQ(status().servers.at(1).state, "up");
+  EXPECT_EQ(status().servers_up, 9U);
 }
 
 TEST_F(StuckPool, OneLargeServerWithNoRouteCondemnsNoRack) {
