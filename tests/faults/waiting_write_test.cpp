@@ -441,9 +441,9 @@ TEST_F(WaitingWrite, ThatCopiesALargeValueTakesFreeRoomUntilAnotherNeedsIt) {
   remote.evict();
   const auto text = large.make<std::string>(9 * kMiB, 'a');
   large.flush();
-  WriteGuard<std::string> guard = text.write();  // Until it is changed, it may be evicted.
-  (*guard)[0] = 'b';
+  WriteGuard<std::string> guard = text.write();  // Until it is pinned, it may be evicted.
   pause_the_pool();
+  EXPECT_NO_THROW((*guard)[0] = 'b');
   for (int turn = 1; turn < 4; ++turn) {
     guard.reset();
     guard = text.write();

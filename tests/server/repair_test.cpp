@@ -50,6 +50,23 @@ class Repair : public ReplicaTest {
     EXPECT_EQ(tombstones(id), 0U);
   }
 
+  /// Of server 3, from server 1.
+  void fill_beside_writes() {
+    int rounds = 0;
+    for (; fill_state(3) == FillState::kRunning; ++rounds) {
+      step();
+      save_some({1, 3});
+      ASSERT_EQ(owner_at(3).read_datagram("1"), protocol::ReadStatus::kNotServed);
+    }
+    EXPECT_GT(rounds, 20);
+  }
+
+  void complete_and_compare() {
+    complete_and_check(3);
+    EXPECT_EQ(used_bytes(3), used_bytes(1));
+    EXPECT_EQ(digest(3), digest(1));
+  }
+
   std::string digest(protocol::ServerId id) {
     server(id).replica.on_control(protocol::WantDigest{kHeap, 0});
     while (server(id).replica.work()) {
@@ -73,17 +90,21 @@ TEST_F(Repair, RacesWithWritesAndErasesAndServesNoReadUntilComplete) {
   set_members({{1}, filling(3, 1)});
   publish();
   EXPECT_EQ(used_bytes(2), 0U);
-  int rounds = 0;
-  for (; fill_state(3) == FillState::kRunning; ++rounds) {
-    step();
-    save_some({1, 3});
-    ASSERT_EQ(owner_at(3).read_datagram("1"), protocol::ReadStatus::kNotServed);
-  }
-  EXPECT_GT(rounds, 20);
+  fill_beside_writes();
   EXPECT_EQ(tombstones(1), 0U) << "no copy could have missed an erasure";
-  complete_and_check(3);
-  EXPECT_EQ(used_bytes(3), used_bytes(1));
-  EXPECT_EQ(digest(3), digest(1));
+  complete_and_compare();
+}
+
+TEST_F(Repair, RacesWithWritesAndErasesAndKeepsTombstonesForAnOustedCopy) {
+  shard().ousted = {{2, 0, record.epoch + 1}};
+  set_members({{1}, filling(3, 1)});
+  publish();
+  EXPECT_GT(used_bytes(2), 0U);
+  fill_beside_writes();
+  EXPECT_GT(tombstones(1), 0U);
+  EXPECT_GT(tombstones(3), 0U);
+  complete_and_compare();
+  EXPECT_EQ(used_bytes(2), 0U);
 }
 
 TEST_F(Repair, WaitsUntilTheSourceRefusesTheOldEpoch) {
