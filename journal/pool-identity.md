@@ -35,7 +35,7 @@ A refusal alone would let their heaps' names open empty, so while such a server 
 
 ## What is left
 
-- Two pools that are both still of 0.5 are told apart only by the servers that they name. With an empty etcd and no note, the first to be heard is believed.
+- Two pools that are both still of 0.5 are told apart only by the servers that they name. With an empty etcd and no note, the first to be heard is believed, but no name is called absent while the other is heard.
 - An etcd of 0.5 is [told from a backup](bugs/etcd-of-an-older-pool-passes-for-a-backup.md) only by the servers that it names.
 - A disk whose every roll is damaged names no pool.
 - A pool that is started from copies of another's etcd and disks has its ID.

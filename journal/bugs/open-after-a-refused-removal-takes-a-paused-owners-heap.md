@@ -7,6 +7,13 @@ Without the removal, the open threw `HeapInUse`.
 
 **Cause.** Only `check_takeover` calls `ping_through_servers`. A removal runs the same contest without it, and leaves that running. So the open inherits 3 s of silence in which nobody asked the owner's host.
 
-**Fix.** None yet, and none was tried. One to try: call `ping_through_servers` in `contest_owner`.
+**Fix.** `contest_owner` itself pings through the servers, whoever runs it. Two siblings were found by reading, and shown in the model:
 
-**Test.** `tests/known_bugs/open-after-a-refused-removal-takes-a-paused-owners-heap`, which is expected to fail.
+- It pinged through them only while the owner had no link to the leader. A paused owner whose host was cut off from the leader alone lost its heap. It now always does.
+- If a paused owner's link broke just before the 3 s were up, its host's answers were forgotten, and the silence was not. The contest now starts again.
+
+**Test.** `Ownerships.APausedOwner*`.
+
+**Cost.** While someone asks for a silent owner's heap, a small message to each of its servers for each request.
+
+**Tried and failed.** Pinging always did not close the second sibling: the verdict came before the servers' second answer.

@@ -84,6 +84,17 @@ bool CatalogCheck::catalog_matches() const {
          pool.catalog.digest() == newest().note(protocol::Roll::Note::kDigest);
 }
 
+bool CatalogCheck::last_roll_is_unpublished() const {
+  if (heard.number >= stored.number || is_behind_note()) return false;
+  const auto follows = [&](const Server& one) { return one.shown_roll.term == term; };
+  const auto most_follow = [&](const ServerList& group) {
+    return Poll(pool.roster, group, follows).most();
+  };
+  const Witnesses witnesses = Witnesses::of(stored);
+  return most_follow(witnesses.present) &&
+         (witnesses.former.empty() || most_follow(witnesses.former));
+}
+
 ServerList CatalogCheck::unaccounted(ServerList servers) const {
   std::erase_if(servers, [&](const protocol::ServerAddress& named) {
     const Server* server = pool.roster.find(named.server);

@@ -64,9 +64,9 @@ HeapReply look_up(Pool& pool, const std::string& tenant, const protocol::FindHea
   if (request.heap == 0) heaps = pool.catalog.named(tenant, request.name);
   if (Heap* heap = tenants_heap(pool, tenant, request.heap)) heaps.push_back(heap);
   // Sizes, too, are unknown until the servers have reported.
-  if ((heaps.empty() || request.clone_name) && !knows_every_name(pool)) {
-    return {.verdict = Verdict::kRetry,
-            .message = "etcd's list of heaps is being checked against the servers"};
+  if (heaps.empty() || request.clone_name) {
+    if (std::string doubt = reason_to_doubt_absence(pool); !doubt.empty())
+      return {.verdict = Verdict::kRetry, .message = std::move(doubt)};
   }
   if (heaps.size() != 1) {
     return {.verdict = heaps.empty() ? Verdict::kNotFound : Verdict::kInvalid,

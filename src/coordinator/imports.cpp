@@ -62,10 +62,8 @@ protocol::HeapReply name_unfinished_heap(Pool& pool, Heap& heap, const std::stri
     return {.verdict = Verdict::kInvalid, .message = "the heap is not being imported"};
   if (std::string doubt = reason_to_doubt(pool, heap); !doubt.empty())
     return {.verdict = Verdict::kRetry, .message = std::move(doubt)};
-  if (!knows_every_name(pool)) {
-    return {.verdict = Verdict::kRetry,
-            .message = "etcd's list of heaps is being checked against the servers"};
-  }
+  if (std::string doubt = reason_to_doubt_absence(pool); !doubt.empty())
+    return {.verdict = Verdict::kRetry, .message = std::move(doubt)};
   if (std::ranges::any_of(heap.record.shards, &protocol::Shard::lost))
     return {.verdict = Verdict::kRetry, .message = "the new heap has lost every copy of a shard"};
   protocol::HeapReply reply = check_new_name(pool, heap.record.tenant, name);

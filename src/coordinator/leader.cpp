@@ -125,7 +125,8 @@ void Leader::link_closed(LinkId link) {
     if (heap == nullptr || heap->owner_link != link) continue;
     heap->owner_link = 0;
     heap->owner_answered = false;
-    heap->host_answers = {};
+    // A paused owner's host must have time to answer again, through the servers.
+    if (std::exchange(heap->host_answers, {}).active(pool_.now)) heap->contest = {};
   }
 }
 

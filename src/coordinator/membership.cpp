@@ -98,7 +98,7 @@ Admission Membership::admit_newcomer(ServerId server, const protocol::Roll& roll
   if (noted.empty() && stored_roll_.servers.empty()) return {};
   // Whoever's that roll is, this pool's will replace it.
   if (!holds_heaps && roll.number < stored_roll_.number) return {};
-  return {Admission::Kind::kRefused,
+  return {Admission::Kind::kNamesake,
           "it comes from a pool of release 0.5 or earlier that shares no server with this one; "
           "start it with that pool's settings, or with an empty `data_dir` to give up what it "
           "holds. Only if it has heaps that this pool has lost, restart the coordinators with an "

@@ -23,7 +23,8 @@ struct Admission {
     kAdmitted,
     kAwaitsStore,
     kRefused,
-    /// Refused, but its pool has these very settings. So it may be this one from before an init.
+    /// Refused, but its pool has these very settings, or does not say. So it may be this one, from
+    /// before an init or the loss of etcd.
     kNamesake,
   };
 

@@ -67,11 +67,8 @@ HeapReply check_heap_count(Pool& pool, const std::string& tenant) {
 }
 
 HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::OpenHeap& request) {
-  if (!knows_every_name(pool)) {
-    return refusal(Verdict::kRetry, "etcd's list of heaps is being checked against the servers");
-  }
-  if (const std::string* hider = pool.refused.hider_of_heaps()) {
-    return refusal(Verdict::kRetry, "the heap may be from before `farheap pool init`: " + *hider);
+  if (std::string doubt = reason_to_doubt_absence(pool); !doubt.empty()) {
+    return refusal(Verdict::kRetry, std::move(doubt));
   }
   if (!request.create) {
     return refusal(Verdict::kNotFound,
@@ -91,7 +88,7 @@ HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::
   return check_heap_count(pool, tenant);
 }
 
-// An owner that was paused before this leader began has no link here, but still has them there.
+// A paused owner cannot replace a link to the leader, but still has those to its servers.
 void ping_through_servers(Pool& pool, const Heap& heap) {
   for (const auto& named : heap.record.servers) {
     const Server* server = pool.roster.find(named.server);
@@ -129,7 +126,6 @@ HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& reque
                      fmt::format("heap '{}' is open in {}; close it there, or ask to take it over",
                                  request.name, protocol::owner_name(heap.record)));
     case OwnerState::kNotYetKnown:
-      if (heap.owner_link == 0) ping_through_servers(pool, heap);
       break;
   }
   return refusal(Verdict::kRetry, protocol::OpenHeap::kOwnerIsAsked);
@@ -215,6 +211,12 @@ bool knows_every_name(Pool& pool) {
   return pool.has_heard_every_server() && pool.unrecovered.empty();
 }
 
+std::string reason_to_doubt_absence(Pool& pool) {
+  if (!knows_every_name(pool)) return "etcd's list of heaps is being checked against the servers";
+  const std::string* hider = pool.refused.hider_of_heaps();
+  return hider != nullptr ? "a heap of that name may be on a refused server: " + *hider : "";
+}
+
 bool valid_name(const std::string& name) {
   return !name.empty() && name.size() <= protocol::kMaxNameBytes &&
          std::ranges::none_of(name, absl::ascii_iscntrl);
@@ -241,6 +243,7 @@ OwnerState contest_owner(Pool& pool, Heap& heap) {
     return OwnerState::kAnswering;
   }
   pool.actions.send(heap.owner_link, protocol::OwnerPing{{heap.id(), heap.record.owner_epoch}});
+  ping_through_servers(pool, heap);
   const Sightings seen = sightings_of_owner(pool, heap);
   // One who keeps asking would otherwise win the heap at the first reset of the owner's
   // connections.

@@ -19,6 +19,17 @@
 
 namespace farheap::coordinator {
 
+/// A heap's change of owner by force, with all that it takes to undo it.
+struct Takeover {
+  HeapId heap = 0;
+  std::uint64_t token = 0;
+  // Of the owner that it deposes.
+  Epoch owner_epoch = 0;
+  std::uint64_t owner_token = 0;
+  std::string owner_label;
+  FARHEAP_FIELDS(heap, token, owner_epoch, owner_token, owner_label)
+};
+
 struct Pool {
   const Policy& policy;
   Roster& roster;
@@ -44,6 +55,8 @@ struct Pool {
   std::map<HeapId, Epoch> namings;
   /// Requests for a handover that wait for the store, by the link of whoever asks.
   std::set<std::pair<LinkId, HeapId>> waiting_handovers;
+  /// The last of each heap, while its asker is linked.
+  std::map<HeapId, Takeover> takeovers;
   /// Why the servers cannot vouch for the store just now. Until this is empty no heap opens or
   /// closes, and no shard moves.
   std::string standstill;

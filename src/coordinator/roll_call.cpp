@@ -6,6 +6,7 @@
 #include "coordinator/dark_domains.hpp"
 #include "coordinator/forgotten_servers.hpp"
 #include "coordinator/recovery.hpp"
+#include "coordinator/takeovers.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -184,6 +185,7 @@ void RollCall::check_catalog(Pool& pool, bool thorough) {
     pool.standstill = *doubt;
     return;
   }
+  if (catalog_check(pool).last_roll_is_unpublished()) take_back_takeovers(pool, stored_);
   step_ = Step::kFirstRollDue;
   pool.strays.learn_from(heard_, pool.now);
   pool.sizes.learn_from(heard_);
@@ -273,6 +275,7 @@ void RollCall::draw_up(Pool& pool) {
   }
   pool.outdated.attach_to(stored_);
   attach_dark_domains(pool, stored_);
+  attach_unpublished_takeovers(pool, stored_);
   step_ = Step::kStoringRoll;
 }
 

@@ -1,8 +1,39 @@
 #include "coordinator/takeovers.hpp"
 
+#include <algorithm>
 #include <utility>
+#include <vector>
 
 namespace farheap::coordinator {
+namespace {
+
+struct ListedTakeovers {
+  std::vector<Takeover> takeovers;
+  FARHEAP_FIELDS(takeovers)
+};
+
+bool is_unpublished(const Heap& heap, const Takeover& takeover) {
+  return heap.record.owner_token == takeover.token && heap.published &&
+         heap.published->owner_epoch == takeover.owner_epoch &&
+         heap.seen_through <= heap.published->epoch;
+}
+
+bool some_server_has_record(Pool& pool, const Heap& heap) {
+  return std::ranges::any_of(pool.roster.servers(), [&](const auto& entry) {
+    const protocol::HeapReport* report = entry.second.report_on(heap.id());
+    return report != nullptr && report->epoch >= heap.record.epoch;
+  });
+}
+
+void take_back(Pool& pool, Heap& heap, const Takeover& takeover) {
+  HeapRecord& record = pool.catalog.retract(heap);
+  record.owner_epoch = takeover.owner_epoch;
+  record.owner_token = takeover.owner_token;
+  record.owner_label = takeover.owner_label;
+  std::erase(heap.deposed_tokens, takeover.owner_token);
+}
+
+}  // namespace
 
 void Takeovers::when_store_works(LinkId link, std::function<void()> go_on) {
   ++awaiting_store_[link];
@@ -17,35 +48,50 @@ void Takeovers::when_store_works(LinkId link, std::function<void()> go_on) {
 void Takeovers::note_request(const Heap& heap, std::uint64_t token, LinkId link) {
   const HeapRecord& record = heap.record;
   if (record.owner_token == token) {
-    const auto found = granted_.find(heap.id());
-    if (found != granted_.end() && found->second.token == token) found->second.links.insert(link);
+    const auto found = pool_.takeovers.find(heap.id());
+    if (found != pool_.takeovers.end() && found->second.token == token)
+      askers_[heap.id()].insert(link);
   } else if (record.owner_token != 0) {
-    granted_[heap.id()] = {
-        token, {link}, record.owner_epoch, record.owner_token, record.owner_label};
+    pool_.takeovers[heap.id()] = {heap.id(), token, record.owner_epoch, record.owner_token,
+                                  record.owner_label};
+    askers_[heap.id()] = {link};
   }
 }
 
 void Takeovers::link_closed(LinkId link) {
   awaiting_store_.erase(link);
-  for (auto& [id, takeover] : granted_) {
-    takeover.links.erase(link);
-    if (takeover.links.empty()) take_back(id, takeover);
+  for (auto& [id, links] : askers_) {
+    links.erase(link);
+    if (!links.empty()) continue;
+    const Takeover& takeover = pool_.takeovers.at(id);
+    Heap* heap = pool_.catalog.find(id);
+    if (heap != nullptr && pool_.catalog_checked && is_unpublished(*heap, takeover))
+      take_back(pool_, *heap, takeover);
+    pool_.takeovers.erase(id);
   }
-  std::erase_if(granted_, [](const auto& entry) { return entry.second.links.empty(); });
+  std::erase_if(askers_, [](const auto& entry) { return entry.second.empty(); });
 }
 
-void Takeovers::take_back(HeapId id, const Takeover& takeover) {
-  Heap* heap = pool_.catalog.find(id);
-  if (heap == nullptr || !pool_.catalog_checked || heap->record.owner_token != takeover.token ||
-      !heap->published || heap->published->owner_epoch != takeover.owner_epoch ||
-      heap->seen_through > heap->published->epoch) {
-    return;
+void attach_unpublished_takeovers(Pool& pool, protocol::Roll& roll) {
+  ListedTakeovers listed;
+  for (const auto& [id, takeover] : pool.takeovers) {
+    const Heap* heap = pool.catalog.find(id);
+    if (heap != nullptr && is_unpublished(*heap, takeover)) listed.takeovers.push_back(takeover);
   }
-  HeapRecord& record = pool_.catalog.retract(*heap);
-  record.owner_epoch = takeover.owner_epoch;
-  record.owner_token = takeover.owner_token;
-  record.owner_label = takeover.owner_label;
-  std::erase(heap->deposed_tokens, takeover.owner_token);
+  if (!listed.takeovers.empty()) roll.attach(protocol::Roll::kTakeovers, protocol::encode(listed));
+}
+
+void take_back_takeovers(Pool& pool, const protocol::Roll& roll) {
+  const auto listed = protocol::decode<ListedTakeovers>(roll.attached(protocol::Roll::kTakeovers));
+  if (!listed) return;
+  for (const Takeover& takeover : listed->takeovers) {
+    Heap* heap = pool.catalog.find(takeover.heap);
+    // A leader that has published before is the one that granted it, and may yet answer its asker.
+    if (heap != nullptr && !heap->published && heap->record.owner_token == takeover.token &&
+        !some_server_has_record(pool, *heap)) {
+      take_back(pool, *heap, takeover);
+    }
+  }
 }
 
 }  // namespace farheap::coordinator

@@ -1,7 +1,8 @@
 // Keeps a takeover that its asker has given up from fencing the owner.
 //
 // A takeover is drafted only once etcd is seen to work. If its asker then hangs up before the
-// record is published, a later record gives the heap back, and nobody sees the first.
+// record is published, a later record gives the heap back, and nobody sees the first. So does
+// the next leader, if the witnesses show that the record was never published.
 #pragma once
 
 #include <functional>
@@ -24,20 +25,14 @@ class Takeovers {
   void link_closed(LinkId link);
 
  private:
-  struct Takeover {
-    std::uint64_t token = 0;
-    std::set<LinkId> links;  // On which it has been asked for.
-    // Of the owner that it deposes.
-    Epoch owner_epoch = 0;
-    std::uint64_t owner_token = 0;
-    std::string owner_label;
-  };
-
-  void take_back(HeapId id, const Takeover& takeover);
-
   Pool& pool_;
   std::map<LinkId, int> awaiting_store_;
-  std::map<HeapId, Takeover> granted_;
+  std::map<HeapId, std::set<LinkId>> askers_;
 };
+
+/// For a roll that is about to be stored.
+void attach_unpublished_takeovers(Pool& pool, protocol::Roll& roll);
+/// For a new leader that has found the roll in etcd, and knows that it was never published.
+void take_back_takeovers(Pool& pool, const protocol::Roll& roll);
 
 }  // namespace farheap::coordinator

@@ -12,6 +12,7 @@ using namespace protocol;
 
 std::optional<ControlMessage> ModelServer::obey(const ControlMessage& message) {
   if (const auto* allowed = std::get_if<Allowance>(&message)) allowance = *allowed;
+  if (std::holds_alternative<OwnerPing>(message) && hears_owners_hosts) return message;
   if (const auto* roll = std::get_if<Roll>(&message)) {
     rolls.offer(*roll);
     return rolls.held();

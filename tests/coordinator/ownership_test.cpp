@@ -272,6 +272,28 @@ TEST_F(Ownerships, ASilentOwnerThatIsStillConnectedKeepsItsHeapFromRemoval) {
   }
 }
 
+TEST_F(Ownerships, APausedOwnerWithNoLinkKeepsItsHeapFromAnOpenAfterARefusedRemoval) {
+  nodes[0].machine->link_closed(kClient, now);
+  for (ModelServer& model : servers) model.hears_owners_hosts = true;
+  while (call("heap.remove", {{"heap", "a"}}).verdict == Verdict::kRetry) run_for(100ms);
+  EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kInUse);
+}
+
+TEST_F(Ownerships, APausedOwnerWhoseHostOnlyTheServersHearKeepsItsHeap) {
+  for (ModelServer& model : servers) model.hears_owners_hosts = true;
+  EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kInUse);
+}
+
+TEST_F(Ownerships, APausedOwnerKeepsItsHeapIfItsLinkBreaksAtTheEndOfAContest) {
+  for (ModelServer& model : servers) model.hears_owners_hosts = true;
+  for (const Instant end = now + policy.owner_timeout; now < end; run_for(100ms)) {
+    ASSERT_EQ(ask(rival, kRival).verdict, Verdict::kRetry);
+    nodes[0].machine->host_acknowledged(kClient);
+  }
+  nodes[0].machine->link_closed(kClient, now);
+  EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kInUse);
+}
+
 class StalledTakeover : public Ownerships {
  protected:
   /// The store stalls after the write that shows it to work, and before the new owner's.
@@ -286,6 +308,15 @@ class StalledTakeover : public Ownerships {
     nodes[0].machine->link_closed(link, now);
     stalls_after_transactions = SIZE_MAX;
     run_for(2s);
+  }
+
+  /// etcd takes the new owner, but the leader never hears so.
+  void give_up_and_lose_the_leader() {
+    lose_store_replies = true;
+    give_up(kRival);
+    lose_store_replies = false;
+    ASSERT_EQ(record(heap).owner_token, takeover.token);
+    restart_coordinator(0);
   }
 
   const OpenHeap takeover{.name = "a", .take_over = true, .token = 77};
@@ -310,13 +341,39 @@ TEST_F(StalledTakeover, SucceedsIfItsAskerHasOnlyDialledAgain) {
   EXPECT_EQ(ask(Watch{.owner = first}).verdict, Verdict::kFenced);
 }
 
-// Expected to fail: journal/bugs/abandoned-take-over-fences-the-owner-later.md.
-TEST_F(StalledTakeover, KnownBugFencesTheOwnerIfTheLeaderEndsBeforeItHasBeenTakenBack) {
-  lose_store_replies = true;
-  give_up(kRival);
-  lose_store_replies = false;
+TEST_F(StalledTakeover, FencesNobodyIfTheLeaderEndsBeforeItHasBeenTakenBack) {
+  const HeapRecord before = record(heap);
+  give_up_and_lose_the_leader();
+  run_for(2s);
+  EXPECT_EQ(insist(Watch{.owner = first}).verdict, Verdict::kOk);
+  EXPECT_EQ(record(heap).owner_token, before.owner_token);
+  EXPECT_EQ(record(heap).owner_label, before.owner_label);
+  for (const ServerId id : members(heap)) EXPECT_EQ(server(id).records.at(heap), record(heap));
+  EXPECT_EQ(insist(takeover, kThird).record.value().owner_epoch, 2U);
+}
+
+TEST_F(StalledTakeover, FencesNobodyIfAWitnessEndsWithTheLeader) {
+  give_up_and_lose_the_leader();
+  kill(3);
+  run_for(2s);
+  EXPECT_EQ(insist(Watch{.owner = first}).verdict, Verdict::kOk);
+}
+
+TEST_F(StalledTakeover, StandsUnderTheNextLeaderOnceItHasBeenPublished) {
+  for (ModelServer& model : servers) model.gets_records = false;
+  stalls_after_transactions = SIZE_MAX;
+  run_for(200ms);
+  ASSERT_EQ(ask(Watch{.owner = first}).verdict, Verdict::kFenced);
   restart_coordinator(0);
   run_for(2s);
+  EXPECT_EQ(record(heap).owner_token, takeover.token);
+}
+
+// Expected to fail: journal/bugs/abandoned-take-over-fences-the-owner-later.md.
+TEST_F(StalledTakeover, KnownBugFencesTheOwnerIfMostWitnessesEndWithTheLeader) {
+  give_up_and_lose_the_leader();
+  for (const ServerId id : {2, 3}) restart(id);
+  run_for(5s);
   const Verdict verdict = insist(Watch{.owner = first}).verdict;
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::kFenced), "verdict");
 }

@@ -291,13 +291,39 @@ TEST_F(TwoPools, ABackupFromBeforePoolsHadIdentitiesServesThoughEveryServerHasRe
   expect_only_our_heap();
 }
 
-// Expected to fail: journal/bugs/etcd-of-an-older-pool-passes-for-a-backup.md.
-TEST_F(TwoPools, KnownBugAnEmptyEtcdWithNoNoteTakesTheFirstPoolThatHasNoIdentity) {
-  start_both(own_home());
-  remove_identity({1, 2, 3, 4, 5, 6});
+class TwoPoolsWithNoIdentity : public TwoPools {
+ protected:
+  void SetUp() override {
+    start_both(own_home());
+    remove_identity({1, 2, 3, 4, 5, 6});
+    store = {};
+    noted_servers.clear();
+  }
+};
+
+TEST_F(TwoPoolsWithNoIdentity, AnEmptyEtcdThatHearsBothCallsNoHeapAbsent) {
+  restart_with_the_strangers_first();
+  for (const protocol::HeapReply& reply :
+       {insist(protocol::FindHeap{.name = "ours"}),
+        insist(protocol::OpenHeap{.name = "ours", .token = 99})}) {
+    EXPECT_EQ(reply.verdict, Verdict::kRetry);
+    EXPECT_THAT(reply.message, ::testing::HasSubstr("with an empty etcd and `state_dir`"));
+  }
+
+  set_running({1, 2, 3}, false);
   store = {};
   noted_servers.clear();
-  restart_with_the_strangers_first();
+  restart_coordinator(0);
+  run_for(5s);
+  expect_only_our_heap();
+}
+
+// Expected to fail: journal/bugs/etcd-of-an-older-pool-passes-for-a-backup.md.
+TEST_F(TwoPoolsWithNoIdentity, KnownBugAnEmptyEtcdThatHearsOnlyTheOtherTakesThat) {
+  set_running({4, 5, 6}, false);
+  set_running({1, 2, 3}, true);
+  restart_coordinator(0);
+  run_for(5s);
   const Verdict verdict = insist(protocol::FindHeap{.name = "ours"}).verdict;
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::kNotFound), "verdict");
 }
