@@ -7,6 +7,7 @@
 #endif
 
 #include <array>
+#include <bit>
 #include <climits>
 #include <cstring>
 
@@ -58,11 +59,13 @@ template <bool kCopies>
 constexpr std::uint32_t kPolynomial = 0x82F63B78;
 constexpr std::uint32_t kOne = 1U << 31;
 
+constexpr std::uint32_t times_x(std::uint32_t a) { return (a >> 1) ^ (kPolynomial & -(a & 1)); }
+
 constexpr std::uint32_t multiply(std::uint32_t a, std::uint32_t b) {
   std::uint32_t product = 0;
   for (int bit = 31; bit >= 0; --bit) {
     product ^= b & -((a >> bit) & 1);
-    b = (b >> 1) ^ (kPolynomial & -(b & 1));
+    b = times_x(b);
   }
   return product;
 }
@@ -116,6 +119,24 @@ std::uint32_t crc32c_join(std::uint32_t of_a, std::uint32_t of_b, std::uint32_t 
   const std::uint32_t crc = ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~previous);
   clear_upper_registers();
   return crc;
+}
+
+bool check_or_correct(std::span<char> bytes, std::uint32_t& checksum) noexcept {
+  const std::uint32_t difference = crc32c({bytes.data(), bytes.size()}) ^ checksum;
+  if (difference == 0) return true;
+  if (std::has_single_bit(difference)) {
+    checksum ^= difference;
+    return true;
+  }
+  // What a bit adds to the checksum depends only on how many follow it.
+  std::uint32_t effect = kPolynomial;
+  for (std::size_t bit = bytes.size() * CHAR_BIT; bit-- > 0; effect = times_x(effect)) {
+    if (effect != difference) continue;
+    char& byte = bytes[bit / CHAR_BIT];
+    byte = static_cast<char>(byte ^ (1 << (bit % CHAR_BIT)));
+    return true;
+  }
+  return false;
 }
 
 std::uint32_t copy_with_crc32c(char* target, std::string_view bytes,

@@ -52,6 +52,25 @@ TEST(Crc32cTest, EveryLengthMatchesItsBytesOneByOneAndIsCopiedExactly) {
   }
 }
 
+TEST(Crc32cTest, CorrectsAnyOneFlippedBitAndTakesNoTwoForOne) {
+  const std::string sound = "twenty bytes of text";
+  const std::size_t text_bits = sound.size() * 8;
+  for (std::size_t first = 0; first < text_bits + 32; ++first) {
+    for (std::size_t second = 0; second <= first; ++second) {
+      std::string text = sound;
+      std::uint32_t checksum = crc32c(sound);
+      const auto flip = [&](std::size_t bit) {
+        if (bit >= text_bits) checksum ^= 1U << (bit - text_bits);
+        if (bit < text_bits) text[bit / 8] = static_cast<char>(text[bit / 8] ^ (1 << (bit % 8)));
+      };
+      flip(first);
+      if (second != first) flip(second);
+      ASSERT_EQ(check_or_correct(text, checksum), second == first);
+      ASSERT_TRUE(second != first || (text == sound && checksum == crc32c(sound)));
+    }
+  }
+}
+
 TEST(CheckDeathTest, NamesTheCondition) { EXPECT_DEATH(FARHEAP_CHECK(1 + 1 == 3), "1 \\+ 1 == 3"); }
 
 TEST(MappingTest, IsAlignedAndReleasesOnlyWholePagesInTheRange) {

@@ -1,6 +1,7 @@
 // One flipped bit in what describes or locates a stored object changes no answer.
 #include <climits>
 #include <map>
+#include <tuple>
 
 #include "server/replica/table_map.hpp"
 #include "server/replica_fixture.hpp"
@@ -107,7 +108,25 @@ TEST_F(FlippedBitDeathTest, InAContainersNameEndsTheServerBeforeItReadsAsEmpty) 
   EXPECT_DEATH(read(), "mark_of");
 }
 
-TEST_F(FlippedBitDeathTest, InATailEndsTheServerBeforeAKeyEscapesLevelling) {
+TEST_F(FlippedBit, InATailIsCorrected) {
+  for (const bool erased : {false, true}) {
+    const KeyLog::Entry entry{{3, 9}, 1, erased, "key"};
+    KeyLog tail(*std::pmr::new_delete_resource());
+    tail.push(entry);
+    const auto expect_entry = [&](const KeyLog::Entry& read) {
+      EXPECT_EQ(std::tie(read.version, read.container, read.erased, read.key, read.replaced),
+                std::tie(entry.version, entry.container, entry.erased, entry.key, entry.replaced));
+      return false;
+    };
+    const std::string_view key = tail.front().key;
+    const char* const start = key.data() + key.size() - entry.bytes();
+    with_each_bit_flipped(start, entry.bytes(),
+                          [&] { EXPECT_EQ(tail.read_from(0, expect_entry), 0U); });
+    if (erased) with_each_bit_flipped(start, entry.bytes(), [&] { expect_entry(tail.front()); });
+  }
+}
+
+TEST_F(FlippedBitDeathTest, TwiceInATailEndsTheServerBeforeAKeyEscapesLevelling) {
   const KeyLog::Entry entry{{3, 9}, 1, false, "key"};
   for (std::size_t byte = 0; byte < entry.bytes(); ++byte) {
     const auto read = [&] {
@@ -115,70 +134,95 @@ TEST_F(FlippedBitDeathTest, InATailEndsTheServerBeforeAKeyEscapesLevelling) {
       tail.push(entry);
       const std::string_view key = tail.front().key;
       const_cast<char*>(key.data() + key.size() - entry.bytes())[byte] ^=
-          static_cast<char>(1 << (byte % 8));
+          static_cast<char>(3 << (byte % 7));
       tail.read_from(0, [](const KeyLog::Entry&) { return true; });
     };
-    EXPECT_DEATH(read(), "has_even_columns") << byte;
+    EXPECT_DEATH(read(), "check_or_correct") << byte;
   }
 }
 
-TEST_F(FlippedBitDeathTest, InASavedKeyEndsTheServerOnlyIfItNamesATombstone) {
+TEST_F(FlippedBitDeathTest, TwiceInASavedKeyEndsTheServerOnlyIfItNamesATombstone) {
   const auto retire = [](bool erased) {
     KeyLog tail(*std::pmr::new_delete_resource());
     tail.push({{3, 9}, 1, erased, "key"});
-    *const_cast<char*>(tail.front().key.data()) ^= 1;
+    *const_cast<char*>(tail.front().key.data()) ^= 3;
     return tail.front().version.number;
   };
   EXPECT_EQ(retire(false), 9U);
-  EXPECT_DEATH(retire(true), "has_even_columns");
+  EXPECT_DEATH(retire(true), "check_or_correct");
 }
 
-class FlippedRecordBitDeathTest : public ReplicaTest {
+class FlippedRecordBit : public ReplicaTest {
  protected:
+  static constexpr std::uint64_t kSaved = 0x1234;
+  static constexpr std::uint64_t kOwner = 0x4320;
+
   HeapCopy& heap() { return *server(1).holdings.find(kHeap); }
+  void flip_in_record(protocol::ServerId bits) {
+    const_cast<protocol::HeapRecord&>(*heap().record()).shards[0].members[1].server ^= bits;
+  }
 };
 
-TEST_F(FlippedRecordBitDeathTest, InAWatermarkEndsTheServerBeforeItIgnoresAWrite) {
-  constexpr std::uint64_t kSaved = 0x1234;
+TEST_F(FlippedRecordBit, InTheStateOfALastCopyIsCorrected) {
+  owner_at(1).write(kSaved + 1, {{"key", "value"}}, kSaved);
+  set_members({{1}, filling(3, 0)});
+  publish();
+  ASSERT_EQ(owner_at(1).read("key"), "value");
+  for (int bit = 0; bit < 64; ++bit) {
+    flip_bit_of(heap().shard(0), kSaved, bit);
+    ASSERT_EQ(heap().shard(0).progress().saved.number, kSaved);
+  }
+  EXPECT_EQ(owner_at(1).read("key"), "value");
+}
+
+TEST_F(FlippedRecordBit, InAWatermarkMakesTheServerIgnoreNoWrite) {
+  owner_at(1).write(kSaved + 1, {}, kSaved);
+  flip_bit_of(heap().shard(0), kSaved, 20);
+  owner_at(1).write(kSaved + 1, {{"key", "value"}}, kSaved);
+  EXPECT_EQ(owner_at(1).read("key"), "value");
+}
+
+TEST_F(FlippedRecordBit, InAHeapsRecordIsCorrected) {
+  const protocol::HeapRecord sound = *heap().record();
+  flip_in_record(1);
+  EXPECT_EQ(*heap().record(), sound);
+}
+
+TEST_F(FlippedRecordBit, InASaveNoticeIsCorrected) {
+  heap().keep({.closed_by = kOwner});
+  flip_bit_of(heap(), kOwner, 0);
+  EXPECT_EQ(heap().save_notice().closed_by, kOwner);
+}
+
+using FlippedRecordBitDeathTest = FlippedRecordBit;
+
+TEST_F(FlippedRecordBitDeathTest, TwiceInAWatermarkEndsTheServerBeforeItIgnoresAWrite) {
   owner_at(1).write(kSaved + 1, {}, kSaved);
   ShardCopy& copy = heap().shard(0);
   const auto write = [&] {
     flip_bit_of(copy, kSaved, 20);
+    flip_bit_of(copy, kSaved ^ (1U << 20), 28);
     copy.write(server(1).holdings.store().lane(0), {1, shard().epoch}, {}, {}, {}, 0, false);
   };
   EXPECT_DEATH(write(), "seal_");
 }
 
-// It passes while the bug shows: journal/bugs/flipped-bit-in-a-tail-or-a-shards-state.md.
-TEST_F(FlippedRecordBitDeathTest, KnownBugEndsAServerWhoseSoundObjectsAreTheLastCopy) {
-  constexpr std::uint64_t kSaved = 0x1234;
-  owner_at(1).write(kSaved + 1, {{"key", "value"}}, kSaved);
-  set_members({{1}, filling(3, 0)});
-  publish();
-  ASSERT_EQ(owner_at(1).read("key"), "value");
-  const auto look_at_the_shard = [&] {
-    flip_bit_of(heap().shard(0), kSaved, 20);
-    heap().shard(0).progress();
+TEST_F(FlippedRecordBitDeathTest, TwiceInAHeapsRecordEndsTheServerBeforeItIsPassedOn) {
+  const auto pass_on = [this] {
+    flip_in_record(3);
+    heap().record();
   };
-  EXPECT_DEATH(look_at_the_shard(), "seal_");
+  EXPECT_DEATH(pass_on(), "check_or_correct");
 }
 
-TEST_F(FlippedRecordBitDeathTest, InAHeapsRecordEndsTheServerBeforeItIsPassedOn) {
-  const auto pass_on = [&copy = heap()] {
-    const_cast<protocol::HeapRecord&>(*copy.record()).shards[0].members[1].server ^= 1;
-    copy.record();
-  };
-  EXPECT_DEATH(pass_on(), "record_checksum_");
-}
-
-TEST_F(FlippedRecordBitDeathTest, InASaveNoticeEndsTheServerBeforeAnOwnerSkipsLevelling) {
-  constexpr std::uint64_t kOwner = 0x4320;
+TEST_F(FlippedRecordBitDeathTest, TwiceInASaveNoticeEndsTheServerBeforeAnOwnerSkipsLevelling) {
   heap().keep({.closed_by = kOwner});
   const auto pass_on = [&copy = heap()] {
     flip_bit_of(copy, kOwner, 0);
+    flip_bit_of(copy, kOwner ^ 1, 1);
     copy.save_notice();
   };
-  EXPECT_DEATH(pass_on(), "notice_checksum_");
+  EXPECT_DEATH(pass_on(), "check_or_correct");
 }
 
 TEST_F(FlippedBit, InATablesCountIsCorrected) {

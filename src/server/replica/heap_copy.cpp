@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <optional>
 #include <utility>
 
 #include "base/check.hpp"
@@ -11,6 +12,21 @@
 namespace farheap::server {
 
 using protocol::DataStatus;
+
+namespace {
+
+/// Empty if the message is sound as it is. Damage that is beyond correction ends the server.
+template <class Message>
+std::optional<Message> corrected(const Message& message, std::uint32_t& checksum) {
+  std::string encoded = protocol::encode(message);
+  if (crc32c(encoded) == checksum) return std::nullopt;
+  FARHEAP_CHECK(check_or_correct(encoded, checksum));
+  std::optional<Message> sound = protocol::decode<Message>(encoded);
+  FARHEAP_CHECK(sound.has_value());
+  return sound;
+}
+
+}  // namespace
 
 HeapCopy::HeapCopy(Store& store, Ledger& ledger, const protocol::HeapRecord& first)
     : id_(first.heap),
@@ -107,7 +123,8 @@ void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::S
 
 std::shared_ptr<const protocol::HeapRecord> HeapCopy::record() const {
   const std::lock_guard hold(lock_);
-  FARHEAP_CHECK(crc32c(protocol::encode(*record_)) == record_checksum_);
+  if (auto sound = corrected(*record_, record_checksum_))
+    record_ = std::make_shared<const protocol::HeapRecord>(std::move(*sound));
   return record_;
 }
 
@@ -121,7 +138,7 @@ void HeapCopy::keep(const protocol::SaveNotice& save_notice) {
 
 protocol::SaveNotice HeapCopy::save_notice() const {
   const std::lock_guard hold(lock_);
-  FARHEAP_CHECK(crc32c(protocol::encode(save_notice_)) == notice_checksum_);
+  if (auto sound = corrected(save_notice_, notice_checksum_)) save_notice_ = std::move(*sound);
   return save_notice_;
 }
 

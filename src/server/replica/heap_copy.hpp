@@ -137,11 +137,11 @@ class HeapCopy {
   std::atomic<bool> changed_{true};
   std::atomic<std::uint32_t> hung_plug_ins_{0};
   mutable SpinLock lock_;
-  std::shared_ptr<const protocol::HeapRecord> record_;
-  protocol::SaveNotice save_notice_;
-  /// Both may be all that is left to go by, so they are checked before they are given out.
-  std::uint32_t record_checksum_;
-  std::uint32_t notice_checksum_;
+  mutable std::shared_ptr<const protocol::HeapRecord> record_;
+  mutable protocol::SaveNotice save_notice_;
+  /// Both may be all that is left to go by, so they are corrected before they are given out.
+  mutable std::uint32_t record_checksum_;
+  mutable std::uint32_t notice_checksum_;
   std::size_t owner_connections_ = 0;
   std::int64_t reserved_bytes_ = 0;
   bool is_member_ = false;  // Of any shard.

@@ -12,17 +12,24 @@ constexpr std::uint32_t kUsualChunkBytes = 4096;
 constexpr std::uint32_t kChunkForCopiesBytes = 16384;
 constexpr std::size_t kLongLogBytes = 4 * kPageBytes;
 
-template <class Record>
-std::uint8_t parity_of_record(const Record& record) {
-  return column_parity({reinterpret_cast<const char*>(&record), sizeof record});
-}
-
 }  // namespace
 
-KeyLog::Stored KeyLog::read(char* at) {
-  FARHEAP_CHECK(has_even_columns(at, sizeof(Header)));
+KeyLog::Header KeyLog::read_header(char* at) {
   Header header;
-  std::memcpy(&header, at, sizeof header);
+  std::memcpy(&header.checksum, at + offsetof(Header, checksum), sizeof header.checksum);
+  FARHEAP_CHECK(check_or_correct({at, offsetof(Header, checksum)}, header.checksum));
+  std::memcpy(&header, at, offsetof(Header, checksum));
+  return header;
+}
+
+void KeyLog::check_key(char* at) {
+  Header header = read_header(at);
+  const std::size_t key_bytes = header.size_and_flags % kHasCopy;
+  FARHEAP_CHECK(check_or_correct({at + sizeof header, key_bytes}, header.key_checksum));
+}
+
+KeyLog::Stored KeyLog::read(char* at) {
+  const Header header = read_header(at);
   const std::size_t key_bytes = header.size_and_flags % kHasCopy;
   Stored stored{{.version = {header.owner_epoch, header.number},
                  .container = header.container,
@@ -39,9 +46,10 @@ KeyLog::Stored KeyLog::read(char* at) {
   return stored;
 }
 
-KeyLog::Summary KeyLog::summary_of(const Chunk& chunk) const {
+KeyLog::Summary KeyLog::summary_of(Chunk& chunk) const {
   if (&chunk == last_) return {pushed_, last_is_dropped_at_};
-  FARHEAP_CHECK(parity_of_record(chunk.summary) == chunk.summary_parity);
+  FARHEAP_CHECK(check_or_correct({reinterpret_cast<char*>(&chunk.summary), sizeof(Summary)},
+                                 chunk.summary_checksum));
   return chunk.summary;
 }
 
@@ -84,7 +92,7 @@ void KeyLog::add_chunk(std::size_t entry_bytes) {
   } else {
     last_->next = chunk;
     last_->summary = summary_of(*last_);
-    last_->summary_parity = parity_of_record(last_->summary);
+    last_->summary_checksum = crc32c({reinterpret_cast<char*>(&last_->summary), sizeof(Summary)});
   }
   last_ = chunk;
   last_is_dropped_at_ = {};

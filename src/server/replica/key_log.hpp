@@ -2,7 +2,7 @@
 // chunks.
 //
 // No call copies the log, however long it grows. An entry's number never changes, so it can serve
-// as a cursor. A flipped bit ends the server before it is acted on.
+// as a cursor. A flipped bit is put right before it is acted on.
 //
 // An entry is *plain* unless it names a tombstone, or an object that lies outside the log. A chunk
 // of plain entries is dropped without being read.
@@ -10,15 +10,16 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstddef>
 #include <cstdint>
 #include <cstring>
 #include <memory_resource>
 #include <optional>
 #include <string_view>
 
+#include "base/crc32c.hpp"
 #include "protocol/data_messages.hpp"
 #include "server/store/object.hpp"
-#include "server/store/sealed_lock.hpp"
 
 namespace farheap::server {
 
@@ -84,7 +85,7 @@ class KeyLog {
   /// For an entry that is saved. Only a tombstone's key is then of any use, so no other is checked.
   Entry front() const {
     const Entry entry = read(start_).entry;
-    if (entry.erased) check_key(entry);
+    if (entry.erased) check_key(start_);
     return entry;
   }
   void pop() { pop(read(start_)); }
@@ -107,7 +108,7 @@ class KeyLog {
       for (char* at = chunk == first_ ? start_ : chunk->entries(); number < summary.pushed.entries;
            ++number) {
         const Stored stored = read(at);
-        check_key(stored.entry);
+        check_key(at);
         if (number >= first && !take(stored.entry)) return number;
         at = stored.end;
       }
@@ -122,9 +123,9 @@ class KeyLog {
     protocol::ContainerId container;
     std::uint64_t replaced;  // Its address, or the size of a copy's value.
     std::uint32_t owner_epoch;
-    std::uint16_t size_and_flags;  // Of the key.
-    std::uint8_t parity;
-    std::uint8_t key_parity;
+    std::uint32_t size_and_flags;  // Of the key.
+    std::uint32_t key_checksum;
+    std::uint32_t checksum;  // Of the fields above.
   };
 
   struct Totals {
@@ -143,7 +144,7 @@ class KeyLog {
 
     Chunk* next;
     std::uint32_t bytes;
-    std::uint8_t summary_parity;
+    std::uint32_t summary_checksum;
     Summary summary;  // Set once it is not the last.
   };
 
@@ -171,30 +172,27 @@ class KeyLog {
   std::size_t room() const { return limit_ - end_; }
 
   void append(const Entry& entry, std::uint64_t replaced, unsigned flags) {
-    const std::uint8_t key_parity = column_parity(entry.key);
-    const std::uint64_t small = entry.version.owner_epoch | ((entry.key.size() | flags) << 32) |
-                                (std::uint64_t{key_parity} << 56);
-    const std::uint64_t parity =
-        column_parity(entry.version.number ^ entry.container ^ replaced ^ small);
+    Header header{.number = entry.version.number,
+                  .container = entry.container,
+                  .replaced = replaced,
+                  .owner_epoch = static_cast<std::uint32_t>(entry.version.owner_epoch),
+                  .size_and_flags = static_cast<std::uint32_t>(entry.key.size() | flags),
+                  .key_checksum = crc32c(entry.key)};
+    header.checksum = crc32c({reinterpret_cast<const char*>(&header), offsetof(Header, checksum)});
     char* at = end_;
     end_ += entry.bytes();
     ++pushed_.entries;
     pushed_.bytes += entry.bytes();
     if (entry.version > last_is_dropped_at_) last_is_dropped_at_ = entry.version;
-    at = protocol::store(protocol::store(at, entry.version.number), entry.container);
-    at = protocol::store(protocol::store(at, replaced), small | (parity << 48));
-    copy_key(at, entry.key);
+    std::memcpy(at, &header, sizeof header);
+    copy_key(at + sizeof header, entry.key);
   }
 
-  static bool has_even_columns(const char* at, std::size_t bytes) {
-    return column_parity({at, bytes}) == 0;
-  }
-  static void check_key(const Entry& entry) {
-    FARHEAP_CHECK(has_even_columns(entry.key.data() - 1, entry.key.size() + 1));
-  }
+  static Header read_header(char* at);
+  static void check_key(char* at);
   static Stored read(char* at);
   void pop(const Stored& front);
-  Summary summary_of(const Chunk& chunk) const;
+  Summary summary_of(Chunk& chunk) const;
   void add_chunk(std::size_t entry_bytes);
   void leave_first_chunk();
   void free_first_chunk();

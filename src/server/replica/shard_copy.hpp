@@ -450,9 +450,10 @@ class ShardCopy {
   std::unique_ptr<ShardSnapshots> snapshots_;     // Null unless it is readable, and being read.
   Store& store_;
   std::atomic<std::int64_t>& all_refused_bytes_;
-  const protocol::HeapId heap_;
-  const protocol::ShardIndex index_;
-  const HashRange range_;
+  // These three never change, unless the lock corrects them.
+  protocol::HeapId heap_;
+  protocol::ShardIndex index_;
+  HashRange range_;
 
   alignas(kCacheLineBytes) bool settled_ = false;
   bool may_have_stale_copy_ = true;
