@@ -112,6 +112,8 @@ struct Heap {
   std::set<ShardIndex> maybe_unmended;
   /// Copies that did not load, and that an operator has told this leader not to wait for.
   std::set<std::pair<ShardIndex, ServerId>> abandoned_copies;
+  /// Copies in lost shards that the owner has shown this leader to have missed no write.
+  std::set<std::pair<ShardIndex, ServerId>> vouched_copies;
   std::set<Merge> merges;  // Running or done. Each ends when either copy changes its part.
   Instant released_at;     // When a copy last was.
   /// For servers that are gone: the first epoch that they were not sent, and their last word.

@@ -12,6 +12,7 @@
 #include "protocol/idle_note.hpp"
 #include "protocol/released_copy.hpp"
 #include "protocol/returned_copy.hpp"
+#include "protocol/rollback_note.hpp"
 #include "protocol/tombstone_note.hpp"
 
 namespace farheap::coordinator {
@@ -29,12 +30,13 @@ constexpr std::size_t kMostSpansWithTheDead = 16;
 }  // namespace
 
 // Only the record remembers why an earlier leader found the shard lost, so that stands until the
-// servers that could undo it are heard.
+// servers that could undo it are heard. A copy that was not yet known to be whole was no reason.
 bool KeptCopies::may_exist(ServerId id) const {
   const Server& holder = server(id);
+  const bool is_news = (holder.reported && holder.heard_at >= pool_.elected_at) ||
+                       heap_.vouched_copies.contains({index_, id});
   return !holder.given_up() && !lacks_copy(holder, heap_, index_) &&
-         (!shard_.lost ||
-          (holder.reported && holder.heard_at >= pool_.elected_at && !is_in_doubt(id)));
+         (!shard_.lost || (is_news && !is_in_doubt(id)));
 }
 
 bool KeptCopies::has_member_in_doubt() const {
@@ -299,7 +301,7 @@ bool KeptCopies::outlives(ServerId id, ServerId leaver) const {
                                       server(leaver).audible ? Instant{} : server(leaver).heard_at);
 }
 
-void KeptCopies::make_way(ServerId leaver) {
+void KeptCopies::make_way(ServerId leaver, const ServerTest& can_join) {
   const auto heir = std::ranges::find_if(shard_.members, [&](const Member& member) {
     return member.complete() && is_current(member.server) && outlives(member.server, leaver);
   });
@@ -310,11 +312,18 @@ void KeptCopies::make_way(ServerId leaver) {
     const bool lacks_values = rollback != nullptr && rollback->state != protocol::FillState::kDone;
     const bool stays_recalled = may_be_erased(copy) && !is_released(copy) &&
                                 keeps_its_copy(copy.server) && server(copy.server).takes_shards();
-    if ((lacks_values || stays_recalled) &&
-        TwinChecks(pool_).has_passed(server(copy.server), server(heir->server), heap_.id(),
-                                     index_)) {
-      erase(copy.server);
+    if ((!lacks_values && !stays_recalled) || !is_current(copy.server) ||
+        !TwinChecks(pool_).has_passed(server(copy.server), server(heir->server), heap_.id(),
+                                      index_)) {
+      continue;
     }
+    // The heir may die before the fill ends, so the server joins with its copy if it can.
+    if (lacks_values) {
+      mark(copy.server, OustedCopy::State::kRolledBack, copy.cutoff);
+    } else if (rollback != nullptr && protocol::is_level_for(*rollback, heap_.record.owner_epoch)) {
+      mark(copy.server, OustedCopy::State::kAsOusted, {});
+    }
+    if (!can_join(copy.server)) erase(copy.server);
   }
 }
 

@@ -66,6 +66,15 @@ bool is_member_in_doubt(const Server& server, const Heap& heap) {
   return false;
 }
 
+/// Whether the server's copy and the filling members hold every saved write between them.
+bool completes(const Shard& shard, ServerId holder) {
+  const auto counts = [&](ServerId id) {
+    const Member* member = shard.find_member(id);
+    return id == holder || (member != nullptr && !member->complete());
+  };
+  return covered(shard, counts, shard.epoch);
+}
+
 bool spans_domains(Roster& roster) {
   const Server* first = nullptr;
   for (const auto& [id, server] : roster.servers()) {
@@ -226,6 +235,12 @@ void Repairer::note_idle(Heap& heap, const protocol::IdleEpochs& idle) {
   if (idle.shard >= heap.record.shards.size() || idle.until > heap.record.epoch) return;
   Shard shard = heap.record.shards[idle.shard];
   bridge_idle_epochs(shard, idle.since, idle.until);
+  for (const protocol::OustedCopy& copy : shard.ousted) {
+    if (shard.lost && completes(shard, copy.server) &&
+        !completes(heap.record.shards[idle.shard], copy.server)) {
+      heap.vouched_copies.emplace(idle.shard, copy.server);
+    }
+  }
   for (Member& member : shard.members) {
     // Nothing had ever been saved when it joined. A disk learns that with its first write.
     if (idle.since <= 1 && member.since <= idle.until) member = {member.server};

@@ -222,6 +222,9 @@ class Review {
     }
     if (lost && !may_be_uneven(before)) put_eldest_first(shard);
     if (!lost && before.lost && may_be_uneven(before)) mark_returned_copies(shard);
+    if (!lost) {
+      std::erase_if(heap_.vouched_copies, [&](const auto& copy) { return copy.first == index; });
+    }
     shard.lost = lost;
     store();
   }
@@ -283,13 +286,16 @@ class Review {
       return;
     }
     const std::uint64_t bytes = pool_.shard_bytes(heap_, index);
-    Server* target = placer().choose(index, shard, leaver, bytes, need_to_leave(leaver));
+    const Need need = need_to_leave(leaver);
+    Server* target = placer().choose(index, shard, leaver, bytes, need);
     // With nowhere to go, the member stays: should it come back, nothing needs repair.
     if (target == nullptr) {
       if (readmit(shard, index, leaver)) return;
       if (!slow(leaver)) pool_.stranded.extend(pool_.now);
       if (!server(leaver).up()) pool_.repair_stranded.extend(pool_.now);
-      KeptCopies(pool_, heap_, index, shard).make_way(leaver);
+      KeptCopies(pool_, heap_, index, shard).make_way(leaver, [&](ServerId holder) {
+        return placer().choose(index, shard, leaver, bytes, need, holder) != nullptr;
+      });
       return;
     }
     placer().book(leaver, *target, role_of(shard, leaver),

@@ -7,6 +7,7 @@
 #include "protocol/idle_note.hpp"
 #include "protocol/release_note.hpp"
 #include "protocol/released_copy.hpp"
+#include "protocol/rollback_note.hpp"
 #include "protocol/tombstone_note.hpp"
 
 namespace farheap::server {
@@ -61,9 +62,9 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between
         }
         const Rollback rollback = heap->shard(usage.shard).rollback();
         if (rollback == Rollback::kNone) continue;
-        last.shard_notes.push_back({heap->id(), usage.shard, 0, holdings_.self(),
-                                    rollback == Rollback::kWhole ? protocol::FillState::kDone
-                                                                 : protocol::FillState::kStalled});
+        last.shard_notes.push_back(protocol::rollback_note(
+            heap->id(), usage.shard, holdings_.self(), rollback == Rollback::kWhole,
+            heap->shard(usage.shard).level_through()));
       }
       last.report = std::move(report);
     }

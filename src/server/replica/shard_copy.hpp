@@ -126,6 +126,8 @@ class ShardCopy {
   Progress progress();
   /// `kNone` unless the record has this copy set aside or recalled.
   Rollback rollback() const { return rollback_; }
+  /// The last owner epoch that would find no unsaved write of an earlier one here.
+  protocol::Epoch level_through();
 
   Standing standing() const { return standing_; }
   /// Whether it is missing only because its checkpoint did not load at this start.

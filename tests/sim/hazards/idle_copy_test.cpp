@@ -158,6 +158,24 @@ TEST_F(LastCopy, IsNoLossToAnOwnerThatSleptThroughTheLeadersQuestion) {
   EXPECT_EQ(owner->runs_to_lost_shards(), 0U);
 }
 
+TEST_F(LastCopy, ThatANewLeaderHasNotHeardIsAwaitedOnceTheOwnerVouchesForIt) {
+  start({.servers = 5, .shards = 1});
+  const std::size_t sleeper = oust_first_member();
+  heal();
+  ASSERT_TRUE(eventually([&] { return is_released(only_shard().ousted.at(0)); }));
+  world.run_for(1s);
+  sim.network.block(owner->address(), "*");
+  sim.start_coordinator(0);
+  world.run_for(4s);
+  for (const std::size_t server : members()) sim.start_server(server);
+  ASSERT_TRUE(eventually([&] { return only_shard().lost; }));
+  heal();
+  const Ticket read = owner->read_by_stream(0);
+  EXPECT_EQ(await(read, 5s), Outcome::kPending);
+  sim.servers[sleeper]->resume();
+  EXPECT_EQ(await(read), Outcome::kOk);
+}
+
 TEST_F(LastCopy, OfAHeapWhoseFirstOpenHasNotEndedIsNoLoss) {
   sim.start({.servers = 5, .shards = 1});
   world.run_for(1s);

@@ -70,23 +70,84 @@ TEST_F(RecalledSoundCopy, MakesWayOnlyOnceItHasMendedTheSurvivor) {
   expect_everything_back();
 }
 
-// Expected to fail: journal/one-judge-of-copies.md.
-TEST_F(Judge, KnownBugACopyThatHasMadeWayIsMissedIfItsHeirDiesInTheRefill) {
-  start({.servers = 2, .shards = 1});
+/// Server 0 sleeps with a whole copy, and is then the only place for a repair.
+class CopyThatMakesWay : public Judge {
+ protected:
+  void SetUp() override { start({.servers = 2, .shards = 1}); }
+
+  void replace_the_sleeper() {
+    sim.servers[0]->pause();
+    replacement = add_server();
+    ASSERT_TRUE(eventually([&] { return is_complete(replacement); }));
+    world.run_for(1s);
+  }
+  void admit_the_sleeper() {
+    sim.servers[replacement]->pause();
+    world.run_for(5s);
+    hold_repairs();
+    sim.servers[0]->resume();
+    ASSERT_TRUE(eventually([&] { return is_member(0); }));
+    world.run_for(1s);
+  }
+  void kill_the_others() {
+    for (const std::size_t server : {std::size_t{1}, replacement}) sim.start_server(server);
+    heal();
+    world.run_for(10s);
+  }
+
+  std::size_t replacement = 0;
+};
+
+TEST_F(CopyThatMakesWay, OutlastsItsHeir) {
   world.run_for(1s);
-  sim.servers[0]->pause();
-  const std::size_t replacement = add_server();
-  ASSERT_TRUE(eventually([&] { return is_complete(replacement); }));
+  replace_the_sleeper();
+  admit_the_sleeper();
+  kill_the_others();
+  expect_everything_back();
+}
+
+TEST_F(CopyThatMakesWay, OutlastsItsHeirThoughItMissedTheLastWatermark) {
+  replace_the_sleeper();
+  admit_the_sleeper();
+  kill_the_others();
+  expect_everything_back();
+}
+
+TEST_F(CopyThatMakesWay, OutlastsItsHeirUnderALaterOwner) {
   world.run_for(1s);
-  sim.servers[replacement]->pause();
-  world.run_for(5s);
-  hold_repairs();
-  sim.servers[0]->resume();
-  ASSERT_TRUE(eventually([&] { return is_member(0); }));
-  world.run_for(1s);
-  for (const std::size_t server : {std::size_t{1}, replacement}) sim.start_server(server);
+  replace_the_sleeper();
+  close_heap();
+  reopen();
+  admit_the_sleeper();
+  kill_the_others();
+  expect_everything_back();
+}
+
+TEST_F(CopyThatMakesWay, BringsBackNoUnsavedWriteOfAnEarlierOwner) {
+  const Value saved = get(0);
+  sim.network.block(owner->address(), server_address(1));
+  owner->write({{0, 100}});
+  ASSERT_TRUE(eventually([&] { return stored(0, 0) != saved; }));
+  crash_owner();
   heal();
-  world.run_for(10s);
+  replace_the_sleeper();
+  reopen();
+  EXPECT_EQ(get(0), saved);
+  admit_the_sleeper();
+  sim.kill(replacement);
+  heal();
+  ASSERT_TRUE(eventually([&] { return is_complete(0); }));
+  EXPECT_EQ(stored(0, 0), saved);
+  expect_everything_back();
+}
+
+// Expected to fail: journal/bugs/copy-is-emptied-to-refill-it.md.
+TEST_F(CopyThatMakesWay, KnownBugIsEmptiedIfItMissedTheLastWatermarkOfAnEarlierOwner) {
+  replace_the_sleeper();
+  close_heap();
+  reopen();
+  admit_the_sleeper();
+  kill_the_others();
   sim.model.excuse_loss(0);
   const Outcome outcome = await(owner->read_by_stream(0));
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kDataLost), "outcome");
