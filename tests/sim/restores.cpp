@@ -79,9 +79,18 @@ bool Simulation::forget_the_dead() {
            std::ranges::any_of(coordinators, [](const auto& one) { return one->stands_still(); });
   };
   if (world.run_until([&] { return !stuck(); }, 5s)) return false;
+  std::size_t dead = 0;
   for (const protocol::ServerId id : servers_started_) {
-    if (find_server(id) == nullptr) forget(id);
+    if (find_server(id) != nullptr) continue;
+    forget(id);
+    ++dead;
   }
+  // Two of them may have saved more without the survivors. The audit then excuses nothing.
+  const auto holds_back_the_heap = [](const auto& one) {
+    return one->status().shards.unchecked > 0;
+  };
+  world.run_for(1s);
+  if (dead >= 2 && std::ranges::any_of(coordinators, holds_back_the_heap)) accept_loss();
   return true;
 }
 

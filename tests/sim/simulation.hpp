@@ -81,8 +81,8 @@ class Simulation {
   void restore_etcd(const testing::MemoryStore& backup);
   /// Whether enough servers are left to show that etcd had gone back to this.
   bool can_restore(const testing::MemoryStore& backup) const;
-  /// If the leader is waiting for an operator after a restore, gives up every server that has died.
-  /// Returns whether it was.
+  /// If the leader is waiting for an operator after a restore, gives up every server that has died,
+  /// and the newer records that it then fears they had. Returns whether it was.
   bool forget_the_dead();
 
   /// The newest record that has reached etcd, unless that has lost it before any server had it.
