@@ -27,4 +27,4 @@ Only the chosen options were built.
 
 ## What is left
 
-- In the two cases above, the death of the one copy before the fill ends loses the shard.
+- In the two cases above, the death of the one copy before the fill ends loses the shard. The first is now [much narrower](bugs/copy-is-emptied-to-refill-it.md).

@@ -24,4 +24,14 @@ A server that finds a mismatch ends, and is replaced. No message changes.
 **Tried and failed.** At first a key was also checked when its saved entry left the tail. Corrupt keys on two servers then ended both, and lost
 everything where 0.4 lost nothing (`CorruptKeys.*` failed in 11 runs of 12). Only a tombstone's key is used after that, so no other is checked.
 
-Correction would spare a last copy, but a tail and a shard's state are small beside the objects, and are seldom hit.
+## Ending the server lost its last copies
+
+**Found by** a model's reading of that fix, and shown by a test that flipped a watermark's bit on the only complete member.
+
+**Fix.** Each parity became a CRC32C. What one bit adds to a CRC depends only on how many bits follow it, so `check_or_correct` finds the bit in one more pass, and puts it right in place.
+Two flipped bits never pass for one, and still end the server. Parity had missed one such pair in eight.
+
+**Test.** `FlippedBit.InATailIsCorrected`, `FlippedRecordBit.*` and `Crc32cTest.CorrectsAnyOneFlippedBitAndTakesNoTwoForOne`. The same flips ended the server before, as the death tests that these replace showed.
+Those now flip two bits.
+
+**Cost.** A tail's entry has 40 bytes where it had 32. Each push computes two short CRCs, each pop that reads an entry one, and each hold of a shard's lock two. It was not timed.
