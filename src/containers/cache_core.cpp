@@ -298,7 +298,8 @@ class OpenCache final : public CacheCore,
     const auto supersede = [&] { flights_.supersede(key); };
     bool overwritten = false;
     const auto overwrite = [&](PendingPuts::Put& put) {
-      if (put.value.size() != value.bytes.size()) return;
+      // One that a clear found may have been given its ticket, which is behind the cut-off.
+      if (put.value.size() != value.bytes.size() || put.expires_ms == EntryHeader::kCleared) return;
       supersede();
       put.used = !has_expired(put);
       put.expires_ms = value.expires_ms;
@@ -342,6 +343,7 @@ class OpenCache final : public CacheCore,
   // If the value cannot be kept after all, the one that it replaces must not show again.
   void store_or_erase(std::string_view key, runtime::Headroom& headroom) {
     const auto hand_over = [&] {
+      pause_point("cache.handing_over");
       const PendingPuts::Put& put = pending_.hand_over();
       return Value{put.value, put.expires_ms, put.used};
     };

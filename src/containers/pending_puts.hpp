@@ -57,7 +57,7 @@ class PendingPuts {
     if (bytes_ != 0) settle_if_listed(key);
   }
   void settle_all() { apply_before(added_); }
-  /// Turns every put that has not been handed over into an erasure, until it is overwritten.
+  /// Turns every put that has not been handed over into an erasure, which takes no overwrite.
   /// `cut_off` runs at the same instant, and must not wait.
   void clear_all(FunctionRef<void()> cut_off);
   void settle_cleared() {

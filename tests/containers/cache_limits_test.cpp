@@ -170,6 +170,32 @@ TEST_F(CacheLimitsTest, AClearThatIsCutOffLeavesNoTraceOfThePutsThatWaited) {
   EXPECT_EQ(cache.used_bytes(), 0);
 }
 
+TEST_F(CacheLimitsTest, APutAfterAClearOutlastsTheWaitingPutThatWasBeingApplied) {
+  auto cache = filled(2U << 20);
+  int key = kEntries;
+  std::future<void> clear;
+  std::future<void> later_put;
+  std::atomic<bool> has_raced = false;
+  const PauseAction race("cache.handing_over", [&] {
+    if (has_raced.exchange(true)) return;
+    PauseGate cut_off("cache.cut_off");
+    clear = std::async(std::launch::async, [&] { cache.clear(); });
+    cut_off.wait_until_reached();
+    later_put = std::async(std::launch::async, [&] { cache.put(key, "new"); });
+    later_put.wait_for(std::chrono::milliseconds(200));  // It may rightly wait for this one.
+  });
+  // A put waits for its lookup only if its shard has credit at hand.
+  while (!has_raced && key < 2 * kEntries) {
+    cache.put(++key, "old");
+    (void)cache.size();
+  }
+  ASSERT_TRUE(has_raced);
+  clear.get();
+  later_put.get();
+  EXPECT_EQ(cache.get(key), "new");
+  EXPECT_EQ(cache.size(), 1);
+}
+
 TEST_F(CacheLimitsTest, KeysMayBeAsLongAsAnyOthers) {
   const auto open = [&] { return heap().root<Cache<std::string, int>>("cache", 1U << 20); };
   std::vector<std::string> keys;
