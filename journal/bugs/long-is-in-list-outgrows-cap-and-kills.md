@@ -8,6 +8,13 @@ With a million integers it went from 85 to 184 MiB, and with a thousand it staye
 **Cause.** From reading the code: `Binder::emit_is_in` copies the list to a column and encodes that as an instruction's text, from which each `ValueSet` builds a hash table. None of it is charged to the budget.
 What each part takes was not measured.
 
-**Fix.** None yet, and none was tried. One to try: build one table for all threads, charge it to the query's memory, and throw `BudgetExceeded` if it does not fit.
+**Fix.** A `ValueSet` is now a table of 32-bit offsets into the instruction's text, where it had a copy of the values, their hashes and slots of 16 B.
+The query's memory is charged for it, up to its limit. The same query now takes 8 MiB beside the program's 59, where it took 37.
 
-**Test.** `tests/known_bugs/long-is-in-list-outgrows-cap-and-kills`, which is expected to fail.
+The query still holds a few copies of the text, at 8 B for a number, outside the budget. The program's own list has 40 B for each.
+
+**Test.** `QueryMemoryTest.ALongList`.
+
+**Cost.** Not timed. `is_in` now hashes a row at a time, and not a column at a time with vector instructions.
+
+**Tried and failed.** Nothing else was tried.

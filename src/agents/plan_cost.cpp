@@ -5,12 +5,13 @@
 #include <map>
 #include <vector>
 
+#include "agents/value_set.hpp"
+
 namespace farheap::agents {
 namespace {
 
-/// A set's table takes up to this many times its encoded values, and an empty one this much.
-constexpr std::size_t kValueSetGrowth = 32;
-constexpr std::size_t kLeastValueSetBytes = std::size_t{36} << 10;
+/// What to allow for a set, beside its table.
+constexpr std::size_t kLeastValueSetBytes = 256;
 /// A minimum or a maximum keeps a text in a string of its own.
 constexpr std::size_t kTextCellBytes = 48;
 
@@ -47,7 +48,7 @@ PlanCost::PlanCost(const Plan& plan) {
     const Instruction& step = program[reg];
     register_bytes_a_row_ += kCellBytes;
     if (step.op == Op::kIsIn) {
-      value_set_bytes_ += kLeastValueSetBytes + kValueSetGrowth * step.text.size();
+      value_set_bytes_ += kLeastValueSetBytes + ValueSet::kMostGrowth * step.text.size();
     }
     if (step.op == Op::kLoad && step.type == ColumnType::kString) {
       // The fields of a record may overlap.

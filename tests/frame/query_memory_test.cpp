@@ -87,6 +87,15 @@ TEST_F(QueryMemoryTest, ManyChoicesAmongLongConstantsAndAColumn) {
             }));
 }
 
+TEST_F(QueryMemoryTest, ALongList) {
+  std::vector<Cell> even;
+  for (std::int64_t code = 0; code < 200'000; code += 2) even.emplace_back(code);
+  EXPECT_EQ(run(plan_of(col("code").is_in(even))),
+            every_row([](std::int64_t row) { return row % kCodes % 2 == 0; }));
+  EXPECT_EQ(run(plan_of(col("code").is_in({-0.0, 0.5, 1.0, 1.0, 1e9}))),
+            every_row([](std::int64_t row) { return row % kCodes < 2; }));
+}
+
 TEST_F(QueryMemoryTest, AComparisonWithALongConstant) {
   const std::string bound(4000, 'b');
   EXPECT_EQ(run(plan_of(col("note") >= bound)),
