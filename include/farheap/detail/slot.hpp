@@ -181,9 +181,11 @@ class [[nodiscard("c[i] alone does nothing; to insert into a map, use try_emplac
     if constexpr (std::is_same_v<Seen, T>) {
       return seen_;
     } else {
-      return seen_ ? *seen_ : seen_.emplace(place_.load_or_insert());
+      return seen_ ? *seen_ : insert();
     }
   }
+  // If it were inlined, GCC 12 would warn of the unused bytes of a short string.
+  [[gnu::noinline]] T& insert() { return seen_.emplace(place_.load_or_insert()); }
   const T& held_value() && { return seen(); }
   const T& held_value() const&
     requires kReadsOnceNamed
