@@ -223,7 +223,9 @@ auto update_pinned(WritePin& pin, Change&& change) {
     return std::forward<Change>(change)(own);
   };
   const auto store = [&] {
-    if constexpr (HoldsClaims<T>) pin.keep_old_value();  // The commit may wait, and an exit come.
+    if constexpr (HoldsClaims<T>) {
+      if (claims.may_wait_to_commit()) pin.keep_old_value();  // An exit may come meanwhile.
+    }
     pin.assign(Stored<T>::bytes(value, scratch));
     claims.commit();
   };

@@ -5,6 +5,7 @@
 // unique_ptr.hpp says how the library finds owning fields.
 #pragma once
 
+#include <concepts>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -26,18 +27,23 @@ class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
  public:
   SharedPtr() = default;
   SharedPtr(std::nullptr_t) {}
-  SharedPtr(UniquePtr<T> owner) : SharedPtr(owner.release_claim(), /*alone=*/true) {
-    detail::start_count(this->id());
+  SharedPtr(UniquePtr<T> owner) {
+    const bool alone = !owner.is_counted();
+    hold(owner.release_counted(), alone);
   }
   SharedPtr(const SharedPtr&) = default;
-  SharedPtr& operator=(const SharedPtr&) = default;
+  SharedPtr& operator=(const SharedPtr& other) {
+    if (this != &other) *this = SharedPtr(other);
+    return *this;
+  }
   SharedPtr(SharedPtr&& other) noexcept { *this = std::move(other); }
   SharedPtr& operator=(SharedPtr&& other) noexcept {
-    this->exchange_pointer(other.exchange_pointer(nullptr));
+    detail::forget_move_from(this->content());
+    this->exchange_pointer(other.move_out());
     holder_ = std::move(other.holder_);
     return *this;
   }
-  ~SharedPtr() = default;
+  ~SharedPtr() { detail::forget_move_from(this->content()); }
 
   void reset() { *this = nullptr; }
   /// The fields that own the object, plus one for each family of local copies. `UINT64_MAX` means
@@ -67,13 +73,29 @@ class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
     Mutex mutex;
   };
 
-  // Takes over one count.
-  SharedPtr(const detail::Claim& counted, bool alone)
-      : holder_(counted.id.number != 0 ? std::make_shared<Holder>(counted, alone) : nullptr) {
-    this->exchange_pointer(Ptr<T>(counted.id));
+  // These two take over one count.
+  SharedPtr(const detail::Claim& counted, bool alone) { hold(counted, alone); }
+  void hold(const detail::Claim& counted, bool alone) {
+    if (counted.id.number != 0) holder_ = std::make_shared<Holder>(counted, alone);
+    this->content() = counted.id;
+  }
+  static void take_back(void* pointer, const detail::Claim& counted) {
+    static_cast<SharedPtr*>(pointer)->hold(counted, /*alone=*/false);
+  }
+  Ptr<T> move_out() noexcept {
+    if (*this)
+      detail::note_move_from(this->content(), detail::MoveSource::kSharedPtr, {this, &take_back});
+    return this->exchange_pointer(nullptr);
+  }
+  // Leaves it null, unless it throws.
+  detail::Claim release_counted() {
+    const detail::Claim counted = count_for_field();
+    move_out();
+    holder_.reset();
+    return counted;
   }
   // Returns the object with one count for the caller, which is this one's if it has no copies.
-  detail::Claim into_counted() && {
+  detail::Claim count_for_field() {
     if (!holder_) return {};
     const auto counted =
         detail::claim_on<T>(this->id(), detail::Sharing::kShared, holder_->opening);
@@ -108,13 +130,20 @@ class SharedField : public detail::OwningField<SharedField<T>, T, detail::Sharin
   constexpr SharedField& operator=(const SharedField&) = default;
   constexpr SharedField& operator=(SharedField&&) noexcept = default;
   ~SharedField() = default;
-  /// For a value that is about to be stored.
-  SharedField(SharedPtr<T> owner) { this->hold(std::move(owner).into_counted()); }
+  /// For a value that is about to be stored. If one throws, `owner` keeps its object.
+  SharedField(SharedPtr<T>&& owner) { this->hold(owner.release_counted()); }
+  SharedField(const SharedPtr<T>& owner) : SharedField(SharedPtr<T>(owner)) {}
+  explicit SharedField(std::same_as<UniquePtr<T>> auto&& owner) {
+    this->hold(owner.release_counted());
+  }
 
   /// Becomes an owner of the new object, and stops being one of the old, when and if a
   /// `UniqueField` would free it.
   void reset(SharedPtr<T>&& owner = nullptr) { this->replace_with(std::move(owner)); }
   void reset(const SharedPtr<T>& owner) { this->replace_with(owner); }
+  void reset(std::same_as<UniquePtr<T>> auto&& owner) {
+    this->replace_with(std::forward<decltype(owner)>(owner));
+  }
   /// A new owner of the object. From a copy whose object has been freed, it throws `NotFound`.
   SharedPtr<T> share() const {
     const detail::Claim claim = this->as_any_field().claim;

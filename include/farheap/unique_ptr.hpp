@@ -25,6 +25,8 @@ template <class T>
 class UniqueField;
 template <class T>
 class SharedPtr;
+template <class T>
+class SharedField;
 
 /// It belongs to one opening of its heap. If it outlasts that, the object stays allocated, as after
 /// a crash, for `Heap::for_each_object` to list or `Heap::collect` to free.
@@ -34,11 +36,13 @@ class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
   UniquePtr() = default;
   UniquePtr(std::nullptr_t) {}
   explicit UniquePtr(Ptr<T> adopted) : UniquePtr(adopted, detail::opening_of(adopted.id().heap)) {}
-  UniquePtr(UniquePtr&& other) noexcept : UniquePtr(other.move_out(), other.opening_) {}
+  UniquePtr(UniquePtr&& other) noexcept
+      : UniquePtr(other.move_out(), other.opening_, other.sharing_) {}
   UniquePtr& operator=(UniquePtr&& other) noexcept {
     detail::forget_move_from(this->content());
     const UniquePtr old(this->exchange_pointer(other.move_out()),
-                        std::exchange(opening_, other.opening_));
+                        std::exchange(opening_, other.opening_),
+                        std::exchange(sharing_, other.sharing_));
     return *this;
   }
   UniquePtr(const UniquePtr&) = delete;
@@ -59,25 +63,45 @@ class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
  private:
   friend class UniqueField<T>;
   friend class SharedPtr<T>;
+  friend class SharedField<T>;
 
-  UniquePtr(Ptr<T> adopted, detail::Opening opening) : opening_(opening) {
+  UniquePtr(Ptr<T> adopted, detail::Opening opening,
+            detail::Sharing sharing = detail::Sharing::kUnique)
+      : opening_(opening), sharing_(sharing) {
     this->exchange_pointer(adopted);
   }
+  static void take_back(void* pointer, const detail::Claim& claim) {
+    auto& self = *static_cast<UniquePtr*>(pointer);
+    self.content() = claim.id;
+    self.opening_ = claim.opening;
+    self.sharing_ = claim.sharing;
+  }
   Ptr<T> move_out() noexcept {
-    if (*this) detail::note_move_from(this->content(), detail::MoveSource::kUniquePtr);
+    if (*this)
+      detail::note_move_from(this->content(), detail::MoveSource::kUniquePtr, {this, &take_back});
     return release();
   }
-  detail::Claim claim() const {
-    return detail::claim_on<T>(this->id(), detail::Sharing::kUnique, opening_);
+  detail::Claim claim() const { return detail::claim_on<T>(this->id(), sharing_, opening_); }
+  bool is_counted() const { return *this && sharing_ == detail::Sharing::kShared; }
+  // If one of these three throws, it still owns its object.
+  void prepare_to_release() {
+    detail::check_not_void(claim());
+    if (is_counted()) detail::end_count(this->id());
+    sharing_ = detail::Sharing::kUnique;
   }
   detail::Claim release_claim() {
-    const detail::Claim released = claim();
-    detail::check_not_void(released);
-    (void)release();
-    return released;
+    prepare_to_release();
+    return detail::claim_on<T>(move_out().id(), detail::Sharing::kUnique, opening_);
+  }
+  detail::Claim release_counted() {
+    detail::check_not_void(claim());
+    if (!is_counted()) detail::start_count(this->id());
+    return detail::claim_on<T>(move_out().id(), detail::Sharing::kShared, opening_);
   }
 
   detail::Opening opening_ = detail::kNotOpen;
+  /// `kShared` if the object has come back from a `SharedField`, and so has a count.
+  detail::Sharing sharing_ = detail::Sharing::kUnique;
 };
 
 template <Storable T, class... Arguments>
@@ -99,15 +123,15 @@ class UniqueField : public detail::OwningField<UniqueField<T>, T, detail::Sharin
   constexpr UniqueField& operator=(UniqueField&&) noexcept = default;
   ~UniqueField() = default;
   /// For a value that is about to be stored.
-  UniqueField(UniquePtr<T> owner) { this->hold(owner.release_claim()); }
+  UniqueField(UniquePtr<T>&& owner) { this->hold(owner.release_claim()); }
 
   /// Takes the new object. If this field owned the old one, that is freed when the caller's writes
   /// end, unless an `update` that made this call throws.
   void reset(UniquePtr<T>&& owner = nullptr) { this->replace_with(std::move(owner)); }
   /// Takes the new object, and hands over the old one, which may go straight into another field.
-  /// Throws `UsageError` if this field is a copy.
-  [[nodiscard]] UniquePtr<T> exchange(UniquePtr<T> owner) {
-    detail::check_not_void(owner.claim());
+  /// Throws `UsageError` if this field is a copy. If it throws, `owner` keeps its object.
+  [[nodiscard]] UniquePtr<T> exchange(UniquePtr<T>&& owner) {
+    owner.prepare_to_release();
     detail::prepare_to_store(owner.id());
     const detail::Claim taken = this->take();
     UniquePtr<T> old(Ptr<T>(taken.id), taken.opening);

@@ -14,3 +14,7 @@ A `Timestamp` or `Cell` that the program makes itself, or as a container's eleme
 **Rejected.** Types of farheap's own could saturate there too, but would change the stored type names of roots that hold them.
 
 **Test.** `DurationTest.ADistantTimeInARowOrAListIsTheMostDistantTimestamp` and `BatchTimeTest.*`.
+
+**Tried and failed.** `Stored<T>::In` was made a saturating class for time points, so that every container would take its argument through it. `push_back` then saturated.
+`v[i] = t`, `emplace_back`, `update`, `make` and a struct's member still overflowed, since they use the type's own conversion.
+Worse, a key that was put as `sys_days::max()` was no longer found by a `Timestamp` that the program had made from the same time. It was undone.

@@ -6,6 +6,10 @@
 
 **Cause.** `update_pinned` keeps the old value of every owning type. With no room for the copy, `CoreSpace::save_old_value` waits and throws.
 
-**Fix.** None yet. The fix that caused it stays, since the old bug lost writes. One to try: keep the old value only if there is a mark to wait for, or wait before the assignment, as a swap does.
+**Fix.** The commit waits only to give its claim to a field that has left the value, so only such an update keeps the old value. It needs a mark from the pool in any case.
 
-**Test.** `tests/known_bugs/owning-update-needs-room-for-a-copy`, which is expected to fail.
+**Test.** `RefusedUpdateTest.TheOldValueIsKeptOnlyIfAFieldLeavesIt`. With the servers paused, the script that showed it now makes two updates in 15 ms.
+
+**Cost.** None. Other updates of owning values make one copy less.
+
+**Tried and failed.** A test that paused the pool, and took the room with `reserve_local`, passed without the fix too. The one that stays counts the copies.

@@ -9,3 +9,6 @@
 **Fix.** None. A frame's address would tell the calls apart, but not once one is inlined. The refusal stays, since the old bug was silent. Assign `{}` first.
 
 **Test.** `HandlesTest.KnownBugARecursiveFunctionCannotChangeItsHandle`, which is expected to fail.
+
+**Tried and failed.** `__builtin_frame_address(0)` as a default argument told the calls apart with Clang 19, and with GCC up to `-O2`. At `-O3`, GCC 12 and the newest GCC inlined the recursion,
+so a program would pass its tests and throw in its release build. A `__builtin_alloca(0)` beside it, to stop the inlining, did not help with GCC 12.

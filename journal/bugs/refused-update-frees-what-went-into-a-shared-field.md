@@ -6,10 +6,14 @@
 
 **Cause.** Only a field can take a shared claim back, and a `SharedPtr`'s move is not noted.
 
-**Fix.** None yet. One to try: note the move, with a function that makes the pointer again.
+**Fix.** A `SharedPtr`'s move is noted too, and each pointer leaves a function that makes it hold a claim again.
+A `UniquePtr` that comes back from a `SharedField` keeps the shared claim, since the undo cannot wait to learn whether the update added other owners.
+It asks only if it later goes into a `UniqueField`, and throws `UsageError` if there are any.
 
-**Test.** `tests/known_bugs/refused-update-frees-what-went-into-a-shared-field`, which is expected to fail.
+A field's constructor and `exchange` took their pointer by value, and so freed its object if they threw. They now take it only once nothing can fail.
 
-**Cost.** None yet.
+**Test.** `RefusedUpdateTest.APointerGetsItsObjectBackFromASharedField`, and those after it up to `AnExchangeThatIsRefusedLeavesItsArgument`.
 
-**Tried and failed.** No fix has been tried.
+**Cost.** Not timed. A `SharedPtr` now pays what a `UniquePtr` does: its caller's own lock for a move, and a call and a load for a destructor or an assignment.
+
+**Tried and failed.** Nothing else was tried.

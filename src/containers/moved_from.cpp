@@ -7,7 +7,15 @@
 
 namespace farheap::containers {
 
-using detail::MoveSource;
+namespace {
+
+// A `UniquePtr` may have become a `SharedPtr` on its way.
+bool may_have_come_from(detail::MoveSource kind, detail::Sharing sharing) {
+  using enum detail::MoveSource;
+  return kind == kUniquePtr || (kind == kUniqueField) == (sharing != detail::Sharing::kShared);
+}
+
+}  // namespace
 
 MovedFrom::Update MovedFrom::begin(const Update* around) {
   const std::uint64_t now = ++time_;
@@ -21,13 +29,13 @@ void MovedFrom::end(const Update& update) {
   while (at != sources_.end() && std::get<0>(at->first) == update.outermost) at = erase(at);
 }
 
-void MovedFrom::note(const Update& update, ObjectId& source, MoveSource kind, bool is_swapped) {
-  forget(source);
-  const Move move{update.outermost, detail::object_of(source), ++time_};
+void MovedFrom::note(const Update& update, const Source& source) {
+  forget(*source.content);
+  const Move move{update.outermost, detail::object_of(*source.content), ++time_};
   const std::lock_guard lock(lock_);
-  sources_.emplace(move, Source{&source, kind, is_swapped});
-  moves_.emplace(&source, move);
-  ++count_near(&source);
+  sources_.emplace(move, source);
+  moves_.emplace(source.content, move);
+  ++count_near(source.content);
 }
 
 void MovedFrom::forget(const ObjectId& source) {
@@ -46,22 +54,23 @@ void MovedFrom::forget_all_in(std::span<const std::byte> bytes) {
 
 void MovedFrom::give_back(const Update& update, const detail::Claim& claim,
                           const std::shared_ptr<LocalClaim>& local) {
-  const bool is_shared = claim.sharing == detail::Sharing::kShared;
   std::unique_lock lock(lock_);
   const auto last = sources_.lower_bound({update.outermost, claim.id, UINT64_MAX});
   auto last_swapped = last;
   for (auto at = sources_.lower_bound({update.outermost, claim.id, update.start}); at != last;
        ++at) {
-    const auto [content, kind, is_swapped] = at->second;
-    if ((kind == MoveSource::kSharedField) != is_shared) continue;
+    const auto [content, kind, take_back, is_swapped] = at->second;
+    if (!may_have_come_from(kind, claim.sharing)) continue;
     if (is_swapped) last_swapped = at;
     if (content->number != 0) continue;
-    if (kind == MoveSource::kUniquePtr) {
+    if (take_back.call != nullptr) {
       if (!local || !local->try_take(local->claim().opening)) continue;
+      take_back.call(take_back.pointer, local->claim());
     } else if (local) {
       attach_local_claim(local, *content);
+    } else {
+      *content = claim.id;
     }
-    if (content->number == 0) *content = claim.id;
     erase(at);
     return;
   }

@@ -24,13 +24,18 @@ class MovedFrom {
     std::uint64_t outermost = 0;
     std::uint64_t start = 0;
   };
+  struct Source {
+    ObjectId* content;
+    detail::MoveSource kind;
+    detail::TakeBack take_back;
+    bool is_swapped = false;
+  };
 
   /// `around` is null unless the caller is in another update.
   Update begin(const Update* around);
   void end(const Update& update);
 
-  void note(const Update& update, ObjectId& source, detail::MoveSource kind,
-            bool is_swapped = false);
+  void note(const Update& update, const Source& source);
   void forget(const ObjectId& source);
   /// For fields whose destructors do not run.
   void forget_all_in(std::span<const std::byte> bytes);
@@ -42,11 +47,6 @@ class MovedFrom {
  private:
   /// The outermost update, the object, and the time of the move.
   using Move = std::tuple<std::uint64_t, ObjectId, std::uint64_t>;
-  struct Source {
-    ObjectId* content;
-    detail::MoveSource kind;
-    bool is_swapped;
-  };
   using Sources = absl::btree_map<Move, Source>;
 
   std::atomic<std::uint32_t>& count_near(const ObjectId* source);

@@ -7,6 +7,7 @@
 #include "containers/owner_marks.hpp"
 #include "containers/ownership.hpp"
 #include "farheap/detail/claims.hpp"
+#include "farheap/errors.hpp"
 #include "farheap/ptr.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/interface/errors_unheard.hpp"
@@ -159,6 +160,18 @@ void start_count(ObjectId id) {
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     // Failing would free the object, and the count can also be made when it first changes.
   }
+}
+
+// An object whose owners are unknown is never freed by one, and keeps its count.
+void end_count(ObjectId id) {
+  const std::uint64_t owners = count_owners(id);
+  if (owners == containers::kUnknown) return;
+  if (owners != 1) {
+    throw UsageError(
+        "this UniquePtr's object gained other owners in an update that threw, so a UniqueField "
+        "cannot take it; end those, or move it into a SharedPtr");
+  }
+  objects_of(id).erase(containers::count_key(id));
 }
 
 void add_owner(ObjectId id) {

@@ -204,6 +204,12 @@ class OpenValue {
       gained_.push_back({claim, nullptr});
     }
   }
+  bool has_open_loans() const {
+    return std::ranges::any_of(loans_, [](const auto& loan) {
+      const std::shared_ptr<LocalClaim> local = loan.lock();
+      return local && local->state() == LocalClaim::State::kBorrowed;
+    });
+  }
   void commit() {
     settle_loans();
     for (std::size_t i = 0; i < old_.size(); ++i) {
@@ -427,9 +433,9 @@ void leave_to_collect(LocalClaim* local) {
 
 }  // namespace
 
-void note_move_from(ObjectId& source, MoveSource kind) noexcept {
+void note_move_from(ObjectId& source, MoveSource kind, TakeBack take_back) noexcept {
   if (const auto* const update = OpenValue::open_update())
-    per_process<containers::MovedFrom>().note(*update, source, kind);
+    per_process<containers::MovedFrom>().note(*update, {&source, kind, take_back});
 }
 
 void move_claim(ObjectId& from, ObjectId& to, Sharing sharing) noexcept {
@@ -448,8 +454,8 @@ void swap_claims(ObjectId& a, ObjectId& b, Sharing sharing) noexcept {
   const auto* const update = OpenValue::open_update();
   for (ObjectId* const field : {&a, &b}) {
     if (update != nullptr && field->number != 0)
-      per_process<containers::MovedFrom>().note(*update, *field, field_source(sharing),
-                                                /*is_swapped=*/true);
+      per_process<containers::MovedFrom>().note(
+          *update, {.content = field, .kind = field_source(sharing), .is_swapped = true});
   }
   auto of_a = containers::detach_local_claim(a);
   auto of_b = containers::detach_local_claim(b);
@@ -624,6 +630,11 @@ void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
     // The object may well be there, so the field stays.
   }
   if (!is_accounted && !OpenClaims::find_or_add()->try_add_extra_owner(field.claim)) clear();
+}
+
+bool ValueChange::may_wait_to_commit() const {
+  const auto locked = value_->lock();
+  return value_->has_open_loans();
 }
 
 void ValueChange::commit() noexcept {

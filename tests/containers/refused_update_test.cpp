@@ -1,11 +1,15 @@
 // An update that throws gives back the objects that were moved into its value.
 #include <gtest/gtest-spi.h>
 
+#include <atomic>
+#include <functional>
 #include <span>
 #include <stdexcept>
 #include <string>
 #include <utility>
+#include <vector>
 
+#include "base/pause_point.hpp"
 #include "farheap/hash_map.hpp"
 #include "farheap/list.hpp"
 #include "farheap/shared_ptr.hpp"
@@ -89,6 +93,89 @@ TEST_F(RefusedUpdateTest, AnOwningPointerGetsItsObjectBack) {
   expect_stored_once();
 }
 
+TEST_F(RefusedUpdateTest, APointerGetsItsObjectBackFromASharedField) {
+  UniquePtr<int> unique = make_unique<int>(heap(), 1);
+  SharedPtr<int> shared = make_shared<int>(heap(), 2);
+  SharedPtr<int> copied = make_shared<int>(heap(), 3);
+  SharedPtr<int> copy = copied;
+  const std::vector<std::function<void(Job&)>> changes = {
+      [&](Job& slot) { slot.style.reset(std::move(unique)); },
+      [&](Job& slot) { slot.style = std::move(shared); },
+      [&](Job& slot) { slot.style.reset(std::move(copied)); }};
+  for (int key = 1; const auto& change : changes) {
+    for (int attempt = 0; attempt < 2; ++attempt)
+      EXPECT_THROW(jobs().update(key, then_throwing(change)), std::runtime_error);
+    jobs().update(key++, change);
+  }
+  EXPECT_FALSE(unique || shared || copied);
+  copy.reset();
+  heap().flush();
+  for (const int key : {1, 2, 3}) {
+    const Job stored = *jobs().get(key);
+    ASSERT_TRUE(stored.style) << key;
+    EXPECT_EQ(stored.style.load(), key);
+    EXPECT_EQ(stored.style.share().owners(), 2U);
+  }
+  jobs().clear();
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(RefusedUpdateTest, ARefusedValueGivesBackItsSharedPointer) {
+  jobs().put(1, fresh());
+  const UniqueField<int> unstorable = jobs().get(1)->payload;
+  SharedPtr<int> style = make_shared<int>(heap(), 7);
+  auto row = heap().root<Vector<Job>>("row");
+  EXPECT_THROW(row.emplace_back(UniqueField<int>(), unstorable, std::move(style)), UsageError);
+  ASSERT_TRUE(style);
+  EXPECT_EQ(style.load(), 7);
+  EXPECT_EQ(style.owners(), 1U);
+  style.reset();
+  expect_stored_once();
+}
+
+TEST_F(RefusedUpdateTest, ASharedPointerThatHasEndedOrBeenAssignedGetsNothing) {
+  auto ended = std::make_unique<SharedPtr<int>>(make_shared<int>(heap(), 1));
+  SharedPtr<int> assigned = make_shared<int>(heap(), 2);
+  const SharedPtr<int> null;
+  const auto end = [&](Job& slot) { slot.style = std::move(*ended), ended.reset(); };
+  const auto assign = [&](Job& slot) { slot.style = std::move(assigned), assigned = null; };
+  EXPECT_THROW(jobs().update(1, then_throwing(end)), std::runtime_error);
+  EXPECT_THROW(jobs().update(1, then_throwing(assign)), std::runtime_error);
+  EXPECT_FALSE(assigned);
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(RefusedUpdateTest, AUniquePointerThatComesBackRespectsOwnersThatItsObjectHasGained) {
+  UniquePtr<int> owner = make_unique<int>(heap(), 1);
+  SharedPtr<int> other;
+  const auto share = [&](Job& slot) {
+    slot.style.reset(std::move(owner));
+    other = slot.style.share();
+  };
+  EXPECT_THROW(jobs().update(1, then_throwing(share)), std::runtime_error);
+  EXPECT_THROW(UniqueField<int>{std::move(owner)}, UsageError);
+  ASSERT_TRUE(owner);
+  owner.reset();
+  EXPECT_EQ(other.load(), 1);
+  other.reset();
+  EXPECT_EQ(objects(), 0U);
+
+  owner = make_unique<int>(heap(), 1);
+  EXPECT_THROW(jobs().update(1, then_throwing(share)), std::runtime_error);
+  other.reset();
+  fail_and_repeat([&](Job& slot) { slot.payload = std::move(owner); });
+  expect_stored_once();
+}
+
+TEST_F(RefusedUpdateTest, AnExchangeThatIsRefusedLeavesItsArgument) {
+  jobs().put(1, fresh());
+  UniqueField<int> copy = jobs().get(1)->payload;
+  UniquePtr<int> owner = make_unique<int>(heap(), 7);
+  EXPECT_THROW((void)copy.exchange(std::move(owner)), UsageError);
+  ASSERT_TRUE(owner);
+  EXPECT_EQ(owner.load(), 7);
+}
+
 TEST_F(RefusedUpdateTest, ACopyOfTheStoredFieldGoesBackToo) {
   jobs().put(1, fresh());
   Job copy = *jobs().get(1);
@@ -168,6 +255,19 @@ TEST_F(RefusedUpdateTest, AFieldThatWasSwappedInGetsItsObjectBack) {
     const UniqueField<int> stored = jobs().get(1)->payload;
     EXPECT_EQ(stored.load(), number);
   }
+}
+
+// An exit undoes one that is cut short. With no room for the old value, it would wait for the pool.
+TEST_F(RefusedUpdateTest, TheOldValueIsKeptOnlyIfAFieldLeavesIt) {
+  const auto job = heap().make<NotedJob>(std::string(100'000, 'n'), make_unique<int>(heap(), 1));
+  std::atomic<int> copies = 0;
+  const PauseAction count("undo.borrowing_room", [&] { ++copies; });
+  job.update([](NotedJob& slot) { ++slot.notes[0]; });
+  job.update([&](NotedJob& slot) { slot.payload = make_unique<int>(heap(), 2); });
+  EXPECT_EQ(copies, 0);
+  UniqueField<int> taken;
+  job.update([&](NotedJob& slot) { taken = std::move(slot.payload); });
+  EXPECT_EQ(copies, 1);
 }
 
 /// An argument that runs the program's code while the library builds a value.

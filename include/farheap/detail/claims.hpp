@@ -95,6 +95,8 @@ void prepare_move(ObjectId id);
 
 /// Pays for the count of an object that has one owner, so that a full pool cannot stop a change.
 void start_count(ObjectId id);
+/// Undoes that, for the caller's shared claim. Throws `UsageError` if there are other owners.
+void end_count(ObjectId id);
 /// These add a field and a local owner. They throw `NotFound` if the object has been freed.
 void add_owner(ObjectId id);
 void add_local_owner(ObjectId id);
@@ -144,6 +146,8 @@ class ValueChange {
   /// object gains an owner, even if the pool is out of reach. A unique one is then left to
   /// `Heap::collect`.
   void adopt_in_place(const AnyOwningField& field) noexcept;
+  /// False unless a field has left the value, and is yet to get its claim.
+  bool may_wait_to_commit() const;
   /// The new value is stored. What only the old one owned goes to a field that was moved out of
   /// it, or else is given up when the caller's writes have all ended.
   void commit() noexcept;

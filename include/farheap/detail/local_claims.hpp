@@ -54,11 +54,16 @@ void leave_claim(ObjectId& field) noexcept;
 /// So do its copies.
 void end_local_claim(ObjectId& field) noexcept;
 
-enum class MoveSource : std::uint8_t { kUniqueField, kSharedField, kUniquePtr };
+enum class MoveSource : std::uint8_t { kUniqueField, kSharedField, kUniquePtr, kSharedPtr };
+/// Makes a null owning pointer hold a claim. It runs under the lock that the calls below take.
+struct TakeBack {
+  void* pointer = nullptr;
+  void (*call)(void* pointer, const Claim& claim) = nullptr;
+};
 /// Call it before a move. If the object goes into the value of an update that then throws, `source`
-/// gets it back.
-void note_move_from(ObjectId& source, MoveSource kind) noexcept;
-/// Call it before a field or a `UniquePtr` is assigned or ends.
+/// gets it back. A field needs no `take_back`.
+void note_move_from(ObjectId& source, MoveSource kind, TakeBack take_back = {}) noexcept;
+/// Call it before a field or an owning pointer is assigned or ends.
 void forget_move_from(const ObjectId& source) noexcept;
 void forget_moves_from(std::span<const std::byte> fields) noexcept;
 

@@ -95,6 +95,7 @@ class OwningChange<T, true> {
     for_each_owning_field(value, [&](const AnyOwningField& field) { change_.adopt(field); });
     refuse_omitted_fields(value);
   }
+  bool may_wait_to_commit() const { return change_.may_wait_to_commit(); }
   void commit() { change_.commit(); }
 
  private:

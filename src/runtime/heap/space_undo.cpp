@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
+#include "base/pause_point.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/core_heap.hpp"
@@ -66,6 +67,7 @@ bool CoreSpace::try_copy_old_value(const WritePin& pin, OldValue& old) {
     if (old.spare.size() < value.size()) old.spare.resize(value.size());
     value.copy(old.spare.data(), value.size());
   } else {
+    pause_point("undo.borrowing_room");
     const bool is_unsaved = !temporary_ && pin.table_->entry(pin.slot_).has(State::kDirty);
     old.lent = engine_.try_lend(value.size(), /*may_pass_share=*/is_unsaved);
     if (!old.lent) return false;
