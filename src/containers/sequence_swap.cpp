@@ -21,6 +21,18 @@
 #include "runtime/interface/space.hpp"
 
 namespace farheap::detail {
+namespace {
+
+// An undo would restore only one side of the swap.
+void check_undo_loses_nothing(const ChunkedSequence& one, const ChunkedSequence& other) {
+  if (&one == &other || !one.is_rearranged_by_caller() || !unwrap(other.space()).is_flushed())
+    return;
+  throw UsageError(
+      "rearrange() may only move elements within their own container; swap with another root's "
+      "outside it");
+}
+
+}  // namespace
 
 void ChunkedSequence::swap_elements(Element a, Element b, Take moving) {
   require_outside_group();
@@ -29,8 +41,11 @@ void ChunkedSequence::swap_elements(Element a, Element b, Take moving) {
   const runtime::OpenChange change_of_a(unwrap(a.sequence->space()).gate());
   const runtime::OpenChange change_of_b(unwrap(b.sequence->space()).gate());
   runtime::JointSave none;
-  if (a.sequence->is_rearranged_by_caller() || b.sequence->is_rearranged_by_caller())
+  if (a.sequence->is_rearranged_by_caller() || b.sequence->is_rearranged_by_caller()) {
+    check_undo_loses_nothing(*a.sequence, *b.sequence);
+    check_undo_loses_nothing(*b.sequence, *a.sequence);
     return swap_pair(pair, none, moving);
+  }
   runtime::JointSave joint(unwrap(a.sequence->space()), unwrap(b.sequence->space()),
                            containers::ChunkLedger::kHeaderKey);
   try {
@@ -118,12 +133,12 @@ bool ChunkedSequence::try_swap_unpacked(const std::array<Element, 2>& pair,
 
 bool ChunkedSequence::try_swap_packed(const std::array<Element, 2>& pair, runtime::JointSave& joint,
                                       Take moving) {
-  const Packing& packing = pair[0].sequence->packing_;
+  const std::size_t element_bytes = pair[0].sequence->packing_.element_bytes;
   std::array<containers::NumberedObject, 2> chunks;
   for (const std::size_t i : {0, 1}) {
     const auto& [sequence, position] = pair[i];
     if (position >= sequence->stored_end()) continue;
-    chunks[i] = {&sequence->space(), packing.chunk_of(position)};
+    chunks[i] = {&sequence->space(), sequence->packing_.chunk_of(position)};
   }
   std::array<WritePin, 2> pins;
   containers::pin_together(chunks, pins);
@@ -150,7 +165,7 @@ bool ChunkedSequence::try_swap_packed(const std::array<Element, 2>& pair, runtim
       if (position < sequence->stored_end() || !sequence->positions().contains(position)) {
         return false;
       }
-      bytes[i] = sequence->staged(position, packing);
+      bytes[i] = sequence->staged(position, sequence->packing_);
       sequence->stage_was_written_.store(true, std::memory_order_relaxed);
     } else {
       if (!sequence->is_stored(position)) return false;
@@ -172,15 +187,18 @@ bool ChunkedSequence::try_swap_packed(const std::array<Element, 2>& pair, runtim
   }
   // This may wait, so no chunk is marked as changed yet, and an exit can still give the swap up.
   for (const std::size_t i : {0, 1}) {
-    moving(bytes[i] != nullptr ? std::string_view(bytes[i], packing.element_bytes)
-                               : packing.part_of(pin_of(i).view(), pair[i].position, 1));
+    const auto& [sequence, position] = pair[i];
+    moving(bytes[i] != nullptr ? std::string_view(bytes[i], element_bytes)
+                               : sequence->packing_.part_of(pin_of(i).view(), position, 1));
   }
   for (const std::size_t i : {0, 1}) {
-    if (bytes[i] == nullptr) bytes[i] = &pin_of(i).bytes()[packing.chunk_offset(pair[i].position)];
+    const auto& [sequence, position] = pair[i];
+    if (bytes[i] == nullptr)
+      bytes[i] = &pin_of(i).bytes()[sequence->packing_.chunk_offset(position)];
   }
-  std::swap_ranges(bytes[0], bytes[0] + packing.element_bytes, bytes[1]);
+  std::swap_ranges(bytes[0], bytes[0] + element_bytes, bytes[1]);
   for (const std::size_t i : {0, 1}) {
-    pair[i].sequence->note_written(pair[i].position, {bytes[i], packing.element_bytes});
+    pair[i].sequence->note_written(pair[i].position, {bytes[i], element_bytes});
   }
   if (is_joint) joint.save(pins);
   return true;

@@ -1,4 +1,6 @@
 // A swap of two elements happens whole or not at all.
+#include <numeric>
+
 #include "base/pause_point.hpp"
 #include "farheap/list.hpp"
 #include "farheap/unique_ptr.hpp"
@@ -132,6 +134,44 @@ TEST_P(SwapBesideUpdateTest, HoldsNothingWhileItWaitsForANewestElement) {
   swapper.join();
   EXPECT_EQ(pushed.at(3), 5);
   EXPECT_EQ(stored.at(1), 2);
+}
+
+using SwapBetweenSequencesTest = SmallHeapTest;
+
+TEST_F(SwapBetweenSequencesTest, EachHasItsOwnChunkSize) {
+  constexpr std::size_t kElements = 10'000;
+  std::vector<long> ours(kElements);
+  std::vector<long> theirs(kElements);
+  std::iota(ours.begin(), ours.end(), 0);
+  std::iota(theirs.begin(), theirs.end(), kElements);
+  const auto small = [this] { return heap().root<Vector<long, 512>>("small"); };
+  const auto large = [this] { return heap().root<Vector<long>>("large"); };
+  small().append(ours);
+  large().append(theirs);
+  for (const long newest : {-1, -2, -3}) {  // These are staged.
+    small().push_back(ours.emplace_back(newest));
+    large().push_back(theirs.emplace_back(10 * newest));
+  }
+  for (const std::size_t i : {kElements + 1, std::size_t{70}, std::size_t{4200}}) {
+    swap(small()[i], large()[i + 1]);
+    std::swap(ours[i], theirs[i + 1]);
+  }
+  close_heap();
+  EXPECT_TRUE(std::ranges::equal(small(), ours));
+  EXPECT_TRUE(std::ranges::equal(large(), theirs));
+}
+
+TEST_F(SwapBetweenSequencesTest, NoneWithAnotherRootInsideARearrange) {
+  auto first = heap().root<Vector<int>>("first");
+  auto second = heap().root<Vector<int>>("second");
+  auto scratch = heap().temporary<Vector<int>>();
+  first.push_back(1), second.push_back(2), scratch.push_back(3);
+  EXPECT_THROW(first.rearrange([&] { swap(first[0], second[0]); }), UsageError);
+  EXPECT_THROW(second.rearrange([&] { swap(first[0], second[0]); }), UsageError);
+  EXPECT_THROW(scratch.rearrange([&] { swap(scratch[0], second[0]); }), UsageError);
+  first.rearrange([&] { swap(first[0], scratch[0]); });
+  EXPECT_EQ(std::vector({first[0].load(), second[0].load(), scratch[0].load()}),
+            std::vector({3, 2, 1}));
 }
 
 using SwapInUpdateTest = SmallHeapTest;
