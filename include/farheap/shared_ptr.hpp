@@ -79,8 +79,11 @@ class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
     if (counted.id.number != 0) holder_ = std::make_shared<Holder>(counted, alone);
     this->content() = counted.id;
   }
-  static void take_back(void* pointer, const detail::Claim& counted) {
-    static_cast<SharedPtr*>(pointer)->hold(counted, /*alone=*/false);
+  static void take_back(void* pointer, const detail::Claim& counted, const void* owner) {
+    auto& self = *static_cast<SharedPtr*>(pointer);
+    if (owner == nullptr) return self.hold(counted, /*alone=*/false);
+    self.holder_ = static_cast<const SharedPtr*>(owner)->holder_;
+    self.content() = counted.id;
   }
   Ptr<T> move_out() noexcept {
     if (*this)
@@ -155,4 +158,16 @@ class SharedField : public detail::OwningField<SharedField<T>, T, detail::Sharin
   friend void swap(SharedField& a, SharedField& b) { a.swap_fields(b); }
 };
 
+namespace detail::for_std {
+/// As for a `UniqueField`.
+template <class T>
+void swap(SharedField<T>& a, SharedField<T>& b) noexcept {
+  swap_claims(*a.as_any_field().content, *b.as_any_field().content, Sharing::kShared);
+}
+}  // namespace detail::for_std
+
 }  // namespace farheap
+
+namespace std {  // NOLINT(cert-dcl58-cpp)
+using farheap::detail::for_std::swap;
+}

@@ -70,7 +70,7 @@ class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
       : opening_(opening), sharing_(sharing) {
     this->exchange_pointer(adopted);
   }
-  static void take_back(void* pointer, const detail::Claim& claim) {
+  static void take_back(void* pointer, const detail::Claim& claim, const void* /*owner*/) {
     auto& self = *static_cast<UniquePtr*>(pointer);
     self.content() = claim.id;
     self.opening_ = claim.opening;
@@ -143,4 +143,16 @@ class UniqueField : public detail::OwningField<UniqueField<T>, T, detail::Sharin
   friend void swap(UniqueField& a, UniqueField& b) { a.swap_fields(b); }
 };
 
+namespace detail::for_std {
+/// The standard one assigns to both, so an update that then threw would give neither its object.
+template <class T>
+void swap(UniqueField<T>& a, UniqueField<T>& b) noexcept {
+  swap_claims(*a.as_any_field().content, *b.as_any_field().content, Sharing::kUnique);
+}
+}  // namespace detail::for_std
+
 }  // namespace farheap
+
+namespace std {  // NOLINT(cert-dcl58-cpp)
+using farheap::detail::for_std::swap;
+}

@@ -15,7 +15,34 @@ bool may_have_come_from(detail::MoveSource kind, detail::Sharing sharing) {
   return kind == kUniquePtr || (kind == kUniqueField) == (sharing != detail::Sharing::kShared);
 }
 
+/// How likely it is that a field came from a source, in rising order.
+enum class Fit : std::uint8_t { kNone, kPossible, kAlike, kPointer, kCertain };
+
+// A value may have many fields on a shared object. One that holds no claim, as its old ones do not,
+// must not use up a source that held one.
+Fit fit_of(const MovedFrom::Source& source, detail::Sharing sharing, const LocalClaim* local) {
+  const bool is_held = local != nullptr && local->state() == LocalClaim::State::kHeld;
+  const bool is_pointer = source.take_back.call != nullptr;
+  if (!may_have_come_from(source.kind, sharing) || (is_pointer && !is_held)) return Fit::kNone;
+  if (sharing != detail::Sharing::kShared) return Fit::kCertain;
+  if (is_pointer) return Fit::kPointer;
+  if (local != nullptr && local == source.origin) return Fit::kCertain;
+  if (is_held == source.held_claim) return Fit::kAlike;
+  return is_held ? Fit::kPossible : Fit::kNone;
+}
+
 }  // namespace
+
+MovedFrom::Source MovedFrom::Source::of_field(ObjectId& field, detail::Sharing sharing,
+                                              bool is_swapped) {
+  using enum detail::MoveSource;
+  const std::shared_ptr<LocalClaim> local = find_local_claim(field);
+  return {.content = &field,
+          .kind = sharing == detail::Sharing::kShared ? kSharedField : kUniqueField,
+          .is_swapped = is_swapped,
+          .origin = local.get(),
+          .held_claim = local && local->state() == LocalClaim::State::kHeld};
+}
 
 MovedFrom::Update MovedFrom::begin(const Update* around) {
   const std::uint64_t now = ++time_;
@@ -52,32 +79,62 @@ void MovedFrom::forget_all_in(std::span<const std::byte> bytes) {
   }
 }
 
+// Of those that fit best, it is the first that is null, or else the last that was swapped.
+MovedFrom::Sources::iterator MovedFrom::find_source(const Update& update,
+                                                    const detail::Claim& claim,
+                                                    const LocalClaim* local) {
+  auto best = sources_.end();
+  Fit best_fit = Fit::kNone;
+  const auto last = sources_.lower_bound({update.outermost, claim.id, UINT64_MAX});
+  for (auto at = sources_.lower_bound({update.outermost, claim.id, update.start}); at != last;
+       ++at) {
+    const Source& source = at->second;
+    const bool is_null = source.content->number == 0;
+    if (!is_null && (!source.is_swapped || local == nullptr)) continue;
+    const Fit fit = fit_of(source, claim.sharing, local);
+    if (fit == Fit::kCertain && is_null) return at;
+    if (fit == Fit::kNone || fit < best_fit) continue;
+    if (fit == best_fit && best->second.content->number == 0) continue;
+    best = at;
+    best_fit = fit;
+  }
+  return best;
+}
+
+void MovedFrom::copy_to_shared_pointers(const Update& update, const detail::Claim& claim,
+                                        const void* owner) {
+  auto at = sources_.lower_bound({update.outermost, claim.id, update.start});
+  while (at != sources_.end() && at->first < Move{update.outermost, claim.id, UINT64_MAX}) {
+    const Source& source = at->second;
+    if (source.kind != detail::MoveSource::kSharedPtr || source.content->number != 0) {
+      ++at;
+      continue;
+    }
+    source.take_back.call(source.take_back.pointer, claim, owner);
+    at = erase(at);
+  }
+}
+
 void MovedFrom::give_back(const Update& update, const detail::Claim& claim,
                           const std::shared_ptr<LocalClaim>& local) {
   std::unique_lock lock(lock_);
-  const auto last = sources_.lower_bound({update.outermost, claim.id, UINT64_MAX});
-  auto last_swapped = last;
-  for (auto at = sources_.lower_bound({update.outermost, claim.id, update.start}); at != last;
-       ++at) {
-    const auto [content, kind, take_back, is_swapped] = at->second;
-    if (!may_have_come_from(kind, claim.sharing)) continue;
-    if (is_swapped) last_swapped = at;
-    if (content->number != 0) continue;
-    if (take_back.call != nullptr) {
-      if (!local || !local->try_take(local->claim().opening)) continue;
-      take_back.call(take_back.pointer, local->claim());
-    } else if (local) {
-      attach_local_claim(local, *content);
-    } else {
-      *content = claim.id;
-    }
-    erase(at);
+  const auto found = find_source(update, claim, local.get());
+  if (found == sources_.end()) return;
+  const Source source = found->second;
+  erase(found);
+  if (const auto [pointer, take_back] = source.take_back; take_back != nullptr) {
+    if (!local->try_take(local->claim().opening)) return;
+    take_back(pointer, local->claim(), nullptr);
+    if (source.kind == detail::MoveSource::kSharedPtr)
+      copy_to_shared_pointers(update, claim, pointer);
     return;
   }
-  if (last_swapped == last || !local) return;
-  ObjectId& swapped = *last_swapped->second.content;
-  erase(last_swapped);
+  if (source.content->number == 0) {
+    local ? attach_local_claim(local, *source.content) : void(*source.content = claim.id);
+    return;
+  }
   lock.unlock();
+  ObjectId& swapped = *source.content;
   const std::shared_ptr<LocalClaim> displaced = detach_local_claim(swapped);
   if (!displaced) return;  // It has been stored since.
   attach_local_claim(local, swapped);

@@ -29,6 +29,11 @@ class MovedFrom {
     detail::MoveSource kind;
     detail::TakeBack take_back;
     bool is_swapped = false;
+    /// The local claim that left a field. It is only compared.
+    const LocalClaim* origin = nullptr;
+    bool held_claim = true;
+
+    static Source of_field(ObjectId& field, detail::Sharing sharing, bool is_swapped);
   };
 
   /// `around` is null unless the caller is in another update.
@@ -40,7 +45,8 @@ class MovedFrom {
   /// For fields whose destructors do not run.
   void forget_all_in(std::span<const std::byte> bytes);
   /// Gives it to the first source from which the update moved it, of those that are left null. With
-  /// none, it is swapped back. `local` is null for a mere copy.
+  /// none, it is swapped back. `local` is null for a mere copy. Copies of a `SharedPtr` cannot be
+  /// told apart, so all those that were moved from get the object.
   void give_back(const Update& update, const detail::Claim& claim,
                  const std::shared_ptr<LocalClaim>& local);
 
@@ -49,6 +55,10 @@ class MovedFrom {
   using Move = std::tuple<std::uint64_t, ObjectId, std::uint64_t>;
   using Sources = absl::btree_map<Move, Source>;
 
+  /// The end if there is none.
+  Sources::iterator find_source(const Update& update, const detail::Claim& claim,
+                                const LocalClaim* local);
+  void copy_to_shared_pointers(const Update& update, const detail::Claim& claim, const void* owner);
   std::atomic<std::uint32_t>& count_near(const ObjectId* source);
   Sources::iterator erase(Sources::iterator source);
 

@@ -153,6 +153,7 @@ class OpenValue {
     // A field that is moved or copied between open writes leaves its claim behind.
     OpenValue* const holder = holder_of(claim);
     if (holder != nullptr ? !holder->decide(claim, Fate::kTaken) : !open_.cancel_release(claim)) {
+      if (update_) copies_.push_back(local);
       return Source::kNone;
     }
     const bool is_from_home =
@@ -220,6 +221,7 @@ class OpenValue {
     old_.clear();
     gained_.clear();
     adopted_.clear();
+    copies_.clear();
     kept_through_.clear();
     repeats_.clear();
   }
@@ -300,6 +302,7 @@ class OpenValue {
       if (gain.local) gain.local->set(LocalClaim::State::kHeld);
     }
     for (const auto& [claim, local] : adopted_) give_back(claim, local.lock());
+    copies_.clear();
     for (const Gain& gain : gained_) {
       const auto& local = gain.local;
       if (!local || (local.use_count() == 1 && local->try_take(local->claim().opening)))
@@ -328,6 +331,8 @@ class OpenValue {
   std::optional<MovedFrom::Update> update_;
   /// The fields of that copy.
   std::vector<std::pair<Claim, std::weak_ptr<LocalClaim>>> adopted_;
+  /// Those that brought no claim. They go back as they came, so that they can be stored again.
+  std::vector<std::shared_ptr<LocalClaim>> copies_;
   std::map<ObjectId, Repeats> repeats_;
   std::vector<std::weak_ptr<LocalClaim>> loans_;
   /// Borrowers that have stood in for one of the old fields.
@@ -416,8 +421,20 @@ void mark_and_save_move(ObjectId id, bool is_from_home) {
   if (open && open->must_save_to_move(id)) open->save_for_other_heaps(id);
 }
 
-MoveSource field_source(Sharing sharing) {
-  return sharing == Sharing::kShared ? MoveSource::kSharedField : MoveSource::kUniqueField;
+void note_move_from_field(ObjectId& field, Sharing sharing, bool is_swapped) {
+  using containers::MovedFrom;
+  if (const auto* const update = OpenValue::open_update())
+    per_process<MovedFrom>().note(*update, MovedFrom::Source::of_field(field, sharing, is_swapped));
+}
+
+void transfer_claim(ObjectId& from, ObjectId& to, Sharing sharing) {
+  std::shared_ptr<LocalClaim> local = containers::detach_local_claim(from);
+  to = std::exchange(from, {});
+  if (local) return containers::attach_local_claim(std::move(local), to);
+  if (OpenValue* const guarded = OpenValue::guarded_around(from)) {
+    const auto locked = guarded->lock();
+    guarded->lend({to, sharing}, to);
+  }
 }
 
 const OpenValue* innermost_value() { return OpenClaims::find()->values().back(); }
@@ -439,29 +456,19 @@ void note_move_from(ObjectId& source, MoveSource kind, TakeBack take_back) noexc
 }
 
 void move_claim(ObjectId& from, ObjectId& to, Sharing sharing) noexcept {
-  note_move_from(from, field_source(sharing));
-  std::shared_ptr<LocalClaim> local = containers::detach_local_claim(from);
-  to = std::exchange(from, {});
-  if (local) return containers::attach_local_claim(std::move(local), to);
-  if (OpenValue* const guarded = OpenValue::guarded_around(from)) {
-    const auto locked = guarded->lock();
-    guarded->lend({to, sharing}, to);
-  }
+  note_move_from_field(from, sharing, /*is_swapped=*/false);
+  transfer_claim(from, to, sharing);
 }
 
 void swap_claims(ObjectId& a, ObjectId& b, Sharing sharing) noexcept {
   if (&a == &b) return;
-  const auto* const update = OpenValue::open_update();
   for (ObjectId* const field : {&a, &b}) {
-    if (update != nullptr && field->number != 0)
-      per_process<containers::MovedFrom>().note(
-          *update, {.content = field, .kind = field_source(sharing), .is_swapped = true});
+    if (field->number != 0) note_move_from_field(*field, sharing, /*is_swapped=*/true);
   }
-  auto of_a = containers::detach_local_claim(a);
-  auto of_b = containers::detach_local_claim(b);
-  std::swap(a, b);
-  if (of_a) containers::attach_local_claim(std::move(of_a), b);
-  if (of_b) containers::attach_local_claim(std::move(of_b), a);
+  ObjectId of_a;
+  transfer_claim(a, of_a, sharing);
+  transfer_claim(b, a, sharing);
+  transfer_claim(of_a, b, sharing);
 }
 
 ValueBuild::ValueBuild()

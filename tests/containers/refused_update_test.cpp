@@ -22,6 +22,10 @@ struct Job {
   UniqueField<int> payload, spare;
   SharedField<int> style;
 };
+struct Book {
+  std::string notes;
+  std::vector<SharedField<int>> styles;
+};
 struct NotedJob {
   std::string notes;
   UniqueField<int> payload;
@@ -167,6 +171,35 @@ TEST_F(RefusedUpdateTest, AUniquePointerThatComesBackRespectsOwnersThatItsObject
   expect_stored_once();
 }
 
+TEST_F(RefusedUpdateTest, OwnersOfOneObjectEachGetAClaimBack) {
+  auto books = heap().root<HashMap<int, Book>>("books");
+  for (const bool is_refused_by_library : {false, true}) {
+    SharedPtr<int> pointer = make_shared<int>(heap(), 1);
+    books.put(1, Book{"", {pointer}});
+    SharedField<int> first = pointer, between, second = pointer, swapped = pointer;
+    SharedPtr<int> aside = pointer, kept;
+    const auto change = [&](Book& book) {
+      kept = std::move(aside);
+      between = std::move(first);
+      book.styles.push_back(std::move(between));
+      book.styles.push_back(std::move(second));
+      book.styles.emplace_back(std::move(pointer));
+      swap(book.styles.emplace_back(), swapped);
+      if (!is_refused_by_library) throw Unavailable("planted");
+      book.notes.assign(kMaxObjectBytes + 1, 'n');
+    };
+    EXPECT_THROW(books.update(1, change), Error);
+    books.erase(1);
+    ASSERT_TRUE(first && second && pointer && swapped);
+    kept.reset(), aside.reset();
+    books.put(2, Book{"", {first, second, pointer, swapped}});
+    first.reset(), second.reset(), pointer.reset(), swapped.reset();
+    EXPECT_EQ(books.get(2)->styles[0].share().owners(), 5U);
+    books.erase(2);
+    EXPECT_EQ(objects(), 0U);
+  }
+}
+
 TEST_F(RefusedUpdateTest, AnExchangeThatIsRefusedLeavesItsArgument) {
   jobs().put(1, fresh());
   UniqueField<int> copy = jobs().get(1)->payload;
@@ -270,6 +303,43 @@ TEST_F(RefusedUpdateTest, TheOldValueIsKeptOnlyIfAFieldLeavesIt) {
   EXPECT_EQ(copies, 1);
 }
 
+TEST_F(RefusedUpdateTest, SoDoesOneThatWentInByAQualifiedSwap) {
+  auto noted = heap().root<HashMap<int, NotedJob>>("noted");
+  for (const int number : {1, 2}) {
+    UniqueField<int> field = make_unique<int>(heap(), number);
+    std::size_t bytes = kMaxObjectBytes + 1;
+    const auto change = [&](NotedJob& slot) {
+      slot.notes.assign(bytes, 'n');
+      std::swap(slot.payload, field);
+    };
+    EXPECT_THROW(noted.update(1, change), Error);
+    bytes = 0;
+    EXPECT_THROW(noted.update(1, then_throwing(change)), std::runtime_error);
+    ASSERT_TRUE(field);
+    EXPECT_EQ(field.load(), number);
+    noted.update(1, change);
+    EXPECT_TRUE(number == 1 ? !field : field.load() == 1);
+    EXPECT_EQ(noted.get(1)->payload.load(), number);
+  }
+  noted.erase(1);
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(RefusedUpdateTest, AQualifiedSwapWorksUnderAGuardAndOnCopies) {
+  const auto job = heap().make<Job>(fresh());
+  UniqueField<int> field = make_unique<int>(heap(), 7);
+  if (auto guard = job.write()) std::swap(guard->payload, field);
+  EXPECT_EQ(field.load(), 1);
+  Job copy = job.load();
+  std::swap(copy.payload, copy.spare);
+  EXPECT_FALSE(copy.payload);
+  EXPECT_EQ(copy.spare.load(), 7);
+  job.free();
+  EXPECT_EQ(field.load(), 1);
+  field.reset();
+  EXPECT_EQ(objects(), 0U);
+}
+
 /// An argument that runs the program's code while the library builds a value.
 struct MadeBy {
   // NOLINTNEXTLINE(google-explicit-constructor)
@@ -308,6 +378,14 @@ TEST_F(RefusedUpdateTest, KnownBugATemporaryThatIsRefusedFreesItsParts) {
   Job job = fresh();
   EXPECT_THROW(jobs().put(2, Job{std::move(job.payload), unstorable, {}}), UsageError);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(job.payload), "payload");
+}
+
+TEST_F(RefusedUpdateTest, KnownBugAVectorThatWasMovedInIsNotGivenBack) {
+  auto books = heap().root<HashMap<int, Book>>("books");
+  std::vector<SharedField<int>> styles{make_shared<int>(heap(), 1)};
+  const auto change = [&](Book& book) { book.styles = std::move(styles); };
+  EXPECT_THROW(books.update(1, then_throwing(change)), std::runtime_error);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(styles.size(), 1U), "size");
 }
 
 TEST_F(RefusedUpdateTest, KnownBugAMoveFromANamedCopyTakesNothing) {

@@ -45,7 +45,7 @@ void copy_claim(const ObjectId& from, ObjectId& to) noexcept;
 /// Leaves `from` null. If it is in a value that is being written, `to` gets its claim when
 /// that write ends, unless a stored value has it then.
 void move_claim(ObjectId& from, ObjectId& to, Sharing sharing) noexcept;
-/// For two fields that hold their claims. It counts as a move from each.
+/// A move from each field to the other.
 void swap_claims(ObjectId& a, ObjectId& b, Sharing sharing) noexcept;
 /// Throws `UsageError` if `to` is under a write guard, and could not be stored.
 void check_assignment(const ObjectId& from, const ObjectId& to, Sharing sharing);
@@ -55,10 +55,11 @@ void leave_claim(ObjectId& field) noexcept;
 void end_local_claim(ObjectId& field) noexcept;
 
 enum class MoveSource : std::uint8_t { kUniqueField, kSharedField, kUniquePtr, kSharedPtr };
-/// Makes a null owning pointer hold a claim. It runs under the lock that the calls below take.
+/// Makes a null owning pointer hold a claim, or become a copy of an `owner` that does. It runs
+/// under the lock that the calls below take.
 struct TakeBack {
   void* pointer = nullptr;
-  void (*call)(void* pointer, const Claim& claim) = nullptr;
+  void (*call)(void* pointer, const Claim& claim, const void* owner) = nullptr;
 };
 /// Call it before a move. If the object goes into the value of an update that then throws, `source`
 /// gets it back. A field needs no `take_back`.
