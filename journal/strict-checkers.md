@@ -47,7 +47,7 @@ Five of 46,000 fresh seeds failed.
 |---|---|---|
 | `620001417` and `620007794`, with `--losses --disks` | An old value | A disk was old, its twin was destroyed, and `accept-loss` took it on trust: [a known issue](operators-word.md#old-disks). The manual puts that [outside the promises](../docs/reference/failures.md#with-disks), so after these failures the mode was changed to leave it out. |
 | `610001251 --losses` | A heap opened empty. | etcd went back to empty, both holders were destroyed, and the operator forgot them. No node knew the name, and the manual says that `server forget` [gives up what they held](../docs/reference/failures.md#coordinators-and-etcd). After this failure the mode was changed to leave that out. |
-| `620001814 --losses --disks` | A server did not stop. | [Open](bugs/server-with-part-of-a-lost-shard-does-not-stop.md) |
+| `620001814 --losses --disks` | A server did not stop. | [Fixed](bugs/server-with-part-of-a-lost-shard-does-not-stop.md) |
 | `610011250 --clones` | One `DataLost` | Both members had died, and the owner was vouching for a displaced copy. The read came 0.1 ms after the record that made it whole was stored, which still said "lost". It fails at c13dd9c5, and on the old checker too. A [search of such histories](bugs/new-leader-leaves-a-vouched-shard-lost.md) found a cause that fits, which is fixed. |
 
 | Options | Seeds |

@@ -1,12 +1,16 @@
-# A server with a part of a lost shard does not stop
+# A server with a part of a lost shard did not stop
 
-**Found by** the pool simulator's first runs with `--losses`, in seed `620001814 --losses --disks`: one in 3,000.
+**Found by** the pool simulator's runs with `--losses --disks`: about one seed in 1,500.
 
-**How it showed.** A server with no disk was asked to stop, and had not 120 s after the last fault. It said "add a server, or remove the heaps", though the pool had servers to spare.
+**How it showed.** A server was asked to stop, and had not 120 s after the last fault. It said "add a server, or remove the heaps", though the pool had servers to spare. One with a disk waited in the same way.
 
-**Cause,** by reading. A shard was lost, because a disk with two of its spans had been destroyed and forgotten. `count_needed_copies` takes a forgotten disk for one that may return, and the shard would then be whole, but only with an early span
-that the stopping server alone has. The fills of a lost shard do not pass such a span on, so the server has no heir.
+**Cause.** A shard was lost, because a disk with its later writes had been destroyed and forgotten. `count_needed_copies` takes a forgotten disk for one that may return, and the stopping server had an early span
+that the shard might then need. The fills of a lost shard do not pass such a span on, so the server had no heir, and no command ended the wait.
 
-**Not fixed.** Counting a forgotten disk as dead is one word, but a hasty `server forget` could then no longer be undone, which turns a wait into a loss. The right fix is to pass on every span of a lost shard. There was no time to try it.
+**Fix.** The wait is right, since a hasty `server forget` can be undone. After 15 s the server now names the forgotten servers, and goes once they are back or are forgotten again. That is the word that already ends a lost shard's wait for erasures.
 
-**Test.** None. The seed shows it at c13dd9c5. Later changes gave it another schedule, and a short search found no other. It needs a forced sequence.
+**Test.** `StopWithPartOfALostShard.*` forces it, with and without a disk. Both cases of `NamesTheDiskAndGoesOnceThatIsForgottenAgain` failed without the fix.
+
+**Cost.** The stop still needs an operator.
+
+**Not built.** Passing on every span of a lost shard would need no operator, but takes a fill of a span that touches no member's. Counting a forgotten disk as dead would turn a wait into a loss.

@@ -1,8 +1,10 @@
 #include "coordinator/departure.hpp"
 
 #include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 #include "coordinator/cover.hpp"
@@ -76,13 +78,38 @@ std::size_t count_held_shards(Pool& pool, const Server& server, Test test) {
 
 /// The shards that keep the leaver from going. A lost one does too, unless its gap is beyond doubt.
 std::size_t count_needed_copies(Pool& pool, const Server& leaver, bool twin_suffices) {
-  const auto may_return = [&](ServerId id) { return !pool.roster.at(id).dead(); };
+  const auto may_return = [&](ServerId id) { return pool.roster.at(id).may_return(); };
   return count_held_shards(pool, leaver, [&](const Heap& heap, ShardIndex index) {
     const protocol::Shard& shard = heap.record.shards[index];
     const bool spare = (shard.lost && !covered(shard, may_return)) ||
                        (twin_suffices && !heirs_of(pool, leaver, heap, index).empty());
     return !spare || !pool.confirmed(heap);
   });
+}
+
+/// Nothing passes on an old part of a lost shard, so its holder waits for the forgotten servers
+/// that have the rest. This tells an operator how to end that wait, or is empty if there is none.
+std::string name_forgotten_holders(Pool& pool, const Server& leaver) {
+  if (pool.now - *leaver.stop_asked_at < kStuckAfter) return {};
+  const auto may_return = [&](ServerId id) { return pool.roster.at(id).may_return(); };
+  std::set<std::string> names;
+  count_held_shards(pool, leaver, [&](const Heap& heap, ShardIndex index) {
+    const protocol::Shard& shard = heap.record.shards[index];
+    if (!shard.lost || !covered(shard, may_return) || !heirs_of(pool, leaver, heap, index).empty())
+      return false;
+    for (const ServerId id : servers_in(shard)) {
+      Server& holder = pool.roster.at(id);
+      if (!holder.forgotten || !holder.may_return()) continue;
+      holder.holds_up_others = true;
+      names.insert(hex_id(id));
+    }
+    return true;
+  });
+  if (names.empty()) return {};
+  return fmt::format(
+      "it has a part of a lost shard, whose rest may be on these forgotten servers: {}; bring them "
+      "back, or forget them again to give that up for good",
+      fmt::join(names, ", "));
 }
 
 /// The shards whose twins may yet have corrupt what the leaver has sound.
@@ -113,8 +140,10 @@ std::size_t count_memberships(Pool& pool, const Server& server) {
 
 /// What keeps a server from giving its places to substitutes, or nothing.
 std::string obstacle_to_stepping_out(Pool& pool, TwinChecks& checks, const Server& leaver) {
-  if (const std::size_t needed = count_needed_copies(pool, leaver, true); needed > 0)
+  if (const std::size_t needed = count_needed_copies(pool, leaver, true); needed > 0) {
+    if (std::string advice = name_forgotten_holders(pool, leaver); !advice.empty()) return advice;
     return fmt::format("{} of its shards have no other complete copy that is sure to stay", needed);
+  }
   if (const std::size_t unchecked = count_unchecked_twins(pool, checks, leaver); unchecked > 0)
     return describe_unchecked(unchecked);
   const Server* awaited = expected_back(pool, leaver, true);
@@ -190,6 +219,7 @@ std::string advance_departure(Pool& pool, Repairer& repairer, TwinChecks& checks
   }
   if (leaver.assigned.draining && hands_over)
     return fmt::format("{} shards have yet to move", needed);
+  if (std::string advice = name_forgotten_holders(pool, leaver); !advice.empty()) return advice;
   if (awaited != nullptr) {
     return fmt::format("its shards can move once server {} is back, or another joins",
                        awaited->about.address);

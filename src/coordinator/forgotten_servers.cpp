@@ -13,7 +13,7 @@ using ForgottenServers = std::map<ServerId, bool>;
 void forget(Roster& roster, Server& server) {
   roster.declare_gone(server, "an operator said so");
   server.forgotten = true;
-  server.written_off = server.holds_up_erasures;
+  server.written_off = server.holds_up_others;
 }
 
 std::string list_forgotten(Roster& roster) {
@@ -31,7 +31,7 @@ void forget_again(Roster& roster, const protocol::Roll& newest) {
   for (const auto& [id, written_off] : *forgotten) {
     Server* server = roster.find(id);
     if (server == nullptr || server->audible || server->forgotten) continue;
-    server->holds_up_erasures = written_off;
+    server->holds_up_others = written_off;
     forget(roster, *server);
   }
 }

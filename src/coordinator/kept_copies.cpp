@@ -271,14 +271,11 @@ void KeptCopies::give_up_for_good() {
       std::ranges::none_of(shard_.members, is_out_of_room)) {
     return;
   }
-  const auto may_return = [&](ServerId id) {
-    return !server(id).dead() && !server(id).written_off;
-  };
+  const auto may_return = [&](ServerId id) { return server(id).may_return(); };
   if (covered(shard_, may_return, heap_.next_epoch())) {
     for (const OustedCopy& copy : shard_.ousted) {
       Server& holder = pool_.roster.at(copy.server);
-      if (holder.up() || !may_return(copy.server) ||
-          std::exchange(holder.holds_up_erasures, true)) {
+      if (holder.up() || !may_return(copy.server) || std::exchange(holder.holds_up_others, true)) {
         continue;
       }
       pool_.actions.events.push_back(fmt::format(

@@ -153,7 +153,7 @@ void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant no
   note_restart(server, now);
   if (!server.audible) server.audible_since = now;
   server.reported = server.audible = true;
-  server.forgotten = server.holds_up_erasures = server.written_off = server.outlived = false;
+  server.forgotten = server.holds_up_others = server.written_off = server.outlived = false;
   if (server.ended_at && now - *server.ended_at >= kSteadyFor) server.ended_at.reset();
   server.heard_at = now;
   server.silence = {};

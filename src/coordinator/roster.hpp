@@ -111,8 +111,9 @@ struct Server {
   bool outlived = false;    // And that one has been heard since, so its join was no late one.
   bool is_too_old = false;  // Its release is, so its joins are refused.
   bool forgotten = false;   // An operator has given up what it holds.
-  /// A lost shard's erasures have since waited for its return, and it was then forgotten again.
-  bool holds_up_erasures = false;
+  /// A lost shard's erasures, or a stop, have since waited for its return, and it was then
+  /// forgotten again.
+  bool holds_up_others = false;
   bool written_off = false;
   bool restarting = false;  // It has started from its disk, and awaits its briefing.
   bool has_doubts = false;  // That, or some copy is still unchecked or missing.
@@ -155,6 +156,7 @@ struct Server {
   /// Whether what it held is certainly gone, and whether that or an operator's word says so.
   bool dead() const { return ended() && !has_disk(); }
   bool given_up() const { return dead() || forgotten; }
+  bool may_return() const { return !dead() && !written_off; }
   bool takes_shards() const {
     return audible && reached && !assigned.draining && !assigned.steps_out && !restarting;
   }
