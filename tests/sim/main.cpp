@@ -43,6 +43,7 @@ int main(int argc, char** argv) {
   std::uint64_t catch_ups = 0;
   std::uint64_t lost_two = 0;
   std::uint64_t needed_operator = 0;
+  std::uint64_t met_known_bug = 0;
   std::uint64_t snapshots = 0;
   std::uint64_t failed_snapshots = 0;
   for (; seed - first < count && failures < most_failures; ++seed) {
@@ -52,6 +53,7 @@ int main(int argc, char** argv) {
     failed_snapshots += result.snapshots_failed;
     lost_two += result.lost_two ? 1 : 0;
     needed_operator += result.needed_operator ? 1 : 0;
+    met_known_bug += result.met_known_bug ? 1 : 0;
     faults += result.faults;
     reads += result.reads_checked;
     if (result.violations.empty()) continue;
@@ -62,9 +64,10 @@ int main(int argc, char** argv) {
   }
   fmt::print(R"({{"seeds": {}, "failed_seeds": {}, "faults": {}, "reads_checked": {}, )"
              R"("seeds_that_lost_two": {}, "seeds_that_needed_an_operator": {}, )"
+             R"("seeds_that_met_a_known_bug": {}, )"
              R"("snapshots_checked": {}, "snapshots_given_up": {}, "catch_ups": {}}})"
              "\n",
-             seed - first, failures, faults, reads, lost_two, needed_operator, snapshots,
-             failed_snapshots, catch_ups);
+             seed - first, failures, faults, reads, lost_two, needed_operator, met_known_bug,
+             snapshots, failed_snapshots, catch_ups);
   return failures == 0 ? 0 : 1;
 }

@@ -115,6 +115,10 @@ bool Model::is_current(Key key, const Value& value) {
   return holds(history(key), oldest_allowed(kLastOwner, key), {kLastOwner, 0}, digest_of(value));
 }
 
+void Model::take_back_saves(Key key) {
+  for (auto& [moment, entry] : history(key)) entry.saved = moment == Moment{};
+}
+
 void Model::excuse_until_overwritten(Key key, Instant struck_at) {
   if (std::exchange(ruined_at_[key], struck_at) != struck_at)
     world_.trace("key {} may have no sound copy", key);

@@ -61,6 +61,7 @@ void Simulation::start(const Shape& shape) {
   for (std::size_t index = 0; index < shape.servers; ++index) add_server(shape.capacity_bytes);
   watch_copies();
   world.after_each_event([this] {
+    follow_loans();
     const std::uint64_t used = balance().used_bytes;
     // The heap may have only one copy.
     if (std::exchange(last_used_bytes_, used) != used && 2 * used > limit_bytes()) check_limit();
@@ -73,6 +74,19 @@ void Simulation::watch_copies() {
   note_weakened_shards();
   check_limit();
   world.after(100ms, [this] { watch_copies(); });
+}
+
+// A crash ends a loan, but its journal stays until the next owner has finished the groups.
+void Simulation::follow_loans() {
+  const auto lends = [](const auto& server) { return server && server->has_loan_out(); };
+  const auto has_journal = [&](const auto& server) {
+    for (protocol::ShardIndex shard = 0; server && shard < record_.shards.size(); ++shard) {
+      if (server->journal_bytes(record_.heap, shard) != 0) return true;
+    }
+    return false;
+  };
+  journal_is_on_loan_ = std::ranges::any_of(servers, lends) ||
+                        (journal_is_on_loan_ && std::ranges::any_of(servers, has_journal));
 }
 
 void Simulation::check_limit() {
@@ -92,7 +106,9 @@ std::uint64_t Simulation::heap_bytes() const {
     for (const protocol::Member& member : record_.shards[index].members) {
       ServerNode* server = find_server(member.server);
       if (server == nullptr || !member.complete() || !keeps_data(member.server)) continue;
-      bytes = std::min(bytes.value_or(UINT64_MAX), server->shard_bytes(record_.heap, index));
+      const std::uint64_t lent =
+          journal_is_on_loan_ ? server->journal_bytes(record_.heap, index) : 0;
+      bytes = std::min(bytes.value_or(UINT64_MAX), server->shard_bytes(record_.heap, index) - lent);
     }
     total += 2 * bytes.value_or(0);
   }

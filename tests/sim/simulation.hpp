@@ -100,8 +100,8 @@ class Simulation {
   bool is_healthy(const protocol::Shard& shard) const;
   /// Summed over the running servers.
   protocol::Balance balance() const;
-  /// The footprint of two copies of the heap, however many it has just now. A journal lies in
-  /// borrowed room, and is left out.
+  /// The footprint of two copies of the heap, however many it has just now. A journal is left
+  /// out only if a server has lent room for it.
   std::uint64_t heap_bytes() const;
   /// The capacity of all servers, running or not, less the room to repair the largest. It is a
   /// violation for `heap_bytes()` ever to pass this by more than a 64th of one server.
@@ -132,6 +132,7 @@ class Simulation {
 
   void call(const std::string& command, const std::string& arguments);
   void watch_copies();
+  void follow_loans();
   void check_limit();
   bool is_covered_without(protocol::Shard shard, const protocol::ServerTest& is_left_out) const;
   void excuse_if_ruined(Key key);
@@ -167,6 +168,7 @@ class Simulation {
   ShardSet weakened_;
   bool has_accepted_loss_ = false;
   bool restored_ = false;
+  bool journal_is_on_loan_ = false;
   std::uint64_t last_used_bytes_ = 0;
   std::size_t owners_started_ = 0;
   std::size_t readers_started_ = 0;

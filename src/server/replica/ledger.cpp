@@ -185,6 +185,11 @@ protocol::Balance Ledger::server_balance() {
        totals_.credit_bytes + passing});
 }
 
+bool Ledger::has_loan_out() {
+  const std::lock_guard hold(lock_);
+  return loans_.lent_bytes() > 0;
+}
+
 bool Ledger::has_room_to_repair() {
   const std::lock_guard hold(lock_);
   // A borrower's overwrites take room in a copy that is being filled.

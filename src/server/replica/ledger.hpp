@@ -86,6 +86,7 @@ class Ledger {
   LoanAnswer lend(Account& account, std::uint64_t bytes, Instant now);
   /// Nobody waits any longer for the account's loan, or behind it. Its credit stays.
   void leave_loan_line(const Account& account);
+  bool has_loan_out();
   /// Books the owner's writes, which spend or earn credit.
   protocol::Balance spend(Account& account, std::int64_t growth_bytes);
   /// Books a repair or a drop, which leaves credit alone.

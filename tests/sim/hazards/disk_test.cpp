@@ -332,6 +332,24 @@ TEST_F(Disks, KnownBugTwoOldDisksPassWithTheirOldValues) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served, saved), "served");
 }
 
+TEST_F(Disks, KnownBugAnOldDiskWithNoTwinPassesOnAnOperatorsWord) {
+  start_with(6);
+  const std::size_t old = holder(0, 0);
+  const std::size_t twin = holder(0, 1);
+  const SimulatedDisk::Image image = sim.disk(old)->image();
+  put(0);
+  const Value saved = stored(old, 0);
+  black_out();
+  go_back(old, image);
+  sim.give_disk(twin);
+  power_up();
+  EXPECT_EQ(try_to_open(), Outcome::kUnavailable);
+  ASSERT_TRUE(sim.give_up_lost_disks());
+  ASSERT_TRUE(becomes_whole());
+  const Value served = stored(old, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served, saved), "served");
+}
+
 TEST_F(Disks, ADiskFromBeforeTheHeapDoesNotPassForAnEmptyHeap) {
   sim.start({.servers = 2, .disks = 2});
   const SimulatedDisk::Image image = sim.disk(0)->image();

@@ -1,5 +1,6 @@
 // etcd goes back, and the coordinators restart, while those that know most are silent. Hazard 11.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <ranges>
 
@@ -41,6 +42,34 @@ class Rollback : public Hazard {
 
   testing::MemoryStore backup;
 };
+
+// Expected to fail: journal/bugs/heap-that-every-node-has-lost-opens-empty.md.
+TEST_F(Rollback, KnownBugAHeapThatEveryNodeHasLostOpensEmpty) {
+  sim.start({.servers = 2, .shards = 1});
+  world.run_for(2s);
+  backup = sim.etcd;
+  reopen();
+  put(0);
+  crash_owner();
+  silence(0);
+  sim.kill(0);
+  sim.start_server(1);
+  world.run_for(200ms);
+  sim.restore_etcd(backup);
+  sim.start_coordinator(0);
+  heal();
+  sim.start_server(0);
+  const auto try_to_open = [&] {
+    const Owner& next = sim.start_owner({.timeout = 10s});
+    eventually([&] { return next.opened() != Outcome::kPending; });
+    return next.opened();
+  };
+  EXPECT_EQ(try_to_open(), Outcome::kUnavailable);
+  ASSERT_TRUE(sim.forget_the_dead());
+  const bool opens_as_new = try_to_open() == Outcome::kOk && !sim.record().shards.at(0).lost;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(opens_as_new), "opens_as_new");
+  EXPECT_EQ(std::exchange(sim.inits, 1), 2U) << "with no heap left, it takes `pool init` too";
+}
 
 TEST_F(Rollback, JustAfterAHeapWasMadeMakesNoSecond) {
   sim.start({.servers = 6, .shards = 1});

@@ -227,10 +227,14 @@ protocol::Extent ServerNode::extent(protocol::HeapId heap, protocol::ShardIndex 
 }
 
 std::uint64_t ServerNode::shard_bytes(protocol::HeapId heap, protocol::ShardIndex shard) {
+  return holds(heap, shard) ? holdings_.find(heap)->shard(shard).bytes() : 0;
+}
+
+std::uint64_t ServerNode::journal_bytes(protocol::HeapId heap, protocol::ShardIndex shard) {
   if (!holds(heap, shard)) return 0;
-  const server::ShardCopy& copy = holdings_.find(heap)->shard(shard);
-  const server::Table* journal = copy.held()->find(protocol::kJournalContainer);
-  return copy.bytes() - (journal != nullptr ? journal->footprint() : 0);
+  const auto* journal =
+      holdings_.find(heap)->shard(shard).held()->find(protocol::kJournalContainer);
+  return journal != nullptr ? journal->footprint() : 0;
 }
 
 const server::Object* ServerNode::find(protocol::HeapId heap, Key key) {

@@ -46,8 +46,10 @@ class ServerNode final : public Process, private server::Outputs {
   void keep_busy(Duration duration) { busy_until_ = world().now() + duration; }
   bool holds(protocol::HeapId heap, protocol::ShardIndex shard);
   protocol::Extent extent(protocol::HeapId heap, protocol::ShardIndex shard);
-  /// Without the journal.
   std::uint64_t shard_bytes(protocol::HeapId heap, protocol::ShardIndex shard);
+  /// The part of that which is the journal of groups.
+  std::uint64_t journal_bytes(protocol::HeapId heap, protocol::ShardIndex shard);
+  bool has_loan_out() { return holdings_.ledger().has_loan_out(); }
   protocol::Balance balance() { return holdings_.ledger().server_balance(); }
   std::uint64_t repaired_bytes() const {
     return holdings_.total(&server::WorkerCounts::repaired_bytes);

@@ -73,12 +73,14 @@ void Nemesis::spoil(std::size_t index, std::uint64_t kind) {
       simulation_.disk(index) == nullptr || kind == 4 || !simulation_.can_lose(server->id());
   if (!try_doom(server->id())) return;
   has_destroyed_data_ = true;
+  server_with_old_disk_ = 0;
   if (empties) {
     world_.trace("FAULT: {} gets an empty disk", server_address(index));
     images_.erase(index);
     simulation_.give_disk(index);
   } else if (kind < 3 && images_.contains(index)) {
     world_.trace("FAULT: {} gets an old disk", server_address(index));
+    server_with_old_disk_ = server->id();
     simulation_.spoil_disk(index, [&](SimulatedDisk& disk) { disk.restore(images_.at(index)); });
   } else if (world_.one_in(3)) {
     world_.trace("FAULT: the end of the log of {} is garbled", server_address(index));

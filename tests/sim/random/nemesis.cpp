@@ -75,8 +75,7 @@ std::string Nemesis::random_address() {
 }
 
 bool Nemesis::try_doom(protocol::ServerId server) {
-  // With no other copy, `accept-loss` would take an old disk on trust.
-  if (!destroys_last_copies_ || simulation_.has_spoiled_disk()) return simulation_.can_lose(server);
+  if (!destroys_last_copies_) return simulation_.can_lose(server);
   destroyed_shards_.merge(simulation_.shards_that_need(server));
   return true;
 }
@@ -190,8 +189,7 @@ void Nemesis::stop_etcd() {
 }
 
 void Nemesis::restore_etcd() {
-  // If all of a heap's servers are gone too, nothing is left that knows its name.
-  if (!simulation_.can_restore(backup_) || !destroyed_shards_.empty()) return;
+  if (!simulation_.can_restore(backup_)) return;
   world_.trace("FAULT: etcd is restored from a backup");
   simulation_.restore_etcd(backup_);
 }

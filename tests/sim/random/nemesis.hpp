@@ -27,6 +27,8 @@ class Nemesis {
   void destroy_last_copies() { destroys_last_copies_ = true; }
   /// Those that this has left with no whole copy.
   const ShardSet& destroyed_shards() const { return destroyed_shards_; }
+  /// Zero unless the last disk that was spoiled went back to an image.
+  protocol::ServerId server_with_old_disk() const { return server_with_old_disk_; }
   void stop() { stopped_ = true; }
   std::uint64_t faults() const { return faults_; }
   /// Whether any server has lost what it held. Until then no power cut may call for an operator.
@@ -97,6 +99,7 @@ class Nemesis {
   bool has_destroyed_data_ = false;
   bool destroys_last_copies_ = false;
   ShardSet destroyed_shards_;
+  protocol::ServerId server_with_old_disk_ = 0;
 };
 
 }  // namespace farheap::sim

@@ -1,5 +1,7 @@
 #include "sim/random/seed_run.hpp"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <functional>
 
@@ -9,6 +11,7 @@
 #include "sim/random/content_watch.hpp"
 #include "sim/random/hasty_operator.hpp"
 #include "sim/random/health_watch.hpp"
+#include "sim/random/known_bugs.hpp"
 #include "sim/random/nemesis.hpp"
 
 namespace farheap::sim {
@@ -19,6 +22,33 @@ void excuse_only(Simulation& simulation, const ShardSet& doomed) {
     return simulation.copies.is_beyond_telling(record, shard) ||
            (record.shards[shard].lost && doomed.contains(shard));
   });
+}
+
+std::string reasons_not_to_stop(const Simulation& simulation) {
+  std::string reasons;
+  for (const auto& server : simulation.servers) {
+    if (server && server->stopping()) reasons += "; " + server->waiting_for();
+  }
+  return reasons;
+}
+
+// Servers that were asked to stop go in turn, each once the last is back. One with a part of a
+// destroyed shard names the disks that an operator must give up for good.
+void await_restarts(Simulation& simulation, const ShardSet& destroyed) {
+  const auto restarted = [](const auto& server) { return server && !server->stopping(); };
+  const auto all_restarted = [&] { return std::ranges::all_of(simulation.servers, restarted); };
+  for (int round = 0; round < 4; ++round) {
+    if (simulation.world.run_until(all_restarted, 30s)) return;
+    const std::string reasons = reasons_not_to_stop(simulation);
+    for (const protocol::ShardIndex shard : destroyed) {
+      for (const protocol::OustedCopy& copy : simulation.record().shards.at(shard).ousted) {
+        if (absl::StrContains(reasons, fmt::format("{:016x}", copy.server)))
+          simulation.forget(copy.server);
+      }
+    }
+  }
+  simulation.world.violate("a server that was asked to stop never did" +
+                           reasons_not_to_stop(simulation));
 }
 
 }  // namespace
@@ -77,6 +107,11 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   world.run_for(Nemesis::kLongestFault / 2);
   // The call that ended a drain may have found no leader.
   world.run_for(2s);
+  if (has_lost_every_trace(simulation, nemesis)) {
+    if (!mode.trusts_copies) contents.report();
+    return {.violations = world.violations(), .faults = nemesis.faults(), .met_known_bug = true};
+  }
+  const bool met_known_bug = expect_old_values(simulation, nemesis);
   const bool needed_operator =
       mode.disks ? simulation.give_up_lost_disks() : simulation.forget_the_dead();
   const bool accepted_loss = hasty && hasty->has_accepted();
@@ -86,15 +121,7 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   }
   for (std::size_t server = 0; server < simulation.servers.size(); ++server)
     simulation.drain(server, false);
-  // Servers that were asked to stop go in turn, each once the last is back.
-  const auto restarted = [](const auto& server) { return server && !server->stopping(); };
-  if (!world.run_until([&] { return std::ranges::all_of(simulation.servers, restarted); }, 120s)) {
-    std::string reasons;
-    for (const auto& server : simulation.servers) {
-      if (server && server->stopping()) reasons += "; " + server->waiting_for();
-    }
-    world.violate("a server that was asked to stop never did" + reasons);
-  }
+  await_restarts(simulation, nemesis.destroyed_shards());
   if (cloners) cloners->audit();
   ShardSet doomed = nemesis.destroyed_shards();
   for (protocol::ShardIndex shard = 0; shard < simulation.record().shards.size(); ++shard) {
@@ -114,7 +141,8 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
           needed_operator,
           world.fingerprint(),
           cloners ? cloners->checked() : 0,
-          cloners ? cloners->failed() : 0};
+          cloners ? cloners->failed() : 0,
+          met_known_bug};
 }
 
 }  // namespace farheap::sim

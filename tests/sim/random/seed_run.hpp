@@ -20,6 +20,8 @@ struct SeedResult {
   std::uint64_t fingerprint = 0;
   std::uint64_t snapshots_checked = 0;
   std::uint64_t snapshots_failed = 0;
+  /// One of those in known_bugs.hpp.
+  bool met_known_bug = false;
 };
 
 struct Mode {
