@@ -6,10 +6,11 @@
 
 **Cause.** Nodes pass on the latest step of the keys, and take any with a higher number. A step does not name its pool.
 
-**Fix.** None yet. Give a moved server this pool's file. One to try: `key reload` records the pool's ID in the step, and nodes take only their own pool's.
+**Fix.** A server's news says whether a coordinator has told it of that step. If so, it is believed alone. A step that servers have only from their own files needs at least two of them, and more than half of those that are linked or in the coordinator's note.
+The moved server itself still refuses the key until it is given this pool's file, as in 0.5.0.
 
-**Test.** `tests/known_bugs/moved-server-retires-this-pools-keys`, which is expected to fail.
+**Test.** `Rotation.AServerWithAnotherPoolsLaterFileRetiresNothing`, and `CoordinatorsWithOldFilesFollowMostServersAfterEveryNodeHasRestarted` for what must still work.
 
-**Cost.** None.
+**Cost.** If every node has restarted, and every coordinator has an old file, they accept a retired key until most servers are back. The servers refuse it.
 
-**Tried and failed.** Taking no step from a server that came with no roll was ruled out on reading. It has a roll at its next link. And after a restart of a pool with no disks, a coordinator with an old file would accept a retired key again.
+**Tried and failed.** Taking no step from a server that came with no roll was ruled out on reading. It has a roll at its next link. And after a restart of a pool with no disks, a coordinator with an old file would accept a retired key again. The pool's ID in the secret file was ruled out too: nodes of 0.5 refuse a line that they do not know.

@@ -226,6 +226,8 @@ std::vector<const Heap*> Catalog::unpublished_removals() const {
   return heaps;
 }
 
+bool Catalog::may_have_dropped_removals() const { return removed_.size() >= kRemovedHeapsKept; }
+
 Heap& Catalog::install(HeapRecord record, Instant now) {
   Heap& heap = heaps_[record.heap];
   const bool was_removed = heap.record.removed;

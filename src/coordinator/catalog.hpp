@@ -161,6 +161,8 @@ class Catalog {
   Heap& adopt(HeapRecord record, Instant now);
   /// The heaps whose removal has been taken in a batch, and is not yet published.
   std::vector<const Heap*> unpublished_removals() const;
+  /// Whether it keeps as many records of removed heaps as it ever does.
+  bool may_have_dropped_removals() const;
 
   const std::map<std::string, std::uint64_t>& quotas() const { return quotas_; }
   void set_quota(const std::string& tenant, std::optional<std::uint64_t> bytes);

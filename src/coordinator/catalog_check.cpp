@@ -84,6 +84,10 @@ bool CatalogCheck::catalog_matches() const {
          pool.catalog.digest() == newest().note(protocol::Roll::Note::kDigest);
 }
 
+bool CatalogCheck::may_have_missed_a_rollback() const {
+  return !looks_new() && !most_witnesses_follow(*this);
+}
+
 bool CatalogCheck::last_roll_is_unpublished() const {
   if (heard.number >= stored.number || is_behind_note()) return false;
   const auto follows = [&](const Server& one) { return one.shown_roll.term == term; };

@@ -32,6 +32,8 @@ struct CatalogCheck {
   ServerList unaccounted(ServerList servers) const;
   /// Once there is no reason to wait: the servers that it has gone on without.
   ServerList missed() const;
+  /// Whether too few witnesses have answered to show every rollback.
+  bool may_have_missed_a_rollback() const;
   /// Whether too few witnesses took etcd's roll for its leader to have gone on.
   bool last_roll_is_unpublished() const;
   /// Whether the catalog has just the records that etcd had at the newest roll.

@@ -245,6 +245,8 @@ OwnerState contest_owner(Pool& pool, Heap& heap) {
   pool.actions.send(heap.owner_link, protocol::OwnerPing{{heap.id(), heap.record.owner_epoch}});
   ping_through_servers(pool, heap);
   const Sightings seen = sightings_of_owner(pool, heap);
+  // Should it pause now, its host will not have been asked until the servers notice.
+  if (seen.active) heap.host_answers.extend(pool.now);
   // One who keeps asking would otherwise win the heap at the first reset of the owner's
   // connections.
   const bool may_redial = heap.taker_requests.active(pool.now) ||

@@ -16,6 +16,7 @@
 #include "coordinator/roster.hpp"
 #include "coordinator/size_notes.hpp"
 #include "coordinator/stray_copies.hpp"
+#include "coordinator/unknown_heaps.hpp"
 
 namespace farheap::coordinator {
 
@@ -66,6 +67,7 @@ struct Pool {
   bool awaits_init = false;
   bool has_init = false;
   StrayCopies strays;
+  UnknownHeaps unknown;
   OutdatedHeaps outdated;
   SizeNotes sizes;
   /// Whether the servers that are up and staying lie in more than one failure domain.

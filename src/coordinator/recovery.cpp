@@ -81,8 +81,9 @@ bool rests_on_sleepers(const CatalogCheck& check, const Heap& heap) {
 }
 
 void remove_again(Pool& pool, Heap& heap) {
-  pool.actions.events.push_back(fmt::format(
-      "heap {} had been removed before etcd went back, and is removed again", hex_id(heap.id())));
+  pool.actions.events.push_back(
+      fmt::format("heap {} had been removed before etcd or a disk went back, and is removed again",
+                  hex_id(heap.id())));
   pool.catalog.remove(heap);
 }
 
@@ -117,14 +118,17 @@ void reconcile(Pool& pool, const Server& server, HeapId heap) {
 
 Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered) {
   if (!well_formed(offered)) return nullptr;
-  if (const Heap* known = pool.catalog.find(offered.heap)) {
+  const Heap* known = pool.catalog.find(offered.heap);
+  if (known != nullptr) {
     const Lineage lineage = protocol::lineage_of(offered, known->record);
     if (lineage == Lineage::kSame || lineage == Lineage::kAncestor) return nullptr;
     if (lineage == Lineage::kFork || known->record.removed) {
       offered = join_histories(pool, known->record, offered);
     }
   }
-  if (!offered.removed && pool.strays.was_removed(offered.heap)) {
+  if (known == nullptr && !pool.unknown.can_be_judged) pool.unknown.unjudged.insert(offered.heap);
+  if (!offered.removed && (pool.strays.was_removed(offered.heap) ||
+                           (known == nullptr && pool.unknown.were_removed(pool.catalog)))) {
     Heap& heap = pool.catalog.adopt(std::move(offered), pool.now);
     remove_again(pool, heap);
     return &heap;
@@ -141,6 +145,21 @@ Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered) {
       reconcile(pool, holder, heap.id());
   }
   return &heap;
+}
+
+void judge_unknown_heaps(const CatalogCheck& check, bool has_rebuilt_all) {
+  Pool& pool = check.pool;
+  UnknownHeaps& unknown = pool.unknown;
+  unknown.can_be_judged = true;
+  unknown.may_have_been_lost = unknown.may_have_been_lost || !has_rebuilt_all ||
+                               check.may_have_missed_a_rollback() ||
+                               check.newest().note(protocol::Roll::Note::kMayLackHeaps) != 0;
+  for (const HeapId id : std::exchange(unknown.unjudged, {})) {
+    Heap* heap = pool.catalog.find(id);
+    if (heap == nullptr || heap->record.removed || check.etcd_went_back()) continue;
+    if (pool.strays.was_removed(id) || unknown.were_removed(pool.catalog))
+      remove_again(pool, *heap);
+  }
 }
 
 bool remove_disowned_heaps(Pool& pool, const protocol::Roll& newest) {

@@ -13,6 +13,9 @@ void reconcile(Pool& pool, const Server& server, HeapId heap);
 /// Weighs a record that a server holds. Returns the heap if the catalog has changed.
 Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered);
 
+/// For the end of the check. Removes the heaps that only an old disk has brought back.
+void judge_unknown_heaps(const CatalogCheck& check, bool has_rebuilt_all);
+
 /// For when every server on the newest roll has been heard, or given up. Removes the heaps that an
 /// old etcd has brought back, and returns whether the catalog then matches the roll.
 bool remove_disowned_heaps(Pool& pool, const protocol::Roll& newest);

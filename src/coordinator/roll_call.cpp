@@ -113,7 +113,7 @@ void RollCall::start_ballot(Pool& pool) {
   offered_ = {};
   step_ = Step::kBallotDue;
   step_since_ = pool.now;
-  pool.catalog_checked = pool.awaits_init = pool.has_init = false;
+  pool.catalog_checked = pool.awaits_init = pool.has_init = pool.unknown.can_be_judged = false;
   pool.standstill = "a new leader is checking etcd against the servers";
 }
 
@@ -195,12 +195,13 @@ void RollCall::check_catalog(Pool& pool, bool thorough) {
   const CatalogCheck check = catalog_check(pool);
   pool.outdated = {};
   pool.outdated.learn_from(check.newest());
-  if (!check.etcd_went_back() && !check.is_behind_note()) return;
+  if (!check.etcd_went_back() && !check.is_behind_note()) return judge_unknown_heaps(check, true);
   const bool matches = check.catalog_matches() || remove_disowned_heaps(pool, check.newest());
   const bool whole = matches && !check.is_behind_note();
   pool.actions.events.emplace_back(whole
                                        ? "etcd had gone back, and has caught up with the servers"
                                        : "etcd had gone back, and no server has all that it lost");
+  judge_unknown_heaps(check, whole);
   if (!whole) skip_lost_epochs(check);
   if (!check.etcd_went_back()) return;
   if (const auto settings = Settings::of(heard_)) pool.catalog.restore(*settings);
@@ -268,6 +269,7 @@ void RollCall::draw_up(Pool& pool) {
   stored_.move_to_term(term_, generation);
   stored_.number = number;
   stored_.notes[Roll::Note::kDigest] = pool.catalog.digest();
+  if (pool.unknown.may_have_been_lost) stored_.notes[Roll::Note::kMayLackHeaps] = 1;
   if (pool.domain_limit_bytes != 0)
     stored_.notes[Roll::Note::kDomainLimit] = pool.domain_limit_bytes;
   if (const std::string forgotten = list_forgotten(pool.roster); !forgotten.empty()) {

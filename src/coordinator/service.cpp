@@ -16,6 +16,7 @@
 #include "base/random_id.hpp"
 #include "coordinator/coordinator.hpp"
 #include "coordinator/first_start_mark.hpp"
+#include "coordinator/key_poll.hpp"
 #include "coordinator/lifelines.hpp"
 #include "coordinator/metrics.hpp"
 #include "coordinator/port_probe.hpp"
@@ -91,7 +92,9 @@ class Service::Driver {
         machine_(options.policy, name_of(listener_.endpoint()), random_id(), Clock::now(),
                  home_of(*keyring_.keys(), options.etcd)) {
     machine_.recall_pool(memo_.load_pool());
-    machine_.recall_servers(memo_.load(), memo_.load_roll_number());
+    ServerList noted = memo_.load();
+    noted_servers_ = noted.size();
+    machine_.recall_servers(std::move(noted), memo_.load_roll_number());
     if (!options.metrics_listen.empty()) {
       metrics_.emplace(options.metrics_listen, [this] { return survey(); });
     }
@@ -142,7 +145,7 @@ class Service::Driver {
     }
     if (const auto* call = std::get_if<protocol::OperatorCall>(&*message);
         call != nullptr && call->command == transport::KeyNews::kCall && servers_.contains(link)) {
-      if (const auto news = transport::KeyNews::parse(call->arguments)) keyring_.hear(news->latest);
+      if (const auto news = transport::KeyNews::parse(call->arguments)) hear_key_news(link, *news);
     } else {
       machine_.receive(link, std::move(*message), Clock::now());
     }
@@ -179,6 +182,8 @@ class Service::Driver {
     for (const auto& [link, server] : actions.joins) watch(link, server);
     if (actions.pool_to_note) note([this, id = *actions.pool_to_note] { memo_.save_pool(id); });
     if (actions.servers_to_note) {
+      noted_servers_ = actions.servers_to_note->size();
+      follow_most_servers_keys();
       note([this, servers = std::move(*actions.servers_to_note)] { memo_.save(servers); });
     }
     if (const auto number = actions.roll_number_to_note)
@@ -187,6 +192,17 @@ class Service::Driver {
     if (actions.store) {
       store_loop_.post([this, request = std::move(*actions.store)] { ask_store(request); });
     }
+  }
+
+  void hear_key_news(LinkId link, const transport::KeyNews& news) {
+    if (news.is_confirmed) keyring_.hear(news.latest);
+    key_poll_.note(link, news.latest);
+    follow_most_servers_keys();
+  }
+
+  void follow_most_servers_keys() {
+    if (const auto* step = key_poll_.winner(std::max(servers_.size(), noted_servers_)))
+      keyring_.hear(*step);
   }
 
   /// A server hears them before it is given anything to serve.
@@ -204,6 +220,7 @@ class Service::Driver {
 
   void forget(LinkId link) {
     servers_.erase(link);
+    key_poll_.forget(link);
     links_.erase(link);
   }
 
@@ -296,6 +313,8 @@ class Service::Driver {
   std::map<LinkId, std::unique_ptr<Connection>> links_;
   std::set<LinkId> servers_;  // The links of those that were let into the pool.
   std::string key_news_;      // As they were last told.
+  KeyPoll key_poll_;
+  std::size_t noted_servers_ = 0;
   std::map<ServerId, PortProbe> probes_;
   Lifelines lifelines_{[this](LinkId link) { return links_.contains(link); }};
   LinkId last_link_ = 0;

@@ -34,6 +34,8 @@ struct KeyNews {
 
   std::uint64_t own_step = 0;  ///< That of the file that the sender runs with.
   KeyStep latest;              ///< That it has heard of.
+  /// Whether another node has told it of that step. Its own file alone may be another pool's.
+  bool is_confirmed = false;
 };
 
 }  // namespace farheap::transport

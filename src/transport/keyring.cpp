@@ -119,8 +119,10 @@ std::string Keyring::news() const {
 
 void Keyring::hear(const KeyStep& step) {
   std::unique_lock lock(mutex_);
-  if (step.number <= latest_.number) return;
+  const bool confirms = step.file == latest_.file && step.file != confirmed_file_;
+  if (step.number <= latest_.number && !confirms) return;
   latest_ = step;
+  confirmed_file_ = step.file;
   apply_latest_step();
   lock.unlock();
   const std::optional<PoolKeys> read = look_at_file();
@@ -152,7 +154,7 @@ void Keyring::take_if_later(const PoolKeys& read) {
 
 void Keyring::apply_latest_step() {
   keys_ = std::make_shared<const PoolKeys>(of_file_.following(latest_));
-  news_ = KeyNews{of_file_.step(), latest_}.to_text();
+  news_ = KeyNews{of_file_.step(), latest_, latest_.file == confirmed_file_}.to_text();
   for (const Admitted& admitted : admitted_) {
     if (!keys_->accepts(admitted.user.tenant, admitted.user.key)) admitted.cut(Cut::kRetired);
   }

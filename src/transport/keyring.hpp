@@ -63,7 +63,7 @@ class Keyring {
   void catch_up_with_file();
   /// A `KeyNews`, as text.
   std::string news() const;
-  /// Only from a node of this pool.
+  /// Only for a step that is known to be this pool's.
   void hear(const KeyStep& step);
   /// The step of a linked coordinator's file, or none once the link has ended.
   void note_coordinator(const std::string& address, std::optional<std::uint64_t> step);
@@ -87,6 +87,7 @@ class Keyring {
   mutable std::mutex mutex_;
   PoolKeys of_file_;
   KeyStep latest_;
+  std::string confirmed_file_;  // Of the last step that it has heard from another node.
   std::shared_ptr<const PoolKeys> keys_;
   std::string news_;
   std::map<std::string, std::uint64_t> coordinators_steps_;

@@ -101,6 +101,14 @@ void Sender::try_alert() {
   drop_queued();
 }
 
+void Sender::try_dismiss() {
+  const std::unique_lock role(role_, std::try_to_lock);
+  if (!role || !sealer_) return;
+  if (has_sealed_slice()) write_sealed();
+  std::array<char, RecordSealer::kMostAddedBytes> alert{};
+  wire_->write({alert.data(), sealer_->seal_close_notify(alert.data())});
+}
+
 void Sender::drop_queued() {
   while (refill()) queued_bytes_ -= leaving_.pop(leaving_.bytes()).size();
 }

@@ -42,6 +42,9 @@ class Sender {
   /// Tells the peer that its bytes did not authenticate, if the role is free. That is the last
   /// record, so all frames are dropped from then on.
   void try_alert();
+  /// Has the peer close the connection when it next reads, if the role is free. Later frames still
+  /// go, though only its kernel sees them.
+  void try_dismiss();
 
  private:
   friend class SendBoard;

@@ -1,5 +1,6 @@
 #include "transport/socket.hpp"
 
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include "base/system_error.hpp"
@@ -13,6 +14,12 @@ FileDescriptor open_socket(const Endpoint& address, int type) {
 
 void set_option(const FileDescriptor& socket, int level, int option, int value) {
   setsockopt(socket.get(), level, option, &value, sizeof value);
+}
+
+bool limit_probe_interval(const FileDescriptor& socket, std::chrono::milliseconds most) {
+  constexpr int kTcpRtoMaxMs = 44;  // Older headers lack it.
+  const int value = static_cast<int>(most.count());
+  return setsockopt(socket.get(), IPPROTO_TCP, kTcpRtoMaxMs, &value, sizeof value) == 0;
 }
 
 Endpoint bind_socket(const FileDescriptor& socket, const Endpoint& address) {

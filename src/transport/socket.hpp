@@ -2,6 +2,8 @@
 // closed by fork and exec.
 #pragma once
 
+#include <chrono>
+
 #include "base/file_descriptor.hpp"
 #include "transport/endpoint.hpp"
 
@@ -12,6 +14,10 @@ FileDescriptor open_socket(const Endpoint& address, int type);
 
 /// For options that tune a socket, whose refusal is harmless.
 void set_option(const FileDescriptor& socket, int level, int option, int value);
+
+/// Bounds the time between retransmissions, and between probes of a peer that takes no more. The
+/// connection then ends after about 15 with no answer. False before Linux 6.15.
+bool limit_probe_interval(const FileDescriptor& socket, std::chrono::milliseconds most);
 
 /// Returns the address with its real port. Throws InvalidArgument.
 Endpoint bind_socket(const FileDescriptor& socket, const Endpoint& address);

@@ -27,6 +27,10 @@ constexpr std::size_t kBytesWorthSharing = 16 * kKiB;
 constexpr std::size_t kMaxHandshakeBytes = 8 * kKiB;
 /// Stalls are counted in checks, not by the clock, so that a pause of this process blames no peer.
 constexpr int kChecksPerStall = 30;
+/// Well within the time for which an owner's host may be silent.
+constexpr auto kLongestProbeInterval = std::chrono::seconds(2);
+
+CloseReason cut_off() { return {Kind::kClosed, "was cut off for its old key"}; }
 
 }  // namespace
 
@@ -90,7 +94,13 @@ bool Stream::enrol(Keyring& keyring) {
   const auto end = [weak = weak_from_this()](Cut cut) {
     const auto self = weak.lock();
     if (!self || self->closed() || (cut == Cut::kTrial && self->keeps_its_key_)) return;
-    self->failure_ = {Kind::kClosed, "was cut off for its old key"};
+    if (cut == Cut::kTrial && self->is_from_program()) {
+      // A paused program cannot dial again, and its connections are all that shows it to be alive.
+      self->sender_->try_dismiss();
+      self->is_dismissed_ = true;
+    } else {
+      self->failure_ = cut_off();
+    }
     self->schedule_turn();
   };
   enrolment_ =
@@ -226,6 +236,8 @@ void Stream::follow_handshake() {
   if (!tls_.is_established()) return;
   opened_ = true;
   wire_->established();
+  // Or `host_answers` could be two minutes out of date, once a paused program's socket is full.
+  if (is_from_program()) wire_->limit_probe_interval(kLongestProbeInterval);
   wire_->write(std::exchange(tls_.output(), {}));
   std::function<void()> on_kernel_full;
   if (options_.shares_sending) {
@@ -293,6 +305,7 @@ void Stream::write_slice() {
 std::optional<CloseReason> Stream::find_failure() const {
   if (failure_) return failure_;
   if (!undelivered_.empty()) return std::nullopt;  // What arrived before the end is still owed.
+  if (is_dismissed_ && (tls_.failure() || wire_->ending())) return cut_off();
   if (tls_.failure()) return tls_.failure();
   if (!opened_ && handshake_bytes_ >= kMaxHandshakeBytes) {
     return CloseReason{Kind::kMalformed, "sent too long a handshake"};

@@ -78,6 +78,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void schedule_turn();
   void check_deadlines();
   bool wants_frames() const;
+  bool is_from_program() const { return !tls_.is_client() && !tls_.identity().is_pool(); }
   bool closed() const { return handlers_ == nullptr; }
   std::optional<CloseReason> find_failure() const;
   void fail(CloseReason reason);
@@ -86,7 +87,8 @@ class Stream : public std::enable_shared_from_this<Stream> {
   EventLoop& loop_;
   Endpoint peer_;
   bool keeps_its_key_ = false;
-  std::string peer_name_;  ///< As the user wrote it, if the user did.
+  bool is_dismissed_ = false;  ///< The peer has been told to close it.
+  std::string peer_name_;      ///< As the user wrote it, if the user did.
   std::unique_ptr<Lookup> lookup_;
   const StreamOptions options_;
   std::shared_ptr<const Connection::Handlers> handlers_;

@@ -75,6 +75,10 @@ char* RecordSealer::seal_bad_record_alert(char* output) {
   return seal_as(kAlertType, kBadRecordAlert, output);
 }
 
+char* RecordSealer::seal_close_notify(char* output) {
+  return seal_as(kAlertType, kCloseNotify, output);
+}
+
 char* RecordSealer::seal_as(char type, std::string_view text, char* output) {
   return seal_as(type, text.size(), [&](std::size_t) { return text; }, output);
 }

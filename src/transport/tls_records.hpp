@@ -53,6 +53,7 @@ class RecordSealer {
   /// Each writes a record to `output`, and returns its end. A text has at most `kRecordBytes`.
   char* seal(std::size_t text_bytes, NextPart next_part, char* output);
   char* seal_bad_record_alert(char* output);
+  char* seal_close_notify(char* output);
 
  private:
   char* seal_as(char type, std::size_t text_bytes, NextPart next_part, char* output);

@@ -148,6 +148,10 @@ bool Wire::host_answers() const {
          (info.tcpi_unacked == 0 || info.tcpi_last_ack_recv <= info.tcpi_last_data_sent);
 }
 
+void Wire::limit_probe_interval(std::chrono::milliseconds most) const {
+  transport::limit_probe_interval(socket_, most);
+}
+
 std::size_t Wire::unacknowledged_bytes() const {
   int bytes = 0;
   return ::ioctl(socket_.get(), SIOCOUTQ, &bytes) == 0 ? static_cast<std::size_t>(bytes) : 0;

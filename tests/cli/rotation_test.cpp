@@ -3,11 +3,13 @@
 #include <sys/xattr.h>
 
 #include <array>
+#include <future>
 #include <limits>
 #include <set>
 
 #include "cli/shell.hpp"
 #include "transport/connection.hpp"
+#include "transport/pool_keys.hpp"
 
 namespace farheap::testing {
 namespace {
@@ -195,20 +197,46 @@ TEST_F(Rotation, AKeyInUseIsRetiredOnlyByForceWhichEndsItsConnections) {
   EXPECT_EQ(heap().root<Map>("map").get(2), "unsaved");
 }
 
-TEST_F(Rotation, AUserOfTheOldKeyThatIsSlowToReturnIsNamed) {
-  step({"tenant", "rotate", "default"});
+class RotationWithABareUser : public Rotation {
+ protected:
+  /// It has the old key, and never dials again.
+  void connect_user() {
+    step({"tenant", "rotate", "default"});
+    user_ = transport::Connection::connect(
+        loop, transport::Endpoint::parse(pool().address(NodeKind::kServer, 0)),
+        transport::Credentials::load(pool().key_file()), {.on_open = [this] { is_open_ = true; }});
+    ASSERT_TRUE(eventually([&] {
+      loop.run_once(10ms);
+      return is_open_ && is_listed();
+    }));
+  }
+  bool is_listed() { return !farheap({"key", "status", "--json"}).json()["old_key_users"].empty(); }
+
   transport::EventLoop loop;
-  bool is_open = false;
-  const auto never_redials = transport::Connection::connect(
-      loop, transport::Endpoint::parse(pool().address(NodeKind::kServer, 0)),
-      transport::Credentials::load(pool().key_file()), {.on_open = [&] { is_open = true; }});
-  ASSERT_TRUE(eventually([&] {
-    loop.run_once(10ms);
-    return is_open && !farheap({"key", "status", "--json"}).json()["old_key_users"].empty();
-  }));
-  is_refused({"tenant", "retire", "default"}, "-" + std::to_string(getpid()));
+
+ private:
+  bool is_open_ = false;
+  std::unique_ptr<transport::Connection> user_;
+};
+
+TEST_F(RotationWithABareUser, OneThatIsSlowToReturnIsNamed) {
+  connect_user();
+  auto retirement = std::async(std::launch::async, [this] {
+    is_refused({"tenant", "retire", "default"}, "-" + std::to_string(getpid()));
+  });
+  while (retirement.wait_for(0s) != std::future_status::ready) loop.run_once(10ms);
   step({"tenant", "retire", "default"});
   EXPECT_FALSE(opens(pool().key_file()));
+}
+
+TEST_F(RotationWithABareUser, OneThatIsPausedKeepsItsConnectionUntilItResumes) {
+  connect_user();
+  is_refused({"tenant", "retire", "default"}, "-" + std::to_string(getpid()));
+  EXPECT_TRUE(is_listed());
+  EXPECT_TRUE(eventually([&] {
+    loop.run_once(10ms);
+    return !is_listed();
+  }));
 }
 
 TEST_F(Rotation, ThePoolsSecretChangesUnderAnOpenHeap) {
@@ -264,6 +292,38 @@ TEST_F(Rotation, NodesThatStartWithAnOldFileRefuseARetiredKey) {
     pool().restart(kind, 1);
     expect_only_the_new_key_at(kind, 1);
   }
+}
+
+TEST_F(Rotation, CoordinatorsWithOldFilesFollowMostServersAfterEveryNodeHasRestarted) {
+  copy(pool().secret_file(), scratch("old.secret"));
+  step({"tenant", "rotate", "default"});
+  give_program_its_new_key();
+  step({"tenant", "retire", "default"});
+  for_each_node([&](NodeKind kind, auto index) { pool().kill(kind, index); });
+  for_each_node([&](NodeKind kind, auto index) {
+    if (kind == NodeKind::kCoordinator) copy(scratch("old.secret"), file_of(kind, index));
+    pool().restart(kind, index);
+  });
+  for (const std::size_t index : {0, 1}) expect_only_the_new_key_at(NodeKind::kCoordinator, index);
+}
+
+TEST_F(Rotation, AServerWithAnotherPoolsLaterFileRetiresNothing) {
+  const std::size_t moved = pool().count(NodeKind::kServer);
+  const auto others = transport::PoolKeys::load(pool().secret_file()).rotated("default");
+  copy(pool().secret_file(), file_of(NodeKind::kServer, moved));
+  others.retired("default").replace(file_of(NodeKind::kServer, moved));
+  pool().add_server();
+  for (int life = 0; life < 2; ++life) {
+    if (life > 0) pool().restart(NodeKind::kServer, moved);
+    pool().wait_until([&](const cluster::ClusterStatus& now) { return now.servers_up > moved; });
+    std::this_thread::sleep_for(500ms);
+    pool().kill(NodeKind::kServer, moved);
+    pool().wait_until([&](const cluster::ClusterStatus& now) { return now.servers_up == moved; });
+  }
+  for_each_node([&](NodeKind kind, std::size_t index) {
+    if (kind == NodeKind::kServer && index == moved) return;
+    EXPECT_TRUE(accepts(kind, index, pool().key_file()));
+  });
 }
 
 TEST_F(Rotation, AServerThatStartsWithAnOldFileRefusesARetiredSecret) {

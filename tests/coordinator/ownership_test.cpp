@@ -284,6 +284,17 @@ TEST_F(Ownerships, APausedOwnerWhoseHostOnlyTheServersHearKeepsItsHeap) {
   EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kInUse);
 }
 
+TEST_F(Ownerships, AnOwnerThatOnlyTheServersHearKeepsItsHeapIfItPausesAtTheEndOfAContest) {
+  nodes[0].machine->link_closed(kClient, now);
+  for (ModelServer& model : servers) model.hears_owners = model.hears_owners_hosts = true;
+  run_for(300ms);
+  for (const Instant end = now + policy.owner_timeout - 300ms; now < end; run_for(100ms))
+    ASSERT_EQ(ask(rival, kRival).verdict, Verdict::kRetry);
+  for (ModelServer& model : servers) model.hears_owners = false;
+  run_for(300ms);
+  EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kInUse);
+}
+
 TEST_F(Ownerships, APausedOwnerKeepsItsHeapIfItsLinkBreaksAtTheEndOfAContest) {
   for (ModelServer& model : servers) model.hears_owners_hosts = true;
   for (const Instant end = now + policy.owner_timeout; now < end; run_for(100ms)) {

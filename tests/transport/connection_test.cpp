@@ -1,8 +1,13 @@
 // Connections between well-behaved peers: order, size, flow control and lifetime.
+#include <absl/strings/str_split.h>
+#include <sys/socket.h>
+
+#include <fstream>
 #include <thread>
 
 #include "link_fixture.hpp"
 #include "transport/channel.hpp"
+#include "transport/socket.hpp"
 
 namespace farheap::transport {
 namespace {
@@ -215,6 +220,40 @@ TEST_F(ConnectionTest, APeerThatHungUpDoesNotAnswerThoughItsEndIsUnread) {
   client.connection = nullptr;
   run_until([&] { return !server.connection->host_answers(); });
   EXPECT_TRUE(server.connection->is_open());
+}
+
+/// In hundredths of a second, or empty if the socket at that local port has no probe due.
+std::optional<unsigned long> time_to_next_window_probe(std::uint16_t port) {
+  std::ifstream table("/proc/net/tcp");
+  for (std::string line; std::getline(table, line);) {
+    const std::vector<std::string> columns = absl::StrSplit(line, ' ', absl::SkipEmpty());
+    const std::string& timer = columns.at(5);
+    const bool is_probe = timer.starts_with("01:") || timer.starts_with("04:");
+    if (is_probe && std::stoul(columns.at(1).substr(9), nullptr, 16) == port)
+      return std::stoul(timer.substr(3), nullptr, 16);
+  }
+  return std::nullopt;
+}
+
+TEST_F(ConnectionTest, AProgramsFullSocketIsProbedEveryTwoSeconds) {
+  listen();
+  if (!limit_probe_interval(open_socket(listener->endpoint(), SOCK_STREAM), 2s))
+    GTEST_SKIP() << "it takes Linux 6.15";
+  EventLoop peers_loop;
+  const auto peer =
+      Connection::connect(peers_loop, listener->endpoint(), secret.for_tenant("acme"), {});
+  while (accepted.empty()) {
+    peers_loop.run_once(1ms);
+    loop.run_once(1ms);
+  }
+  accepted.back().connection->send(random_bytes(16 * kMiB));
+  // Left alone, the gaps double from 0.2 s, and pass two seconds after the fourth probe.
+  unsigned long longest = 0;
+  for (const Instant deadline = Clock::now() + 30s; longest <= 170; run_for(20ms)) {
+    ASSERT_LT(Clock::now(), deadline);
+    longest = time_to_next_window_probe(listener->endpoint().port()).value_or(0);
+  }
+  EXPECT_LE(longest, 230U);
 }
 
 }  // namespace

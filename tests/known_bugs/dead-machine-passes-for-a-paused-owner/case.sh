@@ -5,9 +5,9 @@
 # until the kernel's next probe of the closed window: about 30 s here, and up to 120 s after a longer pause.
 # The control restarts no server, so the socket does not fill.
 # Cause: Wire::host_answers (src/transport/wire.cpp:145) takes tcpi_probes == 0 for life, however old the last answer is.
-# The owner's machine is a network namespace.
+# The owner's machine is a network namespace. From Linux 6.15 on, nodes keep the probes 2 s apart, and the case holds.
 # timing
-# seconds: 80
+# seconds: 60
 unshare --net sleep 1000 & machine=$!
 sleep 0.3
 there() { nsenter -t $machine -n "$@"; }
@@ -26,7 +26,11 @@ for port in 750{1..4} 750{1..4}; do
 done
 # The kernel's probes of the full socket get ever rarer. Wait for a gap of over 20 s.
 rare() { ss -tno 'sport = 7400 and dst 10.9.0.2' | grep -E 'persist,([2-5][0-9]sec|[0-9]+min)'; }
-if triggered; then wait_for 70 rare || unclear "the socket did not fill"; else sleep 25; fi
+if triggered; then
+  wait_for 40 rare || ss -tno 'sport = 7400 and dst 10.9.0.2' | grep -q persist || unclear "the socket did not fill"
+else
+  sleep 25
+fi
 ss -tno 'sport = 7400 and dst 10.9.0.2'
 there ip addr flush dev v1; kill -9 $owner; died=$SECONDS
 until out=$(prog count); do last=$out; ((SECONDS - died < 70)) || break; sleep 1; done

@@ -1,0 +1,126 @@
+// A disk that comes back old may hold a heap whose removal the catalog no longer remembers.
+#include <gtest/gtest-spi.h>
+
+#include "coordinator/model_pool.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+class OldRemoval : public ModelPool {
+ protected:
+  void SetUp() override {
+    start(4);
+    open("other");
+  }
+
+  /// Removes heap "a", of which server 1 has an image, and then the most that the catalog keeps.
+  void remove_long_ago() {
+    const std::deque<ModelServer> before = servers;
+    heap = open("a", kMiB);
+    image = server(1);
+    ASSERT_TRUE(image.records.contains(heap));
+    ASSERT_EQ(ask(protocol::CloseHeap{.owner = owner(heap), .destroy = true}).verdict,
+              Verdict::kOk);
+    run_for(2s);
+    open("last");
+    run_for(2s);
+    open("very last");
+    fill_store_with_removals();
+    store.entries.erase("heap1/" + hex_id(heap));
+    for (std::size_t index = 0; index < before.size(); ++index) {
+      const protocol::RollKeeper rolls = servers[index].rolls;
+      (servers[index] = before[index]).rolls = rolls;
+    }
+    restart_coordinator(0);
+    run_for(2s);
+  }
+
+  void fill_store_with_removals() {
+    HeapRecord removed{.tenant = "default", .name = "scratch", .epoch = 2};
+    removed.removed = true;
+    for (removed.heap = 2; removed.heap <= 20'000; removed.heap += 2)
+      store.entries["heap1/" + hex_id(removed.heap)] = protocol::encode(removed);
+  }
+
+  void bring_back_the_image() {
+    nodes[0].machine->link_closed(1, now);
+    nodes[0].told.erase(1);
+    server(1) = image;
+  }
+
+  Verdict look_up() { return insist(protocol::FindHeap{.name = "a"}).verdict; }
+
+  HeapId heap = 0;
+  ModelServer image;
+};
+
+TEST_F(OldRemoval, StandsWhenAnOldDiskReturns) {
+  remove_long_ago();
+  bring_back_the_image();
+  run_for(2s);
+  EXPECT_EQ(look_up(), Verdict::kNotFound);
+  EXPECT_TRUE(server(1).records.at(heap).removed);
+}
+
+TEST_F(OldRemoval, StandsWhenAnOldDiskReturnsAsTheLeaderStarts) {
+  remove_long_ago();
+  bring_back_the_image();
+  restart_coordinator(0);
+  for (const ServerId id : {2, 3, 4}) nodes[0].cut_off.insert(id);
+  run_for(500ms);
+  nodes[0].cut_off.clear();
+  run_for(2s);
+  EXPECT_EQ(look_up(), Verdict::kNotFound);
+  EXPECT_TRUE(server(1).records.at(heap).removed);
+}
+
+TEST_F(OldRemoval, IsNotAssumedOfAHeapThatEtcdHasLost) {
+  fill_store_with_removals();
+  const testing::MemoryStore backup = store;
+  heap = open("a", kMiB);
+  store = backup;
+  restart_coordinator(0);
+  run_for(2s);
+  EXPECT_EQ(look_up(), Verdict::kOk);
+}
+
+TEST_F(OldRemoval, IsNotAssumedOfAHeapOnForgottenServersUnderAnyLaterLeader) {
+  fill_store_with_removals();
+  const testing::MemoryStore backup = store;
+  for (const ServerId id : {3, 4}) call("server.drain", {{"server", hex_id(id)}});
+  run_for(2s);
+  heap = open("a", kMiB);
+  ASSERT_EQ(members(heap), (std::set<ServerId>{1, 2}));
+  add_server();
+  add_server();
+  for (ModelServer& model : servers) model.gets_records = false;
+  run_for(1s);
+  for (const ServerId id : {1, 2}) server(id).state = ModelServer::State::kPaused;
+  for (ModelServer& model : servers) model.gets_records = true;
+  store = backup;
+  restart_coordinator(0);
+  run_for(5s);
+  for (const ServerId id : {1, 2}) call("server.forget", {{"server", hex_id(id)}});
+  run_for(5s);
+  ASSERT_EQ(look_up(), Verdict::kNotFound);
+  restart_coordinator(0);
+  run_for(5s);
+  for (const ServerId id : {1, 2}) server(id).state = ModelServer::State::kRunning;
+  run_for(5s);
+  EXPECT_FALSE(record(heap).removed);
+}
+
+// Expected to fail: journal/bugs/old-disk-brings-back-a-removed-heap.md.
+TEST_F(OldRemoval, KnownBugIsUndoneByAnOldDiskOnceEtcdHasBeenRebuilt) {
+  remove_long_ago();
+  store = {};
+  restart_coordinator(0);
+  run_for(2s);
+  bring_back_the_image();
+  run_for(2s);
+  const Verdict verdict = look_up();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, Verdict::kNotFound), "verdict");
+}
+
+}  // namespace
+}  // namespace farheap::coordinator
