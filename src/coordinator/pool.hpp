@@ -75,6 +75,8 @@ struct Pool {
   /// The most that it may hold, so that it can lose a failure domain. Zero until it has been within
   /// such a limit. Each roll carries it.
   std::uint64_t domain_limit_bytes = 0;
+  /// The same in a pool of two domains, so that each can lose a server and still hold every shard.
+  std::uint64_t two_domain_limit_bytes = 0;
   /// Whether it has had too much data for a repair ever since it had two servers. It then keeps the
   /// limit of two. Empty until this leader has heard the servers.
   std::optional<bool> keeps_pair_limit;

@@ -192,6 +192,7 @@ void RollCall::check_catalog(Pool& pool, bool thorough) {
   learn_dark_domains(pool, catalog_check(pool).newest());
   forget_again(pool.roster, catalog_check(pool).newest());
   pool.domain_limit_bytes = catalog_check(pool).newest().note(Roll::Note::kDomainLimit);
+  pool.two_domain_limit_bytes = catalog_check(pool).newest().note(Roll::Note::kTwoDomainLimit);
   const CatalogCheck check = catalog_check(pool);
   pool.outdated = {};
   pool.outdated.learn_from(check.newest());
@@ -272,6 +273,8 @@ void RollCall::draw_up(Pool& pool) {
   if (pool.unknown.may_have_been_lost) stored_.notes[Roll::Note::kMayLackHeaps] = 1;
   if (pool.domain_limit_bytes != 0)
     stored_.notes[Roll::Note::kDomainLimit] = pool.domain_limit_bytes;
+  if (pool.two_domain_limit_bytes != 0)
+    stored_.notes[Roll::Note::kTwoDomainLimit] = pool.two_domain_limit_bytes;
   if (const std::string forgotten = list_forgotten(pool.roster); !forgotten.empty()) {
     stored_.attach(Roll::kForgotten, forgotten);
   }

@@ -214,6 +214,36 @@ std::uint64_t domain_limit_of(const Space& space) {
   return others - (std::min(space.largest_domain_bytes, others) / 8);
 }
 
+struct Domain {
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t largest_server_bytes = 0;
+
+  /// What it can hold once it has lost a server, unless that was its only one.
+  std::uint64_t lasting_bytes() const {
+    const std::uint64_t rest = capacity_bytes - largest_server_bytes;
+    const std::uint64_t left = rest != 0 ? rest : capacity_bytes;
+    return left - (std::min(largest_server_bytes, left) / 8);
+  }
+};
+
+/// Moves a limit that is in force toward what the servers now allow, or starts one once the pool is
+/// within it. `departed_bytes` of it have just been taken out of the pool.
+void follow_limit(Pool& pool, std::uint64_t& in_force, std::uint64_t allowed,
+                  std::uint64_t departed_bytes) {
+  if (in_force != 0) {
+    const bool ends = departed_bytes != 0 && allowed == 0;
+    in_force = ends ? 0 : std::max(excess(in_force, departed_bytes), allowed);
+    return;
+  }
+  if (allowed == 0) return;
+  const std::uint64_t used_bytes = measure_space(pool.roster).used_bytes;
+  if (used_bytes <= allowed &&
+      std::ranges::all_of(counted_servers(pool.roster), &Server::reported) &&
+      used_bytes + measure_pending(pool).incoming <= allowed) {
+    in_force = allowed;
+  }
+}
+
 /// What such shards will take beyond what is counted for their repair.
 Estimate bytes_to_return(Pool& pool) {
   Estimate sum;
@@ -260,7 +290,7 @@ Space measure_space(Roster& roster, const Server* leaver) {
   Space space;
   std::uint64_t largest = 0;
   std::uint64_t second_largest = 0;
-  std::map<std::string_view, std::uint64_t> by_domain;
+  std::map<std::string_view, Domain> by_domain;
   for (const Server* server : counted_servers(roster)) {
     space.used_bytes += server->latest.used_bytes;
     space.credit_bytes += server->latest.credit_bytes;
@@ -273,13 +303,20 @@ Space measure_space(Roster& roster, const Server* leaver) {
     space.capacity_bytes += server->about.capacity_bytes;
     second_largest = std::max(second_largest, std::min(largest, server->about.capacity_bytes));
     largest = std::max(largest, server->about.capacity_bytes);
-    by_domain[server->about.failure_domain] += server->about.capacity_bytes;
+    Domain& domain = by_domain[server->about.failure_domain];
+    domain.capacity_bytes += server->about.capacity_bytes;
+    domain.largest_server_bytes =
+        std::max(domain.largest_server_bytes, server->about.capacity_bytes);
   }
   space.staying_domains = by_domain.size();
   // No shard has both copies in the largest domain, or on the largest server if that is the only.
   std::uint64_t largest_domain = largest;
-  for (const auto& [domain, bytes] : by_domain) {
-    if (by_domain.size() > 1) largest_domain = std::max(largest_domain, bytes);
+  for (const auto& [name, domain] : by_domain) {
+    if (by_domain.size() > 1) largest_domain = std::max(largest_domain, domain.capacity_bytes);
+  }
+  if (by_domain.size() == 2 && space.staying_servers >= 3) {
+    space.two_domain_limit_bytes = 2 * std::min(by_domain.begin()->second.lasting_bytes(),
+                                                by_domain.rbegin()->second.lasting_bytes());
   }
   space.largest_domain_bytes = largest_domain;
   space.pair_limit_bytes = std::min(2 * second_largest, largest + second_largest - (largest / 8));
@@ -303,10 +340,13 @@ Space measure_space(Pool& pool) {
     space.headroom_bytes = space.capacity_bytes - space.pair_limit_bytes;
     space.lacks_repair_room = true;
   }
-  if (space.can_spare_a_domain() && pool.domain_limit_bytes != 0) {
-    const std::uint64_t limit = std::max(pool.domain_limit_bytes, domain_limit_of(space));
+  const auto enforce = [&](std::uint64_t in_force, std::uint64_t allowed) {
+    if (in_force == 0 || allowed == 0) return;
+    const std::uint64_t limit = std::max(in_force, allowed);
     space.headroom_bytes = std::max(space.headroom_bytes, excess(space.capacity_bytes, limit));
-  }
+  };
+  enforce(pool.domain_limit_bytes, domain_limit_of(space));
+  enforce(pool.two_domain_limit_bytes, space.two_domain_limit_bytes);
   return space;
 }
 
@@ -333,23 +373,22 @@ bool keeps_room_for_a_domain(Pool& pool) {
 
 void revise_domain_limit(Pool& pool, std::optional<std::set<ServerId>>& leavers) {
   const Space space = measure_space(pool.roster);
-  const std::uint64_t limit = domain_limit_of(space);
   const auto earlier = std::exchange(leavers, std::set<ServerId>());
+  std::uint64_t departed_bytes = 0;
   for (const auto& [id, server] : pool.roster.servers()) {
     if (!server.assigned.draining && !server.forgotten) continue;
     leavers->insert(id);
-    if (!earlier || earlier->contains(id) || pool.domain_limit_bytes == 0) continue;
-    const std::uint64_t bytes = server.about.capacity_bytes != 0 ? server.about.capacity_bytes
-                                                                 : largest_capacity(pool.roster);
-    pool.domain_limit_bytes =
-        limit == 0 ? 0 : std::max(excess(pool.domain_limit_bytes, bytes), limit);
+    if (!earlier || earlier->contains(id)) continue;
+    departed_bytes += server.about.capacity_bytes != 0 ? server.about.capacity_bytes
+                                                       : largest_capacity(pool.roster);
   }
-  if (pool.domain_limit_bytes != 0) {
-    pool.domain_limit_bytes = std::max(pool.domain_limit_bytes, limit);
-  } else if (limit != 0 && space.used_bytes <= limit &&
-             std::ranges::all_of(counted_servers(pool.roster), &Server::reported) &&
-             space.used_bytes + measure_pending(pool).incoming <= limit) {
-    pool.domain_limit_bytes = limit;
+  follow_limit(pool, pool.domain_limit_bytes, domain_limit_of(space), departed_bytes);
+  // A pool that has only lost its third domain may use the room that it kept for that.
+  if (space.can_spare_a_domain() || pool.domain_limit_bytes != 0) {
+    pool.two_domain_limit_bytes = 0;
+  } else {
+    follow_limit(pool, pool.two_domain_limit_bytes, space.two_domain_limit_bytes,
+                 2 * departed_bytes);
   }
 }
 

@@ -20,6 +20,8 @@ struct Space {
   /// The part of the capacity that can hold pairs of copies in different failure domains.
   std::uint64_t paired_bytes = 0;
   std::uint64_t largest_domain_bytes = 0;
+  /// With two domains and a server to repair to: what fits, a copy in each, after a server's loss.
+  std::uint64_t two_domain_limit_bytes = 0;
   std::uint64_t pair_limit_bytes = 0;  // What the two largest servers would be allowed alone.
   bool lacks_repair_room = false;      // That is the limit, though it is too high for a repair.
   std::size_t staying_servers = 0;
@@ -39,12 +41,13 @@ Space measure_space(Roster& roster, const Server* leaver = nullptr);
 /// The same, with the headroom that the loss of a failure domain needs.
 Space measure_space(Pool& pool);
 
-/// Follows the servers with `Pool::domain_limit_bytes`. A failure does not lower it, since that is
-/// what the room was kept for. A server that is drained or forgotten lowers it by no more than its
-/// own capacity. `leavers` are those that have done so. It starts empty in each term, whose first
-/// limit comes from the last leader, and so allows for those that have left already.
+/// Follows the servers with `Pool::domain_limit_bytes` and `Pool::two_domain_limit_bytes`. A
+/// failure lowers neither, since that is what the room was kept for. A server that is drained or
+/// forgotten lowers them by no more than it added. `leavers` are those that have done so. It starts
+/// empty in each term, whose first limits come from the last leader, and so allow for those that
+/// have left.
 void revise_domain_limit(Pool& pool, std::optional<std::set<ServerId>>& leavers);
-/// Whether that limit applies, and no failure has used up the room that it keeps.
+/// Whether the first limit applies, and no failure has used up the room that it keeps.
 bool keeps_room_for_a_domain(Pool& pool);
 
 void revise_pair_limit(Pool& pool);

@@ -24,10 +24,11 @@ struct Roll {
     kGeneration = 0,  // Rises with each term.
     kWitnesses = 2,   // This and the next have a bit for each of the first 64 servers.
     kFormerWitnesses = 4,
-    kDigest = 6,         // Of the records that etcd held at this number.
-    kDomainLimit = 12,   // The most that the pool may hold, so that it can lose a failure domain.
-    kDown = 32,          // So many of the servers, the last ones, are not up.
-    kMayLackHeaps = 36,  // Some leader has gone on with a catalog that it could not prove whole.
+    kDigest = 6,           // Of the records that etcd held at this number.
+    kDomainLimit = 12,     // The most that the pool may hold, so that it can lose a failure domain.
+    kDown = 32,            // So many of the servers, the last ones, are not up.
+    kMayLackHeaps = 36,    // Some leader has gone on with a catalog that it could not prove whole.
+    kTwoDomainLimit = 38,  // The most that it may hold, so that a repair keeps copies apart.
   };
 
   /// Bytes that are spread over notes: one has their size, and the even keys from `first` on have

@@ -77,8 +77,9 @@ TEST_F(Domains, ARepairWithRoomOnlyInItsTwinsRackIsNotHealthyUntilAServerJoins) 
   EXPECT_TRUE(status().healthy());
 }
 
+// The heap is past the pool's limit, as one that 0.5 has filled can be.
 // Expected to fail: journal/bugs/repair-puts-both-copies-in-one-rack-and-says-healthy.md.
-TEST_F(Domains, KnownBugANearlyFullPoolOfTwoRacksDoesNotOutliveAServerAndThenTheOtherRack) {
+TEST_F(Domains, KnownBugAnOverfullPoolOfTwoRacksDoesNotOutliveAServerAndThenTheOtherRack) {
   start_racks(2);
   const HeapId heap = open("heap", 19 * kMiB);
   run_for(5s);

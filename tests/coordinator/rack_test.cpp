@@ -59,6 +59,55 @@ INSTANTIATE_TEST_SUITE_P(Racks, RackShapes,
                                            std::vector<std::size_t>{4, 4, 4},
                                            std::vector<std::size_t>{5, 4, 2}));
 
+using TwoRacks = RackShapes;
+
+TEST_P(TwoRacks, AFullPoolOutlivesAServerAndThenTheOtherRack) {
+  start_racks(GetParam());
+  fill_with(limit_bytes());
+  ASSERT_TRUE(refuses());
+  kill(1);
+  run_for(20s);
+  EXPECT_TRUE(status().healthy());
+  for (ServerId id = GetParam().front() + 1; id <= servers.size(); ++id) kill(id);
+  run_for(5s);
+  EXPECT_EQ(status().shards.lost, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Racks, TwoRacks,
+                         ::testing::Values(std::vector<std::size_t>{2, 2},
+                                           std::vector<std::size_t>{4, 4},
+                                           std::vector<std::size_t>{3, 5}));
+
+TEST_F(Racks, OnlyADrainLowersTheLimitOfTwoAndNoNewLeaderLiftsIt) {
+  start_racks({5, 5});
+  const std::uint64_t limit = limit_bytes();
+  ASSERT_EQ(limit, (8 * kGiB) - (kGiB / 4));
+  fill_with(5 * kGiB);
+  kill(1);
+  run_for(20s);
+  restart_coordinator(0);
+  run_for(10s);
+  EXPECT_EQ(limit_bytes(), limit);
+  call("server.drain", {{"server", hex_id(10)}});
+  run_for(1s);
+  EXPECT_EQ(limit_bytes(), limit - (2 * kGiB));
+}
+
+TEST_F(Racks, APoolOfTwoThatIsAlreadyPastTheirLimitGoesOn) {
+  start_racks({7});
+  fill_with(3 * kGiB);
+  add_rack("new", 2);
+  run_for(5s);
+  EXPECT_GT(limit_bytes(), 7 * kGiB);
+}
+
+TEST_F(Racks, APoolOfThreeThatLosesOneKeepsTheRoomForThat) {
+  start_racks({2, 2, 2});
+  for (const ServerId id : {1, 2}) kill(id);
+  run_for(20s);
+  EXPECT_EQ(limit_bytes(), (3 * kGiB) - (kGiB / 8));
+}
+
 TEST_F(Racks, TheLimitStaysAsItWasWhileARackIsDarkEvenUnderANewLeader) {
   start_racks({3, 3, 3, 3});
   fill_with(7 * kGiB);
