@@ -61,7 +61,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | B12 | A server whose shards fit nowhere stops anyway | not yet examined | No fix was tried. | [journal](stopping.md) |
 | B13 | No repair without a leader | impossible | Two repairs with no one authority could disagree. | [journal](coordinator.md) |
 | B14 | Cold objects are never checked | needs a feature | It takes a background scrub. | [manual](../docs/internals/protocol.md#corruption) |
-| B15 | Both copies can share a rack | open | It is now the last choice, and the status says so. Unset domains get no warning. | [bug](bugs/repair-puts-both-copies-in-one-rack-and-says-healthy.md) |
+| B15 | Both copies can share a rack | open | It is now the last choice, the status says so, and two racks keep the room to avoid it. Unset domains get no warning. | [bug](bugs/repair-puts-both-copies-in-one-rack-and-says-healthy.md) |
 | B16 | A crashed server with a disk is awaited | not yet examined | No repair during the wait was tried. | [journal](restarts-from-disk.md) |
 
 ## Crashes, hangs and kills

@@ -15,5 +15,24 @@ choice is one copy and no saves. So a server and then the other rack can still t
 
 **Cost.** `farheap status` fails in states where it succeeded.
 
-**Tried and failed.** Headroom in each of two domains was ruled out on paper. Two racks of two would lose a third of their limit,
-and running pools would throw `PoolFull` once upgraded.
+## Room in each rack
+
+The status only told of the danger. Refusing such a repair is no help, since the one copy left is in that same rack. Only room in the dead server's own rack is.
+
+That was at first ruled out on paper: two racks of two would lose a third of their limit, and running pools would throw `PoolFull` once upgraded. But the limit for three racks already starts only once a pool is within it, and the same rule serves here.
+
+**Fix.** A pool of two domains stops where each could lose its largest server and still hold a copy of everything.
+
+**Test.** `TwoRacks.AFullPoolOutlivesAServerAndThenTheOtherRack`, in three shapes, each of which lost shards before. Three tests in `Racks` cover drains, new leaders, and pools that the limit must leave alone.
+
+**Cost.** `PoolFull` comes sooner. In servers' capacities:
+
+| Servers in each rack | Limit before | Limit now |
+|---|---|---|
+| 2 | 2.875 | 1.75 |
+| 4 | 6.875 | 5.75 |
+| 10 | 18.875 | 17.75 |
+
+**Tried and failed.** Sharing one number with the limit for three racks was ruled out on reading. That number never falls, so a pool that grew from two racks to three uneven ones would have kept too high a limit.
+
+**What is left.** A pool that is already past the limit has no such room, and nothing can make it: `Domains.KnownBugAnOverfullPool*`. Large shards are packed on paper for the pool as a whole, and not for each rack, so a few very large ones may not fit.
