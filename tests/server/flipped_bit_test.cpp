@@ -85,28 +85,38 @@ template <class Record>
   ADD_FAILURE() << "no such word";
 }
 
-using FlippedBitDeathTest = FlippedBit;
-
-TEST_F(FlippedBitDeathTest, InATablesRangeEndsTheServerBeforeAKeyReadsAsAbsent) {
-  const auto read = [] {
-    TestTable own;  // A child process has none of its parent's store.
-    own.put("key", "value");
-    flip_bit_of(*own.table, 0, 63);
-    own.get("key");
-  };
-  EXPECT_DEATH(read(), "is_intact");
+/// Runs the check once for each bit of the first word of `record` that holds `word`.
+template <class Record, class Check>
+void with_each_bit_of(Record& record, std::uint64_t word, Check check) {
+  for (int bit = 0; bit < 64 && !testing::Test::HasFailure(); ++bit) {
+    SCOPED_TRACE(testing::Message() << "bit " << bit);
+    flip_bit_of(record, word, bit);
+    check();
+    flip_bit_of(record, word ^ (std::uint64_t{1} << bit), bit);
+  }
 }
 
-TEST_F(FlippedBitDeathTest, InAContainersNameEndsTheServerBeforeItReadsAsEmpty) {
+TEST_F(FlippedBit, InWhatPlacesATablesKeysIsCorrected) {
+  for (int key = 0; key < 20; ++key) put(std::to_string(key), "value");
+  const auto check = [this] { expect_everything(); };
+  // A table starts with its range, and an index ends with the format of its entries.
+  with_each_bit_flipped(&table(), 2 * sizeof(std::uint64_t), check);
+  const auto* const index_end = reinterpret_cast<const char*>(&table().index() + 1);
+  with_each_bit_flipped(index_end - sizeof(std::uint32_t), sizeof(std::uint32_t), check);
+  const auto base = std::bit_cast<std::uintptr_t>(stored_.store.pages().base());
+  with_each_bit_of(table(), Hamming<std::uintptr_t>::encode(base), check);
+  constexpr std::uint64_t kSeedOfTheFixture = 7;
+  with_each_bit_of(table(), kSeedOfTheFixture, check);
+}
+
+TEST_F(FlippedBit, InAContainersNameIsCorrected) {
   constexpr protocol::ContainerId kName = 0x1234'5678'9abc;
   TableMap tables(stored_.store.metadata());
-  tables.add(stored_.lane(), kName, Table::make(stored_.store, 1, {}));
-  const auto read = [&] {
-    flip_bit_of(tables, kName, 3);
-    tables.find(kName);
-  };
-  EXPECT_DEATH(read(), "mark_of");
+  const Table& added = tables.add(stored_.lane(), kName, Table::make(stored_.store, 1, {}));
+  with_each_bit_of(tables, kName, [&] { EXPECT_EQ(tables.find(kName), &added); });
 }
+
+using FlippedBitDeathTest = FlippedBit;
 
 TEST_F(FlippedBit, InATailIsCorrected) {
   for (const bool erased : {false, true}) {

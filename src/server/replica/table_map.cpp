@@ -53,7 +53,7 @@ std::optional<protocol::ContainerId> TableMap::first_from(protocol::ContainerId 
 
 void TableMap::Cells::set(protocol::ContainerId container, Table* table) {
   std::size_t at = home(container);
-  while (cells[at].mark.load() != 0 && cells[at].container != container)
+  while (cells[at].mark.load() != 0 && cells[at].name(cells[at].mark.load()) != container)
     at = (at + 1) & (cells.size() - 1);
   Cell& cell = cells[at];
   cell.table.store(table);

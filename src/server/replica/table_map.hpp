@@ -38,7 +38,11 @@ class TableMap {
 
   /// A cell keeps its container for good, so a reader never finds another one's table in it.
   struct Cell {
-    /// Zero until it is taken. It shows a flipped bit in the name, which ends the server.
+    protocol::ContainerId name(std::uint32_t taken_mark) const {
+      return corrected_by(static_cast<std::uint8_t>(taken_mark), container);
+    }
+
+    /// Zero until it is taken. It then has the checks of `container`.
     Corrected<std::uint32_t> mark;
     protocol::ContainerId container = 0;
     CorrectedPointer<Table> table;
@@ -52,8 +56,7 @@ class TableMap {
       for (std::size_t at = home(container);; at = (at + 1) & (cells.size() - 1)) {
         const std::uint32_t mark = cells[at].mark.load();
         if (mark == 0) return kNone;
-        FARHEAP_CHECK(mark == mark_of(cells[at].container));
-        if (cells[at].container == container) return cells[at];
+        if (cells[at].name(mark) == container) return cells[at];
       }
     }
     void set(protocol::ContainerId container, Table* table);
@@ -67,7 +70,7 @@ class TableMap {
 
   static const Cell kNone;
 
-  static std::uint32_t mark_of(protocol::ContainerId name) { return has_odd_parity(name) ? 1 : 2; }
+  static std::uint32_t mark_of(protocol::ContainerId name) { return 0x100U | checks_of(name); }
 
   void rebuild(Lane& lane);
 

@@ -71,6 +71,17 @@ class Hamming {
   }
 };
 
+/// These two are for a number that needs all of its 64 bits, and so has its checks elsewhere.
+inline std::uint8_t checks_of(std::uint64_t number) {
+  using Code = Hamming<__uint128_t>;
+  return static_cast<std::uint8_t>(Code::encode(number) >> Code::kDataBits);
+}
+inline std::uint64_t corrected_by(std::uint8_t checks, std::uint64_t number) {
+  using Code = Hamming<__uint128_t>;
+  return static_cast<std::uint64_t>(
+      Code::decode((__uint128_t{checks} << Code::kDataBits) | number));
+}
+
 /// An atomic number of up to `Hamming<Word>::kDataBits`.
 template <class Word>
 class Corrected {

@@ -70,9 +70,10 @@ struct Index::Path {
 
 Index::Index(TableId table, const PagePool& pages)
     : root_(make_link(&first_node_, 0, kNodeMark)),
-      base_(pages.base()),
       table_(table),
-      format_(pages.reserved_bytes()) {}
+      format_(std::bit_cast<std::uint8_t>(EntryFormat(pages.reserved_bytes()))) {
+  base_.store(pages.base());
+}
 
 // NOLINTNEXTLINE(misc-no-recursion): six levels at most.
 void Index::free_node(std::pmr::memory_resource& memory, std::uint64_t node) {
@@ -86,15 +87,15 @@ void Index::free_node(std::pmr::memory_resource& memory, std::uint64_t node) {
 std::optional<std::uint64_t> Index::list(std::uint64_t position, Objects& objects) const {
   const Place place = place_of(position);
   for (const std::uint64_t word : words_of(place))
-    objects.push_back(format_.object_of(word, base_));
+    objects.push_back(format().object_of(word, base()));
   return after_span(position, place.depth);
 }
 
 Index::Placed Index::placed(std::uint64_t word, std::uint64_t position, int level_start) const {
-  const std::uint64_t tag_bits = std::uint64_t{format_.tag_of(word)} << Leaf::kOffsetBits;
+  const std::uint64_t tag_bits = std::uint64_t{format().tag_of(word)} << Leaf::kOffsetBits;
   return {
-      format_.object_of(word, base_),
-      (position & ~span_mask(level_start + format_.implied_bits())) | (tag_bits >> level_start)};
+      format().object_of(word, base()),
+      (position & ~span_mask(level_start + format().implied_bits())) | (tag_bits >> level_start)};
 }
 
 std::optional<std::uint64_t> Index::list_part(std::uint64_t position,
@@ -110,7 +111,7 @@ std::optional<std::uint64_t> Index::list_part(std::uint64_t position,
   std::uint64_t* end = words.data();
   for (const std::uint64_t word : words) {
     *end = word;
-    end += (format_.tag_of(word) ^ place.tag) >> other_bits == 0 ? 1 : 0;
+    end += (format().tag_of(word) ^ place.tag) >> other_bits == 0 ? 1 : 0;
   }
   for (const std::uint64_t word : std::span(words.data(), end))
     objects.push_back(placed(word, position, level_start));
@@ -124,7 +125,7 @@ std::optional<Index::Place> Index::make_room(Lane& lane, std::uint64_t position,
     const auto [occupied, live] = place.leaf != nullptr ? place.leaf->counts() : Leaf::Counts{};
     if (occupied < limit_of(place.capacity)) return place;
     // A place too wide to imply the first bits of its tags never gets a leaf.
-    if (live >= kSplitAt || place.depth < format_.implied_bits()) {
+    if (live >= kSplitAt || place.depth < format().implied_bits()) {
       if (place.depth == kMaxDepth) return std::nullopt;
       split(lane, position, position_of);
     } else {
@@ -150,7 +151,7 @@ Leaf::Entry* Index::plain_vacancy(const Place& place) const {
   for (Leaf::Entry* entry = place.home();;) {
     const std::uint64_t word = leaf.read(*entry, place.capacity);
     if (word == Leaf::kVacant) return entry;
-    if (word == Leaf::kRemoved || format_.tag_of(word) == place.tag) return nullptr;
+    if (word == Leaf::kRemoved || format().tag_of(word) == place.tag) return nullptr;
     if (++entry == end) entry = leaf.entries();
   }
 }
@@ -187,15 +188,15 @@ void Index::rebuild(Lane& lane, std::uint64_t position, std::size_t room) {
 void Index::add_level(Lane& lane, const Path& path, std::uint64_t position,
                       PositionOf position_of) {
   const int depth = path.place.depth;
-  const int bits = format_.implied_bits();
+  const int bits = format().implied_bits();
   const Words words = words_of(path.place);
-  for (const std::uint64_t word : words) __builtin_prefetch(format_.object_of(word, base_));
+  for (const std::uint64_t word : words) __builtin_prefetch(format().object_of(word, base()));
   absl::InlinedVector<Words, 1> parts(std::size_t{1} << bits);
   for (const std::uint64_t word : words) {
     const Placed old = placed(word, position, path.level_start);
     const std::uint64_t rest = position_of(old) << depth;
     parts[rest >> 1 >> (63 - bits)].push_back(
-        format_.entry(format_.tag_at(rest), old.object, base_));
+        format().entry(format().tag_at(rest), old.object, base()));
   }
   auto* node = static_cast<Cell*>(lane.metadata().allocate(sizeof(Cell) << bits));
   std::uint64_t first = position & ~span_mask(depth);
@@ -228,7 +229,7 @@ void Index::split(Lane& lane, std::uint64_t position, PositionOf position_of) {
   Words lower;
   Words upper;
   for (const std::uint64_t word : words_of(path.place)) {
-    const std::uint32_t next_bit = (format_.tag_of(word) >> (Leaf::kTagBits - 1 - bits)) & 1;
+    const std::uint32_t next_bit = (format().tag_of(word) >> (Leaf::kTagBits - 1 - bits)) & 1;
     (next_bit == 0 ? lower : upper).push_back(word);
   }
   const std::uint64_t first = position & ~span_mask(depth);
@@ -277,7 +278,7 @@ std::uint64_t Index::build_leaf(Lane& lane, const Words& words, std::size_t room
   Vacancies vacancies(capacity);
   std::uint64_t sum = 0;
   for (const std::uint64_t word : words) {
-    const std::size_t at = vacancies.take_from(Leaf::home(format_.tag_of(word), capacity));
+    const std::size_t at = vacancies.take_from(Leaf::home(format().tag_of(word), capacity));
     leaf->entries()[at].store(word, std::memory_order_relaxed);
     sum ^= word;
   }

@@ -58,9 +58,6 @@ class Index {
   /// The last call. It leaves the leaves alone.
   void free_nodes(std::pmr::memory_resource& memory) { free_node(memory, root_.load()); }
 
-  const char* base() const { return base_; }
-  EntryFormat format() const { return format_; }
-
   Place place_of(std::uint64_t position) const {
     int level_start = 0;
     return descend(position, level_start);
@@ -86,8 +83,8 @@ class Index {
     for (Leaf::Entry* entry = place.home();;) {
       const std::uint64_t word = place.leaf->read(*entry, place.capacity);
       if (word == Leaf::kVacant) return nullptr;
-      if (format_.tag_of(word) == place.tag && word != Leaf::kRemoved &&
-          accept(format_.object_of(word, base_))) {
+      if (format().tag_of(word) == place.tag && word != Leaf::kRemoved &&
+          accept(format().object_of(word, base()))) {
         return entry;
       }
       if (++entry == end) entry = place.leaf->entries();
@@ -97,8 +94,8 @@ class Index {
   /// Null unless the entry has an object with the place's tag.
   Object* object_at(const Place& place, Leaf::Entry& entry) const {
     const std::uint64_t word = place.leaf->read(entry, place.capacity);
-    const bool suits = format_.tag_of(word) == place.tag && word > Leaf::kRemoved;
-    return suits ? format_.object_of(word, base_) : nullptr;
+    const bool suits = format().tag_of(word) == place.tag && word > Leaf::kRemoved;
+    return suits ? format().object_of(word, base()) : nullptr;
   }
 
   /// Lists the objects of the leaf that covers `position`. Returns where the next leaf starts.
@@ -116,7 +113,7 @@ class Index {
   Leaf::Entry* plain_vacancy(const Place& place) const;
   void insert_at(const Place& place, Leaf::Entry& entry, const Object* object);
   void replace(const Place& place, Leaf::Entry& entry, const Object* object) {
-    place.leaf->write(entry, place.capacity, format_.entry(place.tag, object, base_));
+    place.leaf->write(entry, place.capacity, format().entry(place.tag, object, base()));
   }
   /// For the writer: whether a place that had a leaf has not been rebuilt since.
   static bool is_current(const Place& place) { return place.leaf->kind() == SlotKind::kLeaf; }
@@ -128,6 +125,11 @@ class Index {
   using Cell = Corrected<std::uint64_t>;
   using Words = absl::InlinedVector<std::uint64_t, Leaf::kMaxEntries>;
   struct Path;
+
+  char* base() const { return base_.load(); }
+  EntryFormat format() const {
+    return std::bit_cast<EntryFormat>(static_cast<std::uint8_t>(format_.load()));
+  }
 
   // A link is an address in words, then 6 bits for a leaf's depth or a node's bits, then 6 for a
   // leaf's cache lines, which in a link to a node are 63. So a lookup touches no header.
@@ -152,7 +154,7 @@ class Index {
     return target_of<Cell>(node)[(rest >> (64 - kLevelBits)) >> (kLevelBits - bits_of(node))];
   }
   Place place_in(std::uint64_t link, std::uint64_t rest) const {
-    return {target_of<Leaf>(link), format_.tag_at(rest), capacity_of(link),
+    return {target_of<Leaf>(link), format().tag_at(rest), capacity_of(link),
             static_cast<std::uint16_t>(bits_of(link))};
   }
 
@@ -176,9 +178,9 @@ class Index {
 
   Cell root_;
   Cell first_node_;  // While there is one leaf, finding it takes no other cache line.
-  char* base_;
+  CorrectedPointer<char> base_;
   TableId table_;
-  EntryFormat format_;
+  Corrected<std::uint32_t> format_;
 };
 
 }  // namespace farheap::server

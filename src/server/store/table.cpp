@@ -22,13 +22,14 @@ HashRange HashRange::cell(std::uint32_t number) const {
 }
 
 Table::Table(Store& store, std::uint64_t seed, HashRange range)
-    : range_(range),
-      stretch_(range.stretch()),
+    : first_hash_top_(range.first >> 32),
+      last_hash_top_(range.last >> 32),
+      seed_checks_(checks_of(seed)),
       id_(store.new_table_id()),
       index_(id_, store.pages()),
       seed_(seed),
       store_(store) {
-  parity_ = parity() ? 1 : 0;  // NOLINT(*-prefer-member-initializer): it needs the later members.
+  FARHEAP_CHECK(this->range().first == range.first && this->range().last == range.last);
   store_.add_table(id_, *this);
 }
 
@@ -58,7 +59,6 @@ Table::Change Table::search_and_merge(Lane& lane, const Write& write, bool force
                                            lookup->place.leaf != nullptr &&
                                            Index::is_current(lookup->place) && !has_had_strays()) {
     if (Leaf::Entry* vacancy = index_.plain_vacancy(lookup->place)) {
-      FARHEAP_CHECK(is_intact());
       index_.insert_at(lookup->place, *vacancy, make_new(lane, write));
       return {Outcome::kApplied, static_cast<std::int64_t>(write.footprint())};
     }
@@ -129,10 +129,11 @@ void Table::remove_locked(Lane& lane, std::uint64_t hash, Found found) {
 
 std::optional<std::uint64_t> Table::scan(std::uint64_t from_hash,
                                          std::vector<HashedObject>& out) const {
-  FARHEAP_CHECK(is_intact());
+  const HashRange hashes = range();
+  const int stretch = hashes.stretch();
   out.clear();
-  if (from_hash > range_.last) return std::nullopt;
-  from_hash = std::max(from_hash, range_.first);
+  if (from_hash > hashes.last) return std::nullopt;
+  from_hash = std::max(from_hash, hashes.first);
   Index::PlacedObjects objects;
   const std::optional<std::uint64_t> next = index_.list_part(position_of(from_hash), objects);
   for (const auto& [object, position] : objects) prefetch_bytes(object, kUsualObjectBytes);
@@ -140,8 +141,8 @@ std::optional<std::uint64_t> Table::scan(std::uint64_t from_hash,
     const std::uint64_t hash = hash_of(object->key());
     if (!is_stray(hash, position)) {
       if (hash >= from_hash) out.push_back({hash, object});
-    } else if (position >> Leaf::kOffsetBits >= range_.cell_of(from_hash)) {
-      out.push_back({range_.first + (position >> stretch_), object, true});
+    } else if (position >> Leaf::kOffsetBits >= hashes.cell_of(from_hash)) {
+      out.push_back({hashes.first + (position >> stretch), object, true});
     }
   }
   std::ranges::sort(out, {}, &HashedObject::hash);
@@ -150,8 +151,8 @@ std::optional<std::uint64_t> Table::scan(std::uint64_t from_hash,
     return left.hash == right.hash && left.object->key() == right.object->key();
   });
   out.erase(repeats.begin(), repeats.end());
-  if (!next || (*next >> stretch_) > range_.last - range_.first) return std::nullopt;
-  return range_.first + (*next >> stretch_);
+  if (!next || (*next >> stretch) > hashes.last - hashes.first) return std::nullopt;
+  return hashes.first + (*next >> stretch);
 }
 
 void Table::count(bool erased, std::int64_t sign) {

@@ -138,7 +138,9 @@ class Table {
   /// strays of `from_hash`'s cell are all listed, and so may have a lower hash.
   std::optional<std::uint64_t> scan(std::uint64_t from_hash, std::vector<HashedObject>& out) const;
 
-  std::uint64_t hash_of(std::string_view key) const { return protocol::key_hash(seed_, key); }
+  std::uint64_t hash_of(std::string_view key) const {
+    return protocol::key_hash(corrected_by(seed_checks_, seed_), key);
+  }
   std::uint64_t live_count() const { return live_.load(); }
   std::uint64_t tombstone_count() const { return tombstones_.load(); }
   bool empty() const { return live_count() + tombstone_count() == 0; }
@@ -158,28 +160,25 @@ class Table {
 
   Table(Store& store, std::uint64_t seed, HashRange range);
 
-  std::uint64_t position_of(std::uint64_t hash) const { return (hash - range_.first) << stretch_; }
-  /// Of all that leads from a key to its object, beside the index.
-  bool parity() const {
-    return has_odd_parity(range_.first ^ range_.last ^ stretch_ ^ seed_ ^
-                          std::bit_cast<std::uint8_t>(index_.format()) ^
-                          std::bit_cast<std::uintptr_t>(index_.base()));
+  HashRange range() const {
+    return {first_hash_top_.load() << 32, (last_hash_top_.load() << 32) | UINT32_MAX};
   }
-  /// If not, no key may be taken for absent. The server ends, and is replaced.
-  bool is_intact() const { return parity() == (parity_ != 0); }
+  std::uint64_t position_of(std::uint64_t hash) const {
+    const HashRange hashes = range();
+    return (hash - hashes.first) << hashes.stretch();
+  }
   Found search(const Index::Place& place, std::string_view key) const {
     Object* match = nullptr;
     Leaf::Entry* entry = index_.probe(place, [&](Object* object) {
       match = object;
       return are_same_key(object->key(), key);
     });
-    FARHEAP_CHECK(entry != nullptr || is_intact());
     return entry != nullptr ? Found{entry, match} : Found{.near_miss = match != nullptr};
   }
   std::optional<Index::Place> make_room(Lane& lane, std::uint64_t position);
   /// The key's older object, if the write's lookup still leads to it.
   [[gnu::always_inline]] Object* find_older(const Write& write, Object::Header& was) const {
-    FARHEAP_CHECK(!closed_ && range_.contains(write.hash));
+    FARHEAP_CHECK(!closed_ && range().contains(write.hash));
     const Lookup* lookup = write.lookup;
     if (lookup == nullptr || lookup->table != this || lookup->entry == nullptr ||
         !Index::is_current(lookup->place)) {
@@ -226,7 +225,8 @@ class Table {
     return found.object == nullptr && (found.near_miss || has_had_strays());
   }
   bool is_stray(std::uint64_t key_hash, std::uint64_t position) const {
-    return !range_.contains(key_hash) || range_.cell_of(key_hash) != position >> Leaf::kOffsetBits;
+    return !range().contains(key_hash) ||
+           range().cell_of(key_hash) != position >> Leaf::kOffsetBits;
   }
   Found find_stray(std::uint64_t position, absl::FunctionRef<bool(const Object&)> suits) const;
   const Object* look_among_strays(std::uint64_t hash, std::string_view key) const;
@@ -243,10 +243,10 @@ class Table {
   bool dismantle(Lane& lane, std::size_t limit);
 
   // What a read needs fills the first cache line.
-  const HashRange range_;
-  const std::uint8_t stretch_;
+  const Corrected<std::uint64_t> first_hash_top_;  // A shard starts at a multiple of 2^32.
+  const Corrected<std::uint64_t> last_hash_top_;
   std::atomic<bool> has_had_strays_{false};
-  std::uint8_t parity_ = 0;
+  const std::uint8_t seed_checks_;
   const TableId id_;
   Index index_;
   const std::uint64_t seed_;
