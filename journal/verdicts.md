@@ -203,7 +203,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 
 | ID | What | Verdict | Why | See |
 |---|---|---|---|---|
-| N1 | A flipped bit ends a server with a last copy | open | One in a tail, a shard's state or a record is corrected. One in what places a container's keys is not. | [bug](bugs/flipped-bit-in-a-tail-or-a-shards-state.md) |
+| N1 | A flipped bit ends a server with a last copy | fixed | Every bit that it used to end for is corrected. | [bug](bugs/flipped-bit-in-a-tail-or-a-shards-state.md) |
 | N2 | A repeated serial number frees a live object | fixed | As A17. | [bug](bugs/worn-field-is-stored-twice-and-frees-a-held-object.md) |
 | N3 | A map from 0.3 can hold a key twice | not yet examined | No fix was tried. | [bug](bugs/upgrade-hides-keys-with-empty-part.md) |
 | N4 | An old-style `std::equal_to` is ignored | fixed | It is refused, by its base or by its `std::hash`. | [bug](bugs/old-style-equal-to-is-ignored.md) |

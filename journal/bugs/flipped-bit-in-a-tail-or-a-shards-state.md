@@ -31,7 +31,9 @@ everything where 0.4 lost nothing (`CorruptKeys.*` failed in 11 runs of 12). Onl
 **Fix.** Each parity became a CRC32C. What one bit adds to a CRC depends only on how many bits follow it, so `check_or_correct` finds the bit in one more pass, and puts it right in place.
 Two flipped bits never pass for one, and still end the server. Parity had missed one such pair in eight.
 
-**Test.** `FlippedBit.InATailIsCorrected`, `FlippedRecordBit.*` and `Crc32cTest.CorrectsAnyOneFlippedBitAndTakesNoTwoForOne`. The same flips ended the server before, as the death tests that these replace showed.
-Those now flip two bits.
+A container's name, and the range, seed and format that place its keys, had ended the server too. They are read with no lock, so nobody may put them right in place. They now have Hamming codes, in the room that they had, and each read corrects its own copy.
 
-**Cost.** A tail's entry has 40 bytes where it had 32. Each push computes two short CRCs, each pop that reads an entry one, and each hold of a shard's lock two. It was not timed.
+**Test.** `FlippedBit.InATailIsCorrected`, `InAContainersNameIsCorrected`, `InWhatPlacesATablesKeysIsCorrected`, `FlippedRecordBit.*` and `Crc32cTest.CorrectsAnyOneFlippedBitAndTakesNoTwoForOne`. The same flips ended the server before, as the death tests that these replace showed.
+Those for what has a CRC now flip two bits.
+
+**Cost.** A tail's entry has 40 bytes where it had 32. Each push computes two short CRCs, each pop that reads an entry one, and each hold of a shard's lock two. A lookup tests the parity of about six more words. It was not timed.

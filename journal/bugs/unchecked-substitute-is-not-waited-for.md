@@ -29,3 +29,9 @@ Such a disk is the same as an old image of a substitute that went on to acknowle
 `KnownBugIsDataLostIfTheSubstitutesDiskMayBeOld` and `IsNotTakenBackOnTheWordOfAnOldDisk` are the two histories.
 
 The model excused that case only if the disk held something of the shard. The seed's had never heard of it.
+
+The same holds if the repair's target dies. `CorruptTailInARepair.IsDataLostIfTheNewMemberDies` and `IsNotTakenBackIfItMayHaveBeenSaved` leave the same survivor: a corrupt write above its watermark, and the value that this replaced. In the second the write was saved,
+and only the owner and the dead member knew. Going back to the older value is right in one and a wrong answer in the other.
+
+That leaves mending the value by its own checksum, as a [tail](flipped-bit-in-a-tail-or-a-shards-state.md) now is. It was ruled out on paper. It helps only with one flipped bit, and a garbled value passes for that by a chance of its bits in 2³²:
+one in 500 for a megabyte. That would turn some `DataLost` into wrong answers.

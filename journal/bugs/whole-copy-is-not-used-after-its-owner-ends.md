@@ -43,3 +43,14 @@ once, and either of two new protocols would save it. Neither was tried, since bo
 |---|---|---|
 | A shard's first write after a replacement waits for the leader to store that it is coming, or for a lease to end | All three deaths are proved within the lease | With no leader, that save waits out the lease |
 | That write waits for a fourth server, which the record names | The pool has one, and it survives | With no leader, one more silent server stops the shard's saves |
+
+## An attempt, and why it failed
+
+The members' last heartbeats had said that they had taken no write. So the leader was made to take a dead member's last such note as final, once the owner had gone too. That needs no new message and no wait, and
+`KnownBugIsNotTrustedIfTheOwnerDiesWithBothMembers` then read the right value. But two other runs read a value older than a saved write: run A, and the new `IsNotUsedAfterAWriteThatNoHeartbeatToldOf`. That one needs no cut at all.
+A write is saved in well under a millisecond, and the three end before the next heartbeat. A wrong answer is worse than `DataLost`, so the change was taken out.
+
+The owner could also announce such a write to the leader without waiting, so that a link which closes in good order with no such word proves that there was none. That was ruled out on paper. A proxy between them can close in good order and drop the word, and the old value would be read.
+
+If the shard took a save meanwhile, the sleeper's other keys are sound, but only the dead knew which those are. A living owner could know, if it kept every key that it writes for as long as a replaced server is silent. That memory has no bound, and the record has no
+way to call single keys lost, so it needs a new design.

@@ -217,6 +217,21 @@ TEST_F(LastCopy, IsNotUsedAfterAWriteThatOnlyTheDeadKnewOf) {
   EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
 }
 
+// So it is with no cut at all, if the three end between two heartbeats.
+TEST_F(LastCopy, IsNotUsedAfterAWriteThatNoHeartbeatToldOf) {
+  start({.servers = 5, .shards = 1});
+  const std::size_t sleeper = oust_first_member();
+  put(0);
+  crash_owner();
+  kill_members();
+  sim.servers[sleeper]->resume();
+  heal();
+  world.run_for(10s);
+  reopen();
+  sim.model.excuse_loss(0);
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
+}
+
 // The sleeper's copy is whole, but no survivor can tell this run from the one above.
 // Expected to fail: journal/bugs/whole-copy-is-not-used-after-its-owner-ends.md.
 TEST_F(LastCopy, KnownBugIsNotTrustedIfTheOwnerDiesWithBothMembers) {
