@@ -3,6 +3,8 @@
 #include <new>
 #include <utility>
 
+#include "base/check.hpp"
+
 namespace farheap::server {
 namespace {
 
