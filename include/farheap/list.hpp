@@ -158,6 +158,12 @@ class List {
     const const_iterator last(Place(*nodes_, Nodes::kEnd, Access::kOnce));
     return std::ranges::subrange(std::next(last), last);
   }
+  /// For a list that has lost elements, where a loop throws at the first. It calls `visit` in order
+  /// with all that can still be found, and then throws `DataLost` if it has passed any.
+  template <class Visit>
+  void for_each_sound(Visit visit) const {
+    nodes_->walk_past_losses([&](std::string_view bytes) { visit(Stored<T>::load(bytes)); });
+  }
 
   /// Each returns the new element's position.
   iterator push_back(Value value) { return add(Nodes::kEnd, Side::kPrevious, value); }

@@ -207,6 +207,24 @@ class Ring final : public LinkedNodes, public SharedState {
       if (visit(id, value)) step(cursor, id);
     }
   }
+  void walk_past_losses(Take visit) override {
+    bool has_met_loss = false;
+    Id last_end_id = kEnd;
+    for (Id id = neighbour(kEnd, Side::kNext, Access::kOnce); id != kEnd;) {
+      if (id < kFirstMiddleId) last_end_id = id;
+      const std::optional<std::string> node = copy_unless_lost(id);
+      if (!node) {
+        has_met_loss = true;
+        id = first_after_loss(id, last_end_id);
+        continue;
+      }
+      if (node->empty()) throw_erased();
+      id = links_of(*node).next;
+      look_ahead(id, node->size(), Access::kOnce);
+      visit(std::string_view(*node).substr(sizeof(Links)));
+    }
+    if (has_met_loss) throw DataLost("a list has lost elements, and the others have been visited");
+  }
   void swap_values(Id id, LinkedNodes& other_list, Id other, Take moving) override {
     require_element(id);
     require_element(other);
@@ -325,6 +343,41 @@ class Ring final : public LinkedNodes, public SharedState {
     const std::size_t bytes = node.bytes().size();
     node.reset();
     look_ahead(next, bytes, Access::kNormal);
+  }
+
+  // Empty if it has been erased.
+  std::optional<std::string> copy_unless_lost(Id id) const try {
+    return std::string(try_pin(id, Access::kOnce).bytes());
+  } catch (const DataLost&) {
+    return std::nullopt;
+  }
+  // Whether the node is sound, and no neighbour shows that a crash has left it out of the list.
+  bool is_sound_element(Id id) const {
+    const std::optional<std::string> node = copy_unless_lost(id);
+    if (!node || node->empty()) return false;
+    return std::ranges::all_of(std::array{Side::kNext, Side::kPrevious}, [&](Side side) {
+      const std::optional<std::string> other = copy_unless_lost(links_of(*node).on(side));
+      return !other || (!other->empty() && links_of(*other).on(opposite(side)) == id);
+    });
+  }
+  // Nodes that were pushed at the back lie in the order of their IDs, and no `clear` has cut out
+  // one that came after an element. Above a node of the front, there may be such remains.
+  Id first_after_loss(Id lost, Id last_end_id) {
+    require_whole();
+    Id found = kEnd;
+    if (last_end_id >= kFirstEndId) {
+      std::unique_lock lock = containers::lock_with_deadline(space(), mutex_);
+      const Id end = summary_.end_ids.end;
+      lock.unlock();
+      for (Id id = last_end_id + 1; id < end && found == kEnd; ++id) {
+        if (is_sound_element(id)) found = id;
+      }
+    }
+    while (true) {
+      const Id before = neighbour(found, Side::kPrevious, Access::kOnce);
+      if (before == lost || before <= last_end_id || !is_sound_element(before)) return found;
+      found = before;
+    }
   }
 
   // Or else a restart would not find a value that has moved to a new node.

@@ -25,6 +25,8 @@ using containers::bytes_of;
 using PartLength = std::uint32_t;
 
 constexpr std::size_t kBlocksAhead = 16;
+// They fill a block's worth of the record. A longer stream has one for every few blocks.
+constexpr std::size_t kMostStarts = 2048;
 constexpr std::uint32_t kNoTwin = UINT32_MAX;
 
 // Longer than a chunk's key.
@@ -83,8 +85,22 @@ std::size_t cut_between_pointers(std::string_view bytes, std::size_t most,
 void UndoCopy::Writer::add(std::string_view part) {
   copy_.footprint_of_[area_] += protocol::footprint(sizeof(std::uint64_t), part.size());
   if (!copy_.streamed_) return copy_.put(area_, part);
+  note_start();
   stream(bytes_of(static_cast<PartLength>(part.size())));
   stream(part);
+}
+
+void UndoCopy::Writer::note_start() {
+  static_assert(kMaxChunkBytes <= UINT16_MAX);
+  std::vector<Start>& starts = copy_.starts_[area_];
+  const Start start{parts_++, copy_.blocks_in_[area_], block_.size()};
+  if (start.block < (starts.empty() ? 0 : starts.back().block) + blocks_per_start_) return;
+  if (starts.size() == kMostStarts) {
+    for (std::size_t i = 0; i < kMostStarts / 2; ++i) starts[i] = starts[2 * i];
+    starts.resize(kMostStarts / 2);
+    blocks_per_start_ *= 2;
+  }
+  starts.push_back(start);
 }
 
 void UndoCopy::Writer::stream(std::string_view bytes) {
@@ -157,6 +173,10 @@ std::unique_ptr<UndoCopy> UndoCopy::left_in(ChunkedSequence& sequence) {
   if (!stored) return nullptr;
   auto copy = std::make_unique<UndoCopy>(sequence, ItemRange{});
   stored.bytes().copy(reinterpret_cast<char*>(&copy->record_), sizeof(Record));
+  for (std::size_t at = sizeof(Record); at < stored.bytes().size(); at += sizeof(Start)) {
+    Start& start = copy->starts_.at(copy->record_.area).emplace_back();
+    stored.bytes().copy(reinterpret_cast<char*>(&start), sizeof start, at);
+  }
   copy->streamed_ = copy->record_.stream_blocks != 0;
   copy->armed_ = copy->recorded_ = true;
   return copy;
@@ -202,23 +222,29 @@ std::uint64_t UndoCopy::footprint_of_elements() {
 }
 
 void UndoCopy::write_all(FunctionRef<void(Take)> give) {
-  std::uint64_t part = 0;
+  write_parts([&](VisitPart write) {
+    std::uint64_t part = 0;
+    give([&](std::string_view bytes) { write(part++, bytes); });
+  });
+}
+
+void UndoCopy::write_parts(FunctionRef<void(VisitPart)> give) {
   if (sequence_.packing_.packed())
-    return give([&](std::string_view bytes) { write_elements(part++, bytes); });
+    return give([&](std::uint64_t part, std::string_view bytes) { write_elements(part, bytes); });
   if (!credit_)
     credit_ = std::make_unique<containers::RewriteCredit>(unwrap(space_), footprint_of_elements());
   if (!credit_->keeps_what_is_freed()) {
     try {
       credit_->buy();
-      return give([&](std::string_view bytes) {
+      return give([&](std::uint64_t part, std::string_view bytes) {
         credit_->release(bytes_of(positions_of(part).begin), bytes.size());
-        write_elements(part++, bytes);
+        write_elements(part, bytes);
       });
     } catch (const PoolFull&) {  // NOLINT(bugprone-empty-catch)
     }
   }
   sequence_.leave_undo_pending();  // Readers wait, and so miss no element.
-  write_all_to_full_pool(give);
+  write_parts_to_full_pool(give);
 }
 
 void UndoCopy::put(Area area, std::string_view block) {
@@ -335,6 +361,7 @@ void UndoCopy::arm(Area area) {
   }
   if (!has_room) {
     erase_twins();
+    starts_[area].clear();
     guard();
   }
   pause_point("undo.recorded");
@@ -343,18 +370,22 @@ void UndoCopy::arm(Area area) {
   sequence_.begin_reordering();
 }
 
-std::string_view UndoCopy::record_bytes() const {
-  return bytes_of(record_).substr(0, streamed_ ? sizeof(Record) : offsetof(Record, stream_blocks));
+std::string UndoCopy::record_bytes() const {
+  std::string bytes(
+      bytes_of(record_).substr(0, streamed_ ? sizeof(Record) : offsetof(Record, stream_blocks)));
+  for (const Start& start : starts_[record_.area]) bytes += bytes_of(start);
+  return bytes;
 }
 
 // It returns once the record is saved, and so also all that was to be saved first.
 void UndoCopy::save_record() {
   if (streamed_) unwrap(space_).heap().catalog().allow_format_3_records();
+  const std::string bytes = record_bytes();
   if (record_in_doubt_) {
     WritePin record = space_.write(kRecordKey, Access::kOnce);
-    unwrap(space_).resize(record, record_bytes().size(), record_bytes(), /*unpaid=*/true);
+    unwrap(space_).resize(record, bytes.size(), bytes, /*unpaid=*/true);
   } else {
-    space_.put(kRecordKey, record_bytes());
+    space_.put(kRecordKey, bytes);
   }
   recorded_ = true;
   space_.evict(kRecordKey);
@@ -393,25 +424,35 @@ void UndoCopy::give_up() {
   armed_ = false;
 }
 
-// A stream cannot be read past a block that it lacks.
-ItemRange UndoCopy::gap_at(std::uint64_t part) const {
+// If none is known, it is the end. Release 0.5 listed none.
+UndoCopy::Start UndoCopy::first_start_after(std::uint64_t block) const {
+  if (!streamed_) return {block + 1, block + 1};
+  const std::vector<Start>& starts = starts_[record_.area];
+  const auto found =
+      std::ranges::partition_point(starts, [&](const Start& each) { return each.block <= block; });
+  return found != starts.end() ? *found : Start{parts()};
+}
+
+ItemRange UndoCopy::gap_of(ItemRange parts) const {
   const Packing& packing = sequence_.packing_;
-  const ItemRange own = positions_of(part);
-  const std::uint64_t last = (streamed_ ? record_.positions.end : own.end) - 1;
-  return {packing.chunk_of(own.begin) << packing.chunk_shift, last + packing.rest_of_chunk(last)};
+  const std::uint64_t first = positions_of(parts.begin).begin;
+  const std::uint64_t last = positions_of(parts.end - 1).end - 1;
+  return {packing.chunk_of(first) << packing.chunk_shift, last + packing.rest_of_chunk(last)};
 }
 
 // It visits all the parts that it can before it throws for a lost block.
-void UndoCopy::for_each_part(FunctionRef<void(std::uint64_t, std::string_view)> visit) {
+void UndoCopy::for_each_part(VisitPart visit) {
   const bool blocks_are_small = streamed_ || sequence_.packing_.packed();
   std::vector<ItemRange> gaps;
   std::exception_ptr loss;
-  for (std::uint64_t part = 0; part < parts() && !(streamed_ && loss); ++part) {
+  for (Start from; from.part < parts();) {
     Reader reader(*this, static_cast<Area>(record_.area),
-                  {part, streamed_ ? record_.stream_blocks : parts()},
+                  {from.block, streamed_ ? record_.stream_blocks : parts()},
                   blocks_are_small ? kBlocksAhead : 1);
+    std::uint64_t part = from.part;
     bool is_visiting = false;
     try {
+      reader.skip(from.offset);
       while (reader.next([&](std::string_view bytes) {
         is_visiting = true;
         visit(part++, bytes);
@@ -423,8 +464,9 @@ void UndoCopy::for_each_part(FunctionRef<void(std::uint64_t, std::string_view)> 
       if (is_visiting) throw;
       loss = std::current_exception();
     }
-    gaps.push_back(gap_at(part));
     lost_block_ = reader.next_block();
+    from = first_start_after(lost_block_);
+    gaps.push_back(gap_of({part, from.part}));
   }
   gaps_ = std::move(gaps);
   if (loss) std::rethrow_exception(loss);
@@ -465,17 +507,15 @@ void UndoCopy::write_back_packed() {
   });
 }
 
-void UndoCopy::write_all_to_full_pool(FunctionRef<void(Take)> give) {
+void UndoCopy::write_parts_to_full_pool(FunctionRef<void(VisitPart)> give) {
   const ItemRange positions = record_.positions;
   credit_->keep_what_is_freed();
   for (std::uint64_t at = positions.begin; at < positions.end; ++at) space_.erase(bytes_of(at));
   for (std::uint64_t at = positions.begin; at < positions.end; ++at) space_.evict(bytes_of(at));
   pause_point("undo.emptied");
   credit_->cover();
-  std::uint64_t position = positions.begin;
-  give([&](std::string_view bytes) {
-    WritePin element = space_.write(bytes_of(position));
-    ++position;
+  give([&](std::uint64_t part, std::string_view bytes) {
+    WritePin element = space_.write(bytes_of(positions_of(part).begin));
     unwrap(space_).resize(element, bytes.size(), bytes, /*unpaid=*/true);
   });
   sequence_.save_first(positions);
@@ -493,9 +533,7 @@ void UndoCopy::write_back() {
   if (sequence_.packing_.packed()) {
     write_back_packed();
   } else {
-    write_all([this](Take write) {
-      for_each_part([&](std::uint64_t /*part*/, std::string_view bytes) { write(bytes); });
-    });
+    write_parts([this](VisitPart write) { for_each_part(write); });
   }
   armed_ = false;
 }

@@ -218,18 +218,22 @@ TEST_F(LossOfUndoBlocks, TheOtherElementsAreReadAndAllComeBackWithTheServers) {
   EXPECT_TRUE(std::ranges::equal(queue.scan(), model));
 }
 
-TEST_F(LossOfUndoBlocks, NoElementOfAStreamIsReadWrongly) {
+TEST_F(LossOfUndoBlocks, AStreamLosesOnlyTheElementsOfItsLostBlocks) {
   const Vector<std::string> texts = crash_with_texts();
   ASSERT_EQ(texts.size(), kTexts);
   learn_of_loss(own_heap());
-  std::uint64_t sound_blocks = 0;
-  while (!is_lost(texts.space(), '\0' + number_key(sound_blocks))) ++sound_blocks;
+  const auto is_in_lost_block = [&](std::size_t byte) {
+    return is_lost(texts.space(), '\0' + number_key(byte / kMaxChunkBytes));
+  };
   std::size_t streamed_bytes = 0;
   for (int i = 0; i < kTexts; ++i) {
+    const bool starts_in_lost_block = is_in_lost_block(streamed_bytes);
     streamed_bytes += sizeof(std::uint32_t) + text(i).size();
-    const bool is_sound =
-        streamed_bytes <= sound_blocks * kMaxChunkBytes && !is_lost(texts.space(), number_key(i));
-    EXPECT_FALSE(meets_loss([&] { EXPECT_EQ(texts.at(i), text(i)); }) && is_sound) << i;
+    const bool lacks_copy = starts_in_lost_block || is_in_lost_block(streamed_bytes - 1);
+    const bool is_refused = meets_loss([&] { EXPECT_EQ(texts.at(i), text(i)); });
+    if (lacks_copy || !is_lost(texts.space(), number_key(i))) {
+      EXPECT_EQ(is_refused, lacks_copy) << i;
+    }
   }
 }
 
@@ -248,9 +252,8 @@ TEST_F(LossOfUndoBlocks, EveryElementOfAStreamComesBackWithTheServers) {
   for (int i = 0; i < kTexts; ++i) ASSERT_EQ(texts.at(i), text(i));
 }
 
-TEST_F(LossOfUndoBlocks, AStreamThrowsPastALostBlockAndRefusesChanges) {
+TEST_F(LossOfUndoBlocks, AStreamWithALostBlockRefusesChanges) {
   Vector<std::string> texts = crash_with_texts();
-  for (int i = kTexts / 2; i < kTexts; ++i) EXPECT_THROW(texts.at(i), DataLost);
   EXPECT_THROW(texts.push_back(""), DataLost);
   EXPECT_THROW(texts.pop_back(), DataLost);
   EXPECT_EQ(texts.size(), kTexts);

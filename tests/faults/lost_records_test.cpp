@@ -1,4 +1,6 @@
 // The records that lead to a container's data outlast the shards that their keys lie in.
+#include <algorithm>
+#include <iterator>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -512,6 +514,23 @@ TEST(MirrorShards, StayOnEveryServerWhenThePoolEvensOutInRuns) {
   EXPECT_EQ(places.count_servers(shards), 3);
 }
 
+// The pool keeps partners on different pairs of servers, even while the heap is closed.
+TEST(MirrorShards, ArePartnersOfEachOther) {
+  constexpr std::size_t kShards = 64;
+  for (std::size_t servers = 2; servers <= 8; ++servers) {
+    client::ReadRoutes routes{.shards = std::vector<client::ShardRoute>(kShards)};
+    for (std::size_t shard = 0; shard < kShards; ++shard)
+      routes.holders.push_back({1 + (shard % servers), 1 + ((shard + 1) % servers)});
+    runtime::LostShards places;
+    places.follow(routes);
+    const std::vector shards = places.choose_scattered(MirrorFormat::kMostMirrors);
+    EXPECT_EQ(std::set(shards.begin(), shards.end()).size(), MirrorFormat::kMostMirrors);
+    EXPECT_GE(places.count_servers(shards), std::min<std::size_t>(servers, 5));
+    for (const protocol::ShardIndex shard : shards)
+      EXPECT_EQ(std::ranges::count(shards, protocol::partner_of(shard, kShards)), 1) << servers;
+  }
+}
+
 TEST_F(LostRecords, AReaderOfAHeapWithoutMirrorsClosesInAPoolThatCannotSave) {
   leave_vectors_without_mirrors_on_one_server();
   for (int opening = 0; opening < 2; ++opening) {
@@ -614,17 +633,60 @@ TEST_F(LostRecords, KnownBugMirrorsThatHaveComeToShareTheirServersAreLostTogethe
   expect_each_vector_right_or_lost();
 }
 
-// It passes while the bug shows: a node is reached only through its neighbours.
-TEST_F(LostRecords, KnownBugAListEndsAtItsFirstLostNode) {
-  constexpr int kElements = 300;
-  for (int i = 0; i < kElements; ++i) own_heap().root<List<int>>("list").push_back(i);
-  lose_shards_and_restart();
-  const auto list = own_heap().root<List<int>>("list");
-  int reached = 0;
-  const auto walk = [&] {
-    for (const int element : list) EXPECT_EQ(element, reached++);
-  };
-  EXPECT_THROW(walk(), DataLost);
+class LostListNodes : public LostShardsTest {
+ protected:
+  static constexpr int kElements = 300;
+  static constexpr std::uint64_t kFirstNode = std::uint64_t{1} << 61;
+
+  List<int> list() { return own_heap().root<List<int>>("list"); }
+  std::vector<int> sound_elements_after_loss() {
+    own_heap().flush();
+    const ObjectSpace nodes = list().space();
+    for (const int element : list()) model_.push_back(element);
+    for (ObjectScan scan = nodes.scan(/*keys_only=*/true); scan.next();) {
+      if (scan.key().size() == sizeof kFirstNode) nodes.evict(scan.key());
+    }
+    lose_shards();
+    std::vector<int> found;
+    EXPECT_THROW(list().for_each_sound([&](int element) { found.push_back(element); }), DataLost);
+    EXPECT_TRUE(std::ranges::is_sorted(found) && std::ranges::includes(model_, found));
+    return found;
+  }
+  /// Of a list whose pushes at the back were 0, 1, 2 and so on, times `step`.
+  std::vector<int> sound_pushed(int step) {
+    std::vector<int> sound;
+    std::ranges::copy_if(model_, std::back_inserter(sound), [&](int element) {
+      return element % step == 0 &&
+             !is_lost(list().space(), number_key(kFirstNode + (element / step)));
+    });
+    return sound;
+  }
+
+ private:
+  std::vector<int> model_;
+};
+
+TEST_F(LostListNodes, EverySoundElementThatWasPushedAtTheBackIsFound) {
+  for (int i = 0; i < kElements; ++i) list().push_back(i);
+  list().remove_if([](int element) { return element % 7 == 3; });
+  const std::vector<int> found = sound_elements_after_loss();
+  EXPECT_EQ(found, sound_pushed(1));
+}
+
+TEST_F(LostListNodes, InsertedElementsComeInTheirPlaces) {
+  for (int i = 0; i < kElements; ++i) {
+    const auto pushed = list().push_back(3 * i);
+    if (i != 0) list().insert(pushed, {(3 * i) - 2, (3 * i) - 1});
+  }
+  const std::vector<int> found = sound_elements_after_loss();
+  EXPECT_TRUE(std::ranges::includes(found, sound_pushed(3)));
+  EXPECT_GT(found.size(), sound_pushed(3).size() + (kElements / 2));
+}
+
+// It passes while the bug shows: these are reached only through their neighbours.
+TEST_F(LostListNodes, KnownBugElementsOfTheFrontAreNotFoundBetweenTwoLosses) {
+  for (int i = kElements; i > 0; --i) list().push_front(i);
+  EXPECT_LT(sound_elements_after_loss().size(), kElements / 3);
 }
 
 }  // namespace

@@ -38,6 +38,8 @@ class LinkedNodes {
   /// Calls `visit` with a copy of each value in turn, and again if that returns false. Any node may
   /// be erased meanwhile.
   virtual void walk(FunctionRef<bool(Id, std::string_view)> visit) = 0;
+  /// As `List::for_each_sound`.
+  virtual void walk_past_losses(Take visit) = 0;
   /// It holds no pin while it waits for the pool.
   virtual void write(Id id, std::string_view value) = 0;
   /// `change` runs under the node's write pin, and returns the new bytes.

@@ -9,7 +9,8 @@
 //
 // The blocks of that area have twins on other servers, if the pool has room. So the copy outlasts a
 // lost shard, which then takes only the elements of its own chunks. If a block is lost all the
-// same, the rest is written back and the copy stays armed, since the shard may return.
+// same, the rest is written back and the copy stays armed, since the shard may return. For that, a
+// stream's record lists places where a part starts.
 // Not thread-safe.
 #pragma once
 
@@ -40,6 +41,7 @@ class UndoCopy {
    public:
     Writer(UndoCopy& copy, Area area) : copy_(copy), area_(area) {
       copy.blocks_in_[area] = copy.footprint_of_[area] = 0;
+      copy.starts_[area].clear();
     }
 
     void add(std::string_view part);
@@ -47,11 +49,14 @@ class UndoCopy {
     ItemRange end_run();
 
    private:
+    void note_start();
     void stream(std::string_view bytes);
 
     UndoCopy& copy_;
     Area area_;
     std::uint64_t run_begin_ = 0;
+    std::uint64_t parts_ = 0;
+    std::uint64_t blocks_per_start_ = 1;
     std::string block_;
   };
 
@@ -62,6 +67,7 @@ class UndoCopy {
 
     /// Lends the next part, or returns false at the end. It then keeps about a block at most.
     bool next(Take visit);
+    void skip(std::size_t bytes) { take(bytes); }
     std::uint64_t next_block() const { return unread_.begin; }
 
    private:
@@ -128,10 +134,19 @@ class UndoCopy {
     std::uint64_t stream_blocks = 0;
   };
 
+  /// Where a part starts. Those of a stream follow its record.
+  struct Start {
+    std::uint64_t part = 0;
+    std::uint64_t block : 48 = 0;
+    std::uint64_t offset : 16 = 0;
+  };
+  using VisitPart = FunctionRef<void(std::uint64_t part, std::string_view bytes)>;
+
   ItemRange positions_of(std::uint64_t part) const;
-  ItemRange gap_at(std::uint64_t part) const;
+  Start first_start_after(std::uint64_t block) const;
+  ItemRange gap_of(ItemRange parts) const;
   void require_sound_shards(Area area) const;
-  std::string_view record_bytes() const;
+  std::string record_bytes() const;
   void save_record();
   void erase_record();
   void put(Area area, std::string_view block);
@@ -140,11 +155,12 @@ class UndoCopy {
   void erase_twins();
   ReadPin read_block(Area area, std::uint64_t block) const;
   void prefetch(Area area, ItemRange blocks) const;
-  void for_each_part(FunctionRef<void(std::uint64_t, std::string_view)> visit);
+  void for_each_part(VisitPart visit);
   void write_back_packed();
   void write_elements(std::uint64_t part, std::string_view bytes);
   std::uint64_t footprint_of_elements();
-  void write_all_to_full_pool(FunctionRef<void(Take)> give);
+  void write_parts(FunctionRef<void(VisitPart)> give);
+  void write_parts_to_full_pool(FunctionRef<void(VisitPart)> give);
 
   ChunkedSequence& sequence_;
   const ObjectSpace& space_;
@@ -161,6 +177,7 @@ class UndoCopy {
   std::array<std::uint64_t, 2> blocks_made_{};
   /// Of the parts in each area, were they elements. Zero for a copy that a crash left.
   std::array<std::uint64_t, 2> footprint_of_{};
+  std::array<std::vector<Start>, 2> starts_;
   /// From the first write of elements that are not packed, until they are all saved.
   std::unique_ptr<containers::RewriteCredit> credit_;
   /// The shard of each block's twin.

@@ -86,25 +86,26 @@ class LostShards {
     }
     return servers.size() - servers.count(0);
   }
-  /// Up to `count` shards that are on as many servers as can be, and else on different pairs.
-  /// Among equals they lie far apart, since a pool evens out by moving runs of neighbours.
+  /// Up to `count` shards that are on as many servers as can be, and else on different pairs. Each
+  /// comes with its partner, which the pool keeps on another pair. Among equals they lie far apart,
+  /// since a pool evens out by moving runs of neighbours.
   std::vector<protocol::ShardIndex> choose_scattered(std::size_t count) const {
     std::vector<protocol::ShardIndex> chosen;
     while (chosen.size() < std::min(count, holders_.size())) {
       std::optional<std::pair<std::size_t, std::size_t>> best;
-      protocol::ShardIndex best_shard = 0;
+      std::vector<protocol::ShardIndex> best_choice;
       const std::size_t first = chosen.size() * holders_.size() / count;
       for (std::size_t step = 0; step < holders_.size(); ++step) {
         const auto shard = static_cast<protocol::ShardIndex>((first + step) % holders_.size());
         if (std::ranges::count(chosen, shard) != 0) continue;
-        std::size_t distance = 0;
-        for (const auto other : chosen) distance += count_servers(std::array{shard, other});
-        chosen.push_back(shard);
-        const std::pair worth(count_servers(chosen), distance);
-        chosen.pop_back();
-        if (worth > best) std::tie(best, best_shard) = std::pair(worth, shard);
+        std::vector choice = chosen;
+        choice.push_back(shard);
+        const protocol::ShardIndex partner = protocol::partner_of(shard, holders_.size());
+        if (partner != shard && choice.size() < count) choice.push_back(partner);
+        const std::pair worth(count_servers(choice), sum_of_distances(choice));
+        if (worth > best) std::tie(best, best_choice) = std::pair(worth, choice);
       }
-      chosen.push_back(best_shard);
+      chosen = std::move(best_choice);
     }
     return chosen;
   }
@@ -112,6 +113,14 @@ class LostShards {
  private:
   /// The servers of a shard's complete copies, or zeros.
   using Holders = std::array<std::atomic<protocol::ServerId>, 2>;
+
+  std::size_t sum_of_distances(std::span<const protocol::ShardIndex> shards) const {
+    std::size_t sum = 0;
+    for (const protocol::ShardIndex one : shards) {
+      for (const protocol::ShardIndex other : shards) sum += count_servers(std::array{one, other});
+    }
+    return sum;
+  }
 
   std::vector<Holders> holders_;
   std::vector<std::atomic<bool>> lost_;
