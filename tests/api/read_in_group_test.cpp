@@ -172,6 +172,35 @@ TEST_F(OvertakenBodyTest, KeepsOldValuesWithinTheBudgetToo) {
   EXPECT_EQ(sums_beside<true>(write_each_after_files(kFiles)), (std::vector{3, 30}));
 }
 
+TEST_F(OvertakenBodyTest, KeepsOldValuesWhenAnotherMapIsCleared) {
+  make_files(1);
+  files().ref(0).evict();
+  const auto clear_first = [&] { files().clear(), write_each_after_files(0)(); };
+  EXPECT_EQ(sums_beside<false>(clear_first), (std::vector{3, 30}));
+}
+
+TEST_F(OvertakenBodyTest, ReadsAGroupThatWasStillMakingItsChanges) {
+  auto hashed = map();
+  const auto large = heap().make<std::string>(pattern(0, kSmallBudgetBytes / 12));
+  for (const int key : {1, 2, 3}) hashed.put(key, 0);
+  heap().flush();
+  std::vector<int> sums;
+  bool has_changed = false;
+  heap().atomically([&](Group&) {
+    EXPECT_TRUE(large.exists());  // So that the other reads hold nothing.
+    const int first = hashed.get(1).value_or(0);
+    if (!std::exchange(has_changed, true)) {
+      const PauseAction overtake("group.applied_one",
+                                 [&] { on_new_thread([&] { hashed.put(1, 10); }); });
+      on_new_thread([&] {
+        heap().atomically([&](Group& group) { group.put(hashed, 2, 1), group.put(hashed, 3, 1); });
+      });
+    }
+    sums.push_back(first + hashed.get(2).value_or(0) + hashed.get(3).value_or(0));
+  });
+  EXPECT_EQ(sums, (std::vector{2, 12}));
+}
+
 TEST_F(OvertakenBodyTest, StartsAgainWhereAnOldValueFoundNoRoom) {
   constexpr int kFiles = 200;
   make_files(kFiles);

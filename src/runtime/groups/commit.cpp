@@ -65,6 +65,7 @@ void OpenGroup::commit() {
     announce_changes();
   if (heap_.catalog().groups().queries().any()) [[unlikely]]
     keep_old_values();
+  caller_.set_applies_group(true);  // Until its pins have ended.
   apply(headrooms);
   // Only now, since a wait for other credit may settle deposits.
   for (const auto [hash, bytes] : std::exchange(mirrors.paid, {}))

@@ -93,6 +93,7 @@ void OpenGroup::settle(bool committed) {
   }
   shared_pins_ = 0;
   for (HeldFree& free : held_frees_) free.note.reset();
+  caller_.set_applies_group(false);
   conditions_.clear();
   when_settled_.clear();
   has_run_actions_ = false;

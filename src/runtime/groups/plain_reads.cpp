@@ -89,6 +89,8 @@ std::optional<std::string_view> OpenGroup::read_behind(Space& space, std::string
   if (known != nullptr && known->change != Member::Change::kNone) return known->current();
   // The clear may have come before the watch, whose old values are then too new.
   if (is_cleared()) restart();
+  note_use_of(space);
+  keep_known(space);
   const OutsideBody outside(*this);
   const auto show = [this](const auto& value) -> std::optional<std::string_view> {
     if (!value) return std::nullopt;
@@ -104,7 +106,7 @@ std::optional<std::string_view> OpenGroup::read_behind(Space& space, std::string
     restart();
   }
   if (const auto old = watch().old_value(space, key)) return show(*old);
-  if (!pin || is_cleared() || watch().may_be_changed(space.hash(key))) restart();
+  if (!pin || is_cleared() || watch().may_be_changed(space, key)) restart();
   return show(*pin ? std::optional(pin->bytes()) : std::nullopt);
 }
 

@@ -441,7 +441,9 @@ void CoreSpace::end_write_in_place(PinTable& pins, PinTable::Pin pin, bool chang
 
 void CoreSpace::tell_change_watches(const Entry& entry) noexcept {
   ChangeWatches& watches = heap_.change_watches();
-  if (watches.any() && !heap_.is_inherited()) [[unlikely]]
+  if (!watches.any() || heap_.is_inherited()) [[likely]]
+    return;
+  if (running_caller == nullptr || !running_caller->applies_group())
     watches.note_change(hash(entry.key()));
 }
 

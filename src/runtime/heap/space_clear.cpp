@@ -132,9 +132,9 @@ void CoreSpace::drop(FunctionRef<void()> first) {
   const auto take_effect = [&](bool is_sent) {
     mark_unsaved();
     heap_.barrier().note_plain_write();
-    heap_.change_watches().note_clear();
+    heap_.change_watches().note_clear(*this);
     drop_gate_.pass(is_sent, [&] { roster_.restart([&] { former = index_.exchange(fresh); }); });
-    heap_.change_watches().note_clear();
+    heap_.change_watches().note_clear(*this);
   };
   const auto send = [this](client::Done saved) {
     const auto done = [this, saved = std::move(saved)](const std::exception_ptr& error) {

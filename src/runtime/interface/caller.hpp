@@ -126,6 +126,10 @@ class Caller {
       throw_inside_group();
   }
 
+  /// Whether its changes are those of a group, which reports them to change watches at one instant.
+  bool applies_group() const { return applies_group_; }
+  void set_applies_group(bool applies) { applies_group_ = applies; }
+
   /// Where a task that callers wait for shows its waits for guards. Null for any other.
   GuardWaits* guard_waits() const { return guard_waits_; }
   void set_guard_waits(GuardWaits* waits) { guard_waits_ = waits; }
@@ -198,6 +202,7 @@ class Caller {
   /// Stale unless `gates()` has `kListedGate`.
   std::vector<Gates> listed_gates_;
   GroupHooks* group_ = nullptr;
+  bool applies_group_ = false;
   GuardWaits* guard_waits_ = nullptr;
   std::uint64_t place_among_writes_ = UINT64_MAX;
   std::shared_ptr<void> open_claims_;

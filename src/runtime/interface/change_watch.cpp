@@ -13,9 +13,13 @@ void ChangeWatch::add_read(std::uint64_t hash) {
   reads_.insert(hash);
 }
 
-bool ChangeWatch::may_be_changed(std::uint64_t hash) const {
+bool ChangeWatch::may_be_changed(const Space& space, std::string_view key) const {
   const std::lock_guard lock(lock_);
-  return may_all_be_changed_ || changed_.contains(hash);
+  return has_change(space, space.hash(key));
+}
+
+bool ChangeWatch::has_change(const Space& space, std::uint64_t hash) const {
+  return may_all_be_changed_ || changed_.contains(hash) || cleared_.contains(&space);
 }
 
 std::optional<ChangeWatch::Value> ChangeWatch::old_value(const Space& space,
@@ -32,7 +36,7 @@ void ChangeWatch::keep(const LockedObject& object) {
   if (!is_any_read_changed_ && !reads_.contains(hash)) return;
   const std::size_t bytes =
       kBytesPerOldValue + object.key.size() + object.value.value_or("").size();
-  if (may_all_be_changed_ || changed_.contains(hash)) return;
+  if (has_change(*object.space, hash)) return;
   if (!loan_.try_grow_to(old_bytes_ + bytes)) return;
   if (old_values_.try_emplace({object.space, std::string(object.key)}, object.value).second)
     old_bytes_ += bytes;
@@ -96,9 +100,9 @@ bool ChangeWatches::try_note_changes(std::span<const LockedObject> objects,
   return true;
 }
 
-void ChangeWatches::note_clear() {
+void ChangeWatches::note_clear(const Space& space) {
   const std::lock_guard lock(lock_);
-  for_each([](ChangeWatch& watch) { watch.may_all_be_changed_ = true; });
+  for_each([&](ChangeWatch& watch) { watch.cleared_.insert(&space); });
 }
 
 }  // namespace farheap::runtime

@@ -46,14 +46,15 @@ class ChangeWatch {
   bool is_any_read_changed() const { return is_any_read_changed_; }
 
   /// For any object, since that state.
-  bool may_be_changed(std::uint64_t hash) const;
+  bool may_be_changed(const Space& space, std::string_view key) const;
   /// The object as it was in that state, if a writer has shown it and there was room.
   std::optional<Value> old_value(const Space& space, std::string_view key) const;
 
  private:
   friend class ChangeWatches;
 
-  /// These three need the lock.
+  /// These four need the lock.
+  bool has_change(const Space& space, std::uint64_t hash) const;
   void note_if_read(std::span<const std::uint64_t> hashes);
   void keep(const LockedObject& object);
   void note_changes(std::span<const std::uint64_t> hashes);
@@ -62,6 +63,7 @@ class ChangeWatch {
   mutable SpinLock lock_;
   absl::flat_hash_set<std::uint64_t> reads_;
   absl::flat_hash_set<std::uint64_t> changed_;
+  absl::flat_hash_set<const Space*> cleared_;
   bool may_all_be_changed_ = false;
   absl::flat_hash_map<std::pair<const Space*, std::string>, Value> old_values_;
   std::size_t old_bytes_ = 0;
@@ -79,7 +81,7 @@ class alignas(kCacheLineBytes) ChangeWatches {
   /// Reports them all at one instant, unless a read of `own` has been changed by then.
   bool try_note_changes(std::span<const LockedObject> objects, const ChangeWatch* own);
   /// Before and after a container is cleared. Its earlier readers must ask its `DropGate`.
-  void note_clear();
+  void note_clear(const Space& space);
 
  private:
   /// It needs the lock.
