@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/units.hpp"
@@ -87,6 +88,17 @@ HeapReply look_up(Pool& pool, const std::string& tenant, const protocol::FindHea
   return reply;
 }
 
+// Where all have gone, so has that snapshot, and its reader will take another.
+void note_snapshot_holders(Heap& heap) {
+  heap.snapshot_holders.resize(heap.record.shards.size());
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    const protocol::Shard& shard = heap.record.shards[index];
+    std::vector<ServerId>& holders = heap.snapshot_holders[index];
+    if (std::ranges::none_of(holders, [&](ServerId holder) { return shard.holds(holder); }))
+      holders = protocol::readable_members(shard);
+  }
+}
+
 }  // namespace
 
 void serve_reader(Pool& pool, LinkId link, const std::string& tenant,
@@ -118,11 +130,8 @@ void serve_reader(Pool& pool, LinkId link, const std::string& tenant,
 void serve_reader(Pool& pool, LinkId link, const std::string& tenant,
                   const protocol::StillReading& request) {
   if (Heap* heap = tenants_heap(pool, tenant, request.heap)) {
-    if (!heap->readers.active(pool.now)) {
-      heap->snapshot_holders.clear();
-      for (const protocol::Shard& shard : heap->record.shards)
-        heap->snapshot_holders.push_back(protocol::readable_members(shard));
-    }
+    if (!heap->readers.active(pool.now)) heap->snapshot_holders.clear();
+    note_snapshot_holders(*heap);
     heap->readers.expect_next_within(3 * protocol::StillReading::kInterval);
     heap->readers.extend(pool.now);
   }

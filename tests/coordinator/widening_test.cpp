@@ -33,6 +33,15 @@ class Widening : public ModelPool {
   static std::uint64_t shard_bytes_for(double servers, std::size_t heaps = 1) {
     return static_cast<std::uint64_t>(servers * kGiB / (2 * kDefaultShardCount)) / heaps;
   }
+  int shards_handed_on_since(const HeapRecord& before) const {
+    const HeapRecord after = record(before.heap);
+    int count = 0;
+    for (std::size_t index = 0; index < before.shards.size(); ++index) {
+      const auto stays = [&](const Member& one) { return after.shards[index].holds(one.server); };
+      count += std::ranges::none_of(before.shards[index].members, stays) ? 1 : 0;
+    }
+    return count;
+  }
 
   bool is_being_read = false;
 };
@@ -80,6 +89,43 @@ TEST_F(Widening, LeavesEachShardACopyWithTheSnapshotThatIsBeingRead) {
       return after.shards[index].holds(member.server);
     })) << index;
   }
+}
+
+// The first snapshot is lost to drains, and its reader takes another at once.
+TEST_F(Widening, LeavesEachShardACopyWithASnapshotThatWasTakenAgain) {
+  start(32);
+  const HeapId heap = open("exported");
+  is_being_read = true;
+  load({heap}, 1, 1s);
+  const std::set<ServerId> first_holders = members(heap);
+  for (const ServerId server : first_holders) {
+    ASSERT_EQ(call("server.drain", {{"server", "server-" + std::to_string(server)}}).verdict,
+              Verdict::kOk);
+  }
+  const auto holds_any = [&](ServerId server) { return members(heap).contains(server); };
+  for (int round = 0; round < 50 && std::ranges::any_of(first_holders, holds_any); ++round)
+    load({heap}, 1, 4s);
+  ASSERT_TRUE(std::ranges::none_of(first_holders, holds_any));
+  const HeapRecord before = record(heap);
+  load({heap}, shard_bytes_for(static_cast<double>(members(heap).size()) * 0.8), 20s);
+  EXPECT_EQ(shards_handed_on_since(before), 0);
+}
+
+// It passes while the bug shows: journal/bugs/export-of-a-growing-heap-fails.md.
+TEST_F(Widening, KnownBugANewLeaderMovesTheLastCopyWithASnapshot) {
+  start(24);
+  const HeapId heap = open("exported");
+  const HeapRecord before = record(heap);
+  is_being_read = true;
+  load({heap}, shard_bytes_for(8 * 0.8), 20s);
+  ASSERT_EQ(shards_handed_on_since(before), 0);
+  restart_coordinator(0);
+  for (Duration waited{}; waited < 10s; waited += kStep) {
+    send(StillReading{.heap = heap});
+    run_for(kStep);
+  }
+  load({heap}, shard_bytes_for(24 * 0.6), 30s);
+  EXPECT_GT(shards_handed_on_since(before), 0);
 }
 
 }  // namespace
