@@ -29,14 +29,21 @@ struct Original {
 };
 
 void print_totals(const Access& access, std::FILE* stream, std::string_view verb,
-                  const std::string& heap, const CopyProgress& totals) {
+                  const std::string& heap, const CopyProgress& totals,
+                  std::size_t lost_shards = 0) {
   Json json;
   set_name(json, "heap", heap);
   json.update(
       {{"objects", totals.objects()}, {"bytes", totals.bytes()}, {"seconds", totals.seconds()}});
+  if (lost_shards != 0) json["lost_shards"] = lost_shards;
   if (access.json) return fmt::print(stream, "{}\n", json.dump());
   fmt::print(stream, "{} heap {}: {} objects, {}, in {:.2f} s.\n", verb, text_of(json["heap"]),
              totals.objects(), format_bytes(totals.bytes()), totals.seconds());
+  if (lost_shards == 0) return;
+  fmt::print(stream,
+             "It is not whole: {} of its shards are lost, and their keys throw DataLost in an "
+             "import. Keep any earlier export.\n",
+             lost_shards);
 }
 
 }  // namespace
@@ -74,7 +81,7 @@ int export_heap(const Access& access, const HeapName& name, const std::string& p
     file.commit();
     progress.erase();
     print_totals(access, path == kStandardStream ? stderr : stdout, "Exported", original.heap.name,
-                 progress);
+                 progress, image.lost_shards().size());
   };
   // A stream cannot start again.
   path == kStandardStream ? write_file() : runtime::outlast_lost_snapshots(write_file);

@@ -99,14 +99,27 @@ class PostingSession final : public HeapSession {
 
   void scan(ScanRequest request, Reply<ScanPage> reply) override {
     FARHEAP_CHECK(request.shard < shard_count_);
+    if (request.shard + 1 == shard_count_ && has_gaps(request.container)) {
+      if (request.from_hash == kPastLastPage) return fail_for_gaps(std::move(reply));
+      reply = [reply = std::move(reply)](std::exception_ptr error, ScanPage page) {
+        if (!error) page.next_hash = page.next_hash.value_or(kPastLastPage);
+        reply(std::move(error), std::move(page));
+      };
+    }
     call(&SessionCore::scan, request, std::move(reply));
   }
   void count(ContainerId container, Reply<std::uint64_t> reply) override {
+    if (has_gaps(container)) return fail_for_gaps(std::move(reply));
     call(&SessionCore::count, container, std::move(reply));
   }
   void call_agent(AgentRequest request, Reply<AgentPage> reply) override {
     FARHEAP_CHECK(request.shard < shard_count_);
+    if (has_gaps(request.container, request.keys)) return fail_for_gaps(std::move(reply));
     call(&SessionCore::call_agent, std::move(request), std::move(reply));
+  }
+  void expect_gaps(HasGaps has_gaps, std::exception_ptr loss) override {
+    has_gaps_ = std::move(has_gaps);
+    loss_ = std::move(loss);
   }
 
   void on_fenced(Done fenced) override { call(&SessionCore::on_fenced, std::move(fenced)); }
@@ -129,6 +142,16 @@ class PostingSession final : public HeapSession {
   }
 
  private:
+  static constexpr std::uint64_t kPastLastPage = UINT64_MAX;
+
+  bool has_gaps(ContainerId container, std::span<const std::string> keys = {}) const {
+    return has_gaps_ && has_gaps_(container, keys);
+  }
+  template <class Result>
+  void fail_for_gaps(Reply<Result> reply) {
+    driver_->post([reply = std::move(reply), loss = loss_](SessionCore&) { reply(loss, {}); });
+  }
+
   template <class Method, class... Argument>
   void call(Method method, Argument... arguments) {
     driver_->post([method, ... arguments = std::move(arguments)](SessionCore& core) mutable {
@@ -146,6 +169,8 @@ class PostingSession final : public HeapSession {
   std::uint32_t shard_count_;
   Succession succession_;
   bool was_handed_over_;
+  HasGaps has_gaps_;
+  std::exception_ptr loss_;
 };
 
 std::string owner_label() {

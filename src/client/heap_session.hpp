@@ -11,6 +11,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -197,6 +198,11 @@ class HeapSession {
   virtual void scan(ScanRequest request, Reply<ScanPage> reply) = 0;
   virtual void count(protocol::ContainerId container, Reply<std::uint64_t> reply) = 0;
   virtual void call_agent(AgentRequest request, Reply<AgentPage> reply) = 0;
+  /// Whether the pool may lack some of these keys, or with none, any of the container's.
+  using HasGaps = std::function<bool(protocol::ContainerId, std::span<const std::string> keys)>;
+  /// Counts and agents then fail with `loss`, and a scan does after its last page. Call it before
+  /// any other thread makes one of those three calls.
+  virtual void expect_gaps(HasGaps has_gaps, std::exception_ptr loss) = 0;
 
   /// `fenced` runs if the heap is taken over or removed, before any request fails of that and
   /// before the pool hears that this owner has let go.

@@ -32,6 +32,7 @@ SnapshotCore::SnapshotCore(SessionIo& io, SnapshotOptions options, Instant now, 
     : context_(io, options.timeout),
       coordinator_(context_, std::move(options.coordinators), [](const protocol::HeapRecord&) {}),
       wanted_(std::move(options.heap)),
+      accepts_lost_shards_(options.accepts_lost_shards),
       waiter_(std::move(taken)) {
   context_.now = now;
   context_.record.name = wanted_.name;
@@ -52,14 +53,16 @@ void SnapshotCore::on_found(const protocol::HeapReply& reply) {
     return context_.fail(make_error<InvalidArgument>(reply.message));
   if (reply.verdict != protocol::Verdict::kOk) return context_.fail(error_in(reply));
   if (!reply.record) return find_heap();
+  const bool has_same_losses = std::ranges::equal(record_.shards, reply.record->shards, {},
+                                                  &protocol::Shard::lost, &protocol::Shard::lost);
   record_ = *reply.record;
   wanted_ = {.name = record_.name, .heap = record_.heap};
   const auto lost = std::ranges::count_if(record_.shards, &protocol::Shard::lost);
-  if (loss_ && (lost > 0 || record_.owner_epoch != closed_by_)) return context_.fail(loss_);
-  if (lost > 0) {
+  if (loss_ && (!has_same_losses || record_.owner_epoch != closed_by_)) return context_.fail(loss_);
+  if (lost > 0 && !accepts_lost_shards_) {
     return context_.fail(
         make_error<DataLost>(fmt::format("every copy of {} of the {} shards of heap '{}' is gone, "
-                                         "and their keys would read as absent in a copy",
+                                         "so it cannot be cloned; export and import it",
                                          lost, record_.shards.size(), record_.name)));
   }
   is_confirmed_ = stage_ == Stage::kThawing;
@@ -190,7 +193,7 @@ void SnapshotCore::advance_stage() {
   const bool have_all_answered =
       std::ranges::all_of(peers_, [this](auto& entry) { return entry.second.passed == stage_; });
   for (ShardIndex shard = 0; shard < record_.shards.size(); ++shard) {
-    if (!copies_of(shard, stage_).empty()) continue;
+    if (record_.shards[shard].lost || !copies_of(shard, stage_).empty()) continue;
     if (have_all_answered || context_.due(stage_began_ + kLongestSnapshotStage)) try_again(shard);
     return;
   }

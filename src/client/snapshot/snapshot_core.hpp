@@ -35,6 +35,8 @@ struct SnapshotOptions {
   std::vector<std::string> coordinators;
   protocol::FindHeap heap;
   Duration timeout{};
+  /// The caller reads none of the shards that `record()` gives as lost.
+  bool accepts_lost_shards = false;
 };
 
 class SnapshotCore {
@@ -116,6 +118,7 @@ class SnapshotCore {
   SessionContext context_;
   CoordinatorLink coordinator_;
   protocol::FindHeap wanted_;
+  const bool accepts_lost_shards_;
   protocol::HeapRecord record_;
   std::map<protocol::ServerId, Peer> peers_;
 

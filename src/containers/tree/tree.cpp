@@ -28,6 +28,7 @@
 #include "farheap/detail/plain_reads.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "runtime/catalog/catalog.hpp"
+#include "runtime/catalog/lost_keys.hpp"
 #include "runtime/groups/open_group.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/errors_unheard.hpp"
@@ -443,7 +444,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
   // A scan is quicker, but it needs every shard, and a map that is not yet in use.
   void recount() {
     runtime::OpenHeap& heap = unwrap(space()).heap();
-    if (!std::exchange(was_counted_, true) && !heap.lost_shards().any()) {
+    if (!std::exchange(was_counted_, true) && !runtime::may_lack_keys(unwrap(space()))) {
       return size_.add(count_by_scan());
     }
     for (runtime::Patience patience = heap.patience(Clock::now());;) {

@@ -8,6 +8,7 @@
 #include "client/pool_access.hpp"
 #include "client/snapshot/snapshot_driver.hpp"
 #include "runtime/catalog/catalog.hpp"
+#include "runtime/catalog/spare_copies.hpp"
 #include "runtime/engine.hpp"
 #include "runtime/formats/group_journal.hpp"
 #include "runtime/heap/kept_page.hpp"
@@ -32,14 +33,20 @@ HeapImage::HeapImage(const HeapOptions& options)
 HeapImage::HeapImage(const protocol::FindHeap& heap, const HeapOptions& options, bool may_own)
     : HeapImage(options) {
   const Pending<protocol::HeapRecord> taken;
-  snapshot_->start({client::coordinators_in(client::pool_or_default(options.pool)), heap,
-                    client::checked_timeout(options.timeout)},
-                   taken.callback());
+  snapshot_->start(
+      {client::coordinators_in(client::pool_or_default(options.pool)), heap,
+       client::checked_timeout(options.timeout), /*accepts_lost_shards=*/!heap.clone_name},
+      taken.callback());
   try {
     const protocol::HeapRecord record = taken.take();
     heap_ = record.heap;
     shard_count_ = static_cast<std::uint32_t>(record.shards.size());
     succession_ = client::Succession::in(record);
+    for (protocol::ShardIndex shard = 0; shard < shard_count_; ++shard) {
+      if (!record.shards[shard].lost) continue;
+      lost_shards_.push_back(shard);
+      if (record.shards[shard].has_earliest_writes()) returnable_shards_.push_back(shard);
+    }
   } catch (const client::NoSnapshots& refusal) {
     if (heap.clone_name) throw;
     if (!may_own) throw HeapInUse(refusal.what());
@@ -87,12 +94,16 @@ HeapImage::~HeapImage() {
 void HeapImage::read_records() {
   std::vector<protocol::ContainerId> sources = Catalog::Outline::sources();
   sources.push_back(GroupJournal::kContainer);
-  Writes pieces;
+  if (!lost_shards_.empty())
+    sources.insert(sources.end(), {SpareCopies::kContainer, MirrorFormat::kContainer});
+  RecordsByKey pieces;
   scan(sources, false, [&](protocol::ContainerId container, Objects objects) {
-    Writes& records = container == GroupJournal::kContainer ? pieces : decided_[container];
+    RecordsByKey& records = container == GroupJournal::kContainer ? pieces : decided_[container];
     for (const auto& [key, value] : objects) records.emplace(key, value);
   });
   if (!pieces.empty()) read_journal(pieces);
+  if (!lost_shards_.empty())
+    restore_lost_records(decided_, {heap_, shard_count_, lost_shards_}, succession_);
   Catalog::Outline outline(heap_);
   for (const auto& [container, records] : decided_) {
     for (const auto& [key, value] : records) {
@@ -107,20 +118,31 @@ void HeapImage::read_records() {
   for (const protocol::ContainerId source : sources) std::erase(containers_, source);
 }
 
-void HeapImage::read_journal(const Writes& pieces) {
+void HeapImage::read_journal(const RecordsByKey& pieces) {
   const auto read_piece = [&](std::string_view key) {
     const auto found = pieces.find(key);
     return found == pieces.end() ? std::nullopt : found->second;
   };
-  const auto is_lost = [](protocol::ShardIndex) { return false; };
+  const auto is_lost = [this](protocol::ShardIndex shard) {
+    return std::ranges::binary_search(lost_shards_, shard);
+  };
   const auto is_kept_after = [&](std::uint64_t owner) { return succession_.is_kept_after(owner); };
-  const std::string records =
-      GroupJournal(heap_, shard_count_, 0)
-          .records({read_piece, is_lost, is_kept_after, succession_.last_move});
-  GroupJournal::for_each_write(records, [this](const protocol::WriteRecord& write) {
-    decided_[write.container][std::string(write.key)] =
-        write.erased ? std::nullopt : std::optional<std::string>(write.value);
-  });
+  const GroupJournal journal(heap_, shard_count_, 0);
+  const GroupJournal::Remains remains{read_piece, is_lost, is_kept_after, succession_.last_move};
+  const auto may_return = [this](protocol::ShardIndex shard) {
+    return std::ranges::binary_search(returnable_shards_, shard);
+  };
+  if (!returnable_shards_.empty() &&
+      std::ranges::any_of(journal.shards_in_doubt(remains), may_return)) {
+    throw DataLost(
+        "part of an unfinished group is in a lost shard; bring its servers back, or give "
+        "it up with `farheap heap accept-loss`");
+  }
+  GroupJournal::for_each_write(
+      journal.records(remains), [this](const protocol::WriteRecord& write) {
+        decided_[write.container][std::string(write.key)] =
+            write.erased ? std::nullopt : std::optional<std::string>(write.value);
+      });
 }
 
 void HeapImage::for_each_page(VisitPage visit) {
@@ -178,8 +200,11 @@ void HeapImage::scan(const std::vector<protocol::ContainerId>& containers, bool 
       done(std::move(error), keeper.keep(std::move(page)));
     });
   };
-  for (protocol::ShardIndex begun = 0; begun < shard_count_ || !asked.empty();) {
-    while (begun < shard_count_ && asked.size() < kShardsReadAtOnce) ask(begun++, 0, 0);
+  for (protocol::ShardIndex begun = 0;;) {
+    for (; begun < shard_count_ && asked.size() < kShardsReadAtOnce; ++begun) {
+      if (!std::ranges::binary_search(lost_shards_, begun)) ask(begun, 0, 0);
+    }
+    if (asked.empty()) return;
     const Cursor at = std::move(asked.front());
     asked.pop_front();
     KeptPage early = at.page.take();

@@ -14,6 +14,7 @@
 #include "client/heap_session.hpp"
 #include "farheap/heap.hpp"
 #include "protocol/client_control.hpp"
+#include "runtime/api/lost_records.hpp"
 #include "runtime/interface/pending.hpp"
 
 namespace farheap::client {
@@ -27,7 +28,8 @@ class HeapImage {
   using Objects = std::span<const client::ScannedObject>;
   using VisitPage = FunctionRef<void(protocol::ContainerId, Objects)>;
 
-  /// A pool of release 0.4 has no snapshots. There, it owns the heap instead if it may.
+  /// A pool of release 0.4 has no snapshots. There, it owns the heap instead if it may. Only an
+  /// export accepts lost shards, and then has a record of them among its objects.
   HeapImage(const protocol::FindHeap& heap, const HeapOptions& options, bool may_own = false);
   HeapImage(const HeapImage&) = delete;
   HeapImage& operator=(const HeapImage&) = delete;
@@ -35,6 +37,7 @@ class HeapImage {
 
   /// The heap ID that its oldest pointers hold.
   std::uint64_t pointer_id() const { return pointer_id_; }
+  const std::vector<protocol::ShardIndex>& lost_shards() const { return lost_shards_; }
   /// Visits every object once, in no order. Call it only once. It throws `client::SnapshotLost` if
   /// a new image may do better.
   void for_each_page(VisitPage visit);
@@ -42,27 +45,27 @@ class HeapImage {
   void name_heap(protocol::NameHeap request);
 
  private:
-  /// By key. An erasure has no value.
-  using Writes = std::map<std::string, std::optional<std::string>, std::less<>>;
-
   explicit HeapImage(const HeapOptions& options);
   void own(const protocol::FindHeap& heap, const HeapOptions& options, const char* why);
   void send(const client::ScanRequest& request, const client::Reply<client::ScanPage>& reply);
   /// With `is_last`, each shard is given up once it has been read.
   void scan(const std::vector<protocol::ContainerId>& containers, bool is_last, VisitPage visit);
   void read_records();
-  void read_journal(const Writes& pieces);
+  void read_journal(const RecordsByKey& pieces);
 
   std::shared_ptr<Engine> engine_;  // For its event loop.
   std::shared_ptr<client::SnapshotDriver> snapshot_;
   std::shared_ptr<client::HeapSession> owned_;
   protocol::HeapId heap_ = 0;
   std::uint32_t shard_count_ = 0;
+  std::vector<protocol::ShardIndex> lost_shards_;
+  /// Those of them that are not lost for good.
+  std::vector<protocol::ShardIndex> returnable_shards_;
   client::Succession succession_;
   std::uint64_t pointer_id_ = 0;
   std::vector<protocol::ContainerId> containers_;  // Those that are still to be read.
   /// The catalog's records and the unfinished group's writes. They hide whatever a scan finds.
-  std::map<protocol::ContainerId, Writes> decided_;
+  RecordsByContainer decided_;
 };
 
 /// Calls `copy` again, a few times, while it loses its snapshot.

@@ -21,17 +21,14 @@
 namespace farheap::runtime {
 namespace {
 
-constexpr protocol::ContainerId kSettings = 0;
-constexpr protocol::ContainerId kObjects = 1;
-constexpr protocol::ContainerId kRoots = 2;
 constexpr protocol::ContainerId kGarbage = 3;
-// IDs below this one are kept for the library's own containers.
-constexpr protocol::ContainerId kFixedContainers = 16;
 
 constexpr int kUsualFormat = 2;
 /// It may have been imported, or hold a journal of groups, which an open must finish.
 constexpr int kGroupFormat = 3;
-constexpr int kLatestFormat = 5;
+/// A heap that has inherited no loss goes no further.
+constexpr int kLatestWholeFormat = 5;
+constexpr int kLatestFormat = InheritedLosses::kHeapFormat;
 
 using Number = Stored<std::uint64_t>;
 
@@ -55,9 +52,9 @@ ObjectSpace borrowed(Space& space) { return ObjectSpace({std::shared_ptr<void>()
 Catalog::Catalog(OpenHeap& heap)
     : heap_(heap),
       pointer_ids_(heap.id()),
-      objects_(heap.space(kObjects, "(objects)")),
-      settings_(borrowed(heap.space(kSettings, ""))),
-      roots_(borrowed(heap.space(kRoots, ""))),
+      objects_(heap.space(kObjectsContainer, "(objects)")),
+      settings_(borrowed(heap.space(kSettingsContainer, ""))),
+      roots_(borrowed(heap.space(kRootsContainer, ""))),
       garbage_(borrowed(heap.space(kGarbage, ""))),
       mirrors_(heap, unwrap(settings_)),
       layouts_(settings_, mirrors_),
@@ -76,9 +73,11 @@ void Catalog::start() {
     if (format_ >= kGroupFormat) read_pointer_ids();
   } catch (const DataLost&) {
     format_is_lost_ = true;
+    read_inherited_losses();
     read_pointer_ids();  // What is in the other shards can still be read.
     return groups_.recover();
   }
+  if (format_ == InheritedLosses::kHeapFormat) read_inherited_losses();
   if (format_ >= kGroupFormat) {
     groups_.recover();
     if (!are_pointer_ids_lost()) collector_.start_pass();
@@ -94,7 +93,7 @@ void Catalog::raise_format(int format) {
   if (format_ >= format) return;
   const auto lock = heap_.lock_in_line(format_mutex_);
   if (format_ >= format) return;
-  if (format_is_lost_) format = kLatestFormat;
+  if (format_is_lost_) format = kLatestWholeFormat;
   if (format_ < kGroupFormat && format >= kGroupFormat) copy_pointer_ids();
   put_first_unpaid(unwrap(settings_), kFormatKey, std::to_string(format));
   format_ = format;
@@ -114,7 +113,7 @@ int Catalog::read_format() const {
 }
 
 bool Catalog::is_read_on_adoption(protocol::ContainerId container) {
-  return container < kFixedContainers && container != kObjects;
+  return container < kFixedContainers && container != kObjectsContainer;
 }
 
 Catalog::Outline::Outline(protocol::HeapId heap) : pointer_id(heap) {
@@ -124,14 +123,16 @@ Catalog::Outline::Outline(protocol::HeapId heap) : pointer_id(heap) {
   }
 }
 
-std::vector<protocol::ContainerId> Catalog::Outline::sources() { return {kSettings, kRoots}; }
+std::vector<protocol::ContainerId> Catalog::Outline::sources() {
+  return {kSettingsContainer, kRootsContainer};
+}
 
 void Catalog::Outline::add(protocol::ContainerId container, std::string_view key,
                            std::string_view record) {
-  if (container == kSettings && key == kFormatKey) parse_format(record, "the heap");
-  if (container == kSettings && key == kPointerIdKey)
+  if (container == kSettingsContainer && key == kFormatKey) parse_format(record, "the heap");
+  if (container == kSettingsContainer && key == kPointerIdKey)
     pointer_id = PointerIds::decode(record).entries().front().heap;
-  if (container != kRoots) return;
+  if (container != kRootsContainer) return;
   if (const Root root = decode_root(record); !root.type.is_object)
     lasting_containers.push_back(root.id);
 }
@@ -213,7 +214,7 @@ ObjectId Catalog::new_object_id(std::size_t value_bytes) {
 }
 
 std::uint64_t Catalog::seed_at_making(std::uint64_t id) const {
-  return protocol::container_seed(pointer_ids_.name(id).heap, kObjects);
+  return protocol::container_seed(pointer_ids_.name(id).heap, kObjectsContainer);
 }
 
 ObjectId Catalog::make_object(std::string_view bytes) {

@@ -27,6 +27,7 @@
 #include "runtime/catalog/root_layouts.hpp"
 #include "runtime/catalog/unfinished_clears.hpp"
 #include "runtime/collector/collector.hpp"
+#include "runtime/formats/inherited_losses.hpp"
 #include "runtime/groups/heap_groups.hpp"
 #include "runtime/interface/open_heap.hpp"
 
@@ -34,6 +35,14 @@ namespace farheap::runtime {
 
 class Catalog final : public CatalogHooks {
  public:
+  static constexpr std::string_view kFormatKey = "format";
+  struct Root {
+    std::uint64_t id = 0;
+    /// Without its layouts.
+    RootType type;
+  };
+  static Root decode_root(std::string_view record);
+
   explicit Catalog(OpenHeap& heap);
   static std::unique_ptr<CatalogHooks> make(OpenHeap& heap) {
     return std::make_unique<Catalog>(heap);
@@ -86,6 +95,7 @@ class Catalog final : public CatalogHooks {
   const PointerIds& pointer_ids() const;
   /// The same, but then it is just the heap's own ID, which no other heap's pointer can hold.
   const PointerIds& known_pointer_ids() const { return pointer_ids_; }
+  const InheritedLosses& inherited_losses() const { return inherited_losses_; }
   bool are_pointer_ids_lost() const { return loss_of_pointer_ids_.has_value(); }
   /// True too if nobody can tell any more.
   bool is_imported() const;
@@ -158,14 +168,6 @@ class Catalog final : public CatalogHooks {
   void free_container(Space& space) noexcept;
 
  private:
-  static constexpr std::string_view kFormatKey = "format";
-
-  struct Root {
-    std::uint64_t id = 0;
-    /// Without its layouts.
-    RootType type;
-  };
-
   /// Calls on one root's name take turns. Those on others do not wait for them.
   struct NameLock {
     std::shared_ptr<Mutex> mutex;
@@ -201,7 +203,6 @@ class Catalog final : public CatalogHooks {
   void remember_version(std::string_view name, const Root& root);
   std::uint64_t first_version(std::string_view name, const RootType& type);
   static std::string encode_root(std::uint64_t id, const RootType& type);
-  static Root decode_root(std::string_view record);
   /// `count` is a power of two, and the first ID is a multiple of it.
   std::uint64_t new_ids(std::uint64_t count);
   void reserve_ids(std::uint64_t spent_end);
@@ -224,6 +225,13 @@ class Catalog final : public CatalogHooks {
   void forget_owned(std::uint64_t id);
   void empty_container(Space& space);
 
+  // In catalog_losses.cpp.
+  void read_inherited_losses();
+  std::exception_ptr loss_if_absent(const Space& space, std::string_view key) const override;
+  /// Those that the export's heap had inherited, and then its own.
+  InheritedLosses imported_losses() const;
+  void adopt_losses(const InheritedLosses& losses);
+
   // In catalog_pointer_ids.cpp.
   void read_pointer_ids();
   /// For a heap that was never imported, and so has no record but the spare copies.
@@ -241,7 +249,8 @@ class Catalog final : public CatalogHooks {
   Mirrors::Payment pay_for_root_mirrors(std::string_view name, const RootType& type);
 
   OpenHeap& heap_;
-  /// These two are fixed once the heap has opened.
+  /// These three are fixed once the heap has opened.
+  InheritedLosses inherited_losses_;
   PointerIds pointer_ids_;
   std::optional<std::string> loss_of_pointer_ids_;
   bool are_pointer_ids_saved_ = true;  // `ids_mutex_` guards it.

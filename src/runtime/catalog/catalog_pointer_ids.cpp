@@ -100,9 +100,11 @@ void Catalog::adopt_pointers(std::uint64_t original) {
   for (const std::string& copy : copies_of_pointer_ids(heap_).read_imported()) {
     if (copy.size() > record.size()) record = copy;
   }
+  const InheritedLosses losses = imported_losses();
   allow_format_5_records();
   settings_.put(kPointerIdKey, record);
   heap_.space(SpareCopies::kContainer, "").unowned_handle().clear();
+  adopt_losses(losses);
   blocks.renew_copies();
   copies_of_pointer_ids(heap_).write(record);
   mirror_everything();

@@ -13,7 +13,6 @@
 namespace farheap::runtime {
 namespace {
 
-constexpr std::string_view kIdBlockKey = "id-block";
 // Release 0.3 takes blocks and leaves the copies as they are, so they run this far ahead.
 constexpr std::uint64_t kLeadOfCopies = 256;
 constexpr std::string_view kRestKey = "id-rest";
@@ -34,7 +33,7 @@ std::uint64_t random_start() {
 constexpr std::uint32_t kCopiesToRead = 8;
 
 SpareCopies spare_copies(const ObjectSpace& settings, std::uint32_t most = UINT32_MAX) {
-  return {unwrap(settings).heap(), kIdBlockKey, most};
+  return {unwrap(settings).heap(), IdBlocks::kKey, most};
 }
 
 std::string block_record(std::uint64_t block) {
@@ -52,7 +51,7 @@ std::uint64_t largest_block(const std::vector<std::string>& records) {
 
 }  // namespace
 
-bool IdBlocks::any_taken() const { return static_cast<bool>(settings_.read(kIdBlockKey)); }
+bool IdBlocks::any_taken() const { return static_cast<bool>(settings_.read(kKey)); }
 
 IdBlocks::Range IdBlocks::take(std::uint64_t has_taken, std::uint64_t least) const {
   Space& settings = unwrap(settings_);
@@ -100,7 +99,7 @@ IdBlocks::LastBlock IdBlocks::read_last() const {
   std::uint64_t recorded = 0;
   std::exception_ptr loss;
   try {
-    const ReadPin record = settings_.read(kIdBlockKey);
+    const ReadPin record = settings_.read(kKey);
     if (record) recorded = Stored<std::uint64_t>::load(record.bytes());
   } catch (const DataLost&) {
     loss = std::current_exception();
@@ -114,7 +113,7 @@ IdBlocks::LastBlock IdBlocks::read_last() const {
 
 void IdBlocks::write_last(LastBlock block) const {
   if (!block.has_lost_record) {
-    WritePin record = settings_.write(kIdBlockKey);
+    WritePin record = settings_.write(kKey);
     record.assign(block_record(block.number));
     record.save_first();
   }

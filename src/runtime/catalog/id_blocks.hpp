@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string_view>
 #include <utility>
 
 #include "farheap/object_space.hpp"
@@ -13,6 +14,7 @@ namespace farheap::runtime {
 /// Not thread-safe.
 class IdBlocks {
  public:
+  static constexpr std::string_view kKey = "id-block";
   static constexpr int kBlockBits = 32;
   static constexpr std::uint64_t kFirstId = (std::uint64_t{1} << kBlockBits) + 1;
   /// Every range ends at a multiple of this.

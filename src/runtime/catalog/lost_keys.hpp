@@ -17,6 +17,12 @@ inline bool is_in_lost_shard(const Space& space, std::string_view key) {
   return heap.lost_shards().any() && heap.lost_shards().contains(heap.shard_of(space.hash(key)));
 }
 
+/// Whether a scan or a count must fail, for a shard of this heap or of one that it comes from.
+inline bool may_lack_keys(const Space& space) {
+  const OpenHeap& heap = space.heap();
+  return heap.lost_shards().any() || heap.catalog().inherited_losses().affect(space.id());
+}
+
 /// Whether a write of this key could not be read back, not even from a mirror.
 inline bool is_out_of_reach(const Space& space, std::string_view key) {
   return is_in_lost_shard(space, key) &&

@@ -7,6 +7,7 @@
 
 #include "base/pause_point.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/checksum.hpp"
 #include "protocol/wire.hpp"
 #include "runtime/catalog/lost_keys.hpp"
 #include "runtime/catalog/unpaid_records.hpp"
@@ -44,11 +45,6 @@ struct MirroredMark {
   FARHEAP_FIELDS(owner, shards)
 };
 
-// A mirror's key is longer.
-bool is_mirrored_mark(std::string_view key) {
-  return key.size() == kMirroredMark.size() + sizeof(std::uint64_t);
-}
-
 }  // namespace
 
 constinit const MirroredKeys Mirrors::kOfSettings{kMirroredSettings, "layout"};
@@ -69,12 +65,27 @@ Mirrors::Mirrors(OpenHeap& heap, Space& settings)
   settings.set_mirrored(&kOfSettings);
 }
 
-std::vector<std::string> Mirrors::mark_keys() const {
+std::vector<std::string> Mirrors::mark_keys(protocol::HeapId heap, std::uint32_t shard_count) {
+  const std::uint64_t seed = protocol::container_seed(heap, MirrorFormat::kContainer);
   std::vector<std::string> keys;
-  for (protocol::ShardIndex shard = 0; shard < heap_.shard_count(); ++shard) {
-    keys.push_back(key_in_shard(space_.seed(), kMirroredMark, shard, heap_.shard_count()));
+  for (protocol::ShardIndex shard = 0; shard < shard_count; ++shard) {
+    keys.push_back(key_in_shard(seed, kMirroredMark, shard, shard_count));
   }
   return keys;
+}
+
+// A mirror's key is longer.
+bool Mirrors::is_mark(std::string_view key) {
+  return key.size() == kMirroredMark.size() + sizeof(std::uint64_t);
+}
+
+std::vector<protocol::ShardIndex> Mirrors::marked_shards(
+    const std::vector<std::optional<std::string>>& marks, const client::Succession& succession) {
+  if (marks.empty() || !marks[0] || std::ranges::count(marks, marks[0]) != std::ssize(marks))
+    return {};
+  const std::optional<MirroredMark> mark = protocol::decode<MirroredMark>(*marks[0]);
+  if (!mark || !succession.is_kept_after(mark->owner)) return {};
+  return mark->shards;
 }
 
 // Shards move between servers, and may have come to lie on the same two.
@@ -86,13 +97,9 @@ bool Mirrors::should_move(const std::vector<protocol::ShardIndex>& shards) const
 }
 
 void Mirrors::start() {
-  const std::vector<std::string> keys = mark_keys();
+  const std::vector<std::string> keys = mark_keys(heap_.id(), heap_.shard_count());
   const auto [marks, are_partial] = ask(keys);
-  std::vector<protocol::ShardIndex> shards;
-  if (!marks.empty() && marks[0] && std::ranges::count(marks, marks[0]) == std::ssize(marks)) {
-    const std::optional<MirroredMark> mark = protocol::decode<MirroredMark>(*marks[0]);
-    if (mark && heap_.session().succession().is_kept_after(mark->owner)) shards = mark->shards;
-  }
+  std::vector<protocol::ShardIndex> shards = marked_shards(marks, heap_.session().succession());
   are_complete_ =
       !shards.empty() && std::ranges::max(shards) < heap_.shard_count() && !should_move(shards);
   if (!are_complete_) shards = heap_.lost_shards().choose_scattered(MirrorFormat::kMostMirrors);
@@ -118,21 +125,21 @@ bool Mirrors::serve() const {
 void Mirrors::mark_complete() {
   const std::string mark =
       protocol::encode(MirroredMark{heap_.session().succession().own_epoch, format_.shards()});
-  for (const std::string& key : mark_keys()) {
+  for (const std::string& key : mark_keys(heap_.id(), heap_.shard_count())) {
     if (!is_in_lost_shard(space_, key)) put_first_unpaid(space_, key, mark);
   }
   are_complete_ = true;
 }
 
 bool Mirrors::is_current(std::string_view key) const {
-  return !is_mirrored_mark(key) &&
+  return !is_mark(key) &&
          std::ranges::count(format_.shards(), heap_.shard_of(space_.hash(key))) != 0;
 }
 
 void Mirrors::erase_former() const {
   const ObjectSpace all = space_.unowned_handle();
   for (ObjectScan scan = all.scan(/*keys_only=*/true); scan.next();) {
-    if (!is_mirrored_mark(scan.key()) && !is_current(scan.key())) all.erase(scan.key());
+    if (!is_mark(scan.key()) && !is_current(scan.key())) all.erase(scan.key());
   }
 }
 

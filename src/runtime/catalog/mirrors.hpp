@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "client/heap_session.hpp"
 #include "client/write_batch.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/pin.hpp"
@@ -32,6 +33,12 @@ class Mirrors {
   static const MirroredKeys kOfAnyContainer;
   /// Null if a container of this type has none.
   static const MirroredKeys* of_container(std::string_view type_name);
+  /// By shard.
+  static std::vector<std::string> mark_keys(protocol::HeapId heap, std::uint32_t shard_count);
+  static bool is_mark(std::string_view key);
+  /// Where the mirrors lie, by the marks of the sound shards. Empty if they do not count.
+  static std::vector<protocol::ShardIndex> marked_shards(
+      const std::vector<std::optional<std::string>>& marks, const client::Succession& succession);
 
   /// `settings` is the heap's container of that name.
   Mirrors(OpenHeap& heap, Space& settings);
@@ -89,8 +96,6 @@ class Mirrors {
   };
 
   Answers ask(const std::vector<std::string>& keys) const;
-  /// By shard.
-  std::vector<std::string> mark_keys() const;
   bool should_move(const std::vector<protocol::ShardIndex>& shards) const;
 
   OpenHeap& heap_;

@@ -9,6 +9,9 @@
 
 namespace farheap::runtime {
 
+inline constexpr protocol::ContainerId kSettingsContainer = 0;
+inline constexpr protocol::ContainerId kObjectsContainer = 1;
+inline constexpr protocol::ContainerId kRootsContainer = 2;
 /// In both, a key starts with an object's ID.
 inline constexpr protocol::ContainerId kMarksContainer = 4;
 inline constexpr protocol::ContainerId kNotesContainer = 6;
@@ -18,6 +21,8 @@ inline constexpr protocol::ContainerId kCodecsContainer = 7;
 inline constexpr protocol::ContainerId kOwningHeapsContainer = 10;
 /// Pages of the keys that a handover passes on.
 inline constexpr protocol::ContainerId kHotKeysContainer = 11;
+/// IDs below this one are kept for the library's own containers.
+inline constexpr protocol::ContainerId kFixedContainers = 16;
 
 /// Whether it is one of the library's containers, other than those of the objects and the roots.
 constexpr bool is_bookkeeping(protocol::ContainerId id) { return id == 0 || (id >= 3 && id < 16); }

@@ -53,6 +53,11 @@ void Fetcher::answered(std::span<const client::Answer> answers, Instant now) {
   for (const client::Answer& answer : answers) {
     Fetch& fetch = as_fetch(*answer.read);
     pause_point("fetch.answered");
+    if (!answer.exists && heap_.hooks().loss_if_absent(*fetch.space, fetch.key)) [[unlikely]] {
+      needs_stream(fetch, 0);  // That way gives the error.
+      arrivals[entries++] = {};
+      continue;
+    }
     choose_queue(fetch, answer.value.size());
     arrivals[fits_tray(fetch, answer) ? --first_for_tray : entries++] = {
         &fetch, nullptr, answer.exists, answer.value};
@@ -63,12 +68,12 @@ void Fetcher::answered(std::span<const client::Answer> answers, Instant now) {
   if (entries > 1) {
     Log::Appender probation = engine_.append_to(Queue::kProbation);
     for (auto& [fetch, entry, exists, value] : staying) {
-      if (fetch->queue == Queue::kProbation)
+      if (fetch != nullptr && fetch->queue == Queue::kProbation)
         entry = probation.try_allocate(fetch->space->index(), fetch->key, value.size());
     }
   }
   for (auto& [fetch, entry, exists, value] : staying) {
-    if (entry != nullptr) continue;
+    if (entry != nullptr || fetch == nullptr) continue;
     store_.index.prefetch_change(fetch->hash);
     entry = engine_.try_allocate(allocation_for(*fetch, value.size()));
     if (entry == nullptr) keep_until_room(*std::exchange(fetch, nullptr), exists, value, now);

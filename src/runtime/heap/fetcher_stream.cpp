@@ -98,6 +98,11 @@ void Fetcher::read_mirrors(const StreamRead& read, std::exception_ptr loss) {
 
 void Fetcher::on_stream_reply(const StreamRead& read, std::optional<std::string_view> value) {
   const bool exists = value.has_value();
+  if (auto loss =
+          exists ? nullptr : heap_.hooks().loss_if_absent(*read.fetch->space, read.fetch->key)) {
+    fail(*read.fetch, std::move(loss));
+    return end_stream_read(read);
+  }
   const std::string_view bytes = value.value_or(std::string_view());
   choose_queue(*read.fetch, bytes.size());
   const Allocation wanted = allocation_for(*read.fetch, bytes.size());

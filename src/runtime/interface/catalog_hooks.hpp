@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <exception>
 #include <memory>
 #include <optional>
 #include <string>
@@ -40,6 +41,8 @@ class CatalogHooks {
   /// What the mirrors say of a record whose shard is lost. Nothing if they cannot tell.
   virtual std::optional<std::optional<std::string>> recover(const Space& space,
                                                             std::string_view key) const = 0;
+  /// The error to give in place of the pool's word that this key is absent. Usually null.
+  virtual std::exception_ptr loss_if_absent(const Space& space, std::string_view key) const = 0;
   /// The first position near this one in the order of making that is known to have no object yet,
   /// and so is not worth a fetch.
   virtual std::uint64_t first_unused_near(std::uint64_t position) const = 0;

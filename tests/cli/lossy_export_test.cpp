@@ -1,0 +1,180 @@
+// An export of a heap with lost shards, whose import must answer as the heap itself does.
+#include <algorithm>
+#include <iterator>
+#include <map>
+
+#include "cli/shell.hpp"
+#include "farheap/farheap.hpp"
+
+namespace farheap::testing::lossy_export {
+namespace {
+
+constexpr int kKeys = 600;
+/// With this many of each kind, each way for their records to fall is all but sure to occur.
+constexpr int kSmallRoots = 30;
+constexpr std::string_view kLost = "lost";
+
+using Numbers = HashMap<int, int>;
+using Texts = OrderedMap<int, std::string>;
+using Answers = std::map<std::string, std::string>;
+
+class LossyExport : public ShellTest {
+ protected:
+  void store_and_lose_shards() {
+    for (int key = 0; key < kKeys; ++key) {
+      heap().root<Numbers>("map").put(key, key);
+      heap().root<Texts>("tree").put(key, pattern(key, 200));
+      heap().root<Vector<std::string>>("texts").push_back(std::to_string(key));
+      heap().root<List<int>>("list").push_back(key);
+      pointers_.push_back(heap().make<int>(key));
+    }
+    for (int root = 0; root < kSmallRoots; ++root) {
+      const std::string name = std::to_string(root);
+      heap().root<Vector<int>>("vector" + name).append({root, root});
+      heap().root<Texts>("leaf" + name).put(1, name);
+      heap().root<Texts>("empty" + name);
+      heap().root<int>("object" + name).store(root);
+      heap().root<DataFrame>("frame" + name, Schema{{"n", ColumnType::kInt64}}).append_row({root});
+    }
+    heap().root<Cache<int, int>>("cache", kMiB).put(1, 1);
+    auto map = heap().root<Numbers>("map");
+    heap().atomically([&](Group& group) {
+      for (const int key : {0, 1, 2}) group.put(map, key, -key);
+    });
+    close_heap();
+    lose_shards();
+  }
+  void lose_shards() {
+    for (const std::size_t server : {0, 1}) pool().pause(NodeKind::kServer, server);
+    for (const std::size_t server : {0, 1}) pool().kill(NodeKind::kServer, server);
+    for (const std::size_t server : {0, 1}) pool().restart(NodeKind::kServer, server);
+    pool().wait_until([](const auto& now) { return now.lost_shards != 0 && now.servers_up == 3; });
+  }
+
+  Answers answers_of(const std::string& heap_name) {
+    Heap open = open_small_heap(heap_name);
+    Answers answers;
+    const auto ask = [&](const std::string& question, const auto& call) {
+      try {
+        answers[question] = ::testing::PrintToString(call());
+      } catch (const DataLost&) {
+        answers[question] = kLost;
+      }
+    };
+    ask("roots", [&] { return open.root_names(); });
+    ask("map size", [&] { return open.root<Numbers>("map").size(); });
+    ask("texts size", [&] { return open.root<Vector<std::string>>("texts").size(); });
+    ask("map sum", [&] {
+      return view_of(open.root<Numbers>("map"), field<int>("n")).aggregate(col("n").sum()).index();
+    });
+    ask("map loop", [&] {
+      for (const auto& [key, value] : open.root<Numbers>("map"))
+        answers["seen " + std::to_string(key)] = std::to_string(value);
+      return true;
+    });
+    ask("list loop", [&] {
+      for (const int element : open.root<List<int>>("list"))
+        answers["listed " + std::to_string(element)] = "";
+      return true;
+    });
+    for (int key = 0; key < kKeys; ++key) {
+      const std::string name = std::to_string(key);
+      ask("map " + name, [&] { return open.root<Numbers>("map").get(key).value_or(-100); });
+      ask("absent " + name, [&] { return open.root<Numbers>("map").contains(kKeys + key); });
+      ask("tree " + name, [&] { return open.root<Texts>("tree").get(key) == pattern(key, 200); });
+      ask("texts " + name, [&] { return open.root<Vector<std::string>>("texts").at(key) == name; });
+      ask("pointer " + name, [&] { return pointers_[key].load(); });
+    }
+    for (int root = 0; root < kSmallRoots; ++root) {
+      const std::string name = std::to_string(root);
+      ask("size " + name, [&] { return open.root<Vector<int>>("vector" + name).size(); });
+      ask("vector " + name, [&] { return open.root<Vector<int>>("vector" + name).at(1) == root; });
+      ask("leaf " + name, [&] { return open.root<Texts>("leaf" + name).get(1) == name; });
+      ask("empty " + name, [&] { return open.root<Texts>("empty" + name).contains(1); });
+      ask("object " + name, [&] { return open.root<int>("object" + name).load(); });
+      ask("frame " + name, [&] { return open.root<DataFrame>("frame" + name).head(1)["n"].ints; });
+    }
+    try {
+      open.flush();
+    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch): a recount wrote to a lost shard.
+    }
+    open.close();
+    return answers;
+  }
+  static void expect_same(const Answers& found, const Answers& expected) {
+    std::vector<std::pair<std::string, std::string>> different;
+    std::ranges::set_symmetric_difference(found, expected, std::back_inserter(different));
+    EXPECT_THAT(different, ::testing::IsEmpty());
+  }
+  /// Returns what the export printed.
+  std::string copy(const std::string& from, const std::string& to, bool to_new_pool = false) {
+    const std::string file = folder_.path() / to;
+    const Outcome exported = farheap({"heap", "export", from, file});
+    EXPECT_EQ(exported.status, 0) << exported.output;
+    if (to_new_pool) start_pool(pool_options());
+    const Outcome imported = farheap({"heap", "import", file, to});
+    EXPECT_EQ(imported.status, 0) << imported.output;
+    return exported.output;
+  }
+
+ private:
+  std::vector<Ptr<int>> pointers_;
+  cluster::ScratchFolder folder_;
+};
+
+TEST_F(LossyExport, ItsImportGivesTheSameAnswersAndTheSameLosses) {
+  store_and_lose_shards();
+  EXPECT_THAT(copy("test", "copy"), HasSubstr("not whole"));
+  const Answers expected = answers_of("test");
+  ASSERT_EQ(expected.at("map size"), kLost);
+  ASSERT_NE(expected.at("roots"), kLost);
+  expect_same(answers_of("copy"), expected);
+  EXPECT_THROW(Heap::collect("copy"), DataLost);
+  EXPECT_THROW(Heap::clone("test", "clone"), DataLost);
+
+  Heap::clone("copy", "clone");
+  expect_same(answers_of("clone"), expected);
+}
+
+TEST_F(LossyExport, ASecondLossAddsToTheFirst) {
+  store_and_lose_shards();
+  copy("test", "first", /*to_new_pool=*/true);
+  lose_shards();
+  copy("first", "second");
+  expect_same(answers_of("second"), answers_of("first"));
+}
+
+TEST_F(LossyExport, WhatItsImportWritesIsSound) {
+  store_and_lose_shards();
+  copy("test", "copy");
+  Heap open = open_small_heap("copy");
+  std::vector<int> cached;
+  const Ptr<int> freed = open.make<int>(0);
+  for (int key = 0; key < kKeys; ++key) {
+    open.root<Numbers>("map").put(key, 7);
+    open.root<Numbers>("new").put(key, 7);
+    try {
+      open.root<Cache<int, int>>("cache", kMiB).put(key, 7);
+      cached.push_back(key);
+    } catch (const DataLost&) {  // NOLINT(bugprone-empty-catch): as in the original.
+    }
+  }
+  freed.free();
+  open.close();
+
+  open = open_small_heap("copy");
+  EXPECT_FALSE(freed.exists());
+  EXPECT_EQ(open.root<Numbers>("new").size(), kKeys);
+  for (int key = 0; key < kKeys; ++key) {
+    ASSERT_EQ(open.root<Numbers>("map").get(key), 7);
+    ASSERT_FALSE(open.root<Numbers>("new").contains(kKeys + key));
+  }
+  EXPECT_GT(cached.size(), kKeys / 3);
+  for (const int key : cached) ASSERT_EQ((open.root<Cache<int, int>>("cache", kMiB).get(key)), 7);
+  for (const std::string& name : open.root_names()) open.remove_root(name);
+  open.close();
+  EXPECT_THAT(open_small_heap("copy").root_names(), ::testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace farheap::testing::lossy_export
