@@ -1,4 +1,5 @@
 // An asynchronous write is made, or the program is told, however its handle ends.
+#include <array>
 #include <cstdlib>
 #include <optional>
 #include <stdexcept>
@@ -212,6 +213,40 @@ TEST_F(LoopWritesTest, ADroppedOneBehindAVisitHoldsUpOnlyCallsOnItsKey) {
   resume_pool();
   EXPECT_EQ(total(map, 1), 5U);
   EXPECT_EQ(result_of(loop, std::move(read)), 5U);
+}
+
+TEST_F(LoopWritesTest, AVisitOnAnotherLoopFollowsADroppedOneWithoutBlocking) {
+  const Tabs map = fill(0, 1);
+  Loop writes;
+  Loop visits;
+  Additions pipeline(visits, map);
+  pause_pool();
+  (void)writes.erase(map, 0);
+  (void)writes.put(map, 0, {.total = 5});
+  EXPECT_THROW(result_of(visits, pipeline.visit(additions(0, 1), 5ms)), DeadlinePassed);
+  auto patient = pipeline.visit(additions(0, 1));
+  poll_a_while(visits);
+  EXPECT_EQ(writes.in_progress(), 2U);
+  resume_pool();
+  result_of(visits, std::move(patient));  // Nobody polls the other loop.
+  EXPECT_EQ(total(map, 0), 6U);
+}
+
+TEST_F(LoopWritesTest, VisitsAndDroppedOnesOfTwoLoopsDoNotWaitInACircle) {
+  const Tabs map = fill(0, 1);
+  std::array<Loop, 2> loops;
+  Additions first(loops[0], map);
+  Additions second(loops[1], map);
+  pause_pool();
+  (void)loops[1].erase(map, 0);
+  auto earlier = first.visit(additions(0, 1));
+  (void)loops[0].put(map, 0, {.total = 5});
+  auto later = second.visit(additions(0, 1));
+  (void)loops[1].put(map, 0, {.total = 9});
+  resume_pool();
+  EXPECT_EQ(result_of(loops[1], std::move(later)).visits.at(0).note, 6U);
+  EXPECT_EQ(result_of(loops[0], std::move(earlier)).visits.at(0).outcome, VisitOutcome::kAbsent);
+  EXPECT_EQ(total(map, 0), 9U);
 }
 
 TEST_F(LoopWritesTest, ADroppedOneIsMadeBeforeAPlainFlushOrClose) {

@@ -39,6 +39,9 @@ class DroppedWrites {
     ~Source() = default;
   };
 
+  /// It orders the operations of all the loops of a thread.
+  static std::uint64_t next_serial() { return ++last_serial; }
+
   /// A loop is listed for as long as it has any.
   static void add(const std::shared_ptr<Source>& loop);
   static void remove(const Source& loop);
@@ -57,6 +60,7 @@ class DroppedWrites {
   [[gnu::cold]] static bool precede_slowly(const Use& use);
   [[gnu::cold]] static void await_slowly(const Use& use);
 
+  static constinit inline thread_local std::uint64_t last_serial = 0;
   static constinit inline thread_local bool may_have_any = false;
 };
 

@@ -35,11 +35,15 @@ Batches::~Batches() {
 
 void Batches::start(detail::VisitBatch& batch) {
   space_.check_open();
+  bool follows_dropped_write = false;
   for (const detail::VisitRequest& request : batch.requests) {
     if (request.key.size() > kMaxKeyBytes) [[unlikely]]
       check_sizes(request.key, 0);
-    DroppedWrites::await({.space = &space_, .key = request.key, .lines = lines_.get()});
+    const DroppedWrites::Use use{.space = &space_, .key = request.key, .lines = lines_.get()};
+    if (!is_in_loop_) DroppedWrites::await(use);
+    follows_dropped_write |= is_in_loop_ && DroppedWrites::precede(use);
   }
+  if (follows_dropped_write) stragglers_.note_behind_dropped_writes(batch);
   batch.unfinished = batch.requests.size();
   batch.has_timed_out = batch.has_expired = false;
   if (batch.requests.empty()) settled_.batches.push_back(&batch);
@@ -52,12 +56,15 @@ void Batches::start(detail::VisitBatch& batch) {
     } else if (begins) {
       start_in_turn(&request);
     }
-    extends_run = begins;
+    extends_run = begins && !follows_dropped_write;
   }
 }
 
 void Batches::start_in_turn(void* call) {
-  unsent_.emplace_back(static_cast<detail::VisitRequest*>(call), 1);
+  auto* const request = static_cast<detail::VisitRequest*>(call);
+  if (stragglers_.is_behind_dropped_writes(*request->batch)) [[unlikely]]
+    return settled_.given_up.push_back(request);
+  unsent_.emplace_back(request, 1);
 }
 
 // So that the visits of one key do not add up their timeouts.
@@ -112,7 +119,10 @@ void Batches::withdraw_expired() {
 }
 
 detail::VisitBatch* Batches::take_finished() {
-  if (handed_over_ < settled_.batches.size()) return settled_.batches[handed_over_++];
+  if (handed_over_ < settled_.batches.size()) {
+    stragglers_.forget(*settled_.batches[handed_over_]);
+    return settled_.batches[handed_over_++];
+  }
   settled_.batches.clear();
   handed_over_ = 0;
   return nullptr;

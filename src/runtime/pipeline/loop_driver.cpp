@@ -23,9 +23,6 @@ constexpr Duration kAwakeForReply = std::chrono::microseconds(250);
 constexpr int kWaitPerNap = 8;
 constexpr Duration kLongestLoopNap = std::chrono::milliseconds(2);
 
-// It orders the operations of all the loops of a thread.
-constinit thread_local std::uint64_t last_serial = 0;
-
 [[noreturn]] void throw_loop_is_elsewhere() {
   throw UsageError(
       "this loop has operations in progress on another thread; give each thread its own");
@@ -75,7 +72,7 @@ LoopDriver::Member& LoopDriver::member_for(const detail::PipelineCore* pipeline)
 
 void LoopDriver::admit(const std::shared_ptr<Work>& work, Instant deadline) {
   work->loop_ = shared_from_this();
-  work->place_ = {deadline, ++last_serial};
+  work->place_ = {deadline, DroppedWrites::next_serial()};
   in_progress_.emplace_hint(in_progress_.end(), work->place_, work);
   has_new_work_ = true;
   alarm_.ring();

@@ -1,5 +1,7 @@
 #include "runtime/pipeline/stragglers.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <exception>
 #include <mutex>
@@ -9,6 +11,7 @@
 #include "base/fork.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/heap/core_space.hpp"
+#include "runtime/interface/dropped_writes.hpp"
 #include "runtime/interface/space.hpp"
 #include "runtime/pipeline/visitor_call.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -35,6 +38,10 @@ auto Stragglers::Crew::stand_by_for(auto step) {
   } while (!working.compare_exchange_weak(others, others + 1));
   if (error) std::rethrow_exception(error);
   return result;
+}
+
+void Stragglers::note_behind_dropped_writes(const detail::VisitBatch& batch) {
+  places_among_writes_[&batch] = DroppedWrites::next_serial();
 }
 
 void Stragglers::take_on() {
@@ -125,6 +132,7 @@ void Stragglers::serve(detail::VisitBatch& batch) {
     try {
       if (!batch.has_timed_out) {
         if (i % kStragglersFetchedTogether == 0) prefetch(std::span(requests).subspan(i + 1));
+        await_dropped_writes(*requests[i]);
         outcome = visit(*requests[i]);
       }
     } catch (const Crew::Dismissed&) {
@@ -147,6 +155,21 @@ void Stragglers::prefetch(std::span<detail::VisitRequest* const> requests) const
   std::vector<std::string_view> keys(std::min(requests.size(), kStragglersFetchedTogether));
   for (std::size_t i = 0; i < keys.size(); ++i) keys[i] = requests[i]->key;
   unwrap(space_).prefetch(keys, Access::kNormal, kMaxChunkBytes);
+}
+
+// Later writes may be in line behind visits that wait for this one.
+void Stragglers::await_dropped_writes(const detail::VisitRequest& request) const {
+  const auto place = places_among_writes_.find(request.batch);
+  if (place == places_among_writes_.end()) return;
+  Caller& task = Caller::current();
+  task.set_place_among_writes(place->second);
+  const absl::Cleanup leave_place = [&] { task.set_place_among_writes(UINT64_MAX); };
+  const std::string key(request.key);
+  const DroppedWrites::Use use{.space = &unwrap(space_), .key = key, .lines = &settled_.lines};
+  crew_->stand_by_for([&] {
+    DroppedWrites::await(use);
+    return true;
+  });
 }
 
 VisitOutcome Stragglers::visit(detail::VisitRequest& request) const {

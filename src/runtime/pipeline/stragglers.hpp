@@ -1,13 +1,16 @@
-// The visits that have to wait: for a guard, for room, or for a pool in trouble.
+// The visits that have to wait: for a guard, for room, for a pool in trouble, or for a write that
+// was dropped on another loop.
 //
 // A task for each batch makes them with the ordinary calls, which keep the time and throw the
 // errors.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <memory>
 #include <span>
@@ -27,6 +30,17 @@ class Stragglers {
   Stragglers(const ObjectSpace& space, const detail::VisitorCalls& calls, const void* visitor,
              Dispatcher::Settled& settled)
       : space_(space), calls_(calls), visitor_(visitor), settled_(settled) {}
+
+  /// For a batch that is starting. Its visits must all be given up to these, which await the
+  /// writes.
+  void note_behind_dropped_writes(const detail::VisitBatch& batch);
+  bool is_behind_dropped_writes(const detail::VisitBatch& batch) const {
+    return !places_among_writes_.empty() && places_among_writes_.contains(&batch);
+  }
+  /// For a batch that has finished.
+  void forget(const detail::VisitBatch& batch) {
+    if (!places_among_writes_.empty()) places_among_writes_.erase(&batch);
+  }
 
   void take_on_given_up() {
     if (!settled_.given_up.empty() || !in_line_.empty()) take_on();
@@ -73,6 +87,7 @@ class Stragglers {
   void serve_line();
   void serve(detail::VisitBatch& batch);
   void prefetch(std::span<detail::VisitRequest* const> requests) const;
+  void await_dropped_writes(const detail::VisitRequest& request) const;
   VisitOutcome visit(detail::VisitRequest& request) const;
   VisitOutcome call(detail::VisitRequest& request, std::string_view value) const;
 
@@ -83,6 +98,7 @@ class Stragglers {
   /// A batch is here while it has a task, or is in line for one.
   absl::node_hash_map<detail::VisitBatch*, Waiting> waiting_;
   std::deque<detail::VisitBatch*> in_line_;
+  absl::flat_hash_map<const detail::VisitBatch*, std::uint64_t> places_among_writes_;
   std::unique_ptr<Crew> crew_ = std::make_unique<Crew>();
 };
 
