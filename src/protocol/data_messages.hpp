@@ -25,6 +25,9 @@ inline constexpr std::uint32_t kDataProtocolVersion = 2;
 inline constexpr std::uint32_t kOldestDataProtocolVersion = 1;
 /// A page of objects ends once it is this large, so it may exceed this by its last object.
 inline constexpr std::size_t kPageBytes = std::size_t{256} << 10;
+/// A scan's page ends before a larger value, unless it starts at that value's very hash. So a
+/// reader gets a short page as a warning. Servers of release 0.5 give none.
+inline constexpr std::size_t kLargestUnannouncedValueBytes = std::size_t{1} << 20;
 
 enum class DataStatus : std::uint8_t {
   kOk,

@@ -7,6 +7,8 @@
 #include "allocations/allocation_peak.hpp"
 #include "base/units.hpp"
 #include "farheap/farheap.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/space.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {
@@ -69,6 +71,31 @@ TEST_P(ReservationsTest, ACloneHoldsOneLargePage) {
   for (std::uint64_t key = 0; key < kFiles; ++key) {
     EXPECT_TRUE(files.get(key) == pattern(key, file_bytes()));
   }
+}
+
+// By then a reader asks for several pages at once.
+TEST_P(ReservationsTest, LargeValuesAfterSmallOnesComeOneAtATime) {
+  const std::size_t large_bytes = (GetParam() + 8) * kMiB;
+  {
+    Heap heap = open_heap();
+    Files files = heap.root<Files>("files");
+    std::vector<std::uint64_t> key_in_shard(unwrap(files.space()).heap().shard_count());
+    for (std::uint64_t key = 0; key < 2000; ++key) {
+      files.put(key, "small");
+      const runtime::Space& space = unwrap(files.space());
+      key_in_shard[space.heap().shard_of(space.hash(ObjectId{0, key}.key()))] = key;
+    }
+    for (const std::uint64_t key : std::span(key_in_shard).last(8))
+      files.put(key, std::string(large_bytes, 'x'));
+    heap.close();
+  }
+  EXPECT_LT(peak_allocated_bytes([] { Heap::clone("test", "copy"); }),
+            (2 * large_bytes) + kConstantBytes);
+  Heap copy = Heap::open("copy", {.runtime = Runtime({.budget_bytes = 8 * kBudgetBytes})});
+  std::size_t bytes = 0;
+  for (ObjectScan scan = copy.root<Files>("files").space().scan(); scan.next();)
+    bytes += scan.value().size();
+  EXPECT_EQ(bytes, (8 * large_bytes) + ((2000 - 8) * std::string_view("small").size()));
 }
 
 TEST_P(ReservationsTest, LoopsShareTheRoomForTheirPages) {

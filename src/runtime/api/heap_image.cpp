@@ -216,6 +216,8 @@ void HeapImage::scan(const std::vector<protocol::ContainerId>& containers, bool 
       page = again.take();
     }
     sizes[at.container].note(page);
+    if (early.is_dropped ? PageSizes::warns_of_large(page) : early.warns_of_large)
+      sizes[at.container].note_warning();
     if (page.next_hash) {
       ask(shard, at.container, *page.next_hash);
     } else if (at.container + 1 < containers.size()) {

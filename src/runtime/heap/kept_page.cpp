@@ -7,6 +7,7 @@
 
 #include "base/units.hpp"
 #include "protocol/object.hpp"
+#include "runtime/heap/page_sizes.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -52,7 +53,8 @@ void cut_short(client::ScanPage& page, std::uint64_t seed) {
 }  // namespace
 
 KeptPage PageKeeper::keep(client::ScanPage page) const {
-  if (page.objects.empty()) return {std::move(page), 0, /*is_dropped=*/false, {}};
+  const bool warns = PageSizes::warns_of_large(page);
+  if (page.objects.empty()) return {std::move(page), 0, /*is_dropped=*/false, {}, warns};
   const std::size_t bytes = page.storage->size();
   const bool is_small = bytes <= most_small_bytes;
   BufferShare::Loan room(*share);
@@ -61,7 +63,7 @@ KeptPage PageKeeper::keep(client::ScanPage page) const {
       room.try_grow_to(bytes + (page.objects.size() * sizeof(client::ScannedObject)));
   if (!has_room && purpose != Purpose::kDue) return {{}, bytes, /*is_dropped=*/true, {}};
   if (!has_room && is_small) cut_short(page, container_seed);
-  return {std::move(page), bytes, /*is_dropped=*/false, std::move(room)};
+  return {std::move(page), bytes, /*is_dropped=*/false, std::move(room), warns};
 }
 
 }  // namespace farheap::runtime

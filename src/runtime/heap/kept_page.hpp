@@ -16,6 +16,8 @@ struct KeptPage : client::ScanPage {
   /// It must be asked for again when its turn comes.
   bool is_dropped = false;
   BufferShare::Loan room;
+  /// As it arrived.
+  bool warns_of_large = false;
 };
 
 struct PageKeeper {

@@ -3,6 +3,7 @@
 // A page holds at least one whole value, so it can be of any size, and only its arrival tells.
 // Pages with values are therefore asked for one at a time, until several were small and for good
 // once one was large. Meanwhile only *probes* go ahead: pages of keys, which skip what is empty.
+// A server warns of a large value with a short page, and the count of small ones then starts again.
 #pragma once
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 
 #include "base/units.hpp"
 #include "client/heap_session.hpp"
+#include "protocol/data_messages.hpp"
 
 namespace farheap::runtime {
 
@@ -18,6 +20,14 @@ class PageSizes {
   explicit PageSizes(std::size_t budget_bytes)
       : most_small_bytes_(std::max<std::size_t>(budget_bytes / kBudgetBytesPerPageByte, kMiB)) {}
 
+  static bool warns_of_large(const client::ScanPage& page) {
+    constexpr std::size_t kMostFramingBytesPerObject = 32;
+    const std::size_t bytes = page.objects.empty() ? 0 : page.storage->size();
+    return page.next_hash &&
+           bytes + ((page.objects.size() + 1) * kMostFramingBytesPerObject) < protocol::kPageBytes;
+  }
+
+  void note_warning() { seen_ = 0; }
   void note(const client::ScanPage& page) {
     if (!page.objects.empty()) note(page.storage->size());
   }

@@ -101,6 +101,7 @@ KeptPage Scan::receive(Asked& asked) {
     KeptPage page = pending.take();
     const bool is_large = page.whole_bytes > sizes_.most_small_bytes();
     if (!asked.request.keys_only && (is_large || !page.is_dropped)) sizes_.note(page.whole_bytes);
+    if (page.warns_of_large) sizes_.note_warning();
     return page;
   };
   if (asked.page) {

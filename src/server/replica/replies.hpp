@@ -22,6 +22,12 @@ bool answers_read(std::string_view reply);
 ReplyFrame encode_found(std::uint64_t id, protocol::ContainerId container, const Object& object,
                         PagePool& pool);
 
+/// Whether a scan's page must end before this object, unless the one before has the same hash.
+inline bool ends_page_before(const protocol::Scan& scan, std::uint64_t hash, const Object& object) {
+  return !scan.keys_only && hash > scan.from_hash &&
+         object.value_bytes() > protocol::kLargestUnannouncedValueBytes;
+}
+
 /// An `ObjectPage` or a `ScanResult`.
 class PageEncoder {
  public:

@@ -206,13 +206,14 @@ SnapshotRead ShardSnapshots::read(Lane& lane, SnapshotId id, protocol::Container
   for (std::size_t index = 0, bytes = 0; index < objects.size(); ++index) {
     const HashedObject& found = objects[index];
     // No cursor can lie between two keys with one hash.
-    if (found.hash == end || (!wants_more && found.hash != objects[index - 1].hash)) {
+    const bool may_end = index == 0 || found.hash != objects[index - 1].hash;
+    if (found.hash == end || (may_end && (!wants_more || take.ends_before(found)))) {
       end = found.hash;
       break;
     }
     if (repeats_earlier_key(objects, index)) continue;
     bytes += found.object->value_bytes();
-    wants_more = take(*found.object) && bytes < kSnapshotSliceBytes;
+    wants_more = take.add(*found.object) && bytes < kSnapshotSliceBytes;
   }
   cursor = end;
   return SnapshotRead::kOk;

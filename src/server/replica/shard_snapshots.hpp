@@ -31,7 +31,11 @@ enum class SnapshotRead : std::uint8_t {
 class ShardSnapshots {
  public:
   using Tables = std::vector<Table*>;
-  using Take = absl::FunctionRef<bool(const Object&)>;
+  /// `add` returns whether it wants more. Nothing is offered from an object that `ends_before`.
+  struct Take {
+    absl::FunctionRef<bool(const HashedObject&)> ends_before;
+    absl::FunctionRef<bool(const Object&)> add;
+  };
 
   ShardSnapshots(Store& store, protocol::HeapId heap, HashRange range)
       : store_(store), heap_(heap), range_(range) {}

@@ -26,19 +26,24 @@ class SnapshotJob final : public Job {
   std::optional<ReplyFrame> step() override {
     if (!may_use(PageEncoder::memory_for(page_bytes_)))
       return encode_refusal(id_, DataStatus::kNoSpace);
-    const auto take = [this](const Object& object) {
+    bool is_cut_short = false;
+    const auto ends_before = [&](const HashedObject& found) {
+      return is_cut_short = ends_page_before(request_, found.hash, *found.object);
+    };
+    const auto add = [this](const Object& object) {
       page_.add_scanned(object, request_.keys_only);
       return !page_.holds(page_bytes_);
     };
     const SnapshotRead outcome =
         heap_->shard(request_.shard)
-            .read_snapshot(lane_, snapshot_, request_.container, cursor_, take);
+            .read_snapshot(lane_, snapshot_, request_.container, cursor_, {ends_before, add});
     if (outcome == SnapshotRead::kGone) return encode_refusal(id_, DataStatus::kStale);
     if (outcome == SnapshotRead::kNoRoom)
       return encode_refusal(id_, DataStatus::kStale, protocol::kNoRoomForSnapshot);
     if (outcome == SnapshotRead::kBlocked && cursor_ == request_.from_hash)
       return encode_corrupt_key_refusal(id_);
-    if (outcome == SnapshotRead::kOk && cursor_ && !page_.holds(page_bytes_)) return std::nullopt;
+    if (outcome == SnapshotRead::kOk && cursor_ && !is_cut_short && !page_.holds(page_bytes_))
+      return std::nullopt;
     return page_.finish(cursor_);
   }
 

@@ -60,10 +60,10 @@ class Walk {
     return cursor() != from_ && (next_ == 0 || next_ == pending_.size() ||
                                  pending_[next_].hash != pending_[next_ - 1].hash);
   }
-  /// Ends the walk before the stray that it has just offered, which only another copy can list.
-  /// Returns false if that leaves it where it began.
-  bool end_before(const HashedObject& stray) {
-    list_again_from(stray.hash);
+  /// Ends the walk before what it has just offered, such as a stray that only another copy can
+  /// list. Returns false if that leaves it where it began.
+  bool end_before(const HashedObject& offered) {
+    list_again_from(offered.hash);
     until_ = unlisted_;
     return until_ != from_;
   }

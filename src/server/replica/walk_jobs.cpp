@@ -38,6 +38,11 @@ class ScanJob final : public Job {
         blocked = !walk_.end_before(found);
         return false;
       }
+      if (ends_page_before(request_, found.hash, *found.object) && found.hash != last_hash_) {
+        walk_.end_before(found);
+        return false;
+      }
+      last_hash_ = found.hash;
       page_.add_scanned(*found.object, request_.keys_only);
       return !page_.holds(page_bytes_);
     });
@@ -52,6 +57,7 @@ class ScanJob final : public Job {
   protocol::Scan request_;
   std::optional<Pulled> pulled_;
   Walk walk_;
+  std::optional<std::uint64_t> last_hash_;
   PageEncoder page_ = PageEncoder::scan_result(owner_.heap->store().pages(), id_);
 };
 
