@@ -39,8 +39,8 @@ class LostRecords {
 
  private:
   [[noreturn]] static void refuse(std::string_view what) {
-    throw DataLost("the heap cannot be exported, since its lost shards had every copy of " +
-                   std::string(what) + "; have a program copy out what it can read");
+    throw DataLost("the heap cannot be exported, since every copy of " + std::string(what) +
+                   " is gone; have a program copy out what it can read");
   }
   bool is_lost(protocol::ContainerId container, std::string_view key) const {
     return loss_.is_in_lost_shard(container, key);
