@@ -151,7 +151,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | G1 | A corrupt write to a restarting server costs its key | impossible | The write may have been saved, and the disk be old. | [bug](bugs/unchecked-substitute-is-not-waited-for.md) |
 | G2 | The same, if a repair's target dies | impossible | The dead server may have acknowledged it. | [manual](../docs/reference/failures.md#servers-and-programs) |
 | G3 | A shard is lost if its owner ends with both members | impossible | Only those three knew of its last write. | [bug](bugs/whole-copy-is-not-used-after-its-owner-ends.md) |
-| G4 | Mirrors are only best effort | not yet examined | As B10. | [bug](bugs/rolling-restart-puts-all-mirrors-on-two-servers.md) |
+| G4 | Mirrors are only best effort | open | Narrowed: they lie in partners, which the pool keeps apart. | [bug](bugs/rolling-restart-puts-all-mirrors-on-two-servers.md) |
 | G5 | A group can be torn after `accept-loss` | not yet examined | As B11. | [journal](groups-in-doubt.md) |
 | G6 | An exit in a `noexcept` visitor loses a write | fixed | The old value is copied. A pipeline's destructor is under A6 and C8. | [bug](bugs/exit-in-noexcept-visitor-loses-earlier-write.md) |
 | G7 | A failed `rearrange` may apply | impossible | As F11. | [bug](bugs/rearrange-throws-but-is-applied.md) |
@@ -309,7 +309,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | K12 | A much-moved object leaks from an `Owned` | fixed | As A17. | [bug](bugs/worn-field-is-stored-twice-and-frees-a-held-object.md) |
 | K13 | Owning fields in a private vector leak | fixed | The store throws. | [bug](bugs/owning-field-in-a-private-vector-leaks.md) |
 | K14 | Forgotten servers return to a full pool | open | A test shows it, and no more was tried. | [test](../tests/sim/hazards/credit_test.cpp) |
-| K15 | No export with a lost shard | open | A script shows it. | [bug](bugs/export-refuses-heap-with-a-lost-shard.md) |
+| K15 | No export with a lost shard | fixed | The export records the loss. | [bug](bugs/export-refuses-heap-with-a-lost-shard.md) |
 | K16 | A coroutine reads half of a change | open | The library cannot tell a thread's coroutines apart. | [journal](what-the-library-cannot-know.md) |
 | K17 | Frees wait while guards overlap | open | The same. | [journal](what-the-library-cannot-know.md) |
 | K18 | A full pool passes its limit a little | open | An old disk and a stale allowance no longer do it. A renewed claim still can. | [bug](bugs/claimed-credit-passes-the-limit.md) |

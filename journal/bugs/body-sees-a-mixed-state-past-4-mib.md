@@ -10,6 +10,9 @@ With accounts of 1 KB, none did.
 **Fix.** A read with no old value lets the exception through, so the guide promises again that no body sees a mix. The same goes for a `clear`, a put of a key that is not local,
 a tree's inner nodes, and a body that has swallowed the exception. So that it seldom comes to that, old values may take a quarter of the budget too, and are charged to it.
 
+The same test found three cheaper ways to lack an old value. A tree's present inner nodes led to old leaves, and `get` threw `DataLost`. A `clear` of any map ended all keeping, and now ends only its own.
+A group reported its changes again as it made them, without old values, and now reports them once.
+
 **Test.** `OvertakenBodyTest.*`. They replace `ReadInGroupTest.ThrowsNothingWhateverChangesWhileItWaits`, two of whose three parts required the mix.
 
 **Cost.** Such a read [ends a `noexcept` reader's process](plain-read-in-a-group-aborts-noexcept.md) again. An overtaken body can evict a quarter of the budget.

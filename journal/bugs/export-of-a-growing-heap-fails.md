@@ -8,8 +8,10 @@
 
 **Fix.** The leader notes which servers held each shard when reading began. Every move that can wait asks `can_spare`, which keeps the last of those. The balancer of crowded servers and the mover of hot shards had the same mistake. Drains, repairs and a server that is about to be full still come first.
 
-**Test.** `Widening.LeavesEachShardACopyWithTheSnapshotThatIsBeingRead`.
+A copy that started again inherited that note, though its servers had all gone, and so had no guard. The leader now notes such a shard afresh.
 
-**Cost.** During a copy, a growing heap spreads only one copy of each shard early. A new leader starts its note afresh, so a change of leader in mid-copy can still lose the snapshot.
+**Test.** `Widening.LeavesEachShardACopyWith*`.
+
+**Cost.** During a copy, a growing heap spreads only one copy of each shard early. A new leader starts its note afresh, so a change of leader in mid-copy can still lose the snapshot (`Widening.KnownBugANewLeader*`). A record does not say which member is the older, so a fix needs the reader to name its servers, in a new message.
 
 **Tried and failed.** Weighed only: with no widening at all during a copy, the owner could get `PoolFull`.

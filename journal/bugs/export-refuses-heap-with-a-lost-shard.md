@@ -6,19 +6,12 @@
 
 **Cause.** An export has no way to say which keys are lost.
 
-**Test.** `tests/known_bugs/export-refuses-heap-with-a-lost-shard`, which is expected to fail.
+**Fix.** The export skips the lost shards, restores the catalog from mirrors and spare copies, and [records the loss](../../docs/internals/heap-format.md#inherited-losses).
+The import has another ID, so those keys fall into all of its shards. Two places enforce the record: the fetcher, for a key that the pool calls absent, and the session, for counts, agents and the end of a scan.
+The layers above meet it as they meet a corrupt object.
 
-## Why it stays open
+**Test.** `LossyExport.*`, which asks the heap and its import the same 3,000 questions.
 
-Leaving the lost shards out would turn `DataLost` into wrong answers in the imported heap. An absent count means one owner, an absent
-`id-block` a new heap, and an absent header an empty container. The import has another ID, so those keys fall into all of its shards, and none can be marked lost.
+**Cost.** Such an import has format 6. It pays a second round trip for a lost key, and an erased key that lay in a lost shard reads as lost again. A clone is still refused.
 
-A fix would export the settings and roots from their mirrors, mark every object as never to be freed by its owners, and keep only the kinds of
-container that can do without some keys. That was not tried.
-
-Two more ways were weighed by reading:
-
-| Way | Why not |
-|---|---|
-| The import records the original's ID and lost shards, and a key that is absent and hashes into one throws `DataLost` | It is sound, and the way to go. But scans, counts, agents and later copies need the same rule, both formats change, and 26 files take a loss to be a set of this heap's own shards. |
-| Import under the original's ID, with the same shards lost | Servers hash with the ID, and the pool relies on never using one again. |
+**Tried and failed.** Two ways were only weighed. Leaving the shards out would turn `DataLost` into wrong answers. Importing under the original's ID would use an ID twice, and the pool relies on never doing that.

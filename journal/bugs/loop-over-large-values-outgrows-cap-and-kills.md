@@ -8,7 +8,7 @@
 
 **Fix.** Only a page's arrival tells its size. So values are asked for one page at a time until four pages were small, and for good once one was large (`PageSizes`). Meanwhile pages of keys go ahead, so empty shards are still passed four at a time. Room is reserved before each large page after the first, and a large page's memory goes back to the kernel.
 
-A container whose first four pages are small can still get several large ones at once, one time. That is [open](../../tests/known_bugs/large-values-after-small-ones-outgrow-cap-and-kill/case.sh). A loop now drops a large page that comes early: with four values of 24 MiB it was killed at 96 MiB, and now peaks at 88 MiB resident, against 64 with one such value. So does a clone: with eight such values it was killed in two runs of four, and now in none of four. No ordinary test forces that. Each link still takes in a whole frame, so values of 32 MiB still kill. Ending it needs a request that bounds its reply, which older servers would refuse, or servers that end a page before a large value. Neither was tried.
+A container whose first four pages were small could [still get several large ones at once](large-values-after-small-ones-outgrow-cap-and-kill.md). Dropping a large page that comes early helped with values of 24 MiB, but each link still took in a whole frame.
 
 **Test.** `ReservationsTest.AScanHoldsOneLargePage`, which counts `operator new` at two scales, one ten times the other.
 

@@ -23,6 +23,7 @@ back, and the sequence opens and gives their elements. The copy stays armed, so 
 empty gives the copy up. The empty header is saved before the record is erased, or a restart would take scrambled elements for sound. What the elements own
 is left allocated and reported, since one that lies in two places would give up two claims (`LossOfUndoBlocks.AClear*`).
 
-**What remains.** While a block is lost, any other change throws `DataLost`, because the armed copy would undo it. Elements that vary in
-size form one stream, which is not read past the gap (`LossOfUndoBlocks.AStreamThrows*`). That would need a record beside each block of where its first
-element starts, which was not tried.
+**Elements that vary in size** form one stream, which was not read past a gap. Its record now lists where an element starts in each block, so the write-back goes on
+there (`LossOfUndoBlocks.AStreamLosesOnly*`). The list takes at most 32 KiB and its mirrors: past 64 MiB of elements it has a start for every few blocks, and a gap is that much wider. A pool too full for twins gets no list.
+
+**What remains.** While a block is lost, any other change throws `DataLost`, because the armed copy would undo it.

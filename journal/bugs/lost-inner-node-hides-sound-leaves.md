@@ -39,6 +39,8 @@ Nor does a sound node show that it is an element. An insertion saves its node be
 neighbours may never have joined the list. A walk that went on would give a wrong order, or an element that was never there.
 More links in each node would only raise the number of losses that it takes.
 
-That rules out a fix for every list, but not for every gap. If the summary is exact, and a lost node has sound nodes on both sides, the next one names it,
-and a scan could find that. This was not built. With one shard of 64 lost, two lost nodes are neighbours once in about 4,000 elements, and a walk
-would still end there.
+That rules out a fix for every list, but not for the usual one. Nodes that were pushed at the back lie in the order of their IDs, so `List::for_each_sound` goes on at the next sound one,
+and first follows its back links (`LostListNodes.*`). It is a call of its own, since a loop or `++` that passed a gap would count wrongly.
+
+It needs an exact summary, as only then are the back links and the range of IDs right. It does not search above a node that was pushed at the front, where an unfinished `clear`
+may have left nodes that no sound link tells from elements.

@@ -9,13 +9,14 @@ An owner looks at where its mirrors lie only when it opens the heap.
 
 **Fix, in part.** Among equal shards it takes distant ones, near 0, 16, 32 and 48, which no such run holds all of.
 
-**Test.** `MirrorShards.StayOnEveryServerWhenThePoolEvensOutInRuns`.
+It now also takes them as two pairs of [partners](move-brings-a-block-and-its-twin-together.md), which the leader keeps on different servers even while the heap is closed.
 
-**What remains.** Mirrors are best effort, and a root without one throws `DataLost`. Other moves can bring all four together by chance, until the next open
-(`LostRecords.KnownBugMirrorsThatHaveComeToShareTheirServersAreLostTogether`, which plants the mark). A closed heap has no owner to move them,
-and the leader knows nothing of mirrors. Telling it would change the heap's record, and was not tried. Nor would it be enough: while one of three servers
-is drained, only two exist.
+**Test.** `MirrorShards.*`.
 
-**Cost.** None.
+**What remains.** A drain or repair with one place to go can still join both pairs, until later moves or the next open part them
+(`LostRecords.KnownBugMirrorsThatHaveComeToShareTheirServersAreLostTogether`, which plants the mark). No placement can prevent that: while one of three servers is drained, only two exist.
+Mirrors that 0.5.0 placed stay where they are until they share two servers, since a heap has none while they are made again.
+
+**Cost.** Partners may share a server, so the four can lie on fewer: five in place of six, in a ring of six.
 
 **Tried and failed.** Nothing.

@@ -6,6 +6,10 @@
 
 **Cause.** `Batches::start` awaits dropped writes in the caller, and exempts only those of its own loop.
 
-**Fix.** None yet. One to try: leave such a visit to a straggler that awaits the write, or give a thread's loops one `KeyLines`.
+**Fix.** A loop's batch that must follow such a write goes to a straggler, whose task awaits it and is cut short at the deadline. It awaits only earlier writes, so two loops cannot wait in a circle.
 
-**Test.** `tests/known_bugs/visit-blocks-behind-another-loops-dropped-write`, which is expected to fail.
+**Test.** `LoopWritesTest.AVisitOnAnotherLoop*` and `VisitsAndDroppedOnesOfTwoLoops*`.
+
+**Cost.** The visits of such a batch are made one at a time.
+
+**Tried and failed.** Nothing.
