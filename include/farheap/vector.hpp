@@ -102,6 +102,7 @@ class Vector : public detail::Indexed<T> {
   {
     if constexpr (detail::HoldsClaims<T>) {
       if (!this->sequence().is_rearranged_by_caller()) return write_owners(first, values, access);
+      detail::require_mere_copies(values);
     }
     this->sequence().write_run(
         first, detail::as_chars(values), access, [](std::string_view) {}, [] {});
@@ -221,8 +222,13 @@ class Vector : public detail::Indexed<T> {
           if (!order) order = this->sequence().begin_pass();
           this->sequence().check_pass(*order);
           std::span<T> run = buffer.first(count);
+          const auto change_run = [&](std::span<T> same) { change(same); };
+          if constexpr (detail::HoldsClaims<T>) {
+            if (this->sequence().is_rearranged_by_caller())
+              return detail::change_rearranged(run, change_run);
+          }
           claims.replaces(detail::as_chars<T>(run));
-          detail::change_and_adopt(claims, run, [&](std::span<T> same) { change(same); });
+          detail::change_and_adopt(claims, run, change_run);
         };
         const std::uint64_t most = detail::first_chunk_part<T>(range);
         range.begin += this->sequence().update_some(range.begin, buffer.bytes(0, most),

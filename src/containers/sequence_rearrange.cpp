@@ -9,8 +9,10 @@
 #include "base/pause_point.hpp"
 #include "containers/chunk_ledger.hpp"
 #include "containers/deadlines.hpp"
+#include "containers/local_claims.hpp"
 #include "containers/range_leases.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
+#include "farheap/detail/rearranged_owners.hpp"
 #include "farheap/detail/undo_copy.hpp"
 #include "farheap/detail/whole_call.hpp"
 #include "farheap/errors.hpp"
@@ -20,6 +22,14 @@
 #include "runtime/interface/space.hpp"
 
 namespace farheap::detail {
+
+void require_mere_copy(const AnyOwningField& field) {
+  const auto local = containers::find_local_claim(*field.content);
+  if (!local || local->state() == containers::LocalClaim::State::kSpent) return;
+  throw UsageError(
+      "rearrange() may only move a container's own elements, and this value owns an object from "
+      "elsewhere; store it before or after");
+}
 
 bool ChunkedSequence::is_rearranged_by_caller() const {
   return rearranger_ == &runtime::Caller::current();

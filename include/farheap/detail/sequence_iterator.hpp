@@ -15,6 +15,7 @@
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/element_results.hpp"
 #include "farheap/detail/iterator_copy.hpp"
+#include "farheap/detail/rearranged_owners.hpp"
 #include "farheap/detail/slot.hpp"
 #include "farheap/detail/typed_bytes.hpp"
 
@@ -92,12 +93,25 @@ struct SequencePlace {
   void store(const T& value) const {
     if constexpr (HoldsClaims<T>) {
       if (!is_rearranging()) return update([&](T& stored) { stored = copy_of<T>(value); });
+      require_mere_copies(value);
     }
     std::string scratch;
     sequence().write(position, Stored<T>::bytes(value, scratch));
   }
   void update(FunctionRef<void(T&)> change) const {
+    if constexpr (HoldsClaims<T>) {
+      if (is_rearranging()) return update_rearranged(change);
+    }
     rewrite<T>(space(), change, [&](auto new_bytes) { sequence().update(position, new_bytes); });
+  }
+  void update_rearranged(FunctionRef<void(T&)> change) const {
+    WorkingCopy<T> copy;
+    std::string scratch;
+    sequence().update(position, [&](std::string_view bytes) {
+      T& changed = copy.load(bytes);
+      change_rearranged(changed, change);
+      return Stored<T>::bytes(changed, scratch);
+    });
   }
   const ObjectSpace& space() const { return sequence().space(); }
   /// Elements then move as copies, and their claims stay with the sequence.
