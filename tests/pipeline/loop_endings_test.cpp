@@ -3,8 +3,10 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "pipeline/loop_test.hpp"
 #include "runtime/interface/open_heap.hpp"
@@ -19,6 +21,32 @@ template <class T>
 Coroutine await_in_vain(Operation<T> operation) {
   co_await operation;
   ADD_FAILURE() << "it was resumed";
+}
+
+TEST_F(LoopTest, ADroppedWriteIsMadeBeforeItsHeapsDestructorCloses) {
+  Loop loop;
+  {
+    Heap other = open_small_heap("other");
+    (void)loop.put(other.root<Tabs>("tabs"), 0, {.total = 5});
+  }
+  run_until(loop, [&] { return loop.in_progress() == 0; });
+  Heap other = open_small_heap("other");
+  EXPECT_EQ(total(other.root<Tabs>("tabs"), 0), 5U);
+  other.flush();
+}
+
+TEST_F(LoopTest, ADroppedWriteComesBeforeTheEndOfItsRootOrHeap) {
+  Loop loop;
+  const std::vector<std::function<void(Heap&)>> endings{
+      [](Heap& other) { other.remove_root("tabs"); },
+      [](Heap& other) { other.abandon_root("tabs"); }, [](Heap& other) { other.destroy(); }};
+  for (const auto& end : endings) {
+    Heap other = open_small_heap("other");
+    (void)loop.put(other.root<Tabs>("tabs"), 0, {.total = 5});
+    end(other);
+    run_until(loop, [&] { return loop.in_progress() == 0; });
+    EXPECT_NO_THROW(heap().flush()) << &end - endings.data();
+  }
 }
 
 TEST_F(LoopTest, ADestroyedCoroutinesVisitsAndCancelledWritesNeverRun) {

@@ -175,6 +175,12 @@ QuietSave save_and_seal_quietly(CoreHeap& heap) {
   return QuietSave::kSealed;
 }
 
+// A write that the caller cannot wait for reports its own failure.
+void await_dropped_writes_quietly(const OpenHeap& heap) noexcept try {
+  runtime::DroppedWrites::await({.heap = &heap});
+} catch (...) {  // NOLINT(bugprone-empty-catch)
+}
+
 Heap open_to_collect(std::string_view name, HeapOptions options) {
   runtime::Caller::current().check_may_flush();
   options.create = false;
@@ -260,6 +266,7 @@ Heap::~Heap() { close_quietly(); }
 void Heap::close_quietly() noexcept {
   if (heap_ && core_of(*heap_).is_inherited()) take();
   if (!heap_) return;
+  await_dropped_writes_quietly(*heap_);
   runtime::PinTable& pins = runtime::Scheduler::pins();
   const bool guarded = heap_->is_guarded_by_caller();
   const bool writing = pins.write_pins() != 0;
@@ -321,6 +328,7 @@ void Heap::close() {
 
 void Heap::destroy() {
   const std::shared_ptr<OpenHeap> destroyed = opened().shared_from_this();
+  runtime::DroppedWrites::await({.heap = destroyed.get()});
   const auto alone = lock_to_end(*destroyed);
   destroyed->gate().check_not_sealed();
   try {
@@ -382,11 +390,13 @@ std::vector<std::string> Heap::root_names() const { return owned().catalog().roo
 
 void Heap::remove_root(std::string_view name) {
   runtime::Catalog& catalog = owned().catalog();
+  runtime::DroppedWrites::await({.heap = &opened()});
   detail::OwningRootType::open_if_listed(catalog.type_name_of(name), *this, name);
   catalog.remove_root(name, runtime::Catalog::OwnedObjects::kFree);
 }
 
 void Heap::abandon_root(std::string_view name) {
+  runtime::DroppedWrites::await({.heap = &owned()});
   owned().catalog().remove_root(name, runtime::Catalog::OwnedObjects::kLeave);
 }
 
