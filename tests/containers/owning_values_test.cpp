@@ -254,6 +254,21 @@ TEST_F(OwningValuesTest, ACacheFreesWhatItEvictsAndWhatExpires) {
   EXPECT_EQ(objects(), 2 * cache.size());
 }
 
+TEST_F(OwningValuesTest, APutThatDropsItsOwnEntryKeepsWhatItStoresAgain) {
+  auto cache = heap().root<Cache<int, Titled>>("cache", 1000);
+  for (int key = 0; key < 3; ++key) cache.put(key, Titled{std::string(200, 'x'), text(key)});
+  ASSERT_TRUE(cache.get(1) && cache.get(2));
+  Titled longer = *cache.get(0);
+  longer.title.append(200, 'y');
+  cache.put(0, longer);
+  heap().flush();
+  EXPECT_EQ(cache.get(0)->text.load(), "0");
+  EXPECT_LT(cache.size(), 3U);
+  EXPECT_EQ(objects(), cache.size());
+  cache.clear();
+  EXPECT_EQ(objects(), 0U);
+}
+
 TEST_F(OwningValuesTest, ClearFreesWhatValuesOwn) {
   std::apply([](auto... containers) { (containers.clear(), ...); }, fill_roots());
   EXPECT_EQ(heap().objects().count(), 0U);

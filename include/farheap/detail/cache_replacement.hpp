@@ -20,12 +20,12 @@ class OwningReplacement final : public CacheCore::Replacement {
   std::string prepare(typename Stored<V>::In value) {
     V stored = copy_of<V>(value_.emplace(copy_of<V>(value)));
     leave_claims(stored);
+    whole_store_.emplace(holder_);
     std::string scratch;
     return std::string(Stored<V>::bytes(stored, scratch));
   }
   void begin(std::optional<std::string_view> old_value) override {
     store_.begin();
-    if (!whole_store_) whole_store_.emplace(holder_);
     claims_.emplace();
     if (old_value) claims_->replaces(*old_value);
     V stored = copy_of<V>(*value_);
@@ -35,7 +35,8 @@ class OwningReplacement final : public CacheCore::Replacement {
 
  private:
   const ObjectSpace& holder_;
-  /// So that nothing is freed between two attempts, or under the cache's locks.
+  /// So that nothing is freed between two attempts, or under the cache's locks. The entries that
+  /// are dropped for room may include the one whose objects the value keeps.
   std::optional<ValueChange> whole_store_;
   std::optional<V> value_;
   std::optional<OwningChange<V>> claims_;
