@@ -222,8 +222,7 @@ class OpenCache final : public CacheCore,
     const runtime::OpenChange change(unwrap(space()).gate());
     // None of these waits, so what is stored while the rest runs is kept.
     ++clears_begun_;
-    flights_.supersede_all();
-    pending_.clear_all([this] { entries_.cut_off(); });
+    pending_.clear_all([this] { flights_.supersede_all([this] { entries_.cut_off(); }); });
     ++clears_cut_off_;
   }
   void drop_cut_off() {

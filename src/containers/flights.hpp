@@ -46,11 +46,13 @@ class Flights {
     if (const auto found = flights_.extract(key)) found.mapped()->superseded = true;
     count_ = flights_.size();
   }
-  void supersede_all() {
+  /// None begins until `cut_off` has run.
+  void supersede_all(FunctionRef<void()> cut_off) {
     const std::lock_guard lock(mutex_);
     for (const auto& [key, flight] : flights_) flight->superseded = true;
     flights_.clear();
     count_ = 0;
+    cut_off();
   }
 
  private:

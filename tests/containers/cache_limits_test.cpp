@@ -129,6 +129,25 @@ TEST_F(CacheLimitsTest, ClearDropsNoOverwriteThatFollowsANewEntryThatItKeeps) {
   EXPECT_EQ(cache.contains(1), cache.contains(0));
 }
 
+// A large put is neither left pending nor computed, so only its ticket waits for the cut-off.
+TEST_F(CacheLimitsTest, ClearDropsNoOverwriteThatFollowsALargePutThatItKeeps) {
+  auto cache = heap().root<Texts>("cache", 2U << 20);
+  cache.put(0, "old");
+  ASSERT_EQ(cache.size(), 1);
+
+  std::future<void> stores;
+  const PauseAction store_twice("cache.chose_cut_off", [&] {
+    stores = std::async(std::launch::async, [&] {
+      cache.put(1, std::string(kMaxChunkBytes + 1, 'x'));
+      cache.put(0, "new");
+    });
+    stores.wait_for(std::chrono::milliseconds(200));
+  });
+  cache.clear();
+  stores.get();
+  EXPECT_EQ(cache.contains(1), cache.contains(0));
+}
+
 TEST_F(CacheLimitsTest, TheTotalsLeaveOutWhatARunningClearHasDropped) {
   auto cache = filled(2U << 20);
   PauseGate cut_off("cache.cut_off");

@@ -209,6 +209,28 @@ TEST_F(CacheTest, ClearingDropsAComputedValueThatIsAboutToBeStored) {
   EXPECT_EQ(cache.used_bytes(), 0U);
 }
 
+TEST_F(CacheTest, ClearingDropsAValueThatWasComputedFromWhatItDrops) {
+  auto cache = heap().root<Blobs>("cache", 1 << 20);
+  cache.put(0, "old");
+  ASSERT_EQ(cache.size(), 1);
+  std::promise<void> cleared;
+  std::future<void> computation;
+  const PauseAction begin_one("cache.cutting_off", [&] {
+    computation = std::async(std::launch::async, [&] {
+      cache.get_or_compute(1, [&] {
+        std::string source = cache.get(0).value_or("none");
+        cleared.get_future().wait();
+        return source;
+      });
+    });
+    computation.wait_for(200ms);  // It may rightly be waiting for the clear.
+  });
+  cache.clear();
+  cleared.set_value();
+  computation.get();
+  EXPECT_NE(cache.get(1), "old");
+}
+
 TEST_F(CacheTest, ClearingKeepsWhatIsStoredWhileItRuns) {
   auto cache = heap().root<Blobs>("cache", 1'000'000);
   for (std::uint64_t key = 0; key < 10; ++key) cache.put(key, "old");
