@@ -315,7 +315,7 @@ class OpenCache final : public CacheCore,
       return true;
     }
     // Only a put that waits can be told that the line has no room in the pool, or its key is lost.
-    return !entries_.line_needs_upkeep() && !runtime::is_in_lost_shard(unwrap(space()), key) &&
+    return !entries_.line_needs_upkeep() && !runtime::may_be_lost(unwrap(space()), key) &&
            pending_.try_add(key, value.bytes, value.expires_ms, supersede);
   }
   void store(std::string_view key, std::size_t value_bytes, const SecondChance::Store& how) {

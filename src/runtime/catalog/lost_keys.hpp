@@ -17,6 +17,12 @@ inline bool is_in_lost_shard(const Space& space, std::string_view key) {
   return heap.lost_shards().any() && heap.lost_shards().contains(heap.shard_of(space.hash(key)));
 }
 
+/// The same, or in one of a heap that this one comes from. There a write can be read back.
+inline bool may_be_lost(const Space& space, std::string_view key) {
+  return is_in_lost_shard(space, key) ||
+         space.heap().catalog().inherited_losses().affect(space.id(), key, /*is_mirrored=*/false);
+}
+
 /// Whether a scan or a count must fail, for a shard of this heap or of one that it comes from.
 inline bool may_lack_keys(const Space& space) {
   const OpenHeap& heap = space.heap();
