@@ -48,6 +48,17 @@ struct MoveOnly {  // NOLINT(*-special-member-functions)
   std::string name;
   Field field;
 };
+struct Ticket {  // NOLINT(*-special-member-functions)
+  static constexpr std::size_t kFarheapFields = 1;
+  Ticket() = default;
+  Ticket(Ticket&&) = default;
+  Ticket& operator=(Ticket&&) = default;
+
+  Field field;
+};
+struct Booth {
+  std::optional<Ticket> ticket;
+};
 struct HalfListed {
   Field listed, omitted;
   void for_each_owned(auto visit) const { visit(listed); }
@@ -256,6 +267,15 @@ TEST_F(MovedFieldsTest, AValueThatCannotBeCopiedHandsOverItsObject) {
   value.field = fresh(7);
   map.put(1, std::move(value));
   EXPECT_EQ(map.take(1).value().field.load(), 7);
+  EXPECT_EQ(objects(), 1U);
+}
+
+TEST_F(MovedFieldsTest, AnOptionalThatCannotBeCopiedIsStoredInPartsAsInRelease05) {
+  static_assert(Flat<Ticket> && Encoded<Booth> && Encoded<std::optional<Ticket>>);
+  auto booths = heap().root<HashMap<int, Booth>>("booths");
+  booths.update(1, [&](Booth& booth) { booth.ticket.emplace().field = fresh(7); });
+  EXPECT_EQ(booths.update(1, [](Booth& booth) { return booth.ticket->field.load(); }), 7);
+  EXPECT_EQ(booths.take(1).value().ticket.value().field.load(), 7);
   EXPECT_EQ(objects(), 1U);
 }
 

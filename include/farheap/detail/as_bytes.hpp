@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cstring>
+#include <memory>
 #include <new>
 #include <type_traits>
 #include <utility>
@@ -32,10 +33,16 @@ struct Unassignable {
   const int number;
 };
 
-/// A part with owning fields is replaced by one that has none, and is as constant.
-template <class Part, class Plain = std::remove_all_extents_t<Part>,
-          class Mutable =
-              std::conditional_t<std::is_move_assignable_v<Plain>, ObjectId, Unassignable>>
+struct Uncopyable {  // NOLINT(*-special-member-*)
+  Uncopyable(Uncopyable&&) = default;
+  Uncopyable& operator=(Uncopyable&&) = default;
+};
+
+/// A part with owning fields is replaced by one that has none, and is as constant and as copyable.
+template <
+    class Part, class Plain = std::remove_all_extents_t<Part>,
+    class Assignable = std::conditional_t<std::is_copy_assignable_v<Plain>, ObjectId, Uncopyable>,
+    class Mutable = std::conditional_t<std::is_move_assignable_v<Plain>, Assignable, Unassignable>>
 using WithoutFields =
     std::conditional_t<std::is_trivially_copyable_v<Part>, Part,
                        std::conditional_t<std::is_const_v<Plain>, const ObjectId, Mutable>>;
@@ -127,7 +134,15 @@ template <CopiesAsBytes T, class Bytes>
     static_assert(sizeof(T) == sizeof(Bytes));
     alignas(T) unsigned char aligned[sizeof(T)];  // NOLINT(*-avoid-c-arrays)
     std::memcpy(aligned, &bytes, sizeof(T));
-    return *std::launder(reinterpret_cast<const T*>(aligned));
+    if constexpr (std::is_copy_constructible_v<T>) {
+      return *std::launder(reinterpret_cast<const T*>(aligned));
+    } else {
+      // An update remembers a field that is moved from, until that ends.
+      const auto destroy = [](T* moved_from) { std::destroy_at(moved_from); };
+      const std::unique_ptr<T, decltype(destroy)> value(std::launder(reinterpret_cast<T*>(aligned)),
+                                                        destroy);
+      return static_cast<T&&>(*value);
+    }
   }
 }
 
