@@ -147,6 +147,7 @@ class Ring final : public LinkedNodes, public SharedState {
       if (state == Checkpoint::State::kExact) summary_ = Stored<ListSummary>::load(summary);
       if (state == Checkpoint::State::kNew) {
         space().put(bytes_of(kEnd), bytes_of(Links{}));
+        may_have_old_remains_ = false;
       } else if (state == Checkpoint::State::kStale || has_strays()) {
         return rebuild_.run();
       }
@@ -223,7 +224,8 @@ class Ring final : public LinkedNodes, public SharedState {
       look_ahead(id, node->size(), Access::kOnce);
       visit(std::string_view(*node).substr(sizeof(Links)));
     }
-    if (has_met_loss) throw DataLost("a list has lost elements, and the others have been visited");
+    if (has_met_loss)
+      throw DataLost("a list has lost elements, and all that could be found have been visited");
   }
   void swap_values(Id id, LinkedNodes& other_list, Id other, Take moving) override {
     require_element(id);
@@ -360,16 +362,16 @@ class Ring final : public LinkedNodes, public SharedState {
       return !other || (!other->empty() && links_of(*other).on(opposite(side)) == id);
     });
   }
-  // Nodes that were pushed at the back lie in the order of their IDs, and no `clear` has cut out
-  // one that came after an element. Above a node of the front, there may be such remains.
+  // Pushed nodes lie in the order of their IDs. Only above an element that was pushed at the back
+  // is it sure that no `clear` has left any.
   Id first_after_loss(Id lost, Id last_end_id) {
     require_whole();
     Id found = kEnd;
-    if (last_end_id >= kFirstEndId) {
+    if (last_end_id >= kFirstEndId || !may_have_old_remains_) {
       std::unique_lock lock = containers::lock_with_deadline(space(), mutex_);
-      const Id end = summary_.end_ids.end;
+      const ItemRange used = summary_.end_ids;
       lock.unlock();
-      for (Id id = last_end_id + 1; id < end && found == kEnd; ++id) {
+      for (Id id = std::max(last_end_id + 1, used.begin); id < used.end && found == kEnd; ++id) {
         if (is_sound_element(id)) found = id;
       }
     }
@@ -398,8 +400,8 @@ class Ring final : public LinkedNodes, public SharedState {
     throw DataLost("a list has lost an element, and with it the links to all that follow");
   }
   // The two are the end and the summary.
-  bool has_strays() const try {
-    return space().count() != summary_.size + 2;
+  bool has_strays() try {
+    return may_have_old_remains_ = space().count() != summary_.size + 2;
   } catch (const DataLost&) {
     return false;  // A lost shard cannot be counted, and strays only take up room.
   }
@@ -548,6 +550,8 @@ class Ring final : public LinkedNodes, public SharedState {
   std::atomic<Id> cleared_ends_begin_{kFirstEndId};
   std::atomic<Id> cleared_ends_end_{kFirstEndId};
   std::atomic<Id> cleared_middle_end_{kFirstMiddleId};
+  /// Of a `clear` in an earlier opening.
+  std::atomic<bool> may_have_old_remains_{true};
   /// The nodes whose links are known to be saved.
   ListSummary linked_;
   std::atomic<Id> being_linked_{kEnd};

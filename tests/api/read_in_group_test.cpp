@@ -209,7 +209,10 @@ TEST_F(OvertakenBodyTest, StartsAgainWhereAnOldValueFoundNoRoom) {
 
 TEST_F(OvertakenBodyTest, StartsAgainWhereAWriterHadNoOldValue) {
   const auto overwrite = [&] { map().put(1, 10), map().put(2, 10); };
-  for (const int sum : sums_beside<false>(overwrite)) EXPECT_TRUE(sum == 3 || sum == 21) << sum;
+  const std::vector<int> sums = sums_beside<false>(overwrite);
+  ASSERT_FALSE(sums.empty());
+  for (const int sum : sums) EXPECT_TRUE(sum == 3 || sum == 21) << sum;
+  EXPECT_EQ(sums.back(), 21);
   EXPECT_EQ(sums_beside<false>([&] { map().clear(), tree().clear(); }), std::vector{0});
 }
 

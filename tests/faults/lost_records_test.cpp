@@ -639,7 +639,7 @@ class LostListNodes : public LostShardsTest {
   static constexpr std::uint64_t kFirstNode = std::uint64_t{1} << 61;
 
   List<int> list() { return own_heap().root<List<int>>("list"); }
-  std::vector<int> sound_elements_after_loss() {
+  std::vector<int> sound_elements_after_loss(bool reopens = false) {
     own_heap().flush();
     const ObjectSpace nodes = list().space();
     for (const int element : list()) model_.push_back(element);
@@ -647,6 +647,7 @@ class LostListNodes : public LostShardsTest {
       if (scan.key().size() == sizeof kFirstNode) nodes.evict(scan.key());
     }
     lose_shards();
+    if (reopens) reopen();
     std::vector<int> found;
     EXPECT_THROW(list().for_each_sound([&](int element) { found.push_back(element); }), DataLost);
     EXPECT_TRUE(std::ranges::is_sorted(found) && std::ranges::includes(model_, found));
@@ -683,10 +684,20 @@ TEST_F(LostListNodes, InsertedElementsComeInTheirPlaces) {
   EXPECT_GT(found.size(), sound_pushed(3).size() + (kElements / 2));
 }
 
+TEST_F(LostListNodes, AListThatWasOpenBeforeTheLossMayStartInAnyWay) {
+  list().push_back(0);
+  for (int i = 1; i < kElements; ++i) list().push_back(100 * i), list().push_front(-100 * i);
+  const auto first = list().begin();
+  for (int i = 50; i > 0; --i) list().insert(std::next(first), (-100 * (kElements - 1)) + i);
+  list().pop_front();
+  const std::vector<int> found = sound_elements_after_loss();
+  EXPECT_TRUE(std::ranges::includes(found, sound_pushed(100)));
+}
+
 // It passes while the bug shows: these are reached only through their neighbours.
-TEST_F(LostListNodes, KnownBugElementsOfTheFrontAreNotFoundBetweenTwoLosses) {
+TEST_F(LostListNodes, KnownBugALaterOpeningFindsNoElementOfTheFrontBetweenTwoLosses) {
   for (int i = kElements; i > 0; --i) list().push_front(i);
-  EXPECT_LT(sound_elements_after_loss().size(), kElements / 3);
+  EXPECT_LT(sound_elements_after_loss(/*reopens=*/true).size(), kElements / 3);
 }
 
 }  // namespace
