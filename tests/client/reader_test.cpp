@@ -68,7 +68,7 @@ class ReaderTest : public testing::Test, private ReadSink {
  protected:
   static constexpr Duration kTrip = 50us;
 
-  ReaderTest() {
+  explicit ReaderTest(Duration timeout = 30s) : reader(*this, timeout) {
     reader.set_routes({.servers = {first.route(), second.route()}, .shards = {{2, {0, 1}}}});
   }
 
@@ -125,7 +125,7 @@ class ReaderTest : public testing::Test, private ReadSink {
 
   LoadedServer first{1};
   LoadedServer second{2};
-  Reader reader{*this};
+  Reader reader;
   Instant now = Clock::now() + 1h;
   Duration gap = 1ms;
   Duration first_trip = kTrip;
@@ -149,6 +149,27 @@ class ReaderTest : public testing::Test, private ReadSink {
 
   std::deque<Read> reads_;
 };
+
+class ReaderWithAShortTimeout : public ReaderTest {
+ protected:
+  static constexpr Duration kTimeout = 300ms;
+  ReaderWithAShortTimeout() : ReaderTest(kTimeout) {}
+};
+
+TEST_F(ReaderWithAShortTimeout, RepeatsALostReadInTimeThoughOneTripWasVeryLong) {
+  share_of_second(10);
+  // Its thread stalls, and finds the reply late. That also spends the budget for repeats.
+  const Read& stalled = start_read();
+  reader.poll(now += 1ms);
+  for (now += 200ms; !stalled.is_claimed(); reader.poll(now)) first.serve();
+  second.serve();
+  pass(20ms);
+
+  first.longest_request = 0;
+  const Read& lost = start_read();
+  pass(kTimeout / 2);
+  EXPECT_TRUE(lost.is_claimed());
+}
 
 TEST_F(ReaderTest, AllReadsLeaveAServerWithAQueueAndComeBackWhenItHasNone) {
   EXPECT_EQ(share_of_second(100), 0);

@@ -31,7 +31,6 @@ constexpr Duration kBulkGapWhenShared = 250us;
 constexpr Duration kSharedTime = 2ms;
 
 constexpr Duration kFirstRoundTrip = 1ms;
-constexpr Duration kLongestWait = 500ms;
 constexpr Duration kPatienceSlack = 80us;  // More than a timer tick takes from a virtual machine.
 constexpr Duration kPatiencePerLoad = 4us;
 
@@ -260,7 +259,7 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
   // Each retry doubles the wait, and a reply takes about a nanosecond for each byte ahead of it.
   const int retries =
       std::min<int>(request.reads.front()->retries.load(std::memory_order_relaxed), 16);
-  request.deadline = now + std::min(patience() * (1 << retries), kLongestWait) +
+  request.deadline = now + std::min(patience() * (1 << retries), owner_.longest_wait()) +
                      2 * Duration(bytes_in_flight_) +
                      (request.bulk ? kForcedHedgeTime : Duration{});
   used_slots_ |= 1U << slot;

@@ -40,6 +40,8 @@ class LinkOwner {
   virtual void reroute(Read& read, const Link* avoid) = 0;
   /// The later of `silent_since` for this link and for the read's other copy. It takes no lock.
   virtual Instant all_silent_since(const Read& read, const Link& link) const = 0;
+  /// No wait for a reply, or before a repeat, is longer.
+  virtual Duration longest_wait() const = 0;
 };
 
 struct LinkStats {

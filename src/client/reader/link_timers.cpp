@@ -20,11 +20,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kForgetTime = 10ms;
-// However long round trips have grown, a read then goes over a stream.
-constexpr Duration kLongestTimeOnDatagrams = 1s;
 constexpr std::uint8_t kNoMoreRetries = 16;
 constexpr Duration kSilenceToReport = 250ms;
-constexpr Duration kLongestPostponement = 500ms;
 
 }  // namespace
 
@@ -95,12 +92,12 @@ Instant Link::hedge_time(const Request& request, Instant now) {
   // With every copy silent, another try would only join a queue.
   const Instant since = owner_.all_silent_since(*request.reads.front(), *this);
   const Duration silence = request.sent - std::min(since, request.sent);
-  const Instant earliest = request.sent + std::min(3 * silence, kLongestPostponement);
+  const Instant earliest = request.sent + std::min(3 * silence, owner_.longest_wait());
   if (now < earliest) return std::min(earliest, now + std::max(kForcedHedgeTime, silence / 4));
   const int retries = std::min<int>(request.reads.front()->retries, 8);
   if (request.overdue || (retries == 0 && hedges_.try_spend())) return now;
   const Duration wait = std::max({kForcedHedgeTime, 2 * patience(), hedges_.time_to_loss()});
-  return now + std::min(wait * (1 << 2 * std::max(retries - 1, 0)), kLongestPostponement);
+  return now + std::min(wait * (1 << 2 * std::max(retries - 1, 0)), owner_.longest_wait());
 }
 
 // A late request is first overdue, then hedged as the budget allows, and at last forgotten.
@@ -131,7 +128,8 @@ void Link::hedge(Request& request, Instant now, Reads& to_reroute) {
     if (read->is_claimed()) continue;
     read->retain();
     read->retries.fetch_add(1, std::memory_order_relaxed);
-    if (now > read->started + kLongestTimeOnDatagrams) read->retries = kNoMoreRetries;
+    // However long round trips have grown, it then goes over a stream.
+    if (now > read->started + (2 * owner_.longest_wait())) read->retries = kNoMoreRetries;
     to_reroute.push_back(read);
     ++stats_.hedged_reads;
   }

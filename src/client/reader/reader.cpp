@@ -22,6 +22,8 @@ constexpr Duration kSeldom = std::chrono::microseconds(200);
 constexpr Duration kListLifetime = std::chrono::milliseconds(250);
 
 constexpr std::size_t kMostPrivateLinks = 128;
+constexpr Duration kLeastLongestWait = std::chrono::milliseconds(10);
+constexpr Duration kLongestWait = std::chrono::milliseconds(500);
 // For a thread that takes no turns, in the lanes of those that do.
 constexpr Pace kGuestsPace{.gather_time = std::chrono::microseconds(40)};
 constexpr Duration kSpillTime = std::chrono::milliseconds(2);
@@ -46,7 +48,10 @@ float random_fraction_at(Instant now, std::uint64_t salt) {
 
 }  // namespace
 
-Reader::Reader(ReadSink& sink) : sink_(sink), steering_salt_(random_id()) {
+Reader::Reader(ReadSink& sink, Duration timeout)
+    : sink_(sink),
+      longest_wait_(std::clamp<Duration>(timeout / 4, kLeastLongestWait, kLongestWait)),
+      steering_salt_(random_id()) {
   make_room_for_descriptors();
 }
 

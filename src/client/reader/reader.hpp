@@ -20,7 +20,8 @@ namespace farheap::client {
 
 class Reader final : private LinkOwner {
  public:
-  explicit Reader(ReadSink& sink);
+  /// A read that is lost is repeated, and at last goes over a stream, well within `timeout`.
+  explicit Reader(ReadSink& sink, Duration timeout = Duration::max());
 
   /// The first call comes before any read.
   void set_routes(const ReadRoutes& routes);
@@ -101,6 +102,7 @@ class Reader final : private LinkOwner {
 
   void reroute(Read& read, const Link* avoid) override;
   Instant all_silent_since(const Read& read, const Link& link) const override;
+  Duration longest_wait() const override { return longest_wait_; }
   Link* usual_link(const Read& read) const;
   Link* choose(const Read& read, const Link* avoid);
   Link* link_to(Copy& copy, std::size_t channel, LaneIndex lane, Instant now);
@@ -118,6 +120,7 @@ class Reader final : private LinkOwner {
   bool has_spilled(LaneIndex lane, Instant now);
 
   ReadSink& sink_;
+  const Duration longest_wait_;
   const std::uint64_t steering_salt_;
   std::vector<std::atomic<Pair*>> shards_;
   std::atomic<bool> may_open_private_links_{true};

@@ -40,7 +40,7 @@ void assign_key(std::string& to, std::string_view key) {
 }  // namespace
 
 Fetcher::Fetcher(CoreHeap& heap, Engine& engine)
-    : heap_(heap), engine_(engine), store_(engine.store()) {
+    : heap_(heap), engine_(engine), store_(engine.store()), reader_(*this, heap.timeout()) {
   for (client::LaneIndex lane = 0; lane <= client::kFirstKeptLane; ++lane) {
     lane_pollers_[lane].fetcher = this;
     lane_pollers_[lane].lane = lane;

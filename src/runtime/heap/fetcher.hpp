@@ -210,7 +210,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   Engine& engine_;
   Store& store_;
   const FetchPool::Reserve reserve_{engine_.fetches()};
-  client::Reader reader_{*this};
+  client::Reader reader_;
   /// The last is for all the kept lanes.
   std::array<LanePoller, client::kFirstKeptLane + 1> lane_pollers_;
   std::atomic<std::uint64_t> failure_serial_{0};
