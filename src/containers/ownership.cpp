@@ -188,6 +188,7 @@ void end_claims_patiently(std::vector<Claim>& waiting, const runtime::Catalog& c
     } catch (const Unavailable&) {
       yield();
     } catch (const std::exception& error) {
+      if (catalog.is_stopped()) return;  // After a handover or a takeover, owners free nothing.
       note_failed_free(waiting.back(), error);
       waiting.pop_back();  // A leak is the safe way to fail.
     }

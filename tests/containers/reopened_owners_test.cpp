@@ -1,4 +1,6 @@
 // An owner belongs to one opening of its heap, and frees nothing in a later one.
+#include <gmock/gmock.h>
+
 #include <array>
 #include <chrono>
 #include <latch>
@@ -59,6 +61,15 @@ TEST_F(ReopenedOwnersTest, AnEarlierOwnerIsNotStored) {
   EXPECT_THROW(fields.put(0, std::move(unique)), UsageError);
   EXPECT_THROW(heap().root<Shares>("shares").put(0, shared), UsageError);
   EXPECT_TRUE(object.exists());
+}
+
+TEST_F(ReopenedOwnersTest, OneOfALaterOpeningThatHasClosedSaysSo) {
+  heap().flush();
+  Heap later = take_over();
+  UniquePtr<int> unique = make_unique<int>(later, 0);
+  later.close();
+  EXPECT_THAT([&] { const Field field(std::move(unique)); },
+              ::testing::ThrowsMessage<UsageError>(::testing::HasSubstr("closed")));
 }
 
 TEST_F(ReopenedOwnersTest, AnEarlierShareCountsForNothing) {

@@ -70,6 +70,26 @@ class HandoverTraffic : public FaultTest {
   }
 };
 
+TEST_F(HandoverTraffic, AFreeThatItCutsShortFailsNoClose) {
+  start_and_open();
+  UniquePtr<ChainLink> chain;
+  std::vector<Ptr<ChainLink>> links;
+  for (int link = 0; link < 500; ++link) {
+    chain = make_unique<ChainLink>(heap(), ChainLink{std::move(chain)});
+    links.push_back(chain.get());
+  }
+  for (const Ptr<ChainLink> link : links) link.evict();
+  PauseGate sealed("handover.sealed");
+  auto next = std::async(std::launch::async, ask);
+  sealed.wait_until_reached();
+  auto ended = std::async(std::launch::async, [&] { const auto last = std::move(chain); });
+  ended.wait_for(100ms);
+  sealed.release();
+  ended.get();
+  next.get();
+  EXPECT_NO_THROW(heap().close());
+}
+
 TEST_F(HandoverTraffic, APushDuringTheLastFlushIsSavedOrRefused) {
   start_and_open();
   auto pushed = heap().root<Vector<int>>("pushed");

@@ -18,6 +18,8 @@ Opening opening_of(std::uint64_t heap) noexcept try {
 void check_not_void(const Claim& claim) {
   const Opening current = opening_of(claim.id.heap);
   if (current == claim.opening || current == kNotOpen) return;
+  // Pointers now lead to an older opening, which was fenced or inherited and never closed.
+  if (current < claim.opening) throw UsageError("this owning pointer's heap has been closed");
   throw UsageError(
       "this owning pointer is from an earlier opening of its heap, or from the parent of a fork, "
       "and so owns nothing; if no stored value owns its object, adopt that with "
