@@ -491,3 +491,14 @@ A model that wrote none of these changes read them, from 70600e23 to c6699976. I
 | `CgroupTest`, `MachineMemoryTest`, `RestoredIds`, `ServerWithDisk`, `StrayGuardTest`, `ElementRefTest`, `OwnersTest` | New paths, names or syntax. | As strict. Values and limits are the same. |
 
 Since that review, `Fencing.APlainOpenReplacesAnOwnerWhoseHostVanished` checks the first, and `farheap-chaos` replaces a paused owner by force, both in the forms that it proposed. `MovedFieldsTest` runs `std::move(owned.value())`.
+
+## Eased tests, restored
+
+A model that had made none of the earlier changes read each, and ran it. Its own changes to [the simulators](strict-checkers.md#restored) have had no second reader.
+
+| Test | What had changed | Now |
+|---|---|---|
+| `UnroutedNewcomers.*` | Six newcomers became three. | Both, after [a fix](bugs/six-unrouted-newcomers-condemn-the-old-servers.md). They cover `ACrowdOfUnroutedNewcomers*`, which is gone. |
+| `Repair.RacesWithWrites*` | It stopped requiring tombstones, since no ousted copy needs them there. | Right, but nothing then checked them beside a race. A second case has an ousted copy, and requires them on both members. |
+| `WaitingWrite.ThatCopiesALargeValue*` | The first guard was taken and used before the pause, since the saved value could be evicted. | The old test was wrong, and the three guards that need the fix were unchanged. The first change had left the outage, and is back in it. |
+| `tests/upgrade/run` | Seven old examples could fail to compile for any reason. | Every error must match that example's retired form. |

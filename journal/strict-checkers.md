@@ -22,15 +22,15 @@ Tying errors to faults first failed about one seed in 100, with no fault in sigh
 | What showed | Cause | What was done |
 |---|---|---|
 | A miss took over 300 ms. | The stand-in for a socket answered a repeated request twice, which real sealing refuses. The client took the second answer for a trip of 200 ms, and then waited 400 ms after the next loss. | The stand-in refuses it too. |
-| The same, in one later seed of about 10,000 | Not traced. The first guess, that a timeout takes three lost datagrams, was wrong in every seed that was. | One lost datagram counts as a fault. |
+| The same, in one later seed of about 10,000 | [One long trip, and then one lost datagram](bugs/one-lost-datagram-outlasts-a-short-timeout.md) | One loss was excused for a while. The reader is fixed, and it takes three again. |
 | An open took over 300 ms. | One commit of etcd in 300, and one sync in 200, is slow. | Those count as faults. |
 | An open after an exit waited for the dead owner. | For a while after a request for a handover, the leader lets an owner dial again. | It counts as a cause, for opens. |
 | A write in a full pool timed out. | The pool takes up to 3 s to find that it is full. | It counts as a cause. |
-| `count_distinct` timed out during an exit. | By reading, the writes to its temporary are held back. | An exit counts as a cause. |
+| `count_distinct` timed out during an exit. | [Another query held the lock of the IDs at the gate](bugs/query-beside-a-slow-exit-is-unavailable.md). | Any exit was an excuse for a while. None is now, and the bug is a known issue. |
 | A flush returned during an exit, after a dropped write had failed. | The exit had printed the report, and its status was 74. | The model waits for the status. |
-| A push beside a close threw `UsageError` about "a copy of an owning field". | By reading, its claim went with the heap. The type is right, and the text misleads. | The model asks only for the type. |
+| A push beside a close threw `UsageError` about "a copy of an owning field". | Not traced. A put with [a like error](bugs/pointer-of-a-closed-opening-is-called-earlier.md) was, and is fixed. | Any text passed for a while. It must again say that the heap is closed. |
 
-Two seeds passed the pool's limit just after a `swap` in a full pool. A swap's journal is on loan from the repair headroom, which the check did not allow for.
+Two seeds passed the pool's limit just after a `swap` in a full pool. A swap's journal is on loan from the repair headroom, which the check did not allow for. Every journal was then left out of the limit. Now only one is for which a server has lent room.
 
 ## The pool simulator
 
@@ -45,8 +45,8 @@ Five of 46,000 fresh seeds failed.
 
 | Seed | What happened | Verdict |
 |---|---|---|
-| `620001417` and `620007794`, with `--losses --disks` | An old value | A disk was old, its twin was destroyed, and `accept-loss` took it on trust: [a known issue](operators-word.md#old-disks). The manual puts that [outside the promises](../docs/reference/failures.md#with-disks), so after these failures the mode was changed to leave it out. |
-| `610001251 --losses` | A heap opened empty. | etcd went back to empty, both holders were destroyed, and the operator forgot them. No node knew the name, and the manual says that `server forget` [gives up what they held](../docs/reference/failures.md#coordinators-and-etcd). After this failure the mode was changed to leave that out. |
+| `620001417` and `620007794`, with `--losses --disks` | An old value | A disk was old, its twin was destroyed, and `accept-loss` took it on trust: [a known issue](operators-word.md#old-disks). The manual puts that [outside the promises](../docs/reference/failures.md#with-disks), and the mode left it out [for a while](#restored). |
+| `610001251 --losses` | A heap opened empty. | etcd went back to empty, both holders were destroyed, and the operator forgot them. No node knew the name, and the manual says that `server forget` [gives up what they held](../docs/reference/failures.md#coordinators-and-etcd). The mode left that out [for a while](#restored). |
 | `620001814 --losses --disks` | A server did not stop. | [Fixed](bugs/server-with-part-of-a-lost-shard-does-not-stop.md) |
 | `610011250 --clones` | One `DataLost` | Both members had died, and the owner was vouching for a displaced copy. The read came 0.1 ms after the record that made it whole was stored, which still said "lost". It fails at c13dd9c5, and on the old checker too. A [search of such histories](bugs/new-leader-leaves-a-vouched-shard-lost.md) found a cause that fits, which is fixed. |
 
@@ -58,6 +58,34 @@ Five of 46,000 fresh seeds failed.
 | `--disks --absences`, with `--clones`, `--forgets`, or that and `--accepts-losses` | 2,000 each |
 
 The program simulator ran 13,500 fresh seeds, about 2,000 in each of seven modes. Twelve failed, all as above. None lost a write that had returned.
+
+## Restored
+
+Both simulators had been eased after seeds failed. A model that had made none of those changes undid them, and ran fresh seeds.
+
+**`--losses`** has all of its faults again. With no excuse added, 5 of 6,000 seeds failed.
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 2 | [A server did not stop](bugs/server-with-part-of-a-lost-shard-does-not-stop.md). | Fixed. The simulated operator forgets the destroyed disk that the server names. |
+| 2 | [No node knew the heap](bugs/heap-that-every-node-has-lost-opens-empty.md). | A known issue, with a forced test |
+| 1 | [An old disk](operators-word.md#old-disks), after `accept-loss` | The same: `DiskWithNoTwin.KnownBug*` |
+
+At that rate a change of schedule would have failed about one run of CI in five, and invited a change of seed. So the simulator recognises those two histories, but only once the pool has waited 25 s for an operator, and
+[expects no more than each explains](../docs/internals/simulator.md#with-losses). That is weaker than the mode as first written, in those seeds alone. Of 12,000 more seeds, 27 met one, and `650005731 --losses --disks` failed: its log's
+last batch was damaged, which passes for a torn write and makes an old disk. The disk format said so, but the known issues did not. It now has a forced test, and is recognised for one second of saves.
+
+**The program simulator** failed one of 11,000 ordinary seeds with its three excuses undone. Its rare failures needed patched builds.
+
+| Build | Seeds | Failed | Causes |
+|---|---|---|---|
+| A timeout of 300 ms, no faults, 5% of datagrams lost, and every ending | 4,000 | 10 | Eight waits for the pool (four were traced, each to [the reader](bugs/one-lost-datagram-outlasts-a-short-timeout.md)), [a close after a handover](bugs/close-after-a-handover-reports-a-free.md), and one slow call |
+| The same, with the reader fixed | 4,000 | 3 | That close, and two slow calls |
+| That timeout, `--mix frame --exits` | 1,000 | 2 | The query beside an exit, and one slow call |
+| A full pool, and no faults | 2,000 | 1 | [A guarded write beside a reader](bugs/guarded-write-has-no-reserve.md), still open |
+
+The slow calls were a close and two puts into a full budget. Other calls took 100 to 230 ms beside them, which suggests the simulator's own stalls of threads. They were not traced further, and are not excused.
+Seed `630000895` no longer fails, even on a build of its commit, since a seed replays only on the very program that found it.
 
 ## farheap-chaos
 

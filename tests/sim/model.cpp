@@ -115,8 +115,9 @@ bool Model::is_current(Key key, const Value& value) {
   return holds(history(key), oldest_allowed(kLastOwner, key), {kLastOwner, 0}, digest_of(value));
 }
 
-void Model::take_back_saves(Key key) {
-  for (auto& [moment, entry] : history(key)) entry.saved = moment == Moment{};
+void Model::take_back_saves(Key key, Instant since) {
+  for (auto& [moment, entry] : history(key))
+    entry.saved = moment == Moment{} || (entry.saved && entry.saved_at < since);
 }
 
 void Model::excuse_until_overwritten(Key key, Instant struck_at) {

@@ -46,8 +46,8 @@ class Model {
   void observed_at_one_instant(const std::map<Key, std::string>& found, Instant from,
                                Instant until);
 
-  /// The next owner may find any value that the key has had.
-  void take_back_saves(Key key);
+  /// The next owner may find the key as if nothing had been saved after that time.
+  void take_back_saves(Key key, Instant since);
   /// Says that a fault may really have destroyed the key.
   void excuse_loss(Key key) { excused_.insert(key); }
   /// The same, but only until a write that was made after `struck_at` is saved.

@@ -12,6 +12,9 @@
 namespace farheap::sim {
 namespace {
 
+// A read waits longer after each loss, so this many can take it past a timeout of 300 ms.
+constexpr std::uint64_t kLossesToTimeOut = 3;
+
 std::uint64_t datagrams_lost() { return Machine::get().pool.network.datagrams_lost(); }
 
 template <class Kind>
@@ -31,8 +34,10 @@ void ProgramModel::fail(const std::string& what) {
 std::optional<ProgramModel::Result> ProgramModel::explain(const std::exception& error,
                                                           Instant began,
                                                           std::uint64_t losses) const {
+  const bool says_closed = is_a<Forked>(error) || absl::StrContains(error.what(), "closed") ||
+                           absl::StrContains(error.what(), "not open");
   if (is_a<HandedOver>(error) && run.is_asked_for_heap) return Result::kRefused;
-  if (is_a<UsageError>(error) && run.is_closing) return Result::kRefused;
+  if (is_a<UsageError>(error) && says_closed && run.is_closing) return Result::kRefused;
   if (is_a<UnseenFailure>(error) && dropped_call.was_in_force_since(began))
     return Result::kReported;
   if (is_a<PoolFull>(error) && full_pool.was_in_force_since(began)) return Result::kFailed;
@@ -41,9 +46,8 @@ std::optional<ProgramModel::Result> ProgramModel::explain(const std::exception& 
   const bool awaits_owner =
       absl::StrContains(error.what(), "cannot open") &&
       (outage.was_in_force_since(contested) || handover.was_in_force_since(contested));
-  // An exit holds writes back, and so whatever waits for one.
-  const bool may_time_out = run.is_exiting || outage.was_in_force_since(began) ||
-                            full_pool.was_in_force_since(began) || losses != 0 ||
+  const bool may_time_out = outage.was_in_force_since(began) ||
+                            full_pool.was_in_force_since(began) || losses >= kLossesToTimeOut ||
                             world_.slow_disk_until() >= began - kAftermath || awaits_owner;
   if ((is_a<Unavailable>(error) || is_a<OutcomeUnknown>(error)) && has_short_timeout &&
       may_time_out)

@@ -332,22 +332,47 @@ TEST_F(Disks, KnownBugTwoOldDisksPassWithTheirOldValues) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served, saved), "served");
 }
 
-TEST_F(Disks, KnownBugAnOldDiskWithNoTwinPassesOnAnOperatorsWord) {
-  start_with(6);
-  const std::size_t old = holder(0, 0);
-  const std::size_t twin = holder(0, 1);
-  const SimulatedDisk::Image image = sim.disk(old)->image();
-  put(0);
-  const Value saved = stored(old, 0);
-  black_out();
-  go_back(old, image);
-  sim.give_disk(twin);
-  power_up();
-  EXPECT_EQ(try_to_open(), Outcome::kUnavailable);
-  ASSERT_TRUE(sim.give_up_lost_disks());
-  ASSERT_TRUE(becomes_whole());
-  const Value served = stored(old, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served, saved), "served");
+class DiskWithNoTwin : public Disks {
+ protected:
+  using Image = SimulatedDisk::Image;
+
+  /// `spoil` gets a disk's images from before and after the last save, and gives what it comes back
+  /// with.
+  void expect_an_old_value(const std::function<Image(Image, Image)>& spoil) {
+    start_with(6);
+    world.run_for(2s);
+    const std::size_t old = holder(0, 0);
+    const std::size_t twin = holder(0, 1);
+    const Image before = sim.disk(old)->image();
+    const Value earlier = stored(old, 0);
+    put(0);
+    const Value saved = stored(old, 0);
+    black_out();
+    go_back(old, spoil(before, sim.disk(old)->image()));
+    sim.give_disk(twin);
+    power_up();
+    EXPECT_EQ(try_to_open(), Outcome::kUnavailable);
+    ASSERT_TRUE(sim.give_up_lost_disks());
+    ASSERT_TRUE(becomes_whole());
+    const Value served = stored(old, 0);
+    EXPECT_EQ(served, earlier);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served, saved), "served");
+  }
+};
+
+TEST_F(DiskWithNoTwin, KnownBugPassesOnAnOperatorsWordThoughItIsOld) {
+  expect_an_old_value([](Image before, const Image& /*after*/) { return before; });
+}
+
+TEST_F(DiskWithNoTwin, KnownBugPassesOnAnOperatorsWordThoughItsLastSaveIsDamaged) {
+  expect_an_old_value([](const Image& before, Image after) {
+    for (auto& [name, bytes] : after) {
+      const std::size_t old_bytes = before.contains(name) ? before.at(name).size() : 0;
+      if (name.starts_with("log") && bytes.size() > old_bytes)
+        bytes[bytes.find_last_not_of('\0')] ^= 1;
+    }
+    return after;
+  });
 }
 
 TEST_F(Disks, ADiskFromBeforeTheHeapDoesNotPassForAnEmptyHeap) {

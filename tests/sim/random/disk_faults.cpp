@@ -48,7 +48,8 @@ void Nemesis::black_out() {
 
 void Nemesis::take_image() {
   const std::size_t index = world_.below(simulation_.servers.size());
-  if (const SimulatedDisk* disk = simulation_.disk(index)) images_[index] = disk->image();
+  if (const SimulatedDisk* disk = simulation_.disk(index))
+    images_[index] = {disk->image(), world_.now()};
 }
 
 void Nemesis::spoil_disk() { spoil(world_.below(simulation_.servers.size()), world_.below(5)); }
@@ -58,7 +59,7 @@ void Nemesis::restore_recent_image() {
   const std::size_t index = world_.below(simulation_.servers.size());
   Owner* owner = workload_.current();
   if (simulation_.disk(index) == nullptr || owner == nullptr || owner->paused()) return;
-  images_[index] = simulation_.disk(index)->image();
+  images_[index] = {simulation_.disk(index)->image(), world_.now()};
   workload_.write_some(*owner);
   world_.after(world_.up_to(30ms), [this, index] {
     if (world_.one_in(2)) crash_owner();
@@ -73,21 +74,27 @@ void Nemesis::spoil(std::size_t index, std::uint64_t kind) {
       simulation_.disk(index) == nullptr || kind == 4 || !simulation_.can_lose(server->id());
   if (!try_doom(server->id())) return;
   has_destroyed_data_ = true;
-  server_with_old_disk_ = 0;
+  // Damage to what was synced in the last second can pass for a torn write.
+  const OldDisk with_torn_log{server->id(), world_.now() - 1s};
+  old_disk_ = {};
   if (empties) {
     world_.trace("FAULT: {} gets an empty disk", server_address(index));
     images_.erase(index);
     simulation_.give_disk(index);
   } else if (kind < 3 && images_.contains(index)) {
     world_.trace("FAULT: {} gets an old disk", server_address(index));
-    server_with_old_disk_ = server->id();
-    simulation_.spoil_disk(index, [&](SimulatedDisk& disk) { disk.restore(images_.at(index)); });
+    old_disk_ = {server->id(), images_.at(index).second};
+    simulation_.spoil_disk(index,
+                           [&](SimulatedDisk& disk) { disk.restore(images_.at(index).first); });
   } else if (world_.one_in(3)) {
     world_.trace("FAULT: the end of the log of {} is garbled", server_address(index));
+    old_disk_ = with_torn_log;
     simulation_.spoil_disk(index, &SimulatedDisk::garble_end_of_log);
   } else {
     world_.trace("FAULT: the disk of {} is damaged", server_address(index));
-    const char* files = world_.one_in(2) ? "log" : "shard";
+    const bool is_in_log = world_.one_in(2);
+    if (is_in_log) old_disk_ = with_torn_log;
+    const char* files = is_in_log ? "log" : "shard";
     simulation_.spoil_disk(index, [&](SimulatedDisk& disk) { disk.corrupt(files); });
   }
   world_.one_in(2) ? simulation_.start_server(index) : restart_later(index);

@@ -8,7 +8,7 @@ bool lasts(World& world, const std::function<bool()>& condition) {
 }
 
 ShardSet unchecked_on_old_disk(Simulation& simulation, const Nemesis& nemesis) {
-  const ServerNode* old = simulation.find_server(nemesis.server_with_old_disk());
+  const ServerNode* old = simulation.find_server(nemesis.old_disk().server);
   if (old == nullptr || !simulation.has_spoiled_disk()) return {};
   ShardSet shards = nemesis.destroyed_shards();
   std::erase_if(shards, [&](protocol::ShardIndex shard) { return !old->doubts(shard); });
@@ -27,7 +27,8 @@ bool expect_old_values(Simulation& simulation, const Nemesis& nemesis) {
     return false;
   const ShardSet shards = unchecked_on_old_disk(simulation, nemesis);
   for (const Key key : simulation.model.keys()) {
-    if (shards.contains(simulation.shard_of(key))) simulation.model.take_back_saves(key);
+    if (shards.contains(simulation.shard_of(key)))
+      simulation.model.take_back_saves(key, nemesis.old_disk().since);
   }
   return true;
 }

@@ -11,8 +11,8 @@ namespace farheap::sim {
 /// `Rollback.KnownBugAHeapThatEveryNodeHasLostOpensEmpty` shows that.
 bool has_lost_every_trace(Simulation& simulation, const Nemesis& nemesis);
 
-/// Lets the shards that are left only on an old disk go back to values that they once had, and
-/// returns whether there are any. `Disks.KnownBugAnOldDiskWithNoTwinPassesOnAnOperatorsWord` shows
+/// Lets the shards that are left only on an old disk lose the saves that it may lack, and
+/// returns whether there are any. `DiskWithNoTwin.KnownBug*` show
 /// it.
 bool expect_old_values(Simulation& simulation, const Nemesis& nemesis);
 

@@ -27,8 +27,13 @@ class Nemesis {
   void destroy_last_copies() { destroys_last_copies_ = true; }
   /// Those that this has left with no whole copy.
   const ShardSet& destroyed_shards() const { return destroyed_shards_; }
-  /// Zero unless the last disk that was spoiled went back to an image.
-  protocol::ServerId server_with_old_disk() const { return server_with_old_disk_; }
+  struct OldDisk {
+    protocol::ServerId server = 0;
+    /// It may lack what was saved from then on, and show no damage.
+    Instant since;
+  };
+  /// The last disk that was spoiled, if it went back to an image or its log was damaged.
+  const OldDisk& old_disk() const { return old_disk_; }
   void stop() { stopped_ = true; }
   std::uint64_t faults() const { return faults_; }
   /// Whether any server has lost what it held. Until then no power cut may call for an operator.
@@ -95,11 +100,11 @@ class Nemesis {
   std::uint64_t faults_ = 0;
   std::size_t racks_ = 0;
   bool stopped_ = false;
-  std::map<std::size_t, SimulatedDisk::Image> images_;
+  std::map<std::size_t, std::pair<SimulatedDisk::Image, Instant>> images_;
   bool has_destroyed_data_ = false;
   bool destroys_last_copies_ = false;
   ShardSet destroyed_shards_;
-  protocol::ServerId server_with_old_disk_ = 0;
+  OldDisk old_disk_;
 };
 
 }  // namespace farheap::sim
