@@ -8,4 +8,4 @@
 
 **Fix.** The model takes `PartlyDone::steps()` as the call's answer, so the count must be exact. Any other error must still change nothing, and either needs a fault in force. The manual's table lists the call.
 
-**Test.** The `erase_if` step of every map in the simulator. The four seeds replay only on the build that found them, and were not replayed.
+**Test.** The `erase_if` step of every map in the simulator. Three of the four seeds [replay on 0.5.0](farheap-program-sim.md).

@@ -10,6 +10,6 @@ So a later write was lost while an earlier one was kept. Handovers have no part 
 **Fix.** Both steps are made under the lock that gives out tickets.
 
 **Test.** `CacheLimitsTest.ClearDropsNoOverwriteThatFollowsANewEntryThatItKeeps` forces the race, and failed before.
-A seed replays only on the build that found it, so this one was not replayed. The race was found by reading, from its symptom.
+The race was found by reading, and [the seed's trace on 0.5.0](farheap-program-sim.md) later confirmed it.
 
 **Cost.** One more spin lock for each `clear`.
