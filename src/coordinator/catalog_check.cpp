@@ -88,6 +88,12 @@ bool CatalogCheck::may_have_missed_a_rollback() const {
   return !looks_new() && !most_witnesses_follow(*this);
 }
 
+bool CatalogCheck::has_heard_last_published_roll() const {
+  if (may_have_missed_a_rollback() || is_behind_note()) return false;
+  return heard.number >= stored.number ||
+         (heard.number + 1 == stored.number && last_roll_is_unpublished());
+}
+
 bool CatalogCheck::last_roll_is_unpublished() const {
   if (heard.number >= stored.number || is_behind_note()) return false;
   const auto follows = [&](const Server& one) { return one.shown_roll.term == term; };

@@ -34,6 +34,8 @@ struct CatalogCheck {
   ServerList missed() const;
   /// Whether too few witnesses have answered to show every rollback.
   bool may_have_missed_a_rollback() const;
+  /// Whether `heard` is sure to be as new as any roll on which a leader has gone on.
+  bool has_heard_last_published_roll() const;
   /// Whether too few witnesses took etcd's roll for its leader to have gone on.
   bool last_roll_is_unpublished() const;
   /// Whether the catalog has just the records that etcd had at the newest roll.

@@ -57,6 +57,7 @@ void Coordinator::link_closed(LinkId link, Instant now) {
   const auto node = links_.extract(link);
   if (node.empty()) return;
   awaiting_store_.erase(link);
+  awaiting_twins_.erase(link);
   Server* server = roster_.find(node.mapped().server);
   if (server != nullptr && server->link == link) roster_.disconnect(*server, now);
   if (leader_) leader_->link_closed(link);
@@ -210,9 +211,21 @@ bool Coordinator::join(LinkId id, Link& link) {
     return false;
   }
   const bool is_restarting = std::ranges::count(beat->fills, protocol::restarting_note()) > 0;
-  if (!is_restarting && roll != nullptr && refuse_if_followed(id, named, roll->number))
+  const std::uint64_t run = run_in(beat->fills);
+  if (!is_restarting && roll != nullptr && refuse_if_followed(id, named, run, roll->number))
     return false;
-  if (known != nullptr && known->audible && known->about.address != named.address) {
+  const bool has_twin =
+      known != nullptr && known->audible &&
+      (known->about.address != named.address || run_in(known->fills_of(0, 0)) != run);
+  // At one address that may be its former self, which has only just fallen silent.
+  if (has_twin && known->about.address == named.address) {
+    const auto [waiting, is_new] = awaiting_twins_.try_emplace(id, now_);
+    // It asks for nothing, but a host that has restarted resets the link.
+    if (is_new) actions_.send(known->link, protocol::WantRecord{});
+    if (!known->steadily_heard_since(waiting->second)) return false;
+  }
+  awaiting_twins_.erase(id);
+  if (has_twin) {
     refuse(id, named,
            {Verdict::kDenied, fmt::format("it has a copy of the disk of the server at {}; restart "
                                           "it with an empty `data_dir`",
@@ -271,11 +284,11 @@ void Coordinator::refuse(LinkId id, const protocol::ServerAddress& server,
 }
 
 bool Coordinator::refuse_if_followed(LinkId id, const protocol::ServerAddress& process,
-                                     std::uint64_t roll) {
+                                     std::uint64_t run, std::uint64_t roll) {
   // With a later roll than this leader's, it may have been briefed by another.
   if (!leader_ || roll > roll_call_.catalogs_number()) return false;
   const std::optional<std::string> successor =
-      successor_of(leader_->pool(), process, roll_call_.has_checked_catalog());
+      successor_of(leader_->pool(), process, run, roll_call_.has_checked_catalog());
   if (!successor) return false;
   Server& server = roster_.at(process.server);
   if (server.link == id) {
@@ -402,6 +415,7 @@ void Coordinator::tick(Instant now) {
 }
 
 Actions Coordinator::take_actions() {
+  for (const auto& [id, since] : std::map(awaiting_twins_)) read(id);
   if (election_.accepts_writes() && roll_call_.rivalry().gives_way(now_)) {
     election_.resign();
     end_term(kHasRival);
@@ -413,7 +427,8 @@ Actions Coordinator::take_actions() {
       // These joined before the records could be trusted, and must be sent none.
       for (const auto& [id, server] : roster_.servers()) {
         if (server.link == 0 || server.restarting) continue;
-        refuse_if_followed(server.link, {id, server.about.address}, server.shown_roll.number);
+        refuse_if_followed(server.link, {id, server.about.address}, run_in(server.fills_of(0, 0)),
+                           server.shown_roll.number);
       }
     }
     if (roll_call_.advance(pool)) leader_->review_servers();

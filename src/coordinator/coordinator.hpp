@@ -111,7 +111,8 @@ class Coordinator {
   void refuse(LinkId id, const protocol::ServerAddress& server, protocol::OperatorReply why,
               bool may_hide_heaps = false);
   /// Refuses a process that another with a copy of its disk has followed. Returns whether it has.
-  bool refuse_if_followed(LinkId id, const protocol::ServerAddress& process, std::uint64_t roll);
+  bool refuse_if_followed(LinkId id, const protocol::ServerAddress& process, std::uint64_t run,
+                          std::uint64_t roll);
   /// Why this coordinator seems to have been given another pool's settings, if it does.
   std::optional<std::string> reason_not_to_lead() const;
   void heartbeat(Server& server, protocol::Heartbeat heartbeat);
@@ -136,7 +137,9 @@ class Coordinator {
   std::optional<LastTerm> last_term_;
   std::map<LinkId, Link> links_;
   std::set<LinkId> awaiting_store_;  // Their servers cannot be judged until etcd has answered.
-  std::size_t fitness_ = 0;          // As of the last tick.
+  /// Joins that wait to see whether another process with their disk goes on, and since when.
+  std::map<LinkId, Instant> awaiting_twins_;
+  std::size_t fitness_ = 0;  // As of the last tick.
 };
 
 }  // namespace farheap::coordinator

@@ -9,6 +9,7 @@
 #include <string>
 #include <utility>
 
+#include "coordinator/briefed_runs.hpp"
 #include "coordinator/catalog.hpp"
 #include "coordinator/outdated_heaps.hpp"
 #include "coordinator/policy.hpp"
@@ -68,6 +69,7 @@ struct Pool {
   bool has_init = false;
   StrayCopies strays;
   UnknownHeaps unknown;
+  BriefedRuns briefed_runs;
   OutdatedHeaps outdated;
   SizeNotes sizes;
   /// Whether the servers that are up and staying lie in more than one failure domain.

@@ -80,6 +80,21 @@ bool rests_on_sleepers(const CatalogCheck& check, const Heap& heap) {
   return has_copies;
 }
 
+/// For a heap that the catalog lacked. Even a catalog that seems whole may have gone back, so one
+/// of the heap's own servers must show that it has dropped it.
+bool was_removed_long_ago(Pool& pool, const HeapRecord& record) {
+  const auto has_dropped = [&](const protocol::ServerAddress& named) {
+    const Server* server = pool.roster.find(named.server);
+    return server != nullptr && server->audible && server->reported && !server->restarting &&
+           server->report_on(record.heap) == nullptr;
+  };
+  const auto holders = std::ranges::count_if(pool.roster.servers(), [&](const auto& entry) {
+    return entry.second.report_on(record.heap) != nullptr;
+  });
+  return pool.unknown.were_removed(pool.catalog) && holders <= 1 &&
+         std::ranges::any_of(record.servers, has_dropped);
+}
+
 void remove_again(Pool& pool, Heap& heap) {
   pool.actions.events.push_back(
       fmt::format("heap {} had been removed before etcd or a disk went back, and is removed again",
@@ -128,7 +143,7 @@ Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered) {
   }
   if (known == nullptr && !pool.unknown.can_be_judged) pool.unknown.unjudged.insert(offered.heap);
   if (!offered.removed && (pool.strays.was_removed(offered.heap) ||
-                           (known == nullptr && pool.unknown.were_removed(pool.catalog)))) {
+                           (known == nullptr && was_removed_long_ago(pool, offered)))) {
     Heap& heap = pool.catalog.adopt(std::move(offered), pool.now);
     remove_again(pool, heap);
     return &heap;
@@ -157,7 +172,7 @@ void judge_unknown_heaps(const CatalogCheck& check, bool has_rebuilt_all) {
   for (const HeapId id : std::exchange(unknown.unjudged, {})) {
     Heap* heap = pool.catalog.find(id);
     if (heap == nullptr || heap->record.removed || check.etcd_went_back()) continue;
-    if (pool.strays.was_removed(id) || unknown.were_removed(pool.catalog))
+    if (pool.strays.was_removed(id) || was_removed_long_ago(pool, heap->record))
       remove_again(pool, *heap);
   }
 }

@@ -53,6 +53,7 @@ void Restarts::brief(Server& server) {
   pool_.catalog.store_draining(server, false);
   server.assigned.let_go = false;
   briefed_[server.id()] = {server.link};
+  pool_.briefed_runs.note_briefing(server);
   pool_.catalog.when_stored([this, id = server.id(), link = server.link] {
     const Server* same = pool_.roster.find(id);
     if (same != nullptr && same->link == link) send_briefing(*same);

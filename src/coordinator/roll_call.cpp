@@ -194,6 +194,9 @@ void RollCall::check_catalog(Pool& pool, bool thorough) {
   pool.domain_limit_bytes = catalog_check(pool).newest().note(Roll::Note::kDomainLimit);
   pool.two_domain_limit_bytes = catalog_check(pool).newest().note(Roll::Note::kTwoDomainLimit);
   const CatalogCheck check = catalog_check(pool);
+  // An old list would have the latest process end.
+  pool.briefed_runs.learn_from(check.has_heard_last_published_roll() ? heard_ : Roll{},
+                               pool.roster);
   pool.outdated = {};
   pool.outdated.learn_from(check.newest());
   if (!check.etcd_went_back() && !check.is_behind_note()) return judge_unknown_heaps(check, true);
@@ -305,6 +308,8 @@ void RollCall::stored(Pool& pool) {
     pool.strays.update(pool.roster, pool.catalog, pool.now);
     pool.strays.attach_to(offered_);
     pool.sizes.attach_to(offered_);
+    pool.briefed_runs.update(pool.roster);
+    pool.briefed_runs.attach_to(offered_);
     step_ = Step::kWitnessing;
   } else {
     return;

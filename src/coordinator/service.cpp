@@ -33,6 +33,7 @@ using transport::Endpoint;
 
 /// Enough for the first heartbeat of a server with 20,000 heaps.
 constexpr std::size_t kMaxMessageBytes = 16 * kMiB;
+constexpr std::size_t kMostBytesBeforeAPing = 4 * kKiB;
 
 /// Coordinators on different machines may all listen on one wildcard or loopback address.
 std::string name_of(const Endpoint& address) {
@@ -171,9 +172,12 @@ class Service::Driver {
     for (const Outgoing& outgoing : actions.sends) {
       const auto link = links_.find(outgoing.link);
       if (link == links_.end()) continue;
-      if (std::holds_alternative<protocol::OwnerPing>(outgoing.message) &&
-          link->second->host_answers()) {
-        machine_.host_acknowledged(outgoing.link);
+      if (std::holds_alternative<protocol::OwnerPing>(outgoing.message)) {
+        if (link->second->host_answers()) machine_.host_acknowledged(outgoing.link);
+        // Pings for a paused owner would pile up until its link stalled, and was closed.
+        const std::size_t waiting =
+            link->second->unacknowledged_bytes() + link->second->queued_bytes();
+        if (waiting > kMostBytesBeforeAPing && !servers_.contains(outgoing.link)) continue;
       }
       link->second->send(protocol::encode_control(outgoing.message));
     }

@@ -15,6 +15,12 @@ namespace farheap::protocol {
 
 inline constexpr ServerId kUncheckedNoteSource = UINT64_MAX - 3;
 inline constexpr ServerId kMissingNoteSource = UINT64_MAX - 4;
+inline constexpr ServerId kRunNoteSource = UINT64_MAX - 32;
+
+/// Tells this process from any other with the same disk, or a copy of it. Servers of 0.5 send none.
+inline FillReport run_note(std::uint64_t run) {
+  return {0, 0, run, kRunNoteSource, FillState::kDone};
+}
 
 /// The copy serves nothing until it has been compared.
 inline FillReport unchecked_note(HeapId heap, ShardIndex shard) {

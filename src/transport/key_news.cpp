@@ -11,7 +11,8 @@ namespace farheap::transport {
 std::optional<KeyNews> KeyNews::parse(std::string_view text) {
   std::istringstream words = plain_stream(std::string(text));
   KeyNews news;
-  if (!(words >> news.own_step >> news.latest.number >> news.latest.file >> news.is_confirmed))
+  if (!(words >> news.own_step >> news.latest.number >> news.latest.file >> news.latest.in_use >>
+        news.is_confirmed))
     return std::nullopt;
   for (std::string field, name; words >> field;) {
     words >> name;
@@ -30,8 +31,8 @@ std::optional<KeyNews> KeyNews::parse(std::string_view text) {
 }
 
 std::string KeyNews::to_text() const {
-  std::string text =
-      fmt::format("{} {} {} {:d}", own_step, latest.number, latest.file, is_confirmed);
+  std::string text = fmt::format("{} {} {} {} {:d}", own_step, latest.number, latest.file,
+                                 latest.in_use, is_confirmed);
   for (const std::string& secret : latest.secrets) text += " secret " + secret;
   for (const auto& [name, generations] : latest.tenants) {
     text += fmt::format(" tenant {} {} {}", name, generations.oldest, generations.newest);

@@ -21,6 +21,7 @@ struct KeyStep {
   std::uint64_t number = 0;
   std::string file;               ///< Its fingerprint.
   std::set<std::string> secrets;  ///< Their fingerprints.
+  std::string in_use;             ///< The one of those that nodes prove.
   std::map<std::string, Generations, std::less<>> tenants;
 };
 

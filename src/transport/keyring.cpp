@@ -112,6 +112,11 @@ void Keyring::catch_up_with_file() {
   if (read) take_if_later(*read);
 }
 
+bool Keyring::lacks_secret_in_use() const {
+  const std::lock_guard lock(mutex_);
+  return !of_file_.accepts({}, latest_.in_use);
+}
+
 std::string Keyring::news() const {
   const std::lock_guard lock(mutex_);
   return news_;

@@ -61,6 +61,9 @@ class Keyring {
 
   /// Takes its file's step, if that is later. For after a time in which nobody could ask it to.
   void catch_up_with_file();
+  /// Whether the pool has gone on to a secret that this node lacks, so that nobody can connect to
+  /// it.
+  bool lacks_secret_in_use() const;
   /// A `KeyNews`, as text.
   std::string news() const;
   /// Only for a step that is known to be this pool's.

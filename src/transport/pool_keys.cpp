@@ -216,7 +216,10 @@ PoolKeys PoolKeys::retired(const std::string& tenant) const {
 }
 
 KeyStep PoolKeys::describe() const {
-  KeyStep step{.number = step_, .file = fingerprint(), .tenants = tenants_};
+  KeyStep step{.number = step_,
+               .file = fingerprint(),
+               .in_use = in_use().fingerprint(),
+               .tenants = tenants_};
   for (const Credentials& secret : accepted({})) step.secrets.insert(secret.fingerprint());
   return step;
 }

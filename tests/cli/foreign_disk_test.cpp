@@ -115,5 +115,51 @@ TEST_F(ForeignDisks, AServerEndsOnceACopyOfItsDiskHasTakenItsPlace) {
   expect_filled(200);
 }
 
+/// The third server says that it is at the first one's address.
+class CopiedSettings : public ForeignDisks {
+ protected:
+  static constexpr std::size_t kTwin = 2;
+
+  cluster::ClusterOptions pool_options() const override {
+    cluster::ClusterOptions options = ForeignDisks::pool_options();
+    options.before_launch = [first = std::make_shared<std::string>()](cluster::Launch& launch) {
+      if (launch.kind != NodeKind::kServer) return;
+      if (launch.index == 0) *first = launch.address;
+      if (launch.index == kTwin) launch.command.push_back("--advertise=" + *first);
+    };
+    return options;
+  }
+
+  void pause_the_first_and_copy_its_disk() {
+    fill(10);
+    close_heap();
+    pool().pause(NodeKind::kServer, 0);
+    std::filesystem::copy(pool().data_dir(0), pool().data_dir(kTwin));
+  }
+};
+
+TEST_F(CopiedSettings, ATwinWaitsWhileTheFirstIsHeard) {
+  pause_the_first_and_copy_its_disk();
+  pool().resume(NodeKind::kServer, 0);
+  pool().wait_until_healthy();
+  pool().add_server();
+  EXPECT_TRUE(logs(kTwin, "it has a copy of the disk"));
+}
+
+TEST_F(CopiedSettings, TheFirstEndsOnceItsTwinHasBeenBriefedEvenUnderAnotherLeader) {
+  pause_the_first_and_copy_its_disk();
+  const auto epoch = [&] { return farheap({"heap", "show", "test", "--json"}).json()["epoch"]; };
+  const nlohmann::json before = epoch();
+  pool().add_server();
+  // With no owner and no spare server, only a briefing changes the record.
+  ASSERT_TRUE(eventually([&] { return epoch() > before; }));
+  pool().kill(NodeKind::kServer, kTwin);
+  pool().kill(NodeKind::kCoordinator, 0);
+  pool().restart(NodeKind::kCoordinator, 0);
+  pool().resume(NodeKind::kServer, 0);
+  ASSERT_TRUE(logs(0, "has taken its place"));
+  EXPECT_TRUE(eventually([&] { return pool().exit_status(NodeKind::kServer, 0) > 0; }));
+}
+
 }  // namespace
 }  // namespace farheap::testing

@@ -338,6 +338,24 @@ TEST_F(Rotation, AServerThatStartsWithAnOldFileRefusesARetiredSecret) {
   expect_only_the_new_key_at(NodeKind::kServer, 1);
 }
 
+TEST_F(Rotation, AServerThatLacksTheSecretInUseCountsForNothingUntilItsFileIsCopied) {
+  copy(pool().secret_file(), scratch("old.secret"));
+  step({"key", "rotate"});
+  step({"key", "switch"});
+  pool().kill(NodeKind::kServer, 1);
+  copy(scratch("old.secret"), file_of(NodeKind::kServer, 1));
+  pool().restart(NodeKind::kServer, 1);
+  ASSERT_TRUE(eventually([&] {
+    return contents_of(pool().log_file(NodeKind::kServer, 1))
+               .find("a secret that this server lacks") != std::string::npos;
+  }));
+  const auto servers_up = [&] { return farheap({"status", "--json"}).json()["servers_up"]; };
+  EXPECT_TRUE(eventually([&] { return servers_up() == pool().count(NodeKind::kServer) - 1; }));
+  copy(pool().secret_file(), file_of(NodeKind::kServer, 1));
+  wait_for_health();
+  EXPECT_EQ(servers_up(), pool().count(NodeKind::kServer));
+}
+
 TEST_F(Rotation, ACoordinatorThatIsNotListedHoldsUpTheNextStep) {
   wait_for_health();
   const std::string name = nlohmann::json::parse(pool().status().json)["leader"];

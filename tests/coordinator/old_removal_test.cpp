@@ -110,6 +110,21 @@ TEST_F(OldRemoval, IsNotAssumedOfAHeapOnForgottenServersUnderAnyLaterLeader) {
   EXPECT_FALSE(record(heap).removed);
 }
 
+TEST_F(OldRemoval, IsNotAssumedOfAHeapWhoseServersTheLeaderHasNeverHeardOf) {
+  remove_long_ago();
+  const ServerId first = add_server();
+  const ServerId second = add_server();
+  HeapRecord late = image.records.at(heap);
+  late.servers = {{first, server(first).about.address}, {second, server(second).about.address}};
+  for (protocol::Shard& shard : late.shards) shard.members = {{first}, {second}};
+  for (const ServerId id : {first, second}) server(id).obey(protocol::RecordUpdate{late});
+  server(second).state = ModelServer::State::kPaused;
+  run_for(1s);
+  server(second).state = ModelServer::State::kRunning;
+  run_for(2s);
+  EXPECT_EQ(look_up(), Verdict::kOk);
+}
+
 // Expected to fail: journal/bugs/old-disk-brings-back-a-removed-heap.md.
 TEST_F(OldRemoval, KnownBugIsUndoneByAnOldDiskOnceEtcdHasBeenRebuilt) {
   remove_long_ago();

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <utility>
 
+#include "base/random_id.hpp"
 #include "farheap/errors.hpp"
 #include "server/net/time_slicer.hpp"
 
@@ -45,7 +46,7 @@ ControlLink::ControlLink(Holdings& holdings, const std::vector<transport::Addres
       on_message_(std::move(on_message)),
       holdings_(holdings),
       archive_(holdings.archive()),
-      reporter_(holdings, forwarded),
+      reporter_(holdings, forwarded, random_id()),
       heartbeat_(loop_, [this] { beat_on_time(); }),
       early_heartbeat_(loop_, [this] {
         early_wanted_ = false;
@@ -176,6 +177,8 @@ void ControlLink::tell_key_news(Link& link) {
 }
 
 void ControlLink::dial(Link& link) {
+  if (keyring_.lacks_secret_in_use()) keyring_.catch_up_with_file();
+  if (keyring_.lacks_secret_in_use()) return link.redial.start_after(kRedialPause);
   transport::Connection::Handlers handlers{
       .on_open = [this, &link] { join(link); },
       .on_frame =
@@ -224,7 +227,10 @@ void ControlLink::lose(Link& link, const std::string& why) {
 
 void ControlLink::check_life(Link& link) {
   if (!link.joined) return;
-  if (++link.silent_beats >= kHungAfterBeats) {
+  if (keyring_.lacks_secret_in_use()) {
+    // Nobody could read its copies, so they must not be counted.
+    lose(link, "the pool uses a secret that this server lacks; copy the new secret file here");
+  } else if (++link.silent_beats >= kHungAfterBeats) {
     link.has_hung = true;
     lose(link, "it does not answer");
   } else if (link.gate.held_count() > kMostHeldMessages) {

@@ -340,6 +340,11 @@ bool Worker::host_answers(ConnectionId connection) {
   return link != links_.end() && link->second.connection->host_answers();
 }
 
+bool Worker::host_owes_answer(ConnectionId connection) {
+  const auto link = links_.find(connection);
+  return link != links_.end() && link->second.connection->unacknowledged_bytes() != 0;
+}
+
 bool Worker::congested(ConnectionId connection) {
   const auto link = links_.find(connection);
   return link != links_.end() && link->second.connection->queued_bytes() > kCongestedBytes;

@@ -94,6 +94,7 @@ class Worker final : private Outputs {
                                                     const Owner& owner) override;
   void mark_irreplaceable(ConnectionId connection) override;
   bool host_answers(ConnectionId connection) override;
+  bool host_owes_answer(ConnectionId connection) override;
   bool congested(ConnectionId connection) override;
   std::uint64_t received_bytes(ConnectionId connection) override;
   void serve_reads() override;

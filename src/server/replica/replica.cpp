@@ -209,6 +209,8 @@ void Replica::probe_owners_host(const protocol::OwnerPing& ping) {
       continue;
     if (outputs_.host_answers(connection)) {
       outputs_.tell_coordinators(ping);
+      // The kernel keeps asking by itself, and more would only pile up until the stream stalled.
+      if (outputs_.host_owes_answer(connection)) continue;
       // It answers no request, so every release ignores it.
       outputs_.send(connection, protocol::encode(protocol::DataReply{0, protocol::Acknowledged{}}));
     }
