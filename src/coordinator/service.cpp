@@ -116,6 +116,7 @@ class Service::Driver {
   /// With thousands of heaps in repair, a tick can take longer than the interval of its walks.
   void tick() {
     const Duration before = thread_cpu_time();
+    follow_most_servers_keys();
     machine_.tick(Clock::now());
     const Duration spent = thread_cpu_time() - before;
     if (spent >= kTickInterval) machine_.rest_until(Clock::now() + (3 * spent));
@@ -187,7 +188,6 @@ class Service::Driver {
     if (actions.pool_to_note) note([this, id = *actions.pool_to_note] { memo_.save_pool(id); });
     if (actions.servers_to_note) {
       noted_servers_ = actions.servers_to_note->size();
-      follow_most_servers_keys();
       note([this, servers = std::move(*actions.servers_to_note)] { memo_.save(servers); });
     }
     if (const auto number = actions.roll_number_to_note)
@@ -200,12 +200,13 @@ class Service::Driver {
 
   void hear_key_news(LinkId link, const transport::KeyNews& news) {
     if (news.is_confirmed) keyring_.hear(news.latest);
-    key_poll_.note(link, news.latest);
+    key_poll_.note(link, news.latest, Clock::now());
     follow_most_servers_keys();
   }
 
   void follow_most_servers_keys() {
-    if (const auto* step = key_poll_.winner(std::max(servers_.size(), noted_servers_)))
+    if (const auto* step =
+            key_poll_.winner(std::max(servers_.size(), noted_servers_), Clock::now()))
       keyring_.hear(*step);
   }
 

@@ -1,8 +1,10 @@
 // Rotates the keys of a real pool with disks, while a program checks every answer.
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 
 #include <array>
+#include <fstream>
 #include <future>
 #include <limits>
 #include <set>
@@ -305,6 +307,40 @@ TEST_F(Rotation, CoordinatorsWithOldFilesFollowMostServersAfterEveryNodeHasResta
     pool().restart(kind, index);
   });
   for (const std::size_t index : {0, 1}) expect_only_the_new_key_at(NodeKind::kCoordinator, index);
+}
+
+class RotationAfterAPowerCut : public Rotation {
+ protected:
+  /// Only one server and one coordinator return, each with that file.
+  void return_with(const fs::path& servers_file, const fs::path& coordinators_file) {
+    for_each_node([&](NodeKind kind, auto index) { pool().kill(kind, index); });
+    copy(servers_file, file_of(NodeKind::kServer, 0));
+    copy(coordinators_file, file_of(NodeKind::kCoordinator, 0));
+    for (const NodeKind kind : {NodeKind::kCoordinator, NodeKind::kServer}) pool().restart(kind, 0);
+  }
+};
+
+TEST_F(RotationAfterAPowerCut, ACoordinatorWithAnOldFileFollowsTheOnlyServer) {
+  copy(pool().secret_file(), scratch("old.secret"));
+  step({"tenant", "rotate", "default"});
+  give_program_its_new_key();
+  step({"tenant", "retire", "default"});
+  return_with(pool().secret_file(), scratch("old.secret"));
+  expect_only_the_new_key_at(NodeKind::kCoordinator, 0);
+}
+
+// Expected to fail: journal/bugs/moved-server-retires-this-pools-keys.md.
+TEST_F(RotationAfterAPowerCut,
+       KnownBugACoordinatorFollowsTheOnlyServerThoughItsFileIsAnotherPools) {
+  copy(pool().secret_file(), scratch("other.secret"));
+  const auto others =
+      transport::PoolKeys::load(pool().secret_file()).rotated("default").retired("default");
+  others.replace(scratch("other.secret"));
+  std::ofstream(scratch("other.key")) << others.newest_key("default").to_text();
+  return_with(scratch("other.secret"), pool().secret_file());
+  ASSERT_TRUE(eventually([&] { return accepts(NodeKind::kCoordinator, 0, scratch("other.key")); }));
+  const bool is_accepted = accepts(NodeKind::kCoordinator, 0, pool().key_file());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accepted), "is_accepted");
 }
 
 TEST_F(Rotation, AServerWithAnotherPoolsLaterFileRetiresNothing) {
