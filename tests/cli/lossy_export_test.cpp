@@ -176,5 +176,21 @@ TEST_F(LossyExport, WhatItsImportWritesIsSound) {
   EXPECT_THAT(open_small_heap("copy").root_names(), ::testing::IsEmpty());
 }
 
+// It passes while the bug shows: journal/bugs/rewritten-key-in-an-import-is-lost-to-agents.md.
+TEST_F(LossyExport, KnownBugItsImportRefusesAgentsForKeysThatWereWrittenAgain) {
+  store_and_lose_shards();
+  copy("test", "copy");
+  Heap open = open_small_heap("copy");
+  for (int key = 0; key < kKeys; ++key) open.root<Numbers>("map").put(key, 7);
+  open.close();
+
+  open = open_small_heap("copy");
+  const auto map = open.root<Numbers>("map");
+  const auto read_parts = [&] {
+    for (int key = 0; key < kKeys; ++key) EXPECT_EQ(read_part(map, key, 0, 1), "\x07");
+  };
+  EXPECT_THROW(read_parts(), DataLost);
+}
+
 }  // namespace
 }  // namespace farheap::testing::lossy_export
