@@ -502,3 +502,28 @@ A model that had made none of the earlier changes read each, and ran it. Its own
 | `Repair.RacesWithWrites*` | It stopped requiring tombstones, since no ousted copy needs them there. | Right, but nothing then checked them beside a race. A second case has an ousted copy, and requires them on both members. |
 | `WaitingWrite.ThatCopiesALargeValue*` | The first guard was taken and used before the pause, since the saved value could be evicted. | The old test was wrong, and the three guards that need the fix were unchanged. The first change had left the outage, and is back in it. |
 | `tests/upgrade/run` | Seven old examples could fail to compile for any reason. | Every error must match that example's retired form. |
+
+## With the last fixes for 0.6
+
+A model that wrote none of these changes read them, from 8ff85b12 to e0157b85. It also repeated most of the new tests that race threads or lose shards, on two busy cores and with no sanitizer. None failed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `FlippedBit*`, `FlippedRecordBit*` | One bit must be corrected, where it had to end the server. The death tests flip two. | Stricter. Nothing flips two bits in a table's range or a container's name. |
+| `CopyThatMakesWay.*`, `StalledTakeover.*`, `TwoPoolsWithNoIdentity.*` | The old expected failure's history must now end well. A harder one is the expected failure. | Stricter. |
+| `LostRecords.KnownBugAListEndsAtItsFirstLostNode`, now `LostListNodes.*` | They use `for_each_sound`. | Stricter for that call. **Weaker:** no test requires that a plain loop throws at a lost node in the middle. |
+| `Domains.KnownBugAnOverfullPool*` | Only its name. | As strict. `TwoRacks.*` has the fixed part. |
+| `ReadInGroupTest.ThrowsNothingWhateverChangesWhileItWaits`, now `OvertakenBodyTest.*` | Two of its three bodies are no longer `noexcept`. No run may see a mix. | Stricter on answers. **Weaker, since that read can end the process again.** It had also lost its check of the last sum, which is back. |
+| `ClearDropsNoOverwriteThatFollowsANewEntryThatItKeeps` | None, but its computation now waits before `hold_tickets`. | As strict, with `...ALargePutThatItKeeps`, which still waits there. |
+| `LossOfUndoBlocks.AStream*` | They required the loss of all after a lost block. Now just that block's elements must throw. | Stricter. |
+| `UnroutedNewcomers.*`, `Repair.RacesWithWrites*`, `WaitingWrite.ThatCopiesALargeValue*`, `tests/upgrade/run` | [Restored](#eased-tests-restored). | Stricter. The first has every fault of `ACrowdOfUnroutedNewcomers*`, and asks for more. |
+| `RotationWithABareUser.OneThatIsSlowToReturnIsNamed` | Its user now answers during `retire`. | As strict. A second test has the user that does not. |
+| `Simulation::forget_the_dead` | It waits a second, and runs `accept-loss` if two servers are dead and the leader holds the heap back. | As strict on data: the audit excuses nothing for it. The wait comes after the last fault. It does not check that the leader was right to ask. |
+| `--losses`: its faults, and `known_bugs.cpp` | Two kinds of fault are back, and the two known issues that they reach are recognised. | Stricter than at 8ff85b12, which left those faults out. **Weaker than the mode as first written:** a heap with no trace gets no audit, and saves that an old disk lacks may go. That was widened to a second of a damaged log after a seed failed. Each needs a destroyed last copy and 25 s of waiting. |
+| `await_restarts` | The operator forgets again a disk that a stopping server names. | As strict: the limit is still 120 s, and it applies only to destroyed shards. |
+| The simulator's limit, and the program simulator's model | A journal counts unless a loan covers it. Three excuses are gone. | Stricter. One of 11,000 fresh seeds of the program simulator failed, so another compiler's schedules can fail. |
+| `dead-machine-passes-for-a-paused-owner` | It waits 40 s for rare probes, not 70, and then goes on if the socket is full. | **Slightly weaker:** on an old kernel, a late fill can give "held" where it gave "skipped". From Linux 6.15 on it cannot show the bug. |
+| Nine folders of `tests/known_bugs` | Removed, with their fixes. | Each has an ordinary test. `QueryMemoryTest.ALongList` has 100,000 values for 300,000, and `TheOldValueIsKeptOnlyIfAFieldLeavesIt` counts copies, with no outage. A narrower `moved-server-retires-this-pools-keys` is an expected failure. |
+| `.ci/run upgrade` | It is now part of a whole run. | Stricter, but skipped where no network namespace can be made. |
+
+`PingedOwner.HasNoPingsPiledUpOnItsConnections` stops waiting for answers after 60 s and does not count them, so on a very slow build it checks less.

@@ -5,10 +5,10 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 
 | Verdict | Rows | Meaning |
 |---|---|---|
-| fixed | 57 | The fix and its test are in the repository. |
-| open | 58 | It is known to happen, in whole or in part. |
+| fixed | 61 | The fix and its test are in the repository. |
+| open | 61 | It is known to happen, in whole or in part. |
 | not reproduced | 6 | It was tried, and did not show. |
-| not yet examined | 80 | Nobody has tried to show or fix it since 0.5.0. |
+| not yet examined | 73 | Nobody has tried to show or fix it since 0.5.0. |
 | needs a feature | 25 | Only a new call, format or service would end it. |
 | impossible | 16 | No fix can end it while the other promises hold. Some could be narrowed. |
 
@@ -56,8 +56,8 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | B7 | Old data if etcd and the leader's note are both old | open | The fix would stop small pools for an operator, and was not built. | [journal](operators-word.md) |
 | B8 | A shard is lost though a paused copy has most of it | needs a feature | It takes a read that may be stale. | [journal](ousted-copies.md) |
 | B9 | A corrupt unsaved overwrite costs the saved value | impossible | Only the dead knew which value was saved. | [bug](bugs/unchecked-substitute-is-not-waited-for.md) |
-| B10 | A lost shard takes sound data with it | not yet examined | Mirrors are still placed only at an opening. | [manual](../docs/reference/failures.md#what-a-lost-shard-can-take-with-it) |
-| B11 | `accept-loss` can tear a group on two servers | not yet examined | No fix was tried. | [journal](groups-in-doubt.md) |
+| B10 | A lost shard takes sound data with it | open | Narrowed. Mirrors lie in partners, a sort's copy loses only its lost blocks, and `for_each_sound` reads on in a list. Tests show what is left. | [test](../tests/faults/lost_records_test.cpp) |
+| B11 | `accept-loss` can tear a group on two servers | open | A test shows it, and no more was tried. | [test](../tests/runtime/group_journal_test.cpp) |
 | B12 | A server whose shards fit nowhere stops anyway | not yet examined | No fix was tried. | [journal](stopping.md) |
 | B13 | No repair without a leader | impossible | Two repairs with no one authority could disagree. | [journal](coordinator.md) |
 | B14 | Cold objects are never checked | needs a feature | It takes a background scrub. | [manual](../docs/internals/protocol.md#corruption) |
@@ -152,7 +152,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | G2 | The same, if a repair's target dies | impossible | The dead server may have acknowledged it. | [manual](../docs/reference/failures.md#servers-and-programs) |
 | G3 | A shard is lost if its owner ends with both members | impossible | Only those three knew of its last write. | [bug](bugs/whole-copy-is-not-used-after-its-owner-ends.md) |
 | G4 | Mirrors are only best effort | open | Narrowed: they lie in partners, which the pool keeps apart. | [bug](bugs/rolling-restart-puts-all-mirrors-on-two-servers.md) |
-| G5 | A group can be torn after `accept-loss` | not yet examined | As B11. | [journal](groups-in-doubt.md) |
+| G5 | A group can be torn after `accept-loss` | open | As B11. | [journal](groups-in-doubt.md) |
 | G6 | An exit in a `noexcept` visitor loses a write | fixed | The old value is copied. A pipeline's destructor is under A6 and C8. | [bug](bugs/exit-in-noexcept-visitor-loses-earlier-write.md) |
 | G7 | A failed `rearrange` may apply | impossible | As F11. | [bug](bugs/rearrange-throws-but-is-applied.md) |
 | G8 | An old note gives stale data | open | As B7. | [journal](operators-word.md) |
@@ -177,8 +177,8 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | J2 | A key's excuse never ends | fixed | It ends at a saved overwrite. A mended copy no longer counts, and a scan is excused only by a key that it had yet to give. | [test](../tests/sim/model.cpp) |
 | J3 | The audit skips keys that were ever corrupt | fixed | Every key with a sound copy must be mended and equal. | [test](../tests/sim/audit.cpp) |
 | J4 | A seed that loses a shard skips most checks | fixed | The other shards' copies are audited, and all space must return. Counts need every shard. | [test](../tests/sim/audit.cpp) |
-| J5 | Some fresh seeds fail | open | About one in 1,000 with `--forgets`, and one full pool in 350. | [manual](../docs/internals/simulator.md) |
-| J6 | The simulator plays the operator freely | fixed | A shard may wait for `accept-loss` only if it has lost a copy. `pool init` needs a restored etcd or a lost server. | [test](../tests/sim/disks.cpp) |
+| J5 | Some fresh seeds fail | open | With `--losses`, about one in 450 meets a known issue, and is counted apart. Rare seeds with `--forgets` or a full pool fail. | [journal](strict-checkers.md#restored) |
+| J6 | The simulator plays the operator freely | fixed | A shard may wait for `accept-loss` only if it has lost a copy, or two servers were dead when etcd went back. `pool init` needs a restored etcd or a lost server. | [test](../tests/sim/disks.cpp) |
 | J7 | It does not time misses | not yet examined | No check was added. | [test](../tests/sim/audit.cpp) |
 | J8 | Chaos drops time bounds after a second fault | not yet examined | Its checker is unchanged. | [test](../apps/farheap-chaos/check/check_outcomes.cpp) |
 | J9 | It bounds only reads to 5 s | not yet examined | The same. | [test](../apps/farheap-chaos/check/check_outcomes.cpp) |
@@ -205,7 +205,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 |---|---|---|---|---|
 | N1 | A flipped bit ends a server with a last copy | fixed | Every bit that it used to end for is corrected. | [bug](bugs/flipped-bit-in-a-tail-or-a-shards-state.md) |
 | N2 | A repeated serial number frees a live object | fixed | As A17. | [bug](bugs/worn-field-is-stored-twice-and-frees-a-held-object.md) |
-| N3 | A map from 0.3 can hold a key twice | not yet examined | No fix was tried. | [bug](bugs/upgrade-hides-keys-with-empty-part.md) |
+| N3 | A map from 0.3 can hold a key twice | open | A test shows it. Nothing says which entry is newer. | [bug](bugs/upgrade-hides-keys-with-empty-part.md) |
 | N4 | An old-style `std::equal_to` is ignored | fixed | It is refused, by its base or by its `std::hash`. | [bug](bugs/old-style-equal-to-is-ignored.md) |
 | N5 | A new secret's mark passes for `pool init` | open | Only if `pool init` ran on another machine. | [bug](bugs/first-start-mark-outlives-a-pool-on-a-copy.md) |
 | N6 | A reference to an element misses later writes | open | To refuse it would refuse `f(v[i])` too. | [journal](proxies.md) |
@@ -257,7 +257,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 
 | ID | What | Verdict | Why | See |
 |---|---|---|---|---|
-| T1 | The simulator's excuse for `DataLost` was widened | not yet examined | As J1. | [journal](changed-tests.md) |
+| T1 | The simulator's excuse for `DataLost` was widened | fixed | As J1. | [journal](changed-tests.md) |
 | T2 | A test of a corrupt tail came to require the loss | impossible | As G1. | [journal](changed-tests.md) |
 | T3 | Guarded writes in a paused pool came to throw | open | As K10. The old tests are not back. | [bug](bugs/guarded-write-has-no-reserve.md) |
 | T4 | A crashed heap came to keep its room | fixed | The old test is back, unchanged. K9 has the rest. | [bug](bugs/crashed-heap-keeps-its-credit.md) |
@@ -288,7 +288,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | T29 | Many small maps got an early `PoolFull` | not yet examined | As S13. | [journal](build-time.md) |
 | T30 | A full pool gave `Unavailable` with no fault | open | It still can, if a reader has waited 450 ms. Otherwise the write waits while the leader makes room. | [bug](bugs/guarded-write-has-no-reserve.md) |
 | T31 | The test of a loan beside a repair skipped some runs | fixed | As K3. It is now an ordinary test. | [bug](bugs/loan-and-repair-wait-for-each-other.md) |
-| T32 | Fixed seeds shift with any change | open | Two open bugs still have only a seed, which is skipped if it passes. | [test](../tests/sim/CMakeLists.txt) |
+| T32 | Fixed seeds shift with any change | fixed | Forced histories have replaced the seeds of open bugs. | [test](../tests/sim/hazards/) |
 | T33 | Tests of budgets, credit and prefetching failed at times | not yet examined | The library was changed for 0.5.0, and their rates were not measured again. | [journal](changed-tests.md) |
 
 ## The known issues of 0.5.0
