@@ -334,7 +334,7 @@ void Catalog::enqueue(std::string key, std::string value) {
 }
 
 void Catalog::when_stored(std::function<void()> done) {
-  if (stored_ == queued_) {
+  if (all_published()) {
     done();
   } else {
     waiters_.emplace_back(queued_, std::move(done));

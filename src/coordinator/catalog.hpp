@@ -90,6 +90,7 @@ struct Heap {
   std::optional<Instant> deposed_told_at;  // When that link's owner was sent its fencing.
   Streak taker_requests;            // The new owner has no link here while the last is being told.
   Streak host_answers;              // The owner's kernel keeps acknowledging pings.
+  Streak sightings;                 // Its servers keep hearing from the owner.
   Streak handover_notices;          // They keep going out to the owner.
   Streak handing_over;              // The owner keeps saying so.
   Streak refusals;                  // The owner keeps being refused credit.
@@ -181,6 +182,7 @@ class Catalog {
   void when_still_leading(std::function<void()> done);
   std::vector<StoreEntry> take_batch();
   bool all_taken() const { return queue_.empty(); }
+  bool all_published() const { return stored_ == queued_; }
   /// Of the records loaded or taken. It differs whenever they do, but leaves out removed heaps.
   std::uint64_t digest() const { return digest_; }
   /// Publishes all that has been loaded or taken, which must be in the store.

@@ -402,6 +402,7 @@ void Coordinator::init_pool() {
 void Coordinator::tick(Instant now) {
   now_ = now;
   roster_.tick(now);
+  if (!leader_ || leader_->pool().catalog.all_published()) roster_.drop_departed(now);
   fitness_ = roster_.fitness_to_lead();
   refused_.tick(now);
   const std::optional<std::string> objection =

@@ -168,8 +168,8 @@ void make_owner(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   record.owner_label =
       valid_name(request.label) ? request.label : protocol::keepers_label("an unnamed process");
   protocol::set_kept_since(record, kept_since);
-  heap.contest = heap.answers = heap.host_answers = heap.handover_notices = heap.handing_over =
-      heap.refusals = {};
+  heap.contest = heap.answers = heap.sightings = heap.host_answers = heap.handover_notices =
+      heap.handing_over = heap.refusals = {};
   heap.complaints.clear();
 }
 
@@ -245,8 +245,7 @@ OwnerState contest_owner(Pool& pool, Heap& heap) {
   pool.actions.send(heap.owner_link, protocol::OwnerPing{{heap.id(), heap.record.owner_epoch}});
   ping_through_servers(pool, heap);
   const Sightings seen = sightings_of_owner(pool, heap);
-  // Should it pause now, its host will not have been asked until the servers notice.
-  if (seen.active) heap.host_answers.extend(pool.now);
+  if (seen.active) heap.sightings.extend(pool.now);
   // One who keeps asking would otherwise win the heap at the first reset of the owner's
   // connections.
   const bool may_redial = heap.taker_requests.active(pool.now) ||
@@ -255,8 +254,11 @@ OwnerState contest_owner(Pool& pool, Heap& heap) {
   if (heap.owner_link == 0 && seen.any_witness && !seen.connected && !may_redial)
     return OwnerState::kAbsent;
   if (heap.contest.extend(pool.now) < pool.policy.owner_timeout) return OwnerState::kNotYetKnown;
-  if (!seen.active && heap.host_answers.length(pool.now) == Duration::zero())
+  if (!seen.active && heap.host_answers.length(pool.now) == Duration::zero()) {
+    // If it has only just fallen silent, its host has had no time to answer.
+    if (heap.sightings.active(pool.now)) return OwnerState::kNotYetKnown;
     return seen.connected ? OwnerState::kOutOfReach : OwnerState::kAbsent;
+  }
   // The next to ask gets a fresh look, since the owner may die meanwhile.
   heap.contest = {};
   return seen.active ? OwnerState::kAnswering : OwnerState::kPaused;

@@ -357,6 +357,9 @@ void Roster::tick(Instant now) {
       return now - path.second.reported_at >= kBadPathShownFor;
     });
   }
+}
+
+void Roster::drop_departed(Instant now) {
   std::erase_if(servers_, [&](const auto& entry) {
     const Server& server = entry.second;
     return !server.up() && server.link == 0 && server.assigned.copies == 0 &&

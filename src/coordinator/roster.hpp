@@ -202,6 +202,8 @@ class Roster {
   void note_dial(Server& server, bool answered, Instant now);
   void note_ended(Server& server, Instant now);
   void tick(Instant now);
+  /// Drops those long gone that have no copy. No record may name them, even one that is superseded.
+  void drop_departed(Instant now);
 
   Server* find(ServerId id);
   /// For a server that a record names. Those are never forgotten.

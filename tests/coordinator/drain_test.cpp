@@ -1,4 +1,6 @@
 // Whether a drain is admitted, and what it costs tenants while it runs.
+#include <gmock/gmock.h>
+
 #include "coordinator/model_pool.hpp"
 
 namespace farheap::coordinator {
@@ -24,6 +26,25 @@ TEST_F(Drain, IsRefusedIfItWouldLeaveOneFailureDomain) {
   run_for(1s);
   EXPECT_EQ(call("server.drain", {{"server", "server-3"}}).verdict, Verdict::kPoolFull);
   EXPECT_EQ(call("server.drain", {{"server", "server-1"}}).verdict, Verdict::kOk);
+}
+
+TEST_F(Drain, OutlastsALongStallOfTheStoreInWhichItsTargetDies) {
+  policy.rebalance = false;
+  start(3);
+  const HeapId heap = open("a", kMiB);
+  const ServerId target = add_server();
+  run_for(1s);
+  for (ModelServer& model : servers) model.fills = protocol::FillState::kRunning;
+  call("server.drain", {{"server", "server-1"}});
+  run_for(1s);
+  ASSERT_TRUE(members(heap).contains(target));
+  nodes[0].reaches_store = false;
+  kill(target);
+  run_for(kExpectedBackFor + 10s);
+  nodes[0].reaches_store = true;
+  for (ModelServer& model : servers) model.fills = protocol::FillState::kDone;
+  run_for(1min);
+  EXPECT_THAT(members(heap), ::testing::ElementsAre(2, 3));
 }
 
 TEST_F(Drain, TakesNothingFromAQuotaWithItsThirdCopies) {

@@ -295,6 +295,16 @@ TEST_F(Ownerships, AnOwnerThatOnlyTheServersHearKeepsItsHeapIfItPausesAtTheEndOf
   EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kInUse);
 }
 
+TEST_F(Ownerships, AnOwnerWhoseMachineDiesAtTheEndOfAContestIsNotCalledPaused) {
+  for (ModelServer& model : servers) model.hears_owners = true;
+  run_for(300ms);
+  for (const Instant end = now + policy.owner_timeout - 300ms; now < end; run_for(100ms))
+    ASSERT_EQ(ask(rival, kRival).verdict, Verdict::kRetry);
+  for (ModelServer& model : servers) model.hears_owners = false;
+  run_for(300ms);
+  EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kOk);
+}
+
 TEST_F(Ownerships, APausedOwnerKeepsItsHeapIfItsLinkBreaksAtTheEndOfAContest) {
   for (ModelServer& model : servers) model.hears_owners_hosts = true;
   for (const Instant end = now + policy.owner_timeout; now < end; run_for(100ms)) {
