@@ -7,7 +7,7 @@
 **Cause.** A thread that stalls reads its reply late, and the link takes that for a trip of up to 200 ms. With no budget for a prompt repeat, a request then counts as lost only after twice the longest trip.
 In the traces the mean trip was 2 ms, and the wait 298 to 400. Later repeats wait four times as long each. Every wait was capped at 500 ms, whatever the timeout.
 
-**Fix.** The cap is a quarter of the heap's timeout if that is less, and a read goes over a stream after two such waits.
+**Fix.** The cap is a quarter of the heap's timeout if that is less. Going over a stream after two such waits [was a mistake](slow-answer-within-a-short-timeout-is-thrown-away.md).
 
 **Test.** `ReaderWithAShortTimeout.RepeatsALostReadInTimeThoughOneTripWasVeryLong`, which fails with the old cap. In 4,000 seeds that were patched to provoke it, eight such failures became none.
 

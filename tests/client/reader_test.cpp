@@ -154,17 +154,30 @@ class ReaderWithAShortTimeout : public ReaderTest {
  protected:
   static constexpr Duration kTimeout = 300ms;
   ReaderWithAShortTimeout() : ReaderTest(kTimeout) {}
+
+  /// A thread stalls, and finds its reply late. That also spends the budget for repeats.
+  void make_a_very_long_trip() {
+    share_of_second(10);
+    const Read& stalled = start_read();
+    reader.poll(now += 1ms);
+    for (now += 200ms; !stalled.is_claimed(); reader.poll(now)) first.serve();
+    second.serve();
+    pass(20ms);
+  }
 };
 
-TEST_F(ReaderWithAShortTimeout, RepeatsALostReadInTimeThoughOneTripWasVeryLong) {
-  share_of_second(10);
-  // Its thread stalls, and finds the reply late. That also spends the budget for repeats.
-  const Read& stalled = start_read();
-  reader.poll(now += 1ms);
-  for (now += 200ms; !stalled.is_claimed(); reader.poll(now)) first.serve();
-  second.serve();
-  pass(20ms);
+TEST_F(ReaderWithAShortTimeout, TakesAnAnswerThatComesAfterMostOfIt) {
+  reader.set_routes({.servers = {first.route()}, .shards = {{1, {0}}}});
+  make_a_very_long_trip();
+  const Read& slow = start_read();
+  for (const Instant end = now + (kTimeout * 5 / 6); now < end;) reader.poll(now += 250us);
+  pass(kTimeout / 10);
+  EXPECT_TRUE(slow.is_claimed());
+  EXPECT_EQ(stream_reads, 0U);
+}
 
+TEST_F(ReaderWithAShortTimeout, RepeatsALostReadInTimeThoughOneTripWasVeryLong) {
+  make_a_very_long_trip();
   first.longest_request = 0;
   const Read& lost = start_read();
   pass(kTimeout / 2);

@@ -20,6 +20,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kForgetTime = 10ms;
+// However long round trips have grown, a read then goes over a stream.
+constexpr Duration kLongestTimeOnDatagrams = 1s;
 constexpr std::uint8_t kNoMoreRetries = 16;
 constexpr Duration kSilenceToReport = 250ms;
 
@@ -128,8 +130,7 @@ void Link::hedge(Request& request, Instant now, Reads& to_reroute) {
     if (read->is_claimed()) continue;
     read->retain();
     read->retries.fetch_add(1, std::memory_order_relaxed);
-    // However long round trips have grown, it then goes over a stream.
-    if (now > read->started + (2 * owner_.longest_wait())) read->retries = kNoMoreRetries;
+    if (now > read->started + kLongestTimeOnDatagrams) read->retries = kNoMoreRetries;
     to_reroute.push_back(read);
     ++stats_.hedged_reads;
   }

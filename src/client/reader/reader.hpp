@@ -20,7 +20,7 @@ namespace farheap::client {
 
 class Reader final : private LinkOwner {
  public:
-  /// A read that is lost is repeated, and at last goes over a stream, well within `timeout`.
+  /// A read that is lost is repeated well within `timeout`.
   explicit Reader(ReadSink& sink, Duration timeout = Duration::max());
 
   /// The first call comes before any read.
