@@ -8,6 +8,7 @@
 #include <csignal>
 #include <utility>
 
+#include "base/random_id.hpp"
 #include "farheap/errors.hpp"
 #include "server/net/time_slicer.hpp"
 
@@ -45,7 +46,7 @@ ControlLink::ControlLink(Holdings& holdings, const std::vector<transport::Addres
       on_message_(std::move(on_message)),
       holdings_(holdings),
       archive_(holdings.archive()),
-      reporter_(holdings, forwarded),
+      reporter_(holdings, forwarded, random_id()),
       heartbeat_(loop_, [this] { beat_on_time(); }),
       early_heartbeat_(loop_, [this] {
         early_wanted_ = false;

@@ -13,8 +13,9 @@ namespace farheap::server {
 
 class Reporter {
  public:
-  explicit Reporter(Holdings& holdings, bool forwarded = false)
-      : holdings_(holdings), forwarded_(forwarded) {}
+  /// `run` differs for each start from a disk.
+  explicit Reporter(Holdings& holdings, bool forwarded = false, std::uint64_t run = 1)
+      : holdings_(holdings), forwarded_(forwarded), run_(run) {}
 
   /// Lists the heaps that have changed since the last call. Send it on every open link.
   protocol::Heartbeat heartbeat(Instant now, FunctionRef<void()> between_heaps = [] {});
@@ -41,6 +42,7 @@ class Reporter {
 
   Holdings& holdings_;
   const bool forwarded_;  // See `FillReport::forwarded`.
+  const std::uint64_t run_;
   std::map<protocol::HeapId, Reported> reported_;
   std::uint64_t drop_count_ = 0;  // As of before those reports.
   Instant load_reported_at_;
