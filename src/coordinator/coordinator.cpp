@@ -214,9 +214,9 @@ bool Coordinator::join(LinkId id, Link& link) {
   const std::uint64_t run = run_in(beat->fills);
   if (!is_restarting && roll != nullptr && refuse_if_followed(id, named, run, roll->number))
     return false;
+  const bool is_new_run = run_of(named.server) != run;
   const bool has_twin =
-      known != nullptr && known->audible &&
-      (known->about.address != named.address || run_in(known->fills_of(0, 0)) != run);
+      known != nullptr && known->audible && (known->about.address != named.address || is_new_run);
   // At one address that may be its former self, which has only just fallen silent.
   if (has_twin && known->about.address == named.address) {
     const auto [waiting, is_new] = awaiting_twins_.try_emplace(id, now_);
@@ -234,7 +234,9 @@ bool Coordinator::join(LinkId id, Link& link) {
   }
 
   const LinkId earlier = known != nullptr ? known->link : 0;
-  const Server& server = roster_.join(id, *join, now_);
+  Server& server = roster_.join(id, *join, now_);
+  // The address may still lead to the earlier process.
+  if (is_new_run) server.reached = server.answered_dial = false;
   link.server = server.id();
   refused_.admitted(named.address);
   actions_.joins.emplace_back(id, named);
@@ -324,6 +326,11 @@ void Coordinator::server_dialled(const protocol::ServerAddress& server, bool ans
   Server* known = roster_.find(server.server);
   if (known != nullptr && known->about.address == server.address)
     roster_.note_dial(*known, answered, now);
+}
+
+std::uint64_t Coordinator::run_of(ServerId server) {
+  const Server* known = roster_.find(server);
+  return known != nullptr ? run_in(known->fills_of(0, 0)) : 0;
 }
 
 void Coordinator::server_ended(ServerId server, Instant now) {

@@ -57,6 +57,8 @@ class Coordinator {
   /// Whether a server of `Actions::joins` has answered a connection to its address. It gets no
   /// shard until one has, so try again after a failure.
   void server_dialled(const protocol::ServerAddress& server, bool answered, Instant now);
+  /// The run ID that such an answer must carry. With another, it is a twin's.
+  std::uint64_t run_of(ServerId server);
   /// There is proof that the server's process has ended.
   void server_ended(ServerId server, Instant now);
   /// The server is of release 0.3 or earlier. From now on it is not heard, as if it were cut off.

@@ -21,13 +21,14 @@ bool is_from_old_server(const protocol::DataReply::Body& answer) {
 
 }  // namespace
 
-Lifeline::Lifeline(transport::EventLoop& loop, protocol::ServerId server,
+Lifeline::Lifeline(transport::EventLoop& loop, protocol::ServerId server, std::uint64_t run,
                    const transport::Endpoint& address,
                    std::function<transport::Credentials()> secret, std::function<bool()> is_wanted,
                    std::function<void()> on_ended, std::function<void()> on_too_old,
                    std::function<void(bool)> on_dialled)
     : loop_(loop),
       server_(server),
+      run_(run),
       address_(address),
       secret_(std::move(secret)),
       is_wanted_(std::move(is_wanted)),
@@ -56,7 +57,8 @@ void Lifeline::greeted(std::string_view frame) {
   const auto reply = protocol::decode<protocol::DataReply>(frame);
   const auto* welcome = reply ? std::get_if<protocol::Welcome>(&reply->body) : nullptr;
   if (reply && is_from_old_server(reply->body)) return on_too_old_();
-  if (welcome == nullptr) return closed({});  // Another server has the address.
+  // Another server has the address, or another process with a copy of this one's disk.
+  if (welcome == nullptr || welcome->run_for_node() != run_) return closed({});
   welcomed_ = true;
   on_dialled_(true);
   const std::uint32_t segment_bytes = connection_->segment_bytes();

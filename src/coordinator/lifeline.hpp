@@ -20,14 +20,16 @@ class Lifeline {
  public:
   /// A broken connection is made again while `is_wanted()`.
   /// `on_too_old` runs if the server is of release 0.3 or earlier.
-  /// `on_dialled` is told, after each attempt, whether this server answered at the address.
-  Lifeline(transport::EventLoop& loop, protocol::ServerId server,
+  /// `on_dialled` is told, after each attempt, whether this run of the server answered at the
+  /// address.
+  Lifeline(transport::EventLoop& loop, protocol::ServerId server, std::uint64_t run,
            const transport::Endpoint& address, std::function<transport::Credentials()> secret,
            std::function<bool()> is_wanted, std::function<void()> on_ended,
            std::function<void()> on_too_old, std::function<void(bool)> on_dialled);
 
   /// Whether the server has answered, with no proxy between.
   bool is_direct() const { return direct_; }
+  std::uint64_t run() const { return run_; }
   bool is_welcomed() const { return welcomed_; }
   bool finished() const { return finished_; }
 
@@ -38,6 +40,7 @@ class Lifeline {
 
   transport::EventLoop& loop_;
   const protocol::ServerId server_;
+  const std::uint64_t run_;
   const transport::Endpoint address_;
   const std::function<transport::Credentials()> secret_;
   const std::function<bool()> is_wanted_;

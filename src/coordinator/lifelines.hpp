@@ -18,14 +18,17 @@ class Lifelines {
 
   explicit Lifelines(std::function<bool(LinkId)> is_open) : is_open_(std::move(is_open)) {}
 
-  /// For a server that has joined on `link`. Keeps a lifeline that it has welcomed, or dials one.
-  const Lifeline& watch(LinkId link, const protocol::ServerAddress& join, const Dial& dial) {
+  /// For a server that has joined on `link`. Keeps a lifeline that this run has welcomed, or dials
+  /// one.
+  const Lifeline& watch(LinkId link, const protocol::ServerAddress& join, std::uint64_t run,
+                        const Dial& dial) {
     std::erase_if(by_server_, [&](const auto& entry) {
       const Watched& old = entry.second;
       if (old.lifeline == nullptr || old.lifeline->finished()) return true;
       if (entry.first != join.server) return old.address == join.address && !is_open_(old.link);
       // The end of a process that had this ID at another address says nothing of this one.
-      return old.address != join.address || !old.lifeline->is_welcomed();
+      return old.address != join.address || old.lifeline->run() != run ||
+             !old.lifeline->is_welcomed();
     });
     Watched& watched = by_server_[join.server];
     watched.address = join.address;

@@ -244,10 +244,11 @@ class Service::Driver {
   }
 
   void watch(LinkId link, const protocol::ServerAddress& join) {
+    const std::uint64_t run = machine_.run_of(join.server);
     const auto dial = [&](std::function<bool()> is_wanted) {
       return std::make_unique<Lifeline>(
-          loop_, join.server, Endpoint::parse(join.address), [this] { return keyring_.in_use(); },
-          std::move(is_wanted),
+          loop_, join.server, run, Endpoint::parse(join.address),
+          [this] { return keyring_.in_use(); }, std::move(is_wanted),
           [this, id = join.server] {
             machine_.server_ended(id, Clock::now());
             act_soon();
@@ -262,7 +263,7 @@ class Service::Driver {
           });
     };
     try {
-      if (lifelines_.watch(link, join, dial).is_welcomed())
+      if (lifelines_.watch(link, join, run, dial).is_welcomed())
         machine_.server_dialled(join, true, Clock::now());
     } catch (const InvalidArgument& error) {
       peer_log_.warn(error.what());

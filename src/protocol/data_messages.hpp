@@ -94,6 +94,13 @@ struct Welcome {
   std::vector<ChannelOffer> channels;  // For an owner: one for each worker, the preferred first.
   SaveNotice save_notice;
   FARHEAP_FIELDS(channels, save_notice)
+
+  /// A node has no use for the notice, so that carries the run ID of the server's heartbeats. It is
+  /// zero where they have none, as in 0.5.
+  static Welcome for_node(ChannelOffer seen, std::uint64_t run) {
+    return {.channels = {seen}, .save_notice = {.closed_by = run}};
+  }
+  std::uint64_t run_for_node() const { return save_notice.closed_by; }
 };
 
 /// Answered by `Acknowledged`.

@@ -115,7 +115,7 @@ struct Server::Parts {
   explicit Parts(const ServerOptions& options)
       : disk(options.data_dir.empty() ? nullptr : std::make_unique<FileDisk>(options.data_dir)),
         archive(disk ? std::make_unique<Archive>(*disk) : nullptr),
-        holdings(archive ? archive->self() : random_id(), store_options(options)),
+        holdings(archive ? archive->self() : random_id(), store_options(options), random_id()),
         group{holdings,
               agents,
               transport::Keyring(options.key_file),

@@ -146,6 +146,18 @@ TEST_F(CopiedSettings, ATwinWaitsWhileTheFirstIsHeard) {
   EXPECT_TRUE(logs(kTwin, "it has a copy of the disk"));
 }
 
+TEST_F(CopiedSettings, ATwinDoesNotCountWhileItsAddressLeadsToTheFirst) {
+  pause_the_first_and_copy_its_disk();
+  const auto epoch = [&] { return farheap({"heap", "show", "test", "--json"}).json()["epoch"]; };
+  const nlohmann::json before = epoch();
+  pool().add_server();
+  ASSERT_TRUE(eventually([&] { return epoch() > before; }));  // It is being briefed.
+  for (int look = 0; look < 20; ++look) {
+    ASSERT_LT(pool().status().servers_up, 2U);
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
 TEST_F(CopiedSettings, TheFirstEndsOnceItsTwinHasBeenBriefedEvenUnderAnotherLeader) {
   pause_the_first_and_copy_its_disk();
   const auto epoch = [&] { return farheap({"heap", "show", "test", "--json"}).json()["epoch"]; };

@@ -26,7 +26,7 @@ class LifelineTest : public ::testing::Test {
           accepted->set_handlers({.on_frame = [this](std::string_view) { greeted = true; }});
         });
     lifeline.emplace(
-        loop, 1, listener->endpoint(), [this] { return secret; }, [] { return false; },
+        loop, 1, 0, listener->endpoint(), [this] { return secret; }, [] { return false; },
         [this] { ended = true; }, [this] { is_too_old = true; },
         [this](bool answered) { answers.push_back(answered); });
     ASSERT_TRUE(run_until([&] { return greeted; }));
@@ -137,6 +137,12 @@ TEST_F(LifelineTest, DoesNotTakeAnotherServersAnswerForThat) {
   EXPECT_FALSE(ended);
 }
 
+TEST_F(LifelineTest, NorThatOfAnotherProcessWithTheSameDisk) {
+  accepted->send(protocol::encode(protocol::DataReply{0, protocol::Welcome::for_node({1, 1}, 7)}));
+  ASSERT_TRUE(run_until([&] { return !answers.empty(); }));
+  EXPECT_EQ(answers, std::vector{false});
+}
+
 TEST_F(LifelineTest, TwoServersThatGiveOneAddressEachGetAVerdict) {
   std::vector<std::unique_ptr<transport::Connection>> connections;
   listener.emplace(loop, transport::Endpoint::parse("127.0.0.1:0"), secret, [&](auto connection) {
@@ -153,9 +159,9 @@ TEST_F(LifelineTest, TwoServersThatGiveOneAddressEachGetAVerdict) {
   std::map<protocol::ServerId, bool> verdicts;
   Lifelines lifelines([](LinkId) { return true; });
   for (const protocol::ServerId id : {1, 2}) {
-    lifelines.watch(id, {id, "shared"}, [&](std::function<bool()> is_wanted) {
+    lifelines.watch(id, {id, "shared"}, 0, [&](std::function<bool()> is_wanted) {
       return std::make_unique<Lifeline>(
-          loop, id, listener->endpoint(), [this] { return secret; }, std::move(is_wanted), [] {},
+          loop, id, 0, listener->endpoint(), [this] { return secret; }, std::move(is_wanted), [] {},
           [] {}, [&verdicts, id](bool answered) { verdicts[id] = answered; });
     });
   }

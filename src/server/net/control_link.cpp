@@ -8,7 +8,6 @@
 #include <csignal>
 #include <utility>
 
-#include "base/random_id.hpp"
 #include "farheap/errors.hpp"
 #include "server/net/time_slicer.hpp"
 
@@ -46,7 +45,7 @@ ControlLink::ControlLink(Holdings& holdings, const std::vector<transport::Addres
       on_message_(std::move(on_message)),
       holdings_(holdings),
       archive_(holdings.archive()),
-      reporter_(holdings, forwarded, random_id()),
+      reporter_(holdings, forwarded),
       heartbeat_(loop_, [this] { beat_on_time(); }),
       early_heartbeat_(loop_, [this] {
         early_wanted_ = false;

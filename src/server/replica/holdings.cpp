@@ -1,4 +1,5 @@
 #include "server/replica/holdings.hpp"
+#include "protocol/disk_id.hpp"
 #include "protocol/heap_allowance.hpp"
 #include "protocol/restart.hpp"
 
@@ -20,8 +21,9 @@ bool is_usable(const protocol::HeapRecord& record, const HeapCopy* held) {
 
 }  // namespace
 
-Holdings::Holdings(protocol::ServerId self, const StoreOptions& options)
+Holdings::Holdings(protocol::ServerId self, const StoreOptions& options, std::uint64_t run)
     : self_(self),
+      run_(protocol::has_disk(self) ? run : 0),
       capacity_bytes_(options.capacity_bytes),
       store_(options),
       ledger_(store_, options.capacity_bytes),

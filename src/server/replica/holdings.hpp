@@ -53,9 +53,12 @@ struct alignas(kCacheLineBytes) WorkerCounts {
 class Holdings {
  public:
   /// `options.capacity_bytes` is the footprint that the server promises to hold.
-  Holdings(protocol::ServerId self, const StoreOptions& options);
+  /// `run` differs for each start from a disk.
+  Holdings(protocol::ServerId self, const StoreOptions& options, std::uint64_t run = 1);
 
   protocol::ServerId self() const { return self_; }
+  /// Zero for a server with no disk, whose ID is new at each start.
+  std::uint64_t run() const { return run_; }
   std::uint64_t capacity_bytes() const { return capacity_bytes_; }
   /// Of the whole process.
   std::uint64_t memory_bound_bytes() {
@@ -100,6 +103,7 @@ class Holdings {
   void forget_old_heaps();
 
   const protocol::ServerId self_;
+  const std::uint64_t run_;
   const std::uint64_t capacity_bytes_;
   Archive* archive_ = nullptr;
   Store store_;

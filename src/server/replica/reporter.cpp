@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/disk_id.hpp"
 #include "protocol/drop_note.hpp"
 #include "protocol/idle_note.hpp"
 #include "protocol/release_note.hpp"
@@ -94,7 +93,7 @@ void Reporter::add_notes(protocol::Heartbeat& beat) const {
   if (!holdings_.ledger().has_ample_room_for_tombstones())
     beat.fills.push_back(protocol::tombstone_note());
   beat.fills.push_back(protocol::drop_note(drop_count_));
-  if (protocol::has_disk(holdings_.self())) beat.fills.push_back(protocol::run_note(run_));
+  if (holdings_.run() != 0) beat.fills.push_back(protocol::run_note(holdings_.run()));
   if (forwarded_) beat.fills.push_back(protocol::FillReport::forwarded());
   for (const auto& [heap, last] : reported_) {
     beat.fills.insert(beat.fills.end(), last.shard_notes.begin(), last.shard_notes.end());

@@ -13,9 +13,8 @@ namespace farheap::server {
 
 class Reporter {
  public:
-  /// `run` differs for each start from a disk.
-  explicit Reporter(Holdings& holdings, bool forwarded = false, std::uint64_t run = 1)
-      : holdings_(holdings), forwarded_(forwarded), run_(run) {}
+  explicit Reporter(Holdings& holdings, bool forwarded = false)
+      : holdings_(holdings), forwarded_(forwarded) {}
 
   /// Lists the heaps that have changed since the last call. Send it on every open link.
   protocol::Heartbeat heartbeat(Instant now, FunctionRef<void()> between_heaps = [] {});
@@ -42,7 +41,6 @@ class Reporter {
 
   Holdings& holdings_;
   const bool forwarded_;  // See `FillReport::forwarded`.
-  const std::uint64_t run_;
   std::map<protocol::HeapId, Reported> reported_;
   std::uint64_t drop_count_ = 0;  // As of before those reports.
   Instant load_reported_at_;

@@ -197,8 +197,8 @@ void Replica::serve(const Call& call, const protocol::Hello& hello) {
     status == DataStatus::kOk ? reply(call, protocol::Acknowledged{}) : refuse(call, status);
   } else if (hello.owner_epoch == 0) {
     call.peer.is_server = call.peer.identity.is_pool();
-    // This shows a coordinator whether a proxy stands between them.
-    const protocol::Welcome answer{.channels = {call.peer.seen}};
+    // This shows a coordinator whether a proxy stands between them, and which process this is.
+    const auto answer = protocol::Welcome::for_node(call.peer.seen, holdings_.run());
     call.peer.is_server ? reply(call, answer) : refuse(call, DataStatus::kDenied);
   } else if (const DataStatus status = greet_owner(call.peer, hello); status != DataStatus::kOk) {
     if (status == DataStatus::kBehind) want_record(hello.heap);

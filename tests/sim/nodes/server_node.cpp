@@ -31,10 +31,11 @@ ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capa
       disk_(disk),
       rack_(rack.empty() ? this->address() : rack),
       archive_(open_archive(disk)),
-      holdings_(archive_ ? archive_->self() : world().id(), {.capacity_bytes = capacity_bytes}),
+      holdings_(archive_ ? archive_->self() : world().id(), {.capacity_bytes = capacity_bytes},
+                1 + world().now().time_since_epoch().count()),
       gate_(restore(archive_.get(), holdings_)),
       replica_(holdings_, 0, built_in_agents(), *this, page_bytes),
-      reporter_(holdings_, false, 1 + world().now().time_since_epoch().count()),
+      reporter_(holdings_),
       reads_(holdings_.counts(0)) {
   world().trace("{} starts as {:x}", this->address(), id());
   if (disk != nullptr) {
