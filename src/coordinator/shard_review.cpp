@@ -341,6 +341,7 @@ class Review {
     std::erase_if(holders, [&](ServerId id) { return !could_join(shard, leaver, id, need); });
     // The other member pulls nothing while that is the leaver's task, which emptying it ends.
     if (!holders.empty() && first_to_fill(shard) == leaver && server(leaver).forgotten &&
+        has_sound_ousted_copy(shard) &&
         (kept.can_do_without(leaver, leaver) ||
          (server(leaver).outlived && others_suffice(shard, leaver)))) {
       empty_copy(shard, leaver, heap_.next_epoch());
@@ -363,6 +364,13 @@ class Review {
       if (!shard.is_set_aside(holder) && order_merge(shard, heir, holder)) return true;
     }
     return false;
+  }
+
+  /// Without one there is nothing to pull yet, and a member that restarts may need its twin's word.
+  bool has_sound_ousted_copy(const Shard& shard) const {
+    return std::ranges::any_of(shard.ousted, [&](const protocol::OustedCopy& copy) {
+      return shard.find_member(copy.server) == nullptr && cover(shard).is_sound(copy.server);
+    });
   }
 
   /// Has a member pull a copy that adds no saved write to its own. False if only the other may.

@@ -318,6 +318,37 @@ TEST_F(Judge, NeitherOfTwoReturnedCopiesIsErasedForAForgottenMember) {
   expect_everything_back();
 }
 
+TEST_F(Judge, AForgottenMemberKeepsItsCopyWhileTheReturnedOneIsInDoubt) {
+  start({.servers = 4, .shards = 1, .disks = 4});
+  const auto [returned, late] = members();
+  const std::array ids{id_of(returned), id_of(late)};
+  close_heap();
+  for (const std::size_t server : {returned, late}) sim.cut_power(server);
+  world.run_for(5s);
+  for (const protocol::ServerId id : ids) sim.forget(id);
+  world.run_for(5s);
+  ASSERT_TRUE(only_shard().lost);
+  reopen();
+  put(0);
+  crash_owner();
+  sim.start_server(returned);
+  world.run_for(2s);
+  ASSERT_TRUE(sim.servers[returned]->doubts(0));
+
+  const auto [forgotten, heir] = members();
+  const protocol::ServerId id = id_of(forgotten);
+  sim.cut_power(forgotten);
+  world.run_for(5s);
+  // The heir does not see its epoch end, so its disk will need the other member's word.
+  sim.servers[heir]->pause();
+  sim.forget(id);
+  world.run_for(100ms);
+  sim.cut_power(heir);
+  world.run_for(1s);
+  for (const std::size_t server : {forgotten, heir, late}) sim.start_server(server);
+  expect_everything_back();
+}
+
 TEST_F(Judge, ServersWithDisksThatHoldNothingAllStop) {
   sim.start({.servers = 3, .disks = 3});
   world.run_for(2s);
