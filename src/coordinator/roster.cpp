@@ -420,7 +420,7 @@ bool Roster::is_steadily_displaced(const Server& server) const {
 }
 
 void Roster::judge(Server& server, Instant now) {
-  if (server.audible || server.ended()) return;
+  if (server.audible || server.outlived || (server.ended() && !server.superseded)) return;
   if (!server.up() && !server.superseded) server.superseded = is_steadily_displaced(server);
   if (server.superseded) {
     // A dead predecessor's join can arrive late, so being gone takes a later sign of life.

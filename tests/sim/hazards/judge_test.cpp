@@ -349,6 +349,24 @@ TEST_F(Judge, AForgottenMemberKeepsItsCopyWhileTheReturnedOneIsInDoubt) {
   expect_everything_back();
 }
 
+TEST_F(Judge, AReplacedDiskHoldsUpNoRepairThoughItsPortWasSeenClosed) {
+  start({.servers = 3, .shards = 1, .disks = 3});
+  close_heap();
+  const std::array returning = forget_members();
+  const std::size_t spare = 3 - returning[0] - returning[1];
+  ASSERT_TRUE(eventually([&] { return is_member(spare); }));
+  const protocol::ServerId replaced = id_of(spare);
+  sim.cut_power(spare);
+  world.run_for(5s);
+  sim.forget(replaced);
+  sim.give_disk(spare);
+  sim.start_server(spare);
+  ASSERT_TRUE(eventually([&] { return is_member(spare); }));
+  ASSERT_EQ(only_shard().members[0].server, replaced);
+  for (const std::size_t server : returning) sim.servers[server]->resume();
+  expect_everything_back();
+}
+
 TEST_F(Judge, ServersWithDisksThatHoldNothingAllStop) {
   sim.start({.servers = 3, .disks = 3});
   world.run_for(2s);
