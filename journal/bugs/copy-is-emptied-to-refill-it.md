@@ -25,4 +25,4 @@ The copy is still emptied, beside one complete member, in these cases.
 |---|---|
 | It has a write above its watermark, and the heap has had another owner since. | Only the earlier owner knew whether the write was saved, so it can be neither kept nor taken back. `KnownBugIsEmptiedIfItMissedTheLastWatermarkOfAnEarlierOwner` shows it. After a clean close the save notice could tell, but a sleeper has missed that too. |
 | Its server is of 0.5, or could not join with it: it lacks room, or has eight spans. | The other choice is to save nothing until a server joins. |
-| It is a forgotten member that holds up the repair of a shard that was lost. | An operator has said that it will never return. |
+| It is a forgotten member that holds up the repair of a shard that was lost. | An operator has said that it will never return. It [waits for a copy to pull](forgotten-copy-is-emptied-with-nothing-to-pull.md). |

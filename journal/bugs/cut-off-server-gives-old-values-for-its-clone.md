@@ -14,4 +14,6 @@
 
 **Not covered.** This takes a leader of 0.6, and one of the two servers of 0.6. By reading, an owner could still be misled if the address leads the coordinators to the second and the owner to the first, as behind a proxy that keeps old connections. That was not tried. It would need the owner to check a member's epoch before it reads.
 
+**Taken out once.** With the fix, a restarting server gets no shard before it has been dialled. That changed the history of seed 73 of `Simulator.Forgets`, which then met [an older bug](forgotten-copy-is-emptied-with-nothing-to-pull.md). The fix came back with the fix for that.
+
 **Ruled out on reading.** Holding back the briefing while the earlier lifeline is open would delay a restart after a power cut, and would not help under a new leader.
