@@ -8,10 +8,10 @@
 
 **Fix.** The member is emptied only once an ousted copy on another server is sound. If none ever passes its check, `accept-loss` gives up the absent member's copy, as before.
 
-**Test.** `Judge.AForgottenMemberKeepsItsCopyWhileTheReturnedOneIsInDoubt`, which fails without the fix.
+**Test.** `ForgottenFirstMember.KeepsItsCopyWhileTheReturnedOneIsInDoubt`, which fails without the fix.
 
 **Cost.** None known. By reading, no repair could go on in that time.
 
-**What is left.** Beside a sound returned copy the member is [still emptied](copy-is-emptied-to-refill-it.md). By reading, the same stall follows if the other member loses power before it has stored that record. That has no test of its own.
+**What is left.** Beside a sound returned copy the member is [still emptied](copy-is-emptied-to-refill-it.md). The same stall follows if the other member loses power before it has stored that record. `ForgottenFirstMember.KnownBugIsEmptiedThoughTheHeirMayNeedItsWord` shows it.
 
 **Ruled out on reading.** The leader could end the epoch first, wait for the other member to report that, and start the emptied span there, as it does for a copy in doubt. But a forgotten server may still take the owner's writes, so that span could claim writes that it had erased.

@@ -318,35 +318,60 @@ TEST_F(Judge, NeitherOfTwoReturnedCopiesIsErasedForAForgottenMember) {
   expect_everything_back();
 }
 
-TEST_F(Judge, AForgottenMemberKeepsItsCopyWhileTheReturnedOneIsInDoubt) {
-  start({.servers = 4, .shards = 1, .disks = 4});
-  const auto [returned, late] = members();
-  const std::array ids{id_of(returned), id_of(late)};
-  close_heap();
-  for (const std::size_t server : {returned, late}) sim.cut_power(server);
-  world.run_for(5s);
-  for (const protocol::ServerId id : ids) sim.forget(id);
-  world.run_for(5s);
-  ASSERT_TRUE(only_shard().lost);
-  reopen();
-  put(0);
-  crash_owner();
-  sim.start_server(returned);
-  world.run_for(2s);
-  ASSERT_TRUE(sim.servers[returned]->doubts(0));
+/// A lost shard has saved a write on two new members. The first of them has lost power.
+class ForgottenFirstMember : public Judge {
+ protected:
+  void SetUp() override {
+    start({.servers = 4, .shards = 1, .disks = 4});
+    old = members();
+    const std::array ids{id_of(old[0]), id_of(old[1])};
+    close_heap();
+    for (const std::size_t server : old) sim.cut_power(server);
+    world.run_for(5s);
+    for (const protocol::ServerId id : ids) sim.forget(id);
+    world.run_for(5s);
+    ASSERT_TRUE(only_shard().lost);
+    reopen();
+    put(0);
+    crash_owner();
+    first = member(0);
+    heir = member(1);
+    first_id = id_of(first);
+    sim.cut_power(first);
+  }
 
-  const auto [forgotten, heir] = members();
-  const protocol::ServerId id = id_of(forgotten);
-  sim.cut_power(forgotten);
+  /// The heir does not see its epoch end, so its disk needs the other member's word.
+  void forget_it_as_the_heir_loses_power() {
+    sim.servers[heir]->pause();
+    sim.forget(first_id);
+    world.run_for(100ms);
+    sim.cut_power(heir);
+    world.run_for(1s);
+    for (const std::size_t server : {first, heir}) sim.start_server(server);
+  }
+
+  std::array<std::size_t, 2> old{};
+  std::size_t first = 0;
+  std::size_t heir = 0;
+  protocol::ServerId first_id = 0;
+};
+
+TEST_F(ForgottenFirstMember, KeepsItsCopyWhileTheReturnedOneIsInDoubt) {
+  sim.start_server(old[0]);
   world.run_for(5s);
-  // The heir does not see its epoch end, so its disk will need the other member's word.
-  sim.servers[heir]->pause();
-  sim.forget(id);
-  world.run_for(100ms);
-  sim.cut_power(heir);
-  world.run_for(1s);
-  for (const std::size_t server : {forgotten, heir, late}) sim.start_server(server);
+  ASSERT_TRUE(sim.servers[old[0]]->doubts(0));
+  forget_it_as_the_heir_loses_power();
+  sim.start_server(old[1]);
   expect_everything_back();
+}
+
+// Expected to fail: journal/bugs/forgotten-copy-is-emptied-with-nothing-to-pull.md.
+TEST_F(ForgottenFirstMember, KnownBugIsEmptiedThoughTheHeirMayNeedItsWord) {
+  for (const std::size_t server : old) sim.start_server(server);
+  world.run_for(5s);
+  forget_it_as_the_heir_loses_power();
+  const bool healed = eventually([&] { return sim.healthy(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(healed), "healed");
 }
 
 TEST_F(Judge, AReplacedDiskHoldsUpNoRepairThoughItsPortWasSeenClosed) {
