@@ -130,6 +130,21 @@ TEST_F(ForkTest, GuardsThatWereHeldAcrossItStillReadAndCanBeReleased) {
   EXPECT_EQ(*writer, 5);
 }
 
+// To queue the object would take locks that the parent's threads may have left held.
+TEST_F(ForkTest, TheEndOfAnInheritedWriteGuardQueuesNothingForSaving) {
+  const Ptr<int> number = heap().make<int>(5);
+  heap().flush();
+  WriteGuard<int> writer = number.write();
+  const runtime::CoreSpace& objects = runtime::core_of(heap().objects());
+  EXPECT_EQ(run_in_child([&] {
+              const std::uint64_t before = objects.stats().dirty_bytes;
+              ++*writer;
+              writer.reset();
+              return objects.stats().dirty_bytes == before;
+            }),
+            0);
+}
+
 TEST_F(ForkTest, AnInheritedWriteGuardOnALargeValueSavesNothing) {
   const Ptr<std::string> text = heap().make<std::string>("");
   text.store(pattern(1, 8000));

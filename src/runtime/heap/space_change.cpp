@@ -431,8 +431,9 @@ void CoreSpace::end_write(WritePin& pin) noexcept {
 void CoreSpace::end_write_in_place(PinTable& pins, PinTable::Pin pin, bool changed) noexcept {
   Entry& entry = pins.entry(pin);
   if (changed) tell_change_watches(entry);
-  if (changed && !entry.has(State::kDirty)) mark_dirty(pins, entry);
-  if (save_requests().has_any()) [[unlikely]]
+  // The child of a fork saves nothing, and its parent's threads may have left any lock held.
+  if (changed && !entry.has(State::kDirty) && !heap_.is_inherited()) mark_dirty(pins, entry);
+  if (save_requests().has_any() && !heap_.is_inherited()) [[unlikely]]
     save_if_requested(entry);
   entry.change_locked(0, State::kWriter);
   gate().note_changed(pins);
