@@ -176,4 +176,6 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How does CI stay short? | [build-time](build-time.md) |
 | Which tests were eased before 0.3, and were they right to be? | [eased-tests](eased-tests.md) |
 | Which have changed since? | [changed-tests](changed-tests.md) |
+| How were the checkers made stricter? | [strict-checkers](strict-checkers.md) |
+| How were the releases checked? | [0.5](release-check-0.5.md), [0.6](release-check-0.6.md) |
 | What became of each weakness that 0.5.0 admitted? | [verdicts](verdicts.md) |

@@ -6,8 +6,8 @@
 
 **Cause.** That fix moved a read to a stream after half of the timeout. The move claims the read, so its datagram's answer was dropped, and the stream's came too late.
 
-**Fix.** A read again moves after a second, or when its repeats run out. The script now has 1 miss of 20 throw, and allows 2. The tester saw none on 0.5.0.
-That one was not traced. A link that has not yet learnt of long trips uses up its repeats in about 130 ms, which fits.
+**Fix.** A read again moves after a second, or when its repeats run out. The script now has 1 miss of 20 throw, and allows 2. Six more runs on a busy machine gave 0 to 4, where 0.5.0 gave 0 to 2.
+Those were not traced. A link that has not yet learnt of long trips uses up its repeats in about 130 ms, which fits.
 
 **Test.** `ReaderWithAShortTimeout.TakesAnAnswerThatComesAfterMostOfIt`, which fails without the fix.
 
