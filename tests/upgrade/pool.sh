@@ -28,6 +28,14 @@ crash() {
   unset "pids[$1]"
 }
 
+# A node that still ran would go on making files.
+remove_pool() {
+  kill -KILL "${pids[@]}" 2>/dev/null || true
+  wait "${pids[@]}" 2>/dev/null || true
+  pids=()
+  rm -rf "$folder"
+}
+
 # Usage: coordinator BIN PORT
 coordinator() {
   run "coordinator$2" "$1/farheap" coordinator --listen "127.0.0.1:$2" \
