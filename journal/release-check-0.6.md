@@ -9,7 +9,8 @@ Models that wrote none of the code checked commit e0157b85. It showed no loss of
 | [Fresh seeds](release-check-0.6-records.md#simulators) | 5 of 42,370 failed. The aim was several hundred thousand, with no failure. |
 | [Every bug's script](release-check-0.6-scripts.md) | Of 381, 342 held, 24 no longer compile by design, 13 showed and 2 were not run. |
 | The main job and the failover, against 0.5.0 | [Their figures](cost-of-the-fixes-0.6.md) |
-| The upgrade from 0.5.0, and `make test` | They are stages of `.ci/run`. |
+| The upgrade from 0.5.0, and `make test` | They are stages of `.ci/run`. In its last run, [one test failed](bugs/large-put-gets-pool-full-with-room-left.md) under ThreadSanitizer. |
+| `make demo` in a fresh clone, on 2 cores | It passed, after the changes below. |
 
 ## Changes after the check
 
