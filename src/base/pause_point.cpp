@@ -13,9 +13,10 @@ struct Registry {
   std::map<std::string, std::shared_ptr<std::function<void()>>, std::less<>> actions;
 };
 
+// It is never destroyed, since exit handlers pass pause points too.
 Registry& registry() {
-  static Registry instance;
-  return instance;
+  static auto* const instance = new Registry;
+  return *instance;
 }
 
 }  // namespace

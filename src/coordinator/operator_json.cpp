@@ -18,6 +18,7 @@ Json server_json(const ServerStatus& server) {
           {"state", server.state},
           {"disk", server.has_disk},
           {"draining", server.draining},
+          {"reached", server.reached},
           {"avoided", server.avoided},
           {"awaited", server.awaited},
           {"linked_ms", server.linked_for / std::chrono::milliseconds(1)},

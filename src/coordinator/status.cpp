@@ -39,6 +39,7 @@ ServerStatus describe(const Server& server, const Pool& pool) {
       .has_disk = server.has_disk(),
       .draining = server.assigned.draining,
       .let_go = server.assigned.let_go,
+      .reached = server.reached,
       .avoided = pool.now < server.avoided_until,
       .awaited = !server.up() && server.assigned.copies > 0 && is_expected_back(server, pool.now),
       .workers = server.about.workers,

@@ -22,6 +22,7 @@ struct ServerStatus {
   bool has_disk = false;
   bool draining = false;
   bool let_go = false;   // It asked to stop, and was told that it may.
+  bool reached = false;  // At its address. Until then it gets no shards.
   bool avoided = false;  // It has lately been slow or flapping.
   bool awaited = false;  // Its shards' repairs wait for its return.
   std::uint32_t workers = 0;

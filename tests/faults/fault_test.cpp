@@ -48,6 +48,10 @@ void FaultTest::start(cluster::ClusterOptions options) {
   start_pool(options);
   stage_ = std::make_unique<chaos::Stage>(pool(), *network_);
   wait_until_whole();
+  // Or the first heap could be placed without a server that the test then kills.
+  pool().wait_until([](const cluster::ClusterStatus& status) {
+    return status.json.find(R"("reached":false)") == std::string::npos;
+  });
 }
 
 void FaultTest::open(const HeapOptions& options) {
