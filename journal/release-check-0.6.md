@@ -9,7 +9,7 @@ Models that wrote none of the code checked commit e0157b85. It showed no loss of
 | [Fresh seeds](release-check-0.6-records.md#simulators) | 5 of 42,370 failed. The aim was several hundred thousand, with no failure. |
 | [Every bug's script](release-check-0.6-scripts.md) | Of 381, 342 held, 24 no longer compile by design, 13 showed and 2 were not run. |
 | The main job and the failover, against 0.5.0 | [Their figures](cost-of-the-fixes-0.6.md) |
-| The upgrade from 0.5.0, and `make test` | They are stages of `.ci/run`. In its last run, [one test failed](bugs/large-put-gets-pool-full-with-room-left.md) under ThreadSanitizer. |
+| The upgrade from 0.5.0, and `make test` | They are stages of `.ci/run`. The upgrade passed. Its last whole run had [four failures](#the-last-whole-run). |
 | `make demo` in a fresh clone, on 2 cores | It passed, after the changes below. |
 
 ## Changes after the check
@@ -24,6 +24,17 @@ The whole check was not repeated. Each change's author, or the maintainer who me
 | [A server is reached only if the process that is heard answers](bugs/cut-off-server-gives-old-values-for-its-clone.md) | Its script and the two others about copied disks held. |
 | [A forgotten copy is kept until there is one to pull](bugs/forgotten-copy-is-emptied-with-nothing-to-pull.md), and [a replaced disk holds up no repair](bugs/replaced-disk-holds-up-a-repair-for-ever.md) | 1,000 fresh seeds passed. So does the check's seed 710024052, whose symptom fits the second. |
 | [A fork's child queues nothing](bugs/child-hangs-as-an-inherited-write-guard-ends.md) | The tests of forks |
+
+## The last whole run
+
+Four tests failed once each, of about 11,000 runs under three builds. All four had passed in the run before.
+
+| Test | Outcome |
+|---|---|
+| `ForkTest.WaitsForAnEndingThread…` | [Fixed](bugs/pause-points-outlive-their-list.md) |
+| `LostCache.AWaitingPutIsStored…` | [Its likely cause is fixed](bugs/fault-test-opens-before-a-server-is-reached.md) |
+| `BorrowedRoom.IsNotNeededByAPlainWrite…` | [An open bug](bugs/large-put-gets-pool-full-with-room-left.md) |
+| `StoppedReader.OthersGetItsObjectsAndTheirOwn`, at `fetch.answered` with 32 tasks | Not traced. Its first thread never stopped at the pause point, perhaps because another thread took its answers. |
 
 ## Left open
 
