@@ -24,6 +24,10 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
+if(NOT DEFINED CMAKE_UNITY_BUILD)
+  set(CMAKE_UNITY_BUILD ON) # Each folder compiles as one unit. See journal/build-time.md.
+endif()
+
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
@@ -46,6 +50,14 @@ if(FARHEAP_SANITIZE MATCHES "thread")
   target_compile_definitions(farheap INTERFACE FARHEAP_BUILT_FOR_TSAN)
 endif()
 farheap_internal(farheap)
+
+# Dataframes. They go into the same archive, so a program links one library either way.
+farheap_sources(sources src/frame)
+add_library(farheap_frame OBJECT ${sources})
+target_include_directories(farheap_frame PRIVATE include)
+farheap_internal(farheap_frame)
+target_sources(farheap PRIVATE $<TARGET_OBJECTS:farheap_frame>)
+
 include(cmake/shared-objects.cmake)
 include(cmake/ipsec-mb.cmake)
 

@@ -33,7 +33,7 @@ quick:
 	@scripts/install-packages quick
 	$(MAKE) --no-print-directory build-tests BUILD=build-quick \
 	  CMAKE_FLAGS="-G Ninja -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
-	    -DCMAKE_UNITY_BUILD=ON -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS=-O1 \
+	    -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS=-O1 \
 	    -DCMAKE_COMPILE_WARNING_AS_ERROR=ON"
 	$(CTEST) --test-dir build-quick $(if $(value ONLY),-R '$(value ONLY)',-E '^(Bench|Chaos)\.')
 

@@ -8,6 +8,7 @@ import re
 import sys
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import chain
 from pathlib import Path
 
 PAGE = "docs/internals/architecture.md"
@@ -15,7 +16,7 @@ CHECKED_FOLDERS = ["apps", "include", "src"]
 INCLUDE = re.compile(r'^\s*#\s*include\s*["<](.+?)[">]', re.MULTILINE)
 
 
-@dataclass
+@dataclass(eq=False)
 class Layer:
     path: str
     depth: int
@@ -30,6 +31,11 @@ def read_tables(page: str) -> list[list[list[list[str]]]]:
          for row in table.splitlines()[2:]]
         for table in re.findall(r"(?:^\|.*\n)+", section, re.MULTILINE)
     ]
+
+
+def to_layers(rows: list[list[list[str]]]) -> list[Layer]:
+    return [Layer(path, depth, only[0] if only else [])
+            for depth, (paths, _, *only) in enumerate(rows) for path in paths]
 
 
 def find_includes(tree: Path) -> Iterator[tuple[str, str]]:
@@ -64,18 +70,20 @@ def objection(file: str, header: str, layers: list[Layer]) -> str | None:
 
 
 def find_problems(tree: Path) -> Iterator[str]:
-    layer_rows, *exception_tables = read_tables((tree / PAGE).read_text())
-    layers = [Layer(path, depth, only)
-              for depth, (paths, _, only) in enumerate(layer_rows) for path in paths]
-    for layer in layers:
+    outer_rows, exception_rows, *inner_tables = read_tables((tree / PAGE).read_text())
+    outer = to_layers(outer_rows)
+    inner = {layer_of(rows[0][0][0], outer): to_layers(rows) for rows in inner_tables}
+    for layer in chain(outer, *inner.values()):
         for path in [layer.path, *layer.only]:
             if not (tree / path).exists():
                 yield f"{PAGE}: {path} does not exist"
 
-    exceptions = {(file, header) for table in exception_tables for files, headers in table
+    exceptions = {(file, header) for files, headers in exception_rows
                   for file in files for header in headers}
     unused = set(exceptions)
     for file, header in find_includes(tree):
+        part = layer_of(file, outer)
+        layers = inner.get(part, outer) if part is layer_of(header, outer) else outer
         if reason := objection(file, header, layers):
             unused.discard((file, header))
             if (file, header) not in exceptions:

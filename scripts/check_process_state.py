@@ -13,8 +13,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-FOLDERS = ["include", "src/agents", "src/base", "src/client", "src/containers", "src/protocol",
-           "src/runtime", "src/transport"]
+FOLDERS = ["include", "src/agents", "src/base", "src/client", "src/containers", "src/frame",
+           "src/protocol", "src/runtime", "src/transport"]
 COMMENT_OR_LITERAL = r"""//.*|"(?:\\.|[^"\\\n])*"|'(?:\\.|[^'\\\n])'"""
 
 

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/units.hpp"
-#include "coordinator/first_start_mark.hpp"
+#include "coordinator/io/first_start_mark.hpp"
 #include "farheap/errors.hpp"
 #include "operator_session.hpp"
 

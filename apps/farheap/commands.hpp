@@ -7,7 +7,7 @@
 
 #include "base/clock.hpp"
 #include "cluster/local_cluster.hpp"
-#include "coordinator/service.hpp"
+#include "coordinator/io/service.hpp"
 #include "server/server.hpp"
 
 namespace farheap::cli {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "commands.hpp"
-#include "coordinator/json_names.hpp"
+#include "coordinator/operator/json_names.hpp"
 #include "transport/pool_keys.hpp"
 
 namespace farheap::cli {

@@ -6,7 +6,7 @@
 page's SharedField alone. Another thread erases that copy before the guard ends. Nothing throws, the flushed style is
 freed, and the page's own field becomes null. There is no fault.
 
-**Cause**, with lines as in 0.3.0: OpenValue::adopt (src/containers/value_change.cpp:75) gives the copy the claim of the
+**Cause**, with lines as in 0.3.0: OpenValue::adopt (src/containers/ownership/value_change.cpp:75) gives the copy the claim of the
 open guard, which gets one back only as it ends. By then the object is gone, and line 269 clears the field.
 
 **Fix.** The copy cannot be refused, since the guard's holder may still let go of the field. So it is a move, and the

@@ -4,7 +4,7 @@
 
 **How it showed.** One swap, one `evict()` and a crash lose a flushed element.
 
-**Cause.** A swap is two plain writes, each saved by itself (src/containers/sequence_swap.cpp). A Vector cannot be written in a group, so the only safe form is a rearrange(), which copies the whole vector.
+**Cause.** A swap is two plain writes, each saved by itself (src/containers/sequence/sequence_swap.cpp). A Vector cannot be written in a group, so the only safe form is a rearrange(), which copies the whole vector.
 
 **Fix.** Both objects are saved as a group, with the headers that show them. Lists, queues and swaps with an unflushed element had the same fault. See [the decision](../whole-swaps.md).
 

@@ -6,7 +6,7 @@
 with no error. Strict readers refuse the file that results, and export_arrow hands the bytes over as large_utf8.
 
 **Cause**, with lines as in 0.3.0: the check is glibc's iconv from UTF-8 to UTF-8, which takes all 31 bits
-(src/containers/frame/csv/text_input.cpp:50-52).
+(src/frame/csv/text_input.cpp:50-52).
 
 **Fix.** The check uses Boost.Locale's decoder, which is strict and needs only a header.
 

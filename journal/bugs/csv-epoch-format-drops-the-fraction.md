@@ -5,7 +5,7 @@
 **How it showed.** With the format "%s.%f", as for a log's epoch times, 1700000000.250000 loads as 1700000000 exactly.
 The format is accepted, and every fraction is dropped with no error and no note.
 
-**Cause**, with lines as in 0.3.0: %s is among the sound fields (src/containers/frame/csv/time_format.cpp:14), but
+**Cause**, with lines as in 0.3.0: %s is among the sound fields (src/frame/csv/time_format.cpp:14), but
 absl::ParseTime ignores all other fields once it has seen %s.
 
 **Fix.** The fraction is read by a second parse, with `%Y` in the place of `%s`. A format that has `%s` beside a field

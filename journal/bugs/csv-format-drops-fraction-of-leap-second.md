@@ -5,7 +5,7 @@
 **How it showed.** With a format, 23:59:60.5 loads as the next midnight, and its fraction is dropped. With no format it
 is refused.
 
-**Cause**, with lines as in 0.3.0: absl::ParseTime (src/containers/frame/csv/time_format.cpp:48) normalises second 60,
+**Cause**, with lines as in 0.3.0: absl::ParseTime (src/frame/csv/time_format.cpp:48) normalises second 60,
 and clears the fraction.
 
 **Fix.** A second of 60 or 61 is refused, as it is with no format. Abseil does not say that it met one, so a time at the

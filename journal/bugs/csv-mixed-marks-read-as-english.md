@@ -5,7 +5,7 @@
 **How it showed.** A German file has weights of 1.200 (twelve hundred) and 2,750 (two and three quarters), beside prices
 such as 3,5. They load as 1.2 and 2750, with no note.
 
-**Cause**, with lines as in 0.3.0: src/containers/frame/csv/inference.cpp:114 takes the first grouping that fits, which
+**Cause**, with lines as in 0.3.0: src/frame/csv/inference.cpp:114 takes the first grouping that fits, which
 is the comma, though the point fits too. It ignores the marks that other columns show.
 
 **Fix.** If either mark could be the decimal one, the file's other columns decide. If they show nothing, the column is

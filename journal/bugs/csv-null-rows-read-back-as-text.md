@@ -6,7 +6,7 @@
 a row of nulls as NA, and read_csv, with no options, loads that as the text "NA". There is no error and no note.
 
 **Cause**, with lines as in 0.3.0: the writer's sign is to quote the whole first column
-(src/containers/frame/csv/writer.cpp:104-115), but the reader looks for a cell that is quoted needlessly
+(src/frame/csv/writer.cpp:104-115), but the reader looks for a cell that is quoted needlessly
 (header.cpp:18-22,60,82, inference.cpp:72), and here every one needs its quotes.
 
 **Fix.** `nulls.hpp` has the rule for both sides. The writer uses `NA` only if the reader's own test says that the

@@ -6,7 +6,7 @@
 read_csv, the second is null, with no error and no note.
 
 **Cause**, with lines as in 0.3.0: the writer quotes a null word only if it is exact
-(src/containers/frame/csv/writer.cpp:42-47), and the reader trims before it compares (cells.cpp:105). The quoted "NA"
+(src/frame/csv/writer.cpp:42-47), and the reader trims before it compares (cells.cpp:105). The quoted "NA"
 makes the column look like one of R's.
 
 **Fix.** The writer and the reader share `NullWords`, and both trim first. A column of only quoted spaces is text too,

@@ -6,7 +6,7 @@
 (Namibia), with no quotes. Loaded from a stream into a frame that has its schema, NA becomes null, with no error or
 note.
 
-**Cause**, with lines as in 0.3.0: src/containers/frame/csv/reader.cpp:59 keeps the first rows' guess, kQuotedText, and
+**Cause**, with lines as in 0.3.0: src/frame/csv/reader.cpp:59 keeps the first rows' guess, kQuotedText, and
 BlockParser::push (block_parser.cpp:69) never checks text against it.
 
 **Fix.** A guess that a column quotes all its text is a doubt, since any later row can overturn it. The stream keeps its

@@ -6,7 +6,7 @@
 failed open, always throws std::ios_base::failure ("basic_ios::clear: iostream error"), and loads nothing.
 
 **Cause**, with lines as in 0.3.0: the last istream::read is short, which sets failbit
-(src/containers/frame/csv/csv_source.cpp:25).
+(src/frame/csv/csv_source.cpp:25).
 
 **Fix.** The reader takes bytes from the stream's buffer, and turns that buffer's exceptions into `Error`. The writer
 turns `ios_base::failure` into `Error` too.

@@ -7,7 +7,7 @@ yet the column loads as float64 nulls, with no note, even with `null_words = {}`
 numbers, "nan(abc)" becomes null likewise.
 
 **Cause**, with lines as in 0.3.0: fast_float takes "nan" and "nan(...)" in any case
-(src/containers/frame/csv/numbers.cpp:76-79), and a NaN is stored as null.
+(src/frame/csv/numbers.cpp:76-79), and a NaN is stored as null.
 
 **Fix.** The number parser refuses a NaN, so only `null_words` makes a null. `-nan` and `-NaN`, which C prints, go with
 `nan` and `NaN`.

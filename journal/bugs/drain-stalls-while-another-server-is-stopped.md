@@ -4,7 +4,7 @@
 
 **How it showed.** A drain stops part-way, with no reason given, while another server is awaited.
 
-**Cause,** from reading. No member pulls while a server is awaited (src/coordinator/shard_review.cpp:383-386), and a shard with a filling member is never moved (shard_review.cpp:39). A drain is not among the reasons to end that wait (catch_up.cpp:55-72).
+**Cause,** from reading. No member pulls while a server is awaited (src/coordinator/repair/shard_review.cpp:383-386), and a shard with a filling member is never moved (shard_review.cpp:39). A drain is not among the reasons to end that wait (catch_up.cpp:55-72).
 
 **Fix.** A shard with a draining member waits for no absent server.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** A program adds keys during an export to a pipe. With no fault, and no server over 45% full, the leader moves both copies of a shard, and the export fails.
 
-**Cause.** Widener::tick and Widener::widen (src/coordinator/widener.cpp:46, 157) never look at `heap.readers`, as balancer.cpp:194 and gatherer.cpp:54 do. Moving at most one copy of each shard would have kept the snapshot.
+**Cause.** Widener::tick and Widener::widen (src/coordinator/balance/widener.cpp:46, 157) never look at `heap.readers`, as balancer.cpp:194 and gatherer.cpp:54 do. Moving at most one copy of each shard would have kept the snapshot.
 
 **Fix.** The leader notes which servers held each shard when reading began. Every move that can wait asks `can_spare`, which keeps the last of those. The balancer of crowded servers and the mover of hot shards had the same mistake. Drains, repairs and a server that is about to be full still come first.
 

@@ -6,7 +6,7 @@
 value is as it was, but erasing it now frees nothing: all 1,000 nodes stay until the heap is closed for Heap::collect.
 There is no crash.
 
-**Cause**, with lines as in 0.3.0: OpenClaims::finish (src/containers/open_claims.cpp:80) takes back only a release of
+**Cause**, with lines as in 0.3.0: OpenClaims::finish (src/containers/ownership/open_claims.cpp:80) takes back only a release of
 the moved object itself. This one is inside the discarded new node, so line 94 puts it in doubt for good.
 
 **Fix.** A field that an undone write has got back is an extra owner, and no longer in doubt at once. The next last

@@ -6,7 +6,7 @@
 document forbids it, and both heaps are flushed. The program erases the entry and crashes a second later. The entry
 comes back, and its flushed object is gone.
 
-**Cause**, with lines as in 0.3.0: src/containers/ownership.cpp:29 and :37 hold the free for a barrier of the object's
+**Cause**, with lines as in 0.3.0: src/containers/ownership/ownership.cpp:29 and :37 hold the free for a barrier of the object's
 heap, which starts by itself and does not save the holder's heap. ValueChange::adopt (value_change.cpp:249) never
 compares the two.
 

@@ -6,7 +6,7 @@
 no error. In pandas 3, numpy.floor of an Int64 column is the same Int64 column. No floating-point operand is involved.
 
 **Cause**, with lines as in 0.3.0: floor's only signature is float to float (src/agents/program.cpp:23), so the binder
-converts (src/containers/frame/binder.cpp:97-101).
+converts (src/frame/query/binder.cpp:97-101).
 
 **Fix.** The binder leaves an int64 as it is. The other operations that convert an integer give a float in pandas too.
 

@@ -6,7 +6,7 @@
 timeout, the program assigns one page's style to the other through a write guard. Nothing throws, and a later flush
 succeeds. The field is then null, and its old, flushed style has been freed.
 
-**Cause**, with lines as in 0.3.0: ValueChange::adopt_in_place (src/containers/value_change.cpp:269) takes any failure
+**Cause**, with lines as in 0.3.0: ValueChange::adopt_in_place (src/containers/ownership/value_change.cpp:269) takes any failure
 to add an owner for a freed object, and clears the field in silence.
 
 **Fix.** Only `NotFound` clears the field. After any other failure it is an extra owner: that is noted in local memory,

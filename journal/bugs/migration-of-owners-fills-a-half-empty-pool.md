@@ -4,7 +4,7 @@
 
 **How it showed.** A migration takes 72 B for each object that it carries over, and so can throw `PoolFull` in a half-empty pool.
 
-**Cause.** CarriedClaims::mark_all (src/containers/carried_claims.cpp) stores a mark of 72 B for each carried object.
+**Cause.** CarriedClaims::mark_all (src/containers/ownership/carried_claims.cpp) stores a mark of 72 B for each carried object.
 
 **Fix.** Each entry of the list is replaced by its mark. The marks of one migration share a number, so they can be looked up as the entries were.
 

@@ -6,7 +6,7 @@
 and flushes, and the process crashes before the update has ended. The flushed job comes back with a field whose object
 is gone.
 
-**Cause**, with lines as in 0.3.0: end_claim (src/containers/ownership.cpp:48-58) puts a free off only for the task that
+**Cause**, with lines as in 0.3.0: end_claim (src/containers/ownership/ownership.cpp:48-58) puts a free off only for the task that
 made the move. It ignores a mark that another has open. The job is still clean, so the flush does not wait for it, and
 releases the free.
 

@@ -6,7 +6,7 @@
 Nothing was ever saved on them, and the open has not returned. Yet the new heap has lost shards for good, and status
 says so.
 
-**Cause**, with lines as in 0.3.0: a first member's span starts at zero, so src/coordinator/shard_review.cpp:102 finds a
+**Cause**, with lines as in 0.3.0: a first member's span starts at zero, so src/coordinator/repair/shard_review.cpp:102 finds a
 gap in an empty shard.
 
 **Fix.** The fix of whole-ousted-copy-is-not-used cured it: an epoch in which nothing can have been saved needs no copy.

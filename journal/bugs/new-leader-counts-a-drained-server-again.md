@@ -4,7 +4,7 @@
 
 **How it showed.** With drained servers still listed, a rack dies with the leader. The new leader subtracts their room again, and allocations throw `PoolFull`.
 
-**Cause:** Allowances::leavers_ starts empty in each term, while the limit comes from the roll (src/coordinator/space.cpp:337-346).
+**Cause:** Allowances::leavers_ starts empty in each term, while the limit comes from the roll (src/coordinator/placement/space.cpp:337-346).
 
 **Fix.** A term's first revision only lists the servers that have left, since the inherited limit allows for them.
 

@@ -6,7 +6,7 @@
 The operator goes back to the 0.2 build. The heap is still format 2, so 0.2 opens it, but put and size throw
 TypeMismatch at every start.
 
-**Cause**, with lines as in 0.3.0: src/containers/second_chance.cpp:92-95 appends the recount's progress to the summary
+**Cause**, with lines as in 0.3.0: src/containers/cache/second_chance.cpp:92-95 appends the recount's progress to the summary
 "s" without raising the format.
 
 **Fix.** The heap becomes format 3 before a summary with a recount's progress is saved, so 0.2 refuses it by name. The

@@ -7,7 +7,7 @@ accepted, and size() is 0, but head, to_batch, collect, sort, join and write_csv
 unflushed writes go with it.
 
 **Cause**, with lines as in 0.3.0: part_bytes divides by the number of stored columns, which is 0
-(src/containers/frame/row_scan.cpp:29).
+(src/frame/query/row_scan.cpp:29).
 
 **Fix.** The estimate of a part's size counts at least one stored column.
 

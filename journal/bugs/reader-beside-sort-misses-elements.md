@@ -4,7 +4,7 @@
 
 **How it showed.** A scan within a `sort` lacks a quarter of the elements.
 
-**Cause.** A sort holds up writers, but readers take the chunks as they are (src/containers/sequence_rearrange.cpp).
+**Cause.** A sort holds up writers, but readers take the chunks as they are (src/containers/sequence/sequence_rearrange.cpp).
 
 **Fix.** A sequence counts its reorderings. A scan, an iterator, a loop over chunks or a query waits to begin while another caller is moving elements, and throws `UsageError` if one begins to later. `read` starts again by itself.
 

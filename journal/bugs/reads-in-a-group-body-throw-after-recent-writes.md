@@ -4,7 +4,7 @@
 
 **How it showed.** In a group's body, `Cache::size()` and a query of a vector throw `UsageError` while earlier writes are pending.
 
-**Cause.** Both finish those earlier writes on the caller's thread: `settled()` in src/containers/cache_core.cpp, and `settled_size()` in include/farheap/vector.hpp.
+**Cause.** Both finish those earlier writes on the caller's thread: `settled()` in src/containers/cache/cache_core.cpp, and `settled_size()` in include/farheap/vector.hpp.
 
 **Fix.** Both step out of the group to finish those writes.
 

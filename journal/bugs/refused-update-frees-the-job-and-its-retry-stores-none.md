@@ -7,7 +7,7 @@
 **Cause.** The moved field was the claim's only holder, so the claim ended with the update's copy of the value.
 The same befell a `UniquePtr` (in 0.5.0 too), a field of an enclosing write, and a copy of the stored field, whose retry then freed the stored object.
 
-**Fix.** While an update is open, each move notes its source by address (`src/containers/moved_from.hpp`). A source that is assigned or ends is forgotten.
+**Fix.** While an update is open, each move notes its source by address (`src/containers/ownership/moved_from.hpp`). A source that is assigned or ends is forgotten.
 If the update is undone, each field of its value goes back to the first source that is left. The last would not do: the retry of `b = std::move(a); slot = std::move(b)` overwrites `b`.
 `emplace_back`, `try_emplace` and `make` give back the parts of a refused value in the same way.
 

@@ -6,7 +6,7 @@
 throws the join's error. If the join is too large for the pool, each attempt fills the pool again and throws PoolFull,
 so the frame cannot be freed. An overflow in a side gives InvalidArgument likewise.
 
-**Cause**, with lines as in 0.3.0: AppendState::before_removal lets the error out (src/containers/frame/appender.cpp:18,
+**Cause**, with lines as in 0.3.0: AppendState::before_removal lets the error out (src/frame/query/appender.cpp:18,
 called from src/runtime/heap/catalog.cpp:280).
 
 **Fix.** A join that fails on this last chance lets go of its sides, and keeps the error for its readers. `Unavailable`

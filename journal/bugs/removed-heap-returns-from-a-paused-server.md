@@ -8,7 +8,7 @@ empty. When the paused server woke, the heap was back: programs read removed dat
 **Cause.** Only etcd and the servers that saw a removal remembered it. The roll's digest leaves out removed heaps, so the rebuilt catalog
 looked whole, and the leader adopts any heap that it lacks.
 
-**Fix.** Each roll lists the heaps that silent servers may hold, and which of them have been removed (`src/coordinator/stray_copies.hpp`). Restarted
+**Fix.** Each roll lists the heaps that silent servers may hold, and which of them have been removed (`src/coordinator/state/stray_copies.hpp`). Restarted
 servers get the roll, so any leader finds the list, and removes such a heap again when it is offered.
 
 **Test.** `MissedRemoval.*` and `LostStore.ARemovalStandsUnderAStandbyThatNeverHeardTheSleeper`.

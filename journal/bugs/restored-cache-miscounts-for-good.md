@@ -8,7 +8,7 @@ readable, so stale values are served, and nothing ever evicts them. Erasing them
 then never returns.
 
 **Cause**, with lines as in 0.3.0: the summary keeps the recount's place as a key hash
-(src/containers/second_chance.cpp:86 and :92-95; src/containers/cache_recount.cpp:33-36). Hashes are seeded with the
+(src/containers/cache/second_chance.cpp:86 and :92-95; src/containers/cache/cache_recount.cpp:33-36). Hashes are seeded with the
 heap's ID (src/protocol/object.hpp:24), which an import changes.
 
 **Fix.** The recount's progress is stored with the heap's ID, and a heap with another ID counts afresh. Progress that

@@ -4,7 +4,7 @@
 
 **How it showed.** A server whose `advertise` works only from the leader's machine counts as a copy. If its twin dies, reads time out, and with no disk the restart that corrects it loses those shards.
 
-**Cause,** from reading. `reached` (Roster::note_dial, src/coordinator/roster.cpp:224) is the leader's own dial, and a move needs only the newcomer's outward pull. No other server has dialled it when the old copy is released, or detached by the open (Catalog::seal). In the control everyone can reach that address.
+**Cause,** from reading. `reached` (Roster::note_dial, src/coordinator/state/roster.cpp:224) is the leader's own dial, and a move needs only the newcomer's outward pull. No other server has dialled it when the old copy is released, or detached by the open (Catalog::seal). In the control everyone can reach that address.
 
 **Fix.** Each server dials every other on its roll until that has answered once at its address, and lists the rest in its heartbeats, for as long as it can reach some other. While most servers of other failure domains list one, no copy makes way for it. After 4 s it is unreachable.
 

@@ -7,9 +7,9 @@ that speed, but no coordinator can ever become leader: no heap opens, and no ser
 is slow. A standby can also depose a slow leader, and then cannot lead either. That was seen once, with all of etcd's
 syncs slow.
 
-**Cause**, with lines as in 0.3.0: the first try of each request has 1 s (src/coordinator/etcd_client.cpp:167-180 resets
+**Cause**, with lines as in 0.3.0: the first try of each request has 1 s (src/coordinator/io/etcd_client.cpp:167-180 resets
 the patience at each answer). It times out, but is applied. The retry finds its own claim, and so reads no entries, and
-Election::step_applied (src/coordinator/election.cpp:119) asks again with a new claim, which again has 1 s.
+Election::step_applied (src/coordinator/recovery/election.cpp:119) asks again with a new claim, which again has 1 s.
 
 **Fix.** Only a prompt answer resets the patience. A slow one shows that the next request needs as much.
 

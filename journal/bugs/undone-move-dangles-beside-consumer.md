@@ -6,7 +6,7 @@
 PoolFull. A consumer thread has popped and dropped it meanwhile. The job keeps its field, whose flushed object is freed.
 There is no crash.
 
-**Cause**, with lines as in 0.3.0: end_claim (src/containers/ownership.cpp:48-58) puts a free off only for the task that
+**Cause**, with lines as in 0.3.0: end_claim (src/containers/ownership/ownership.cpp:48-58) puts a free off only for the task that
 made the move. The object is put in doubt when the update ends (open_claims.cpp:94), which is too late.
 
 **Fix.** The consumer's claim waits for the move, as in

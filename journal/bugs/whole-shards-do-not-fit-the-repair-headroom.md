@@ -8,7 +8,7 @@ other space is freed. It took 2, 4 or 8 shards on 4 servers, 8 or 16 on 6, and t
 **Cause.** The headroom is the largest server and an eighth. Shards move whole, so each survivor can waste nearly a shard, and that adds up to
 more than the eighth when a server holds only a few. In every such run no packing existed, so the planner is not at fault.
 
-**Fix.** A heap with large shards has an allowance of its own, which is divided as a quota is. `src/coordinator/packing.cpp` sets it by packing those shards onto the survivors.
+**Fix.** A heap with large shards has an allowance of its own, which is divided as a quota is. `src/coordinator/placement/packing.cpp` sets it by packing those shards onto the survivors.
 A lower limit for the whole pool would refuse other heaps too, with up to half of the pool unused. Servers of 0.4 ignore the new allowance.
 
 In the simulator, 29 shapes of 4 to 16 servers of 4 MiB, 1 to 64 shards and 1 to 20 heaps were each filled with 16 sets of keys, and a server was killed.

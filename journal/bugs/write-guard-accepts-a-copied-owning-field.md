@@ -4,7 +4,7 @@
 
 **How it showed.** A copy that is assigned through a guard becomes null, or leaks its object: 100 of 100 each.
 
-**Cause.** A guard looks at its fields only as it ends, when it cannot throw (src/containers/value_change.cpp:245, 412).
+**Cause.** A guard looks at its fields only as it ends, when it cannot throw (src/containers/ownership/value_change.cpp:245, 412).
 
 **Fix.** A field's `=` sees that it lies under a write guard, and throws `UsageError` for a copy. So does the guard's `assign`. What only the guard's end can see, such as one field in two places, makes the next flush throw `UnseenFailure`.
 

@@ -6,8 +6,8 @@
 #include <utility>
 #include <vector>
 
-#include "coordinator/copied_disks.hpp"
 #include "coordinator/leader.hpp"
+#include "coordinator/recovery/copied_disks.hpp"
 
 namespace farheap::coordinator {
 namespace {

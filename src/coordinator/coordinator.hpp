@@ -14,14 +14,14 @@
 #include <set>
 #include <string>
 
-#include "coordinator/actions.hpp"
-#include "coordinator/election.hpp"
-#include "coordinator/membership.hpp"
-#include "coordinator/policy.hpp"
-#include "coordinator/refused_servers.hpp"
-#include "coordinator/roll_call.hpp"
-#include "coordinator/roster.hpp"
-#include "coordinator/status.hpp"
+#include "coordinator/operator/status.hpp"
+#include "coordinator/recovery/election.hpp"
+#include "coordinator/recovery/membership.hpp"
+#include "coordinator/recovery/roll_call.hpp"
+#include "coordinator/state/actions.hpp"
+#include "coordinator/state/policy.hpp"
+#include "coordinator/state/refused_servers.hpp"
+#include "coordinator/state/roster.hpp"
 
 namespace farheap::coordinator {
 

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/clones.hpp"
-#include "coordinator/imports.hpp"
-#include "coordinator/ownership.hpp"
-#include "coordinator/recovery.hpp"
+#include "coordinator/heaps/clones.hpp"
+#include "coordinator/heaps/imports.hpp"
+#include "coordinator/heaps/ownership.hpp"
+#include "coordinator/recovery/recovery.hpp"
 
 namespace farheap::coordinator {
 

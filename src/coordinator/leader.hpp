@@ -7,15 +7,15 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/allowances.hpp"
-#include "coordinator/balancer.hpp"
-#include "coordinator/load_spreader.hpp"
-#include "coordinator/operator_desk.hpp"
-#include "coordinator/pool.hpp"
-#include "coordinator/repair.hpp"
-#include "coordinator/restarts.hpp"
-#include "coordinator/starvation.hpp"
-#include "coordinator/takeovers.hpp"
+#include "coordinator/balance/balancer.hpp"
+#include "coordinator/balance/load_spreader.hpp"
+#include "coordinator/balance/starvation.hpp"
+#include "coordinator/capacity/allowances.hpp"
+#include "coordinator/heaps/takeovers.hpp"
+#include "coordinator/operator/operator_desk.hpp"
+#include "coordinator/repair/repair.hpp"
+#include "coordinator/repair/restarts.hpp"
+#include "coordinator/state/pool.hpp"
 
 namespace farheap::coordinator {
 

@@ -1,6 +1,6 @@
 // Real servers with disks that come from elsewhere: another pool, another server, or release 0.5.0.
 #include "cli/shell.hpp"
-#include "coordinator/etcd_client.hpp"
+#include "coordinator/io/etcd_client.hpp"
 #include "upgrade/fixtures/types.hpp"
 
 namespace farheap::testing {

@@ -1,7 +1,7 @@
 // After SIGKILL, a cache has no stale entry, exact totals, and every entry in its line.
 #include <set>
 
-#include "containers/cache_entry.hpp"
+#include "containers/cache/cache_entry.hpp"
 #include "containers/crash_test.hpp"
 #include "farheap/cache.hpp"
 #include "runtime/catalog/catalog.hpp"

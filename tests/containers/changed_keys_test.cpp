@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "containers/bytes_of.hpp"
+#include "containers/common/bytes_of.hpp"
 #include "farheap/farheap.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "support/small_heap.hpp"

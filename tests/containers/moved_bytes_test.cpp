@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "base/pause_point.hpp"
-#include "containers/cache_entry.hpp"
+#include "containers/cache/cache_entry.hpp"
 #include "containers/root_stats.hpp"
 #include "farheap/cache.hpp"
 #include "farheap/remote.hpp"

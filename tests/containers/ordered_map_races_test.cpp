@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/pause_point.hpp"
-#include "containers/bytes_of.hpp"
+#include "containers/common/bytes_of.hpp"
 #include "containers/tree/node.hpp"
 #include "farheap/ordered_map.hpp"
 #include "runtime/catalog/catalog.hpp"

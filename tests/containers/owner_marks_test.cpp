@@ -1,5 +1,5 @@
 // The marks that say, in the pool, whose owners are changing.
-#include "containers/owner_marks.hpp"
+#include "containers/ownership/owner_marks.hpp"
 
 #include <future>
 

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/units.hpp"
-#include "containers/owner_marks.hpp"
+#include "containers/ownership/owner_marks.hpp"
 #include "farheap/list.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"

@@ -1,7 +1,7 @@
 // A field that has been stored leaves copies behind, which must never pass for later owners.
 #include <vector>
 
-#include "containers/bytes_of.hpp"
+#include "containers/common/bytes_of.hpp"
 #include "farheap/queue.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/vector.hpp"

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/pause_point.hpp"
-#include "containers/bytes_of.hpp"
+#include "containers/common/bytes_of.hpp"
 #include "farheap/list.hpp"
 #include "farheap/task.hpp"
 #include "farheap/vector.hpp"

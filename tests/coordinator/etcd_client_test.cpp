@@ -1,5 +1,5 @@
 // The etcd client against a real etcd, over TLS, beside the in-memory store that stands in for it.
-#include "coordinator/etcd_client.hpp"
+#include "coordinator/io/etcd_client.hpp"
 
 #include <fstream>
 #include <random>

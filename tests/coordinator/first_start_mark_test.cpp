@@ -1,12 +1,12 @@
 // The mark that spares a new secret its `pool init` must never stand for a second one.
-#include "coordinator/first_start_mark.hpp"
+#include "coordinator/io/first_start_mark.hpp"
 
 #include <gtest/gtest.h>
 
 #include <thread>
 
 #include "base/random_id.hpp"
-#include "coordinator/roster.hpp"
+#include "coordinator/state/roster.hpp"
 
 namespace farheap::coordinator {
 namespace {

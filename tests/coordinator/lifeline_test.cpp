@@ -1,5 +1,5 @@
 // What passes for proof that a server has ended, on real sockets.
-#include "coordinator/lifeline.hpp"
+#include "coordinator/io/lifeline.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/socket.h>
@@ -9,7 +9,7 @@
 #include <optional>
 #include <vector>
 
-#include "coordinator/lifelines.hpp"
+#include "coordinator/io/lifelines.hpp"
 #include "transport/listener.hpp"
 
 namespace farheap::coordinator {

@@ -6,8 +6,8 @@
 
 #include <gtest/gtest-spi.h>
 #include "base/random_id.hpp"
+#include "coordinator/io/server_memo.hpp"
 #include "coordinator/model_pool.hpp"
-#include "coordinator/server_memo.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::coordinator {

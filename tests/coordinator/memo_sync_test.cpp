@@ -8,7 +8,7 @@
 #include <functional>
 
 #include "cluster/scratch.hpp"
-#include "coordinator/server_memo.hpp"
+#include "coordinator/io/server_memo.hpp"
 #include "farheap/errors.hpp"
 
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/spans.hpp"
+#include "coordinator/state/spans.hpp"
 
 #include "protocol/owner_label.hpp"
 

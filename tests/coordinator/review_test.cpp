@@ -1,8 +1,8 @@
 // Single reviews of a shard, from states that take many faults to reach.
 #include <gmock/gmock.h>
 
-#include "coordinator/shard_review.hpp"
-#include "coordinator/spans.hpp"
+#include "coordinator/repair/shard_review.hpp"
+#include "coordinator/state/spans.hpp"
 #include "protocol/disk_id.hpp"
 
 namespace farheap::coordinator {

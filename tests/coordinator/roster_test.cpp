@@ -1,5 +1,5 @@
 // Telling which of two servers at one address is the living one.
-#include "coordinator/roster.hpp"
+#include "coordinator/state/roster.hpp"
 
 #include <gtest/gtest.h>
 

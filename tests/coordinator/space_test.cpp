@@ -2,7 +2,7 @@
 #include <random>
 
 #include "coordinator/model_pool.hpp"
-#include "coordinator/ration.hpp"
+#include "coordinator/placement/ration.hpp"
 
 namespace farheap::coordinator {
 namespace {

@@ -1,5 +1,5 @@
 // What a shard's copies add up to, when servers come and go in the middle of a repair.
-#include "coordinator/spans.hpp"
+#include "coordinator/state/spans.hpp"
 
 #include <gtest/gtest.h>
 

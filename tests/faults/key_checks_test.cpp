@@ -1,5 +1,5 @@
 // A new build checks a map's keys, and opens it, in a pool that is full or has lost shards.
-#include "containers/bytes_of.hpp"
+#include "containers/common/bytes_of.hpp"
 #include "farheap/hash_map.hpp"
 #include "faults/lost_shards_test.hpp"
 

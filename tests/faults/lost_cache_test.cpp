@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "containers/cache_entry.hpp"
+#include "containers/cache/cache_entry.hpp"
 #include "faults/lost_shards_test.hpp"
 #include "support/small_heap.hpp"
 

@@ -4,8 +4,8 @@
 #include <numeric>
 
 #include "base/pause_point.hpp"
-#include "containers/bytes_of.hpp"
-#include "containers/cache_entry.hpp"
+#include "containers/cache/cache_entry.hpp"
+#include "containers/common/bytes_of.hpp"
 #include "faults/fault_test.hpp"
 #include "runtime/heap/core_heap.hpp"
 

@@ -9,9 +9,9 @@
 #include "agents/registry.hpp"
 #include "agents/row_group.hpp"
 #include "agents/row_order.hpp"
-#include "containers/frame/binder.hpp"
-#include "containers/frame/job.hpp"
 #include "frame/model.hpp"
+#include "frame/query/binder.hpp"
+#include "frame/query/job.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {

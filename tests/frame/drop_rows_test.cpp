@@ -1,6 +1,6 @@
 // Dropping a frame's oldest rows: what queries see afterwards, and when the room comes back.
-#include "containers/frame/table.hpp"
 #include "frame/model.hpp"
+#include "frame/query/table.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {

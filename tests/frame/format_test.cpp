@@ -8,8 +8,8 @@
 #include "agents/query_agent.hpp"
 #include "agents/row_group.hpp"
 #include "base/crc32c.hpp"
-#include "containers/frame/job.hpp"
 #include "frame/model.hpp"
+#include "frame/query/job.hpp"
 #include "protocol/checksum.hpp"
 #include "support/small_heap.hpp"
 

@@ -4,9 +4,9 @@
 
 #include "agents/query_agent.hpp"
 #include "agents/row_group.hpp"
-#include "containers/frame/binder.hpp"
-#include "containers/frame/job.hpp"
 #include "frame/model.hpp"
+#include "frame/query/binder.hpp"
+#include "frame/query/job.hpp"
 
 namespace farheap::testing {
 namespace {

@@ -1,8 +1,8 @@
 // A server runs the query agent on plans and objects that any tenant may have written.
 #include "agents/query_agent.hpp"
 #include "agents/row_group.hpp"
-#include "containers/frame/binder.hpp"
-#include "containers/frame/job.hpp"
+#include "frame/query/binder.hpp"
+#include "frame/query/job.hpp"
 #include "fuzzer.hpp"
 #include "protocol/checksum.hpp"
 

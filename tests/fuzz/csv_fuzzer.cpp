@@ -1,5 +1,5 @@
 // CSV from bytes to typed cells: encodings, quoting, the header, and the choice of types.
-#include "containers/frame/csv/block_parser.hpp"
+#include "frame/csv/block_parser.hpp"
 #include "fuzzer.hpp"
 
 namespace farheap {

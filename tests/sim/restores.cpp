@@ -1,7 +1,7 @@
 // The part of Simulation that takes etcd back, and says when that is within the promises.
 #include <algorithm>
 
-#include "coordinator/witnesses.hpp"
+#include "coordinator/state/witnesses.hpp"
 #include "sim/simulation.hpp"
 
 namespace farheap::sim {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "coordinator/spans.hpp"
+#include "coordinator/state/spans.hpp"
 #include "protocol/released_copy.hpp"
 #include "sim/nodes/names.hpp"
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "coordinator/actions.hpp"
+#include "coordinator/state/actions.hpp"
 
 namespace farheap::testing {
 

@@ -2,7 +2,7 @@
 // that drops entries all the time: there, finding nothing is no evidence, but a value still is.
 #include <string>
 #include "base/units.hpp"
-#include "containers/cache_entry.hpp"
+#include "containers/cache/cache_entry.hpp"
 #include "farheap/cache.hpp"
 #include "farheap/detail/map_parts.hpp"
 #include "workload/subject.hpp"

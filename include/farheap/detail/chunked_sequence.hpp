@@ -2,7 +2,7 @@
 //
 // Small flat elements are packed into chunks of one size. Any other element is a chunk by itself.
 // The newest packed elements wait in a local stage, so that an append usually takes no pin.
-// src/containers/chunk_ledger.hpp has the rules that keep it valid after a crash.
+// src/containers/sequence/chunk_ledger.hpp has the rules that keep it valid after a crash.
 //
 // Thread-safe. The main lock guards the ends and the ledger, and may be held while waiting for the
 // pool, so no call on an element waits for it. The stage's lock guards the staged elements, and is
@@ -12,11 +12,13 @@
 // - An element is *held* by a pin on its chunk or, while it is staged, by the stage's lock. A call
 //   holds its element first, and only then asks whether it is in the sequence, and is leased.
 // - A pop is a write of its element: it holds it until the end has moved, and honours leases.
-// - A call that changes elements in several steps has a lease (src/containers/range_leases.hpp).
+// - A call that changes elements in several steps has a lease
+// (src/containers/sequence/range_leases.hpp).
 //   That of a rearrangement covers every position, so pushes wait for it too.
 // - A *pass* is a read of many elements in steps. It does not begin while another caller reorders
 //   them, and throws if one begins to.
-// - An update gives way to those who wait for what it holds (src/containers/chunk_turns.hpp).
+// - An update gives way to those who wait for what it holds
+// (src/containers/common/chunk_turns.hpp).
 // - A resize that is at work beyond the end sets `kept_end_`. Pushes, pops and rearrangements wait.
 #pragma once
 

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/pause_point.hpp"
-#include "containers/bytes_of.hpp"
+#include "containers/common/bytes_of.hpp"
 #include "containers/tree/node.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/interface/space.hpp"

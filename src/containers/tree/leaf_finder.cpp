@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/units.hpp"
-#include "containers/deadlines.hpp"
+#include "containers/common/deadlines.hpp"
 #include "runtime/interface/caller.hpp"
 
 namespace farheap::containers {

@@ -16,9 +16,9 @@
 #include <vector>
 
 #include "base/pause_point.hpp"
-#include "containers/checkpoint.hpp"
-#include "containers/deadlines.hpp"
-#include "containers/rebuild.hpp"
+#include "containers/common/checkpoint.hpp"
+#include "containers/common/deadlines.hpp"
+#include "containers/common/rebuild.hpp"
 #include "containers/tree/descent.hpp"
 #include "containers/tree/entry_count.hpp"
 #include "containers/tree/kept_keys.hpp"

@@ -1,5 +1,5 @@
 // A roomy cache is held to all that a map is. A small one may have dropped any entry.
-#include "containers/cache_entry.hpp"
+#include "containers/cache/cache_entry.hpp"
 #include "farheap/cache.hpp"
 #include "program_sim/mix/keyed_mix.hpp"
 

@@ -5,7 +5,7 @@
 
 #include <array>
 
-#include "coordinator/spans.hpp"
+#include "coordinator/state/spans.hpp"
 #include "protocol/disk_id.hpp"
 
 namespace farheap::server {

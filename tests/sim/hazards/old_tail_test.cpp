@@ -1,6 +1,6 @@
 // A server rejoins with the tail that it had when it left, and hears no watermark before a new
 // owner comes. What was saved in its absence is on no member.
-#include "coordinator/spans.hpp"
+#include "coordinator/state/spans.hpp"
 #include "protocol/returned_copy.hpp"
 #include "sim/hazards/last_copy_test.hpp"
 

@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "coordinator/witnesses.hpp"
+#include "coordinator/state/witnesses.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {

@@ -1,6 +1,6 @@
 #include "sim/nodes/coordinator_node.hpp"
 
-#include "coordinator/catalog.hpp"
+#include "coordinator/state/catalog.hpp"
 #include "sim/nodes/names.hpp"
 
 namespace farheap::sim {

@@ -1,0 +1,65 @@
+// Opens and closes heaps. A heap has one owner at a time, and each new one gets a higher owner
+// epoch, by which servers refuse the last. Safety rests on that alone, not on the guess that
+// the last owner has died.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "coordinator/heaps/takeovers.hpp"
+#include "coordinator/state/pool.hpp"
+
+namespace farheap::coordinator {
+
+enum class OwnerState : std::uint8_t {
+  kAbsent,
+  /// Silent, but still connected. That is enough to take its heap over, but not to destroy it.
+  kOutOfReach,
+  /// Silent, while its kernel acknowledges pings. A crashed machine acknowledges nothing.
+  kPaused,
+  kAnswering,
+  kNotYetKnown,
+};
+
+/// Whether it takes a heap by force from an owner that may be alive.
+bool would_depose(Pool& pool, const std::string& tenant, const protocol::OpenHeap& request);
+
+/// Finds out whether the heap's owner is alive. Call it again, within a second, while it is
+/// `kNotYetKnown`.
+OwnerState contest_owner(Pool& pool, Heap& heap);
+
+/// The record is sent once it is in the store, and a refusal at once. Returns the heap if opened.
+Heap* open_heap(Pool& pool, Takeovers& takeovers, LinkId link, const std::string& tenant,
+                const protocol::OpenHeap& request);
+
+/// It changes no record, so a new leader needs to know nothing of it.
+void pass_on_handover_request(Pool& pool, LinkId link, const std::string& tenant,
+                              const protocol::OpenHeap& request);
+
+/// Why the heap is not the caller's, or `kOk`.
+protocol::HeapReply check_owner(Pool& pool, const std::string& tenant,
+                                const protocol::Ownership& owner);
+
+void close_heap(Pool& pool, LinkId link, Heap& heap, const protocol::CloseHeap& request);
+
+/// Why nothing may be decided from the heap's record yet, or empty. The store might be an old one.
+std::string reason_to_doubt(Pool& pool, const Heap& heap);
+
+/// False while a server may hold a heap that the catalog lacks.
+bool knows_every_name(Pool& pool);
+/// Why a name that the catalog lacks may not be called absent, or given to a heap, or empty.
+std::string reason_to_doubt_absence(Pool& pool);
+
+/// Whether a name is fit for a heap or a tenant: not empty, not too long, no control characters.
+bool valid_name(const std::string& name);
+
+/// A leader that has been deposed may not know it, so it asks etcd before it calls a heap absent.
+template <class Reply>
+void send_refusal(Pool& pool, LinkId link, Reply reply) {
+  if (reply.verdict != protocol::Verdict::kNotFound)
+    return pool.actions.send(link, std::move(reply));
+  pool.catalog.when_still_leading(
+      [&pool, link, reply = std::move(reply)] { pool.actions.send(link, reply); });
+}
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,157 @@
+#include "coordinator/recovery/election.hpp"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "farheap/errors.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPulseInterval = 400ms;
+constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kTakeOverAfter = 2s;
+
+/// A claim reads "ADDRESS AUDIBLE RUN STEP ROLL WITNESSES".
+struct Claimant {
+  std::string name;
+  std::size_t audible = 0;
+  Stamp stamp;
+};
+
+Claimant parse_claim(const std::string& claim) {
+  const std::vector<std::string> words = absl::StrSplit(claim, ' ');
+  Claimant claimant{words.front()};
+  if (words.size() < 2 || !absl::SimpleAtoi(words[1], &claimant.audible)) claimant.audible = 0;
+  if (words.size() < 5 || !absl::SimpleAtoi(words[4], &claimant.stamp.number)) return claimant;
+  if (words.size() > 5) claimant.stamp.witnesses = words[5];
+  return claimant;
+}
+
+protocol::PoolIdentity parse_identity(const std::string& value) {
+  if (value.empty()) return {};
+  if (auto identity = protocol::decode<protocol::PoolIdentity>(value)) return *std::move(identity);
+  throw Error(
+      "etcd holds the key 'pool', which this version cannot read; upgrade this coordinator, or "
+      "give it an etcd prefix of its own");
+}
+
+}  // namespace
+
+Stamp Stamp::in(const std::string& claim) { return parse_claim(claim).stamp; }
+
+Stamp Stamp::of(const protocol::Roll& roll) {
+  return {roll.number, absl::Base64Escape(protocol::encode(roll))};
+}
+
+protocol::Roll Stamp::roll() const {
+  std::string bytes;
+  absl::Base64Unescape(witnesses, &bytes);
+  protocol::Roll roll = protocol::decode<protocol::Roll>(bytes).value_or(protocol::Roll{});
+  roll.number = number;
+  return roll;
+}
+
+Election::Election(std::string name, std::uint64_t run, Instant now)
+    : name_(std::move(name)), run_(run), due_at_(now), claim_since_(now), outheard_since_(now) {}
+
+std::optional<StoreRequest> Election::next_request(std::vector<StoreEntry> writes,
+                                                   std::size_t audible, Instant now) {
+  if (in_flight_) return std::nullopt;
+  const bool claims = phase_ != Phase::kStandby || should_take_over(audible, now);
+  const bool has_news = !writes.empty() || new_stamp_.has_value();
+  const bool urgent = !pending_ && (has_news || (claims && phase_ != Phase::kLeading));
+  if (!urgent && now < due_at_) return std::nullopt;
+  if (!pending_) {
+    pending_.emplace();
+    if (claims) {
+      const Stamp next = std::exchange(new_stamp_, std::nullopt).value_or(stamp());
+      pending_->expected_claim = claim_.value_or("");
+      pending_->new_claim = fmt::format("{} {} {:x} {} {} {}", name_, audible, run_, ++steps_,
+                                        next.number, next.witnesses);
+      pending_->writes = std::move(writes);
+      if (phase_ == Phase::kLeading && new_identity_.id != 0 && new_identity_ != identity_) {
+        pending_->identity = protocol::encode(new_identity_);
+      }
+    }
+    if (claims && phase_ != Phase::kLeading) {
+      pending_->read_from = entries_.empty() ? "" : entries_.back().key + '\0';
+    }
+  }
+  pending_->page_entries = page_entries_;
+  in_flight_ = true;
+  return pending_;
+}
+
+bool Election::should_take_over(std::size_t audible, Instant now) {
+  if (!claim_) return false;
+  const Claimant leader = parse_claim(*claim_);
+  // A leader that is cut off from servers that this one hears would replace them for nothing.
+  if (audible <= leader.audible || abstains_) outheard_since_ = now;
+  if (abstains_) return false;
+  const bool stale = answered_at_ && *answered_at_ - claim_since_ >= kTakeOverAfter;
+  // A restarted coordinator need not wait for its former self. Only once, though, or two with the
+  // same name would depose each other for ever.
+  const bool predecessor = leader.name == name_ && steps_ == 0;
+  return claim_->empty() || predecessor || stale || now - outheard_since_ >= kTakeOverAfter;
+}
+
+Election::Outcome Election::answered(std::optional<StoreReply> reply, Instant now) {
+  in_flight_ = false;
+  if (!reply || !pending_) {
+    // The same step goes again. The leader gets a fresh term of grace after an outage.
+    due_at_ = now + kRetryInterval;
+    claim_since_ = now;
+    // The page may have been too large for etcd's gateway, or for the time allowed.
+    if (pending_ && pending_->read_from) page_entries_ = (page_entries_ + 1) / 2;
+    return Outcome::kNothing;
+  }
+  const StoreRequest request = std::move(*pending_);
+  pending_.reset();
+  answered_at_ = now;
+  due_at_ = now + kPulseInterval;
+  if (claim_ != reply->claim) claim_since_ = now;
+  claim_ = reply->claim;
+  if (!reply->applied || !request.identity.empty()) {
+    identity_ = parse_identity(reply->applied ? request.identity : reply->identity);
+  }
+  if (request.new_claim.empty()) return Outcome::kNothing;
+  // Finding its own new claim means that an earlier try went through.
+  if (reply->claim == request.new_claim) {
+    return step_applied(std::move(*reply), request.read_from.has_value());
+  }
+  entries_.clear();
+  if (phase_ != Phase::kStandby) outheard_since_ = now;
+  return std::exchange(phase_, Phase::kStandby) == Phase::kLeading ? Outcome::kDeposed
+                                                                   : Outcome::kNothing;
+}
+
+Election::Outcome Election::step_applied(StoreReply reply, bool was_read) {
+  if (!was_read) return Outcome::kCommitted;
+  const bool last_page = reply.applied && reply.entries.size() < page_entries_;
+  if (reply.applied)
+    page_entries_ = std::min(page_entries_ + (page_entries_ / 4) + 1, kStorePageEntries);
+  std::ranges::move(reply.entries, std::back_inserter(entries_));
+  phase_ = last_page ? Phase::kLeading : Phase::kLoading;
+  return last_page ? Outcome::kElected : Outcome::kNothing;
+}
+
+std::vector<StoreEntry> Election::take_entries() { return std::exchange(entries_, {}); }
+
+bool Election::store_reachable(Instant now) const {
+  return answered_at_ && now - *answered_at_ < kTakeOverAfter + kPulseInterval;
+}
+
+std::string Election::leader() const { return parse_claim(claim_.value_or("")).name; }
+
+Stamp Election::stamp() const { return Stamp::in(claim_.value_or("")); }
+
+}  // namespace farheap::coordinator

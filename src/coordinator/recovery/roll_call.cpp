@@ -1,0 +1,323 @@
+#include "coordinator/recovery/roll_call.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/heaps/takeovers.hpp"
+#include "coordinator/recovery/dark_domains.hpp"
+#include "coordinator/recovery/forgotten_servers.hpp"
+#include "coordinator/recovery/recovery.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using protocol::Roll;
+
+/// A pool that has never had a heap stays below the rolls of any that it turns out to be.
+constexpr int kHeaplessGenerationShift = 16;
+/// Until then a roll is only slow, and opens queue behind it.
+constexpr Duration kWitnessesLateAfter = std::chrono::milliseconds(750);
+constexpr Duration kLogInterval = std::chrono::seconds(5);
+
+std::uint64_t latest_generation_in(const Roll& roll) {
+  return std::max(roll.generation(), roll.number >> Roll::kGenerationShift);
+}
+
+bool all_up(Roster& roster, const ServerList& servers) {
+  return std::ranges::all_of(servers, [&](const protocol::ServerAddress& named) {
+    const Server* server = roster.find(named.server);
+    return server != nullptr && server->up();
+  });
+}
+
+bool has_new_address(const ServerList& now, const ServerList& before) {
+  return now != before && std::ranges::any_of(now, [&](const protocol::ServerAddress& named) {
+           return std::ranges::count(before, named) == 0;
+         });
+}
+
+void list_holders(Roster& roster, Roll& roll) {
+  const ServerList witnesses = roll.servers;
+  ServerList down;
+  for (const auto& [id, server] : roster.servers()) {
+    if ((server.up() || server.assigned.copies > 0) && !lists(witnesses, id))
+      (server.up() ? roll.servers : down).push_back({id, server.about.address});
+  }
+  roll.servers.insert(roll.servers.end(), down.begin(), down.end());
+  if (!down.empty()) roll.notes[Roll::Note::kDown] = down.size();
+}
+
+}  // namespace
+
+void RollCall::recall(ServerList servers, std::uint64_t roll_number) {
+  noted_ = std::move(servers);
+  has_own_note_ = !noted_.empty();
+  noted_number_ = has_own_note_ ? roll_number : 0;
+  highest_generation_ = noted_number_ >> Roll::kGenerationShift;
+}
+
+void RollCall::forget_pool() {
+  recall({}, 0);
+  heard_ = {};
+  heard_from_.clear();
+  note_due_ = number_due_ = true;
+}
+
+std::optional<std::uint64_t> RollCall::take_number_to_note() {
+  return std::exchange(number_due_, false) ? std::optional(noted_number_) : std::nullopt;
+}
+
+std::optional<ServerList> RollCall::take_servers_to_note() {
+  return std::exchange(note_due_, false) ? std::optional(noted_) : std::nullopt;
+}
+
+void RollCall::note_servers(const Server& shown_by, const Roll& roll) {
+  // Its own leader has sent it since this coordinator last heard from the server.
+  const bool is_fresh = roll.term == shown_by.shown_roll.term &&
+                        roll.number > shown_by.shown_roll.number &&
+                        roll.number >> Roll::kGenerationShift == roll.generation();
+  if (!has_own_note_) heard_from_.insert(shown_by.id());
+  if (roll.number < heard_.number) return;
+  const bool had_own_note = has_own_note_;
+  has_own_note_ = has_own_note_ || is_fresh || Witnesses::of(roll).most_are(heard_from_);
+  if (!roll.has_had_heaps()) return;
+  // Forgotten witnesses hear of no later roll, and would vouch for an etcd that goes back to them.
+  // A fresh roll with a lower number is from a leader that has gone on regardless.
+  const bool has_new_servers = !heard_.has_had_heaps() || roll.servers != heard_.servers ||
+                               roll.note(Roll::Note::kDown) != heard_.note(Roll::Note::kDown) ||
+                               Witnesses::of(roll).present != Witnesses::of(heard_).present;
+  if (roll.number > noted_number_ ? has_new_servers : is_fresh && roll.number < noted_number_) {
+    noted_number_ = roll.number;
+    number_due_ = true;
+  }
+  ServerList servers = roll.servers;
+  // A roll that a server has brought along may be older than the note, so it takes nobody off it.
+  for (const protocol::ServerAddress& named : noted_) {
+    if (!is_fresh && !lists(servers, named.server)) servers.push_back(named);
+  }
+  std::ranges::sort(servers, {}, &protocol::ServerAddress::server);
+  note_due_ = note_due_ || (has_own_note_ && (!had_own_note || servers != noted_));
+  noted_ = std::move(servers);
+}
+
+void RollCall::begin_term(Pool& pool, const Stamp& stamp) {
+  stored_ = stamp.roll();
+  rivalry_.note_election();
+  start_ballot(pool);
+}
+
+void RollCall::start_ballot(Pool& pool) {
+  term_ = pool.random() | 1;
+  highest_generation_ = std::max(highest_generation_, latest_generation_in(stored_)) + 1;
+  stored_.move_to_term(term_, highest_generation_);
+  offered_ = {};
+  step_ = Step::kBallotDue;
+  step_since_ = pool.now;
+  pool.catalog_checked = pool.awaits_init = pool.has_init = pool.unknown.can_be_judged = false;
+  pool.standstill = "a new leader is checking etcd against the servers";
+}
+
+void RollCall::remember(Server& server, Roll roll, Instant now, Pool* pool) {
+  note_servers(server, roll);
+  const bool has_followed = server.shown_roll.term == term_;
+  server.shown_roll = {roll.term, roll.number,
+                       roll.term == server.shown_roll.term ? server.shown_roll.term_since : now};
+  highest_generation_ = std::max(highest_generation_, latest_generation_in(roll));
+  // Another has led since, or etcd has forgotten one that did.
+  const bool outranked = roll.term != term_ && latest_generation_in(roll) >= stored_.generation();
+  const bool news = roll.number > heard_.number;
+  if (news) heard_ = std::move(roll);
+  if (pool == nullptr) return;
+  const bool overlooked = news && has_checked_catalog() && heard_.number > stored_.number;
+  if (outranked && has_followed) rivalry_.note_defection(pool->elected_at, now);
+  if (!outranked && !overlooked) return;
+  has_been_followed_ = true;
+  start_ballot(*pool);
+}
+
+void RollCall::greet(Pool& pool, const Server& server) const {
+  if (offered_.term != 0) pool.actions.send(server.link, offered_);
+}
+
+void RollCall::follow_missed_servers(Pool& pool) const {
+  if (!pool.catalog_checked || catalog_check(pool).unaccounted(pool.outdated.missed()).size() >= 2)
+    return;
+  for (const HeapId heap : std::set(pool.outdated.heaps())) resume_outdated_heap(pool, heap);
+}
+
+void RollCall::tick(Pool& pool) {
+  follow_missed_servers(pool);
+  watch_dark_domains(pool);
+  if (!pool.standstill.empty() && pool.now - std::max(step_since_, logged_at_) >= kLogInterval) {
+    pool.actions.events.push_back(pool.standstill);
+    logged_at_ = pool.now;
+  }
+  if (step_ == Step::kCheckingCatalog) {
+    check_catalog(pool, true);
+    pool.actions.awaits_init = step_ == Step::kCheckingCatalog && pool.awaits_init;
+  } else if (step_ == Step::kWitnessing && pool.now - step_since_ >= kWitnessesLateAfter) {
+    const ServerList silent = awaited(pool);
+    if (silent.empty()) return;
+    pool.standstill =
+        describe_wait("no record can change until more of these servers answer", silent);
+  }
+  choice_due_ = true;
+}
+
+void RollCall::choose(Pool& pool) {
+  ServerList chosen = choose_witnesses(pool.roster, witnesses_.present, term_);
+  if (chosen.empty() || chosen == witnesses_.present) return;
+  if (pool.awaits_init) return start_ballot(pool);
+  witnesses_.former = std::exchange(witnesses_.present, std::move(chosen));
+  witnesses_change_ = true;
+}
+
+void RollCall::check_catalog(Pool& pool, bool thorough) {
+  if (auto reason = catalog_check(pool).reason_to_wait(thorough)) {
+    pool.standstill = std::move(*reason);
+    pool.awaits_init = pool.awaits_init && !thorough;
+    return;
+  }
+  const std::optional<std::string> doubt = catalog_check(pool).reason_for_init();
+  pool.awaits_init = doubt && !pool.has_init;
+  // Once it has witnesses a pool no longer looks new. Until a server joins, it can have no heap.
+  if (pool.awaits_init && (pool.roster.audible_count() > 0 || !catalog_check(pool).looks_new())) {
+    pool.standstill = *doubt;
+    return;
+  }
+  if (catalog_check(pool).last_roll_is_unpublished()) take_back_takeovers(pool, stored_);
+  step_ = Step::kFirstRollDue;
+  pool.strays.learn_from(heard_, pool.now);
+  pool.sizes.learn_from(heard_);
+  learn_dark_domains(pool, catalog_check(pool).newest());
+  forget_again(pool.roster, catalog_check(pool).newest());
+  pool.domain_limit_bytes = catalog_check(pool).newest().note(Roll::Note::kDomainLimit);
+  pool.two_domain_limit_bytes = catalog_check(pool).newest().note(Roll::Note::kTwoDomainLimit);
+  const CatalogCheck check = catalog_check(pool);
+  // An old list would have the latest process end.
+  pool.briefed_runs.learn_from(check.has_heard_last_published_roll() ? heard_ : Roll{},
+                               pool.roster);
+  pool.outdated = {};
+  pool.outdated.learn_from(check.newest());
+  if (!check.etcd_went_back() && !check.is_behind_note()) return judge_unknown_heaps(check, true);
+  const bool matches = check.catalog_matches() || remove_disowned_heaps(pool, check.newest());
+  const bool whole = matches && !check.is_behind_note();
+  pool.actions.events.emplace_back(whole
+                                       ? "etcd had gone back, and has caught up with the servers"
+                                       : "etcd had gone back, and no server has all that it lost");
+  judge_unknown_heaps(check, whole);
+  if (!whole) skip_lost_epochs(check);
+  if (!check.etcd_went_back()) return;
+  if (const auto settings = Settings::of(heard_)) pool.catalog.restore(*settings);
+}
+
+bool RollCall::advance(Pool& pool) {
+  if (step_ == Step::kCheckingCatalog) check_catalog(pool, false);
+  if (step_ != Step::kWitnessing || !awaited(pool).empty()) return false;
+  step_ = Step::kIdle;
+  witnesses_change_ = !std::exchange(witnesses_.former, {}).empty();
+  pool.standstill.clear();
+  pool.catalog.publish_stored();
+  return !std::exchange(pool.catalog_checked, true);
+}
+
+ServerList RollCall::awaited(Pool& pool) const {
+  for (const ServerList* group : {&witnesses_.present, &witnesses_.former}) {
+    keep_watching(pool, *group);
+    Poll poll(pool.roster, *group, [&](const Server& server) {
+      return server.shown_roll.term == term_ && server.shown_roll.number >= offered_.number;
+    });
+    if (!poll.half_of_the_living()) return std::move(poll.silent);
+  }
+  return {};
+}
+
+bool RollCall::accepts_writes() const { return step_ != Step::kWitnessing; }
+
+std::optional<Stamp> RollCall::stamp(Pool& pool, bool has_writes) {
+  // A repair can end before the next tick, and a healthy pool must count on no dead witness.
+  if (step_ == Step::kIdle && (std::exchange(choice_due_, false) || witnesses_.present.empty() ||
+                               !all_up(pool.roster, witnesses_.present))) {
+    choose(pool);
+  }
+  if (step_ == Step::kBallotDue) {
+    step_ = Step::kStoringBallot;
+  } else if (step_ == Step::kFirstRollDue && pool.catalog.all_taken()) {
+    witnesses_ = Witnesses::of(catalog_check(pool).newest());
+    // An init is in etcd, as those witnesses, before anyone is told that it has worked.
+    if (pool.has_init && witnesses_.present.empty()) choose(pool);
+    draw_up(pool);
+  } else if (step_ == Step::kIdle &&
+             (has_writes || witnesses_change_ || pool.sizes.has_news() ||
+              list_forgotten(pool.roster) != stored_.attached(Roll::kForgotten))) {
+    draw_up(pool);
+  } else {
+    return std::nullopt;
+  }
+  return Stamp::of(stored_);
+}
+
+void RollCall::draw_up(Pool& pool) {
+  const std::uint64_t generation = stored_.generation();
+  const Roll& newest = catalog_check(pool).newest();
+  const bool heapless = !newest.has_had_heaps() && pool.catalog.digest() == 0;
+  const bool blank = heapless && newest.number == 0 && pool.catalog.settings().empty();
+  const std::uint64_t first = generation
+                              << (heapless ? kHeaplessGenerationShift : Roll::kGenerationShift);
+  const std::uint64_t number = blank ? 0 : std::max({stored_.number + 1, newest.number + 1, first});
+  if (!heapless && membership_.identity().id == 0) membership_.propose(term_);
+  // Any server can then tell a leader with an empty etcd whom to ask.
+  for_every_server_ = !pool.catalog_checked || !stored_.has_had_heaps() ||
+                      witnesses_.present != Witnesses::of(stored_).present;
+  stored_ = witnesses_.roll();
+  stored_.move_to_term(term_, generation);
+  stored_.number = number;
+  stored_.notes[Roll::Note::kDigest] = pool.catalog.digest();
+  if (pool.unknown.may_have_been_lost) stored_.notes[Roll::Note::kMayLackHeaps] = 1;
+  if (pool.domain_limit_bytes != 0)
+    stored_.notes[Roll::Note::kDomainLimit] = pool.domain_limit_bytes;
+  if (pool.two_domain_limit_bytes != 0)
+    stored_.notes[Roll::Note::kTwoDomainLimit] = pool.two_domain_limit_bytes;
+  if (const std::string forgotten = list_forgotten(pool.roster); !forgotten.empty()) {
+    stored_.attach(Roll::kForgotten, forgotten);
+  }
+  pool.outdated.attach_to(stored_);
+  attach_dark_domains(pool, stored_);
+  attach_unpublished_takeovers(pool, stored_);
+  step_ = Step::kStoringRoll;
+}
+
+void RollCall::stored(Pool& pool) {
+  if (step_ == Step::kStoringBallot) {
+    rivalry_.note_stored_ballot();
+    has_been_followed_ = false;
+    offered_ = heard_;
+    pool.term = term_;
+    offered_.move_to_term(term_, stored_.generation());
+    for_every_server_ = true;
+    step_ = Step::kCheckingCatalog;
+  } else if (step_ == Step::kStoringRoll) {
+    const ServerList listed_before = std::exchange(offered_, stored_).servers;
+    if (offered_.has_had_heaps()) {
+      offered_.attach(Roll::kPool, protocol::encode(membership_.identity()));
+    }
+    list_holders(pool.roster, offered_);
+    // Each server tries the others' addresses, and would go on failing at an old one.
+    for_every_server_ = for_every_server_ || has_new_address(offered_.servers, listed_before);
+    pool.catalog.settings().attach_to(offered_);
+    pool.strays.update(pool.roster, pool.catalog, pool.now);
+    pool.strays.attach_to(offered_);
+    pool.sizes.attach_to(offered_);
+    pool.briefed_runs.update(pool.roster);
+    pool.briefed_runs.attach_to(offered_);
+    step_ = Step::kWitnessing;
+  } else {
+    return;
+  }
+  step_since_ = pool.now;
+  for (const auto& [id, server] : pool.roster.servers()) {
+    if (for_every_server_ || lists(stored_.servers, id)) greet(pool, server);
+  }
+}
+
+}  // namespace farheap::coordinator

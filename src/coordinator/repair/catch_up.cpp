@@ -1,0 +1,88 @@
+#include "coordinator/repair/catch_up.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "coordinator/placement/placement.hpp"
+#include "coordinator/placement/ration.hpp"
+#include "coordinator/state/cover.hpp"
+#include "coordinator/state/spans.hpp"
+#include "protocol/released_copy.hpp"
+#include "protocol/tombstone_note.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+/// A server that has been heard for longer was ousted for some other fault than its absence.
+constexpr Duration kReturnIsRecentFor = std::chrono::seconds(30);
+/// By then its copies have passed or rolled back, unless they cannot.
+constexpr Duration kReadyAfterReturn = std::chrono::seconds(5);
+
+}  // namespace
+
+bool is_expected_back(const Server& server, Instant now) {
+  if (now >= server.awaited_until || server.given_up() || server.superseded ||
+      server.assigned.draining) {
+    return false;
+  }
+  if (server.audible && server.assigned.steps_out) return true;
+  if (now < server.avoided_until && !server.wants_to_stop) return false;
+  if (server.audible) return now - server.audible_since < kReadyAfterReturn;
+  return server.has_disk() || server.liveness != Liveness::kGone;
+}
+
+Server* find_returned_server(Pool& pool, const Heap& heap, ShardIndex index,
+                             const protocol::Shard& shard, const Server& survivor) {
+  const Cover cover(pool.roster, heap, index, shard);
+  for (const protocol::OustedCopy& copy : shard.ousted) {
+    const ServerId id = copy.server;
+    Server& server = pool.roster.at(id);
+    const Duration back_for = pool.now - server.audible_since;
+    const bool is_back = server.takes_shards() && back_for < kReturnIsRecentFor &&
+                         pool.now >= server.avoided_until &&
+                         !heap.had_trouble_with(id, back_for, pool.now);
+    if (!is_back || copy.since != 0 || shard.find_member(id) != nullptr || !cover.is_at_hand(id) ||
+        has_too_many_spans(shard, id) || pool.too_close(server, survivor)) {
+      continue;
+    }
+    const std::uint64_t growth =
+        excess(pool.shard_bytes(heap, index), server.bytes_in(heap.id(), index));
+    if (has_room(server, growth, true)) return &server;
+  }
+  return nullptr;
+}
+
+bool awaits_return(Pool& pool, const Heap& heap, ShardIndex index, const protocol::Shard& shard) {
+  const Cover cover(pool.roster, heap, index, shard);
+  const auto is_second_copy = [&](ServerId id) {
+    const Server& server = pool.roster.at(id);
+    const protocol::Member* member = shard.find_member(id);
+    if ((member != nullptr && member->complete()) || lacks_copy(server, heap, index)) return false;
+    return is_expected_back(server, pool.now) || (cover.is_sound(id) && !server.assigned.draining);
+  };
+  if (!covered(shard, is_second_copy, heap.next_epoch())) return false;
+  // A drain cannot move the shard until it has two complete members.
+  const auto is_being_drained = [&](const protocol::Member& member) {
+    return pool.roster.at(member.server).assigned.draining;
+  };
+  if (std::ranges::any_of(shard.members, is_being_drained)) return false;
+  const auto is_short_of_room = [&](const protocol::Member& member) {
+    return pool.roster.at(member.server).note_on(0, 0, protocol::kTombstoneNoteSource) != nullptr;
+  };
+  for (const protocol::OustedCopy& copy : shard.ousted) {
+    Server& server = pool.roster.at(copy.server);
+    if (copy.since != 0 || may_be_erased(copy) || shard.find_member(copy.server) != nullptr ||
+        !is_expected_back(server, pool.now)) {
+      continue;
+    }
+    if (std::ranges::none_of(shard.members, is_short_of_room)) return true;
+    server.awaited_until = {};
+    pool.actions.events.push_back(fmt::format(
+        "the shards of server {} are repaired without it, since their tombstones need the room",
+        server.about.address));
+  }
+  return false;
+}
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,346 @@
+#include "coordinator/repair/kept_copies.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "coordinator/repair/restarts.hpp"
+#include "coordinator/repair/twin_checks.hpp"
+#include "coordinator/state/spans.hpp"
+#include "protocol/idle_note.hpp"
+#include "protocol/released_copy.hpp"
+#include "protocol/returned_copy.hpp"
+#include "protocol/rollback_note.hpp"
+#include "protocol/tombstone_note.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using protocol::Member;
+using protocol::OustedCopy;
+
+/// By then a server that still has its released copy cannot reach the members, though they run.
+constexpr Duration kReleaseEndsAfter = std::chrono::seconds(3);
+constexpr Duration kOwnersWordAwaitedFor = std::chrono::seconds(2);
+/// A lost shard would otherwise collect a span with each later death.
+constexpr std::size_t kMostSpansWithTheDead = 16;
+
+}  // namespace
+
+// Only the record remembers why an earlier leader found the shard lost, so that stands until the
+// servers that could undo it are heard. A copy that was not yet known to be whole was no reason.
+bool KeptCopies::may_exist(ServerId id) const {
+  const Server& holder = server(id);
+  const bool is_news = (holder.reported && holder.heard_at >= pool_.elected_at) ||
+                       heap_.vouched_copies.contains({index_, id});
+  return !holder.given_up() && !lacks_copy(holder, heap_, index_) &&
+         (!shard_.lost || (is_news && !is_in_doubt(id)));
+}
+
+bool KeptCopies::has_member_in_doubt() const {
+  return std::ranges::any_of(shard_.members,
+                             [&](const Member& one) { return is_in_doubt(one.server); });
+}
+
+bool KeptCopies::is_lost() const {
+  const auto counts = [&](ServerId id) {
+    return may_exist(id) || (!shard_.lost && awaits_load(server(id), heap_, index_));
+  };
+  return !covered(shard_, counts, heap_.next_epoch());
+}
+
+bool KeptCopies::is_lost_without_unloaded() const {
+  return !covered(shard_, [&](ServerId id) { return may_exist(id); }, heap_.next_epoch());
+}
+
+bool KeptCopies::is_last_resort(ServerId holder) const {
+  return !covered(shard_, [&](ServerId id) { return id != holder && may_exist(id); });
+}
+
+bool KeptCopies::awaits_owner() {
+  const auto is_dead = [&](const Member& member) { return server(member.server).dead(); };
+  const auto may_be_whole = [&](const OustedCopy& copy) {
+    return copy.since == 0 && may_exist(copy.server);
+  };
+  // A heap's first owner may have saved nothing at all.
+  const bool worth_asking =
+      heap_.record.owner_epoch == 1 || std::ranges::any_of(shard_.ousted, may_be_whole);
+  if (shard_.lost || heap_.owner_link == 0 || !worth_asking ||
+      std::ranges::none_of(shard_.members, is_dead) || !is_lost()) {
+    heap_.questions.erase(index_);
+    return false;
+  }
+  Question& question = heap_.questions.try_emplace(index_, Question{pool_.now}).first->second;
+  // The owner knows a question by an epoch that has changed while the members have not.
+  if (question.epoch == 0 && shard_.epoch < heap_.next_epoch()) {
+    question.epoch = shard_.epoch = heap_.next_epoch();
+  }
+  return !question.answered && pool_.now - question.arose_at < kOwnersWordAwaitedFor;
+}
+
+bool KeptCopies::is_current(ServerId id) const {
+  const protocol::HeapReport* report = server(id).report_on(heap_.id());
+  return report != nullptr && report->epoch >= shard_.epoch;
+}
+
+const protocol::FillReport* KeptCopies::report_from(ServerId id, ServerId source) const {
+  return server(id).note_on(heap_.id(), index_, source);
+}
+
+bool KeptCopies::is_listed_by(ServerId id) const {
+  const protocol::HeapReport* report = server(id).report_on(heap_.id());
+  return report != nullptr &&
+         std::ranges::count(report->shards, index_, &protocol::ShardUsage::shard) > 0;
+}
+
+bool KeptCopies::keeps_its_copy(ServerId id) const { return is_current(id) && is_listed_by(id); }
+
+bool KeptCopies::is_vouched_for(const OustedCopy& copy) const {
+  return std::ranges::any_of(shard_.members, [&](const Member& member) {
+    const protocol::FillReport* note = report_from(member.server, protocol::kIdleNoteSource);
+    return note != nullptr && note->since <= copy.until && is_current(member.server);
+  });
+}
+
+bool KeptCopies::may_be_whole(const OustedCopy& copy) const {
+  const auto has_spoken = [&](const Member& member) { return is_current(member.server); };
+  return !server(copy.server).given_up() &&
+         (copy.until >= heap_.ownerless_since() || is_vouched_for(copy) ||
+          !std::ranges::all_of(shard_.members, has_spoken));
+}
+
+void KeptCopies::hear_members() {
+  const Epoch ownerless_since = heap_.ownerless_since();
+  bool worth_asking = false;
+  for (OustedCopy& copy : shard_.ousted) {
+    if (copy.until >= ownerless_since || !is_vouched_for(copy)) continue;
+    copy.until = std::max(copy.until, std::min(shard_.epoch, latest_end(shard_, copy)));
+    worth_asking = true;
+  }
+  // Their word on an epoch is final only once it is over, so the owner's last one is ended.
+  if (worth_asking && shard_.epoch < ownerless_since && !pool_.catalog.owner_is_in_sight(heap_)) {
+    shard_.epoch = heap_.next_epoch();
+  }
+}
+
+void KeptCopies::hear_holders() {
+  std::set<ServerId> heard;
+  for (const OustedCopy& copy : protocol::OustedCopies(shard_.ousted)) {
+    if (copy.state != OustedCopy::State::kSetAside || !heard.insert(copy.server).second) continue;
+    may_be_erased(copy) ? hear_released(copy) : hear_set_aside(copy);
+  }
+}
+
+void KeptCopies::hear_set_aside(const OustedCopy& copy) {
+  if (!is_current(copy.server)) return;
+  const protocol::FillReport* rollback = rollback_of(copy.server);
+  if (rollback == nullptr) {
+    pool_.actions.events.push_back(fmt::format(
+        "server {} cannot take back unsaved writes to shard {} of heap {}, so its copy goes",
+        server(copy.server).about.address, index_, hex_id(heap_.id())));
+    pool_.note_drop(copy.server, heap_, index_);
+    erase(copy.server);
+    return;
+  }
+  // A copy that lacks some values is the last resort, or it could displace one that has them.
+  if (rollback->state == protocol::FillState::kDone || is_last_resort(copy.server)) {
+    mark(copy.server, OustedCopy::State::kRolledBack, copy.cutoff);
+  }
+}
+
+void KeptCopies::hear_released(const OustedCopy& copy) {
+  const Server& holder = server(copy.server);
+  const auto heard = [&](const Member& one) { return server(one.server).audible; };
+  if (holder.audible && holder.reported && !is_listed_by(copy.server)) {
+    erase(copy.server);
+  } else if (!is_released(copy)) {
+    // An owner may have levelled the members without it. Admitted again, it would bring back the
+    // unsaved writes of the owner before.
+    const bool no_owner_since = copy.until >= heap_.next_epoch();
+    if (keeps_its_copy(copy.server) && (no_owner_since || is_last_resort(copy.server))) {
+      mark(copy.server, OustedCopy::State::kAsOusted, {});
+    }
+  } else if (cover_.count_serving() < 2 || cover_.awaits_mend()) {
+    mark(copy.server, OustedCopy::State::kSetAside, protocol::kRecalledCutoff);
+    shard_.epoch = heap_.next_epoch();
+  } else if (std::ranges::all_of(shard_.members, heard) && cover_.can_spare(copy.server)) {
+    const bool overdue =
+        is_current(copy.server) && pool_.now - heap_.released_at >= kReleaseEndsAfter;
+    // Not in the same record as the release, which may wait for etcd while the members die.
+    const bool silent = !holder.up() && heap_.seen_through >= shard_.epoch;
+    if ((overdue || silent) && !may_be_whole(copy)) erase(copy.server);
+  }
+}
+
+void KeptCopies::follow_mends() {
+  const auto has_mended = [&](const Member& member) {
+    return TwinChecks(pool_).has_mended(server(member.server), heap_.id(), index_);
+  };
+  if (cover_.awaits_mend() && !shard_.ousted.empty()) {
+    heap_.maybe_unmended.insert(index_);
+  } else if (heap_.maybe_unmended.contains(index_)) {
+    const auto walked =
+        std::ranges::find_if(shard_.members, [&](const Member& one) { return cover_.serves(one); });
+    if (walked != shard_.members.end() && has_mended(*walked)) heap_.maybe_unmended.erase(index_);
+  }
+}
+
+void KeptCopies::drop_needless() {
+  follow_mends();
+  if (!cover_.is_at_hand(shard_.members.front().server) ||
+      !cover_.is_at_hand(shard_.members.back().server) || has_member_in_doubt()) {
+    return;
+  }
+  if (!std::ranges::all_of(shard_.members, &Member::complete)) {
+    drop_covered_spans();
+    drop_for_tombstones();
+    return give_up_for_good();
+  }
+  if (heap_.maybe_unmended.contains(index_)) {
+    std::erase_if(shard_.ousted,
+                  [&](const OustedCopy& copy) { return server(copy.server).given_up(); });
+    return;
+  }
+  protocol::OustedCopies kept;
+  for (const OustedCopy& copy : shard_.ousted) {
+    if (is_released(copy)) {
+      kept.push_back(copy);
+    } else if (shard_.find_member(copy.server) == nullptr) {
+      pool_.note_drop(copy.server, heap_, index_);
+      const auto is_own = [&](ServerId id) { return id == copy.server; };
+      if ((copy.state == OustedCopy::State::kAsOusted || may_be_erased(copy)) &&
+          shard_.reach(copy.since, is_own) == 0 && may_be_whole(copy)) {
+        std::erase_if(kept, [&](const OustedCopy& earlier) { return is_own(earlier.server); });
+        list_as_released(shard_, copy, kept);
+      }
+    }
+  }
+  if (std::ranges::ssize(kept) > std::ranges::count_if(shard_.ousted, protocol::is_released)) {
+    shard_.epoch = heap_.next_epoch();
+    heap_.released_at = pool_.now;
+  }
+  shard_.ousted = std::move(kept);
+}
+
+void KeptCopies::drop_covered_spans() {
+  Epoch held_by_all = 0;
+  for (const Member& member : shard_.members) {
+    held_by_all = std::max(held_by_all, held_since(shard_, member));
+  }
+  const protocol::Shard before = shard_;
+  const Cover cover(pool_.roster, heap_, index_, before);
+  std::erase_if(shard_.ousted, [&](const OustedCopy& copy) {
+    if (const Member* own = before.find_member(copy.server)) {
+      return copy.since >= std::max(held_by_all, own->since);
+    }
+    if (server(copy.server).dead() && copy.since > 0 &&
+        before.ousted.size() > kMostSpansWithTheDead) {
+      return true;
+    }
+    // A server's spans share one memory, so they go together.
+    return earliest_held(before, copy.server) >= held_by_all && cover.can_spare(copy.server);
+  });
+}
+
+// A repair from a complete member needs no tombstones but for the copies that it has replaced.
+void KeptCopies::drop_for_tombstones() {
+  const auto is_short_of_room = [&](const Member& member) {
+    return server(member.server).note_on(0, 0, protocol::kTombstoneNoteSource) != nullptr;
+  };
+  if (shard_.lost || has_returned_copies(shard_) ||
+      std::ranges::none_of(shard_.members, is_short_of_room)) {
+    return;
+  }
+  protocol::Shard without = shard_;
+  std::erase_if(without.ousted, [&](const OustedCopy& copy) { return server(copy.server).dead(); });
+  if (!without.may_have_stale_copy()) shard_ = std::move(without);
+}
+
+// Members keep every tombstone for as long as the record names a copy that could bring back what
+// they erased. Once they have no room for more, erasures wait. A forgotten server may still have
+// the last copy, so only an operator who has been told of that ends the wait.
+void KeptCopies::give_up_for_good() {
+  const auto is_out_of_room = [&](const Member& member) {
+    const protocol::FillReport* report = report_from(member.server, 0);
+    return report != nullptr && report->state == protocol::FillState::kStalled &&
+           is_current(member.server);
+  };
+  if (!shard_.lost || shard_.ousted.empty() ||
+      std::ranges::none_of(shard_.members, is_out_of_room)) {
+    return;
+  }
+  const auto may_return = [&](ServerId id) { return server(id).may_return(); };
+  if (covered(shard_, may_return, heap_.next_epoch())) {
+    for (const OustedCopy& copy : shard_.ousted) {
+      Server& holder = pool_.roster.at(copy.server);
+      if (holder.up() || !may_return(copy.server) || std::exchange(holder.holds_up_others, true)) {
+        continue;
+      }
+      pool_.actions.events.push_back(fmt::format(
+          "erasures in lost shard {} of heap {} wait for server {}, which may have its last copy: "
+          "bring it back, or forget it again to give that up for good",
+          index_, hex_id(heap_.id()), hex_id(copy.server)));
+    }
+    return;
+  }
+  pool_.actions.events.push_back(
+      fmt::format("lost shard {} of heap {} has no room for more erasures, so its old copies are "
+                  "given up for good",
+                  index_, hex_id(heap_.id())));
+  give_up_old_copies(shard_);
+}
+
+// Servers that die together are not missed together.
+bool KeptCopies::outlives(ServerId id, ServerId leaver) const {
+  return cover_.is_at_hand(id) && server(id).steadily_heard_since(
+                                      server(leaver).audible ? Instant{} : server(leaver).heard_at);
+}
+
+void KeptCopies::make_way(ServerId leaver, const ServerTest& can_join) {
+  const auto heir = std::ranges::find_if(shard_.members, [&](const Member& member) {
+    return member.complete() && is_current(member.server) && outlives(member.server, leaver);
+  });
+  if (heir == shard_.members.end() || cover_.is_being_mended()) return;
+  for (const OustedCopy& copy : protocol::OustedCopies(shard_.ousted)) {
+    if (copy.state != OustedCopy::State::kSetAside || !server(copy.server).audible) continue;
+    const protocol::FillReport* rollback = rollback_of(copy.server);
+    const bool lacks_values = rollback != nullptr && rollback->state != protocol::FillState::kDone;
+    const bool stays_recalled = may_be_erased(copy) && !is_released(copy) &&
+                                keeps_its_copy(copy.server) && server(copy.server).takes_shards();
+    if ((!lacks_values && !stays_recalled) || !is_current(copy.server) ||
+        !TwinChecks(pool_).has_passed(server(copy.server), server(heir->server), heap_.id(),
+                                      index_)) {
+      continue;
+    }
+    // The heir may die before the fill ends, so the server joins with its copy if it can.
+    if (lacks_values) {
+      mark(copy.server, OustedCopy::State::kRolledBack, copy.cutoff);
+    } else if (rollback != nullptr && protocol::is_level_for(*rollback, heap_.record.owner_epoch)) {
+      mark(copy.server, OustedCopy::State::kAsOusted, {});
+    }
+    if (!can_join(copy.server)) erase(copy.server);
+  }
+}
+
+bool KeptCopies::can_do_without(ServerId holder, ServerId leaver) const {
+  return cover_.holds_since(earliest_held(shard_, holder), [&](ServerId id) {
+    return id != holder && id != leaver && shard_.find_member(id) != nullptr &&
+           outlives(id, leaver);
+  });
+}
+
+void KeptCopies::mark(ServerId id, OustedCopy::State state, protocol::Version cutoff) {
+  for (OustedCopy& span : shard_.ousted) {
+    if (span.server != id) continue;
+    span.state = state;
+    span.cutoff = cutoff;
+  }
+}
+
+void KeptCopies::erase(ServerId id) {
+  std::erase_if(shard_.ousted, [&](const OustedCopy& copy) { return copy.server == id; });
+}
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,72 @@
+// Brings each shard back to two complete copies in different domains, on servers that are staying.
+//
+// A copy is dropped only when every member is complete, or if it is set aside and cannot roll back.
+// A member that may still be alive is ousted only when live copies add up to a complete one. So no
+// verdict, however wrong, loses data. The last member that serves reads is ousted only when clients
+// cannot reach it.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "coordinator/placement/placement.hpp"
+#include "coordinator/state/pool.hpp"
+
+namespace farheap::coordinator {
+
+/// Whether the shard has two complete members, and no other copy but released ones on silent
+/// servers.
+bool is_at_rest(Pool& pool, const protocol::Shard& shard);
+
+/// Whether it is, and both members are heard.
+bool is_movable(Pool& pool, const protocol::Shard& shard);
+
+/// Whether it is, and `from` has not the last copy of a snapshot that is being read. A move that
+/// can wait asks this.
+bool can_spare(Pool& pool, const Heap& heap, ShardIndex index, const Server& from);
+
+/// Makes the second copy the preferred one, which moves no data and stalls no write.
+void swap_copies(Pool& pool, Placer& placer, Heap& heap, ShardIndex index);
+
+/// Starts a planned move of one copy.
+void move_copy(Pool& pool, Placer& placer, Heap& heap, ShardIndex index, Server& from, Server& to);
+
+class Repairer {
+ public:
+  explicit Repairer(Pool& pool) : pool_(pool) {}
+
+  void review(HeapId heap) { due_.insert(heap); }
+  void review_heaps_on(const Server& server);
+  /// Acts on the fills in the server's last heartbeat.
+  void note_fills(const Server& server);
+  /// The heap's owner cannot reach the server.
+  void complain(Heap& heap, Server& server);
+  /// The server answers the heap's owner, but slowly.
+  void note_slow(Heap& heap, Server& server);
+  /// Has the copies on former members take back what the new owner did not level.
+  void set_aside(Heap& heap, const protocol::LevelledShard& levelled);
+  void note_idle(Heap& heap, const protocol::IdleEpochs& idle);
+  void tick();
+  /// Carries out the reviews that are due.
+  void run();
+  /// The same, and this one however many are due.
+  void review_now(HeapId id);
+
+ private:
+  bool believes_slow(const Server& server, bool is_being_filled);
+  std::set<HeapId> take_due();
+  void run_reviews(const std::set<HeapId>& heaps);
+  void recount_transfers();
+  void check_domains();
+
+  Pool& pool_;
+  std::set<HeapId> due_;
+  HeapId last_in_slice_ = 0;
+  Instant slice_at_;
+  std::map<ServerId, Streak> slow_reports_;
+  std::map<ServerId, Instant> slow_at_;  // When a report was last believed.
+  bool recount_due_ = false;
+  Instant sweep_at_;
+};
+
+}  // namespace farheap::coordinator

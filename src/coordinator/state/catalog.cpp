@@ -1,0 +1,464 @@
+#include "coordinator/state/catalog.hpp"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/check.hpp"
+#include "coordinator/state/cover.hpp"
+#include "coordinator/state/pool.hpp"
+#include "coordinator/state/spans.hpp"
+#include "farheap/errors.hpp"
+#include "protocol/disk_id.hpp"
+#include "protocol/handed_record.hpp"
+#include "protocol/released_copy.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+using protocol::Member;
+using protocol::Shard;
+
+// The digit is the version of the value's format.
+constexpr const char* kHeapKey = "heap1/";
+constexpr const char* kQuotaKey = "quota1/";
+constexpr const char* kDrainKey = "drain1/";
+
+// etcd takes 128 operations and 1.5 MiB in a transaction, and the claim is one of them.
+constexpr std::size_t kBatchEntries = 120;
+constexpr std::size_t kBatchBytes = std::size_t{768} << 10;
+/// Records of removed heaps stay, so that a server that slept through a removal cannot undo it.
+constexpr std::size_t kRemovedHeapsKept = 10'000;
+
+template <class Visit>
+void for_each_holder(const Shard& shard, Visit visit) {
+  for (const Member& member : shard.members) visit(member.server);
+  for (const protocol::OustedCopy& copy : shard.ousted) visit(copy.server);
+}
+
+bool same_members(const Shard& one, const Shard& other) {
+  return std::ranges::is_permutation(one.members, other.members, {}, &Member::server,
+                                     &Member::server);
+}
+
+/// A merge is listed as its fill begins, and taken off as that ends. The repairer puts back one
+/// that is done.
+void follow_merges(Heap& heap, ShardIndex index, const Shard& after) {
+  const Shard& before = heap.record.shards[index];
+  std::erase_if(heap.merges, [&](const Merge& merge) {
+    return merge.shard == index &&
+           (after.find_member(merge.member) == nullptr ||
+            earliest_held(after, merge.member) > earliest_held(before, merge.member) ||
+            after.find_member(merge.source) != nullptr || !after.holds(merge.source));
+  });
+  for (const Member& member : after.members) {
+    const Member* earlier = before.find_member(member.server);
+    if (earlier != nullptr && *earlier == member) continue;
+    if (earlier != nullptr) heap.merges.erase({index, member.server, earlier->source});
+    if (member.source != 0 && after.find_member(member.source) == nullptr)
+      heap.merges.insert({index, member.server, member.source});
+  }
+}
+
+}  // namespace
+
+bool well_formed(const HeapRecord& record) {
+  bool sound = record.heap != 0 && record.removed == record.shards.empty();
+  for (const Shard& shard : record.shards) {
+    sound = sound && shard.members.size() >= 2;
+    for_each_holder(shard, [&](ServerId id) { sound = sound && record.address_of(id) != nullptr; });
+  }
+  return sound;
+}
+
+Duration Streak::extend(Instant now) {
+  if (!active(now)) first_ = now;
+  last_ = now;
+  return now - first_;
+}
+
+bool Heap::had_trouble_with(ServerId server, Duration within, Instant now) const {
+  const auto lately = [&](const std::map<ServerId, Streak>& streaks) {
+    const auto found = streaks.find(server);
+    return found != streaks.end() && found->second.within(within, now);
+  };
+  return lately(complaints) || lately(stalls) || lately(slow_reports);
+}
+
+Epoch Heap::ownerless_since() const {
+  const bool was_closed = draft ? closed_before_draft : record.owner_token == 0;
+  const Epoch since = next_epoch() - (was_closed ? 1 : 0);
+  return owner_link == 0 ? std::min(since, owner_seen_through + 1) : since;
+}
+
+Catalog::Catalog(Roster& roster, Actions& actions, std::mt19937_64& random)
+    : roster_(roster), actions_(actions), random_(random) {}
+
+void Catalog::load(const std::vector<StoreEntry>& entries, Instant now) {
+  for (const StoreEntry& entry : entries) {
+    absl::string_view key = entry.key;
+    std::uint64_t number = 0;
+    if (absl::ConsumePrefix(&key, kQuotaKey) && absl::SimpleAtoi(entry.value, &number)) {
+      quotas_[std::string(key)] = number;
+    } else if (absl::ConsumePrefix(&key, kDrainKey) && absl::SimpleHexAtoi(key, &number)) {
+      drains_.push_back(number);
+    } else if (auto record = protocol::decode<HeapRecord>(entry.value);
+               absl::ConsumePrefix(&key, kHeapKey) && record && well_formed(*record)) {
+      update_digest(install(*record, now));
+      loaded_.push_back(std::move(*record));
+    } else {
+      throw Error(fmt::format(
+          "etcd holds the entry '{}', which this version cannot read; upgrade this coordinator, or "
+          "give it an etcd prefix of its own",
+          entry.key));
+    }
+  }
+  for (auto& [id, server] : roster_.servers()) restore_draining(server);
+}
+
+Heap* Catalog::find(HeapId id) {
+  const auto found = heaps_.find(id);
+  return found == heaps_.end() ? nullptr : &found->second;
+}
+
+std::vector<Heap*> Catalog::named(const std::string& tenant, const std::string& name) {
+  std::vector<Heap*> heaps;
+  for (auto [at, end] = names_.equal_range({tenant, name}); at != end; ++at) {
+    heaps.push_back(&heaps_.at(at->second));
+  }
+  return heaps;
+}
+
+Heap& Catalog::create(std::string tenant, std::string name, std::uint32_t shard_count) {
+  HeapRecord record;
+  record.heap = random_() | 1;
+  record.tenant = std::move(tenant);
+  record.name = std::move(name);
+  record.shards.resize(shard_count);
+  Heap& heap = install(std::move(record), {});
+  edit(heap);
+  return heap;
+}
+
+HeapRecord& Catalog::edit(Heap& heap) {
+  HeapRecord& record = heap.record;
+  if (!std::exchange(heap.draft, true)) {
+    heap.closed_before_draft = record.owner_token == 0;
+    if (record.epoch > 0) record.ancestors.insert(record.ancestors.begin(), record.id);
+    record.ancestors.resize(std::min(record.ancestors.size(), protocol::kMaxAncestors));
+    ++record.epoch;
+    record.id = random_();
+    enqueue(heap);
+  }
+  return record;
+}
+
+HeapRecord& Catalog::retract(Heap& heap) {
+  HeapRecord& record = edit(heap);
+  retracted_through_ = queued_;
+  return record;
+}
+
+void Catalog::rename(Heap& heap, std::string name) {
+  unname(heap);
+  edit(heap).name = std::move(name);
+  names_.emplace(std::pair(heap.record.tenant, heap.record.name), heap.id());
+}
+
+void Catalog::set_shard(Heap& heap, ShardIndex index, Shard shard) {
+  const ServerId holder = Cover(roster_, heap, index, shard).find_squandered_copy();
+  if (holder == 0) return force_shard(heap, index, std::move(shard));
+  actions_.events.push_back(
+      fmt::format("{}: shard {} of heap {} cannot spare its copy on server {}, and stays as it is",
+                  kRefusedChange, index, hex_id(heap.id()), hex_id(holder)));
+}
+
+void Catalog::force_shard(Heap& heap, ShardIndex index, Shard shard) {
+  if (shard == heap.record.shards[index]) return;
+  HeapRecord& record = edit(heap);
+  Shard& current = record.shards[index];
+  FARHEAP_CHECK(shard.members.size() >= 2);
+  FARHEAP_CHECK(shard.has_earliest_writes() || !current.has_earliest_writes() ||
+                (current.lost && shard.ousted.empty()));
+  // A new owner that has read the members' tails must learn if an ousted copy adds to them.
+  if (!same_members(shard, current) || shard.pulls_from_ousted() != current.pulls_from_ousted()) {
+    shard.epoch = record.epoch;
+  }
+  if (shard.ousted.empty()) heap.maybe_unmended.erase(index);
+  follow_merges(heap, index, shard);
+  count_copies(heap.id(), shard, 1);
+  count_copies(heap.id(), current, -1);
+  current = std::move(shard);
+}
+
+void Catalog::end_epoch(Heap& heap, ShardIndex index) {
+  HeapRecord& record = edit(heap);
+  record.shards[index].epoch = record.epoch;
+}
+
+void Catalog::remove(Heap& heap) {
+  uninstall(heap);
+  HeapRecord& record = edit(heap);
+  record.removed = true;
+  record.owner_token = 0;
+  record.shards.clear();
+  record.ancestors.clear();
+  remember_removed(heap.id());
+}
+
+Heap& Catalog::adopt(HeapRecord record, Instant now) {
+  if (Heap* old = find(record.heap)) uninstall(*old);
+  Heap& heap = install(std::move(record), now);
+  heap.draft = false;
+  enqueue(heap);
+  return heap;
+}
+
+std::vector<const Heap*> Catalog::unpublished_removals() const {
+  std::vector<const Heap*> heaps;
+  for (const auto& [id, record] : sealed_) {
+    const auto found = heaps_.find(id);
+    if (record.removed && found != heaps_.end()) heaps.push_back(&found->second);
+  }
+  return heaps;
+}
+
+bool Catalog::may_have_dropped_removals() const { return removed_.size() >= kRemovedHeapsKept; }
+
+Heap& Catalog::install(HeapRecord record, Instant now) {
+  Heap& heap = heaps_[record.heap];
+  const bool was_removed = heap.record.removed;
+  heap.record = std::move(record);
+  heap.seen_through = heap.owner_seen_through = heap.record.epoch;
+  heap.owner_resumes_at = 0;
+  heap.unseen_since.clear();
+  heap.merges.clear();
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    if (may_be_mended(heap.record.shards[index])) heap.maybe_unmended.insert(index);
+  }
+  for (const auto& named : heap.record.servers) roster_.mention(named, now);
+  for (const Shard& shard : heap.record.shards) count_copies(heap.id(), shard, 1);
+  if (!heap.record.removed) {
+    names_.emplace(std::pair(heap.record.tenant, heap.record.name), heap.id());
+  } else if (!was_removed) {
+    remember_removed(heap.id());
+  }
+  return heap;
+}
+
+void Catalog::uninstall(Heap& heap) {
+  for (const Shard& shard : heap.record.shards) count_copies(heap.id(), shard, -1);
+  unname(heap);
+}
+
+void Catalog::unname(const Heap& heap) {
+  const auto [first, last] = names_.equal_range({heap.record.tenant, heap.record.name});
+  const auto at = std::find_if(first, last, [&](const auto& at) { return at.second == heap.id(); });
+  if (at != last) names_.erase(at);
+}
+
+void Catalog::remember_removed(HeapId heap) {
+  removed_.push_back(heap);
+  if (removed_.size() <= kRemovedHeapsKept) return;
+  const HeapId oldest = removed_.front();
+  if (heaps_.at(oldest).queued) return;
+  removed_.pop_front();
+  heaps_.erase(oldest);
+  enqueue(kHeapKey + hex_id(oldest), "");
+}
+
+void Catalog::count_copies(HeapId heap, const Shard& shard, int step) {
+  if (shard.members.empty()) return;
+  roster_.at(shard.members.front().server).assigned.preferred += static_cast<std::uint64_t>(step);
+  for_each_holder(shard, [&](ServerId id) {
+    Assignment& assigned = roster_.at(id).assigned;
+    FARHEAP_CHECK(step > 0 || assigned.copies > 0);
+    assigned.copies += static_cast<std::uint64_t>(step);
+    std::uint32_t& of_heap = assigned.copies_by_heap[heap];
+    of_heap += static_cast<std::uint32_t>(step);
+    if (of_heap == 0) assigned.copies_by_heap.erase(heap);
+  });
+}
+
+void Catalog::set_quota(const std::string& tenant, std::optional<std::uint64_t> bytes) {
+  if (bytes) {
+    quotas_[tenant] = *bytes;
+  } else {
+    quotas_.erase(tenant);
+  }
+  enqueue(kQuotaKey + tenant, bytes ? std::to_string(*bytes) : "");
+}
+
+void Catalog::set_draining(Server& server, bool draining) {
+  if (server.assigned.draining != draining) store_draining(server, draining);
+}
+
+void Catalog::store_draining(Server& server, bool draining) {
+  server.assigned.draining = draining;
+  std::erase(drains_, server.id());
+  if (draining) drains_.push_back(server.id());
+  enqueue(kDrainKey + hex_id(server.id()), draining ? server.about.address : "");
+}
+
+void Catalog::restore(const Settings& settings) {
+  for (const auto& [tenant, bytes] : std::map(quotas_)) {
+    if (!settings.quotas.contains(tenant)) set_quota(tenant, std::nullopt);
+  }
+  for (const auto& [tenant, bytes] : settings.quotas) set_quota(tenant, bytes);
+  for (const ServerId id : std::exchange(drains_, settings.drains)) {
+    if (std::ranges::count(drains_, id) == 0) enqueue(kDrainKey + hex_id(id), "");
+  }
+  for (const ServerId id : drains_) {
+    const Server* server = roster_.find(id);
+    enqueue(kDrainKey + hex_id(id), server != nullptr ? server->about.address : "not heard");
+  }
+  for (auto& [id, server] : roster_.servers()) restore_draining(server);
+}
+
+void Catalog::restore_draining(Server& server) const {
+  server.assigned.draining = std::ranges::count(drains_, server.id()) > 0;
+}
+
+void Catalog::enqueue(Heap& heap) {
+  if (std::exchange(heap.queued, true)) return;
+  queue_.emplace_back(heap.id());
+  ++queued_;
+}
+
+void Catalog::enqueue(std::string key, std::string value) {
+  queue_.emplace_back(StoreEntry{std::move(key), std::move(value)});
+  ++queued_;
+}
+
+void Catalog::when_stored(std::function<void()> done) {
+  if (all_published()) {
+    done();
+  } else {
+    waiters_.emplace_back(queued_, std::move(done));
+  }
+}
+
+void Catalog::when_still_leading(std::function<void()> done) {
+  enqueue(kHeapKey + hex_id(0), "");  // Erases a key that never exists.
+  when_stored(std::move(done));
+}
+
+std::vector<StoreEntry> Catalog::take_batch() {
+  std::vector<StoreEntry> batch;
+  std::size_t bytes = 0;
+  for (; !queue_.empty() && batch.size() < kBatchEntries && bytes < kBatchBytes; ++taken_) {
+    const HeapId* heap = std::get_if<HeapId>(&queue_.front());
+    StoreEntry entry = heap != nullptr ? seal(heaps_.at(*heap)) : std::get<1>(queue_.front());
+    queue_.pop_front();
+    // etcd refuses a transaction that names a key twice.
+    std::erase_if(batch, [&](const StoreEntry& earlier) { return earlier.key == entry.key; });
+    bytes += entry.value.size();
+    batch.push_back(std::move(entry));
+  }
+  return batch;
+}
+
+StoreEntry Catalog::seal(Heap& heap) {
+  HeapRecord& record = heap.record;
+  if (heap.draft) {
+    std::set<ServerId> named;
+    for (ShardIndex index = 0; index < record.shards.size(); ++index) {
+      Shard& shard = record.shards[index];
+      const auto may_be_read = [&](const Member& member) {
+        const Server& server = roster_.at(member.server);
+        return member.complete() && !server.dead() && !lacks_copy(server, heap, index);
+      };
+      if (bridge_idle_epochs(shard, heap.ownerless_since(), record.epoch)) {
+        heap.owner_resumes_at = record.epoch;
+      }
+      if (record.owner_token != 0 && !shard.ousted.empty() &&
+          std::ranges::any_of(shard.members, may_be_read)) {
+        detach_released_copies(shard);
+      }
+      // A disk is old if it lacks a write of a shard epoch that began within its span.
+      const auto outlasts_epoch = [&](const protocol::OustedCopy& copy) {
+        return protocol::has_disk(copy.server) && copy.until > shard.epoch;
+      };
+      if (record.owner_token != 0 && std::ranges::any_of(shard.ousted, outlasts_epoch))
+        shard.epoch = record.epoch;
+      for_each_holder(shard, [&](ServerId id) { named.insert(id); });
+    }
+    std::erase_if(heap.unseen_since,
+                  [&](const auto& entry) { return !named.contains(entry.first); });
+    std::vector<protocol::ServerAddress> addresses;
+    for (const ServerId id : named) {
+      // The roster may know a silent server from before it moved.
+      const Server& server = roster_.at(id);
+      const std::string* kept =
+          server.audible || server.restarting ? nullptr : record.address_of(id);
+      addresses.push_back({id, kept != nullptr ? *kept : server.about.address});
+    }
+    record.servers = std::move(addresses);
+    record.id &= ~protocol::kCountsAsSent;
+    if (owner_is_in_sight(heap)) record.id |= protocol::kCountsAsSent;
+  }
+  // No leader could start on a store that held a malformed record.
+  FARHEAP_CHECK(well_formed(record));
+  heap.queued = heap.draft = false;
+  if (may_be_handed_over(record)) heap.owner_seen_through = record.epoch;
+  update_digest(heap);
+  sealed_[record.heap] = record;
+  return {kHeapKey + hex_id(record.heap), protocol::encode(record)};
+}
+
+bool Catalog::owner_is_in_sight(const Heap& heap) const {
+  const auto sees_owner = [&](const protocol::ServerAddress& named) {
+    const Server* server = roster_.find(named.server);
+    const auto* report =
+        server != nullptr && server->audible ? server->report_on(heap.id()) : nullptr;
+    return report != nullptr && report->owner_connected;
+  };
+  return heap.record.owner_token != 0 &&
+         (heap.owner_link != 0 || std::ranges::any_of(heap.record.servers, sees_owner));
+}
+
+void Catalog::update_digest(Heap& heap) {
+  const protocol::RecordId id = heap.record.removed ? 0 : heap.record.id;
+  digest_ ^= id ^ std::exchange(heap.in_digest, id);
+}
+
+void Catalog::publish_stored() {
+  for (HeapRecord& record : std::exchange(loaded_, {})) {
+    if (Heap* heap = find(record.heap)) heap->published = std::move(record);
+  }
+  if (taken_ < retracted_through_) return;
+  for (auto& [id, record] : std::exchange(sealed_, {})) publish(std::move(record));
+  stored_ = taken_;
+  while (!waiters_.empty() && waiters_.front().first <= stored_) {
+    const std::function<void()> done = std::move(waiters_.front().second);
+    waiters_.pop_front();
+    done();
+  }
+}
+
+void Catalog::publish(HeapRecord record) {
+  Heap* heap = find(record.heap);
+  if (heap == nullptr) return;
+  std::set<ServerId> concerned;
+  for (const auto& named : record.servers) concerned.insert(named.server);
+  if (heap->published) {
+    for (const auto& named : heap->published->servers) concerned.insert(named.server);
+  }
+  for (const ServerId id : concerned) {
+    // One that is down catches up when it is back.
+    const Server* server = roster_.find(id);
+    if (server != nullptr && server->up())
+      actions_.send(server->link, protocol::RecordUpdate{record});
+  }
+  if (heap->owner_link != 0 && record.epoch >= heap->owner_resumes_at) {
+    actions_.send(heap->owner_link, protocol::RecordUpdate{record});
+    heap->owner_seen_through = std::max(heap->owner_seen_through, record.epoch);
+  }
+  heap->seen_through = std::max(heap->seen_through, record.epoch);
+  heap->published = std::move(record);
+}
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,228 @@
+// The leader's copy of the store: heap records, tenants' quotas and drains, with the changes that
+// are on their way to it.
+//
+// Decisions build on the latest record, but nobody outside sees a record until it is published,
+// which takes the store and the witnesses. Changes go in order and in batches, and all edits to a
+// heap between two batches share one epoch.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <random>
+#include <set>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "coordinator/state/actions.hpp"
+#include "coordinator/state/roster.hpp"
+#include "coordinator/state/settings.hpp"
+
+namespace farheap::coordinator {
+
+using protocol::Epoch;
+using protocol::HeapRecord;
+using protocol::ShardIndex;
+
+/// Starts the log's line for a change that the leader should never have drafted.
+inline constexpr std::string_view kRefusedChange = "internal error";
+
+/// A run of events, each within a second of the last unless that said otherwise.
+class Streak {
+ public:
+  /// Returns how long the run has lasted.
+  Duration extend(Instant now);
+  void expect_next_within(Duration gap) { gap_ = gap; }
+  Duration length(Instant now) const { return active(now) ? *last_ - first_ : Duration{}; }
+  bool active(Instant now) const { return within(gap_, now); }
+  bool within(Duration span, Instant now) const { return last_ && now - *last_ < span; }
+
+ private:
+  Duration gap_ = std::chrono::seconds(1);
+  Instant first_;
+  std::optional<Instant> last_;
+};
+
+/// To an owner, before a shard is called lost: in which epochs did it save nothing there?
+struct Question {
+  Instant arose_at;
+  Epoch epoch = 0;  // In which it was put.
+  bool answered = false;
+  bool never_written = false;
+};
+
+/// A member's pull of all that an ousted copy holds, unsaved writes included.
+struct Merge {
+  ShardIndex shard = 0;
+  ServerId member = 0;
+  ServerId source = 0;
+
+  auto operator<=>(const Merge&) const = default;
+};
+
+struct Heap {
+  HeapRecord record;
+  std::optional<HeapRecord> published;
+  protocol::RecordId in_digest = 0;
+  bool queued = false;  // For the next batch.
+  bool draft = false;   // The record's epoch is open to more edits.
+  bool closed_before_draft = false;
+  Epoch owner_seen_through = 0;  // No owner can have been sent a later epoch.
+  /// Spans have grown up to this epoch on that account, so no owner may be sent an earlier one.
+  Epoch owner_resumes_at = 0;
+  Epoch seen_through = 0;  // No server can have been sent a later epoch.
+
+  // The rest is lost with the leader, and learnt again.
+  std::vector<std::uint64_t> deposed_tokens;  // Of the last few owners.
+  LinkId owner_link = 0;
+  Epoch owner_link_epoch = 0;   // The owner's, whose link that is.
+  Epoch leaver_changed_in = 0;  // The last in which a move was told to drop another member.
+  Streak contest;               // Someone keeps asking for the heap.
+  bool owner_answered = false;
+  Streak answers;  // It keeps doing so, as it does while someone waits for it.
+  Streak handover_requests;
+  std::optional<Instant> deposed_told_at;  // When that link's owner was sent its fencing.
+  Streak taker_requests;            // The new owner has no link here while the last is being told.
+  Streak host_answers;              // The owner's kernel keeps acknowledging pings.
+  Streak sightings;                 // Its servers keep hearing from the owner.
+  Streak handover_notices;          // They keep going out to the owner.
+  Streak handing_over;              // The owner keeps saying so.
+  Streak refusals;                  // The owner keeps being refused credit.
+  std::uint64_t refused_bytes = 0;  // The least that it has been refused in that time.
+  Streak found_full;                // It has been told that there is no room.
+  std::map<ServerId, Streak> complaints;      // Servers that the owner cannot reach.
+  std::map<ServerId, Streak> stalls;          // Servers whose fills get nowhere.
+  std::map<ServerId, Streak> unheard_orders;  // Fillers that lack the published record.
+  std::map<ServerId, Streak> slow_reports;    // Servers that keep the owner waiting.
+  Streak surges;                              // It is growing fast for the size of its servers.
+  Streak readers;                             // A snapshot of it is being read.
+  /// For each shard, the servers whose copies were there when `readers` began.
+  std::vector<std::vector<ServerId>> snapshot_holders;
+  Instant moved_for_load_at;
+  /// Members that have restarted, and get no answer from holders that the leader hears.
+  std::map<std::pair<ServerId, ShardIndex>, Streak> stuck_checks;
+  std::map<ShardIndex, Question> questions;
+  /// Shards whose members may have awaited a mend. A restart makes them forget that, so one of them
+  /// is walked before an ousted copy goes.
+  std::set<ShardIndex> maybe_unmended;
+  /// Copies that did not load, and that an operator has told this leader not to wait for.
+  std::set<std::pair<ShardIndex, ServerId>> abandoned_copies;
+  /// Copies in lost shards that the owner has shown this leader to have missed no write.
+  std::set<std::pair<ShardIndex, ServerId>> vouched_copies;
+  std::set<Merge> merges;  // Running or done. Each ends when either copy changes its part.
+  Instant released_at;     // When a copy last was.
+  /// For servers that are gone: the first epoch that they were not sent, and their last word.
+  std::map<ServerId, std::pair<Epoch, Instant>> unseen_since;
+
+  HeapId id() const { return record.heap; }
+  /// Whether the owner has failed to reach the server, or a fill there has stalled, so lately.
+  bool had_trouble_with(ServerId server, Duration within, Instant now) const;
+  /// The first epoch from which no owner has been there to save anything. At most `next_epoch()`.
+  Epoch ownerless_since() const;
+  Epoch next_epoch() const { return draft ? record.epoch : record.epoch + 1; }
+};
+
+class Catalog {
+ public:
+  Catalog(Roster& roster, Actions& actions, std::mt19937_64& random);
+
+  /// Throws `Error` for an entry that this version cannot read.
+  void load(const std::vector<StoreEntry>& entries, Instant now);
+
+  /// Finds removed heaps too.
+  Heap* find(HeapId id);
+  /// More than one only after the store has lost records and a name was used again.
+  std::vector<Heap*> named(const std::string& tenant, const std::string& name);
+  /// The heaps that exist, by tenant and name.
+  const std::multimap<std::pair<std::string, std::string>, HeapId>& names() const { return names_; }
+
+  /// Whether the owner has a link to this leader, or to a server that is heard.
+  bool owner_is_in_sight(const Heap& heap) const;
+
+  Heap& create(std::string tenant, std::string name, std::uint32_t shard_count);
+  /// For changes to anything but the name and the shards.
+  HeapRecord& edit(Heap& heap);
+  /// The same, and the heap's records that are not yet published never will be.
+  HeapRecord& retract(Heap& heap);
+  void rename(Heap& heap, std::string name);
+  /// Changes nothing, and logs why, if the shard would lose a copy that it cannot spare.
+  void set_shard(Heap& heap, ShardIndex index, protocol::Shard shard);
+  /// The same without that check, for copies that an operator has given up.
+  void force_shard(Heap& heap, ShardIndex index, protocol::Shard shard);
+  /// From then on, no acknowledgement of an unsaved write counts.
+  void end_epoch(Heap& heap, ShardIndex index);
+  void remove(Heap& heap);
+  /// Stores a record as it is, in place of any other for its heap.
+  Heap& adopt(HeapRecord record, Instant now);
+  /// The heaps whose removal has been taken in a batch, and is not yet published.
+  std::vector<const Heap*> unpublished_removals() const;
+  /// Whether it keeps as many records of removed heaps as it ever does.
+  bool may_have_dropped_removals() const;
+
+  const std::map<std::string, std::uint64_t>& quotas() const { return quotas_; }
+  void set_quota(const std::string& tenant, std::optional<std::uint64_t> bytes);
+  void set_draining(Server& server, bool draining);
+  /// The same, with a write to the store even if nothing changes.
+  void store_draining(Server& server, bool draining);
+  Settings settings() const { return {quotas_, drains_}; }
+  /// Stores these in place of its own.
+  void restore(const Settings& settings);
+  /// Applies a stored drain to a server that has just appeared.
+  void restore_draining(Server& server) const;
+
+  /// Runs `done` once every change so far is in the store and published.
+  void when_stored(std::function<void()> done);
+  /// The same, after a write that only the present leader could make.
+  void when_still_leading(std::function<void()> done);
+  std::vector<StoreEntry> take_batch();
+  bool all_taken() const { return queue_.empty(); }
+  bool all_published() const { return stored_ == queued_; }
+  /// Of the records loaded or taken. It differs whenever they do, but leaves out removed heaps.
+  std::uint64_t digest() const { return digest_; }
+  /// Publishes all that has been loaded or taken, which must be in the store.
+  void publish_stored();
+  std::uint64_t changes_stored() const { return stored_; }
+
+ private:
+  Heap& install(HeapRecord record, Instant now);
+  void uninstall(Heap& heap);
+  void unname(const Heap& heap);
+  void count_copies(HeapId heap, const protocol::Shard& shard, int step);
+  void enqueue(Heap& heap);
+  void enqueue(std::string key, std::string value);
+  StoreEntry seal(Heap& heap);
+  void update_digest(Heap& heap);
+  void publish(HeapRecord record);
+  void remember_removed(HeapId heap);
+
+  Roster& roster_;
+  Actions& actions_;
+  std::mt19937_64& random_;
+  std::unordered_map<HeapId, Heap> heaps_;
+  std::multimap<std::pair<std::string, std::string>, HeapId> names_;
+  std::deque<HeapId> removed_;
+  std::map<std::string, std::uint64_t> quotas_;
+  std::vector<ServerId> drains_;
+
+  std::deque<std::variant<HeapId, StoreEntry>> queue_;
+  std::vector<HeapRecord> loaded_;
+  std::map<HeapId, HeapRecord> sealed_;
+  std::uint64_t digest_ = 0;
+  // Counts of changes: ever queued, ever taken in a batch, and ever published.
+  std::uint64_t queued_ = 0;
+  std::uint64_t taken_ = 0;
+  std::uint64_t stored_ = 0;
+  std::uint64_t retracted_through_ = 0;  // Nothing is published until so many have been taken.
+  std::deque<std::pair<std::uint64_t, std::function<void()>>> waiters_;
+};
+
+/// Whether the record is whole and consistent, as one from outside must be before it is used.
+bool well_formed(const HeapRecord& record);
+
+}  // namespace farheap::coordinator

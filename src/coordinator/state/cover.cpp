@@ -1,0 +1,109 @@
+#include "coordinator/state/cover.hpp"
+
+#include <algorithm>
+
+#include "coordinator/state/pool.hpp"
+#include "coordinator/state/spans.hpp"
+#include "protocol/damage_note.hpp"
+#include "protocol/released_copy.hpp"
+
+namespace farheap::coordinator {
+
+using protocol::Member;
+using protocol::Shard;
+
+namespace {
+
+bool has_released_copy(const Shard& shard, ServerId id) {
+  const protocol::OustedCopy* copy = shard.find_ousted(id);
+  return copy != nullptr && is_released(*copy);
+}
+
+}  // namespace
+
+bool Cover::is_sound(ServerId id) const {
+  return server(id).up() && !server(id).unreachable && !doubts_copy(server(id), heap_, index_);
+}
+
+bool Cover::is_at_hand(ServerId id) const {
+  return server(id).audible && server(id).reached && !server(id).unproven_since && is_sound(id) &&
+         !shard_.is_set_aside(id);
+}
+
+bool Cover::serves(const Member& member) const {
+  return member.complete() && is_sound(member.server);
+}
+
+std::size_t Cover::count_serving() const {
+  return std::ranges::count_if(shard_.members, [&](const Member& one) { return serves(one); });
+}
+
+bool Cover::spans_domains() const {
+  const Server* first = nullptr;
+  for (const Member& member : shard_.members) {
+    if (!serves(member)) continue;
+    if (first == nullptr) first = &server(member.server);
+    if (!first->shares_domain(server(member.server))) return true;
+  }
+  return false;
+}
+
+bool Cover::reports_damage(ServerId id) const {
+  return server(id).note_on(heap_.id(), index_, protocol::kDamageNoteSource) != nullptr;
+}
+
+bool Cover::awaits_mend() const {
+  return std::ranges::any_of(shard_.members,
+                             [&](const Member& one) { return reports_damage(one.server); });
+}
+
+bool Cover::is_being_mended() const {
+  return std::ranges::any_of(shard_.members, [&](const Member& one) {
+    return server(one.server).up() && reports_damage(one.server);
+  });
+}
+
+bool Cover::holds_since(Epoch since, const protocol::ServerTest& counts) const {
+  const auto usable = [&](ServerId id) { return counts(id) && is_at_hand(id); };
+  return held_between(shard_, usable) <= since;
+}
+
+bool Cover::can_spare(ServerId holder, Epoch since) const {
+  const bool may_be_needed =
+      awaits_mend() || (heap_.maybe_unmended.contains(index_) && count_serving() > 0);
+  if (may_be_needed && !server(holder).given_up()) return false;
+  return std::ranges::all_of(servers_in(shard_), [&](ServerId next_to_fail) {
+    const auto is_left = [&](ServerId id) {
+      return id != holder && id != next_to_fail && is_at_hand(id);
+    };
+    return held_between(shard_, is_left, heap_.next_epoch()) <= since;
+  });
+}
+
+bool Cover::may_give_up(ServerId holder) const {
+  const Shard& before = heap_.record.shards[index_];
+  const Epoch since = earliest_held(before, holder);
+  if (server(holder).given_up() || lacks_copy(server(holder), heap_, index_) ||
+      can_spare(holder, since)) {
+    return true;
+  }
+  if (!before.is_set_aside(holder)) return false;
+  if (server(holder).note_on(heap_.id(), index_, holder) == nullptr)
+    return server(holder).reported;  // It has erased the copy, or cannot roll it back.
+  // It makes way in a pool with no spare server.
+  return !Cover(roster_, heap_, index_).is_being_mended() &&
+         holds_since(since, [&](ServerId id) { return id != holder; });
+}
+
+ServerId Cover::find_squandered_copy() const {
+  const Shard& before = heap_.record.shards[index_];
+  if (before.lost && shard_.ousted.empty() && shard_.lost) return 0;  // It is lost for good.
+  for (const ServerId id : servers_in(before)) {
+    const bool goes = earliest_held(shard_, id) > earliest_held(before, id) ||
+                      (has_released_copy(shard_, id) && !has_released_copy(before, id));
+    if (goes && !may_give_up(id)) return id;
+  }
+  return 0;
+}
+
+}  // namespace farheap::coordinator

@@ -1,0 +1,173 @@
+// Writes CSV. Threads format batches, and the caller writes them in order.
+//
+// A null is an empty cell, as nulls.hpp says, and an empty string is "". Numbers read back exactly.
+#include <csv.h>
+#include <fmt/compile.h>
+
+#include <algorithm>
+#include <array>
+#include <ostream>
+
+#include "base/uncancellable.hpp"
+#include "frame/csv/output_file.hpp"
+#include "frame/csv/text_input.hpp"
+#include "frame/csv/writing_style.hpp"
+#include "frame/query/row_scan.hpp"
+#include "frame/query/timestamp_text.hpp"
+
+namespace farheap {
+namespace frame {
+namespace {
+
+using agents::Columns;
+
+/// Other delimiters could occur in numbers and timestamps.
+constexpr std::string_view kDelimiters = ",;\t|";
+
+void format_text(std::string_view text, bool quoted, bool guarded, std::string& out) {
+  if (!quoted && !guarded) {
+    out += text;
+    return;
+  }
+  const std::string guarded_text = guarded ? with_guard(text) : std::string();
+  if (guarded) text = guarded_text;
+  const std::size_t before = out.size();
+  out.resize(before + 2 * text.size() + 2);
+  out.resize(before + csv_write(&out[before], out.size() - before, text.data(), text.size()));
+}
+
+void format_string(std::string_view text, TextStyle style, const CsvWriteOptions& options,
+                   std::string& out) {
+  const bool guards_values = style.sign == TextStyle::Sign::kGuards || text.starts_with('\'');
+  const bool guarded = guards_values ? may_guard_cell(text, style.name) : looks_like_formula(text);
+  format_text(text, style.sign != TextStyle::Sign::kOwnText || needs_quotes(text),
+              guarded && options.guard_formulas, out);
+}
+
+void format_cell(const Column& column, std::size_t row, TextStyle style,
+                 const CsvWriteOptions& options, std::string& out) {
+  if (column.is_null(row)) return;
+  std::array<char, 32> digits;  // NOLINT(*-member-init)
+  const auto put = [&](auto number) {
+    const std::string_view text(digits.data(),
+                                fmt::format_to(digits.data(), FMT_COMPILE("{}"), number));
+    out += text;
+    return text;
+  };
+  const auto is_whole = [](char c) { return c == '-' || (c >= '0' && c <= '9'); };
+  switch (column.type) {
+    case ColumnType::kString:
+      return format_string(column.text(row), style, options, out);
+    case ColumnType::kTimestamp:
+      return format_timestamp(Timestamp(std::chrono::microseconds(column.ints[row])), out);
+    case ColumnType::kBool:
+      out += column.ints[row] != 0 ? "true" : "false";
+      return;
+    case ColumnType::kInt64:
+      put(column.ints[row]);
+      return;
+    case ColumnType::kFloat64:
+      if (const std::string_view text = put(column.floats[row]);
+          std::ranges::all_of(text, is_whole)) {
+        out += ".0";
+      } else if (options.delimiter == ';' && text.size() > 4 && text[text.size() - 4] == '.' &&
+                 text.find('e') == std::string_view::npos) {
+        out += '0';  // Between semicolons, 1.234 could mean 1234.
+      }
+      return;
+  }
+}
+
+void check_is_text(const std::string& out, const CsvWriteOptions& options) {
+  if (const std::size_t sound = options.raw_bytes ? out.size() : sound_text_bytes(out);
+      sound < out.size()) {
+    constexpr std::size_t kContextBytes = 30;
+    throw InvalidArgument(fmt::format(
+        "a string is not UTF-8, near {:?}; to write it as it is, set the option `raw_bytes`",
+        out.substr(sound - std::min(sound, kContextBytes), 2 * kContextBytes)));
+  }
+}
+
+std::string format_header(const Schema& schema, const CsvWriteOptions& options) {
+  std::string out;
+  for (const Field& field : schema) {
+    format_text(field.name, name_needs_quotes(field.name),
+                options.guard_formulas && may_guard_name(field.name), out);
+    out += options.delimiter;
+  }
+  out.back() = '\n';
+  check_is_text(out, options);
+  return out;
+}
+
+std::string format_rows(const Columns& columns, const WritingStyle& style,
+                        const CsvWriteOptions& options) {
+  std::string out;
+  for (std::size_t row = 0; row < agents::row_count(columns); ++row) {
+    const std::size_t before = out.size();
+    for (std::size_t i = 0; i < columns.size(); ++i) {
+      format_cell(columns[i], row, style.columns[i], options, out);
+      out += options.delimiter;
+    }
+    out.back() = '\n';
+    if (out.size() - before == columns.size())
+      out.insert(before + style.null_row_column, style.null_row_cell);
+  }
+  check_is_text(out, options);
+  return out;
+}
+
+/// Throws `Error`, whatever the stream's own exceptions are set to.
+void put_text(std::ostream& output, std::string_view text, bool flush) {
+  constexpr const char* kFailure = "writing the CSV text failed; is the disk full?";
+  try {
+    output.write(text.data(), std::ssize(text));
+    if (flush) output.flush();
+  } catch (const std::ios_base::failure&) {
+    throw Error(kFailure);
+  }
+  if (!output) throw Error(kFailure);
+}
+
+}  // namespace
+}  // namespace frame
+
+std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
+                        const CsvWriteOptions& options) {
+  const Uncancellable uncancellable;
+  if (frame::kDelimiters.find(options.delimiter) == std::string_view::npos) {
+    throw InvalidArgument("the option `delimiter` must be a comma, a semicolon, a tab or '|'");
+  }
+  const frame::Job job = unwrap(rows).start();
+  const std::uint64_t total_rows = job.plan.filters.empty() ? job.source.extent.rows : 0;
+  const frame::WritingStyle style = frame::choose_writing_style(job, options);
+  CsvProgress progress;
+  const auto write = [&](std::string_view text, std::size_t count, bool is_last) {
+    frame::put_text(output, text, is_last);
+    progress.bytes += text.size();
+    progress.rows += count;
+    progress.fraction = total_rows == 0 ? 0 : 1.0 * progress.rows / (total_rows + 1);
+    if (is_last) progress.fraction = 1;
+    if (options.on_progress) options.on_progress(progress);
+  };
+
+  if (options.header && !job.schema.empty()) {
+    write(frame::format_header(job.schema, options), 0, false);
+  }
+  frame::scan_rows(job, [&](unsigned /*thread*/, const agents::Columns& batch) {
+    return [&write, text = frame::format_rows(batch, style, options),
+            count = agents::row_count(batch)] { write(text, count, false); };
+  });
+  write("", 0, true);
+  return progress.rows;
+}
+
+std::uint64_t write_csv(const FrameView& rows, const std::filesystem::path& file,
+                        const CsvWriteOptions& options) {
+  std::uint64_t count = 0;
+  frame::write_whole_file(file,
+                          [&](std::ostream& output) { count = write_csv(rows, output, options); });
+  return count;
+}
+
+}  // namespace farheap

@@ -1,0 +1,209 @@
+#include "frame/query/deferred_join.hpp"
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+#include <utility>
+
+#include "base/pause_point.hpp"
+#include "runtime/catalog/whole_reads.hpp"
+#include "runtime/interface/space.hpp"
+
+namespace farheap::frame {
+namespace {
+
+/// Joins run their sides recursively, perhaps on a task's small stack.
+constexpr unsigned kMostNestedJoins = 4;
+
+/// A view of the rows that this one has now.
+View frozen(const View& view) {
+  View copy = view;
+  Job job = view.describe();
+  copy.plan = std::move(job.plan);
+  copy.schema = std::move(job.schema);
+  if (const auto rows = view.join ? view.join->await_rows() : nullptr) {
+    copy.snapshot = [join = view.join, rows] {
+      join->finish();
+      return *rows;
+    };
+  } else {
+    copy.join = nullptr;
+    copy.snapshot = [source = view.snapshot()] { return source; };
+  }
+  return copy;
+}
+
+/// Gives the right side the rows that the left has, if both read one frame or vector.
+void share_rows(const View& left, View& right) {
+  if (left.join || right.join) return;
+  Source shared = left.snapshot();
+  Source own = right.snapshot();
+  if (&unwrap(shared.space) != &unwrap(own.space)) return;
+  shared.schema = std::move(own.schema);
+  shared.layout.columns = std::move(own.layout.columns);
+  right.snapshot = [source = std::move(shared)] { return source; };
+}
+
+void read_through(const std::shared_ptr<const runtime::WholeRead>& read, View& map) {
+  Source source = map.snapshot();
+  source.read_of_join = read;
+  map.snapshot = [source = std::move(source)] { return source; };
+}
+
+/// The columns of one side that a join reads. It renumbers them in the shape.
+std::vector<std::size_t> take_used_columns(JoinShape& shape, bool build) {
+  std::vector<std::size_t> used;
+  const auto renumber = [&](std::size_t& column) {
+    const auto found = std::ranges::find(used, column);
+    const auto place = static_cast<std::size_t>(found - used.begin());
+    if (found == used.end()) used.push_back(column);
+    column = place;
+  };
+  for (JoinShape::Output& output : shape.outputs) {
+    if (output.from_build == build) renumber(output.column);
+  }
+  for (std::size_t& key : build ? shape.build_keys : shape.probe_keys) renumber(key);
+  return used;
+}
+
+Job open_side(const View& side, JoinShape& shape, bool build) {
+  return side.open_unordered([&](Job& job) {
+    // With every column in its place, the stored rows can be read as they are.
+    JoinShape narrow = shape;
+    const std::vector<std::size_t> used = take_used_columns(narrow, build);
+    if (used.size() == job.schema.size()) return;
+    shape = std::move(narrow);
+    job.keep_outputs(used);
+  });
+}
+
+}  // namespace
+
+DeferredJoin::DeferredJoin(View left, View right, JoinSpec spec, ObjectSpace result)
+    : spec_(std::move(spec)),
+      result_(std::move(result)),
+      depth_(
+          std::max(left.join ? left.join->depth_ + 1 : 0, right.join ? right.join->depth_ + 1 : 0)),
+      sides_(Sides{std::move(left), std::move(right)}) {}
+
+std::shared_ptr<DeferredJoin> DeferredJoin::make(const View& left, const View& right,
+                                                 const std::vector<std::string>& keys,
+                                                 JoinKind kind) {
+  const Job lefts = left.describe();
+  const Job rights = right.describe();
+  JoinSpec spec = specify_join(lefts.schema, rights.schema, keys, kind);
+  View left_now = frozen(left);
+  pause_point("join.took_left_rows");
+  View right_now = frozen(right);
+  share_rows(left_now, right_now);
+  // Each side reads its map in turn, and no group or clear may come between them.
+  std::array<std::shared_ptr<const runtime::WholeRead>, 2> maps;
+  if (lefts.source.is_map() && rights.source.is_map()) {
+    maps = runtime::WholeRead::of_both(unwrap(lefts.source.space), unwrap(rights.source.space));
+    read_through(maps[0], left_now);
+    read_through(maps[1], right_now);
+  }
+  auto join = std::make_shared<DeferredJoin>(std::move(left_now), std::move(right_now),
+                                             std::move(spec), lefts.source.space.make_temporary());
+  const bool may_wait = lefts.source.layout.shape == agents::Shape::kRowGroups &&
+                        rights.source.layout.shape == agents::Shape::kRowGroups &&
+                        &unwrap(lefts.source.space).heap() == &unwrap(rights.source.space).heap() &&
+                        join->depth_ < kMostNestedJoins;
+  if (may_wait) return announced(std::move(join));
+  join->finish();
+  for (const auto& map : maps) {
+    if (map) map->check();
+  }
+  return join;
+}
+
+std::shared_ptr<DeferredJoin> DeferredJoin::announced(std::shared_ptr<DeferredJoin> join) {
+  // No other thread knows of the join until the first announcement.
+  const Sides sides = join->sides_.value();
+  for (const View* side : {&sides.left, &sides.right}) {
+    if (!side->join) FrameState::for_reader(side->snapshot().space)->finish_before_removal(join);
+  }
+  return join;
+}
+
+std::shared_ptr<const Source> DeferredJoin::await_rows() {
+  const std::scoped_lock lock(mutex_);
+  if (finished_) return nullptr;
+  std::shared_ptr<Source> rows = awaited_rows_.lock();
+  if (!rows) awaited_rows_ = rows = std::make_shared<Source>();
+  return rows;
+}
+
+void DeferredJoin::finish() {
+  const std::scoped_lock lock(mutex_);
+  if (failure_) std::rethrow_exception(failure_);
+  if (finished_) return;
+  if (sides_) run(*sides_, spec_, result_);
+  sides_.reset();  // If what follows throws, a retry must not append the rows again.
+  part_.reset();
+  if (const auto rows = awaited_rows_.lock()) *rows = snapshot_table(result_);
+  finished_ = true;
+}
+
+void DeferredJoin::let_go() {
+  try {
+    finish();
+  } catch (const Unavailable&) {
+    throw;  // The removal can be repeated, and the join with it.
+  } catch (const UsageError&) {
+    throw;  // This is about the caller, and not about the join.
+  } catch (const Error&) {
+    const std::scoped_lock lock(mutex_);
+    if (!sides_) return;
+    failure_ = std::current_exception();
+    sides_.reset();
+    part_.reset();
+  }
+}
+
+std::optional<DeferredJoin::Part> DeferredJoin::part_with(std::vector<std::uint32_t> columns) {
+  const std::scoped_lock lock(mutex_);
+  if (!sides_) return std::nullopt;
+  if (part_ && std::ranges::includes(part_->columns, columns)) return part_;
+  if (columns.empty()) {
+    // Only the number of rows matters, and a key is read anyway.
+    const auto key = std::ranges::find_if(spec_.shape.outputs, [&](JoinShape::Output output) {
+      return !output.from_build && output.column == spec_.shape.probe_keys.front();
+    });
+    columns.push_back(
+        static_cast<std::uint32_t>((key - spec_.shape.outputs.begin()) % std::ssize(spec_.schema)));
+  }
+  // Partial runs stop before they have cost as much together as the whole one does.
+  const std::size_t keys = spec_.shape.probe_keys.size();
+  if (spent_ + columns.size() + keys >= spec_.schema.size() + keys) return std::nullopt;
+  spent_ += columns.size() + keys;
+  part_.reset();
+  const ObjectSpace rows = result_.make_temporary();
+  run(*sides_, spec_of(columns), rows);
+  return part_ = Part{std::move(columns), snapshot_table(rows)};
+}
+
+std::shared_ptr<DeferredJoin> DeferredJoin::select(const std::vector<std::uint32_t>& columns) {
+  const std::scoped_lock lock(mutex_);
+  if (!sides_) return nullptr;
+  return announced(std::make_shared<DeferredJoin>(sides_->left, sides_->right, spec_of(columns),
+                                                  result_.make_temporary()));
+}
+
+JoinSpec DeferredJoin::spec_of(const std::vector<std::uint32_t>& columns) const {
+  JoinSpec spec{.shape = {spec_.shape.probe_keys, spec_.shape.build_keys, {}}, .kind = spec_.kind};
+  for (const std::uint32_t column : columns) {
+    spec.shape.outputs.push_back(spec_.shape.outputs[column]);
+    spec.schema.push_back(spec_.schema[column]);
+  }
+  return spec;
+}
+
+void DeferredJoin::run(const Sides& sides, JoinSpec spec, const ObjectSpace& into) {
+  Job left = open_side(sides.left, spec.shape, false);
+  const Job right = open_side(sides.right, spec.shape, true);
+  allot_resources(left, sides.left.options);
+  fill_result(left, into, spec.schema, [&](Appender& out) { run_join(left, right, spec, out); });
+}
+
+}  // namespace farheap::frame
