@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "base/units.hpp"
-#include "coordinator/io/first_start_mark.hpp"
 #include "farheap/errors.hpp"
 #include "operator_session.hpp"
 
@@ -25,7 +24,6 @@ Json id_of_server(const Access& access, const std::string& name) {
 
 int init_pool(const Access& access) {
   const Json answer = call(access, "pool.init");
-  coordinator::FirstStartMark(access.secret_file, load_secret(access)).revoke();
   return conclude(access, answer,
                   fmt::format("The pool is ready, and has {} heaps.", text_of(answer["heaps"])));
 }
@@ -70,9 +68,7 @@ int forget_server(const Access& access, const std::string& server) {
 }
 
 int new_secret(const std::string& file) {
-  const auto secret = transport::Credentials::generate_pool_secret();
-  secret.save(file);
-  coordinator::FirstStartMark(file, secret).write();
+  transport::Credentials::generate_pool_secret().save(file);
   fmt::print("Wrote {}. Give it to servers, coordinators and operators only.\n", file);
   return kExitOk;
 }

@@ -42,7 +42,7 @@ TEST_F(FirstStart, APoolWithDisksSaysThatItWaitsForPoolInit) {
   fill(10);
 }
 
-TEST_F(FirstStart, ASecretThatHasJustBeenMadeNeedsNoInitOnce) {
+TEST_F(FirstStart, ASecretThatHasJustBeenMadeIsNoProofThatThePoolIsNew) {
   const cluster::ScratchFolder folder;
   const std::string secret = folder.path() / "secret";
   ASSERT_EQ(farheap({"key", "new", secret}).status, 0);
@@ -65,8 +65,7 @@ TEST_F(FirstStart, ASecretThatHasJustBeenMadeNeedsNoInitOnce) {
       return status.output.find(text) != std::string::npos;
     });
   };
-  EXPECT_TRUE(starts_with_status("/first/", "healthy"));
-  EXPECT_TRUE(starts_with_status("/second/", "farheap pool init"));
+  EXPECT_TRUE(starts_with_status("/new/", "farheap pool init"));
 }
 
 }  // namespace

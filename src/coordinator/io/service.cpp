@@ -15,7 +15,6 @@
 
 #include "base/random_id.hpp"
 #include "coordinator/coordinator.hpp"
-#include "coordinator/io/first_start_mark.hpp"
 #include "coordinator/io/key_poll.hpp"
 #include "coordinator/io/lifelines.hpp"
 #include "coordinator/io/metrics.hpp"
@@ -83,7 +82,6 @@ class Service::Driver {
         memo_(options.state_dir.empty() ? std::filesystem::path(options.secret_file).parent_path()
                                         : std::filesystem::path(options.state_dir),
               keyring_.keys()->first(), options.etcd.prefix, options.listen),
-        first_start_(options.secret_file, keyring_.in_use()),
         listener_(loop_, Endpoint::parse(options.listen), keyring_.in_use(),
                   [this](std::unique_ptr<Connection> connection) { accept(std::move(connection)); },
                   {.stream = {.max_frame_bytes = kMaxMessageBytes, .slice_bytes = kMaxMessageBytes},
@@ -192,7 +190,6 @@ class Service::Driver {
     }
     if (const auto number = actions.roll_number_to_note)
       note([this, number = *number] { memo_.save_roll_number(number); });
-    if (actions.awaits_init && first_start_.spend()) machine_.init_pool();
     if (actions.store) {
       store_loop_.post([this, request = std::move(*actions.store)] { ask_store(request); });
     }
@@ -272,8 +269,7 @@ class Service::Driver {
 
   /// Has `save` run on the disk's thread.
   void note(std::function<void()> save) {
-    disk_loop_.post([this, save = std::move(save)] {
-      first_start_.spend();  // The pool has had a heap.
+    disk_loop_.post([save = std::move(save)] {
       try {
         save();
       } catch (const Error& error) {
@@ -313,7 +309,6 @@ class Service::Driver {
   Throttle store_log_;
   transport::Keyring keyring_;
   const ServerMemo memo_;
-  const FirstStartMark first_start_;
   transport::Listener listener_;
   Coordinator machine_;
   std::map<LinkId, std::unique_ptr<Connection>> links_;
