@@ -165,7 +165,9 @@ groups:
           summary: "{{ $value }} heaps lose {{ $labels.lost }} UDP datagrams to or from {{ $labels.server }}."
 
       - alert: FarheapCorruptObjects
-        expr: sum by (instance) (increase(farheap_server_mend_requests_total[10m])) > 0
+        expr: >
+          sum by (instance) (increase(farheap_server_mend_requests_total[10m])) > 0
+          or sum by (instance) (increase(farheap_server_scrub_finds_total[10m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: "Objects read from {{ $labels.instance }} have failed their checksums."
+          summary: "Objects on {{ $labels.instance }} have failed their checksums."

@@ -28,6 +28,7 @@ struct Shape {
   std::size_t disks = 0;  // The first so many servers have one.
   std::size_t racks = 0;  // Servers are dealt among so many. With none, each has its own.
   Duration restart_wait = coordinator::Policy{}.restart_wait;
+  server::ScrubPace scrub_pace;
 };
 
 class Simulation {

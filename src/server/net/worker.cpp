@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTickInterval = 20ms;
 // Other workers' frees can leave this one's arena in need of compaction, and do not wake it.
-constexpr Duration kLongestSleep = 2s;
+constexpr Duration kLongestSleep = Scrubber::kLongestSleep;
 // Background work serves reads between its slices, but leaves the streams alone for this long.
 constexpr Duration kWorkPerTurn = 30us;
 constexpr Duration kUsualStep = 1500ns;

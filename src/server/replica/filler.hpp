@@ -21,6 +21,9 @@ namespace farheap::server {
 
 class Filler {
  public:
+  /// Of one walk's finds. The next walk finds the rest.
+  static constexpr std::size_t kMostMended = 4096;
+
   Filler(Holdings& holdings, Outputs& outputs, PageMerger& merger);
 
   /// Notices silent sources, and keeps fills going on a worker that is never idle.

@@ -32,6 +32,9 @@ struct alignas(kCacheLineBytes) WorkerCounts {
   Count objects_written;
   Count repaired_bytes;
   Count mend_requests;
+  Count scrubbed_bytes;
+  Count scrub_passes;
+  Count scrub_finds;
   Count refused_requests;
   Count refused_connections;
   Count rejected_datagrams;

@@ -17,7 +17,7 @@ constexpr ConnectionId kCoordinators = 0;
 }  // namespace
 
 Replica::Replica(Holdings& holdings, std::size_t worker, const agents::Registry& agents,
-                 Outputs& outputs, std::size_t page_bytes)
+                 Outputs& outputs, std::size_t page_bytes, const ScrubPace& scrub_pace)
     : holdings_(holdings),
       lane_(holdings.store().lane(worker)),
       budget_(holdings.store().budget()),
@@ -28,6 +28,7 @@ Replica::Replica(Holdings& holdings, std::size_t worker, const agents::Registry&
       writer_(holdings, worker, outputs),
       merger_(holdings, worker, outputs, upkeep_),
       filler_(holdings, outputs, merger_),
+      scrubber_(holdings, worker, outputs, filler_, scrub_pace),
       read_through_(holdings, outputs, merger_),
       readers_(holdings, worker, page_bytes),
       follows_restored_heaps_(worker == 0 && holdings.archive() != nullptr) {
@@ -89,6 +90,7 @@ void Replica::tick(Instant now) {
   }
   if (checkpointer_) checkpointer_->tick(now);
   filler_.tick(now);
+  scrubber_.tick(now);
   releaser_.tick(now);
   comparer_.tick(now);
   read_through_.tick(now);
@@ -114,6 +116,7 @@ bool Replica::work(bool streams_idle, bool with_jobs) {
   note(lane_.tidy([this] { outputs_.serve_reads(); }));
   if (with_jobs) note(run_job(jobs_, worked));
   if (with_jobs) note(run_job(plug_in_jobs_, worked));
+  if (with_jobs) note(scrubber_.step());
   return worked;
 }
 

@@ -18,6 +18,7 @@
 #include "server/replica/job_queue.hpp"
 #include "server/replica/read_through.hpp"
 #include "server/replica/releaser.hpp"
+#include "server/replica/scrubber.hpp"
 #include "server/replica/snapshot_readers.hpp"
 #include "server/replica/stream_writer.hpp"
 #include "transport/credentials.hpp"
@@ -27,7 +28,7 @@ namespace farheap::server {
 class Replica {
  public:
   Replica(Holdings& holdings, std::size_t worker, const agents::Registry& agents, Outputs& outputs,
-          std::size_t page_bytes = protocol::kPageBytes);
+          std::size_t page_bytes = protocol::kPageBytes, const ScrubPace& scrub_pace = {});
 
   /// For accepted connections only. The others report both dialled and accepted ones.
   /// `seen` has the connection's segment size, as its ID, and the peer's port.
@@ -50,6 +51,8 @@ class Replica {
   /// Scans and agents wait unless `with_jobs`.
   bool work(bool streams_idle = true, bool with_jobs = true);
   bool has_jobs() const { return !jobs_.empty() || !plug_in_jobs_.empty(); }
+  /// Scrubbing asks for no ticks, and makes up for a sleep of `Scrubber::kLongestSleep`.
+  bool is_scrub_due(Instant now) const { return scrubber_.is_due(now); }
 
  private:
   struct Peer {
@@ -144,6 +147,7 @@ class Replica {
   UpkeepQueue upkeep_;
   PageMerger merger_;
   Filler filler_;
+  Scrubber scrubber_;
   ReadThrough read_through_;
   SnapshotReaders readers_;
   Releaser releaser_{holdings_, lane_, outputs_};

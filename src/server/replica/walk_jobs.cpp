@@ -3,7 +3,7 @@
 #include "server/replica/filler.hpp"
 #include "server/replica/jobs.hpp"
 #include "server/replica/replies.hpp"
-#include "server/replica/walk.hpp"
+#include "server/replica/shard_walk.hpp"
 #include "transport/connection.hpp"
 
 namespace farheap::server {
@@ -91,60 +91,6 @@ class CountJob final : public Job {
   protocol::Count request_;
   std::optional<Pulled> pulled_;
   Walk walk_;
-};
-
-/// Walks every container of a shard, in order, or a stretch of just one.
-class ShardWalk {
- public:
-  ShardWalk(Lane& lane, ShardCopy& shard, protocol::ContainerId container, std::uint64_t from_hash)
-      : lane_(lane), shard_(shard), container_(container), walk_(lane, from_hash) {}
-  ShardWalk(Lane& lane, ShardCopy& shard, const protocol::Pull& pull)
-      : ShardWalk(lane, shard, pull.from_container, pull.from_hash) {
-    whole_ = true;
-  }
-  ShardWalk(Lane& lane, ShardCopy& shard, const protocol::PullStretch& pull)
-      : lane_(lane),
-        shard_(shard),
-        container_(pull.from.from_container),
-        last_container_(container_),
-        walk_(lane, pull.from.from_hash, pull.until_hash) {}
-
-  /// Returns false once everything has been offered.
-  template <class Take>
-  bool step(const TableMap& tables, Take&& take) {
-    Table* table = tables.find(container_);
-    drop_ = table == nullptr && whole_ ? shard_.find_unsaved_drop(container_)
-                                       : ShardCopy::UnsavedDrop{};
-    table_ = table != nullptr ? table : drop_.table;
-    walk_.step(table_, take);
-    if (!walk_.ended()) return true;
-    const auto next =
-        container_ == last_container_ ? std::nullopt : shard_.first_container_from(container_ + 1);
-    if (!next) return false;
-    container_ = *next;
-    walk_ = Walk(lane_);
-    return true;
-  }
-
-  /// For what is being offered.
-  HashedObject with_known_key(const HashedObject& found) {
-    return found.stray ? shard_.restore_unsaved_key(lane_, *table_, found) : found;
-  }
-  protocol::ContainerId container() const { return container_; }
-  /// A repair's pull also gets the objects that an unsaved drop has erased, to take it back with.
-  const ShardCopy::UnsavedDrop& drop() const { return drop_; }
-  bool is_stretch() const { return !whole_; }
-  const Walk& within() const { return walk_; }
-
- private:
-  Lane& lane_;
-  ShardCopy& shard_;
-  protocol::ContainerId container_;
-  protocol::ContainerId last_container_ = UINT64_MAX;
-  Walk walk_;
-  bool whole_ = false;
-  ShardCopy::UnsavedDrop drop_;
-  Table* table_ = nullptr;  // Within a step.
 };
 
 class PullJob final : public Job {
@@ -334,12 +280,7 @@ class DigestJob final : public Job {
       ++digest_.objects;
       digest_.sum += hash * (object->checksum() | (std::uint64_t{1} << 32));
       if (!stray && is_sound(hash, *object)) return true;
-      if (++digest_.corrupt <= kMostMended) {
-        const HashRange& range = shard_.range();
-        damage_.push_back({walk_.container(),
-                           stray ? range.cell(range.cell_of(hash)) : HashRange{hash, hash},
-                           object->version()});
-      }
+      if (++digest_.corrupt <= Filler::kMostMended) damage_.push_back(walk_.damage_at(found));
       return true;
     };
     if (tables != nullptr && walk_.step(*tables, add)) return std::nullopt;
@@ -358,8 +299,6 @@ class DigestJob final : public Job {
   }
 
  private:
-  static constexpr std::uint64_t kMostMended = 4096;  // The next walk finds the rest.
-
   Filler& filler_;
   std::shared_ptr<HeapCopy> heap_;
   ShardCopy& shard_;

@@ -26,7 +26,8 @@ server::Archive* restore(server::Archive* archive, server::Holdings& holdings) {
 
 ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capacity_bytes,
                        std::size_t page_bytes, const std::vector<std::string>& coordinators,
-                       SimulatedDisk* disk, const std::string& rack)
+                       SimulatedDisk* disk, const std::string& rack,
+                       const server::ScrubPace& scrub_pace)
     : Process(network, std::move(address)),
       disk_(disk),
       rack_(rack.empty() ? this->address() : rack),
@@ -34,7 +35,7 @@ ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capa
       holdings_(archive_ ? archive_->self() : world().id(), {.capacity_bytes = capacity_bytes},
                 1 + world().now().time_since_epoch().count()),
       gate_(restore(archive_.get(), holdings_)),
-      replica_(holdings_, 0, built_in_agents(), *this, page_bytes),
+      replica_(holdings_, 0, built_in_agents(), *this, page_bytes, scrub_pace),
       reporter_(holdings_),
       reads_(holdings_.counts(0)) {
   world().trace("{} starts as {:x}", this->address(), id());
@@ -89,6 +90,7 @@ void ServerNode::fail_a_sync() {
 void ServerNode::beat() {
   tell_coordinators(reporter_.heartbeat(world().now()));
   after(std::chrono::milliseconds(protocol::kHeartbeatIntervalMs), [this] { beat(); });
+  if (replica_.is_scrub_due(world().now())) work_soon();
   if (!stop_) return;
   tell_coordinators(stop_->next_call());
   leave_if_allowed();

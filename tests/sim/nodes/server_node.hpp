@@ -22,7 +22,8 @@ class ServerNode final : public Process, private server::Outputs {
  public:
   ServerNode(Network& network, std::string address, std::uint64_t capacity_bytes,
              std::size_t page_bytes, const std::vector<std::string>& coordinators,
-             SimulatedDisk* disk = nullptr, const std::string& rack = {});
+             SimulatedDisk* disk = nullptr, const std::string& rack = {},
+             const server::ScrubPace& scrub_pace = {});
 
   protocol::ServerId id() const { return holdings_.self(); }
   /// As SIGTERM does. `on_leave` is called, from outside this object, when the process may end.
@@ -53,6 +54,9 @@ class ServerNode final : public Process, private server::Outputs {
   protocol::Balance balance() { return holdings_.ledger().server_balance(); }
   std::uint64_t repaired_bytes() const {
     return holdings_.total(&server::WorkerCounts::repaired_bytes);
+  }
+  std::uint64_t total(server::WorkerCounts::Count server::WorkerCounts::* count) const {
+    return holdings_.total(count);
   }
   /// Whether any copy from its disk has yet to pass, or to be replaced.
   bool has_doubts() const { return !holdings_.doubts().empty(); }

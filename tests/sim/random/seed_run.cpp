@@ -51,6 +51,25 @@ void await_restarts(Simulation& simulation, const ShardSet& destroyed) {
                            reasons_not_to_stop(simulation));
 }
 
+// With no read, a member must come to have each value sound that its twin has.
+void await_scrubbing(Simulation& simulation) {
+  const auto can_be_mended = [&](Key key) {
+    const protocol::HeapRecord& record = simulation.record();
+    if (record.shards.empty()) return false;
+    const protocol::Shard& shard = record.shards[simulation.shard_of(key)];
+    if (!simulation.is_healthy(shard)) return false;
+    ServerNode& one = *simulation.find_server(shard.members[0].server);
+    ServerNode& other = *simulation.find_server(shard.members[1].server);
+    return one.has_corrupt(record.heap, key) != other.has_corrupt(record.heap, key) &&
+           one.version(record.heap, key) == other.version(record.heap, key);
+  };
+  const Instant end = simulation.world.now() + 25s;
+  for (const Key key : simulation.model.keys()) {
+    while (can_be_mended(key) && simulation.world.now() < end) simulation.world.run_for(100ms);
+    if (can_be_mended(key)) simulation.world.violate(fmt::format("key {} was never mended", key));
+  }
+}
+
 }  // namespace
 
 SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
@@ -72,6 +91,9 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   if (mode.absences) shape.servers = std::max<std::size_t>(shape.servers, 3);
   if (mode.disks) shape.disks = world.one_in(4) ? 1 + world.below(shape.servers) : shape.servers;
   if (mode.racks) shape.racks = 2 + world.below(2);
+  // In the other seeds, corruption lasts long enough to meet more faults.
+  const bool scrubs_often = seed % 3 == 0;
+  if (scrubs_often) shape.scrub_pace.interval = 1s;
   simulation.start(shape);
 
   Workload workload(simulation);
@@ -131,6 +153,7 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   // The forgotten servers are back, so a record that says "lost" is no longer an excuse.
   excuse_only(simulation, doomed);
   contents.stop();
+  if (scrubs_often) await_scrubbing(simulation);
   audit(simulation, doomed);
   if (!mode.trusts_copies) contents.report();
   return {world.violations(),
