@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(farheap VERSION 0.6.0 LANGUAGES C CXX
+project(farheap VERSION 0.7.0 LANGUAGES C CXX
         DESCRIPTION "Far memory for C++: a heap many times the size of RAM")
 
 option(FARHEAP_BUILD_APPS "Build the servers and tools" ${PROJECT_IS_TOP_LEVEL})
@@ -29,6 +29,8 @@ if(NOT DEFINED CMAKE_UNITY_BUILD)
 endif()
 
 include(cmake/dependencies.cmake)
+# It is only headers, so a program that links the installed library does not need it.
+find_path(PROTOZERO_INCLUDE_DIR protozero/pbf_reader.hpp REQUIRED)
 include(cmake/targets.cmake)
 
 # The library that programs link.

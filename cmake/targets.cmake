@@ -27,6 +27,7 @@ endfunction()
 function(farheap_internal target)
   set_target_properties(${target} PROPERTIES UNITY_BUILD_MODE GROUP)
   target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(${target} SYSTEM PRIVATE ${PROTOZERO_INCLUDE_DIR})
   target_link_libraries(${target} PRIVATE ${FARHEAP_DEPENDENCIES})
   target_compile_options(${target} PRIVATE -Wall -Wextra -Wno-missing-field-initializers)
   # GCC 12 sees an overlap in "text" + std::string that is not there (GCC bug 105329).

@@ -195,7 +195,7 @@ void CoordinatorLink::advance() {
   }
   if (link_ == 0) {
     if (pending_.empty() || !context_.due(dial_at())) return;
-    link_ = context_.dial(addresses_[address_]);
+    link_ = context_.dial_coordinator(addresses_[address_]);
     heard_at_ = context_.now;
   }
   for (auto& [id, pending] : pending_) {

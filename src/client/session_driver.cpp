@@ -5,6 +5,7 @@
 
 #include "client/pool_access.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/control.hpp"
 #include "protocol/returned_copy.hpp"
 #include "protocol/safety_rules.hpp"
 
@@ -97,6 +98,13 @@ void SessionDriver::dial(LinkId link, const std::string& address) {
     post([link, end = LinkEnd{.message = error.what()}](SessionCore& core) {
       core.on_end(link, end);
     });
+  }
+}
+
+void SessionDriver::dial_coordinator(LinkId link, const std::string& address) {
+  dial(link, address);
+  if (const auto found = links_.find(link); found != links_.end()) {
+    found->second.connection->translate_with(protocol::translate_control);
   }
 }
 

@@ -48,12 +48,14 @@ class Asker {
           loop_, address_, secret_,
           {.on_frame = [this](std::string_view frame) { answered(frame); },
            .on_close = [this](const CloseReason& reason) { closed(reason); }});
+      connection_->translate_with(protocol::translate_control);
     }
     connection_->send(request_);
   }
 
   void answered(std::string_view frame) {
     const auto message = protocol::decode_control(frame);
+    if (message && std::holds_alternative<protocol::UnknownMessage>(*message)) return;
     const auto* reply = message ? std::get_if<OperatorReply>(&*message) : nullptr;
     accepted_ = reply != nullptr;
     if (accepted_ && reply->verdict == Verdict::kRetry) at_work_at_ = Clock::now();

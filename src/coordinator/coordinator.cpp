@@ -105,7 +105,7 @@ std::optional<protocol::OperatorReply> Coordinator::refusal() const {
 void Coordinator::receive(LinkId link, protocol::ControlMessage message, Instant now) {
   now_ = now;
   const auto found = links_.find(link);
-  if (found == links_.end()) return;
+  if (found == links_.end() || std::holds_alternative<protocol::UnknownMessage>(message)) return;
   const std::string& tenant = found->second.tenant;
   const std::optional<std::uint64_t> request = request_id(message);
   if (tenant.empty() && request) {

@@ -12,6 +12,7 @@
 #include <string>
 
 #include "protocol/heap_record.hpp"
+#include "protocol/numbered_fields.hpp"
 
 namespace farheap::protocol {
 
@@ -32,7 +33,7 @@ enum class Verdict : std::uint8_t {
 struct Ownership {
   HeapId heap = 0;
   Epoch owner_epoch = 0;
-  FARHEAP_FIELDS(heap, owner_epoch)
+  FARHEAP_NUMBERED_FIELDS(field<1>(heap), field<2>(owner_epoch))
 };
 
 /// Takes ownership of the link's tenant's heap, and starts a `Watch`. The answer is `kRetry` while
@@ -57,7 +58,8 @@ struct OpenHeap {
   /// An owner that has sealed its heap lets go once it has had no such request for so long.
   static constexpr std::chrono::seconds kSilenceToLetGo{2};
   bool is_handover_request() const { return token == 0 && take_over && !create; }
-  FARHEAP_FIELDS(request, name, create, take_over, token, label)
+  FARHEAP_MESSAGE(23, field<1>(request), field<2>(name), field<3>(create), field<4>(take_over),
+                  field<5>(token), field<6>(label))
 };
 
 /// Fetches the record. From then on this link gets a `RecordUpdate` for each change, and any
@@ -65,7 +67,7 @@ struct OpenHeap {
 struct Watch {
   std::uint64_t request = 0;
   Ownership owner;
-  FARHEAP_FIELDS(request, owner)
+  FARHEAP_MESSAGE(24, field<1>(request), field<2>(owner))
 };
 
 /// A member has owed an answer, or refused to connect, for 250 ms. Repeat it every 250 ms while
@@ -76,7 +78,7 @@ struct ReportUnreachable {
   std::uint64_t request = 0;
   Ownership owner;
   ServerId server = 0;
-  FARHEAP_FIELDS(request, owner, server)
+  FARHEAP_MESSAGE(25, field<1>(request), field<2>(owner), field<3>(server))
 };
 
 /// A member answers, but for over a second has kept the owner waiting far longer than the others.
@@ -85,7 +87,7 @@ struct ReportSlow {
   std::uint64_t request = 0;
   Ownership owner;
   ServerId server = 0;
-  FARHEAP_FIELDS(request, owner, server)
+  FARHEAP_MESSAGE(33, field<1>(request), field<2>(owner), field<3>(server))
 };
 
 /// A member answers on its stream, but not the owner's datagrams. Repeat it every second while that
@@ -95,12 +97,7 @@ struct ReportBadPath {
   Ownership owner;
   ServerId server = 0;
   bool only_large = false;  // Small datagrams get through.
-  FARHEAP_FIELDS(request, owner, server, only_large)
-};
-
-/// Keeps the place of a message that no release sends any more.
-struct Retired {
-  FARHEAP_FIELDS()
+  FARHEAP_MESSAGE(35, field<1>(request), field<2>(owner), field<3>(server), field<4>(only_large))
 };
 
 /// The owner has read every member's tail at this shard epoch, and its rewrite of them is saved.
@@ -109,7 +106,8 @@ struct LevelledShard {
   Epoch shard_epoch = 0;
   Version watermark;            // The members' highest. All that they had above it was rewritten.
   Epoch saved_below_epoch = 0;  // From the save notice. A copy ousted by then needs nothing.
-  FARHEAP_FIELDS(shard, shard_epoch, watermark, saved_below_epoch)
+  FARHEAP_NUMBERED_FIELDS(field<1>(shard), field<2>(shard_epoch), field<3>(watermark),
+                          field<4>(saved_below_epoch))
 };
 
 /// These shards have ousted copies that may hold an earlier owner's unsaved writes. Where the shard
@@ -119,7 +117,7 @@ struct SetAside {
   std::uint64_t request = 0;
   Ownership owner;
   std::vector<LevelledShard> shards;
-  FARHEAP_FIELDS(request, owner, shards)
+  FARHEAP_MESSAGE(36, field<1>(request), field<2>(owner), field<3>(shards))
 };
 
 /// The owner has neither saved a write to the shard nor levelled it in the epochs [since, until).
@@ -127,7 +125,7 @@ struct IdleEpochs {
   ShardIndex shard = 0;
   Epoch since = 0;
   Epoch until = 0;
-  FARHEAP_FIELDS(shard, since, until)
+  FARHEAP_NUMBERED_FIELDS(field<1>(shard), field<2>(since), field<3>(until))
 };
 
 /// The leader extends the spans of ousted copies over these epochs. Repeat it until it is `kOk`.
@@ -138,7 +136,7 @@ struct SavedNothing {
   std::uint64_t request = 0;
   Ownership owner;
   std::vector<IdleEpochs> shards;
-  FARHEAP_FIELDS(request, owner, shards)
+  FARHEAP_MESSAGE(37, field<1>(request), field<2>(owner), field<3>(shards))
 };
 
 /// A member has refused `bytes` of credit that an allocation in `shard` is waiting for. `kRetry`:
@@ -162,7 +160,8 @@ struct ReportFull {
   /// closes in good order shows that the process has ended.
   static ReportFull farewell(const Ownership& owner) { return {.owner = owner, .bytes = 1}; }
   bool is_farewell() const { return server == 0 && bytes == 1; }
-  FARHEAP_FIELDS(request, owner, server, shard, bytes)
+  FARHEAP_MESSAGE(26, field<1>(request), field<2>(owner), field<3>(server), field<4>(shard),
+                  field<5>(bytes))
 };
 
 /// Gives the heap up, or with `destroy` removes it and frees its space.
@@ -170,7 +169,7 @@ struct CloseHeap {
   std::uint64_t request = 0;
   Ownership owner;
   bool destroy = false;
-  FARHEAP_FIELDS(request, owner, destroy)
+  FARHEAP_MESSAGE(27, field<1>(request), field<2>(owner), field<3>(destroy))
 };
 
 /// Fetches the record of one of the tenant's heaps, for a reader (protocol/snapshot.hpp). No later
@@ -186,7 +185,7 @@ struct FindHeap {
   HeapId heap = 0;  // Unless zero, it overrides the name.
   /// With this, it is refused unless that name is free and a clone would fit.
   std::optional<std::string> clone_name;
-  FARHEAP_FIELDS(request, name, heap, clone_name)
+  FARHEAP_MESSAGE(40, field<1>(request), field<2>(name), field<3>(heap), field<4>(clone_name))
 };
 
 /// A copy that moves loses its snapshots, so the leader puts off the moves that can wait.
@@ -195,7 +194,7 @@ struct StillReading {
 
   std::uint64_t request = 0;
   HeapId heap = 0;
-  FARHEAP_FIELDS(request, heap)
+  FARHEAP_MESSAGE(41, field<1>(request), field<2>(heap))
 };
 
 /// Gives a heap its name in place of an unfinished one. It may come on any of the tenant's links.
@@ -203,7 +202,7 @@ struct NameHeap {
   std::uint64_t request = 0;
   Ownership owner;
   std::string name;
-  FARHEAP_FIELDS(request, owner, name)
+  FARHEAP_MESSAGE(42, field<1>(request), field<2>(owner), field<3>(name))
 };
 
 struct HeapReply {
@@ -219,20 +218,20 @@ struct HeapReply {
   /// Sent to the owner for each handover request. One of 0.4 ignores it in the same way.
   static HeapReply handover_notice() { return {.verdict = Verdict::kInUse}; }
   bool is_handover_notice() const { return request == 0 && verdict == Verdict::kInUse; }
-  FARHEAP_FIELDS(request, verdict, message, record)
+  FARHEAP_MESSAGE(28, field<1>(request), field<2>(verdict), field<3>(message), field<4>(record))
 };
 
 /// An owner's answer to each handover notice that it heeds. It gets no reply.
 struct HandingOver {
   std::uint64_t request = 0;
   Ownership owner;
-  FARHEAP_FIELDS(request, owner)
+  FARHEAP_MESSAGE(44, field<1>(request), field<2>(owner))
 };
 
 /// Someone else wants the heap. An owner that still has it open sends the same message back.
 struct OwnerPing {
   Ownership owner;
-  FARHEAP_FIELDS(owner)
+  FARHEAP_MESSAGE(29, field<1>(owner))
 };
 
 /// From the command line, on a link that proves the pool secret. Both bodies are JSON, so that
@@ -240,13 +239,13 @@ struct OwnerPing {
 struct OperatorCall {
   std::string command;
   std::string arguments;
-  FARHEAP_FIELDS(command, arguments)
+  FARHEAP_MESSAGE(30, field<1>(command), field<2>(arguments))
 };
 
 struct OperatorReply {
   Verdict verdict = Verdict::kOk;
   std::string body;  // A message for a person, unless `kOk`.
-  FARHEAP_FIELDS(verdict, body)
+  FARHEAP_MESSAGE(31, field<1>(verdict), field<2>(body))
 };
 
 }  // namespace farheap::protocol

@@ -1,5 +1,10 @@
 #include "protocol/control.hpp"
 
+#include <utility>
+
+#include "protocol/compat/release_0_6.hpp"
+#include "protocol/numbered_codec.hpp"
+
 namespace farheap::protocol {
 
 bool is_leaders_order(const ControlMessage& message) {
@@ -14,10 +19,16 @@ const OperatorReply* refusal_of_server(const ControlMessage& message) {
   return reply->verdict == Verdict::kDenied || reply->verdict == Verdict::kFenced ? reply : nullptr;
 }
 
-std::string encode_control(const ControlMessage& message) { return encode(message); }
+std::string encode_control(const ControlMessage& message) { return encode_numbered(message); }
 
 std::optional<ControlMessage> decode_control(std::string_view frame) {
-  return decode<ControlMessage>(frame);
+  if (compat::is_from_0_6(frame)) return compat::decode_from_0_6(frame);
+  return decode_numbered<ControlMessage>(frame);
+}
+
+std::vector<std::string> translate_control(std::string frame, Release peer) {
+  if (peer >= kRelease07) return {std::move(frame)};
+  return compat::encode_for_0_6(decode_control(frame).value());
 }
 
 }  // namespace farheap::protocol

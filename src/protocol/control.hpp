@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 #include <variant>
+#include <vector>
 
 #include "protocol/client_control.hpp"
 #include "protocol/restart.hpp"
@@ -12,13 +13,17 @@
 
 namespace farheap::protocol {
 
-/// The position in this list is the tag on the wire, so new messages go last.
+/// What `decode_control` makes of a kind of message that a later release has added. Ignore it.
+struct UnknownMessage {
+  FARHEAP_MESSAGE(kUnknownKind)
+};
+
 using ControlMessage =
     std::variant<Join, Heartbeat, WantRecord, RecordUpdate, Allowance, WantDigest, Digest, OpenHeap,
                  Watch, ReportUnreachable, ReportFull, CloseHeap, HeapReply, OwnerPing,
-                 OperatorCall, OperatorReply, Roll, Retired, ReportSlow, LoadReport, ReportBadPath,
-                 SetAside, SavedNothing, Briefing, WaiveCheck, FindHeap, StillReading, NameHeap,
-                 TrafficReport, HandingOver>;
+                 OperatorCall, OperatorReply, Roll, ReportSlow, LoadReport, ReportBadPath, SetAside,
+                 SavedNothing, Briefing, WaiveCheck, FindHeap, StillReading, NameHeap,
+                 TrafficReport, HandingOver, UnknownMessage>;
 
 /// Whether a server takes it only from the leader that it follows. A deposed leader's orders can
 /// arrive late, and the new one would not know that it must repeat its own.
@@ -30,7 +35,11 @@ const OperatorReply* refusal_of_server(const ControlMessage& message);
 
 std::string encode_control(const ControlMessage& message);
 
-/// Empty when the frame is malformed.
+/// Empty when the frame is malformed. It also reads the frames of release 0.6.
 std::optional<ControlMessage> decode_control(std::string_view frame);
+
+/// The frames that say the same to a peer of that release, as far as it can be said. Give it to
+/// `Connection::translate_with` on every link to or from a coordinator.
+std::vector<std::string> translate_control(std::string frame, Release peer);
 
 }  // namespace farheap::protocol

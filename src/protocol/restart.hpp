@@ -9,6 +9,7 @@
 
 #include <map>
 
+#include "protocol/numbered_fields.hpp"
 #include "protocol/server_control.hpp"
 
 namespace farheap::protocol {
@@ -46,7 +47,7 @@ inline FillReport unloaded_note(HeapId heap, ShardIndex shard, Epoch since) {
 /// that lacks one of these records ignores it, and is sent it again.
 struct Briefing {
   std::map<HeapId, Epoch> heaps;
-  FARHEAP_FIELDS(heaps)
+  FARHEAP_MESSAGE(38, field<1>(heaps))
 };
 
 /// An operator has given up the holders that this copy could not be compared with. It passes if it
@@ -55,7 +56,7 @@ struct WaiveCheck {
   HeapId heap = 0;
   ShardIndex shard = 0;
   Epoch shard_epoch = 0;
-  FARHEAP_FIELDS(heap, shard, shard_epoch)
+  FARHEAP_MESSAGE(39, field<1>(heap), field<2>(shard), field<3>(shard_epoch))
 };
 
 }  // namespace farheap::protocol

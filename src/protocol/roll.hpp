@@ -68,6 +68,8 @@ struct Roll {
   /// Puts the roll, whoever made it, under a later leader.
   void move_to_term(std::uint64_t new_term, std::uint64_t new_generation);
 
+  /// Disks and etcd hold it, and servers of any release hand it on. So it grows only by notes.
+  static constexpr std::uint32_t kKind = 32;
   FARHEAP_FIELDS(term, number, servers, notes)
 };
 

@@ -13,7 +13,9 @@
 #include <string>
 #include <vector>
 
+#include "base/release.hpp"
 #include "protocol/heap_record.hpp"
+#include "protocol/numbered_fields.hpp"
 #include "protocol/roll.hpp"
 
 namespace farheap::protocol {
@@ -28,7 +30,9 @@ struct Join {
   std::string failure_domain;
   std::uint64_t capacity_bytes = 0;  // In footprint bytes.
   std::uint32_t workers = 0;
-  FARHEAP_FIELDS(server, address, failure_domain, capacity_bytes, workers)
+  Release release = kThisRelease;
+  FARHEAP_MESSAGE(16, field<1>(server), field<2>(address), field<3>(failure_domain),
+                  field<4>(capacity_bytes), field<5>(workers), field<6>(release))
 };
 
 struct ShardUsage {
@@ -36,7 +40,7 @@ struct ShardUsage {
   std::uint64_t bytes = 0;
 
   bool operator==(const ShardUsage&) const = default;
-  FARHEAP_FIELDS(shard, bytes)
+  FARHEAP_NUMBERED_FIELDS(field<1>(shard), field<2>(bytes))
 };
 
 /// One heap as one server holds it.
@@ -57,7 +61,8 @@ struct HeapReport {
     return bytes;
   }
   bool operator==(const HeapReport&) const = default;
-  FARHEAP_FIELDS(heap, epoch, record, credit_bytes, shards, owner_connected, owner_active)
+  FARHEAP_NUMBERED_FIELDS(field<1>(heap), field<2>(epoch), field<3>(record), field<4>(credit_bytes),
+                          field<5>(shards), field<6>(owner_connected), field<7>(owner_active))
 };
 
 enum class FillState : std::uint8_t {
@@ -85,7 +90,8 @@ struct FillReport {
   /// names no heap.
   static FillReport forwarded() { return {.state = FillState::kDone}; }
   bool operator==(const FillReport&) const = default;
-  FARHEAP_FIELDS(heap, shard, since, source, state)
+  FARHEAP_NUMBERED_FIELDS(field<1>(heap), field<2>(shard), field<3>(since), field<4>(source),
+                          field<5>(state))
 };
 
 /// Sent every interval, and early (within about 10 ms) when a fill ends, an owner's last stream
@@ -102,14 +108,15 @@ struct Heartbeat {
   std::vector<HeapReport> heaps;
   /// Every fill, each time, until a record ends it.
   std::vector<FillReport> fills;
-  FARHEAP_FIELDS(used_bytes, credit_bytes, objects_read, objects_written, repaired_bytes,
-                 busy_percent, heaps, fills)
+  FARHEAP_MESSAGE(17, field<1>(used_bytes), field<2>(credit_bytes), field<3>(objects_read),
+                  field<4>(objects_written), field<5>(repaired_bytes), field<6>(busy_percent),
+                  field<7>(heaps), field<8>(fills))
 };
 
 struct HeapLoad {
   HeapId heap = 0;
   std::uint32_t millicores = 0;  // What its reads are estimated to have taken.
-  FARHEAP_FIELDS(heap, millicores)
+  FARHEAP_NUMBERED_FIELDS(field<1>(heap), field<2>(millicores))
 };
 
 /// How busy a server must be to count as hot: by default, and at the least.
@@ -122,7 +129,7 @@ struct LoadReport {
   /// The part of that in which a worker was stopped, throttled or kept from its core.
   std::uint32_t starved_millicores = 0;
   std::vector<HeapLoad> heaps;  // Only from a server that may count as hot.
-  FARHEAP_FIELDS(awake_millicores, starved_millicores, heaps)
+  FARHEAP_MESSAGE(34, field<1>(awake_millicores), field<2>(starved_millicores), field<3>(heaps))
 };
 
 /// Objects read and written, and pages of scans, counts and agent calls, in a second.
@@ -132,7 +139,7 @@ struct Traffic {
   std::uint64_t pages = 0;
 
   bool operator==(const Traffic&) const = default;
-  FARHEAP_FIELDS(reads, writes, pages)
+  FARHEAP_NUMBERED_FIELDS(field<1>(reads), field<2>(writes), field<3>(pages))
 };
 
 /// Sent each second, of the heaps that had any. A coordinator of 0.4 would hang up on it, so it
@@ -141,7 +148,7 @@ struct TrafficReport {
   static constexpr std::chrono::seconds kInterval{1};
 
   std::map<HeapId, Traffic> heaps;
-  FARHEAP_FIELDS(heaps)
+  FARHEAP_MESSAGE(43, field<1>(heaps))
 };
 
 /// Either way. From a server: a peer has named a heap or an epoch that it does not know. A
@@ -149,7 +156,7 @@ struct TrafficReport {
 /// the server answers `RecordUpdate` with the record that it holds.
 struct WantRecord {
   HeapId heap = 0;
-  FARHEAP_FIELDS(heap)
+  FARHEAP_MESSAGE(18, field<1>(heap))
 };
 
 /// To a server: adopt it if it is the heap's first or a descendant, and drop the shards in which it
@@ -158,7 +165,7 @@ struct WantRecord {
 /// dropped. To an owner: see `Watch`.
 struct RecordUpdate {
   HeapRecord record;
-  FARHEAP_FIELDS(record)
+  FARHEAP_MESSAGE(19, field<1>(record))
 };
 
 struct TenantAllowance {
@@ -166,7 +173,7 @@ struct TenantAllowance {
   std::uint64_t limit_bytes = 0;
 
   bool operator==(const TenantAllowance&) const = default;
-  FARHEAP_FIELDS(tenant, limit_bytes)
+  FARHEAP_NUMBERED_FIELDS(field<1>(tenant), field<2>(limit_bytes))
 };
 
 /// A server grants credit only while used bytes plus credit stay within `limit_bytes`, and the same
@@ -177,14 +184,14 @@ struct Allowance {
   std::vector<TenantAllowance> tenants;
 
   bool operator==(const Allowance&) const = default;
-  FARHEAP_FIELDS(limit_bytes, tenants)
+  FARHEAP_MESSAGE(20, field<1>(limit_bytes), field<2>(tenants))
 };
 
 /// Asks for a walk, in slices, of a server's copy of one shard. `Digest` answers it.
 struct WantDigest {
   HeapId heap = 0;
   ShardIndex shard = 0;
-  FARHEAP_FIELDS(heap, shard)
+  FARHEAP_MESSAGE(21, field<1>(heap), field<2>(shard))
 };
 
 struct Digest {
@@ -199,7 +206,8 @@ struct Digest {
   std::uint64_t objects = 0;  // Tombstones are left out of all three.
   std::uint64_t sum = 0;      // The wrapping sum of each object's key hash times (checksum | 2^32).
   std::uint64_t corrupt = 0;  // Objects that fail their checksum.
-  FARHEAP_FIELDS(heap, shard, steady, owner_epoch, write_number, objects, sum, corrupt)
+  FARHEAP_MESSAGE(22, field<1>(heap), field<2>(shard), field<3>(steady), field<4>(owner_epoch),
+                  field<5>(write_number), field<6>(objects), field<7>(sum), field<8>(corrupt))
 };
 
 }  // namespace farheap::protocol

@@ -1,4 +1,5 @@
-// The encoding of every message: little-endian, fixed-width, with no padding and no field tags.
+// The encoding of data messages and of all that is stored: little-endian, fixed-width, with no
+// padding and no field tags. Control messages have numbered fields instead (numbered_fields.hpp).
 //
 // A struct names its fields once, with FARHEAP_FIELDS. Strings, vectors and maps carry a 32-bit
 // count, an optional one byte, and a variant its one-byte index, so a variant of messages is a
@@ -35,6 +36,11 @@ template <class T>
 concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T>;
 template <class T>
 concept HasFields = requires(const T& value) { value.fields(); };
+/// Specialize it, with a static `fields_of(value)`, to list a struct's fields from outside.
+template <class T>
+struct OuterLayout {};
+template <class T>
+concept HasOuterLayout = requires(const T& value) { OuterLayout<T>::fields_of(value); };
 template <class T>
 concept HasOwnLayout = requires { &T::put_to; };
 
@@ -100,6 +106,11 @@ class WireWriter {
   template <HasFields T>
   void put(const T& message) {
     std::apply([&](const auto&... field) { (this->put(field), ...); }, message.fields());
+  }
+  template <HasOuterLayout T>
+  void put(const T& message) {
+    std::apply([&](const auto&... field) { (this->put(field), ...); },
+               OuterLayout<T>::fields_of(message));
   }
   template <HasOwnLayout T>
   void put(const T& value) {
@@ -184,6 +195,11 @@ class WireReader {
   template <HasFields T>
   [[nodiscard]] bool get(T& message) {
     return std::apply([&](auto&... field) { return (this->get(field) && ...); }, message.fields());
+  }
+  template <HasOuterLayout T>
+  [[nodiscard]] bool get(T& message) {
+    return std::apply([&](auto&... field) { return (this->get(field) && ...); },
+                      OuterLayout<T>::fields_of(message));
   }
   template <HasOwnLayout T>
   [[nodiscard]] bool get(T& value) {

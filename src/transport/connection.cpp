@@ -30,6 +30,8 @@ Connection::~Connection() { stream_->close(); }
 
 void Connection::set_handlers(Handlers handlers) { stream_->set_handlers(std::move(handlers)); }
 
+void Connection::translate_with(Translator translator) { stream_->translate_with(translator); }
+
 void Connection::send(std::string frame) {
   const SharedBytes whole = SharedBytes::from(std::move(frame));
   stream_->send({&whole, 1});
@@ -54,6 +56,8 @@ std::size_t Connection::queued_bytes() const { return stream_->queued_bytes(); }
 void Connection::pause_reading(bool paused) { stream_->pause_reading(paused); }
 
 bool Connection::is_open() const { return stream_->is_open(); }
+
+Release Connection::peer_release() const { return stream_->tls().peer_release(); }
 
 const Identity& Connection::identity() const { return stream_->tls().identity(); }
 

@@ -4,6 +4,7 @@
 #include <openssl/err.h>
 
 #include <array>
+#include <cstring>
 #include <utility>
 
 #include "base/check.hpp"
@@ -18,6 +19,9 @@ namespace {
 using Kind = CloseReason::Kind;
 
 constexpr std::array<unsigned char, 2> kCipherSuite = {0x13, 0x01};  // TLS_AES_128_GCM_SHA256
+
+/// From the range for private use. It holds a `Release`, little-endian, and perhaps more in future.
+constexpr unsigned kReleaseExtension = 0xfffa;
 
 std::string protocol_list(std::string_view protocol) {
   return static_cast<char>(protocol.size()) + std::string(protocol);
@@ -123,6 +127,22 @@ struct TlsSession::Callbacks {
     return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
   }
 
+  static int state_release(SSL* /*ssl*/, unsigned /*type*/, unsigned /*context*/,
+                           const unsigned char** bytes, std::size_t* length, X509* /*certificate*/,
+                           std::size_t /*chain_index*/, int* /*alert*/, void* /*data*/) {
+    *bytes = reinterpret_cast<const unsigned char*>(&kThisRelease);
+    *length = sizeof kThisRelease;
+    return 1;
+  }
+
+  static int note_release(SSL* ssl, unsigned /*type*/, unsigned /*context*/,
+                          const unsigned char* bytes, std::size_t length, X509* /*certificate*/,
+                          std::size_t /*chain_index*/, int* /*alert*/, void* /*data*/) {
+    if (length < sizeof(Release)) return 0;
+    std::memcpy(&of(ssl).peer_release_, bytes, sizeof(Release));
+    return 1;
+  }
+
   // A line is a label, the client's random number, and a secret in hexadecimal.
   static void note_secret(const SSL* ssl, const char* line) {
     const std::string_view text(line);
@@ -154,6 +174,10 @@ struct TlsSession::Callbacks {
     SSL_CTX_set_psk_find_session_callback(context, find_key);
     SSL_CTX_set_keylog_callback(context, note_secret);
     SSL_CTX_set_alpn_select_cb(context, select_version, nullptr);
+    const int added = SSL_CTX_add_custom_ext(
+        context, kReleaseExtension, SSL_EXT_CLIENT_HELLO | SSL_EXT_TLS1_3_ENCRYPTED_EXTENSIONS,
+        state_release, nullptr, nullptr, note_release, nullptr);
+    FARHEAP_CHECK(added == 1);
     return context;
   }
 

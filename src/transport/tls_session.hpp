@@ -3,14 +3,17 @@
 //
 // The client's PSK identity is "TENANT:NAME", with an empty tenant for the pool secret. No
 // certificate is ever accepted, so a finished handshake proves that both ends hold that key.
+// Each end states its release in an extension, which release 0.6 neither sends nor answers.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
+#include "base/release.hpp"
 #include "transport/connection.hpp"
 #include "transport/credentials.hpp"
 #include "transport/openssl.hpp"
@@ -19,7 +22,7 @@
 
 namespace farheap::transport {
 
-/// The version of every format on the wire, agreed through ALPN. Change it with any of them.
+/// Agreed through ALPN. Changing it would shut out every other release.
 inline constexpr std::string_view kProtocolVersion = "farheap/1";
 
 class TlsSession {
@@ -56,6 +59,7 @@ class TlsSession {
   const Identity& identity() const { return identity_; }
   const std::string& client_name() const { return client_name_; }
   const Credentials& client_key() const { return client_key_; }
+  Release peer_release() const { return peer_release_; }
   bool asks_about_keys() const { return asks_about_keys_; }
   void export_secret(std::string_view context, std::span<unsigned char> secret) const;
 
@@ -81,6 +85,7 @@ class TlsSession {
   std::string protocols_;  ///< The version, in ALPN's encoding.
   std::string psk_identity_;
   Identity identity_;
+  Release peer_release_ = kRelease06;
   std::string client_name_;
   Owned<SSL, SSL_free> ssl_;
   std::string_view input_;

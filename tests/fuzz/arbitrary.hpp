@@ -5,8 +5,10 @@
 #include <deque>
 #include <limits>
 #include <map>
+#include <set>
 
 #include "fuzzer.hpp"
+#include "protocol/numbered_fields.hpp"
 #include "protocol/wire.hpp"
 
 namespace farheap {
@@ -85,6 +87,14 @@ class Arbitrary {
   template <protocol::HasFields T>
   void fill(T& message) {
     std::apply([&](auto&... field) { (this->fill(field), ...); }, message.fields());
+  }
+  template <protocol::HasNumberedFields T>
+  void fill(T& message) {
+    std::apply([&](auto... field) { (this->fill(field.value), ...); }, message.numbered_fields());
+  }
+  template <class T>
+  void fill(std::set<T>& items) {
+    for (std::size_t left = below(6); left > 0; --left) items.insert(make<T>());
   }
 
   FuzzedDataProvider choices_;

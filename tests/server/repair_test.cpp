@@ -73,7 +73,7 @@ class Repair : public ReplicaTest {
     }
     const auto& answer = std::get<protocol::Digest>(server(id).told.back());
     EXPECT_TRUE(answer.steady);
-    return protocol::encode(answer);
+    return protocol::encode_control(answer);
   }
 
  private:

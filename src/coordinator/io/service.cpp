@@ -123,6 +123,7 @@ class Service::Driver {
 
   void accept(std::unique_ptr<Connection> connection) {
     const LinkId link = ++last_link_;
+    connection->translate_with(protocol::translate_control);
     machine_.link_opened(link, connection->identity().tenant);
     connection->set_handlers({.on_frame = [this, link](auto frame) { receive(link, frame); },
                               .on_close =

@@ -7,6 +7,7 @@
 
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/compat/release_0_6.hpp"
 #include "server/disk/blocking.hpp"
 #include "server/disk/loader.hpp"
 
@@ -46,6 +47,12 @@ std::optional<Body> find_state(const Log::Contents& contents, Log::Kind kind,
   return found != contents.state.end() ? protocol::decode<Body>(found->second) : std::nullopt;
 }
 
+std::optional<protocol::Allowance> find_allowance(const Log::Contents& contents) {
+  const auto found = contents.state.find({Log::Kind::kAllowance, 0});
+  if (found == contents.state.end()) return std::nullopt;
+  return protocol::compat::decode_stored_allowance(found->second);
+}
+
 }  // namespace
 
 void initialise_disk(Disk& disk, const disk_format::Identity& identity) {
@@ -80,7 +87,7 @@ void Archive::restore(Holdings& holdings) {
   log_.open(contents);
   holdings.log_to(*this);
   loader.hand_over(log_);
-  if (const auto allowance = find_state<protocol::Allowance>(contents, Log::Kind::kAllowance)) {
+  if (const auto allowance = find_allowance(contents)) {
     holdings.allow(*allowance);
     holdings.ledger().await_allowance();
   }

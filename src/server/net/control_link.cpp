@@ -194,6 +194,7 @@ void ControlLink::dial(Link& link) {
   if (link.has_hung) options.segment_bytes = kSmallSegmentBytes;
   link.connection = transport::Connection::connect(loop_, link.coordinator, keyring_.in_use(),
                                                    std::move(handlers), options);
+  link.connection->translate_with(protocol::translate_control);
 }
 
 void ControlLink::join(Link& link) {

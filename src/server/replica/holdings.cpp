@@ -1,4 +1,5 @@
 #include "server/replica/holdings.hpp"
+#include "protocol/compat/release_0_6.hpp"
 #include "protocol/disk_id.hpp"
 #include "protocol/heap_allowance.hpp"
 #include "protocol/restart.hpp"
@@ -101,7 +102,8 @@ std::vector<protocol::FillReport> Holdings::doubts() const {
 
 void Holdings::allow(const protocol::Allowance& allowance) {
   if (archive_ != nullptr)
-    archive_->log().keep(Log::Kind::kAllowance, 0, protocol::encode(allowance));
+    archive_->log().keep(Log::Kind::kAllowance, 0,
+                         protocol::compat::encode_stored_allowance(allowance));
   ledger_.allow(allowance);
   for (const protocol::TenantAllowance& listed : allowance.tenants) {
     const protocol::HeapId id = protocol::heap_of_ended_owner(listed.tenant);

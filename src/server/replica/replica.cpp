@@ -249,7 +249,7 @@ bool Replica::run_job(JobQueue& jobs, bool other_work) {
   if (!finished) return worked;
   if (finished->connection != kCoordinators) {
     send(finished->connection, std::move(finished->frame));
-  } else if (const auto digest = protocol::decode<protocol::Digest>(finished->frame.bytes())) {
+  } else if (const auto digest = protocol::decode_control(finished->frame.bytes())) {
     outputs_.tell_coordinators(*digest);
   }
   return true;

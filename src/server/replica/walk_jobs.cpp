@@ -1,5 +1,6 @@
 // The jobs that walk a shard: scans and careful counts for the owner, pulls for a repair, and
 // digests.
+#include "protocol/control.hpp"
 #include "server/replica/filler.hpp"
 #include "server/replica/jobs.hpp"
 #include "server/replica/replies.hpp"
@@ -287,7 +288,8 @@ class DigestJob final : public Job {
 
     const ShardCopy::Progress end = shard_.progress();
     if (tables == nullptr || end.generation != start_.generation) {
-      return protocol::encode(protocol::Digest{.heap = digest_.heap, .shard = digest_.shard});
+      return protocol::encode_control(
+          protocol::Digest{.heap = digest_.heap, .shard = digest_.shard});
     }
     filler_.mend(heap_, digest_.shard, end.generation, std::move(damage_));
     digest_.steady = end.newest == start_.newest && end.newest <= end.saved;
@@ -295,7 +297,7 @@ class DigestJob final : public Job {
     const protocol::Version newest = std::max(end.newest, end.saved);
     digest_.owner_epoch = newest.owner_epoch;
     digest_.write_number = newest.number;
-    return protocol::encode(digest_);
+    return protocol::encode_control(digest_);
   }
 
  private:
