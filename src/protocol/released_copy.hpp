@@ -26,6 +26,10 @@ inline bool is_released(const OustedCopy& copy) {
   return may_be_erased(copy) && copy.cutoff == kReleasedCutoff;
 }
 
+inline bool is_recalled(const OustedCopy& copy) {
+  return may_be_erased(copy) && !is_released(copy);
+}
+
 /// Whether the leader keeps an ousted copy from which a member may yet mend its corrupt objects.
 inline bool may_be_mended(const Shard& shard) {
   return !shard.lost && !std::ranges::all_of(shard.ousted, is_released);

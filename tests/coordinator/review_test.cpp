@@ -71,13 +71,13 @@ TEST_F(OneReview, NoMemberOfAnUnevenShardOvertakesTheOneThatPullsFromOldCopies) 
   EXPECT_EQ(shard.members[1].source, 0U);
 }
 
-TEST_F(OneReview, AForgottenMemberWhoseDiskWasReplacedDoesNotKeepTheTaskOfFillingFirst) {
+TEST_F(OneReview, AWrittenOffMemberWhoseDiskWasReplacedDoesNotKeepTheTaskOfFillingFirst) {
   protocol::Shard shard{.epoch = 35, .members = {{ids[0], 31, ids[2]}, {ids[1], 32}}};
   shard.ousted = {{ids[2], 0, 35}, {ids[3], 0, 35}};
   mark_returned_copies(shard);
   Server& replaced = roster.at(ids[0]);
   replaced.liveness = Liveness::kGone;
-  replaced.forgotten = replaced.outlived = true;
+  replaced.forgotten = replaced.outlived = replaced.written_off = true;
   shard = review(shard, [&](const Server& server, auto&) { return &server != &replaced; });
   EXPECT_NE(shard.find_member(ids[1])->source, 0U);
 }

@@ -298,7 +298,7 @@ bool KeptCopies::outlives(ServerId id, ServerId leaver) const {
                                       server(leaver).audible ? Instant{} : server(leaver).heard_at);
 }
 
-void KeptCopies::make_way(ServerId leaver, const ServerTest& can_join) {
+void KeptCopies::make_way(ServerId leaver, const ServerTest& admit) {
   const auto heir = std::ranges::find_if(shard_.members, [&](const Member& member) {
     return member.complete() && is_current(member.server) && outlives(member.server, leaver);
   });
@@ -307,20 +307,22 @@ void KeptCopies::make_way(ServerId leaver, const ServerTest& can_join) {
     if (copy.state != OustedCopy::State::kSetAside || !server(copy.server).audible) continue;
     const protocol::FillReport* rollback = rollback_of(copy.server);
     const bool lacks_values = rollback != nullptr && rollback->state != protocol::FillState::kDone;
-    const bool stays_recalled = may_be_erased(copy) && !is_released(copy) &&
-                                keeps_its_copy(copy.server) && server(copy.server).takes_shards();
+    const bool stays_recalled =
+        is_recalled(copy) && keeps_its_copy(copy.server) && server(copy.server).takes_shards();
     if ((!lacks_values && !stays_recalled) || !is_current(copy.server) ||
         !TwinChecks(pool_).has_passed(server(copy.server), server(heir->server), heap_.id(),
                                       index_)) {
       continue;
     }
-    // The heir may die before the fill ends, so the server joins with its copy if it can.
+    const protocol::OustedCopies unmarked = shard_.ousted;
     if (lacks_values) {
       mark(copy.server, OustedCopy::State::kRolledBack, copy.cutoff);
     } else if (rollback != nullptr && protocol::is_level_for(*rollback, heap_.record.owner_epoch)) {
       mark(copy.server, OustedCopy::State::kAsOusted, {});
     }
-    if (!can_join(copy.server)) erase(copy.server);
+    if (admit(copy.server)) return;
+    // In an uneven shard, the other member must be able to pull it first.
+    if (!may_be_uneven(shard_)) shard_.ousted = unmarked;
   }
 }
 

@@ -31,10 +31,10 @@ class KeptCopies {
   /// Acts on what the servers of copies that are set aside, released or recalled have said.
   void hear_holders();
   void drop_needless();
-  /// Lets the server of a copy that is set aside or recalled join in place of `leaver`. It keeps
-  /// the copy unless that could bring back unsaved writes, or `can_join` then says no. The member
-  /// that is left first mends from it whatever it has corrupt.
-  void make_way(ServerId leaver, const protocol::ServerTest& can_join);
+  /// Lets the server of a copy that is set aside or recalled join with it in place of `leaver`,
+  /// once it could bring back no unsaved write. The member that is left first mends from it
+  /// whatever it has corrupt.
+  void make_way(ServerId leaver, const protocol::ServerTest& admit);
   /// Whether members that have outlived `leaver` hold all that `holder` does.
   bool can_do_without(ServerId holder, ServerId leaver) const;
 

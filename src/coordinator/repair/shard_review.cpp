@@ -288,14 +288,17 @@ class Review {
     const std::uint64_t bytes = pool_.shard_bytes(heap_, index);
     const Need need = need_to_leave(leaver);
     Server* target = placer().choose(index, shard, leaver, bytes, need);
-    // With nowhere to go, the member stays: should it come back, nothing needs repair.
     if (target == nullptr) {
       if (readmit(shard, index, leaver)) return;
+      KeptCopies(pool_, heap_, index, shard).make_way(leaver, [&](ServerId holder) {
+        target = placer().choose(index, shard, leaver, growth_on(holder), need, holder);
+        return target != nullptr;
+      });
+    }
+    // With nowhere to go, the member stays: should it come back, nothing needs repair.
+    if (target == nullptr) {
       if (!slow(leaver)) pool_.stranded.extend(pool_.now);
       if (!server(leaver).up()) pool_.repair_stranded.extend(pool_.now);
-      KeptCopies(pool_, heap_, index, shard).make_way(leaver, [&](ServerId holder) {
-        return placer().choose(index, shard, leaver, bytes, need, holder) != nullptr;
-      });
       return;
     }
     placer().book(leaver, *target, role_of(shard, leaver),
@@ -339,12 +342,9 @@ class Review {
     const KeptCopies kept(pool_, heap_, index, shard);
     std::set<ServerId> holders = servers_in(shard);
     std::erase_if(holders, [&](ServerId id) { return !could_join(shard, leaver, id, need); });
-    // The other member pulls nothing while that is the leaver's task, which emptying it ends.
     if (!holders.empty() && first_to_fill(shard) == leaver && server(leaver).forgotten &&
-        has_sound_ousted_copy(shard) &&
-        (kept.can_do_without(leaver, leaver) ||
-         (server(leaver).outlived && others_suffice(shard, leaver)))) {
-      empty_copy(shard, leaver, heap_.next_epoch());
+        has_sound_ousted_copy(shard)) {
+      relieve_forgotten_member(shard, leaver);
     }
     std::erase_if(holders, [&](ServerId id) { return !kept.can_do_without(id, leaver); });
     const auto admit = [&](ServerId holder, auto way) {
@@ -364,6 +364,21 @@ class Review {
       if (!shard.is_set_aside(holder) && order_merge(shard, heir, holder)) return true;
     }
     return false;
+  }
+
+  /// The other member pulls nothing while that is this one's task, which emptying it ends. It may
+  /// return, so unless the shard can spare its copy, that takes an operator who has been told.
+  void relieve_forgotten_member(Shard& shard, ServerId id) {
+    Server& member = server(id);
+    if (member.may_return() ? cover(shard).can_spare(id) : others_suffice(shard, id)) {
+      empty_copy(shard, id, heap_.next_epoch());
+    } else if (member.may_return() && !std::exchange(member.holds_up_others, true)) {
+      pool_.actions.events.push_back(
+          fmt::format("the repair of shard {} of heap {} cannot spare the copy on server {}: bring "
+                      "it back, add "
+                      "a server, or forget it again to give that up for good",
+                      index_, hex_id(heap_.id()), hex_id(id)));
+    }
   }
 
   /// Without one there is nothing to pull yet, and a member that restarts may need its twin's word.

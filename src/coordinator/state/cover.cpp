@@ -80,19 +80,12 @@ bool Cover::can_spare(ServerId holder, Epoch since) const {
   });
 }
 
-bool Cover::may_give_up(ServerId holder) const {
-  const Shard& before = heap_.record.shards[index_];
-  const Epoch since = earliest_held(before, holder);
-  if (server(holder).given_up() || lacks_copy(server(holder), heap_, index_) ||
-      can_spare(holder, since)) {
-    return true;
-  }
-  if (!before.is_set_aside(holder)) return false;
-  if (server(holder).note_on(heap_.id(), index_, holder) == nullptr)
-    return server(holder).reported;  // It has erased the copy, or cannot roll it back.
-  // It makes way in a pool with no spare server.
-  return !Cover(roster_, heap_, index_).is_being_mended() &&
-         holds_since(since, [&](ServerId id) { return id != holder; });
+bool Cover::has_nothing_to_give(ServerId holder) const {
+  const Server& owner = server(holder);
+  // Its server has erased a set-aside copy, or cannot roll it back, unless it says otherwise.
+  const bool is_disowned = heap_.record.shards[index_].is_set_aside(holder) && owner.reported &&
+                           owner.note_on(heap_.id(), index_, holder) == nullptr;
+  return !owner.may_return() || lacks_copy(owner, heap_, index_) || is_disowned;
 }
 
 ServerId Cover::find_squandered_copy() const {
@@ -101,7 +94,7 @@ ServerId Cover::find_squandered_copy() const {
   for (const ServerId id : servers_in(before)) {
     const bool goes = earliest_held(shard_, id) > earliest_held(before, id) ||
                       (has_released_copy(shard_, id) && !has_released_copy(before, id));
-    if (goes && !may_give_up(id)) return id;
+    if (goes && !has_nothing_to_give(id) && !can_spare(id, earliest_held(before, id))) return id;
   }
   return 0;
 }

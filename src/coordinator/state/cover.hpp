@@ -43,7 +43,8 @@ class Cover {
  private:
   const Server& server(ServerId id) const { return roster_.at(id); }
   bool reports_damage(ServerId id) const;
-  bool may_give_up(ServerId holder) const;
+  /// By proof, by its own word, or because an operator has written it off.
+  bool has_nothing_to_give(ServerId holder) const;
 
   Roster& roster_;
   const Heap& heap_;

@@ -31,6 +31,15 @@ bool FillBoard::follow(const std::shared_ptr<HeapCopy>& heap, const protocol::He
     const bool is_complete = member != nullptr && member->complete();
     // An uneven shard may never be complete unless a server gives up its copy.
     if (!is_held || (!is_complete && may_be_uneven(record.shards[index]))) unmended_.erase(name);
+    if (is_held && heap->shard(index).must_level_itself()) {
+      fills_[name] = waiting_.emplace_back(new Fill{.heap = heap,
+                                                    .shard = index,
+                                                    .generation = generation,
+                                                    .only_mends = true,
+                                                    .levels_tail = true,
+                                                    .pulled_all = true});
+      began = true;
+    }
     if (member == nullptr || !is_held) continue;
     const std::string* address = record.address_of(member->source);
     if (is_complete ? !unmended_.contains(name) : address == nullptr) continue;
@@ -59,7 +68,7 @@ void FillBoard::remove(const Fill& fill) {
   const std::lock_guard hold(mutex_);
   if (fill.ended) return;
   fills_.erase({fill.heap->id(), fill.shard});
-  unmended_.erase({fill.heap->id(), fill.shard});
+  if (!fill.levels_tail) unmended_.erase({fill.heap->id(), fill.shard});
   any_ = !fills_.empty();
 }
 
@@ -89,6 +98,7 @@ std::vector<protocol::FillReport> FillBoard::reports() const {
   const std::lock_guard hold(mutex_);
   reports.reserve(fills_.size());
   for (const auto& [name, fill] : fills_) {
+    if (fill->levels_tail) continue;
     if (!fill->only_mends) {
       reports.push_back(
           {name.first, name.second, fill->member.since, fill->member.source, fill->state});

@@ -41,6 +41,8 @@ struct Fill {
   std::atomic<bool> ended{false};
   /// The copy is complete, and has `damage` alone to pull. The leader gets only a damage note.
   bool only_mends = false;
+  /// With `only_mends`: the copy is recalled instead, and `damage` is its tail (shard_recall.cpp).
+  bool levels_tail = false;
 
   // These belong to whoever has claimed it.
   protocol::ContainerId next_container = protocol::kHeldWrites;
@@ -59,6 +61,7 @@ struct Fill {
   Instant not_before;
   int timeouts = 0;
   bool pulled_all = false;
+  bool has_listed_tail = false;
   /// The newest unsaved write that has come without what it replaced.
   protocol::Version without_undo;
   /// What came corrupt in such pages. It can be taken back once the rest has been pulled.

@@ -63,6 +63,7 @@ std::vector<Twin> twins_of(const Fill& fill, protocol::ServerId self) {
     if (server == self || server == fill.member.source || !shard.holds(server)) continue;
     const protocol::Member* member = shard.find_member(server);
     const bool complete = member != nullptr && member->complete();
+    if (fill.levels_tail && !complete) continue;
     // A fill waits for a complete member. A mend goes on to the others, and comes back to it.
     if ((complete && !fill.only_mends) || !fill.silent_twins.contains(server))
       twins.push_back({server, address, complete});
@@ -90,6 +91,10 @@ void note_filled(Fill& fill) {
 
 /// For the first damage, which every twin that answers has failed to mend.
 void put_off_or_drop(Fill& fill, PageMerger& merger) {
+  if (fill.levels_tail) {
+    fill.put_off.push_back(fill.damage.front());
+    return fill.damage.pop_front();
+  }
   merger.take_back_if_unsaved(fill);
   const auto record = fill.heap->record();
   const auto is_on_record = [&](protocol::ServerId twin) {
@@ -163,6 +168,8 @@ bool Filler::pull_next() {
   });
   if (!fill) return false;
   if (fill->only_mends && fill->damage.empty()) {
+    if (fill->levels_tail && !std::exchange(fill->has_listed_tail, true))
+      fill->put_off = merger_.list_tail(*fill);
     go_on(std::move(fill));
     return true;
   }
@@ -232,6 +239,7 @@ bool Filler::on_close(ConnectionId connection) {
 }
 
 void Filler::take_page(std::shared_ptr<Fill> fill, PageDecoder& page) {
+  if (fill->levels_tail) return level_write(std::move(fill), page);
   if (!fill->damage.empty()) return take_twins_page(std::move(fill), page);
   if (fill->next_container == protocol::kHeldWrites) return take_held_page(std::move(fill), page);
   ShardCopy& copy = fill->heap->shard(fill->shard);
@@ -322,6 +330,18 @@ void Filler::take_twins_page(std::shared_ptr<Fill> fill, const PageDecoder& page
   go_on(std::move(fill));
 }
 
+void Filler::level_write(std::shared_ptr<Fill> fill, PageDecoder& page) {
+  const protocol::DataStatus status = merger_.level_write(*fill, page);
+  if (status == protocol::DataStatus::kOk) {
+    fill->damage.pop_front();
+    choose_twins(*fill);
+  } else {
+    fill->not_before = now_ + kRetryPause;
+    next_twin(*fill);
+  }
+  go_on(std::move(fill));
+}
+
 void Filler::choose_twins(Fill& fill) const {
   if (fill.damage.empty()) return;
   fill.twin_next_hash.reset();
@@ -346,6 +366,10 @@ void Filler::go_on(std::shared_ptr<Fill> fill) {
     choose_twins(*fill);
   }
   if (fill->pulled_all && fill->damage.empty()) {
+    if (fill->levels_tail && fill->put_off.empty()) {
+      fill->heap->shard(fill->shard).note_tail_compared(fill->generation);
+      outputs_.report_soon();
+    }
     if (fill->only_mends) return board_.remove(*fill);
     note_filled(*fill);
     fill->state = FillState::kDone;

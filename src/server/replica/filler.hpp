@@ -57,6 +57,7 @@ class Filler {
   void take_tombstones(std::shared_ptr<Fill> fill, PageDecoder& page);
   void take_held_page(std::shared_ptr<Fill> fill, PageDecoder& page);
   void take_twins_page(std::shared_ptr<Fill> fill, const PageDecoder& page);
+  void level_write(std::shared_ptr<Fill> fill, PageDecoder& page);
   /// Chooses whom to ask about the first damage. It drops what there is nobody left to ask about.
   void choose_twins(Fill& fill) const;
   void next_twin(Fill& fill) const;

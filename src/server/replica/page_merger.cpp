@@ -287,6 +287,41 @@ void PageMerger::take_back_if_unsaved(Fill& fill) {
   book(fill.heap, fill.shard, copy.take_back_unsaved(lane_, fill.generation, damage, idle_epoch));
 }
 
+// A newer write that is not saved may yet be taken back, so what it replaced counts instead.
+DataStatus PageMerger::level_write(const Fill& fill, PageDecoder& page) {
+  const Damage& own = fill.damage.front();
+  const protocol::Version newest_counted = std::max(own.version, page.saved());
+  bool is_clear = fill.twins.back().complete;
+  bool lacks_replaced = false;
+  while (is_clear && page.has_objects()) {
+    protocol::StoredObject object;
+    is_clear = page.next(object) && !protocol::take_stray_mark(object.version);
+    if (!is_clear) break;
+    if (object.version == protocol::Version{}) {
+      lacks_replaced = false;
+    } else if (object.container != own.container) {
+      is_clear = false;  // An unsaved drop hides what it has erased.
+    } else if (object.version > newest_counted) {
+      lacks_replaced = true;
+    } else {
+      is_clear = !run_.full() && run_.add(*fill.heap, fill.shard, write_of(object)) &&
+                 (object.version >= own.version || is_sound(run_.last()));
+    }
+  }
+  std::optional<std::uint64_t> next_hash;
+  protocol::ContainerId marks = 0;
+  DataStatus status = DataStatus::kNotServed;
+  if (is_clear && !lacks_replaced && page.finish(next_hash, marks) &&
+      !(next_hash && *next_hash <= own.hashes.last)) {
+    const std::span<const ContainerWrite> theirs = run_.prepare();
+    ShardCopy& copy = fill.heap->shard(fill.shard);
+    if (run_.room().for_any)
+      status = book(fill.heap, fill.shard, copy.give_up_write(lane_, fill.generation, own, theirs));
+  }
+  run_.clear();
+  return status;
+}
+
 Room PageMerger::allowed() const {
   const Ledger::Strain strain = ledger_.strain();
   return {.growth_bytes = strain.growth_bytes, .undo_bytes = strain.undo_bytes};

@@ -52,6 +52,12 @@ class PageMerger {
   /// Takes back the fill's first damage, if this copy and the twins that have answered show between
   /// them that it was never saved.
   void take_back_if_unsaved(Fill& fill);
+  std::deque<Damage> list_tail(const Fill& fill) {
+    return fill.heap->shard(fill.shard).list_tail(lane_);
+  }
+  /// Compares the first write that a recalled copy has listed with a twin's page of its hash.
+  /// Unless it returns `kOk`, that page does not show whether the write can stay.
+  protocol::DataStatus level_write(const Fill& fill, PageDecoder& page);
 
  private:
   protocol::DataStatus give_up_if_unsaved(Fill& fill,

@@ -78,6 +78,7 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
   if (record.may_be_old && tables_) standing_ = Standing::kRestored;
   if (record.may_be_old && shard.epoch != epochs_.shard) owners_word_ = {};
   follow_set_aside(lane, shard, self, applied);
+  follow_recall(shard, record.owner_epoch, self);
 
   const protocol::Member* found = is_missing ? nullptr : shard.find_member(self);
   const auto member = found != nullptr ? std::optional(*found) : std::nullopt;

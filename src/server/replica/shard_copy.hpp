@@ -10,6 +10,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -33,7 +34,7 @@ struct ContainerWrite {
   Write write;
 };
 
-/// A version that a fill has pulled corrupt, or that a walk has found so.
+/// A version that other copies are asked about. It is corrupt, or in a recalled copy's tail.
 struct Damage {
   protocol::ContainerId container = 0;
   HashRange hashes;  // Its hash, or if its key is corrupt, its cell.
@@ -84,7 +85,7 @@ class ShardCopy {
   struct Progress {
     protocol::Version saved;
     protocol::Version newest;
-    /// Changes whenever the copy is emptied, or its fill starts over or ends.
+    /// Changes whenever the copy is emptied, or its fill or its recall starts over or ends.
     std::uint64_t generation = 0;
     protocol::Epoch epoch = 0;
     /// An owner sent a watermark in this shard epoch, so `saved` covers the earlier ones.
@@ -126,8 +127,18 @@ class ShardCopy {
   Progress progress();
   /// `kNone` unless the record has this copy set aside or recalled.
   Rollback rollback() const { return rollback_; }
+
+  // These five are in shard_recall.cpp.
   /// The last owner epoch that would find no unsaved write of an earlier one here.
   protocol::Epoch level_through();
+  /// Whether it is recalled, and that is before the present owner's.
+  bool must_level_itself();
+  std::deque<Damage> list_tail(Lane& lane);
+  /// Takes a complete member's state of the write's key instead, unless that is as new. `theirs`
+  /// are the member's versions for that hash. `kNotServed` means that it cannot.
+  Applied give_up_write(Lane& lane, std::uint64_t generation, const Damage& write,
+                        std::span<const ContainerWrite> theirs);
+  void note_tail_compared(std::uint64_t generation);
 
   Standing standing() const { return standing_; }
   /// Whether it is missing only because its checkpoint did not load at this start.
@@ -395,6 +406,10 @@ class ShardCopy {
   Applied put_back_replaced(Lane& lane, const Damage& damage);
   const Object* find_replaced(protocol::ContainerId container, const Object& newer) const;
 
+  // In shard_recall.cpp.
+  void follow_recall(const protocol::Shard& shard, protocol::Epoch owner_epoch,
+                     protocol::ServerId self);
+
   // In shard_drops.cpp.
   bool was_dropped(const ContainerWrite& change) const;
   void apply_drop(Lane& lane, const protocol::ContainerDrop& drop, const Write& write,
@@ -515,6 +530,8 @@ class ShardCopy {
   /// Zero until a fill begins. What a read pulls adds nothing to the span, and so needs no date.
   protocol::SaveDate date_of_pages_;
   bool restored_stand_ins_ = false;
+  bool is_recalled_ = false;
+  bool has_compared_tail_ = false;
 
   SealedLock lock_{&heap_};
   std::atomic<bool> choked_{false};

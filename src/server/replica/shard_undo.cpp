@@ -285,12 +285,6 @@ void ShardCopy::follow_set_aside(Lane& lane, const protocol::Shard& shard, proto
   rollback_ = restored_stand_ins_ ? Rollback::kWithStandIns : Rollback::kWhole;
 }
 
-protocol::Epoch ShardCopy::level_through() {
-  const std::lock_guard hold(lock_);
-  if (standing_ != Standing::kCurrent) return 0;
-  return newest_ <= saved_ ? UINT64_MAX : saved_.owner_epoch;
-}
-
 void ShardCopy::restore_tables(Lane& lane, protocol::Version cutoff, Applied& applied) {
   std::ranges::sort(dropped_tables_, {}, &DroppedTable::version);
   for (; !dropped_tables_.empty() && dropped_tables_.back().version > cutoff;

@@ -1,5 +1,4 @@
 // No copy is dropped, let go or awaited on the strength of one that is dead, corrupt or in doubt.
-#include <gtest/gtest-spi.h>
 #include "protocol/released_copy.hpp"
 #include "sim/hazards/last_copy_test.hpp"
 
@@ -89,6 +88,15 @@ class CopyThatMakesWay : public Judge {
     ASSERT_TRUE(eventually([&] { return is_member(0); }));
     world.run_for(1s);
   }
+  /// It can reach the heir until it is admitted, and so level its tail, but its fill gets nowhere.
+  void admit_the_levelled_sleeper() {
+    sim.servers[replacement]->pause();
+    world.run_for(5s);
+    sim.servers[0]->resume();
+    ASSERT_TRUE(eventually([&] { return is_member(0); }));
+    hold_repairs();
+    world.run_for(1s);
+  }
   void kill_the_others() {
     for (const std::size_t server : {std::size_t{1}, replacement}) sim.start_server(server);
     heal();
@@ -133,7 +141,8 @@ TEST_F(CopyThatMakesWay, BringsBackNoUnsavedWriteOfAnEarlierOwner) {
   replace_the_sleeper();
   reopen();
   EXPECT_EQ(get(0), saved);
-  admit_the_sleeper();
+  admit_the_levelled_sleeper();
+  EXPECT_EQ(stored(0, 0), saved);
   sim.kill(replacement);
   heal();
   ASSERT_TRUE(eventually([&] { return is_complete(0); }));
@@ -141,16 +150,67 @@ TEST_F(CopyThatMakesWay, BringsBackNoUnsavedWriteOfAnEarlierOwner) {
   expect_everything_back();
 }
 
-// Expected to fail: journal/bugs/copy-is-emptied-to-refill-it.md.
-TEST_F(CopyThatMakesWay, KnownBugIsEmptiedIfItMissedTheLastWatermarkOfAnEarlierOwner) {
+TEST_F(CopyThatMakesWay, BringsBackNoUnsavedKeyOrErasureBesideAPendingOverwrite) {
+  const std::array saved{get(0), get(1)};
+  sim.network.block(owner->address(), server_address(1));
+  owner->write({{0, 100}, {1, std::nullopt}, {kKeys, 100, false}});
+  ASSERT_TRUE(eventually([&] { return stored(0, kKeys).has_value(); }));
+  crash_owner();
+  replace_the_sleeper();
+  heal();
+  reopen();
+  EXPECT_EQ(get(0), saved[0]);
+  sim.servers[replacement]->pause();
+  owner->write({{0, 100}});
+  ASSERT_TRUE(eventually([&] { return stored(1, 0) != saved[0]; }));
+  crash_owner();
+  admit_the_levelled_sleeper();
+  EXPECT_EQ(stored(0, 0), saved[0]);
+  EXPECT_EQ(stored(0, 1), saved[1]);
+  EXPECT_EQ(stored(0, kKeys), std::nullopt);
+  expect_everything_back();
+}
+
+TEST_F(CopyThatMakesWay, OutlastsItsHeirThoughItMissedTheLastWatermarkOfAnEarlierOwner) {
   replace_the_sleeper();
   close_heap();
   reopen();
-  admit_the_sleeper();
+  admit_the_levelled_sleeper();
   kill_the_others();
-  sim.model.excuse_loss(0);
-  const Outcome outcome = await(owner->read_by_stream(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kDataLost), "outcome");
+  expect_everything_back();
+}
+
+TEST_F(CopyThatMakesWay, WaitsWithItsDataIfItCannotReachTheHeirToLevelItsTail) {
+  replace_the_sleeper();
+  close_heap();
+  reopen();
+  sim.servers[replacement]->pause();
+  world.run_for(5s);
+  hold_repairs();
+  sim.servers[0]->resume();
+  EXPECT_FALSE(eventually([&] { return is_member(0); }));
+  kill_the_others();
+  expect_everything_back();
+}
+
+TEST_F(Judge, ARecalledCopyWithNoRoomForASecondOneOutlastsItsHeir) {
+  const Shape shape{.servers = 2, .shards = 1, .capacity_bytes = 4 << 20, .page_bytes = 65536};
+  start(shape);
+  for (Key key = kKeys; key < kKeys + 300; ++key)
+    ASSERT_EQ(await(owner->write({{key, 8000}})), Outcome::kOk);
+  world.run_for(1s);
+  sim.servers[0]->pause();
+  const std::size_t replacement = sim.add_server(shape.capacity_bytes);
+  ASSERT_TRUE(eventually([&] { return is_complete(replacement); }));
+  world.run_for(1s);
+  sim.servers[replacement]->pause();
+  world.run_for(5s);
+  hold_repairs();
+  sim.servers[0]->resume();
+  ASSERT_TRUE(eventually([&] { return is_member(0); }));
+  world.run_for(1s);
+  for (const std::size_t server : {std::size_t{1}, replacement}) sim.start_server(server);
+  expect_everything_back();
 }
 
 TEST_F(Judge, ASoundCopyStaysBesideAReturnedServerThatIsCorrupt) {
@@ -365,13 +425,21 @@ TEST_F(ForgottenFirstMember, KeepsItsCopyWhileTheReturnedOneIsInDoubt) {
   expect_everything_back();
 }
 
-// Expected to fail: journal/bugs/forgotten-copy-is-emptied-with-nothing-to-pull.md.
-TEST_F(ForgottenFirstMember, KnownBugIsEmptiedThoughTheHeirMayNeedItsWord) {
+TEST_F(ForgottenFirstMember, KeepsItsCopyBesideSoundOnesSinceTheHeirMayNeedItsWord) {
   for (const std::size_t server : old) sim.start_server(server);
   world.run_for(5s);
   forget_it_as_the_heir_loses_power();
-  const bool healed = eventually([&] { return sim.healthy(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(healed), "healed");
+  expect_everything_back();
+}
+
+TEST_F(ForgottenFirstMember, HoldsUpTheRepairUntilItIsForgottenAgain) {
+  for (const std::size_t server : old) sim.start_server(server);
+  world.run_for(5s);
+  sim.forget(first_id);
+  world.run_for(10s);
+  EXPECT_NE(only_shard().find_member(first_id), nullptr);
+  sim.forget(first_id);
+  expect_everything_back();
 }
 
 TEST_F(Judge, AReplacedDiskHoldsUpNoRepairThoughItsPortWasSeenClosed) {

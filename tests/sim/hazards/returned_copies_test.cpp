@@ -100,6 +100,13 @@ TEST_P(ReturnedCopiesWithNoSpare, MakeWayForAForgottenMember) {
   silent.pause();
   world.run_for(5s);
   sim.forget(silent.id());
+  if (GetParam() == 0) {
+    // The first member's copy would have to go, and the shard cannot spare it.
+    for (const std::size_t server : {ahead, behind}) sim.servers[server]->resume();
+    world.run_for(5s);
+    ASSERT_EQ(only_shard().members[0].server, silent.id());
+    sim.forget(silent.id());
+  }
   expect_saves_on({ahead, behind});
   silent.resume();
   audit(sim);
