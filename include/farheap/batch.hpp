@@ -70,7 +70,8 @@ struct Column {
   /// Throws `InvalidArgument` if there is no such row.
   Cell at(std::size_t row) const;
 
-  /// Throws `InvalidArgument` for a cell of another type. An integer may join floating point.
+  /// Throws `InvalidArgument` for a cell of another type. An integer may join floating point, if
+  /// that keeps all its digits.
   void push_back(const Cell& cell);
   void push_null();
   void push_text(std::string_view text) {

@@ -20,6 +20,14 @@ bool fits(const Cell& cell, ColumnType type) {
 
 }  // namespace
 
+double agents::exact_double(std::int64_t number) {
+  const auto real = static_cast<double>(number);
+  if (real < 0x1p63 && static_cast<std::int64_t>(real) == number) return real;
+  throw InvalidArgument(fmt::format(
+      "{} would lose digits as a float64; keep it among int64 values, or convert it yourself",
+      number));
+}
+
 std::string_view type_name(ColumnType type) {
   constexpr std::array<std::string_view, 5> kNames = {"int64", "float64", "string", "timestamp",
                                                       "bool"};
@@ -51,7 +59,7 @@ void Column::push_back(const Cell& cell) {
                                       type_name(type_of(cell)), type_name(type)));
   }
   if (const auto* number = std::get_if<std::int64_t>(&cell)) {
-    type == ColumnType::kFloat64 ? push_float(static_cast<double>(*number)) : push_int(*number);
+    type == ColumnType::kFloat64 ? push_float(agents::exact_double(*number)) : push_int(*number);
   } else if (const auto* real = std::get_if<double>(&cell)) {
     push_float(*real);
   } else if (const auto* string = std::get_if<std::string>(&cell)) {
@@ -99,6 +107,8 @@ void Batch::push_back(const std::vector<Cell>& row) {
         fmt::format("the row has {} cells, but there are {} columns", row.size(), columns.size()));
   }
   for (std::size_t i = 0; i < row.size(); ++i) {
+    const auto* number = std::get_if<std::int64_t>(&row[i]);
+    if (number != nullptr && columns[i].type == ColumnType::kFloat64) agents::exact_double(*number);
     if (fits(row[i], columns[i].type)) continue;
     throw InvalidArgument(fmt::format("the column {:?} has type {}, but the row's cell has type {}",
                                       schema.at(i).name, type_name(columns[i].type),

@@ -27,6 +27,9 @@ Columns empty_columns(const Types& types);
 /// Throws `InvalidArgument`, listing the names that there are.
 std::size_t find_field(const Schema& schema, std::string_view name);
 
+/// Throws `InvalidArgument` if a double would round it.
+double exact_double(std::int64_t number);
+
 /// What a cell counts for in memory, beside any text.
 inline constexpr std::size_t kCellBytes = 9;
 /// What rows [begin, end) take in memory.

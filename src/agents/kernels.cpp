@@ -6,6 +6,7 @@
 #include <chrono>
 #include <cmath>
 #include <functional>
+#include <limits>
 
 #include "agents/columns.hpp"
 #include "agents/wide_vectors.hpp"
@@ -225,6 +226,11 @@ bool overflows(Op op, Int x, Int y) {
 }  // namespace
 
 void check_overflow(Op op, const Operands& operands, const Column& out) {
+  if (op == Op::kToFloat && magnitude_bits(*operands[0]) > std::numeric_limits<double>::digits) {
+    for (std::size_t i = 0; i < out.size(); ++i) {
+      if (!out.is_null(i)) exact_double(operands[0]->ints[i]);
+    }
+  }
   const bool can_overflow = op == Op::kAdd || op == Op::kSubtract || op == Op::kMultiply ||
                             op == Op::kNegate || op == Op::kAbs;
   if (!can_overflow || out.type != ColumnType::kInt64) return;

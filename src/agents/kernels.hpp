@@ -17,7 +17,8 @@ using Operands = std::array<const Column*, 3>;
 /// Replaces `out`, which has the result's type and is not an operand. `op` takes operands,
 /// and gives no text. One of two text operands may have a single row, which stands for all.
 void run_kernel(Op op, const Operands& operands, Column& out);
-/// After `run_kernel`. Throws `InvalidArgument` if an integer that is not null has wrapped.
+/// After `run_kernel`. Throws `InvalidArgument` if an integer that is not null has wrapped,
+/// or been rounded by `kToFloat`.
 void check_overflow(Op op, const Operands& operands, const Column& out);
 
 }  // namespace farheap::agents

@@ -66,7 +66,7 @@ enum class Op : std::uint8_t {
   kLast = kToTimestamp,
 };
 
-/// As the `number` of an operation on integers. With any other, they wrap.
+/// As the `number` of an operation on integers. With any other, they wrap or are rounded.
 inline constexpr std::int64_t kRefuseOverflow = 1;
 
 using Register = std::uint32_t;

@@ -20,6 +20,31 @@ TEST_F(UnfitValuesTest, ANumberTooLargeForAnIntegerThrows) {
             Cell(5));
 }
 
+TEST_F(UnfitValuesTest, AnIntegerIsNeverRoundedToBeStoredOrMatched) {
+  constexpr std::int64_t kId = (std::int64_t{1} << 53) + 1;
+  const Schema schema = {{"id", ColumnType::kInt64}, {"real", ColumnType::kFloat64}};
+  Batch batch(schema);
+  for (const std::int64_t number : {kId, -kId, INT64_MAX}) {
+    EXPECT_THROW(batch.push_back({1, number}), InvalidArgument);
+    EXPECT_THROW(batch["real"].push_back(number), InvalidArgument);
+  }
+  EXPECT_EQ(batch["id"].size(), 0);
+  auto frame = heap().temporary<DataFrame>(schema);
+  EXPECT_THROW(frame.append_row({1, kId}), InvalidArgument);
+  frame.append_row({kId, kId - 1});
+  frame.append_row({{}, INT64_MIN});
+
+  const Expr id = col("id");
+  const Expr real = col("real");
+  for (const Expr& rounds :
+       {id == real, id != real, real == kId, id.is_in({0x1p53}), id.fill_null(0.0) > 0,
+        real.fill_null(kId) > 0, if_else(real > 0, id, real) > 0}) {
+    EXPECT_THROW(frame.filter(rounds).size(), InvalidArgument);
+  }
+  EXPECT_THROW(frame.filter(real.is_in({kId})), InvalidArgument);
+  EXPECT_EQ(frame.filter(id.to_float() == real && id - 1 == real && id / 2 > 0.5).size(), 1);
+}
+
 TEST(CellTest, ADistantTimeBecomesTheMostDistantTimestamp) {
   auto never = std::chrono::sys_days::max();
   Row row;

@@ -6,6 +6,7 @@
 #include <bit>
 #include <map>
 
+#include "agents/columns.hpp"
 #include "agents/value_set.hpp"
 #include "frame/query/timestamp_text.hpp"
 
@@ -111,8 +112,11 @@ Register Binder::emit_operation(Op op, std::vector<Register> operands, bool wrap
 
   std::optional<ColumnType> type = agents::result_type(op, given);
   if (!type) {
+    // These match or pass on an integer, which may be an ID, so they must not round it.
+    const bool exact =
+        op == Op::kEqual || op == Op::kNotEqual || op == Op::kFillNull || op == Op::kIfElse;
     for (Register& operand : operands)
-      operand = has_time ? as_timestamp(operand) : as_float(operand);
+      operand = has_time ? as_timestamp(operand) : as_float(operand, exact);
     type = agents::result_type(op, types_of(operands));
   }
   if (!type) {
@@ -162,7 +166,7 @@ Register Binder::emit_is_in(Register cell, const std::vector<Cell>& list) {
 }
 
 Register Binder::emit_is_in(Register cell, const Column& values) {
-  if (values.type == ColumnType::kFloat64) cell = as_float(cell);
+  if (values.type == ColumnType::kFloat64) cell = as_float(cell, /*exact=*/true);
   const bool are_few =
       values.size() <= kMostComparedValues && values.chars.size() <= agents::kMaxConstantBytes;
   if (!are_few && values.type == type_of(cell)) {
@@ -180,11 +184,17 @@ Register Binder::emit_is_in(Register cell, const Column& values) {
   return any;
 }
 
-Register Binder::as_float(Register reg) {
+Register Binder::as_float(Register reg, bool exact) {
   const Instruction& source = plan_.program[reg];
   if (source.type != ColumnType::kInt64) return reg;
-  if (source.op == Op::kConstant) return emit_constant(static_cast<double>(source.number));
-  return emit_operation(Op::kToFloat, {reg});
+  if (source.op == Op::kConstant) {
+    return emit_constant(exact ? agents::exact_double(source.number)
+                               : static_cast<double>(source.number));
+  }
+  return emit({.op = Op::kToFloat,
+               .type = ColumnType::kFloat64,
+               .operands = {reg},
+               .number = exact ? agents::kRefuseOverflow : 0});
 }
 
 Register Binder::as_timestamp(Register reg) {

@@ -30,7 +30,7 @@ class Binder {
   /// The same, for values of one type.
   agents::Register emit_is_in(agents::Register cell, const Column& values);
   agents::Register refuse_new_nulls(agents::Register number, agents::Register integer);
-  agents::Register as_float(agents::Register reg);
+  agents::Register as_float(agents::Register reg, bool exact);
   agents::Register as_timestamp(agents::Register reg);
   agents::Types types_of(const std::vector<agents::Register>& registers) const;
 
