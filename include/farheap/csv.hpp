@@ -29,9 +29,18 @@ struct CsvProgress {
 /// changes the frame that is being loaded, that call may throw `UsageError`.
 using CsvProgressCallback = std::function<void(const CsvProgress&)>;
 
+/// How a quote is written inside a cell.
+enum class CsvQuotes : std::uint8_t {
+  /// `"12"" pipe"`, as in RFC 4180.
+  kDoubled,
+  /// `"12\" pipe"`, as Spark writes it. Inside quotes, two backslashes are one.
+  kBackslashed,
+  /// `12" pipe`. No cell is in quotes, so every quote is text.
+  kText,
+};
+
 struct CsvReadOptions {
-  /// Zero means whichever of comma, semicolon, tab and '|' the first line has most of. The rows
-  /// decide whether commas before spaces are part of the names.
+  /// Zero means the one of comma, semicolon, tab and '|' that fits the first lines.
   char delimiter = 0;
   /// '.' or ','. Zero means whichever each column's own numbers show.
   char decimal = 0;
@@ -50,11 +59,10 @@ struct CsvReadOptions {
   /// These are null, except in a string column. An empty cell with no quotes is always null.
   std::vector<std::string> null_words = {"NA", "N/A", "n/a", "#N/A", "NULL", "null", "NaN", "nan"};
   /// Whether a line of nothing but delimiters is a row of nulls, as is a blank line if there is one
-  /// column. Unset, it is unless no row with a value follows it, and a note says so.
+  /// column. Unset, it is, but one at the end is an error, since spreadsheets pad files so.
   std::optional<bool> keep_empty_rows;
-  /// Whether to remove the apostrophe that the writer's option of this name adds. Unset, it is
-  /// removed only from cells in quotes, as `write_csv` writes them, and not if a later one closes
-  /// it.
+  /// Whether to remove the apostrophe that the writer's option of this name adds. Unset, a cell in
+  /// quotes that may have one is an error.
   std::optional<bool> guard_formulas;
   CsvProgressCallback on_progress;
   /// Makes these columns timestamps, each with a format of its own.
@@ -64,16 +72,21 @@ struct CsvReadOptions {
   std::optional<bool> null_words_in_strings;
   /// Accepts strings that are not UTF-8, and keeps their bytes.
   bool raw_bytes = false;
-  /// Takes the first line for the header even if it looks like a row or a title.
+  /// Takes the first line for the header even if it looks like a row, a title or JSON.
   bool trust_header = false;
+  /// Unset, they are doubled, and signs of another form are an error.
+  std::optional<CsvQuotes> quotes;
+  /// Drops the digits of a time that are finer than a microsecond. Otherwise it is no timestamp.
+  bool truncate_times = false;
 };
 
 struct CsvWriteOptions {
   char delimiter = ',';
   bool header = true;
-  /// Puts an apostrophe before text that a spreadsheet would run as a formula, and before the
-  /// rare text that quotes alone would not keep from loading as something else.
-  bool guard_formulas = true;
+  /// Whether to put an apostrophe before text that a spreadsheet would run as a formula, and before
+  /// the rare text that would load as something else even in quotes. Other programs take the
+  /// apostrophe for part of the text. Unset, such text is an error.
+  std::optional<bool> guard_formulas;
   CsvProgressCallback on_progress;
   /// Writes strings that are not UTF-8, which is otherwise an error.
   bool raw_bytes = false;
@@ -83,7 +96,7 @@ struct CsvSummary {
   std::uint64_t rows = 0;
   /// Lines that were skipped for being blank, or nothing but delimiters.
   std::uint64_t empty_rows = 0;
-  /// Why each column of numbers or times was loaded as text, and what became of empty rows.
+  /// Why each column of numbers or times was loaded as text, and where the first empty row is.
   std::vector<std::string> notes;
 };
 

@@ -8,6 +8,7 @@ target_compile_definitions(
   frame_test
   PRIVATE FARHEAP_PYTHON="${FARHEAP_PYTHON}"
           FARHEAP_PANDAS_SCRIPT="${CMAKE_CURRENT_SOURCE_DIR}/pandas_answers.py"
+          FARHEAP_CSV_SAMPLES="${CMAKE_CURRENT_SOURCE_DIR}/csv_samples"
           FARHEAP_RELEASED_FRAME="${CMAKE_CURRENT_SOURCE_DIR}/frame-0.1.0.bin"
           FARHEAP_GREP_PLUGIN="$<TARGET_FILE:grep-agent>"
           FARHEAP_UNRULY_PLUGIN="$<TARGET_FILE:unruly-agents>"

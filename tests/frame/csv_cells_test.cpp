@@ -30,6 +30,11 @@ class CsvCellsTest : public CsvTest {
   void expect_text(const std::vector<std::string>& cells, char delimiter = ',') {
     EXPECT_EQ(column(cells, delimiter), Row(cells.begin(), cells.end()));
   }
+  void expect_doubt(const std::vector<std::string>& cells, char delimiter, const char* option) {
+    EXPECT_THAT(refusal([&] { column(cells, delimiter); }), HasSubstr(option)) << cells[0];
+    EXPECT_EQ(column(cells, delimiter, {.types = {{"a", ColumnType::kString}}}),
+              Row(cells.begin(), cells.end()));
+  }
 };
 
 TEST_F(CsvCellsTest, NoLoadChangesACellsDigitsWhateverFixedItsType) {
@@ -135,10 +140,12 @@ TEST_F(CsvCellsTest, AStreamWithNoCopyRefusesANullWordThatOnlyLaterRowsMakeNull)
 TEST_F(CsvCellsTest, EachColumnOfDatesHasItsOwnOrder) {
   const Cell second = at(2023y / January / 2);
   const Cell later = at(2023y / January / 19);
-  const Table dates = rows("us,de,either\n" + repeat("1/2/2023,02.01.2023,1/2/2023\n", 20'000) +
-                           "1/19/2023,19.01.2023,1/3/2023\n");
-  EXPECT_EQ(dates.front(), (Row{second, second, "1/2/2023"}));
-  EXPECT_EQ(dates.back(), (Row{later, later, "1/3/2023"}));
+  const Table dates =
+      rows("us,de\n" + repeat("1/2/2023,02.01.2023\n", 20'000) + "1/19/2023,19.01.2023\n");
+  EXPECT_EQ(dates.front(), (Row{second, second}));
+  EXPECT_EQ(dates.back(), (Row{later, later}));
+  EXPECT_THAT(fault("us,either\n1/19/2023,1/2/2023\n"), HasSubstr("`timestamp_format`"));
+  expect_doubt({"1/2/2023", "1/3/2023"}, ',', "`timestamp_format`");
   EXPECT_EQ(rows("a,b\n1/2/2023,2/1/23\n",
                  {.timestamp_formats = {{"a", "%m/%d/%Y"}, {"b", "%d/%m/%y"}}})[0],
             (Row{second, second}));
@@ -166,13 +173,13 @@ TEST_F(CsvCellsTest, MarksInNumbersAreReadWhereTheColumnShowsTheirMeaning) {
   EXPECT_EQ(column({"1 234,5", "1\u00A0234"}, ';'), (Row{1234.5, 1234.0}));
   EXPECT_EQ(column({"1'234.50"}, ';'), Row{1234.5});
   EXPECT_EQ(column({"1.234"}), Row{1.234});
-  EXPECT_EQ(rows("a,b\n\"1,234\",0.5\n")[0], (Row{"1,234", 0.5}));
-  EXPECT_EQ(rows("a;b;c\n1.234;0,5;1,234\n")[0], (Row{"1.234", 0.5, "1,234"}));
+  EXPECT_THAT(fault("a,b\n\"1,234\",0.5\n"), HasSubstr("`thousands`"));
   EXPECT_EQ(rows("a;b\n1.5;2,5\n")[0], (Row{1.5, 2.5}));
-  for (const char* cell : {"1,234", "1,5", "555 123 456", "1.234.567", "01,234,567", "1,23,456"}) {
+  for (const char* cell : {"555 123 456", "1.234.567", "01,234,567", "1,23,456"})
     expect_text({cell});
-  }
-  for (const char* cell : {"1.234", "1,234", "192.168.100.200"}) expect_text({cell}, ';');
+  for (const char* cell : {"1,234", "1,5"}) expect_doubt({cell}, ',', "`decimal`");
+  for (const char* cell : {"1.234", "1,234"}) expect_doubt({cell}, ';', "`decimal`");
+  expect_text({"192.168.100.200"}, ';');
   expect_text({"1.5", "1,5"}, ';');
 
   DataFrame frame = load("a\n1\n");
@@ -241,10 +248,10 @@ TEST_F(CsvCellsTest, WhateverWasWrittenLoadsAgain) {
       auto frame = heap().temporary<DataFrame>();
       frame.append(batch_of(schema, table));
       std::ostringstream text;
-      write_csv(frame, text, {.delimiter = delimiter});
-      EXPECT_TRUE(same_rows(rows(text.str()), table)) << text.str();
+      write_csv(frame, text, {.delimiter = delimiter, .guard_formulas = true});
+      EXPECT_TRUE(same_rows(rows(text.str(), {.guard_formulas = true}), table)) << text.str();
       auto typed = heap().temporary<DataFrame>(schema);
-      append(typed, text.str());
+      append(typed, text.str(), {.guard_formulas = true});
       EXPECT_TRUE(same_rows(table_of(typed), table)) << text.str();
     }
   }
@@ -288,13 +295,12 @@ TEST_F(CsvCellsTest, OnlyANullWordIsNotANumber) {
   EXPECT_TRUE(same_rows(rows("a\n1.5\nNaN\n-nan\n"), {{1.5}, {Cell{}}, {Cell{}}}));
 }
 
-TEST_F(CsvCellsTest, TwoMarksThatCouldSwapRolesIgnoreTheOtherColumns) {
-  EXPECT_TRUE(same_rows(rows("a;b\n1.200;3,5\n2,750;4\n"), {{"1.200", 3.5}, {"2,750", 4.0}}));
-  EXPECT_TRUE(same_rows(rows("a;b\n1.200;3.5\n2,750;4\n"), {{"1.200", 3.5}, {"2,750", 4.0}}));
-  EXPECT_EQ(column({"1.200", "2,750"}), (Row{1.2, 2750.0}));
+TEST_F(CsvCellsTest, TwoMarksThatCouldSwapRolesAreInDoubt) {
+  for (const char delimiter : {',', ';', '\t'}) {
+    expect_doubt({"1.200", "2,750"}, delimiter, "`decimal`");
+  }
+  EXPECT_EQ(column({"1.200", "2,750"}, ',', {.decimal = '.'}), (Row{1.2, 2750.0}));
   EXPECT_EQ(column({"1.200", "2,750"}, ';', {.decimal = ','}), (Row{1200.0, 2.75}));
-  expect_text({"1.200", "2,750"}, ';');
-  expect_text({"1.200", "2,750"}, '\t');
 }
 
 TEST_F(CsvCellsTest, LateTextInAStreamHasASayInWhatANullWordIs) {

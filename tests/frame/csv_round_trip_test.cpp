@@ -60,7 +60,9 @@ class CsvRoundTripTest : public CsvTest {
                          const CsvWriteOptions& options = {}) {
     const std::string text = written(schema, table, options);
     SCOPED_TRACE(::testing::PrintToString(text.substr(0, 500)));
-    CsvReadOptions reading{.guard_formulas = options.guard_formulas};
+    CsvReadOptions reading{.keep_empty_rows = true,
+                           .guard_formulas = options.guard_formulas,
+                           .quotes = CsvQuotes::kDoubled};
     for (std::size_t i = 0; !options.header && i < schema.size(); ++i) {
       reading.column_names.push_back(schema[i].name);
     }
@@ -108,14 +110,16 @@ TEST_F(CsvRoundTripTest, EveryShortMixOfApostrophesAndFormulasReadsBack) {
   for (const std::string& text : texts) table.push_back({text});
   for (const char* name : {"=a'", "'=a'", "''=a'"}) {
     const Schema schema = {{name, kString}};
-    expect_round_trip(schema, table);
-    const DataFrame back = load(written(schema, table));
+    expect_round_trip(schema, table, {.guard_formulas = true});
+    const DataFrame back =
+        load(written(schema, table, {.guard_formulas = true}), {.guard_formulas = true});
     EXPECT_EQ(back.schema()[0].name, name);
     EXPECT_TRUE(same_rows(table_of(back), table));
   }
 }
 
-TEST_F(CsvRoundTripTest, RandomFramesReadBackIntoANewFrameWithNoOptions) {
+TEST_F(CsvRoundTripTest, RandomFramesReadBackIntoANewFrameOrNameTheirOption) {
+  int with_no_options = 0;
   const std::vector<std::string> like_values = {
       "1.10",         "7",    "-7",  "2023", "1,5",        "1,234.5",          "1 234,5",
       " 7",           "true", "1e5", "inf",  "2023-01-19", "2023-01-19 09:00", "Jan 2, 2023",
@@ -144,12 +148,42 @@ TEST_F(CsvRoundTripTest, RandomFramesReadBackIntoANewFrameWithNoOptions) {
         expected[i].type = type;
       }
     }
-    const std::string text = written(schema, table, {.delimiter = ",;\t|"[dice.below(4)]});
-    SCOPED_TRACE(::testing::PrintToString(text));
-    const DataFrame back = load(text);
-    EXPECT_EQ(back.schema(), expected);
-    EXPECT_TRUE(same_rows(table_of(back), table));
+    const char delimiter = ",;\t|"[dice.below(4)];
+    const auto expect_same = [&](const CsvReadOptions& options) {
+      const std::string text = written(
+          schema, table, {.delimiter = delimiter, .guard_formulas = options.guard_formulas});
+      SCOPED_TRACE(::testing::PrintToString(text));
+      const DataFrame back = load(text, options);
+      EXPECT_EQ(back.schema(), expected);
+      EXPECT_TRUE(same_rows(table_of(back), table));
+    };
+    SCOPED_TRACE(seed);
+    expect_same({.keep_empty_rows = true, .guard_formulas = true, .quotes = CsvQuotes::kDoubled});
+    try {
+      expect_same({});
+      ++with_no_options;
+    } catch (const InvalidArgument& doubt) {
+      EXPECT_THAT(doubt.what(),
+                  ::testing::ContainsRegex("`(keep_empty_rows|guard_formulas|quotes)`"));
+    }
   }
+  EXPECT_GT(with_no_options, 500);
+}
+
+TEST_F(CsvRoundTripTest, NoApostropheIsAddedUnlessAsked) {
+  const Schema schema = {{"a", kString}};
+  for (const std::string text : {"+14155550123", "@bob", "-A7", "\t=1+1", "1,234.5"}) {
+    EXPECT_THAT(refusal([&] { written(schema, {{text}}); }),
+                ::testing::HasSubstr("`guard_formulas`"));
+    EXPECT_THAT(written(schema, {{text}}, {.guard_formulas = false}),
+                ::testing::AnyOf("a\n" + text + '\n', "a\n\"" + text + "\"\n"));
+    EXPECT_EQ(written(schema, {{text}}, {.guard_formulas = true}), "a\n\"'" + text + "\"\n");
+  }
+  for (const char* name : {"=a", " a", ""}) {
+    EXPECT_THAT(refusal([&] { written({{name, kInt64}}, {}); }),
+                ::testing::HasSubstr("`guard_formulas`"));
+  }
+  EXPECT_EQ(written(schema, {{"-"}, {"-5"}, {"'=1"}, {"a=b"}}), "a\n-\n-5\n'=1\na=b\n");
 }
 
 TEST_F(CsvRoundTripTest, AReplacedFileKeepsItsGroup) {
@@ -175,12 +209,13 @@ TEST_F(CsvRoundTripTest, RandomNumbersAndTimesReadBackWithNoTypesGiven) {
   EXPECT_TRUE(same_rows(rows(written(schema, table, {.delimiter = ';'})), table));
 }
 
-TEST_F(CsvRoundTripTest, ARowOfNullsNeedsNoSignFromTheOtherRows) {
+TEST_F(CsvRoundTripTest, ARowOfNullsIsWrittenAsOtherProgramsWriteIt) {
   const Table table = {{"Doe, Jane", "Oslo"}, {{}, {}}, {"Roe, John", "Lima"}};
   const Schema schema = {{"Last, First", kString}, {"City", kString}};
   EXPECT_TRUE(same_rows(rows(written(schema, table)), table));
   expect_round_trip(schema, table, {.header = false});
-  EXPECT_EQ(written({{"a", kString}}, {{"x"}, {Cell{}}}), "a\nx\n<NA>\n");
+  EXPECT_EQ(written({{"a", kString}}, {{Cell{}}, {"x"}}), "a\n\nx\n");
+  EXPECT_EQ(written({{"a", kString}, {"b", kInt64}}, {Row(2), {"x", 1}}), "a,b\n,\nx,1\n");
   EXPECT_EQ(rows("a,b\n<NA>,x\n")[0], (Row{"<NA>", "x"}));
 }
 

@@ -25,7 +25,7 @@ TEST_F(CsvTest, LoadsTheSameRowsHoweverTheyWereSaved) {
            "n,x,s\n1,2.5,a;b\n2,,\"two\nlines\"\n,-0.125,\n"s,
            "\xEF\xBB\xBFn,x,s\r\n1,2.5,a;b\r\n2,NA,\"two\nlines\"\r\n,-.125,"s,
            "n,x,s\r1,2.5,a;b\r2,,\"two\nlines\"\r,-125e-3,\r"s,
-           "n;x;s\n1;2,5;\"a;b\"\n2;;\"two\nlines\"\n;-0,125;\n;;\n;;\n"s,
+           "n;x;s\n1;2,5;\"a;b\"\n2;;\"two\nlines\"\n;-0,125;\n"s,
            "sep=|\nn|x|s\n1|2.5|a;b\n2||\"two\nlines\"\n|-0.125|\n"s,
            "\n\nn\tx\ts\n\n1\t2.5\ta;b\n  \n2\t\t\"two\nlines\"\n\t-0.125\t\n\n"s,
            " n , x ,s\n\"1\", +2.5 ,\"a;b\"\n2,\"\",\"two\nlines\"\n\"\",-0.125,\n"s,
@@ -193,7 +193,8 @@ TEST_F(CsvTest, WritesWhatReadsBackExactlyAndReportsProgress) {
       EXPECT_TRUE(std::ranges::is_sorted(fractions));
       EXPECT_EQ(std::exchange(fractions, {}).back(), 1);
     };
-    EXPECT_EQ(write_csv(frame, file, {.delimiter = delimiter, .on_progress = record}),
+    EXPECT_EQ(write_csv(frame, file,
+                        {.delimiter = delimiter, .guard_formulas = true, .on_progress = record}),
               table.size());
     expect_steady_progress();
     auto back = heap().temporary<DataFrame>();
@@ -204,7 +205,7 @@ TEST_F(CsvTest, WritesWhatReadsBackExactlyAndReportsProgress) {
     EXPECT_TRUE(same_rows(table_of(back), table));
   }
   std::ostringstream text;
-  write_csv(frame.filter(col("id") == 2).select({"note"}), text);
+  write_csv(frame.filter(col("id") == 2).select({"note"}), text, {.guard_formulas = true});
   EXPECT_EQ(text.str(), "note\n\"'=1+1\"\n");
 
   const auto old_bytes = std::filesystem::file_size(file);

@@ -35,7 +35,7 @@ void parse(std::string_view input, const CsvReadOptions& options) {
   const frame::CellParser cells(options);
   frame::Block block;
   const std::vector<frame::CsvColumn> columns =
-      frame::read_header(blocks, block, cells, options, {}).columns;
+      frame::read_header(blocks, block, cells, options, {});
   const auto make_parser = [&] {
     return frame::BlockParser(options, blocks.delimiter(), cells, columns);
   };
@@ -69,7 +69,12 @@ void parse(std::string_view input, const CsvReadOptions& options) {
 }  // namespace
 
 void fuzz(std::string_view input) {
-  accepts([&] { parse(input, {.thousands = input.size() % 2 == 0 ? '\0' : ','}); });
+  // With `guard_formulas` unset, converting a cell could throw though tallying it does not.
+  CsvReadOptions options{.thousands = input.size() % 2 == 0 ? '\0' : ',',
+                         .guard_formulas = input.size() % 3 == 0,
+                         .truncate_times = input.size() % 5 == 0};
+  if (input.size() % 7 < 3) options.quotes = static_cast<CsvQuotes>(input.size() % 7);
+  accepts([&] { parse(input, options); });
 }
 
 }  // namespace farheap

@@ -1,8 +1,11 @@
 #include "frame/csv/block_parser.hpp"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
+#include <string>
 
 namespace farheap::frame {
 namespace {
@@ -19,11 +22,14 @@ bool is_marked_null_row(const Record& record) {
                              [](std::string_view cell) { return cell.data() == nullptr; });
 }
 
-// Many programs write tabs with no quoting, so that a quote in their text means nothing.
-bool may_be_rows_of_tabs(const Record& record, std::uint64_t further_lines) {
-  std::size_t tabs = 0;
-  for (const std::string_view cell : record.cells) tabs += std::ranges::count(cell, '\t');
-  return tabs != 0 && tabs == further_lines * (record.size() - 1);
+/// Whether each of its lines that is not blank would be a whole row, were its quotes text.
+bool may_be_several_rows(const Record& record, char delimiter) {
+  const std::string text = fmt::to_string(fmt::join(record.cells, std::string_view(&delimiter, 1)));
+  const std::vector<absl::string_view> lines =
+      absl::StrSplit(text, absl::ByAnyChar("\r\n"), absl::SkipEmpty());
+  return record.size() > 1 && lines.size() > 1 && std::ranges::all_of(lines, [&](auto line) {
+           return std::ranges::count(line, delimiter) + 1 == std::ssize(record.cells);
+         });
 }
 
 }  // namespace
@@ -47,7 +53,8 @@ BlockSummary BlockParser::for_each_row(Block& block, const CsvFormat* format, Vi
   }
   BlockSummary summary;
   Records records(block, delimiter_, options_);
-  const Record nulls{.cells = std::vector<std::string_view>(columns_.size())};
+  // Many programs write tabs and bars with no quoting, so that a quote in their text means nothing.
+  const bool quotes_may_be_text = !options_.quotes && (delimiter_ == '\t' || delimiter_ == '|');
   for (Record record; records.next(record);) {
     // Some programs end each row with a delimiter.
     if (record.size() == columns_.size() + 1 && record.is_null(columns_.size()) &&
@@ -63,24 +70,19 @@ BlockSummary BlockParser::for_each_row(Block& block, const CsvFormat* format, Vi
       ++summary.skipped_lines;
       continue;
     }
-    if (is_empty && !options_.keep_empty_rows.has_value()) {
-      if (summary.undecided_rows++ == 0) summary.first_undecided_line = record.line;
-      continue;
-    }
-    for (; summary.undecided_rows > 0; --summary.undecided_rows, ++summary.rows) {
-      if (summary.first_kept_line == 0) summary.first_kept_line = summary.first_undecided_line;
-      visit(nulls);
-    }
+    summary.final_empty_line = is_empty ? record.line : 0;
+    if (summary.first_empty_line == 0) summary.first_empty_line = summary.final_empty_line;
     if (!fits) {
       throw_at_line(record.line,
-                    fmt::format("the row has {} cells, but the header has {}; check the quotes, "
-                                "and the options `delimiter` and `skip_lines`",
+                    fmt::format("the row has {} cells, but the header has {}; see the options "
+                                "`delimiter`, `skip_lines` and `quotes`",
                                 record.size(), columns_.size()));
     }
-    if (const std::uint64_t further_lines = records.line() - record.line - 1;
-        further_lines != 0 && delimiter_ == '\t' && summary.first_joined_line == 0 &&
-        may_be_rows_of_tabs(record, further_lines)) {
-      summary.first_joined_line = record.line;
+    if (quotes_may_be_text && records.line() > record.line + 1 &&
+        may_be_several_rows(record, delimiter_)) {
+      throw_at_line(record.line,
+                    "quotes join lines that could each be a row; set the option `quotes`, to kText "
+                    "if they are rows, or to kDoubled if they are one");
     }
     if (is_marked_null_row(record)) record.cells[0] = {};
     visit(record);
@@ -115,8 +117,9 @@ inline bool BlockParser::push(const Record& record, std::size_t cell, const Cell
   if (column.type == ColumnType::kString) {
     const std::string_view text = record.cells[cell];
     const bool quoted = record.is_quoted(cell);
-    const NameQuotes name = columns_[cell].name_quotes;
-    const bool guarded = cells_.may_have_guard(text, quoted, name) && may_guard_cell(text, name);
+    const bool guarded = text.starts_with('\'') &&
+                         may_guard_cell(text, columns_[cell].name_quotes) &&
+                         removes_guard(text, quoted, record.line, options_);
     cells_.is_null_string(text, quoted)
         ? column.push_null()
         : column.push_text(guarded ? without_guard(text, quoted) : text);

@@ -13,13 +13,9 @@ namespace farheap::frame {
 struct BlockSummary {
   std::uint64_t rows = 0;
   std::uint64_t skipped_lines = 0;
-  /// Empty rows at the block's end, which are rows only if a later block has one. Not in `rows`.
-  std::uint64_t undecided_rows = 0;
-  std::uint64_t first_undecided_line = 0;
-  /// The first empty row that was kept because a row follows it, or zero.
-  std::uint64_t first_kept_line = 0;
-  /// The first row whose quotes join lines that could each be a row, or zero.
-  std::uint64_t first_joined_line = 0;
+  /// The first row of only delimiters, and the last row if it is one. Otherwise zero.
+  std::uint64_t first_empty_line = 0;
+  std::uint64_t final_empty_line = 0;
 };
 
 /// One for each thread. Malformed text throws `InvalidArgument`, with its line.

@@ -7,6 +7,7 @@
 
 #include "frame/csv/byte_marks.hpp"
 #include "frame/csv/delimiter.hpp"
+#include "frame/csv/records.hpp"
 
 namespace farheap::frame {
 namespace {
@@ -33,7 +34,7 @@ std::uint64_t count_where(std::size_t end, Test test) {
 /// Follows the quotes of a text that starts at a record, and may grow.
 class QuoteTracker {
  public:
-  explicit QuoteTracker(char delimiter) : delimiter_(delimiter) {}
+  QuoteTracker(char delimiter, CsvQuotes form) : delimiter_(delimiter), form_(form) {}
 
   /// Where the last record that is surely whole ends, or zero if none ends in what is new.
   std::size_t last_record_end(std::string_view text) {
@@ -61,7 +62,10 @@ class QuoteTracker {
 
  private:
   void pass_quote(std::string_view text, std::size_t at) {
-    if (quoted_) {
+    if (form_ == CsvQuotes::kText ||
+        (form_ == CsvQuotes::kBackslashed && quoted_ && is_escaped(text, at))) {
+      literal_.push_back(at);
+    } else if (quoted_) {
       quoted_ = false;
       after_close_ = at + 1;
     } else if (at == after_close_ || starts_cell(text, at)) {
@@ -77,11 +81,12 @@ class QuoteTracker {
   }
 
   const char delimiter_;
+  const CsvQuotes form_;
   std::size_t seen_ = 0;
   bool quoted_ = false;
   /// A quote here is the second of a doubled pair.
   std::size_t after_close_ = 0;
-  /// Where the quotes are that are part of an unquoted cell.
+  /// Where the quotes are that neither open nor close a cell.
   std::vector<std::size_t> literal_;
 };
 
@@ -99,7 +104,8 @@ std::uint64_t count_line_ends(std::string_view text) {
 Blocks::Blocks(ReadBytes read, const CsvReadOptions& options, std::size_t most_record_bytes)
     : input_(std::move(read), options.encoding),
       most_record_bytes_(most_record_bytes),
-      delimiter_(options.delimiter) {
+      delimiter_(options.delimiter),
+      quotes_(options.quotes.value_or(CsvQuotes::kDoubled)) {
   skip_lines(options.skip_lines);
   input_.append(kStartBytes, rest_);
   if (rest_.starts_with(kDelimiterHint) &&
@@ -107,10 +113,11 @@ Blocks::Blocks(ReadBytes read, const CsvReadOptions& options, std::size_t most_r
     if (delimiter_ == 0) delimiter_ = rest_[kDelimiterHint.size()];
     skip_lines(1);
   }
-  if (delimiter_ != 0) return;
-  const DetectedDelimiter detected = detect_delimiter(rest_);
-  delimiter_ = detected.chosen;
-  rival_delimiter_ = detected.rival;
+  if (!options.trust_header && options.column_names.empty() && looks_like_json(rest_)) {
+    throw_at_line(line_,
+                  "this looks like JSON and not CSV; convert it, or else set `trust_header`");
+  }
+  if (delimiter_ == 0) delimiter_ = detect_delimiter(rest_, quotes_, line_);
 }
 
 void Blocks::skip_lines(std::uint64_t count) {
@@ -134,7 +141,7 @@ bool Blocks::next(std::size_t bytes, Block& block) {
   text = rest_;
   block.line = line_;
   block.fault = Block::Fault::kNone;
-  for (QuoteTracker quotes(delimiter_); input_.append(bytes, text);) {
+  for (QuoteTracker quotes(delimiter_, quotes_); input_.append(bytes, text);) {
     if (const std::size_t end = quotes.last_record_end(text); end > 0) {
       rest_.assign(text, end);
       text.resize(end);

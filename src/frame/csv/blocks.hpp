@@ -31,8 +31,6 @@ class Blocks {
   /// Replaces `block` with one of about `bytes`, reusing its buffer. False at the end.
   bool next(std::size_t bytes, Block& block);
   char delimiter() const { return delimiter_; }
-  /// Another that fits the first rows as well, or zero.
-  char rival_delimiter() const { return rival_delimiter_; }
 
  private:
   void skip_lines(std::uint64_t count);
@@ -43,7 +41,7 @@ class Blocks {
   std::string rest_;
   std::uint64_t line_ = 1;
   char delimiter_ = 0;
-  char rival_delimiter_ = 0;
+  CsvQuotes quotes_;
   bool ended_ = false;
 };
 

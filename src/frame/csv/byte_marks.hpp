@@ -36,4 +36,10 @@ std::uint64_t find_bytes(std::string_view text, std::size_t start, Bytes... want
   return marks;
 }
 
+/// Whether an odd number of backslashes comes just before this byte.
+inline bool is_escaped(std::string_view text, std::size_t at) {
+  const std::size_t run_start = text.substr(0, at).find_last_not_of('\\') + 1;
+  return (at - run_start) % 2 == 1;
+}
+
 }  // namespace farheap::frame

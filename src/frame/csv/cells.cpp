@@ -82,13 +82,7 @@ inline CellValue CellParser::classify_unformatted(std::string_view text) const {
   return classify_time(text);
 }
 
-CellValue CellParser::classify(std::string_view text, bool quoted, const TimeFormat* format) const {
-  const bool quotes_something = quoted && !text.empty();
-  text = trim(text);
-  if (text.empty() || null_words_.contains(text)) {
-    const Readings all = (kEveryReading & ~kNumberReadings) | numbers_.allowed();
-    return {all & ~(quotes_something ? set_of(Reading::kMissing) : 0)};
-  }
+inline CellValue CellParser::classify_value(std::string_view text, const TimeFormat* format) const {
   CellValue value = classify_unformatted(text);
   if (format != nullptr) {
     if (const std::optional<Timestamp> time = format->parse(text)) {
@@ -104,6 +98,24 @@ CellValue CellParser::classify(std::string_view text, bool quoted, const TimeFor
       }
       if (format->resembles(text)) value.readings |= set_of(Reading::kNearlyTime);
     }
+  }
+  return value;
+}
+
+CellValue CellParser::classify(std::string_view text, bool quoted, const TimeFormat* format) const {
+  const bool quotes_something = quoted && !text.empty();
+  text = trim(text);
+  if (text.empty() || null_words_.contains(text)) {
+    const Readings all = (kEveryReading & ~kNumberReadings) | numbers_.allowed();
+    return {all & ~(quotes_something ? set_of(Reading::kMissing) : 0)};
+  }
+  CellValue value = classify_value(text, format);
+  if (options_.truncate_times && (value.readings & kTimeReadings) == 0 &&
+      (format != nullptr || value.readings == 0)) {
+    const CellValue cut = classify_value(cut_to_microseconds(text), format);
+    value.readings |= cut.readings & (kAnyTime | kNeedsNoOrder);
+    value.time = cut.time;
+    value.month_first_time = cut.month_first_time;
   }
   value.readings |= quoted ? set_of(Reading::kText, Reading::kQuoted) : set_of(Reading::kText);
   return value;
@@ -132,6 +144,17 @@ std::string_view trim(std::string_view text) {
   while (!text.empty() && absl::ascii_isspace(text.front())) text.remove_prefix(1);
   while (!text.empty() && absl::ascii_isspace(text.back())) text.remove_suffix(1);
   return text;
+}
+
+std::string cut_to_microseconds(std::string_view time) {
+  constexpr std::size_t kDigits = 6;
+  std::string cut(time);
+  const std::size_t point = time.rfind('.');
+  if (point == std::string_view::npos) return cut;
+  const std::size_t digits =
+      std::min(time.find_first_not_of("0123456789", point + 1), time.size()) - point - 1;
+  if (digits > kDigits) cut.erase(point + 1 + kDigits, digits - kDigits);
+  return cut;
 }
 
 }  // namespace farheap::frame

@@ -2,13 +2,13 @@
 #pragma once
 
 #include <array>
+#include <string>
 #include <string_view>
 
 #include "farheap/csv.hpp"
 #include "frame/csv/nulls.hpp"
 #include "frame/csv/numbers.hpp"
 #include "frame/csv/readings.hpp"
-#include "frame/csv/text_marks.hpp"
 #include "frame/csv/time_format.hpp"
 
 namespace farheap::frame {
@@ -40,15 +40,10 @@ class CellParser {
   Readings kind_of(std::string_view text, const TimeFormat* format) const;
   /// Whether the cell is null in a string column. Text that points nowhere is.
   bool is_null_string(std::string_view text, bool quoted) const;
-  /// Whether the cell starts with an apostrophe that the options allow to be a guard.
-  bool may_have_guard(std::string_view text, bool quoted, NameQuotes name) const {
-    return text.starts_with('\'') &&
-           options_.guard_formulas.value_or(quoted && name != NameQuotes::kNeedless &&
-                                            !has_own_apostrophe(text));
-  }
 
  private:
   CellValue classify_unformatted(std::string_view text) const;
+  CellValue classify_value(std::string_view text, const TimeFormat* format) const;
 
   const CsvReadOptions& options_;
   NumberParser numbers_;
@@ -58,5 +53,7 @@ class CellParser {
 };
 
 std::string_view trim(std::string_view text);
+/// The text of a time, less any digits of its fraction after the sixth.
+std::string cut_to_microseconds(std::string_view time);
 
 }  // namespace farheap::frame

@@ -1,18 +1,18 @@
-// Finds a CSV file's delimiter from its first lines.
+// What a text's first lines show before they are split into cells.
 #pragma once
 
+#include <cstdint>
 #include <string_view>
+
+#include "farheap/csv.hpp"
 
 namespace farheap::frame {
 
-struct DetectedDelimiter {
-  char chosen = ',';
-  /// Another that fits the first rows as well, or zero.
-  char rival = 0;
-};
+/// The one that the first line has, and most of the next lines have as often. Throws
+/// `InvalidArgument` if there are two. `line` is where the text starts.
+char detect_delimiter(std::string_view text, CsvQuotes quotes, std::uint64_t line);
 
-/// The commonest in the first line. The comma is the likeliest to be part of a name, so it loses a
-/// tie. If it leads only by commas before spaces, as in `Price, EUR;Weight, kg`, the rows decide.
-DetectedDelimiter detect_delimiter(std::string_view text);
+/// Whether it starts as a JSON object or array does, and not as a name such as `[id]`.
+bool looks_like_json(std::string_view text);
 
 }  // namespace farheap::frame

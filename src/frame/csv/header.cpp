@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "frame/csv/header_check.hpp"
 #include "frame/query/table.hpp"
 
 namespace farheap::frame {
@@ -14,11 +15,6 @@ namespace {
 constexpr std::size_t kFirstBlockBytes = std::size_t{96} << 10;
 
 using Places = absl::flat_hash_map<std::string, std::size_t>;
-
-[[noreturn]] void throw_title(std::uint64_t line) {
-  throw_at_line(
-      line, "this looks like a title and not a header; set `skip_lines`, or else `trust_header`");
-}
 
 NameQuotes quotes_of_name(const Record& header, std::size_t cell) {
   if (!header.is_quoted(cell)) return NameQuotes::kNone;
@@ -40,7 +36,7 @@ void number_repeats(std::vector<CsvColumn>& columns) {
   }
 }
 
-std::vector<CsvColumn> columns_in(const Record& header, const CellParser& cells,
+std::vector<CsvColumn> columns_in(const Record& header, const CsvReadOptions& options,
                                   const Places& places) {
   if (header.size() > kMaxColumns) {
     throw_at_line(header.line,
@@ -57,74 +53,32 @@ std::vector<CsvColumn> columns_in(const Record& header, const CellParser& cells,
         looks_guarded ? without_guard(text, header.is_quoted(cell)) : text;
     std::string name(trim(text));
     if (name.empty()) name = fmt::format("column_{}", cell + 1);
-    if (looks_guarded && cells.may_have_guard(text, header.is_quoted(cell), NameQuotes::kNoHeader))
-      name = bare;
     // The frame's own names are known with or without their guards.
-    for (const std::string_view spelling : {unguarded ? text : bare, text}) {
-      if (places.contains(std::string(spelling))) {
-        name = spelling;
-        break;
-      }
+    if (const std::string known(unguarded ? text : bare); places.contains(known)) {
+      name = known;
+    } else if (places.contains(std::string(text))) {
+      name = text;
+    } else if (looks_guarded && removes_guard(text, header.is_quoted(cell), header.line, options)) {
+      name = bare;
     }
-    columns.push_back({.name = std::move(name),
-                       .header_text = std::string(text),
-                       .name_quotes = quotes_of_name(header, cell)});
+    columns.push_back({.name = std::move(name), .name_quotes = quotes_of_name(header, cell)});
   }
   number_repeats(columns);
   return columns;
 }
 
-/// Notes a habit of whatever wrote the file.
-void study_first_rows(Block rows, char delimiter, const CsvReadOptions& options,
-                      std::vector<CsvColumn>& columns) {
-  bool all_end_with_delimiter = true;
+/// The first rows that are not empty, as views of `block`.
+std::vector<Record> first_rows(Block& block, char delimiter, const CsvReadOptions& options) {
+  constexpr std::size_t kMostRows = 100;
+  std::vector<Record> rows;
   try {
-    Records records(rows, delimiter, options);
-    for (Record record; all_end_with_delimiter && records.next(record);) {
-      if (is_empty_row(record)) continue;
-      all_end_with_delimiter =
-          record.size() == columns.size() + 1 && record.is_null(columns.size());
-      columns.back().ends_with_delimiter = all_end_with_delimiter;
+    Records records(block, delimiter, options);
+    for (Record record; rows.size() < kMostRows && records.next(record);) {
+      if (!is_empty_row(record)) rows.push_back(record);
     }
   } catch (const InvalidArgument&) {  // NOLINT(bugprone-empty-catch): the load reports it in turn.
   }
-}
-
-/// Finds the columns' captions. True if the first row has one, and could be a whole header.
-bool find_captions(Block rows, char delimiter, const CellParser& cells,
-                   const CsvReadOptions& options, std::vector<CsvColumn>& columns) try {
-  constexpr int kMostRows = 100;
-  Records records(rows, delimiter, options);
-  const auto next_row = [&](Record& record) {
-    while (records.next(record)) {
-      if (record.size() >= columns.size() && !is_empty_row(record)) return true;
-    }
-    return false;
-  };
-  const auto kind_of = [&](const Record& record, std::size_t i) {
-    return cells.kind_of(record.cells[i], columns[i].time_format.get());
-  };
-  Record first;
-  if (!next_row(first)) return false;
-  std::vector<Readings> kinds(columns.size(), kEveryReading);
-  Record record;
-  for (int count = 0; count < kMostRows && next_row(record); ++count) {
-    for (std::size_t i = 0; i < columns.size(); ++i) {
-      if (!cells.is_blank(record.cells[i])) kinds[i] &= kind_of(record, i);
-    }
-  }
-  bool has_caption = false;
-  bool is_all_text = true;
-  for (std::size_t i = 0; i < columns.size(); ++i) {
-    const bool is_text = !cells.is_blank(first.cells[i]) && kind_of(first, i) == 0;
-    is_all_text = is_all_text && is_text;
-    if (!is_text || kinds[i] == 0 || kinds[i] == kEveryReading) continue;
-    columns[i].caption = {.line = first.line, .text = std::string(excerpt(first.cells[i]))};
-    has_caption = true;
-  }
-  return has_caption && is_all_text;
-} catch (const InvalidArgument&) {
-  return false;  // The load reports it in turn.
+  return rows;
 }
 
 void apply_known_types(std::vector<CsvColumn>& columns, const CsvReadOptions& options,
@@ -168,46 +122,51 @@ bool is_empty_row(const Record& record) {
   return true;
 }
 
-CsvHeader read_header(Blocks& blocks, Block& first, const CellParser& cells,
-                      const CsvReadOptions& options, const Schema& existing) {
+std::vector<CsvColumn> read_header(Blocks& blocks, Block& first, const CellParser& cells,
+                                   const CsvReadOptions& options, const Schema& existing) {
   Places places;
   for (const Field& field : existing) places.emplace(field.name, places.size());
-  Record record{.line = options.skip_lines + 1};
-  CsvHeader header{.is_trusted = options.trust_header || !existing.empty() ||
-                                 !options.column_names.empty() || !options.types.empty() ||
-                                 !options.timestamp_formats.empty()};
-  std::vector<CsvColumn>& columns = header.columns;
-  bool ends_unnamed = false;
+  FirstLine header{.line = options.skip_lines + 1};
+  std::vector<CsvColumn> columns;
   for (const std::string& name : options.column_names) columns.push_back({name});
   if (!columns.empty()) blocks.next(kFirstBlockBytes, first);
   while (columns.empty()) {
     if (!blocks.next(kFirstBlockBytes, first)) {
-      throw_at_line(record.line, "the text ends before any header");
+      throw_at_line(header.line, "the text ends before any header");
     }
     Records records(first, blocks.delimiter(), options);
-    while (columns.empty() && records.next(record)) {
+    for (Record record; columns.empty() && records.next(record);) {
+      header.line = record.line;
       if (is_empty_row(record)) {
-        if (record.size() > 1) header.empty_names_line = record.line;
+        if (record.size() > 1) header.empty_line_above = record.line;
         continue;
       }
-      const auto named = std::ranges::count_if(
-          record.cells, [](std::string_view cell) { return cell.data() != nullptr; });
-      if (named == 1 && record.size() > 2 && !options.trust_header) throw_title(record.line);
-      ends_unnamed = record.is_null(record.size() - 1);
-      columns = columns_in(record, cells, places);
+      header.cells.assign(record.cells.begin(), record.cells.end());
+      columns = columns_in(record, options, places);
     }
     records.drop_given();
   }
+  // A long header may have had its block to itself.
+  if (first.text.empty() && first.fault == Block::Fault::kNone)
+    blocks.next(kFirstBlockBytes, first);
+
+  Block sample = first;
+  std::vector<Record> rows = first_rows(sample, blocks.delimiter(), options);
+  columns.back().ends_with_delimiter =
+      !rows.empty() && std::ranges::all_of(rows, [&](const Record& row) {
+        return row.size() == columns.size() + 1 && row.is_null(columns.size());
+      });
+  std::erase_if(rows, [&](const Record& row) { return row.size() < columns.size(); });
   try {
     apply_known_types(columns, options, existing, places);
   } catch (const InvalidArgument& fault) {
-    throw_at_line(record.line, fault.what());
+    throw_at_line(header.line, fault.what());
   }
-  study_first_rows(first, blocks.delimiter(), options, columns);
-  header.line = record.line;
-  const bool header_may_follow = find_captions(first, blocks.delimiter(), cells, options, columns);
-  if (header_may_follow && ends_unnamed && !header.is_trusted) throw_title(header.line);
-  return header;
+  find_captions(rows, cells, columns);
+  const bool names_are_known = !existing.empty() || !options.column_names.empty() ||
+                               !options.types.empty() || !options.timestamp_formats.empty();
+  if (!options.trust_header && !names_are_known) check_header(header, columns, rows, cells);
+  return columns;
 }
 
 }  // namespace farheap::frame

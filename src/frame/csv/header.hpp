@@ -20,8 +20,6 @@ struct CsvColumn {
   std::size_t place = 0;
   std::optional<ColumnType> type;
   std::shared_ptr<const TimeFormat> time_format;
-  /// Its cell in the header, from which the name was made.
-  std::string header_text;
   NameQuotes name_quotes = NameQuotes::kNoHeader;
   /// It is the last, and each of the first rows has a delimiter after it that the header lacks.
   bool ends_with_delimiter = false;
@@ -29,21 +27,12 @@ struct CsvColumn {
   std::optional<Tally::Witness> caption;
 };
 
-struct CsvHeader {
-  std::vector<CsvColumn> columns;
-  std::uint64_t line = 0;
-  /// The options or the frame vouch for the names.
-  bool is_trusted = false;
-  /// The last line above it that has only delimiters. Zero if there is none.
-  std::uint64_t empty_names_line = 0;
-};
-
 /// Whether it has nothing but delimiters.
 bool is_empty_row(const Record& record);
 
 /// Consumes the header, if the file has one, and leaves in `first` some of the rows after it.
 /// `existing` is the frame's schema, which may be empty.
-CsvHeader read_header(Blocks& blocks, Block& first, const CellParser& cells,
-                      const CsvReadOptions& options, const Schema& existing);
+std::vector<CsvColumn> read_header(Blocks& blocks, Block& first, const CellParser& cells,
+                                   const CsvReadOptions& options, const Schema& existing);
 
 }  // namespace farheap::frame

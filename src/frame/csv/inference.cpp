@@ -20,11 +20,24 @@ bool is_any_timestamp(std::string_view text) {
   return parse_timestamp(text) || local.day_first || local.month_first;
 }
 
-/// As 2023-01-19 14:30-05:00 does, which a space before its last dash would make a timestamp.
-bool ends_in_zone_or_range(std::string_view text) {
-  const std::size_t dash = text.rfind('-');
-  return dash != std::string_view::npos && !is_any_timestamp(text) &&
-         is_any_timestamp(fmt::format("{} {}", text.substr(0, dash), text.substr(dash)));
+/// Why text that is nearly a timestamp is none, and what would make it one. Otherwise empty.
+std::string_view fault_of_time(std::string_view text) {
+  text = trim(text);
+  if (is_any_timestamp(text)) return {};
+  const auto is_timestamp_with = [&](std::size_t at, std::string_view more) {
+    return at <= text.size() && is_any_timestamp(std::string(text).insert(at, more));
+  };
+  if (is_any_timestamp(cut_to_microseconds(text))) {
+    return "is finer than a microsecond; to drop those digits, set the option `truncate_times`";
+  }
+  if (is_timestamp_with(text.rfind('-'), " ")) {
+    return "may be a range of times; if it ends in a zone, set the option `timestamp_format`, with "
+           "%Z for that";
+  }
+  if (is_timestamp_with(std::min(text.find(' '), text.size()) - 2, "20")) {
+    return "may be a date with a short year; set the option `timestamp_format`, with %y for that";
+  }
+  return {};
 }
 
 /// The ways to write numbers where the decimal mark is a comma.
@@ -45,23 +58,26 @@ class ColumnJudge {
       return number_reading_as(ColumnType::kFloat64).value();
     }
     if (is_text_by_its_quotes()) {
-      return in_doubt(Reading::kBlank, "has quotes and the column's name has none", "`types`",
-                      notes);
+      return keep_text(Reading::kBlank, "has quotes and the column's name has none", notes);
     }
     // A format such as "%Y%m%d" outranks the number that it looks like.
     if (may_be(set_of(Reading::kTime))) return Reading::kTime;
     if (may_be(kTimeReadings)) {
       if (!tally_.allows(Reading::kMonthFirst)) return Reading::kDayFirst;
       if (!tally_.allows(Reading::kDayFirst)) return Reading::kMonthFirst;
-      return in_doubt(Reading::kTime, "could start with the day or the month",
-                      "`timestamp_format` or `timestamp_formats`", notes);
+      refuse_doubt(Reading::kTime, "could start with the day or the month",
+                   "`timestamp_format` or `timestamp_formats`");
     }
     if (may_be(kNumberReadings)) {
       if (!column_.type && tally_.allows(Reading::kLikeCode) && !tally_.allows(kPlainInteger))
-        return in_doubt(kPlainInteger, "may be a code, or have an exponent", "`types`", notes);
+        return keep_text(kPlainInteger, "may be a code, or have an exponent", notes);
       if (const auto reading = number_reading_as(column_.type)) return *reading;
-      return in_doubt(kPlainInteger, "has a mark whose meaning is in doubt",
-                      "`decimal` or `thousands`", notes);
+      if (!column_.type && !tally_.allows_any(set_of(kPlainPoint, kPlainComma)) &&
+          !grouped_by(Grouping::kComma)) {
+        return keep_text(kPlainInteger, "may be a code, or be split into `thousands`", notes);
+      }
+      refuse_doubt(kPlainInteger, "has a mark whose meaning is in doubt",
+                   "`decimal` or `thousands`");
     }
     if (may_be(set_of(Reading::kBool))) return Reading::kBool;
     if (column_.type == ColumnType::kBool && may_be(kBoolReadings)) return Reading::kBoolOrDigit;
@@ -121,10 +137,8 @@ class ColumnJudge {
       // Between commas, "1,5" may well be a list.
       return if_sure(!grouped_by(kComma) && (told || delimiter_ != ','), kPlainComma);
     }
-    if (grouped_by(kComma) && grouped_by(kPoint)) {
-      // As with 1.200 above 2,750, either mark could be the decimal one.
-      return if_sure(delimiter_ == ',', grouped_by(kComma));
-    }
+    // As with 1.200 above 2,750, either mark could be the decimal one.
+    if (grouped_by(kComma) && grouped_by(kPoint)) return std::nullopt;
     for (const Grouping grouping : {kComma, kPoint, kNoBreak, kSpace, kApostrophe, kOther}) {
       const std::optional<Reading> reading = grouped_by(grouping);
       if (!reading) continue;
@@ -144,41 +158,37 @@ class ColumnJudge {
     return std::nullopt;
   }
 
-  /// `plain` is the reading that the first doubtful cell ruled out.
-  Reading in_doubt(Reading plain, std::string_view doubt, std::string_view options,
-                   std::vector<std::string>& notes) const {
+  // In these two, `plain` is the reading that the first doubtful cell ruled out.
+  [[noreturn]] void refuse_doubt(Reading plain, std::string_view doubt,
+                                 std::string_view options) const {
     const Tally::Witness& cell = tally_.witness_against(set_of(plain));
-    if (column_.type) {
-      throw_at_line(cell.line, fmt::format("{:?} in the column {:?} {}; set the option {}",
-                                           cell.text, column_.name, doubt, options));
-    }
-    notes.push_back(
-        fmt::format("line {}: the column {:?} is text, because {:?} {}; see the option {}",
-                    cell.line, column_.name, cell.text, doubt, options));
+    throw_at_line(cell.line, fmt::format("{:?} in the column {:?} {}; set the option {}{}",
+                                         cell.text, column_.name, doubt, options,
+                                         column_.type ? "" : ", or make it a string in `types`"));
+  }
+  Reading keep_text(Reading plain, std::string_view doubt, std::vector<std::string>& notes) const {
+    notes.push_back(note(tally_.witness_against(set_of(plain)),
+                         fmt::format("{}; see the option `types`", doubt)));
     return Reading::kText;
+  }
+  std::string note(const Tally::Witness& cell, std::string_view cause) const {
+    return fmt::format("line {}: the column {:?} is text, because {:?} {}", cell.line, column_.name,
+                       cell.text, cause);
   }
 
   void note_stray_cell(std::vector<std::string>& notes) const {
     const Tally::Witness& stray =
         tally_.witness_against(kNumberReadings | kTimeReadings | set_of(Reading::kBool));
-    if (ends_in_zone_or_range(trim(stray.text))) {
-      notes.push_back(fmt::format(
-          "line {}: the column {:?} is text, because {:?} may be a range of times; if it ends in a "
-          "zone, set the option `timestamp_format`, with %Z for that",
-          stray.line, column_.name, stray.text));
-      return;
+    if (const std::string_view fault = fault_of_time(stray.text); !fault.empty()) {
+      notes.push_back(note(stray, fault));
+    } else if (column_.caption) {
+      notes.push_back(note(*column_.caption,
+                           "is unlike the cells below it; if that line is no row, see the options "
+                           "`skip_lines` and `column_names`"));
+    } else if (stray.line != tally_.witness_against(set_of(Reading::kBlank)).line) {
+      notes.push_back(note(
+          stray, "is unlike the cells above it; if that means no value, add it to `null_words`"));
     }
-    if (column_.caption) {
-      notes.push_back(fmt::format(
-          "line {}: the column {:?} is text, because {:?} is unlike the cells below it; if that "
-          "line is no row, see the options `skip_lines` and `column_names`",
-          column_.caption->line, column_.name, column_.caption->text));
-    }
-    if (stray.line == tally_.witness_against(set_of(Reading::kBlank)).line) return;
-    notes.push_back(
-        fmt::format("line {}: the column {:?} is text, because {:?} is unlike the cells above it; "
-                    "if that means no value, add it to `null_words`",
-                    stray.line, column_.name, stray.text));
   }
 
   [[noreturn]] void refuse(Readings ruled_out, ColumnType type) const {
@@ -235,8 +245,10 @@ void throw_misfit(std::uint64_t line, std::string_view text, const CsvColumn& co
   if (type == ColumnType::kTimestamp && column.time_format) {
     hint = fmt::format(
         " and whose format is {:?}; %Y needs four digits, %Z needs UTC, GMT or an offset, seconds "
-        "end at 59, and a fraction must end at microseconds",
+        "end at 59, and a fraction must end at microseconds unless `truncate_times` is set",
         column.time_format->text());
+  } else if (type == ColumnType::kTimestamp && !fault_of_time(text).empty()) {
+    hint = fmt::format("; it {}", fault_of_time(text));
   } else if (type == ColumnType::kTimestamp) {
     hint = "; set the option `timestamp_format` or `timestamp_formats`";
   } else if (trim(text).find_first_not_of("+-.0123456789") == std::string_view::npos) {

@@ -1,7 +1,8 @@
 // Chooses how to read each column of a CSV file, from the tally of all its cells.
 //
-// A column gets a type only if all its cells fit it and their meaning is in no doubt. Otherwise it
-// is text, or an error if it has to have another type. No column has a say in another's reading.
+// A column gets a type only if all its cells fit it. Otherwise it is unchanged text, or an error if
+// it has to have another type. Cells that could each have two values are an error too. No column
+// has a say in another's reading.
 #pragma once
 
 #include <cstdint>

@@ -13,7 +13,7 @@
 namespace farheap::frame {
 
 /// With no quotes, as a row's first cell and its only one that is not empty, it makes a row of
-/// nulls, whatever the other rows and the options are. Pandas and R print a missing string like so.
+/// nulls. Files of 0.6 have it, and pandas and R print a missing string like so.
 inline constexpr std::string_view kNullRowMark = "<NA>";
 
 class NullWords {

@@ -17,7 +17,6 @@
 #include "base/uncancellable.hpp"
 #include "frame/csv/block_parser.hpp"
 #include "frame/csv/csv_source.hpp"
-#include "frame/csv/header_check.hpp"
 #include "frame/query/appender.hpp"
 #include "frame/query/parallel.hpp"
 
@@ -53,11 +52,10 @@ class Loader {
         source_(input, file_bytes, frame.space()),
         blocks_(open_blocks()),
         cells_(options),
-        header_(read_header(*blocks_, first_, cells_, options, frame.schema())),
+        columns_(read_header(*blocks_, first_, cells_, options, frame.schema())),
         threads_(resources_.threads) {}
 
   CsvSummary run() {
-    note_rival_delimiter();
     BlockParser sample = make_parser();
     const std::optional<CsvFormat> guess = guess_format(sample);
     const bool typed = std::ranges::all_of(columns_, [](auto& c) { return c.type.has_value(); });
@@ -73,12 +71,11 @@ class Loader {
       read_header(*blocks_, first_ = {}, cells_, options_, schema_of(format));
       convert(format);
     }
-    note_empty_rows();
-    note_joined_lines();
+    if (!options_.keep_empty_rows.has_value()) check_empty_rows();
     progress_.fraction = 1;
     if (options_.on_progress) options_.on_progress(progress_);
     out_->commit();
-    return {total_.rows, total_.skipped_lines + total_.undecided_rows, std::move(notes_)};
+    return {total_.rows, total_.skipped_lines, std::move(notes_)};
   }
 
  private:
@@ -143,8 +140,7 @@ class Loader {
   }
 
   void start_output(const CsvFormat& format) {
-    out_schema_ = schema_of(format);
-    out_ = std::make_unique<Appender>(frame_.space(), out_schema_);
+    out_ = std::make_unique<Appender>(frame_.space(), schema_of(format));
   }
 
   /// Gives the file's format. If the guess was right, it leaves the rows in `out_`.
@@ -158,9 +154,8 @@ class Loader {
       if (tried != nullptr) parsed.rows = pack_rows(thread.parser.rows(), thread.encoder);
       return parsed;
     });
-    const std::vector<Tally> tallies = merged_tallies();
-    CsvFormat format = infer_format(columns_, tallies, options_, blocks_->delimiter(), notes_);
-    check_header_is_no_row(header_, cells_, format, tallies);
+    CsvFormat format =
+        infer_format(columns_, merged_tallies(), options_, blocks_->delimiter(), notes_);
     if (format != guess) out_.reset();
     return format;
   }
@@ -222,55 +217,23 @@ class Loader {
     };
   }
 
-  void add_null_rows(std::uint64_t count) {
-    agents::Columns row = agents::empty_columns(agents::types_of(out_schema_));
-    for (Column& column : row) column.push_null();
-    while (count-- > 0) out_->add(row);
-  }
-
-  /// Runs before the block's own rows are added.
   void count_block(const BlockSummary& block) {
-    if (block.rows > 0 && total_.undecided_rows > 0) {
-      if (out_) add_null_rows(total_.undecided_rows);
-      total_.rows += std::exchange(total_.undecided_rows, 0);
-      if (total_.first_kept_line == 0) total_.first_kept_line = total_.first_undecided_line;
-    }
-    if (total_.first_kept_line == 0) total_.first_kept_line = block.first_kept_line;
-    if (total_.undecided_rows == 0) total_.first_undecided_line = block.first_undecided_line;
-    if (total_.first_joined_line == 0) total_.first_joined_line = block.first_joined_line;
     total_.rows += block.rows;
     total_.skipped_lines += block.skipped_lines;
-    total_.undecided_rows += block.undecided_rows;
+    if (total_.first_empty_line == 0) total_.first_empty_line = block.first_empty_line;
+    if (block.rows > 0) total_.final_empty_line = block.final_empty_line;
   }
 
-  void note_rival_delimiter() {
-    if (blocks_->rival_delimiter() == 0) return;
+  void check_empty_rows() {
+    if (total_.final_empty_line != 0) {
+      throw_at_line(total_.final_empty_line,
+                    "the last row is empty; set the option `keep_empty_rows`, to true if such rows "
+                    "are nulls, or to false if they are padding");
+    }
+    if (total_.first_empty_line == 0) return;
     notes_.push_back(fmt::format(
-        "line {}: cells are split at {:?}, but {:?} fits as well; see the option `delimiter`",
-        options_.skip_lines + 1, blocks_->delimiter(), blocks_->rival_delimiter()));
-  }
-
-  void note_empty_rows() {
-    if (total_.first_kept_line != 0) {
-      notes_.push_back(
-          fmt::format("line {}: empty rows such as this one are rows of nulls; see the option "
-                      "`keep_empty_rows`",
-                      total_.first_kept_line));
-    }
-    if (total_.undecided_rows > 0) {
-      notes_.push_back(
-          fmt::format("line {}: the empty rows from here to the end are left out; see the option "
-                      "`keep_empty_rows`",
-                      total_.first_undecided_line));
-    }
-  }
-
-  void note_joined_lines() {
-    if (total_.first_joined_line == 0) return;
-    notes_.push_back(
-        fmt::format("line {}: a quote makes one row of lines that could each be one; if it is "
-                    "text, quote its cell, and double it",
-                    total_.first_joined_line));
+        "line {}: this empty row is a row of nulls; to skip such rows, see `keep_empty_rows`",
+        total_.first_empty_line));
   }
 
   void deliver(Parsed& parsed, std::uint64_t end) {
@@ -296,12 +259,10 @@ class Loader {
   std::unique_ptr<Blocks> blocks_;
   const CellParser cells_;
   Block first_;
-  const CsvHeader header_;
-  const std::vector<CsvColumn>& columns_ = header_.columns;
+  const std::vector<CsvColumn> columns_;
   std::vector<std::unique_ptr<Thread>> threads_;
 
   std::unique_ptr<Appender> out_;
-  Schema out_schema_;
   BlockSummary total_;
   std::vector<std::string> notes_;
   std::uint64_t done_bytes_ = 0;

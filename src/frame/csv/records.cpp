@@ -13,8 +13,21 @@
 namespace farheap::frame {
 namespace {
 
-constexpr std::string_view kMisplacedQuote =
-    "a quote is out of place; quote the whole cell, and double each quote inside it";
+[[noreturn]] void throw_bad_quote(std::uint64_t line, std::string_view fault) {
+  throw_at_line(line, fmt::format("a quote {}; if the file puts a backslash before each quote in a "
+                                  "cell, or never quotes a cell, set the option `quotes`",
+                                  fault));
+}
+
+/// Removes each backslash that escapes a quote or another backslash, and gives the new length.
+std::size_t unescape_cell(char* cell, std::size_t length) {
+  std::size_t kept = 0;
+  for (std::size_t at = 0; at < length; ++at) {
+    if (cell[at] == '\\' && at + 1 < length && (cell[at + 1] == '"' || cell[at + 1] == '\\')) ++at;
+    cell[kept++] = cell[at];
+  }
+  return kept;
+}
 
 }  // namespace
 
@@ -23,7 +36,7 @@ void throw_at_line(std::uint64_t line, std::string_view cause) {
 }
 
 Records::Records(Block& block, char delimiter, const CsvReadOptions& options)
-    : block_(block), delimiter_(delimiter), encoding_(options.encoding), line_(block.line) {
+    : block_(block), delimiter_(delimiter), options_(options), line_(block.line) {
   const std::size_t sound_bytes =
       options.raw_bytes ? block.text.size() : sound_text_bytes(block.text);
   has_nul_ = block.text.find('\0') != std::string::npos;
@@ -35,7 +48,8 @@ Records::Records(Block& block, char delimiter, const CsvReadOptions& options)
 }
 
 void Records::find_marks() {
-  marks_ = find_bytes(block_.text, window_, delimiter_, '"', '\r', '\n');
+  const char quote = options_.quotes == CsvQuotes::kText ? delimiter_ : '"';
+  marks_ = find_bytes(block_.text, window_, delimiter_, quote, '\r', '\n');
 }
 
 inline std::size_t Records::next_mark() {
@@ -95,30 +109,33 @@ std::size_t Records::take_quoted(std::size_t quote, Record& record) {
   char* const cell = text + quote + 1;
   std::size_t length = 0;
   std::uint64_t line_ends = 0;
+  const bool backslashed = options_.quotes == CsvQuotes::kBackslashed;
   bool needed_quotes = false;
   for (std::size_t from = quote + 1;; needed_quotes = true) {
     const std::size_t mark = next_mark();
     if (mark == size) {
       throw_if_cut_short();
-      throw_at_line(line_, "a quote is never closed");
+      throw_bad_quote(line_, "is never closed");
     }
     if (text[mark] != '"') {
       line_ends += text[mark] == '\n' || (text[mark] == '\r' && text[mark + 1] != '\n') ? 1 : 0;
       continue;
     }
+    if (backslashed && is_escaped(block_.text, mark)) continue;
     const std::size_t after = next_mark();
     const bool doubled = text[after] == '"';
     if (after != mark + 1 && (doubled || block_.text.find_first_not_of(' ', mark + 1) < after)) {
+      if (!options_.quotes && text[mark - 1] == '\\') throw_bad_quote(line_, "follows a backslash");
       // As in `"Weird Al" Yankovic`, the quotes are part of the text.
       if (!needed_quotes) return take_unquoted(after, record);
-      has_nul_ ? throw_not_text() : throw_at_line(line_, kMisplacedQuote);
+      has_nul_ ? throw_not_text() : throw_bad_quote(line_, "is out of place");
     }
     const std::size_t bytes = (doubled ? after : mark) - from;
     if (cell + length != text + from) std::memmove(cell + length, text + from, bytes);
     length += bytes;
     from = after + 1;
     if (doubled) continue;
-    record.cells.emplace_back(cell, length);
+    record.cells.emplace_back(cell, backslashed ? unescape_cell(cell, length) : length);
     line_ += line_ends;
     return after;
   }
@@ -144,7 +161,7 @@ void Records::throw_if_cut_short() const {
 void Records::throw_not_text() const {
   throw_at_line(line_, fmt::format("this is not {} text; save the file as CSV in UTF-8, or set the "
                                    "option `encoding`",
-                                   encoding_));
+                                   options_.encoding));
 }
 
 void Records::drop_given() {

@@ -2,7 +2,7 @@
 //
 // A quote opens a cell only if nothing but spaces precedes it there, and is otherwise part of the
 // text. Spaces are part of a cell, except outside its quotes. Blank lines are records with no
-// cells. Cells are views of the block, in which doubled quotes are undone.
+// cells. Cells are views of the block, in which doubled or escaped quotes are undone.
 #pragma once
 
 #include <cstddef>
@@ -59,7 +59,7 @@ class Records {
 
   Block& block_;
   const char delimiter_;
-  const std::string& encoding_;
+  const CsvReadOptions& options_;
   bool has_nul_ = false;
   std::uint64_t line_;
   /// Where the next cell starts.

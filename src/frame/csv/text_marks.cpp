@@ -1,11 +1,13 @@
 #include "frame/csv/text_marks.hpp"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 
 #include "frame/csv/cells.hpp"
+#include "frame/csv/header_check.hpp"
 #include "frame/csv/nulls.hpp"
 #include "frame/csv/text_input.hpp"
 
@@ -49,9 +51,9 @@ bool has_special_byte(std::string_view text) {
   return std::ranges::any_of(text, [](char c) { return kSpecial[static_cast<unsigned char>(c)]; });
 }
 
-/// Whether another program may well write this cell, in quotes, and mean its apostrophe.
-bool is_likely_text(std::string_view cell) {
-  return has_closed_apostrophe(cell) || has_special_byte(cell);
+/// Files of 0.6 have three apostrophes for a guard wherever one could have been text.
+bool has_long_guard(std::string_view cell) {
+  return cell.starts_with(kLongGuard) && (has_closed_apostrophe(cell) || has_special_byte(cell));
 }
 
 /// Text that a reader would take for a null, or for a sign about the file.
@@ -68,7 +70,8 @@ bool needs_quotes(std::string_view text) {
 }
 
 bool name_needs_quotes(std::string_view name) {
-  return needs_quotes(name) || may_guard_name(name) || passes_for_value(name);
+  return needs_quotes(name) || may_guard_name(name) || name_may_be_cell(name, default_parser()) ||
+         name.starts_with('{') || name.starts_with('[');
 }
 
 bool quotes_are_optional(std::string_view text) { return !has_special_byte(text); }
@@ -82,6 +85,13 @@ bool passes_for_value(std::string_view text) {
 }
 
 bool passes_for_null(std::string_view text) { return default_parser().is_blank(text); }
+
+bool would_run(std::string_view text) {
+  const std::size_t sign = text.find_first_not_of("\t\r");
+  return sign < text.size() &&
+         std::string_view("=+-@").find(text[sign]) != std::string_view::npos &&
+         text.find_first_not_of("=+-@ \t\r") != std::string_view::npos && !passes_for_value(text);
+}
 
 bool looks_like_formula(std::string_view text) {
   text = without_apostrophes(text);
@@ -102,17 +112,21 @@ bool may_guard_name(std::string_view name) {
 std::string with_guard(std::string_view text) {
   std::string cell(1, '\'');
   cell.append(text);
-  if (is_likely_text(cell)) return std::string(kLongGuard).append(text);
+  if (has_long_guard(cell)) return std::string(kLongGuard).append(text);
   return cell;
 }
 
 std::string_view without_guard(std::string_view cell, bool quoted) {
-  const bool is_long = quoted && cell.starts_with(kLongGuard) && is_likely_text(cell);
-  return cell.substr(is_long ? kLongGuard.size() : 1);
+  return cell.substr(quoted && has_long_guard(cell) ? kLongGuard.size() : 1);
 }
 
-bool has_own_apostrophe(std::string_view cell) {
-  return !cell.starts_with(kLongGuard) && is_likely_text(cell);
+bool removes_guard(std::string_view cell, bool quoted, std::uint64_t line,
+                   const CsvReadOptions& options) {
+  if (!quoted || options.guard_formulas.has_value()) return options.guard_formulas.value_or(false);
+  throw_at_line(line, fmt::format("the apostrophe that starts {:?} may be text, or a guard that "
+                                  "`write_csv` added; set the option `guard_formulas`, to true to "
+                                  "remove it, or to false to keep it",
+                                  excerpt(cell)));
 }
 
 }  // namespace farheap::frame

@@ -2,15 +2,16 @@
 //
 // Many programs quote everything, so quotes alone say nothing. They make a column text if its name
 // has none, all its cells have them, and one does not need them. Where that cannot be, and before a
-// formula, the writer puts a *guard*: an apostrophe, inside quotes. Text that already looks guarded
-// gets one more, so removing one always restores it. A lone apostrophe is text if it opens a
-// quotation, as in `'--force' is unknown`, or if the cell needs its quotes anyway. So a guard that
-// would look like that is three apostrophes.
+// formula, the writer may put a *guard*: an apostrophe, inside quotes. Text that already looks
+// guarded gets one more, so removing one restores it. Other programs cannot tell a guard from text,
+// so none is added or removed unless the option `guard_formulas` says so.
 #pragma once
 
 #include <cstdint>
 #include <string>
 #include <string_view>
+
+#include "farheap/csv.hpp"
 
 namespace farheap::frame {
 
@@ -29,6 +30,9 @@ bool passes_for_value(std::string_view text);
 /// Whether it is null among such values.
 bool passes_for_null(std::string_view text);
 
+/// Whether a spreadsheet would compute something from it, unlike from "-" or "-5".
+bool would_run(std::string_view text);
+
 // These say which text a guard may stand before. Each ignores leading apostrophes.
 bool looks_like_formula(std::string_view text);
 bool may_guard_cell(std::string_view text, NameQuotes name);
@@ -37,7 +41,8 @@ bool may_guard_name(std::string_view name);
 std::string with_guard(std::string_view text);
 /// `cell` must start with an apostrophe.
 std::string_view without_guard(std::string_view cell, bool quoted);
-/// Whether it starts with a lone apostrophe that is text. No guarded cell does.
-bool has_own_apostrophe(std::string_view cell);
+/// For a cell that looks guarded. Throws `InvalidArgument` if it has quotes and no option says.
+bool removes_guard(std::string_view cell, bool quoted, std::uint64_t line,
+                   const CsvReadOptions& options);
 
 }  // namespace farheap::frame

@@ -1,15 +1,18 @@
 // Writes CSV. Threads format batches, and the caller writes them in order.
 //
-// A null is an empty cell, as nulls.hpp says, and an empty string is "". Numbers read back exactly.
+// A null is an empty cell, and an empty string is "". Numbers read back exactly.
 #include <csv.h>
 #include <fmt/compile.h>
 
 #include <algorithm>
 #include <array>
 #include <ostream>
+#include <span>
 
 #include "base/uncancellable.hpp"
+#include "frame/csv/cells.hpp"
 #include "frame/csv/output_file.hpp"
+#include "frame/csv/tally.hpp"
 #include "frame/csv/text_input.hpp"
 #include "frame/csv/writing_style.hpp"
 #include "frame/query/row_scan.hpp"
@@ -36,12 +39,26 @@ void format_text(std::string_view text, bool quoted, bool guarded, std::string& 
   out.resize(before + csv_write(&out[before], out.size() - before, text.data(), text.size()));
 }
 
+/// For text that may have a guard. `is_misread` is whether `read_csv` would change it without one.
+bool adds_guard(std::string_view text, bool is_misread, const CsvWriteOptions& options) {
+  if (options.guard_formulas.has_value()) return *options.guard_formulas;
+  if (!is_misread && !would_run(text)) return false;
+  throw InvalidArgument(
+      fmt::format("{} {:?}; set the option `guard_formulas`, to true to put an apostrophe before "
+                  "it, or to false "
+                  "to write it as it is",
+                  is_misread ? "even in quotes, `read_csv` would change the text"
+                             : "a spreadsheet would run the text",
+                  excerpt(text)));
+}
+
 void format_string(std::string_view text, TextStyle style, const CsvWriteOptions& options,
                    std::string& out) {
-  const bool guards_values = style.sign == TextStyle::Sign::kGuards || text.starts_with('\'');
-  const bool guarded = guards_values ? may_guard_cell(text, style.name) : looks_like_formula(text);
+  const bool needs_guards = style.sign == TextStyle::Sign::kGuards;
+  const bool may_guard = needs_guards || text.starts_with('\'') ? may_guard_cell(text, style.name)
+                                                                : looks_like_formula(text);
   format_text(text, style.sign != TextStyle::Sign::kOwnText || needs_quotes(text),
-              guarded && options.guard_formulas, out);
+              may_guard && adds_guard(text, needs_guards && passes_for_value(text), options), out);
 }
 
 void format_cell(const Column& column, std::size_t row, TextStyle style,
@@ -91,8 +108,9 @@ void check_is_text(const std::string& out, const CsvWriteOptions& options) {
 std::string format_header(const Schema& schema, const CsvWriteOptions& options) {
   std::string out;
   for (const Field& field : schema) {
+    const bool is_misread = field.name.empty() || trim(field.name) != field.name;
     format_text(field.name, name_needs_quotes(field.name),
-                options.guard_formulas && may_guard_name(field.name), out);
+                may_guard_name(field.name) && adds_guard(field.name, is_misread, options), out);
     out += options.delimiter;
   }
   out.back() = '\n';
@@ -100,18 +118,15 @@ std::string format_header(const Schema& schema, const CsvWriteOptions& options) 
   return out;
 }
 
-std::string format_rows(const Columns& columns, const WritingStyle& style,
+std::string format_rows(const Columns& columns, std::span<const TextStyle> styles,
                         const CsvWriteOptions& options) {
   std::string out;
   for (std::size_t row = 0; row < agents::row_count(columns); ++row) {
-    const std::size_t before = out.size();
     for (std::size_t i = 0; i < columns.size(); ++i) {
-      format_cell(columns[i], row, style.columns[i], options, out);
+      format_cell(columns[i], row, styles[i], options, out);
       out += options.delimiter;
     }
     out.back() = '\n';
-    if (out.size() - before == columns.size())
-      out.insert(before + style.null_row_column, style.null_row_cell);
   }
   check_is_text(out, options);
   return out;
@@ -140,7 +155,7 @@ std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
   }
   const frame::Job job = unwrap(rows).start();
   const std::uint64_t total_rows = job.plan.filters.empty() ? job.source.extent.rows : 0;
-  const frame::WritingStyle style = frame::choose_writing_style(job, options);
+  const std::vector<frame::TextStyle> styles = frame::choose_text_styles(job, options);
   CsvProgress progress;
   const auto write = [&](std::string_view text, std::size_t count, bool is_last) {
     frame::put_text(output, text, is_last);
@@ -155,7 +170,7 @@ std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
     write(frame::format_header(job.schema, options), 0, false);
   }
   frame::scan_rows(job, [&](unsigned /*thread*/, const agents::Columns& batch) {
-    return [&write, text = frame::format_rows(batch, style, options),
+    return [&write, text = frame::format_rows(batch, styles, options),
             count = agents::row_count(batch)] { write(text, count, false); };
   });
   write("", 0, true);

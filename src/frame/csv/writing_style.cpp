@@ -1,7 +1,6 @@
 #include "frame/csv/writing_style.hpp"
 
 #include <optional>
-#include <utility>
 
 #include "frame/query/row_scan.hpp"
 
@@ -22,43 +21,26 @@ std::optional<TextStyle::Sign> sign_of_text(const Column& column, NameQuotes nam
   return std::nullopt;
 }
 
-bool has_any_value(const Column& column) {
-  for (std::size_t row = 0; row < column.size(); ++row) {
-    if (!column.is_null(row)) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
-WritingStyle choose_writing_style(const Job& job, const CsvWriteOptions& options) {
-  WritingStyle style;
-  // The strings, and the first other column, where `""` is null if it has a value too.
+std::vector<TextStyle> choose_text_styles(const Job& job, const CsvWriteOptions& options) {
+  std::vector<TextStyle> styles;
   std::vector<std::size_t> open;
-  bool has_other = false;
   for (const Field& field : job.schema) {
-    if (field.type == ColumnType::kString || !std::exchange(has_other, true)) {
-      open.push_back(style.columns.size());
-    }
+    if (field.type == ColumnType::kString) open.push_back(styles.size());
     const NameQuotes name = name_needs_quotes(field.name) ? NameQuotes::kNeeded : NameQuotes::kNone;
-    style.columns.push_back(
-        {TextStyle::Sign::kGuards, options.header ? name : NameQuotes::kNoHeader});
+    styles.push_back({TextStyle::Sign::kGuards, options.header ? name : NameQuotes::kNoHeader});
   }
+  if (open.empty()) return styles;
   visit_rows(job, [&](const agents::Columns& rows) {
     std::erase_if(open, [&](std::size_t i) {
-      if (rows[i].type == ColumnType::kString) {
-        const auto sign = sign_of_text(rows[i], style.columns[i].name);
-        if (sign) style.columns[i].sign = *sign;
-        return sign.has_value();
-      }
-      if (!has_any_value(rows[i])) return false;
-      style.null_row_cell = "\"\"";
-      style.null_row_column = i;
-      return true;
+      const auto sign = sign_of_text(rows[i], styles[i].name);
+      if (sign) styles[i].sign = *sign;
+      return sign.has_value();
     });
     if (open.empty()) throw StopScan();
   });
-  return style;
+  return styles;
 }
 
 }  // namespace farheap::frame
