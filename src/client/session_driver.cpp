@@ -104,7 +104,7 @@ void SessionDriver::dial(LinkId link, const std::string& address) {
 void SessionDriver::dial_coordinator(LinkId link, const std::string& address) {
   dial(link, address);
   if (const auto found = links_.find(link); found != links_.end()) {
-    found->second.connection->translate_with(protocol::translate_control);
+    found->second.connection->translate_with(protocol::ControlTranslator());
   }
 }
 

@@ -48,7 +48,7 @@ class Asker {
           loop_, address_, secret_,
           {.on_frame = [this](std::string_view frame) { answered(frame); },
            .on_close = [this](const CloseReason& reason) { closed(reason); }});
-      connection_->translate_with(protocol::translate_control);
+      connection_->translate_with(protocol::ControlTranslator());
     }
     connection_->send(request_);
   }

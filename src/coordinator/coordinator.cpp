@@ -210,9 +210,8 @@ bool Coordinator::join(LinkId id, Link& link) {
                                       holds_heaps)) {
     return false;
   }
-  const bool is_restarting = std::ranges::count(beat->fills, protocol::restarting_note()) > 0;
-  const std::uint64_t run = run_in(beat->fills);
-  if (!is_restarting && roll != nullptr && refuse_if_followed(id, named, run, roll->number))
+  const std::uint64_t run = beat->run;
+  if (!beat->is_restarting && roll != nullptr && refuse_if_followed(id, named, run, roll->number))
     return false;
   const bool is_new_run = run_of(named.server) != run;
   const bool has_twin =
@@ -330,7 +329,7 @@ void Coordinator::server_dialled(const protocol::ServerAddress& server, bool ans
 
 std::uint64_t Coordinator::run_of(ServerId server) {
   const Server* known = roster_.find(server);
-  return known != nullptr ? run_in(known->fills_of(0, 0)) : 0;
+  return known != nullptr ? known->latest.run : 0;
 }
 
 void Coordinator::server_ended(ServerId server, Instant now) {
@@ -435,7 +434,7 @@ Actions Coordinator::take_actions() {
       // These joined before the records could be trusted, and must be sent none.
       for (const auto& [id, server] : roster_.servers()) {
         if (server.link == 0 || server.restarting) continue;
-        refuse_if_followed(server.link, {id, server.about.address}, run_in(server.fills_of(0, 0)),
+        refuse_if_followed(server.link, {id, server.about.address}, server.latest.run,
                            server.shown_roll.number);
       }
     }

@@ -35,11 +35,26 @@ const OperatorReply* refusal_of_server(const ControlMessage& message);
 
 std::string encode_control(const ControlMessage& message);
 
-/// Empty when the frame is malformed. It also reads the frames of release 0.6.
+/// Empty when the frame is malformed. It also reads what a coordinator of release 0.6 sends.
 std::optional<ControlMessage> decode_control(std::string_view frame);
 
-/// The frames that say the same to a peer of that release, as far as it can be said. Give it to
-/// `Connection::translate_with` on every link to or from a coordinator.
-std::vector<std::string> translate_control(std::string frame, Release peer);
+/// The same, for all that arrives on one link of a coordinator, from a peer of any release.
+class ControlDecoder {
+ public:
+  std::optional<ControlMessage> decode(std::string_view frame);
+
+ private:
+  ServerId sender_ = 0;  // By the link's `Join`.
+};
+
+/// Give one to `Connection::translate_with` on every link to or from a coordinator.
+class ControlTranslator {
+ public:
+  /// The frames that say the same to a peer of that release, as far as it can be said.
+  std::vector<std::string> operator()(std::string frame, Release peer);
+
+ private:
+  ServerId sender_ = 0;  // By the link's `Join`.
+};
 
 }  // namespace farheap::protocol

@@ -10,10 +10,12 @@
 #include <chrono>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/release.hpp"
+#include "protocol/copy_report.hpp"
 #include "protocol/heap_record.hpp"
 #include "protocol/numbered_fields.hpp"
 #include "protocol/roll.hpp"
@@ -74,11 +76,6 @@ enum class FillState : std::uint8_t {
 
 /// A shard for which the server is a filling member with a source. Both epoch and source are copied
 /// from the `Member`, so that a late report cannot complete a later fill.
-///
-/// With the server itself as its source, it says that a copy that was set aside has rolled back. A
-/// server that reports the record without that cannot roll back.
-///
-/// Stalled and with no source, it says that a member of a lost shard has no room for tombstones.
 struct FillReport {
   HeapId heap = 0;
   ShardIndex shard = 0;
@@ -86,12 +83,18 @@ struct FillReport {
   ServerId source = 0;
   FillState state = FillState::kRunning;
 
-  /// Says that the server is reached through a proxy or a NAT, whose end looks like its own. It
-  /// names no heap.
-  static FillReport forwarded() { return {.state = FillState::kDone}; }
   bool operator==(const FillReport&) const = default;
   FARHEAP_NUMBERED_FIELDS(field<1>(heap), field<2>(shard), field<3>(since), field<4>(source),
                           field<5>(state))
+};
+
+/// Another server that this one has dialled, and never had an answer from at that address.
+struct UnreachedPeer {
+  ServerId server = 0;
+  bool reaches_others = true;  // Otherwise the fault may be this one's own.
+
+  bool operator==(const UnreachedPeer&) const = default;
+  FARHEAP_NUMBERED_FIELDS(field<1>(server), field<2>(reaches_others))
 };
 
 /// Sent every interval, and early (within about 10 ms) when a fill ends, an owner's last stream
@@ -108,9 +111,25 @@ struct Heartbeat {
   std::vector<HeapReport> heaps;
   /// Every fill, each time, until a record ends it.
   std::vector<FillReport> fills;
+  /// Every copy of which there is something to say, each time.
+  CopyReports copies;
+  std::vector<UnreachedPeer> unreached;
+  /// Tells this process from any other with the same disk, or a copy of it.
+  std::uint64_t run = 0;
+  /// It has started from its disk and awaits its `Briefing`, so every copy is unchecked.
+  bool is_restarting = false;
+  /// How many copies it had dropped before it made these reports. See `Allowance::counted_drops`.
+  std::uint64_t drop_count = 0;
+  /// It could not keep tombstones for much longer. The leader then waits for no absent server on
+  /// account of its shards, since erasures would soon have to wait too.
+  bool is_short_of_tombstone_room = false;
+  /// It is reached through a proxy or a NAT, whose end looks like its own.
+  bool is_forwarded = false;
   FARHEAP_MESSAGE(17, field<1>(used_bytes), field<2>(credit_bytes), field<3>(objects_read),
                   field<4>(objects_written), field<5>(repaired_bytes), field<6>(busy_percent),
-                  field<7>(heaps), field<8>(fills))
+                  field<7>(heaps), field<8>(fills), field<9>(copies), field<10>(unreached),
+                  field<11>(run), field<12>(is_restarting), field<13>(drop_count),
+                  field<14>(is_short_of_tombstone_room), field<15>(is_forwarded))
 };
 
 struct HeapLoad {
@@ -177,14 +196,23 @@ struct TenantAllowance {
 };
 
 /// A server grants credit only while used bytes plus credit stay within `limit_bytes`, and the same
-/// sum for a listed tenant within that tenant's. What lies between the limit and the capacity is
+/// sum for a listed tenant or heap within its own. What lies between the limit and the capacity is
 /// for repair. It replaces the last allowance. Before the first, the limit is the capacity.
 struct Allowance {
   std::uint64_t limit_bytes = 0;
   std::vector<TenantAllowance> tenants;
+  std::map<HeapId, std::uint64_t> heap_limit_bytes;
+  /// The owner epoch of each owner whose process has ended. Its credit lapses once it has no
+  /// connection.
+  std::map<HeapId, Epoch> ended_owners;
+  /// The `Heartbeat::drop_count` that these limits rest on, once they rest on any. A dropped copy
+  /// now lies elsewhere and its room must not be sold, so the server lowers them by its later
+  /// drops.
+  std::optional<std::uint64_t> counted_drops;
 
   bool operator==(const Allowance&) const = default;
-  FARHEAP_MESSAGE(20, field<1>(limit_bytes), field<2>(tenants))
+  FARHEAP_MESSAGE(20, field<1>(limit_bytes), field<2>(tenants), field<3>(heap_limit_bytes),
+                  field<4>(ended_owners), field<5>(counted_drops))
 };
 
 /// Asks for a walk, in slices, of a server's copy of one shard. `Digest` answers it.

@@ -103,7 +103,7 @@ class Connection {
   void set_handlers(Handlers handlers);
 
   /// Gives the frames to send in place of one, to a peer of that release.
-  using Translator = std::vector<std::string> (*)(std::string frame, Release peer);
+  using Translator = std::function<std::vector<std::string>(std::string frame, Release peer)>;
   /// Before any send. Frames then wait for the handshake, and each goes through `translator`.
   void translate_with(Translator translator);
 

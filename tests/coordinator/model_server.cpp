@@ -1,7 +1,5 @@
 #include "coordinator/model_server.hpp"
 
-#include "protocol/tombstone_note.hpp"
-
 #include <algorithm>
 
 #include "protocol/released_copy.hpp"
@@ -72,7 +70,8 @@ Heartbeat ModelServer::heartbeat(const ShardSizes& sizes,
   Heartbeat beat{.used_bytes = used_bytes(sizes) + overhead_bytes,
                  .credit_bytes = credit_bytes,
                  .busy_percent = busy_percent,
-                 .fills = notes};
+                 .unreached = unreached,
+                 .is_short_of_tombstone_room = !has_room_for_tombstones};
   for (const auto& [heap, holding] : holdings_) {
     const HeapRecord& record = records.at(heap);
     HeapReport report{heap, record.epoch, record.id, 0, {}, sees_owners, hears_owners};
@@ -87,11 +86,10 @@ Heartbeat ModelServer::heartbeat(const ShardSizes& sizes,
     }
     for (const ShardIndex shard : holding.shards) {
       if (has_room_for_tombstones || !record.shards[shard].lost) continue;
-      beat.fills.push_back({heap, shard, 0, 0, FillState::kStalled});
+      beat.copies[{heap, shard}].is_out_of_room = true;
     }
     if (told[heap] != report) beat.heaps.push_back(told[heap] = report);
   }
-  if (!has_room_for_tombstones) beat.fills.push_back(protocol::tombstone_note());
   return beat;
 }
 

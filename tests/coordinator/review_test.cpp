@@ -86,7 +86,7 @@ TEST_F(OneReview, AnUncheckedMemberOfAShardThatIsLostForGoodIsEmptiedSoThatWrite
   protocol::Shard shard{.epoch = 20, .members = {{ids[0], 7}, {ids[1], 15}}, .lost = true};
   shard.ousted = {{ids[2], 9, 20}, {ids[3], 9, 20}};
   shard = review(shard, [&](const Server& server, protocol::Heartbeat& beat) {
-    if (server.id() == ids[0]) beat.fills = {protocol::unchecked_note(1, 0)};
+    if (server.id() == ids[0]) beat.copies[{1, 0}].is_unchecked = true;
     return true;
   });
   EXPECT_GT(earliest_held(shard, ids[0]), 20U);

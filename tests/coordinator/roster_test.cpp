@@ -59,7 +59,7 @@ TEST_F(SharedAddress, TheEndOfALifelineIsNoProofThroughAProxy) {
   end_lifeline(kBystander, {});
   EXPECT_TRUE(dead(kBystander));
   join(kDead);
-  end_lifeline(kDead, {.fills = {protocol::FillReport::forwarded()}});
+  end_lifeline(kDead, {.is_forwarded = true});
   EXPECT_EQ(liveness(kDead), Liveness::kGone);
   EXPECT_FALSE(dead(kDead));
 }

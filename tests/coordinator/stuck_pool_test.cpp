@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "coordinator/model_pool.hpp"
-#include "protocol/unreached_note.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -12,7 +11,7 @@ using StuckPool = ModelPool;
 TEST_F(StuckPool, AServerThatOnlyTheLeaderReachesTakesNoCopysPlace) {
   start(3);
   const HeapId heap = open("a", 8 * kMiB);
-  for (ModelServer& peer : servers) peer.notes = {protocol::unreached_note(4)};
+  for (ModelServer& peer : servers) peer.unreached = {{.server = 4}};
   add_server();
   call("server.drain", {{"server", "server-1"}});
   const auto is_usable = [](const protocol::Member& one) {
@@ -26,14 +25,14 @@ TEST_F(StuckPool, AServerThatOnlyTheLeaderReachesTakesNoCopysPlace) {
   EXPECT_EQ(fewest, 2);
   EXPECT_FALSE(members(heap).contains(4));
   EXPECT_EQ(std::string(status().servers.back().state), "unreachable");
-  for (ModelServer& peer : servers) peer.notes.clear();
+  for (ModelServer& peer : servers) peer.unreached.clear();
   run_for(1s);
   EXPECT_EQ(status().servers_up, 4U);
 }
 
 TEST_F(StuckPool, AServerThatReachesNobodyCondemnsNobody) {
   start(3);
-  server(1).notes = {protocol::unreached_note(2), protocol::unreached_note(3)};
+  server(1).unreached = {{.server = 2}, {.server = 3}};
   run_for(10s);
   EXPECT_EQ(status().servers_up, 3U);
 }
@@ -170,10 +169,10 @@ TEST_F(StuckPool, AServerStaysUntilItHasReachedItsOnlyTwin) {
     });
     return granted;
   };
-  server(2).notes = {protocol::unreached_note(1, /*reaches_others=*/false)};
+  server(2).unreached = {{.server = 1, .reaches_others = false}};
   EXPECT_FALSE(is_let_go());
   EXPECT_FALSE(status().healthy());
-  server(2).notes.clear();
+  server(2).unreached.clear();
   EXPECT_TRUE(is_let_go());
 }
 
@@ -181,7 +180,7 @@ TEST_F(StuckPool, TheOnlyServerOfAnotherRackCondemnsNobodyWhileItReachesNobody) 
   for (const char* rack : {"a", "b", "b"}) add_server(rack);
   start(0);
   for (const ServerId id : {2, 3})
-    server(1).notes.push_back(protocol::unreached_note(id, /*reaches_others=*/false));
+    server(1).unreached.push_back({.server = id, .reaches_others = false});
   run_for(10s);
   EXPECT_EQ(status().servers_up, 3U);
 }
@@ -202,8 +201,8 @@ TEST_P(UnroutedNewcomers, DoNotOutvoteTheServersThatHoldTheData) {
     const ServerId newcomer = add_server();
     server(newcomer).fills = protocol::FillState::kRunning;
     for (const ServerId old : {1, 2, 3}) {
-      server(old).notes.push_back(protocol::unreached_note(newcomer));
-      server(newcomer).notes.push_back(protocol::unreached_note(old));
+      server(old).unreached.push_back({.server = newcomer});
+      server(newcomer).unreached.push_back({.server = old});
     }
   }
   run_for(10s);
@@ -246,7 +245,7 @@ TEST_F(StuckPool, AnEmptyNewcomerThatReachesNobodyDoesNotCondemnTheLastServer) {
   open("a", kMiB);
   run_for(1s);
   ModelServer& newcomer = server(restart(2));
-  newcomer.notes = {protocol::unreached_note(1, /*reaches_others=*/false)};
+  newcomer.unreached = {{.server = 1, .reaches_others = false}};
   newcomer.fills = protocol::FillState::kStalled;
   run_for(10s);
   EXPECT_EQ(status().servers.front().state, "up");
@@ -259,7 +258,7 @@ TEST_F(StuckPool, TwoLargeServersWithNoRouteCondemnNoRackThatHasACopyOfEverythin
     server(large).overhead_bytes = 200 * kMiB;
     for (const ServerId id : {6, 7, 8, 9}) {
       server(id).overhead_bytes = 100 * kMiB;
-      server(large).notes.push_back(protocol::unreached_note(id));
+      server(large).unreached.push_back({.server = id});
     }
   }
   run_for(10s);
@@ -271,7 +270,7 @@ TEST_F(StuckPool, OneLargeServerWithNoRouteCondemnsNoRack) {
   for (const char* rack : {"a", "a", "b", "b", "b"}) add_server(rack);
   start(0);
   server(1).overhead_bytes = kGiB;
-  for (const ServerId id : {4, 5, 6}) server(1).notes.push_back(protocol::unreached_note(id));
+  for (const ServerId id : {4, 5, 6}) server(1).unreached.push_back({.server = id});
   run_for(10s);
   EXPECT_EQ(status().servers_up, 6U);
 }

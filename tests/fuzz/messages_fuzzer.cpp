@@ -24,7 +24,7 @@ void fuzz(std::string_view input) {
   if (const auto message = protocol::decode_control(input)) {
     const std::string frame = protocol::encode_control(*message);
     FARHEAP_CHECK(protocol::encode_control(protocol::decode_control(frame).value()) == frame);
-    for (const std::string& old : protocol::translate_control(frame, kRelease06)) {
+    for (const std::string& old : protocol::ControlTranslator()(frame, kRelease06)) {
       FARHEAP_CHECK(protocol::decode_control(old).has_value());
     }
   }

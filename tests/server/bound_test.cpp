@@ -9,7 +9,6 @@
 #include "cluster/scratch.hpp"
 #include "farheap/errors.hpp"
 #include "protocol/seen_note.hpp"
-#include "protocol/tombstone_note.hpp"
 #include "server/machine_memory.hpp"
 #include "server/replica_fixture.hpp"
 #include "server/store_fixture.hpp"
@@ -140,7 +139,7 @@ TEST_F(Bound, TombstonesLeaveHalfOfTheRoomToOthers) {
   write_until_refused(owner, true,
                       [](std::uint64_t number) { return Change{long_key(number), std::nullopt}; });
   EXPECT_LT(used_bytes(1), kCapacityBytes / 2 + kMiB / 2);
-  EXPECT_EQ(fill_state(1), std::nullopt);
+  EXPECT_EQ(copy_report(1), protocol::CopyReport{});
 
   ++record.owner_epoch;
   publish({1});
@@ -153,8 +152,7 @@ TEST_F(Bound, TheLeaderHearsOfTombstonesBeforeAnErasureIsRefused) {
   TestOwner owner = owner_at(1);
   std::uint64_t first_noted = 0;
   const std::uint64_t end = write_until_refused(owner, true, [&](std::uint64_t number) {
-    const auto notes = server(1).reporter.full_heartbeat().fills;
-    if (std::ranges::count(notes, protocol::tombstone_note()) == 0) first_noted = number + 1;
+    if (!server(1).reporter.full_heartbeat().is_short_of_tombstone_room) first_noted = number + 1;
     return Change{long_key(number), std::nullopt};
   });
   EXPECT_GT(first_noted, end / 4);
@@ -197,12 +195,12 @@ TEST_F(Bound, ALostShardSaysWhenTombstonesChokeItAndForgetsThemOnceNoCopyCanRetu
   TestOwner owner = owner_at(3);
   const std::uint64_t end = write_until_refused(
       owner, true, [](std::uint64_t number) { return Change{long_key(number), std::nullopt}; });
-  EXPECT_EQ(fill_state(3), protocol::FillState::kStalled);
+  EXPECT_TRUE(copy_report(3).is_out_of_room);
   shard().ousted.clear();
   publish();
   EXPECT_EQ(owner.write(end + 500, {{"k", "v"}}, end + 499), DataStatus::kOk);
   EXPECT_EQ(tombstones(3), 0U);
-  EXPECT_EQ(fill_state(3), std::nullopt);
+  EXPECT_EQ(copy_report(3), protocol::CopyReport{});
 }
 
 TEST_F(Bound, ADestroyedHeapLeavesOnlyItsRecord) {

@@ -1,5 +1,4 @@
 // Credit, quotas and a full server.
-#include "protocol/drop_note.hpp"
 #include "protocol/journal_footprint.hpp"
 #include "server/replica_fixture.hpp"
 
@@ -63,7 +62,7 @@ TEST_F(Credit, NeverExceedsTheAllowanceAndLapsesAtACloseOrAnOpen) {
 TEST_F(Credit, IsNotSoldFromTheRoomOfADropThatTheAllowanceHasNotCounted) {
   const auto allow = [this](std::uint64_t counted_drops) {
     server(1).replica.on_control(
-        protocol::Allowance{100'000, {{std::string(protocol::kCountedDropsName), counted_drops}}});
+        protocol::Allowance{.limit_bytes = 100'000, .counted_drops = counted_drops});
   };
   allow(0);
   ASSERT_EQ(owner_at(1).write(1, {{"k", std::string(90'000, 'v')}}), DataStatus::kOk);
@@ -76,8 +75,7 @@ TEST_F(Credit, IsNotSoldFromTheRoomOfADropThatTheAllowanceHasNotCounted) {
   EXPECT_LT(ask(rival, 50'000, 50'000).balance.credit_bytes, 10'000U);
   allow(0);
   EXPECT_LT(ask(rival, 50'000, 50'000).balance.credit_bytes, 10'000U);
-  const auto notes = server(1).reporter.heartbeat({}).fills;
-  EXPECT_EQ(std::ranges::count(notes, protocol::drop_note(1)), 1);
+  EXPECT_EQ(server(1).reporter.heartbeat({}).drop_count, 1U);
   allow(1);
   EXPECT_EQ(ask(rival, 50'000, 50'000).balance.credit_bytes, 50'000U);
 }

@@ -30,7 +30,8 @@ class Drop : public ReplicaTest {
         {2, 0, record.epoch + 1, protocol::OustedCopy::State::kSetAside, {1, cutoff}}};
     set_members({{1}, filling(3, 0)});
     publish();
-    return fill_state(2) == protocol::FillState::kDone;
+    const auto rollback = copy_report(2).rollback;
+    return rollback && rollback->is_whole;
   }
   /// Makes the target a complete member beside the source.
   void repair(protocol::ServerId target, protocol::ServerId source) {
@@ -45,14 +46,15 @@ class Drop : public ReplicaTest {
     publish();
   }
   /// Rolls the third server's copy back, and makes it a member again.
-  void take_back(std::uint64_t cutoff, protocol::FillState report = protocol::FillState::kDone) {
+  void take_back(std::uint64_t cutoff) {
     EXPECT_NE(owner_at(3).read("7"), "old");
     const protocol::ServerId other = shard().members.front().server;
     shard().ousted = {
         {3, 0, record.epoch + 1, protocol::OustedCopy::State::kSetAside, {1, cutoff}}};
     set_members({{other}, filling(2, 0)});
     publish();
-    ASSERT_EQ(fill_state(3), report);
+    const auto rollback = copy_report(3).rollback;
+    ASSERT_TRUE(rollback && rollback->is_whole);
     shard().ousted.clear();
     set_members({{other}, {3}});
     publish();

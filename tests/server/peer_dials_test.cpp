@@ -5,7 +5,6 @@
 
 #include "cluster/scratch.hpp"
 #include "protocol/data_messages.hpp"
-#include "protocol/unreached_note.hpp"
 #include "transport/listener.hpp"
 
 namespace farheap::server {
@@ -33,23 +32,21 @@ TEST(PeerDialsTest, ListsAServerUntilItHasAnsweredAtItsAddress) {
   PeerDials dials(loop, keyring, 1);
   dials.follow({{1, address}, {2, address}, {3, address}});
   Instant now = Clock::now();
-  const auto comes_to_say = [&](const std::vector<protocol::FillReport>& notes) {
+  const auto comes_to_say = [&](const std::vector<protocol::UnreachedPeer>& unreached) {
     for (const Instant end = Clock::now() + std::chrono::seconds(60); Clock::now() < end;) {
       dials.tick(now);
       loop.run_once(std::chrono::milliseconds(10));
-      protocol::Heartbeat beat;
-      dials.add_notes(beat);
-      if (beat.fills == notes) return true;
+      if (dials.unreached() == unreached) return true;
     }
     return false;
   };
-  EXPECT_TRUE(comes_to_say({protocol::unreached_note(3)}));
+  EXPECT_TRUE(comes_to_say({{.server = 3}}));
   // It blames nobody while it reaches nobody.
   listening = 0;
   now += std::chrono::seconds(3);
-  EXPECT_TRUE(comes_to_say({protocol::unreached_note(3, /*reaches_others=*/false)}));
+  EXPECT_TRUE(comes_to_say({{.server = 3, .reaches_others = false}}));
   listening = 2;
-  EXPECT_TRUE(comes_to_say({protocol::unreached_note(3)}));
+  EXPECT_TRUE(comes_to_say({{.server = 3}}));
   listening = 3;
   EXPECT_TRUE(comes_to_say({}));
 }

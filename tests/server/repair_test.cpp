@@ -43,6 +43,7 @@ class Repair : public ReplicaTest {
     shard().ousted.clear();
     publish();
     EXPECT_EQ(fill_state(id), std::nullopt);
+    EXPECT_EQ(copy_report(id), protocol::CopyReport{});
     TestOwner owner = owner_at(id);
     for (std::uint64_t key = 0; key < kKeys; ++key) {
       ASSERT_EQ(owner.read(std::to_string(key), container_of(key)), model_[key]) << key;

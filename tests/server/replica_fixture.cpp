@@ -169,6 +169,10 @@ std::uint64_t ReplicaTest::tombstones(protocol::ServerId id) {
   return table != nullptr ? table->tombstone_count() : 0;
 }
 
+protocol::CopyReport ReplicaTest::copy_report(protocol::ServerId id) {
+  return server(id).reporter.heartbeat(now_).copies[{record.heap, 0}];
+}
+
 std::optional<protocol::FillState> ReplicaTest::fill_state(protocol::ServerId id) {
   const auto fills = server(id).reporter.heartbeat(now_).fills;
   const auto first = std::ranges::find(fills, record.heap, &protocol::FillReport::heap);

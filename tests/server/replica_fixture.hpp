@@ -99,6 +99,8 @@ class ReplicaTest : public testing::Test {
   std::uint64_t used_bytes(protocol::ServerId id);
   std::uint64_t tombstones(protocol::ServerId id);
   std::optional<protocol::FillState> fill_state(protocol::ServerId id);
+  /// Of the first shard.
+  protocol::CopyReport copy_report(protocol::ServerId id);
 
   protocol::Shard& shard() { return record.shards.front(); }
   /// Makes the edited record the next version, and gives it to the servers.

@@ -104,7 +104,7 @@ TEST_F(ServerTest, SaysWhetherItsAdvertisedAddressIsItsOwnSocket) {
     const auto on_frame = [&](std::string_view frame) {
       const protocol::ControlMessage message = protocol::decode_control(frame).value();
       if (const auto* beat = std::get_if<protocol::Heartbeat>(&message)) {
-        forwarded = std::ranges::count(beat->fills, protocol::FillReport::forwarded()) > 0;
+        forwarded = beat->is_forwarded;
         loop.stop();
       }
     };

@@ -51,7 +51,7 @@ void SnapshotDriver::dial(LinkId link, const std::string& address) {
 void SnapshotDriver::dial_coordinator(LinkId link, const std::string& address) {
   dial(link, address);
   if (const auto found = links_.find(link); found != links_.end()) {
-    found->second->translate_with(protocol::translate_control);
+    found->second->translate_with(protocol::ControlTranslator());
   }
 }
 

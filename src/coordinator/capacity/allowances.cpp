@@ -9,8 +9,6 @@
 #include "base/units.hpp"
 #include "coordinator/heaps/imports.hpp"
 #include "coordinator/placement/packing.hpp"
-#include "protocol/drop_note.hpp"
-#include "protocol/heap_allowance.hpp"
 #include "protocol/unfinished_name.hpp"
 
 namespace farheap::coordinator {
@@ -144,8 +142,7 @@ void Allowances::divide_pool() {
   std::vector<Ration::Demand> demands;
   for (const Server* server : counted_servers(pool_.roster)) {
     demands.push_back({server->id(), server->committed_bytes(), room_on(*server)});
-    if (const protocol::FillReport* note = server->note_on(0, 0, protocol::kDropNoteSource))
-      accounts_[server->id()].counted_drops = note->since;
+    accounts_[server->id()].counted_drops = server->latest.drop_count;
   }
   const PendingBytes pending = measure_pending(pool_);
   moving_ = pending.outgoing > 0;
@@ -242,15 +239,13 @@ void Allowances::send_allowance(const Server& server) {
     if (const auto* tenant = std::get_if<std::string>(&scope)) {
       allowance.tenants.push_back({*tenant, limit});
     } else if (accounts_[server.id()].find(scope) != nullptr) {
-      allowance.tenants.push_back({protocol::allowance_name(std::get<HeapId>(scope)), limit});
+      allowance.heap_limit_bytes[std::get<HeapId>(scope)] = limit;
     }
   }
   for (const auto& [heap, epoch] : ended_owners_) {
-    if (server.assigned.copies_by_heap.contains(heap))
-      allowance.tenants.push_back({protocol::ended_owner_name(heap), epoch});
+    if (server.assigned.copies_by_heap.contains(heap)) allowance.ended_owners[heap] = epoch;
   }
-  if (const auto drops = accounts_[server.id()].counted_drops)
-    allowance.tenants.push_back({std::string(protocol::kCountedDropsName), *drops});
+  allowance.counted_drops = accounts_[server.id()].counted_drops;
   accounts_[server.id()].left_bytes = excess(allowance.limit_bytes, server.committed_bytes());
   std::optional<protocol::Allowance>& sent = accounts_[server.id()].sent;
   if (sent == allowance) return;

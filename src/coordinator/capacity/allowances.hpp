@@ -75,7 +75,7 @@ class Allowances {
     std::map<std::string, Usage> tenants;
     std::optional<protocol::Allowance> sent;
     std::uint64_t left_bytes = 0;                // Of the allowance, at the last round.
-    std::optional<std::uint64_t> counted_drops;  // By that round. A server of 0.5 reports none.
+    std::optional<std::uint64_t> counted_drops;  // By that round.
     Instant dropping_until;  // Till then, its released copies are taken to be gone.
 
     const Usage* find(const Scope& scope) const;

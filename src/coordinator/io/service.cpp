@@ -123,19 +123,20 @@ class Service::Driver {
 
   void accept(std::unique_ptr<Connection> connection) {
     const LinkId link = ++last_link_;
-    connection->translate_with(protocol::translate_control);
+    connection->translate_with(protocol::ControlTranslator());
     machine_.link_opened(link, connection->identity().tenant);
-    connection->set_handlers({.on_frame = [this, link](auto frame) { receive(link, frame); },
-                              .on_close =
-                                  [this, link](const transport::CloseReason& reason) {
-                                    if (reason.orderly) machine_.host_closed(link);
-                                    drop(link);
-                                  }});
+    connection->set_handlers(
+        {.on_frame = [this, link, decoder = protocol::ControlDecoder()](
+                         auto frame) mutable { receive(link, decoder.decode(frame)); },
+         .on_close =
+             [this, link](const transport::CloseReason& reason) {
+               if (reason.orderly) machine_.host_closed(link);
+               drop(link);
+             }});
     links_[link] = std::move(connection);
   }
 
-  void receive(LinkId link, std::string_view frame) {
-    auto message = protocol::decode_control(frame);
+  void receive(LinkId link, std::optional<protocol::ControlMessage> message) {
     if (!message) {
       peer_log_.warn("a malformed message came from " + links_.at(link)->peer().to_string());
       drop(link);

@@ -9,7 +9,6 @@
 #include "coordinator/state/cover.hpp"
 #include "coordinator/state/spans.hpp"
 #include "protocol/released_copy.hpp"
-#include "protocol/tombstone_note.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -68,7 +67,7 @@ bool awaits_return(Pool& pool, const Heap& heap, ShardIndex index, const protoco
   };
   if (std::ranges::any_of(shard.members, is_being_drained)) return false;
   const auto is_short_of_room = [&](const protocol::Member& member) {
-    return pool.roster.at(member.server).note_on(0, 0, protocol::kTombstoneNoteSource) != nullptr;
+    return pool.roster.at(member.server).latest.is_short_of_tombstone_room;
   };
   for (const protocol::OustedCopy& copy : shard.ousted) {
     Server& server = pool.roster.at(copy.server);

@@ -9,11 +9,8 @@
 #include "coordinator/repair/restarts.hpp"
 #include "coordinator/repair/twin_checks.hpp"
 #include "coordinator/state/spans.hpp"
-#include "protocol/idle_note.hpp"
 #include "protocol/released_copy.hpp"
 #include "protocol/returned_copy.hpp"
-#include "protocol/rollback_note.hpp"
-#include "protocol/tombstone_note.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -85,8 +82,8 @@ bool KeptCopies::is_current(ServerId id) const {
   return report != nullptr && report->epoch >= shard_.epoch;
 }
 
-const protocol::FillReport* KeptCopies::report_from(ServerId id, ServerId source) const {
-  return server(id).note_on(heap_.id(), index_, source);
+const protocol::CopyReport& KeptCopies::report_from(ServerId id) const {
+  return server(id).copy_report(heap_.id(), index_);
 }
 
 bool KeptCopies::is_listed_by(ServerId id) const {
@@ -99,8 +96,8 @@ bool KeptCopies::keeps_its_copy(ServerId id) const { return is_current(id) && is
 
 bool KeptCopies::is_vouched_for(const OustedCopy& copy) const {
   return std::ranges::any_of(shard_.members, [&](const Member& member) {
-    const protocol::FillReport* note = report_from(member.server, protocol::kIdleNoteSource);
-    return note != nullptr && note->since <= copy.until && is_current(member.server);
+    const Epoch since = report_from(member.server).idle_since;
+    return since != 0 && since <= copy.until && is_current(member.server);
   });
 }
 
@@ -135,8 +132,8 @@ void KeptCopies::hear_holders() {
 
 void KeptCopies::hear_set_aside(const OustedCopy& copy) {
   if (!is_current(copy.server)) return;
-  const protocol::FillReport* rollback = rollback_of(copy.server);
-  if (rollback == nullptr) {
+  const auto& rollback = report_from(copy.server).rollback;
+  if (!rollback) {
     pool_.actions.events.push_back(fmt::format(
         "server {} cannot take back unsaved writes to shard {} of heap {}, so its copy goes",
         server(copy.server).about.address, index_, hex_id(heap_.id())));
@@ -145,7 +142,7 @@ void KeptCopies::hear_set_aside(const OustedCopy& copy) {
     return;
   }
   // A copy that lacks some values is the last resort, or it could displace one that has them.
-  if (rollback->state == protocol::FillState::kDone || is_last_resort(copy.server)) {
+  if (rollback->is_whole || is_last_resort(copy.server)) {
     mark(copy.server, OustedCopy::State::kRolledBack, copy.cutoff);
   }
 }
@@ -247,7 +244,7 @@ void KeptCopies::drop_covered_spans() {
 // A repair from a complete member needs no tombstones but for the copies that it has replaced.
 void KeptCopies::drop_for_tombstones() {
   const auto is_short_of_room = [&](const Member& member) {
-    return server(member.server).note_on(0, 0, protocol::kTombstoneNoteSource) != nullptr;
+    return server(member.server).latest.is_short_of_tombstone_room;
   };
   if (shard_.lost || has_returned_copies(shard_) ||
       std::ranges::none_of(shard_.members, is_short_of_room)) {
@@ -263,9 +260,7 @@ void KeptCopies::drop_for_tombstones() {
 // the last copy, so only an operator who has been told of that ends the wait.
 void KeptCopies::give_up_for_good() {
   const auto is_out_of_room = [&](const Member& member) {
-    const protocol::FillReport* report = report_from(member.server, 0);
-    return report != nullptr && report->state == protocol::FillState::kStalled &&
-           is_current(member.server);
+    return report_from(member.server).is_out_of_room && is_current(member.server);
   };
   if (!shard_.lost || shard_.ousted.empty() ||
       std::ranges::none_of(shard_.members, is_out_of_room)) {
@@ -305,8 +300,8 @@ void KeptCopies::make_way(ServerId leaver, const ServerTest& admit) {
   if (heir == shard_.members.end() || cover_.is_being_mended()) return;
   for (const OustedCopy& copy : protocol::OustedCopies(shard_.ousted)) {
     if (copy.state != OustedCopy::State::kSetAside || !server(copy.server).audible) continue;
-    const protocol::FillReport* rollback = rollback_of(copy.server);
-    const bool lacks_values = rollback != nullptr && rollback->state != protocol::FillState::kDone;
+    const auto& rollback = report_from(copy.server).rollback;
+    const bool lacks_values = rollback && !rollback->is_whole;
     const bool stays_recalled =
         is_recalled(copy) && keeps_its_copy(copy.server) && server(copy.server).takes_shards();
     if ((!lacks_values && !stays_recalled) || !is_current(copy.server) ||
@@ -317,7 +312,7 @@ void KeptCopies::make_way(ServerId leaver, const ServerTest& admit) {
     const protocol::OustedCopies unmarked = shard_.ousted;
     if (lacks_values) {
       mark(copy.server, OustedCopy::State::kRolledBack, copy.cutoff);
-    } else if (rollback != nullptr && protocol::is_level_for(*rollback, heap_.record.owner_epoch)) {
+    } else if (rollback && rollback->level_through >= heap_.record.owner_epoch) {
       mark(copy.server, OustedCopy::State::kAsOusted, {});
     }
     if (admit(copy.server)) return;

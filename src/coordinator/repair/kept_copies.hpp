@@ -54,8 +54,7 @@ class KeptCopies {
   bool is_vouched_for(const protocol::OustedCopy& copy) const;
   /// Whether the copy may exist, and have missed no write.
   bool may_be_whole(const protocol::OustedCopy& copy) const;
-  const protocol::FillReport* report_from(ServerId id, ServerId source) const;
-  const protocol::FillReport* rollback_of(ServerId id) const { return report_from(id, id); }
+  const protocol::CopyReport& report_from(ServerId id) const;
   void hear_set_aside(const protocol::OustedCopy& copy);
   void hear_released(const protocol::OustedCopy& copy);
   void follow_mends();

@@ -129,8 +129,7 @@ void waive_check(Pool& pool, Heap& heap, ShardIndex index) {
                             waiver = protocol::WaiveCheck{heap.id(), index, shard.epoch}] {
     for (const ServerId id : holders) {
       const Server* holder = pool.roster.find(id);
-      if (holder != nullptr &&
-          holder->note_on(waiver.heap, waiver.shard, protocol::kUncheckedNoteSource) != nullptr) {
+      if (holder != nullptr && holder->copy_report(waiver.heap, waiver.shard).is_unchecked) {
         pool.actions.send(holder->link, waiver);
       }
     }

@@ -7,19 +7,13 @@
 
 namespace farheap::coordinator {
 
-std::uint64_t run_in(std::span<const protocol::FillReport> notes) {
-  const auto note =
-      std::ranges::find(notes, protocol::kRunNoteSource, &protocol::FillReport::source);
-  return note != notes.end() ? note->since : 0;
-}
-
 void BriefedRuns::learn_from(const protocol::Roll& roll, Roster& roster) {
   const Listed own = std::exchange(
       listed_,
       protocol::decode<Listed>(roll.attached(protocol::Roll::kBriefedRuns)).value_or(Listed{}));
   for (const auto& [id, run] : own.runs) {
     const Server* server = roster.find(id);
-    if (server != nullptr && server->restarting && run_in(server->fills_of(0, 0)) == run)
+    if (server != nullptr && server->restarting && server->latest.run == run)
       listed_.runs[id] = run;
   }
 }
@@ -27,7 +21,7 @@ void BriefedRuns::learn_from(const protocol::Roll& roll, Roster& roster) {
 void BriefedRuns::note_briefing(const Server& server) {
   const bool is_first_start = seen_.insert(server.id()).second && server.heaps.empty() &&
                               server.assigned.copies == 0 && !listed_.runs.contains(server.id());
-  if (!is_first_start) listed_.runs[server.id()] = run_in(server.fills_of(0, 0));
+  if (!is_first_start) listed_.runs[server.id()] = server.latest.run;
 }
 
 void BriefedRuns::update(Roster& roster) {

@@ -5,15 +5,11 @@
 #include <cstdint>
 #include <map>
 #include <set>
-#include <span>
 
 #include "coordinator/state/roster.hpp"
 #include "protocol/roll.hpp"
 
 namespace farheap::coordinator {
-
-/// Of the process that has sent these notes, or zero if it does not say.
-std::uint64_t run_in(std::span<const protocol::FillReport> notes);
 
 class BriefedRuns {
  public:

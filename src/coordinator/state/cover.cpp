@@ -4,7 +4,6 @@
 
 #include "coordinator/state/pool.hpp"
 #include "coordinator/state/spans.hpp"
-#include "protocol/damage_note.hpp"
 #include "protocol/released_copy.hpp"
 
 namespace farheap::coordinator {
@@ -49,7 +48,7 @@ bool Cover::spans_domains() const {
 }
 
 bool Cover::reports_damage(ServerId id) const {
-  return server(id).note_on(heap_.id(), index_, protocol::kDamageNoteSource) != nullptr;
+  return server(id).copy_report(heap_.id(), index_).awaits_mend;
 }
 
 bool Cover::awaits_mend() const {
@@ -84,7 +83,7 @@ bool Cover::has_nothing_to_give(ServerId holder) const {
   const Server& owner = server(holder);
   // Its server has erased a set-aside copy, or cannot roll it back, unless it says otherwise.
   const bool is_disowned = heap_.record.shards[index_].is_set_aside(holder) && owner.reported &&
-                           owner.note_on(heap_.id(), index_, holder) == nullptr;
+                           !owner.copy_report(heap_.id(), index_).rollback;
   return !owner.may_return() || lacks_copy(owner, heap_, index_) || is_disowned;
 }
 

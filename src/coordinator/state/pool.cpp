@@ -75,20 +75,18 @@ bool Pool::confirmed(const Heap& heap) const {
 }
 
 bool lacks_copy(const Server& server, const Heap& heap, ShardIndex index) {
-  const protocol::FillReport* note = server.note_on(heap.id(), index, protocol::kMissingNoteSource);
-  return note != nullptr && earliest_held(heap.record.shards[index], server.id()) <= note->since;
+  const auto& missing = server.copy_report(heap.id(), index).missing;
+  return missing && earliest_held(heap.record.shards[index], server.id()) <= missing->since;
 }
 
 bool may_load_copy(const Server& server, const Heap& heap, ShardIndex index) {
-  return lacks_copy(server, heap, index) &&
-         server.note_on(heap.id(), index, protocol::kMissingNoteSource)->state ==
-             protocol::FillState::kStalled;
+  const auto& missing = server.copy_report(heap.id(), index).missing;
+  return missing && missing->may_load && lacks_copy(server, heap, index);
 }
 
 bool doubts_copy(const Server& server, const Heap& heap, ShardIndex index) {
-  return server.has_disk() &&
-         (server.restarting || lacks_copy(server, heap, index) ||
-          server.note_on(heap.id(), index, protocol::kUncheckedNoteSource) != nullptr);
+  return server.has_disk() && (server.restarting || lacks_copy(server, heap, index) ||
+                               server.copy_report(heap.id(), index).is_unchecked);
 }
 
 bool contradicts(const Server& server, const HeapRecord& record) {

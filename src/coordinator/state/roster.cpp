@@ -6,8 +6,6 @@
 #include <utility>
 
 #include "base/units.hpp"
-#include "protocol/span_note.hpp"
-#include "protocol/unreached_note.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -72,16 +70,14 @@ std::span<const protocol::FillReport> Server::fills_of(HeapId heap,
   return std::ranges::equal_range(fills_by_shard, std::pair(heap, shard), {}, shard_named_in);
 }
 
-const protocol::FillReport* Server::note_on(HeapId heap, protocol::ShardIndex shard,
-                                            ServerId source) const {
-  const auto fills = fills_of(heap, shard);
-  const auto found = std::ranges::find(fills, source, &protocol::FillReport::source);
-  return found == fills.end() ? nullptr : &*found;
+const protocol::CopyReport& Server::copy_report(HeapId heap, protocol::ShardIndex shard) const {
+  static constexpr protocol::CopyReport kNothingToSay;
+  const auto found = latest.copies.find({heap, shard});
+  return found != latest.copies.end() ? found->second : kNothingToSay;
 }
 
 protocol::Epoch Server::recorded_since(HeapId heap, protocol::ShardIndex shard) const {
-  const protocol::FillReport* note = note_on(heap, shard, protocol::kSpanNoteSource);
-  return note != nullptr ? note->since : 0;
+  return copy_report(heap, shard).recorded_since;
 }
 
 std::uint64_t Server::credit_per_shard(HeapId heap) const {
@@ -161,11 +157,10 @@ void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant no
 }
 
 void Roster::note_restart(Server& server, Instant now) {
-  server.restarting = server.note_on(0, 0, protocol::kUncheckedNoteSource) != nullptr;
+  server.restarting = server.latest.is_restarting;
   server.has_doubts =
-      std::ranges::any_of(server.latest.fills, [](const protocol::FillReport& note) {
-        return note.source == protocol::kUncheckedNoteSource ||
-               note.source == protocol::kMissingNoteSource;
+      server.restarting || std::ranges::any_of(server.latest.copies, [](const auto& entry) {
+        return entry.second.is_unchecked || entry.second.missing;
       });
   if (server.reported) return;
   // The link may have missed a restart. A server that still wants to stop asks again.
@@ -250,10 +245,9 @@ void Roster::count_peers_dials(Instant now) {
   std::map<ServerId, std::set<ServerId>> failed_by_target;
   std::map<ServerId, std::set<ServerId>> blamers_by_target;
   for (const auto& [id, peer] : servers_) {
-    for (const protocol::FillReport& note : peer.fills_of(0, 0)) {
-      if (note.source != protocol::kUnreachedNoteSource) continue;
-      failed_by_target[note.since].insert(id);
-      if (note == protocol::unreached_note(note.since)) blamers_by_target[note.since].insert(id);
+    for (const protocol::UnreachedPeer& target : peer.latest.unreached) {
+      failed_by_target[target.server].insert(id);
+      if (target.reaches_others) blamers_by_target[target.server].insert(id);
     }
   }
   // Of two groups that cannot reach each other, the one with less data must give way.
@@ -339,7 +333,7 @@ void Roster::judge_address(Server& server, Instant now) {
 }
 
 void Roster::note_ended(Server& server, Instant now) {
-  if (std::ranges::count(server.latest.fills, protocol::FillReport::forwarded()) > 0) return;
+  if (server.latest.is_forwarded) return;
   server.ended_at = now;
   server.audible = false;
   changes_.push_back(server.id());

@@ -170,11 +170,10 @@ struct Server {
   bool shares_domain(const Server& other) const;
   const protocol::HeapReport* report_on(HeapId heap) const;
   std::span<const protocol::FillReport> fills_of(HeapId heap, protocol::ShardIndex shard) const;
-  /// How far back a fill that is done may take its span (protocol/span_note.hpp).
+  /// How far back a fill that is done may take its span (`CopyReport::recorded_since`).
   protocol::Epoch recorded_since(HeapId heap, protocol::ShardIndex shard) const;
-  /// The one of those that names this source, or null.
-  const protocol::FillReport* note_on(HeapId heap, protocol::ShardIndex shard,
-                                      ServerId source) const;
+  /// By its last heartbeat. If that said nothing of the copy, every field has its default.
+  const protocol::CopyReport& copy_report(HeapId heap, protocol::ShardIndex shard) const;
   std::uint64_t credit_per_shard(HeapId heap) const;
   std::uint64_t bytes_in(HeapId heap, protocol::ShardIndex shard) const;
 };

@@ -55,7 +55,7 @@ protocol::ServerId best_source(const protocol::Shard& shard, const protocol::Mem
                                const ServerTest& usable);
 
 /// Extends a member's span by its source's as of `epoch`, if the report is about the fill under
-/// way. `recorded_since` is where the span starts by its disk's word (protocol/span_note.hpp).
+/// way. `recorded_since` is where the span starts by its disk's word.
 void finish_fill(protocol::Shard& shard, protocol::ServerId server, protocol::Epoch since,
                  protocol::ServerId source, protocol::Epoch epoch,
                  protocol::Epoch recorded_since = 0);

@@ -1,5 +1,8 @@
 #include "protocol/compat/release_0_6.hpp"
 
+#include <fmt/core.h>
+
+#include <charconv>
 #include <tuple>
 #include <type_traits>
 #include <utility>
@@ -75,26 +78,158 @@ using OldMessage =
 template <class Message>
 concept IsUnchanged = requires(OldMessage old) { old.emplace<Message>(); };
 
-template <class Message>
-std::optional<ControlMessage> from_old(Message message) {
-  return message;
+// In a heartbeat of 0.6, all other news is a fill report from a source that no server has.
+constexpr ServerId kIdleNoteSource = UINT64_MAX;
+constexpr ServerId kDamageNoteSource = UINT64_MAX - 1;
+constexpr ServerId kReleaseNoteSource = UINT64_MAX - 2;  // Only a leader of 0.4 read it.
+constexpr ServerId kUncheckedNoteSource = UINT64_MAX - 3;
+constexpr ServerId kMissingNoteSource = UINT64_MAX - 4;
+constexpr ServerId kTombstoneNoteSource = UINT64_MAX - 5;
+constexpr ServerId kSpanNoteSource = UINT64_MAX - 6;
+constexpr ServerId kUnreachedNoteSource = UINT64_MAX - 16;
+constexpr ServerId kDropNoteSource = UINT64_MAX - 24;
+constexpr ServerId kRunNoteSource = UINT64_MAX - 32;
+
+void read_servers_note(const FillReport& note, Heartbeat& beat) {
+  if (note.source == kUncheckedNoteSource) beat.is_restarting = true;
+  if (note.source == kTombstoneNoteSource) beat.is_short_of_tombstone_room = true;
+  if (note.source == kDropNoteSource) beat.drop_count = note.since;
+  if (note.source == kRunNoteSource) beat.run = note.since;
+  if (note.source == kUnreachedNoteSource) {
+    beat.unreached.push_back({note.since, note.state == FillState::kRunning});
+  }
+  if (note.source == 0) beat.is_forwarded = true;
 }
 
-std::optional<ControlMessage> from_old(Retired /*message*/) { return std::nullopt; }
-
-std::optional<ControlMessage> from_old(Join join) {
-  join.release = kRelease06;
-  return join;
-}
-
-template <class Message>
-std::vector<OldMessage> to_old(const Message& message) {
-  if constexpr (IsUnchanged<Message>) {
-    return {message};
-  } else {
-    return {};
+void read_shards_note(const FillReport& note, ServerId sender, Heartbeat& beat) {
+  const auto copy = [&]() -> CopyReport& { return beat.copies[{note.heap, note.shard}]; };
+  if (note.source == kIdleNoteSource) {
+    copy().idle_since = note.since;
+  } else if (note.source == kDamageNoteSource) {
+    copy().awaits_mend = true;
+  } else if (note.source == kUncheckedNoteSource) {
+    copy().is_unchecked = true;
+  } else if (note.source == kMissingNoteSource) {
+    copy().missing = {.since = note.since, .may_load = note.state == FillState::kStalled};
+  } else if (note.source == kSpanNoteSource) {
+    copy().recorded_since = note.since;
+  } else if (note.source == 0) {
+    copy().is_out_of_room = note.state == FillState::kStalled;
+  } else if (note.source == sender) {
+    copy().rollback = {.is_whole = note.state == FillState::kDone, .level_through = note.since};
+  } else if (note.source != kReleaseNoteSource) {
+    beat.fills.push_back(note);
   }
 }
+
+Heartbeat without_notes(Heartbeat beat, ServerId sender) {
+  for (const FillReport& note : std::exchange(beat.fills, {})) {
+    note.heap == 0 ? read_servers_note(note, beat) : read_shards_note(note, sender, beat);
+  }
+  return beat;
+}
+
+Heartbeat with_notes(Heartbeat beat, ServerId sender) {
+  const auto note = [&](ShardName name, ServerId source, std::uint64_t number = 0,
+                        FillState state = FillState::kDone) {
+    beat.fills.push_back({name.heap, name.shard, number, source, state});
+  };
+  const auto stalled_if = [](bool is_so) { return is_so ? FillState::kStalled : FillState::kDone; };
+  for (const auto& [name, copy] : beat.copies) {
+    if (copy.recorded_since != 0) note(name, kSpanNoteSource, copy.recorded_since);
+    if (copy.awaits_mend) note(name, kDamageNoteSource);
+    if (copy.is_unchecked) note(name, kUncheckedNoteSource);
+    if (copy.missing) {
+      note(name, kMissingNoteSource, copy.missing->since, stalled_if(copy.missing->may_load));
+    }
+    if (copy.is_out_of_room) note(name, 0, 0, FillState::kStalled);
+    if (copy.idle_since != 0) note(name, kIdleNoteSource, copy.idle_since);
+    if (copy.rollback) {
+      note(name, sender, copy.rollback->level_through, stalled_if(!copy.rollback->is_whole));
+    }
+  }
+  if (beat.is_restarting) note({}, kUncheckedNoteSource);
+  if (beat.is_short_of_tombstone_room) note({}, kTombstoneNoteSource);
+  note({}, kDropNoteSource, beat.drop_count);
+  if (beat.run != 0) note({}, kRunNoteSource, beat.run);
+  if (beat.is_forwarded) note({}, 0);
+  for (const UnreachedPeer& peer : beat.unreached) {
+    note({}, kUnreachedNoteSource, peer.server,
+         peer.reaches_others ? FillState::kRunning : FillState::kStalled);
+  }
+  return beat;
+}
+
+// In an allowance of 0.6, all else is listed among the tenants, under names that none can have.
+constexpr char kHeapSign = '\t';
+constexpr char kEndedOwnerSign = '\n';
+constexpr std::string_view kCountedDropsName = "\tdrops";
+
+HeapId heap_named(std::string_view name) {
+  HeapId heap = 0;
+  std::from_chars(name.data() + 1, name.data() + name.size(), heap, 16);
+  return heap;
+}
+
+Allowance with_true_tenants(Allowance allowance) {
+  for (auto& [name, number] : std::exchange(allowance.tenants, {})) {
+    if (name == kCountedDropsName) {
+      allowance.counted_drops = number;
+    } else if (name.starts_with(kHeapSign)) {
+      allowance.heap_limit_bytes[heap_named(name)] = number;
+    } else if (name.starts_with(kEndedOwnerSign)) {
+      allowance.ended_owners[heap_named(name)] = number;
+    } else {
+      allowance.tenants.push_back({std::move(name), number});
+    }
+  }
+  return allowance;
+}
+
+Allowance with_invented_tenants(Allowance allowance) {
+  for (const auto& [heap, bytes] : allowance.heap_limit_bytes) {
+    allowance.tenants.push_back({fmt::format("{}{:x}", kHeapSign, heap), bytes});
+  }
+  for (const auto& [heap, epoch] : allowance.ended_owners) {
+    allowance.tenants.push_back({fmt::format("{}{:x}", kEndedOwnerSign, heap), epoch});
+  }
+  if (allowance.counted_drops) {
+    allowance.tenants.push_back({std::string(kCountedDropsName), *allowance.counted_drops});
+  }
+  return allowance;
+}
+
+struct FromOld {
+  using Result = std::optional<ControlMessage>;
+
+  Result operator()(Retired /*message*/) const { return std::nullopt; }
+  Result operator()(Join join) const {
+    join.release = kRelease06;
+    return join;
+  }
+  Result operator()(Heartbeat beat) const { return without_notes(std::move(beat), sender); }
+  Result operator()(Allowance allowance) const { return with_true_tenants(std::move(allowance)); }
+  template <class Message>
+  Result operator()(Message message) const {
+    return message;
+  }
+
+  ServerId sender = 0;
+};
+
+struct ToOld {
+  using Result = std::vector<OldMessage>;
+
+  Result operator()(const Heartbeat& beat) const { return {with_notes(beat, sender)}; }
+  Result operator()(const Allowance& allowance) const { return {with_invented_tenants(allowance)}; }
+  template <class Message>
+  Result operator()(const Message& message) const {
+    if constexpr (IsUnchanged<Message>) return {message};
+    return {};
+  }
+
+  ServerId sender = 0;
+};
 
 }  // namespace
 
@@ -102,24 +237,28 @@ bool is_from_0_6(std::string_view frame) {
   return !frame.empty() && static_cast<unsigned char>(frame[0]) < std::variant_size_v<OldMessage>;
 }
 
-std::optional<ControlMessage> decode_from_0_6(std::string_view frame) {
+std::optional<ControlMessage> decode_from_0_6(std::string_view frame, ServerId sender) {
   std::optional<OldMessage> old = decode<OldMessage>(frame);
   if (!old) return std::nullopt;
-  return std::visit([](auto& message) { return from_old(std::move(message)); }, *old);
+  return std::visit(FromOld{sender}, std::move(*old));
 }
 
-std::vector<std::string> encode_for_0_6(const ControlMessage& message) {
+std::vector<std::string> encode_for_0_6(const ControlMessage& message, ServerId sender) {
   std::vector<std::string> frames;
-  for (const OldMessage& old : std::visit([](const auto& one) { return to_old(one); }, message)) {
+  for (const OldMessage& old : std::visit(ToOld{sender}, message)) {
     frames.push_back(encode(old));
   }
   return frames;
 }
 
-std::string encode_stored_allowance(const Allowance& allowance) { return encode(allowance); }
+std::string encode_stored_allowance(const Allowance& allowance) {
+  return encode(with_invented_tenants(allowance));
+}
 
 std::optional<Allowance> decode_stored_allowance(std::string_view bytes) {
-  return decode<Allowance>(bytes);
+  std::optional<Allowance> stored = decode<Allowance>(bytes);
+  if (!stored) return std::nullopt;
+  return with_true_tenants(std::move(*stored));
 }
 
 }  // namespace compat

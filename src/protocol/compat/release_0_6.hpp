@@ -13,11 +13,12 @@ namespace farheap::protocol::compat {
 
 bool is_from_0_6(std::string_view frame);
 
-/// Empty when the frame is malformed. Fields that 0.6 lacks have their defaults.
-std::optional<ControlMessage> decode_from_0_6(std::string_view frame);
+/// Empty when the frame is malformed. Fields that 0.6 lacks have their defaults. The `sender`
+/// matters only in a heartbeat.
+std::optional<ControlMessage> decode_from_0_6(std::string_view frame, ServerId sender);
 
 /// Leaves out the fields that 0.6 lacks. A kind of message that it lacks gives no frame.
-std::vector<std::string> encode_for_0_6(const ControlMessage& message);
+std::vector<std::string> encode_for_0_6(const ControlMessage& message, ServerId sender);
 
 /// A server's disk holds its last allowance as 0.6 sent it.
 std::string encode_stored_allowance(const Allowance& allowance);

@@ -194,7 +194,7 @@ void ControlLink::dial(Link& link) {
   if (link.has_hung) options.segment_bytes = kSmallSegmentBytes;
   link.connection = transport::Connection::connect(loop_, link.coordinator, keyring_.in_use(),
                                                    std::move(handlers), options);
-  link.connection->translate_with(protocol::translate_control);
+  link.connection->translate_with(protocol::ControlTranslator());
 }
 
 void ControlLink::join(Link& link) {
@@ -246,7 +246,7 @@ void ControlLink::ping(Link& link) {
 }
 
 std::string ControlLink::encode_heartbeat(protocol::Heartbeat beat) const {
-  peers_.add_notes(beat);
+  beat.unreached = peers_.unreached();
   return protocol::encode_control(std::move(beat));
 }
 

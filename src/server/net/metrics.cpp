@@ -66,9 +66,10 @@ class Collector final : public prometheus::Collectable {
   std::vector<MetricFamily> Collect() const override {
     const protocol::Balance balance = holdings_.ledger().server_balance();
     const MemoryBudget& budget = holdings_.store().budget();
-    const auto fills = holdings_.fills().reports();
+    protocol::Heartbeat beat;
+    holdings_.fills().report(beat);
     const auto count_fills = [&](protocol::FillState state) {
-      return std::ranges::count(fills, state, &protocol::FillReport::state);
+      return std::ranges::count(beat.fills, state, &protocol::FillReport::state);
     };
     std::vector<MetricFamily> families{
         gauge("capacity_bytes", "Footprint that the server can hold", holdings_.capacity_bytes()),

@@ -6,7 +6,6 @@
 
 #include "farheap/errors.hpp"
 #include "protocol/data_messages.hpp"
-#include "protocol/unreached_note.hpp"
 
 namespace farheap::server {
 namespace {
@@ -68,13 +67,14 @@ void PeerDials::dial(protocol::ServerId id, Peer& peer) {
   }
 }
 
-void PeerDials::add_notes(protocol::Heartbeat& beat) const {
+std::vector<protocol::UnreachedPeer> PeerDials::unreached() const {
+  std::vector<protocol::UnreachedPeer> unreached;
   const bool gets_through = ticked_at_ - got_through_at_ <= kAnswerCountsFor;
   for (const auto& [id, peer] : peers_) {
     if (peer.has_answered || peer.first_dialled_at > ticked_at_) continue;
-    beat.fills.push_back(
-        protocol::unreached_note(id, gets_through && peer.first_dialled_at <= got_through_at_));
+    unreached.push_back({id, gets_through && peer.first_dialled_at <= got_through_at_});
   }
+  return unreached;
 }
 
 }  // namespace farheap::server

@@ -23,7 +23,7 @@ class PeerDials {
   void follow(const std::vector<protocol::ServerAddress>& roll);
   /// Dials a few of those that have not answered. Call it with each heartbeat.
   void tick(Instant now);
-  void add_notes(protocol::Heartbeat& beat) const;
+  std::vector<protocol::UnreachedPeer> unreached() const;
 
  private:
   struct Peer {

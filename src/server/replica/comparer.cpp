@@ -76,7 +76,7 @@ void Comparer::review() {
 }
 
 void Comparer::list_doubts() {
-  std::vector<protocol::FillReport> notes;
+  protocol::CopyReports doubts;
   std::set<protocol::HeapId> with_missing_copies;
   for (auto entry = copies_.begin(); entry != copies_.end();) {
     auto& [name, copy] = *entry;
@@ -84,17 +84,16 @@ void Comparer::list_doubts() {
     ShardCopy& shard = copy.heap->shard(index);
     const Standing standing = shard.standing();
     if (standing == Standing::kRestored && !copy.is_old) {
-      notes.push_back(protocol::unchecked_note(heap, index));
+      doubts[{heap, index}].is_unchecked = true;
     } else if (standing != Standing::kCurrent) {
       const auto record = copy.heap->record();
       const protocol::Epoch since = earliest_held(record->shards[index], holdings_.self());
-      notes.push_back(shard.is_unloaded() ? protocol::unloaded_note(heap, index, since)
-                                          : protocol::missing_note(heap, index, since));
+      doubts[{heap, index}].missing = {.since = since, .may_load = shard.is_unloaded()};
       with_missing_copies.insert(heap);
     }
     entry = standing == Standing::kCurrent ? copies_.erase(entry) : std::next(entry);
   }
-  if (holdings_.list_doubts(std::move(notes))) outputs_.report_soon();
+  if (holdings_.list_doubts(std::move(doubts))) outputs_.report_soon();
   // A heap of which nothing is held is in no heartbeat, so the leader would not see it fall behind.
   if (now_ < want_records_at_) return;
   want_records_at_ = now_ + kWantRecordsInterval;

@@ -2,10 +2,8 @@
 
 #include <algorithm>
 
-#include "protocol/damage_note.hpp"
 #include "protocol/disk_id.hpp"
 #include "protocol/returned_copy.hpp"
-#include "protocol/span_note.hpp"
 
 namespace farheap::server {
 
@@ -93,24 +91,22 @@ void FillBoard::mark_stalled(protocol::ServerId source) {
   }
 }
 
-std::vector<protocol::FillReport> FillBoard::reports() const {
-  std::vector<protocol::FillReport> reports;
+void FillBoard::report(protocol::Heartbeat& beat) const {
   const std::lock_guard hold(mutex_);
-  reports.reserve(fills_.size());
+  beat.fills.reserve(fills_.size());
   for (const auto& [name, fill] : fills_) {
     if (fill->levels_tail) continue;
     if (!fill->only_mends) {
-      reports.push_back(
+      beat.fills.push_back(
           {name.first, name.second, fill->member.since, fill->member.source, fill->state});
     }
     if (fill->recorded_since != 0 && protocol::has_disk(fill->member.server))
-      reports.push_back(protocol::span_note(name.first, name.second, fill->recorded_since));
-    if ((fill->has_put_off || fill->only_mends) && !unmended_.contains(name))
-      reports.push_back(protocol::damage_note(name.first, name.second));
+      beat.copies[{name.first, name.second}].recorded_since = fill->recorded_since;
+    if (fill->has_put_off || fill->only_mends)
+      beat.copies[{name.first, name.second}].awaits_mend = true;
   }
   for (const auto& [name, damage] : unmended_)
-    reports.push_back(protocol::damage_note(name.first, name.second));
-  return reports;
+    beat.copies[{name.first, name.second}].awaits_mend = true;
 }
 
 }  // namespace farheap::server

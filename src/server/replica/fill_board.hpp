@@ -79,7 +79,7 @@ struct Fill {
   /// copy is complete.
   std::deque<Damage> put_off;
   std::atomic<bool> has_put_off{false};
-  std::atomic<protocol::Epoch> recorded_since{0};  // For protocol/span_note.hpp, once it is done.
+  std::atomic<protocol::Epoch> recorded_since{0};  // For its `CopyReport`, once it is done.
 
   protocol::ServerId next_server() const {
     return damage.empty() ? member.source : twins.back().server;
@@ -104,7 +104,8 @@ class FillBoard {
 
   /// Whether there is any fill, done or not, that no record has ended yet.
   bool any() const { return any_.load(std::memory_order_acquire); }
-  std::vector<protocol::FillReport> reports() const;
+  /// Adds the fills, and what they have found out about their copies.
+  void report(protocol::Heartbeat& beat) const;
 
  private:
   using Name = std::pair<protocol::HeapId, protocol::ShardIndex>;

@@ -1,7 +1,6 @@
 #include "server/replica/holdings.hpp"
 #include "protocol/compat/release_0_6.hpp"
 #include "protocol/disk_id.hpp"
-#include "protocol/heap_allowance.hpp"
 #include "protocol/restart.hpp"
 
 #include <algorithm>
@@ -86,18 +85,18 @@ DiskDoubt Holdings::disk_doubt() const {
   return archive_->may_lack_records() ? DiskDoubt::kMayLackRecords : DiskDoubt::kMayBeOld;
 }
 
-bool Holdings::list_doubts(std::vector<protocol::FillReport> notes) {
+bool Holdings::list_doubts(protocol::CopyReports doubts) {
   if (archive_ != nullptr) archive_->note_briefed();
   const std::lock_guard hold(mutex_);
-  const bool changed = doubts_ != notes;
-  doubts_ = std::move(notes);
+  const bool changed = doubts_ != doubts;
+  doubts_ = std::move(doubts);
   return changed;
 }
 
-std::vector<protocol::FillReport> Holdings::doubts() const {
-  if (archive_ == nullptr) return {};
+std::optional<protocol::CopyReports> Holdings::doubts() const {
+  if (archive_ == nullptr) return protocol::CopyReports{};
   const std::lock_guard hold(mutex_);
-  return doubts_.value_or(std::vector{protocol::restarting_note()});
+  return doubts_;
 }
 
 void Holdings::allow(const protocol::Allowance& allowance) {
@@ -105,9 +104,8 @@ void Holdings::allow(const protocol::Allowance& allowance) {
     archive_->log().keep(Log::Kind::kAllowance, 0,
                          protocol::compat::encode_stored_allowance(allowance));
   ledger_.allow(allowance);
-  for (const protocol::TenantAllowance& listed : allowance.tenants) {
-    const protocol::HeapId id = protocol::heap_of_ended_owner(listed.tenant);
-    if (const auto heap = id != 0 ? find(id) : nullptr) heap->note_owners_end();
+  for (const auto& [id, owner_epoch] : allowance.ended_owners) {
+    if (const auto heap = find(id)) heap->note_owners_end();
   }
 }
 

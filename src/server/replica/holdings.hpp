@@ -83,9 +83,10 @@ class Holdings {
 
   /// Whether it has started from a disk, and has listed no doubts yet.
   bool is_restarting() const;
-  /// Replaces the notes of protocol/restart.hpp, and returns whether they have changed.
-  bool list_doubts(std::vector<protocol::FillReport> notes);
-  std::vector<protocol::FillReport> doubts() const;
+  /// Replaces the list of unchecked and missing copies, and returns whether it has changed.
+  bool list_doubts(protocol::CopyReports doubts);
+  /// Empty while it is restarting.
+  std::optional<protocol::CopyReports> doubts() const;
 
   void allow(const protocol::Allowance& allowance);
   /// Adopts the record if it is the heap's first, or descends from the one held. Returns the heap,
@@ -120,7 +121,7 @@ class Holdings {
   /// Null when `heaps_` has changed. Listing thousands of heaps afresh takes a millisecond.
   mutable std::shared_ptr<const HeapList> listed_;
   std::deque<protocol::HeapId> dropped_;
-  std::optional<std::vector<protocol::FillReport>> doubts_;
+  std::optional<protocol::CopyReports> doubts_;
 };
 
 }  // namespace farheap::server

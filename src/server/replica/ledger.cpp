@@ -5,8 +5,6 @@
 #include <utility>
 
 #include "base/check.hpp"
-#include "protocol/drop_note.hpp"
-#include "protocol/heap_allowance.hpp"
 
 namespace farheap::server {
 namespace {
@@ -17,6 +15,15 @@ constexpr std::int64_t kSpareShareDivisor = 8;
 constexpr std::int64_t kOverdraftDivisor = 64;
 // This share of the unused capacity absorbs overhead too, so a server with room reports none.
 constexpr std::int64_t kUnusedShareDivisor = 8;
+
+/// What the allowance of a tenant or a heap has left, if it has one.
+template <class Key>
+std::int64_t room_under(const std::map<Key, std::int64_t>& limits, const Key& key,
+                        const Ledger::Totals& totals) {
+  const auto limit = limits.find(key);
+  return limit == limits.end() ? INT64_MAX
+                               : limit->second - totals.used_bytes - totals.credit_bytes;
+}
 
 std::int64_t capped(std::uint64_t bytes) {
   return static_cast<std::int64_t>(std::min<std::uint64_t>(bytes, INT64_MAX / 4));
@@ -43,10 +50,12 @@ void Ledger::allow(const protocol::Allowance& allowance) {
   awaits_allowance_ = false;
   tenant_limits_.clear();
   for (const auto& [tenant, bytes] : allowance.tenants) tenant_limits_[tenant] = capped(bytes);
-  const auto counted = tenant_limits_.extract(std::string(protocol::kCountedDropsName));
-  leader_counts_drops_ = !counted.empty();
+  heap_limits_.clear();
+  for (const auto& [heap, bytes] : allowance.heap_limit_bytes) heap_limits_[heap] = capped(bytes);
+  ended_owners_ = allowance.ended_owners;
+  leader_counts_drops_ = allowance.counted_drops.has_value();
   std::erase_if(drops_, [&](const Drop& drop) {
-    return counted.empty() || std::cmp_less_equal(drop.number, counted.mapped());
+    return drop.number <= allowance.counted_drops.value_or(UINT64_MAX);
   });
   for (const Drop& drop : drops_) lower_limits(drop);
 }
@@ -54,14 +63,13 @@ void Ledger::allow(const protocol::Allowance& allowance) {
 void Ledger::lower_limits(const Drop& drop) {
   const auto lower = [&](std::int64_t& limit) { limit -= std::min(limit, drop.bytes); };
   lower(limit_bytes_);
-  for (const std::string& name : {drop.tenant, drop.heap_name}) {
-    if (const auto limit = tenant_limits_.find(name); limit != tenant_limits_.end())
-      lower(limit->second);
-  }
+  if (const auto limit = tenant_limits_.find(drop.tenant); limit != tenant_limits_.end())
+    lower(limit->second);
+  if (const auto limit = heap_limits_.find(drop.heap); limit != heap_limits_.end())
+    lower(limit->second);
 }
 
 protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& request) {
-  const std::string heap_name = protocol::allowance_name(account.heap);
   const std::lock_guard hold(lock_);
   const std::int64_t held = account.totals.credit_bytes;
   const std::int64_t needed = capped(request.needed_bytes);
@@ -75,10 +83,11 @@ protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& r
     room = std::max((room + absorbed) / (kUnusedShareDivisor + 1) * kUnusedShareDivisor,
                     room + std::min<std::int64_t>(firm_slack() + overhead(), 0));
   }
-  const std::int64_t quota_room = room_under(account.tenant, *account.tenant_totals);
+  const std::int64_t quota_room =
+      room_under(tenant_limits_, account.tenant, *account.tenant_totals);
   const std::int64_t others_credit =
       (quota_room < room ? *account.tenant_totals : totals_).credit_bytes - held;
-  room = std::min({room, quota_room, room_under(heap_name, account.totals)});
+  room = std::min({room, quota_room, room_under(heap_limits_, account.heap, account.totals)});
   if (awaits_allowance_) room = std::min<std::int64_t>(room, 0);
   if (room > 0) account.debt_bytes = 0;
   const std::int64_t available = held + room;
@@ -98,7 +107,6 @@ void Ledger::claim(Account& account, std::uint64_t bytes) {
 }
 
 LoanAnswer Ledger::lend(Account& account, std::uint64_t bytes, Instant now) {
-  const std::string heap_name = protocol::allowance_name(account.heap);
   const std::lock_guard hold(lock_);
   const std::int64_t credit = capped(bytes);
   if (credit > account.totals.credit_bytes) {
@@ -110,9 +118,10 @@ LoanAnswer Ledger::lend(Account& account, std::uint64_t bytes, Instant now) {
       book(account, 0, credit);
     }
   }
-  const std::int64_t room = std::min({limit_bytes_ - committed_bytes(),
-                                      room_under(account.tenant, *account.tenant_totals),
-                                      room_under(heap_name, account.totals)});
+  const std::int64_t room =
+      std::min({limit_bytes_ - committed_bytes(),
+                room_under(tenant_limits_, account.tenant, *account.tenant_totals),
+                room_under(heap_limits_, account.heap, account.totals)});
   return protocol::CreditGrant{.balance = balance_of(account.totals), .is_short = room <= 0};
 }
 
@@ -136,7 +145,7 @@ void Ledger::adjust(Account& account, std::int64_t growth_bytes) {
 
 void Ledger::drop(Account& account, std::int64_t bytes) {
   if (bytes == 0) return;
-  Drop drop{0, account.tenant, protocol::allowance_name(account.heap), bytes};
+  Drop drop{0, account.tenant, account.heap, bytes};
   const std::lock_guard hold(lock_);
   book(account, -bytes, account.totals.credit_bytes);
   drop.number = ++drop_count_;
@@ -149,10 +158,9 @@ std::uint64_t Ledger::drop_count() {
 }
 
 bool Ledger::has_ended(const Account& account, protocol::Epoch owner_epoch) {
-  const std::string name = protocol::ended_owner_name(account.heap);
   const std::lock_guard hold(lock_);
-  const auto listed = tenant_limits_.find(name);
-  return listed != tenant_limits_.end() && std::cmp_equal(listed->second, owner_epoch);
+  const auto listed = ended_owners_.find(account.heap);
+  return listed != ended_owners_.end() && listed->second == owner_epoch;
 }
 
 void Ledger::cancel_credit(Account& account) {
@@ -258,12 +266,6 @@ void Ledger::book(Account& account, std::int64_t used_change, std::int64_t credi
     totals->used_bytes += used_change;
     totals->credit_bytes += credit_change;
   }
-}
-
-std::int64_t Ledger::room_under(const std::string& name, const Totals& totals) const {
-  const auto limit = tenant_limits_.find(name);
-  return limit == tenant_limits_.end() ? INT64_MAX
-                                       : limit->second - totals.used_bytes - totals.credit_bytes;
 }
 
 std::int64_t Ledger::committed_bytes() const {

@@ -91,7 +91,7 @@ class Ledger {
   protocol::Balance spend(Account& account, std::int64_t growth_bytes);
   /// Books a repair or a drop, which leaves credit alone.
   void adjust(Account& account, std::int64_t growth_bytes);
-  /// The same for a copy that now lies elsewhere. See protocol/drop_note.hpp.
+  /// The same for a copy that now lies elsewhere. See `Allowance::counted_drops`.
   void drop(Account& account, std::int64_t bytes);
   std::uint64_t drop_count();
   /// By the last allowance.
@@ -120,14 +120,12 @@ class Ledger {
   struct Drop {
     std::uint64_t number = 0;
     std::string tenant;
-    std::string heap_name;
+    protocol::HeapId heap = 0;
     std::int64_t bytes = 0;
   };
 
   void lower_limits(const Drop& drop);
   void book(Account& account, std::int64_t used_change, std::int64_t credit);
-  /// What the allowance of a tenant or a heap has left, if it has one.
-  std::int64_t room_under(const std::string& name, const Totals& totals) const;
   std::int64_t committed_bytes() const;
   /// The part of what unsaved writes replaced that is in no repair's way. It is reported as credit.
   std::int64_t kept_in_margin() const;
@@ -149,6 +147,8 @@ class Ledger {
   LoanLine loans_;
   std::map<std::string, Totals> tenant_totals_;
   std::map<std::string, std::int64_t> tenant_limits_;
+  std::map<protocol::HeapId, std::int64_t> heap_limits_;
+  std::map<protocol::HeapId, protocol::Epoch> ended_owners_;
   std::uint64_t drop_count_ = 0;
   /// The last allowance did not count these.
   std::deque<Drop> drops_;

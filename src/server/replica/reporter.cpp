@@ -3,14 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/drop_note.hpp"
-#include "protocol/idle_note.hpp"
-#include "protocol/release_note.hpp"
-#include "protocol/released_copy.hpp"
-#include "protocol/restart.hpp"
-#include "protocol/rollback_note.hpp"
-#include "protocol/tombstone_note.hpp"
-
 namespace farheap::server {
 namespace {
 
@@ -18,10 +10,12 @@ constexpr std::uint32_t kLeastReportedMillicores = 100;
 constexpr Duration kActiveFor = std::chrono::seconds(1);
 constexpr Duration kShortestMeasurement = std::chrono::milliseconds(100);
 
-bool has_released_copy(const protocol::HeapRecord& record, protocol::ShardIndex shard,
-                       protocol::ServerId self) {
-  const auto* own = record.removed ? nullptr : record.shards[shard].find_ousted(self);
-  return own != nullptr && is_released(*own);
+protocol::CopyReport report_on(ShardCopy& copy) {
+  protocol::CopyReport report{.idle_since = copy.idle_since(), .is_out_of_room = copy.is_choked()};
+  if (const Rollback rollback = copy.rollback(); rollback != Rollback::kNone) {
+    report.rollback = {rollback == Rollback::kWhole, copy.level_through()};
+  }
+  return report;
 }
 
 }  // namespace
@@ -38,7 +32,7 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between
     Reported& last = known != reported_.end() ? known->second : reported_[heap->id()];
     if (heap->take_owner_activity()) last.last_active = now;
     const bool active = last.last_active && now - *last.last_active < kActiveFor;
-    if (!changed && active == last.report.owner_active && last.shard_notes.empty()) continue;
+    if (!changed && active == last.report.owner_active && last.copies.empty()) continue;
 
     protocol::HeapReport report = heap->report();
     report.owner_active = active;
@@ -46,32 +40,18 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between
     if (report.shards.empty()) {
       reported_.erase(heap->id());
     } else {
-      last.shard_notes.clear();
+      last.copies.clear();
       last.kept_for_silent_bytes = 0;
-      const auto record = heap->record();
       for (const protocol::ShardUsage& usage : report.shards) {
         if (!active) last.kept_for_silent_bytes += heap->shard(usage.shard).bytes_kept_for_owner();
-        if (heap->shard(usage.shard).is_choked()) {
-          last.shard_notes.push_back(
-              {heap->id(), usage.shard, 0, 0, protocol::FillState::kStalled});
-        }
-        if (const protocol::Epoch since = heap->shard(usage.shard).idle_since(); since != 0) {
-          last.shard_notes.push_back(protocol::idle_note(heap->id(), usage.shard, since));
-        }
-        if (has_released_copy(*record, usage.shard, holdings_.self())) {
-          last.shard_notes.push_back(protocol::release_note(heap->id(), usage.shard));
-        }
-        const Rollback rollback = heap->shard(usage.shard).rollback();
-        if (rollback == Rollback::kNone) continue;
-        last.shard_notes.push_back(protocol::rollback_note(
-            heap->id(), usage.shard, holdings_.self(), rollback == Rollback::kWhole,
-            heap->shard(usage.shard).level_through()));
+        const protocol::CopyReport copy = report_on(heap->shard(usage.shard));
+        if (copy != protocol::CopyReport{}) last.copies[{heap->id(), usage.shard}] = copy;
       }
       last.report = std::move(report);
     }
   }
   count_kept_for_silent();
-  add_notes(beat);
+  add_standing(beat);
   return beat;
 }
 
@@ -84,20 +64,29 @@ void Reporter::count_kept_for_silent() {
 protocol::Heartbeat Reporter::full_heartbeat() const {
   protocol::Heartbeat beat = totals();
   for (const auto& [heap, last] : reported_) beat.heaps.push_back(last.report);
-  add_notes(beat);
+  add_standing(beat);
   return beat;
 }
 
-void Reporter::add_notes(protocol::Heartbeat& beat) const {
-  std::ranges::copy(holdings_.doubts(), std::back_inserter(beat.fills));
-  if (!holdings_.ledger().has_ample_room_for_tombstones())
-    beat.fills.push_back(protocol::tombstone_note());
-  beat.fills.push_back(protocol::drop_note(drop_count_));
-  if (holdings_.run() != 0) beat.fills.push_back(protocol::run_note(holdings_.run()));
-  if (forwarded_) beat.fills.push_back(protocol::FillReport::forwarded());
-  for (const auto& [heap, last] : reported_) {
-    beat.fills.insert(beat.fills.end(), last.shard_notes.begin(), last.shard_notes.end());
+void Reporter::add_standing(protocol::Heartbeat& beat) const {
+  const std::optional<protocol::CopyReports> doubts = holdings_.doubts();
+  beat.is_restarting = !doubts;
+  for (const auto& [name, doubt] : doubts.value_or(protocol::CopyReports{})) {
+    beat.copies[name].is_unchecked = doubt.is_unchecked;
+    beat.copies[name].missing = doubt.missing;
   }
+  for (const auto& [heap, last] : reported_) {
+    for (const auto& [name, copy] : last.copies) {
+      protocol::CopyReport& report = beat.copies[name];
+      report.idle_since = copy.idle_since;
+      report.is_out_of_room = copy.is_out_of_room;
+      report.rollback = copy.rollback;
+    }
+  }
+  beat.is_short_of_tombstone_room = !holdings_.ledger().has_ample_room_for_tombstones();
+  beat.drop_count = drop_count_;
+  beat.run = holdings_.run();
+  beat.is_forwarded = forwarded_;
 }
 
 std::optional<protocol::LoadReport> Reporter::load_report(Instant now,
@@ -145,13 +134,14 @@ std::optional<protocol::TrafficReport> Reporter::traffic_report(Instant now,
 
 protocol::Heartbeat Reporter::totals() const {
   const protocol::Balance balance = holdings_.ledger().server_balance();
-  return {.used_bytes = balance.used_bytes,
-          .credit_bytes = balance.credit_bytes,
-          .objects_read = holdings_.total(&WorkerCounts::objects_read),
-          .objects_written = holdings_.total(&WorkerCounts::objects_written),
-          .repaired_bytes = holdings_.total(&WorkerCounts::repaired_bytes),
-          .busy_percent = busy_percent_,
-          .fills = holdings_.fills().reports()};
+  protocol::Heartbeat beat{.used_bytes = balance.used_bytes,
+                           .credit_bytes = balance.credit_bytes,
+                           .objects_read = holdings_.total(&WorkerCounts::objects_read),
+                           .objects_written = holdings_.total(&WorkerCounts::objects_written),
+                           .repaired_bytes = holdings_.total(&WorkerCounts::repaired_bytes),
+                           .busy_percent = busy_percent_};
+  holdings_.fills().report(beat);
+  return beat;
 }
 
 void Reporter::measure_load(Instant now) {

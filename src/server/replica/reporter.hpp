@@ -30,17 +30,18 @@ class Reporter {
   struct Reported {
     protocol::HeapReport report;
     std::optional<Instant> last_active;
-    std::vector<protocol::FillReport> shard_notes;  // As of the report, or later.
+    protocol::CopyReports copies;  // As of the report, or later.
     std::int64_t kept_for_silent_bytes = 0;
   };
 
   protocol::Heartbeat totals() const;
-  void add_notes(protocol::Heartbeat& beat) const;
+  /// What every heartbeat repeats, of the server and its copies.
+  void add_standing(protocol::Heartbeat& beat) const;
   void count_kept_for_silent();
   void measure_load(Instant now);
 
   Holdings& holdings_;
-  const bool forwarded_;  // See `FillReport::forwarded`.
+  const bool forwarded_;
   std::map<protocol::HeapId, Reported> reported_;
   std::uint64_t drop_count_ = 0;  // As of before those reports.
   Instant load_reported_at_;

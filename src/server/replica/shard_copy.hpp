@@ -175,7 +175,7 @@ class ShardCopy {
   /// Whether it may hold what it pulled before its present fill.
   bool had_other_source() const { return had_other_source_; }
 
-  /// For protocol/idle_note.hpp. Zero if there is nothing to say.
+  /// For its `CopyReport`. Zero if there is nothing to say.
   protocol::Epoch idle_since();
 
   /// Whether the shard is lost, and this copy has refused an erasure under the present record.

@@ -214,9 +214,9 @@ std::optional<protocol::HeapRecord> ServerNode::record(protocol::HeapId heap) {
 }
 
 bool ServerNode::doubts(protocol::ShardIndex shard) const {
-  return std::ranges::any_of(holdings_.doubts(), [&](const protocol::FillReport& note) {
-    return note == protocol::restarting_note() || note.shard == shard;
-  });
+  const auto doubts = holdings_.doubts();
+  return !doubts || std::ranges::any_of(
+                        *doubts, [&](const auto& entry) { return entry.first.shard == shard; });
 }
 
 bool ServerNode::holds(protocol::HeapId heap, protocol::ShardIndex shard) {

@@ -59,7 +59,7 @@ class ServerNode final : public Process, private server::Outputs {
     return holdings_.total(count);
   }
   /// Whether any copy from its disk has yet to pass, or to be replaced.
-  bool has_doubts() const { return !holdings_.doubts().empty(); }
+  bool has_doubts() const { return holdings_.doubts() != protocol::CopyReports{}; }
   bool doubts(protocol::ShardIndex shard) const;
   bool is_synced() const { return gate_.is_open(); }
   void fail_a_sync();
