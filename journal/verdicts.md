@@ -27,7 +27,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | A9 | A plain open takes a silent owner's heap | open | A paused owner keeps it, under a new leader too. One that is cut off loses it. | [bug](bugs/plain-open-takes-a-paused-owners-heap.md) |
 | A10 | A replaced owner reads old local objects | impossible | Cut off, it cannot tell this from an outage, in which local objects must work. | [journal](cut-off-owners.md) |
 | A11 | `collect` frees what only a file or another heap points to | impossible | The heap's bytes are the same with or without that pointer. | [journal](what-the-library-cannot-know.md) |
-| A12 | CSV loads guess | open | The guesses at numbers, codes and nulls are gone. Empty rows at a file's end are still left out, with a note: a spreadsheet's padding has the same bytes. | [journal](csv-one-column-at-a-time.md) |
+| A12 | CSV loads guess | fixed | The guesses at numbers, codes and nulls are gone. An empty last row is an error, since a spreadsheet's padding has the same bytes. | [journal](csv-doubts.md) |
 | A13 | A free before its pointer's erasure dangles after a crash | open | Holding frees back would only narrow it. | [bug](bugs/free-before-erase-dangles-after-a-crash.md) |
 | A14 | A `Codec` or vouched type changes unnoticed | impossible | The same bytes can mean two things. | [journal](what-the-library-cannot-know.md) |
 | A15 | An order that follows a setting misses keys | fixed | Each opening checks the order, unless the program vouches for it. | [bug](bugs/order-that-follows-a-setting-misses-keys.md) |

@@ -6,18 +6,13 @@
 
 **Cause.** In quotes, every apostrophe before a formula's first byte counted as a guard.
 
-**Fix.** One that a later apostrophe closes is text. Where its guard would look like that, the writer puts three. Two
-would not do: that is how 0.5.0 guards the quotation itself.
-Nor is it a guard if the quotes have another cause: the cell needs them, or the column's name shows a program that quotes all text.
+**Fix.** By [the rule for doubts](../csv-doubts.md), a quoted cell that may have a guard is an error until `guard_formulas` is set.
 
-**Test.** `CsvDoubtTest.AnApostropheThatOpensAQuotationIsNoGuard`, `AnApostropheIsNoGuardIfItsQuotesHaveAnotherCause` and
+**Test.** `CsvDoubtTest.AQuotedApostropheThatMayBeAGuardIsRefused` and
 `CsvRoundTripTest.EveryShortMixOfApostrophesAndFormulasReadsBack`.
 
-**Cost.** Other programs see three apostrophes before text such as `@James' car` or `-5, or so`.
+**Cost.** Such a file needs the option.
 
-**What it leaves.** A program that quotes `"'-5"` needlessly, but not its header, writes the very file that `write_csv` writes for `-5`. Any other guard would have such a twin.
-The same holds for a file of only text with no header, and for rows of nulls at a file's end, which is how spreadsheets pad. To throw would refuse the far commoner twin.
-`CsvDoubtTest.KnownBugAFileIsReadAsItsCommonerTwin` has all three, and the converse, which an independent, model-run test of this fix found:
-in a file from an earlier `write_csv`, a cell that needs its quotes keeps its guard unless `guard_formulas` is true. The reader of 0.5.0 kept every guard so.
-
-**Tried and failed.** Nothing.
+**Tried and failed.** 0.6.0 took an apostrophe for text if a later one closed it, or if the quotes had another cause, and wrote
+three where a guard would look like that. But another program's `"'-5"` is the very file that `write_csv` wrote for `-5`, and
+[older files kept their guards](csv-of-the-last-commit-keeps-its-guards.md).

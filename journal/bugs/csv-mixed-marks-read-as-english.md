@@ -11,8 +11,10 @@ is the comma, though the point fits too. It ignores the marks that other columns
 **Fix.** If either mark could be the decimal one, the file's other columns decide. If they show nothing, the column is
 text with a note, except between commas, where a point starts a fraction.
 
-**Test.** `CsvCellsTest.TwoMarksThatCouldSwapRolesFollowTheOtherColumns`.
+**Test.** `CsvCellsTest.TwoMarksThatCouldSwapRolesAreInDoubt`.
 
 **Cost.** Such a column may need the option `decimal`.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0.** By [the rule for doubts](../csv-doubts.md), such a column is an error until an option gives its marks.

@@ -13,8 +13,10 @@ a row of nulls as NA, and read_csv, with no options, loads that as the text "NA"
 header shows the sign. Otherwise it writes `<NA>`, which alone in a row is a row of nulls whatever the other rows hold.
 A file that 0.3.0 wrote in this way cannot be told from one about Namibia, and needs `null_words_in_strings`.
 
-**Test.** `CsvRoundTripTest.ARowOfNullsNeedsNoSignFromTheOtherRows` and `RandomFramesReadBackTheSame`.
+**Test.** `CsvRoundTripTest.ARowOfNullsIsWrittenAsOtherProgramsWriteIt` and `RandomFramesReadBackTheSame`.
 
 **Cost.** Another program's row with only a bare `<NA>` loads as nulls, and 0.3.0 reads that mark as text.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0.** By [the rule for doubts](../csv-doubts.md), a row of nulls is written as bare delimiters.

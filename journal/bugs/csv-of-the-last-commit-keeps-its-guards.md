@@ -6,6 +6,7 @@
 
 **Cause.** Since 7a65c667, `is_likely_text` takes a lone apostrophe for text if the cell needs its quotes anyway. The writer now puts three there.
 
-**Fix.** None. Another program writes the same bytes for text that starts with an apostrophe. Set `guard_formulas` to read such a file, as 0.5.0 needed for every guard.
+**Fix.** Another program writes the same bytes for text that starts with an apostrophe. So by [the rule for doubts](../csv-doubts.md),
+the load throws until `guard_formulas` is set.
 
-**Test.** `CsvDoubtTest.KnownBugAFileIsReadAsItsCommonerTwin`, which is expected to fail.
+**Test.** `CsvDoubtTest.AQuotedApostropheThatMayBeAGuardIsRefused`.

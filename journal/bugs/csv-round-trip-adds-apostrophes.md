@@ -9,8 +9,10 @@
 **Fix.** The writer quotes each guarded cell, and by default the reader removes a guard only inside quotes. So most
 apostrophes in other programs' files stay.
 
-**Test.** `CsvRoundTripTest.RandomFramesReadBackIntoANewFrameWithNoOptions`.
+**Test.** `CsvRoundTripTest.RandomFramesReadBackIntoANewFrameOrNameTheirOption`.
 
 **Cost.** Another program's `"'-5"` loses its apostrophe unless `guard_formulas` is false.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0.** By [the rule for doubts](../csv-doubts.md), no guard is added or removed unless `guard_formulas` is set.

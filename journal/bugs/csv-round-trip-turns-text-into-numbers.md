@@ -9,7 +9,7 @@
 **Fix.** A column is text if its name has no quotes and its cells have needless ones. See [the
 decision](../csv-one-column-at-a-time.md).
 
-**Test.** `CsvRoundTripTest.RandomFramesReadBackIntoANewFrameWithNoOptions` and
+**Test.** `CsvRoundTripTest.RandomFramesReadBackIntoANewFrameOrNameTheirOption` and
 `CsvDoubtTest.QuotesMakeTextOnlyUnderABareName`.
 
 **Cost.** A file with a bare header over quoted numbers loads as text with a note, and needs `types`. The writer first

@@ -7,12 +7,12 @@ Those rows vanished.
 
 **Cause.** The parser skipped every such line, since spreadsheets pad files with them.
 
-**Fix.** They are rows of nulls if a row with a value follows, in any later block. Those at the end are left out. A note
-gives the line in both cases, and `keep_empty_rows` keeps all or none.
+**Fix.** They are rows of nulls. 0.6.0 still left out those at the end, with a note. By [the rule for doubts](../csv-doubts.md), an empty last row is
+now an error until `keep_empty_rows` keeps all or none.
 
-**Test.** `CsvDoubtTest.EmptyRowsAreNullsUnlessTheyEndTheFile` and `ARunOfEmptyRowsKeepsItsPlaceAcrossBlocks`.
+**Test.** `CsvDoubtTest.EmptyRowsAreNullsButInDoubtAtTheEnd` and `ARunOfEmptyRowsKeepsItsPlaceAcrossBlocks`.
 
-**Cost.** A spreadsheet's empty separating rows are now rows. An export that ends in rows of nulls still needs the
-option.
+**Cost.** A spreadsheet's empty separating rows are now rows. A padded sheet, and an export that ends in nulls,
+need the option.
 
 **Tried and failed.** Nothing.

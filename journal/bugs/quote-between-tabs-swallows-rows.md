@@ -6,8 +6,9 @@
 
 **Cause.** A spreadsheet, and `write_csv`, write the same bytes for one cell with tabs and newlines in it.
 
-**Fix.** None is possible. The load now leaves a note if the joined lines have just the tabs that separate rows would. To throw would refuse what `write_csv` writes.
+**Fix.** 0.6.0 left a note. By [the rule for doubts](../csv-doubts.md), the load now throws if each joined line has a whole row's tabs or bars, until
+`quotes` says which is meant. That refuses the rare file from `write_csv` with such a cell, too.
 
-**Test.** `CsvDoubtTest.QuotesRoundWhatMayBeRowsOfTabsLeaveANote`, and `KnownBugAFileIsReadAsItsCommonerTwin`.
+**Test.** `CsvDoubtTest.QuotesRoundWhatMayBeRowsAreRefused`.
 
 **Cost.** The tabs of a row of several lines are counted.

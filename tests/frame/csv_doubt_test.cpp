@@ -210,7 +210,7 @@ TEST_F(CsvDoubtTest, TwoDelimitersThatFitAreRefused) {
 TEST_F(CsvDoubtTest, AQuotedApostropheThatMayBeAGuardIsRefused) {
   for (const std::string text : {"'-5", "'-5, or so", "'--force' is unknown", "'1,234", "'=a\nb"}) {
     for (const std::string name : {"reading\n", "\"reading\"\n"}) {
-      const std::string file = name + '"' + text + "\"\n";
+      const std::string file = std::string(name).append('"' + text + "\"\n");
       EXPECT_THAT(fault(file), names(2, "guard_formulas")) << text;
       EXPECT_EQ(rows(file, {.guard_formulas = false})[0], Row{text});
       EXPECT_EQ(rows(file, {.guard_formulas = true})[0], Row{text.substr(1)});

@@ -62,13 +62,11 @@ class QuoteTracker {
 
  private:
   void pass_quote(std::string_view text, std::size_t at) {
-    if (form_ == CsvQuotes::kText ||
-        (form_ == CsvQuotes::kBackslashed && quoted_ && is_escaped(text, at))) {
-      literal_.push_back(at);
-    } else if (quoted_) {
+    if (quoted_ && (form_ != CsvQuotes::kBackslashed || !is_escaped(text, at))) {
       quoted_ = false;
       after_close_ = at + 1;
-    } else if (at == after_close_ || starts_cell(text, at)) {
+    } else if (!quoted_ && form_ != CsvQuotes::kText &&
+               (at == after_close_ || starts_cell(text, at))) {
       quoted_ = true;
     } else {
       literal_.push_back(at);
