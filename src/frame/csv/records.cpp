@@ -48,8 +48,9 @@ Records::Records(Block& block, char delimiter, const CsvReadOptions& options)
 }
 
 void Records::find_marks() {
-  const char quote = options_.quotes == CsvQuotes::kText ? delimiter_ : '"';
-  marks_ = find_bytes(block_.text, window_, delimiter_, quote, '\r', '\n');
+  marks_ = options_.quotes != CsvQuotes::kText
+               ? find_bytes(block_.text, window_, delimiter_, '"', '\r', '\n')
+               : find_bytes(block_.text, window_, delimiter_, '\r', '\n');
 }
 
 inline std::size_t Records::next_mark() {
