@@ -7,11 +7,15 @@ move, and two servers are lost with a piece of the journal. The next open found 
 
 **Cause.** On one pair of servers a journal has no twins and had no shares, since no shard is lost alone. That holds only until shards move.
 
-**Fix.** Each shard gets an empty share that lists no shard. If one is found and the journal is not whole, every lost shard is in doubt, and the heap does not open.
-After `heap accept-loss` the sound shards may hold only a part of that group. Release 0.4 reads such a share as one with nothing to finish.
+**Fix.** Such a heap writes each shard's share and no pieces. Shares are a whole journal by themselves: an open applies them if every listed shard has its own or is lost, and
+no copy is sent before all are saved. Release 0.6 reads them as they are.
 
-**Test.** `GroupJournalTest.AGroupFromOnePairOfServersIsInDoubtIfAPieceIsLostAlone`.
+**Test.** `GroupJournalTest.AGroupFromOnePairOfServersIsFinishedInTheSoundShards`.
 
-**Cost.** On two servers, a fourth round trip for each batch of groups, and 24 bytes in each shard.
+**Cost.** None in room, and three round trips for a batch where 0.6 took four. If a shard that the group writes is lost after the crash, the heap is now always in doubt until it returns or is given up.
+Before, the pieces sometimes all survived.
 
-**Tried and failed.** Nothing. Whole shares would also keep the sound shards whole after `accept-loss`, but would double the room that a journal needs in a full pool of two.
+**Tried and failed.**
+
+- Release 0.6 wrote the pieces and empty shares. That made the open refuse, but after `heap accept-loss` the sound shards could still hold a part of the group. A journal that 0.6 left is still like that.
+- Pieces and whole shares together doubled the room that a journal borrows in a full pool of two. Seven tests of loans failed with `PoolFull`.

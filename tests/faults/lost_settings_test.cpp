@@ -188,16 +188,18 @@ TEST_F(LostSettings, AFirstGroupBesideALostShardRaisesTheFormat) {
   EXPECT_GT(tried, 0);
 }
 
-// The owner of release 0.3 ends before it has looked for a journal.
+// The owner of release 0.3 ends before it has looked for a journal. Three servers are left, since
+// on two the journal would be shares alone, which no owner of 0.3 can follow.
 TEST_F(LostSettings, AGroupThatFollowsARepairIsFinishedAfterAFailedOpenOfAnEarlierRelease) {
   using Texts = HashMap<std::uint64_t, std::string>;
+  start(4);
   Heap heap = open_numbered(0);
   const ObjectSpace space = heap.root_space("texts", Texts::type_tag());
   Texts texts(space);
   heap.atomically([&](Group& group) { group.put(texts, 0, "first"); });
   heap.flush();
   stage().kill(server(0));
-  wait_for_servers(2);
+  wait_for_servers(3);
   pool().wait_until_healthy();
   // Writes to every shard bring this owner the new record.
   for (std::uint64_t key = 1; key < 2000; ++key) texts.put(key, "");

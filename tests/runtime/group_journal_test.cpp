@@ -6,7 +6,6 @@
 #include <map>
 #include <set>
 
-#include <gtest/gtest-spi.h>
 #include "protocol/wire.hpp"
 
 namespace farheap::runtime::group_journal {
@@ -123,29 +122,36 @@ TEST(GroupJournalTest, AJournalOfAnEarlierReleaseIsFinished) {
   EXPECT_TRUE(finishes_journal_of_earlier_release());
 }
 
-TEST(GroupJournalTest, AHeapOnOnePairOfServersSpendsNoRoomOnShares) {
+TEST(GroupJournalTest, AHeapOnOnePairOfServersSpendsRoomOnOneCopy) {
   client::WriteBatch copies(kHeap, kShards);
-  copies.put(0, 1, "key", std::string(1000, 'v'), 0);
+  copies.put(0, 1, "key", std::string(10'000, 'v'), 0);
+  const std::vector<client::RecordRun> runs = copies.take_runs();
   GroupJournal journal(kHeap, kShards, kOwner, {.twin_of = [](auto) { return std::nullopt; }});
-  for (const client::RecordRun& run : journal.write_shares(copies.take_runs()).take_runs()) {
-    EXPECT_LT(run.bytes, 100U);
-  }
+  std::size_t bytes = 0;
+  for (const client::RecordRun& run : journal.write(runs).take_runs()) bytes += run.bytes;
+  EXPECT_LT(bytes, 10'000 + (100 * kShards));
+  EXPECT_TRUE(journal.write_shares(runs).empty());
 }
 
 // The shards may have spread over more servers since the crash.
-TEST(GroupJournalTest, AGroupFromOnePairOfServersIsInDoubtIfAPieceIsLostAlone) {
+TEST(GroupJournalTest, AGroupFromOnePairOfServersIsFinishedInTheSoundShards) {
   const GroupJournal::Detours one_pair{.twin_of = [](auto) { return std::nullopt; }};
   const Restart restart = restart_without({1}, kShards, 1, kWrittenAt, one_pair);
-  EXPECT_EQ(restart.finished, Shards{});
+  EXPECT_EQ(restart.finished, (Shards{0, 2, 3}));
   EXPECT_EQ(restart.in_doubt, Shards{1});
   EXPECT_EQ(restart_without({}, kShards, 1, kWrittenAt, one_pair).in_doubt, Shards{});
 }
 
-// Expected to fail: journal/bugs/group-from-two-servers-torn-after-they-spread.md.
-TEST(GroupJournalTest, KnownBugAGroupFromOnePairOfServersIsNotFinishedInTheSoundShards) {
-  const GroupJournal::Detours one_pair{.twin_of = [](auto) { return std::nullopt; }};
-  const Shards finished = restart_without({1}, kShards, 1, kWrittenAt, one_pair).finished;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finished.size(), kShards - 1), "finished");
+TEST(GroupJournalTest, TheEmptySharesOfRelease06PutEveryLostShardInDoubt) {
+  std::string share(2 * sizeof(std::uint64_t) + 1, '\0');
+  protocol::store(protocol::store(share.data(), kOwner << 32), std::uint64_t{1});
+  const auto read_piece = [&](std::string_view key) {
+    return key.starts_with('s') ? std::optional(share) : std::nullopt;
+  };
+  const auto is_lost = [](protocol::ShardIndex shard) { return shard == 1; };
+  const auto always = [](auto) { return true; };
+  EXPECT_EQ(GroupJournal(kHeap, kShards, 0).shards_in_doubt({read_piece, is_lost, always}),
+            std::vector<protocol::ShardIndex>{1});
 }
 
 TEST(GroupJournalTest, LostShardsAreInDoubtOnlyIfAPieceIsLostWithItsTwin) {

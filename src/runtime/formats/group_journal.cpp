@@ -135,10 +135,16 @@ protocol::JournalFootprint GroupJournal::footprint(std::size_t record_bytes) {
 
 // It names no charge, since the same room serves one journal after another.
 client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) {
+  ++journals_;
+  has_shares_ = false;
+  const auto has_others = [this](const auto& run) {
+    return detours_.twin_of(run.shard).has_value();
+  };
+  if (detours_.twin_of && std::ranges::none_of(runs, has_others)) return write_shares(runs);
+
   client::WriteBatch batch(heap_, shard_count_);
   batch.is_meant_for_lost_shards = true;  // It would be written again.
   last_keys_ = 0;
-  ++journals_;
   client::WriteBatch stamp(heap_, shard_count_);
   stamp.erase(0, kContainer, stamp_key(record_epoch_ ? record_epoch_() : 0));
   const std::vector<client::RecordRun> stamp_runs = stamp.take_runs();
@@ -162,13 +168,8 @@ client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) 
 }
 
 client::WriteBatch GroupJournal::write_shares(std::span<const client::RecordRun> runs) {
+  if (std::exchange(has_shares_, true)) return {heap_, shard_count_};
   std::map<protocol::ShardIndex, RunList> shares;
-  // If every shard is on the same servers, none is lost alone unless it moves first. Empty shares
-  // are enough to show that.
-  const auto has_others = [this](const auto& run) {
-    return detours_.twin_of(run.shard).has_value();
-  };
-  if (detours_.twin_of && std::ranges::none_of(runs, has_others)) runs = {};
   std::string shard_bits(shard_bits_bytes(shard_count_), '\0');
   for (const client::RecordRun& run : runs) {
     shares[run.shard].push_back(&run);
@@ -260,6 +261,7 @@ GroupJournal::Shares GroupJournal::read_shares(const Remains& remains) const {
     }
   }
   if (!any) return {};
+  // Releases up to 0.6 wrote such shares for a heap on one pair of servers.
   const bool lists_none = any->find_first_not_of('\0', kPieceHeaderBytes) == std::string::npos;
   Shares shares;
   for (protocol::ShardIndex shard = 0; shard < shard_count_; ++shard) {

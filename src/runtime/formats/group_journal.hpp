@@ -14,6 +14,9 @@
 // owner of release 0.3 sees and cancels only the pieces' own keys, so nothing else counts once it
 // has opened the heap. Nor do those, if a shard may have been lost since they were written, and
 // hidden them from it.
+//
+// A heap on one pair of servers has no place for twins, and room for only one copy of a journal. It
+// writes the shares alone, since its shards may spread before the next owner comes.
 #pragma once
 
 #include <cstdint>
@@ -61,7 +64,7 @@ class GroupJournal {
   client::WriteBatch write(std::span<const client::RecordRun> runs);
   /// Whether a piece of the last one has turned out to be in a lost shard.
   bool must_write_again() const;
-  /// The writes that store each shard's share of the same runs.
+  /// The writes that store each shard's share of the same runs, unless `write` gave those.
   client::WriteBatch write_shares(std::span<const client::RecordRun> runs);
   /// The writes that erase all that have been written.
   client::WriteBatch erase();
@@ -111,6 +114,7 @@ class GroupJournal {
   std::uint64_t owner_;
   std::function<std::uint64_t()> record_epoch_;
   std::uint32_t journals_ = 0;
+  bool has_shares_ = false;  // Of the last one.
   Detours detours_;
   std::vector<std::string> first_share_keys_;  // By shard. Each takes a search.
   std::vector<std::string> written_keys_;
