@@ -27,7 +27,7 @@ build-tests:
 test: build-tests
 	$(CTEST) --test-dir $(BUILD)
 
-# For daily work: a unity build through ccache, and the tests that match ONLY or else all but the
+# For daily work: a build through ccache, and the tests that match ONLY or else all but the
 # runs of farheap-bench and farheap-chaos.
 quick:
 	@scripts/install-packages quick

@@ -1,3 +1,7 @@
+if(FARHEAP_SANITIZE MATCHES "thread")
+  return() # Its threads run one at a time.
+endif()
+
 find_package(CLI11 REQUIRED)
 
 farheap_sources(sources ${CMAKE_CURRENT_SOURCE_DIR})

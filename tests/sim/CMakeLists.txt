@@ -8,6 +8,10 @@ farheap_internal(farheap_sim)
 target_include_directories(farheap_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(farheap_sim PUBLIC farheap_server farheap_coordinator)
 
+if(FARHEAP_SANITIZE MATCHES "thread")
+  return() # A simulation has one thread.
+endif()
+
 add_library(farheap_sim_main OBJECT main.cpp)
 farheap_internal(farheap_sim_main)
 target_link_libraries(farheap_sim_main PUBLIC farheap_sim PRIVATE CLI11::CLI11 spdlog::spdlog)
