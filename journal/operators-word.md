@@ -17,6 +17,8 @@ It still gives up a copy if any other holder has proof against it.
 | etcd gets each shard's watermark now and then | It would catch an image that is older than the last note. It cannot show a copy to be recent, so `accept-loss` would stay, and it misses the drive that confirms a sync too early. Not built. |
 | etcd gets the watermarks at each close | It is exact for a closed heap, which could then do without `accept-loss`. Records and `CloseHeap` have no room for them beside nodes of 0.5.0. Not built, and the next thing to try. |
 
+The second was built later, with one number for each disk: [old disks](old-disks.md).
+
 ## An old etcd
 
 If etcd has gone back and every server that knows better is forgotten, the leader sees an old record and old copies that agree. The newest roll's digest shows that some record is missing, but not which.

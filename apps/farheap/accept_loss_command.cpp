@@ -21,8 +21,8 @@ Json announce_and_accept(const Access& access, const Json& id) {
     const auto shards = answer["may_be_old"].get<std::vector<std::uint32_t>>();
     fmt::print(stderr,
                "Taking these shards on trust, though no other copy shows them to be recent: {}.\n"
-               "They may give old values if a disk was restored from an image, or has lost writes "
-               "that it confirmed.\n",
+               "They may give old values if a disk has lost its last writes unnoticed. If one is "
+               "known to be old, the heap is sealed.\n",
                fmt::join(shards, ", "));
     for (const std::uint32_t shard : shards) arguments["announced"].push_back(shard);
   }
@@ -33,6 +33,12 @@ Json announce_and_accept(const Access& access, const Json& id) {
 int accept_loss(const Access& access, const HeapName& name) {
   const Json heap = announce_and_accept(access, look_up_heap(access, name)["id"]);
   if (printed_as_json(access, heap)) return kExitOk;
+  if (heap.value("sealed", false)) {
+    fmt::print(
+        "Heap {0} is sealed, and will not open again: a disk came back old, so it may lack saved "
+        "writes.\n`farheap heap clone {0} NEW_NAME` or `farheap heap export` gives what is left.\n",
+        text_of(heap["name"]));
+  }
   if (heap["lost_shards"] == 0) {
     fmt::print("Heap {} has no lost shard.\n", text_of(heap["name"]));
   } else {

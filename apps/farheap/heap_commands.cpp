@@ -21,6 +21,7 @@ constexpr int kComparisonTries = 3;
 
 std::string state_of(const Json& heap) {
   if (heap["lost_shards"] > 0) return "DATA LOST";
+  if (heap.value("sealed", false)) return "SEALED";
   if (heap.value("offline_shards", 0) > 0) return "offline";
   if (heap.value("unchecked_shards", 0) > 0) return "unchecked";
   if (heap["degraded_shards"] > 0) return "degraded";

@@ -6,7 +6,7 @@
 
 **Cause.** Its request to stop waited for a sync, like every message.
 
-**Fix.** It goes at once. It can hand nothing over, since pages for a repair wait for a sync too.
+**Fix.** It goes at once. It can hand nothing over, since pages for a repair wait for a sync too. That [could lose the last copy](failed-disk-takes-the-last-copy-along.md), and was replaced.
 
 **Test.** `ServerWithDisk.StopsThoughItsDiskHasFailed`.
 

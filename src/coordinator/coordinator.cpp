@@ -361,6 +361,7 @@ void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {
       roster_.take_changes();
       leader_ = std::make_unique<Leader>(policy_, roster_, actions_, random_, now_, refused_,
                                          election_.take_entries());
+      leader_->pool().sync_counts.load(election_.sync_counts());
       actions_.events.push_back(
           fmt::format("leading, with {} heaps", leader_->pool().catalog.names().size()));
       restore_last_term();
@@ -419,6 +420,8 @@ void Coordinator::tick(Instant now) {
   if (!leader_) return;
   roll_call_.tick(leader_->pool());
   if (now >= rests_until_) leader_->tick();
+  if (auto counts = leader_->pool().sync_counts.take_changed())
+    election_.store_sync_counts(std::move(*counts));
 }
 
 Actions Coordinator::take_actions() {

@@ -3,6 +3,14 @@
 // The disk may be old, so the server trusts none of its copies, nor its list of them. It says that
 // it is *restarting* until a `Briefing` has given it the present records. It then compares each
 // copy with the shard's other holders, and its heartbeats list those that have not passed.
+//
+// A disk's *sync count* is the number of batches that have changed its copies since it was new.
+// Heartbeats give it, etcd keeps it, and the briefing gives it back.
+// - The count rises only after a briefing, and is reported only once it is synced. So a sound disk
+//   is never below it, and no number of starts brings an old one up to it.
+// - A disk that is below it logs that its heaps are from an old disk, and only then takes it over.
+// - Their copies pass only on the word of an owner or of a copy that has passed, unless the heap is
+//   sealed (sealed_heap.hpp).
 #pragma once
 
 #include <map>
@@ -17,7 +25,8 @@ namespace farheap::protocol {
 /// that lacks one of these records ignores it, and is sent it again.
 struct Briefing {
   std::map<HeapId, Epoch> heaps;
-  FARHEAP_MESSAGE(38, field<1>(heaps))
+  std::uint64_t sync_count = 0;  // The last that the disk is known to have reported.
+  FARHEAP_MESSAGE(38, field<1>(heaps), field<2>(sync_count))
 };
 
 /// An operator has given up the holders that this copy could not be compared with. It passes if it

@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -125,11 +126,17 @@ struct Heartbeat {
   bool is_short_of_tombstone_room = false;
   /// It is reached through a proxy or a NAT, whose end looks like its own.
   bool is_forwarded = false;
+  /// It is stopping, and confirms no write and no fill. Its copies can be pulled from its memory.
+  bool disk_failed = false;
+  /// See restart.hpp for these two.
+  std::uint64_t sync_count = 0;
+  std::set<HeapId> heaps_from_old_disk;
   FARHEAP_MESSAGE(17, field<1>(used_bytes), field<2>(credit_bytes), field<3>(objects_read),
                   field<4>(objects_written), field<5>(repaired_bytes), field<6>(busy_percent),
                   field<7>(heaps), field<8>(fills), field<9>(copies), field<10>(unreached),
                   field<11>(run), field<12>(is_restarting), field<13>(drop_count),
-                  field<14>(is_short_of_tombstone_room), field<15>(is_forwarded))
+                  field<14>(is_short_of_tombstone_room), field<15>(is_forwarded),
+                  field<20>(disk_failed), field<21>(sync_count), field<22>(heaps_from_old_disk))
 };
 
 struct HeapLoad {

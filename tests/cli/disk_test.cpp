@@ -17,6 +17,13 @@ class PoolWithDisks : public ShellTest {
     return nlohmann::json::parse(pool().call("server.show", asked.dump())).at("id");
   }
 
+  std::string stored_sync_counts() {
+    return run({"etcdctl", "--endpoints", pool().address(NodeKind::kEtcd, 0), "get",
+                "/farheap/syncs1"},
+               {"ETCDCTL_API=3"})
+        .output;
+  }
+
   /// Returns whether the server's files had the value.
   bool corrupt_on_disk(std::size_t server, const std::string& value) {
     bool found = false;
@@ -78,6 +85,51 @@ TEST_F(PoolWithDisks, AShardThatIsDamagedInAPowerCutIsNotCalledHealthy) {
   EXPECT_THAT(accepted, ::testing::ContainsRegex("to be recent: [0-9]+[.]"));
   pool().wait_until_healthy();
   expect_filled(100);
+}
+
+TEST_F(PoolWithDisks, OldImagesOfEveryDiskGiveOnlyAClone) {
+  const auto image_of = [&](std::size_t server) { return pool().data_dir(server) += ".image"; };
+  fill(100);
+  close_heap();
+  for (std::size_t server = 0; server < 3; ++server) {
+    pool().pause(NodeKind::kServer, server);
+    std::filesystem::copy(pool().data_dir(server), image_of(server));
+    pool().resume(NodeKind::kServer, server);
+  }
+  // A round ends once every server has reported it, and etcd's counts have changed.
+  for (int round = 0; round < 3; ++round) {
+    const std::uint64_t before = pool().wait_until_healthy().used_bytes;
+    const std::string counts = stored_sync_counts();
+    Map more = heap().root<Map>("more");
+    for (std::uint64_t key = 0; key < 1000; ++key)
+      more.put((1000 * round) + key, pattern(key, kValueBytes));
+    heap().flush();
+    pool().wait_until([&](const auto& now) { return now.used_bytes >= before + 2'000'000; });
+    ASSERT_TRUE(eventually([&] { return stored_sync_counts() != counts; }));
+  }
+  close_heap();
+  pool().kill(NodeKind::kCoordinator, 0);
+  for (std::size_t server = 0; server < 3; ++server) {
+    pool().kill(NodeKind::kServer, server);
+    std::filesystem::remove_all(pool().data_dir(server));
+    std::filesystem::rename(image_of(server), pool().data_dir(server));
+    pool().restart(NodeKind::kServer, server);
+  }
+  pool().restart(NodeKind::kCoordinator, 0);
+  pool().wait_until([](const cluster::ClusterStatus& now) { return now.servers_up == 3; });
+  ASSERT_TRUE(status_says("heap accept-loss"));
+
+  EXPECT_THAT(farheap({"heap", "accept-loss", "test", "--timeout", "60s"}).output,
+              HasSubstr("Heap test is sealed"));
+  EXPECT_THAT(farheap({"heap", "list"}).output, HasSubstr("SEALED"));
+  EXPECT_THAT([&] { heap(); }, ::testing::ThrowsMessage<InvalidArgument>(HasSubstr("heap clone")));
+  pool().wait_until_healthy();
+  ASSERT_EQ(farheap({"heap", "clone", "test", "rescued"}).status, 0);
+  Heap rescued = open_small_heap("rescued");
+  const Map map = rescued.root<Map>("map");
+  EXPECT_EQ(map.size(), 100U);
+  EXPECT_EQ(map.get(7), pattern(7, kValueBytes));
+  EXPECT_EQ(farheap({"heap", "remove", "test"}).status, 0);
 }
 
 TEST_F(PoolWithDisks, AServerOnACopyOfAnothersDiskIsRefused) {

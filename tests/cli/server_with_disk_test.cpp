@@ -43,6 +43,28 @@ TEST_F(ServerWithDisk, StopsThoughItsDiskHasFailed) {
   expect_to_stop_despite("failing-sync", "disk has failed");
 }
 
+TEST_F(ServerWithDisk, HandsOnTheLastCopiesThoughItsDiskHasFailed) {
+  const std::filesystem::path faults = pool().data_dir(0) / "faults";
+  std::filesystem::create_directory(faults);
+  pool().restart(NodeKind::kServer, 0);
+  ASSERT_TRUE(eventually([&] { return !std::filesystem::is_empty(faults); }));
+  pool().wait_until([](const auto& now) { return now.servers_up == 3; });
+  fill(1000);
+  close_heap();
+  pool().wait_until_healthy();
+  pool().kill(NodeKind::kCoordinator, 0);
+  std::ofstream(faults / "failing-sync").close();
+  pool().kill(NodeKind::kServer, 1);
+  pool().replace_disk(1);
+  pool().restart(NodeKind::kServer, 1);
+  pool().restart(NodeKind::kCoordinator, 0);
+  ASSERT_TRUE(
+      eventually([&] { return server_log().find("disk has failed") != std::string::npos; }));
+  pool().ask_to_stop(NodeKind::kServer, 0);
+  ASSERT_TRUE(eventually([&] { return pool().exit_status(NodeKind::kServer, 0) == 0; }));
+  expect_filled(1000);
+}
+
 TEST_F(ServerWithDisk, StopsThoughItsDiskIsFull) {
   expect_to_stop_despite("full", "is full: this server");
 }

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "coordinator/state/sync_counts.hpp"
 #include "protocol/disk_id.hpp"
 #include "sim/nodes/names.hpp"
 #include "sim/simulation.hpp"
@@ -41,6 +42,19 @@ bool Simulation::has_spoiled_disk() const {
   return std::ranges::any_of(drives_, [](const auto& entry) { return entry.second.is_spoiled; });
 }
 
+std::uint64_t Simulation::stored_sync_count(protocol::ServerId server) const {
+  coordinator::SyncCounts counts;
+  counts.load(etcd.sync_counts);
+  return counts.of(server);
+}
+
+void Simulation::check_sync_count(std::size_t server) {
+  const Drive& drive = drives_.at(server);
+  if (!drive.is_spoiled && !drive.has_twin &&
+      servers[server]->sync_count() < stored_sync_count(drive.id))
+    world.violate(fmt::format("the sound disk of server {} would be taken for an old one", server));
+}
+
 void Simulation::note_mended_disks() {
   for (auto& [index, drive] : drives_) {
     if (servers[index] && !servers[index]->has_doubts() && servers[index]->is_synced()) {
@@ -67,14 +81,17 @@ void Simulation::accept_loss() {
 }
 
 void Simulation::check_spans_of_disks(const protocol::HeapRecord& record) {
-  for (const auto& [index, drive] : drives_) {
+  for (auto& [index, drive] : drives_) {
+    const std::string* address = record.address_of(drive.id);
+    // The record speaks of a twin, with a copy of this disk.
+    if (address != nullptr && *address != server_address(index)) {
+      drive.has_twin = true;
+      continue;
+    }
     ServerNode* server = servers[index].get();
     const auto held = server != nullptr ? server->record(record.heap) : std::nullopt;
     // A record that is rebuilt for a restored etcd can be older than the disk's.
     if (!held || held->epoch > record.epoch) continue;
-    // The record speaks of a twin, with a copy of this disk.
-    const std::string* address = record.address_of(drive.id);
-    if (address != nullptr && *address != server->address()) continue;
     for (protocol::ShardIndex shard = 0; shard < record.shards.size(); ++shard) {
       protocol::Epoch since = UINT64_MAX;
       for (const protocol::OustedCopy& copy : record.shards[shard].ousted) {

@@ -147,7 +147,9 @@ bool Simulation::try_to_start_server(std::size_t index) {
     return false;
   }
   servers_started_.push_back(servers[index]->id());
-  if (disk(index) != nullptr) excuse_ruined_keys();
+  if (disk(index) == nullptr) return true;
+  excuse_ruined_keys();
+  check_sync_count(index);
   return true;
 }
 

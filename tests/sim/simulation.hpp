@@ -38,6 +38,7 @@ class Simulation {
     SimulatedDisk disk;
     protocol::ServerId id = 0;
     bool is_spoiled = false;
+    bool has_twin = false;        // A copy of it has served, and may have gone further.
     std::uint64_t last_roll = 0;  // When its server last ended.
   };
   std::map<std::size_t, Drive> drives_;  // They outlive the servers.
@@ -74,6 +75,8 @@ class Simulation {
   /// Cuts its power first. Its copies then count for nothing until it has found or mended them all.
   void spoil_disk(std::size_t server, const std::function<void(SimulatedDisk&)>& spoil);
   bool has_spoiled_disk() const;
+  /// As etcd has it.
+  std::uint64_t stored_sync_count(protocol::ServerId server) const;
   void accept_loss();
   /// Forgets the servers that cannot return. If the pool is waiting for that or for `accept_loss`,
   /// it does both until copies pass, and returns true. Only a shard that has lost a copy may wait
@@ -148,6 +151,8 @@ class Simulation {
   void check_causes_of_waits();
   bool has_lost_a_server() const;
   void note_mended_disks();
+  /// It is a violation for a sound disk to start below etcd's count.
+  void check_sync_count(std::size_t server);
   /// It is a violation for a disk's last span to start earlier on record than the disk knows.
   void check_spans_of_disks(const protocol::HeapRecord& record);
   /// Whether the server runs, or could again with all that it had.

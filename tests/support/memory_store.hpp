@@ -12,6 +12,8 @@ struct MemoryStore {
   std::string claim;
   std::map<std::string, std::string> entries;
   std::string identity;
+  std::string sync_counts;
+  std::size_t sync_count_writes = 0;
 
   coordinator::StoreReply apply(const coordinator::StoreRequest& request) {
     if (request.new_claim.empty() || request.expected_claim != claim) {
@@ -19,6 +21,10 @@ struct MemoryStore {
     }
     claim = request.new_claim;
     if (!request.identity.empty()) identity = request.identity;
+    if (!request.sync_counts.empty()) {
+      sync_counts = request.sync_counts;
+      ++sync_count_writes;
+    }
     for (const auto& [key, value] : request.writes) {
       if (value.empty()) {
         entries.erase(key);
@@ -27,6 +33,7 @@ struct MemoryStore {
       }
     }
     coordinator::StoreReply reply{.applied = true, .claim = claim};
+    if (request.read_from) reply.sync_counts = sync_counts;
     auto at = request.read_from ? entries.lower_bound(*request.read_from) : entries.end();
     for (; at != entries.end() && reply.entries.size() < request.page_entries; ++at) {
       reply.entries.push_back({at->first, at->second});

@@ -175,6 +175,11 @@ void break_disk(const Scene& scene) {
   scene.chronicle.note(fmt::format("break the disk of {}: {}", server.name(), fault));
   scene.stage.disk_of(server).set(fault, true);
   hold(scene);
+  if (fault == DiskFaults::kFailingSync && scene.dice.one_in(2)) {
+    scene.chronicle.note("stop " + server.name());
+    scene.stage.ask_to_stop(server);
+    linger(scene.dice, 100, 3000);
+  }
   if (fault == DiskFaults::kFailingSync) scene.stage.kill(server);
   scene.stage.disk_of(server).set(fault, false);
 }

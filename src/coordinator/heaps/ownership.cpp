@@ -6,11 +6,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.hpp"
 #include "base/units.hpp"
 #include "coordinator/heaps/imports.hpp"
 #include "coordinator/placement/placement.hpp"
 #include "coordinator/placement/space.hpp"
 #include "protocol/owner_label.hpp"
+#include "protocol/sealed_heap.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -100,6 +102,14 @@ void ping_through_servers(Pool& pool, const Heap& heap) {
 }
 
 HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
+  if (protocol::is_sealed(heap.record)) {
+    return refusal(
+        Verdict::kInvalid,
+        fmt::format("heap '{0}' is sealed, since a disk that came back old may have lost some "
+                    "of its saved writes; `farheap heap clone {0} NEW_NAME` gives what "
+                    "is left",
+                    request.name));
+  }
   if (heap.record.owner_token == request.token) return {};
   // Were its repeats to take the heap back, two takeovers would depose each other for ever.
   if (request.take_over && std::ranges::count(heap.deposed_tokens, request.token) > 0) {
@@ -157,6 +167,7 @@ HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::Open
 }
 
 void make_owner(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
+  FARHEAP_CHECK(!protocol::is_sealed(heap.record));
   HeapRecord& record = pool.catalog.edit(heap);
   const Epoch kept_since = protocol::kept_since(record);
   if (heap.owner_link_epoch == record.owner_epoch) heap.deposed_told_at.reset();

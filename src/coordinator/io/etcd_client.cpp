@@ -23,6 +23,8 @@ constexpr long kTimeoutMs = 1000;
 constexpr const char* kClaimKey = "leader";
 /// Not in the claim or an entry: a leader of 0.5 would drop the one, and stop at the other.
 constexpr const char* kIdentityKey = "pool";
+/// The same goes for a leader of 0.6.
+constexpr const char* kSyncCountsKey = "syncs1";
 /// The entries lie in the range from the first of these up to the second.
 constexpr const char* kEntriesKey = "data/";
 constexpr const char* kEntriesEnd = "data0";
@@ -55,6 +57,11 @@ EtcdJson transaction_for(const StoreRequest& request, const std::string& prefix)
     steps.push_back(
         {{"request_put", {{"key", identity_key}, {"value", to_base64(request.identity)}}}});
   }
+  const std::string counts_key = to_base64(prefix + kSyncCountsKey);
+  if (!request.sync_counts.empty()) {
+    steps.push_back(
+        {{"request_put", {{"key", counts_key}, {"value", to_base64(request.sync_counts)}}}});
+  }
   for (const StoreEntry& write : request.writes) {
     const std::string key = to_base64(prefix + kEntriesKey + write.key);
     if (write.value.empty()) {
@@ -64,6 +71,7 @@ EtcdJson transaction_for(const StoreRequest& request, const std::string& prefix)
     }
   }
   if (request.read_from) {
+    steps.push_back({{"request_range", {{"key", counts_key}}}});
     steps.push_back({{"request_range",
                       {{"key", to_base64(prefix + kEntriesKey + *request.read_from)},
                        {"range_end", to_base64(prefix + kEntriesEnd)},
@@ -84,6 +92,8 @@ StoreReply reply_from(const EtcdJson& answer, const StoreRequest& request,
     return responses.at(index).at("response_range").value("kvs", EtcdJson::array());
   };
   if (reply.applied) {
+    for (const EtcdJson& pair : pairs_in(responses.size() - 2))
+      reply.sync_counts = field_of(pair, "value");
     for (const EtcdJson& pair : pairs_in(responses.size() - 1)) {
       reply.entries.push_back(
           {field_of(pair, "key").substr((prefix + kEntriesKey).size()), field_of(pair, "value")});

@@ -7,6 +7,7 @@
 
 #include "protocol/owner_label.hpp"
 #include "protocol/released_copy.hpp"
+#include "protocol/sealed_heap.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -116,6 +117,7 @@ Json heap_json(Pool& pool, const Heap& heap) {
             {"epoch", record.epoch},
             {"used_bytes", pool.heap_bytes(heap)},
             {"on_disk", is_on_disk(heap)},
+            {"sealed", protocol::is_sealed(record)},
             {"server_count", record.servers.size()},
             {"read_width", read_from.size()},
             {"shard_count", record.shards.size()},

@@ -242,9 +242,10 @@ Server* Placer::choose(ShardIndex index, const Shard& shard, ServerId leaver, st
   std::optional<std::tuple<bool, bool, bool, bool, bool, Meeting, int, bool, double>> best_rank;
   for (auto& [id, server] : pool_.roster.servers()) {
     if (only != 0 && id != only) continue;
-    if (!server.audible || !server.reached || may_have_been_let_go(pool_, server) ||
-        shard.find_member(id) != nullptr || shard.is_set_aside(id) ||
-        !has_room(server, bytes, false) || (must_be_empty && shard.holds(id)) ||
+    if (!server.audible || !server.reached || server.latest.disk_failed ||
+        may_have_been_let_go(pool_, server) || shard.find_member(id) != nullptr ||
+        shard.is_set_aside(id) || !has_room(server, bytes, false) ||
+        (must_be_empty && shard.holds(id)) ||
         (server.assigned.steps_out && pool_.roster.at(leaver).up()) ||
         (has_too_many_spans(shard, id) && !pool_.roster.at(leaver).given_up())) {
       continue;

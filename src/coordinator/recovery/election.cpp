@@ -17,6 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPulseInterval = 400ms;
+constexpr Duration kSyncCountsInterval = 350ms;
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kTakeOverAfter = 2s;
 
@@ -81,6 +82,10 @@ std::optional<StoreRequest> Election::next_request(std::vector<StoreEntry> write
       if (phase_ == Phase::kLeading && new_identity_.id != 0 && new_identity_ != identity_) {
         pending_->identity = protocol::encode(new_identity_);
       }
+      if (phase_ == Phase::kLeading && !new_sync_counts_.empty() && now >= sync_counts_due_at_) {
+        pending_->sync_counts = std::exchange(new_sync_counts_, {});
+        sync_counts_due_at_ = now + kSyncCountsInterval;
+      }
     }
     if (claims && phase_ != Phase::kLeading) {
       pending_->read_from = entries_.empty() ? "" : entries_.back().key + '\0';
@@ -140,6 +145,8 @@ Election::Outcome Election::step_applied(StoreReply reply, bool was_read) {
   if (reply.applied)
     page_entries_ = std::min(page_entries_ + (page_entries_ / 4) + 1, kStorePageEntries);
   std::ranges::move(reply.entries, std::back_inserter(entries_));
+  sync_counts_ = std::move(reply.sync_counts);
+  new_sync_counts_.clear();
   phase_ = last_page ? Phase::kLeading : Phase::kLoading;
   return last_page ? Outcome::kElected : Outcome::kNothing;
 }

@@ -57,6 +57,10 @@ class Election {
   const protocol::PoolIdentity& identity() const { return identity_; }
   /// The leader's next step stores it.
   void identify(protocol::PoolIdentity identity) { new_identity_ = std::move(identity); }
+  /// As the store had them at the election.
+  const std::string& sync_counts() const { return sync_counts_; }
+  /// They go with a step that is due anyway, and with at most about three a second.
+  void store_sync_counts(std::string counts) { new_sync_counts_ = std::move(counts); }
   /// While it abstains, a standby only reads.
   void abstain(bool abstains) { abstains_ = abstains; }
   /// Only while `accepts_writes`.
@@ -76,6 +80,9 @@ class Election {
   std::optional<Stamp> new_stamp_;
   protocol::PoolIdentity identity_;
   protocol::PoolIdentity new_identity_;
+  std::string sync_counts_;
+  std::string new_sync_counts_;
+  Instant sync_counts_due_at_;
   bool abstains_ = false;
   Phase phase_ = Phase::kStandby;
   std::optional<std::string> claim_;  // The last one seen.

@@ -114,7 +114,7 @@ std::string name_forgotten_holders(Pool& pool, const Server& leaver) {
 
 /// The shards whose twins may yet have corrupt what the leaver has sound.
 std::size_t count_unchecked_twins(Pool& pool, TwinChecks& checks, const Server& leaver) {
-  const bool keeps_copies = leaver.has_disk() && !leaver.assigned.draining;
+  const bool keeps_copies = leaver.has_working_disk() && !leaver.assigned.draining;
   return count_held_shards(pool, leaver, [&](const Heap& heap, ShardIndex index) {
     const protocol::Shard& shard = heap.record.shards[index];
     const protocol::Member* own = shard.find_member(leaver.id());
@@ -198,7 +198,8 @@ std::string advance_departure(Pool& pool, Repairer& repairer, TwinChecks& checks
   if (!pool.standstill.empty()) return pool.standstill;
   if (!leaver.reported || leaver.restarting || !pool.has_heard_every_server())
     return "the leader is hearing the servers";
-  if (leaver.has_disk() && !leaver.assigned.draining && pool.policy.restart_wait > Duration{})
+  if (leaver.has_working_disk() && !leaver.assigned.draining &&
+      pool.policy.restart_wait > Duration{})
     return step_out(pool, repairer, checks, leaver);
   leaver.assigned.steps_out = false;
 

@@ -2,11 +2,13 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "coordinator/recovery/recovery.hpp"
 #include "coordinator/repair/kept_copies.hpp"
 #include "coordinator/state/spans.hpp"
+#include "protocol/sealed_heap.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -14,9 +16,30 @@ namespace {
 constexpr Duration kBriefingRepeatedAfter = std::chrono::seconds(1);
 /// A server that was heard for longer than this after another fell silent did not fail with it.
 constexpr Duration kPowerFailsWithin = std::chrono::seconds(10);
+/// By then an old disk's copy has heard from every sound one that a waiver has passed.
+constexpr Duration kSealedAfter = std::chrono::seconds(2);
 
 bool is_at_hand(const Server& server, const Heap& heap, ShardIndex index) {
   return server.audible && !lacks_copy(server, heap, index);
+}
+
+/// For a shard that awaits a check: whether only old disks have copies that are yet to pass.
+bool rests_on_old_disks(Pool& pool, const Heap& heap, ShardIndex index) {
+  return std::ranges::all_of(servers_in(heap.record.shards[index]), [&](ServerId id) {
+    const Server& holder = pool.roster.at(id);
+    return !is_at_hand(holder, heap, index) || !doubts_copy(holder, heap, index) ||
+           holder.latest.heaps_from_old_disk.contains(heap.id());
+  });
+}
+
+void seal_if_old(Pool& pool, Heap& heap, ShardIndex index) {
+  if (protocol::is_sealed(heap.record) || !rests_on_old_disks(pool, heap, index)) {
+    heap.waivers_for_old_disks.erase(index);
+  } else if (heap.waivers_for_old_disks[index].extend(pool.now) >= kSealedAfter) {
+    protocol::seal(pool.catalog.edit(heap));
+    pool.actions.events.push_back(fmt::format(
+        "heap {} is sealed, since only an old disk has its shard {}", hex_id(heap.id()), index));
+  }
 }
 
 }  // namespace
@@ -26,7 +49,9 @@ void Restarts::tick() {
     const Server* server = pool_.roster.find(entry.first);
     return server == nullptr || server->link != entry.second.link;
   });
+  pool_.sync_counts.update(pool_.roster);
   if (!pool_.standstill.empty()) return;
+  pool_.sync_counts.forget_departed(pool_.roster);
   for (auto& [id, server] : pool_.roster.servers()) {
     if (!server.restarting || !server.audible || !server.reported) continue;
     if (const auto briefed = briefed_.find(id); briefed == briefed_.end()) {
@@ -61,7 +86,7 @@ void Restarts::brief(Server& server) {
 }
 
 void Restarts::send_briefing(const Server& server) {
-  protocol::Briefing briefing;
+  protocol::Briefing briefing{.sync_count = pool_.sync_counts.of(server.id())};
   for (const auto& [id, copies] : server.assigned.copies_by_heap) {
     const std::optional<HeapRecord>& record = pool_.catalog.find(id)->published;
     if (!record || record->address_of(server.id()) == nullptr) continue;
@@ -114,6 +139,7 @@ bool awaits_check(Pool& pool, const Heap& heap, ShardIndex index) {
 }
 
 void waive_check(Pool& pool, Heap& heap, ShardIndex index) {
+  seal_if_old(pool, heap, index);
   protocol::Shard shard = heap.record.shards[index];
   // Should one return with writes that the others lack, the copies would differ for good.
   for (const ServerId id : servers_in(shard)) {

@@ -78,7 +78,8 @@ class Review {
   }
 
   bool is_absent(ServerId id) const {
-    return !server(id).up() || server(id).unreachable_by_own_fault || server(id).assigned.steps_out;
+    return !server(id).up() || server(id).unreachable_by_own_fault ||
+           server(id).assigned.steps_out || server(id).latest.disk_failed;
   }
 
   bool failed(const Member& member) const {

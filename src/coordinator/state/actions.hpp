@@ -36,13 +36,16 @@ struct StoreRequest {
   /// Replaces the identity, unless it is empty.
   std::string identity;
   std::size_t page_entries = kStorePageEntries;
+  /// Replaces the disks' sync counts, unless it is empty.
+  std::string sync_counts;
 };
 
 struct StoreReply {
   bool applied = false;
   std::string claim;  // As it stands afterwards.
   std::vector<StoreEntry> entries;
-  std::string identity;  // Only when the step was not applied.
+  std::string identity;     // Only when the step was not applied.
+  std::string sync_counts;  // Only beside a page of entries.
 };
 
 struct Outgoing {

@@ -107,6 +107,8 @@ struct Heap {
   Instant moved_for_load_at;
   /// Members that have restarted, and get no answer from holders that the leader hears.
   std::map<std::pair<ServerId, ShardIndex>, Streak> stuck_checks;
+  /// Shards that an operator keeps asking to accept, and whose unchecked copies are on old disks.
+  std::map<ShardIndex, Streak> waivers_for_old_disks;
   std::map<ShardIndex, Question> questions;
   /// Shards whose members may have awaited a mend. A restart makes them forget that, so one of them
   /// is walked before an ousted copy goes.

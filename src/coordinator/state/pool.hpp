@@ -17,6 +17,7 @@
 #include "coordinator/state/roster.hpp"
 #include "coordinator/state/size_notes.hpp"
 #include "coordinator/state/stray_copies.hpp"
+#include "coordinator/state/sync_counts.hpp"
 #include "coordinator/state/unknown_heaps.hpp"
 
 namespace farheap::coordinator {
@@ -72,6 +73,7 @@ struct Pool {
   BriefedRuns briefed_runs;
   OutdatedHeaps outdated;
   SizeNotes sizes;
+  SyncCounts sync_counts;
   /// Whether the servers that are up and staying lie in more than one failure domain.
   bool spans_domains = false;
   /// The most that it may hold, so that it can lose a failure domain. Zero until it has been within

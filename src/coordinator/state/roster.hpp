@@ -149,6 +149,8 @@ struct Server {
   ServerId id() const { return about.server; }
   bool up() const { return liveness == Liveness::kUp; }
   bool has_disk() const { return protocol::has_disk(id()); }
+  /// Whether its copies would outlast a stop.
+  bool has_working_disk() const { return has_disk() && !latest.disk_failed; }
   /// Whether its process is certainly over.
   bool ended() const {
     return liveness == Liveness::kGone && ((ended_at && link == 0) || outlived);
@@ -158,7 +160,8 @@ struct Server {
   bool given_up() const { return dead() || forgotten; }
   bool may_return() const { return !dead() && !written_off; }
   bool takes_shards() const {
-    return audible && reached && !assigned.draining && !assigned.steps_out && !restarting;
+    return audible && reached && !assigned.draining && !assigned.steps_out && !restarting &&
+           !latest.disk_failed;
   }
   Instant last_heartbeat_at() const { return joined_at != Instant{} ? heard_at : Instant{}; }
   std::uint64_t committed_bytes() const { return latest.used_bytes + latest.credit_bytes; }

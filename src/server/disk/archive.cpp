@@ -1,9 +1,11 @@
 #include "server/disk/archive.hpp"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <array>
 #include <exception>
+#include <vector>
 
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
@@ -78,12 +80,50 @@ void Archive::note_briefed() {
   if (may_lack_records_.exchange(false)) log_.keep(Log::Kind::kNotice, 0, protocol::encode(false));
 }
 
+void Archive::check_age(std::uint64_t sync_count, const std::set<protocol::HeapId>& unchecked) {
+  const Log::Together together(&log_);
+  if (log_.sync_count() < sync_count) {
+    spdlog::error(
+        "the disk is old: it has {} of the {} syncs that it had confirmed, so its copies count "
+        "only on the word of a sound one",
+        log_.sync_count(), sync_count);
+    const std::lock_guard hold(mutex_);
+    old_heaps_.insert(unchecked.begin(), unchecked.end());
+    log_old_heaps();
+  }
+  log_.count_syncs_from(sync_count);
+}
+
+void Archive::keep_only_as_old(const std::set<protocol::HeapId>& unchecked) {
+  const std::lock_guard hold(mutex_);
+  if (std::erase_if(old_heaps_, [&](auto heap) { return !unchecked.contains(heap); }) > 0)
+    log_old_heaps();
+}
+
+void Archive::log_old_heaps() {
+  const auto [kind, number] = Log::kHeapsFromOldDisk;
+  log_.keep(kind, number, protocol::encode(std::vector(old_heaps_.begin(), old_heaps_.end())));
+}
+
+std::set<protocol::HeapId> Archive::heaps_from_old_disk() const {
+  const std::lock_guard hold(mutex_);
+  return old_heaps_;
+}
+
+bool Archive::is_from_old_disk(protocol::HeapId heap) const {
+  const std::lock_guard hold(mutex_);
+  return old_heaps_.contains(heap);
+}
+
 void Archive::restore(Holdings& holdings) {
   Loader loader(disk_, identity_.salt, holdings);
   const Log::Contents contents = loader.load();
   is_restart_ = contents.last != 0;
   roll_ = find_state<protocol::Roll>(contents, Log::Kind::kRoll);
   may_lack_records_ = find_state<bool>(contents, Log::Kind::kNotice).value_or(false);
+  const auto [kind, number] = Log::kHeapsFromOldDisk;
+  if (const auto heaps = find_state<std::vector<protocol::HeapId>>(contents, kind, number))
+    old_heaps_.insert(heaps->begin(), heaps->end());
   log_.open(contents);
   holdings.log_to(*this);
   loader.hand_over(log_);

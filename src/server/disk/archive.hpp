@@ -4,7 +4,9 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
 #include <optional>
+#include <set>
 
 #include "protocol/roll.hpp"
 #include "server/disk/log.hpp"
@@ -39,23 +41,41 @@ class Archive {
   /// Every record that names the server has been logged.
   void note_briefed();
 
+  /// At the briefing. If the disk has not reached the leader's count, these heaps' copies are old.
+  void check_age(std::uint64_t sync_count, const std::set<protocol::HeapId>& unchecked);
+  /// The others have no copy left that is unchecked or missing.
+  void keep_only_as_old(const std::set<protocol::HeapId>& unchecked);
+  /// This outlasts restarts.
+  std::set<protocol::HeapId> heaps_from_old_disk() const;
+  bool is_from_old_disk(protocol::HeapId heap) const;
+
   /// As it was loaded.
   const std::optional<protocol::Roll>& roll() const { return roll_; }
   void keep(const protocol::Roll& roll) { log_.keep(Log::Kind::kRoll, 0, protocol::encode(roll)); }
 
   Log& log() { return log_; }
 
+  /// For a server that must stop after its log has failed, and so has only its memory to leave
+  /// anything in. `SyncGate` says what changes.
+  void give_up() { is_given_up_ = true; }
+  bool is_given_up() const { return is_given_up_; }
+
   /// Called on the disk's thread when there may be messages to release, or work for a replica. Set
   /// it before any replica runs.
   std::function<void()> on_progress = [] {};
 
  private:
+  void log_old_heaps();
+
   Disk& disk_;
   const disk_format::Identity identity_;
   Log log_;
   std::optional<protocol::Roll> roll_;
+  mutable std::mutex mutex_;
+  std::set<protocol::HeapId> old_heaps_;  // Under `mutex_`.
   bool is_restart_ = false;
   std::atomic<bool> may_lack_records_{false};
+  std::atomic<bool> is_given_up_{false};
 };
 
 }  // namespace farheap::server

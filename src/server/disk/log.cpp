@@ -51,6 +51,8 @@ void Log::open(Contents contents) {
   const Hold hold(lock_);
   contents_ = std::move(contents);
   mark_.open(contents_.marked);
+  if (const auto kept = contents_.state.find(kSyncCount); kept != contents_.state.end())
+    synced_count_ = count_ = protocol::decode<std::uint64_t>(kept->second).value_or(0);
   for (const Segment& segment : contents_.segments) log_bytes_ += segment.bytes;
   for (const auto& [name, copy] : contents_.copies) {
     checkpoint_bytes_ += copy.checkpoint.bytes;
@@ -62,10 +64,22 @@ void Log::open(Contents contents) {
 
 void Log::keep(Kind kind, protocol::HeapId heap, std::string body) {
   const Hold hold(lock_);
-  std::string& kept = contents_.state[{kind, heap}];
+  append_state({kind, heap}, std::move(body));
+}
+
+void Log::append_state(StateName name, std::string body) {
+  std::string& kept = contents_.state[name];
   if (kept == body) return;
   kept = std::move(body);
-  append({heap}, 0, kind, [&](Batch& batch) { batch.put(kept); });
+  append({name.second}, 0, name.first, [&](Batch& batch) { batch.put(kept); });
+}
+
+void Log::count_syncs_from(std::uint64_t least) {
+  const Hold hold(lock_);
+  counts_syncs_ = true;
+  if (count_ >= least) return;
+  count_ = least;
+  append_state(kSyncCount, protocol::encode(count_));
 }
 
 void Log::forget(protocol::HeapId heap) {
@@ -83,6 +97,7 @@ void Log::add(CopyName name, Copy& copy, Kind kind, absl::FunctionRef<void(Batch
   Hold hold(lock_);
   append(name, copy.last, kind, put_body);
   copy.last = contents_.last;
+  gathers_change_ = counts_syncs_;
   if (copy.needs_from == 0) set_needs_from(name, copy, copy.last);
   if (gathering_.bytes() >= kFullBatchBytes) proceed(std::move(hold));
 }
@@ -184,6 +199,8 @@ void Log::proceed(Hold hold) {
                       (wanted_ > synced_ || gathering_.bytes() >= kFullBatchBytes);
   if (writes) {
     is_writing_ = true;
+    if (std::exchange(gathers_change_, false)) append_state(kSyncCount, protocol::encode(++count_));
+    writing_count_ = count_;
     std::swap(gathering_, writing_);
     writing_.seal();
     Segment& segment = contents_.segments.back();
@@ -236,6 +253,7 @@ void Log::on_synced(std::error_code error) {
   writing_.clear();
   Hold hold(lock_);
   synced_ = writing_through_;
+  synced_count_ = writing_count_;
   unsynced_bytes_ = gathering_.bytes();
   is_writing_ = false;
   proceed(std::move(hold));

@@ -53,6 +53,11 @@ class Log {
     std::uint64_t bytes = 0;
   };
 
+  using StateName = std::pair<Kind, protocol::HeapId>;
+  /// They are numbered among the rolls, where release 0.6 carries them along unread.
+  static constexpr StateName kSyncCount{Kind::kRoll, 1};
+  static constexpr StateName kHeapsFromOldDisk{Kind::kRoll, 2};
+
   /// What is on the disk.
   struct Contents {
     Position last = 0;
@@ -62,7 +67,7 @@ class Log {
     /// Their checkpoints did not load. They keep their files and their place in each census, so
     /// that a later start can try again.
     std::map<CopyName, Copy> unloaded;
-    std::map<std::pair<Kind, protocol::HeapId>, std::string> state;
+    std::map<StateName, std::string> state;
   };
 
   enum class Health : std::uint8_t { kSound, kFull, kFailed };
@@ -113,6 +118,10 @@ class Log {
   void sync_through(Position position);
   /// Calls it on the disk's thread, or at once, when all that has been added is synced.
   void after_sync(std::function<void()> action);
+  /// From now on, each batch that changes a copy also raises the count, which is at least this.
+  void count_syncs_from(std::uint64_t least);
+  /// For protocol/restart.hpp. The disk has it.
+  std::uint64_t sync_count() const { return synced_count_; }
   Health health() const { return health_; }
   /// Writes a census once there is something new to count, and tries a full disk again.
   void tick(Instant now, std::uint64_t stored_bytes);
@@ -149,6 +158,7 @@ class Log {
   // These need the lock.
   void append(CopyName name, Position previous, Kind kind,
               absl::FunctionRef<void(Batch&)> put_body);
+  void append_state(StateName name, std::string body);
   void append_census();
   void start_segment();
   void set_needs_from(CopyName name, Copy& copy, Position from);
@@ -181,6 +191,9 @@ class Log {
   std::size_t together_count_ = 0;
   Position wanted_ = 0;
   std::deque<std::pair<Position, std::function<void()>>> after_sync_;
+  std::uint64_t count_ = 0;
+  bool counts_syncs_ = false;
+  bool gathers_change_ = false;
   bool is_writing_ = false;
   bool wants_new_segment_ = false;
   std::uint64_t stored_bytes_ = 0;
@@ -203,10 +216,12 @@ class Log {
   Batch writing_;
   std::string writing_to_;
   Position writing_through_ = 0;
+  std::uint64_t writing_count_ = 0;
 
   std::atomic<Position> last_{0};
   std::atomic<std::size_t> unsynced_bytes_{0};
   alignas(kCacheLineBytes) std::atomic<Position> synced_{0};
+  std::atomic<std::uint64_t> synced_count_{0};
   std::atomic<Health> health_{Health::kSound};
   std::atomic<bool> must_retry_{false};
   std::atomic<bool> owes_census_{false};

@@ -3,6 +3,10 @@
 // Every change is logged before its lock is let go of. So a message that waits for all that was
 // logged before it was composed says nothing that a power cut could take back. Only the answers to
 // reads go round the gate. Messages keep their order. For one thread.
+//
+// A server that has given up its failed disk talks to other nodes again, so that they can pull what
+// it holds. It confirms no write and no fill, so that disk still has every saved write that any
+// record credits it with.
 #pragma once
 
 #include <absl/functional/any_invocable.h>
@@ -17,12 +21,15 @@ namespace farheap::server {
 class SyncGate {
  public:
   /// With no archive, it holds nothing back.
-  explicit SyncGate(Archive* archive) : log_(archive != nullptr ? &archive->log() : nullptr) {}
+  explicit SyncGate(Archive* archive)
+      : archive_(archive), log_(archive != nullptr ? &archive->log() : nullptr) {}
 
   /// Whether a message could go at once.
   bool is_open() const {
     return log_ == nullptr || (held_.empty() && log_->last() <= log_->synced());
   }
+  /// Whether messages to servers and coordinators go round it.
+  bool spares_nodes() const { return archive_ != nullptr && archive_->is_given_up(); }
   std::size_t held_count() const { return held_.size(); }
 
   void pass(absl::AnyInvocable<void()> send) {
@@ -46,6 +53,7 @@ class SyncGate {
   void drop_all() { held_.clear(); }
 
  private:
+  const Archive* archive_;
   Log* log_;
   std::deque<std::pair<Log::Position, absl::AnyInvocable<void()>>> held_;
 };

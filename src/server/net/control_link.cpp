@@ -102,14 +102,13 @@ void ControlLink::follow_stop_request() {
   const bool is_unwanted =
       holdings_.is_restarting() &&
       std::ranges::any_of(links_, [](const Link& link) { return !link.refusal.empty(); });
-  // It can neither ask nor hand anything over, and all that it has confirmed was synced.
-  const Log::Health disk = archive_ != nullptr ? archive_->log().health() : Log::Health::kSound;
-  const bool has_failed = disk == Log::Health::kFailed ||
-                          (disk == Log::Health::kFull && stop_->has_long_gone_unanswered());
+  // It cannot ask, and its disk keeps all that it has confirmed.
+  const bool is_full = archive_ != nullptr && archive_->log().health() == Log::Health::kFull &&
+                       stop_->has_long_gone_unanswered();
   if (!replaced_.empty()) {
     stop_.reset();
     may_leave_.set_exception(std::make_exception_ptr(Error(replaced_)));
-  } else if (!ever_joined_ || is_unwanted || has_failed || stop_->may_leave()) {
+  } else if (!ever_joined_ || is_unwanted || is_full || stop_->may_leave()) {
     stop_.reset();
     may_leave_.set_value();
   } else if (now - stop_logged_at_ >= kStopLogInterval) {
@@ -253,6 +252,10 @@ std::string ControlLink::encode_heartbeat(protocol::Heartbeat beat) const {
 void ControlLink::beat() { broadcast(encode_heartbeat(reporter_.heartbeat(Clock::now()))); }
 
 void ControlLink::beat_on_time() {
+  if (stop_ && stop_->give_up_failed_disk()) {
+    spdlog::warn("the disk has failed, so this server hands its shards over from memory");
+    for (Link& link : links_) lose(link, "the link starts again");
+  }
   TimeSlicer give_way(slices_);
   broadcast(encode_heartbeat(reporter_.heartbeat(Clock::now(), give_way)));
   if (const auto load = reporter_.load_report(Clock::now(), give_way)) {
@@ -274,6 +277,7 @@ void ControlLink::beat_on_time() {
 }
 
 void ControlLink::send(Link& link, std::string frame) {
+  if (link.gate.spares_nodes()) return link.connection->send(std::move(frame));
   awaits_disk_ = true;
   link.gate.pass([&link, frame = std::move(frame)] { link.connection->send(frame); });
 }

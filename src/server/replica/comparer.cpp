@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/sealed_heap.hpp"
+
 namespace farheap::server {
 namespace {
 
@@ -29,9 +31,16 @@ void Comparer::begin(const protocol::Briefing& briefing) {
       copies_[{heap->id(), index}] = {heap, epoch};
     }
   }
+  holdings_.archive()->check_age(briefing.sync_count, unchecked_heaps());
   // No copy may pass while the server still says that it is restarting.
   if (copies_.size() > kMostCopiesInAReview) list_doubts();
   review();
+}
+
+std::set<protocol::HeapId> Comparer::unchecked_heaps() const {
+  std::set<protocol::HeapId> heaps;
+  for (const auto& [name, copy] : copies_) heaps.insert(heaps.end(), name.first);
+  return heaps;
 }
 
 void Comparer::waive(const protocol::WaiveCheck& waiver) {
@@ -93,6 +102,7 @@ void Comparer::list_doubts() {
     }
     entry = standing == Standing::kCurrent ? copies_.erase(entry) : std::next(entry);
   }
+  holdings_.archive()->keep_only_as_old(unchecked_heaps());
   if (holdings_.list_doubts(std::move(doubts))) outputs_.report_soon();
   // A heap of which nothing is held is in no heartbeat, so the leader would not see it fall behind.
   if (now_ < want_records_at_) return;
@@ -122,6 +132,8 @@ void Comparer::judge(Copy& copy, const Name& name) {
   ShardCopy& shard = copy.heap->shard(name.second);
   const protocol::Shard& copies = copy.record->shards[name.second];
   copy.check->hear_owner(shard.owners_word());
+  copy.check->set_old(holdings_.archive()->is_from_old_disk(name.first) &&
+                      !protocol::is_sealed(*copy.record));
   switch (copy.check->verdict()) {
     case CopyCheck::Verdict::kSound:
       shard.mark_compared(copies, holdings_.self(), copy.check->extent());

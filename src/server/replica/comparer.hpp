@@ -66,6 +66,7 @@ class Comparer {
   /// Gives the verdicts that are due, asks again where there is none, and lists what is left.
   void review();
   void list_doubts();
+  std::set<protocol::HeapId> unchecked_heaps() const;
   void follow(Copy& copy, protocol::ShardIndex index,
               std::shared_ptr<const protocol::HeapRecord> record) const;
   void judge(Copy& copy, const Name& name);

@@ -171,6 +171,7 @@ bool CopyCheck::is_settled(const Doubt& doubt) const {
   Epoch until = std::min(doubt.until, superseded_since());
   for (Epoch before = 0; std::exchange(before, until) != until;) {
     for (const auto& [holder, answer] : answers_) {
+      if (is_old_ && !answer.state.is_checked) continue;
       const protocol::Extent& other = answer.state.extent;
       if (other.first_word_in >= until && std::max(doubt.reach, kNothingSaved) >= other.first_word)
         return true;
@@ -260,7 +261,8 @@ CopyCheck::Verdict CopyCheck::weigh_undated(const Doubt& doubt,
 CopyCheck::Verdict CopyCheck::verdict_when_waived() const {
   if (!has_heard_every_twin()) return Verdict::kOpen;
   Verdict worst = is_behind_owner() ? Verdict::kOld : Verdict::kSound;
-  if (!std::ranges::all_of(awaited_, [this](ServerId id) { return answers_.contains(id); }))
+  if (is_old_ ||
+      !std::ranges::all_of(awaited_, [this](ServerId id) { return answers_.contains(id); }))
     worst = std::max(worst, Verdict::kOpen);
   for (const Doubt& doubt : doubts_) {
     for (const auto& [holder, answer] : answers_) {

@@ -3,7 +3,8 @@
 //
 // An old disk is a true picture of an earlier moment. So the copy is sound for the epochs that it
 // saw end, and each later one needs the word of another copy of that epoch, which had every write
-// that was saved in it. The two disks are not both old.
+// that was saved in it. A disk that is known to be old takes that word only from a copy that has
+// passed, and no waiver passes it. Any other lacks a second's writes at most, and takes any word.
 #pragma once
 
 #include <map>
@@ -36,6 +37,8 @@ class CopyCheck {
   void note_pulled(protocol::ServerId holder) { answers_.at(holder).is_pulled = true; }
   /// The owner's watermark, at this shard epoch.
   void hear_owner(protocol::Version saved) { owners_word_ = saved; }
+  /// Whether its disk is known to be old.
+  void set_old(bool is_old) { is_old_ = is_old; }
   /// For `protocol::WaiveCheck`.
   void waive() { is_waived_ = true; }
   /// Any holder may have proof against the copy, so a waiver waits for the word of all that are
@@ -103,6 +106,7 @@ class CopyCheck {
   std::set<protocol::ServerId> awaited_;
   std::set<protocol::ServerId> out_of_reach_;
   protocol::Version owners_word_;
+  bool is_old_ = false;
   bool is_waived_ = false;
 };
 

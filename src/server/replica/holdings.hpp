@@ -76,6 +76,7 @@ class Holdings {
 
   /// Null for a server with no disk.
   Archive* archive() const { return archive_; }
+  bool has_given_up_disk() const { return archive_ != nullptr && archive_->is_given_up(); }
   // These two are for the archive, before any worker starts.
   void log_to(Archive& archive) { archive_ = &archive; }
   void add_restored(Lane& lane, const std::shared_ptr<HeapCopy>& heap,

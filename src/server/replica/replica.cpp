@@ -159,7 +159,8 @@ void Replica::want_record(protocol::HeapId heap) {
 }
 
 void Replica::send(ConnectionId connection, ReplyFrame frame) {
-  if (gate_.is_open() || answers_read(frame.bytes())) {
+  if (gate_.is_open() || answers_read(frame.bytes()) ||
+      (gate_.spares_nodes() && peers_.at(connection).is_server)) {
     return outputs_.send_objects(connection, std::move(frame));
   }
   frame.charges().push_back(budget_.charge(frame.own_bytes() + kHeldReplyBytes));

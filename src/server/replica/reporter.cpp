@@ -85,6 +85,10 @@ void Reporter::add_standing(protocol::Heartbeat& beat) const {
   }
   beat.is_short_of_tombstone_room = !holdings_.ledger().has_ample_room_for_tombstones();
   beat.drop_count = drop_count_;
+  if (Archive* archive = holdings_.archive()) {
+    beat.sync_count = archive->log().sync_count();
+    beat.heaps_from_old_disk = archive->heaps_from_old_disk();
+  }
   beat.run = holdings_.run();
   beat.is_forwarded = forwarded_;
 }
@@ -140,7 +144,8 @@ protocol::Heartbeat Reporter::totals() const {
                            .objects_written = holdings_.total(&WorkerCounts::objects_written),
                            .repaired_bytes = holdings_.total(&WorkerCounts::repaired_bytes),
                            .busy_percent = busy_percent_};
-  holdings_.fills().report(beat);
+  beat.disk_failed = holdings_.has_given_up_disk();
+  if (!beat.disk_failed) holdings_.fills().report(beat);
   return beat;
 }
 

@@ -8,6 +8,21 @@
 
 namespace farheap::server {
 
+bool StopRequest::give_up_failed_disk() {
+  Archive* archive = holdings_.archive();
+  if (archive == nullptr || archive->is_given_up() ||
+      archive->log().health() != Log::Health::kFailed) {
+    return false;
+  }
+  archive->give_up();
+  unanswered_calls_ = 0;
+  return true;
+}
+
+bool StopRequest::has_disk() const {
+  return protocol::has_disk(holdings_.self()) && !holdings_.has_given_up_disk();
+}
+
 bool StopRequest::has_long_gone_unanswered() const {
   constexpr unsigned kMostUnansweredCalls = 10'000 / protocol::kHeartbeatIntervalMs;
   return unanswered_calls_ > kMostUnansweredCalls;
@@ -16,8 +31,8 @@ bool StopRequest::has_long_gone_unanswered() const {
 bool StopRequest::may_leave() const {
   if (granted_) return true;
   if (!has_long_gone_unanswered()) return false;
-  const bool has_disk = protocol::has_disk(holdings_.self());
-  return holds_heaps() ? has_disk && is_refused_ : has_disk || is_refused_;
+  if (holds_heaps()) return has_disk() && is_refused_;
+  return protocol::has_disk(holdings_.self()) || is_refused_;
 }
 
 bool StopRequest::holds_heaps() const {
@@ -31,7 +46,7 @@ bool StopRequest::holds_heaps() const {
 void StopRequest::refused(const std::string& why) {
   is_refused_ = true;
   waiting_for_ = why;
-  if (!protocol::has_disk(holdings_.self()) && holds_heaps())
+  if (!has_disk() && holds_heaps())
     waiting_for_ += ". Its memory may hold the last copies of heaps: SIGKILL gives them up";
 }
 

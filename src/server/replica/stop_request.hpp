@@ -13,6 +13,9 @@ class StopRequest {
  public:
   explicit StopRequest(const Holdings& holdings) : holdings_(holdings) {}
 
+  /// Before each heartbeat. Returns true when it has just given up a failed disk. Messages have
+  /// been dropped since the failure, so each link to a coordinator must then start again.
+  bool give_up_failed_disk();
   /// Once for each heartbeat.
   protocol::OperatorCall next_call();
   /// For replies from a coordinator that the server obeys.
@@ -30,6 +33,7 @@ class StopRequest {
   const std::string& waiting_for() const { return waiting_for_; }
 
  private:
+  bool has_disk() const;
   bool holds_heaps() const;
 
   const Holdings& holdings_;

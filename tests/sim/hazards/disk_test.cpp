@@ -318,11 +318,106 @@ TEST_F(Disks, AnOldDiskIsRefilledAndBringsNoErasedKeyBack) {
   EXPECT_EQ(stored(0, 0), std::nullopt);
 }
 
-// Expected to fail: journal/operators-word.md.
-TEST_F(Disks, KnownBugTwoOldDisksPassWithTheirOldValues) {
+/// Disks that lack saves which the leader has had a second to note.
+class OldDisks : public Disks {
+ protected:
+  /// Leaves every node off, and the disks of these members of key 0's shard old.
+  void go_back_a_second(std::size_t servers, std::initializer_list<std::size_t> members) {
+    start_with(servers);
+    holders = {holder(0, 0), holder(0, 1)};
+    const std::array images{sim.disk(holders[0])->image(), sim.disk(holders[1])->image()};
+    earlier = stored(holders[0], 0);
+    put(0);
+    world.run_for(1s);
+    black_out();
+    for (const std::size_t member : members) go_back(holders.at(member), images.at(member));
+  }
+
+  void expect_only_a_clone_after_accept_loss() {
+    EXPECT_EQ(try_to_open(), Outcome::kUnavailable);
+    ASSERT_TRUE(sim.give_up_lost_disks());
+    ASSERT_TRUE(becomes_whole());
+    EXPECT_EQ(try_to_open(), Outcome::kOther);
+    sim.model.take_back_saves(0, {});
+    const auto reader = sim.start_reader();
+    reader->read_all();
+    ASSERT_TRUE(eventually([&] { return reader->outcome() == Outcome::kOk; })) << reader->message();
+    EXPECT_EQ(reader->found().size(), kKeys);
+    EXPECT_EQ(reader->found().at(0), earlier);
+  }
+
+  std::array<std::size_t, 2> holders{};
+  Value earlier;
+};
+
+TEST_F(OldDisks, DoNotVouchForEachOther) {
+  go_back_a_second(2, {0, 1});
+  power_up();
+  expect_only_a_clone_after_accept_loss();
+}
+
+TEST_F(OldDisks, WithNoTwinGiveOnlyAClone) {
+  go_back_a_second(6, {0});
+  sim.give_disk(holders[1]);
+  power_up();
+  expect_only_a_clone_after_accept_loss();
+}
+
+TEST_F(OldDisks, StayOldThroughAnyNumberOfStarts) {
+  go_back_a_second(2, {0, 1});
+  for (int starts = 0; starts < 100; ++starts) {
+    for (const std::size_t server : holders) sim.start_server(server);
+    world.run_for(100ms);
+  }
+  for (int starts = 0; starts < 3; ++starts) {
+    black_out();
+    power_up();
+    world.run_for(5s);
+  }
+  expect_only_a_clone_after_accept_loss();
+}
+
+TEST_F(OldDisks, SealTheHeapForGood) {
+  go_back_a_second(2, {0, 1});
+  power_up();
+  ASSERT_TRUE(sim.give_up_lost_disks());
+  black_out();
+  power_up();
+  ASSERT_TRUE(becomes_whole());
+  EXPECT_EQ(try_to_open(), Outcome::kOther);
+}
+
+TEST_F(OldDisks, AreSoundAgainOnceRefilled) {
+  go_back_a_second(6, {0});
+  power_up();
+  ASSERT_TRUE(becomes_whole());
+  world.run_for(2s);
+  black_out();
+  sim.give_disk(holders[1]);
+  power_up();
+  ASSERT_TRUE(sim.give_up_lost_disks());
+  reopen();
+  read_all();
+}
+
+TEST_F(Disks, SyncCountsAreStoredAFewTimesASecondAndNeverByAnIdlePool) {
+  start_with(32);
+  const std::size_t before = sim.etcd.sync_count_writes;
+  for (const Instant end = world.now() + 5s; world.now() < end;) put_all();
+  world.run_for(1s);
+  const std::size_t busy = sim.etcd.sync_count_writes;
+  EXPECT_THAT(busy - before, ::testing::AllOf(::testing::Ge(10U), ::testing::Le(18U)));
+  world.run_for(3s);
+  const std::size_t idle = sim.etcd.sync_count_writes;
+  world.run_for(90s);
+  EXPECT_EQ(sim.etcd.sync_count_writes, idle);
+}
+
+// Expected to fail, as are the next two: journal/old-disks.md. etcd has yet to hear of the saves.
+TEST_F(Disks, KnownBugTwoDisksThatLackOnlyTheLastSecondPass) {
   start_with(2);
   const std::array images{sim.disk(0)->image(), sim.disk(1)->image()};
-  put_all();
+  put(0);
   const Value saved = stored(0, 0);
   black_out();
   for (const std::size_t server : {0, 1}) go_back(server, images.at(server));
@@ -360,7 +455,7 @@ class DiskWithNoTwin : public Disks {
   }
 };
 
-TEST_F(DiskWithNoTwin, KnownBugPassesOnAnOperatorsWordThoughItIsOld) {
+TEST_F(DiskWithNoTwin, KnownBugPassesOnAnOperatorsWordThoughItLacksTheLastSecond) {
   expect_an_old_value([](Image before, const Image& /*after*/) { return before; });
 }
 

@@ -75,6 +75,7 @@ void ServerNode::join(const std::string& coordinator) {
 }
 
 void ServerNode::send_control(Socket link, std::string frame) {
+  if (gate_.spares_nodes()) return network().send(link, std::move(frame));
   gate_.pass([this, link, frame = std::move(frame)]() mutable {
     if (coordinator_links_.contains(link)) network().send(link, std::move(frame));
   });
@@ -88,6 +89,12 @@ void ServerNode::fail_a_sync() {
 }
 
 void ServerNode::beat() {
+  if (stop_ && stop_->give_up_failed_disk()) {
+    for (const auto& [link, address] : std::map(coordinator_links_)) {
+      network().close(link);
+      on_close(link);
+    }
+  }
   tell_coordinators(reporter_.heartbeat(world().now()));
   after(std::chrono::milliseconds(protocol::kHeartbeatIntervalMs), [this] { beat(); });
   if (replica_.is_scrub_due(world().now())) work_soon();

@@ -62,6 +62,7 @@ class ServerNode final : public Process, private server::Outputs {
   bool has_doubts() const { return holdings_.doubts() != protocol::CopyReports{}; }
   bool doubts(protocol::ShardIndex shard) const;
   bool is_synced() const { return gate_.is_open(); }
+  std::uint64_t sync_count() const { return archive_->log().sync_count(); }
   void fail_a_sync();
   /// Its tails no longer say which writes it has in view, as in release 0.5.0.
   void give_tails_as_of_old() { gives_old_tails_ = true; }

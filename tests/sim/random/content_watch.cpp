@@ -1,12 +1,14 @@
 #include "sim/random/content_watch.hpp"
 
+#include "protocol/sealed_heap.hpp"
+
 namespace farheap::sim {
 
 void ContentWatch::look() {
   if (stopped_) return;
   simulation_.world.after(500ms, [this] { look(); });
   const protocol::HeapRecord& record = simulation_.record();
-  if (record.shards.empty() || simulation_.etcd_is_behind()) return;
+  if (record.shards.empty() || simulation_.etcd_is_behind() || protocol::is_sealed(record)) return;
   for (const Key key : simulation_.model.keys()) {
     const protocol::Shard& shard = record.shards[simulation_.shard_of(key)];
     if (shard.lost) continue;

@@ -46,10 +46,11 @@ void Nemesis::black_out() {
   });
 }
 
-void Nemesis::take_image() {
-  const std::size_t index = world_.below(simulation_.servers.size());
+void Nemesis::take_image(std::size_t index) {
+  const auto& server = simulation_.servers[index];
+  // A paused server has yet to hear of its last sync.
   if (const SimulatedDisk* disk = simulation_.disk(index))
-    images_[index] = {disk->image(), world_.now()};
+    images_[index] = {disk->image(), world_.now(), server ? server->sync_count() + 1 : UINT64_MAX};
 }
 
 void Nemesis::spoil_disk() { spoil(world_.below(simulation_.servers.size()), world_.below(5)); }
@@ -59,7 +60,7 @@ void Nemesis::restore_recent_image() {
   const std::size_t index = world_.below(simulation_.servers.size());
   Owner* owner = workload_.current();
   if (simulation_.disk(index) == nullptr || owner == nullptr || owner->paused()) return;
-  images_[index] = {simulation_.disk(index)->image(), world_.now()};
+  take_image(index);
   workload_.write_some(*owner);
   world_.after(world_.up_to(30ms), [this, index] {
     if (world_.one_in(2)) crash_owner();
@@ -83,9 +84,10 @@ void Nemesis::spoil(std::size_t index, std::uint64_t kind) {
     simulation_.give_disk(index);
   } else if (kind < 3 && images_.contains(index)) {
     world_.trace("FAULT: {} gets an old disk", server_address(index));
-    old_disk_ = {server->id(), images_.at(index).second};
-    simulation_.spoil_disk(index,
-                           [&](SimulatedDisk& disk) { disk.restore(images_.at(index).first); });
+    const DiskImage& image = images_.at(index);
+    old_disk_ = {server->id(), image.taken_at,
+                 simulation_.stored_sync_count(server->id()) > image.most_syncs};
+    simulation_.spoil_disk(index, [&](SimulatedDisk& disk) { disk.restore(image.files); });
   } else if (world_.one_in(3)) {
     world_.trace("FAULT: the end of the log of {} is garbled", server_address(index));
     old_disk_ = with_torn_log;
@@ -130,6 +132,11 @@ void Nemesis::break_disk() {
   undo_later([this, index] {
     if (simulation_.servers[index]) simulation_.start_server(index);
   });
+  if (world_.one_in(2) || simulation_.servers[index]->stopping() || simulation_.etcd_is_behind())
+    return;
+  world_.trace("FAULT: {} is asked to stop", server_address(index));
+  simulation_.stop_server(
+      index, [this, index] { undo_later([this, index] { simulation_.start_server(index); }); });
 }
 
 }  // namespace farheap::sim

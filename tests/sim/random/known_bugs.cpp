@@ -22,9 +22,13 @@ bool has_lost_every_trace(Simulation& simulation, const Nemesis& nemesis) {
          lasts(simulation.world, [&] { return simulation.record().heap == 0; });
 }
 
-bool expect_old_values(Simulation& simulation, const Nemesis& nemesis) {
-  if (!lasts(simulation.world, [&] { return !unchecked_on_old_disk(simulation, nemesis).empty(); }))
-    return false;
+bool waits_on_old_disk(Simulation& simulation, const Nemesis& nemesis) {
+  return lasts(simulation.world,
+               [&] { return !unchecked_on_old_disk(simulation, nemesis).empty(); });
+}
+
+bool expect_unnoted_saves_lost(Simulation& simulation, const Nemesis& nemesis) {
+  if (nemesis.old_disk().is_known) return false;
   const ShardSet shards = unchecked_on_old_disk(simulation, nemesis);
   for (const Key key : simulation.model.keys()) {
     if (shards.contains(simulation.shard_of(key)))

@@ -11,9 +11,11 @@ namespace farheap::sim {
 /// `Rollback.KnownBugAHeapThatEveryNodeHasLostOpensEmpty` shows that.
 bool has_lost_every_trace(Simulation& simulation, const Nemesis& nemesis);
 
-/// Lets the shards that are left only on an old disk lose the saves that it may lack, and
-/// returns whether there are any. `DiskWithNoTwin.KnownBug*` show
-/// it.
-bool expect_old_values(Simulation& simulation, const Nemesis& nemesis);
+/// Whether some shard stays unchecked, since only an old or damaged disk has it.
+bool waits_on_old_disk(Simulation& simulation, const Nemesis& nemesis);
+
+/// Lets those shards lose the saves that the disk may lack, unless etcd has counted one that it
+/// does lack. Returns whether it did. `DiskWithNoTwin.KnownBug*` show it.
+bool expect_unnoted_saves_lost(Simulation& simulation, const Nemesis& nemesis);
 
 }  // namespace farheap::sim

@@ -39,7 +39,7 @@ Nemesis::Nemesis(Simulation& simulation, Workload& workload)
 void Nemesis::strike() {
   if (stopped_) return;
   if (world_.one_in(4)) backup_ = simulation_.etcd;
-  if (simulation_.disk(0) != nullptr) take_image();
+  if (simulation_.disk(0) != nullptr) take_image(world_.below(simulation_.servers.size()));
   (this->*world_.pick(menu_))();
   ++faults_;
   // Some follow so closely that the last has not been noticed.
@@ -192,6 +192,7 @@ void Nemesis::restore_etcd() {
   if (!simulation_.can_restore(backup_)) return;
   world_.trace("FAULT: etcd is restored from a backup");
   simulation_.restore_etcd(backup_);
+  old_disk_.is_known = false;
 }
 
 void Nemesis::lose_control_plane() {

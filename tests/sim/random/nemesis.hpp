@@ -31,6 +31,8 @@ class Nemesis {
     protocol::ServerId server = 0;
     /// It may lack what was saved from then on, and show no damage.
     Instant since;
+    /// etcd has a higher sync count than the disk, so nothing excuses an old value.
+    bool is_known = false;
   };
   /// The last disk that was spoiled, if it went back to an image or its log was damaged.
   const OldDisk& old_disk() const { return old_disk_; }
@@ -78,7 +80,7 @@ class Nemesis {
   void cut_power(std::size_t index);
   void cut_power_of_servers();
   void black_out();
-  void take_image();
+  void take_image(std::size_t index);
   void spoil_disk();
   void restore_recent_image();
   void spoil(std::size_t index, std::uint64_t kind);
@@ -100,7 +102,12 @@ class Nemesis {
   std::uint64_t faults_ = 0;
   std::size_t racks_ = 0;
   bool stopped_ = false;
-  std::map<std::size_t, std::pair<SimulatedDisk::Image, Instant>> images_;
+  struct DiskImage {
+    SimulatedDisk::Image files;
+    Instant taken_at;
+    std::uint64_t most_syncs = 0;
+  };
+  std::map<std::size_t, DiskImage> images_;
   bool has_destroyed_data_ = false;
   bool destroys_last_copies_ = false;
   ShardSet destroyed_shards_;

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "base/units.hpp"
+#include "protocol/sealed_heap.hpp"
 #include "sim/audit.hpp"
 #include "sim/random/cloners.hpp"
 #include "sim/random/content_watch.hpp"
@@ -49,6 +50,12 @@ void await_restarts(Simulation& simulation, const ShardSet& destroyed) {
   }
   simulation.world.violate("a server that was asked to stop never did" +
                            reasons_not_to_stop(simulation));
+}
+
+void check_stays_closed(Simulation& simulation) {
+  const Owner& owner = simulation.start_owner({.take_over = true});
+  simulation.world.run_until([&] { return owner.opened() != Outcome::kPending; }, 25s);
+  if (owner.opened() != Outcome::kOther) simulation.world.violate("a sealed heap was not refused");
 }
 
 // With no read, a member must come to have each value sound that its twin has.
@@ -133,9 +140,16 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
     if (!mode.trusts_copies) contents.report();
     return {.violations = world.violations(), .faults = nemesis.faults(), .met_known_bug = true};
   }
-  const bool met_known_bug = expect_old_values(simulation, nemesis);
+  const bool has_old_disk = waits_on_old_disk(simulation, nemesis);
+  const bool met_known_bug = has_old_disk && expect_unnoted_saves_lost(simulation, nemesis);
   const bool needed_operator =
       mode.disks ? simulation.give_up_lost_disks() : simulation.forget_the_dead();
+  if (protocol::is_sealed(simulation.record())) {
+    if (!has_old_disk) world.violate("the heap was sealed, though no shard rested on an old disk");
+    check_stays_closed(simulation);
+    if (!mode.trusts_copies) contents.report();
+    return {.violations = world.violations(), .faults = nemesis.faults(), .needed_operator = true};
+  }
   const bool accepted_loss = hasty && hasty->has_accepted();
   if (needed_operator && !accepted_loss && shape.disks == shape.servers &&
       !nemesis.has_destroyed_data()) {

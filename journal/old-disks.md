@@ -1,0 +1,49 @@
+# Knowing that a disk is old
+
+## The problem
+
+Copies were judged only against each other, on the assumption that at most one disk is old. So two images of one moment passed with no error, and so did one image after `accept-loss`, however old they were.
+Expected-failure tests showed both. [No rule can close the gap wholly](operators-word.md) without a third party in every save, but one can shrink it from any age to a second.
+
+## The rule
+
+A disk counts the batches that change its copies, etcd remembers the count, and a disk that returns below it is known to be old. [Restarts](../docs/internals/restarts.md#old-disks) has the details.
+The options below were weighed on paper. Only the chosen ones were built.
+
+| What is counted | Verdict |
+|---|---|
+| The log's entry number | It needs nothing new on the disk. But each start appends its state and a census, so an old disk that is started often enough with no leader catches up. After a refill the number would also have to go back in etcd. |
+| A counter that each heartbeat raises | It adds four syncs a second, and a lone writer's save can queue behind one. |
+| Each shard's watermark | It would tell which shards an old disk still has whole. It grows with the shards, and not with the disks. |
+| A counter in each batch that changes a copy, from the briefing on | Chosen. It adds 45 bytes to a batch that is padded to 4,096, and no sync. |
+
+| Where etcd keeps it | Verdict |
+|---|---|
+| An entry for each disk | A coordinator of 0.6 stops at an entry that it does not know. Each write of an entry also sends a roll, which witnesses must sync. |
+| In the claim | An idle leader would write it again every 400 ms, and a leader of 0.6 would drop it. |
+| One key beside the claim | Chosen. It rides on a renewal, so it adds no transaction. It is 4 KB for 256 disks, written at most three times a second, and never while they are idle. |
+
+| What an old disk's word is worth | Verdict |
+|---|---|
+| Nothing | This was the plan. But after a power cut the sound twin has no other witness, so one old disk would need an operator, which it did not before. |
+| As before, for a disk that is not known to be old | Chosen. Such a disk lacks a second at most, and any word only adds to that. An old disk takes only the word of a copy that has passed, which needs no new field between servers. |
+
+| What `accept-loss` does with only old copies | Verdict |
+|---|---|
+| Calls the shard lost | It is safe, and destroys the only data that is left. |
+| Renames the heap | The old name would then open as a new, empty heap. |
+| Lists the heap in the rolls | The list could be lost apart from the record. |
+| Seals the record, in place of the owner's label | Chosen. A server passes an old copy only under a sealed record, so the order of messages cannot matter. |
+
+## What it costs
+
+- A heap is sealed even if the old disk had missed none of its writes, since the count is the whole disk's.
+- A pool whose drives all confirm syncs too early used to come back from a power cut with its last writes silently gone. Now it may need `accept-loss` and a clone of each heap.
+- A copy that an owner or another holder proves to be behind still makes its shard lost, as before. Nothing is sealed then, and that copy cannot be cloned.
+
+## What is left
+
+A heartbeat comes every 250 ms and a renewal every 400 ms, so etcd lags by about 0.7 s, and for as long as no leader runs. A disk that lacks only such writes equals one that lost power a moment earlier.
+`Disks.KnownBugTwoDisksThatLackOnlyTheLastSecondPass` and `DiskWithNoTwin.KnownBug*` show it. An etcd that goes back takes its counts back too.
+
+The old test of two images no longer showed the bug, though it cut the power straight after its last write: its 40 saves took long enough for a count to be stored.
