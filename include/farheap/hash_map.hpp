@@ -62,10 +62,11 @@ class HashMap : public detail::StandardMapCalls<HashMap<K, V>, K, V> {
     detail::erase_each_owner(space, &detail::list_claims<V>);
   }
   static void check_stored(const ObjectSpace& space) {
-    detail::if_bytes_may_differ<K>(space, [&] {
-      detail::respell_stray_keys<K>(space);
-      detail::check_map_keys(space, &detail::keeps_bytes<K>);
-    });
+    if (const auto doubled = detail::respell_stray_keys<K>(space)) {
+      detail::throw_doubled_keys(space, doubled);
+    }
+    detail::if_bytes_may_differ<K>(space,
+                                   [&] { detail::check_map_keys(space, &detail::keeps_bytes<K>); });
   }
   static std::string type_tag() {
     return "HashMap<" + farheap::type_tag<K>() + "," + farheap::type_tag<V>() + ">";

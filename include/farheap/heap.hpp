@@ -68,6 +68,12 @@ concept Container = requires {
 /// Makes a far object in the heap that `space` belongs to.
 ObjectId make_object(const ObjectSpace& space, std::string_view bytes);
 
+/// For `Heap::collect`: no file, bare number or other heap holds a pointer into this heap.
+struct NoPointersElsewhere {
+  explicit NoPointersElsewhere() = default;
+};
+inline constexpr NoPointersElsewhere kNoPointersElsewhere;
+
 class Heap {
  public:
   static Heap open(std::string_view name, const HeapOptions& options = {});
@@ -151,15 +157,18 @@ class Heap {
   /// Visits every object that has not been freed, whether or not a root reaches it. After a crash,
   /// it first waits until the frees that groups had made are finished.
   void for_each_object(FunctionRef<void(ObjectId id, std::string_view bytes)> visit);
-  /// Opens a heap that is not in use, frees every object that none of its roots reaches, closes it,
-  /// and returns how many that was. It reads the whole heap. An object whose only `Ptr` is kept
-  /// elsewhere, as in a file or another heap, is freed too. Throws `UsageError` if a field in
-  /// another heap has ever owned one of the objects.
-  static std::uint64_t collect(std::string_view name, const HeapOptions& options = {});
   using Keep = FunctionRef<bool(ObjectId id, std::string_view bytes)>;
-  /// The same, but it spares each object that `keep` returns true for, and all that those reach.
-  /// `keep` must name the objects that other heaps own, and must not change the heap.
+  /// Opens a heap that is not in use, frees every object that none of its roots reaches, closes it,
+  /// and returns how many that was. It reads the whole heap, and spares each object that `keep`
+  /// returns true for, and all that those reach. `keep` must name those whose pointers are in
+  /// files, bare numbers or other heaps, and must not change the heap.
   static std::uint64_t collect(std::string_view name, const HeapOptions& options, Keep keep);
+  /// The same for a program that says that there are none. Throws `UsageError` if it is known that
+  /// a field in another heap has owned one of the objects.
+  static std::uint64_t collect(std::string_view name, const HeapOptions& options,
+                               NoPointersElsewhere);
+  static std::uint64_t collect(std::string_view name, const HeapOptions& options = {}) =
+      delete;  // Add `{}, keep` or `{}, kNoPointersElsewhere`.
   /// Makes a new heap that holds what a restart of `name` would have found at one instant during
   /// the call, and so all that was flushed before it. That heap may be in use, here or elsewhere,
   /// and goes on serving. The objects pass through this process, which cannot have both heaps open

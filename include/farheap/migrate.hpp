@@ -19,14 +19,17 @@ struct Migration {
   std::string new_tag;
 };
 
-bool migrate_container(const ObjectSpace& objects, const Migration& migration,
-                       FunctionRef<void(ObjectSpace old, ObjectSpace fresh)> fill);
+/// It calls `freeze` once it has opened the old container, which may have to recover.
+using Fill = FunctionRef<void(ObjectSpace old, ObjectSpace fresh, FunctionRef<void()> freeze)>;
+bool migrate_container(const ObjectSpace& objects, const Migration& migration, Fill fill);
 bool migrate_object(const ObjectSpace& objects, const Migration& migration,
                     std::string_view initial, FunctionRef<ObjectId(ObjectId old)> make_successor,
                     FunctionRef<void()> prepare_to_rename,
                     FunctionRef<void(ObjectId)> free_successor);
 /// Throws `UsageError` if a conversion has pointed its new handle at another container.
 void check_is_successor(const ObjectSpace& filled, const ObjectSpace& successor);
+void confirm_root_type(const ObjectSpace& objects, std::string_view name, std::string_view tag,
+                       bool is_object);
 
 }  // namespace detail
 
@@ -36,17 +39,19 @@ void check_is_successor(const ObjectSpace& filled, const ObjectSpace& successor)
 ///
 /// `Old` has the stored layout, or it throws `TypeMismatch`, but its structs may have new names.
 /// `convert(Old&, New&)` fills a new container, which then takes the root's place in one step: a
-/// crash or an exception leaves the root wholly old or wholly new. So `convert` must not change the
-/// old container or free what it points to. `arguments` go to both containers' constructors.
+/// crash or an exception leaves the root wholly old or wholly new. So meanwhile any thread's write
+/// to the old root throws `UsageError`, and `convert` must not free what that points to.
+/// `arguments` go to both containers' constructors.
 template <Container Old, Container New, class Convert, class... Arguments>
 bool migrate_root(Heap& heap, std::string_view name, std::uint64_t version, Convert convert,
                   const Arguments&... arguments) {
   std::optional<detail::Succession> succession;
   return detail::migrate_container(
       heap.objects(), {name, version, Old::type_tag(), New::type_tag()},
-      [&](ObjectSpace old_space, const ObjectSpace& new_space) {
+      [&](ObjectSpace old_space, const ObjectSpace& new_space, FunctionRef<void()> freeze) {
         if constexpr (detail::OwningContainer<Old>) succession.emplace(heap.objects(), &new_space);
         Old old(detail::for_container<Old>(std::move(old_space)), arguments...);
+        freeze();
         New fresh = detail::new_container<New>(new_space, arguments...);
         convert(old, fresh);
         if constexpr (requires { fresh.space(); })
@@ -76,6 +81,19 @@ bool migrate_root(Heap& heap, std::string_view name, std::uint64_t version, Conv
         if (succession) succession->prepare_to_rename();
       },
       [](ObjectId unused) { Ptr<New>(unused).free(); });
+}
+
+/// Says that a root which was stored by release 0.2 or earlier, with no record of its fields, has
+/// those of `Root`. Until then `Heap::root` refuses it. It changes no other root, and throws
+/// `TypeMismatch` where `Heap::root` would for another reason.
+template <class Root>
+  requires Container<Root> || Storable<Root>
+void confirm_root_type(Heap& heap, std::string_view name) {
+  if constexpr (Container<Root>) {
+    detail::confirm_root_type(heap.objects(), name, Root::type_tag(), /*is_object=*/false);
+  } else {
+    detail::confirm_root_type(heap.objects(), name, type_tag<Root>(), /*is_object=*/true);
+  }
 }
 
 }  // namespace farheap

@@ -26,6 +26,8 @@ ObjectSpace objects_of(ObjectId id);
 bool is_of_another_copy(ObjectId id);
 ReadPin read_object(ObjectId id, Access access);
 bool object_exists(ObjectId id);
+/// Before a free that no owner makes, so that pointers to the object may be anywhere.
+void note_plain_free(ObjectId id);
 void prefetch_objects(FunctionRef<bool(ObjectId&)> next, Access access);
 }  // namespace detail
 
@@ -45,9 +47,11 @@ class Ptr : public Reference<Ptr<T>, T> {
   bool exists() const { return detail::object_exists(id_); }
   /// Frees the object and what it owns. It fetches the object only if `T` has owning fields. Remove
   /// stored pointers to it first, or under a write guard that is still open, and no crash can leave
-  /// them dangling. Freeing twice is harmless.
+  /// them dangling. Those that are removed later dangle if the free was saved before them, by a
+  /// flush or for its room. Freeing twice is harmless.
   void free() const {
     if (!*this || detail::is_of_another_copy(id_)) return;
+    detail::note_plain_free(id_);
     if constexpr (detail::HoldsClaims<T>) {
       detail::free_with_owned(id_, &detail::list_claims<T>);
     } else {

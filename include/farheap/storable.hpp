@@ -15,6 +15,8 @@
 // recognise the pointer. A codec that writes any as its 16 bytes can say so:
 //
 //     static constexpr bool kShowsPointers = true;
+//
+// If a heap has met the codec without that line, `kOldValuesShowPointers` must vouch for the past.
 #pragma once
 
 #ifndef __cpp_rtti
@@ -298,10 +300,11 @@ consteval bool codec_hides_pointers() {
   }
 }
 
-bool note_codec(const std::type_info& type, bool hides_pointers);
+bool note_codec(const std::type_info& type, bool hides_pointers, bool vouches_for_old_values);
 /// Its initialiser runs when the program starts, and so before any such value is stored or read.
 template <class T>
-inline const bool kNotedCodec = note_codec(typeid(T), codec_hides_pointers<T>());
+inline const bool kNotedCodec = note_codec(
+    typeid(T), codec_hides_pointers<T>(), requires { requires Codec<T>::kOldValuesShowPointers; });
 
 /// Every use of a codec comes through here, so that `Heap::collect` knows of it.
 template <HasCodec T>

@@ -13,6 +13,7 @@ If the noting itself is cut short, that pass spares whatever another object poin
 
 **Cost.** If any garbage holds a pointer: a second scan of the objects, two more writes for each such object, and heap format 3, which 0.2 refuses. Not timed.
 
-**What it leaves.** If the pool has no room for the notes, the frees go ahead without them, since they are what makes room (`ContainersInFullPoolTest.KnownBugACollectThatFailsMidwayLeavesPointersDangling`).
+**In a full pool** the frees at first went ahead without their notes. Notes now list up to 64 objects in 16 bytes, and spend no credit:
+[maintenance](../maintenance-never-guesses.md). `ContainersInFullPoolTest.ACollectThatFailsMidwayLeavesNoPointerDangling` shows it.
 
 **Tried and failed.** The first version left the format alone, and no opening then looked for notes.

@@ -6,11 +6,10 @@
 
 **Cause,** from reading. A free is saved in the background after earlier writes, and does not wait for the program's next flush (include/farheap/ptr.hpp:54, src/runtime/write_back/barrier.cpp:481-500).
 
-**Fix.** None yet. One to try: Hold frees until the next flush.
-That alone cannot end it. A program need never flush, and held frees take local memory and room in the pool, so some must go early, and nothing says which still have a pointer.
+**Fix.** It is narrowed, and cannot be ended: [the order of plain pointers](../plain-pointers.md). A free now waits for a flush, a pause of 10 s in frees, a minute or a need for room.
 
-**Test.** `tests/known_bugs/free-before-erase-dangles-after-a-crash`, which is expected to fail.
+**Test.** `PlainPointersTest.AFreeWaitsForThePointersErasure`, and `KnownBugAFreeThatIsSavedBeforeThePointersErasureDangles` for what is left.
 
-**Cost.** None yet.
+**Cost.** The room of a free that is not flushed returns 10 s later, or up to a minute.
 
-**Tried and failed.** No fix has been tried.
+**Tried and failed.** Nothing else was built.

@@ -28,5 +28,5 @@ uses, and a record says that this is done. An `OrderedMap` compares decoded keys
 
 - Looking for other spellings at each miss: twelve unnamed bits give 4,096.
 - Keeping one of two entries that 0.3.0 stored for one key. An export has no versions, so nothing says which is newer. Both stay, as they did in
-  0.3.0: a lookup finds one, and a loop both. `OldData.KnownBugAKeyThatWasStoredTwiceOutlastsItsErasure` shows it.
+  0.3.0: a lookup finds one, and a loop both. Since 0.7 [`root()` refuses such a map](../maintenance-never-guesses.md).
 - Doing it in `heap upgrade`, which does not know the key's type.

@@ -103,14 +103,14 @@ using HiddenPointersTest = SmallHeapTest;
 
 TEST_F(HiddenPointersTest, KeepTheirObjectsThroughACrash) {
   Victim(kSpeller, 0).kill_when([](const Progress& now) { return now.flushed != 0; });
-  EXPECT_THROW(Heap::collect("test"), UsageError);
+  EXPECT_THROW(Heap::collect("test", {}, kNoPointersElsewhere), UsageError);
   EXPECT_EQ(heap().root<Spelt>("spelt").load().pointer.load(), 7);
 }
 
 std::string refusal_to_collect() {
   open_small_heap().close();
   try {
-    Heap::collect("test");
+    Heap::collect("test", {}, kNoPointersElsewhere);
   } catch (const UsageError& error) {
     return error.what();
   }

@@ -14,6 +14,7 @@
 #include "farheap/farheap.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/interface/space.hpp"
+#include "runtime/types/root_type.hpp"
 #include "support/small_heap.hpp"
 #include "support/victim.hpp"
 
@@ -155,14 +156,31 @@ TEST_F(RootTypeTest, ASingleObjectKeepsItsLayoutToo) {
   EXPECT_EQ(heap().root<Order>("one").load().cents, 2);
 }
 
-TEST_F(RootTypeTest, ARootOfAnEarlierReleaseOpensAndIsCheckedFromThenOn) {
+TEST_F(RootTypeTest, ARootOfAnEarlierReleaseOpensOnceItsTypeIsConfirmed) {
   for (const char* format : {"1", "2"}) {
     store_as_released(format, 100);
+    EXPECT_THROW((heap().root<WithOldNames<MapOf<Swapped>>>("orders")), TypeMismatch);
+    EXPECT_THROW(heap().root<MapOf<Order>>("orders"), TypeMismatch);
+    EXPECT_THROW(confirm_root_type<MapOf<int>>(heap(), "orders"), TypeMismatch);
+    confirm_root_type<MapOf<Order>>(heap(), "orders");
+    confirm_root_type<MapOf<Order>>(heap(), "absent");
+    close_heap();
+    EXPECT_EQ(heap().root_names(), std::vector<std::string>{"orders"});
     EXPECT_EQ(heap().root<MapOf<Order>>("orders").get(99)->cents, 990);
     close_heap();
     EXPECT_THROW((heap().root<WithOldNames<MapOf<Swapped>>>("orders")), TypeMismatch);
     heap().remove_root("orders");  // Its layout goes too, or the next round counts it.
   }
+}
+
+TEST_F(RootTypeTest, ARootOfAnEarlierReleaseNeedsNoConfirmingIfNothingCanBeMisread) {
+  store_as_released("2", 0);
+  EXPECT_TRUE(heap().root<MapOf<Order>>("orders").empty());
+
+  using Lists = MapOf<std::vector<int>>;
+  const std::string name = runtime::RootType::from_tag(Lists::type_tag(), false).name;
+  Lists(heap().root_space("lists", name)).put(1, std::vector{2, 3});
+  EXPECT_EQ(heap().root<Lists>("lists").get(1)->back(), 3);
 }
 
 TEST_F(RootTypeTest, ARootOfAnEarlierReleaseMigratesThoughOnlyItsLayoutChanged) {

@@ -135,7 +135,7 @@ TEST_F(Backup, CollectingAnImportedHeapFreesOnlyWhatNoRootReaches) {
   heap().make<int>();
   export_test_heap();
   succeed({"heap", "import", path(), "copy"});
-  EXPECT_EQ(Heap::collect("copy"), 1U);
+  EXPECT_EQ(Heap::collect("copy", {}, kNoPointersElsewhere), 1U);
   Heap copy = open_small_heap("copy");
   expect_every_kind(copy);
 }

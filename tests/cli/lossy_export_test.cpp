@@ -129,7 +129,7 @@ TEST_F(LossyExport, ItsImportGivesTheSameAnswersAndTheSameLosses) {
   ASSERT_EQ(expected.at("map size"), kLost);
   ASSERT_NE(expected.at("roots"), kLost);
   expect_same(answers_of("copy"), expected);
-  EXPECT_THROW(Heap::collect("copy"), DataLost);
+  EXPECT_THROW(Heap::collect("copy", {}, kNoPointersElsewhere), DataLost);
   EXPECT_THROW(Heap::clone("test", "clone"), DataLost);
 
   Heap::clone("copy", "clone");

@@ -81,7 +81,7 @@ TEST_F(RestoredIds, CollectFollowsThePointersOfEveryLife) {
   close_heap();
   EXPECT_EQ(Heap::collect("test", {}, [&](ObjectId id, std::string_view) { return id == kept; }),
             2U);
-  EXPECT_EQ(Heap::collect("test"), 1U);
+  EXPECT_EQ(Heap::collect("test", {}, kNoPointersElsewhere), 1U);
   EXPECT_EQ(objects(), live);
 }
 
@@ -119,7 +119,9 @@ TEST_F(RestoredIds, NoBlockOfASortsCopyEndsInsideAPointerOfAnyLife) {
   const auto empty_and_be_replaced = [&](auto all) {
     std::fill(all.begin(), all.end(), Labelled{});
     heap().flush();
-    EXPECT_EQ(Heap::collect("test", {.take_over = true, .wait_for_owner = Milliseconds(0)}), 0U);
+    EXPECT_EQ(Heap::collect("test", {.take_over = true, .wait_for_owner = Milliseconds(0)},
+                            kNoPointersElsewhere),
+              0U);
   };
   EXPECT_THROW(vector.rearrange(empty_and_be_replaced), Fenced);
 }

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include <set>
+#include <utility>
 
 #include "containers/common/bytes_of.hpp"
 #include "farheap/farheap.hpp"
@@ -140,12 +141,19 @@ TEST_F(ChangedKeysTest, KnownBugAnOrderThatWasCalledStableMissesAKey) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(map.contains({{kOddKey}})), "contains");
 }
 
-TEST_F(ChangedKeysTest, EachBuildEncodesEveryKeyOnlyOnce) {
+TEST_F(ChangedKeysTest, TheSameBuildIsRefusedIfASettingChangesAKeysBytes) {
   fill<Hashed>();
-  restart_as_another_build(Change::kNone);
-  heap().root<Hashed>("map");
-  EXPECT_GE(keys_looked_at, kKeys);
   restart(Change::kNone);
+  heap().root<Hashed>("map");
+  restart(Change::kOneKey);
+  EXPECT_THROW(heap().root<Hashed>("map"), TypeMismatch);
+}
+
+TEST_F(ChangedKeysTest, EachOpeningEncodesEveryKeyOnlyOnce) {
+  fill<Hashed>();
+  restart(Change::kNone);
+  heap().root<Hashed>("map");
+  EXPECT_GE(std::exchange(keys_looked_at, 0), kKeys);
   EXPECT_EQ(heap().root<Hashed>("map").get({kOddKey}), kOddKey);
   EXPECT_LT(keys_looked_at, kKeys / 5);
 

@@ -139,7 +139,7 @@ const VictimRole kCollecting("collecting", [](Progress& progress, std::uint64_t 
     progress.flushed = 1;
     while (true) pause();
   });
-  Heap::collect("test");
+  Heap::collect("test", {}, kNoPointersElsewhere);
 });
 
 struct Holder {
@@ -197,7 +197,8 @@ class CollectorTest : public CrashTest {
   }
   std::uint64_t collect(std::size_t budget_bytes = kSmallBudgetBytes) {
     close_heap();
-    return Heap::collect("test", {.runtime = Runtime({.budget_bytes = budget_bytes})});
+    return Heap::collect("test", {.runtime = Runtime({.budget_bytes = budget_bytes})},
+                         kNoPointersElsewhere);
   }
   ObjectSpace container(protocol::ContainerId id) {
     return unwrap(heap().objects()).heap().open_space(id, "");
@@ -283,8 +284,8 @@ TEST_F(CollectorTest, NeedsToBeToldWhatAnotherHeapOwnsHoweverItCameToOwnIt) {
     owner.close();
     close_heap();
 
-    EXPECT_NO_THROW(Heap::collect("the owner"));
-    EXPECT_THAT([] { Heap::collect("test"); },
+    EXPECT_NO_THROW(Heap::collect("the owner", {}, kNoPointersElsewhere));
+    EXPECT_THAT([] { Heap::collect("test", {}, kNoPointersElsewhere); },
                 ::testing::ThrowsMessage<UsageError>(::testing::HasSubstr("the owner")));
     Heap::collect("test", {}, [&](ObjectId id, std::string_view) { return id == owned; });
     EXPECT_EQ(tags(), Tags{1});
@@ -296,8 +297,8 @@ TEST_F(CollectorTest, NeedsToBeToldWhatAnotherHeapOwnsHoweverItCameToOwnIt) {
 TEST_F(CollectorTest, RefusesAHeapThatIsInUseOrAbsent) {
   const UniquePtr<Node> local = make_chain(heap(), 1);
   heap().flush();
-  EXPECT_THROW(Heap::collect("test"), HeapInUse);
-  EXPECT_THROW(Heap::collect("absent"), NotFound);
+  EXPECT_THROW(Heap::collect("test", {}, kNoPointersElsewhere), HeapInUse);
+  EXPECT_THROW(Heap::collect("absent", {}, kNoPointersElsewhere), NotFound);
   EXPECT_EQ(local.load().tag, 1);
 }
 

@@ -49,7 +49,7 @@ TEST_F(FailedFreeTest, TheNextFlushSavesAllAndThrowsOnce) {
 TEST_F(FailedFreeTest, ACloseThatReportsItHasClosed) {
   heap().root<Entries>("entries").clear();
   EXPECT_THAT([&] { heap().close(); }, ThrowsMessage<Error>(HasSubstr(kReport)));
-  EXPECT_EQ(Heap::collect("test", roomy_options()), 2U);
+  EXPECT_EQ(Heap::collect("test", roomy_options(), kNoPointersElsewhere), 2U);
 }
 
 TEST_F(FailedFreeTest, ADestructorPrintsIt) {

@@ -225,7 +225,7 @@ TEST_P(FieldsModelTest, NothingDanglesAndNothingIsLeftToCollect) {
     }
   }
   close_heap();
-  EXPECT_EQ(Heap::collect("test"), 0U);
+  EXPECT_EQ(Heap::collect("test", {}, kNoPointersElsewhere), 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FieldsModelTest, ::testing::Range(1, 4));

@@ -1,5 +1,4 @@
 // In a full pool, growth fails cleanly, while flushing and removal still work.
-#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include "base/pause_point.hpp"
@@ -80,7 +79,7 @@ TEST_F(ContainersInFullPoolTest, AnUpdateThatMovesAFieldInCanBeRepeated) {
   EXPECT_EQ(stored.second.load(), 7);
 }
 
-TEST_F(ContainersInFullPoolTest, KnownBugACollectThatFailsMidwayLeavesPointersDangling) {
+TEST_F(ContainersInFullPoolTest, ACollectThatFailsMidwayLeavesNoPointerDangling) {
   ObjectId last = heap().make<ObjectId>().id();
   for (int i = 0; i < 20'000; ++i) last = heap().make<ObjectId>(last).id();
   auto ballast = heap().root<HashMap<std::uint64_t, std::array<char, 1000>>>("ballast");
@@ -93,16 +92,16 @@ TEST_F(ContainersInFullPoolTest, KnownBugACollectThatFailsMidwayLeavesPointersDa
     const PauseAction fail("collector.freed_one", [&] {
       if (++freed == garbage / 2) throw Unavailable("the pool went away");
     });
-    EXPECT_THROW(Heap::collect("test"), Unavailable);
+    EXPECT_THROW(Heap::collect("test", {}, kNoPointersElsewhere), Unavailable);
   }
   bool dangles = false;
   heap().for_each_object([&](ObjectId, std::string_view bytes) {
     const Ptr<ObjectId> next(Stored<ObjectId>::load(bytes));
     dangles = dangles || (next && !next.exists());
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(dangles), "dangles");
+  EXPECT_FALSE(dangles);
   close_heap();
-  Heap::collect("test");
+  Heap::collect("test", {}, kNoPointersElsewhere);
   EXPECT_EQ(heap().objects().count(), 0U);
 }
 

@@ -286,7 +286,7 @@ TEST_F(MovedFieldsTest, OneThatWasStoredWithASerialNumberKeepsItsObject) {
   const Ptr<Field> root = heap().root<Field>("root");
   Ptr<ObjectId>(root.id()).store(stored);
   close_heap();
-  EXPECT_EQ(Heap::collect("test"), 0U);
+  EXPECT_EQ(Heap::collect("test", {}, kNoPointersElsewhere), 0U);
   heap();
   for (int i = 0; i < 2; ++i) EXPECT_EQ(root.load().load(), 7);
   root.store(Field());

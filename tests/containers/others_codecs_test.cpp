@@ -16,10 +16,25 @@ struct Vouched {
 template <>
 struct farheap::Codec<Vouched> {
   static constexpr bool kShowsPointers = true;
+  static constexpr bool kOldValuesShowPointers = true;
   static void encode(const Vouched& value, std::string& out) {
     FieldCodec<Vouched>::encode(value, out);
   }
   static Vouched decode(std::string_view bytes) { return FieldCodec<Vouched>::decode(bytes); }
+};
+
+// An earlier build's codec wrote its pointer as digits.
+struct Mended {
+  farheap::Ptr<int> pointer;
+};
+
+template <>
+struct farheap::Codec<Mended> {
+  static constexpr bool kShowsPointers = true;
+  static void encode(const Mended& value, std::string& out) {
+    FieldCodec<Mended>::encode(value, out);
+  }
+  static Mended decode(std::string_view bytes) { return FieldCodec<Mended>::decode(bytes); }
 };
 
 namespace farheap::testing {
@@ -39,7 +54,7 @@ class OthersCodecsTest : public SmallHeapTest {
     const Ptr<int> hidden = heap().make<int>(7);
     close_heap();
     try {
-      Heap::collect("test");
+      Heap::collect("test", {}, kNoPointersElsewhere);
     } catch (const UsageError&) {
       heap();
       EXPECT_EQ(hidden.load(), 7);
@@ -71,6 +86,26 @@ TEST_F(OthersCodecsTest, AnEarlierReleasesRootIsJudgedByItsFieldsOrByThisProgram
   EXPECT_FALSE(refuses_root("HashMap<string,7Vouched>", ""));
   EXPECT_FALSE(refuses_root("HashMap<string,vector<5Other[16]>>", ""));
 }
+
+TEST_F(OthersCodecsTest, ACodecThatNowShowsPointersWaivesNothingOfThePast) {
+  using Links = List<Mended>;
+  std::string old_tag = Links::type_tag();
+  heap().root_space("links", old_tag.replace(old_tag.find("shows"), 5, "hides"));
+  heap().root<Links>("links");
+  EXPECT_TRUE(refuses());
+  migrate_root<Links, Links>(heap(), "links", 1, [](Links&, Links&) {});
+  EXPECT_FALSE(refuses());
+
+  EXPECT_TRUE(refuses_root("List<6Mended>", with_pointer("codec 6Mended 0 -")));
+  heap().root_space("of 0.2", "List<6Mended>");
+  confirm_root_type<Links>(heap(), "of 0.2");
+  EXPECT_TRUE(refuses());
+}
+
+template <class Name>
+constexpr bool kCollectsUnasked = requires(Name name) { Heap::collect(name); } ||
+                                  requires(Name name) { Heap::collect(name, HeapOptions()); };
+static_assert(!kCollectsUnasked<std::string>);
 
 TEST_F(OthersCodecsTest, ACodecCountsThoughNoRootHasItsType) {
   const auto mark = [&](std::string_view type) {

@@ -104,7 +104,8 @@ Heap open_here(cluster::LocalCluster& pool, const std::string& name, HeapOptions
 void collect_here(cluster::LocalCluster& pool, const std::string& name) {
   const HeapOptions options =
       options_for(pool, {.create = false, .take_over = true, .wait_for_owner = Milliseconds(0)});
-  fmt::print(stderr, "  ({} objects collected)\n", Heap::collect(name, options));
+  fmt::print(stderr, "  ({} objects collected)\n",
+             Heap::collect(name, options, kNoPointersElsewhere));
 }
 
 CommandResult run_farheap(cluster::LocalCluster& pool, std::vector<std::string> arguments) {

@@ -11,6 +11,7 @@
 #include "farheap/queue.hpp"
 #include "farheap/task.hpp"
 #include "farheap/vector.hpp"
+#include "workload/confirmed_root.hpp"
 #include "workload/subject.hpp"
 #include "workload/value.hpp"
 
@@ -52,9 +53,9 @@ class OrderSubject final : public Subject {
  public:
   OrderSubject(Heap& heap, Recorder& recorder)
       : Subject(recorder, Container::kOrders, kOrderKeys),
-        cells_(heap.root<Vector<Cell>>("sorted cells")),
+        cells_(confirmed_root<Vector<Cell>>(heap, "sorted cells")),
         strings_(heap.root<Vector<std::string>>("sorted strings")),
-        queue_(heap.root<Queue<Cell>>("sorted queue")) {
+        queue_(confirmed_root<Queue<Cell>>(heap, "sorted queue")) {
     bool grew = false;
     for (std::uint32_t index = 0; index < kOrderKeys; ++index) {
       with_sequence(key_at(index), [&]<class Sequence>(Sequence& sequence, std::uint64_t size) {

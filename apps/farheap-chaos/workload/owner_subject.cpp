@@ -4,6 +4,7 @@
 #include <string>
 #include "farheap/hash_map.hpp"
 #include "farheap/shared_ptr.hpp"
+#include "workload/confirmed_root.hpp"
 #include "workload/subject.hpp"
 #include "workload/value.hpp"
 
@@ -24,8 +25,8 @@ class OwnerSubject final : public Subject {
   OwnerSubject(Heap& heap, Recorder& recorder)
       : Subject(recorder, Container::kOwners, kOwnerKeys),
         heap_(heap),
-        slots_(heap.root<Fields>("owners")),
-        mirrors_(heap.root<Fields>("mirrors")) {}
+        slots_(confirmed_root<Fields>(heap, "owners")),
+        mirrors_(confirmed_root<Fields>(heap, "mirrors")) {}
 
  private:
   using Field = SharedField<Node>;

@@ -6,6 +6,7 @@
 
 #include "farheap/task.hpp"
 #include "farheap/vector.hpp"
+#include "workload/confirmed_root.hpp"
 #include "workload/subject.hpp"
 #include "workload/value.hpp"
 
@@ -18,7 +19,7 @@ class VectorSubject final : public Subject {
  public:
   VectorSubject(Heap& heap, Recorder& recorder)
       : Subject(recorder, Container::kVector, kVectorKeys),
-        cells_(heap.root<Vector<Cell>>("vector")) {
+        cells_(confirmed_root<Vector<Cell>>(heap, "vector")) {
     if (cells_.size() == kVectorKeys) return;
     cells_.resize(kVectorKeys);
     heap.flush();

@@ -1,5 +1,5 @@
 // A stored map is found by its keys' order or bytes. Where the program's own code decides those, a
-// new build might not find what an old one stored, so it checks every key once.
+// new build, locale or setting might not find what was stored, so each opening checks every key.
 #pragma once
 
 #include <functional>
@@ -100,8 +100,8 @@ void if_bytes_may_differ(const ObjectSpace& space, const auto& check) {
   check_keys_if<program_decides_bytes<K>(), program_decides_bytes<K, Builds::kAny>()>(space, check);
 }
 
-/// Each throws `TypeMismatch` if this program would miss a key. They read every sound key. All but
-/// the first skip that if this build of the program was the last to open the container.
+/// Each throws `TypeMismatch` if this program would miss a key. They read every sound key, once
+/// for each opening of the heap.
 void check_tree_order(const ObjectSpace& space, const TreeShape& shape);
 void check_map_keys(const ObjectSpace& space, KeepsBytes keeps);
 void check_list_keys(const ObjectSpace& space, KeepsBytes keeps);

@@ -1,8 +1,9 @@
 // Releases up to 0.3 stored a key's empty parts and unnamed bit-fields as they lay in memory. A
 // lookup now spells such a key in one way, so a map moves its entries there when it is first
-// opened.
+// opened. If that leaves two for one key, only a migration may open it.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <type_traits>
@@ -28,13 +29,15 @@ bool may_have_stray_bytes() {
 
 /// Gives the bytes that a lookup of a stored key would use.
 using Respell = std::string (*)(std::string_view stored);
-/// It reads all the keys of a root, unless some owner has done so.
-void respell_keys_once(const ObjectSpace& space, Respell respell);
+/// It reads all the keys of a root, unless some owner has done so. Returns how many entries are
+/// left where no lookup finds them.
+std::uint64_t respell_keys_once(const ObjectSpace& space, Respell respell);
+[[noreturn]] void throw_doubled_keys(const ObjectSpace& space, std::uint64_t count);
 
 template <class K>
-void respell_stray_keys(const ObjectSpace& space) {
-  if (!may_have_stray_bytes<K>()) return;
-  respell_keys_once(space, [](std::string_view stored) {
+std::uint64_t respell_stray_keys(const ObjectSpace& space) {
+  if (!may_have_stray_bytes<K>()) return 0;
+  return respell_keys_once(space, [](std::string_view stored) {
     const K key = Stored<K>::load(stored);
     std::string scratch;
     return std::string(bytes_of_key<K>(key, scratch));

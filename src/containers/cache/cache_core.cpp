@@ -77,6 +77,7 @@ class OpenCache final : public CacheCore,
     const EntryKey key(user_key);
     if (look_up(key, take)) return;
     require_outside_group();
+    unwrap(space()).check_writable();
     take(*flights_.share(key, [&](const std::atomic<bool>& superseded) {
       std::string value;
       // Another flight may have landed since the miss.
@@ -110,6 +111,7 @@ class OpenCache final : public CacheCore,
   void put(std::string_view user_key, std::string_view bytes, TimeToLive lifetime,
            Replacement* replacement) override {
     require_outside_group();
+    unwrap(space()).check_writable();
     const EntryKey key(user_key);
     const Value value{bytes, EntryHeader::expiry_after(lifetime)};
     admit(user_key, key, bytes);
@@ -123,6 +125,7 @@ class OpenCache final : public CacheCore,
   }
   bool erase(std::string_view user_key) override {
     require_outside_group();
+    unwrap(space()).check_writable();
     const EntryKey key(user_key);
     recovered();
     pending_.settle(key);
@@ -218,6 +221,7 @@ class OpenCache final : public CacheCore,
   }
   void cut_off() {
     require_outside_group();
+    unwrap(space()).check_writable();
     recovered();
     const runtime::OpenChange change(unwrap(space()).gate());
     // None of these waits, so what is stored while the rest runs is kept.

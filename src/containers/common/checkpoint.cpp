@@ -77,6 +77,7 @@ void Checkpoint::mark() {
 void Checkpoint::recover_once(Restore restore) {
   const auto lock = runtime::AbandonedCalls::lock(recovery_mutex_);
   if (recovered_) return;
+  const runtime::OwnChanges recovery;
   space_.prefetch(std::array{kSummaryKey, kMarkKey});
   const CheckpointRecord stored = read_checkpoint_record(space_, kSummaryKey);
   const CheckpointRecord stored_mark = read_checkpoint_record(space_, kMarkKey);

@@ -60,6 +60,7 @@ class Rebuild {
   void attempt() {
     const std::size_t lost = count_lost_shards();
     try {
+      const runtime::OwnChanges recovery;
       work_();
       is_due_ = false;
     } catch (const DataLost&) {

@@ -16,10 +16,8 @@
 namespace farheap::containers {
 namespace {
 
-using Build = runtime::KeyStamps::Build;
-
 // No other program ever sees a temporary.
-void check_keys_once(const ObjectSpace& space, FunctionRef<void(Build)> check) {
+void check_keys_once(const ObjectSpace& space, FunctionRef<void()> check) {
   runtime::Space& keys = unwrap(space);
   if (keys.is_flushed()) keys.heap().catalog().key_stamps().check_once(keys.id(), check);
 }
@@ -51,8 +49,7 @@ bool may_have_root_node(const ObjectSpace& space) try {
 // The keys that the program gave are those behind the prefix.
 void require_same_bytes(const ObjectSpace& space, std::string_view prefix, detail::KeepsBytes keeps,
                         std::string_view advice) {
-  check_keys_once(space, [&](Build build) {
-    if (build == Build::kSame) return;
+  check_keys_once(space, [&] {
     for (ObjectScan scan = space.scan(/*keys_only=*/true); scan.next();) {
       if (!scan.key().starts_with(prefix) || keeps(scan.key().substr(prefix.size()))) continue;
       throw TypeMismatch(
@@ -80,8 +77,7 @@ void note_no_program_in_keys(const ObjectSpace& space) {
 
 void check_tree_order(const ObjectSpace& space, const TreeShape& shape) {
   using namespace containers;  // NOLINT(google-build-using-namespace)
-  // The same build may compare otherwise, by its locale or its settings.
-  check_keys_once(space, [&](Build /*build*/) {
+  check_keys_once(space, [&] {
     if (!may_have_root_node(space)) return;
     for (ObjectScan scan = space.scan(); scan.next();) {
       if (scan.key().size() == sizeof(NodeId)) require_order(Node(scan.value(), shape), shape);

@@ -122,6 +122,7 @@ class OpenLists final : public KeyedLists, public SharedState {
 
   void append(std::string_view key, std::string_view run, std::uint64_t count) override {
     require_outside_group();
+    unwrap(space()).check_writable();
     require_open();
     const ListKey head_key = ListKey::of_head(key);
     if (count == 0) return;
@@ -133,6 +134,7 @@ class OpenLists final : public KeyedLists, public SharedState {
   }
   bool erase(std::string_view key) override {
     require_outside_group();
+    unwrap(space()).check_writable();
     require_open();
     const ListKey head_key = ListKey::of_head(key);
     const Checkpoint::Change change(checkpoint_);
@@ -146,6 +148,7 @@ class OpenLists final : public KeyedLists, public SharedState {
   }
   void clear() override {
     require_outside_group();
+    unwrap(space()).check_writable();
     run_in_steps([&](auto stepped) {
       for_each_with_head_at_hand(ListKey::is_head, [&](std::string_view head) {
         erase(ListKey::key_in(head));

@@ -231,6 +231,7 @@ class Ring final : public LinkedNodes, public SharedState {
     require_element(id);
     require_element(other);
     require_outside_group();
+    unwrap(space()).check_writable();
     auto& other_ring = dynamic_cast<Ring&>(other_list);
     if (&other_ring == this && id == other) return fetch(id);
     const auto both_exist = [&](const WritePin& a, const WritePin& b) {
@@ -309,6 +310,7 @@ class Ring final : public LinkedNodes, public SharedState {
   }
   void clear(const ObjectSpace& handle, ListClaims list) override {
     require_outside_group();
+    unwrap(space()).check_writable();
     if (size() == 0) return;
     const WholeCall whole;
     containers::Remains::free(std::make_shared<ClearedNodes>(handle, list, owner_, cut_out_all()));

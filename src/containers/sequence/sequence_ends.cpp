@@ -185,6 +185,7 @@ std::uint64_t ChunkedSequence::settle() {
 
 void ChunkedSequence::drain() {
   if (stored_end() == end()) return;
+  const runtime::OwnChanges already_made;
   WritePin chunk = write_chunk_in_turn(stored_end());
   drain_into(chunk);
 }
@@ -262,6 +263,7 @@ bool ChunkedSequence::try_stage(std::string_view elements) {
 
 void ChunkedSequence::append(std::string_view elements) {
   require_outside_group();
+  unwrap(space()).check_writable();
   const runtime::OpenChange change(unwrap(space()).gate());
   const auto take_lock = [this] { return lock_to_move_ends(); };
   const auto last_chunk = [&]() -> std::optional<std::uint64_t> {
@@ -301,6 +303,7 @@ void ChunkedSequence::append_covered(containers::Deposit& deposit, std::string_v
 
 void ChunkedSequence::push_front(std::string_view element) {
   require_outside_group();
+  unwrap(space()).check_writable();
   const runtime::OpenChange change(unwrap(space()).gate());
   const auto take_lock = [this] { return lock_to_move_ends(); };
   const auto first_chunk = [this]() -> std::optional<std::uint64_t> {
@@ -333,6 +336,7 @@ std::optional<ReadPin> ChunkedSequence::hold_unless_swap_waits(std::uint64_t pos
 
 bool ChunkedSequence::pop(End side, Take take) {
   require_outside_group();
+  unwrap(space()).check_writable();
   if (size() == 0) return false;  // A consumer that polls would keep the lock from the producer.
   const runtime::OpenChange change(unwrap(space()).gate());
   const auto take_lock = [this] { return lock_to_move_ends(); };

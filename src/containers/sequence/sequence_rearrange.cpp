@@ -203,6 +203,7 @@ void ChunkedSequence::give_up_undo() {
 bool ChunkedSequence::try_clear_past_lost_undo() {
   if (!undo_pending_ || is_rearranged_by_caller()) return false;
   require_outside_group();
+  unwrap(space()).check_writable();
   const runtime::OpenChange change(unwrap(space()).gate());
   const std::unique_lock alone = lock_if_undo_pending();
   if (!alone) return false;
@@ -244,6 +245,7 @@ void ChunkedSequence::leave_undo_pending() {
 
 void ChunkedSequence::finish_undo() {
   if (!undo_) return;
+  const runtime::OwnChanges recovery;
   const runtime::OpenChange change(unwrap(space()).gate());
   leave_undo_pending();
   if (undo_->is_armed()) begin() == end() ? give_up_undo() : write_back_undo();

@@ -104,6 +104,7 @@ std::unique_lock<Mutex> ChunkedSequence::lock_after_resizing() {
 bool ChunkedSequence::try_grow(std::uint64_t size,
                                FunctionRef<std::string_view(std::uint64_t)> next) {
   require_outside_group();
+  unwrap(space()).check_writable();
   pause_point("sequence.about_to_grow");
   const WholeCall whole;
   ItemRange added;
@@ -152,6 +153,7 @@ std::uint64_t ChunkedSequence::place_beyond_end(std::uint64_t position, std::str
 // A write that holds one of the elements meanwhile counts as having come first.
 bool ChunkedSequence::try_cut(std::uint64_t size, FunctionRef<void(std::uint64_t)> before) {
   require_outside_group();
+  unwrap(space()).check_writable();
   for (containers::RangeLeases::Removal removal(*leases_);; removal.wait(space())) {
     const runtime::OpenChange change(unwrap(space()).gate());
     const auto lock = lock_to_move_ends();

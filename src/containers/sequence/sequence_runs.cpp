@@ -44,6 +44,7 @@ void for_each_part(const Packing& packing, ItemRange positions,
 void ChunkedSequence::write_run(std::uint64_t first, std::string_view elements, Access access,
                                 Take replaced, FunctionRef<void()> before_writing) {
   require_outside_group();
+  unwrap(space()).check_writable();
   if (elements.empty()) return;
   const ItemRange positions{first, first + packing_.count(elements.size())};
   bool is_written = false;

@@ -421,7 +421,8 @@ void Heap::for_each_object(FunctionRef<void(ObjectId, std::string_view)> visit) 
   }
 }
 
-std::uint64_t Heap::collect(std::string_view name, const HeapOptions& options) {
+std::uint64_t Heap::collect(std::string_view name, const HeapOptions& options,
+                            NoPointersElsewhere /*vouched*/) {
   Heap heap = open_to_collect(name, options);
   heap.owned().catalog().collector().check_has_no_owning_heaps();
   return heap.collect_and_close([](ObjectId, std::string_view) { return false; });

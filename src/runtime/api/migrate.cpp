@@ -1,6 +1,9 @@
 #include "farheap/migrate.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <exception>
+#include <optional>
 
 #include "farheap/detail/whole_call.hpp"
 #include "runtime/catalog/catalog.hpp"
@@ -33,20 +36,31 @@ void run_or_undo(FunctionRef<void()> run, FunctionRef<void()> undo) {
 
 }  // namespace
 
-bool migrate_container(const ObjectSpace& objects, const Migration& migration,
-                       FunctionRef<void(ObjectSpace old, ObjectSpace fresh)> fill) {
+bool migrate_container(const ObjectSpace& objects, const Migration& migration, Fill fill) {
   const WholeCall whole;
   runtime::OpenHeap& heap = unwrap(objects).heap();
   const Catalog::Migration step = for_catalog(heap, migration, false);
   const std::optional<std::uint64_t> old = heap.catalog().start_migration(step, {});
   if (!old) return false;
+  runtime::Space& original = heap.space(*old, step.name);
   runtime::Space& successor = heap.catalog().make_successor(step);
+  bool is_frozen = false;
+  // The flush ends the writes under way, and closes the fast paths that check nothing.
+  const auto freeze = [&] {
+    original.freeze({});
+    is_frozen = true;
+    heap.save_all();
+  };
   run_or_undo(
       [&] {
-        fill(heap.handle(heap.space(*old, step.name)), heap.handle(successor));
+        heap.catalog().convert(
+            step, [&] { fill(heap.handle(original), heap.handle(successor), freeze); });
         heap.catalog().finish_migration(step, *old, successor.id());
       },
-      [&] { heap.catalog().free_container(successor); });
+      [&] {
+        if (is_frozen) original.thaw({});
+        heap.catalog().free_container(successor);
+      });
   return true;
 }
 
@@ -59,14 +73,26 @@ bool migrate_object(const ObjectSpace& objects, const Migration& migration,
   const Catalog::Migration step = for_catalog(heap, migration, true);
   const std::optional<std::uint64_t> old = heap.catalog().start_migration(step, initial);
   if (!old) return false;
-  const ObjectId successor = make_successor(heap.catalog().pointer_ids().name(*old));
+  const ObjectId original = heap.catalog().pointer_ids().name(*old);
+  unwrap(objects).freeze(original.key());
+  const absl::Cleanup thaw = [&] { unwrap(objects).thaw(original.key()); };
+  ObjectId successor;
+  heap.catalog().convert(step, [&] { successor = make_successor(original); });
   run_or_undo(
       [&] {
         prepare_to_rename();
         heap.catalog().finish_migration(step, *old, successor.number);
       },
-      [&] { free_successor(successor); });
+      [&] {
+        const runtime::OwnChanges undoing;
+        free_successor(successor);
+      });
   return true;
+}
+
+void confirm_root_type(const ObjectSpace& objects, std::string_view name, std::string_view tag,
+                       bool is_object) {
+  unwrap(objects).heap().catalog().confirm_root_type(name, RootType::from_tag(tag, is_object));
 }
 
 void check_is_successor(const ObjectSpace& filled, const ObjectSpace& successor) {

@@ -190,6 +190,12 @@ bool detail::object_exists(ObjectId id) {
   return static_cast<bool>(read_object(id, Access::kNormal));
 }
 
+void detail::note_plain_free(ObjectId id) {
+  runtime::OpenHeap& heap = unwrap(objects_of(id)).heap();
+  heap.catalog().check_may_free();
+  heap.note_plain_free();
+}
+
 void detail::prefetch_objects(FunctionRef<bool(ObjectId&)> next, Access access) {
   constexpr std::size_t kBatch = 64;
   std::array<ObjectId, kBatch> ids;

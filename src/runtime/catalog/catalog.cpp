@@ -222,7 +222,20 @@ ObjectId Catalog::make_object(std::string_view bytes) {
   objects_.wait_for_outbox();
   WritePin pin = objects_.create(id.key(), bytes);
   objects_.save_first(pin);
-  return id;
+  pin.reset();
+  std::exception_ptr error;  // A task must not yield while an exception is in flight.
+  try {
+    heap_.save_new_object_for_others();
+    return id;
+  } catch (const Unavailable&) {
+    error = std::current_exception();
+  }
+  borrowed(objects_).erase(id.key());
+  std::rethrow_exception(error);
+}
+
+void Catalog::note_pointers_of(const RootType& type) {
+  if (!heap_.holds_plain_pointers() && type.has_plain_pointers()) heap_.hold_plain_pointers();
 }
 
 std::string Catalog::encode_root(std::uint64_t id, const RootType& type) {
@@ -249,15 +262,47 @@ std::optional<Catalog::Root> Catalog::find_root(std::string_view name) {
 
 std::uint64_t Catalog::open_root(std::string_view name, const RootType& type,
                                  std::string_view initial) {
+  note_pointers_of(type);
   const std::optional<Root> root = find_root(name);
   if (!root) return make_root(name, type, initial, first_version(name, type));
-  if (const auto difference = layouts_.admit(root->id, root->type, type)) {
+  if (is_layout_in_doubt(name, *root, type)) {
+    throw TypeMismatch(fmt::format(
+        "root \"{}\" of heap \"{}\" was stored by release 0.2 or earlier, which kept no record of "
+        "the fields of {}; if they are as they were then, call farheap::confirm_root_type once, "
+        "and "
+        "otherwise convert it with farheap::migrate_root",
+        name, heap_.name(), type.spell()));
+  }
+  admit_root(name, *root, type);
+  return root->id;
+}
+
+void Catalog::admit_root(std::string_view name, const Root& root, const RootType& type) {
+  if (const auto difference = layouts_.admit(root.id, root.type, type)) {
     throw TypeMismatch(fmt::format(
         "root \"{}\" of heap \"{}\" has another type: {}; open it as it was stored, or convert it "
         "with farheap::migrate_root",
         name, heap_.name(), *difference));
   }
-  return root->id;
+}
+
+// An empty container has nothing to misread.
+bool Catalog::is_layout_in_doubt(std::string_view name, const Root& root, const RootType& type) {
+  return !type.layouts.empty() && layouts_.read(root.id).first.empty() &&
+         !find_difference(root.type, type, Renaming::kRefused) && type.has_programs_types() &&
+         (root.type.is_object || !open_container(name, root).empty());
+}
+
+void Catalog::confirm_root_type(std::string_view name, const RootType& type) {
+  const NameLock lock = lock_name(name);
+  const std::optional<Root> root = find_root(name);
+  if (!root) return;
+  // The layout will say what today's codecs do, and not what those did which stored the values.
+  if (layouts_.read(root->id).first.empty()) {
+    collector_.record_codecs(root->type.types_with_codecs());
+    heap_.save_queued();
+  }
+  admit_root(name, *root, type);
 }
 
 std::uint64_t Catalog::make_root(std::string_view name, const RootType& type,
@@ -267,7 +312,8 @@ std::uint64_t Catalog::make_root(std::string_view name, const RootType& type,
   const ObjectId id = type.is_object ? make_object(initial) : ObjectId{heap_.id(), new_id()};
   try {
     layouts_.write(id.number, {version, type.layouts});
-    if (type.is_object) heap_.save_queued();
+    // No crash may leave the name without its object or its layout.
+    if (type.is_object || !type.layouts.empty()) heap_.save_queued();
     roots_.put_first(name, encode_root(id.number, type));
   } catch (const Error&) {
     if (type.is_object) borrowed(objects_).erase_last(id.key());

@@ -136,6 +136,8 @@ class Catalog final : public CatalogHooks {
 
   ObjectSpace root_space(std::string_view name, std::string_view tag);
   ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);
+  /// As the public `confirm_root_type`.
+  void confirm_root_type(std::string_view name, const RootType& type);
   std::vector<std::string> root_names();
   const KeyStamps& key_stamps() const { return layouts_.key_stamps(); }
   /// Empty if there is no such root.
@@ -160,6 +162,10 @@ class Catalog final : public CatalogHooks {
   /// The root's ID, if it needs a successor. A root that does not exist is made from `initial`.
   std::optional<std::uint64_t> start_migration(const Migration& migration,
                                                std::string_view initial);
+  /// Runs a migration's conversion. Nothing lists what the old root points to, so if it may have
+  /// plain pointers, `check_may_free` throws `UsageError` meanwhile.
+  void convert(const Migration& migration, FunctionRef<void()> conversion);
+  void check_may_free() const;
   /// A container that is garbage until it has the name.
   Space& make_successor(const Migration& migration);
   /// Frees the old container or object. If it throws, that is still the root.
@@ -192,10 +198,13 @@ class Catalog final : public CatalogHooks {
   int read_format() const;
   void raise_format(int format);
   std::optional<Root> find_root(std::string_view name);
-  /// These two need the name's lock.
+  /// These four need the name's lock.
+  bool is_layout_in_doubt(std::string_view name, const Root& root, const RootType& type);
+  void admit_root(std::string_view name, const Root& root, const RootType& type);
   std::uint64_t open_root(std::string_view name, const RootType& type, std::string_view initial);
   std::uint64_t make_root(std::string_view name, const RootType& type, std::string_view initial,
                           std::uint64_t version);
+  void note_pointers_of(const RootType& type);
   /// For a root's container that is new.
   static void start_container(Space& space, const RootType& type);
   /// A root that is made again with the type that it had reached starts at that version, or the
@@ -281,6 +290,7 @@ class Catalog final : public CatalogHooks {
 
   std::mutex mutex_;
   std::map<std::uint64_t, FreeOwned> owned_freers_;
+  std::atomic<int> conversions_of_pointers_{0};
   std::atomic<int> chores_{0};
   std::atomic<bool> stopped_{false};
   std::atomic<bool> is_finishing_{false};

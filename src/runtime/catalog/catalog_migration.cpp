@@ -2,6 +2,8 @@
 //
 // Both containers are marked as garbage under the root's name, which spares whichever of them has
 // that name. So one write decides which survives a crash, and the next owner frees the other.
+// The old root is frozen from before the conversion reads it, so a retry finds it whole.
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include "base/pause_point.hpp"
@@ -18,6 +20,7 @@ std::optional<std::uint64_t> Catalog::start_migration(const Migration& migration
                                                       std::string_view initial) {
   if (migration.version == 0) throw InvalidArgument("a root's first migration is to version 1");
   Caller::current().check_may_flush();
+  note_pointers_of(migration.to);
   const NameLock lock = lock_name(migration.name);
   const std::optional<Root> root = find_root(migration.name);
   if (!root) {
@@ -59,6 +62,21 @@ std::uint64_t Catalog::first_version(std::string_view name, const RootType& type
   return layouts.find_difference(old_type, type, Renaming::kRefused) ? 0 : layouts.version;
 }
 
+void Catalog::convert(const Migration& migration, FunctionRef<void()> conversion) {
+  if (!migration.from.has_plain_pointers()) return conversion();
+  ++conversions_of_pointers_;
+  const absl::Cleanup ended = [this] { --conversions_of_pointers_; };
+  conversion();
+}
+
+void Catalog::check_may_free() const {
+  if (conversions_of_pointers_ == 0 || Caller::current().makes_own_changes()) return;
+  throw UsageError(fmt::format(
+      "nothing was freed, since migrate_root is converting a root of heap \"{}\" that may point to "
+      "the object, and it must be whole if that fails; free it once migrate_root has returned",
+      heap_.name()));
+}
+
 Space& Catalog::make_successor(const Migration& migration) {
   const std::uint64_t id = new_id();
   mark_as_garbage(id, migration.name);
@@ -72,6 +90,7 @@ void Catalog::finish_migration(const Migration& migration, std::uint64_t old,
   const std::string_view name = migration.name;
   pause_point("migrate.filled");
   const detail::WholeCall whole;
+  const OwnChanges to_the_frozen_root;
   layouts_.write(successor, {migration.version, migration.to.layouts});
   heap_.save_all();
   pause_point("migrate.saved");

@@ -1,9 +1,7 @@
 #include "runtime/catalog/key_stamps.hpp"
 
-#include <optional>
 #include <string>
 
-#include "base/build_id.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/catalog/unpaid_records.hpp"
 #include "runtime/interface/errors_unheard.hpp"
@@ -26,21 +24,16 @@ bool try_despite_loss(FunctionRef<void()> work) try {
 
 }  // namespace
 
-void KeyStamps::check_once(std::uint64_t container, FunctionRef<void(Build)> check) const {
+void KeyStamps::check_once(std::uint64_t container, FunctionRef<void()> check) const {
   if (const std::lock_guard lock(mutex_); checked_.contains(container)) return;
   const std::string key = stamp_key(container);
-  const std::optional<std::string> build = build_id();
-  bool is_same = false;
+  const std::string_view outcome = try_despite_loss(check) ? "1" : "";
   try_despite_loss([&] {
-    const ReadPin stamp = settings_.read(key, Access::kOnce);
-    is_same = stamp && stamp.bytes() == build;
-  });
-  const bool is_whole = try_despite_loss([&] { check(is_same ? Build::kSame : Build::kAnother); });
-  if (!is_same) {
+    if (const ReadPin stamp = settings_.read(key, Access::kOnce); stamp && stamp.bytes() == outcome)
+      return;
     // It is saved before any key of this build's. A full pool must still be read.
-    try_despite_loss(
-        [&] { put_first_unpaid(unwrap(settings_), key, is_whole ? build.value_or("") : ""); });
-  }
+    put_first_unpaid(unwrap(settings_), key, outcome);
+  });
   const std::lock_guard lock(mutex_);
   checked_.insert(container);
 }

@@ -1,5 +1,5 @@
-// Which build of a program has last checked a container's keys, and so has made all of them since.
-// Thread-safe.
+// Which containers have had keys that depend on a program's code, and which this opening has
+// checked. Thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -14,13 +14,11 @@ namespace farheap::runtime {
 
 class KeyStamps {
  public:
-  enum class Build : bool { kSame, kAnother };
-
   explicit KeyStamps(ObjectSpace settings) : settings_(std::move(settings)) {}
 
   /// Calls `check`, unless that has passed since the heap was opened. If it throws `DataLost`, it
   /// passes, and the next owner checks again.
-  void check_once(std::uint64_t container, FunctionRef<void(Build)> check) const;
+  void check_once(std::uint64_t container, FunctionRef<void()> check) const;
   /// True if the container has a stamp, or that is lost.
   bool may_have(std::uint64_t container) const;
   void erase_if_all_checked(std::uint64_t container) const;

@@ -1,7 +1,7 @@
 #include "runtime/catalog/root_layouts.hpp"
 
 #include <algorithm>
-#include <map>
+#include <iterator>
 
 #include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
@@ -99,26 +99,25 @@ std::vector<std::string> RootLayouts::codecs_that_hide_pointers(std::uint64_t ro
                                                                 const RootType& stored) const {
   const Record record = read(root);
   if (record.first.empty()) return stored.types_with_codecs();
-  std::map<std::string, bool> hides_pointers;
-  for (const std::string& text : split_layouts(record.first + record.later)) {
-    Layout(text).judge_codecs(hides_pointers);
-  }
   std::vector<std::string> types;
-  for (const auto& [type, hides] : hides_pointers) {
-    if (hides) types.push_back(type);
+  for (const std::string& text : split_layouts(record.first + record.later)) {
+    std::ranges::copy(Layout(text).codecs_that_hide_pointers(), std::back_inserter(types));
   }
   return types;
 }
 
-bool RootLayouts::are_keys_respelt(std::uint64_t root) const try {
-  return static_cast<bool>(settings_.read(respelt_key(root), Access::kOnce));
+// If the record is lost, the keys may have been moved.
+RootLayouts::Spelling RootLayouts::spelling_of_keys(std::uint64_t root) const try {
+  const ReadPin record = settings_.read(respelt_key(root), Access::kOnce);
+  if (!record) return Spelling::kAsStored;
+  return record.bytes().empty() ? Spelling::kMoved : Spelling::kChecked;
 } catch (const DataLost&) {
-  return false;
+  return Spelling::kMoved;
 }
 
-void RootLayouts::note_keys_respelt(std::uint64_t root) const {
+void RootLayouts::note_spelling_checked(std::uint64_t root) const {
   const std::string key = respelt_key(root);
-  if (!is_in_lost_shard(unwrap(settings_), key)) put_first_unpaid(unwrap(settings_), key);
+  if (!is_in_lost_shard(unwrap(settings_), key)) put_first_unpaid(unwrap(settings_), key, "1");
 }
 
 void RootLayouts::erase(std::uint64_t root) const {

@@ -40,9 +40,16 @@ class RootLayouts {
   void write(std::uint64_t root, const Record& record) const;
   /// As `Space::rewrite`.
   void rewrite(std::uint64_t root) const;
-  /// Whether some owner has done what farheap/detail/stray_keys.hpp describes. No, if that is lost.
-  bool are_keys_respelt(std::uint64_t root) const;
-  void note_keys_respelt(std::uint64_t root) const;
+  /// How far a map is through what farheap/detail/stray_keys.hpp describes.
+  enum class Spelling : std::uint8_t {
+    kAsStored,
+    /// By a release up to 0.6, which left a key that was stored twice, and let it be erased.
+    kMoved,
+    /// Every key is where a lookup finds it.
+    kChecked,
+  };
+  Spelling spelling_of_keys(std::uint64_t root) const;
+  void note_spelling_checked(std::uint64_t root) const;
   /// Whether its values have owning fields, as far as the record shows.
   bool has_owners(std::uint64_t root) const;
   /// The mangled names of the types in it whose codecs may hide a far pointer.

@@ -53,8 +53,11 @@ void Collector::await_pass() {
   }
 }
 
-void Collector::record_program_codecs() {
-  for (const std::string& type : codecs_that_hide_pointers()) {
+void Collector::record_program_codecs() { record_codecs(codecs_that_hide_pointers()); }
+
+void Collector::record_codecs(const std::vector<std::string>& types) {
+  for (const std::string& whole_name : types) {
+    const std::string type = fit_for_a_key(whole_name);
     Space& codecs = heap_.space(kCodecsContainer, "");
     // A heap with a lost shard cannot be collected.
     if (!is_in_lost_shard(codecs, type)) put_first_unpaid(codecs, type);
@@ -90,13 +93,14 @@ void Collector::check_sees_all_pointers() {
   std::ranges::copy(codecs_that_hide_pointers(), std::back_inserter(suspects));
   std::set<std::string> hiding;
   for (const std::string& type : suspects) {
-    if (!program_shows_pointers_of(type)) hiding.insert(demangled(type));
+    if (!program_vouches_for_old_values(type)) hiding.insert(demangled(type));
   }
   if (hiding.empty()) return;
   throw UsageError(fmt::format(
-      "nothing in heap \"{}\" was freed, since a Codec may hide a far pointer: that of {}; if each "
-      "copies a pointer's 16 bytes, give it kShowsPointers, and collect from a program that uses "
-      "it",
+      "nothing in heap \"{}\" was freed, since a Codec may hide a far pointer, or may have in an "
+      "earlier build: that of {}; if each copies a pointer's 16 bytes, give it kShowsPointers, and "
+      "if every value in the heap was stored so, kOldValuesShowPointers too; then collect from a "
+      "program that uses it",
       heap_.name(), fmt::join(hiding, ", ")));
 }
 

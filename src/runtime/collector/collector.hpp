@@ -11,7 +11,9 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/spin_lock.hpp"
 #include "farheap/object_space.hpp"
@@ -43,6 +45,8 @@ class Collector {
 
   /// Tells later programs of this one's codecs that may hide a pointer. The records are queued.
   void record_program_codecs();
+  /// The same for these, by their types' mangled names.
+  void record_codecs(const std::vector<std::string>& types);
   /// Tells later programs that a value in that heap owns an object of this one. The first call for
   /// each heap waits until that is saved.
   void record_owning_heap(const OpenHeap& other);

@@ -6,12 +6,14 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/pause_point.hpp"
 #include "farheap/detail/local_claims.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/catalog/catalog.hpp"
+#include "runtime/catalog/unpaid_records.hpp"
 #include "runtime/formats/object_keys.hpp"
 #include "runtime/interface/open_heap.hpp"
 
@@ -28,12 +30,23 @@ constexpr std::size_t kObjectsPerTurn = 64;
 constexpr int kRestPerWork = 3;
 constexpr Duration kShortestWork = 1ms;
 constexpr Duration kLongestRest = 10ms;
+constexpr std::size_t kWordsPerNote = 256;
 constexpr std::size_t kIdBytes = sizeof(std::uint64_t);
 
 struct PassStopped {};
 
 std::uint64_t leading_id(std::string_view bytes) {
   return Stored<std::uint64_t>::load(bytes.substr(0, kIdBytes));
+}
+
+// Its key starts with an ID. A note of `collect` lists more in its value.
+void for_each_noted(const client::ScannedObject& note, FunctionRef<void(std::uint64_t)> visit) {
+  using Neighbours = ReachTable::Neighbours;
+  visit(leading_id(note.key));
+  for (auto list = note.value; list.size() >= sizeof(Neighbours);
+       list.remove_prefix(sizeof(Neighbours))) {
+    Stored<Neighbours>::load(list.substr(0, sizeof(Neighbours))).for_each(visit);
+  }
 }
 
 }  // namespace
@@ -101,7 +114,12 @@ void CollectorPass::finish_noted_frees() {
     read_objects(
         [&](ObjectId id, std::string_view) { return table_.is_unreached_candidate(id.number); });
     free_unreached();
-    erase_records(kNotesContainer, [&](std::uint64_t object) { return table_.covers(object); });
+    erase_records(kNotesContainer, Content::kKeysAndValues, [&](const auto& note) {
+      bool is_done = true;
+      for_each_noted(note,
+                     [&](std::uint64_t object) { is_done = is_done && table_.covers(object); });
+      return is_done;
+    });
   } catch (const PassStopped&) {  // NOLINT(bugprone-empty-catch)
     // The next opening starts again.
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
@@ -126,30 +144,36 @@ std::uint64_t CollectorPass::free_all_unreached(Keep keep) {
         "none was freed; use a runtime with a larger one",
         heap_.name()));
   }
-  if (candidates_have_pointers) note_unreached_with_pointers();
+  if (candidates_have_pointers) note_unreached();
   const std::uint64_t freed = free_unreached();
   heap_.flush();  // No object may outlast its count or its marks.
   pause_point("collector.freed");
-  for (const protocol::ContainerId container :
-       {unwrap(objects_).id(), kMarksContainer, kNotesContainer}) {
-    erase_records(container, [&](std::uint64_t object) { return !table_.is_reached(object); });
-  }
+  const auto is_freed = [&](const client::ScannedObject& record) {
+    return !table_.is_reached(leading_id(record.key));
+  };
+  erase_records(unwrap(objects_).id(), Content::kKeys, is_freed);
+  erase_records(kMarksContainer, Content::kKeys, is_freed);
+  erase_records(kNotesContainer, Content::kKeysAndValues,
+                [&](const auto& note) { return !note.value.empty() || is_freed(note); });
   return freed;
 }
 
-// If the frees are cut short, the next opening takes these too, and so leaves no pointer dangling.
-// If the notes are, it frees only what no other object points to.
-void CollectorPass::note_unreached_with_pointers() {
-  const ObjectSpace notes = heap_.space(kNotesContainer, "").unowned_handle();
-  try {
-    for_each_saved(unwrap(objects_).id(), Content::kKeysAndValues, [&](const auto& object) {
-      if (object.key.size() == kIdBytes && table_.is_unreached_candidate(leading_id(object.key)) &&
-          may_have_pointer(object.value)) {
-        heap_.catalog().allow_format_3_records();
-        notes.put(object.key, {}, Access::kOnce);
-      }
-    });
-  } catch (const PoolFull&) {  // NOLINT(bugprone-empty-catch): the frees are what makes room.
+// If the frees are cut short, the next opening finishes them, and so leaves no pointer dangling. If
+// the notes are, it frees only what no other object points to. The frees are what makes room, so
+// the notes spend no credit. They take 16 bytes for up to 64 objects.
+void CollectorPass::note_unreached() {
+  Space& notes = heap_.space(kNotesContainer, "");
+  for (std::size_t shard = 0; shard < ReachTable::kShards; ++shard) {
+    const std::vector<ReachTable::Neighbours> words = table_.unreached(shard);
+    for (std::span left(words); !left.empty();) {
+      const std::span some = left.first(std::min(left.size(), kWordsPerNote));
+      ObjectId any;
+      some.front().for_each([&](std::uint64_t object) { any.number = object; });
+      heap_.catalog().allow_format_3_records();
+      put_first_unpaid(notes, any.key(),
+                       {reinterpret_cast<const char*>(some.data()), some.size_bytes()});
+      left = left.subspan(some.size());
+    }
   }
   heap_.flush();
 }
@@ -157,11 +181,12 @@ void CollectorPass::note_unreached_with_pointers() {
 // This owner finishes the frees that it notes itself.
 bool CollectorPass::add_noted_candidates() {
   bool found = false;
-  for_each_saved(kNotesContainer, Content::kKeys, [&](const client::ScannedObject& note) {
-    const std::uint64_t object = leading_id(note.key);
-    if (object >= heap_.catalog().first_own_id()) return;
-    table_.try_add_candidate(object);
-    found = true;
+  for_each_saved(kNotesContainer, Content::kKeysAndValues, [&](const auto& note) {
+    for_each_noted(note, [&](std::uint64_t object) {
+      if (object >= heap_.catalog().first_own_id()) return;
+      table_.try_add_candidate(object);
+      found = true;
+    });
   });
   knows_all_candidates_ = true;
   return found;
@@ -222,11 +247,11 @@ std::uint64_t CollectorPass::free_unreached() {
   return freed;
 }
 
-void CollectorPass::erase_records(protocol::ContainerId container,
-                                  FunctionRef<bool(std::uint64_t)> is_obsolete) {
+void CollectorPass::erase_records(protocol::ContainerId container, Content content,
+                                  FunctionRef<bool(const client::ScannedObject&)> is_obsolete) {
   const ObjectSpace records = heap_.space(container, "").unowned_handle();
-  for_each_saved(container, Content::kKeys, [&](const client::ScannedObject& record) {
-    if (is_obsolete(leading_id(record.key))) take_step([&] { records.erase_last(record.key); });
+  for_each_saved(container, content, [&](const client::ScannedObject& record) {
+    if (is_obsolete(record)) take_step([&] { records.erase_last(record.key); });
   });
 }
 

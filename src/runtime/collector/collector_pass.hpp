@@ -59,10 +59,10 @@ class CollectorPass {
   /// The pointers in a candidate count only once it has been reached.
   void read_objects(Keep is_candidate);
   void follow_reached();
-  void note_unreached_with_pointers();
+  void note_unreached();
   std::uint64_t free_unreached();
-  /// Of a container whose keys start with an object's ID.
-  void erase_records(protocol::ContainerId container, FunctionRef<bool(std::uint64_t)> is_obsolete);
+  void erase_records(protocol::ContainerId container, Content content,
+                     FunctionRef<bool(const client::ScannedObject&)> is_obsolete);
 
   void for_each_saved(protocol::ContainerId container, Content content, Visit visit);
   /// Beside the program, it repeats `action` until the pool answers, or throws if it is to stop.

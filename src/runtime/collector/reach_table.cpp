@@ -19,10 +19,9 @@ ReachTable::ReachTable(Budget& budget, std::size_t most_bytes) : budget_(budget)
   }
 }
 
-void ReachTable::for_each_id(std::uint64_t word, std::uint64_t bits,
-                             FunctionRef<void(std::uint64_t)> visit) {
-  for (; bits != 0; bits &= bits - 1) {
-    visit((word * kIdsPerWord) + static_cast<std::uint64_t>(std::countr_zero(bits)));
+void ReachTable::Neighbours::for_each(FunctionRef<void(std::uint64_t)> visit) const {
+  for (std::uint64_t left = bits; left != 0; left &= left - 1) {
+    visit((word * kIdsPerWord) + static_cast<std::uint64_t>(std::countr_zero(left)));
   }
 }
 
@@ -87,28 +86,31 @@ std::vector<std::uint64_t> ReachTable::take_reached(std::size_t wanted) {
     const std::lock_guard lock(shard.lock);
     for (; !shard.to_follow.empty() && objects.size() < wanted; shard.to_follow.pop_back()) {
       Word& word = shard.words.at(shard.to_follow.back());
-      for_each_id(shard.to_follow.back(), word.candidates & word.reached,
-                  [&](std::uint64_t object) { objects.push_back(object); });
+      Neighbours{shard.to_follow.back(), word.candidates & word.reached}.for_each(
+          [&](std::uint64_t object) { objects.push_back(object); });
       word.candidates &= ~word.reached;
     }
   }
   return objects;
 }
 
-void ReachTable::take_unreached(std::size_t shard_number, FunctionRef<void(std::uint64_t)> visit) {
-  std::vector<std::pair<std::uint64_t, std::uint64_t>> taken;
+std::vector<ReachTable::Neighbours> ReachTable::unreached(std::size_t shard_number) {
+  std::vector<Neighbours> found;
   Shard& shard = shards_.at(shard_number);
-  {
-    const std::lock_guard lock(shard.lock);
-    for (const auto& [number, word] : shard.words) {
-      const std::uint64_t unreached = word.candidates & ~word.reached;
-      if (unreached != 0) taken.emplace_back(number, unreached);
-    }
+  const std::lock_guard lock(shard.lock);
+  for (const auto& [number, word] : shard.words) {
+    const std::uint64_t bits = word.candidates & ~word.reached;
+    if (bits != 0) found.push_back({number, bits});
   }
-  for (const auto& [number, bits] : taken) {
-    for_each_id(number, bits, visit);
+  return found;
+}
+
+void ReachTable::take_unreached(std::size_t shard_number, FunctionRef<void(std::uint64_t)> visit) {
+  Shard& shard = shards_.at(shard_number);
+  for (const Neighbours& some : unreached(shard_number)) {
+    some.for_each(visit);
     const std::lock_guard lock(shard.lock);
-    shard.words.at(number).candidates &= ~bits;
+    shard.words.at(some.word).candidates &= ~some.bits;
   }
 }
 

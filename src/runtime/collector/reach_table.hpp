@@ -23,6 +23,14 @@ class ReachTable {
  public:
   static constexpr std::size_t kShards = 16;
 
+  /// Some of the IDs that share a word. It is also their stored form.
+  struct Neighbours {
+    void for_each(FunctionRef<void(std::uint64_t object)> visit) const;
+
+    std::uint64_t word = 0;
+    std::uint64_t bits = 0;
+  };
+
   ReachTable(Budget& budget, std::size_t most_bytes);
 
   /// `may_become_candidate` is false if the object is one already or never will be.
@@ -37,7 +45,9 @@ class ReachTable {
 
   /// Takes about this many of the candidates that have been reached. They are candidates no more.
   std::vector<std::uint64_t> take_reached(std::size_t wanted);
-  /// Takes all of one shard's other candidates, each after its `visit`, which may wait.
+  /// One shard's other candidates.
+  std::vector<Neighbours> unreached(std::size_t shard);
+  /// Takes those, each after its `visit`, which may wait.
   void take_unreached(std::size_t shard, FunctionRef<void(std::uint64_t object)> visit);
 
   /// Gives the memory back. Later calls record nothing.
@@ -63,8 +73,6 @@ class ReachTable {
   static std::uint64_t bit_of(std::uint64_t object) {
     return std::uint64_t{1} << (object % kIdsPerWord);
   }
-  static void for_each_id(std::uint64_t word, std::uint64_t bits,
-                          FunctionRef<void(std::uint64_t)> visit);
   /// Needs the shard's lock.
   Word* find_word(Shard& shard, std::uint64_t object, bool may_add);
 

@@ -37,6 +37,9 @@ bool OpenGroup::try_admit() {
 void OpenGroup::commit() {
   for (Member& member : members_) {
     if (member.pin.is_held()) member.space->end_guard(member.pin);
+    if (member.change != Member::Change::kNone && member.space->has_frozen_keys()) {
+      member.space->check_writable(member.key);
+    }
   }
   if (lacks_pins_) pin_all();
   if (!heap_.catalog().groups().is_started()) [[unlikely]]

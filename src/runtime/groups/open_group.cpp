@@ -200,6 +200,9 @@ bool OpenGroup::pin(Member& member, bool waits) {
     member.shared = space.share(member.key, waits);
     if (member.is_held()) ++shared_pins_;
   } else {
+    std::optional<OwnChanges> perhaps_to_read;  // The commit refuses what is frozen.
+    if (space.has_frozen_keys()) [[unlikely]]
+      perhaps_to_read.emplace();
     member.pin = waits ? space.write(member.key, Access::kNormal) : space.try_write(member.key);
     // The body changes only copies, so an exit may save the object however long that takes.
     if (member.is_held() && is_in_body_) member.pin.become_guard();
@@ -322,7 +325,22 @@ ObjectId OpenGroup::make_object(std::string_view bytes) {
   Catalog& catalog = catalog_with_ids();
   const ObjectId id = catalog.new_object_id(bytes.size());
   create(catalog.objects(), id.key(), bytes);
+  has_made_objects_ = true;
   return id;
+}
+
+// Under a write guard that wait might never end, so the free is held, and its barrier waits.
+void OpenGroup::prepare_to_erase(Space& space) {
+  if (&space != &heap_.catalog().objects()) return;
+  heap_.catalog().check_may_free();
+  if (has_saved_unlinks_) return;
+  if (is_under_write_guard_) return heap_.note_plain_free();
+  const std::function<bool()> are_saved = heap_.save_other_holders();
+  const auto await = [&] {
+    heap_.wait_for_pool(are_saved);
+    has_saved_unlinks_ = true;
+  };
+  are_saved() ? await() : step_out(await);
 }
 
 void OpenGroup::count_change(Member& member, std::size_t value_bytes) {

@@ -86,6 +86,10 @@ class OpenGroup final : public GroupHooks {
   bool erase(Space& space, std::string_view key);
   bool peek(Space& space, std::string_view key, FunctionRef<void(std::string_view)> visit);
   ObjectId make_object(std::string_view bytes);
+  /// Before the program erases a key there. If that is a free, it may throw, or wait for other
+  /// heaps.
+  void prepare_to_erase(Space& space);
+  bool has_made_objects() const { return has_made_objects_; }
 
   std::uint64_t new_id();
   /// If true, the commit will not wait for earlier groups to be saved.
@@ -209,6 +213,9 @@ class OpenGroup final : public GroupHooks {
   std::vector<HeldFree> held_frees_;
   std::size_t changed_bytes_ = 0;
   bool has_changes_ = false;
+  bool has_made_objects_ = false;
+  /// The body writes to no other heap, so once is enough.
+  bool has_saved_unlinks_ = false;
   /// The body must start again, even if it has swallowed the exception that says so.
   bool is_overtaken_ = false;
   bool lacks_pins_ = false;

@@ -14,6 +14,7 @@
 #include "base/pause_point.hpp"
 #include "client/pool_access.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/formats/object_keys.hpp"
 #include "runtime/heap/guarded_wait.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/errors_unheard.hpp"
@@ -95,6 +96,7 @@ std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options
 
 void CoreHeap::close(Ending ending) {
   gate().seal_for_good();
+  foreign_pointers_.leave();
   revoke_abandoned(AbandonedPins::Kind::kAll);
   Background& background = engine_->background();
   const Pending<> ended;
@@ -363,6 +365,13 @@ void CoreHeap::around_saving(FunctionRef<void()> save) {
   save();
   if (written_shards_.end_barrier(lost_shards_)) note_lost_write();
   for (const auto& space : spaces_.all()) space->note_barrier_ended();
+}
+
+std::function<bool()> CoreHeap::save_unlinks_elsewhere() {
+  const bool has_frees = std::ranges::any_of(spaces_.all(), [](const auto& space) {
+    return space->id() == kObjectsContainer && space->has_held_erasures();
+  });
+  return has_frees ? save_other_holders() : [] { return true; };
 }
 
 std::uint64_t CoreHeap::flushable_bytes() {

@@ -17,6 +17,7 @@
 #include "runtime/engine.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/heap/fetcher.hpp"
+#include "runtime/heap/foreign_pointers.hpp"
 #include "runtime/heap/heap_credit.hpp"
 #include "runtime/heap/journal_credit.hpp"
 #include "runtime/heap/space_table.hpp"
@@ -80,6 +81,15 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   void allow_mirrors(const MirrorFormat& format, std::function<bool()> mirrors_serve) override;
   void note_deposit(protocol::ShardIndex shard, std::uint64_t bytes) override {
     credit_.note_deposit(shard, bytes);
+  }
+  bool holds_plain_pointers() const override { return foreign_pointers_.is_holder(); }
+  void hold_plain_pointers() override { foreign_pointers_.become_holder(); }
+  void save_new_object_for_others() override {
+    if (foreign_pointers_.must_save_new_object()) save_queued();
+  }
+  void note_plain_free() override { barrier_.note_plain_free(); }
+  std::function<bool()> save_other_holders() override {
+    return foreign_pointers_.save_other_holders();
   }
   void allow_groups(const GroupJournal& journal) override {
     outbox_.allow_groups(engine_->store().arena, journal);
@@ -196,6 +206,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   bool is_behind_clear(const GuardWaits* waits) const override {
     return catalog_->is_behind_clear(waits);
   }
+  std::function<bool()> save_unlinks_elsewhere() override;
   std::shared_ptr<void> keep_alive() override { return shared_from_this(); }
   std::shared_ptr<client::HeapSession> attach(const HeapOptions& options);
   /// Returns how long the pool had saved nothing by then.
@@ -237,6 +248,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
                    engine_->background(),
                    *this,
                    engine_->roster().partitions()};
+  ForeignPointers foreign_pointers_{*this};
   alignas(kCacheLineBytes) Instant next_read_poll_;
 
   SpaceTable spaces_{*this};

@@ -187,6 +187,7 @@ class CoreSpace final : public Space, public SavedContainer {
     return scans_only_used_shards_ && ((used_shards_ >> (shard % 64)) & 1) == 0;
   }
   HashRoster& roster() { return roster_; }
+  bool has_held_erasures() const;
   void on_erasure_released() override;
   /// Whether it could be forgotten, if it has no handle.
   bool is_idle();
@@ -286,7 +287,6 @@ class CoreSpace final : public Space, public SavedContainer {
   WritePin insert_blind(PinTable& pins, const Lookup& lookup, std::optional<std::string_view> value,
                         Queue queue, Headroom* gathered = nullptr);
   void move_to(WritePin& pin, Entry& fresh, std::uint64_t hash);
-  bool has_held_erasures() const;
   /// Waits briefly if a barrier's lists are long.
   void wait_to_list();
   void cancel_hold(Entry& entry);

@@ -319,7 +319,10 @@ void CoreSpace::detach() {
 }
 
 void CoreSpace::begin_ending() {
-  if (Life open = Life::kOpen; !life_.compare_exchange_strong(open, Life::kEnding)) return;
+  Life life = life_;
+  do {
+    if (life >= Life::kEnding) return;
+  } while (!life_.compare_exchange_weak(life, Life::kEnding));
   if (const auto state = attachment()) state->refuse_calls();
 }
 

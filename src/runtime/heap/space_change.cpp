@@ -50,7 +50,7 @@ void CoreSpace::check_no_reader(const WritePin& pin) const {
 
 WritePin CoreSpace::overwrite(std::string_view key, std::optional<std::string_view> value,
                               Access access) {
-  check_open();
+  check_writable(key);
   check_sizes(key, value ? value->size() : 0);
   PinTable& pins = Scheduler::pins();
   pins.check_outside_group();
@@ -100,6 +100,7 @@ WritePin CoreSpace::overwrite(std::string_view key, std::optional<std::string_vi
 }
 
 WritePin CoreSpace::put(Headroom& headroom, std::string_view value) {
+  check_writable(headroom.key());
   PinTable& pins = Scheduler::pins();
   const Lookup lookup{headroom.key(), hash(headroom.key()), true, true};
   count_access(pins);
@@ -157,7 +158,7 @@ void CoreSpace::leave_unread(WritePin& pin) noexcept {
 WritePin CoreSpace::insert_blind(PinTable& pins, const Lookup& lookup,
                                  std::optional<std::string_view> value, Queue queue,
                                  Headroom* gathered) {
-  check_open();
+  check_writable(lookup.key);
   if (value && engine_.paces_writes()) pace(Entry::bytes_for(lookup.key.size(), value->size()));
   const OpenChange change(gate());
   Entry& entry = gathered != nullptr ? take_entry(*gathered)
@@ -255,7 +256,8 @@ void CoreSpace::copy_to(WritePin& pin, Entry& fresh) {
 std::optional<WritePin> CoreSpace::write_if_local(std::string_view key, Access access) {
   check_open();
   PinTable& pins = Scheduler::pins();
-  if (pins.group() != nullptr) return std::nullopt;
+  if (pins.group() != nullptr || (has_frozen_keys() && is_frozen_for_caller(key)))
+    return std::nullopt;
   const Pinned pinned =
       pin_unless_shut(pins, {key, hash(key), access == Access::kNormal, true}, true);
   if (pinned.pin >= kMissing) return std::nullopt;

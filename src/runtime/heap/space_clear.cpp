@@ -34,7 +34,7 @@ constexpr std::int64_t kFewEntries = 4096;
 
 // It waits neither for the pool nor for a guard.
 void CoreSpace::clear() {
-  check_open();
+  check_writable();
   Scheduler::pins().check_outside_group();
   count_access(Scheduler::pins());
   const OpenChange change(gate());
@@ -119,6 +119,7 @@ void CoreSpace::erase_unsaved() {
 // The space is wholly resident afterwards, so no read goes to the pool until an object has left.
 // That takes a saved copy, and the outbox sends none until the drop is saved.
 void CoreSpace::drop(FunctionRef<void()> first) {
+  if (has_frozen_keys()) check_writable();
   const OpenChange change(gate());
   const ChangeGate::Closed closed(change_gate_);
   first();

@@ -177,7 +177,7 @@ template <class Key>
 }
 
 [[gnu::flatten]] WritePin CoreSpace::write(std::string_view key, Access access) {
-  check_open();
+  check_writable(key);
   PinTable& pins = Scheduler::pins();
   pins.check_outside_group();
   count_access(pins);
@@ -221,7 +221,7 @@ std::optional<ReadPin> CoreSpace::read_if_resident(std::string_view key) {
 }
 
 [[gnu::flatten]] WritePin CoreSpace::try_write(std::string_view key) {
-  check_open();
+  check_writable(key);
   PinTable& pins = Scheduler::pins();
   Pinned pinned{};
   pinned.pin = try_write_likely(*this, store_.index, pins, key, Access::kNormal, pinned.entry);
@@ -264,8 +264,10 @@ SharedPin CoreSpace::share(std::string_view key, bool waits) {
     return waits ? pin_fetched(pins, lookup, Access::kNormal) : try_pin_soon(pins, lookup);
   };
   Pinned pinned = find();
-  for (; waits && pinned.pin == kCleared; pinned = find())
+  for (; waits && pinned.pin == kCleared; pinned = find()) {
+    const OwnChanges only_to_read;
     write(key, Access::kNormal);  // It gives the key an entry.
+  }
   if (pinned.pin >= kCleared) return {};
   count_access(pins);
   SharedPin shared{.exists = !pinned.entry->has(State::kAbsent)};

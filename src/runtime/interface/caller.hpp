@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/clock.hpp"
@@ -130,6 +131,9 @@ class Caller {
   bool applies_group() const { return applies_group_; }
   void set_applies_group(bool applies) { applies_group_ = applies; }
 
+  /// Whether it is in an `OwnChanges`.
+  bool makes_own_changes() const { return makes_own_changes_; }
+
   /// Where a task that callers wait for shows its waits for guards. Null for any other.
   GuardWaits* guard_waits() const { return guard_waits_; }
   void set_guard_waits(GuardWaits* waits) { guard_waits_ = waits; }
@@ -171,6 +175,8 @@ class Caller {
   Gates newest_gates_ = 0;
 
  private:
+  friend class OwnChanges;
+
   /// The scheduler defines it.
   static Caller& of_new_thread();
   [[noreturn]] static void throw_inside_group();
@@ -203,11 +209,25 @@ class Caller {
   std::vector<Gates> listed_gates_;
   GroupHooks* group_ = nullptr;
   bool applies_group_ = false;
+  bool makes_own_changes_ = false;
   GuardWaits* guard_waits_ = nullptr;
   std::uint64_t place_among_writes_ = UINT64_MAX;
   std::shared_ptr<void> open_claims_;
   void* open_build_ = nullptr;
   RevocableCalls revocable_calls_;
+};
+
+/// While it lasts, its caller's changes are the library's, as in a recovery, so they pass a freeze.
+class OwnChanges {
+ public:
+  OwnChanges() = default;
+  OwnChanges(const OwnChanges&) = delete;
+  OwnChanges& operator=(const OwnChanges&) = delete;
+  ~OwnChanges() { caller_.makes_own_changes_ = before_; }
+
+ private:
+  Caller& caller_ = Caller::current();
+  const bool before_ = std::exchange(caller_.makes_own_changes_, true);
 };
 
 /// A `DeadlinePassed`.

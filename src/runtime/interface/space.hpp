@@ -11,9 +11,12 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/clock.hpp"
+#include "base/spin_lock.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
 #include "protocol/object.hpp"
@@ -47,7 +50,7 @@ class Space {
   bool is_flushed() const { return !temporary_; }
   bool is_open() const {
     const Life life = life_.load(std::memory_order_relaxed);
-    return __builtin_expect(life == Life::kOpen, 1) ||
+    return __builtin_expect(life == Life::kOpen, 1) || life == Life::kFrozen ||
            (life == Life::kEnding && lets_caller_tidy_up());
   }
   bool is_ending() const { return life_ == Life::kEnding; }
@@ -55,6 +58,12 @@ class Space {
     if (!is_open()) [[unlikely]]
       throw_closed();
   }
+  /// The same before a change to the key, or with none, to the whole. It refuses what is frozen.
+  void check_writable(std::string_view key = {}) const {
+    if (life_.load(std::memory_order_relaxed) != Life::kOpen) [[unlikely]]
+      check_writable_slowly(key);
+  }
+  bool has_frozen_keys() const { return life_.load(std::memory_order_relaxed) == Life::kFrozen; }
   /// For state that the space itself owns, where an ordinary handle would make a cycle.
   ObjectSpace unowned_handle() { return ObjectSpace({std::shared_ptr<void>(), this}); }
 
@@ -209,6 +218,10 @@ class Space {
   virtual std::shared_ptr<Space> temporary_handle() = 0;
   /// For a temporary that is empty, and begins a new life.
   virtual void note_temporary_handle(const std::shared_ptr<Space>& handle) = 0;
+  /// Between these two, the program's changes to the key throw, or with none, to any key. Those of
+  /// background tasks, and those in an `OwnChanges`, go on.
+  void freeze(std::string_view key);
+  void thaw(std::string_view key);
   /// Once the gate is sealed, or the root has lost its name: makes the program's calls throw, so
   /// that it sees no tidying up.
   virtual void begin_ending() = 0;
@@ -221,7 +234,9 @@ class Space {
   Space(OpenHeap& heap, protocol::ContainerId id, std::uint64_t seed, bool temporary);
   ~Space() = default;
 
-  enum class Life : std::uint8_t { kOpen, kEnding, kClosed };
+  enum class Life : std::uint8_t { kOpen, kFrozen, kEnding, kClosed };
+
+  bool is_frozen_for_caller(std::string_view key) const;
 
   // A hit reads these with no call.
   const std::uint64_t seed_;
@@ -231,11 +246,14 @@ class Space {
 
  private:
   [[noreturn]] void throw_closed() const;
+  [[gnu::cold]] void check_writable_slowly(std::string_view key) const;
   bool lets_caller_tidy_up() const;
 
   OpenHeap& heap_of_space_;
   HeapGate& heap_gate_;
   std::atomic<const Caller*> remover_{nullptr};
+  mutable SpinLock frozen_keys_lock_;
+  std::vector<std::string> frozen_keys_;
 };
 
 /// Throws `InvalidArgument` if either is over its limit.

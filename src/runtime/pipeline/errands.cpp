@@ -278,7 +278,7 @@ std::size_t Errands::sort_out() {
   if (entry != nullptr) [[likely]] {
     if (!errand.writes) {
       pin = pins_->try_read(*entry, true);
-    } else if (space_.gate().try_enter_to_pin(*pins_)) {
+    } else if (!space_.has_frozen_keys() && space_.gate().try_enter_to_pin(*pins_)) {
       pin = pins_->try_write(*entry, true, false);
     }
   }

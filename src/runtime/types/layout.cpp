@@ -11,6 +11,7 @@
 #include "base/demangled.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/field_codec.hpp"
+#include "runtime/types/standard_names.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -165,7 +166,25 @@ bool Layout::has_owning_fields() const {
       0, [](const Type& type) { return type.kind == Kind::kFarPointer && type.name != "Ptr"; });
 }
 
-void Layout::judge_codecs(std::map<std::string, bool>& hides_pointers) const {
+bool Layout::has_programs_types() const {
+  return std::ranges::any_of(types_, [](const Type& type) {
+    const bool has_fields = type.kind == Kind::kStruct || type.kind == Kind::kNameless ||
+                            type.kind == Kind::kOpaque || type.kind == Kind::kFieldCodec;
+    return (has_fields || type.kind == Kind::kEnum) && type.name != typeid(ObjectId).name() &&
+           !is_wholly_standard(type.name);
+  });
+}
+
+bool Layout::has_plain_pointers() const {
+  return std::ranges::any_of(types_, [](const Type& type) {
+    return (type.kind == Kind::kFarPointer && type.name == "Ptr") ||
+           (type.kind == Kind::kOpaque && !is_wholly_standard(type.name)) ||
+           type.name == typeid(ObjectId).name();
+  });
+}
+
+std::vector<std::string> Layout::codecs_that_hide_pointers() const {
+  std::vector<std::string> hiding;
   const auto may_be_pointer = [](const Type& type) {
     return type.kind == Kind::kFarPointer || type.kind == Kind::kAddress ||
            type.kind == Kind::kOpaque || type.name == typeid(ObjectId).name();
@@ -173,13 +192,12 @@ void Layout::judge_codecs(std::map<std::string, bool>& hides_pointers) const {
   for (std::size_t row = 0; row < types_.size(); ++row) {
     const Type& type = types_[row];
     if (type.kind != Kind::kCodec && type.kind != Kind::kFieldCodec) continue;
-    if (!type.details.empty()) {
-      hides_pointers[type.name] = type.details != detail::kShows;
-    } else {
-      // Release 0.3 did not say, nor whether a codec derived from `FieldCodec` had its own encode.
-      hides_pointers.emplace(type.name, holds(row, may_be_pointer));
+    // Release 0.3 did not say, nor whether a codec derived from `FieldCodec` had its own encode.
+    if (type.details.empty() ? holds(row, may_be_pointer) : type.details != detail::kShows) {
+      hiding.push_back(type.name);
     }
   }
+  return hiding;
 }
 
 std::string Layout::text() const {

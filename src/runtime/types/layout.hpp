@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstddef>
-#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -45,9 +44,12 @@ class Layout {
   std::string text() const;
   /// Whether the root holds any itself, and not only behind a `Ptr`.
   bool has_owning_fields() const;
-  /// Notes for each type with a codec of its program's own whether that may hide a far pointer.
-  /// Where the layout does not say, it keeps what is noted, or else goes by the type's fields.
-  void judge_codecs(std::map<std::string, bool>& hides_pointers) const;
+  /// As those of `RootType`.
+  bool has_programs_types() const;
+  bool has_plain_pointers() const;
+  /// The types with a codec of their program's own that may hide a far pointer. Where the layout
+  /// does not say, it goes by the type's fields.
+  std::vector<std::string> codecs_that_hide_pointers() const;
   /// The root is type 0.
   const Type& operator[](std::size_t type) const { return types_[type]; }
   /// The type, much as a program would write it.

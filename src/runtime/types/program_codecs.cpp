@@ -17,7 +17,7 @@ namespace {
 struct ProgramCodecs {
   std::mutex mutex;
   std::set<std::string, std::less<>> hiding;
-  std::set<std::string, std::less<>> showing;
+  std::set<std::string, std::less<>> vouched_for;
 };
 
 // Never destroyed, since heaps are used while the program exits.
@@ -28,6 +28,8 @@ ProgramCodecs& program_codecs() {
 
 constinit std::atomic<bool> any_codec_hides_pointers{false};
 
+}  // namespace
+
 std::string fit_for_a_key(std::string_view type) {
   constexpr std::size_t kHashDigits = 32;
   if (type.size() <= kMaxKeyBytes) return std::string(type);
@@ -35,8 +37,6 @@ std::string fit_for_a_key(std::string_view type) {
   return fmt::format("{}{:016x}{:016x}", type.substr(0, kMaxKeyBytes - kHashDigits), hash.high64,
                      hash.low64);
 }
-
-}  // namespace
 
 bool program_hides_pointers() { return any_codec_hides_pointers; }
 
@@ -46,19 +46,22 @@ std::vector<std::string> codecs_that_hide_pointers() {
   return {codecs.hiding.begin(), codecs.hiding.end()};
 }
 
-bool program_shows_pointers_of(std::string_view type) {
+bool program_vouches_for_old_values(std::string_view type) {
   ProgramCodecs& codecs = program_codecs();
   const std::lock_guard lock(codecs.mutex);
   const std::string name = fit_for_a_key(type);
-  return codecs.showing.contains(name) && !codecs.hiding.contains(name);
+  return codecs.vouched_for.contains(name) && !codecs.hiding.contains(name);
 }
 
 }  // namespace farheap::runtime
 
-bool farheap::detail::note_codec(const std::type_info& type, bool hides_pointers) {
+bool farheap::detail::note_codec(const std::type_info& type, bool hides_pointers,
+                                 bool vouches_for_old_values) {
   runtime::ProgramCodecs& codecs = runtime::program_codecs();
   const std::lock_guard lock(codecs.mutex);
-  (hides_pointers ? codecs.hiding : codecs.showing).insert(runtime::fit_for_a_key(type.name()));
+  const std::string name = runtime::fit_for_a_key(type.name());
+  if (vouches_for_old_values) codecs.vouched_for.insert(name);
+  if (hides_pointers) codecs.hiding.insert(name);
   if (hides_pointers) runtime::any_codec_hides_pointers = true;
   return true;
 }

@@ -12,7 +12,8 @@ namespace farheap::runtime {
 /// Whether any of the codecs may hide a far pointer.
 bool program_hides_pointers();
 std::vector<std::string> codecs_that_hide_pointers();
-/// Whether the program has a codec for the type, and that hides no pointer.
-bool program_shows_pointers_of(std::string_view type);
+/// Whether the program's codec for the type hides no pointer, and says that no earlier one did.
+bool program_vouches_for_old_values(std::string_view type);
+std::string fit_for_a_key(std::string_view type);
 
 }  // namespace farheap::runtime

@@ -78,6 +78,18 @@ std::vector<std::string> RootType::types_with_codecs() const {
   return types;
 }
 
+bool RootType::has_programs_types() const {
+  return std::ranges::any_of(split_layouts(layouts), [](const std::string& text) {
+    return Layout(text).has_programs_types();
+  });
+}
+
+bool RootType::has_plain_pointers() const {
+  return std::ranges::any_of(split_layouts(layouts), [](const std::string& text) {
+    return Layout(text).has_plain_pointers();
+  });
+}
+
 bool is_same_root_name(const std::string& a, const std::string& b) {
   return a == b ||
          with_types_replaced(a, comparable_name) == with_types_replaced(b, comparable_name);

@@ -19,6 +19,10 @@ struct RootType {
   std::string spell() const;
   /// The mangled names in it of the types that have a `Codec`.
   std::vector<std::string> types_with_codecs() const;
+  /// Whether it reaches a type that could change and keep its name.
+  bool has_programs_types() const;
+  /// Whether it may reach a pointer that owns nothing, and so may lead into any heap unannounced.
+  bool has_plain_pointers() const;
 
   bool is_object = false;
   std::string name;

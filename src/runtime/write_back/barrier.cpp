@@ -26,6 +26,10 @@ constexpr std::uint64_t kWriteBacksPerBarrierByte = 6;
 constexpr Duration kHoldPerDirtyMiB = 1s;
 constexpr Duration kShortestHold = 200ms;
 constexpr Duration kLongestHold = 60s;
+// A program may remove a pointer after it has freed the object. So within the longest hold, plain
+// frees wait for a flush, for a pause in them, or until this much has been written in their place.
+constexpr Duration kPauseInPlainFrees = 10s;
+constexpr std::uint64_t kMostBytesBehindPlainFree = 64 * kMiB;
 // It also starts when their list takes this share of the budget. At twice that, callers wait.
 constexpr std::size_t kBudgetBytesPerHeldByte = 32;
 constexpr std::size_t kEntriesPerTurn = 512;
@@ -56,6 +60,7 @@ void Barrier::Round::end() {
     const std::lock_guard lock(sleepers_mutex);
     done = true;
   }
+  if (writes_saved) *writes_saved = true;
   ended.notify_all();
 }
 
@@ -68,7 +73,7 @@ bool Barrier::Round::sleep_for(Duration longest) {
 std::shared_ptr<Barrier::Round> Barrier::request() {
   const std::lock_guard lock(lock_);
   for (const auto& round : rounds_) {
-    if (round->only == nullptr && !round->skips_guarded) return round;
+    if (round->only == nullptr && !round->skips_guarded && !round->writes_saved) return round;
   }
   enqueue_locked(std::make_shared<Round>(listed_));
   return rounds_.back();
@@ -83,6 +88,17 @@ void Barrier::flush() {
   host_.wait_for_barrier([] { return true; }, guard_waits_);
   Scheduler::pins().check_may_flush();
   await(*request());
+}
+
+std::shared_ptr<const std::atomic<bool>> Barrier::start_saving_writes() {
+  const std::lock_guard lock(lock_);
+  for (const auto& round : rounds_) {
+    if (round->writes_saved) return round->writes_saved;
+  }
+  const auto round = std::make_shared<Round>(listed_);
+  round->writes_saved = std::make_shared<std::atomic<bool>>(false);
+  enqueue_locked(round);
+  return round->writes_saved;
 }
 
 void Barrier::flush_container(SavedContainer& container, std::optional<std::string> keys) {
@@ -186,6 +202,8 @@ void Barrier::run(Round& round) {
   try {
     if (round.only != nullptr) {
       pass_over_dirty(round.only, round.unsaved);
+    } else if (round.writes_saved) {
+      save_writes(round.unsaved);
     } else {
       round.skips_guarded ? save_unguarded(round.unsaved) : save_heap(round.unsaved);
     }
@@ -222,6 +240,7 @@ void Barrier::save_heap(ObjectList& unsaved) {
   admit_those_behind_ended_clears();
   std::deque<ObjectList> erasures = held_.take();
   held_since_ = Instant::max();
+  plain_free_at_.reset();
   // If it fails, a later barrier must take them up.
   const absl::Cleanup give_back = [&] {
     for (ObjectList& list : erasures) {
@@ -241,10 +260,32 @@ void Barrier::save_heap(ObjectList& unsaved) {
     pause_point("flush.queued");
     wait_until_saved();
     pause_point("flush.saved");
-    if (!erasures.front().empty()) release(erasures);
+    if (erasures.front().empty()) return;
+    if (has_had_plain_free_) await_unlinks_elsewhere();
+    release(erasures);
   });
   plain_writes_.finish_barrier();
   copied_at_last_barrier_ = outbox_.copied_bytes();
+}
+
+void Barrier::save_writes(ObjectList& unsaved) {
+  host_.flush_attachments();
+  pass_over_dirty(nullptr, unsaved);
+  save_listed(unsaved, State::kDirty);
+  wait_until_saved();
+}
+
+// Those heaps may be waiting here too, for this one.
+void Barrier::await_unlinks_elsewhere() {
+  const std::function<bool()> are_saved = host_.save_unlinks_elsewhere();
+  while (true) {
+    std::shared_ptr<Round> other;
+    wait_for([&] {
+      return other || are_saved() || (other = take_round_that_may_pass(/*waits_for_guard=*/false));
+    });
+    if (!other) return;
+    run(*other);
+  }
 }
 
 void Barrier::save_unguarded(ObjectList& unsaved) {
@@ -464,17 +505,21 @@ void Barrier::wait_for_guard(FunctionRef<bool()> try_save) {
   const absl::Cleanup done_waiting = [this] { waiting_for_guard_ = false; };
   while (true) {
     std::shared_ptr<Round> other;
-    wait_for([&] { return other || try_or_show() || (other = take_round_that_may_pass()); });
+    wait_for([&] {
+      return other || try_or_show() || (other = take_round_that_may_pass(/*waits_for_guard=*/true));
+    });
     if (!other) return;
     shown.look_away();
     run(*other);
   }
 }
 
-std::shared_ptr<Barrier::Round> Barrier::take_round_that_may_pass() {
+std::shared_ptr<Barrier::Round> Barrier::take_round_that_may_pass(bool waits_for_guard) {
   const std::lock_guard lock(lock_);
-  const auto found = std::ranges::find_if(
-      rounds_, [](const auto& round) { return round->only != nullptr || round->skips_guarded; });
+  const auto found = std::ranges::find_if(rounds_, [&](const auto& round) {
+    return round->only != nullptr || round->skips_guarded ||
+           (round->writes_saved && !waits_for_guard);
+  });
   if (found == rounds_.end()) return nullptr;
   std::shared_ptr<Round> round = std::move(*found);
   rounds_.erase(found);
@@ -552,8 +597,15 @@ bool Barrier::is_worth_its_cost(Duration held_for) const {
          held_for >= std::min<Duration>(kHoldPerDirtyMiB * (cost_bytes / kMiB), kLongestHold);
 }
 
+bool Barrier::awaits_unlinks(Instant now) const {
+  return plain_free_at_ && now - *plain_free_at_ < kPauseInPlainFrees &&
+         now - held_since_ < kLongestHold &&
+         outbox_.copied_bytes() - copied_at_last_barrier_ < kMostBytesBehindPlainFree;
+}
+
 bool Barrier::tick(Instant now) {
   if (running_) return true;
+  if (has_new_plain_free_ && has_new_plain_free_.exchange(false)) plain_free_at_ = now;
   if (behind_clears_.bytes() != 0) admit_those_behind_ended_clears();
   if (held_.bytes() != 0 && outbox_.has_failed()) held_.take();
   if (held_.bytes() == 0) return behind_clears_.bytes() != 0;
@@ -563,7 +615,8 @@ bool Barrier::tick(Instant now) {
   }
   const bool looks = now >= next_look_;
   if (looks) next_look_ = now + kShortestHold;
-  if (held_.bytes() >= most_held_bytes() || (looks && is_worth_its_cost(now - held_since_))) {
+  if (held_.bytes() >= most_held_bytes() ||
+      (looks && !awaits_unlinks(now) && is_worth_its_cost(now - held_since_))) {
     request();
   }
   return true;

@@ -50,6 +50,9 @@ class Barrier {
     virtual std::uint64_t flushable_bytes() = 0;
     /// As `CatalogHooks::is_behind_clear`.
     virtual bool is_behind_clear(const GuardWaits* waits) const = 0;
+    /// Has other heaps save the writes that may have removed pointers to objects whose erasures are
+    /// held here. The result says when they have.
+    virtual std::function<bool()> save_unlinks_elsewhere() = 0;
     virtual std::shared_ptr<void> keep_alive() = 0;
   };
 
@@ -66,6 +69,9 @@ class Barrier {
   /// that is being written.
   void flush_aside(SavedContainer& container,
                    FunctionRef<bool(std::string_view key)> try_save_held);
+  /// Starts to save every write that has ended. It releases no erasure, so it waits for no other
+  /// heap. The result is set when it has ended or failed.
+  std::shared_ptr<const std::atomic<bool>> start_saving_writes();
   /// Puts in the outbox whatever a barrier can without waiting for a write pin, such as the
   /// caller's. `wait_for` does each wait, and returns false to give up.
   void queue_unguarded(FunctionRef<bool(FunctionRef<bool()> is_done)> wait_for);
@@ -81,6 +87,11 @@ class Barrier {
 
   /// Lists an erasure, once the caller's write pins have ended. Returns its serial number.
   std::uint32_t hold_erasure(SavedContainer& container, std::string_view key, PinTable& pins);
+  /// Before a free whose pointers the program may yet remove, or may have had in other heaps.
+  void note_plain_free() {
+    if (!has_had_plain_free_) has_had_plain_free_ = true;
+    if (!has_new_plain_free_) has_new_plain_free_ = true;
+  }
   /// This container's held erasures go only when the others of their barrier are saved.
   void release_after_others(const SavedContainer& container) { released_last_ = &container; }
   /// Call it after a change outside any group, once a barrier that starts would save it.
@@ -116,6 +127,8 @@ class Barrier {
     ObjectList unsaved;
     /// It saves only what no guard holds, so it too may go ahead of a round that waits for one.
     bool skips_guarded = false;
+    /// Only for `start_saving_writes`, whose caller may outlast the heap.
+    std::shared_ptr<std::atomic<bool>> writes_saved;
     std::atomic<bool> done{false};
     std::exception_ptr error;
     std::mutex sleepers_mutex;
@@ -128,12 +141,15 @@ class Barrier {
   void sleep_while_others_save(Round& round);
   std::int64_t most_held_bytes() const;
   bool is_worth_its_cost(Duration held_for) const;
+  bool awaits_unlinks(Instant now) const;
 
   void run_rounds();
   void run(Round& round);
   void note_first_plain_write();
   void admit_those_behind_ended_clears();
   void save_heap(ObjectList& unsaved);
+  void save_writes(ObjectList& unsaved);
+  void await_unlinks_elsewhere();
   void release(std::deque<ObjectList>& erasures);
   /// It lists in `unsaved` those that have moved, or are being written.
   void pass_over_dirty(const SavedContainer* only, ObjectList& unsaved,
@@ -146,7 +162,7 @@ class Barrier {
   bool try_save_listed(const ListedObject& object, std::uint32_t wanted_state);
   void wait_for(FunctionRef<bool()> ready);
   void wait_for_guard(FunctionRef<bool()> try_save);
-  std::shared_ptr<Round> take_round_that_may_pass();
+  std::shared_ptr<Round> take_round_that_may_pass(bool waits_for_guard);
   void save_unguarded(ObjectList& unsaved);
   void save_unguarded_objects(ObjectList& unsaved, DirtyPass::Extra extra = {});
   /// The same in the caller's task, beside any round.
@@ -178,10 +194,15 @@ class Barrier {
   std::mutex admitting_mutex_;
   const SavedContainer* released_last_ = nullptr;
   PlainWrites plain_writes_;
+  std::atomic<bool> has_had_plain_free_{false};
+  /// Since the last tick.
+  std::atomic<bool> has_new_plain_free_{false};
 
   // The background thread's own.
   alignas(kCacheLineBytes) Instant held_since_ = Instant::max();
   Instant next_look_;
+  /// The latest that no barrier has taken up.
+  std::optional<Instant> plain_free_at_;
   std::uint64_t copied_at_last_barrier_ = 0;
 
   alignas(kCacheLineBytes) ListedBytes listed_;

@@ -82,7 +82,7 @@ void Program::audit() {
   open(/*reads_all=*/true);
   close();
   std::uint64_t freed = 0;
-  persist("collect", [&] { freed = Heap::collect("heap", options_); });
+  persist("collect", [&] { freed = Heap::collect("heap", options_, kNoPointersElsewhere); });
   if (freed != 0 && !model_.may_have_leaked)
     model_.fail(fmt::format("{} objects had leaked", freed));
   open(/*reads_all=*/true);
