@@ -35,4 +35,14 @@ That was at first ruled out on paper: two racks of two would lose a third of the
 
 **Tried and failed.** Sharing one number with the limit for three racks was ruled out on reading. That number never falls, so a pool that grew from two racks to three uneven ones would have kept too high a limit.
 
-**What is left.** A pool that is already past the limit has no such room, and nothing can make it: `Domains.KnownBugAnOverfullPool*`. Large shards are packed on paper for the pool as a whole, and not for each rack, so a few very large ones may not fit.
+**What is left.** A pool that is already past the limit has no such room, and nothing can make it: `Domains.KnownBugAnOverfullPool*`.
+
+## Large shards
+
+They were packed on paper for the pool as a whole, so a few large ones could fit the pool and not their rack.
+
+**Fix.** Each of two racks is also packed by itself: one copy of each shard, on all its servers but the largest. The lower limit counts.
+
+**Test.** `LargeShardsInTwoRacks.*`. Four of its eight shapes failed before: 5 shards on 6 servers, 7 and 10 on 8, and 9 on 10. It also requires two thirds of what could be packed at best to be sold.
+
+**Cost.** Such a heap gets `PoolFull` sooner. A rack of two needs no packing, since its survivor holds every shard.

@@ -19,8 +19,10 @@ constexpr double kAmpleGrowth = 7;
 
 class Packing {
  public:
-  explicit Packing(const std::vector<double>& capacities)
-      : capacity_bytes_(std::accumulate(capacities.begin(), capacities.end(), 0.0)) {
+  /// The servers hold that many copies of each shard between them.
+  Packing(const std::vector<double>& capacities, std::size_t copies)
+      : copies_(copies),
+        capacity_bytes_(std::accumulate(capacities.begin(), capacities.end(), 0.0)) {
     for (const double bytes : capacities) bins_.push_back({.free_bytes = bytes});
   }
 
@@ -33,9 +35,9 @@ class Packing {
     const double mean = mean_of_largest(shard_bytes.size());
     // A repair does not deal the shards out afresh, so one server may end with the largest ones.
     const double usual =
-        mean_of_largest(((2 * shard_bytes.size()) + bins_.size() - 1) / bins_.size());
+        mean_of_largest(((copies_ * shard_bytes.size()) + bins_.size() - 1) / bins_.size());
     const bool is_lopsided = shard_bytes.front() > 2 * mean;
-    used_bytes_ += 2 * mean * static_cast<double>(shard_bytes.size());
+    used_bytes_ += mean * static_cast<double>(copies_ * shard_bytes.size());
     gap_bytes_ = std::max(gap_bytes_, is_lopsided ? shard_bytes.front() : mean);
     for (const double bytes : shard_bytes)
       shards_.push_back({heap, is_lopsided ? bytes : usual, mean});
@@ -52,8 +54,10 @@ class Packing {
       return bin;
     };
     std::vector<std::pair<HeapId, std::size_t>> places;
+    std::vector<std::size_t> chosen(copies_);
     for (const Shard& shard : shards_) {
-      for (const std::size_t bin : {take_emptiest(), take_emptiest()}) {
+      std::ranges::generate(chosen, take_emptiest);
+      for (const std::size_t bin : chosen) {
         bins_[bin].free_bytes -= shard.bytes;
         bins_[bin].growing_bytes += shard.growing_bytes;
         emptiest.emplace(bins_[bin].rank(), bin);
@@ -93,6 +97,7 @@ class Packing {
 
   std::vector<Bin> bins_;
   std::vector<Shard> shards_;
+  std::size_t copies_;
   double capacity_bytes_;
   double used_bytes_ = 0;
   double gap_bytes_ = 0;
@@ -111,37 +116,40 @@ std::set<HeapId> heaps_with_a_shard_over(double bytes, const std::vector<const S
   return heaps;
 }
 
-}  // namespace
+/// Servers that must hold so many copies of each shard once they have lost their largest unit.
+struct Group {
+  std::vector<const Server*> servers;
+  std::size_t copies = 2;
+  bool loses_a_domain = false;
+};
 
-std::map<HeapId, std::uint64_t> packing_limits(Pool& pool) {
-  const std::vector<const Server*> servers = counted_servers(pool.roster);
-  const bool by_domain = keeps_room_for_a_domain(pool);
-  // What may fail at once.
+/// Lowers `limits` to what the group can hold.
+void pack_group(Pool& pool, const Group& group, std::map<HeapId, std::uint64_t>& limits) {
   const auto unit_of = [&](const Server* server) -> std::string_view {
-    return by_domain ? server->about.failure_domain : server->about.address;
+    return group.loses_a_domain ? server->about.failure_domain : server->about.address;
   };
   std::map<std::string_view, double> units;
-  for (const Server* server : servers) {
+  for (const Server* server : group.servers) {
     if (!server->assigned.draining) units[unit_of(server)] += server->capacity();
   }
-  if (units.empty()) return {};
+  if (units.empty()) return;
   const auto [largest, largest_bytes] =
       *std::ranges::max_element(units, {}, [](const auto& unit) { return unit.second; });
   std::vector<double> capacities;
-  for (const Server* server : servers) {
+  for (const Server* server : group.servers) {
     if (!server->assigned.draining && unit_of(server) != largest)
       capacities.push_back(server->capacity());
   }
-  // Two survivors hold every shard, and so have no gaps.
-  if (capacities.size() <= 2) return {};
+  // So few survivors each hold every shard, and so have no gaps.
+  if (capacities.size() <= group.copies) return;
   std::ranges::sort(capacities);
   const double covered_gap = largest_bytes / 8 / static_cast<double>(capacities.size());
   // That is left for credit, which follows a shard and is not spread evenly.
   for (double& bytes : capacities) bytes -= covered_gap / 2;
 
-  Packing packing(capacities);
+  Packing packing(capacities, group.copies);
   std::map<HeapId, double> sizes;
-  for (const HeapId id : heaps_with_a_shard_over(covered_gap, servers)) {
+  for (const HeapId id : heaps_with_a_shard_over(covered_gap, group.servers)) {
     const Heap* heap = pool.catalog.find(id);
     std::vector<double> shard_bytes;
     for (ShardIndex index = 0; heap != nullptr && index < heap->record.shards.size(); ++index) {
@@ -150,11 +158,26 @@ std::map<HeapId, std::uint64_t> packing_limits(Pool& pool) {
     }
     if (sizes[id] > 0) packing.add(id, std::move(shard_bytes));
   }
-  std::map<HeapId, std::uint64_t> limits;
   for (const auto& [id, growth] : packing.pack()) {
-    if (growth < kAmpleGrowth)
-      limits[id] = static_cast<std::uint64_t>(sizes[id] * std::max(1 + growth, 0.0));
+    if (growth >= kAmpleGrowth) continue;
+    const auto bytes = static_cast<std::uint64_t>(sizes[id] * std::max(1 + growth, 0.0));
+    std::uint64_t& limit = limits.try_emplace(id, bytes).first->second;
+    limit = std::min(limit, bytes);
   }
+}
+
+}  // namespace
+
+std::map<HeapId, std::uint64_t> packing_limits(Pool& pool) {
+  const std::vector<const Server*> servers = counted_servers(pool.roster);
+  std::map<HeapId, std::uint64_t> limits;
+  pack_group(pool, {.servers = servers, .loses_a_domain = keeps_room_for_a_domain(pool)}, limits);
+  if (!keeps_room_in_two_domains(pool)) return limits;
+  std::map<std::string_view, Group> domains;
+  for (const Server* server : servers)
+    domains.try_emplace(server->about.failure_domain, Group{.copies = 1})
+        .first->second.servers.push_back(server);
+  for (const auto& [name, domain] : domains) pack_group(pool, domain, limits);
   return limits;
 }
 

@@ -2,7 +2,8 @@
 //
 // Each survivor can be left with a gap just short of a shard. The repair headroom covers those gaps
 // for small shards. Large ones are packed, on paper, onto all servers but the largest, and a heap
-// may grow until one of its servers there is full.
+// may grow until one of its servers there is full. Each of two failure domains must hold a copy of
+// every shard, so each is also packed by itself.
 #pragma once
 
 #include <cstdint>

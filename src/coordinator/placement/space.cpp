@@ -371,6 +371,11 @@ bool keeps_room_for_a_domain(Pool& pool) {
          pool.domain_limit_bytes <= domain_limit_of(measure_space(pool.roster));
 }
 
+bool keeps_room_in_two_domains(Pool& pool) {
+  return pool.two_domain_limit_bytes != 0 &&
+         pool.two_domain_limit_bytes <= measure_space(pool.roster).two_domain_limit_bytes;
+}
+
 void revise_domain_limit(Pool& pool, std::optional<std::set<ServerId>>& leavers) {
   const Space space = measure_space(pool.roster);
   const auto earlier = std::exchange(leavers, std::set<ServerId>());

@@ -49,6 +49,8 @@ Space measure_space(Pool& pool);
 void revise_domain_limit(Pool& pool, std::optional<std::set<ServerId>>& leavers);
 /// Whether the first limit applies, and no failure has used up the room that it keeps.
 bool keeps_room_for_a_domain(Pool& pool);
+/// The same for the second.
+bool keeps_room_in_two_domains(Pool& pool);
 
 void revise_pair_limit(Pool& pool);
 

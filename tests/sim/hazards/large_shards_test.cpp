@@ -80,6 +80,41 @@ TEST_F(LargeShards, AreRepairedAfterTheLossOfARack) {
   EXPECT_TRUE(eventually([&] { return sim.healthy(); }));
 }
 
+class LargeShardsInTwoRacks : public LargeShards,
+                              public ::testing::WithParamInterface<PackedPool> {};
+
+TEST_P(LargeShardsInTwoRacks, AreRepairedWithinTheirRackAndOutliveTheOther) {
+  const PackedPool pool = GetParam();
+  start({.servers = pool.servers,
+         .shards = pool.shards,
+         .capacity_bytes = kServerBytes / 2,
+         .page_bytes = 64 * kKiB,
+         .rebalance = true,
+         .racks = 2});
+  writers = {owner};
+  for (int round = 0; round < 2; ++round) {
+    fill(writers);
+    world.run_for(3s);
+  }
+  const std::uint64_t survivors = (pool.servers / 2) - 1;
+  const std::uint64_t on_a_survivor = (pool.shards + survivors - 1) / survivors;
+  EXPECT_GT(sim.balance().used_bytes, pool.shards * kServerBytes / on_a_survivor * 2 / 3);
+
+  const std::size_t victim = holder(0, 0);
+  const protocol::ServerId dead = sim.servers[victim]->id();
+  sim.servers[victim] = nullptr;
+  ASSERT_TRUE(eventually([&] { return has_every_copy_without(dead); }));
+  EXPECT_TRUE(eventually([&] { return sim.coordinators[0]->status().healthy(); }));
+  for (std::size_t server = 1 - (victim % 2); server < pool.servers; server += 2)
+    sim.servers[server] = nullptr;
+  read_all();
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, LargeShardsInTwoRacks,
+                         ::testing::ValuesIn(std::vector<PackedPool>{
+                             {6, 3}, {6, 5}, {6, 7}, {8, 4}, {8, 7}, {8, 10}, {10, 5}, {10, 9}}),
+                         ::testing::PrintToStringParamName());
+
 class LargeShardsInAFullPool : public LargeShards,
                                public ::testing::WithParamInterface<PackedPool> {};
 
