@@ -12,6 +12,20 @@ A copy that started again inherited that note, though its servers had all gone, 
 
 **Test.** `Widening.LeavesEachShardACopyWith*`.
 
-**Cost.** During a copy, a growing heap spreads only one copy of each shard early. A new leader starts its note afresh, so a change of leader in mid-copy can still lose the snapshot (`Widening.KnownBugANewLeader*`). A record does not say which member is the older, so a fix needs the reader to name its servers, in a new message.
+**Cost.** During a copy, a growing heap spreads only one copy of each shard early.
 
 **Tried and failed.** Weighed only: with no widening at all during a copy, the owner could get `PoolFull`.
+
+## The leader guessed who had the snapshot
+
+**How it showed.** `farheap-sim --seed 619540020 --full-pool --clones --absences` on 0.6.0: a snapshot of a healthy pool failed. A new leader could lose one in the same way.
+
+**Cause.** In that seed one server answered the freeze too late, so shard 54's snapshot was on the other alone. 21 ms after the snapshot was taken, the leader began to move that copy, believing that both members had it. A new leader made the same guess of members that had joined since.
+
+**Fix.** The reader names its servers in `StillReading`, and the leader keeps that for each reader. No move that can wait begins between a reader's `FindHeap` and its first word, or in a leader's first 3 s.
+A reader whose only answer for a shard comes from a move's leaver tries once more. For a reader of 0.6 the leader still guesses.
+
+**Test.** `Widening.LeavesTheOneCopyThatAnsweredTheFreezeInTime` and `ANewLeaderLeavesEachShardACopyWithTheSnapshot`. In the second, the shards that lost their snapshot fell from 34 of 64 to 3 with the names alone, and to none with the new leader's wait.
+The reader's second try has no test of its own.
+
+**Cost.** About 1 KB a second from each reader, and evening out starts 3 s later under a new leader.

@@ -194,7 +194,10 @@ struct StillReading {
 
   std::uint64_t request = 0;
   HeapId heap = 0;
-  FARHEAP_MESSAGE(41, field<1>(request), field<2>(heap))
+  /// For each shard, the servers that still have the snapshot, as far as the reader knows. A reader
+  /// of 0.6 names none.
+  std::vector<std::vector<ServerId>> holders;
+  FARHEAP_MESSAGE(41, field<1>(request), field<2>(heap), field<3>(holders))
 };
 
 /// Gives a heap its name in place of an unfinished one. It may come on any of the tenant's links.

@@ -29,6 +29,9 @@ inline constexpr std::chrono::seconds kLongestReaderSilence{30};
 inline constexpr std::size_t kMostSnapshots = 8;
 /// The reason for a `kStale`, if the server has needed the memory.
 inline constexpr std::string_view kNoRoomForSnapshot = "no room for the snapshot";
+/// The reason for a `kNotServed`, if the next object is corrupt, and was not known to be saved at
+/// the cut. Its owner may yet send it again.
+inline constexpr std::string_view kUnsavedAndCorrupt = "an unsaved object is corrupt";
 
 /// Starts a snapshot in each complete copy, in place of the connection's last. Those copies answer
 /// writes with `kNotServed` until the thaw.

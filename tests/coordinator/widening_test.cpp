@@ -1,5 +1,6 @@
 // A heap that grows fast spreads before its servers fill, and one that does not stays narrow.
 #include "coordinator/model_pool.hpp"
+#include "protocol/safety_rules.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -20,7 +21,7 @@ class Widening : public ModelPool {
       for (ModelServer& model : servers) {
         model.fills = step % 16 < 2 ? FillState::kDone : FillState::kRunning;
       }
-      if (is_being_read) ask(StillReading{.heap = heaps.front()});
+      if (is_being_read) ask(StillReading{.heap = heaps.front(), .holders = holders});
       run_for(kStep);
       for (const ModelServer& model : servers) {
         fullest = std::max(fullest, static_cast<double>(model.used_bytes(sizes)) / kGiB);
@@ -44,6 +45,7 @@ class Widening : public ModelPool {
   }
 
   bool is_being_read = false;
+  SnapshotHolders::Holders holders;  // That the reader names.
 };
 
 TEST_F(Widening, KeepsAheadOfABulkLoad) {
@@ -111,21 +113,35 @@ TEST_F(Widening, LeavesEachShardACopyWithASnapshotThatWasTakenAgain) {
   EXPECT_EQ(shards_handed_on_since(before), 0);
 }
 
-// It passes while the bug shows: journal/bugs/export-of-a-growing-heap-fails.md.
-TEST_F(Widening, KnownBugANewLeaderMovesTheLastCopyWithASnapshot) {
+TEST_F(Widening, ANewLeaderLeavesEachShardACopyWithTheSnapshot) {
   start(24);
   const HeapId heap = open("exported");
   const HeapRecord before = record(heap);
   is_being_read = true;
+  for (const protocol::Shard& shard : before.shards)
+    holders.push_back(protocol::readable_members(shard));
   load({heap}, shard_bytes_for(8 * 0.8), 20s);
   ASSERT_EQ(shards_handed_on_since(before), 0);
   restart_coordinator(0);
   for (Duration waited{}; waited < 10s; waited += kStep) {
-    send(StillReading{.heap = heap});
+    send(StillReading{.heap = heap, .holders = holders});
     run_for(kStep);
   }
   load({heap}, shard_bytes_for(24 * 0.6), 30s);
-  EXPECT_GT(shards_handed_on_since(before), 0);
+  EXPECT_EQ(shards_handed_on_since(before), 0);
+}
+
+TEST_F(Widening, LeavesTheOneCopyThatAnsweredTheFreezeInTime) {
+  start(24);
+  const HeapId heap = open("exported");
+  is_being_read = true;
+  for (const protocol::Shard& shard : record(heap).shards)
+    holders.push_back({shard.members[holders.size() % 2].server});
+  load({heap}, shard_bytes_for(8 * 0.8), 20s);
+  EXPECT_GT(members(heap).size(), 8U);
+  const HeapRecord after = record(heap);
+  for (std::size_t index = 0; index < holders.size(); ++index)
+    EXPECT_TRUE(after.shards[index].holds(holders[index].front())) << index;
 }
 
 }  // namespace

@@ -156,6 +156,13 @@ std::vector<ServerId> SnapshotCore::copies_of(ShardIndex shard, Stage stage) con
   return servers;
 }
 
+bool SnapshotCore::has_lasting_copy(ShardIndex shard) const {
+  const std::vector<protocol::Member>& members = record_.shards[shard].members;
+  return std::ranges::any_of(copies_of(shard, stage_), [&](ServerId server) {
+    return members.size() == 2 || server != members[1].server || attempts_ > 0;
+  });
+}
+
 Instant SnapshotCore::advance() {
   if (ended()) return Instant::max();
   context_.wake = Instant::max();
@@ -193,7 +200,7 @@ void SnapshotCore::advance_stage() {
   const bool have_all_answered =
       std::ranges::all_of(peers_, [this](auto& entry) { return entry.second.passed == stage_; });
   for (ShardIndex shard = 0; shard < record_.shards.size(); ++shard) {
-    if (record_.shards[shard].lost || !copies_of(shard, stage_).empty()) continue;
+    if (record_.shards[shard].lost || has_lasting_copy(shard)) continue;
     if (have_all_answered || context_.due(stage_began_ + kLongestSnapshotStage)) try_again(shard);
     return;
   }

@@ -19,7 +19,7 @@
 
 namespace farheap::client {
 
-/// No copy of some shard has the snapshot any more. Another may well succeed.
+/// No copy of some shard can give the snapshot any more. Another may well succeed.
 class SnapshotLost : public Unavailable {
  public:
   using Unavailable::Unavailable;
@@ -86,6 +86,7 @@ class SnapshotCore {
     protocol::ServerId asked = 0;
     std::uint64_t id = 0;
     std::set<protocol::ServerId> corrupt;
+    bool may_be_sent_again = false;  // One of those does not know that the object is saved.
   };
 
   // Taking it.
@@ -101,6 +102,8 @@ class SnapshotCore {
   void take_again(std::exception_ptr loss, Instant deadline);
   /// Those that have passed the stage, and are complete members as far as it shows.
   std::vector<protocol::ServerId> copies_of(protocol::ShardIndex shard, Stage stage) const;
+  /// Whether one of those is not being moved off its server. After one attempt, any will do.
+  bool has_lasting_copy(protocol::ShardIndex shard) const;
   void forget(protocol::ServerId server);
   void end();
 

@@ -46,7 +46,10 @@ void SnapshotCore::keep_alive() {
     context_.send(peer.link, protocol::encode(protocol::DataRequest{0, protocol::Ping{}}));
   }
   if (std::exchange(is_telling_leader_, true)) return;
-  coordinator_.ask(protocol::StillReading{.heap = record_.heap},
+  protocol::StillReading reading{.heap = record_.heap};
+  for (protocol::ShardIndex shard = 0; shard < record_.shards.size(); ++shard)
+    reading.holders.push_back(copies_of(shard, Stage::kThawing));
+  coordinator_.ask(std::move(reading),
                    [this](const auto& /*reply*/) { is_telling_leader_ = false; });
 }
 
@@ -87,6 +90,12 @@ std::exception_ptr SnapshotCore::reason_for_no_copy(const PageRead& read) const 
         "an object in heap '{}' is corrupt, and may yet be mended; try again after its repair",
         record_.name));
   }
+  if (read.corrupt.size() > 1 && read.may_be_sent_again && closed_by_ == 0) {
+    return make_error<SnapshotLost>(
+        fmt::format("a write to heap '{}' that was in flight is corrupt on its servers; try again "
+                    "once its owner has sent it again, or the heap has been reopened",
+                    record_.name));
+  }
   if (read.corrupt.size() > 1) {
     return make_error<DataLost>(
         fmt::format("every copy of an object in heap '{}' is corrupt", record_.name));
@@ -120,6 +129,9 @@ bool SnapshotCore::on_page(PageRead& read, const protocol::DataReply::Body& answ
     const protocol::Refusal refusal = given != nullptr ? *given : protocol::Refusal{};
     if (refusal.status == protocol::DataStatus::kNoSpace) {
       read.not_before = context_.now + kSnapshotBusyPause;
+    } else if (refusal.reason == protocol::kUnsavedAndCorrupt) {
+      read.corrupt.insert(server);
+      read.may_be_sent_again = true;
     } else if (refusal.reason == protocol::kCorruptKeyReason) {
       read.corrupt.insert(server);
     } else {

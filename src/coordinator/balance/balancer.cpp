@@ -194,7 +194,7 @@ bool Balancer::unload(Server& source, bool urgent) {
       // Otherwise the move that cooled a server would be the first to be undone.
       const bool stays = !may_widen && heap.moved_for_load_at != Instant{} &&
                          pool_.now - heap.moved_for_load_at < kMoveForLoadStandsFor;
-      if (stays || (!may_widen && heap.readers.active(pool_.now)) || !pool_.confirmed(heap))
+      if (stays || (!may_widen && heap.snapshots.any(pool_.now)) || !pool_.confirmed(heap))
         continue;
       const std::vector<ShardIndex> shards = movable_shards(pool_, heap, source, urgent);
       moved |= pass == Pass::kGroups ? move_group(source, heap, shards)

@@ -51,7 +51,8 @@ void Gatherer::run() {
     if (next == names.end()) next = names.begin();
     last_name_ = next->first;
     Heap& heap = *pool_.catalog.find(next->second);
-    if (heap.surges.within(kCalmBeforeGathering, pool_.now) || heap.readers.active(pool_.now))
+    if (heap.surges.within(kCalmBeforeGathering, pool_.now) || heap.snapshots.any(pool_.now) ||
+        !pool_.has_heard_readers())
       continue;
     const HeapSpread spread(pool_, heap, levels);
     if (!spread.has_strays(Role::kPreferred) && !spread.has_strays(Role::kSecond)) continue;

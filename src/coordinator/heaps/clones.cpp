@@ -9,7 +9,6 @@
 #include "coordinator/heaps/imports.hpp"
 #include "coordinator/heaps/ownership.hpp"
 #include "coordinator/placement/space.hpp"
-#include "protocol/safety_rules.hpp"
 #include "protocol/unfinished_name.hpp"
 
 namespace farheap::coordinator {
@@ -88,17 +87,6 @@ HeapReply look_up(Pool& pool, const std::string& tenant, const protocol::FindHea
   return reply;
 }
 
-// Where all have gone, so has that snapshot, and its reader will take another.
-void note_snapshot_holders(Heap& heap) {
-  heap.snapshot_holders.resize(heap.record.shards.size());
-  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
-    const protocol::Shard& shard = heap.record.shards[index];
-    std::vector<ServerId>& holders = heap.snapshot_holders[index];
-    if (std::ranges::none_of(holders, [&](ServerId holder) { return shard.holds(holder); }))
-      holders = protocol::readable_members(shard);
-  }
-}
-
 }  // namespace
 
 void serve_reader(Pool& pool, LinkId link, const std::string& tenant,
@@ -106,6 +94,7 @@ void serve_reader(Pool& pool, LinkId link, const std::string& tenant,
   HeapReply reply = look_up(pool, tenant, request);
   reply.request = request.request;
   if (!reply.record) return send_refusal(pool, link, std::move(reply));
+  pool.catalog.find(reply.record->heap)->snapshots.note_taking(link, pool.now);
   // A leader that has been deposed may not know it, and could miss a change of members.
   pool.catalog.when_still_leading([&pool, link, id = request.request, of = reply.record->heap] {
     const Heap* heap = pool.catalog.find(of);
@@ -129,12 +118,8 @@ void serve_reader(Pool& pool, LinkId link, const std::string& tenant,
 
 void serve_reader(Pool& pool, LinkId link, const std::string& tenant,
                   const protocol::StillReading& request) {
-  if (Heap* heap = tenants_heap(pool, tenant, request.heap)) {
-    if (!heap->readers.active(pool.now)) heap->snapshot_holders.clear();
-    note_snapshot_holders(*heap);
-    heap->readers.expect_next_within(3 * protocol::StillReading::kInterval);
-    heap->readers.extend(pool.now);
-  }
+  if (Heap* heap = tenants_heap(pool, tenant, request.heap))
+    heap->snapshots.note_reading(link, request.holders, heap->record, pool.now);
   pool.actions.send(link, HeapReply{.request = request.request});
 }
 

@@ -104,11 +104,8 @@ bool is_movable(Pool& pool, const Shard& shard) {
 
 bool can_spare(Pool& pool, const Heap& heap, ShardIndex index, const Server& from) {
   const Shard& shard = heap.record.shards[index];
-  if (!is_movable(pool, shard)) return false;
-  if (!heap.readers.active(pool.now)) return true;
-  std::vector<ServerId> holders = heap.snapshot_holders.at(index);
-  std::erase_if(holders, [&](ServerId holder) { return !shard.holds(holder); });
-  return holders != std::vector{from.id()};
+  return pool.has_heard_readers() && is_movable(pool, shard) &&
+         !heap.snapshots.need(shard, index, from.id(), pool.now);
 }
 
 void move_copy(Pool& pool, Placer& placer, Heap& heap, ShardIndex index, Server& from, Server& to) {
@@ -117,7 +114,7 @@ void move_copy(Pool& pool, Placer& placer, Heap& heap, ShardIndex index, Server&
   placer.book(from.id(), to, role_of(shard, from.id()), pool.shard_bytes_with_credit(heap, index));
   from.assigned.outgoing_bytes += bytes;
   ++from.assigned.transfers;
-  if (heap.readers.active(pool.now)) std::erase(heap.snapshot_holders.at(index), to.id());
+  heap.snapshots.note_new_copy(index, to.id());
   begin_move(shard, from.id(), to.id(), heap.next_epoch());
   pool.catalog.set_shard(heap, index, std::move(shard));
 }
@@ -275,7 +272,7 @@ std::set<HeapId> Repairer::take_due() {
   std::set<HeapId> taken;
   for (const HeapId id : due_) {
     const Heap* heap = pool_.catalog.find(id);
-    if (heap == nullptr || heap->record.owner_token != 0 || heap->readers.active(pool_.now))
+    if (heap == nullptr || heap->record.owner_token != 0 || heap->snapshots.any(pool_.now))
       taken.insert(id);
     pool_.unsettled.insert(id);
   }

@@ -23,6 +23,7 @@
 #include "coordinator/state/actions.hpp"
 #include "coordinator/state/roster.hpp"
 #include "coordinator/state/settings.hpp"
+#include "coordinator/state/snapshot_holders.hpp"
 
 namespace farheap::coordinator {
 
@@ -101,9 +102,7 @@ struct Heap {
   std::map<ServerId, Streak> unheard_orders;  // Fillers that lack the published record.
   std::map<ServerId, Streak> slow_reports;    // Servers that keep the owner waiting.
   Streak surges;                              // It is growing fast for the size of its servers.
-  Streak readers;                             // A snapshot of it is being read.
-  /// For each shard, the servers whose copies were there when `readers` began.
-  std::vector<std::vector<ServerId>> snapshot_holders;
+  SnapshotHolders snapshots;
   Instant moved_for_load_at;
   /// Members that have restarted, and get no answer from holders that the leader hears.
   std::map<std::pair<ServerId, ShardIndex>, Streak> stuck_checks;

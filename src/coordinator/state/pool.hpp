@@ -113,6 +113,8 @@ struct Pool {
 
   /// Whether each running server has had time to send this leader a heartbeat.
   bool has_heard_every_server() const;
+  /// Whether those who read snapshots have had the time to tell this leader.
+  bool has_heard_readers() const { return now - elected_at >= SnapshotHolders::kHeardWithin; }
   /// The largest footprint that any holder of the shard has reported.
   std::uint64_t shard_bytes(const Heap& heap, ShardIndex index) const;
   /// The same, with its share of the owner's credit, which goes wherever the shard does.

@@ -64,10 +64,11 @@ std::int64_t whole_footprint(const Table& table) {
 
 }  // namespace
 
-bool ShardSnapshots::begin(SnapshotId id, protocol::Version cut) {
+bool ShardSnapshots::begin(SnapshotId id, protocol::Version cut, protocol::Version saved) {
   if (snapshots_.size() == protocol::kMostSnapshots) return false;
   snapshots_.emplace(id, Snapshot{.id = id,
                                   .cut = cut,
+                                  .saved = saved,
                                   .parts = decltype(Snapshot::parts)(&store_.metadata()),
                                   .later_tables = std::pmr::set<const Table*>(&store_.metadata())});
   return true;
@@ -197,10 +198,15 @@ SnapshotRead ShardSnapshots::read(Lane& lane, SnapshotId id, protocol::Container
   }
   const std::uint64_t from_hash = cursor.value_or(0);
   auto [objects, end] = list_up_to(lane, snapshot.cut, tables, from_hash);
-  if (const auto stray = std::ranges::find_if(objects, &HashedObject::stray);
-      stray != objects.end()) {
-    if (stray->hash <= from_hash) return SnapshotRead::kBlocked;
-    end = stray->hash;
+  const auto blocks = [&](const HashedObject& found) {
+    return found.stray ||
+           (found.object->version() > snapshot.saved && !is_sound(found.hash, *found.object));
+  };
+  if (const auto first = std::ranges::find_if(objects, blocks); first != objects.end()) {
+    const bool is_unsaved = first->object->version() > snapshot.saved;
+    if (first->hash <= from_hash)
+      return is_unsaved ? SnapshotRead::kUnsavedAndCorrupt : SnapshotRead::kBlocked;
+    end = first->hash;
   }
   bool wants_more = true;
   for (std::size_t index = 0, bytes = 0; index < objects.size(); ++index) {
@@ -223,7 +229,7 @@ protocol::Epoch ShardCopy::freeze(SnapshotId id) {
   const std::lock_guard hold(lock_);
   if (readable() == nullptr) return 0;
   if (!snapshots_) snapshots_ = std::make_unique<ShardSnapshots>(store_, heap_, range_);
-  return snapshots_->begin(id, std::max(newest_, saved_)) ? epochs_.shard : 0;
+  return snapshots_->begin(id, std::max(newest_, saved_), saved_) ? epochs_.shard : 0;
 }
 
 void ShardCopy::thaw(SnapshotId id) {

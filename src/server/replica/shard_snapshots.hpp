@@ -24,8 +24,9 @@ struct ContainerWrite;
 enum class SnapshotRead : std::uint8_t {
   kOk,
   kGone,
-  kNoRoom,   // There was no memory to copy an object aside.
-  kBlocked,  // By a corrupt key at the cursor.
+  kNoRoom,             // There was no memory to copy an object aside.
+  kBlocked,            // By a corrupt key at the cursor.
+  kUnsavedAndCorrupt,  // The object at the cursor is.
 };
 
 class ShardSnapshots {
@@ -41,7 +42,7 @@ class ShardSnapshots {
       : store_(store), heap_(heap), range_(range) {}
 
   /// It starts frozen. False if there are too many.
-  bool begin(SnapshotId id, protocol::Version cut);
+  bool begin(SnapshotId id, protocol::Version cut, protocol::Version saved);
   void thaw(SnapshotId id);
   void end(Lane& lane, SnapshotId id);
   void end_all(Lane& lane);
@@ -75,6 +76,7 @@ class ShardSnapshots {
   struct Snapshot {
     SnapshotId id = 0;
     protocol::Version cut;
+    protocol::Version saved;  // The watermark at the cut.
     bool is_frozen = true;
     std::pmr::map<protocol::ContainerId, Part> parts;
     std::pmr::set<const Table*> later_tables;

@@ -42,6 +42,8 @@ class SnapshotJob final : public Job {
       return encode_refusal(id_, DataStatus::kStale, protocol::kNoRoomForSnapshot);
     if (outcome == SnapshotRead::kBlocked && cursor_ == request_.from_hash)
       return encode_corrupt_key_refusal(id_);
+    if (outcome == SnapshotRead::kUnsavedAndCorrupt && cursor_ == request_.from_hash)
+      return encode_refusal(id_, DataStatus::kNotServed, protocol::kUnsavedAndCorrupt);
     if (outcome == SnapshotRead::kOk && cursor_ && !is_cut_short && !page_.holds(page_bytes_))
       return std::nullopt;
     return page_.finish(cursor_);

@@ -143,6 +143,29 @@ TEST_F(Snapshot, OfAnObjectThatIsCorruptOnBothCopiesIsDataLost) {
   EXPECT_EQ(read_to_the_end(), Outcome::kDataLost);
 }
 
+TEST_F(Snapshot, OfACorruptWriteInFlightIsNoLossAndAnotherSucceeds) {
+  start({.servers = 2, .shards = 1, .disks = 2});
+  world.run_for(1s);
+  const Value before = get(0);
+  sim.network.block(owner->address(), server_address(1));
+  const Ticket write = owner->write({{0, 100}});
+  ASSERT_TRUE(eventually([&] { return stored(0, 0) != before; }));
+  sim.network.block(owner->address(), server_address(0));
+  sim.cut_power(1);
+  ASSERT_TRUE(sim.servers[0]->corrupt(sim.record().heap, 0));
+  sim.network.block(owner->address(), server_address(1));
+  sim.start_server(1);
+  ASSERT_TRUE(eventually([&] { return sim.servers[1]->has_corrupt(sim.record().heap, 0); }));
+  world.run_for(1s);
+  start_reader();
+  EXPECT_EQ(read_to_the_end(), Outcome::kUnavailable);
+  EXPECT_THAT(reader->message(), ::testing::HasSubstr("in flight"));
+  heal();
+  ASSERT_EQ(await(write), Outcome::kOk);
+  take();
+  expect_as_taken();
+}
+
 TEST_F(Snapshot, FailsAfterAPowerCutAndAnotherSucceeds) {
   start({.disks = 3});
   take();
