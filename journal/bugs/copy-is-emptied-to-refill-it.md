@@ -17,12 +17,7 @@ So does a copy with placeholders: a new owner saves each such key again before i
 
 **Tried and failed.** Keeping every recalled copy was built. A crashed owner's unsaved write then came back on one member, after the next owner had read the older value, and the guard above failed.
 
-## What is left
+## The three cases that were left
 
-The copy is still emptied, beside one complete member, in these cases.
-
-| Case | Why |
-|---|---|
-| It has a write above its watermark, and the heap has had another owner since. | Only the earlier owner knew whether the write was saved, so it can be neither kept nor taken back. `KnownBugIsEmptiedIfItMissedTheLastWatermarkOfAnEarlierOwner` shows it. After a clean close the save notice could tell, but a sleeper has missed that too. |
-| Its server is of 0.5, or could not join with it: it lacks room, or has eight spans. | The other choice is to save nothing until a server joins. |
-| It is a forgotten member that holds up the repair of a shard that was lost. | An operator has said that it will never return. It [waits for a copy to pull](forgotten-copy-is-emptied-with-nothing-to-pull.md). |
+The copy was still emptied if it had an earlier owner's tail, lacked room for a second copy of the shard, or was a forgotten member that held up a repair.
+[One rule](../no-copy-goes-unless-spared.md) ended all three.

@@ -12,6 +12,7 @@
 
 **Cost.** None known. By reading, no repair could go on in that time.
 
-**What is left.** Beside a sound returned copy the member is [still emptied](copy-is-emptied-to-refill-it.md). The same stall follows if the other member loses power before it has stored that record. `ForgottenFirstMember.KnownBugIsEmptiedThoughTheHeirMayNeedItsWord` shows it.
+**Later.** Beside a sound returned copy the member was still emptied, with the same stall. It now [goes only if the shard can spare it](../no-copy-goes-unless-spared.md), or after a second `forget`:
+`ForgottenFirstMember.KeepsItsCopyBesideSoundOnes*`.
 
 **Ruled out on reading.** The leader could end the epoch first, wait for the other member to report that, and start the emptied span there, as it does for a copy in doubt. But a forgotten server may still take the owner's writes, so that span could claim writes that it had erased.

@@ -159,7 +159,7 @@ TEST(SwappedAddresses, NeitherServerIsTakenForReplaced) {
   EXPECT_FALSE(roster.at(2).superseded);
 }
 
-TEST_F(StuckPool, AServerStaysUntilItHasReachedItsOnlyTwin) {
+TEST_F(StuckPool, AServerStaysUntilItHasReachedItsOnlyTwinAndAnotherHasJoined) {
   start(2);
   open("a", kMiB);
   const auto is_let_go = [&] {
@@ -173,6 +173,8 @@ TEST_F(StuckPool, AServerStaysUntilItHasReachedItsOnlyTwin) {
   EXPECT_FALSE(is_let_go());
   EXPECT_FALSE(status().healthy());
   server(2).unreached.clear();
+  EXPECT_FALSE(is_let_go());
+  add_server();
   EXPECT_TRUE(is_let_go());
 }
 

@@ -157,6 +157,11 @@ void Simulation::stop_server(std::size_t index, std::function<void()> then) {
   servers[index]->ask_to_stop([this, index, id = servers[index]->id(), then = std::move(then)] {
     if (find_server(id) == nullptr) return;
     world.trace("{} leaves", server_address(index));
+    const auto takes_copy = [&](const protocol::Shard& shard) {
+      return !shard.lost && shard.holds(id);
+    };
+    if (!protocol::has_disk(id) && std::ranges::any_of(record_.shards, takes_copy))
+      world.violate(server_address(index) + " has no disk, and stopped with a copy");
     servers[index] = nullptr;
     then();
   });
@@ -254,10 +259,11 @@ bool Simulation::is_covered_without(protocol::Shard shard,
                                     const protocol::ServerTest& is_left_out) const {
   // The order to erase a released copy may be on its way, and needs no more than two answers.
   std::erase_if(shard.ousted, protocol::may_be_erased);
-  // So may a stopping server's permission to leave.
+  // So may the permission to leave of a server with a disk.
   return coordinator::covered(shard, [&](protocol::ServerId id) {
     const ServerNode* server = find_server(id);
-    return keeps_data(id) && !(server != nullptr && server->stopping()) && !is_left_out(id);
+    const bool may_leave = server != nullptr && server->stopping() && protocol::has_disk(id);
+    return keeps_data(id) && !may_leave && !is_left_out(id);
   });
 }
 

@@ -45,8 +45,8 @@ class Stage {
   void restart(Node node);
   /// The server is listening again before any coordinator can find its port closed.
   void restart_unnoticed(Node server);
-  /// SIGTERM. No server may lose its memory afterwards, since this one may leave shards with one
-  /// copy.
+  /// SIGTERM. No server may lose its memory afterwards, since one with a disk may leave
+  /// shards with one running copy.
   void ask_to_stop(Node server);
   /// Starts again each server that has stopped as asked. Returns whether any has yet to stop.
   bool restart_stopped();

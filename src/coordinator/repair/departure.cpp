@@ -205,7 +205,8 @@ std::string advance_departure(Pool& pool, Repairer& repairer, TwinChecks& checks
 
   const Server* awaited = expected_back(pool, leaver, /*even_if_stuck=*/!leaver.assigned.draining);
   const bool hands_over = pool_can_spare(pool, leaver) && !drain_is_stuck(pool, leaver);
-  const std::size_t needed = count_needed_copies(pool, leaver, !hands_over && awaited == nullptr);
+  const bool twin_suffices = leaver.has_disk() && !hands_over && awaited == nullptr;
+  const std::size_t needed = count_needed_copies(pool, leaver, twin_suffices);
   const bool its_turn = awaited == nullptr ? hands_over : pool_can_easily_spare(pool, leaver);
   if (!leaver.assigned.draining && (needed == 0 || its_turn)) {
     pool.catalog.set_draining(leaver, true);
@@ -226,8 +227,8 @@ std::string advance_departure(Pool& pool, Repairer& repairer, TwinChecks& checks
                        awaited->about.address);
   }
   return fmt::format(
-      "it may hold the last complete copy of {} shards, and no other server can take "
-      "them; add a server, or remove the heaps",
+      "{} shards cannot spare its copies, and no other server can take them; add a server, or "
+      "remove the heaps",
       needed);
 }
 

@@ -3,9 +3,9 @@
 // One with a disk keeps its copies, and substitutes take its places until it is back. It goes once
 // each copy has a complete and sound twin that stays, so a whole failure domain may go together.
 //
-// Any other is drained first, as soon as the others have the room. Only if they never will, because
-// the pool is too small and no server is expected back, does it go with copies, and then only while
-// each of them has a complete and sound twin on a server that no leader has let go.
+// Any other is drained first, as soon as the others have the room. One with no disk never goes with
+// a copy, unless that shard is lost beyond doubt. If the pool is too small to take its shards, it
+// waits for another server.
 #pragma once
 
 #include <string>

@@ -47,7 +47,12 @@ bool awaits_repair(Pool& pool, const protocol::Shard& shard) {
   const auto is_up = [&](const protocol::Member& member) {
     return pool.roster.at(member.server).up();
   };
-  return !shard.lost && std::ranges::count_if(shard.members, is_up) == 1;
+  const auto waits_to_stop = [&](const protocol::Member& member) {
+    const Server& server = pool.roster.at(member.server);
+    return server.assigned.draining && server.stop_asked_at;
+  };
+  return !shard.lost && (std::ranges::count_if(shard.members, is_up) == 1 ||
+                         std::ranges::any_of(shard.members, waits_to_stop));
 }
 
 bool try_clear_room(Pool& pool, const protocol::Shard& shard, std::uint64_t bytes) {

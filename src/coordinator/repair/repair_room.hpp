@@ -1,4 +1,5 @@
 // Makes room for a repair whose shard is too large for any server, though their room adds up.
+// A server that waits to stop gets the same help.
 #pragma once
 
 #include "coordinator/state/pool.hpp"

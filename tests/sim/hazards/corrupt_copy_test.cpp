@@ -9,25 +9,30 @@ class CorruptCopy : public Hazard {
   void corrupt(std::size_t server, Key key) {
     ASSERT_TRUE(sim.servers[server]->corrupt(sim.record().heap, key));
   }
+  /// It stops with its copies on its disk, which is then destroyed.
   void restart_gently(std::size_t server) {
+    const protocol::ServerId id = sim.servers[server]->id();
     bool stopped = false;
     sim.stop_server(server, [&] { stopped = true; });
     ASSERT_TRUE(eventually([&] { return stopped; }));
+    sim.give_disk(server);
     sim.start_server(server);
+    world.run_for(1s);
+    sim.forget(id);
     world.run_for(1s);
     ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
   }
 };
 
 TEST_F(CorruptCopy, IsMendedBeforeItsTwinStopsInAPoolOfTwo) {
-  start({.servers = 2});
+  start({.servers = 2, .disks = 2});
   for (Key key = 0; key < kKeys; ++key) corrupt(0, key);
   restart_gently(1);
   read_all();
 }
 
 TEST_F(CorruptCopy, OnBothServersHoldsNoStopUpAndCostsNoOtherKey) {
-  start({.servers = 2, .shards = 1});
+  start({.servers = 2, .shards = 1, .disks = 2});
   for (const Key key : {0, 1}) corrupt(0, key);
   for (const Key key : {0, 2}) corrupt(1, key);
   restart_gently(1);
@@ -40,7 +45,7 @@ class CorruptUnderAChange : public CorruptCopy {
  protected:
   /// Returns the value that the server left with.
   Value stop_after(const std::function<Ticket()>& change) {
-    start({.servers = 2, .shards = 1});
+    start({.servers = 2, .shards = 1, .disks = 2});
     for (const std::size_t server : {0, 1}) corrupt(server, 0);
     sim.network.block(owner->address(), server_address(0));
     EXPECT_EQ(await(change(), 10ms), Outcome::kPending);

@@ -395,6 +395,7 @@ TEST_F(CorruptTail, HoldsUpNoStopOfTheOtherServer) {
   start({.servers = 2, .shards = 1});
   strike();
   sim.stop_server(behind);
+  sim.add_server(Shape{}.capacity_bytes);
   ASSERT_TRUE(eventually([&] { return sim.servers[behind] == nullptr; }));
   sim.start_server(behind);
   expect_the_saved_values();

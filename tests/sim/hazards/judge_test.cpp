@@ -291,8 +291,9 @@ TEST_F(Judge, AnOustedCopyMendsTheMemberBeforeItsServerStops) {
   sim.network.block(owner->address(), server_address(1));
   put(1);
   sim.stop_server(1);
-  ASSERT_TRUE(world.run_until([&] { return sim.servers[1] == nullptr; }, 1min));
+  ASSERT_FALSE(world.run_until([&] { return sim.servers[1] == nullptr; }, 1min));
   heal();
+  ASSERT_TRUE(world.run_until([&] { return sim.servers[1] == nullptr; }, 1min));
   read_all();
 }
 

@@ -35,8 +35,38 @@ TEST_F(Stop, EveryServerAtOnceNeverLeavesAShardWithOneCopy) {
   audit(sim);
 }
 
-TEST_F(Stop, OneOfTwoGoesAndTheOtherWaitsForItToReturn) {
+TEST_F(Stop, OneOfTwoWithNoDiskStaysAndSoOutlivesTheOther) {
   start({.servers = 2});
+  sim.stop_server(0);
+  world.run_for(15min);
+  ASSERT_EQ(running(), 2);
+  EXPECT_THAT(sim.servers[0]->waiting_for(), ::testing::HasSubstr("add a server"));
+  put(0);
+  sim.servers[1] = nullptr;
+  read_all();
+}
+
+TEST_F(Stop, TwoWithNoDisksGoInTurnOnceAThirdHasJoined) {
+  start({.servers = 2});
+  int restarts = 0;
+  for (std::size_t index = 0; index < 2; ++index) {
+    sim.stop_server(index, [&, index] {
+      world.after(5s, [&, index] {
+        sim.start_server(index);
+        ++restarts;
+      });
+    });
+  }
+  world.run_for(15min);
+  ASSERT_EQ(running(), 2);
+  sim.add_server(Shape{}.capacity_bytes);
+  ASSERT_TRUE(world.run_until([&] { return restarts == 2 || !has_two_complete_copies(); }, 60s));
+  EXPECT_EQ(restarts, 2);
+  audit(sim);
+}
+
+TEST_F(Stop, OneOfTwoWithDisksGoesAndTheOtherWaitsForItToReturn) {
+  start({.servers = 2, .disks = 2});
   sim.stop_server(0);
   sim.stop_server(1);
   world.run_for(15min);
@@ -71,6 +101,12 @@ TEST_P(StopInAFullPool, BothServersGoInTheEnd) {
     });
     world.run_for(std::chrono::seconds(gap_s));
   }
+  // Each of these servers is over half full with its one shard, so no other fits beside it.
+  if (servers == 4 && shards == 2 && percent >= 70) {
+    world.run_for(120s);
+    ASSERT_EQ(restarts, 0);
+    sim.add_server(1 << 20);
+  }
   ASSERT_TRUE(world.run_until([&] { return restarts == 2; }, 120s));
   read_all();
 }
@@ -81,7 +117,7 @@ INSTANTIATE_TEST_SUITE_P(Shapes, StopInAFullPool,
                                             ::testing::Values(0, 16),
                                             ::testing::Values(30, 50, 70, 100)));
 
-TEST_F(Stop, TwoThatShareAShardWhichFitsNowhereElseGoInTurn) {
+TEST_F(Stop, TwoThatShareAShardWhichFitsNowhereElseGoInTurnOnceItDoes) {
   start({.servers = 2, .shards = 1, .capacity_bytes = 4 << 20, .page_bytes = 65536});
   for (Key key = kKeys; key < kKeys + 150; ++key)
     ASSERT_EQ(await(owner->write({{key, 8000}})), Outcome::kOk);
@@ -97,7 +133,11 @@ TEST_F(Stop, TwoThatShareAShardWhichFitsNowhereElseGoInTurn) {
       });
     });
   }
-  ASSERT_TRUE(world.run_until([&] { return restarts == 2; }, 120s));
+  world.run_for(120s);
+  ASSERT_EQ(restarts, 0);
+  sim.add_server(4 << 20);
+  ASSERT_TRUE(world.run_until([&] { return restarts == 2 || !has_two_complete_copies(); }, 120s));
+  EXPECT_EQ(restarts, 2);
   audit(sim);
 }
 

@@ -34,13 +34,17 @@ std::string reasons_not_to_stop(const Simulation& simulation) {
 }
 
 // Servers that were asked to stop go in turn, each once the last is back. One with a part of a
-// destroyed shard names the disks that an operator must give up for good.
-void await_restarts(Simulation& simulation, const ShardSet& destroyed) {
+// destroyed shard names the disks that an operator must give up for good. One with no disk asks
+// for another server, which it gets only in a pool of two or a full one.
+void await_restarts(Simulation& simulation, const ShardSet& destroyed, const Shape& shape,
+                    bool is_full) {
   const auto restarted = [](const auto& server) { return server && !server->stopping(); };
   const auto all_restarted = [&] { return std::ranges::all_of(simulation.servers, restarted); };
   for (int round = 0; round < 4; ++round) {
     if (simulation.world.run_until(all_restarted, 30s)) return;
     const std::string reasons = reasons_not_to_stop(simulation);
+    if (absl::StrContains(reasons, "add a server") && (is_full || simulation.servers.size() == 2))
+      simulation.add_server(shape.capacity_bytes);
     for (const protocol::ShardIndex shard : destroyed) {
       for (const protocol::OustedCopy& copy : simulation.record().shards.at(shard).ousted) {
         if (absl::StrContains(reasons, fmt::format("{:016x}", copy.server)))
@@ -157,7 +161,7 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   }
   for (std::size_t server = 0; server < simulation.servers.size(); ++server)
     simulation.drain(server, false);
-  await_restarts(simulation, nemesis.destroyed_shards());
+  await_restarts(simulation, nemesis.destroyed_shards(), shape, mode.full_pool);
   if (cloners) cloners->audit();
   ShardSet doomed = nemesis.destroyed_shards();
   for (protocol::ShardIndex shard = 0; shard < simulation.record().shards.size(); ++shard) {

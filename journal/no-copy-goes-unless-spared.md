@@ -1,0 +1,58 @@
+# No copy goes unless its shard can spare it
+
+## The problem
+
+[One judge](one-judge-of-copies.md) says whether a shard can spare a copy: two others at hand hold each of its writes. In 0.6.0 four paths went round it, each to keep a small pool saving. After each, one more failure lost the shard.
+
+| The copy that went | How we knew |
+|---|---|
+| A recalled one with an earlier owner's tail | An expected-failure test |
+| A recalled one whose server lacked room for a second copy | Reading. The placer asked for the whole shard's room, of a server that already held it. |
+| A forgotten member's, that held up a repair | An expected-failure test |
+| One on a server with no disk that was asked to stop, in a pool that could not take it | Real processes: SIGTERM and one crash lost a heap in a pool of two. |
+
+## The rule
+
+`Catalog::set_shard` refuses a change that drops a copy which the shard cannot spare, unless there is nothing to lose: its server is proved gone, has said that it has no usable copy, or has been written off. Only `accept-loss` goes round that.
+A server with no disk stops only once no record needs it. The simulator fails a seed on either.
+
+## A recalled copy with an earlier owner's tail
+
+It may hold a write that was never saved, and that a later owner has read past.
+
+| Option | Verdict |
+|---|---|
+| Keep it out, and wait for a spare server | Simple, but leaves one live copy where there could be two within seconds. It is the fallback. |
+| Erase it if it can never complete the shard | First guess, and wrong. A member that has been written to no longer vouches for the copy, but if that write is unsaved, the owner's word can still make the copy whole. |
+| Have each new owner set released copies aside too | The root cause, but programs of 0.6 would not do it. |
+| Have the complete member remember where each owner's stream ended | Wrong if an owner crashes halfway through levelling, and a member that has restarted or joined since does not know. |
+| **Compare each write of the tail with a complete member** | Chosen. It needs no history, no new message and no new log entry: the request and the way back are those of a mend. |
+
+The copy gives up a write unless the member has it, or a newer one that is saved. A newer one that is not saved may yet be taken back, so what it replaced counts instead. The result holds for one owner and shard epoch.
+It takes one round trip for each key of the tail, once.
+
+It cannot settle a drop that the member lacks, since that may have been saved and forgotten, and the log has no entry that takes one back. The copy then stays out, as it does if it cannot reach the member.
+
+Counting only the growth for *every* server with an ousted copy was built and taken out. It changed when a returning server rejoins in a full pool, which this rule does not need.
+
+## A forgotten member
+
+Where one member alone may pull from old copies, emptying it was the way to pass that task on. Passing it on and keeping the copy was ruled out on reading: if the member returns, each of the two may have pulled unsaved writes that the other never gets.
+So it is emptied only if the shard can spare it. Otherwise the log names it, and a second `forget` writes it off, as it already did for two other waits.
+
+## A stop
+
+A server with no disk now waits for a place for each shard. Of the 192 shapes of `StopInAFullPool`, six had relied on leaving with a copy.
+
+| Shapes | Why the drain stuck | Now |
+|---|---|---|
+| 2, with 64 shards on 6 full servers | The last shard was larger than any one gap. | Room is cleared for it, as for a repair. |
+| 4, with 2 shards on 4 servers | Each server was over half full with its one shard. | It waits for a fifth server. |
+
+A first guess was that credit took the room, but letting the drain ignore credit moved none of the six. Those four shapes also show that a fast writer can pass a packing limit before the leader has set it.
+
+## What it costs
+
+- A pool of two with no disks needs a third server to restart one. SIGKILL still ends a server at once.
+- After a pause, an owner's change and a second failure, with no spare server, saving can wait where it used to go on.
+- A copy that cannot roll back to an owner's cutoff still goes, on its own server's word. It can be no source, so only a mend could have used it.
