@@ -42,7 +42,20 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: No heap opens and nothing is repaired until silent servers answer.
+          summary: No heap opens and nothing is repaired. `farheap status` says what it waits for.
+
+      - alert: FarheapAwaitsRecovery
+        expr: max(farheap_pool_awaits_recovery) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The leader doubts etcd. Bring every server up, and run `farheap pool recover`.
+
+      - alert: FarheapHeapsDisputed
+        expr: max(farheap_pool_disputed_heaps) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Some heaps do not open until `farheap heap adopt` or `farheap heap remove`.
 
       - alert: FarheapDegraded
         expr: max(farheap_pool_degraded_shards) > 0

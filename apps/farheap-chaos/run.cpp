@@ -41,6 +41,7 @@ bool settle(const Clients& clients) {
 
 bool recover(Stage& stage, const Clients& clients, Report& report) {
   stage.heal();
+  const std::jthread on_call = stage.attend_to_doubts();
   const bool settled = settle(clients);
   const std::vector<std::string> crashes = stage.crashes();
   for (const std::string& crash : crashes) report.add(Violation::kCrash, crash);

@@ -42,6 +42,16 @@ struct DrainOptions {
   bool force = false;
 };
 
+struct RecoveryOptions {
+  bool dry_run = false;
+  bool force = false;
+};
+
+struct AdoptionOptions {
+  std::string server;  // Whose history to keep, if there are two.
+  std::string name;    // Empty: its own.
+};
+
 int run_server(const server::ServerOptions& options);
 int run_coordinator(const coordinator::ServiceOptions& options);
 
@@ -49,11 +59,13 @@ int cluster_up(cluster::ClusterOptions options, bool foreground);
 int cluster_down(const std::filesystem::path& folder, bool erase);
 
 int init_pool(const Access& access);
+int recover_pool(const Access& access, const RecoveryOptions& options);
 int show_status(const Access& access, bool watch);
 
 int list_heaps(const Access& access, const std::string& tenant);
 int show_heap(const Access& access, const HeapName& name);
 int remove_heap(const Access& access, const HeapName& name, bool force);
+int adopt_heap(const Access& access, const HeapName& name, const AdoptionOptions& options);
 int accept_loss(const Access& access, const HeapName& name);
 int verify_heap(const Access& access, const HeapName& name);
 int clone_heap(const Access& access, const HeapName& name, const std::string& clone_name,

@@ -20,6 +20,8 @@ constexpr Duration kWalkTimeout = 10min;
 constexpr int kComparisonTries = 3;
 
 std::string state_of(const Json& heap) {
+  if (const Json dispute = heap.value("dispute", Json()); !dispute.is_null())
+    return text_of(dispute);
   if (heap["lost_shards"] > 0) return "DATA LOST";
   if (heap.value("sealed", false)) return "SEALED";
   if (heap.value("offline_shards", 0) > 0) return "offline";

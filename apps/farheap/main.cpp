@@ -65,9 +65,7 @@ class Program {
     add_server();
     add_plugin_process();
     add_coordinator();
-    operator_command(group("pool", "Start a new pool"), "init",
-                     "Declare that no server out of reach holds a heap",
-                     [this] { return init_pool(access_); });
+    add_pool(group("pool", "Start a new pool, or recover one that doubts etcd"));
     add_status();
     add_heap(group("heap", "List, inspect, remove, export or import heaps"));
     add_verify();
@@ -272,6 +270,16 @@ class Program {
     }).add_flag("--watch", watch_, "Show it again every second");
   }
 
+  void add_pool(CLI::App& parent) {
+    operator_command(parent, "init", "Declare that no server out of reach holds a heap",
+                     [this] { return init_pool(access_); });
+    CLI::App& recover =
+        operator_command(parent, "recover", "Go on from what the servers that are heard hold",
+                         [this] { return recover_pool(access_, recovery_); });
+    recover.add_flag("--dry-run", recovery_.dry_run, "Only show the servers and heaps");
+    recover.add_flag("--force", recovery_.force, "Give up what missing servers hold, if need be");
+  }
+
   void add_heap_name(CLI::App& command) {
     command.add_option("heap", heap_.heap, "Its name or ID")->required();
     command.add_option("--tenant", heap_.tenant, "Whose heap it is");
@@ -287,6 +295,12 @@ class Program {
                                         [this] { return remove_heap(access_, heap_, force_); });
     add_heap_name(remove);
     remove.add_flag("--force", force_, "Even if it is in use: its owner is fenced");
+    CLI::App& adopt = operator_command(parent, "adopt",
+                                       "Keep a heap that etcd lacks, or one of its two histories",
+                                       [this] { return adopt_heap(access_, heap_, adoption_); });
+    add_heap_name(adopt);
+    adopt.add_option("--from", adoption_.server, "A server that holds the history to keep");
+    adopt.add_option("--as", adoption_.name, "A new name, if its own is taken");
     add_heap_name(operator_command(parent, "accept-loss", "Give up a heap's lost shards for good",
                                    [this] { return accept_loss(access_, heap_); }));
 
@@ -393,6 +407,8 @@ class Program {
   HeapName heap_;
   bool all_ = false;
   DrainOptions drain_;
+  RecoveryOptions recovery_;
+  AdoptionOptions adoption_;
   RotationOptions rotation_;
   std::string settings_file_;
   std::string tenant_;

@@ -137,6 +137,12 @@ std::string describe(const Json& status) {
          fmt::format("{}, a program of 0.3 or earlier, has heap {} of tenant {}",
                      text_of(old["owner"]), text_of(old["heap"]), text_of(old["tenant"]))});
   }
+  if (const int disputed = status.value("disputed_heaps", 0); disputed > 0) {
+    summary.push_back(
+        {"Disputed", fmt::format("{} heaps do not open until `farheap heap adopt` or `farheap heap "
+                                 "remove`; `farheap heap list` names them",
+                                 disputed)});
+  }
   for (const Json& line : status.value("refused", Json::array())) {
     summary.push_back({"Refused", text_of(line)});
   }

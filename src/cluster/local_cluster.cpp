@@ -32,6 +32,7 @@ constexpr Duration kRestartPatience = 30s;
 ClusterStatus parse_status(std::string text, Instant asked_at) {
   const Json json = Json::parse(text);
   ClusterStatus status{.healthy = json.at("healthy"),
+                       .awaits_recovery = json.value("awaits_recovery", false),
                        .servers_up = json.at("servers_up"),
                        .heaps = json.at("heaps"),
                        .used_bytes = json.at("used_bytes"),
@@ -215,6 +216,8 @@ LocalCluster::LocalCluster(ClusterOptions options)
   const auto ready = [&](const ClusterStatus& now) {
     const Json pool = Json::parse(now.json);
     if (nodes_->is_new() && pool.value("awaits_init", false)) call("pool.init", "{}", 1s);
+    // Its folder names every server that it has had, so it can give an operator's word.
+    if (now.awaits_recovery) recover_if_all_are_heard();
     // After the loss of a disk it may wait for an operator, who needs it running.
     if (!nodes_->is_new() && Clock::now() > patient_until) return true;
     return now.servers_up == count(NodeKind::kServer) && pool.value("standstill", Json()).is_null();
@@ -379,6 +382,22 @@ void LocalCluster::drain(std::size_t server, Duration timeout) const {
   while (Json::parse(call("server.drain", arguments, timeout)).at("shards") > 0) {
     if (Clock::now() >= deadline) throw Unavailable("the drain did not end: " + status().json);
     std::this_thread::sleep_for(50ms);
+  }
+}
+
+void LocalCluster::recover() const {
+  wait_until([](const ClusterStatus& now) { return now.awaits_recovery; });
+  call("pool.recover");
+}
+
+void LocalCluster::recover_if_all_are_heard() const {
+  if (!Json::parse(call("status", "{}", 1s)).value("awaits_recovery", false)) return;
+  if (Json::parse(call("pool.survey", "{}", 2s))["heard"].size() != count(NodeKind::kServer))
+    return;
+  try {
+    call("pool.recover", "{}", 2s);
+  } catch (const InvalidArgument&) {
+    // It needs some other server, which only a person may give up.
   }
 }
 

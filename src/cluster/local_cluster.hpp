@@ -81,6 +81,7 @@ struct ServerSummary {
 struct ClusterStatus {
   /// Every shard has two complete copies on servers that are up.
   bool healthy = false;
+  bool awaits_recovery = false;
   std::size_t servers_up = 0;
   std::size_t heaps = 0;
   std::uint64_t used_bytes = 0;
@@ -152,6 +153,10 @@ class LocalCluster {
   ClusterStatus wait_until_healthy(Duration timeout = std::chrono::seconds(60)) const;
   /// Moves every shard off a server, and returns when it holds none.
   void drain(std::size_t server, Duration timeout = std::chrono::seconds(60)) const;
+  /// As `farheap pool recover`, once the pool waits. Throws if it needs a server that is missing.
+  void recover() const;
+  /// The same without waiting, and only if the leader is in doubt and hears every server.
+  void recover_if_all_are_heard() const;
   /// Makes any operator call (see docs/internals/control-protocol.md), with JSON in and out.
   std::string call(const std::string& command, const std::string& arguments = "{}",
                    Duration timeout = std::chrono::seconds(20)) const;

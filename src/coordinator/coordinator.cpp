@@ -354,6 +354,11 @@ void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {
   const Election::Outcome outcome = election_.answered(std::move(reply), now);
   if (has_answer)
     membership_.store_shows(election_.identity(), election_.stamp().roll(), election_.claim());
+  if (has_answer && !roll_call_.has_note() && election_.is_store_sound() &&
+      !membership_.objection_to_store(roll_call_.noted_servers())) {
+    roll_call_.start_note();
+    election_.rely_on_note();
+  }
   switch (outcome) {
     case Election::Outcome::kNothing:
       break;

@@ -39,8 +39,10 @@ class Coordinator {
   Coordinator& operator=(const Coordinator&) = delete;
 
   /// Before any other call: the last `Actions::servers_to_note` of an earlier run, and its number.
+  /// Leave it out if there was none.
   void recall_servers(ServerList servers, std::uint64_t roll_number) {
     roll_call_.recall(std::move(servers), roll_number);
+    election_.rely_on_note();
   }
   void recall_pool(PoolId id) { membership_.recall(id); }
 

@@ -70,18 +70,8 @@ void Leader::from_server(Server& server, protocol::ControlMessage message) {
       pool_.actions.send(server.link, protocol::RecordUpdate{*heap->published});
     }
   } else if (auto* update = std::get_if<protocol::RecordUpdate>(&message)) {
-    const Heap* heap = recover_record(pool_, server, std::move(update->record));
-    if (heap == nullptr) return;
-    repairer_.review(heap->id());
-    for (const auto& named : heap->record.servers) {
-      allowances_.note_report(pool_.roster.at(named.server), heap->id());
-    }
-    // A holder that the record no longer names would otherwise keep its copy for good.
-    pool_.catalog.when_stored([this, id = heap->id()] {
-      for (const auto& [other_id, other] : pool_.roster.servers()) {
-        if (other.report_on(id) != nullptr) reconcile(pool_, other, id);
-      }
-    });
+    recover_record(pool_, server, std::move(update->record));
+    review_adopted_heaps();
   } else if (auto* load = std::get_if<protocol::LoadReport>(&message)) {
     if (starvation_.note(server.id(), *load, pool_.now)) {
       for (const auto& [heap, copies] : server.assigned.copies_by_heap) {
@@ -98,6 +88,21 @@ void Leader::from_server(Server& server, protocol::ControlMessage message) {
   } else if (const auto* digest = std::get_if<protocol::Digest>(&message)) {
     pool_.asked_for_records.erase({server.id(), digest->heap});
     desk_.digest_arrived(server, *digest);
+  }
+}
+
+void Leader::review_adopted_heaps() {
+  for (const HeapId id : std::exchange(pool_.adopted, {})) {
+    repairer_.review(id);
+    for (const auto& named : pool_.catalog.find(id)->record.servers) {
+      allowances_.note_report(pool_.roster.at(named.server), id);
+    }
+    // A holder that the record no longer names would otherwise keep its copy for good.
+    pool_.catalog.when_stored([this, id] {
+      for (const auto& [other_id, other] : pool_.roster.servers()) {
+        if (other.report_on(id) != nullptr) reconcile(pool_, other, id);
+      }
+    });
   }
 }
 
@@ -160,6 +165,7 @@ void Leader::tick() {
 }
 
 void Leader::settle() {
+  review_adopted_heaps();
   for (const ServerId id : pool_.roster.take_changes()) {
     if (Server* server = pool_.roster.find(id)) server_changed(*server);
   }

@@ -45,6 +45,7 @@ class Leader {
 
  private:
   void server_changed(Server& server);
+  void review_adopted_heaps();
   void attach_owner(Heap& heap, LinkId link);
   /// Answers the request itself, and returns null, unless the caller owns the heap.
   template <class Request>

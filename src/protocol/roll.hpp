@@ -19,7 +19,7 @@ namespace farheap::protocol {
 /// To a server: give it to the `RollKeeper`, and send what that then holds to every coordinator. It
 /// also goes on each new link, between `Join` and the heartbeat.
 struct Roll {
-  /// Keys that are not listed are ignored.
+  /// Keys that are not listed are ignored. Leaders of 0.6 use 10, 36 and those from 2^32 on.
   enum class Note : std::uint64_t {
     kGeneration = 0,  // Rises with each term.
     kWitnesses = 2,   // This and the next have a bit for each of the first 64 servers.
@@ -27,7 +27,6 @@ struct Roll {
     kDigest = 6,           // Of the records that etcd held at this number.
     kDomainLimit = 12,     // The most that the pool may hold, so that it can lose a failure domain.
     kDown = 32,            // So many of the servers, the last ones, are not up.
-    kMayLackHeaps = 36,    // Some leader has gone on with a catalog that it could not prove whole.
     kTwoDomainLimit = 38,  // The most that it may hold, so that a repair keeps copies apart.
   };
 
@@ -38,7 +37,6 @@ struct Roll {
     std::uint64_t first = 0;
   };
   static constexpr Attachment kSettings{8, std::uint64_t{1} << 16};
-  static constexpr Attachment kStrayCopies{10, std::uint64_t{1} << 32};
   static constexpr Attachment kSizes{14, std::uint64_t{1} << 40};
   static constexpr Attachment kPool{16, std::uint64_t{1} << 44};
   static constexpr Attachment kForgotten{18, std::uint64_t{1} << 48};

@@ -40,6 +40,10 @@ class ForeignDisks : public ShellTest {
     restart_with_copy_of(old_pool() / "disk-0", 0);
     restart_with_copy_of(old_pool() / "disk-1", 1);
     pool().restart(NodeKind::kCoordinator, 0);
+    if (!with_its_etcd) {
+      pool().wait_until([](const auto& now) { return now.servers.size() == 2; });
+      pool().recover();
+    }
     pool().wait_until_healthy();
   }
 

@@ -31,6 +31,8 @@ TEST_F(PoolChanges, RebuildsAnEtcdThatComesBackOldAndThenEmpty) {
     if (!with.empty()) fs::rename(with, pool().etcd_data(0));
     pool().restart(NodeKind::kEtcd, 0);
     pool().restart(NodeKind::kCoordinator, 0);
+    pool().wait_until([](const auto& now) { return now.awaits_recovery; });
+    EXPECT_EQ(farheap({"pool", "recover"}).status, 0);
     pool().wait_until([](const auto& now) { return now.heaps == 1 && now.healthy; });
   };
   fill(500);

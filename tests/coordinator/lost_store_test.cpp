@@ -4,7 +4,6 @@
 #include <filesystem>
 #include <fstream>
 
-#include <gtest/gtest-spi.h>
 #include "base/random_id.hpp"
 #include "coordinator/io/server_memo.hpp"
 #include "coordinator/model_pool.hpp"
@@ -18,6 +17,8 @@ using protocol::OpenHeap;
 
 class LostStore : public ModelPool {
  protected:
+  LostStore() { has_hasty_operator = true; }
+
   /// The heap's two servers fall silent, and the control plane starts afresh among new ones.
   HeapId rebuild_among_strangers() {
     start(2);
@@ -77,7 +78,7 @@ TEST_F(LostStore, ANewPoolNeedsOneInitThoughItsServersComeLateAndItsLeaderRestar
 
 TEST_F(LostStore, AnInitGivesUpNoServerThatIsAwaited) {
   rebuild_among_strangers();
-  EXPECT_EQ(call("pool.init", {}).verdict, Verdict::kRetry);
+  EXPECT_EQ(call("pool.init", {}).verdict, Verdict::kInvalid);
   EXPECT_EQ(insist(OpenHeap{.name = "a", .token = 9}).verdict, Verdict::kRetry);
 }
 
@@ -133,19 +134,16 @@ TEST_F(DeadWitnesses, AnOldEtcdWaitsForTheServersThatTheLeaderHasNoted) {
 
 TEST_F(DeadWitnesses, AnOldEtcdWaitsForAnOperatorIfTheLeaderHasNoNote) {
   noted_servers.clear();
-  expect_to_wait_for("farheap pool init");
+  expect_to_wait_for("farheap pool recover");
   expect_the_latest_heap();
 }
 
-// Expected to fail: journal/operators-word.md.
-TEST_F(DeadWitnesses, KnownBugAnOldEtcdOpensTheOldHeapIfTheNoteIsAsOld) {
+TEST_F(DeadWitnesses, AnOldEtcdWaitsForAnOperatorIfTheNoteIsAsOld) {
   const protocol::Roll old = server(1).rolls.held().value();
   noted_servers[0] = old.servers;
   noted_numbers[0] = old.number;
-  restart_coordinator(0);
-  run_for(15s);
-  const Verdict verdict = insist(OpenHeap{.name = "a", .take_over = true, .token = 9}).verdict;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::kOk), "verdict");
+  expect_to_wait_for("half of the servers that could vouch for etcd are gone");
+  expect_the_latest_heap();
 }
 
 TEST_F(LostStore, IsANewPoolOnceTheOldServersHaveRestartedOrBeenForgotten) {
@@ -211,20 +209,33 @@ class MissedRemoval : public LostStore {
     return record(heap).removed && server(1).used_bytes(sizes) == 0;
   }
 
+  /// With its removal lost, it takes an operator to free the heap's room.
+  void expect_to_stay_out() {
+    run_for(5s);
+    server(1).state = ModelServer::State::kRunning;
+    run_for(5s);
+    EXPECT_EQ(status().standstill, "");
+    EXPECT_EQ(status().heaps, 0U);
+    EXPECT_THAT(insist(OpenHeap{.name = "a", .token = 9}).message,
+                ::testing::HasSubstr("heap remove"));
+    EXPECT_EQ(insist_on("heap.remove", {{"heap", "a"}}).verdict, Verdict::kOk);
+    EXPECT_TRUE(stays_removed());
+  }
+
   HeapId heap = 0;
 };
 
-TEST_F(MissedRemoval, IsStoredAgainByTheLeader) {
+TEST_F(MissedRemoval, StandsThoughEtcdIsLostUnderTheLeader) {
   store = {};
   run_for(5s);
   restart_coordinator(0);
-  EXPECT_TRUE(stays_removed());
+  expect_to_stay_out();
 }
 
 TEST_F(MissedRemoval, StandsThoughTheLeaderIsLostWithEtcd) {
   store = {};
   restart_coordinator(0);
-  EXPECT_TRUE(stays_removed());
+  expect_to_stay_out();
 }
 
 TEST_F(MissedRemoval, StandsThoughTheSleeperIsHeardFirst) {
@@ -234,17 +245,12 @@ TEST_F(MissedRemoval, StandsThoughTheSleeperIsHeardFirst) {
   nodes[0].cut_off = {4, 5};
   run_for(2s);
   nodes[0].cut_off.clear();
-  EXPECT_TRUE(stays_removed());
+  expect_to_stay_out();
 }
 
-TEST_F(MissedRemoval, LeavesTheRollOnceTheSleeperHasHeardOfIt) {
-  const auto strays = [&] {
-    return server(4).rolls.held()->attached(protocol::Roll::kStrayCopies);
-  };
-  EXPECT_NE(strays(), "");
-  ASSERT_TRUE(stays_removed());
-  open("b");
-  EXPECT_EQ(strays(), "");
+TEST_F(MissedRemoval, NeedsNoOperatorWhileEtcdHasIt) {
+  restart_coordinator(0);
+  EXPECT_TRUE(stays_removed());
 }
 
 TEST_F(LostStore, ARemovalStandsUnderAStandbyThatNeverHeardTheSleeper) {
@@ -264,6 +270,9 @@ TEST_F(LostStore, ARemovalStandsUnderAStandbyThatNeverHeardTheSleeper) {
   run_for(5s);
   server(1).state = ModelServer::State::kRunning;
   run_for(5s);
+  EXPECT_EQ(status().heaps, 0U);
+  EXPECT_EQ(insist(OpenHeap{.name = "a", .token = 9}).verdict, Verdict::kRetry);
+  EXPECT_EQ(insist_on("heap.remove", {{"heap", "a"}}).verdict, Verdict::kOk);
   EXPECT_TRUE(record(heap).removed);
   EXPECT_EQ(server(1).used_bytes(sizes), 0);
 }
@@ -390,8 +399,8 @@ TEST(ServerMemoTest, IsNotReplacedByAnotherPoolsAndFollowsACoordinatorThatMoves)
   memo_at(":7401").save(second);
   EXPECT_EQ(memo_at(":7400").load(), first);
   EXPECT_EQ(memo_at(":7401").load(), second);
-  EXPECT_TRUE(
-      std::ranges::is_permutation(memo_at(":7402").load(), ServerList{first[0], second[0]}));
+  EXPECT_TRUE(std::ranges::is_permutation(memo_at(":7402").load().value(),
+                                          ServerList{first[0], second[0]}));
   std::filesystem::remove_all(folder);
 }
 
@@ -402,10 +411,12 @@ TEST(ServerMemoTest, KeepsOneListForEachPoolAndRefusesADamagedOne) {
   const ServerList servers{{1, "10.0.0.1:7500"}, {UINT64_MAX, "[::1]:7500"}};
   EXPECT_THROW(memo.save(servers), Error);
   std::filesystem::create_directory(folder);
+  EXPECT_EQ(memo.load(), std::nullopt);
+  memo.save({});
   EXPECT_EQ(memo.load(), ServerList{});
   memo.save(servers);
   EXPECT_EQ(memo.load(), servers);
-  EXPECT_EQ(ServerMemo(folder, secret, "/another/", ":7400").load(), ServerList{});
+  EXPECT_EQ(ServerMemo(folder, secret, "/another/", ":7400").load(), std::nullopt);
   std::ofstream(std::filesystem::directory_iterator(folder)->path()) << "not a list\n";
   EXPECT_THROW(memo.load(), InvalidArgument);
   std::filesystem::remove_all(folder);

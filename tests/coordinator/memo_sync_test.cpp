@@ -38,7 +38,7 @@ TEST_F(SavedMemo, HasItsFolderSyncedOnceItHasItsName) {
   protocol::PoolId synced_pool = 0;
   before_fsync = [&](int descriptor) {
     if (!equivalent(folder.path(), "/proc/self/fd/" + std::to_string(descriptor))) return;
-    synced_servers = memo.load();
+    synced_servers = memo.load().value_or(ServerList{});
     synced_pool = memo.load_pool();
   };
   memo.save(servers);

@@ -40,8 +40,9 @@ void ModelPool::restart_coordinator(std::size_t index) {
   Node& node = nodes.at(index) = {.index = index};
   node.machine = std::make_unique<Coordinator>(policy, "c" + std::to_string(index), ++seed_, now,
                                                homes[index]);
-  if (!noted_servers[index].empty()) node.machine->recall_pool(noted_pools[index]);
-  node.machine->recall_servers(noted_servers[index], noted_numbers[index]);
+  if (noted_servers.contains(index)) node.machine->recall_pool(noted_pools[index]);
+  if (noted_servers.contains(index))
+    node.machine->recall_servers(noted_servers[index], noted_numbers[index]);
 }
 
 void ModelPool::run_for(Duration duration, const std::function<void()>& each_tick) {
@@ -83,6 +84,11 @@ void ModelPool::settle(Node& node) {
     if (actions.pool_to_note) noted_pools[node.index] = *actions.pool_to_note;
     if (actions.awaits_init && std::exchange(is_first_start, false)) node.machine->init_pool();
     busy = !actions.joins.empty();
+    if (has_hasty_operator && actions.doubt == Doubt::kBehind) {
+      node.machine->link_opened(kHastyOperator, "");
+      node.machine->receive(kHastyOperator, OperatorCall{"pool.recover", "{}"}, now);
+      busy = true;
+    }
     for (const auto& [link, joined] : actions.joins)
       node.machine->server_dialled(joined, true, now);
     for (const ServerAddress& probed : actions.probes) {
@@ -181,6 +187,22 @@ HeapId ModelPool::open(const std::string& name, std::uint64_t bytes_in_each_shar
   const HeapId heap = insist(OpenHeap{.name = name, .token = ++seed_}).record.value().heap;
   if (bytes_in_each_shard > 0) sizes[heap] = bytes_in_each_shard;
   return heap;
+}
+
+OperatorReply ModelPool::insist_on(const std::string& command, const nlohmann::json& arguments) {
+  for (const Instant end = now + 10s;; run_for(kTickInterval)) {
+    ask(OperatorCall{command, arguments.dump()}, kOperator);
+    while (inboxes[kOperator].empty() && now < end) run_for(kTickInterval);
+    OperatorReply reply = std::get<OperatorReply>(inboxes[kOperator].at(0));
+    if (reply.verdict != Verdict::kRetry || now >= end) return reply;
+  }
+}
+
+OperatorReply ModelPool::recover(bool force) {
+  run_for(kTickInterval);
+  insist_on("pool.survey", nlohmann::json::object());
+  EXPECT_NE(status().standstill, "") << "the pool has not waited for an operator";
+  return insist_on("pool.recover", {{"force", force}});
 }
 
 OperatorReply ModelPool::call(const std::string& command, const nlohmann::json& arguments) {

@@ -52,6 +52,10 @@ class ModelPool : public ::testing::Test {
   protocol::HeapReply insist(const protocol::ControlMessage& request, LinkId link = kClient);
   HeapId open(const std::string& name, std::uint64_t bytes_in_each_shard = 0);
   protocol::OperatorReply call(const std::string& command, const nlohmann::json& arguments);
+  /// Calls again while the answer is `kRetry`, for up to ten seconds.
+  protocol::OperatorReply insist_on(const std::string& command, const nlohmann::json& arguments);
+  /// As `farheap pool recover` does. It is a failure if the pool was not waiting.
+  protocol::OperatorReply recover(bool force = false);
 
   /// As the store has it.
   HeapRecord record(HeapId heap) const;
@@ -70,6 +74,7 @@ class ModelPool : public ::testing::Test {
   static constexpr LinkId kThird = kClient + 2;
   static constexpr LinkId kStranger = kClient + 3;
   static constexpr LinkId kOperator = kClient + 4;
+  static constexpr LinkId kHastyOperator = kClient + 5;
 
   Policy policy;
   Instant now = Instant{} + 1h;
@@ -80,6 +85,8 @@ class ModelPool : public ::testing::Test {
   bool lose_store_replies = false;
   std::size_t most_entries_in_a_reply = SIZE_MAX;  // A larger one is lost.
   bool is_first_start = true;  // Until a leader has asked for `pool init`, which it then gets.
+  /// Runs `pool recover` whenever etcd is behind, whoever is missing, but never with `--force`.
+  bool has_hasty_operator = false;
   std::deque<ModelServer> servers;
   std::deque<Node> nodes;
   std::map<std::size_t, ServerList> noted_servers;  // On each coordinator's disk.

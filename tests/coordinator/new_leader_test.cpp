@@ -9,6 +9,7 @@ namespace {
 using NewLeader = ModelPool;
 
 TEST_F(NewLeader, ListsNothingFromAnEtcdThatItHasNotChecked) {
+  has_hasty_operator = true;
   start(3);
   open("orders", kMiB);
   for (ModelServer& model : servers) model.state = ModelServer::State::kPaused;
@@ -78,6 +79,7 @@ TEST_F(ForgottenBeforeANewLeader, StaysForgotten) {
 }
 
 TEST_F(ForgottenBeforeANewLeader, IsNotOnceItHasReturnedThoughEtcdGoesBack) {
+  has_hasty_operator = true;
   run_for(1s);
   const testing::MemoryStore backup = store;
   server(pair[0]).state = ModelServer::State::kRunning;

@@ -1,5 +1,5 @@
 // A disk that comes back old may hold a heap whose removal the catalog no longer remembers.
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include "coordinator/model_pool.hpp"
 
@@ -9,6 +9,7 @@ namespace {
 class OldRemoval : public ModelPool {
  protected:
   void SetUp() override {
+    has_hasty_operator = true;
     start(4);
     open("other");
   }
@@ -50,6 +51,26 @@ class OldRemoval : public ModelPool {
 
   Verdict look_up() { return insist(protocol::FindHeap{.name = "a"}).verdict; }
 
+  void expect_to_stay_out() {
+    EXPECT_EQ(status().disputed_heaps, 1U);
+    EXPECT_EQ(look_up(), Verdict::kRetry);
+    EXPECT_EQ(insist(protocol::OpenHeap{.name = "a", .token = 9}).verdict, Verdict::kRetry);
+    EXPECT_THAT(insist_on("heap.adopt", {{"heap", "a"}}).body, ::testing::HasSubstr("dropped it"));
+    EXPECT_FALSE(server(1).records.at(heap).removed);
+    EXPECT_EQ(insist_on("heap.remove", {{"heap", "a"}}).verdict, Verdict::kOk);
+    EXPECT_EQ(look_up(), Verdict::kNotFound);
+    EXPECT_TRUE(server(1).records.at(heap).removed);
+  }
+
+  /// For a heap that has not been removed.
+  void expect_to_be_adopted() {
+    EXPECT_EQ(look_up(), Verdict::kRetry);
+    const protocol::OperatorReply reply = insist_on("heap.adopt", {{"heap", "a"}});
+    EXPECT_EQ(reply.verdict, Verdict::kOk) << reply.body;
+    EXPECT_EQ(look_up(), Verdict::kOk);
+    EXPECT_FALSE(record(heap).removed);
+  }
+
   HeapId heap = 0;
   ModelServer image;
 };
@@ -58,8 +79,7 @@ TEST_F(OldRemoval, StandsWhenAnOldDiskReturns) {
   remove_long_ago();
   bring_back_the_image();
   run_for(2s);
-  EXPECT_EQ(look_up(), Verdict::kNotFound);
-  EXPECT_TRUE(server(1).records.at(heap).removed);
+  expect_to_stay_out();
 }
 
 TEST_F(OldRemoval, StandsWhenAnOldDiskReturnsAsTheLeaderStarts) {
@@ -70,8 +90,7 @@ TEST_F(OldRemoval, StandsWhenAnOldDiskReturnsAsTheLeaderStarts) {
   run_for(500ms);
   nodes[0].cut_off.clear();
   run_for(2s);
-  EXPECT_EQ(look_up(), Verdict::kNotFound);
-  EXPECT_TRUE(server(1).records.at(heap).removed);
+  expect_to_stay_out();
 }
 
 TEST_F(OldRemoval, IsNotAssumedOfAHeapThatEtcdHasLost) {
@@ -107,7 +126,7 @@ TEST_F(OldRemoval, IsNotAssumedOfAHeapOnForgottenServersUnderAnyLaterLeader) {
   run_for(5s);
   for (const ServerId id : {1, 2}) server(id).state = ModelServer::State::kRunning;
   run_for(5s);
-  EXPECT_FALSE(record(heap).removed);
+  expect_to_be_adopted();
 }
 
 TEST_F(OldRemoval, IsNotAssumedOfAHeapWhoseServersTheLeaderHasNeverHeardOf) {
@@ -122,19 +141,57 @@ TEST_F(OldRemoval, IsNotAssumedOfAHeapWhoseServersTheLeaderHasNeverHeardOf) {
   run_for(1s);
   server(second).state = ModelServer::State::kRunning;
   run_for(2s);
-  EXPECT_EQ(look_up(), Verdict::kOk);
+  expect_to_be_adopted();
 }
 
-// Expected to fail: journal/bugs/old-disk-brings-back-a-removed-heap.md.
-TEST_F(OldRemoval, KnownBugIsUndoneByAnOldDiskOnceEtcdHasBeenRebuilt) {
+TEST_F(OldRemoval, StandsWhenAnOldDiskReturnsOnceEtcdHasBeenRebuilt) {
   remove_long_ago();
   store = {};
   restart_coordinator(0);
   run_for(2s);
   bring_back_the_image();
   run_for(2s);
-  const Verdict verdict = look_up();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, Verdict::kNotFound), "verdict");
+  expect_to_stay_out();
+}
+
+TEST_F(OldRemoval, StandsWhenAnOldDiskReturnsAsEtcdIsRebuilt) {
+  remove_long_ago();
+  store = {};
+  bring_back_the_image();
+  restart_coordinator(0);
+  run_for(2s);
+  expect_to_stay_out();
+}
+
+TEST_F(OldRemoval, StandsThoughEveryHolderSleptThroughItJustBeforeEtcdWasLost) {
+  heap = open("a", kMiB);
+  run_for(1s);
+  for (ModelServer& model : servers) model.gets_records = false;
+  ASSERT_EQ(ask(protocol::CloseHeap{.owner = owner(heap), .destroy = true}).verdict, Verdict::kOk);
+  store = {};
+  restart_coordinator(0);
+  for (ModelServer& model : servers) model.gets_records = true;
+  run_for(2s);
+  EXPECT_EQ(status().heaps, 1U);
+  EXPECT_EQ(status().disputed_heaps, 1U);
+  EXPECT_EQ(look_up(), Verdict::kRetry);
+}
+
+TEST_F(OldRemoval, LeavesALivingNamesakeAlone) {
+  remove_long_ago();
+  bring_back_the_image();
+  server(1).state = ModelServer::State::kPaused;
+  run_for(5s);
+  const HeapId namesake = open("a");
+  server(1).state = ModelServer::State::kRunning;
+  run_for(2s);
+  EXPECT_THAT(insist_on("heap.list", {{"tenant", ""}}).body, ::testing::HasSubstr(hex_id(heap)));
+  EXPECT_EQ(
+      insist(protocol::OpenHeap{.name = "a", .take_over = true, .token = 9}).record.value().heap,
+      namesake);
+  EXPECT_EQ(insist_on("heap.adopt", {{"heap", hex_id(heap)}}).verdict, Verdict::kInUse);
+  EXPECT_EQ(insist_on("heap.remove", {{"heap", hex_id(heap)}}).verdict, Verdict::kOk);
+  EXPECT_FALSE(record(namesake).removed);
 }
 
 }  // namespace

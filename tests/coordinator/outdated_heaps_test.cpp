@@ -9,13 +9,15 @@ namespace {
 
 class ForgottenWitnesses : public ModelPool {
  protected:
-  virtual bool keeps_note() const { return true; }
+  /// Changes the backup, or the coordinator's note, before that starts.
+  virtual void restore() { has_hasty_operator = true; }
 
   void SetUp() override {
     start(2);
     heap = open("a", kMiB);
     run_for(1s);
     const testing::MemoryStore backup = store;
+    old_note = {noted_servers[0], noted_numbers[0]};
     add_server();
     add_server();
     set_state({1, 2}, ModelServer::State::kPaused);
@@ -27,7 +29,7 @@ class ForgottenWitnesses : public ModelPool {
     set_state({3, 4}, ModelServer::State::kPaused);
     set_state({1, 2}, ModelServer::State::kRunning);
     store = backup;
-    if (!keeps_note()) noted_servers.clear();
+    restore();
     restart_coordinator(0);
     run_for(5s);
   }
@@ -46,6 +48,7 @@ class ForgottenWitnesses : public ModelPool {
   }
 
   HeapId heap = 0;
+  std::pair<ServerList, std::uint64_t> old_note;
   std::uint64_t token = 100;
 };
 
@@ -92,16 +95,78 @@ TEST_F(ForgottenWitnesses, AnOperatorCanLookTheHeapUpAndRemoveIt) {
 
 class ForgottenWitnessesAndNoNote : public ForgottenWitnesses {
  protected:
-  bool keeps_note() const override { return false; }
+  void restore() override {
+    store.restart();
+    noted_servers.clear();
+  }
 };
 
-// Expected to fail: journal/bugs/forgotten-servers-writes-vanish-after-etcd-goes-back.md.
-TEST_F(ForgottenWitnessesAndNoNote, KnownBugTheHeapOpensOnItsOlderCopies) {
+TEST_F(ForgottenWitnessesAndNoNote, WaitForAnOperatorUnderEveryLeader) {
+  for (int life = 0; life < 2; ++life) {
+    EXPECT_THAT(take_over().message, ::testing::HasSubstr("no note"));
+    restart_coordinator(0);
+    run_for(1s);
+  }
+  set_state({3, 4}, ModelServer::State::kRunning);
+  EXPECT_EQ(recover().verdict, Verdict::kOk);
+  EXPECT_EQ(take_over().record.value().owner_epoch, 3U);
+}
+
+class ForgottenWitnessesAndASnapshot : public ForgottenWitnesses {
+ protected:
+  void restore() override {
+    store.restart_log();
+    std::tie(noted_servers[0], noted_numbers[0]) = old_note;
+  }
+};
+
+TEST_F(ForgottenWitnessesAndASnapshot, WaitForAnOperatorUnderEveryLeader) {
+  for (int life = 0; life < 2; ++life) {
+    EXPECT_THAT(take_over().message, ::testing::HasSubstr("restored from a snapshot"));
+    restart_coordinator(0);
+    run_for(1s);
+  }
+  set_state({3, 4}, ModelServer::State::kRunning);
+  EXPECT_EQ(recover().verdict, Verdict::kOk);
+  EXPECT_EQ(take_over().record.value().owner_epoch, 3U);
+}
+
+class ForgottenWitnessesAndOldFiles : public ForgottenWitnesses {
+ protected:
+  void restore() override {
+    store.restart();
+    std::tie(noted_servers[0], noted_numbers[0]) = old_note;
+  }
+};
+
+// Expected to fail: journal/recovery-command.md.
+TEST_F(ForgottenWitnessesAndOldFiles, KnownBugTheHeapOpensOnItsOlderCopies) {
   const Verdict verdict = take_over().verdict;
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::kOk), "verdict");
 }
 
-using LateServer = ModelPool;
+TEST_F(ForgottenWitnessesAndOldFiles, TheHeapStopsOpeningOnceItsOtherHistoryIsHeard) {
+  ASSERT_EQ(take_over().verdict, Verdict::kOk);
+  for (int life = 0; life < 3; ++life) {
+    restart_coordinator(0);
+    run_for(1s);
+  }
+  set_state({3, 4}, ModelServer::State::kRunning);
+  run_for(2s);
+  EXPECT_THAT(take_over().message, ::testing::HasSubstr("two histories"));
+  EXPECT_THAT(insist_on("heap.adopt", {{"heap", "a"}}).body, ::testing::HasSubstr("server-4 has"));
+  // The later history has only what was written since, and counts on the first servers' copies.
+  EXPECT_THAT(insist_on("heap.adopt", {{"heap", "a"}, {"server", "server-3"}}).body,
+              ::testing::HasSubstr("holds another history"));
+  ASSERT_EQ(insist_on("heap.adopt", {{"heap", "a"}, {"server", "server-1"}}).verdict, Verdict::kOk);
+  EXPECT_EQ(server(3).records.at(heap).owner_epoch, record(heap).owner_epoch);
+  EXPECT_EQ(take_over().verdict, Verdict::kOk);
+}
+
+class LateServer : public ModelPool {
+ protected:
+  LateServer() { has_hasty_operator = true; }
+};
 
 TEST_F(LateServer, DoesNotGiveItsOldRecordToAnEmptyEtcdOnceTheOthersHaveDied) {
   start(3);

@@ -395,6 +395,7 @@ TEST_F(StalledTakeover, KnownBugFencesTheOwnerIfMostWitnessesEndWithTheLeader) {
   give_up_and_lose_the_leader();
   for (const ServerId id : {2, 3}) restart(id);
   run_for(5s);
+  recover();
   const Verdict verdict = insist(Watch{.owner = first}).verdict;
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::kFenced), "verdict");
 }

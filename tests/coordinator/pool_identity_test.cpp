@@ -1,7 +1,6 @@
 // A coordinator uses nothing of another pool's: no server, roll or etcd.
 #include <gmock/gmock.h>
 
-#include <gtest/gtest-spi.h>
 #include "coordinator/model_pool.hpp"
 
 namespace farheap::coordinator {
@@ -99,6 +98,7 @@ TEST_P(TwoPoolsOfAnyHome, OneServerOfTheOtherStopsNothing) {
 }
 
 TEST_P(TwoPoolsOfAnyHome, AnEmptyEtcdGetsThePoolInTheNote) {
+  has_hasty_operator = true;
   store = {};
   restart_with_the_strangers_first();
   expect_only_our_heap();
@@ -126,6 +126,7 @@ TEST_P(TwoPoolsOfAnyHome, DisksFromBeforePoolsHadIdentitiesAreToldApart) {
 }
 
 TEST_F(TwoPools, AnEmptyEtcdWithNoNoteTakesOnlyAPoolOfItsSecret) {
+  has_hasty_operator = true;
   start_both({2, "/own/"});
   store = {};
   noted_servers.clear();
@@ -180,10 +181,12 @@ TEST_F(TwoPools, AStandbyWithAnEtcdOfItsOwnGivesWayWhileTheLeaderLives) {
   nodes[0].paused = true;
   run_for(1min);
   EXPECT_TRUE(nodes[1].machine->status(now).leading);
+  EXPECT_EQ(recover().verdict, Verdict::kOk);
   expect_only_our_heap();
 }
 
 TEST_F(TwoPools, EtcdAndTheServersKeepTheirPoolUnderANewSecret) {
+  has_hasty_operator = true;
   start_both({2, "/other/"});
   homes[0].secret = 3;
   // The second start has only the servers, which must have learnt of the secret.
@@ -276,6 +279,7 @@ TEST_P(EtcdOfAnOlderPool, IsNotTakenForABackup) {
 }
 
 TEST_F(TwoPools, ABackupFromBeforePoolsHadIdentitiesServesThoughEveryServerHasRestarted) {
+  has_hasty_operator = true;
   start(3);
   heap = open("ours", kMiB);
   run_for(1s);
@@ -302,6 +306,7 @@ class TwoPoolsWithNoIdentity : public TwoPools {
 };
 
 TEST_F(TwoPoolsWithNoIdentity, AnEmptyEtcdThatHearsBothCallsNoHeapAbsent) {
+  has_hasty_operator = true;
   restart_with_the_strangers_first();
   for (const protocol::HeapReply& reply :
        {insist(protocol::FindHeap{.name = "ours"}),
@@ -318,14 +323,15 @@ TEST_F(TwoPoolsWithNoIdentity, AnEmptyEtcdThatHearsBothCallsNoHeapAbsent) {
   expect_only_our_heap();
 }
 
-// Expected to fail: journal/bugs/etcd-of-an-older-pool-passes-for-a-backup.md.
-TEST_F(TwoPoolsWithNoIdentity, KnownBugAnEmptyEtcdThatHearsOnlyTheOtherTakesThat) {
+TEST_F(TwoPoolsWithNoIdentity, AnEmptyEtcdThatHearsOnlyTheOtherTakesNothingOfIt) {
   set_running({4, 5, 6}, false);
   set_running({1, 2, 3}, true);
   restart_coordinator(0);
   run_for(5s);
-  const Verdict verdict = insist(protocol::FindHeap{.name = "ours"}).verdict;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::kNotFound), "verdict");
+  EXPECT_EQ(insist(protocol::FindHeap{.name = "ours"}).verdict, Verdict::kRetry);
+  EXPECT_THAT(insist_on("pool.survey", {{"force", false}}).body, ::testing::HasSubstr("server-1"));
+  EXPECT_TRUE(store.entries.empty());
+  EXPECT_TRUE(noted_servers.empty());
 }
 
 }  // namespace

@@ -71,6 +71,7 @@ TEST_F(Store, ANewLeaderLoadsEveryPage) {
 }
 
 TEST_F(Store, AnEmptyStoreIsRebuiltFromTheServers) {
+  has_hasty_operator = true;
   start(4);
   const HeapId heap = open("a", kMiB);
   const HeapRecord before = record(heap);
@@ -83,6 +84,7 @@ TEST_F(Store, AnEmptyStoreIsRebuiltFromTheServers) {
 }
 
 TEST_F(Store, AnOldStoreNeitherUndoesARepairNorRevivesAHeap) {
+  has_hasty_operator = true;
   policy.rebalance = false;
   start(5);
   const HeapId heap = open("a", kMiB);
@@ -110,7 +112,7 @@ TEST_F(Store, ChangesWaitUntilTheServersHaveVouchedForTheRecord) {
   EXPECT_EQ(open("a"), heap);
 }
 
-TEST_F(Store, AForkedHistoryYieldsToTheServersAndFencesBothOwners) {
+TEST_F(Store, AForkedHistoryWaitsForAnOperatorWhoseChoiceFencesBothOwners) {
   start(3);
   const HeapId heap = open("a");
   HeapRecord fork = record(heap);
@@ -123,6 +125,10 @@ TEST_F(Store, AForkedHistoryYieldsToTheServersAndFencesBothOwners) {
   store.entries["heap1/" + hex_id(heap)] = encode(fork);
   restart_coordinator(0);
   run_for(1s);
+  EXPECT_EQ(record(heap), fork);
+  EXPECT_EQ(insist(OpenHeap{.name = "a", .take_over = true, .token = 78}).verdict, Verdict::kRetry);
+  EXPECT_EQ(insist_on("heap.adopt", {{"heap", "a"}}).verdict, Verdict::kInvalid);
+  ASSERT_EQ(insist_on("heap.adopt", {{"heap", "a"}, {"server", "server-1"}}).verdict, Verdict::kOk);
   const HeapRecord joined = record(heap);
   EXPECT_EQ(joined.owner_epoch, 3U);
   for (std::size_t i = 0; i < real.shards.size(); ++i) {

@@ -38,16 +38,19 @@ TEST_F(Witness, ANewLeaderNeedsMoreThanHalfOrAnOperator) {
   open("a");
   pause({1, 2});
   elect_anew();
-  EXPECT_THAT(open_another().message, HasSubstr("farheap server forget"));
-  for (const char* name : {"server-1", "server-2"}) call("server.forget", {{"server", name}});
+  EXPECT_THAT(open_another().message, HasSubstr("farheap pool recover --force"));
+  EXPECT_THAT(recover().body, HasSubstr("server-2"));
+  EXPECT_EQ(open_another().verdict, Verdict::kRetry);
+  EXPECT_EQ(recover(/*force=*/true).verdict, Verdict::kOk);
   EXPECT_EQ(open_another().verdict, Verdict::kOk);
 }
 
-TEST_F(Witness, ANewLeaderDoesNotWaitForTheDead) {
+TEST_F(Witness, ARecoveryDoesNotWaitForTheDead) {
   start(4);
   const HeapId heap = open("a");
   for (const ServerId id : {1, 2, 3, 4}) restart(id);
   elect_anew();
+  EXPECT_EQ(recover().verdict, Verdict::kOk);
   EXPECT_EQ(open_another().verdict, Verdict::kOk);
   EXPECT_TRUE(record(heap).shards[0].lost);
 }

@@ -26,6 +26,7 @@ class ControlPlane : public FaultTest {
     table().write(kFirstHalf, 3);
     heap().flush();
 
+    pool().recover();
     wait_until_whole();
     open({.create = false});
     lose_server(1, kKeys);

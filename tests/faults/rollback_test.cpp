@@ -52,7 +52,10 @@ class Rollback : public FaultTest {
     stage().restart(kCoordinator);
   }
 
+  /// Even once an operator has tried to recover the pool.
   void expect_open_to_wait_for(std::size_t index) {
+    EXPECT_THAT([&] { pool().recover(); },
+                ::testing::ThrowsMessage<InvalidArgument>(HasSubstr(address(index))));
     EXPECT_THAT([] { open_heap({.timeout = kShortDeadline}); },
                 ::testing::ThrowsMessage<Unavailable>(
                     ::testing::AllOf(HasSubstr("etcd has gone back"), HasSubstr(address(index)))));
@@ -81,6 +84,8 @@ TEST_F(Rollback, ToAnOldBackupServesNoStaleCopy) {
   expect_open_to_wait_for(2);
 
   stage().heal();
+  wait_for_servers(6);
+  pool().recover();
   open({.create = false});
   EXPECT_EQ(table().tally(kKeys), all(kKeys, 2));
 }
@@ -97,6 +102,8 @@ TEST_F(Rollback, ToNothingMakesNoSecondHeapEvenUnderTheNextLeader) {
 
   // One holder is enough.
   stage().resume(server(1));
+  wait_for_servers(3);
+  pool().recover();
   open();
   EXPECT_EQ(table().tally(kKeys), all(kKeys, 1));
   EXPECT_EQ(pool().status().heaps, 1U);
@@ -110,6 +117,8 @@ TEST_F(Rollback, ToNothingMakesNoSecondHeapThoughOnlyNewServersAnswer) {
   wait_for_servers(2);
   expect_open_to_wait_for(0);
   stage().heal();
+  wait_for_servers(4);
+  pool().recover();
   open();
   EXPECT_EQ(table().tally(kKeys), all(kKeys, 1));
 }
@@ -124,6 +133,7 @@ TEST_F(Rollback, WaitsForDeadServersUntilEachIsForgotten) {
   forget(0);
   expect_open_to_wait_for(1);
   forget(1);
+  pool().recover();
   open();
   EXPECT_EQ(table().tally(kKeys), all(kKeys, kAbsent));
 }

@@ -157,6 +157,7 @@ bool Simulation::give_up_lost_disks() {
       const auto has_it = [&](const auto& entry) { return entry.second.id == id; };
       if (find_server(id) == nullptr && std::ranges::none_of(drives_, has_it)) forget(id);
     }
+    adopt_disputed_heap();
     if (needs_operator) accept_loss();
     world.run_for(500ms);
   }

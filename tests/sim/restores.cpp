@@ -1,4 +1,4 @@
-// The part of Simulation that takes etcd back, and says when that is within the promises.
+// The part of Simulation that takes etcd back, and plays the operator whom a leader then asks.
 #include <algorithm>
 
 #include "coordinator/state/witnesses.hpp"
@@ -9,10 +9,11 @@ namespace farheap::sim {
 using coordinator::ServerList;
 using coordinator::Stamp;
 using protocol::HeapRecord;
-using protocol::Roll;
 
 void Simulation::restore_etcd(const testing::MemoryStore& backup) {
   etcd = backup;
+  if (backup.raft.index % 3 == 0) etcd.restart_log();
+  if (backup.raft.index % 3 == 1) etcd.restart();
   restored_ = true;
   const protocol::HeapId heap = std::exchange(record_, {}).heap;
   const auto consider = [&](const std::optional<HeapRecord>& record) {
@@ -39,46 +40,97 @@ bool Simulation::etcd_is_behind() const {
               etcd.entries, [&](const auto& entry) { return entry.second == newest; }));
 }
 
-bool Simulation::can_restore(const testing::MemoryStore& backup) const {
-  // A server that is stopping may lose its memory at any moment, which no restraint could time.
-  if (std::ranges::any_of(servers, [](const auto& one) { return one && one->stopping(); }))
-    return false;
+bool Simulation::can_restore() const {
   const auto is_off = [this](const auto& entry) { return !servers[entry.first]; };
-  if (has_spoiled_disk() || std::ranges::any_of(drives_, is_off)) return false;
-  // A leader may take any of these for the newest, and then asks its witnesses.
-  std::vector<Roll> rolls{Stamp::in(backup.claim).roll()};
-  for (const auto& server : servers) rolls.push_back(server ? server->roll() : Roll{});
-  // Two servers that know nothing, over an etcd that knows nothing, are a new pool.
-  const auto blank = [](const Roll& roll) { return roll.number == 0; };
-  if (record_.heap != 0 && blank(rolls.front()) && std::ranges::count_if(rolls, blank) > 2) {
-    return false;
+  return !has_spoiled_disk() && std::ranges::none_of(drives_, is_off);
+}
+
+void Simulation::restart_etcd() {
+  etcd.restart();
+  for (const auto& [index, note] : notes_) has_restarted_etcd_unnoted_ |= !note.servers;
+}
+
+void Simulation::empty_state_dir(std::size_t coordinator) {
+  notes_[coordinator] = {};
+  has_restarted_etcd_unnoted_ |= etcd.raft.term != testing::MemoryStore().raft.term;
+}
+
+bool Simulation::hears_every_server_left(std::size_t coordinator) const {
+  const std::vector<coordinator::ServerStatus> heard = coordinators[coordinator]->status().servers;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    if (!servers[index] && !drives_.contains(index)) continue;
+    const auto is_it = [&](const coordinator::ServerStatus& one) {
+      return servers[index] && one.id == coordinator::hex_id(servers[index]->id()) &&
+             (one.state == "up" || one.state == "starting");
+    };
+    if (std::ranges::none_of(heard, is_it)) return false;
   }
-  const auto half_dead = [&](const ServerList& group) {
-    const auto dead = [&](const auto& named) { return find_server(named.server) == nullptr; };
-    return !group.empty() && 2 * std::ranges::count_if(group, dead) >= std::ssize(group);
+  return true;
+}
+
+bool Simulation::allows_init(std::size_t coordinator) {
+  if (record_.heap != 0 && !restored_ && !has_lost_a_server() && forgotten_.empty())
+    world.violate("the pool needed `pool init`, though etcd and every server had kept their data");
+  if (restored_ && !hears_every_server_left(coordinator)) return false;
+  ++inits;
+  return true;
+}
+
+bool Simulation::has_cause_for(coordinator::Doubt doubt) const {
+  if (restored_) return true;
+  if (doubt == coordinator::Doubt::kNoNote) return has_restarted_etcd_unnoted_;
+  const auto is_half_gone = [&](const ServerList& group) {
+    const auto is_gone = [&](const protocol::ServerAddress& named) {
+      return !keeps_data(named.server) || forgotten_.contains(named.server);
+    };
+    return !group.empty() && 2 * std::ranges::count_if(group, is_gone) >= std::ssize(group);
   };
-  const std::uint64_t oldest = rolls.front().number;
-  return std::ranges::none_of(rolls, [&](const Roll& roll) {
-    const auto witnesses = coordinator::Witnesses::of(roll);
-    const auto knows_better = [&](const auto& named) {
-      const ServerNode* server = find_server(named.server);
-      return server != nullptr && server->roll().number > roll.number;
-    };
-    const auto misleads = [&](const ServerList& group) {
-      return half_dead(group) && std::ranges::none_of(group, knows_better);
-    };
-    const bool outdated = roll.number < std::max(newest_roll(), Stamp::in(etcd.claim).number);
-    return roll.number >= oldest && outdated &&
-           (misleads(witnesses.present) || misleads(witnesses.former));
-  });
+  const auto witnesses = coordinator::Witnesses::of(Stamp::in(etcd.claim).roll());
+  return doubt == coordinator::Doubt::kWitnessesGone &&
+         (is_half_gone(witnesses.present) || is_half_gone(witnesses.former));
+}
+
+void Simulation::answer_doubt(std::size_t coordinator, coordinator::Doubt doubt) {
+  // One that has been deposed is judging an older roll.
+  if (!etcd.claim.starts_with(coordinator_addresses_[coordinator] + ' ')) return;
+  if (!has_cause_for(doubt) && world.violations().empty())
+    world.violate(fmt::format("the pool waited without cause: {}", describe_doubt(doubt)));
+  has_doubted = true;
+  if (has_hasty_operator || hears_every_server_left(coordinator))
+    coordinators[coordinator]->call("pool.recover", "{}");
+}
+
+void Simulation::adopt_disputed_heap() {
+  const auto disputes = [](const auto& one) { return one && one->status().disputed_heaps > 0; };
+  for (int round = 0; round < 20 && std::ranges::any_of(coordinators, disputes); ++round) {
+    if (!restored_) return world.violate("a heap is disputed, though etcd never went back");
+    for (const auto& server : servers) {
+      const auto held = server ? server->record(record_.heap) : std::nullopt;
+      if (!held || held->epoch < record_.epoch) continue;
+      call("heap.adopt",
+           fmt::format(R"({{"id": "{:016x}", "server": "{}"}})", record_.heap, server->address()));
+    }
+    world.run_for(500ms);
+  }
 }
 
 bool Simulation::forget_the_dead() {
   const auto stuck = [&] {
-    return restored_ &&
+    return (restored_ || has_doubted) &&
            std::ranges::any_of(coordinators, [](const auto& one) { return one->stands_still(); });
   };
-  if (world.run_until([&] { return !stuck(); }, 5s)) return false;
+  const bool was_stuck = !world.run_until([&] { return !stuck(); }, 5s);
+  if (was_stuck) {
+    call("pool.recover", R"({"force": true})");
+    world.run_until(std::not_fn(stuck), 2s);
+  }
+  const auto is_held_back = [](const auto& one) {
+    return one->status().shards.unchecked + one->status().disputed_heaps > 0;
+  };
+  if (!was_stuck && !(restored_ && std::ranges::any_of(coordinators, is_held_back))) {
+    adopt_disputed_heap();
+    return false;
+  }
   std::size_t dead = 0;
   for (const protocol::ServerId id : servers_started_) {
     if (find_server(id) != nullptr) continue;
@@ -86,11 +138,9 @@ bool Simulation::forget_the_dead() {
     ++dead;
   }
   // Two of them may have saved more without the survivors. The audit then excuses nothing.
-  const auto holds_back_the_heap = [](const auto& one) {
-    return one->status().shards.unchecked > 0;
-  };
   world.run_for(1s);
-  if (dead >= 2 && std::ranges::any_of(coordinators, holds_back_the_heap)) accept_loss();
+  adopt_disputed_heap();
+  if (dead >= 2 && std::ranges::any_of(coordinators, is_held_back)) accept_loss();
   return true;
 }
 

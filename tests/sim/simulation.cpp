@@ -174,12 +174,10 @@ void Simulation::start_coordinator(std::size_t index) {
                                    .rebalance = shape_.rebalance};
   coordinators[index] = std::make_unique<CoordinatorNode>(
       network, coordinator_addresses_[index], policy,
-      [this](const coordinator::StoreRequest& request) { return apply(request); });
-  coordinators[index]->on_init = [this] {
-    ++inits;
-    if (record_.heap != 0 && !restored_ && !has_lost_a_server() && forgotten_.empty())
-      world.violate(
-          "the pool needed `pool init`, though etcd and every server had kept their data");
+      [this](const coordinator::StoreRequest& request) { return apply(request); }, notes_[index]);
+  coordinators[index]->on_init = [this, index] { return allows_init(index); };
+  coordinators[index]->on_doubt = [this, index](coordinator::Doubt doubt) {
+    answer_doubt(index, doubt);
   };
 }
 

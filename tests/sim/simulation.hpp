@@ -42,6 +42,7 @@ class Simulation {
     std::uint64_t last_roll = 0;  // When its server last ended.
   };
   std::map<std::size_t, Drive> drives_;  // They outlive the servers.
+  std::map<std::size_t, CoordinatorNode::Note> notes_;
 
  public:
   explicit Simulation(std::uint64_t seed) : world(seed) {}
@@ -82,9 +83,13 @@ class Simulation {
   /// it does both until copies pass, and returns true. Only a shard that has lost a copy may wait
   /// so.
   bool give_up_lost_disks();
+  /// By turns from a snapshot, from a copy of its files, and from an image of its running machine.
   void restore_etcd(const testing::MemoryStore& backup);
-  /// Whether enough servers are left to show that etcd had gone back to this.
-  bool can_restore(const testing::MemoryStore& backup) const;
+  /// Whether the checker could still tell the newest record, for which it must read every disk.
+  bool can_restore() const;
+  void restart_etcd();
+  /// For a coordinator's next start.
+  void empty_state_dir(std::size_t coordinator);
   /// If the leader is waiting for an operator after a restore, gives up every server that has died,
   /// and the newer records that it then fears they had. Returns whether it was.
   bool forget_the_dead();
@@ -118,6 +123,11 @@ class Simulation {
   testing::MemoryStore etcd;
   /// How often a leader has needed `pool init`.
   std::size_t inits = 0;
+  /// Whether one has waited for `pool recover`. It gets that once it hears every server that is
+  /// left, and it is a violation to wait without cause.
+  bool has_doubted = false;
+  /// It then gets that whoever is missing, but never with `--force`.
+  bool has_hasty_operator = false;
   /// How often a server has become a filling member again with the whole copy that it once had.
   std::size_t catch_ups = 0;
   std::vector<std::unique_ptr<CoordinatorNode>> coordinators;
@@ -135,6 +145,12 @@ class Simulation {
   };
 
   void call(const std::string& command, const std::string& arguments);
+  bool hears_every_server_left(std::size_t coordinator) const;
+  bool allows_init(std::size_t coordinator);
+  bool has_cause_for(coordinator::Doubt doubt) const;
+  void answer_doubt(std::size_t coordinator, coordinator::Doubt doubt);
+  /// It is a violation for a heap to be disputed unless etcd has been restored.
+  void adopt_disputed_heap();
   void watch_copies();
   void follow_loans();
   void check_limit();
@@ -174,6 +190,7 @@ class Simulation {
   ShardSet weakened_;
   bool has_accepted_loss_ = false;
   bool restored_ = false;
+  bool has_restarted_etcd_unnoted_ = false;  // While some coordinator had no note.
   bool journal_is_on_loan_ = false;
   std::uint64_t last_used_bytes_ = 0;
   std::size_t owners_started_ = 0;

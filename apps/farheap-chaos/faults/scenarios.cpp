@@ -144,6 +144,7 @@ void crash_loop(const Scene& scene) {
 // The pool has to rebuild its records from the servers, perhaps while something else is wrong.
 void etcd_forgets(const Scene& scene) {
   scene.chronicle.note("restart every etcd member empty");
+  scene.stage.note_loss_of_etcd();
   const std::vector<Node> members = scene.stage.shuffled(NodeKind::kEtcd, scene.dice);
   for (const Node member : members) scene.stage.kill(member);
   for (const Node member : members)
@@ -188,6 +189,7 @@ void etcd_goes_back(const Scene& scene) {
   for (const Node node : scene.stage.shuffled(NodeKind::kCoordinator, scene.dice))
     kill(scene, node);
   scene.chronicle.note("restore etcd, restart the coordinators, and wake the replaced servers");
+  scene.stage.note_loss_of_etcd();
   copy_etcd(scene, ".backup", "");
   for (const Node node : scene.stage.shuffled(NodeKind::kCoordinator, scene.dice))
     scene.stage.restart(node);

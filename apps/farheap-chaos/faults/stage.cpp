@@ -7,6 +7,7 @@
 #include <thread>
 #include <utility>
 
+#include "coordinator/state/doubt.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::chaos {
@@ -95,6 +96,22 @@ void Stage::heal() {
   while (!dead_.empty()) restart(*dead_.begin());
 }
 
+std::jthread Stage::attend_to_doubts() const {
+  const bool has_lost_memory = !has_disks() && !lost_servers_.empty();
+  if (!has_lost_etcd_ && !has_lost_memory) return {};
+  const char* cause = has_lost_etcd_ ? "" : describe_doubt(coordinator::Doubt::kWitnessesGone);
+  return std::jthread([&pool = pool_, cause](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
+      try {
+        if (pool.call("status", "{}", std::chrono::seconds(1)).find(cause) != std::string::npos)
+          pool.recover_if_all_are_heard();
+      } catch (const Unavailable&) {
+        // No coordinator leads yet.
+      }
+    }
+  });
+}
+
 std::vector<std::string> Stage::crashes() const {
   std::vector<std::string> found;
   for (const NodeKind kind : {NodeKind::kEtcd, NodeKind::kCoordinator, NodeKind::kServer}) {
@@ -123,6 +140,7 @@ void Stage::wait_until_whole(Duration timeout) {
     if (server.up) server_ids_[server.address] = server.id;
   }
   lost_servers_.clear();
+  has_lost_etcd_ = false;
 }
 
 }  // namespace farheap::chaos

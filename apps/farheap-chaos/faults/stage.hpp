@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "cluster/launch_plan.hpp"
@@ -55,6 +56,12 @@ class Stage {
   /// Until `wait_until_whole`. A pool that lacks the room refuses, which is no error.
   void start_draining(Node server);
 
+  /// Until `wait_until_whole`, the pool has cause to wait for `pool recover`.
+  void note_loss_of_etcd() { has_lost_etcd_ = true; }
+  /// Runs that command for as long as the thread lives, but only if the faults so far are a cause.
+  /// After any others, a pool that waits for it hangs.
+  std::jthread attend_to_doubts() const;
+
   /// Ends every fault.
   void heal();
   /// Describes each node that has ended by itself.
@@ -76,6 +83,7 @@ class Stage {
   /// With when each last ended, or was asked to.
   std::map<std::uint64_t, Instant> lost_servers_;
   std::uint64_t power_cuts_ = 0;
+  bool has_lost_etcd_ = false;
 };
 
 }  // namespace farheap::chaos

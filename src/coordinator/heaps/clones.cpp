@@ -65,7 +65,9 @@ HeapReply look_up(Pool& pool, const std::string& tenant, const protocol::FindHea
   if (Heap* heap = tenants_heap(pool, tenant, request.heap)) heaps.push_back(heap);
   // Sizes, too, are unknown until the servers have reported.
   if (heaps.empty() || request.clone_name) {
-    if (std::string doubt = reason_to_doubt_absence(pool); !doubt.empty())
+    if (std::string doubt = reason_to_doubt_absence(
+            pool, tenant, heaps.empty() ? request.name : *request.clone_name);
+        !doubt.empty())
       return {.verdict = Verdict::kRetry, .message = std::move(doubt)};
   }
   if (heaps.size() != 1) {

@@ -62,7 +62,7 @@ protocol::HeapReply name_unfinished_heap(Pool& pool, Heap& heap, const std::stri
     return {.verdict = Verdict::kInvalid, .message = "the heap is not being imported"};
   if (std::string doubt = reason_to_doubt(pool, heap); !doubt.empty())
     return {.verdict = Verdict::kRetry, .message = std::move(doubt)};
-  if (std::string doubt = reason_to_doubt_absence(pool); !doubt.empty())
+  if (std::string doubt = reason_to_doubt_absence(pool, heap.record.tenant, name); !doubt.empty())
     return {.verdict = Verdict::kRetry, .message = std::move(doubt)};
   if (std::ranges::any_of(heap.record.shards, &protocol::Shard::lost))
     return {.verdict = Verdict::kRetry, .message = "the new heap has lost every copy of a shard"};

@@ -69,7 +69,7 @@ HeapReply check_heap_count(Pool& pool, const std::string& tenant) {
 }
 
 HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::OpenHeap& request) {
-  if (std::string doubt = reason_to_doubt_absence(pool); !doubt.empty()) {
+  if (std::string doubt = reason_to_doubt_absence(pool, tenant, request.name); !doubt.empty()) {
     return refusal(Verdict::kRetry, std::move(doubt));
   }
   if (!request.create) {
@@ -208,6 +208,7 @@ void send_handover_notice(Pool& pool, const Heap& heap, LinkId asker) {
 
 std::string reason_to_doubt(Pool& pool, const Heap& heap) {
   if (!pool.standstill.empty()) return pool.standstill;
+  if (pool.disputed.contains(heap.id())) return DisputedHeaps::reason_for_fork(heap.id());
   if (pool.outdated.heaps().contains(heap.id())) return OutdatedHeaps::kReason;
   return pool.confirmed(heap) ? "" : "the heap's record is being checked against its servers";
 }
@@ -215,15 +216,19 @@ std::string reason_to_doubt(Pool& pool, const Heap& heap) {
 bool knows_every_name(Pool& pool) {
   std::erase_if(pool.unrecovered, [&](const auto& entry) {
     const Server* holder = pool.roster.find(entry.second);
-    return pool.catalog.find(entry.first) != nullptr || holder == nullptr || !holder->up() ||
-           holder->report_on(entry.first) == nullptr;
+    return pool.catalog.find(entry.first) != nullptr || pool.disputed.contains(entry.first) ||
+           holder == nullptr || !holder->up() || holder->report_on(entry.first) == nullptr;
   });
   // The newest heaps appear only in the servers' next heartbeats.
   return pool.has_heard_every_server() && pool.unrecovered.empty();
 }
 
-std::string reason_to_doubt_absence(Pool& pool) {
+std::string reason_to_doubt_absence(Pool& pool, const std::string& tenant,
+                                    const std::string& name) {
   if (!knows_every_name(pool)) return "etcd's list of heaps is being checked against the servers";
+  for (const HeapId heap : pool.disputed.named(tenant, name)) {
+    if (pool.catalog.named(tenant, name).empty()) return DisputedHeaps::reason_for_orphan(heap);
+  }
   const std::string* hider = pool.refused.hider_of_heaps();
   return hider != nullptr ? "a heap of that name may be on a refused server: " + *hider : "";
 }
@@ -342,7 +347,9 @@ HeapReply check_owner(Pool& pool, const std::string& tenant, const protocol::Own
 
 void close_heap(Pool& pool, LinkId link, Heap& heap, const protocol::CloseHeap& request) {
   // Closing edits the record, and an edit to an old one could outvote the newer.
-  std::string doubt = request.destroy ? reason_to_doubt(pool, heap) : pool.standstill;
+  std::string doubt = request.destroy || pool.disputed.contains(heap.id())
+                          ? reason_to_doubt(pool, heap)
+                          : pool.standstill;
   if (!doubt.empty()) {
     pool.actions.send(link, HeapReply{request.request, Verdict::kRetry, std::move(doubt)});
     return;

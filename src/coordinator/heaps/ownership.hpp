@@ -48,7 +48,7 @@ std::string reason_to_doubt(Pool& pool, const Heap& heap);
 /// False while a server may hold a heap that the catalog lacks.
 bool knows_every_name(Pool& pool);
 /// Why a name that the catalog lacks may not be called absent, or given to a heap, or empty.
-std::string reason_to_doubt_absence(Pool& pool);
+std::string reason_to_doubt_absence(Pool& pool, const std::string& tenant, const std::string& name);
 
 /// Whether a name is fit for a heap or a tenant: not empty, not too long, no control characters.
 bool valid_name(const std::string& name);

@@ -1,6 +1,7 @@
 #include "coordinator/io/etcd_client.hpp"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <curl/curl.h>
 #include <fmt/core.h>
 #include <unistd.h>
@@ -36,6 +37,14 @@ std::string field_of(const EtcdJson& pair, const char* name) {
   if (!absl::Base64Unescape(pair.value(name, ""), &bytes))
     throw Unavailable("bad base64 from etcd");
   return bytes;
+}
+
+/// The gateway writes a 64-bit number as a string, and leaves out a zero.
+std::uint64_t number_of(const EtcdJson& object, const char* name) {
+  std::uint64_t number = 0;
+  if (!absl::SimpleAtoi(object.value(name, "0"), &number))
+    throw Unavailable("bad number from etcd");
+  return number;
 }
 
 EtcdJson transaction_for(const StoreRequest& request, const std::string& prefix) {
@@ -163,15 +172,26 @@ EtcdClient::EtcdClient(EtcdOptions options)
 
 StoreReply EtcdClient::apply(const StoreRequest& request) {
   try {
+    const Instant started = Clock::now();
     const EtcdJson answer =
         EtcdJson::parse(post("/v3/kv/txn", transaction_for(request, options_.prefix).dump()));
     StoreReply reply = reply_from(answer, request, options_.prefix);
+    reply.raft.term = number_of(answer.at("header"), "raft_term");
+    // The index takes a request of its own, for which no change of a record should wait.
+    if (request.writes.empty()) {
+      const EtcdJson status = EtcdJson::parse(post("/v3/maintenance/status", "{}"));
+      // Behind a proxy another member may answer, and that may lag.
+      if (status.at("header").at("member_id") == answer.at("header").at("member_id"))
+        reply.raft.index = number_of(status, "raftIndex");
+    }
     if (reply.applied && options_.compact_after_writes > 0) {
       writes_since_compaction_ += 1 + request.writes.size();
       if (writes_since_compaction_ >= options_.compact_after_writes) {
         compact(answer.at("header").at("revision"));
       }
     }
+    // A slow answer shows that the next request needs as much patience.
+    if (Clock::now() - started < std::chrono::milliseconds(kTimeoutMs / 2)) failures_ = 0;
     return reply;
   } catch (const EtcdJson::exception& error) {
     const std::string& endpoint = options_.endpoints[endpoint_];
@@ -201,14 +221,11 @@ std::string EtcdClient::post(const std::string& path, const std::string& body) {
   curl_easy_setopt(curl, CURLOPT_POSTFIELDS, body.c_str());
   curl_easy_setopt(curl, CURLOPT_WRITEDATA, &answer);
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, error.data());
-  const Instant started = Clock::now();
   const CURLcode result = curl_easy_perform(curl);
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, nullptr);
   long status = 0;
   curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &status);
   if (result == CURLE_OK && status == 200) {
-    // A slow answer shows that the next request needs as much patience.
-    if (Clock::now() - started < std::chrono::milliseconds(kTimeoutMs / 2)) failures_ = 0;
     return answer;
   }
   ++failures_;

@@ -46,6 +46,13 @@ void add_pool(Series& series, const PoolStatus& status) {
   series.add("farheap_pool_standstill",
              "Whether the leader is waiting for servers to vouch for etcd.",
              !status.standstill.empty());
+  series.add("farheap_pool_awaits_init", "Whether it is waiting for `farheap pool init`.",
+             status.awaits_init);
+  series.add("farheap_pool_awaits_recovery", "Whether it is waiting for `farheap pool recover`.",
+             status.awaits_recovery);
+  series.add("farheap_pool_disputed_heaps",
+             "Heaps that wait for `farheap heap adopt` or `farheap heap remove`.",
+             status.disputed_heaps);
   series.add("farheap_pool_servers_up", "Servers that answer.", status.servers_up);
   series.add("farheap_pool_capacity_bytes", "Capacity of the servers that are up and staying.",
              status.capacity_bytes);

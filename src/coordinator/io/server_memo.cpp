@@ -46,9 +46,10 @@ std::uint64_t read_noted_number(const std::filesystem::path& file, const char* w
 
 void replace_memo(const std::filesystem::path& file, const std::string& text) {
   if (const std::error_code error = replace_file(file, text)) {
-    throw Error(fmt::format(
-        "cannot write {}: {}; without it an empty etcd can pass for a new pool, so set `state_dir`",
-        file.string(), error.message()));
+    throw Error(
+        fmt::format("cannot write {}: {}; without it a restart of etcd can need `farheap pool "
+                    "recover`, so set `state_dir`",
+                    file.string(), error.message()));
   }
 }
 
@@ -60,15 +61,16 @@ ServerMemo::ServerMemo(const std::filesystem::path& folder, const transport::Cre
       file_((folder.empty() ? "." : folder) /
             (stem_ + "-" + short_name(secret.derive("coordinator " + listen)) + kMemoExtension)) {}
 
-ServerList ServerMemo::load() const {
-  if (std::optional<ServerList> own = read_memo(file_)) return *std::move(own);
-  ServerList servers;
+std::optional<ServerList> ServerMemo::load() const {
+  if (std::optional<ServerList> own = read_memo(file_)) return own;
+  std::optional<ServerList> servers;
   std::error_code no_folder;
   for (const auto& entry : std::filesystem::directory_iterator(file_.parent_path(), no_folder)) {
     const std::filesystem::path& file = entry.path();
     if (file.extension() != kMemoExtension || !file.stem().string().starts_with(stem_)) continue;
+    if (!servers) servers.emplace();
     for (const protocol::ServerAddress& named : read_memo(file).value_or(ServerList{})) {
-      if (!lists(servers, named.server)) servers.push_back(named);
+      if (!lists(*servers, named.server)) servers->push_back(named);
     }
   }
   return servers;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "coordinator/state/witnesses.hpp"
@@ -19,8 +20,8 @@ class ServerMemo {
              const std::string& etcd_prefix, const std::string& listen);
 
   /// With no note of its own, it may have moved, so it takes all those of its secret and prefix.
-  /// Throws `InvalidArgument` if one cannot be read.
-  ServerList load() const;
+  /// Empty if there is none. Throws `InvalidArgument` if one cannot be read.
+  std::optional<ServerList> load() const;
   /// Replaces the note as a whole. Throws `Error` if it cannot.
   void save(const ServerList& servers) const;
 

@@ -58,6 +58,14 @@ void run_until_stopped(const std::stop_token& stop, transport::EventLoop& loop) 
   loop.run();
 }
 
+void try_to_save(const std::function<void()>& save) {
+  try {
+    save();
+  } catch (const Error& error) {
+    spdlog::error("{}", error.what());
+  }
+}
+
 /// Lets through one line a second, for what a peer can cause at will.
 class Throttle {
  public:
@@ -91,9 +99,10 @@ class Service::Driver {
         machine_(options.policy, name_of(listener_.endpoint()), random_id(), Clock::now(),
                  home_of(*keyring_.keys(), options.etcd)) {
     machine_.recall_pool(memo_.load_pool());
-    ServerList noted = memo_.load();
-    noted_servers_ = noted.size();
-    machine_.recall_servers(std::move(noted), memo_.load_roll_number());
+    if (std::optional<ServerList> noted = memo_.load()) {
+      noted_servers_ = noted->size();
+      machine_.recall_servers(*std::move(noted), memo_.load_roll_number());
+    }
     if (!options.metrics_listen.empty()) {
       metrics_.emplace(options.metrics_listen, [this] { return survey(); });
     }
@@ -169,6 +178,7 @@ class Service::Driver {
     act_posted_ = false;
     Actions actions = machine_.take_actions();
     for (const std::string& event : actions.events) spdlog::info("{}", event);
+    if (actions.servers_to_note) note_servers(std::move(*actions.servers_to_note));
     tell_key_news(actions);
     for (const Outgoing& outgoing : actions.sends) {
       const auto link = links_.find(outgoing.link);
@@ -186,10 +196,6 @@ class Service::Driver {
     for (const protocol::ServerAddress& server : actions.probes) probe(server);
     for (const auto& [link, server] : actions.joins) watch(link, server);
     if (actions.pool_to_note) note([this, id = *actions.pool_to_note] { memo_.save_pool(id); });
-    if (actions.servers_to_note) {
-      noted_servers_ = actions.servers_to_note->size();
-      note([this, servers = std::move(*actions.servers_to_note)] { memo_.save(servers); });
-    }
     if (const auto number = actions.roll_number_to_note)
       note([this, number = *number] { memo_.save_roll_number(number); });
     if (actions.store) {
@@ -205,7 +211,7 @@ class Service::Driver {
 
   void follow_most_servers_keys() {
     if (const auto* step =
-            key_poll_.winner(std::max(servers_.size(), noted_servers_), Clock::now()))
+            key_poll_.winner(std::max(servers_.size(), noted_servers_.value_or(0)), Clock::now()))
       keyring_.hear(*step);
   }
 
@@ -269,15 +275,18 @@ class Service::Driver {
     }
   }
 
+  /// The first note is on the disk before anything is sent, since a power cut that left none would
+  /// need an operator.
+  void note_servers(ServerList servers) {
+    const bool is_first = !noted_servers_;
+    noted_servers_ = servers.size();
+    auto save = [this, servers = std::move(servers)] { memo_.save(servers); };
+    is_first ? try_to_save(save) : note(std::move(save));
+  }
+
   /// Has `save` run on the disk's thread.
   void note(std::function<void()> save) {
-    disk_loop_.post([save = std::move(save)] {
-      try {
-        save();
-      } catch (const Error& error) {
-        spdlog::error("{}", error.what());
-      }
-    });
+    disk_loop_.post([save = std::move(save)] { try_to_save(save); });
   }
 
   /// Runs on the store's thread.
@@ -317,7 +326,7 @@ class Service::Driver {
   std::set<LinkId> servers_;  // The links of those that were let into the pool.
   std::string key_news_;      // As they were last told.
   KeyPoll key_poll_;
-  std::size_t noted_servers_ = 0;
+  std::optional<std::size_t> noted_servers_;
   std::map<ServerId, PortProbe> probes_;
   Lifelines lifelines_{[this](LinkId link) { return links_.contains(link); }};
   LinkId last_link_ = 0;

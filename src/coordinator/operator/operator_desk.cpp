@@ -10,6 +10,8 @@
 #include "coordinator/heaps/ownership.hpp"
 #include "coordinator/operator/json_names.hpp"
 #include "coordinator/operator/operator_json.hpp"
+#include "coordinator/operator/recovery_calls.hpp"
+#include "coordinator/operator/refusal.hpp"
 #include "coordinator/placement/space.hpp"
 #include "coordinator/recovery/forgotten_servers.hpp"
 #include "coordinator/recovery/recovery.hpp"
@@ -27,16 +29,6 @@ using protocol::Verdict;
 
 /// How often the caller of a long comparison hears that it goes on.
 constexpr Duration kStillWalkingInterval = std::chrono::milliseconds(250);
-
-/// Ends a call with a verdict other than success.
-class Refusal : public Error {
- public:
-  Refusal(Verdict verdict, const std::string& message) : Error(message), verdict_(verdict) {}
-  OperatorReply reply() const { return {verdict_, what()}; }
-
- private:
-  Verdict verdict_;
-};
 
 }  // namespace
 
@@ -57,6 +49,13 @@ class OperatorDesk::Call {
       answer(status);
     } else if (command == "pool.init") {
       init_pool();
+    } else if (command == "pool.survey") {
+      survey();
+    } else if (command == "pool.recover") {
+      order_recovery(pool_, arguments_.value("force", false));
+      answer_as_leader(survey_recovery(pool_));
+    } else if (command == "heap.adopt") {
+      adopt();
     } else if (command == "heap.list") {
       list_heaps();
     } else if (command == "heap.show") {
@@ -127,6 +126,10 @@ class OperatorDesk::Call {
 
   /// The heap with that "id". Without one, "heap" is a name within "tenant", or an ID.
   Heap& find_heap() {
+    if (const HeapId orphan = find_orphan(pool_, arguments_); orphan != 0) {
+      wait_for_settings();
+      throw Refusal(Verdict::kInvalid, DisputedHeaps::reason_for_orphan(orphan));
+    }
     if (arguments_.contains("id")) {
       const std::string id = arguments_["id"];
       Heap* heap = heap_with_id(id);
@@ -158,9 +161,28 @@ class OperatorDesk::Call {
   }
 
   void init_pool() {
+    if (pool_.recovery.doubt != Doubt::kNone)
+      throw Refusal(Verdict::kInvalid, "this pool is not new: " + pool_.standstill);
     pool_.init();
     wait_for(pool_.standstill);
     answer({{"heaps", pool_.catalog.names().size()}});
+  }
+
+  void survey() {
+    if (!pool_.has_heard_every_server()) wait_for("the servers have yet to report");
+    answer_as_leader(survey_recovery(pool_));
+  }
+
+  void adopt() {
+    wait_for_every_name();
+    HeapId id = find_orphan(pool_, arguments_);
+    if (id == 0) id = find_heap().id();
+    // Otherwise the call is being repeated.
+    if (pool_.disputed.contains(id)) {
+      adopt_heap(pool_, id, arguments_.contains("server") ? &find_server() : nullptr,
+                 arguments_.contains("name") ? get_name(arguments_, "name") : "");
+    }
+    answer_when_stored(heap_json(pool_, *pool_.catalog.find(id)));
   }
 
   void list_heaps() {
@@ -172,14 +194,26 @@ class OperatorDesk::Call {
         heaps.push_back(heap_json(pool_, *pool_.catalog.find(id)));
       }
     }
+    for (const auto& [id, versions] : pool_.disputed.heaps()) {
+      if (pool_.catalog.find(id) == nullptr &&
+          (tenant.empty() || pool_.disputed.newest(id).tenant == tenant)) {
+        heaps.push_back(orphan_json(pool_, id));
+      }
+    }
     answer_as_leader(heaps);
   }
 
   void show_heap() {
     const bool confirmed = arguments_.value("confirmed", false);
     if (confirmed) wait_for_every_name();
+    if (const HeapId orphan = find_orphan(pool_, arguments_); orphan != 0) {
+      wait_for_settings();
+      Json body = orphan_json(pool_, orphan);
+      body["shards"] = Json::array();
+      return answer_as_leader(body);
+    }
     const Heap& heap = find_heap();
-    if (confirmed) wait_for_record(heap);
+    if (confirmed && !pool_.disputed.contains(heap.id())) wait_for_record(heap);
     Json body = heap_json(pool_, heap);
     body["shards"] = shards_json(pool_, heap);
     answer_as_leader(body);
@@ -192,7 +226,11 @@ class OperatorDesk::Call {
       answer_when_stored(Json::object());
       return;
     }
+    if (const HeapId orphan = find_orphan(pool_, arguments_); orphan != 0)
+      return remove_disputed(orphan, orphan_json(pool_, orphan));
     Heap& heap = find_heap();
+    if (pool_.disputed.contains(heap.id()))
+      return remove_disputed(heap.id(), heap_json(pool_, heap));
     wait_for_record(heap);
     const OwnerState owner =
         arguments_.value("force", false) ? OwnerState::kAbsent : contest_owner(pool_, heap);
@@ -217,11 +255,26 @@ class OperatorDesk::Call {
     answer_when_stored(body);
   }
 
+  void remove_disputed(HeapId heap, const Json& body) {
+    const auto serves_owner = [&](const auto& entry) {
+      const protocol::HeapReport* report = entry.second.report_on(heap);
+      return entry.second.audible && report != nullptr && report->owner_connected;
+    };
+    if (!arguments_.value("force", false) &&
+        std::ranges::any_of(pool_.roster.servers(), serves_owner)) {
+      throw Refusal(Verdict::kInUse, "a process has the heap open; stop it first, or use --force");
+    }
+    remove_disputed_heap(pool_, heap);
+    desk_.allowances_.note_removal();
+    answer_when_stored(body);
+  }
+
   bool is_outdated(const Heap& heap) const { return pool_.outdated.heaps().contains(heap.id()); }
 
   /// An outdated heap's record stays in doubt until an operator acts.
   void wait_for_record(const Heap& heap) {
-    wait_for(is_outdated(heap) ? pool_.standstill : reason_to_doubt(pool_, heap));
+    const bool is_only_outdated = is_outdated(heap) && !pool_.disputed.contains(heap.id());
+    wait_for(is_only_outdated ? pool_.standstill : reason_to_doubt(pool_, heap));
   }
 
   /// The shards whose copies would pass on trust, less those that the caller has been told of.

@@ -133,6 +133,8 @@ PoolStatus survey_pool(Pool& pool) {
                     .standstill = pool.standstill};
   status.old_owners = list_old_owners(pool.catalog);
   status.awaits_init = pool.awaits_init;
+  status.awaits_recovery = pool.recovery.doubt != Doubt::kNone;
+  status.disputed_heaps = pool.catalog_checked ? pool.disputed.heaps().size() : 0;
   status.can_lose_a_domain =
       !space.lacks_repair_room &&
       (!space.can_spare_a_domain() ||

@@ -90,6 +90,8 @@ struct PoolStatus {
   double transfer_bytes_per_s = 0;
   std::string standstill;  // Why no heap opens and no shard moves, or empty.
   bool awaits_init = false;
+  bool awaits_recovery = false;
+  std::uint64_t disputed_heaps = 0;
   /// False if it has three failure domains or more, and its data would not fit without the largest.
   bool can_lose_a_domain = true;
   std::vector<ServerStatus> servers;

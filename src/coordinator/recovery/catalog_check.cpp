@@ -19,7 +19,8 @@ bool accounted_for(const CatalogCheck& check, const Server& server) {
          server.heard_at > server.shown_roll.term_since &&
          std::ranges::all_of(server.heaps, [&](const auto& entry) {
            const Heap* heap = check.pool.catalog.find(entry.first);
-           return heap != nullptr && !contradicts(server, heap->record);
+           return (heap != nullptr && !contradicts(server, heap->record)) ||
+                  check.pool.disputed.held_by(server, entry.first) != nullptr;
          });
 }
 
@@ -77,7 +78,46 @@ ServerList unheard_since_noted(const CatalogCheck& check) {
   return unheard;
 }
 
+std::string name_servers(const ServerList& servers) {
+  std::string names;
+  for (std::size_t index = 0; index < std::min(servers.size(), kMostServersNamed); ++index) {
+    names += fmt::format("{}{} at {}", index == 0 ? "" : ", ", hex_id(servers[index].server),
+                         servers[index].address);
+  }
+  if (servers.size() > kMostServersNamed) {
+    names += fmt::format(" and {} more", servers.size() - kMostServersNamed);
+  }
+  return names;
+}
+
+Wait wait_for_servers(const std::string& cause, const ServerList& servers) {
+  return {describe_wait(cause, servers, "pool recover --force"), servers};
+}
+
 }  // namespace
+
+bool CatalogCheck::is_etcd_behind() const {
+  const bool knows_nothing = stored.servers.empty();
+  return etcd_went_back() || is_behind_note() ||
+         (knows_nothing && (!noted.empty() || pool.catalog.digest() != 0));
+}
+
+ServerList CatalogCheck::missing() const {
+  ServerList known = possible_holders(*this);
+  for (const protocol::ServerAddress& named : noted) {
+    if (!lists(known, named.server)) known.push_back(named);
+  }
+  keep_watching(pool, known);
+  std::erase_if(known, [&](const auto& named) { return pool.roster.at(named.server).audible; });
+  return known;
+}
+
+bool CatalogCheck::has_heard_out_running_servers() const {
+  return pool.has_heard_every_server() && pool.catalog.all_taken() &&
+         std::ranges::all_of(pool.roster.servers(), [&](const auto& entry) {
+           return !entry.second.audible || accounted_for(*this, entry.second);
+         });
+}
 
 bool CatalogCheck::catalog_matches() const {
   return pool.catalog.all_taken() &&
@@ -115,7 +155,7 @@ ServerList CatalogCheck::unaccounted(ServerList servers) const {
 
 ServerList CatalogCheck::missed() const { return unaccounted(possible_holders(*this)); }
 
-std::optional<std::string> CatalogCheck::reason_to_wait(bool thorough) const {
+std::optional<Wait> CatalogCheck::reason_to_wait(bool thorough) const {
   const std::string cause =
       etcd_went_back() ? "etcd has gone back, and servers that may hold newer records have not "
                          "reported"
@@ -123,11 +163,11 @@ std::optional<std::string> CatalogCheck::reason_to_wait(bool thorough) const {
                          "servers answer";
   const Witnesses witnesses = Witnesses::of(newest());
   // With no witnesses on record this is a new pool, unless a server soon says otherwise.
-  if (witnesses.present.empty() && !pool.has_heard_every_server()) return kChecking;
+  if (witnesses.present.empty() && !pool.has_heard_every_server()) return Wait{kChecking};
   if (witnesses.present.empty() || is_behind_note()) {
     if (const ServerList unheard = unheard_since_noted(*this); !unheard.empty()) {
-      return describe_wait("etcd has gone back, and servers that held heaps have not reported",
-                           unheard);
+      return wait_for_servers("etcd has gone back, and servers that held heaps have not reported",
+                              unheard);
     }
   }
   // Records with no witnesses may be what an earlier leader had begun to rebuild.
@@ -138,47 +178,36 @@ std::optional<std::string> CatalogCheck::reason_to_wait(bool thorough) const {
     const Poll poll(pool.roster, *group,
                     [&](const Server& one) { return one.shown_roll.term == term; });
     if (group->empty() || poll.most()) continue;
-    if (!poll.silent.empty()) return describe_wait(cause, poll.silent);
+    if (!poll.silent.empty()) return wait_for_servers(cause, poll.silent);
     vouched = false;
   }
   if (vouched && (witnesses.present.empty() || !is_behind_note())) return std::nullopt;
-  if (!thorough || !pool.catalog.all_taken()) return pool.standstill;
+  if (!thorough || !pool.catalog.all_taken()) return Wait{pool.standstill};
   const ServerList unheard = unheard_holders(*this);
-  return unheard.empty() ? std::nullopt : std::optional(describe_wait(cause, unheard));
+  return unheard.empty() ? std::nullopt : std::optional(wait_for_servers(cause, unheard));
 }
 
 bool CatalogCheck::looks_new() const {
   return Witnesses::of(newest()).present.empty() && noted.empty() && pool.catalog.digest() == 0;
 }
 
-std::optional<std::string> CatalogCheck::reason_for_init() const {
-  if (looks_new()) {
-    return "etcd is empty, and no server that is heard has been in a pool; if this pool is new, "
-           "run "
-           "`farheap pool init`, and otherwise let its earlier servers reach the coordinators";
-  }
-  if (has_own_note || most_witnesses_follow(*this)) return std::nullopt;
-  return "half of the servers that could vouch for etcd are gone, and this coordinator has no note "
-         "of the others; let every server that still runs reach it, and then run `farheap pool "
-         "init`";
-}
-
 void keep_watching(Pool& pool, const ServerList& servers) {
   for (const protocol::ServerAddress& named : servers) pool.roster.keep_watching(named, pool.now);
 }
 
-std::string describe_wait(const std::string& cause, const ServerList& servers) {
-  std::string names;
-  for (std::size_t index = 0; index < std::min(servers.size(), kMostServersNamed); ++index) {
-    names += fmt::format("{}{} at {}", index == 0 ? "" : ", ", hex_id(servers[index].server),
-                         servers[index].address);
-  }
-  if (servers.size() > kMostServersNamed) {
-    names += fmt::format(" and {} more", servers.size() - kMostServersNamed);
-  }
+std::string describe_wait(const std::string& cause, const ServerList& servers,
+                          const std::string& command) {
+  return fmt::format("{}: {}; bring them back, or give up what they hold with `farheap {}`", cause,
+                     name_servers(servers), command);
+}
+
+std::string describe_wait_for_recovery(const Recovery& recovery) {
+  const std::string missing =
+      recovery.missing.empty() ? "" : "; not heard: " + name_servers(recovery.missing);
   return fmt::format(
-      "{}: {}; bring them back, or give up what they hold with `farheap server forget ID`", cause,
-      names);
+      "{}{}; let every server that still exists reach the coordinators, and then run `farheap pool "
+      "recover`",
+      describe_doubt(recovery.doubt), missing);
 }
 
 }  // namespace farheap::coordinator

@@ -21,11 +21,13 @@ constexpr Duration kSyncCountsInterval = 350ms;
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kTakeOverAfter = 2s;
 
-/// A claim reads "ADDRESS AUDIBLE RUN STEP ROLL WITNESSES".
+/// A claim reads "ADDRESS AUDIBLE RUN STEP ROLL WITNESSES RAFT_TERM RAFT_INDEX DOUBT". Until 0.6 it
+/// ended at the witnesses.
 struct Claimant {
   std::string name;
   std::size_t audible = 0;
   Stamp stamp;
+  RaftPosition raft;
 };
 
 Claimant parse_claim(const std::string& claim) {
@@ -34,6 +36,11 @@ Claimant parse_claim(const std::string& claim) {
   if (words.size() < 2 || !absl::SimpleAtoi(words[1], &claimant.audible)) claimant.audible = 0;
   if (words.size() < 5 || !absl::SimpleAtoi(words[4], &claimant.stamp.number)) return claimant;
   if (words.size() > 5) claimant.stamp.witnesses = words[5];
+  if (unsigned doubt = 0; words.size() > 8 && absl::SimpleAtoi(words[6], &claimant.raft.term) &&
+                          absl::SimpleAtoi(words[7], &claimant.raft.index) &&
+                          absl::SimpleAtoi(words[8], &doubt)) {
+    claimant.stamp.doubt = static_cast<Doubt>(doubt);
+  }
   return claimant;
 }
 
@@ -49,8 +56,8 @@ protocol::PoolIdentity parse_identity(const std::string& value) {
 
 Stamp Stamp::in(const std::string& claim) { return parse_claim(claim).stamp; }
 
-Stamp Stamp::of(const protocol::Roll& roll) {
-  return {roll.number, absl::Base64Escape(protocol::encode(roll))};
+Stamp Stamp::of(const protocol::Roll& roll, Doubt doubt) {
+  return {roll.number, absl::Base64Escape(protocol::encode(roll)), doubt};
 }
 
 protocol::Roll Stamp::roll() const {
@@ -76,8 +83,10 @@ std::optional<StoreRequest> Election::next_request(std::vector<StoreEntry> write
     if (claims) {
       const Stamp next = std::exchange(new_stamp_, std::nullopt).value_or(stamp());
       pending_->expected_claim = claim_.value_or("");
-      pending_->new_claim = fmt::format("{} {} {:x} {} {} {}", name_, audible, run_, ++steps_,
-                                        next.number, next.witnesses);
+      const Doubt doubt = std::max(next.doubt, doubt_about_store());
+      pending_->new_claim =
+          fmt::format("{} {} {:x} {} {} {} {} {} {}", name_, audible, run_, ++steps_, next.number,
+                      next.witnesses, raft_.term, last_known_index_, static_cast<unsigned>(doubt));
       pending_->writes = std::move(writes);
       if (phase_ == Phase::kLeading && new_identity_.id != 0 && new_identity_ != identity_) {
         pending_->identity = protocol::encode(new_identity_);
@@ -125,12 +134,15 @@ Election::Outcome Election::answered(std::optional<StoreReply> reply, Instant no
   due_at_ = now + kPulseInterval;
   if (claim_ != reply->claim) claim_since_ = now;
   claim_ = reply->claim;
+  raft_ = reply->raft;
+  if (raft_.index != 0) last_known_index_ = raft_.index;
   if (!reply->applied || !request.identity.empty()) {
     identity_ = parse_identity(reply->applied ? request.identity : reply->identity);
   }
   if (request.new_claim.empty()) return Outcome::kNothing;
   // Finding its own new claim means that an earlier try went through.
-  if (reply->claim == request.new_claim) {
+  // A doubt that is not yet in it ends the term, so that the next begins with that doubt.
+  if (reply->claim == request.new_claim && doubt_about_store() <= stamp().doubt) {
     return step_applied(std::move(*reply), request.read_from.has_value());
   }
   entries_.clear();
@@ -149,6 +161,19 @@ Election::Outcome Election::step_applied(StoreReply reply, bool was_read) {
   new_sync_counts_.clear();
   phase_ = last_page ? Phase::kLeading : Phase::kLoading;
   return last_page ? Outcome::kElected : Outcome::kNothing;
+}
+
+Doubt Election::doubt_about_store() const {
+  const Claimant last = parse_claim(claim());
+  if (last.stamp.roll().servers.empty()) return Doubt::kNone;  // It claims to know nothing.
+  if (raft_.index != 0 && raft_.index < last.raft.index) return Doubt::kRestored;
+  const bool has_restarted = last.raft.term != 0 && last.raft.term != raft_.term;
+  return has_restarted && !has_note_ ? Doubt::kNoNote : Doubt::kNone;
+}
+
+bool Election::is_store_sound() const {
+  const Stamp last = stamp();
+  return std::max(last.doubt, doubt_about_store()) == Doubt::kNone && !last.roll().servers.empty();
 }
 
 std::vector<StoreEntry> Election::take_entries() { return std::exchange(entries_, {}); }

@@ -3,6 +3,9 @@
 // Every step replaces the claim, on condition that it is still the last one that this coordinator
 // wrote. So writes form one chain, and a deposed or paused leader can change nothing. Timers decide
 // only when a standby tries to take over; safety does not depend on them.
+//
+// A claim also says where etcd's own log stood. That shows a restore from a snapshot, and whether
+// etcd has run ever since, in which case its files cannot have been replaced either.
 #pragma once
 
 #include <cstdint>
@@ -13,6 +16,7 @@
 
 #include "base/clock.hpp"
 #include "coordinator/state/actions.hpp"
+#include "coordinator/state/doubt.hpp"
 
 namespace farheap::coordinator {
 
@@ -20,9 +24,10 @@ namespace farheap::coordinator {
 struct Stamp {
   std::uint64_t number = 0;
   std::string witnesses;  // One word.
+  Doubt doubt = Doubt::kNone;
 
   static Stamp in(const std::string& claim);
-  static Stamp of(const protocol::Roll& roll);
+  static Stamp of(const protocol::Roll& roll, Doubt doubt = Doubt::kNone);
   protocol::Roll roll() const;
 };
 
@@ -53,6 +58,10 @@ class Election {
   std::string leader() const;
   /// The one in the last claim seen.
   Stamp stamp() const;
+  /// Whether the last claim seen is of a pool that has been started, and gives no cause for doubt.
+  bool is_store_sound() const;
+  /// The coordinator has a note, so a restart of etcd is no cause.
+  void rely_on_note() { has_note_ = true; }
   /// As the store had it at its last answer.
   const protocol::PoolIdentity& identity() const { return identity_; }
   /// The leader's next step stores it.
@@ -72,6 +81,8 @@ class Election {
   enum class Phase : std::uint8_t { kStandby, kLoading, kLeading };
 
   bool should_take_over(std::size_t audible, Instant now);
+  /// What etcd's log says of the last claim seen.
+  Doubt doubt_about_store() const;
   Outcome step_applied(StoreReply reply, bool was_read);
 
   std::string name_;
@@ -84,6 +95,9 @@ class Election {
   std::string new_sync_counts_;
   Instant sync_counts_due_at_;
   bool abstains_ = false;
+  bool has_note_ = false;
+  RaftPosition raft_;  // In the last answer.
+  std::uint64_t last_known_index_ = 0;
   Phase phase_ = Phase::kStandby;
   std::optional<std::string> claim_;  // The last one seen.
   std::optional<StoreRequest> pending_;

@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
+#include <vector>
 
 #include "coordinator/state/witnesses.hpp"
 #include "protocol/owner_label.hpp"
@@ -15,13 +17,6 @@ using protocol::Lineage;
 
 /// More than any heap goes through while no server hears of it.
 constexpr Epoch kMostLostEpochs = Epoch{1} << 20;
-
-std::ptrdiff_t holders_of(Roster& roster, const HeapRecord& record) {
-  return std::ranges::count_if(roster.servers(), [&](const auto& entry) {
-    const protocol::HeapReport* report = entry.second.report_on(record.heap);
-    return entry.second.up() && report != nullptr && report->record == record.id;
-  });
-}
 
 bool is_held(Roster& roster, HeapId heap) {
   return std::ranges::any_of(roster.servers(), [&](const auto& entry) {
@@ -37,23 +32,30 @@ void start_history(Pool& pool, HeapRecord& record, Epoch epoch) {
   for (protocol::Shard& shard : record.shards) shard.epoch = epoch;
 }
 
-/// A record that holders of either history accept. The shards are those that more servers obey.
-HeapRecord join_histories(Pool& pool, const HeapRecord& ours, const HeapRecord& theirs) {
-  const bool ours_wins = ours.removed || (!theirs.removed && holders_of(pool.roster, ours) >
-                                                                 holders_of(pool.roster, theirs));
-  HeapRecord joined = ours_wins ? ours : theirs;
-  start_history(pool, joined, std::max(ours.epoch, theirs.epoch) + 1);
-  const HeapRecord& loser = ours_wins ? theirs : ours;
+/// Makes `winner` a record that holders of the other history accept too.
+void supersede(Pool& pool, HeapRecord& winner, const HeapRecord& loser) {
+  start_history(pool, winner, std::max(winner.epoch, loser.epoch) + 1);
   const bool same_owner =
-      loser.owner_epoch == joined.owner_epoch && loser.owner_token == joined.owner_token;
-  if (loser.owner_epoch >= joined.owner_epoch && !same_owner) {
+      loser.owner_epoch == winner.owner_epoch && loser.owner_token == winner.owner_token;
+  if (loser.owner_epoch >= winner.owner_epoch && !same_owner) {
     // The other history's owner attached to copies that may not be these, so it is fenced too.
-    joined.owner_epoch = loser.owner_epoch + 1;
-    joined.owner_token = 0;
+    winner.owner_epoch = loser.owner_epoch + 1;
+    winner.owner_token = 0;
   }
-  protocol::set_kept_since(joined,
-                           std::max(protocol::kept_since(ours), protocol::kept_since(theirs)));
-  return joined;
+  protocol::set_kept_since(winner,
+                           std::max(protocol::kept_since(winner), protocol::kept_since(loser)));
+}
+
+/// The same for every history that is known, which ends the dispute.
+Heap& settle_dispute(Pool& pool, HeapRecord chosen) {
+  const HeapId id = chosen.heap;
+  for (const auto& [version, other] : pool.disputed.heaps().at(id)) supersede(pool, chosen, other);
+  if (const Heap* known = pool.catalog.find(id)) supersede(pool, chosen, known->record);
+  start_history(pool, chosen, chosen.epoch + kMostLostEpochs);
+  pool.disputed.erase(id);
+  pool.outdated.erase(id);
+  pool.adopted.push_back(id);
+  return pool.catalog.adopt(std::move(chosen), pool.now);
 }
 
 void skip_epochs(Pool& pool, const Heap& heap) {
@@ -80,25 +82,35 @@ bool rests_on_sleepers(const CatalogCheck& check, const Heap& heap) {
   return has_copies;
 }
 
-/// For a heap that the catalog lacked. Even a catalog that seems whole may have gone back, so one
-/// of the heap's own servers must show that it has dropped it.
-bool was_removed_long_ago(Pool& pool, const HeapRecord& record) {
-  const auto has_dropped = [&](const protocol::ServerAddress& named) {
-    const Server* server = pool.roster.find(named.server);
-    return server != nullptr && server->audible && server->reported && !server->restarting &&
-           server->report_on(record.heap) == nullptr;
+/// Whether the servers that hold the heap may have slept through its removal.
+bool may_have_been_removed(const CatalogCheck& check, const HeapRecord& record) {
+  const auto is_awake_holder = [&](const auto& entry) {
+    return was_up(check.newest(), entry.first) && entry.second.report_on(record.heap) != nullptr;
   };
-  const auto holders = std::ranges::count_if(pool.roster.servers(), [&](const auto& entry) {
-    return entry.second.report_on(record.heap) != nullptr;
-  });
-  return pool.unknown.were_removed(pool.catalog) && holders <= 1 &&
-         std::ranges::any_of(record.servers, has_dropped);
+  return find_empty_member(check.pool, record) != nullptr ||
+         std::ranges::none_of(check.pool.roster.servers(), is_awake_holder);
+}
+
+void dispute(Pool& pool, HeapRecord record) {
+  const HeapId id = record.heap;
+  if (!pool.disputed.add(std::move(record)) || !pool.catalog_checked) return;
+  pool.actions.events.push_back(fmt::format("heap {} does not open: {}", hex_id(id),
+                                            pool.catalog.find(id) != nullptr
+                                                ? DisputedHeaps::reason_for_fork(id)
+                                                : DisputedHeaps::reason_for_orphan(id)));
+}
+
+void make_orphan(Pool& pool, Heap& heap) {
+  pool.actions.events.push_back(fmt::format("heap {} does not open: {}", hex_id(heap.id()),
+                                            DisputedHeaps::reason_for_orphan(heap.id())));
+  pool.disputed.add(heap.record);
+  pool.outdated.erase(heap.id());
+  pool.catalog.discard(heap);
 }
 
 void remove_again(Pool& pool, Heap& heap) {
-  pool.actions.events.push_back(
-      fmt::format("heap {} had been removed before etcd or a disk went back, and is removed again",
-                  hex_id(heap.id())));
+  pool.actions.events.push_back(fmt::format(
+      "heap {} had been removed before etcd went back, and is removed again", hex_id(heap.id())));
   pool.catalog.remove(heap);
 }
 
@@ -108,6 +120,7 @@ void reconcile(Pool& pool, const Server& server, HeapId heap) {
   const protocol::HeapReport* report = server.report_on(heap);
   const Heap* known = pool.catalog.find(heap);
   if (report != nullptr && (known == nullptr || contradicts(server, known->record))) {
+    if (pool.disputed.held_by(server, heap) != nullptr) return;
     if (known == nullptr) pool.unrecovered.emplace(heap, server.id());
     pool.actions.send(server.link, protocol::WantRecord{heap});
     return;
@@ -131,62 +144,77 @@ void reconcile(Pool& pool, const Server& server, HeapId heap) {
   }
 }
 
-Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered) {
-  if (!well_formed(offered)) return nullptr;
+void recover_record(Pool& pool, const Server& server, HeapRecord offered) {
+  if (!well_formed(offered)) return;
   const Heap* known = pool.catalog.find(offered.heap);
-  if (known != nullptr) {
-    const Lineage lineage = protocol::lineage_of(offered, known->record);
-    if (lineage == Lineage::kSame || lineage == Lineage::kAncestor) return nullptr;
-    if (lineage == Lineage::kFork || known->record.removed) {
-      offered = join_histories(pool, known->record, offered);
-    }
-  }
-  if (known == nullptr && !pool.unknown.can_be_judged) pool.unknown.unjudged.insert(offered.heap);
-  if (!offered.removed && (pool.strays.was_removed(offered.heap) ||
-                           (known == nullptr && was_removed_long_ago(pool, offered)))) {
-    Heap& heap = pool.catalog.adopt(std::move(offered), pool.now);
-    remove_again(pool, heap);
-    return &heap;
+  const Lineage lineage =
+      known != nullptr ? protocol::lineage_of(offered, known->record) : Lineage::kFork;
+  if (lineage == Lineage::kSame || lineage == Lineage::kAncestor) return;
+  if (known != nullptr && known->record.removed) {
+    HeapRecord removal = known->record;
+    supersede(pool, removal, offered);
+    offered = std::move(removal);
+  } else if (known == nullptr ? !pool.recovery.rebuilds : lineage == Lineage::kFork) {
+    // A removal in another history leaves no copy to choose.
+    if (!offered.removed) dispute(pool, std::move(offered));
+    return;
   }
   pool.actions.events.push_back(
       fmt::format("etcd is behind server {}: rebuilt the record of heap {} at epoch {}",
                   server.about.address, hex_id(offered.heap), offered.epoch));
   Heap& heap = pool.catalog.adopt(std::move(offered), pool.now);
-  if (heap.published) return &heap;
+  pool.adopted.push_back(heap.id());
+  if (heap.record.removed) pool.disputed.erase(heap.id());
+  if (heap.published) return;
   pool.rebuilt.insert(heap.id());
   for (const protocol::ServerAddress& named : heap.record.servers) {
     const Server& holder = pool.roster.at(named.server);
     if (holder.reported && holder.report_on(heap.id()) == nullptr)
       reconcile(pool, holder, heap.id());
   }
-  return &heap;
 }
 
-void judge_unknown_heaps(const CatalogCheck& check, bool has_rebuilt_all) {
+const Server* find_empty_member(Pool& pool, const HeapRecord& record) {
+  for (const protocol::Shard& shard : record.shards) {
+    for (const protocol::Member& member : shard.members) {
+      // One that is restarting will be told what it lacks, and say so.
+      const Server* server = member.complete() ? pool.roster.find(member.server) : nullptr;
+      if (server != nullptr && server->audible && server->reported && !server->restarting &&
+          server->report_on(record.heap) == nullptr) {
+        return server;
+      }
+    }
+  }
+  return nullptr;
+}
+
+bool weed_catalog(const CatalogCheck& check) {
   Pool& pool = check.pool;
-  UnknownHeaps& unknown = pool.unknown;
-  unknown.can_be_judged = true;
-  unknown.may_have_been_lost = unknown.may_have_been_lost || !has_rebuilt_all ||
-                               check.may_have_missed_a_rollback() ||
-                               check.newest().note(protocol::Roll::Note::kMayLackHeaps) != 0;
-  for (const HeapId id : std::exchange(unknown.unjudged, {})) {
-    Heap* heap = pool.catalog.find(id);
-    if (heap == nullptr || heap->record.removed || check.etcd_went_back()) continue;
-    if (pool.strays.was_removed(id) || was_removed_long_ago(pool, heap->record))
-      remove_again(pool, *heap);
-  }
-}
-
-bool remove_disowned_heaps(Pool& pool, const protocol::Roll& newest) {
+  const protocol::Roll& newest = check.newest();
   std::vector<Heap*> unheld;
-  std::uint64_t digest = pool.catalog.digest();
-  for (const auto& [name, id] : pool.catalog.names()) {
-    if (is_held(pool.roster, id) && !pool.strays.was_removed(id)) continue;
-    unheld.push_back(pool.catalog.find(id));
-    digest ^= unheld.back()->in_digest;
+  std::vector<Heap*> held;
+  for (const auto& [name, id] : pool.catalog.names())
+    (is_held(pool.roster, id) ? held : unheld).push_back(pool.catalog.find(id));
+  const auto digest_of = [](const std::vector<Heap*>& heaps) {
+    std::uint64_t digest = 0;
+    for (const Heap* heap : heaps) digest ^= heap->in_digest;
+    return digest;
+  };
+  // The roll's digest can prove that it had the held heaps alone, or all but some of them.
+  const std::uint64_t surplus = digest_of(held) ^ newest.note(protocol::Roll::Note::kDigest);
+  std::vector<Heap*> suspects;
+  std::ranges::copy_if(held, std::back_inserter(suspects), [&](const Heap* heap) {
+    return surplus != 0 && may_have_been_removed(check, heap->record);
+  });
+  if (const auto only = std::ranges::find(held, surplus, &Heap::in_digest); only != held.end())
+    suspects = {*only};
+  const bool matches = digest_of(suspects) == surplus;
+  // One that may only be outdated waits for the missed servers instead.
+  const bool has_missed_servers = check.missed().size() >= 2;
+  for (Heap* heap : suspects) {
+    if (matches || !has_missed_servers || !rests_on_sleepers(check, *heap))
+      make_orphan(pool, *heap);
   }
-  const bool matches =
-      pool.catalog.all_taken() && digest == newest.note(protocol::Roll::Note::kDigest);
   // The roll lists every holder, so a heap that had still existed would be on a listed server.
   const bool all_heard = std::ranges::all_of(newest.servers, [&](const auto& named) {
     const Server* server = pool.roster.find(named.server);
@@ -194,10 +222,8 @@ bool remove_disowned_heaps(Pool& pool, const protocol::Roll& newest) {
   });
   const auto is_listed = [&](const auto& named) { return lists(newest.servers, named.server); };
   for (Heap* heap : unheld) {
-    if (matches || pool.strays.was_removed(heap->id()) ||
-        (all_heard && std::ranges::none_of(heap->record.servers, is_listed))) {
+    if (matches || (all_heard && std::ranges::none_of(heap->record.servers, is_listed)))
       remove_again(pool, *heap);
-    }
   }
   return matches;
 }
@@ -219,7 +245,7 @@ void skip_lost_epochs(const CatalogCheck& check) {
       pool.actions.events.push_back(
           fmt::format("heap {} does not open: {}", hex_id(id), OutdatedHeaps::kReason));
     }
-    if (!pool.outdated.heaps().contains(id)) skip_epochs(pool, heap);
+    if (!pool.outdated.heaps().contains(id) && !pool.disputed.contains(id)) skip_epochs(pool, heap);
   }
 }
 
@@ -227,6 +253,15 @@ void resume_outdated_heap(Pool& pool, HeapId heap) {
   const Heap* known = pool.catalog.find(heap);
   if (pool.outdated.erase(heap) && known != nullptr && !known->record.removed)
     skip_epochs(pool, *known);
+}
+
+void adopt_disputed_heap(Pool& pool, HeapRecord chosen) {
+  pool.actions.events.push_back("an operator has adopted heap " + hex_id(chosen.heap));
+  settle_dispute(pool, std::move(chosen));
+}
+
+void remove_disputed_heap(Pool& pool, HeapId heap) {
+  pool.catalog.remove(settle_dispute(pool, pool.disputed.newest(heap)));
 }
 
 }  // namespace farheap::coordinator

@@ -1,5 +1,10 @@
 // Keeps servers' records and the catalog in step, in both directions: a server that is behind gets
-// the record, and a store that has come back old or empty is rebuilt from the servers.
+// the record, and `farheap pool recover` rebuilds an old or empty store from the servers.
+//
+// Invariants:
+//  - Outside that command, the catalog takes a server's record only if it descends from its own.
+//  - Only an operator chooses between two histories of a heap.
+//  - No heap that a server holds is removed because of what etcd or a roll lacks.
 #pragma once
 
 #include "coordinator/recovery/catalog_check.hpp"
@@ -10,15 +15,13 @@ namespace farheap::coordinator {
 /// Acts on what a server last said of a heap, if only that it does not hold it.
 void reconcile(Pool& pool, const Server& server, HeapId heap);
 
-/// Weighs a record that a server holds. Returns the heap if the catalog has changed.
-Heap* recover_record(Pool& pool, const Server& server, HeapRecord offered);
+/// Weighs a record that a server holds.
+void recover_record(Pool& pool, const Server& server, HeapRecord offered);
 
-/// For the end of the check. Removes the heaps that only an old disk has brought back.
-void judge_unknown_heaps(const CatalogCheck& check, bool has_rebuilt_all);
-
-/// For when every server on the newest roll has been heard, or given up. Removes the heaps that an
-/// old etcd has brought back, and returns whether the catalog then matches the roll.
-bool remove_disowned_heaps(Pool& pool, const protocol::Roll& newest);
+/// For when every server on the newest roll has been heard or given up, and the catalog differs
+/// from that roll's. Takes out the heaps that an old etcd or server may have brought back, and
+/// returns whether the catalog then matches.
+bool weed_catalog(const CatalogCheck& check);
 
 /// Records have been lost that no server which is heard holds, but an owner may. Moves each heap
 /// past their epochs, so that none is used twice and the owners accept what comes next. One that
@@ -27,5 +30,12 @@ void skip_lost_epochs(const CatalogCheck& check);
 
 /// Lets the heap go on from the record that it has, if it is listed as outdated.
 void resume_outdated_heap(Pool& pool, HeapId heap);
+
+/// A running server that the record calls a complete member, and that holds nothing of the heap.
+const Server* find_empty_member(Pool& pool, const HeapRecord& record);
+
+/// Each ends a dispute on an operator's word. The heap goes on from that record, or is removed.
+void adopt_disputed_heap(Pool& pool, HeapRecord chosen);
+void remove_disputed_heap(Pool& pool, HeapId heap);
 
 }  // namespace farheap::coordinator

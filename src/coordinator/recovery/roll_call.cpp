@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.hpp"
 #include "coordinator/heaps/takeovers.hpp"
 #include "coordinator/recovery/dark_domains.hpp"
 #include "coordinator/recovery/forgotten_servers.hpp"
@@ -47,28 +48,43 @@ void list_holders(Roster& roster, Roll& roll) {
   if (!down.empty()) roll.notes[Roll::Note::kDown] = down.size();
 }
 
+/// For an order to recover, once the servers that are heard have given all that they have.
+void go_on_without(const CatalogCheck& check, const Wait& wait) {
+  Pool& pool = check.pool;
+  if (!check.has_heard_out_running_servers()) return;
+  for (const protocol::ServerAddress& named : wait.servers) {
+    Server& server = pool.roster.at(named.server);
+    if (server.audible) continue;
+    if (pool.recovery.gives_up_missing) {
+      forget(pool.roster, server);
+    } else {
+      pool.recovery.obstacle = wait.reason;
+    }
+  }
+}
+
 }  // namespace
 
 void RollCall::recall(ServerList servers, std::uint64_t roll_number) {
   noted_ = std::move(servers);
-  has_own_note_ = !noted_.empty();
-  noted_number_ = has_own_note_ ? roll_number : 0;
+  has_note_ = true;
+  noted_number_ = noted_.empty() ? 0 : roll_number;
   highest_generation_ = noted_number_ >> Roll::kGenerationShift;
 }
 
 void RollCall::forget_pool() {
   recall({}, 0);
   heard_ = {};
-  heard_from_.clear();
   note_due_ = number_due_ = true;
 }
 
 std::optional<std::uint64_t> RollCall::take_number_to_note() {
-  return std::exchange(number_due_, false) ? std::optional(noted_number_) : std::nullopt;
+  return has_note_ && std::exchange(number_due_, false) ? std::optional(noted_number_)
+                                                        : std::nullopt;
 }
 
 std::optional<ServerList> RollCall::take_servers_to_note() {
-  return std::exchange(note_due_, false) ? std::optional(noted_) : std::nullopt;
+  return has_note_ && std::exchange(note_due_, false) ? std::optional(noted_) : std::nullopt;
 }
 
 void RollCall::note_servers(const Server& shown_by, const Roll& roll) {
@@ -76,11 +92,7 @@ void RollCall::note_servers(const Server& shown_by, const Roll& roll) {
   const bool is_fresh = roll.term == shown_by.shown_roll.term &&
                         roll.number > shown_by.shown_roll.number &&
                         roll.number >> Roll::kGenerationShift == roll.generation();
-  if (!has_own_note_) heard_from_.insert(shown_by.id());
-  if (roll.number < heard_.number) return;
-  const bool had_own_note = has_own_note_;
-  has_own_note_ = has_own_note_ || is_fresh || Witnesses::of(roll).most_are(heard_from_);
-  if (!roll.has_had_heaps()) return;
+  if (roll.number < heard_.number || !roll.has_had_heaps()) return;
   // Forgotten witnesses hear of no later roll, and would vouch for an etcd that goes back to them.
   // A fresh roll with a lower number is from a leader that has gone on regardless.
   const bool has_new_servers = !heard_.has_had_heaps() || roll.servers != heard_.servers ||
@@ -96,12 +108,13 @@ void RollCall::note_servers(const Server& shown_by, const Roll& roll) {
     if (!is_fresh && !lists(servers, named.server)) servers.push_back(named);
   }
   std::ranges::sort(servers, {}, &protocol::ServerAddress::server);
-  note_due_ = note_due_ || (has_own_note_ && (!had_own_note || servers != noted_));
+  note_due_ = note_due_ || servers != noted_;
   noted_ = std::move(servers);
 }
 
 void RollCall::begin_term(Pool& pool, const Stamp& stamp) {
   stored_ = stamp.roll();
+  doubt_ = stamp.doubt;
   rivalry_.note_election();
   start_ballot(pool);
 }
@@ -113,7 +126,8 @@ void RollCall::start_ballot(Pool& pool) {
   offered_ = {};
   step_ = Step::kBallotDue;
   step_since_ = pool.now;
-  pool.catalog_checked = pool.awaits_init = pool.has_init = pool.unknown.can_be_judged = false;
+  pool.catalog_checked = pool.awaits_init = pool.has_init = false;
+  pool.recovery = {};
   pool.standstill = "a new leader is checking etcd against the servers";
 }
 
@@ -142,11 +156,20 @@ void RollCall::greet(Pool& pool, const Server& server) const {
 void RollCall::follow_missed_servers(Pool& pool) const {
   if (!pool.catalog_checked || catalog_check(pool).unaccounted(pool.outdated.missed()).size() >= 2)
     return;
-  for (const HeapId heap : std::set(pool.outdated.heaps())) resume_outdated_heap(pool, heap);
+  // If none of them holds the heap, it may have been removed.
+  for (const HeapId heap : std::set(pool.outdated.heaps())) {
+    const auto holds_it = [&](const protocol::ServerAddress& named) {
+      const Server* server = pool.roster.find(named.server);
+      return server != nullptr && server->audible && server->report_on(heap) != nullptr;
+    };
+    if (!pool.disputed.contains(heap) && std::ranges::any_of(pool.outdated.missed(), holds_it))
+      resume_outdated_heap(pool, heap);
+  }
 }
 
 void RollCall::tick(Pool& pool) {
   follow_missed_servers(pool);
+  if (pool.catalog_checked) pool.disputed.drop_unheld(pool.roster);
   watch_dark_domains(pool);
   if (!pool.standstill.empty() && pool.now - std::max(step_since_, logged_at_) >= kLogInterval) {
     pool.actions.events.push_back(pool.standstill);
@@ -155,11 +178,12 @@ void RollCall::tick(Pool& pool) {
   if (step_ == Step::kCheckingCatalog) {
     check_catalog(pool, true);
     pool.actions.awaits_init = step_ == Step::kCheckingCatalog && pool.awaits_init;
+    pool.actions.doubt = pool.recovery.doubt;
   } else if (step_ == Step::kWitnessing && pool.now - step_since_ >= kWitnessesLateAfter) {
     const ServerList silent = awaited(pool);
     if (silent.empty()) return;
-    pool.standstill =
-        describe_wait("no record can change until more of these servers answer", silent);
+    pool.standstill = describe_wait("no record can change until more of these servers answer",
+                                    silent, "server forget ID");
   }
   choice_due_ = true;
 }
@@ -173,21 +197,57 @@ void RollCall::choose(Pool& pool) {
 }
 
 void RollCall::check_catalog(Pool& pool, bool thorough) {
-  if (auto reason = catalog_check(pool).reason_to_wait(thorough)) {
-    pool.standstill = std::move(*reason);
-    pool.awaits_init = pool.awaits_init && !thorough;
-    return;
+  if (!clears_doubts(pool, thorough)) {
+    pool.awaits_init = pool.awaits_init && !thorough && pool.recovery.doubt == Doubt::kNone;
+  } else if (clears_init(pool)) {
+    end_check(pool);
   }
-  const std::optional<std::string> doubt = catalog_check(pool).reason_for_init();
-  pool.awaits_init = doubt && !pool.has_init;
+}
+
+bool RollCall::clears_doubts(Pool& pool, bool thorough) {
+  const CatalogCheck check = catalog_check(pool);
+  Recovery& recovery = pool.recovery;
+  if (check.is_etcd_behind() && std::exchange(doubt_, Doubt::kBehind) != Doubt::kBehind)
+    doubt_due_ = true;
+  if (thorough) recovery.missing = check.missing();
+  if (thorough || doubt_ != Doubt::kNone) recovery.doubt = doubt_;
+  const bool is_ordered = pool.now < recovery.ordered_until;
+  if (thorough || !is_ordered) recovery.obstacle.clear();
+  const bool rebuilds = is_ordered && check.etcd_went_back();
+  if (!std::exchange(recovery.rebuilds, rebuilds) && rebuilds) {
+    pool.disputed.clear();
+    review_due_ = true;
+  }
+  if (doubt_ == Doubt::kNone || is_ordered) {
+    if (const std::optional<Wait> wait = check.reason_to_wait(thorough)) {
+      pool.standstill = wait->reason;
+      if (is_ordered && thorough) go_on_without(check, *wait);
+      return false;
+    }
+    if (is_ordered || !check.may_have_missed_a_rollback()) return true;
+    recovery.doubt = Doubt::kWitnessesGone;
+  }
+  pool.standstill = describe_wait_for_recovery(recovery);
+  return false;
+}
+
+bool RollCall::clears_init(Pool& pool) const {
+  pool.has_init = pool.has_init || doubt_ != Doubt::kNone;
+  pool.awaits_init = catalog_check(pool).looks_new() && !pool.has_init;
   // Once it has witnesses a pool no longer looks new. Until a server joins, it can have no heap.
-  if (pool.awaits_init && (pool.roster.audible_count() > 0 || !catalog_check(pool).looks_new())) {
-    pool.standstill = *doubt;
-    return;
-  }
+  if (!pool.awaits_init || pool.roster.audible_count() == 0) return true;
+  pool.standstill =
+      "etcd is empty, and no server that is heard has been in a pool; if this pool is new, run "
+      "`farheap pool init`, and otherwise let its earlier servers reach the coordinators";
+  return false;
+}
+
+void RollCall::end_check(Pool& pool) {
+  FARHEAP_CHECK(pool.now < pool.recovery.ordered_until ||
+                (doubt_ == Doubt::kNone && !catalog_check(pool).may_have_missed_a_rollback()));
+  pool.recovery = {};
   if (catalog_check(pool).last_roll_is_unpublished()) take_back_takeovers(pool, stored_);
   step_ = Step::kFirstRollDue;
-  pool.strays.learn_from(heard_, pool.now);
   pool.sizes.learn_from(heard_);
   learn_dark_domains(pool, catalog_check(pool).newest());
   forget_again(pool.roster, catalog_check(pool).newest());
@@ -199,13 +259,13 @@ void RollCall::check_catalog(Pool& pool, bool thorough) {
                                pool.roster);
   pool.outdated = {};
   pool.outdated.learn_from(check.newest());
-  if (!check.etcd_went_back() && !check.is_behind_note()) return judge_unknown_heaps(check, true);
-  const bool matches = check.catalog_matches() || remove_disowned_heaps(pool, check.newest());
+  if (!check.etcd_went_back() && !check.is_behind_note()) return;
+  const bool matches = check.catalog_matches() || weed_catalog(check);
   const bool whole = matches && !check.is_behind_note();
   pool.actions.events.emplace_back(whole
                                        ? "etcd had gone back, and has caught up with the servers"
                                        : "etcd had gone back, and no server has all that it lost");
-  judge_unknown_heaps(check, whole);
+  pool.recovery.has_lost_records = !whole;
   if (!whole) skip_lost_epochs(check);
   if (!check.etcd_went_back()) return;
   if (const auto settings = Settings::of(heard_)) pool.catalog.restore(*settings);
@@ -213,7 +273,8 @@ void RollCall::check_catalog(Pool& pool, bool thorough) {
 
 bool RollCall::advance(Pool& pool) {
   if (step_ == Step::kCheckingCatalog) check_catalog(pool, false);
-  if (step_ != Step::kWitnessing || !awaited(pool).empty()) return false;
+  if (step_ != Step::kWitnessing || !awaited(pool).empty())
+    return std::exchange(review_due_, false);
   step_ = Step::kIdle;
   witnesses_change_ = !std::exchange(witnesses_.former, {}).empty();
   pool.standstill.clear();
@@ -242,10 +303,13 @@ std::optional<Stamp> RollCall::stamp(Pool& pool, bool has_writes) {
   }
   if (step_ == Step::kBallotDue) {
     step_ = Step::kStoringBallot;
+  } else if (step_ < Step::kStoringRoll && std::exchange(doubt_due_, false)) {
+    return Stamp::of(stored_, doubt_);
   } else if (step_ == Step::kFirstRollDue && pool.catalog.all_taken()) {
     witnesses_ = Witnesses::of(catalog_check(pool).newest());
     // An init is in etcd, as those witnesses, before anyone is told that it has worked.
     if (pool.has_init && witnesses_.present.empty()) choose(pool);
+    doubt_ = Doubt::kNone;
     draw_up(pool);
   } else if (step_ == Step::kIdle &&
              (has_writes || witnesses_change_ || pool.sizes.has_news() ||
@@ -254,13 +318,13 @@ std::optional<Stamp> RollCall::stamp(Pool& pool, bool has_writes) {
   } else {
     return std::nullopt;
   }
-  return Stamp::of(stored_);
+  return Stamp::of(stored_, doubt_);
 }
 
 void RollCall::draw_up(Pool& pool) {
   const std::uint64_t generation = stored_.generation();
   const Roll& newest = catalog_check(pool).newest();
-  const bool heapless = !newest.has_had_heaps() && pool.catalog.digest() == 0;
+  const bool heapless = !newest.has_had_heaps() && pool.catalog.digest() == 0 && noted_.empty();
   const bool blank = heapless && newest.number == 0 && pool.catalog.settings().empty();
   const std::uint64_t first = generation
                               << (heapless ? kHeaplessGenerationShift : Roll::kGenerationShift);
@@ -273,7 +337,6 @@ void RollCall::draw_up(Pool& pool) {
   stored_.move_to_term(term_, generation);
   stored_.number = number;
   stored_.notes[Roll::Note::kDigest] = pool.catalog.digest();
-  if (pool.unknown.may_have_been_lost) stored_.notes[Roll::Note::kMayLackHeaps] = 1;
   if (pool.domain_limit_bytes != 0)
     stored_.notes[Roll::Note::kDomainLimit] = pool.domain_limit_bytes;
   if (pool.two_domain_limit_bytes != 0)
@@ -305,8 +368,6 @@ void RollCall::stored(Pool& pool) {
     // Each server tries the others' addresses, and would go on failing at an old one.
     for_every_server_ = for_every_server_ || has_new_address(offered_.servers, listed_before);
     pool.catalog.settings().attach_to(offered_);
-    pool.strays.update(pool.roster, pool.catalog, pool.now);
-    pool.strays.attach_to(offered_);
     pool.sizes.attach_to(offered_);
     pool.briefed_runs.update(pool.roster);
     pool.briefed_runs.attach_to(offered_);

@@ -12,7 +12,6 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
-#include <set>
 
 #include "coordinator/recovery/catalog_check.hpp"
 #include "coordinator/recovery/election.hpp"
@@ -26,6 +25,9 @@ class RollCall {
   explicit RollCall(Membership& membership) : membership_(membership) {}
 
   void recall(ServerList servers, std::uint64_t roll_number);
+  bool has_note() const { return has_note_; }
+  /// For when etcd is known to be sound. A note made any earlier could vouch for an old one.
+  void start_note() { has_note_ = note_due_ = true; }
   /// For a coordinator that has gone over to another pool.
   void forget_pool();
   const ServerList& noted_servers() const { return noted_; }
@@ -40,7 +42,8 @@ class RollCall {
   /// For a server's new link, before any record goes on it.
   void greet(Pool& pool, const Server& server) const;
   void tick(Pool& pool);
-  /// Returns true when the term's first records have just been published.
+  /// Returns true when every server must be reviewed: the term's first records have just been
+  /// published, or a rebuild has begun.
   bool advance(Pool& pool);
 
   /// As in the claim, or as the transaction under way will leave it.
@@ -76,8 +79,12 @@ class RollCall {
 
   void start_ballot(Pool& pool);
   void check_catalog(Pool& pool, bool thorough);
+  /// Each returns whether the check may go on.
+  bool clears_doubts(Pool& pool, bool thorough);
+  bool clears_init(Pool& pool) const;
+  void end_check(Pool& pool);
   CatalogCheck catalog_check(Pool& pool) const {
-    return {pool, term_, stored_, heard_, noted_, has_own_note_, noted_number_};
+    return {pool, term_, stored_, heard_, noted_, noted_number_};
   }
   void note_servers(const Server& shown_by, const protocol::Roll& roll);
   void follow_missed_servers(Pool& pool) const;
@@ -89,9 +96,7 @@ class RollCall {
   // These outlive terms.
   Membership& membership_;
   ServerList noted_;
-  /// Whether that list has been up to date, and is not just what some server has slept on.
-  bool has_own_note_ = false;
-  std::set<ServerId> heard_from_;  // Until then.
+  bool has_note_ = false;  // Until then, that list is not stored.
   bool note_due_ = false;
   std::uint64_t noted_number_ = 0;
   bool number_due_ = false;
@@ -103,9 +108,12 @@ class RollCall {
   Instant step_since_;
   Instant logged_at_;
   std::uint64_t term_ = 0;
-  protocol::Roll stored_;   // As in the claim.
-  protocol::Roll offered_;  // What servers are sent, once it is stored.
-  Witnesses witnesses_;     // Of the roll under way, or else of the next.
+  protocol::Roll stored_;       // As in the claim.
+  protocol::Roll offered_;      // What servers are sent, once it is stored.
+  Witnesses witnesses_;         // Of the roll under way, or else of the next.
+  Doubt doubt_ = Doubt::kNone;  // For the claim.
+  bool doubt_due_ = false;
+  bool review_due_ = false;
   bool has_been_followed_ = false;
   bool choice_due_ = false;
   bool witnesses_change_ = false;

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "coordinator/state/doubt.hpp"
 #include "protocol/control.hpp"
 
 namespace farheap::coordinator {
@@ -40,12 +41,19 @@ struct StoreRequest {
   std::string sync_counts;
 };
 
+/// How far etcd's own log has come. Zero is unknown.
+struct RaftPosition {
+  std::uint64_t term = 0;   // It changes whenever etcd restarts as a whole.
+  std::uint64_t index = 0;  // It falls only when etcd is restored from a snapshot.
+};
+
 struct StoreReply {
   bool applied = false;
   std::string claim;  // As it stands afterwards.
   std::vector<StoreEntry> entries;
   std::string identity;     // Only when the step was not applied.
   std::string sync_counts;  // Only beside a page of entries.
+  RaftPosition raft;
 };
 
 struct Outgoing {
@@ -71,6 +79,8 @@ struct Actions {
   std::optional<protocol::PoolId> pool_to_note;
   /// The pool waits for `init_pool`, and for nothing else.
   bool awaits_init = false;
+  /// Why it waits for `farheap pool recover`, if it does.
+  Doubt doubt = Doubt::kNone;
   /// Lines for the operator's log.
   std::vector<std::string> events;
 

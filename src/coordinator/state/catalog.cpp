@@ -217,16 +217,16 @@ Heap& Catalog::adopt(HeapRecord record, Instant now) {
   return heap;
 }
 
-std::vector<const Heap*> Catalog::unpublished_removals() const {
-  std::vector<const Heap*> heaps;
-  for (const auto& [id, record] : sealed_) {
-    const auto found = heaps_.find(id);
-    if (record.removed && found != heaps_.end()) heaps.push_back(&found->second);
-  }
-  return heaps;
+void Catalog::discard(Heap& heap) {
+  FARHEAP_CHECK(!heap.queued);
+  const HeapId id = heap.id();
+  uninstall(heap);
+  digest_ ^= heap.in_digest;
+  sealed_.erase(id);
+  std::erase_if(loaded_, [&](const HeapRecord& record) { return record.heap == id; });
+  heaps_.erase(id);
+  enqueue(kHeapKey + hex_id(id), "");
 }
-
-bool Catalog::may_have_dropped_removals() const { return removed_.size() >= kRemovedHeapsKept; }
 
 Heap& Catalog::install(HeapRecord record, Instant now) {
   Heap& heap = heaps_[record.heap];

@@ -161,10 +161,8 @@ class Catalog {
   void remove(Heap& heap);
   /// Stores a record as it is, in place of any other for its heap.
   Heap& adopt(HeapRecord record, Instant now);
-  /// The heaps whose removal has been taken in a batch, and is not yet published.
-  std::vector<const Heap*> unpublished_removals() const;
-  /// Whether it keeps as many records of removed heaps as it ever does.
-  bool may_have_dropped_removals() const;
+  /// Takes the heap out of the store, and tells no server. It must have no change on its way.
+  void discard(Heap& heap);
 
   const std::map<std::string, std::uint64_t>& quotas() const { return quotas_; }
   void set_quota(const std::string& tenant, std::optional<std::uint64_t> bytes);

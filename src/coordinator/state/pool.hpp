@@ -8,17 +8,18 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "coordinator/state/briefed_runs.hpp"
 #include "coordinator/state/catalog.hpp"
+#include "coordinator/state/disputed_heaps.hpp"
+#include "coordinator/state/doubt.hpp"
 #include "coordinator/state/outdated_heaps.hpp"
 #include "coordinator/state/policy.hpp"
 #include "coordinator/state/refused_servers.hpp"
 #include "coordinator/state/roster.hpp"
 #include "coordinator/state/size_notes.hpp"
-#include "coordinator/state/stray_copies.hpp"
 #include "coordinator/state/sync_counts.hpp"
-#include "coordinator/state/unknown_heaps.hpp"
 
 namespace farheap::coordinator {
 
@@ -65,11 +66,13 @@ struct Pool {
   std::string standstill;
   /// Whether this leader has found that its catalog lacks no record.
   bool catalog_checked = false;
-  /// Whether only an operator can say that no silent server holds a heap, and whether one has.
+  /// Whether only an operator can say that the pool is new, and whether one has.
   bool awaits_init = false;
   bool has_init = false;
-  StrayCopies strays;
-  UnknownHeaps unknown;
+  Recovery recovery;
+  DisputedHeaps disputed;
+  /// Heaps whose record has been replaced as a whole, and whose servers have yet to be reviewed.
+  std::vector<HeapId> adopted;
   BriefedRuns briefed_runs;
   OutdatedHeaps outdated;
   SizeNotes sizes;

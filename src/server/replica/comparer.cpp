@@ -116,7 +116,11 @@ void Comparer::follow(Copy& copy, protocol::ShardIndex index,
   ShardCopy& shard = copy.heap->shard(index);
   const auto before = std::exchange(copy.record, std::move(record));
   copy.generation = shard.progress().generation;
-  // A copy that the briefing left out waits for the record that ends it.
+  // A copy that the briefing left out waits for the record that ends it, or that adopts its heap.
+  if (copy.briefed_in == 0 && before && shard.standing() == Standing::kRestored &&
+      copy.record->shards[index].epoch > before->epoch) {
+    copy.briefed_in = copy.record->epoch;
+  }
   if (shard.standing() != Standing::kRestored || copy.briefed_in == 0 || copy.is_old) {
     copy.check.reset();
   } else if (!copy.check || before->shards[index] != copy.record->shards[index]) {

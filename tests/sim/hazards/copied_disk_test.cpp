@@ -71,6 +71,7 @@ TEST_F(Hazard, AServerThatMovedIsNotTakenForACopyByADeposedLeader) {
 }
 
 TEST_F(Hazard, AServerThatMovedIsNotTakenForACopyAfterEtcdHasGoneBack) {
+  sim.has_hasty_operator = true;
   start({.servers = 3, .disks = 3});
   world.run_for(1s);
   const testing::MemoryStore backup = sim.etcd;

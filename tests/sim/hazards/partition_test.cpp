@@ -263,7 +263,7 @@ TEST_F(Hazard, AnOldOrEmptyEtcdCostsNoData) {
     crash_owner();
     reopen();
     put(0);
-    sim.etcd = backup;
+    sim.restore_etcd(backup);
     crash_owner();
     reopen();
     read_all();

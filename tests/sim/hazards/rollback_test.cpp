@@ -12,9 +12,11 @@ namespace {
 
 class Rollback : public Hazard {
  protected:
+  Rollback() { sim.has_hasty_operator = true; }
+
   void lose_control_plane() {
     if (owner != nullptr) crash_owner();
-    ASSERT_TRUE(sim.can_restore(backup));
+    ASSERT_TRUE(sim.can_restore());
     sim.restore_etcd(backup);
     sim.start_coordinator(0);
   }
@@ -68,7 +70,6 @@ TEST_F(Rollback, KnownBugAHeapThatEveryNodeHasLostOpensEmpty) {
   ASSERT_TRUE(sim.forget_the_dead());
   const bool opens_as_new = try_to_open() == Outcome::kOk && !sim.record().shards.at(0).lost;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(opens_as_new), "opens_as_new");
-  EXPECT_EQ(std::exchange(sim.inits, 1), 2U) << "with no heap left, it takes `pool init` too";
 }
 
 TEST_F(Rollback, JustAfterAHeapWasMadeMakesNoSecond) {
@@ -209,6 +210,7 @@ TEST_F(Rollback, OfARecordThatOnlyTheOwnerHasUsesNoEpochTwice) {
 }
 
 TEST_F(Hazard, RecordsThatWereRebuiltAndNeverWitnessedAreNotTrustedByTheNextLeader) {
+  sim.has_hasty_operator = true;
   start({.servers = 3, .shards = 1});
   const std::size_t stale = holder(0, 0);
   sim.network.block("*", server_address(stale));

@@ -79,7 +79,7 @@ TEST_P(StrangersAtRandom, AnotherPoolsServersChangeNothing) {
     if (world.one_in(2)) sim.start_coordinator(world.below(kCoordinators));
     if (world.one_in(3)) sim.start_server(index);
     if (world.one_in(6)) backup = sim.etcd;
-    if (world.one_in(4) && sim.can_restore(backup)) sim.restore_etcd(backup);
+    if (world.one_in(4) && sim.can_restore()) sim.restore_etcd(backup);
     world.run_for(world.up_to(2s));
   }
   workload.stop();

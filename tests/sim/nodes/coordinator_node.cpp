@@ -14,10 +14,12 @@ constexpr coordinator::LinkId kOperatorLink = 1;
 }  // namespace
 
 CoordinatorNode::CoordinatorNode(Network& network, std::string address,
-                                 const coordinator::Policy& policy, Store store)
+                                 const coordinator::Policy& policy, Store store, Note& note)
     : Process(network, std::move(address)),
       machine_(policy, this->address(), world().id(), world().now()),
-      store_(std::move(store)) {
+      store_(std::move(store)),
+      note_(note) {
+  if (note.servers) machine_.recall_servers(*note.servers, note.roll_number);
   tick();
 }
 
@@ -68,10 +70,10 @@ void CoordinatorNode::act() {
   for (const Socket link : actions.closes) network().close(link);
   for (const protocol::ServerAddress& server : actions.probes) probe(server);
   for (const auto& [link, server] : actions.joins) dial(server);
-  if (actions.awaits_init) {
-    on_init();
-    machine_.init_pool();
-  }
+  if (actions.servers_to_note) note_.servers = std::move(actions.servers_to_note);
+  if (actions.roll_number_to_note) note_.roll_number = *actions.roll_number_to_note;
+  if (actions.awaits_init && on_init()) machine_.init_pool();
+  if (actions.doubt != coordinator::Doubt::kNone) on_doubt(actions.doubt);
   if (actions.store) ask_store(std::move(*actions.store));
 }
 

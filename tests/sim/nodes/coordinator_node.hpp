@@ -17,8 +17,14 @@ class CoordinatorNode final : public Process {
  public:
   using Store = std::function<coordinator::StoreReply(const coordinator::StoreRequest&)>;
 
+  /// What it keeps in its `state_dir`.
+  struct Note {
+    std::optional<coordinator::ServerList> servers;
+    std::uint64_t roll_number = 0;
+  };
+
   CoordinatorNode(Network& network, std::string address, const coordinator::Policy& policy,
-                  Store store);
+                  Store store, Note& note);
 
   /// Makes an operator's call, and ignores the answer.
   void call(std::string command, std::string arguments);
@@ -31,8 +37,10 @@ class CoordinatorNode final : public Process {
   void on_close(Socket socket) override;
   void on_reset(Socket socket) override;
 
-  /// Runs whenever it asks for `pool init`, which it gets at once.
-  std::function<void()> on_init = [] {};
+  /// Runs whenever it asks for `pool init`, which it gets if this returns true.
+  std::function<bool()> on_init = [] { return true; };
+  /// Runs at each tick while it waits for `pool recover`.
+  std::function<void(coordinator::Doubt)> on_doubt = [](auto) {};
   /// The addresses of servers that this coordinator alone cannot dial.
   std::set<std::string> firewalled;
 
@@ -45,6 +53,7 @@ class CoordinatorNode final : public Process {
 
   coordinator::Coordinator machine_;
   Store store_;
+  Note& note_;
   std::set<protocol::ServerId> joined_;
 };
 

@@ -41,6 +41,7 @@ void Nemesis::black_out() {
       if (!std::exchange(simulation_.coordinators[index], nullptr)) continue;
       undo_later([this, index] { simulation_.start_coordinator(index); });
     }
+    simulation_.restart_etcd();
     block("*", kEtcdAddress);
     if (!world_.one_in(4)) simulation_.owners.clear();
   });

@@ -144,6 +144,7 @@ void Nemesis::kill_coordinator() {
   if (!simulation_.coordinators[index]) return;
   world_.trace("FAULT: {} dies", coordinator_address(index));
   simulation_.coordinators[index] = nullptr;
+  if (faults_ % 3 == 0) simulation_.empty_state_dir(index);
   undo_later([this, index] { simulation_.start_coordinator(index); });
 }
 
@@ -182,6 +183,7 @@ void Nemesis::reset_streams() {
 
 void Nemesis::stop_etcd() {
   if (world_.one_in(2)) {
+    simulation_.restart_etcd();
     block("*", kEtcdAddress);
   } else {
     block(kEtcdAddress, coordinator_address(world_.below(simulation_.coordinators.size())));
@@ -189,7 +191,7 @@ void Nemesis::stop_etcd() {
 }
 
 void Nemesis::restore_etcd() {
-  if (!simulation_.can_restore(backup_)) return;
+  if (!simulation_.can_restore()) return;
   world_.trace("FAULT: etcd is restored from a backup");
   simulation_.restore_etcd(backup_);
   old_disk_.is_known = false;
@@ -208,7 +210,9 @@ void Nemesis::lose_control_plane() {
     }
     restore_etcd();
     for (std::size_t index = 0; index < simulation_.coordinators.size(); ++index) {
-      if (simulation_.coordinators[index]) simulation_.start_coordinator(index);
+      if (!simulation_.coordinators[index]) continue;
+      if (faults_ % 2 == 0) simulation_.empty_state_dir(index);
+      simulation_.start_coordinator(index);
     }
     crash_owner();
   });

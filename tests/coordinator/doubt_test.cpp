@@ -1,0 +1,163 @@
+// When a new leader waits for `farheap pool recover`, when it must not, and what that command does.
+#include <gmock/gmock.h>
+
+#include "coordinator/model_pool.hpp"
+
+namespace farheap::coordinator {
+namespace {
+
+class Doubts : public ModelPool {
+ protected:
+  void SetUp() override {
+    start(3);
+    heap = open("a", kMiB);
+    run_for(1s);
+  }
+
+  bool opens() {
+    run_for(kTickInterval);
+    const protocol::HeapReply reply =
+        insist(protocol::OpenHeap{.name = "a", .take_over = true, .token = ++token});
+    return reply.verdict == Verdict::kOk && reply.record.value().heap == heap;
+  }
+
+  void expect_one_recovery(const char* reason) {
+    EXPECT_FALSE(opens());
+    EXPECT_TRUE(status().awaits_recovery);
+    EXPECT_THAT(status().standstill, ::testing::HasSubstr(reason));
+    EXPECT_EQ(recover().verdict, Verdict::kOk);
+    EXPECT_TRUE(opens());
+    restart_coordinator(0);
+    EXPECT_TRUE(opens());
+  }
+
+  nlohmann::json survey() {
+    run_for(kTickInterval);
+    return nlohmann::json::parse(insist_on("pool.survey", nlohmann::json::object()).body);
+  }
+
+  void lose_etcd_and_both_holders() {
+    for (ModelServer& model : servers) model.state = ModelServer::State::kPaused;
+    add_server();
+    add_server();
+    store = {};
+    restart_coordinator(0);
+  }
+
+  HeapId heap = 0;
+  std::uint64_t token = 100;
+};
+
+TEST_F(Doubts, NoneFollowsAPowerCut) {
+  store.restart();
+  restart_coordinator(0);
+  EXPECT_TRUE(opens());
+}
+
+TEST_F(Doubts, NoneFollowsTheLossOfTheOnlyCoordinatorsDiskOrALaterPowerCut) {
+  noted_servers.clear();
+  restart_coordinator(0);
+  EXPECT_TRUE(opens());
+  store.restart();
+  restart_coordinator(0);
+  EXPECT_TRUE(opens());
+}
+
+TEST_F(Doubts, NoneFollowsTheLossOfAMachineWithTheLeaderAServerAndEtcdsLeader) {
+  nodes.resize(2);
+  restart_coordinator(1);
+  run_for(1s);
+  nodes[0].paused = true;
+  store.restart();
+  restart(1);
+  run_for(5s);
+  EXPECT_TRUE(opens());
+}
+
+TEST_F(Doubts, NoneFollowsALeaderOfTheLastRelease) {
+  for (int word = 0; word < 3; ++word) store.claim.resize(store.claim.rfind(' '));
+  store.restart();
+  noted_servers.clear();
+  restart_coordinator(0);
+  EXPECT_TRUE(opens());
+}
+
+TEST_F(Doubts, AnEmptyEtcdGetsNoRecordBeforeTheCommand) {
+  store = {};
+  run_for(5s);
+  EXPECT_TRUE(store.entries.empty());
+  EXPECT_EQ(call("pool.init", {}).verdict, Verdict::kInvalid);
+  expect_one_recovery("etcd has gone back");
+}
+
+TEST_F(Doubts, ASnapshotIsNoticedThoughItHasTheLeadersOwnClaim) {
+  store.restart_log();
+  run_for(5s);
+  expect_one_recovery("snapshot");
+}
+
+TEST_F(Doubts, ARestartOfEtcdIsOneForACoordinatorWithNoNote) {
+  store.restart();
+  noted_servers.clear();
+  restart_coordinator(0);
+  expect_one_recovery("no note");
+}
+
+TEST_F(Doubts, TheLossOfHalfOfTheWitnessesIsOne) {
+  restart(1);
+  restart(2);
+  restart_coordinator(0);
+  expect_one_recovery("half of the servers");
+}
+
+TEST_F(Doubts, OneOutlastsTheLeaderAndTheServerThatRaisedIt) {
+  protocol::Roll later = server(1).rolls.held().value();
+  ++later.number;
+  server(add_server()).rolls.offer(later);
+  restart_coordinator(0);
+  for (const ServerId id : {1, 2, 3}) nodes[0].cut_off.insert(id);
+  run_for(1s);
+  for (const ServerId id : {1, 2, 3}) ASSERT_LT(server(id).rolls.held()->number, later.number);
+  kill(4);
+  noted_servers.clear();
+  restart_coordinator(0);
+  EXPECT_FALSE(opens());
+  EXPECT_TRUE(status().awaits_recovery);
+}
+
+TEST_F(Doubts, TheSurveyNamesTheServersAndTheHeapsThatMayBeOld) {
+  server(2).state = ModelServer::State::kPaused;
+  store = {};
+  restart_coordinator(0);
+  const nlohmann::json found = survey();
+  EXPECT_EQ(found["heard"].size(), 2U);
+  ASSERT_EQ(found["missing"].size(), 1U);
+  EXPECT_EQ(found["missing"][0]["address"], "server-2");
+  ASSERT_EQ(found["may_be_old"].size(), 1U);
+  EXPECT_EQ(found["may_be_old"][0]["name"], "a");
+}
+
+TEST_F(Doubts, ARefusedCommandLeavesNoOrderBehind) {
+  lose_etcd_and_both_holders();
+  EXPECT_THAT(recover().body, ::testing::HasSubstr("--force"));
+  for (ModelServer& model : servers) model.state = ModelServer::State::kRunning;
+  expect_one_recovery("etcd has gone back");
+}
+
+TEST_F(Doubts, AHeapOnServersThatWereGivenUpReturnsAsAnOrphan) {
+  lose_etcd_and_both_holders();
+  EXPECT_THAT(recover(/*force=*/true).body, ::testing::HasSubstr(R"("lost_records":true)"));
+  restart_coordinator(0);
+  run_for(2s);
+  EXPECT_EQ(status().standstill, "");
+  for (ModelServer& model : servers) model.state = ModelServer::State::kRunning;
+  run_for(2s);
+  EXPECT_THAT(insist(protocol::OpenHeap{.name = "a", .token = 9}).message,
+              ::testing::HasSubstr("farheap heap adopt " + hex_id(heap)));
+  EXPECT_EQ(insist_on("heap.adopt", {{"heap", "a"}, {"name", "b"}}).verdict, Verdict::kOk);
+  EXPECT_EQ(open("b"), heap);
+  EXPECT_EQ(status().disputed_heaps, 0U);
+}
+
+}  // namespace
+}  // namespace farheap::coordinator
