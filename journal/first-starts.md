@@ -1,5 +1,7 @@
 # Telling a first start from a lost etcd
 
+The mark has since been removed, and [one command](recovery-command.md) has replaced the rules for dead witnesses.
+
 ## The problem
 
 A leader with an empty etcd, no note on its disk and only new servers sees just what it sees at a pool's first start. It made a

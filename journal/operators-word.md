@@ -26,4 +26,4 @@ Refusing every heap until its own `accept-loss` would turn one word into many. S
 by the number in the leader's note. Their records stay as they are, so that newer ones can still return. A leader with no note, or an old one, may have neither sign.
 
 With no operator, that takes an old `state_dir` too, and half of the witnesses restarted. Asking for `pool init` whenever half of them are gone would close it. A pool of two would then stop for an operator
-whenever one server and the leader restart together. It was not built either.
+whenever one server and the leader restart together. [It has since been built](recovery-command.md).

@@ -8,10 +8,9 @@
 
 **Fix.** If it has had heaps, one of its witnesses must have the ID or the address of one of this pool's servers. Otherwise the coordinator stands aside, and says why.
 
-A coordinator with an empty etcd and no note still takes the first pool of 0.5 that it hears. Once it hears a server of another that has heaps, it makes no heap and calls none absent, and says how to put it right. Until then
-its inputs are just those of a pool of 0.5 that rebuilds its own etcd, which must work with no operator, so no fix is possible. Exports, clones and imports now make the same check as an open. They had ignored refused servers. A pool that is started from copies of another's etcd and disks is that pool in every byte.
+A coordinator with an empty etcd and no note took the first pool of 0.5 that it heard. It now stores no record until [`pool recover`](../recovery-command.md), which names the servers. A pool that is started from copies of another's etcd and disks is that pool in every byte.
 
-**Test.** `EtcdOfAnOlderPool.*`. `TwoPoolsWithNoIdentity.*`, whose `KnownBug` test shows what is left.
+**Test.** `EtcdOfAnOlderPool.*`. `TwoPoolsWithNoIdentity.*`.
 
 **Cost.** A backup from before the upgrade, all of whose witnesses have since been replaced at other addresses, must be deleted. The servers then rebuild etcd. A recycled disk of 0.5, with heaps and under the same secret, keeps new heaps from being made for as long as its server runs.
 

@@ -7,9 +7,9 @@ copies with no error. It stays so though those servers come back.
 
 **Cause.** The pool had gone on without its forgotten witnesses. When those returned, they vouched for an etcd that had gone back to their time, while the later servers were silent.
 
-**Fix.** A coordinator notes the number of each roll on which the servers or witnesses change. If etcd and all that it hears are behind that, it waits for the noted servers. If two or more are given up, each heap that rests on servers which may have slept is *outdated*: it neither opens nor changes until they return, or until `accept-loss`. It stays open for a leader whose `state_dir` is empty or as old, since every input is then that of a sound pool.
+**Fix.** A coordinator notes the number of each roll on which the servers or witnesses change. If etcd and all that it hears are behind that, it waits for the noted servers. If two or more are given up, each heap that rests on servers which may have slept is *outdated*: it neither opens nor changes until they return, or until `accept-loss`. A leader with no note, or whose etcd comes from a snapshot, [waits for an operator](../recovery-command.md). It stays open if etcd's files and the `state_dir` go back together, since every input is then that of a sound pool.
 
-**Test.** `ForgottenWitnesses.*`. `ForgottenWitnessesAndNoNote.KnownBugTheHeapOpensOnItsOlderCopies` forces what is left. Its leader reads the same bytes as one in a pool that never had the later servers, and whose coordinator was replaced, so it must act the same in both.
+**Test.** `ForgottenWitnesses.*`. `ForgottenWitnessesAndOldFiles.KnownBugTheHeapOpensOnItsOlderCopies` forces what is left.
 
 **Cost.** One more small file in `state_dir`. A heap that had in fact not changed may need `accept-loss`, and a restarted server that holds it waits for that too.
 

@@ -2,7 +2,7 @@
 
 **Open.** Found by the pool simulator's `--losses`, in about one seed of 1,500.
 
-**How it shows.** Every server of a heap loses its memory, and etcd goes back to before the heap was made. The leader sees that etcd has gone back, and waits. An operator forgets the dead servers, and with no heap left also runs `pool init`.
+**How it shows.** Every server of a heap loses its memory, and etcd goes back to before the heap was made. The leader sees that etcd has gone back, and waits. An operator runs `pool recover --force`, which says that records are lost and that such a name will open as a new heap.
 The heap's name then opens as a new, empty heap, where a lost one would throw `DataLost`.
 
 **Cause.** No node has the name. Their state is that of a pool in which this heap was never made.

@@ -6,14 +6,10 @@
 
 **Cause.** The catalog keeps 10,000 removals, and took any heap that it did not know for one that etcd had lost.
 
-**Fix.** Each roll says whether any leader has gone on with a catalog that it could not prove whole. If none has, and the catalog may have dropped a removal, an unknown heap is removed again, provided that one server alone has it and [another of its servers has dropped it](late-servers-heap-is-removed-after-an-old-etcd.md). One that is offered during a new leader's check is judged when that ends.
-So is one on the list of stray copies, which a new leader had applied only if etcd had gone back.
+**Fix.** Such a heap is an orphan, which [waits for an operator](../recovery-command.md). 0.6.0 removed it again under four conditions, and otherwise adopted it.
 
-**What is left.** In any other case an unknown heap may be one that etcd has lost, and removing it could destroy its last copies. So it is still adopted. That is so too if etcd was rebuilt and has fewer than 10,000 removals:
-a leader of 0.5 does not keep the mark, so the rule is confined to the pools that need it most.
+**Test.** `OldRemoval.*`, `MissedRemoval.*`.
 
-**Test.** `OldRemoval.*`, whose `KnownBug` test shows what is left.
-
-**Cost.** One note in the rolls of a pool that has lost records.
+**Cost.** An orphan keeps its room, and its name unless another heap has that, until `heap remove`.
 
 **Ruled out on reading.** Keeping every removal grows etcd without bound. Marking the heap as outdated would hold up the restarted server until an operator acted.

@@ -1,0 +1,44 @@
+# One command when etcd is in doubt
+
+## The problem
+
+Five of 0.6.0's known losses and wrong answers had one shape. A leader's inputs were old but agreed with each other, and it went on by a guess: that dead witnesses had known nothing newer,
+that the first pool it heard was its own, that an unknown heap had been lost and not removed, or that the history on more servers was the right one. Each release had narrowed a guess and added a list to the rolls, and each had left a case.
+
+## What was built
+
+A leader in doubt waits for `farheap pool recover`. Outside that command it takes only a record that descends from its own. Anything else is listed, and waits for `heap adopt` or `heap remove`.
+The list of stray copies in each roll, the mark of a catalog that may lack heaps, and the vote between histories are deleted.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Must a rebuild wait if it matches the digest and most witnesses agree? | Going on would keep the loss of etcd free of operators. But forgotten witnesses that return agree with each other too, and the empty etcd is then the only sign of trouble. | It waits. |
+| Is a coordinator with no note in doubt? | Always: then the loss of the only coordinator's disk, which is one failure, needs an operator. Never: then an old copy of etcd's files passes. | Only if etcd has restarted since the last claim. Its files cannot be replaced while it runs, and a restart changes its raft term. |
+| How is a snapshot seen? | etcd's revision and cluster ID survive a restore, and its term is often 2 before and after. Its raft index starts again. | Each claim has the index. It takes a second request, so only a step that writes no record asks for it. |
+| Where does a doubt live? | In the leader's memory it ends with the leader, whose own claim has meanwhile hidden the old index and term. | In three more words of the claim, which 0.6 ignores |
+| Where does an orphan live? | In the catalog, with a flag, it would be listed and removed for free. But its record would then be published, and a member that had dropped it would make an empty copy. | In the leader's memory. The next leader learns it from the servers. |
+| Which heaps does the command adopt, if the digest never matches? | None that etcd lacked: one lost record then costs a command for each heap. All: a sleeper undoes a removal. | All but those that the digest leaves out, that a member has dropped, or that only sleepers hold |
+| How long does the operator's word last? | For the term: a command that had failed would take effect when a server returned. | For 2 s after its last call, and not past a refusal |
+
+## What it costs
+
+- After the loss of etcd, nothing is repaired until an operator acts. A server that dies meanwhile stalls saving.
+- A pool of two with no disks needs an operator if a server and the leader restart together.
+- A removed heap that returns with a sleeper, after etcd was lost, keeps its room until it is removed again. 0.6.0 freed it by itself.
+- Each coordinator makes one more request to etcd every 400 ms, and writes its first note on its main thread.
+
+## Wrong guesses
+
+- The note was written only once a pool had a heap, on another thread. A power cut just then would have left none, and needed an operator. The first note is now empty, and synced before `pool init` answers.
+- After `--force` with no heap left, the pool counted as one that had never had a heap. Its rolls stayed below the note, so every later leader would have been in doubt.
+- A restarted server leaves unchecked a copy that its briefing omits. An adopted orphan would have waited for ever, so the record that adopts it now begins the check.
+
+## What is left
+
+| Case | Why | Test |
+|---|---|---|
+| etcd's files and the leader's note go back together, among returned witnesses that had been forgotten | Every input is that of a pool which never went on. The heap is disputed once a later server is heard. | `ForgottenWitnessesAndOldFiles.*` |
+| The same with no note, if etcd comes from an image of its running machine, or its claim is of 0.6 | That is also how the loss of a coordinator's disk, and an upgrade, look. | `Doubts.NoneFollows*` require it |
+| A name that no node knows opens as a new heap after `--force` | The command says so. Names in the note would narrow it, and were not built. | `Rollback.KnownBugAHeapThatEveryNodeHasLostOpensEmpty` |
+| A pool that is started from copies of another's etcd and disks | Every byte is the same until they fork. | |
+| The command revives a removed heap, whole, if all of its servers missed the removal while listed as up, and a second record differs too | The digest can single out only one. It reports lost records. | |
