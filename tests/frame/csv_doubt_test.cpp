@@ -1,6 +1,5 @@
 // Where a file could mean two things, a load keeps the text or throws, and never guesses.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "frame/csv_fixture.hpp"
 
@@ -85,13 +84,26 @@ TEST_F(CsvDoubtTest, ARunOfEmptyRowsKeepsItsPlaceAcrossBlocks) {
 }
 
 TEST_F(CsvDoubtTest, AFirstLineThatMayBeARowIsRefused) {
-  for (const char* text :
-       {"1,2023-01-19,3.5\n2,2023-01-20,4\n", "Ann,34\nBob,35\n", "1,2\n",
-        "\"Ann\",\"34\"\n\"Bob\",\"35\"\n", "Ann,,3\nBob,1,4\n", "Ann,02134,5\nBob,60601,7\n",
-        "Ann,02134\nBob,02135\n", "Ann,10001,?\nBob,60601,7\n", "Ann,?\nBob,7\n", "Ann,NA\nBob,7\n",
-        "Ann,none,none,5\nBob,1,2,3\n", "Ann,1/19/23\nBob,1/20/23\n", "Ann,5\nBob,many\nCy,6\n",
-        "0,1,2\n3,4,5\n", "Ann,1,2,3\nBob,4,5,6\n", "Ann,2019,2020\nBob,2015,2021\n",
-        "flat,1800,1900,2000\nhouse,2500,2600,2700\n", "a,0.25,0.5,0.75\nb,0.1,1.2,1.3\n"}) {
+  for (const char* text : {"1,2023-01-19,3.5\n2,2023-01-20,4\n",
+                           "Ann,34\nBob,35\n",
+                           "1,2\n",
+                           "\"Ann\",\"34\"\n\"Bob\",\"35\"\n",
+                           "Ann,,3\nBob,1,4\n",
+                           "Ann,02134,5\nBob,60601,7\n",
+                           "Ann,02134\nBob,02135\n",
+                           "Ann,10001,?\nBob,60601,7\n",
+                           "Ann,?\nBob,7\n",
+                           "Ann,NA\nBob,7\n",
+                           "Ann,none,none,5\nBob,1,2,3\n",
+                           "Ann,1/19/23\nBob,1/20/23\n",
+                           "Ann,5\nBob,many\nCy,6\n",
+                           "0,1,2\n3,4,5\n",
+                           "Ann,1,2,3\nBob,4,5,6\n",
+                           "Ann,2019,2020\nBob,2015,2021\n",
+                           "flat,1800,1900,2000\nhouse,2500,2600,2700\n",
+                           "a,0.25,0.5,0.75\nb,0.1,1.2,1.3\n",
+                           "gold,1950,1955\noil,80,82\n",
+                           "run1,0.12,0.35,0.81\nrun2,1.5,2.2,3.0\n"}) {
     EXPECT_THAT(fault(text), names(1, "column_names")) << text;
   }
   const std::string wide = ',' + std::string(150'000, 'x') + '\n';
@@ -226,10 +238,13 @@ TEST_F(CsvDoubtTest, TheGuardsOfRelease06AreRemoved) {
                         {{"@James' car", "1,234.5"}, Row(2), {"=1", "' 7"}}));
 }
 
-// It is also, byte for byte, a common file that loads rightly.
-TEST_F(CsvDoubtTest, KnownBugAFirstRowOfOnlyWordsBecomesTheHeader) {
-  const Table headless = rows("Ann,Oslo\nBob,Rome\n");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(headless.size(), 2), "headless");
+// Each is also, byte for byte, a common file with a header: docs/limits.md.
+TEST_F(CsvDoubtTest, LimitAFirstRowThatLooksLikeNamesBecomesTheHeader) {
+  for (const char* text : {"Ann,Oslo,red\nBob,Rome,blue\n", "Ann,unknown,absent\nBob,1,2\n",
+                           "gold,1950,1951\noil,80,82\n"}) {
+    EXPECT_EQ(rows(text).size(), 1) << text;
+    EXPECT_EQ(rows(text, {.column_names = {"a", "b", "c"}}).size(), 2) << text;
+  }
 }
 
 TEST_F(CsvDoubtTest, CodesThatPassForExponentsAreText) {

@@ -29,7 +29,8 @@ bool is_placeholder(std::string_view text, const CellParser& cells) {
 }
 
 /// Whether the names are the labels of a pivot table: years, 1, 2, 3 or quantiles, in order, above
-/// cells of another sort.
+/// cells of another sort. Prices and timings can be in order too, so two years must be neighbours,
+/// and quantiles must have the median.
 bool are_labels(const FirstLine& header, std::span<const std::size_t> places,
                 std::span<const Record> rows) {
   const auto number = [](std::string_view text) {
@@ -55,11 +56,14 @@ bool are_labels(const FirstLine& header, std::span<const std::size_t> places,
   const double first = number(header.cells[places[0]]);
   bool years = places.size() >= 2;
   bool counts = places.size() >= 3 && (first == 0 || first == 1);
-  bool shares = places.size() >= 3;
+  bool shares = places.size() >= 3 && std::ranges::any_of(places, [&](std::size_t i) {
+                  return number(header.cells[i]) == 0.5;
+                });
+  const double longest_step = places.size() == 2 ? 1 : 10;
   for (std::size_t i = 0; i < places.size(); ++i) {
     const std::string& name = header.cells[places[i]];
     const double step = i == 0 ? 1 : number(name) - number(header.cells[places[i - 1]]);
-    years = years && is_year(name) && step != 0 && std::abs(step) <= 10;
+    years = years && is_year(name) && step != 0 && std::abs(step) <= longest_step;
     counts = counts && is_whole(name) && step == 1;
     shares = shares && is_share(name) && step > 0;
   }
