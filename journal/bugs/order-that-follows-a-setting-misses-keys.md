@@ -14,5 +14,5 @@
 
 **Tried and failed.** Nothing.
 
-**What it leaves.** An order that changes while the heap is open, or under `kIsStableKey`, which says that it never will: `ChangedKeysTest.KnownBug*`. A `std::map` misses such keys too.
+**What it leaves.** An order that changes while the heap is open, or under `kIsStableKey`, which says that it never will: `ChangedKeysTest.Limit*`. A `std::map` misses such keys too.
 One key can move while every pair on its new path stays in order, so only a scan of all keys at each miss could tell.

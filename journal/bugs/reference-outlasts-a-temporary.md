@@ -15,7 +15,7 @@ So does a class with a private view that `views::transform` returns.
 **Cause.** The guard, copy or stand-in ends with the expression. A standard container or pointer gives a reference that lasts.
 
 **Fix.** The first four no longer compile, and the projection is safe, since [an iterator gives the struct itself](../proxies.md).
-A private view is refused if its class is trivially copyable, since a `bit_cast` at compile time then shows its address (`Refused.VIEW_OF_PRIVATE_VIEWS`). In any other class it is open. So is a view that is kept from a member of `*it`, or from the unnamed result of `load()` or `get()`. Take a value.
+A transform's result is refused if it [could hide a view](../limits.md) (`KeptReferencesTest.*`, `Refused.VIEW_OF_*`). A view that is kept from a member of `*it`, or from the unnamed result of `load()` or `get()`, stays as a limit. Take a value.
 
 **Test.** `Refused.FIELD_OF_*`, `SPAN_MADE_FROM_GUARD` and `LOOP_IN_DEREFERENCED_*`, and the views in `tests/statements/statements.txt`. For the rest, `tests/known_bugs/reference-outlasts-a-temporary`, which is expected to fail.
 
@@ -31,7 +31,7 @@ What differs is how long the program keeps a `string_view`, whose copies and des
 | `print(v[0].load())` | `string_view s = v[0].load()` |
 | `print(m.get(k)->name)` | `const auto& s = m.get(k)->name` |
 
-So a library can only refuse both, or never free the copy, which takes memory with no bound. A private view beside a private string cannot be seen at all.
+So a library can only refuse both, or never free the copy, which takes memory with no bound.
 
 A function that forwards an unnamed result of `get`, and returns a view of its `*`, dangles too, which it did not in 0.5.0. There `*` gave a reference, so `for (auto x : *m.get(k))` dangled instead.
 Both call `*` on a constant rvalue, and one overload gives either a copy or a reference. The loop is the commoner.

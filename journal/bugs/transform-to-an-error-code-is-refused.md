@@ -6,6 +6,6 @@
 
 **Cause.** A `bit_cast` at compile time fails alike for a view, any other pointer and a union.
 
-**Fix.** The standard library's classes are no longer searched. There is none for a program's own class, whose `Codec` can vouch for it with `AsBytes`. The refusal stays, since the old bug read freed memory.
+**Fix.** The standard library's classes are no longer searched. There is none for a program's own class, which `FARHEAP_HOLDS_NO_VIEW` vouches for. The refusal stays as [a limit](../limits.md), since the old bug read freed memory.
 
-**Test.** `tests/known_bugs/transform-to-an-error-code-is-refused`, which is expected to fail.
+**Test.** `Refused.VIEW_OF_PRIVATE_OPTIONALS`, and `KeptReferencesTest.ATransformMayReturnValuesAndWhatIsVouchedFor`.

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <numeric>
+#include <optional>
 #include <ranges>
 #include <span>
 
@@ -154,16 +155,25 @@ void use(farheap::Heap& heap) {
 #elif defined(VIEW_OF_STRUCTS)
   auto names = heap.temporary<farheap::Vector<std::string>>();
   auto view = names | std::views::transform([](const std::string& name) { return Named{name}; });
-#elif defined(VIEW_OF_PRIVATE_VIEWS)
+#elif defined(VIEW_OF_PRIVATE_VIEWS) || defined(VIEW_OF_VIEWS_BESIDE_STRINGS)
   class Label {
    public:
     explicit Label(const std::string& text) : text_(text) {}
 
    private:
     std::string_view text_;
+#ifdef VIEW_OF_VIEWS_BESIDE_STRINGS
+    std::string language_;
+#endif
   };
   auto names = heap.temporary<farheap::Vector<std::string>>();
   auto view = names | std::views::transform([](const std::string& name) { return Label(name); });
+#elif defined(VIEW_OF_PRIVATE_OPTIONALS)
+  class Parsed {  // It holds no view, but no compiler can tell a union from a pointer.
+    std::optional<long> number_;
+  };
+  auto names = heap.temporary<farheap::Vector<std::string>>();
+  auto view = names | std::views::transform([](const std::string&) { return Parsed(); });
 #elif defined(VIEW_OF_ITERATORS)
   auto orders = heap.temporary<farheap::Vector<Order>>();
   auto view = orders | std::views::transform([](const Order& o) { return o.items.begin(); });

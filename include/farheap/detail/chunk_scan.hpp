@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "farheap/detail/handle.hpp"
+#include "farheap/detail/sanitizer_check.hpp"
 #include "farheap/detail/sequence_iterator.hpp"
 
 namespace farheap::detail {
@@ -145,6 +146,8 @@ class ChunkScan {
   [[gnu::noinline]] const Line& go_to(std::uint64_t position) {
     if (position >= positions_.end) return line_ = {};
     if (position >= buffered_.end) {
+      // It then reports a reference into an earlier chunk.
+      if constexpr (kUnderAddressSanitizer) buffer_ = chunk_buffer<T>(positions_);
       buffered_ = {position, position};
       buffered_.end = read({position, position + first_chunk_part<T>({position, positions_.end})});
     }

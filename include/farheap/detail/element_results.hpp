@@ -2,9 +2,10 @@
 //
 // A container's iterators give temporaries, so a reference or a view into the element would outlast
 // it. `std::views::transform`, `keys` and `values` are made to copy what such a reference names, as
-// an iterator would. The rest is refused.
+// an iterator would. The rest is refused, and so is a class that could hide a view.
 #pragma once
 
+#include <any>
 #include <concepts>
 #include <cstddef>
 #include <functional>
@@ -20,6 +21,14 @@
 #include "farheap/detail/iterator_copy.hpp"
 #include "farheap/detail/stand_in.hpp"
 #include "farheap/detail/temporaries.hpp"
+#include "farheap/storable.hpp"
+
+/// Says that a class never points into what it was made from, so a `views::transform` over a far
+/// container may return it. It goes inside the class or after it.
+// NOLINTNEXTLINE(*-macro-usage)
+#define FARHEAP_HOLDS_NO_VIEW(...) \
+  static_assert(                   \
+      sizeof(::farheap::detail::Declares<::farheap::detail::ViewsIn<__VA_ARGS__>, void>) != 0)
 
 namespace farheap::detail {
 
@@ -42,41 +51,87 @@ consteval bool may_contain() {
   }
 }
 
+/// What `FARHEAP_HOLDS_NO_VIEW` puts its note on.
+template <class T>
+struct ViewsIn {};
+
+template <class T>
+concept SaysItHoldsNoView = requires { typename NoteOn<ViewsIn<T>>; };
+
+/// What a class of the standard library's may hold, and what an adaptor holds beside its base.
+template <class T>
+struct HeldBy {
+  using All = TypeList<>;
+  using AfterFirst = TypeList<>;
+};
+template <template <class...> class Wrapper, class First, class... Rest>
+struct HeldBy<Wrapper<First, Rest...>> {
+  using All = TypeList<First, Rest...>;
+  using AfterFirst = TypeList<Rest...>;
+};
+
+/// For a class that cannot be taken apart. One with a `Codec` outlasts what it was decoded from.
+template <class T>
+consteval bool may_hide_view() {
+  // GCC 12 cannot probe a closure, which is told by its having no assignment.
+  if constexpr (std::is_trivially_copyable_v<T> && std::is_move_assignable_v<T>) {
+    return holds_address<T>();
+  } else {
+    return sizeof(T) >= sizeof(void*) && !HasCodec<T> && !IsVouchedFor<T> && !is_library_type<T>();
+  }
+}
+
+template <class Result, class T, class... Outer>
+consteval bool may_refer_into();
+
+template <class T, class... Outer, class... Result>
+consteval bool any_may_refer_into(TypeList<Result...> /*results*/) {
+  return (may_refer_into<Result, T, Outer...>() || ...);
+}
+
 /// Whether a `Result` may refer into a constant `T`, or to its stand-in. `Outer` is as above.
 template <class Result, class T, class... Outer>
 consteval bool may_refer_into() {
   using Plain = std::remove_cvref_t<Result>;
   // NOLINTBEGIN(bugprone-branch-clone): the order of the tests matters.
   if constexpr (std::is_reference_v<Result>) {
-    if constexpr (std::is_object_v<Plain> && (std::is_const_v<std::remove_reference_t<Result>> ||
-                                              std::is_rvalue_reference_v<Result>)) {
+    if constexpr (requires { sizeof(Plain); } &&
+                  (std::is_const_v<std::remove_reference_t<Result>> ||
+                   std::is_rvalue_reference_v<Result>)) {
       return StandIn<Plain> || std::is_base_of_v<T, Plain> || may_contain<T, Plain>();
     } else {
       return false;
     }
-  } else if constexpr (std::is_scalar_v<T> || (std::is_same_v<Plain, Outer> || ...)) {
+  } else if constexpr ((std::is_scalar_v<T> && sizeof(T) == 1) ||
+                       (std::is_same_v<Plain, Outer> || ...) || SaysItHoldsNoView<Plain>) {
     return false;
   } else if constexpr (std::is_pointer_v<Plain>) {
     return may_refer_into<std::add_lvalue_reference_t<std::remove_pointer_t<Plain>>, T>();
   } else if constexpr (!std::is_same_v<std::unwrap_reference_t<Plain>, Plain>) {
     return may_refer_into<std::unwrap_reference_t<Plain>, T>();
+  } else if constexpr (std::is_scalar_v<T>) {
+    // A number is mostly an index, and a range or a class then leads into some other table.
+    return any_may_refer_into<T, Plain, Outer...>(PartsOf<Plain>{});
+  } else if constexpr (std::is_void_v<Plain> || std::is_scalar_v<Plain>) {
+    return false;
+  } else if constexpr (!requires { sizeof(Plain); } || std::is_same_v<Plain, std::any>) {
+    return true;  // As is the argument of a `std::function`.
   } else if constexpr (std::ranges::view<Plain> &&
                        requires(Plain view) { std::move(view).base(); }) {
     using Base = decltype(std::declval<Plain>().base());
-    return !std::is_rvalue_reference_v<Base> && may_refer_into<Base, T>();  // Or the view owns it.
+    return (!std::is_rvalue_reference_v<Base> && may_refer_into<Base, T>()) ||  // Or it owns that.
+           any_may_refer_into<T, Plain, Outer...>(typename HeldBy<Plain>::AfterFirst{});
   } else if constexpr (std::ranges::borrowed_range<Plain>) {
     return may_refer_into<std::ranges::range_reference_t<Plain>, T>();
   } else if constexpr (std::input_iterator<Plain>) {
     return may_refer_into<std::iter_reference_t<Plain>, T>();
-  } else if constexpr (std::is_class_v<Plain> && kFormOf<Plain> == Form::kWhole &&
-                       std::is_trivially_copyable_v<Plain> &&
-                       spelling<Plain>().find("T = std::") == std::string_view::npos) {
-    // It cannot own what an address in it leads to.
-    return (Iterable<T> || may_hold_range<T>()) && holds_address<Plain>();
+  } else if constexpr (kFormOf<Plain> != Form::kWhole) {
+    return any_may_refer_into<T, Plain, Outer...>(PartsOf<Plain>{});
+  } else if constexpr (spelling<Plain>().find("T = std::") != std::string_view::npos) {
+    return !std::is_empty_v<Plain> &&
+           any_may_refer_into<T, Plain, Outer...>(typename HeldBy<Plain>::All{});
   } else {
-    return []<class... Part>(TypeList<Part...>) {
-      return (may_refer_into<Part, T, Plain, Outer...>() || ...);
-    }(PartsOf<Plain>{});
+    return may_hide_view<Plain>();
   }
   // NOLINTEND(bugprone-branch-clone)
 }
@@ -151,7 +206,7 @@ class CopyingView : public std::ranges::transform_view<View, CopyOfResult<Functi
   static_assert(std::is_reference_v<ResultOver<View, Function>>,
                 "this function's result may point into a copy of the element, which ends first. "
                 "Return a value, such as a std::string or std::tuple(a, b). If it is a class "
-                "with no view in it, derive its farheap::Codec from farheap::AsBytes");
+                "with no view in it, say so with `FARHEAP_HOLDS_NO_VIEW(Class);`");
 
  public:
   CopyingView() = default;

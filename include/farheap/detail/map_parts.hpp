@@ -19,6 +19,7 @@
 #include "farheap/codec.hpp"
 #include "farheap/detail/element_results.hpp"
 #include "farheap/detail/iterator_copy.hpp"
+#include "farheap/detail/sanitizer_check.hpp"
 #include "farheap/detail/temporaries.hpp"
 #include "farheap/detail/working_copy.hpp"
 #include "farheap/key_batch.hpp"
@@ -150,7 +151,7 @@ class EntryIterator {
   FARHEAP_REFUSED("the entry is a copy that ends with this iterator. Name it, or use map.at(key)")
   pointer operator->() const&&;
   EntryIterator& operator++() {
-    if (!entry().value) {
+    if (is_at_end()) {
       throw UsageError(
           "a map's iterator goes neither past the end nor back, as in std::prev. For the entry "
           "before a key, use range().before(key).back()");
@@ -172,10 +173,10 @@ class EntryIterator {
       ++*this;
     }
   }
-  bool operator==(std::default_sentinel_t /*end*/) const { return !entry().value; }
+  bool operator==(std::default_sentinel_t /*end*/) const { return is_at_end(); }
   /// Another pass's entry may be erased before this one reaches it, so it cannot end a loop.
   bool operator==(const EntryIterator& other) const {
-    if (!pass_ || !other.pass_) return !entry().value && !other.entry().value;
+    if (!pass_ || !other.pass_) return is_at_end() && other.is_at_end();
     if (pass_ == other.pass_) return steps_ == other.steps_;
     throw UsageError(
         "a map's iterator compares only with end() and its own copies; loop over range(low, high), "
@@ -188,31 +189,50 @@ class EntryIterator {
     std::uint64_t steps = 0;
   };
 
+  /// Its layout is the same with and without a sanitizer, so a program may mix both.
   struct Entry {
+    const value_type* get() const {
+      if constexpr (FitsTheStack<value_type>) {
+        if (in_place) return std::addressof(*in_place);
+      }
+      return allocated.get();
+    }
     const value_type& load() const {
-      if (!value) throw_empty_handle();
+      const value_type* value = get();
+      if (value == nullptr) throw_empty_handle();
       return *value;
     }
 
-    std::conditional_t<FitsTheStack<value_type>, std::optional<value_type>,
-                       std::shared_ptr<const value_type>>
-        value;
+    std::optional<std::conditional_t<FitsTheStack<value_type>, value_type, bool>> in_place;
+    std::shared_ptr<const value_type> allocated;
   };
 
   const Entry& entry() const { return entries_[steps_ % 2]; }
+  bool is_at_end() const { return entry().get() == nullptr; }
   void step() {
     const bool has_entry = pass_->cursor.next();
     steps_ = ++pass_->steps;
-    auto& next = entries_[steps_ % 2].value;
+    Entry& next = entries_[steps_ % 2];
     if (!has_entry) {
-      next.reset();
+      next.in_place.reset();
+      next.allocated.reset();
     } else if constexpr (std::is_void_v<V>) {
-      next.emplace(Stored<K>::load(pass_->cursor.key()));
+      fill(next, Stored<K>::load(pass_->cursor.key()));
     } else if constexpr (!FitsTheStack<value_type>) {
-      next = std::make_shared<value_type>(Stored<K>::load(pass_->cursor.key()),
-                                          std::move(WorkingCopy<V>().load(pass_->cursor.value())));
+      fill(next, Stored<K>::load(pass_->cursor.key()),
+           std::move(WorkingCopy<V>().load(pass_->cursor.value())));
     } else {
-      next.emplace(Stored<K>::load(pass_->cursor.key()), Stored<V>::load(pass_->cursor.value()));
+      fill(next, Stored<K>::load(pass_->cursor.key()), Stored<V>::load(pass_->cursor.value()));
+    }
+  }
+  /// AddressSanitizer then reports a reference that is kept for too long, as it does freed memory.
+  template <class... Parts>
+  static void fill(Entry& entry, Parts&&... parts) {
+    if constexpr (FitsTheStack<value_type> && !kUnderAddressSanitizer) {
+      entry.in_place.emplace(std::forward<Parts>(parts)...);
+    } else {
+      entry.in_place.reset();
+      entry.allocated = std::make_shared<value_type>(std::forward<Parts>(parts)...);
     }
   }
 

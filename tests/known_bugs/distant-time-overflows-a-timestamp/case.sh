@@ -1,6 +1,5 @@
 # shellcheck shell=bash
-# Kind: wrong answer.
-# Promise: a time that is too distant becomes the most distant Timestamp, as it does in a Cell. No fault.
+# Kind: a limit of std::chrono (docs/limits.md). No fault.
 # sys_days::max() is pushed to a Vector<Timestamp>, and reads back as a day in 1969.
 # Cause: Timestamp is a standard type, and std::chrono's conversion overflows before the library is called. The control converts through a Cell.
 # seconds: 2

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Promise: code that compiles gives what the standard container would, or throws. No fault.
+# Kind: a limit that no fix can remove (docs/limits.md). No fault.
 # A view that is kept from an unnamed copy reads freed memory.
 # Cause: it makes the same calls as a use within the expression, which is safe.
 # Shows every time, since malloc overwrites what is freed. The control takes values.

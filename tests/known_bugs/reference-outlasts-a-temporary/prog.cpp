@@ -1,6 +1,5 @@
 #include <farheap/farheap.hpp>
 #include <iostream>
-#include <ranges>
 #include <string>
 #include <string_view>
 #include <type_traits>
@@ -8,17 +7,6 @@
 struct Price {
   int cents = 0;
   std::string name;
-};
-
-template <class Text>
-class Label {
- public:
-  explicit Label(const std::string& text) : text_(text) {}
-  bool is(const std::string& text) const { return text_ == text; }
-
- private:
-  Text text_;
-  std::string language_;  // With this, no compiler shows what the class holds.
 };
 
 /// `Text` is a view, or a value.
@@ -39,9 +27,6 @@ int count_wrong(farheap::Heap& heap) {
   names.push_back(name);
   const Text first = names[0].load();
   check("string_view first = names[0].load()", first == name);
-
-  const auto label = [](const std::string& text) { return Label<Text>(text); };
-  check("a view in a private field", (names | std::views::transform(label)).front().is(name));
 
   auto by_id = heap.temporary<farheap::HashMap<int, std::string>>();
   by_id.put(1, name);
