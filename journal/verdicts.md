@@ -2,6 +2,7 @@
 
 A model read the manual, journal and tests of 0.5.0, and listed each loss, wrong answer, hang or weak check that they admit. Another gave these verdicts, from the journal, the manual and
 the names of today's tests, and ran nothing. The last two kinds are judgements on paper. The IDs only let rows refer to each other.
+The verdicts are as of 0.6.0, unless a row says more. [A later review](limits.md) tried to refute the impossible ones, and [the manual](../docs/limits.md) has what stands.
 
 | Verdict | Rows | Meaning |
 |---|---|---|
@@ -26,9 +27,9 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | A8 | An awaited visit never throws | fixed | It throws. | [bug](bugs/awaited-visit-fails-without-throwing.md) |
 | A9 | A plain open takes a silent owner's heap | open | A paused owner keeps it, under a new leader too. One that is cut off loses it. | [bug](bugs/plain-open-takes-a-paused-owners-heap.md) |
 | A10 | A replaced owner reads old local objects | impossible | Cut off, it cannot tell this from an outage, in which local objects must work. | [journal](cut-off-owners.md) |
-| A11 | `collect` frees what only a file or another heap points to | impossible | The heap's bytes are the same with or without that pointer. | [journal](what-the-library-cannot-know.md) |
+| A11 | `collect` frees what only a file or another heap points to | impossible | The heap's bytes are the same with or without that pointer. But `collect` now makes its caller say. | [journal](maintenance-never-guesses.md) |
 | A12 | CSV loads guess | fixed | The guesses at numbers, codes and nulls are gone. An empty last row is an error, since a spreadsheet's padding has the same bytes. | [journal](csv-doubts.md) |
-| A13 | A free before its pointer's erasure dangles after a crash | open | Holding frees back would only narrow it. | [bug](bugs/free-before-erase-dangles-after-a-crash.md) |
+| A13 | A free before its pointer's erasure dangles after a crash | open | Frees are now held back, which only narrows it. | [bug](bugs/free-before-erase-dangles-after-a-crash.md) |
 | A14 | A `Codec` or vouched type changes unnoticed | impossible | The same bytes can mean two things. | [journal](what-the-library-cannot-know.md) |
 | A15 | An order that follows a setting misses keys | fixed | Each opening checks the order, unless the program vouches for it. | [bug](bugs/order-that-follows-a-setting-misses-keys.md) |
 | A16 | `Ptr<T>(id)` reads any object of that size | needs a feature | Objects need a type tag, and so a new format. | [journal](what-the-library-cannot-know.md) |
@@ -40,7 +41,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | A22 | A plain read in a group loses updates | fixed | It is a part of the group. | [bug](bugs/plain-read-in-group-loses-updates.md) |
 | A23 | An ordered map's `update` runs twice | open | Only after a `clear`, or a write of an equivalent key. A group's body repeats by design. | [bug](bugs/ordered-update-runs-its-callback-twice.md) |
 | A24 | A retry on `Unavailable` repeats steps | fixed | `OutcomeUnknown` is a separate error. | [bug](bugs/retry-after-unavailable-applies-steps-twice.md) |
-| A25 | `kShowsPointers` vouches for an older codec's values | impossible | The old bytes do not say whether they hide a pointer. | [journal](what-the-library-cannot-know.md) |
+| A25 | `kShowsPointers` vouches for an older codec's values | impossible | The old bytes do not say whether they hide a pointer. But `collect` now refuses such a heap. | [journal](maintenance-never-guesses.md) |
 | A26 | Distant times and `to_int` overflow | open | `Cell` saturates and `to_int` throws. `Timestamp` is a standard type, and still overflows. | [bug](bugs/distant-time-in-a-cell-becomes-1969.md) |
 
 ## One copy, or a loss within the promises
@@ -50,7 +51,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 | B1 | A planned stop leaves one running copy for 30 minutes | not yet examined | No repair during the wait was tried. | [journal](catching-up.md) |
 | B2 | A second death in a long repair loses shards | needs a feature | It takes a third copy. | [manual](../docs/operating/sizing.md) |
 | B3 | With no disks, a power cut loses all | impossible | RAM needs power. Placement in a mixed pool was not examined. | [journal](server-disks.md) |
-| B4 | Two old disks give old values | impossible | Every byte is as after an earlier power cut. A note in etcd would narrow it. | [journal](operators-word.md) |
+| B4 | Two old disks give old values | impossible | That held only for the last second. etcd now knows an older disk. | [journal](old-disks.md) |
 | B5 | A disk that dies in a power cut needs `accept-loss` | open | The command names the shards at risk. Watermarks in etcd are left to try. | [journal](operators-word.md) |
 | B6 | Old data after `server forget` or `pool init` | open | Such heaps wait for `accept-loss`, unless the leader's note is old or absent. | [bug](bugs/forgotten-servers-writes-vanish-after-etcd-goes-back.md) |
 | B7 | Old data if etcd and the leader's note are both old | open | The fix would stop small pools for an operator, and was not built. | [journal](operators-word.md) |
@@ -295,7 +296,7 @@ the names of today's tests, and ran nothing. The last two kinds are judgements o
 
 | ID | What | Verdict | Why | See |
 |---|---|---|---|---|
-| K1 | A view outlasts a temporary | open | More forms are refused, but not all. | [bug](bugs/reference-outlasts-a-temporary.md) |
+| K1 | A view outlasts a temporary | open | A transform's is now refused. The rest is a limit. | [bug](bugs/reference-outlasts-a-temporary.md) |
 | K2 | A moved `const auto` shows a later write | fixed | A proxy reads at once. | [bug](bugs/constant-copy-shows-another-threads-write.md) |
 | K3 | A group's journal takes the repair's room | fixed | The repair goes ahead. A test shows that a crashed borrower's journal can still hold it up. | [bug](bugs/loan-and-repair-wait-for-each-other.md) |
 | K4 | No saves until a coordinator leads | open | A test shows it, and no more was tried. | [test](../tests/sim/hazards/partition_test.cpp) |

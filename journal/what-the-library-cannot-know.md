@@ -1,6 +1,6 @@
 # Which of the manual's caveats can the library not remove?
 
-Each of these can lose data, answer wrongly or hang. They were reasoned about, and no fix was built. `UnseenMeaningsTest` shows the first four.
+Each of these can lose data, answer wrongly or hang. They were reasoned about, and no fix was built. This is the list as of 0.6.0: [a later review](limits.md) has what stands.
 The argument for [a `collect` that fails midway](bugs/failed-collect-leaves-dangling-fields.md) proved wrong.
 
 | Caveat | Why it stays | What would narrow it |
