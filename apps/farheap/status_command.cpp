@@ -20,11 +20,6 @@ std::string health_of(const Json& status) {
     return fmt::format("DATA LOST: {} shards have no complete copy",
                        text_of(status["lost_shards"]));
   }
-  const bool has_old_server = std::ranges::any_of(
-      status["servers"], [](const Json& server) { return server["state"] == "too old"; });
-  if (has_old_server && status["healthy"] == false) {
-    return "DEGRADED: servers of 0.3 or earlier are refused; upgrade the pool to 0.4 first";
-  }
   // This comes first, since no server that has loaded a disk is up until the wait ends.
   if (const Json reason = status.value("standstill", Json()); !reason.is_null()) {
     return "WAITING: " + text_of(reason);
@@ -130,12 +125,6 @@ std::string describe(const Json& status) {
     summary.push_back(
         {"At risk",
          "saving would stop without the largest failure domain; add servers to the others"});
-  }
-  for (const Json& old : status.value("old_owners", Json::array())) {
-    summary.push_back(
-        {"Rebuild",
-         fmt::format("{}, a program of 0.3 or earlier, has heap {} of tenant {}",
-                     text_of(old["owner"]), text_of(old["heap"]), text_of(old["tenant"]))});
   }
   if (const int disputed = status.value("disputed_heaps", 0); disputed > 0) {
     summary.push_back(

@@ -75,8 +75,16 @@ void CoordinatorLink::on_frame(std::string_view frame) {
   } else if (const auto* update = std::get_if<protocol::RecordUpdate>(&*message)) {
     on_record_(update->record);
   } else if (std::holds_alternative<protocol::OwnerPing>(*message)) {
-    context_.send(link_, std::string(frame));
+    context_.send(link_, protocol::encode_control(*message));
+  } else if (std::holds_alternative<protocol::PeerIsTooOld>(*message)) {
+    leave_old_leader();
   }
+}
+
+void CoordinatorLink::leave_old_leader() {
+  std::string trouble = std::string("the pool's leader ") + protocol::PeerIsTooOld::kAdvice;
+  if (context_.record.heap == 0) context_.fail(make_error<InvalidArgument>(trouble));
+  move_on(std::move(trouble));
 }
 
 void CoordinatorLink::on_reply(const protocol::HeapReply& reply) {

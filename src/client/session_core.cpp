@@ -62,10 +62,6 @@ void SessionCore::on_open_reply(const protocol::HeapReply& reply) {
     context_.fail(error_in(reply));
   } else if (!reply.record || reply.record->shards.empty()) {
     context_.fence();
-  } else if (protocol::is_from_old_leader(*reply.record)) {
-    context_.fail(make_error<InvalidArgument>(
-        "the pool's leader is of release 0.3 or earlier, which this library cannot use; upgrade "
-        "the pool to 0.4, and then to this release"));
   } else {
     adopt(*reply.record);
   }

@@ -5,7 +5,7 @@
 
 #include "client/pool_access.hpp"
 #include "farheap/errors.hpp"
-#include "protocol/control.hpp"
+#include "protocol/control_codec.hpp"
 #include "protocol/returned_copy.hpp"
 #include "protocol/safety_rules.hpp"
 

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "farheap/errors.hpp"
-#include "protocol/control.hpp"
+#include "protocol/control_codec.hpp"
 #include "transport/connection.hpp"
 
 namespace farheap::cluster {

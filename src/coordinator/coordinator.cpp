@@ -188,14 +188,13 @@ bool Coordinator::join(LinkId id, Link& link) {
   }
   const protocol::ServerAddress named{join->server, join->address};
   const Server* known = roster_.find(named.server);
-  if (known != nullptr && known->is_too_old) {
-    roster_.keep_watching(named, now_);  // Or it would be forgotten, and let in.
-    close(id);
-    return false;
-  }
   const auto* roll = opening.size() > 1 ? std::get_if<protocol::Roll>(&opening[1]) : nullptr;
   const std::size_t beat_at = roll != nullptr ? 2 : 1;
   if (opening.size() <= beat_at) return false;
+  if (std::holds_alternative<protocol::PeerIsTooOld>(opening[beat_at])) {
+    refuse(id, named, {fmt::format("it {}", protocol::PeerIsTooOld::kAdvice)});
+    return false;
+  }
   const auto* beat = std::get_if<protocol::Heartbeat>(&opening[beat_at]);
   if (beat == nullptr) {
     close(id);
@@ -219,16 +218,15 @@ bool Coordinator::join(LinkId id, Link& link) {
   // At one address that may be its former self, which has only just fallen silent.
   if (has_twin && known->about.address == named.address) {
     const auto [waiting, is_new] = awaiting_twins_.try_emplace(id, now_);
-    // It asks for nothing, but a host that has restarted resets the link.
-    if (is_new) actions_.send(known->link, protocol::WantRecord{});
+    if (is_new) actions_.send(known->link, protocol::Nudge{});
     if (!known->steadily_heard_since(waiting->second)) return false;
   }
   awaiting_twins_.erase(id);
   if (has_twin) {
     refuse(id, named,
-           {Verdict::kDenied, fmt::format("it has a copy of the disk of the server at {}; restart "
-                                          "it with an empty `data_dir`",
-                                          known->about.address)});
+           {fmt::format("it has a copy of the disk of the server at {}; restart "
+                        "it with an empty `data_dir`",
+                        known->about.address)});
     return false;
   }
 
@@ -268,7 +266,7 @@ bool Coordinator::is_admitted(LinkId id, const protocol::ServerAddress& server, 
   if (admission.kind == Admission::Kind::kAwaitsStore) {
     awaiting_store_.insert(id);
   } else {
-    refuse(id, server, {Verdict::kDenied, std::move(admission.reason)},
+    refuse(id, server, {std::move(admission.reason)},
            admission.kind == Admission::Kind::kNamesake && holds_heaps);
   }
   return false;
@@ -276,8 +274,8 @@ bool Coordinator::is_admitted(LinkId id, const protocol::ServerAddress& server, 
 
 // The link stays open, or a server of 0.5 would dial again at once, and fill its log.
 void Coordinator::refuse(LinkId id, const protocol::ServerAddress& server,
-                         protocol::OperatorReply why, bool may_hide_heaps) {
-  refused_.note(server, why.body, may_hide_heaps, now_, actions_.events);
+                         protocol::RefuseServer why, bool may_hide_heaps) {
+  refused_.note(server, why.reason, may_hide_heaps, now_, actions_.events);
   actions_.send(id, std::move(why));
   Link& link = links_.at(id);
   if (Server* joined = roster_.find(link.server)) roster_.disconnect(*joined, now_);
@@ -297,10 +295,11 @@ bool Coordinator::refuse_if_followed(LinkId id, const protocol::ServerAddress& p
     server.reported = false;
   }
   refuse(id, process,
-         {Verdict::kFenced,
-          fmt::format("the server at {} has taken its place, with a copy of its disk; give one of "
-                      "the two an empty `data_dir`",
-                      *successor)});
+         {.reason = fmt::format(
+              "the server at {} has taken its place, with a copy of its disk; give one of "
+              "the two an empty `data_dir`",
+              *successor),
+          .is_replaced = true});
   return true;
 }
 
@@ -335,17 +334,6 @@ std::uint64_t Coordinator::run_of(ServerId server) {
 void Coordinator::server_ended(ServerId server, Instant now) {
   now_ = now;
   if (Server* known = roster_.find(server)) roster_.note_ended(*known, now);
-}
-
-void Coordinator::server_is_too_old(ServerId server, Instant now) {
-  now_ = now;
-  Server* known = roster_.find(server);
-  if (known == nullptr || std::exchange(known->is_too_old, true)) return;
-  actions_.events.push_back(
-      fmt::format("server {} at {} is refused: it is of release 0.3 or earlier, and its pool must "
-                  "be upgraded to 0.4 first",
-                  hex_id(server), known->about.address));
-  if (known->link != 0) close(known->link);
 }
 
 void Coordinator::store_answered(std::optional<StoreReply> reply, Instant now) {

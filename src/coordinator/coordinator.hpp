@@ -63,8 +63,6 @@ class Coordinator {
   std::uint64_t run_of(ServerId server);
   /// There is proof that the server's process has ended.
   void server_ended(ServerId server, Instant now);
-  /// The server is of release 0.3 or earlier. From now on it is not heard, as if it were cut off.
-  void server_is_too_old(ServerId server, Instant now);
   /// Empty if the request failed or timed out. Throws `Error` if the store holds what this version
   /// cannot read.
   void store_answered(std::optional<StoreReply> reply, Instant now);
@@ -112,7 +110,7 @@ class Coordinator {
   bool is_admitted(LinkId id, const protocol::ServerAddress& server, Admission admission,
                    bool holds_heaps);
   /// Tells the server why, and hears no more on the link.
-  void refuse(LinkId id, const protocol::ServerAddress& server, protocol::OperatorReply why,
+  void refuse(LinkId id, const protocol::ServerAddress& server, protocol::RefuseServer why,
               bool may_hide_heaps = false);
   /// Refuses a process that another with a copy of its disk has followed. Returns whether it has.
   bool refuse_if_followed(LinkId id, const protocol::ServerAddress& process, std::uint64_t run,

@@ -30,10 +30,6 @@ bool is_of_old_program(std::string_view label) {
   return !digits_in(label) && !label.ends_with(kBareSessionsSign);
 }
 
-bool is_from_old_leader(const HeapRecord& record) {
-  return record.owner_label.ends_with(kKeepersSign);
-}
-
 std::string_view owner_name(const HeapRecord& record) {
   std::string_view name = record.owner_label;
   if (name.ends_with(kBareSessionsSign)) return name.substr(0, name.rfind(kBareSessionsSign));

@@ -16,8 +16,6 @@ namespace farheap::protocol {
 std::string keepers_label(std::string_view process);
 std::string bare_sessions_label(std::string_view process);
 bool is_of_old_program(std::string_view label);
-/// Whether a leader of 0.3 or earlier has made a keeper the owner.
-bool is_from_old_leader(const HeapRecord& record);
 /// The label without that suffix.
 std::string_view owner_name(const HeapRecord& record);
 /// Every owner from this epoch on has been a keeper. It is the next epoch if the last was not.

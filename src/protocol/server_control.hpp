@@ -38,6 +38,24 @@ struct Join {
                   field<4>(capacity_bytes), field<5>(workers), field<6>(release))
 };
 
+/// The server is not let in. It hangs up and tries again, unless it has been replaced.
+struct RefuseServer {
+  std::string reason;
+  bool is_replaced = false;  // Another process has taken its place, so it ends.
+  FARHEAP_MESSAGE(46, field<1>(reason), field<2>(is_replaced))
+};
+
+/// Either way, whenever it changes. A coordinator speaks first, before it gives any order.
+struct KeyUpdate {
+  std::string news;  // A `transport::KeyNews`.
+  FARHEAP_MESSAGE(47, field<1>(news))
+};
+
+/// To a server, which ignores it. But a host that has restarted resets the link.
+struct Nudge {
+  FARHEAP_MESSAGE(48)
+};
+
 struct ShardUsage {
   ShardIndex shard = 0;
   std::uint64_t bytes = 0;
@@ -168,8 +186,7 @@ struct Traffic {
   FARHEAP_NUMBERED_FIELDS(field<1>(reads), field<2>(writes), field<3>(pages))
 };
 
-/// Sent each second, of the heaps that had any. A coordinator of 0.4 would hang up on it, so it
-/// goes only to those that have asked, with a `WantRecord` for heap 0.
+/// Sent each second, of the heaps that had any.
 struct TrafficReport {
   static constexpr std::chrono::seconds kInterval{1};
 

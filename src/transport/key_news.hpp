@@ -26,10 +26,6 @@ struct KeyStep {
 };
 
 struct KeyNews {
-  /// It travels as the arguments of an operator's call of this name. A coordinator speaks first,
-  /// and a server of 0.5 ignores it.
-  static constexpr const char* kCall = "keys";
-
   static std::optional<KeyNews> parse(std::string_view text);
   std::string to_text() const;
 

@@ -1,4 +1,4 @@
-// A program refuses a leader of release 0.3 or earlier, which adds nothing to its label.
+// A program refuses a leader of release 0.5 or earlier.
 #include <gmock/gmock.h>
 
 #include "client/session_core.hpp"
@@ -28,10 +28,7 @@ TEST_F(OldLeader, IsRefusedBeforeAnyServerIsGreeted) {
   SessionCore core(*this, {{"leader"}, {.name = "a", .token = 1, .label = label}, 30s},
                    Instant() + 1h, [&](const std::exception_ptr& failure) { error = failure; });
   core.advance();
-  protocol::HeapRecord record{.heap = 1, .owner_epoch = 1, .owner_token = 1, .owner_label = label};
-  record.shards = {{.members = {{1}, {2}}}};
-  core.on_frame(links.at(0),
-                protocol::encode_control(protocol::HeapReply{.request = 1, .record = record}));
+  core.on_frame(links.at(0), protocol::encode_control(protocol::PeerIsTooOld{}));
   core.advance();
   ASSERT_TRUE(error);
   EXPECT_THAT([&] { std::rethrow_exception(error); },

@@ -27,8 +27,7 @@ class LifelineTest : public ::testing::Test {
         });
     lifeline.emplace(
         loop, 1, 0, listener->endpoint(), [this] { return secret; }, [] { return false; },
-        [this] { ended = true; }, [this] { is_too_old = true; },
-        [this](bool answered) { answers.push_back(answered); });
+        [this] { ended = true; }, [this](bool answered) { answers.push_back(answered); });
     ASSERT_TRUE(run_until([&] { return greeted; }));
   }
 
@@ -74,13 +73,11 @@ class LifelineTest : public ::testing::Test {
   std::vector<bool> answers;
   bool greeted = false;
   bool ended = false;
-  bool is_too_old = false;
 };
 
 TEST_F(LifelineTest, AnOrderlyCloseAndAClosedPortAreProof) {
   welcome_directly();
   EXPECT_TRUE(close_connection_and_port());
-  EXPECT_FALSE(is_too_old);
 }
 
 TEST_F(LifelineTest, TheyAreNotIfTheServerSawAProxysPort) {
@@ -88,16 +85,9 @@ TEST_F(LifelineTest, TheyAreNotIfTheServerSawAProxysPort) {
   EXPECT_FALSE(close_connection_and_port());
 }
 
-TEST_F(LifelineTest, TheyAreNotIfTheServerIsTooOldToSayWhatItSaw) {
+TEST_F(LifelineTest, TheyAreNotIfTheServerDoesNotSayWhatItSaw) {
   welcome({});
   EXPECT_FALSE(close_connection_and_port());
-  EXPECT_TRUE(is_too_old);
-}
-
-TEST_F(LifelineTest, AServerThatRefusesTheGreetingsVersionIsTooOld) {
-  accepted->send(protocol::encode(
-      protocol::DataReply{0, protocol::Refusal{protocol::DataStatus::kBadVersion}}));
-  EXPECT_TRUE(run_until([&] { return is_too_old; }));
 }
 
 // The first connection ends at the proxy, and the second is the one that a server would see.
@@ -162,7 +152,7 @@ TEST_F(LifelineTest, TwoServersThatGiveOneAddressEachGetAVerdict) {
     lifelines.watch(id, {id, "shared"}, 0, [&](std::function<bool()> is_wanted) {
       return std::make_unique<Lifeline>(
           loop, id, 0, listener->endpoint(), [this] { return secret; }, std::move(is_wanted), [] {},
-          [] {}, [&verdicts, id](bool answered) { verdicts[id] = answered; });
+          [&verdicts, id](bool answered) { verdicts[id] = answered; });
     });
   }
   ASSERT_TRUE(run_until([&] { return verdicts.size() == 2; }));

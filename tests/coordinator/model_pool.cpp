@@ -113,7 +113,7 @@ bool ModelPool::deliver(Node& node) {
     } else if (server(outgoing.link).state != State::kRunning ||
                node.cut_off.contains(outgoing.link)) {
       node.undelivered.push_back(std::move(outgoing));
-    } else if (const OperatorReply* refusal = refusal_of_server(outgoing.message)) {
+    } else if (const auto* refusal = std::get_if<RefuseServer>(&outgoing.message)) {
       refusals[outgoing.link] = *refusal;
       node.machine->link_closed(outgoing.link, now);
       node.told.erase(outgoing.link);

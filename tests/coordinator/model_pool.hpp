@@ -95,7 +95,7 @@ class ModelPool : public ::testing::Test {
   std::map<std::size_t, protocol::PoolHome> homes;  // In its settings.
   /// For a coordinator that has another etcd than `store`, or another prefix.
   std::map<std::size_t, testing::MemoryStore> other_stores;
-  std::map<ServerId, protocol::OperatorReply> refusals;  // The last that each server was sent.
+  std::map<ServerId, protocol::RefuseServer> refusals;  // The last that each server was sent.
   ShardSizes sizes;
   std::map<LinkId, std::vector<protocol::ControlMessage>> inboxes;
 

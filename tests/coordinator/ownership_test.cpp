@@ -63,33 +63,6 @@ TEST_F(Ownerships, AProgramOfAnOldReleaseIsRefusedAndChangesNothing) {
   EXPECT_EQ(status().heaps, 1U);
 }
 
-TEST_F(Ownerships, TheStatusNamesAnOldProgramWhileItRuns) {
-  EXPECT_TRUE(status().old_owners.empty());
-  HeapRecord relabelled = record(heap);
-  relabelled.owner_label = "host:12";
-  store.entries.at("heap1/" + hex_id(heap)) = encode(relabelled);
-  restart_coordinator(0);
-  run_for(5s);
-  ASSERT_EQ(insist(Watch{.owner = first}).verdict, Verdict::kOk);
-  EXPECT_EQ(nlohmann::json::parse(call("status", {}).body)["old_owners"],
-            R"([{"tenant": "default", "heap": "a", "owner": "host:12"}])"_json);
-  nodes[0].machine->link_closed(kClient, now);
-  for (ModelServer& model : servers) model.sees_owners = false;
-  run_for(1s);
-  EXPECT_TRUE(status().old_owners.empty());
-}
-
-TEST_F(Ownerships, AServerOfAnOldReleaseIsNotHeardAgain) {
-  const ServerId old = *members(heap).begin();
-  Coordinator& machine = *nodes[0].machine;
-  machine.server_is_too_old(old, now);
-  EXPECT_EQ(machine.take_actions().closes, std::vector<LinkId>{old});
-  machine.link_opened(old, "");
-  machine.receive(old, server(old).about, now);
-  EXPECT_EQ(machine.take_actions().closes, std::vector<LinkId>{old});
-  EXPECT_EQ(std::ranges::count(status().servers, "too old", &ServerStatus::state), 1);
-}
-
 TEST_F(Ownerships, ALateRequestOnAnOldLinkDoesNotHideTheOwnersNewOne) {
   ask(Watch{.owner = first}, kThird);
   ask(Watch{.owner = first}, kClient);

@@ -87,7 +87,7 @@ TEST_P(TwoPoolsOfAnyHome, ServersOfTheOtherThatAreHeardFirstRemoveNoHeap) {
   restart_with_the_strangers_first();
   expect_only_our_heap();
   EXPECT_NE(pool_of(1), pool_of(4));
-  EXPECT_THAT(refusals[1].body, ::testing::HasSubstr("belongs to pool " + hex_id(pool_of(1))));
+  EXPECT_THAT(refusals[1].reason, ::testing::HasSubstr("belongs to pool " + hex_id(pool_of(1))));
   EXPECT_THAT(call("status", {}).body, ::testing::HasSubstr("server-1 is refused"));
 }
 
@@ -154,7 +154,7 @@ TEST_F(TwoPools, AStandbyWithAnotherPrefixStopsNothing) {
   const std::uint64_t term = server(4).rolls.held().value().term;
   run_for(5s);
   EXPECT_EQ(server(4).rolls.held().value().term, term);
-  EXPECT_THAT(refusals[4].body, ::testing::HasSubstr("prefix '/own/'"));
+  EXPECT_THAT(refusals[4].reason, ::testing::HasSubstr("prefix '/own/'"));
   expect_only_our_heap();
 }
 

@@ -2,7 +2,7 @@
 // A control frame may have fields that are skipped, or be of release 0.6, so there it is the
 // encoding that must be stable.
 #include "fuzzer.hpp"
-#include "protocol/control.hpp"
+#include "protocol/control_codec.hpp"
 #include "protocol/data_messages.hpp"
 
 namespace farheap {

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "client/pool_access.hpp"
-#include "protocol/control.hpp"
+#include "protocol/control_codec.hpp"
 
 namespace farheap::client {
 

@@ -11,21 +11,12 @@ constexpr Duration kLifelineRedialPause = std::chrono::seconds(1);
 /// No link has this size, and every link can carry it.
 constexpr int kOddSegmentBytes = 877;
 
-// Releases up to 0.2 refuse the greeting's version, and 0.3 does not say what it saw.
-bool is_from_old_server(const protocol::DataReply::Body& answer) {
-  if (const auto* welcome = std::get_if<protocol::Welcome>(&answer))
-    return welcome->channels.empty();
-  const auto* refusal = std::get_if<protocol::Refusal>(&answer);
-  return refusal != nullptr && refusal->status == protocol::DataStatus::kBadVersion;
-}
-
 }  // namespace
 
 Lifeline::Lifeline(transport::EventLoop& loop, protocol::ServerId server, std::uint64_t run,
                    const transport::Endpoint& address,
                    std::function<transport::Credentials()> secret, std::function<bool()> is_wanted,
-                   std::function<void()> on_ended, std::function<void()> on_too_old,
-                   std::function<void(bool)> on_dialled)
+                   std::function<void()> on_ended, std::function<void(bool)> on_dialled)
     : loop_(loop),
       server_(server),
       run_(run),
@@ -33,7 +24,6 @@ Lifeline::Lifeline(transport::EventLoop& loop, protocol::ServerId server, std::u
       secret_(std::move(secret)),
       is_wanted_(std::move(is_wanted)),
       on_ended_(std::move(on_ended)),
-      on_too_old_(std::move(on_too_old)),
       on_dialled_(std::move(on_dialled)),
       redial_(loop, [this] { dial(); }) {
   dial();
@@ -56,13 +46,12 @@ void Lifeline::dial() {
 void Lifeline::greeted(std::string_view frame) {
   const auto reply = protocol::decode<protocol::DataReply>(frame);
   const auto* welcome = reply ? std::get_if<protocol::Welcome>(&reply->body) : nullptr;
-  if (reply && is_from_old_server(reply->body)) return on_too_old_();
   // Another server has the address, or another process with a copy of this one's disk.
   if (welcome == nullptr || welcome->run_for_node() != run_) return closed({});
   welcomed_ = true;
   on_dialled_(true);
   const std::uint32_t segment_bytes = connection_->segment_bytes();
-  direct_ = welcome != nullptr && segment_bytes > 0 && segment_bytes <= kOddSegmentBytes &&
+  direct_ = !welcome->channels.empty() && segment_bytes > 0 && segment_bytes <= kOddSegmentBytes &&
             welcome->channels.front().id == segment_bytes &&
             welcome->channels.front().port == connection_->local_port();
 }

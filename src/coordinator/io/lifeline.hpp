@@ -19,13 +19,12 @@ namespace farheap::coordinator {
 class Lifeline {
  public:
   /// A broken connection is made again while `is_wanted()`.
-  /// `on_too_old` runs if the server is of release 0.3 or earlier.
   /// `on_dialled` is told, after each attempt, whether this run of the server answered at the
   /// address.
   Lifeline(transport::EventLoop& loop, protocol::ServerId server, std::uint64_t run,
            const transport::Endpoint& address, std::function<transport::Credentials()> secret,
            std::function<bool()> is_wanted, std::function<void()> on_ended,
-           std::function<void()> on_too_old, std::function<void(bool)> on_dialled);
+           std::function<void(bool)> on_dialled);
 
   /// Whether the server has answered, with no proxy between.
   bool is_direct() const { return direct_; }
@@ -45,7 +44,6 @@ class Lifeline {
   const std::function<transport::Credentials()> secret_;
   const std::function<bool()> is_wanted_;
   const std::function<void()> on_ended_;
-  const std::function<void()> on_too_old_;
   const std::function<void(bool)> on_dialled_;
   transport::Timer redial_;
   std::unique_ptr<transport::Connection> connection_;

@@ -21,6 +21,7 @@
 #include "coordinator/io/port_probe.hpp"
 #include "coordinator/io/server_memo.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/control_codec.hpp"
 #include "transport/listener.hpp"
 
 namespace farheap::coordinator {
@@ -151,12 +152,9 @@ class Service::Driver {
       drop(link);
       return;
     }
-    if (std::holds_alternative<protocol::Join>(*message) && links_.at(link)->identity().is_pool()) {
-      links_.at(link)->send(protocol::encode_control(protocol::WantRecord{}));  // For its traffic.
-    }
-    if (const auto* call = std::get_if<protocol::OperatorCall>(&*message);
-        call != nullptr && call->command == transport::KeyNews::kCall && servers_.contains(link)) {
-      if (const auto news = transport::KeyNews::parse(call->arguments)) hear_key_news(link, *news);
+    if (const auto* update = std::get_if<protocol::KeyUpdate>(&*message);
+        update != nullptr && servers_.contains(link)) {
+      if (const auto news = transport::KeyNews::parse(update->news)) hear_key_news(link, *news);
     } else {
       machine_.receive(link, std::move(*message), Clock::now());
     }
@@ -221,8 +219,7 @@ class Service::Driver {
     const auto tell = [&](LinkId link) {
       if (!links_.contains(link)) return;
       servers_.insert(link);
-      links_.at(link)->send(
-          protocol::encode_control(protocol::OperatorCall{transport::KeyNews::kCall, news}));
+      links_.at(link)->send(protocol::encode_control(protocol::KeyUpdate{news}));
     };
     if (std::exchange(key_news_, news) != news) std::ranges::for_each(servers_, tell);
     for (const auto& [link, server] : actions.joins) tell(link);
@@ -256,10 +253,6 @@ class Service::Driver {
           [this] { return keyring_.in_use(); }, std::move(is_wanted),
           [this, id = join.server] {
             machine_.server_ended(id, Clock::now());
-            act_soon();
-          },
-          [this, id = join.server] {
-            machine_.server_is_too_old(id, Clock::now());
             act_soon();
           },
           [this, join](bool answered) {

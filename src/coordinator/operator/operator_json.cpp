@@ -53,10 +53,6 @@ Json seconds_left(const PoolStatus& status) {
 Json status_json(const PoolStatus& status, const std::string& leader) {
   Json servers = Json::array();
   for (const ServerStatus& server : status.servers) servers.push_back(server_json(server));
-  Json old_owners = Json::array();
-  for (const auto& [tenant, heap, owner] : status.old_owners) {
-    set_name(old_owners.emplace_back(Json{{"tenant", tenant}, {"owner", owner}}), "heap", heap);
-  }
   return {{"healthy", status.healthy()},
           {"leader", leader},
           {"standstill", status.standstill.empty() ? Json() : Json(status.standstill)},
@@ -80,7 +76,6 @@ Json status_json(const PoolStatus& status, const std::string& leader) {
           {"transfer_bytes_left", status.transfer_bytes_left},
           {"transfer_seconds_left", seconds_left(status)},
           {"changes_stored", status.changes_stored},
-          {"old_owners", std::move(old_owners)},
           {"servers", std::move(servers)}};
 }
 

@@ -23,7 +23,6 @@ bool answering(const Server& server, const Pool& pool) {
 }
 
 const char* state_of(const Server& server, const Pool& pool) {
-  if (server.is_too_old && server.liveness != Liveness::kGone) return "too old";
   if (server.up() && server.unreachable) return "unreachable";
   if (server.audible && (server.restarting || !server.reached)) return "starting";
   if (server.up()) return answering(server, pool) ? "up" : "silent";
@@ -67,19 +66,6 @@ bool awaits_disk(Pool& pool, const Heap& heap, ShardIndex index) {
   };
   return !covered(shard, is_up) &&
          covered(shard, [&](ServerId id) { return is_up(id) || protocol::has_disk(id); });
-}
-
-std::vector<OldOwner> list_old_owners(Catalog& catalog) {
-  std::vector<OldOwner> owners;
-  for (const auto& [name, id] : catalog.names()) {
-    const Heap& heap = *catalog.find(id);
-    const HeapRecord& record = heap.record;
-    if (record.owner_token != 0 && protocol::is_of_old_program(record.owner_label) &&
-        catalog.owner_is_in_sight(heap)) {
-      owners.push_back({record.tenant, record.name, record.owner_label});
-    }
-  }
-  return owners;
 }
 
 }  // namespace
@@ -131,7 +117,6 @@ PoolStatus survey_pool(Pool& pool) {
                     .used_bytes = space.used_bytes,
                     .credit_bytes = space.credit_bytes,
                     .standstill = pool.standstill};
-  status.old_owners = list_old_owners(pool.catalog);
   status.awaits_init = pool.awaits_init;
   status.awaits_recovery = pool.recovery.doubt != Doubt::kNone;
   status.disputed_heaps = pool.catalog_checked ? pool.disputed.heaps().size() : 0;

@@ -18,7 +18,7 @@ struct ServerStatus {
   std::string id;
   std::string address;
   std::string failure_domain;
-  std::string state;  // "up", "starting", "silent", "down", "gone", "unreachable" or "too old".
+  std::string state;  // "up", "starting", "silent", "down", "gone" or "unreachable".
   bool has_disk = false;
   bool draining = false;
   bool let_go = false;   // It asked to stop, and was told that it may.
@@ -56,13 +56,6 @@ struct HeapTraffic {
   protocol::Traffic traffic;
 };
 
-/// A program of release 0.3 or earlier that had its heap before the pool was upgraded.
-struct OldOwner {
-  std::string tenant;
-  std::string heap;
-  std::string owner;
-};
-
 struct ShardCounts {
   std::uint64_t degraded = 0;  // Fewer than two complete copies that the owner can use.
   /// Of those, the ones that wait for a disk to come back, and for their copies to be compared.
@@ -97,7 +90,6 @@ struct PoolStatus {
   std::vector<ServerStatus> servers;
   std::vector<TenantStatus> tenants;
   std::vector<HeapTraffic> busiest_heaps;
-  std::vector<OldOwner> old_owners;
 
   bool healthy() const {
     return standstill.empty() && servers_up >= 2 && shards.degraded == 0 && shards.lost == 0 &&

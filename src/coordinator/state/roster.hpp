@@ -109,7 +109,6 @@ struct Server {
   std::optional<Instant> unproven_since;
   bool superseded = false;  // A later server has its address.
   bool outlived = false;    // And that one has been heard since, so its join was no late one.
-  bool is_too_old = false;  // Its release is, so its joins are refused.
   bool forgotten = false;   // An operator has given up what it holds.
   /// A lost shard's erasures, or a stop, have since waited for its return, and it was then
   /// forgotten again.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <charconv>
 #include <tuple>
 #include <type_traits>
@@ -199,28 +200,81 @@ Allowance with_invented_tenants(Allowance allowance) {
   return allowance;
 }
 
+// Key news travel as an operator's call of this name.
+constexpr std::string_view kKeysCall = "keys";
+
+// A program's first frame is a farewell from no heap. A leader of 0.6 ignores that, and every
+// earlier one answers it in one of two ways.
+constexpr ReportFull kQuestionOfAge{.bytes = 1};
+
+bool shows_age(const HeapReply& reply) {
+  return reply.request == 0 && (reply.message == "the coordinator has no record of this heap yet" ||
+                                reply.message == ReportFull::kUncounted);
+}
+
 struct FromOld {
   using Result = std::optional<ControlMessage>;
 
   Result operator()(Retired /*message*/) const { return std::nullopt; }
   Result operator()(Join join) const {
+    link.sender = join.server;
     join.release = kRelease06;
     return join;
   }
-  Result operator()(Heartbeat beat) const { return without_notes(std::move(beat), sender); }
+  Result operator()(Heartbeat beat) const {
+    if (std::ranges::count(beat.fills, kDropNoteSource, &FillReport::source) == 0)
+      return PeerIsTooOld{};
+    return without_notes(std::move(beat), link.sender);
+  }
+  Result operator()(Roll roll) const {
+    if (link.is_at_server && !link.has_heard_keys) return PeerIsTooOld{};
+    return roll;
+  }
+  Result operator()(WantRecord want) const {
+    if (want.heap == 0) return Nudge{};
+    return want;
+  }
+  Result operator()(OperatorCall call) const {
+    if (call.command != kKeysCall) return call;
+    link.has_heard_keys = true;
+    return KeyUpdate{std::move(call.arguments)};
+  }
+  Result operator()(OperatorReply reply) const {
+    const bool is_replaced = reply.verdict == Verdict::kFenced;
+    if (!link.is_at_server || !(is_replaced || reply.verdict == Verdict::kDenied)) return reply;
+    return RefuseServer{std::move(reply.body), is_replaced};
+  }
+  Result operator()(HeapReply reply) const {
+    if (shows_age(reply)) return PeerIsTooOld{};
+    return reply;
+  }
   Result operator()(Allowance allowance) const { return with_true_tenants(std::move(allowance)); }
   template <class Message>
   Result operator()(Message message) const {
     return message;
   }
 
-  ServerId sender = 0;
+  ReaderOf06& link;
 };
 
 struct ToOld {
   using Result = std::vector<OldMessage>;
 
-  Result operator()(const Heartbeat& beat) const { return {with_notes(beat, sender)}; }
+  Result operator()(const Join& join) const {
+    link.sender = join.server;
+    return {join};
+  }
+  Result operator()(const Heartbeat& beat) const { return {with_notes(beat, link.sender)}; }
+  Result operator()(const Nudge& /*nudge*/) const { return {WantRecord{}}; }
+  Result operator()(const KeyUpdate& update) const {
+    const OperatorCall call{std::string(kKeysCall), update.news};
+    if (link.sender != 0) return {call};
+    return {WantRecord{}, call};  // A server reports its traffic only once it has been asked so.
+  }
+  Result operator()(const RefuseServer& refusal) const {
+    return {
+        OperatorReply{refusal.is_replaced ? Verdict::kFenced : Verdict::kDenied, refusal.reason}};
+  }
   Result operator()(const Allowance& allowance) const { return {with_invented_tenants(allowance)}; }
   template <class Message>
   Result operator()(const Message& message) const {
@@ -228,7 +282,7 @@ struct ToOld {
     return {};
   }
 
-  ServerId sender = 0;
+  WriterFor06& link;
 };
 
 }  // namespace
@@ -237,15 +291,20 @@ bool is_from_0_6(std::string_view frame) {
   return !frame.empty() && static_cast<unsigned char>(frame[0]) < std::variant_size_v<OldMessage>;
 }
 
-std::optional<ControlMessage> decode_from_0_6(std::string_view frame, ServerId sender) {
+std::optional<ControlMessage> ReaderOf06::read(std::string_view frame) {
   std::optional<OldMessage> old = decode<OldMessage>(frame);
   if (!old) return std::nullopt;
-  return std::visit(FromOld{sender}, std::move(*old));
+  return std::visit(FromOld{*this}, std::move(*old));
 }
 
-std::vector<std::string> encode_for_0_6(const ControlMessage& message, ServerId sender) {
+std::vector<std::string> WriterFor06::write(const ControlMessage& message) {
   std::vector<std::string> frames;
-  for (const OldMessage& old : std::visit(ToOld{sender}, message)) {
+  const bool is_from_program = std::holds_alternative<OpenHeap>(message) ||
+                               std::holds_alternative<FindHeap>(message) ||
+                               std::holds_alternative<Watch>(message);
+  if (!std::exchange(has_written, true) && is_from_program)
+    frames.push_back(encode(OldMessage(kQuestionOfAge)));
+  for (const OldMessage& old : std::visit(ToOld{*this}, message)) {
     frames.push_back(encode(old));
   }
   return frames;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "farheap/errors.hpp"
+#include "protocol/control_codec.hpp"
 #include "server/net/time_slicer.hpp"
 
 namespace farheap::server {
@@ -17,6 +18,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kRedialPause = 200ms;
+// Long enough for it to give this server up, and to place no shard here.
+constexpr Duration kPauseForOldLeader = 10s;
 constexpr Duration kStopLogInterval = 5s;
 // Long enough to gather a burst of events into one heartbeat.
 constexpr Duration kEarlyHeartbeatDelay = 5ms;
@@ -117,21 +120,32 @@ void ControlLink::follow_stop_request() {
   }
 }
 
-void ControlLink::refused(Link& link, const protocol::OperatorReply& reply) {
+void ControlLink::refused(Link& link, const protocol::RefuseServer& refusal) {
   const std::string line = fmt::format("the coordinator at {} refuses this server: {}",
-                                       link.coordinator.text(), reply.body);
+                                       link.coordinator.text(), refusal.reason);
   if (std::exchange(link.refusal, line) != line) spdlog::error("{}", line);
   link.complained = true;
   if (stop_) stop_->refused(line);
   lose(link, line);
-  if (reply.verdict == protocol::Verdict::kFenced && std::exchange(replaced_, line).empty()) {
+  if (refusal.is_replaced && std::exchange(replaced_, line).empty()) {
     ::kill(::getpid(), SIGTERM);
   }
 }
 
+void ControlLink::leave_old_leader(Link& link) {
+  const std::string line = fmt::format("the coordinator at {} {}", link.coordinator.text(),
+                                       protocol::PeerIsTooOld::kAdvice);
+  if (std::exchange(link.refusal, line) != line) spdlog::error("{}", line);
+  link.complained = true;
+  lose(link, line);
+  link.redial.start_after(kPauseForOldLeader);
+}
+
 void ControlLink::receive(Link& link, protocol::ControlMessage message) {
   link.silent_beats = 0;
-  if (const auto* refusal = protocol::refusal_of_server(message)) return refused(link, *refusal);
+  if (const auto* refusal = std::get_if<protocol::RefuseServer>(&message))
+    return refused(link, *refusal);
+  if (std::holds_alternative<protocol::PeerIsTooOld>(message)) return leave_old_leader(link);
   if (const auto* roll = std::get_if<protocol::Roll>(&message)) {
     link.refusal.clear();
     link.term = rolls_.offer(*roll);
@@ -146,12 +160,8 @@ void ControlLink::receive(Link& link, protocol::ControlMessage message) {
     if (!stop_ || !rolls_.obeys(link.term)) return;
     stop_->answered(*reply);
     follow_stop_request();
-  } else if (const auto* want = std::get_if<protocol::WantRecord>(&message);
-             want != nullptr && want->heap == 0) {
-    link.wants_traffic = true;
-  } else if (const auto* call = std::get_if<protocol::OperatorCall>(&message);
-             call != nullptr && call->command == transport::KeyNews::kCall) {
-    hear_key_news(link, call->arguments);
+  } else if (const auto* update = std::get_if<protocol::KeyUpdate>(&message)) {
+    hear_key_news(link, update->news);
   } else if (rolls_.obeys(link.term) || !protocol::is_leaders_order(message)) {
     on_message_(std::move(message));
   }
@@ -170,8 +180,7 @@ void ControlLink::tell_key_news(Link& link) {
   if (!link.key_news) return;
   std::string news = keyring_.news();
   if (std::exchange(link.key_news, news) == news) return;
-  send(link, protocol::encode_control(
-                 protocol::OperatorCall{transport::KeyNews::kCall, std::move(news)}));
+  send(link, protocol::encode_control(protocol::KeyUpdate{std::move(news)}));
 }
 
 void ControlLink::dial(Link& link) {
@@ -180,8 +189,9 @@ void ControlLink::dial(Link& link) {
   transport::Connection::Handlers handlers{
       .on_open = [this, &link] { join(link); },
       .on_frame =
-          [this, &link](std::string_view frame) {
-            if (auto message = protocol::decode_control(frame)) {
+          [this, &link,
+           decoder = protocol::ControlDecoder::at_server()](std::string_view frame) mutable {
+            if (auto message = decoder.decode(frame)) {
               receive(link, std::move(*message));
             } else {
               lose(link, "it sent a message that this version cannot read");
@@ -206,7 +216,7 @@ void ControlLink::join(Link& link) {
   send(link, encode_heartbeat(reporter_.full_heartbeat()));
   link.term = 0;
   link.joined = ever_joined_ = true;
-  link.complained = link.pinged = link.wants_traffic = false;
+  link.complained = link.pinged = false;
   link.silent_beats = 0;
   ++linked_count_;
 }
@@ -262,9 +272,7 @@ void ControlLink::beat_on_time() {
     broadcast(protocol::encode_control(*load));
   }
   if (const auto traffic = reporter_.traffic_report(Clock::now(), give_way)) {
-    for (Link& link : links_) {
-      if (link.joined && link.wants_traffic) send(link, protocol::encode_control(*traffic));
-    }
+    broadcast(protocol::encode_control(*traffic));
   }
   for (Link& link : links_) {
     tell_key_news(link);

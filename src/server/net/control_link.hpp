@@ -61,7 +61,6 @@ class ControlLink {
     bool has_hung = false;
     bool pinged = false;
     bool joined = false;
-    bool wants_traffic = false;
     bool complained = false;
     std::optional<std::string> key_news;  // The last sent, once the coordinator has sent its own.
     std::string refusal;  // Why the coordinator turns this server away, for as long as it does.
@@ -71,7 +70,8 @@ class ControlLink {
   void join(Link& link);
   void lose(Link& link, const std::string& why);
   void receive(Link& link, protocol::ControlMessage message);
-  void refused(Link& link, const protocol::OperatorReply& reply);
+  void refused(Link& link, const protocol::RefuseServer& refusal);
+  void leave_old_leader(Link& link);
   void hear_key_news(Link& link, std::string_view text);
   void tell_key_news(Link& link);
   void check_life(Link& link);

@@ -134,7 +134,7 @@ void ServerNode::on_frame(Socket socket, std::string_view frame) {
   replica_.tick(world().now());
   if (coordinator_links_.contains(socket)) {
     protocol::ControlMessage message = protocol::decode_control(frame).value();
-    if (protocol::refusal_of_server(message) != nullptr) {
+    if (std::holds_alternative<protocol::RefuseServer>(message)) {
       network().close(socket);
       on_close(socket);
     } else if (const auto* roll = std::get_if<protocol::Roll>(&message)) {
