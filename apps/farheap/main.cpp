@@ -9,6 +9,7 @@
 #include <functional>
 #include <iostream>
 
+#include "base/release.hpp"
 #include "base/system_error.hpp"
 #include "base/units.hpp"
 #include "commands.hpp"
@@ -59,7 +60,7 @@ class Program {
  public:
   Program() {
     app_.option_defaults()->always_capture_default();
-    app_.set_version_flag("--version", "farheap " FARHEAP_VERSION);
+    app_.set_version_flag("--version", "farheap " + format_release(kThisRelease));
     app_.require_subcommand(1);
     add_cluster(group("cluster", "Start or stop a whole pool on this machine"));
     add_server();

@@ -69,6 +69,13 @@ TEST_F(BadInputTest, MalformedAndTruncatedMessagesEndTheirConnection) {
   expect_good_client_is_served();
 }
 
+TEST_F(BadInputTest, ACoordinatorSkipsAKindOfMessageThatItLacks) {
+  Caller caller(pool().pool(), pool().key_file());
+  caller.connection().send(protocol::encode_control(protocol::UnknownMessage{}));
+  const protocol::FindHeap request{.request = 7, .name = "absent"};
+  EXPECT_EQ(caller.ask_coordinator<protocol::HeapReply>(request).request, 7U);
+}
+
 TEST_F(BadInputTest, StrangersAndStalledPeersDisturbNobody) {
   const auto key = transport::Credentials::load(pool().key_file());
   std::list<RawPeer> stalled;

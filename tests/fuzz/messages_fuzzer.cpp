@@ -21,6 +21,7 @@ void fuzz(std::string_view input) {
   check_round_trip<protocol::DataRequest>(input);
   check_round_trip<protocol::DataReply>(input);
   check_round_trip<protocol::HeapRecord>(input);
+  protocol::ControlDecoder::at_server().decode(input);
   if (const auto message = protocol::decode_control(input)) {
     const std::string frame = protocol::encode_control(*message);
     FARHEAP_CHECK(protocol::encode_control(protocol::decode_control(frame).value()) == frame);

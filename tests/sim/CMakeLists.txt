@@ -51,6 +51,11 @@ add_test(NAME Simulator.Absences COMMAND farheap-sim --absences --seeds ${absenc
 add_test(NAME Simulator.AbsencesWithDisks COMMAND farheap-sim --absences --disks --seeds
                                                   ${absence_seeds})
 
+add_test(NAME Simulator.Translates COMMAND farheap-sim --translates --clones --seeds
+                                           ${absence_seeds})
+add_test(NAME Simulator.TranslatesWithDisks COMMAND farheap-sim --translates --absences --disks
+                                                    --seeds ${absence_seeds})
+
 add_test(NAME Simulator.Racks COMMAND farheap-sim --racks --seeds ${absence_seeds})
 add_test(NAME Simulator.RacksWithDisks COMMAND farheap-sim --racks --absences --disks --seeds
                                                ${absence_seeds})

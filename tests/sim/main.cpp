@@ -27,6 +27,7 @@ int main(int argc, char** argv) {
   app.add_flag("--accepts-losses", mode.accepts_losses, "Keep running accept-loss too")
       ->needs("--forgets");
   app.add_flag("--racks", mode.racks, "Pause whole racks, and restart servers out of reach");
+  app.add_flag("--translates", mode.translates, "Translate one coordinator's messages for 0.6");
   app.add_flag("--losses", mode.losses, "Destroy last copies too");
   app.add_flag("--trust-copies", mode.trusts_copies, "Do not look into the servers during faults");
   CLI11_PARSE(app, argc, argv);

@@ -175,6 +175,7 @@ void Simulation::start_coordinator(std::size_t index) {
   coordinators[index] = std::make_unique<CoordinatorNode>(
       network, coordinator_addresses_[index], policy,
       [this](const coordinator::StoreRequest& request) { return apply(request); }, notes_[index]);
+  coordinators[index]->speaks_0_6 = shape_.has_coordinator_of_0_6 && index == 0;
   coordinators[index]->on_init = [this, index] { return allows_init(index); };
   coordinators[index]->on_doubt = [this, index](coordinator::Doubt doubt) {
     answer_doubt(index, doubt);

@@ -29,6 +29,7 @@ struct Shape {
   std::size_t racks = 0;  // Servers are dealt among so many. With none, each has its own.
   Duration restart_wait = coordinator::Policy{}.restart_wait;
   server::ScrubPace scrub_pace;
+  bool has_coordinator_of_0_6 = false;  // The first is one, as far as its messages go.
 };
 
 class Simulation {

@@ -61,6 +61,10 @@ class OpenSslPeerTest : public testing::Test {
   Owned<SSL, SSL_free> ssl_{SSL_new(context_.get())};
 };
 
+TEST_F(OpenSslPeerTest, StatesNoReleaseAndSoCountsAsOf06) {
+  EXPECT_EQ(server_.peer_release(), kRelease06);
+}
+
 TEST_F(OpenSslPeerTest, OpensOurRecordsAsTheKeysChange) {
   for (std::uint32_t record = 1; record <= 1000; ++record) {
     const std::string text = random_bytes(kRecordBytes >> (record % 15), record);

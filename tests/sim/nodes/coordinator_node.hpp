@@ -2,11 +2,13 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
 
 #include "coordinator/coordinator.hpp"
+#include "sim/nodes/old_link.hpp"
 #include "sim/world/network.hpp"
 
 namespace farheap::sim {
@@ -43,6 +45,8 @@ class CoordinatorNode final : public Process {
   std::function<void(coordinator::Doubt)> on_doubt = [](auto) {};
   /// The addresses of servers that this coordinator alone cannot dial.
   std::set<std::string> firewalled;
+  /// Links that it accepts from now on go through the translator for release 0.6.
+  bool speaks_0_6 = false;
 
  private:
   void tick();
@@ -55,6 +59,8 @@ class CoordinatorNode final : public Process {
   Store store_;
   Note& note_;
   std::set<protocol::ServerId> joined_;
+  std::map<Socket, OldLink> old_links_in_;
+  std::map<Socket, OldLink> old_links_out_;
 };
 
 }  // namespace farheap::sim

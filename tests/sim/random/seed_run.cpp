@@ -101,6 +101,7 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   }
   if (mode.absences) shape.servers = std::max<std::size_t>(shape.servers, 3);
   if (mode.disks) shape.disks = world.one_in(4) ? 1 + world.below(shape.servers) : shape.servers;
+  shape.has_coordinator_of_0_6 = mode.translates;
   if (mode.racks) shape.racks = 2 + world.below(2);
   // In the other seeds, corruption lasts long enough to meet more faults.
   const bool scrubs_often = seed % 3 == 0;

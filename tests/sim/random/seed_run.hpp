@@ -33,6 +33,7 @@ struct Mode {
   bool forgets = false;
   bool accepts_losses = false;
   bool racks = false;
+  bool translates = false;
   /// Servers lose their memory or their disk even with a shard's last copy.
   bool losses = false;
   /// A copy that lacks a saved write is a violation only if a client meets it.
