@@ -81,14 +81,7 @@ void await_scrubbing(Simulation& simulation) {
   }
 }
 
-}  // namespace
-
-SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
-  Simulation simulation(seed);
-  World& world = simulation.world;
-  simulation.network.set_weather({.latency = world.pick<Duration>({50us, 1ms, 10ms}),
-                                  .spike = world.pick<Duration>({0ms, 20ms, 300ms}),
-                                  .datagram_mishap_percent = world.pick<std::uint64_t>({0, 10})});
+Shape pick_shape(World& world, const Mode& mode) {
   Shape shape{.servers = 2 + world.below(5),
               .coordinators = 1 + world.below(3),
               .shards = 1 + static_cast<std::uint32_t>(world.below(6)),
@@ -103,6 +96,18 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   if (mode.disks) shape.disks = world.one_in(4) ? 1 + world.below(shape.servers) : shape.servers;
   shape.has_coordinator_of_0_6 = mode.translates;
   if (mode.racks) shape.racks = 2 + world.below(2);
+  return shape;
+}
+
+}  // namespace
+
+SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
+  Simulation simulation(seed);
+  World& world = simulation.world;
+  simulation.network.set_weather({.latency = world.pick<Duration>({50us, 1ms, 10ms}),
+                                  .spike = world.pick<Duration>({0ms, 20ms, 300ms}),
+                                  .datagram_mishap_percent = world.pick<std::uint64_t>({0, 10})});
+  Shape shape = pick_shape(world, mode);
   // In the other seeds, corruption lasts long enough to meet more faults.
   const bool scrubs_often = seed % 3 == 0;
   if (scrubs_often) shape.scrub_pace.interval = 1s;
