@@ -8,7 +8,7 @@
 
 **Fix.** It is narrowed, and cannot be ended: [the order of plain pointers](../plain-pointers.md). A free now waits for a flush, a pause of 10 s in frees, a minute or a need for room.
 
-**Test.** `PlainPointersTest.AFreeWaitsForThePointersErasure`, and `KnownBugAFreeThatIsSavedBeforeThePointersErasureDangles` for what is left.
+**Test.** `PlainPointersTest.AFreeWaitsForThePointersErasure`, and `LimitAFreeThatIsSavedBeforeThePointersErasureDangles` for what is left.
 
 **Cost.** The room of a free that is not flushed returns 10 s later, or up to a minute.
 

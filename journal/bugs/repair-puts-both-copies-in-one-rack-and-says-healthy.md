@@ -35,7 +35,7 @@ That was at first ruled out on paper: two racks of two would lose a third of the
 
 **Tried and failed.** Sharing one number with the limit for three racks was ruled out on reading. That number never falls, so a pool that grew from two racks to three uneven ones would have kept too high a limit.
 
-**What is left.** A pool that is already past the limit has no such room, and nothing can make it: `Domains.KnownBugAnOverfullPool*`.
+**What is left.** A pool that is already past the limit has no such room, and nothing can make it: `Domains.LimitAnOverfullPool*`.
 
 ## Large shards
 

@@ -14,7 +14,7 @@ It now also takes them as two pairs of [partners](move-brings-a-block-and-its-tw
 **Test.** `MirrorShards.*`.
 
 **What remains.** A drain or repair with one place to go can still join both pairs, until later moves or the next open part them
-(`LostRecords.KnownBugMirrorsThatHaveComeToShareTheirServersAreLostTogether`, which plants the mark). No placement can prevent that: while one of three servers is drained, only two exist.
+(`LostRecords.LimitMirrorsThatHaveComeToShareTheirServersAreLostTogether`, which plants the mark). No placement can prevent that: while one of three servers is drained, only two exist.
 Mirrors that 0.5.0 placed stay where they are until they share two servers, since a heap has none while they are made again.
 
 **Cost.** Partners may share a server, so the four can lie on fewer: five in place of six, in a ring of six.

@@ -8,7 +8,7 @@
 
 **Fix,** in part. A list that was new, or whose nodes were counted when it was opened, has no such remains, and is searched from its lowest ID. The manual gives the limit for a later opening.
 
-**Test.** `LostListNodes.AListThatWasOpenBeforeTheLossMayStartInAnyWay`. `LostListNodes.KnownBug*` shows what remains.
+**Test.** `LostListNodes.AListThatWasOpenBeforeTheLossMayStartInAnyWay`. `LostListNodes.KnownBug*` shows what remains, which [a new heap format could fix](../limits.md#what-fell-and-is-still-open).
 
 **Cost.** That search reads every ID that was popped or erased, too.
 

@@ -26,7 +26,7 @@ still cannot, which it marks in its answer. A copy that has passed also knows fr
 The first guess was that the seed's substitute, and that of the expected-failure test, would pass if they were given time. Neither can. Both lost power before they had stored the end of their spans.
 
 Such a disk is the same as an old image of a substitute that went on to acknowledge the write, and only the dead owner knew which it is. So the key throws `DataLost`, as the promises already said of a write in flight to a server that restarts.
-`KnownBugIsDataLostIfTheSubstitutesDiskMayBeOld` and `IsNotTakenBackOnTheWordOfAnOldDisk` are the two histories.
+`LimitIsDataLostIfTheSubstitutesDiskMayBeOld` and `IsNotTakenBackOnTheWordOfAnOldDisk` are the two histories.
 
 The model excused that case only if the disk held something of the shard. The seed's had never heard of it.
 

@@ -20,7 +20,7 @@ the shard's epoch, which makes that word final, and stores the longer span.
 ## Why the rest is `DataLost`
 
 If the owner and both members end before that word is stored, which takes under a second with a leader at work, the shard is lost and
-the copy only stays on record. `LastCopy.KnownBugIsNotTrustedIfTheOwnerDiesWithBothMembers` asserts that a read throws `DataLost`. It takes a paused server,
+the copy only stays on record. `LastCopy.LimitIsNotTrustedIfTheOwnerDiesWithBothMembers` asserts that a read throws `DataLost`. It takes a paused server,
 two dead ones and a dead owner, and P1 promises to outlast one server.
 
 No protocol can close it, given three things that the pool promises:
@@ -47,7 +47,7 @@ once, and either of two new protocols would save it. Neither was tried, since bo
 ## An attempt, and why it failed
 
 The members' last heartbeats had said that they had taken no write. So the leader was made to take a dead member's last such note as final, once the owner had gone too. That needs no new message and no wait, and
-`KnownBugIsNotTrustedIfTheOwnerDiesWithBothMembers` then read the right value. But two other runs read a value older than a saved write: run A, and the new `IsNotUsedAfterAWriteThatNoHeartbeatToldOf`. That one needs no cut at all.
+`LimitIsNotTrustedIfTheOwnerDiesWithBothMembers` then read the right value. But two other runs read a value older than a saved write: run A, and the new `IsNotUsedAfterAWriteThatNoHeartbeatToldOf`. That one needs no cut at all.
 A write is saved in well under a millisecond, and the three end before the next heartbeat. A wrong answer is worse than `DataLost`, so the change was taken out.
 
 The owner could also announce such a write to the leader without waiting, so that a link which closes in good order with no such word proves that there was none. That was ruled out on paper. A proxy between them can close in good order and drop the word, and the old value would be read.

@@ -71,12 +71,11 @@ TEST_F(PlainPointersTest, AFreeIsSavedThoughTheProgramNeverFlushes) {
   EXPECT_FALSE(pointer.exists());
 }
 
-TEST_F(PlainPointersTest, KnownBugAFreeThatIsSavedBeforeThePointersErasureDangles) {
+TEST_F(PlainPointersTest, LimitAFreeThatIsSavedBeforeThePointersErasureDangles) {
   store_new_object(heap()).free();
   skip(11s);
   index().erase(1);
-  const bool dangles = dangles_after_a_crash("test");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(dangles), "dangles");
+  EXPECT_TRUE(dangles_after_a_crash("test"));
 }
 
 TEST_F(PlainPointersTest, AFreeFollowsTheErasureOfAnotherHeapsPointer) {

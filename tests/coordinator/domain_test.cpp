@@ -1,7 +1,7 @@
 // Two copies in one failure domain are the last choice, do not last, and are never healthy.
 #include <algorithm>
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 #include "coordinator/model_pool.hpp"
 
 namespace farheap::coordinator {
@@ -78,18 +78,18 @@ TEST_F(Domains, ARepairWithRoomOnlyInItsTwinsRackIsNotHealthyUntilAServerJoins) 
 }
 
 // The heap is past the pool's limit, as one that 0.5 has filled can be.
-// Expected to fail: journal/bugs/repair-puts-both-copies-in-one-rack-and-says-healthy.md.
-TEST_F(Domains, KnownBugAnOverfullPoolOfTwoRacksDoesNotOutliveAServerAndThenTheOtherRack) {
+// See journal/bugs/repair-puts-both-copies-in-one-rack-and-says-healthy.md.
+TEST_F(Domains, LimitAnOverfullPoolOfTwoRacksDoesNotOutliveAServerAndThenTheOtherRack) {
   start_racks(2);
   const HeapId heap = open("heap", 19 * kMiB);
   run_for(5s);
   kill(1);
   run_for(20s);
   ASSERT_TRUE(settled(heap));
+  EXPECT_FALSE(status().healthy());
   for (const ServerId id : {3, 4}) kill(id);
   run_for(5s);
-  const std::uint64_t lost = status().shards.lost;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0U), "lost");
+  EXPECT_GT(status().shards.lost, 0U);
 }
 
 TEST_F(Domains, APoolIsNotHealthyWhileOneOfItsTwoRacksIsDark) {

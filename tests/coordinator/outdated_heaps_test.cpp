@@ -1,7 +1,6 @@
 // etcd goes back to a time that only servers which have slept since can vouch for.
 #include <gmock/gmock.h>
 
-#include <gtest/gtest-spi.h>
 #include "coordinator/model_pool.hpp"
 
 namespace farheap::coordinator {
@@ -139,10 +138,10 @@ class ForgottenWitnessesAndOldFiles : public ForgottenWitnesses {
   }
 };
 
-// Expected to fail: journal/recovery-command.md.
-TEST_F(ForgottenWitnessesAndOldFiles, KnownBugTheHeapOpensOnItsOlderCopies) {
-  const Verdict verdict = take_over().verdict;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::kOk), "verdict");
+// See journal/recovery-command.md.
+TEST_F(ForgottenWitnessesAndOldFiles, LimitTheHeapOpensOnItsOlderCopies) {
+  EXPECT_EQ(take_over().verdict, Verdict::kOk);
+  EXPECT_EQ(members(heap), (std::set<ServerId>{1, 2}));
 }
 
 TEST_F(ForgottenWitnessesAndOldFiles, TheHeapStopsOpeningOnceItsOtherHistoryIsHeard) {
@@ -246,6 +245,27 @@ TEST_F(LateServer, DoesNotMakeACompleteMemberOfOneThatHasBeenDrained) {
   });
   EXPECT_FALSE(is_credited);
   EXPECT_EQ(status().standstill, "");
+}
+
+using CopiedPool = ModelPool;
+
+TEST_F(CopiedPool, LimitPassesForItsOriginalThoughThatHasGoneOn) {
+  start(3);
+  const HeapId heap = open("a", kMiB);
+  run_for(1s);
+  const auto every_byte = std::tuple(store, servers, noted_servers, noted_numbers);
+  open("later");
+  run_for(1s);
+  const PoolId original = server(1).rolls.held().value().pool().id;
+
+  std::tie(store, servers, noted_servers, noted_numbers) = every_byte;
+  restart_coordinator(0);
+  run_for(5s);
+  EXPECT_EQ(server(1).rolls.held().value().pool().id, original);
+  const auto reply = insist(protocol::OpenHeap{.name = "a", .take_over = true, .token = 99});
+  EXPECT_EQ(reply.record.value().heap, heap);
+  EXPECT_EQ(insist(protocol::OpenHeap{.name = "later", .create = false, .token = 100}).verdict,
+            Verdict::kNotFound);
 }
 
 }  // namespace

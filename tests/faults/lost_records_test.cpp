@@ -3,6 +3,7 @@
 #include <iterator>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <set>
 #include <vector>
 
@@ -618,8 +619,8 @@ TEST_F(LostRecords, ALeafBelowALostInnerNodeIsNotCalledLostUnderAWriteGuard) {
   EXPECT_GT(refused, 0);
 }
 
-// It passes while the bug shows: journal/bugs/rolling-restart-puts-all-mirrors-on-two-servers.md.
-TEST_F(LostRecords, KnownBugMirrorsThatHaveComeToShareTheirServersAreLostTogether) {
+// See journal/bugs/rolling-restart-puts-all-mirrors-on-two-servers.md.
+TEST_F(LostRecords, LimitMirrorsThatHaveComeToShareTheirServersAreLostTogether) {
   make_vectors();
   own_heap().flush();
   const std::string survivor = summary_of(2).address;
@@ -694,7 +695,20 @@ TEST_F(LostListNodes, AListThatWasOpenBeforeTheLossMayStartInAnyWay) {
   EXPECT_TRUE(std::ranges::includes(found, sound_pushed(100)));
 }
 
-// It passes while the bug shows: these are reached only through their neighbours.
+// Only their neighbours' links say where they belong.
+TEST_F(LostListNodes, LimitElementsThatWereInsertedBetweenTwoLossesAreNotFound) {
+  constexpr std::uint64_t kFirstInsertedNode = std::uint64_t{1} << 62;
+  list().push_back(0);
+  const auto last = list().push_back(kElements + 1);
+  for (int i = 1; i <= kElements; ++i) list().insert(last, i);
+  const std::size_t found = sound_elements_after_loss().size();
+  const auto sound = std::ranges::count_if(std::views::iota(0, kElements), [&](int i) {
+    return !is_lost(list().space(), number_key(kFirstInsertedNode + i));
+  });
+  EXPECT_LT(found, static_cast<std::size_t>(sound));
+}
+
+// It passes while the bug shows: their IDs give their order, but a `clear` may have left them.
 TEST_F(LostListNodes, KnownBugALaterOpeningFindsNoElementOfTheFrontBetweenTwoLosses) {
   for (int i = kElements; i > 0; --i) list().push_front(i);
   EXPECT_LT(sound_elements_after_loss(/*reopens=*/true).size(), kElements / 3);

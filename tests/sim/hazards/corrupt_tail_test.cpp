@@ -1,5 +1,5 @@
 // A crashed owner's write that is still in a tail, and corrupt there.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 #include "base/units.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
@@ -312,15 +312,14 @@ TEST_F(CorruptTailOnDisks, GivesWayThoughTheSubstituteRestartsAfterTheFill) {
 
 // In these two, the substitute's disk ends within its span and lacks the write. Only the owner knew
 // whether that was saved.
-// Expected to fail: journal/bugs/unchecked-substitute-is-not-waited-for.md.
-TEST_F(CorruptTailOnDisks, KnownBugIsDataLostIfTheSubstitutesDiskMayBeOld) {
+// See journal/bugs/unchecked-substitute-is-not-waited-for.md.
+TEST_F(CorruptTailOnDisks, LimitIsDataLostIfTheSubstitutesDiskMayBeOld) {
   strike();
   wake_the_sleeper();
   sim.cut_power(behind);
   sim.start_server(behind);
   sim.model.excuse_loss(0);
-  const Outcome outcome = read_after_catching_up();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kDataLost), "outcome");
+  EXPECT_EQ(read_after_catching_up(), Outcome::kDataLost);
 }
 
 TEST_F(CorruptTailOnDisks, IsNotTakenBackOnTheWordOfAnOldDisk) {

@@ -8,7 +8,7 @@
 namespace farheap::sim {
 
 /// Whether every server and etcd have lost the heap. Its name would then open as a new one.
-/// `Rollback.KnownBugAHeapThatEveryNodeHasLostOpensEmpty` shows that.
+/// `Rollback.LimitAHeapThatEveryNodeHasLostOpensEmpty` shows that.
 bool has_lost_every_trace(Simulation& simulation, const Nemesis& nemesis);
 
 /// Whether some shard stays unchecked, since only an old or damaged disk has it.
