@@ -64,13 +64,13 @@ int clone_heap(const Access& access, const HeapName& name, const std::string& cl
 }
 
 int export_heap(const Access& access, const HeapName& name, const std::string& path,
-                std::uint64_t most_bytes_per_s) {
+                std::uint64_t most_bytes_per_s, bool accepts_loss) {
   const Original original(look_up_heap(access, name));
   const TenantAccess tenant(access, original.tenant);
   const auto write_file = [&] {
     NewFile file(path);
     CopyProgress progress(original.footprint_bytes, most_bytes_per_s);
-    HeapImage image(original.heap, tenant.options(), /*may_own=*/!original.is_in_use);
+    HeapImage image(original.heap, tenant.options(), /*may_own=*/!original.is_in_use, accepts_loss);
     ExportWriter writer(file.get(), path,
                         {original.heap.name, image.pointer_id(), original.footprint_bytes});
     image.for_each_page([&](protocol::ContainerId container, HeapImage::Objects objects) {
@@ -88,9 +88,11 @@ int export_heap(const Access& access, const HeapName& name, const std::string& p
   return kExitOk;
 }
 
-int import_heap(const Access& access, const HeapName& wanted, const std::string& path) {
+int import_heap(const Access& access, const HeapName& wanted, const std::string& path,
+                bool ignores_abi) {
   const File file = open_for_reading(path);
   ExportReader reader(file.get(), path);
+  if (!ignores_abi) check_abi(reader.abi(), path);
   const std::string name = wanted.heap.empty() ? reader.header().heap_name : wanted.heap;
   CopyProgress progress(reader.header().footprint_bytes);
   Json naming{{"tenant", wanted.tenant}};

@@ -64,6 +64,7 @@ int show_status(const Access& access, bool watch);
 
 int list_heaps(const Access& access, const std::string& tenant);
 int show_heap(const Access& access, const HeapName& name);
+int release_heap(const Access& access, const HeapName& name);
 int remove_heap(const Access& access, const HeapName& name, bool force);
 int adopt_heap(const Access& access, const HeapName& name, const AdoptionOptions& options);
 int accept_loss(const Access& access, const HeapName& name);
@@ -71,9 +72,10 @@ int verify_heap(const Access& access, const HeapName& name);
 int clone_heap(const Access& access, const HeapName& name, const std::string& clone_name,
                std::uint64_t most_bytes_per_s);
 int export_heap(const Access& access, const HeapName& name, const std::string& path,
-                std::uint64_t most_bytes_per_s);
+                std::uint64_t most_bytes_per_s, bool accepts_loss);
 /// An empty name means the one in the file.
-int import_heap(const Access& access, const HeapName& wanted, const std::string& path);
+int import_heap(const Access& access, const HeapName& wanted, const std::string& path,
+                bool ignores_abi);
 /// Every heap of the pool, unless one is named.
 int upgrade_heaps(const Access& access, const std::optional<HeapName>& only);
 

@@ -12,7 +12,8 @@ namespace farheap::cli {
 namespace {
 
 constexpr std::string_view kMagic = "farheap export\r\n";
-constexpr std::uint32_t kExportVersion = 1;
+constexpr std::uint32_t kExportVersion = 2;
+constexpr std::uint32_t kVersionWithoutAbi = 1;
 /// The largest object, after the rest of its page.
 constexpr std::uint32_t kMaxBlockBytes = 66 * kMiB;
 
@@ -23,11 +24,13 @@ std::uint64_t chain(std::uint64_t checksum, std::string_view block) {
 
 }  // namespace
 
-ExportWriter::ExportWriter(std::FILE* file, std::string name, const ExportHeader& header)
+ExportWriter::ExportWriter(std::FILE* file, std::string name, const ExportHeader& header,
+                           std::vector<AbiTrait> abi)
     : file_(file), name_(std::move(name)) {
   write(kMagic);
   write(protocol::encode(kExportVersion));
   write_block(header);
+  write_block(ExportAbi{std::move(abi)});
 }
 
 void ExportWriter::add(ExportedPage page) {
@@ -61,14 +64,18 @@ ExportReader::ExportReader(std::FILE* file, std::string name)
   read(buffer, kMagic.size());
   if (buffer != kMagic) throw Error(name_ + " was not written by `farheap heap export`");
   read(buffer, sizeof kExportVersion);
-  if (const auto version = protocol::load<std::uint32_t>(buffer.data());
-      version != kExportVersion) {
+  const auto version = protocol::load<std::uint32_t>(buffer.data());
+  if (version != kExportVersion && version != kVersionWithoutAbi) {
     throw Error(fmt::format("{} has version {}, and this program reads {}; upgrade it", name_,
                             version, kExportVersion));
   }
   const ExportBlock first = read_block(buffer);
   if (!std::holds_alternative<ExportHeader>(first)) refuse("should be the header");
   header_ = std::get<ExportHeader>(first);
+  if (version == kVersionWithoutAbi) return;
+  const ExportBlock second = read_block(buffer);
+  if (!std::holds_alternative<ExportAbi>(second)) refuse("should be the ABI");
+  abi_ = std::get<ExportAbi>(second).traits;
 }
 
 std::optional<ExportedPage> ExportReader::next(std::string& buffer) {

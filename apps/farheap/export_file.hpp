@@ -10,6 +10,7 @@
 #include <variant>
 #include <vector>
 
+#include "abi.hpp"
 #include "client/heap_session.hpp"
 #include "protocol/object.hpp"
 #include "protocol/wire.hpp"
@@ -37,12 +38,18 @@ struct ExportEnd {
   FARHEAP_FIELDS(objects)
 };
 
-using ExportBlock = std::variant<ExportHeader, ExportedPage, ExportEnd>;
+struct ExportAbi {
+  std::vector<AbiTrait> traits;
+  FARHEAP_FIELDS(traits)
+};
+
+using ExportBlock = std::variant<ExportHeader, ExportedPage, ExportEnd, ExportAbi>;
 
 /// Calls throw `Error`, naming the file.
 class ExportWriter {
  public:
-  ExportWriter(std::FILE* file, std::string name, const ExportHeader& header);
+  ExportWriter(std::FILE* file, std::string name, const ExportHeader& header,
+               std::vector<AbiTrait> abi = own_abi());
 
   void add(ExportedPage page);
   void finish();
@@ -65,6 +72,8 @@ class ExportReader {
   ExportReader(std::FILE* file, std::string name);
 
   const ExportHeader& header() const { return header_; }
+  /// Empty for a file of version 1.
+  const std::vector<AbiTrait>& abi() const { return abi_; }
   /// Empty once the file has ended as it should. The page's views point into `buffer`.
   std::optional<ExportedPage> next(std::string& buffer);
 
@@ -76,6 +85,7 @@ class ExportReader {
   std::FILE* file_;
   std::string name_;
   ExportHeader header_;
+  std::vector<AbiTrait> abi_;
   std::uint64_t checksum_ = 0;
   std::uint64_t objects_ = 0;
   std::uint64_t offset_ = 0;

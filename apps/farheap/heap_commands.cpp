@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 
 /// A server walks a shard in slices, between reads.
 constexpr Duration kWalkTimeout = 10min;
+constexpr Duration kTimeForOwnerToAnswer = 5s;
 constexpr int kComparisonTries = 3;
 
 std::string state_of(const Json& heap) {
@@ -65,6 +66,27 @@ int show_heap(const Access& access, const HeapName& name) {
     shards.push_back({std::to_string(shards.size() - 1), size_of(bytes), copies});
   }
   fmt::print("{}\n{}", heap_table(Json::array({heap})), format_table(shards));
+  return kExitOk;
+}
+
+int release_heap(const Access& access, const HeapName& name) {
+  const Json heap = look_up_heap(access, name);
+  Json arguments = heap_by_id(heap["id"]);
+  arguments["owner_epoch"] = heap["owner_epoch"];
+  try {
+    call(access, "heap.release", arguments, access.timeout + kTimeForOwnerToAnswer);
+  } catch (const Unavailable& error) {
+    throw Unavailable(
+        fmt::format("{}\nThe heap may yet be released; see `farheap heap list`.", error.what()));
+  }
+  if (printed_as_json(access, {{"id", heap["id"]}, {"released_from", heap["owner"]}}))
+    return kExitOk;
+  if (heap["owner"].is_null()) {
+    fmt::print("Heap {} has no owner.\n", text_of(heap["name"]));
+  } else {
+    fmt::print("Released heap {} from {}, which is fenced if it still runs.\n",
+               text_of(heap["name"]), text_of(heap["owner"]));
+  }
   return kExitOk;
 }
 

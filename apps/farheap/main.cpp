@@ -302,6 +302,9 @@ class Program {
     add_heap_name(adopt);
     adopt.add_option("--from", adoption_.server, "A server that holds the history to keep");
     adopt.add_option("--as", adoption_.name, "A new name, if its own is taken");
+    add_heap_name(operator_command(parent, "release",
+                                   "Let a heap open whose owner's machine is dead",
+                                   [this] { return release_heap(access_, heap_); }));
     add_heap_name(operator_command(parent, "accept-loss", "Give up a heap's lost shards for good",
                                    [this] { return accept_loss(access_, heap_); }));
 
@@ -312,16 +315,19 @@ class Program {
     cloner.add_option("clone", clone_name_, "The new heap's name")->required();
     CLI::App& exporter =
         operator_command(parent, "export", "Write a heap to a file, while it serves",
-                         [this] { return export_heap(access_, heap_, file_, copy_rate_); });
+                         [this] { return export_heap(access_, heap_, file_, copy_rate_, force_); });
     add_heap_name(exporter);
     exporter.add_option("file", file_, "It must not exist; - is standard output")->required();
+    exporter.add_flag("--accept-loss", force_, "Even if shards are lost: the file lacks them");
     for (CLI::App* copier : {&cloner, &exporter})
       add_size(*copier, "--rate", copy_rate_, "The most to copy in a second, to spare the owner");
-    CLI::App& importer = operator_command(parent, "import", "Make a new heap from such a file",
-                                          [this] { return import_heap(access_, heap_, file_); });
+    CLI::App& importer =
+        operator_command(parent, "import", "Make a new heap from such a file",
+                         [this] { return import_heap(access_, heap_, file_, force_); });
     importer.add_option("file", file_, "- is standard input")->required();
     importer.add_option("heap", heap_.heap, "Its name (default: the one that it had)");
     importer.add_option("--tenant", heap_.tenant, "Whose heap it is to be");
+    importer.add_flag("--ignore-abi", force_, "Even if the file is from another kind of machine");
     add_heap_upgrade(parent);
   }
 

@@ -84,7 +84,7 @@ class HandedOver : public Fenced {
   using Fenced::Fenced;
 };
 
-/// The heap has an owner that still answers.
+/// The heap has an owner that answers, or is silent and may be alive.
 class HeapInUse : public Error {
  public:
   using Error::Error;

@@ -57,6 +57,10 @@ struct HeapOptions {
   std::optional<Milliseconds> wait_for_owner;
   /// Starts a flush this often, unless the last is still running. Zero means never.
   Milliseconds flush_interval{0};
+  /// Fences an owner that stays silent for so long while this open waits, and for at least the
+  /// pool's `owner_timeout`. If it was only paused or cut off, it loses its writes since its last
+  /// flush. Without this, the heap of a dead machine needs `farheap heap release`.
+  std::optional<Milliseconds> replace_silent_owner_after;
 };
 
 /// A handle to objects in an `ObjectSpace`, which can therefore be a root.
@@ -76,6 +80,8 @@ inline constexpr NoPointersElsewhere kNoPointersElsewhere;
 
 class Heap {
  public:
+  /// Throws `HeapInUse` unless the last owner has closed the heap, or is known to have ended. After
+  /// `OutcomeUnknown`, that owner may have been fenced, as the options allowed.
   static Heap open(std::string_view name, const HeapOptions& options = {});
 
   Heap(Heap&& other) noexcept;

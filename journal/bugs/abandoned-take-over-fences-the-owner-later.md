@@ -12,6 +12,7 @@ A leader that is replaced in between leaves the takeover in etcd. So the roll th
 most of them without it knows that the asker was never told, and gives the heap back before it publishes anything.
 
 **What is left.** If half of the witnesses have ended too, they may have taken the roll, and the asker may be at work on the heap. Every input of the successor is the same as if they had not. Giving the heap back could then make two owners, so the takeover stands.
+An asker can vanish just after any commit point, so no design avoids that. Its open now says so: once it has asked to depose an owner, running out of time throws `OutcomeUnknown`, and not `Unavailable` (`SilentOwner.MayHaveBeenFencedByATakeoverThatTimesOut`).
 
 **Test.** `Ownerships.ATakeoverThatIsGivenUpDuringAStallFencesNobody`, `StalledTakeover.*`.
 

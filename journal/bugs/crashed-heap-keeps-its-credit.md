@@ -14,7 +14,7 @@ The leader lists such an owner in its allowances. A server cancels the credit on
 **Cost.** The verdict is wrong if a proxy that carries all of an owner's links ends, or a cut-off program of 0.5.0 hangs them all up. The owner claims its credit again when it is back, as in 0.4.0,
 so nothing is lost, but a full pool can pass its limit by that much.
 
-**Still open.** A machine's death, or a crash while no coordinator leads, looks just like a cut-off. So does a crash with unread bytes on that link, which the kernel resets.
-`CreditOfABusyCrash.KnownBugOfAMachineGivesOthersAnEarlyPoolFull`.
+**What that left.** A machine's death, or a crash while no coordinator led, looked just like a cut-off. So did a crash with unread bytes on that link, which the kernel resets.
+[Lifelines](../silent-owners.md) now show every crash, and `farheap heap release` gives back a dead machine's credit: `CreditOfABusyCrash.ComesBackThoughNoLeaderSawTheProgramEnd`, `CreditOfABusyCrash.OfAMachineComesBack*`.
 
 **Weighed, and not built.** A lapse after some time would sell a cut-off owner's room twice. Fencing a long-silent owner would lose its writes to make room for another's.

@@ -8,7 +8,9 @@
 
 **Fix.** Nodes set `TCP_RTO_MAX_MS` on programs' connections, so that probes are at most 2 s apart. Linux has that from 6.15 on. On older kernels the bug stays, and so does the fix that caused it, since the old bug lost writes.
 
-**Test.** `ConnectionTest.AProgramsFullSocketIsProbedEveryTwoSeconds`. `tests/known_bugs/dead-machine-passes-for-a-paused-owner` shows what is left, on an older kernel.
+**Test.** `ConnectionTest.AProgramsFullSocketIsProbedEveryTwoSeconds`.
+
+**Ended** by [deleting the probing](../silent-owners.md). A dead machine and a paused owner now get the same answer, on every kernel.
 
 **Cost.** A node gives up on a program's host that acknowledges nothing after about 30 s, and not 15 minutes. The program dials again.
 

@@ -11,6 +11,7 @@
 #include "base/random_id.hpp"
 #include "client/pool_access.hpp"
 #include "client/session_driver.hpp"
+#include "client/site.hpp"
 #include "farheap/errors.hpp"
 #include "protocol/owner_label.hpp"
 
@@ -137,6 +138,9 @@ class PostingSession final : public HeapSession {
 
   void close(Done done) override { end(false, std::move(done)); }
   void destroy(Done done) override { end(true, std::move(done)); }
+  void drop_and_close(std::vector<ContainerId> containers, Done done) override {
+    call(&SessionCore::drop_and_close, std::move(containers), std::move(done));
+  }
   void let_go(std::exception_ptr reason, Done done) override {
     end(false, std::move(done), std::move(reason));
   }
@@ -173,23 +177,29 @@ class PostingSession final : public HeapSession {
   std::exception_ptr loss_;
 };
 
-std::string owner_label() {
+std::string owner_label(const Site& site) {
   std::array<char, 256> host{};
   ::gethostname(host.data(), host.size() - 1);
-  return std::string(host.data()) + ":" + std::to_string(::getpid());
+  return protocol::process_at(std::string(host.data()) + ":" + std::to_string(::getpid()),
+                              site.text());
 }
 
-CoreOptions to_core_options(const SessionOptions& options) {
+bool has_ended_here(std::string_view site, std::uint64_t token) {
+  return Site::here().has_seen_end(Site::parse(site), token);
+}
+
+CoreOptions to_core_options(const SessionOptions& options, std::uint64_t token, const Site& site) {
   check_heap_name(options.heap_name);
   return {.coordinators = coordinators_in(options.pool),
           .open = {.name = options.heap_name,
                    .create = options.create,
                    .take_over = options.take_over,
-                   .token = random_id(),
-                   .label = options.is_keeper ? protocol::keepers_label(owner_label())
-                                              : protocol::bare_sessions_label(owner_label())},
+                   .token = token,
+                   .label = options.is_keeper ? protocol::keepers_label(owner_label(site))
+                                              : protocol::bare_sessions_label(owner_label(site))},
           .timeout = options.timeout,
-          .manner = {options.wait_for_owner, options.ask_for_handover},
+          .manner = {options.wait_for_owner, options.ask_for_handover,
+                     options.replace_silent_owner_after, has_ended_here},
           .hands_over = options.is_keeper};
 }
 
@@ -204,9 +214,12 @@ Succession Succession::in(const protocol::HeapRecord& record) {
 void HeapSession::open(transport::EventLoop& loop, SessionOptions options,
                        const Reply<std::shared_ptr<HeapSession>>& opened) {
   try {
-    CoreOptions core = to_core_options(options);
-    auto driver = std::make_shared<SessionDriver>(loop, load_credentials(options.key_file),
-                                                  std::move(options.on_routes));
+    const std::uint64_t token = random_id();
+    Presence presence(token);
+    CoreOptions core = to_core_options(options, token, presence.site());
+    auto driver =
+        std::make_shared<SessionDriver>(loop, load_credentials(options.key_file),
+                                        std::move(presence), std::move(options.on_routes));
     loop.post([driver, core = std::move(core), opened]() mutable {
       driver->start(std::move(core), [driver, opened](const std::exception_ptr& error) {
         opened(error, error ? nullptr : std::make_shared<PostingSession>(driver));

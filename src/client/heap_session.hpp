@@ -57,6 +57,7 @@ struct SessionOptions {
   /// As in `HeapOptions`, but `take_over` implies neither.
   bool ask_for_handover = false;
   Duration wait_for_owner{};
+  std::optional<Duration> replace_silent_owner_after;
   /// The caller is a keeper (see protocol/owner_label.hpp), and heeds requests for a handover.
   bool is_keeper = false;
   Duration timeout = std::chrono::seconds(30);
@@ -219,6 +220,8 @@ class HeapSession {
   /// Both fail every outstanding request and write, and make no callback after `done`.
   virtual void close(Done done) = 0;
   virtual void destroy(Done done) = 0;
+  /// As `close`, but it first tries for a few seconds to drop the containers.
+  virtual void drop_and_close(std::vector<protocol::ContainerId> containers, Done done) = 0;
   /// As `close`, but requests fail with `reason`.
   virtual void let_go(std::exception_ptr reason, Done done) = 0;
 };

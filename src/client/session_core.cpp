@@ -14,8 +14,10 @@ using namespace std::chrono_literals;
 using protocol::ContainerId;
 using protocol::Verdict;
 
-/// A close is only a courtesy: closed connections tell the pool the same.
+/// A close is only a courtesy: closed lifelines tell the pool the same.
 constexpr Duration kClosePatience = 1s;
+/// The next owner drops what is left.
+constexpr Duration kLastDropsPatience = 3s;
 /// A server calls an owner active for a second after each request.
 constexpr Duration kShowLifeInterval = 400ms;
 
@@ -43,7 +45,7 @@ SessionCore::SessionCore(SessionIo& io, CoreOptions options, Instant now, Done o
 void SessionCore::on_frame(LinkId link, std::string_view frame) {
   if (coordinator_.owns(link)) {
     coordinator_.on_frame(frame);
-  } else if (!context_.failure) {
+  } else if (!context_.failure && !lifelines_.on_frame(link, frame)) {
     links_.on_frame(link, frame);
     if (const auto handed = std::exchange(context_.handed_record, {})) on_record(*handed);
   }
@@ -52,7 +54,7 @@ void SessionCore::on_frame(LinkId link, std::string_view frame) {
 void SessionCore::on_end(LinkId link, const LinkEnd& end) {
   if (coordinator_.owns(link)) {
     coordinator_.on_end(end);
-  } else if (!context_.failure) {
+  } else if (!context_.failure && !lifelines_.on_end(link, end)) {
     links_.on_end(link, end);
   }
 }
@@ -116,11 +118,15 @@ void SessionCore::publish_routes() {
 
 Instant SessionCore::advance() {
   context_.wake = Instant::max();
+  if (stage_ == Stage::kOpening || stage_ == Stage::kOpen) {
+    if (!context_.failure) work();
+    if (after_last_drops_) check_last_drops();
+  }
   if (stage_ == Stage::kClosing) {
     check_close();
   } else if (stage_ != Stage::kEnded) {
-    if (!context_.failure) work();
-    if (context_.failure) end(context_.failure);
+    if (context_.failure)
+      end(stage_ == Stage::kOpening ? opening_->explain(context_.failure) : context_.failure);
   }
   return ended() ? Instant::max() : context_.wake;
 }
@@ -128,6 +134,7 @@ Instant SessionCore::advance() {
 void SessionCore::work() {
   if (context_.record.heap != 0) {
     links_.connect();
+    lifelines_.advance();
     leveller_.advance();
     dropper_.advance();
     replicator_.advance();
@@ -180,13 +187,14 @@ void SessionCore::check_open() {
     ready = replicator_.stream(index).flowing() || record.shards[index].lost ||
             protocol::readable_members(record.shards[index]).empty();
   }
-  if (ready) {
+  if (ready && lifelines_.are_settled()) {
     stage_ = Stage::kOpen;
     context_.opening = false;
     std::exchange(stage_done_, nullptr)(nullptr);
   } else if (context_.has_passed(opening_->deadline())) {
     const std::string what = "cannot open heap '" + record.name + "'";
-    context_.fail(record.heap != 0 ? links_.unavailable(what) : coordinator_.unavailable(what));
+    context_.fail(record.heap != 0 && !ready ? links_.unavailable(what)
+                                             : coordinator_.unavailable(what));
   }
 }
 
@@ -199,9 +207,7 @@ void SessionCore::close(bool destroy, Done done, const std::exception_ptr& reaso
   replicator_.send_watermarks();
   save_notifier_.close();
   credit_.return_all();
-  context_.fail(
-      reason ? reason
-             : make_error<UsageError>("heap '" + context_.record.name + "' has been closed"));
+  context_.fail(reason ? reason : closed_error());
   fail_requests();
   stage_ = Stage::kClosing;
   stage_done_ = std::move(done);
@@ -211,6 +217,25 @@ void SessionCore::close(bool destroy, Done done, const std::exception_ptr& reaso
   coordinator_.insist(
       protocol::CloseHeap{.owner = coordinator_.ownership(), .destroy = destroy},
       [this](const protocol::HeapReply& reply) { end(destroying_ ? error_in(reply) : nullptr); });
+}
+
+std::exception_ptr SessionCore::closed_error() const {
+  return make_error<UsageError>("heap '" + context_.record.name + "' has been closed");
+}
+
+void SessionCore::drop_and_close(const std::vector<ContainerId>& containers, Done done) {
+  if (containers.empty() || context_.failure) return close(false, std::move(done));
+  after_last_drops_ = std::move(done);
+  requests_.fail_all(closed_error());  // No read may find a container emptied.
+  close_deadline_ = context_.deadline(kLastDropsPatience);
+  last_drops_left_ = containers.size();
+  for (const ContainerId container : containers)
+    dropper_.drop(container, [this](const auto&) { --last_drops_left_; }, /*counts_losses=*/false);
+}
+
+void SessionCore::check_last_drops() {
+  if (last_drops_left_ == 0 || context_.failure || context_.has_passed(close_deadline_))
+    close(false, std::exchange(after_last_drops_, nullptr));
 }
 
 void SessionCore::check_close() {
@@ -239,6 +264,7 @@ void SessionCore::end(const std::exception_ptr& error) {
   if (stage_ == Stage::kOpen && fenced_) std::exchange(fenced_, nullptr)(error);
   stage_ = Stage::kEnded;
   links_.hang_up();
+  lifelines_.hang_up();
   coordinator_.forget_requests();
   coordinator_.hang_up();
   if (context_.record.heap != 0) publish_routes();

@@ -13,6 +13,7 @@
 #include "client/dropper.hpp"
 #include "client/idle_witness.hpp"
 #include "client/leveller.hpp"
+#include "client/lifelines.hpp"
 #include "client/opening.hpp"
 #include "client/save_notifier.hpp"
 #include "client/stream_reader.hpp"
@@ -41,6 +42,7 @@ class SessionCore {
   Instant advance();
   /// Does a small part of the next `advance` early, and returns whether there was any.
   bool send_one_frame() { return !context_.failure && replicator_.send_one_frame(); }
+  bool is_open() const { return stage_ == Stage::kOpen; }
   /// It has no link left, and will use its `SessionIo` no more.
   bool ended() const { return stage_ == Stage::kEnded; }
 
@@ -80,6 +82,8 @@ class SessionCore {
   void on_handover_request(std::function<void()> asked) { handover_requested_ = std::move(asked); }
   void repeat(Duration interval, std::function<void()> action);
   void close(bool destroy, Done done, const std::exception_ptr& reason = nullptr);
+  /// Closes once the containers have been dropped, or that has taken too long.
+  void drop_and_close(const std::vector<protocol::ContainerId>& containers, Done done);
 
  private:
   enum class Stage : std::uint8_t { kOpening, kOpen, kClosing, kEnded };
@@ -93,20 +97,24 @@ class SessionCore {
   void run_due_callbacks();
   void show_life_to_servers();
   void check_open();
+  void check_last_drops();
   void check_close();
+  std::exception_ptr closed_error() const;
   void fail_requests();
   void end(const std::exception_ptr& error);
 
   /// False, after calling back with the reason, if the session takes no more requests.
   template <class Callback, class... Result>
   bool admit(const Callback& callback, Result... nothing) {
-    if (context_.failure) callback(context_.failure, std::move(nothing)...);
-    return !context_.failure;
+    if (!context_.failure && !after_last_drops_) return true;
+    callback(context_.failure ? context_.failure : closed_error(), std::move(nothing)...);
+    return false;
   }
 
   SessionContext context_;
   CoordinatorLink coordinator_;
   ServerLinks links_;
+  Lifelines lifelines_{context_, coordinator_, links_};
   CreditBook credit_;
   Replicator replicator_;
   UploadWatch upload_watch_{context_, links_, replicator_};
@@ -120,6 +128,8 @@ class SessionCore {
 
   Stage stage_ = Stage::kOpening;
   Done stage_done_;  // Of the open, and later of the close.
+  Done after_last_drops_;
+  std::size_t last_drops_left_ = 0;
   Done fenced_;
   std::function<void()> handover_requested_;
   std::function<void()> repeated_;

@@ -6,6 +6,7 @@
 #include "client/pool_access.hpp"
 #include "farheap/errors.hpp"
 #include "protocol/control_codec.hpp"
+#include "protocol/owner_lifeline.hpp"
 #include "protocol/returned_copy.hpp"
 #include "protocol/safety_rules.hpp"
 
@@ -26,9 +27,12 @@ bool has_answer(std::string_view frame) {
 
 }  // namespace
 
-SessionDriver::SessionDriver(transport::EventLoop& loop, ProgramKey key,
+SessionDriver::SessionDriver(transport::EventLoop& loop, ProgramKey key, Presence presence,
                              std::function<void(const ReadRoutes&)> on_routes)
-    : loop_(loop), key_(std::move(key)), on_routes_(std::move(on_routes)) {}
+    : loop_(loop),
+      key_(std::move(key)),
+      presence_(std::move(presence)),
+      on_routes_(std::move(on_routes)) {}
 
 void SessionDriver::start(CoreOptions options, Done opened) {
   self_ = shared_from_this();
@@ -77,12 +81,22 @@ void SessionDriver::advance() {
 void SessionDriver::release() {
   timer_ = nullptr;
   on_routes_ = nullptr;
+  presence_ = {};
   ended_ = true;
   // The core is still running, but so is a task, or a pending `advance`, that owns this.
   self_ = nullptr;
 }
 
 void SessionDriver::dial(LinkId link, const std::string& address) {
+  connect(link, address, kLinkOptions);
+}
+
+void SessionDriver::dial_lifeline(LinkId link, const std::string& address) {
+  connect(link, address, {.segment_bytes = protocol::kLifelineSegmentBytes});
+}
+
+void SessionDriver::connect(LinkId link, const std::string& address,
+                            const transport::StreamOptions& options) {
   transport::Connection::Handlers handlers;
   handlers.on_frame = [this, link](std::string_view frame) {
     bytes_received_.fetch_add(frame.size(), std::memory_order_relaxed);
@@ -92,7 +106,7 @@ void SessionDriver::dial(LinkId link, const std::string& address) {
   };
   const auto on_end = [this, link](const LinkEnd& end) { wake().on_end(link, end); };
   try {
-    auto connection = key_.connect(loop_, address, std::move(handlers), on_end, kLinkOptions);
+    auto connection = key_.connect(loop_, address, std::move(handlers), on_end, options);
     links_[link].connection = std::move(connection);
   } catch (const Error& error) {
     post([link, end = LinkEnd{.message = error.what()}](SessionCore& core) {

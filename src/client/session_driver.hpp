@@ -12,13 +12,14 @@
 #include "client/heap_session.hpp"
 #include "client/program_key.hpp"
 #include "client/session_core.hpp"
+#include "client/site.hpp"
 #include "transport/connection.hpp"
 
 namespace farheap::client {
 
 class SessionDriver final : public SessionIo, public std::enable_shared_from_this<SessionDriver> {
  public:
-  SessionDriver(transport::EventLoop& loop, ProgramKey key,
+  SessionDriver(transport::EventLoop& loop, ProgramKey key, Presence presence,
                 std::function<void(const ReadRoutes&)> on_routes);
 
   void start(CoreOptions options, Done opened);
@@ -44,6 +45,7 @@ class SessionDriver final : public SessionIo, public std::enable_shared_from_thi
 
   void dial(LinkId link, const std::string& address) override;
   void dial_coordinator(LinkId link, const std::string& address) override;
+  void dial_lifeline(LinkId link, const std::string& address) override;
   void send(LinkId link, std::span<const transport::SharedBytes> parts) override;
   std::uint64_t received_bytes(LinkId link) const override;
   Upload upload(LinkId link) const override;
@@ -62,9 +64,11 @@ class SessionDriver final : public SessionIo, public std::enable_shared_from_thi
   /// The same, but one `advance` may serve many such events. It costs as much as a read does.
   SessionCore& wake_without_hurry();
   void advance();
+  void connect(LinkId link, const std::string& address, const transport::StreamOptions& options);
 
   transport::EventLoop& loop_;
   ProgramKey key_;
+  Presence presence_;
   std::function<void(const ReadRoutes&)> on_routes_;
 
   std::shared_ptr<SessionDriver> self_;

@@ -54,6 +54,8 @@ class SessionIo {
   virtual void dial(LinkId link, const std::string& address) = 0;
   /// The same, for a link whose frames must be translated if the coordinator is of another release.
   virtual void dial_coordinator(LinkId link, const std::string& address) { dial(link, address); }
+  /// The same with the segment size of protocol/owner_lifeline.hpp.
+  virtual void dial_lifeline(LinkId link, const std::string& address) { dial(link, address); }
   /// Sends the concatenation of `parts` as one frame.
   virtual void send(LinkId link, std::span<const transport::SharedBytes> parts) = 0;
   /// Any count that rises as bytes arrive, within a frame too.

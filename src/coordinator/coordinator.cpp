@@ -67,10 +67,6 @@ void Coordinator::host_closed(LinkId link) {
   if (leader_) leader_->host_closed(link);
 }
 
-void Coordinator::host_acknowledged(LinkId link) {
-  if (leader_) leader_->host_acknowledged(link);
-}
-
 void Coordinator::close(LinkId link) {
   actions_.closes.push_back(link);
   link_closed(link, now_);

@@ -51,8 +51,6 @@ class Coordinator {
   void link_closed(LinkId link, Instant now);
   /// Comes before that if the peer's host has closed the link in good order.
   void host_closed(LinkId link);
-  /// An owner is about to be pinged, and its kernel has acknowledged all that was sent before.
-  void host_acknowledged(LinkId link);
   void receive(LinkId link, protocol::ControlMessage message, Instant now);
   /// A probe's connection was refused. Any other result needs no report.
   void probe_refused(ServerId server, Instant now);

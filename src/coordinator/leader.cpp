@@ -7,6 +7,7 @@
 #include "coordinator/heaps/imports.hpp"
 #include "coordinator/heaps/ownership.hpp"
 #include "coordinator/recovery/recovery.hpp"
+#include "protocol/owner_label.hpp"
 
 namespace farheap::coordinator {
 
@@ -45,12 +46,16 @@ void Leader::server_changed(Server& server) {
   std::set<HeapId> heaps;
   for (const auto& [heap, report] : server.heaps) heaps.insert(heap);
   for (const auto& [heap, copies] : server.assigned.copies_by_heap) heaps.insert(heap);
-  for (const HeapId heap : heaps) reconcile(pool_, server, heap);
+  for (const HeapId heap : heaps) {
+    reconcile(pool_, server, heap);
+    owner_ends_.note_report(server, heap);
+  }
 }
 
 void Leader::heard(Server& server, const std::vector<HeapId>& heaps) {
   for (const HeapId heap : heaps) {
     allowances_.note_report(server, heap);
+    owner_ends_.note_report(server, heap);
     // One that was sent every record is merely late, unless the store is the one behind. One
     // that the record no longer names is sent no more, and may have missed the last.
     const Heap* known = pool_.catalog.find(heap);
@@ -79,10 +84,6 @@ void Leader::from_server(Server& server, protocol::ControlMessage message) {
       }
     }
     if (!load->heaps.empty()) load_spreader_.note(server, std::move(*load));
-  } else if (const auto* ping = std::get_if<protocol::OwnerPing>(&message)) {
-    Heap* heap = pool_.catalog.find(ping->owner.heap);
-    if (heap != nullptr && heap->record.owner_epoch == ping->owner.owner_epoch)
-      heap->host_answers.extend(pool_.now);
   } else if (auto* traffic = std::get_if<protocol::TrafficReport>(&message)) {
     desk_.traffic().note(server.id(), std::move(*traffic));
   } else if (const auto* digest = std::get_if<protocol::Digest>(&message)) {
@@ -130,8 +131,6 @@ void Leader::link_closed(LinkId link) {
     if (heap == nullptr || heap->owner_link != link) continue;
     heap->owner_link = 0;
     heap->owner_answered = false;
-    // A paused owner's host must have time to answer again, through the servers.
-    if (std::exchange(heap->host_answers, {}).active(pool_.now)) heap->contest = {};
   }
 }
 
@@ -140,16 +139,8 @@ void Leader::host_closed(LinkId link) {
   if (found == heaps_by_link_.end()) return;
   for (const HeapId id : found->second) {
     const Heap* heap = pool_.catalog.find(id);
-    if (heap != nullptr && heap->owner_link == link) allowances_.note_owners_end(*heap);
-  }
-}
-
-void Leader::host_acknowledged(LinkId link) {
-  const auto found = heaps_by_link_.find(link);
-  if (found == heaps_by_link_.end()) return;
-  for (const HeapId id : found->second) {
-    Heap* heap = pool_.catalog.find(id);
-    if (heap != nullptr && heap->owner_link == link) heap->host_answers.extend(pool_.now);
+    if (heap != nullptr && heap->owner_link == link)
+      allowances_.note_owners_end(*heap, heap->owner_link_epoch);
   }
 }
 
@@ -160,6 +151,8 @@ void Leader::tick() {
   balancer_.tick();
   load_spreader_.tick();
   desk_.tick();
+  for (const Heap* heap : owner_ends_.store())
+    allowances_.note_owners_end(*heap, heap->record.owner_epoch);
   if (remove_abandoned_imports(pool_)) allowances_.note_removal();
   allowances_.tick();
 }
@@ -233,10 +226,29 @@ void Leader::serve(LinkId link, const std::string& tenant, const protocol::Watch
   // A reader asks whether this leader knows `FindHeap`.
   if (request.owner.heap == 0)
     return pool_.actions.send(link, HeapReply{.request = request.request});
-  if (const Heap* heap = owned(link, tenant, request)) {
-    pool_.actions.send(link, HeapReply{request.request, Verdict::kOk,
-                                       protocol::SavedNothing::kOffer, heap->published});
+  Heap* heap = owned(link, tenant, request);
+  if (heap == nullptr) return;
+  if (request.has_lifeline && heap->record.owner_token != 0 &&
+      !(protocol::has_lifeline(*heap->published) && protocol::has_lifeline(heap->record))) {
+    return store_lifeline(link, tenant, *heap, request);
   }
+  pool_.actions.send(link, HeapReply{request.request, Verdict::kOk, protocol::SavedNothing::kOffer,
+                                     heap->published});
+}
+
+void Leader::store_lifeline(LinkId link, const std::string& tenant, Heap& heap,
+                            const protocol::Watch& request) {
+  if (std::string doubt = reason_to_doubt(pool_, heap); !doubt.empty())
+    return pool_.actions.send(link, HeapReply{request.request, Verdict::kRetry, std::move(doubt)});
+  if (!protocol::has_lifeline(heap.record))
+    protocol::set_has_lifeline(pool_.catalog.edit(heap), true);
+  pool_.catalog.when_stored([this, link, tenant, request] {
+    HeapReply reply = check_owner(pool_, tenant, request.owner);
+    reply.request = request.request;
+    if (reply.verdict == Verdict::kOk)
+      reply.record = pool_.catalog.find(request.owner.heap)->published;
+    pool_.actions.send(link, std::move(reply));
+  });
 }
 
 void Leader::serve(LinkId link, const std::string& tenant,

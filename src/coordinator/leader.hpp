@@ -11,6 +11,7 @@
 #include "coordinator/balance/load_spreader.hpp"
 #include "coordinator/balance/starvation.hpp"
 #include "coordinator/capacity/allowances.hpp"
+#include "coordinator/heaps/owner_watch.hpp"
 #include "coordinator/heaps/takeovers.hpp"
 #include "coordinator/operator/operator_desk.hpp"
 #include "coordinator/repair/repair.hpp"
@@ -33,7 +34,6 @@ class Leader {
   void from_client(LinkId link, const std::string& tenant, const protocol::ControlMessage& message);
   void link_closed(LinkId link);
   void host_closed(LinkId link);
-  void host_acknowledged(LinkId link);
   /// Brings every server and the catalog into step.
   void review_servers();
   void tick();
@@ -46,6 +46,8 @@ class Leader {
  private:
   void server_changed(Server& server);
   void review_adopted_heaps();
+  void store_lifeline(LinkId link, const std::string& tenant, Heap& heap,
+                      const protocol::Watch& request);
   void attach_owner(Heap& heap, LinkId link);
   /// Answers the request itself, and returns null, unless the caller owns the heap.
   template <class Request>
@@ -76,6 +78,7 @@ class Leader {
   Allowances allowances_{pool_, balancer_};
   OperatorDesk desk_{pool_, repairer_, allowances_};
   std::map<LinkId, std::set<HeapId>> heaps_by_link_;
+  OwnerEnds owner_ends_{pool_};
   Takeovers takeovers_{pool_};
 };
 

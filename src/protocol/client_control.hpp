@@ -48,6 +48,10 @@ struct OpenHeap {
   bool take_over = false;
   std::uint64_t token = 0;  // Random, not zero, and the same in each repeat of one open.
   std::string label;        // Such as "host:pid", for operators.
+  /// The token of an earlier owner that the caller has seen, on its own machine, to have ended.
+  std::uint64_t ended_owner = 0;
+  /// Replaces an owner that stays silent for so long while it is asked for.
+  std::optional<std::uint64_t> replace_after_ms;
 
   /// Opens nothing, but asks the owner to hand the heap over. Repeat it for as long as that is
   /// wanted. `kInUse` says that the owner ignores it. With no token, it is invalid to a leader of
@@ -59,7 +63,8 @@ struct OpenHeap {
   static constexpr std::chrono::seconds kSilenceToLetGo{2};
   bool is_handover_request() const { return token == 0 && take_over && !create; }
   FARHEAP_MESSAGE(23, field<1>(request), field<2>(name), field<3>(create), field<4>(take_over),
-                  field<5>(token), field<6>(label))
+                  field<5>(token), field<6>(label), field<7>(ended_owner),
+                  field<8>(replace_after_ms))
 };
 
 /// Fetches the record. From then on this link gets a `RecordUpdate` for each change, and any
@@ -67,7 +72,9 @@ struct OpenHeap {
 struct Watch {
   std::uint64_t request = 0;
   Ownership owner;
-  FARHEAP_MESSAGE(24, field<1>(request), field<2>(owner))
+  /// A server holds the owner's lifeline. The answer comes once the stored record says so.
+  bool has_lifeline = false;
+  FARHEAP_MESSAGE(24, field<1>(request), field<2>(owner), field<3>(has_lifeline))
 };
 
 /// A member has owed an answer, or refused to connect, for 250 ms. Repeat it every 250 ms while
@@ -213,6 +220,9 @@ struct HeapReply {
   Verdict verdict = Verdict::kOk;
   std::string message;               // For a person, unless `kOk`.
   std::optional<HeapRecord> record;  // With `kOk`, except after a close.
+  /// For an open, of the owner that is in its way. The site is as in client/site.hpp.
+  std::uint64_t owner_token = 0;
+  std::string owner_site;
 
   /// Sent unasked: the pool is short of space, so return all credit that is not in use. It answers
   /// no request, and so a client that does not know of recalls ignores it.
@@ -221,7 +231,8 @@ struct HeapReply {
   /// Sent to the owner for each handover request. One of 0.4 ignores it in the same way.
   static HeapReply handover_notice() { return {.verdict = Verdict::kInUse}; }
   bool is_handover_notice() const { return request == 0 && verdict == Verdict::kInUse; }
-  FARHEAP_MESSAGE(28, field<1>(request), field<2>(verdict), field<3>(message), field<4>(record))
+  FARHEAP_MESSAGE(28, field<1>(request), field<2>(verdict), field<3>(message), field<4>(record),
+                  field<5>(owner_token), field<6>(owner_site))
 };
 
 /// An owner's answer to each handover notice that it heeds. It gets no reply.

@@ -64,7 +64,7 @@ struct Acknowledged {
 /// owner of the heap, whose epoch and token must be those in the server's record: a higher epoch is
 /// `kBehind`, and anything else `kFenced`. With epoch 0 the peer is another server, which must
 /// hold the pool's secret, and sends only pings and pulls. Or it is a reader
-/// (protocol/snapshot.hpp).
+/// (protocol/snapshot.hpp), or with the owner's token a lifeline (protocol/owner_lifeline.hpp).
 struct Hello {
   std::uint32_t version = kDataProtocolVersion;
   ServerId server = 0;

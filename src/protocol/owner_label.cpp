@@ -8,12 +8,28 @@ namespace {
 
 constexpr std::string_view kKeepersSign = " +";
 constexpr std::string_view kBareSessionsSign = " -";
+constexpr std::string_view kSiteSign = " @";
+constexpr std::string_view kLifelineSign = " !";
 
 /// What follows the sign. Nothing if the label is not a keeper's.
 std::optional<std::string_view> digits_in(std::string_view label) {
   const std::size_t digits = label.find_last_not_of("0123456789") + 1;
   if (!label.substr(0, digits).ends_with(kKeepersSign)) return std::nullopt;
   return label.substr(digits);
+}
+
+/// All before the keeper's or the bare session's sign.
+std::string_view process_in(std::string_view label) {
+  if (label.ends_with(kBareSessionsSign)) return label.substr(0, label.rfind(kBareSessionsSign));
+  if (const auto digits = digits_in(label))
+    label.remove_suffix(kKeepersSign.size() + digits->size());
+  return label;
+}
+
+std::string_view name_and_site_in(std::string_view label) {
+  std::string_view process = process_in(label);
+  if (process.ends_with(kLifelineSign)) process.remove_suffix(kLifelineSign.size());
+  return process;
 }
 
 }  // namespace
@@ -30,11 +46,29 @@ bool is_of_old_program(std::string_view label) {
   return !digits_in(label) && !label.ends_with(kBareSessionsSign);
 }
 
+std::string process_at(std::string_view name, std::string_view site) {
+  return std::string(name).append(kSiteSign).append(site);
+}
+
 std::string_view owner_name(const HeapRecord& record) {
-  std::string_view name = record.owner_label;
-  if (name.ends_with(kBareSessionsSign)) return name.substr(0, name.rfind(kBareSessionsSign));
-  if (const auto digits = digits_in(name)) name.remove_suffix(kKeepersSign.size() + digits->size());
-  return name;
+  const std::string_view both = name_and_site_in(record.owner_label);
+  return both.substr(0, both.rfind(kSiteSign));
+}
+
+std::string_view owner_site(const HeapRecord& record) {
+  const std::string_view both = name_and_site_in(record.owner_label);
+  const std::size_t sign = both.rfind(kSiteSign);
+  return sign == std::string_view::npos ? "" : both.substr(sign + kSiteSign.size());
+}
+
+bool has_lifeline(const HeapRecord& record) {
+  return process_in(record.owner_label).ends_with(kLifelineSign);
+}
+
+void set_has_lifeline(HeapRecord& record, bool has) {
+  const std::size_t start = name_and_site_in(record.owner_label).size();
+  const std::size_t end = process_in(record.owner_label).size();
+  record.owner_label.replace(start, end - start, has ? kLifelineSign : "");
 }
 
 Epoch kept_since(const HeapRecord& record) {
@@ -47,7 +81,7 @@ Epoch kept_since(const HeapRecord& record) {
 
 void set_kept_since(HeapRecord& record, Epoch epoch) {
   if (!digits_in(record.owner_label)) return;
-  record.owner_label = keepers_label(owner_name(record)) + std::to_string(epoch);
+  record.owner_label = keepers_label(process_in(record.owner_label)) + std::to_string(epoch);
 }
 
 }  // namespace farheap::protocol

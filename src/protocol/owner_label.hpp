@@ -1,4 +1,8 @@
-// What a heap's record says of its owners' releases. It is a suffix of the owner's label.
+// What a heap's record says of its owner, as suffixes of the owner's label: "host:pid @site ! +7".
+// Nodes of every release store a label as it is.
+//
+// The *site* is where the process runs (client/site.hpp). The " !" says that the owner has a
+// lifeline (owner_lifeline.hpp), and that no leader has seen it end.
 //
 // A *keeper* is an owner that keeps the heap's mirrors and the copies of its journal true, as every
 // program does. Its label ends in " +", and the leader adds the epoch from which every owner has
@@ -16,8 +20,13 @@ namespace farheap::protocol {
 std::string keepers_label(std::string_view process);
 std::string bare_sessions_label(std::string_view process);
 bool is_of_old_program(std::string_view label);
-/// The label without that suffix.
+std::string process_at(std::string_view name, std::string_view site);
+/// The label without its suffixes.
 std::string_view owner_name(const HeapRecord& record);
+/// Empty if the owner gave none.
+std::string_view owner_site(const HeapRecord& record);
+bool has_lifeline(const HeapRecord& record);
+void set_has_lifeline(HeapRecord& record, bool has);
 /// Every owner from this epoch on has been a keeper. It is the next epoch if the last was not.
 Epoch kept_since(const HeapRecord& record);
 /// It does nothing unless the owner is a keeper.

@@ -73,8 +73,9 @@ struct HeapReport {
   /// The footprint of each shard held. Empty once the server has dropped the heap, which it says
   /// once.
   std::vector<ShardUsage> shards;
-  bool owner_connected = false;  // A stream of the record's owner epoch is open.
-  bool owner_active = false;     // The owner has sent something in the last second.
+  bool owner_connected = false;   // A stream of the record's owner epoch is open.
+  bool owner_active = false;      // The owner has sent something in the last second.
+  std::uint64_t ended_owner = 0;  // The token of an owner whose lifeline has closed in good order.
 
   std::uint64_t used_bytes() const {
     std::uint64_t bytes = 0;
@@ -83,7 +84,8 @@ struct HeapReport {
   }
   bool operator==(const HeapReport&) const = default;
   FARHEAP_NUMBERED_FIELDS(field<1>(heap), field<2>(epoch), field<3>(record), field<4>(credit_bytes),
-                          field<5>(shards), field<6>(owner_connected), field<7>(owner_active))
+                          field<5>(shards), field<6>(owner_connected), field<7>(owner_active),
+                          field<8>(ended_owner))
 };
 
 enum class FillState : std::uint8_t {

@@ -187,9 +187,7 @@ struct Server::Parts {
   }
 
   void deliver(protocol::ControlMessage message) const {
-    if (!std::holds_alternative<protocol::OwnerPing>(message))
-      return group.workers.front()->deliver(std::move(message));
-    for (const auto& worker : group.workers) worker->deliver(message);
+    group.workers.front()->deliver(std::move(message));
   }
 
   void restore(const std::string& data_dir) {

@@ -47,8 +47,6 @@ std::uint64_t Connection::received_bytes() const { return stream_->received_byte
 
 std::size_t Connection::unacknowledged_bytes() const { return stream_->unacknowledged_bytes(); }
 
-bool Connection::host_answers() const { return stream_->host_answers(); }
-
 std::uint64_t Connection::sent_bytes() const { return stream_->sent_bytes(); }
 
 bool Connection::release_buffer() { return stream_->release_buffer(); }

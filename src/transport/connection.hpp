@@ -119,8 +119,6 @@ class Connection {
   std::uint64_t sent_bytes() const;
   /// Of those sent, what the peer's host has yet to acknowledge. It makes a system call.
   std::size_t unacknowledged_bytes() const;
-  /// Whether the peer's kernel has answered the last packet sent to it. It makes a system call.
-  bool host_answers() const;
   /// Frees the buffer for frames, unless a frame is under way, and returns whether it did. The view
   /// of the last frame ends.
   bool release_buffer();

@@ -253,7 +253,7 @@ void Stream::follow_handshake() {
   if (!tls_.is_established()) return;
   opened_ = true;
   wire_->established();
-  // Or `host_answers` could be two minutes out of date, once a paused program's socket is full.
+  // Or a full socket would outlast a paused program's machine by half an hour.
   if (is_from_program()) wire_->limit_probe_interval(kLongestProbeInterval);
   wire_->write(std::exchange(tls_.output(), {}));
   std::function<void()> on_kernel_full;

@@ -44,10 +44,6 @@ class Stream : public std::enable_shared_from_this<Stream> {
   std::uint64_t received_bytes() const { return wire_ ? wire_->bytes_received() : 0; }
   std::uint64_t sent_bytes() const { return wire_ ? wire_->bytes_sent() : 0; }
   std::size_t unacknowledged_bytes() const { return wire_ ? wire_->unacknowledged_bytes() : 0; }
-  bool host_answers() const {
-    // What the kernel has yet to be given proves nothing, unless it has no room for it.
-    return wire_ && (queued_bytes() == 0 || wire_->is_kernel_full()) && wire_->host_answers();
-  }
   std::size_t queued_bytes() const {
     return (sender_ ? sender_->queued_bytes() : 0) + (wire_ ? wire_->unsent_bytes() : 0);
   }

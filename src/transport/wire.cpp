@@ -137,17 +137,6 @@ void Wire::push() {
   }
 }
 
-bool Wire::host_answers() const {
-  tcp_info info{};
-  socklen_t length = sizeof info;
-  if (::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &length) != 0) return false;
-  // The peer's end may be waiting unread, and a closed socket has nothing left to acknowledge.
-  if (info.tcpi_state != TCP_ESTABLISHED) return false;
-  // A host whose socket is full takes no more, but still answers each probe and retransmission.
-  return info.tcpi_probes == 0 &&
-         (info.tcpi_unacked == 0 || info.tcpi_last_ack_recv <= info.tcpi_last_data_sent);
-}
-
 void Wire::limit_probe_interval(std::chrono::milliseconds most) const {
   transport::limit_probe_interval(socket_, most);
 }

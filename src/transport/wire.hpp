@@ -47,7 +47,6 @@ class Wire {
   std::size_t unsent_bytes() const { return outbound_.bytes; }
   /// Of those sent, what the peer's host has yet to acknowledge. It asks the kernel.
   std::size_t unacknowledged_bytes() const;
-  bool host_answers() const;
   void limit_probe_interval(std::chrono::milliseconds most) const;
   std::uint16_t local_port() const;
   std::uint32_t segment_bytes() const;

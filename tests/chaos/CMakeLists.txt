@@ -11,6 +11,7 @@ farheap_chaos_test(Fork ${brief} --scenario fork)
 farheap_chaos_test(Takeovers ${brief} --scenario takeovers)
 farheap_chaos_test(Handovers --seed 3 --seconds 1 --rate 2000 --clients 1 --only visits --scenario
                    handovers)
+farheap_chaos_test(SilentOwner ${brief} --scenario silent-owner)
 farheap_chaos_test(Clone ${brief} --scenario clone)
 farheap_chaos_test(Exit ${brief} --scenario exit)
 farheap_chaos_test(Backup ${brief} --scenario backup)

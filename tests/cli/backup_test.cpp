@@ -242,7 +242,7 @@ TEST_F(Backup, ADamagedOrCutFileIsRefusedAndLeavesNothing) {
     return bytes;
   };
   refuse(flipped(0), "was not written by");
-  refuse(flipped(17), "has version 257");
+  refuse(flipped(17), "has version 258");
   for (const std::size_t at :
        {std::size_t{20}, std::size_t{30}, whole.size() / 2, whole.size() - 1}) {
     refuse(flipped(at), "damaged");

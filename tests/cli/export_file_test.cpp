@@ -4,9 +4,12 @@
 #include <sys/file.h>
 
 #include <csignal>
+#include <cstdio>
 #include <filesystem>
+#include <memory>
 
 #include "cli/shell.hpp"
+#include "farheap/export_file.hpp"
 
 namespace farheap::testing {
 namespace {
@@ -49,6 +52,27 @@ TEST_F(ExportFile, ThatGoesToAClosedStandardOutputFails) {
            "export", "test", "-", "--pool", pool().pool(), "--secret-file", pool().secret_file()});
   EXPECT_EQ(outcome.status, 3);
   EXPECT_THAT(outcome.output, HasSubstr("cannot write"));
+}
+
+TEST_F(ExportFile, FromAnotherKindOfMachineIsRefusedUnlessThatIsIgnored) {
+  ASSERT_EQ(farheap({"heap", "export", "test", file}).status, 0);
+  const std::string foreign = file + ".foreign";
+  {
+    using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+    const File from(std::fopen(file.c_str(), "rbe"), std::fclose);
+    const File to(std::fopen(foreign.c_str(), "wbe"), std::fclose);
+    cli::ExportReader reader(from.get(), file);
+    std::vector<cli::AbiTrait> abi = reader.abi();
+    ASSERT_FALSE(abi.empty());
+    abi.back().value = "8 bytes";
+    cli::ExportWriter writer(to.get(), foreign, reader.header(), abi);
+    for (std::string buffer; const auto page = reader.next(buffer);) writer.add(*page);
+    writer.finish();
+  }
+  const Outcome refused = farheap({"heap", "import", foreign, "copy"});
+  EXPECT_EQ(refused.status, 3);
+  EXPECT_THAT(refused.output, HasSubstr("long double is 8 bytes there"));
+  EXPECT_EQ(farheap({"heap", "import", foreign, "copy", "--ignore-abi"}).status, 0);
 }
 
 TEST_F(ExportFile, IsNewEvenIfAnotherExportLeftOne) {

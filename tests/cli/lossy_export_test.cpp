@@ -109,7 +109,7 @@ class LossyExport : public ShellTest {
   /// Returns what the export printed.
   std::string copy(const std::string& from, const std::string& to, bool to_new_pool = false) {
     const std::string file = folder_.path() / to;
-    const Outcome exported = farheap({"heap", "export", from, file});
+    const Outcome exported = farheap({"heap", "export", from, file, "--accept-loss"});
     EXPECT_EQ(exported.status, 0) << exported.output;
     if (to_new_pool) start_pool(pool_options());
     const Outcome imported = farheap({"heap", "import", file, to});
@@ -121,6 +121,15 @@ class LossyExport : public ShellTest {
   std::vector<Ptr<int>> pointers_;
   cluster::ScratchFolder folder_;
 };
+
+TEST_F(LossyExport, IsRefusedUnlessTheLossIsAccepted) {
+  store_and_lose_shards();
+  const cluster::ScratchFolder folder;
+  const Outcome refused = farheap({"heap", "export", "test", folder.path() / "backup"});
+  EXPECT_NE(refused.status, 0);
+  EXPECT_THAT(refused.output, HasSubstr("--accept-loss"));
+  EXPECT_TRUE(std::filesystem::is_empty(folder.path()));
+}
 
 TEST_F(LossyExport, ItsImportGivesTheSameAnswersAndTheSameLosses) {
   store_and_lose_shards();

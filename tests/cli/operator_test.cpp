@@ -61,6 +61,16 @@ TEST_F(Operator, AHeapIsListedAndIsRemovedOnlyOnceItIsClosed) {
   pool().wait_until([](const auto& now) { return now.heaps == 0 && now.used_bytes == 0; });
 }
 
+TEST_F(Operator, AHeapIsNotReleasedFromAnOwnerThatAnswers) {
+  fill(10);
+  const Outcome refused = farheap({"heap", "release", "test"});
+  EXPECT_EQ(refused.status, 3);
+  EXPECT_THAT(refused.output, HasSubstr("is open in"));
+  expect_filled(10);
+  close_heap();
+  EXPECT_THAT(farheap({"heap", "release", "test"}).output, HasSubstr("has no owner"));
+}
+
 TEST_F(Operator, AForcedRemovalFencesTheOwner) {
   fill(10);
   EXPECT_EQ(farheap({"heap", "remove", "test", "--force"}).status, 0);

@@ -10,7 +10,6 @@ using namespace protocol;
 
 std::optional<ControlMessage> ModelServer::obey(const ControlMessage& message) {
   if (const auto* allowed = std::get_if<Allowance>(&message)) allowance = *allowed;
-  if (std::holds_alternative<OwnerPing>(message) && hears_owners_hosts) return message;
   if (const auto* roll = std::get_if<Roll>(&message)) {
     rolls.offer(*roll);
     return rolls.held();
@@ -74,7 +73,7 @@ Heartbeat ModelServer::heartbeat(const ShardSizes& sizes,
                  .is_short_of_tombstone_room = !has_room_for_tombstones};
   for (const auto& [heap, holding] : holdings_) {
     const HeapRecord& record = records.at(heap);
-    HeapReport report{heap, record.epoch, record.id, 0, {}, sees_owners, hears_owners};
+    HeapReport report{heap, record.epoch, record.id, 0, {}, sees_owners, hears_owners, ended_owner};
     const std::uint64_t bytes = sizes.contains(heap) ? sizes.at(heap) : 0;
     for (const ShardIndex shard : holding.shards) report.shards.push_back({shard, bytes});
     for (FillReport fill : holding.fills) {

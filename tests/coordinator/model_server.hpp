@@ -31,7 +31,7 @@ struct ModelServer {
   std::vector<protocol::UnreachedPeer> unreached;
   bool sees_owners = false;
   bool hears_owners = false;
-  bool hears_owners_hosts = false;
+  std::uint64_t ended_owner = 0;
   std::uint64_t credit_bytes = 0;
   std::uint64_t overhead_bytes = 0;
   std::uint32_t busy_percent = 0;

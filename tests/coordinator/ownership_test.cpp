@@ -1,5 +1,4 @@
 // Who may open a heap, and when.
-#include <gtest/gtest-spi.h>
 #include "coordinator/model_pool.hpp"
 #include "protocol/owner_label.hpp"
 
@@ -14,8 +13,20 @@ class Ownerships : public ModelPool {
     start(3);
     heap = open("a");
     first = owner(heap);
+    ASSERT_EQ(insist(Watch{.owner = first, .has_lifeline = true}).verdict, Verdict::kOk);
     for (ModelServer& model : servers) model.sees_owners = true;
     run_for(300ms);
+  }
+
+  void close_owners_connections() {
+    nodes[0].machine->link_closed(kClient, now);
+    for (ModelServer& model : servers) model.sees_owners = false;
+    run_for(300ms);
+  }
+
+  void end_owner() {
+    server(*members(heap).begin()).ended_owner = record(heap).owner_token;
+    close_owners_connections();
   }
 
   const OpenHeap rival{.name = "a", .token = 1000};
@@ -80,20 +91,110 @@ TEST_F(Ownerships, AnOwnerThatOnlyTheServersHearKeepsTheHeap) {
   EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kInUse);
 }
 
-TEST_F(Ownerships, ASilentOwnerLosesItAfterAFewSeconds) {
-  const Instant asked = now;
-  EXPECT_EQ(insist(rival, kRival).record.value().owner_epoch, 2U);
-  EXPECT_GE(now - asked, policy.owner_timeout);
+TEST_F(Ownerships, ASilentOwnerKeepsItsHeapAndTheRefusalSaysWhatToDo) {
+  EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kInUse);
+  close_owners_connections();
+  run_for(15min);
+  const HeapReply reply = insist(rival, kRival);
+  EXPECT_EQ(reply.verdict, Verdict::kInUse);
+  EXPECT_NE(reply.message.find("farheap heap release a"), std::string::npos);
+  EXPECT_NE(reply.message.find("replace_silent_owner_after"), std::string::npos);
+  EXPECT_EQ(ask(Watch{.owner = first}, kThird).verdict, Verdict::kOk);
+}
+
+TEST_F(Ownerships, ASilentOwnerKeepsItsHeapFromOneWhoAsksForAHandover) {
+  for (const Instant end = now + 10s; now < end; run_for(100ms)) {
+    ask(OpenHeap::handover_request("a"), kRival);
+    ASSERT_NE(ask(rival, kRival).verdict, Verdict::kOk);
+  }
+  EXPECT_EQ(ask(rival, kRival).verdict, Verdict::kInUse);
+}
+
+TEST_F(Ownerships, ASilentOwnerLosesItAfterTheSilenceThatTheOpenerStates) {
+  const OpenHeap patient{.name = "a", .token = 1000, .replace_after_ms = 4000};
+  for (const Instant end = now + 2s; now < end; run_for(100ms)) ask(patient, kRival);
+  send(OwnerPing{first});
+  ASSERT_EQ(ask(patient, kRival).verdict, Verdict::kInUse);
+  const Instant answered = now;
+  EXPECT_EQ(insist(patient, kRival).record.value().owner_epoch, 2U);
+  EXPECT_GE(now - answered, 4s);
+  EXPECT_LT(now - answered, 4500ms);
   EXPECT_EQ(std::get<RecordUpdate>(inboxes[kClient].back()).record.owner_epoch, 2U);
   EXPECT_EQ(ask(Watch{.owner = first}).verdict, Verdict::kFenced);
   EXPECT_EQ(ask(CloseHeap{.owner = first, .destroy = true}).verdict, Verdict::kFenced);
 }
 
-TEST_F(Ownerships, ItOpensAtOnceWhenTheOwnersConnectionsHaveClosed) {
-  nodes[0].machine->link_closed(kClient, now);
-  for (ModelServer& model : servers) model.sees_owners = false;
-  run_for(300ms);
+TEST_F(Ownerships, NoStatedSilenceIsShorterThanTheOwnersTimeToAnswer) {
+  const Instant asked = now;
+  EXPECT_EQ(insist(OpenHeap{.name = "a", .token = 9, .replace_after_ms = 0}, kRival).verdict,
+            Verdict::kOk);
+  EXPECT_GE(now - asked, policy.owner_timeout);
+}
+
+TEST_F(Ownerships, ItOpensAtOnceWhenALifelineHasClosed) {
+  end_owner();
   EXPECT_EQ(ask(rival, kRival).verdict, Verdict::kOk);
+}
+
+TEST_F(Ownerships, TheEndOfALifelineOutlastsItsWitnessAndTheLeader) {
+  end_owner();
+  run_for(300ms);
+  for (ModelServer& model : servers) model.ended_owner = 0;
+  restart_coordinator(0);
+  run_for(5s);
+  EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kOk);
+}
+
+TEST_F(Ownerships, TheEndOfAnEarlierOwnerSaysNothingOfThisOne) {
+  end_owner();
+  const std::uint64_t ended = record(heap).owner_token;
+  ASSERT_EQ(insist(rival, kRival).verdict, Verdict::kOk);
+  ASSERT_EQ(insist(Watch{.owner = owner(heap), .has_lifeline = true}, kRival).verdict,
+            Verdict::kOk);
+  nodes[0].machine->link_closed(kRival, now);
+  EXPECT_EQ(insist(OpenHeap{.name = "a", .token = 9, .ended_owner = ended}, kThird).verdict,
+            Verdict::kInUse);
+}
+
+TEST_F(Ownerships, ItOpensAtOnceOnTheWordOfOneWhoHasSeenTheOwnerEnd) {
+  close_owners_connections();
+  OpenHeap neighbour = rival;
+  neighbour.ended_owner = ask(rival, kRival).owner_token;
+  EXPECT_EQ(ask(neighbour, kRival).verdict, Verdict::kOk);
+}
+
+TEST_F(Ownerships, NoProofCountsAgainstAnOwnerThatIsHeard) {
+  for (ModelServer& model : servers) {
+    model.hears_owners = true;
+    model.ended_owner = record(heap).owner_token;
+  }
+  run_for(300ms);
+  const OpenHeap mistaken{.name = "a", .token = 9, .ended_owner = record(heap).owner_token};
+  EXPECT_EQ(insist(mistaken, kRival).verdict, Verdict::kInUse);
+  EXPECT_TRUE(has_lifeline(record(heap)));
+}
+
+TEST_F(Ownerships, AnOwnerThatNeverHadALifelineHasGoneWithItsConnections) {
+  open("b");
+  const OpenHeap next{.name = "b", .token = 1000};
+  EXPECT_EQ(insist(next, kRival).verdict, Verdict::kInUse);
+  close_owners_connections();
+  EXPECT_EQ(ask(next, kRival).verdict, Verdict::kOk);
+}
+
+TEST_F(Ownerships, AnOperatorReleasesTheHeapOfASilentOwnerOnly) {
+  const auto release = [&] {
+    return call("heap.release", {{"heap", "a"}, {"owner_epoch", first.owner_epoch}}).verdict;
+  };
+  ASSERT_EQ(release(), Verdict::kRetry);
+  send(OwnerPing{first});
+  EXPECT_EQ(release(), Verdict::kInUse);
+  while (release() == Verdict::kRetry) run_for(100ms);
+  EXPECT_EQ(ask(Watch{.owner = first}).verdict, Verdict::kFenced);
+  close_owners_connections();
+  ASSERT_EQ(ask(rival, kRival).verdict, Verdict::kOk);
+  EXPECT_EQ(release(), Verdict::kOk);
+  EXPECT_EQ(record(heap).owner_token, rival.token);
 }
 
 TEST_F(Ownerships, ItOpensAtOnceAfterAClose) {
@@ -204,12 +305,13 @@ TEST_F(Ownerships, RepeatedRequestsChangeNothing) {
 }
 
 TEST_F(Ownerships, AQuietOwnersHeapIsNeverDeleted) {
-  nodes[0].machine->link_closed(kClient, now);
+  end_owner();
   run_for(15min);
   EXPECT_EQ(open("a"), heap);
 }
 
 TEST_F(Ownerships, AnotherTenantCanNeitherSeeNorTouchIt) {
+  const Epoch epoch = record(heap).epoch;
   EXPECT_NE(ask(rival, kStranger).record.value().heap, heap);
   EXPECT_FALSE(ask(Watch{.owner = first}, kStranger).record);
   EXPECT_NE(ask(CloseHeap{.owner = first, .destroy = true}, kStranger).verdict, Verdict::kOk);
@@ -217,7 +319,7 @@ TEST_F(Ownerships, AnotherTenantCanNeitherSeeNorTouchIt) {
   EXPECT_EQ(std::get<OperatorReply>(inboxes[kStranger].at(0)).verdict, Verdict::kDenied);
   ask(Join{99, "elsewhere", "", kGiB, 1}, kStranger);
   EXPECT_EQ(status().servers.size(), 3U);
-  EXPECT_EQ(record(heap).epoch, 1U);
+  EXPECT_EQ(record(heap).epoch, epoch);
 }
 
 TEST_F(Ownerships, BadRequestsAreRefused) {
@@ -232,13 +334,12 @@ TEST_F(Ownerships, BadRequestsAreRefused) {
   EXPECT_EQ(call("heap.list", nlohmann::json::object()).verdict, Verdict::kOk);
 }
 
-TEST_F(Ownerships, ASilentOwnerThatIsStillConnectedKeepsItsHeapFromRemoval) {
-  for (const bool kernel_answers : {true, false}) {
-    for (ModelServer& model : servers) model.sees_owners = !kernel_answers;
+TEST_F(Ownerships, ASilentOwnerKeepsItsHeapFromRemoval) {
+  for (const bool is_connected : {true, false}) {
+    if (!is_connected) close_owners_connections();
     Verdict verdict = Verdict::kRetry;
     while (verdict == Verdict::kRetry) {
       run_for(100ms);
-      if (kernel_answers) nodes[0].machine->host_acknowledged(kClient);
       verdict = call("heap.remove", {{"heap", "a"}}).verdict;
     }
     ASSERT_EQ(verdict, Verdict::kInUse);
@@ -247,42 +348,24 @@ TEST_F(Ownerships, ASilentOwnerThatIsStillConnectedKeepsItsHeapFromRemoval) {
 
 TEST_F(Ownerships, APausedOwnerWithNoLinkKeepsItsHeapFromAnOpenAfterARefusedRemoval) {
   nodes[0].machine->link_closed(kClient, now);
-  for (ModelServer& model : servers) model.hears_owners_hosts = true;
   while (call("heap.remove", {{"heap", "a"}}).verdict == Verdict::kRetry) run_for(100ms);
-  EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kInUse);
-}
-
-TEST_F(Ownerships, APausedOwnerWhoseHostOnlyTheServersHearKeepsItsHeap) {
-  for (ModelServer& model : servers) model.hears_owners_hosts = true;
   EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kInUse);
 }
 
 TEST_F(Ownerships, AnOwnerThatOnlyTheServersHearKeepsItsHeapIfItPausesAtTheEndOfAContest) {
   nodes[0].machine->link_closed(kClient, now);
-  for (ModelServer& model : servers) model.hears_owners = model.hears_owners_hosts = true;
-  run_for(300ms);
-  for (const Instant end = now + policy.owner_timeout - 300ms; now < end; run_for(100ms))
-    ASSERT_EQ(ask(rival, kRival).verdict, Verdict::kRetry);
-  for (ModelServer& model : servers) model.hears_owners = false;
-  run_for(300ms);
-  EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kInUse);
-}
-
-TEST_F(Ownerships, AnOwnerWhoseMachineDiesAtTheEndOfAContestIsNotCalledPaused) {
   for (ModelServer& model : servers) model.hears_owners = true;
   run_for(300ms);
   for (const Instant end = now + policy.owner_timeout - 300ms; now < end; run_for(100ms))
     ASSERT_EQ(ask(rival, kRival).verdict, Verdict::kRetry);
   for (ModelServer& model : servers) model.hears_owners = false;
   run_for(300ms);
-  EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kOk);
+  EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kInUse);
 }
 
 TEST_F(Ownerships, APausedOwnerKeepsItsHeapIfItsLinkBreaksAtTheEndOfAContest) {
-  for (ModelServer& model : servers) model.hears_owners_hosts = true;
   for (const Instant end = now + policy.owner_timeout; now < end; run_for(100ms)) {
     ASSERT_EQ(ask(rival, kRival).verdict, Verdict::kRetry);
-    nodes[0].machine->host_acknowledged(kClient);
   }
   nodes[0].machine->link_closed(kClient, now);
   EXPECT_EQ(insist(rival, kRival).verdict, Verdict::kInUse);
@@ -363,14 +446,13 @@ TEST_F(StalledTakeover, StandsUnderTheNextLeaderOnceItHasBeenPublished) {
   EXPECT_EQ(record(heap).owner_token, takeover.token);
 }
 
-// Expected to fail: journal/bugs/abandoned-take-over-fences-the-owner-later.md.
-TEST_F(StalledTakeover, KnownBugFencesTheOwnerIfMostWitnessesEndWithTheLeader) {
+// Nobody left knows that it was given up, so its asker throws `OutcomeUnknown`.
+TEST_F(StalledTakeover, FencesTheOwnerIfMostWitnessesEndWithTheLeader) {
   give_up_and_lose_the_leader();
   for (const ServerId id : {2, 3}) restart(id);
   run_for(5s);
   recover();
-  const Verdict verdict = insist(Watch{.owner = first}).verdict;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::kFenced), "verdict");
+  EXPECT_EQ(insist(Watch{.owner = first}).verdict, Verdict::kFenced);
 }
 
 }  // namespace

@@ -74,8 +74,10 @@ class UnprovedEnds : public Witness {
  protected:
   void SetUp() override {
     start(5);
-    open("a");
+    heap = open("a");
   }
+
+  HeapId heap = 0;
 
   void end_three() {
     for (const ServerId id : {1, 2, 3}) {
@@ -96,7 +98,7 @@ TEST_F(UnprovedEnds, OfDrainedServersHoldNothingUp) {
 }
 
 TEST_F(UnprovedEnds, OfServersThatWereLetGoHoldNothingUp) {
-  ASSERT_EQ(ask(CloseHeap{.owner = owner(open("a")), .destroy = true}).verdict, Verdict::kOk);
+  ASSERT_EQ(ask(CloseHeap{.owner = owner(heap), .destroy = true}).verdict, Verdict::kOk);
   for (const char* name : {"server-1", "server-2", "server-3"}) {
     ASSERT_EQ(call("server.stop", {{"server", name}}).verdict, Verdict::kOk);
   }

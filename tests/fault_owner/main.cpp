@@ -1,13 +1,14 @@
 // An owner for tests to kill, pause and cut off. It opens the heap "test", and obeys the lines that
 // are added to the file named by its first argument. After each it prints "done", "fenced" or
 // "unavailable". The second argument is the heap's timeout in milliseconds. The third is "open",
-// "ask", or "take-over", which fences at once.
+// "ask", "after-silence", or "take-over", which fences at once.
 //
 //   write BEGIN END VERSION     flush     evict BEGIN END     make BEGIN END     clear
 //   read BEGIN END              count
 //   churn BEGIN END             writes and flushes versions 2, 3, ..., printing "saved N" for each
 //   push BEGIN END              onto the vector "numbers"
 //   close     exit     return   the last two with status 0, and only `return` destroys the `Heap`
+//   fill-temporary              with more than the budget holds
 //   static                      moves the `Heap` into a static variable
 //   leave BEGIN END VERSION     the first thread ends, and then another writes and ends
 //   exit-half-written           in the midst of a change that cannot be undone
@@ -17,6 +18,7 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstdlib>
 #include <fstream>
 #include <future>
@@ -98,6 +100,10 @@ void obey(const std::string& line, Heap& heap, Table& table) {
     heap.flush();
     std::cout << "saved " << version << '\n' << std::flush;
   }
+  if (verb == "fill-temporary") {
+    static auto notes = heap.temporary<HashMap<int, std::array<char, 2000>>>();
+    for (int key = 0; key < 24'000; ++key) notes.put(key, {});
+  }
   if (verb == "static") static_heap = std::move(heap);
 }
 
@@ -106,6 +112,7 @@ void serve(const char* commands, std::chrono::milliseconds timeout, const std::s
                       .timeout = timeout,
                       .ask_for_handover = opening == "ask"};
   if (options.take_over) options.wait_for_owner = Milliseconds(0);
+  if (opening == "after-silence") options.replace_silent_owner_after = std::chrono::seconds(3);
   Heap heap = open_heap(options);
   Table table(heap);
   std::ifstream file(commands);

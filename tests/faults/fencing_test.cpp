@@ -1,8 +1,8 @@
 // A heap has one owner, and an old one changes nothing.
-#include <gtest/gtest-spi.h>
 #include "base/pause_point.hpp"
 #include "faults/fault_test.hpp"
 #include "faults/forget_connections.hpp"
+#include "faults/inspection.hpp"
 #include "faults/other_owner.hpp"
 #include "support/one_of_each.hpp"
 
@@ -52,7 +52,7 @@ TEST_F(Fencing, RefusesAPausedOwnerThatWakes) {
   OtherOwner other(pool());
   strand_writes(other);
   other.pause();
-  open({.ask_for_handover = true});  // Its silence is enough.
+  open({.replace_silent_owner_after = 3s});
   write_then_deliver();
   other.resume();
   EXPECT_EQ(other.answer(), "fenced");
@@ -127,25 +127,60 @@ TEST_F(Fencing, AnOwnerThatIsCutOffSeesOnlyItsOwnWritesAndSavesNone) {
   EXPECT_EQ(Table(next).tally(kKeys), all(kKeys, 2));
 }
 
-// Expected to fail: journal/cut-off-owners.md.
-TEST_F(Fencing, KnownBugAnOwnerThatIsCutOffIsReplacedByAPlainOpenAndReadsOn) {
+TEST_F(Fencing, AnOwnerThatIsCutOffKeepsItsHeapThoughItsConnectionsAreReset) {
   start(2);
   open();
   table().write({0, 1}, 1);
   heap().flush();
+  table().write({0, 1}, 2);
   network().partition(kMe, "*");
-  forget_connections(
-      {pool().pool(), pool().address(NodeKind::kServer, 0), pool().address(NodeKind::kServer, 1)});
+  ASSERT_GT(forget_connections({pool().pool(), pool().address(NodeKind::kServer, 0),
+                                pool().address(NodeKind::kServer, 1)}),
+            0);
   OtherOwner other(pool());
-  other.run({"write 0 1 2", "flush"});
-  const Version read = table().read({0, 1}).front();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(read, Version{1}), "read");
+  other.start("flush");
+  ASSERT_TRUE(eventually([&] { return !other.output().empty(); }));
+  EXPECT_NE(other.output().front().find("which is silent"), std::string::npos);
   stage().heal();
-  EXPECT_THROW(insist([&] {
-                 table().write({0, 1}, 3);
-                 heap().flush();
-               }),
-               Fenced);
+  insist([&] { heap().flush(); });
+  EXPECT_EQ(table().read({0, 1}).front(), Version{2});
+}
+
+TEST_F(Fencing, AnOperatorReleasesASilentOwnersHeap) {
+  start(2);
+  OtherOwner other(pool());
+  strand_writes(other);
+  other.pause();
+  ASSERT_EQ(chaos::run_farheap(pool(), {"heap", "release", "test"}).status, 0);
+  open({.create = false});
+  write_then_deliver();
+  other.resume();
+  EXPECT_EQ(other.answer(), "fenced");
+  expect_no_trace_of_them();
+}
+
+TEST_F(Fencing, APausedOwnerKeepsItsHeapFromAHandover) {
+  start(2);
+  OtherOwner other(pool());
+  other.run({"write 0 2000 1"});
+  other.pause();
+  EXPECT_THROW(open_heap({.ask_for_handover = true, .wait_for_owner = 4s}), HeapInUse);
+  other.resume();
+  open({.ask_for_handover = true});
+  EXPECT_EQ(table().tally(kKeys), all(kKeys, 1));
+}
+
+TEST_F(Fencing, AnOwnerThatEndsUnseenByEveryNodeIsSeenToOnItsOwnMachine) {
+  start({.servers = 2, .server = {.disk = true}});
+  OtherOwner other(pool());
+  other.run({"write 0 2000 1", "flush"});
+  pool().kill(NodeKind::kCoordinator, 0);
+  for (const std::size_t server : {0, 1}) pool().kill(NodeKind::kServer, server);
+  other.kill();
+  pool().restart(NodeKind::kCoordinator, 0);
+  for (const std::size_t server : {0, 1}) pool().restart(NodeKind::kServer, server);
+  open({.create = false});
+  EXPECT_EQ(table().tally(kKeys), all(kKeys, 1));
 }
 
 TEST_F(Fencing, APausedOwnerKeepsItsHeapFromAPlainOpen) {
@@ -173,7 +208,7 @@ TEST_F(Fencing, APausedOwnerKeepsItsHeapThoughTheLeaderChanges) {
   other.run({"write 0 2000 2", "flush"});
 }
 
-TEST_F(Fencing, APlainOpenReplacesAnOwnerWhoseHostVanished) {
+TEST_F(Fencing, AStatedSilenceReplacesAnOwnerWhoseHostVanished) {
   start(2);
   open();
   table().write(kKeys, 1);
@@ -182,7 +217,7 @@ TEST_F(Fencing, APlainOpenReplacesAnOwnerWhoseHostVanished) {
   ASSERT_GT(forget_connections({pool().pool(), pool().address(NodeKind::kServer, 0),
                                 pool().address(NodeKind::kServer, 1)}),
             0);
-  OtherOwner other(pool());
+  OtherOwner other(pool(), "client-other", 30s, OtherOwner::Opening::kAfterSilence);
   other.run({"write 0 2000 2", "flush"});
   table().write({1, 2}, 3);
   stage().heal();

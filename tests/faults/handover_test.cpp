@@ -239,18 +239,29 @@ TEST_F(Handover, AnAskerThatDiesLeavesTheOwnerServing) {
   EXPECT_EQ(Table(next).tally(kKeys), all(kKeys, 3));
 }
 
-TEST_F(Handover, AnOwnerThatIsPausedIsReplacedAsAfterACrash) {
+TEST_F(Handover, AnOwnerThatIsPausedIsReplacedAfterAStatedSilence) {
   start(2);
   OtherOwner other(pool());
   other.run({"write 0 2000 1", "flush"});
   other.pause();
-  open({.ask_for_handover = true});
+  open({.ask_for_handover = true, .replace_silent_owner_after = 3s});
   EXPECT_EQ(table().tally(kKeys), all(kKeys, 1));
   other.resume();
   EXPECT_TRUE(eventually([&] {
     other.start("read 0 1");
     return other.answer() == "fenced";
   }));
+}
+
+TEST_F(Handover, AnOwnerThatIsPausedIsFencedByATakeoverBeforeItsWaitIsOver) {
+  start(2);
+  OtherOwner other(pool());
+  other.run({"write 0 2000 1", "flush"});
+  other.pause();
+  pool().kill(NodeKind::kCoordinator, 0);  // The next has no link to the owner.
+  pool().restart(NodeKind::kCoordinator, 0);
+  open({.take_over = true, .wait_for_owner = 24h});
+  EXPECT_EQ(table().tally(kKeys), all(kKeys, 1));
 }
 
 // A bare session ignores the request, just as release 0.4 does.

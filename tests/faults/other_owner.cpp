@@ -14,7 +14,7 @@ cluster::ChildOptions plan(const cluster::LocalCluster& pool, const std::string&
                            const std::filesystem::path& commands,
                            const std::filesystem::path& output, std::chrono::milliseconds timeout,
                            OtherOwner::Opening opening) {
-  constexpr std::array kOpenings{"open", "take-over", "ask"};
+  constexpr std::array kOpenings{"open", "take-over", "ask", "after-silence"};
   const std::ofstream empty(commands);
   std::vector<std::string> environment = pool.client_environment();
   environment.push_back("FARHEAP_NAME=" + name);

@@ -14,7 +14,7 @@ namespace farheap::faults {
 
 class OtherOwner {
  public:
-  enum class Opening : std::uint8_t { kIfFree, kFenceAtOnce, kAsk };
+  enum class Opening : std::uint8_t { kIfFree, kFenceAtOnce, kAsk, kAfterSilence };
 
   /// The network knows it by `name`.
   explicit OtherOwner(const cluster::LocalCluster& pool, const std::string& name = "client-other",

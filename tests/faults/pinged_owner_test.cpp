@@ -1,7 +1,9 @@
-// However often others ask for a paused owner's heap, its connections must outlast the pings.
+// However often others ask for a paused owner's heap, its connections must outlast the pings,
+// and its end must show.
 #include <absl/strings/str_split.h>
 
 #include <fstream>
+#include <optional>
 
 #include "faults/fault_test.hpp"
 #include "faults/other_owner.hpp"
@@ -51,6 +53,37 @@ TEST_F(PingedOwner, HasNoPingsPiledUpOnItsConnections) {
   EXPECT_LT(longest_queue_of(NodeKind::kCoordinator), 16 * kKiB);
   EXPECT_LT(longest_queue_of(NodeKind::kServer), 16 * kKiB);
   EXPECT_THROW(open_heap(), HeapInUse);
+}
+
+// The rival gives no word of its own on the owner, as if it were on another machine.
+TEST_F(PingedOwner, IsSeenToEndByItsServersThoughItReadNothingAndNoCoordinatorRan) {
+  start(2);
+  OtherOwner other(pool());
+  other.run({"write 0 2000 1", "flush"});
+  other.start("churn 0 2000");
+  other.pause();
+  EXPECT_THROW(open_heap(), HeapInUse);
+  pool().kill(NodeKind::kCoordinator, 0);
+  other.kill();
+  pool().restart(NodeKind::kCoordinator, 0);
+  wait_for_servers(2);
+
+  transport::EventLoop loop;
+  std::optional<protocol::Verdict> verdict;
+  const auto rival = transport::Connection::connect(
+      loop, transport::Endpoint::parse(pool().address(NodeKind::kCoordinator, 0)),
+      transport::Credentials::load(pool().key_file()), {.on_frame = [&](std::string_view frame) {
+        const auto message = protocol::decode_control(frame).value();
+        if (const auto* reply = std::get_if<protocol::HeapReply>(&message))
+          verdict = reply->verdict;
+      }});
+  ASSERT_TRUE(eventually([&] {
+    rival->send(protocol::encode_control(protocol::OpenHeap{
+        .name = "test", .create = false, .token = 7, .label = protocol::keepers_label("rival")}));
+    loop.run_once(10ms);
+    return verdict == protocol::Verdict::kOk || verdict == protocol::Verdict::kInUse;
+  }));
+  EXPECT_EQ(verdict, protocol::Verdict::kOk);
 }
 
 }  // namespace

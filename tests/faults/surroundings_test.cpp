@@ -43,7 +43,7 @@ TEST_F(Surroundings, AFirewallThatForgetsIdleConnectionsCostsOneRedial) {
   std::this_thread::sleep_for(2s);
   ASSERT_EQ(forget_connections({pool().pool(), pool().address(NodeKind::kServer, 0),
                                 pool().address(NodeKind::kServer, 1)}),
-            3);
+            3 + 2);  // With the lifelines.
   const Instant start = Clock::now();
   EXPECT_EQ(large.load().size(), 200'000U);
   RecordProperty("read_ms", static_cast<int>((Clock::now() - start) / 1ms));

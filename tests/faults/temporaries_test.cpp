@@ -1,6 +1,9 @@
 // An outage while the library frees what a temporary or a root owns.
+#include <gtest/gtest-spi.h>
+
 #include "base/pause_point.hpp"
 #include "faults/fault_test.hpp"
+#include "faults/other_owner.hpp"
 
 namespace farheap::faults::temporaries {
 namespace {
@@ -36,6 +39,34 @@ class FreeingInOutage : public FaultTest {
     return count;
   }
 };
+
+class LiveTemporary : public FreeingInOutage {};
+
+TEST_F(LiveTemporary, LeavesThePoolWhenItsHeapCloses) {
+  auto notes = heap().temporary<HashMap<int, std::array<char, 2000>>>();
+  for (int key = 0; key < 4 * kJobs; ++key) notes.put(key, {});
+  heap().root<HashMap<int, int>>("saved").put(1, 2);
+  pool().wait_until([](const auto& now) { return now.used_bytes > 32 * kMiB; });
+  heap().close();
+  EXPECT_THROW(notes.get(0), UsageError);
+  pool().wait_until([](const auto& now) { return now.used_bytes < kMiB; });
+  EXPECT_EQ((open_heap().root<HashMap<int, int>>("saved").get(1)), 2);
+}
+
+// Expected to fail: journal/bugs/closed-heap-keeps-its-temporaries.md.
+TEST_F(LiveTemporary, KnownBugStaysInThePoolAfterACrash) {
+  heap().close();
+  OtherOwner other(pool());
+  other.run({"fill-temporary"});
+  pool().wait_until([](const auto& now) { return now.used_bytes > 32 * kMiB; });
+  other.kill();
+  ASSERT_TRUE(eventually([&] {
+    return pool().call("heap.show", R"({"heap": "test"})").find(R"("owner_connected":false)") !=
+           std::string::npos;
+  }));
+  const std::uint64_t used_bytes = pool().status().used_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(used_bytes, kMiB), "used_bytes");
+}
 
 TEST_F(FreeingInOutage, ATemporaryIsFreedAfterwards) {
   {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/checksum.hpp"
+#include "protocol/owner_lifeline.hpp"
 #include "server/replica_fixture.hpp"
 
 namespace farheap::server {
@@ -71,8 +72,31 @@ TEST_F(ReplicaTest, ChecksEveryPartOfAGreeting) {
   EXPECT_EQ(greet_with([](auto& hello) { ++hello.heap; }), DataStatus::kBehind);
   EXPECT_EQ(greet_with([](auto& hello) { ++hello.owner_epoch; }), DataStatus::kBehind);
   EXPECT_EQ(greet_with([](auto& hello) { ++hello.owner_token; }), DataStatus::kFenced);
-  EXPECT_EQ(greet_with([](auto& hello) { hello.owner_epoch = 0; }), DataStatus::kDenied);
+  EXPECT_EQ(greet_with([](auto& hello) { hello.owner_epoch = hello.owner_token = 0; }),
+            DataStatus::kDenied);
   EXPECT_EQ(greet_with([](auto& /*hello*/) {}, "red"), DataStatus::kDenied);
+}
+
+TEST_F(ReplicaTest, OnlyTheOrderlyCloseOfItsOwnDirectLifelineShowsThatAnOwnerHasEnded) {
+  ConnectionId connection = 1'000'000;
+  const auto shows_end = [&](const char* tenant, std::uint64_t token, std::uint64_t segment_bytes,
+                             bool is_orderly) {
+    Replica& replica = server(1).replica;
+    replica.on_accept(++connection, {tenant}, {.id = segment_bytes});
+    protocol::Hello hello = protocol::lifeline_greeting(1, record);
+    hello.owner_token = token;
+    replica.on_frame(connection, protocol::encode(protocol::DataRequest{1, hello}));
+    if (is_orderly) replica.on_host_closed(connection);
+    replica.on_close(connection);
+    return server(1).holdings.find(kHeap)->report().ended_owner != 0;
+  };
+  const std::uint64_t token = record.owner_token;
+  const std::uint64_t direct = protocol::kLifelineSegmentBytes;
+  EXPECT_FALSE(shows_end("red", token, direct, true));
+  EXPECT_FALSE(shows_end("blue", token + 1, direct, true));
+  EXPECT_FALSE(shows_end("blue", token, 1448, true));
+  EXPECT_TRUE(shows_end("blue", token, direct, true));
+  EXPECT_FALSE(shows_end("blue", token, direct, false));
 }
 
 TEST_F(ReplicaTest, TheTailIsThePresentStateOfWhatIsNotKnownToBeSaved) {

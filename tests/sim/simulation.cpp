@@ -182,7 +182,24 @@ void Simulation::start_coordinator(std::size_t index) {
   };
 }
 
-Owner& Simulation::start_owner(const OpenOptions& options) {
+void Simulation::check_nobody_is_deposed(const protocol::HeapRecord& opened) {
+  for (const auto& owner : owners) {
+    if (owner->is_open() && owner->record().heap == opened.heap &&
+        owner->record().owner_epoch + 1 == opened.owner_epoch) {
+      world.violate("a plain open has replaced " + owner->address() + ", which lives");
+    }
+  }
+}
+
+Owner& Simulation::start_owner(OpenOptions options) {
+  if (options.is_beside_last_owner) {
+    options.has_ended = [this](std::uint64_t token) {
+      return std::ranges::none_of(
+          owners, [&](const auto& owner) { return owner->token() == token && !owner->ended(); });
+    };
+  }
+  if (!options.take_over && !options.replace_silent_owner_after)
+    options.on_open = [this](const auto& record) { check_nobody_is_deposed(record); };
   return *owners.emplace_back(std::make_unique<Owner>(
       network, fmt::format("client{}", ++owners_started_), coordinator_addresses_, options, model,
       [this](protocol::ServerId id) { return find_server(id); }));

@@ -60,7 +60,7 @@ class Simulation {
   /// For its next start.
   void set_capacity(std::size_t server, std::uint64_t bytes) { capacities_[server] = bytes; }
   void start_coordinator(std::size_t index);
-  Owner& start_owner(const OpenOptions& options = {});
+  Owner& start_owner(OpenOptions options = {});
   std::unique_ptr<Reader> start_reader(protocol::FindHeap heap = {.name = "heap"});
   void crash(const Owner& owner);
   void drain(std::size_t server, bool draining);
@@ -69,6 +69,8 @@ class Simulation {
   bool corrupt(std::size_t server, Key key);
   void kill(std::size_t server);
   void forget(protocol::ServerId server);
+  /// An operator's call, to every coordinator.
+  void call(const std::string& command, const std::string& arguments);
   /// Ends the server, and gives it an empty disk in place of any other.
   void give_disk(std::size_t server);
   /// Null if it has none.
@@ -136,6 +138,7 @@ class Simulation {
   std::vector<std::unique_ptr<Owner>> owners;
 
  private:
+  void check_nobody_is_deposed(const protocol::HeapRecord& opened);
   /// Of one key, since it was last overwritten.
   struct Corruption {
     Instant last_at;
@@ -145,7 +148,6 @@ class Simulation {
     std::optional<protocol::Epoch> only_witness;
   };
 
-  void call(const std::string& command, const std::string& arguments);
   bool hears_every_server_left(std::size_t coordinator) const;
   bool allows_init(std::size_t coordinator);
   bool has_cause_for(coordinator::Doubt doubt) const;

@@ -209,34 +209,6 @@ TEST_F(ConnectionTest, ChannelKeysAgreeAcrossALinkAndDifferEverywhereElse) {
   EXPECT_NE(keys.request_key, ChannelKeys::derive(*open_link().first.connection, 7).request_key);
 }
 
-TEST_F(ConnectionTest, TheHostOfAPeerThatReadsNothingAnswersThoughItsSocketIsFull) {
-  listen();
-  EventLoop peers_loop;
-  const auto peer = Connection::connect(peers_loop, listener->endpoint(), secret, {});
-  while (accepted.empty()) {
-    peers_loop.run_once(1ms);
-    loop.run_once(1ms);
-  }
-  Connection& connection = *accepted.back().connection;
-  connection.send(random_bytes(32 * kMiB));
-  run_for(500ms);
-  ASSERT_GT(connection.unacknowledged_bytes(), 0U);
-  const Instant deadline = Clock::now() + 20s;
-  while (!connection.host_answers()) {
-    ASSERT_LT(Clock::now(), deadline);
-    run_for(10ms);
-  }
-}
-
-TEST_F(ConnectionTest, APeerThatHungUpDoesNotAnswerThoughItsEndIsUnread) {
-  auto [client, server] = open_link();
-  server.connection->pause_reading(true);
-  run_until([&] { return server.connection->host_answers(); });
-  client.connection = nullptr;
-  run_until([&] { return !server.connection->host_answers(); });
-  EXPECT_TRUE(server.connection->is_open());
-}
-
 /// In hundredths of a second, or empty if the socket at that local port has no probe due.
 std::optional<unsigned long> time_to_next_window_probe(std::uint16_t port) {
   std::ifstream table("/proc/net/tcp");

@@ -32,7 +32,7 @@ enum class Violation : std::uint8_t {
   kEarlyPoolFull,  // P4
   kCopiesDiffer,   // P1
   kLeak,
-  kStolenHeap,  // An open succeeded beside an owner that answers.
+  kStolenHeap,  // An open succeeded beside an owner that lives.
   kSharedWriteGuard,
   kExpiredValue,
   kUnfencedOwner,  // A call was served after another owner's open had returned.

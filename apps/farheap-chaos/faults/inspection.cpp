@@ -101,11 +101,13 @@ Heap open_here(cluster::LocalCluster& pool, const std::string& name, HeapOptions
   return Heap::open(name, options_for(pool, std::move(options)));
 }
 
-void collect_here(cluster::LocalCluster& pool, const std::string& name) {
+void collect_here(cluster::LocalCluster& pool, const std::string& name) try {
   const HeapOptions options =
       options_for(pool, {.create = false, .take_over = true, .wait_for_owner = Milliseconds(0)});
   fmt::print(stderr, "  ({} objects collected)\n",
              Heap::collect(name, options, kNoPointersElsewhere));
+} catch (const OutcomeUnknown& error) {
+  throw Unavailable(error.what());  // The owner that it may have fenced is dead.
 }
 
 CommandResult run_farheap(cluster::LocalCluster& pool, std::vector<std::string> arguments) {
@@ -132,7 +134,7 @@ void repeat_while_unavailable(FunctionRef<void()> call) {
 
 void expect_in_use(cluster::LocalCluster& pool, const std::string& heap, Report& report) try {
   open_here(pool, heap, {.create = false, .timeout = 6s});
-  report.add(Violation::kStolenHeap, heap + " was opened while its owner was running");
+  report.add(Violation::kStolenHeap, heap + " was opened while its owner was alive");
 } catch (const Error& error) {
   const bool expected = dynamic_cast<const HeapInUse*>(&error) != nullptr ||
                         dynamic_cast<const Unavailable*>(&error) != nullptr;

@@ -28,7 +28,7 @@ CommandResult run_farheap(cluster::LocalCluster& pool, std::vector<std::string> 
 /// Repeats `call` while it throws `Unavailable`, for as long as a recovery may take.
 void repeat_while_unavailable(FunctionRef<void()> call);
 
-/// The heap's owner must be running, so that an open has to fail.
+/// The heap's owner must be alive, so that an open has to fail.
 void expect_in_use(cluster::LocalCluster& pool, const std::string& heap, Report& report);
 
 /// `PoolFull` has just come, which it may not while the pool has much room. Credit counts as taken

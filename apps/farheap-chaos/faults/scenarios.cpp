@@ -308,6 +308,20 @@ void rival(const Scene& scene) {
   expect_in_use(scene.stage.pool(), scene.any_client().heap(), scene.report);
 }
 
+// Nor may it part one that is paused or cut off.
+void silent_owner(const Scene& scene) {
+  Supervisor& client = scene.any_client();
+  scene.chronicle.excuse_delay();
+  if (scene.dice.one_in(2)) {
+    scene.chronicle.note("pause " + client.name());
+    client.pause();
+  } else {
+    block(scene, client.name(), "*");
+  }
+  if (scene.dice.one_in(2)) fault_control_plane(scene);
+  expect_in_use(scene.stage.pool(), client.heap(), scene.report);
+}
+
 // Nothing that the history can still read may go with what the crash left behind.
 void collect(const Scene& scene) {
   Supervisor& client = scene.any_client();
@@ -378,6 +392,7 @@ constexpr std::array kScenarios{
     Scenario{"spoilt-disk", spoil_disk, 3, Need::kDisks},
     Scenario{"broken-disk", break_disk, 3, Need::kDisks},
     Scenario{"handovers", handovers, 5, Need::kNothing, true},
+    Scenario{"silent-owner", silent_owner, 3, Need::kNothing, true},
     Scenario{"clone", clone_heap, 5, Need::kNothing, true},
     Scenario{"hasty-operator", forget_hastily, 5, Need::kNothing, true},
     Scenario{"out-of-reach", restart_out_of_reach, 3, Need::kNothing, true},

@@ -60,10 +60,11 @@ void SnapshotCore::on_found(const protocol::HeapReply& reply) {
   const auto lost = std::ranges::count_if(record_.shards, &protocol::Shard::lost);
   if (loss_ && (!has_same_losses || record_.owner_epoch != closed_by_)) return context_.fail(loss_);
   if (lost > 0 && !accepts_lost_shards_) {
-    return context_.fail(
-        make_error<DataLost>(fmt::format("every copy of {} of the {} shards of heap '{}' is gone, "
-                                         "so it cannot be cloned; export and import it",
-                                         lost, record_.shards.size(), record_.name)));
+    return context_.fail(make_error<DataLost>(
+        fmt::format("every copy of {} of the {} shards of heap '{}' is gone, "
+                    "so no whole copy can be made; keep any earlier export, and to save the rest, "
+                    "use `farheap heap export --accept-loss`",
+                    lost, record_.shards.size(), record_.name)));
   }
   is_confirmed_ = stage_ == Stage::kThawing;
   if (stage_ != Stage::kFinding) return;

@@ -75,8 +75,8 @@ void Allowances::note_join(const Server& server) {
   joined_ = true;
 }
 
-void Allowances::note_owners_end(const Heap& heap) {
-  ended_owners_[heap.id()] = heap.owner_link_epoch;
+void Allowances::note_owners_end(const Heap& heap, Epoch owner_epoch) {
+  ended_owners_[heap.id()] = owner_epoch;
   for (const auto& named : heap.record.servers) {
     const Server* server = pool_.roster.find(named.server);
     if (server != nullptr && server->audible && accounts_[named.server].sent)

@@ -32,7 +32,7 @@ class Allowances {
   /// Space is about to come back, so the pool is not called full until it has been counted.
   void note_removal() { removal_.extend(pool_.now); }
   /// The owner's process has ended, so nothing can spend its credit.
-  void note_owners_end(const Heap& heap);
+  void note_owners_end(const Heap& heap, Epoch owner_epoch);
   /// Something has happened that should not wait for the next round.
   void hurry() { due_at_ = {}; }
   /// Call it before the records that end moves go out.

@@ -79,8 +79,9 @@ bool remove_abandoned_imports(Pool& pool) {
     Heap& heap = *pool.catalog.find(id);
     if (!is_vouched_for(pool, heap)) continue;
     const OwnerState owner = contest_owner(pool, heap);
-    const bool is_silent = owner == OwnerState::kOutOfReach || owner == OwnerState::kPaused;
-    if (owner == OwnerState::kAbsent || (is_silent && heap.owner_link != 0))
+    // One that only its servers still see may be about to dial a new leader.
+    const bool may_return = heap.owner_link == 0 && pool.catalog.owner_is_in_sight(heap);
+    if (owner == OwnerState::kAbsent || (owner == OwnerState::kSilent && !may_return))
       abandoned.push_back(&heap);
   }
   for (Heap* heap : abandoned) pool.catalog.remove(*heap);

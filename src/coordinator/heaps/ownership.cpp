@@ -28,30 +28,6 @@ HeapReply refusal(Verdict verdict, std::string message) {
   return {.verdict = verdict, .message = std::move(message)};
 }
 
-/// What the heap's servers see of its owner.
-struct Sightings {
-  bool any_witness = false;
-  bool connected = false;
-  bool active = false;
-};
-
-Sightings sightings_of_owner(Pool& pool, const Heap& heap) {
-  Sightings seen;
-  for (const auto& named : heap.record.servers) {
-    const Server* server = pool.roster.find(named.server);
-    if (server == nullptr || !server->audible) continue;
-    // One that has just joined may have restarted, and the owner may not have dialled it again.
-    const bool is_fresh =
-        server->has_disk() && pool.now - server->joined_at < pool.policy.owner_timeout;
-    seen.any_witness = seen.any_witness || !is_fresh;
-    if (const protocol::HeapReport* report = server->report_on(heap.id())) {
-      seen.connected = seen.connected || report->owner_connected;
-      seen.active = seen.active || report->owner_active;
-    }
-  }
-  return seen;
-}
-
 /// A quota counts only objects and credit, but servers hold memory for each heap too.
 HeapReply check_heap_count(Pool& pool, const std::string& tenant) {
   constexpr std::uint64_t kHeapsInAnyQuota = 16;
@@ -90,15 +66,28 @@ HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::
   return check_heap_count(pool, tenant);
 }
 
-// A paused owner cannot replace a link to the leader, but still has those to its servers.
-void ping_through_servers(Pool& pool, const Heap& heap) {
-  for (const auto& named : heap.record.servers) {
-    const Server* server = pool.roster.find(named.server);
-    const auto* report =
-        server != nullptr && server->audible ? server->report_on(heap.id()) : nullptr;
-    if (report != nullptr && report->owner_connected && !report->owner_active)
-      pool.actions.send(server->link, protocol::OwnerPing{{heap.id(), heap.record.owner_epoch}});
-  }
+// It names the owner, so that an opener on the same machine can look for it.
+HeapReply refusal_for_owner(const Heap& heap, Verdict verdict, std::string message) {
+  return {.verdict = verdict,
+          .message = std::move(message),
+          .owner_token = heap.record.owner_token,
+          .owner_site = std::string(protocol::owner_site(heap.record))};
+}
+
+HeapReply refusal_for_silent_owner(const Heap& heap) {
+  return refusal_for_owner(
+      heap, Verdict::kInUse,
+      fmt::format("heap '{0}' is open in {1}, which is silent, and may be paused or cut off with "
+                  "writes that it has not saved; resume or end that process, or if its machine is "
+                  "dead, run `farheap heap release {0} --tenant {2}`; a service can set "
+                  "HeapOptions::replace_silent_owner_after instead",
+                  heap.record.name, protocol::owner_name(heap.record), heap.record.tenant));
+}
+
+bool has_outwaited_owner(const Pool& pool, const Heap& heap, const protocol::OpenHeap& request) {
+  const Duration silence = heap.silence.length(pool.now);
+  return request.replace_after_ms && silence >= pool.policy.owner_timeout &&
+         std::cmp_greater_equal(silence / std::chrono::milliseconds(1), *request.replace_after_ms);
 }
 
 HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
@@ -120,17 +109,13 @@ HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& reque
   if (std::string doubt = reason_to_doubt(pool, heap); !doubt.empty()) {
     return refusal(Verdict::kRetry, std::move(doubt));
   }
-  switch (request.take_over ? OwnerState::kAbsent : contest_owner(pool, heap)) {
+  switch (request.take_over ? OwnerState::kAbsent
+                            : contest_owner(pool, heap, request.ended_owner)) {
     case OwnerState::kAbsent:
-    case OwnerState::kOutOfReach:
       return {};
-    case OwnerState::kPaused:
-      // One who asks for a handover means to replace the owner.
-      if (heap.handover_requests.active(pool.now)) return {};
-      return refusal(Verdict::kInUse,
-                     fmt::format("heap '{}' is open in {}, which is paused; resume or end that "
-                                 "process, or ask to take it over",
-                                 request.name, protocol::owner_name(heap.record)));
+    case OwnerState::kSilent:
+      if (!request.replace_after_ms) return refusal_for_silent_owner(heap);
+      break;
     case OwnerState::kAnswering:
       return refusal(Verdict::kInUse,
                      fmt::format("heap '{}' is open in {}; close it there, or ask to take it over",
@@ -138,7 +123,8 @@ HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& reque
     case OwnerState::kNotYetKnown:
       break;
   }
-  return refusal(Verdict::kRetry, protocol::OpenHeap::kOwnerIsAsked);
+  if (has_outwaited_owner(pool, heap, request)) return {};
+  return refusal_for_owner(heap, Verdict::kRetry, protocol::OpenHeap::kOwnerIsAsked);
 }
 
 HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::OpenHeap& request) {
@@ -179,8 +165,9 @@ void make_owner(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   record.owner_label =
       valid_name(request.label) ? request.label : protocol::keepers_label("an unnamed process");
   protocol::set_kept_since(record, kept_since);
-  heap.contest = heap.answers = heap.sightings = heap.host_answers = heap.handover_notices =
-      heap.handing_over = heap.refusals = {};
+  protocol::set_has_lifeline(record, false);
+  heap.contest = heap.answers = heap.silence = heap.handover_notices = heap.handing_over =
+      heap.refusals = {};
   heap.complaints.clear();
 }
 
@@ -202,6 +189,12 @@ void send_handover_notice(Pool& pool, const Heap& heap, LinkId asker) {
     pool.actions.send(asked->owner_link, HeapReply::handover_notice());
     asked->handover_notices.extend(pool.now);
   });
+}
+
+bool ignores_handover(const Pool& pool, const Heap& heap) {
+  return !heap.handing_over.active(pool.now) &&
+         (heap.handover_notices.length(pool.now) >= kTimeToHeedNotices ||
+          heap.silence.length(pool.now) >= pool.policy.owner_timeout);
 }
 
 }  // namespace
@@ -246,40 +239,6 @@ bool would_depose(Pool& pool, const std::string& tenant, const protocol::OpenHea
          });
 }
 
-OwnerState contest_owner(Pool& pool, Heap& heap) {
-  if (heap.record.owner_token == 0) return OwnerState::kAbsent;
-  // An owner whose open is still on its way to the store could not answer yet.
-  if (!heap.published || heap.published->owner_epoch != heap.record.owner_epoch) {
-    return OwnerState::kNotYetKnown;
-  }
-  if (!heap.contest.active(pool.now)) heap.owner_answered = false;
-  if (std::exchange(heap.owner_answered, false)) {
-    heap.answers.extend(pool.now);
-    heap.contest = {};
-    return OwnerState::kAnswering;
-  }
-  pool.actions.send(heap.owner_link, protocol::OwnerPing{{heap.id(), heap.record.owner_epoch}});
-  ping_through_servers(pool, heap);
-  const Sightings seen = sightings_of_owner(pool, heap);
-  if (seen.active) heap.sightings.extend(pool.now);
-  // One who keeps asking would otherwise win the heap at the first reset of the owner's
-  // connections.
-  const bool may_redial = heap.taker_requests.active(pool.now) ||
-                          heap.handover_requests.active(pool.now) ||
-                          heap.answers.length(pool.now) != Duration::zero();
-  if (heap.owner_link == 0 && seen.any_witness && !seen.connected && !may_redial)
-    return OwnerState::kAbsent;
-  if (heap.contest.extend(pool.now) < pool.policy.owner_timeout) return OwnerState::kNotYetKnown;
-  if (!seen.active && heap.host_answers.length(pool.now) == Duration::zero()) {
-    // If it has only just fallen silent, its host has had no time to answer.
-    if (heap.sightings.active(pool.now)) return OwnerState::kNotYetKnown;
-    return seen.connected ? OwnerState::kOutOfReach : OwnerState::kAbsent;
-  }
-  // The next to ask gets a fresh look, since the owner may die meanwhile.
-  heap.contest = {};
-  return seen.active ? OwnerState::kAnswering : OwnerState::kPaused;
-}
-
 Heap* open_heap(Pool& pool, Takeovers& takeovers, LinkId link, const std::string& tenant,
                 const protocol::OpenHeap& request) {
   HeapReply reply = check_open(pool, tenant, request);
@@ -318,8 +277,7 @@ void pass_on_handover_request(Pool& pool, LinkId link, const std::string& tenant
   const bool may_pass = heaps.size() == 1 && reason_to_doubt(pool, *heaps.front()).empty();
   if (may_pass) send_handover_notice(pool, *heaps.front(), link);
   // A takeover fences an owner that ignores it, so that must not be a guess.
-  const bool is_ignored = may_pass && !heaps.front()->handing_over.active(pool.now) &&
-                          heaps.front()->handover_notices.length(pool.now) >= kTimeToHeedNotices;
+  const bool is_ignored = may_pass && ignores_handover(pool, *heaps.front());
   pool.actions.send(link, HeapReply{request.request,
                                     is_ignored || heaps.empty() ? Verdict::kInUse : Verdict::kOk});
 }
@@ -343,6 +301,17 @@ HeapReply check_owner(Pool& pool, const std::string& tenant, const protocol::Own
     return refusal(Verdict::kRetry, "the heap is changing hands");
   }
   return {};
+}
+
+// The next owner is one that never connects, so the heap is as if that had crashed while it opened.
+void release_heap(Pool& pool, Heap& heap) {
+  make_owner(pool, heap,
+             {.token = pool.random() | 1, .label = protocol::keepers_label("released")});
+  pool.catalog.when_stored([&pool, last = std::exchange(heap.owner_link, 0), id = heap.id()] {
+    const Heap* released = pool.catalog.find(id);
+    if (released != nullptr && released->published)
+      pool.actions.send(last, protocol::RecordUpdate{*released->published});
+  });
 }
 
 void close_heap(Pool& pool, LinkId link, Heap& heap, const protocol::CloseHeap& request) {

@@ -1,32 +1,18 @@
 // Opens and closes heaps. A heap has one owner at a time, and each new one gets a higher owner
-// epoch, by which servers refuse the last. Safety rests on that alone, not on the guess that
-// the last owner has died.
+// epoch, by which servers refuse the last. An owner that may be alive (owner_watch.hpp) is
+// replaced only where a caller has asked for just that.
 #pragma once
 
-#include <cstdint>
 #include <string>
 
+#include "coordinator/heaps/owner_watch.hpp"
 #include "coordinator/heaps/takeovers.hpp"
 #include "coordinator/state/pool.hpp"
 
 namespace farheap::coordinator {
 
-enum class OwnerState : std::uint8_t {
-  kAbsent,
-  /// Silent, but still connected. That is enough to take its heap over, but not to destroy it.
-  kOutOfReach,
-  /// Silent, while its kernel acknowledges pings. A crashed machine acknowledges nothing.
-  kPaused,
-  kAnswering,
-  kNotYetKnown,
-};
-
 /// Whether it takes a heap by force from an owner that may be alive.
 bool would_depose(Pool& pool, const std::string& tenant, const protocol::OpenHeap& request);
-
-/// Finds out whether the heap's owner is alive. Call it again, within a second, while it is
-/// `kNotYetKnown`.
-OwnerState contest_owner(Pool& pool, Heap& heap);
 
 /// The record is sent once it is in the store, and a refusal at once. Returns the heap if opened.
 Heap* open_heap(Pool& pool, Takeovers& takeovers, LinkId link, const std::string& tenant,
@@ -41,6 +27,9 @@ protocol::HeapReply check_owner(Pool& pool, const std::string& tenant,
                                 const protocol::Ownership& owner);
 
 void close_heap(Pool& pool, LinkId link, Heap& heap, const protocol::CloseHeap& request);
+
+/// Fences the owner, on an operator's word that it has ended. Servers then take its credit back.
+void release_heap(Pool& pool, Heap& heap);
 
 /// Why nothing may be decided from the heap's record yet, or empty. The store might be an old one.
 std::string reason_to_doubt(Pool& pool, const Heap& heap);

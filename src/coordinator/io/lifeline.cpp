@@ -2,14 +2,14 @@
 
 #include <utility>
 
+#include "protocol/owner_lifeline.hpp"
+
 namespace farheap::coordinator {
 namespace {
 
 /// A dying process may close its connections a moment before its port, which then resets them.
 constexpr int kTriesAfterAClose = 8;
 constexpr Duration kLifelineRedialPause = std::chrono::seconds(1);
-/// No link has this size, and every link can carry it.
-constexpr int kOddSegmentBytes = 877;
 
 }  // namespace
 
@@ -40,7 +40,7 @@ void Lifeline::dial() {
            },
        .on_frame = [this](std::string_view frame) { greeted(frame); },
        .on_close = [this](const transport::CloseReason& reason) { closed(reason); }},
-      {.segment_bytes = kOddSegmentBytes});
+      {.segment_bytes = protocol::kLifelineSegmentBytes});
 }
 
 void Lifeline::greeted(std::string_view frame) {
@@ -51,7 +51,8 @@ void Lifeline::greeted(std::string_view frame) {
   welcomed_ = true;
   on_dialled_(true);
   const std::uint32_t segment_bytes = connection_->segment_bytes();
-  direct_ = !welcome->channels.empty() && segment_bytes > 0 && segment_bytes <= kOddSegmentBytes &&
+  direct_ = !welcome->channels.empty() && segment_bytes > 0 &&
+            segment_bytes <= protocol::kLifelineSegmentBytes &&
             welcome->channels.front().id == segment_bytes &&
             welcome->channels.front().port == connection_->local_port();
 }

@@ -182,11 +182,10 @@ class Service::Driver {
       const auto link = links_.find(outgoing.link);
       if (link == links_.end()) continue;
       if (std::holds_alternative<protocol::OwnerPing>(outgoing.message)) {
-        if (link->second->host_answers()) machine_.host_acknowledged(outgoing.link);
         // Pings for a paused owner would pile up until its link stalled, and was closed.
         const std::size_t waiting =
             link->second->unacknowledged_bytes() + link->second->queued_bytes();
-        if (waiting > kMostBytesBeforeAPing && !servers_.contains(outgoing.link)) continue;
+        if (waiting > kMostBytesBeforeAPing) continue;
       }
       link->second->send(protocol::encode_control(outgoing.message));
     }

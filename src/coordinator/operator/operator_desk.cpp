@@ -62,6 +62,8 @@ class OperatorDesk::Call {
       show_heap();
     } else if (command == "heap.remove") {
       remove_heap();
+    } else if (command == "heap.release") {
+      release_heap();
     } else if (command == "heap.accept_loss") {
       accept_loss();
     } else if (command == "heap.start_import") {
@@ -219,6 +221,29 @@ class OperatorDesk::Call {
     answer_as_leader(body);
   }
 
+  /// Returns `kAbsent` or `kSilent`.
+  OwnerState require_no_answer(Heap& heap) {
+    const OwnerState owner = contest_owner(pool_, heap);
+    if (owner == OwnerState::kNotYetKnown) wait_for(protocol::OpenHeap::kOwnerIsAsked);
+    if (owner == OwnerState::kAnswering) {
+      throw Refusal(Verdict::kInUse,
+                    fmt::format("heap '{}' is open in {}; stop that process first",
+                                heap.record.name, protocol::owner_name(heap.record)));
+    }
+    return owner;
+  }
+
+  /// It names the owner, so that a repeat of the call releases no later one.
+  void release_heap() {
+    Heap& heap = find_heap();
+    wait_for(reason_to_doubt(pool_, heap));
+    if (heap.record.owner_token != 0 && arguments_.at("owner_epoch") == heap.record.owner_epoch) {
+      require_no_answer(heap);
+      coordinator::release_heap(pool_, heap);
+    }
+    answer_when_stored(Json::object());
+  }
+
   void remove_heap() {
     wait_for_every_name();
     const Heap* known = heap_with_id(arguments_.value("id", ""));
@@ -232,20 +257,10 @@ class OperatorDesk::Call {
     if (pool_.disputed.contains(heap.id()))
       return remove_disputed(heap.id(), heap_json(pool_, heap));
     wait_for_record(heap);
-    const OwnerState owner =
-        arguments_.value("force", false) ? OwnerState::kAbsent : contest_owner(pool_, heap);
-    if (owner == OwnerState::kNotYetKnown) {
-      throw Refusal(Verdict::kRetry, "the heap's owner is being given time to answer");
-    }
-    if (owner == OwnerState::kAnswering) {
+    if (!arguments_.value("force", false) && require_no_answer(heap) == OwnerState::kSilent) {
       throw Refusal(Verdict::kInUse,
-                    fmt::format("heap '{}' is open in {}; stop that process first",
-                                heap.record.name, protocol::owner_name(heap.record)));
-    }
-    if (owner != OwnerState::kAbsent) {
-      throw Refusal(Verdict::kInUse,
-                    fmt::format("heap '{}' is open in {}, which is silent but still connected to "
-                                "its servers; stop that process first, or use --force",
+                    fmt::format("heap '{}' is open in {}, which is silent, and may be paused or "
+                                "cut off; stop that process first, or use --force",
                                 heap.record.name, protocol::owner_name(heap.record)));
     }
     const Json body = heap_json(pool_, heap);

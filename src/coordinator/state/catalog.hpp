@@ -90,8 +90,7 @@ struct Heap {
   Streak handover_requests;
   std::optional<Instant> deposed_told_at;  // When that link's owner was sent its fencing.
   Streak taker_requests;            // The new owner has no link here while the last is being told.
-  Streak host_answers;              // The owner's kernel keeps acknowledging pings.
-  Streak sightings;                 // Its servers keep hearing from the owner.
+  Streak silence;                   // The owner is asked for, and nobody hears from it.
   Streak handover_notices;          // They keep going out to the owner.
   Streak handing_over;              // The owner keeps saying so.
   Streak refusals;                  // The owner keeps being refused credit.

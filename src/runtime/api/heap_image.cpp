@@ -30,13 +30,13 @@ HeapImage::HeapImage(const HeapOptions& options)
           engine_->background().loop(), client::load_credentials(options.key_file))) {}
 
 // It delegates, so that the destructor runs if this throws.
-HeapImage::HeapImage(const protocol::FindHeap& heap, const HeapOptions& options, bool may_own)
+HeapImage::HeapImage(const protocol::FindHeap& heap, const HeapOptions& options, bool may_own,
+                     bool accepts_lost_shards)
     : HeapImage(options) {
   const Pending<protocol::HeapRecord> taken;
-  snapshot_->start(
-      {client::coordinators_in(client::pool_or_default(options.pool)), heap,
-       client::checked_timeout(options.timeout), /*accepts_lost_shards=*/!heap.clone_name},
-      taken.callback());
+  snapshot_->start({client::coordinators_in(client::pool_or_default(options.pool)), heap,
+                    client::checked_timeout(options.timeout), accepts_lost_shards},
+                   taken.callback());
   try {
     const protocol::HeapRecord record = taken.take();
     heap_ = record.heap;

@@ -28,9 +28,10 @@ class HeapImage {
   using Objects = std::span<const client::ScannedObject>;
   using VisitPage = FunctionRef<void(protocol::ContainerId, Objects)>;
 
-  /// A pool of release 0.4 has no snapshots. There, it owns the heap instead if it may. Only an
-  /// export accepts lost shards, and then has a record of them among its objects.
-  HeapImage(const protocol::FindHeap& heap, const HeapOptions& options, bool may_own = false);
+  /// A pool of release 0.4 has no snapshots. There, it owns the heap instead if it may. Lost shards
+  /// throw `DataLost` unless they are accepted. It then has a record of them among its objects.
+  HeapImage(const protocol::FindHeap& heap, const HeapOptions& options, bool may_own = false,
+            bool accepts_lost_shards = false);
   HeapImage(const HeapImage&) = delete;
   HeapImage& operator=(const HeapImage&) = delete;
   ~HeapImage();

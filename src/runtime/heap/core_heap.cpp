@@ -73,6 +73,9 @@ std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options
   Duration wait = asks ? timeout_ : Duration::zero();
   if (options.wait_for_owner)
     wait = client::checked_duration("wait_for_owner", *options.wait_for_owner);
+  std::optional<Duration> silence;
+  if (const auto& given = options.replace_silent_owner_after)
+    silence = client::checked_duration("replace_silent_owner_after", *given);
   const Pending<std::shared_ptr<client::HeapSession>> opened;
   client::HeapSession::open(engine_->background().loop(),
                             {.pool = client::pool_or_default(options.pool),
@@ -82,6 +85,7 @@ std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options
                              .take_over = options.take_over,
                              .ask_for_handover = asks,
                              .wait_for_owner = wait,
+                             .replace_silent_owner_after = silence,
                              .is_keeper = true,
                              .timeout = timeout_,
                              .on_routes =
@@ -99,13 +103,17 @@ void CoreHeap::close(Ending ending) {
   foreign_pointers_.leave();
   revoke_abandoned(AbandonedPins::Kind::kAll);
   Background& background = engine_->background();
+  std::vector<protocol::ContainerId> temporaries;
+  for_each_space([&](Space& space) {
+    if (core_of(space).is_temporary_in_pool()) temporaries.push_back(space.id());
+  });
   const Pending<> ended;
   background.call([&] {
     standing_ = Standing::kClosed;
     outbox_.fail(closed_error(name_));
     fetcher_.stop();
     ending == Ending::kDestroy ? session_->destroy(ended.callback())
-                               : session_->close(ended.callback());
+                               : session_->drop_and_close(temporaries, ended.callback());
   });
   catalog_->stop();
   const auto spaces = spaces_.close();

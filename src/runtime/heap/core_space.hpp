@@ -130,6 +130,7 @@ class CoreSpace final : public Space, public SavedContainer {
     temporary_handle_ = handle;
     used_shards_ = 0;
   }
+  bool is_temporary_in_pool() const { return temporary_ && !is_wholly_resident(); }
   void begin_ending() override;
   void close() override;
   std::string_view name() const override { return name_; }

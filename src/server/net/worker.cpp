@@ -249,7 +249,11 @@ transport::Connection::Handlers Worker::handlers_for(ConnectionId id) {
                 replica_.on_frame(id, frame);
                 link_memory_.end_frame(id);
               },
-          .on_close = [this, id](const transport::CloseReason& /*reason*/) { end_link(id); },
+          .on_close =
+              [this, id](const transport::CloseReason& reason) {
+                if (reason.orderly) replica_.on_host_closed(id);
+                end_link(id);
+              },
           .between_steps =
               [this] {
                 wake_up();
@@ -333,16 +337,6 @@ std::vector<protocol::ChannelOffer> Worker::open_channels(ConnectionId connectio
 void Worker::mark_irreplaceable(ConnectionId connection) {
   const auto link = links_.find(connection);
   if (link != links_.end()) link->second.connection->keep_its_key();
-}
-
-bool Worker::host_answers(ConnectionId connection) {
-  const auto link = links_.find(connection);
-  return link != links_.end() && link->second.connection->host_answers();
-}
-
-bool Worker::host_owes_answer(ConnectionId connection) {
-  const auto link = links_.find(connection);
-  return link != links_.end() && link->second.connection->unacknowledged_bytes() != 0;
 }
 
 bool Worker::congested(ConnectionId connection) {

@@ -93,8 +93,6 @@ class Worker final : private Outputs {
   std::vector<protocol::ChannelOffer> open_channels(ConnectionId connection,
                                                     const Owner& owner) override;
   void mark_irreplaceable(ConnectionId connection) override;
-  bool host_answers(ConnectionId connection) override;
-  bool host_owes_answer(ConnectionId connection) override;
   bool congested(ConnectionId connection) override;
   std::uint64_t received_bytes(ConnectionId connection) override;
   void serve_reads() override;

@@ -181,6 +181,22 @@ bool HeapCopy::disconnect_owner(protocol::Epoch owner_epoch) {
   return true;
 }
 
+bool HeapCopy::begin_lifeline(std::uint64_t owner_token) {
+  const std::lock_guard hold(lock_);
+  if (owner_token != record_->owner_token) return false;
+  ended_owner_ = 0;
+  changed_ = true;
+  return true;
+}
+
+bool HeapCopy::end_lifeline(std::uint64_t owner_token) {
+  const std::lock_guard hold(lock_);
+  if (owner_token != record_->owner_token) return false;
+  ended_owner_ = owner_token;
+  changed_ = true;
+  return true;
+}
+
 void HeapCopy::note_owners_end() {
   const std::lock_guard hold(lock_);
   cancel_unusable_credit();
@@ -282,7 +298,8 @@ protocol::HeapReport HeapCopy::report() const {
                               .record = record_->id,
                               .credit_bytes = ledger_.balance(account_).credit_bytes +
                                               ledger_.balance(bequest_).credit_bytes,
-                              .owner_connected = owner_connections_ > 0};
+                              .owner_connected = owner_connections_ > 0,
+                              .ended_owner = ended_owner_};
   hold.unlock();
   for (protocol::ShardIndex index = 0; index < shard_count(); ++index) {
     if (shard(index).held() != nullptr) report.shards.push_back({index, shard(index).bytes()});

@@ -88,6 +88,9 @@ class HeapCopy {
   protocol::Balance book_writes(protocol::Epoch owner_epoch, std::int64_t growth_bytes);
   /// For any other change, which leaves credit alone.
   void book_change(std::int64_t growth_bytes);
+  /// Both return false, and do nothing, unless the token is the owner's.
+  bool begin_lifeline(std::uint64_t owner_token);
+  bool end_lifeline(std::uint64_t owner_token);
   /// An allowance has said so.
   void note_owners_end();
   /// For a released copy.
@@ -143,6 +146,7 @@ class HeapCopy {
   mutable std::uint32_t record_checksum_;
   mutable std::uint32_t notice_checksum_;
   std::size_t owner_connections_ = 0;
+  std::uint64_t ended_owner_ = 0;  // Its token.
   std::int64_t reserved_bytes_ = 0;
   bool is_member_ = false;  // Of any shard.
   protocol::Epoch deposed_epoch_ = 0;

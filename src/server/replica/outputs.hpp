@@ -58,10 +58,6 @@ class Outputs {
   virtual void mark_irreplaceable(ConnectionId /*connection*/) {}
   /// Whether so much waits to be sent that long replies should not be started.
   virtual bool congested(ConnectionId /*connection*/) { return false; }
-  /// Whether the peer's kernel has answered the last packet sent to it.
-  virtual bool host_answers(ConnectionId /*connection*/) { return false; }
-  /// Whether that kernel has yet to take some of what has been sent.
-  virtual bool host_owes_answer(ConnectionId /*connection*/) { return false; }
   /// Any count that rises as bytes arrive, within a frame too.
   virtual std::uint64_t received_bytes(ConnectionId /*connection*/) { return 0; }
   /// Called every few microseconds during longer work, with no lock held.

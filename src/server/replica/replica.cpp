@@ -2,6 +2,7 @@
 #include "server/replica/replica.hpp"
 
 #include "protocol/handed_record.hpp"
+#include "protocol/owner_lifeline.hpp"
 #include "server/replica/replies.hpp"
 
 namespace farheap::server {
@@ -61,6 +62,15 @@ void Replica::on_close(ConnectionId connection) {
   if (peer.mapped().told_fenced) outputs_.wake_workers();  // One may hold a greeting for this.
 }
 
+void Replica::on_host_closed(ConnectionId connection) {
+  const auto found = peers_.find(connection);
+  if (found == peers_.end()) return;
+  const Peer& peer = found->second;
+  if (!peer.lifeline || !protocol::is_lifeline_segment(peer.seen.id)) return;
+  const std::shared_ptr<HeapCopy> heap = holdings_.find(peer.lifeline->heap);
+  if (heap && heap->end_lifeline(peer.lifeline->owner_token)) outputs_.report_soon();
+}
+
 void Replica::on_control(const protocol::ControlMessage& message) {
   if (const auto* update = std::get_if<protocol::RecordUpdate>(&message)) {
     adopt(update->record);
@@ -73,7 +83,7 @@ void Replica::on_control(const protocol::ControlMessage& message) {
   } else if (const auto* waiver = std::get_if<protocol::WaiveCheck>(&message)) {
     comparer_.waive(*waiver);
   } else if (const auto* ping = std::get_if<protocol::OwnerPing>(&message)) {
-    probe_owners_host(*ping);
+    outputs_.tell_coordinators(*ping);  // A leader of 0.6 then leaves a silent owner its heap.
   } else if (const auto* want = std::get_if<protocol::WantRecord>(&message)) {
     if (const auto heap = holdings_.find(want->heap)) {
       outputs_.tell_coordinators(protocol::RecordUpdate{*heap->record()});
@@ -203,22 +213,6 @@ void Replica::expel(ConnectionId connection) {
   counts_.refused_connections.add(1);
   on_close(connection);
   outputs_.close(connection);
-}
-
-// The leader keeps asking, so each answer is about the frame that the last ping sent.
-void Replica::probe_owners_host(const protocol::OwnerPing& ping) {
-  for (const auto& [connection, peer] : peers_) {
-    const Owner& owner = peer.owner;
-    if (!owner.heap || owner.heap->id() != ping.owner.heap || owner.epoch != ping.owner.owner_epoch)
-      continue;
-    if (outputs_.host_answers(connection)) {
-      outputs_.tell_coordinators(ping);
-      // The kernel keeps asking by itself, and more would only pile up until the stream stalled.
-      if (outputs_.host_owes_answer(connection)) continue;
-      // It answers no request, so every release ignores it.
-      outputs_.send(connection, protocol::encode(protocol::DataReply{0, protocol::Acknowledged{}}));
-    }
-  }
 }
 
 // An owner that cannot hear the coordinator would otherwise go on answering from its own memory.

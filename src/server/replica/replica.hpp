@@ -36,7 +36,9 @@ class Replica {
                  protocol::ChannelOffer seen = {});
   void on_frame(ConnectionId connection, std::string_view frame);
   void on_close(ConnectionId connection);
-  /// All control messages go to the same worker, except that each gets an `OwnerPing`.
+  /// Comes before that if the peer's host has closed the connection in good order.
+  void on_host_closed(ConnectionId connection);
+  /// All control messages go to the same worker.
   void on_control(const protocol::ControlMessage& message);
 
   /// Gives the time. Call it before other input, and every 20 ms or so while `wants_ticks()`.
@@ -61,7 +63,8 @@ class Replica {
     Owner owner;             // Set by an owner's greeting.
     bool is_server = false;  // Set by another server's.
     bool told_fenced = false;
-    protocol::Epoch handed_epoch = 0;  // Of the last record that it was given.
+    protocol::Epoch handed_epoch = 0;         // Of the last record that it was given.
+    std::optional<protocol::Hello> lifeline;  // The greeting that made it one.
   };
 
   struct Call {
@@ -115,6 +118,7 @@ class Replica {
   void serve_reader(const Call& call, const protocol::DataRequest& request);
   void welcome(const Call& call);
   protocol::DataStatus greet_owner(Peer& peer, const protocol::Hello& hello);
+  protocol::DataStatus greet_lifeline(Peer& peer, const protocol::Hello& hello);
 
   /// Every frame to a peer that has dialled this server goes this way.
   void send(ConnectionId connection, ReplyFrame frame);
@@ -130,7 +134,6 @@ class Replica {
   /// Starts the work that a heap's record calls for.
   void follow(const std::shared_ptr<HeapCopy>& heap, const protocol::HeapRecord& record);
   void start_digest(const protocol::WantDigest& request);
-  void probe_owners_host(const protocol::OwnerPing& ping);
   void tell_deposed_owners();
   void answer_held_greetings();
   bool run_job(JobQueue& jobs, bool other_work);

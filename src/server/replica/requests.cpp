@@ -189,11 +189,14 @@ void Replica::serve(const Call& call, const protocol::Hello& hello) {
                        protocol::kDataProtocolVersion, hello.version));
   } else if (hello.server != holdings_.self()) {
     refuse(call, DataStatus::kWrongServer);
-  } else if (call.peer.owner.heap || call.peer.is_server) {
+  } else if (call.peer.owner.heap || call.peer.is_server || call.peer.lifeline) {
     refuse(call, DataStatus::kBadRequest, "the connection has been greeted already");
   } else if (hello.owner_epoch == 0 && hello.owner_token == protocol::kReadersToken) {
     const DataStatus status = readers_.greet(call.connection, call.peer.identity, hello.heap);
     if (status == DataStatus::kOk) outputs_.mark_irreplaceable(call.connection);
+    status == DataStatus::kOk ? reply(call, protocol::Acknowledged{}) : refuse(call, status);
+  } else if (hello.owner_epoch == 0 && hello.owner_token != 0) {
+    const DataStatus status = greet_lifeline(call.peer, hello);
     status == DataStatus::kOk ? reply(call, protocol::Acknowledged{}) : refuse(call, status);
   } else if (hello.owner_epoch == 0) {
     call.peer.is_server = call.peer.identity.is_pool();
@@ -225,6 +228,15 @@ DataStatus Replica::greet_owner(Peer& peer, const protocol::Hello& hello) {
   heap->note_owner_activity();
   peer.owner = {std::move(heap), hello.owner_epoch};
   return status;
+}
+
+DataStatus Replica::greet_lifeline(Peer& peer, const protocol::Hello& hello) {
+  const std::shared_ptr<HeapCopy> heap = holdings_.find(hello.heap);
+  if (!heap) return DataStatus::kBehind;
+  if (!peer.identity.may_act_for(heap->tenant())) return DataStatus::kDenied;
+  if (!heap->begin_lifeline(hello.owner_token)) return DataStatus::kFenced;
+  peer.lifeline = hello;
+  return DataStatus::kOk;
 }
 
 void Replica::serve(const Call& call, const protocol::Ping& /*ping*/) {

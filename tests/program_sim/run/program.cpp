@@ -27,8 +27,10 @@ void Program::persist(const std::string& what, FunctionRef<void()> calls) {
     try {
       calls();
       is_done = true;
-    } catch (const HeapInUse&) {  // NOLINT(bugprone-empty-catch)
-      // The last run's packets can come late, and then it seems to answer.
+    } catch (const HeapInUse&) {
+      // The last run's packets can come late, and then it seems to answer. And the servers that saw
+      // it end may have restarted, while a simulated machine shows nothing.
+      options_.replace_silent_owner_after = Milliseconds(0);
     }
   };
   while (!model_.attempt(what, unless_in_use) || !is_done) ProgramModel::rest(50ms);

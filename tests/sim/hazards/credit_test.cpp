@@ -43,6 +43,7 @@ class Credit : public Hazard {
   /// No host closes its link to the leader, which only breaks.
   void crash_owners_machine() {
     sim.network.reset_streams(coordinator_address(0));
+    for (const auto& server : sim.servers) sim.network.reset_streams(server->address());
     crash_owner();
   }
 
@@ -969,8 +970,9 @@ TEST_F(CrashedCredit, ReturnsWhenTheHeapIsRemoved) {
   const std::string name = owner->record().name;
   crash_owners_machine();
   world.run_for(10s);
-  sim.coordinators[0]->call("heap.remove",
-                            fmt::format(R"({{"tenant": "{}", "heap": "{}"}})", kTenant, name));
+  sim.coordinators[0]->call(
+      "heap.remove",
+      fmt::format(R"({{"tenant": "{}", "heap": "{}", "force": true}})", kTenant, name));
   world.run_for(100ms);
   EXPECT_EQ(sim.balance().credit_bytes, 0);
 }
@@ -1007,12 +1009,24 @@ TEST_F(CreditOfABusyCrash, GoesToOthers) {
   EXPECT_GT(sim.balance().used_bytes, sim.limit_bytes() * 85 / 100);
 }
 
-// Expected to fail: journal/bugs/crashed-heap-keeps-its-credit.md.
-TEST_F(CreditOfABusyCrash, KnownBugOfAMachineGivesOthersAnEarlyPoolFull) {
+TEST_F(CreditOfABusyCrash, OfAMachineComesBackWhenAnOperatorReleasesItsHeap) {
+  const protocol::HeapRecord crashed = owner->record();
   crash_owners_machine();
+  for (const Instant end = world.now() + 5s; world.now() < end; world.run_for(50ms)) {
+    sim.call("heap.release",
+             fmt::format(R"({{"heap": "heap", "owner_epoch": {}}})", crashed.owner_epoch));
+  }
   fill_other_heap();
-  const std::uint64_t used_bytes = sim.balance().used_bytes;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(used_bytes, sim.limit_bytes() * 85 / 100), "used_bytes");
+  EXPECT_GT(sim.balance().used_bytes, sim.limit_bytes() * 85 / 100);
+}
+
+TEST_F(CreditOfABusyCrash, ComesBackThoughNoLeaderSawTheProgramEnd) {
+  sim.coordinators[0] = nullptr;
+  crash_owner();
+  sim.start_coordinator(0);
+  world.run_for(10s);
+  fill_other_heap();
+  EXPECT_GT(sim.balance().used_bytes, sim.limit_bytes() * 85 / 100);
 }
 
 TEST_F(CreditOfABusyCrash, LeavesRoomForARepair) {

@@ -599,7 +599,12 @@ TEST_F(Disks, AServerWhoseDiskIsFullOrHasFailedIsReplaced) {
   start_with(5);
   sim.disk(holder(0, 0))->set_capacity(0);
   EXPECT_EQ(await(owner->write({{0, 100}}), 2s), Outcome::kOk);
-  world.run_for(5s);
+  // Until the repair, a second failure could take a shard's last copy that serves.
+  ASSERT_TRUE(eventually([&] {
+    return std::ranges::all_of(sim.record().shards, [](const protocol::Shard& each) {
+      return std::ranges::all_of(each.members, &protocol::Member::complete);
+    });
+  }));
   sim.servers[holder(0, 0)]->fail_a_sync();
   EXPECT_EQ(await(owner->write({{0, 100}}), 2s), Outcome::kOk);
   read_all();

@@ -49,7 +49,7 @@ TEST_F(IdleOwner, KeepsItsHeapWhileOnlyTheServersCanHearIt) {
 TEST_F(IdleOwner, ThatHasStoppedLosesItsHeapUnderANewLeader) {
   owner->pause();
   sim.coordinators[leader]->pause();
-  reopen();
+  reopen({.replace_silent_owner_after = 3s});
   read_all();
 }
 

@@ -137,8 +137,10 @@ TEST_F(CopyThatMakesWay, BringsBackNoUnsavedWriteOfAnEarlierOwner) {
   owner->write({{0, 100}});
   ASSERT_TRUE(eventually([&] { return stored(0, 0) != saved; }));
   crash_owner();
+  sim.network.reset_streams(server_address(1));  // Or the write may yet arrive.
   heal();
   replace_the_sleeper();
+  ASSERT_EQ(stored(1, 0), saved);
   reopen();
   EXPECT_EQ(get(0), saved);
   admit_the_levelled_sleeper();

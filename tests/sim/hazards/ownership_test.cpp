@@ -273,7 +273,7 @@ TEST_F(Hazard, APausedOwnerIsReplacedAfterItsSilenceAndWakesFenced) {
   Owner& first = *owner;
   first.pause();
   const Instant asked = world.now();
-  reopen();
+  reopen({.replace_silent_owner_after = 3s});
   EXPECT_GT(world.now() - asked, 2s);
   put(0);
   first.resume();

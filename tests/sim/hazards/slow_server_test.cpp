@@ -33,6 +33,7 @@ class SlowServer : public Hazard {
     });
   }
 
+  static constexpr protocol::Epoch kEpochOnceOpen = 2;
   static constexpr Shape kShape{.servers = 4, .shards = 8, .rebalance = true};
 };
 
@@ -63,7 +64,7 @@ TEST_F(SlowServer, IsNotBlamedForOnePause) {
   start(kShape);
   write_beside(*sim.servers[0], 1s, 1s);
   write_beside(*sim.servers[0], 60ms, 60ms);
-  EXPECT_EQ(sim.record().epoch, 1U);
+  EXPECT_EQ(sim.record().epoch, kEpochOnceOpen);
 }
 
 TEST_F(SlowServer, IsNotBlamedForTheOwnersOwnStalls) {
@@ -76,7 +77,7 @@ TEST_F(SlowServer, IsNotBlamedForTheOwnersOwnStalls) {
     owner->resume();
     for (Key key = 0; key < kKeys; ++key) put(key);
   }
-  EXPECT_EQ(sim.record().epoch, 1U);
+  EXPECT_EQ(sim.record().epoch, kEpochOnceOpen);
 }
 
 // The first ousted copy and the filling member add up to a whole one, but neither serves reads.
@@ -126,7 +127,7 @@ TEST_F(SlowServer, StillSuppliesEveryKindOfReadWhenTheOtherCopyDiesDuringItsRepa
 TEST_F(SlowServer, StaysWhenNoOtherCanTakeItsPlace) {
   start({.servers = 2});
   write_beside(*sim.servers[0], 200ms, 5s);
-  EXPECT_EQ(sim.record().epoch, 1U);
+  EXPECT_EQ(sim.record().epoch, kEpochOnceOpen);
   audit(sim);
 }
 

@@ -1,6 +1,7 @@
 #include "sim/nodes/server_node.hpp"
 
 #include "protocol/journal_footprint.hpp"
+#include "protocol/owner_lifeline.hpp"
 #include "sim/nodes/names.hpp"
 
 namespace farheap::sim {
@@ -127,7 +128,8 @@ void ServerNode::tell_coordinators(const protocol::ControlMessage& message) {
 }
 
 void ServerNode::on_accept(Socket socket, const std::string& peer_address) {
-  replica_.on_accept(socket, {std::string(is_client(peer_address) ? kTenant : "")});
+  replica_.on_accept(socket, {std::string(is_client(peer_address) ? kTenant : "")},
+                     {.id = protocol::kLifelineSegmentBytes});
 }
 
 void ServerNode::on_frame(Socket socket, std::string_view frame) {
@@ -154,6 +156,11 @@ void ServerNode::on_frame(Socket socket, std::string_view frame) {
 }
 
 void ServerNode::on_close(Socket socket) {
+  replica_.on_host_closed(socket);
+  on_reset(socket);
+}
+
+void ServerNode::on_reset(Socket socket) {
   if (auto link = coordinator_links_.extract(socket)) {
     after(200ms, [this, coordinator = std::move(link.mapped())] { join(coordinator); });
     return;

@@ -72,6 +72,7 @@ class ServerNode final : public Process, private server::Outputs {
   void on_accept(Socket socket, const std::string& peer_address) override;
   void on_frame(Socket socket, std::string_view frame) override;
   void on_close(Socket socket) override;
+  void on_reset(Socket socket) override;
 
  private:
   void send(server::ConnectionId connection, std::string frame) override;

@@ -21,6 +21,8 @@ Outcome outcome_of(const std::exception_ptr& error) {
     return Outcome::kInUse;
   } catch (const NotFound&) {
     return Outcome::kNotFound;
+  } catch (const OutcomeUnknown&) {
+    return Outcome::kUnknown;
   } catch (const UsageError&) {
     return Outcome::kClosed;
   } catch (const Error&) {
@@ -34,14 +36,23 @@ SessionNode::SessionNode(Network& network, std::string address,
   client::CoreOptions settings{.coordinators = coordinators_,
                                .open = {.name = options.heap,
                                         .take_over = options.take_over,
-                                        .token = world().id(),
+                                        .token = token_,
                                         .label = protocol::keepers_label(this->address())},
                                .timeout = options.timeout,
                                .on_low_credit = [this] { advance_soon(); }};
+  settings.manner.replace_silent_owner_after = options.replace_silent_owner_after;
+  if (options.has_ended) {
+    settings.manner.has_ended = [has_ended = options.has_ended](auto /*site*/,
+                                                                std::uint64_t token) {
+      return has_ended(token);
+    };
+  }
   client::SessionIo& io = *this;
   core_ = std::make_unique<client::SessionCore>(
-      io, std::move(settings), world().now(), [this](const std::exception_ptr& error) {
+      io, std::move(settings), world().now(),
+      [this, on_open = options.on_open](const std::exception_ptr& error) {
         opened_ = outcome_of(error);
+        if (!error && on_open) on_open(record());
         world().trace("{} opens as owner {}: outcome {}", this->address(), record().owner_epoch,
                       static_cast<int>(opened_));
       });

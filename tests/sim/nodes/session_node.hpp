@@ -23,6 +23,7 @@ enum class Outcome : std::uint8_t {
   kInUse,
   kNotFound,
   kClosed,
+  kUnknown,
   kOther,
 };
 
@@ -32,6 +33,13 @@ struct OpenOptions {
   std::string heap = "heap";
   bool take_over = false;
   Duration timeout = 30s;
+  std::optional<Duration> replace_silent_owner_after;
+  /// Whether it runs where the owners before it did, and so can see which of them have ended.
+  bool is_beside_last_owner = true;
+
+  // The simulation sets these two.
+  std::function<bool(std::uint64_t token)> has_ended;
+  std::function<void(const protocol::HeapRecord&)> on_open;
 };
 
 class SessionNode : public Process, private client::SessionIo {
@@ -40,6 +48,8 @@ class SessionNode : public Process, private client::SessionIo {
               const OpenOptions& options);
 
   Outcome opened() const { return opened_; }
+  std::uint64_t token() const { return token_; }
+  bool is_open() const { return core_->is_open(); }
   bool ended() const { return core_->ended(); }
   const protocol::HeapRecord& record() const { return core_->record(); }
   /// Whether no timer but its heartbeat's has woken the session through the last five heartbeats.
@@ -70,6 +80,7 @@ class SessionNode : public Process, private client::SessionIo {
   std::optional<Message> control_message(Socket socket, std::string_view frame) const;
 
   std::vector<std::string> coordinators_;
+  const std::uint64_t token_ = world().id();
   std::unique_ptr<client::SessionCore> core_;
   Outcome opened_ = Outcome::kPending;
   client::RouteTable routes_;

@@ -275,7 +275,9 @@ void Nemesis::close_owner() {
 void Nemesis::start_rival() {
   Owner* owner = workload_.current();
   if (owner != nullptr && world_.one_in(2)) pause(*owner);
-  simulation_.start_owner({.take_over = world_.one_in(2), .timeout = 20s});
+  OpenOptions options{.take_over = world_.one_in(2), .timeout = 20s};
+  if (++rivals_ % 2 == 0) options.replace_silent_owner_after = 3s;
+  simulation_.start_owner(options);
 }
 
 }  // namespace farheap::sim

@@ -101,6 +101,7 @@ class Nemesis {
   testing::MemoryStore backup_;
   std::uint64_t faults_ = 0;
   std::size_t racks_ = 0;
+  unsigned rivals_ = 0;
   bool stopped_ = false;
   struct DiskImage {
     SimulatedDisk::Image files;

@@ -65,7 +65,8 @@ void Workload::supervise() {
     if (owner->opened() == Outcome::kOther) world_.violate("an open failed unexpectedly");
     return owner->ended() && owner->pending_calls() == 0;
   });
-  if (simulation_.owners.empty()) simulation_.start_owner({.timeout = timeout_});
+  if (simulation_.owners.empty())
+    simulation_.start_owner({.timeout = timeout_, .is_beside_last_owner = ++restarts_ % 2 == 0});
 }
 
 void Workload::make_call(Owner& owner) {

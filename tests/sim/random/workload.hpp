@@ -29,6 +29,7 @@ class Workload {
   std::uint64_t key_count_;
   std::uint64_t write_percent_;
   Duration longest_gap_;
+  unsigned restarts_ = 0;
   Duration timeout_;
   Key next_ballast_key_ = 1000;
   Ticket ballast_;
