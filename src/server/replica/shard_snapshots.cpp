@@ -203,9 +203,8 @@ SnapshotRead ShardSnapshots::read(Lane& lane, SnapshotId id, protocol::Container
            (found.object->version() > snapshot.saved && !is_sound(found.hash, *found.object));
   };
   if (const auto first = std::ranges::find_if(objects, blocks); first != objects.end()) {
-    const bool is_unsaved = first->object->version() > snapshot.saved;
     if (first->hash <= from_hash)
-      return is_unsaved ? SnapshotRead::kUnsavedAndCorrupt : SnapshotRead::kBlocked;
+      return first->stray ? SnapshotRead::kBlocked : SnapshotRead::kUnsavedAndCorrupt;
     end = first->hash;
   }
   bool wants_more = true;
