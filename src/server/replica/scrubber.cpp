@@ -68,6 +68,9 @@ bool Scrubber::begin_next_copy() {
 bool Scrubber::check_some(Copy& copy) {
   ShardCopy& shard = copy.heap->shard(copy.shard);
   const TableMap* tables = shard.readable();
+  const Table* table = tables != nullptr ? tables->find(copy.walk.container()) : nullptr;
+  if (const auto from = copy.walk.within().next_scan(); from && table != nullptr)
+    table->warm_up_scan(*from, [this] { outputs_.serve_reads(); });
   const bool has_more = tables != nullptr && copy.walk.step(*tables, [&](const auto& found) {
     if (!is_intact(found)) copy.damage.push_back(copy.walk.damage_at(found));
     return true;

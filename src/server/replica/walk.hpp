@@ -54,6 +54,10 @@ class Walk {
   std::optional<std::uint64_t> cursor() const {
     return next_ < pending_.size() ? std::max(pending_[next_].hash, listed_from_) : unlisted_;
   }
+  /// Where the next step will scan the table from, if it does.
+  std::optional<std::uint64_t> next_scan() const {
+    return next_ == pending_.size() ? unlisted_ : std::nullopt;
+  }
   bool ended() const { return cursor() == until_; }
   /// False between two keys with the same hash, which no cursor could tell apart.
   bool can_stop() const {

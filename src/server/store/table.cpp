@@ -155,6 +155,20 @@ std::optional<std::uint64_t> Table::scan(std::uint64_t from_hash,
   return hashes.first + (*next >> stretch);
 }
 
+void Table::warm_up_scan(std::uint64_t from_hash, absl::FunctionRef<void()> give_way) const {
+  constexpr std::size_t kObjectsBetweenPauses = 24;
+  const HashRange hashes = range();
+  if (from_hash > hashes.last) return;
+  Index::PlacedObjects objects;
+  index_.list_part(position_of(std::max(from_hash, hashes.first)), objects);
+  std::size_t count = 0;
+  for (const auto& [object, position] : objects) {
+    prefetch_bytes(object, kUsualObjectBytes);
+    if (++count % kObjectsBetweenPauses == 0) give_way();
+  }
+  give_way();
+}
+
 void Table::count(bool erased, std::int64_t sign) {
   Corrected<std::uint64_t>& objects = erased ? tombstones_ : live_;
   objects.store(objects.load() + sign);

@@ -7,6 +7,8 @@
 // have been any of that cell. table_strays.cpp deals with them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <bit>
 #include <cstdint>
@@ -137,6 +139,8 @@ class Table {
   /// to go on from. An object that is present throughout a scan is listed exactly once. The
   /// strays of `from_hash`'s cell are all listed, and so may have a lower hash.
   std::optional<std::uint64_t> scan(std::uint64_t from_hash, std::vector<HashedObject>& out) const;
+  /// Loads into the cache what that would wait for, and calls `give_way` every few microseconds.
+  void warm_up_scan(std::uint64_t from_hash, absl::FunctionRef<void()> give_way) const;
 
   std::uint64_t hash_of(std::string_view key) const {
     return protocol::key_hash(corrected_by(seed_checks_, seed_), key);
