@@ -1,6 +1,6 @@
 # Owning fields: which copy is the owner
 
-The tickets that this describes were later replaced by [fields that move](fields-that-move.md).
+The tickets that this describes were later replaced by [fields that move](fields-that-move.md), and copies now [keep their objects](fields-keep-their-objects.md).
 
 ## The problem
 

@@ -10,6 +10,7 @@
 #include <typeinfo>
 #include <vector>
 
+#include "farheap/detail/field_walk.hpp"
 #include "farheap/detail/owning_types.hpp"
 #include "farheap/detail/shape.hpp"
 #include "farheap/errors.hpp"
@@ -81,6 +82,7 @@ struct Stored<T> : detail::ShowsOwningFields<T> {
       check(bytes);
       T value(bytes.size() / sizeof(Element));
       bytes.copy(reinterpret_cast<char*>(value.data()), bytes.size());
+      if constexpr (detail::HoldsClaims<T>) detail::name_objects(value);
       return value;
     }
   }
@@ -103,6 +105,17 @@ struct Stored<T> : detail::ShowsOwningFields<T> {
   static void check(std::string_view /*bytes*/) {}
   static View view(std::string_view bytes) { return load(bytes); }
   static T load(std::string_view bytes) {
+    if constexpr (detail::HoldsClaims<T> && std::is_move_constructible_v<T>) {
+      T value = decode(bytes);
+      detail::name_objects(value);
+      return value;
+    } else {
+      return decode(bytes);
+    }
+  }
+
+ private:
+  static T decode(std::string_view bytes) {
     if constexpr (HasCodec<T>) {
       return detail::decode_with_codec<T>(bytes);
     } else {

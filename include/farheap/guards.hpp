@@ -229,14 +229,16 @@ auto update_pinned(WritePin& pin, Change&& change) {
     pin.assign(Stored<T>::bytes(value, scratch));
     claims.commit();
   };
-  if constexpr (std::is_void_v<std::invoke_result_t<Change, T&>>) {
-    change_and_adopt(claims, value, call_back);
-    store();
-  } else {
-    auto result = change_and_adopt(claims, value, call_back);
-    store();
-    return result;
-  }
+  return run_update(claims, [&] {
+    if constexpr (std::is_void_v<std::invoke_result_t<Change, T&>>) {
+      change_and_adopt(claims, value, call_back);
+      store();
+    } else {
+      auto result = change_and_adopt(claims, value, call_back);
+      store();
+      return result;
+    }
+  });
 }
 
 }  // namespace detail

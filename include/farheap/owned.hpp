@@ -6,8 +6,7 @@
 #include <type_traits>
 #include <utility>
 
-#include "farheap/detail/local_claims.hpp"
-#include "farheap/detail/owning_fields.hpp"
+#include "farheap/detail/owning_types.hpp"
 #include "farheap/detail/temporaries.hpp"
 
 namespace farheap {
@@ -44,14 +43,7 @@ class [[nodiscard]] Owned {
   T value_or(T fallback) && { return release().value_or(std::move(fallback)); }
   operator std::optional<T>() && { return release(); }  // NOLINT(google-explicit-constructor)
 
-  /// Frees now what has not been stored, even if the value has copies.
-  void reset() noexcept {
-    if (!value_) return;
-    detail::for_each_owning_field(*value_, [](const detail::AnyOwningField& field) {
-      detail::end_local_claim(*field.content);
-    });
-    value_.reset();
-  }
+  void reset() noexcept { value_.reset(); }
 
  private:
   T& existing() const {

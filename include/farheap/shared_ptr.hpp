@@ -21,7 +21,8 @@ template <class T>
 class SharedField;
 
 /// Its copies count as one owner between them, so copying one is cheap and never waits. They
-/// belong to one opening of the heap. If the last outlasts that, the object stays allocated.
+/// belong to one opening of the heap. If the last outlasts that, the object stays allocated, and
+/// `Heap::close` says so.
 template <class T>
 class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
  public:
@@ -58,11 +59,14 @@ class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
 
   struct Holder {
     Holder(const detail::Claim& owned, bool only_owner)
-        : id(owned.id), opening(owned.opening), alone(only_owner) {}
+        : id(owned.id), opening(owned.opening), alone(only_owner) {
+      detail::count_unstored_claims(id, opening, 1);
+    }
     Holder(const Holder&) = delete;
     Holder& operator=(const Holder&) = delete;
     ~Holder() {
       using enum detail::Sharing;
+      if (id.number != 0) detail::count_unstored_claims(id, opening, -1);
       detail::give_up_quietly(detail::claim_on<T>(id, alone ? kAlone : kShared, opening));
     }
 
@@ -106,7 +110,7 @@ class SharedPtr : public detail::Owner<SharedPtr<T>, T> {
     const std::lock_guard lock(holder_->mutex);
     if (holder_.use_count() == 1) {
       if (!holder_->alone) detail::prepare_for_field(this->id());
-      holder_->id = {};
+      detail::count_unstored_claims(std::exchange(holder_->id, {}), holder_->opening, -1);
       return counted;
     }
     detail::add_owner(this->id());
@@ -122,7 +126,7 @@ SharedPtr<T> make_shared(Heap& heap, Arguments&&... arguments) {
   return farheap::make_unique<T>(heap, std::forward<Arguments>(arguments)...);
 }
 
-/// 16 bytes. It moves and ends as a `UniqueField` does, and a copy of a stored one owns nothing.
+/// 16 bytes. It moves, copies and ends as a `std::shared_ptr` does.
 template <class T>
 class SharedField : public detail::OwningField<SharedField<T>, T, detail::Sharing::kShared> {
  public:
@@ -147,13 +151,13 @@ class SharedField : public detail::OwningField<SharedField<T>, T, detail::Sharin
   void reset(std::same_as<UniquePtr<T>> auto&& owner) {
     this->replace_with(std::forward<decltype(owner)>(owner));
   }
-  /// A new owner of the object. From a copy whose object has been freed, it throws `NotFound`.
+  /// A new owner of the object. If that has been freed, as by `Ptr::free`, it throws `NotFound`.
   SharedPtr<T> share() const {
     const detail::Claim claim = this->as_any_field().claim;
     if (*this) detail::add_local_owner(this->id());
     return SharedPtr<T>(claim, /*alone=*/false);
   }
-  /// Throws `UsageError` if either is a copy.
+  /// Throws `UsageError` if either is a copy of a field that is still stored.
   // NOLINTNEXTLINE(*-noexcept-swap): it may wait for the pool.
   friend void swap(SharedField& a, SharedField& b) { a.swap_fields(b); }
 };

@@ -29,13 +29,15 @@ template <class T>
 class SharedField;
 
 /// It belongs to one opening of its heap. If it outlasts that, the object stays allocated, as after
-/// a crash, for `Heap::for_each_object` to list or `Heap::collect` to free.
+/// a crash, for `Heap::collect` to free, and `Heap::close` says so.
 template <class T>
 class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
  public:
   UniquePtr() = default;
   UniquePtr(std::nullptr_t) {}
-  explicit UniquePtr(Ptr<T> adopted) : UniquePtr(adopted, detail::opening_of(adopted.id().heap)) {}
+  explicit UniquePtr(Ptr<T> adopted) : UniquePtr(adopted, detail::opening_of(adopted.id().heap)) {
+    count(1);
+  }
   UniquePtr(UniquePtr&& other) noexcept
       : UniquePtr(other.move_out(), other.opening_, other.sharing_) {}
   UniquePtr& operator=(UniquePtr&& other) noexcept {
@@ -49,12 +51,16 @@ class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
   UniquePtr& operator=(const UniquePtr&) = delete;
   ~UniquePtr() {
     detail::forget_move_from(this->content());
+    count(-1);
     if (*this) detail::give_up_quietly(claim());
   }
 
   /// Gives up ownership without freeing the object.
-  [[nodiscard]] Ptr<T> release() noexcept { return this->exchange_pointer(nullptr); }
-  /// Frees the object now. Unlike the destructor, it reports a failure, and then still owns it.
+  [[nodiscard]] Ptr<T> release() noexcept {
+    count(-1);
+    return this->exchange_pointer(nullptr);
+  }
+  /// Unlike the destructor, it reports a failure to free the object, and then still owns it.
   void reset() {
     detail::give_up(claim());
     (void)release();
@@ -75,11 +81,15 @@ class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
     self.content() = claim.id;
     self.opening_ = claim.opening;
     self.sharing_ = claim.sharing;
+    self.count(1);
   }
   Ptr<T> move_out() noexcept {
     if (*this)
       detail::note_move_from(this->content(), detail::MoveSource::kUniquePtr, {this, &take_back});
-    return release();
+    return this->exchange_pointer(nullptr);
+  }
+  void count(int change) const noexcept {
+    if (*this) detail::count_unstored_claims(this->id(), opening_, change);
   }
   detail::Claim claim() const { return detail::claim_on<T>(this->id(), sharing_, opening_); }
   bool is_counted() const { return *this && sharing_ == detail::Sharing::kShared; }
@@ -91,11 +101,13 @@ class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
   }
   detail::Claim release_claim() {
     prepare_to_release();
+    count(-1);
     return detail::claim_on<T>(move_out().id(), detail::Sharing::kUnique, opening_);
   }
   detail::Claim release_counted() {
     detail::check_not_void(claim());
     if (!is_counted()) detail::start_count(this->id());
+    count(-1);
     return detail::claim_on<T>(move_out().id(), detail::Sharing::kShared, opening_);
   }
 
@@ -106,12 +118,13 @@ class UniquePtr : public detail::Owner<UniquePtr<T>, T> {
 
 template <Storable T, class... Arguments>
 UniquePtr<T> make_unique(Heap& heap, Arguments&&... arguments) {
-  return UniquePtr<T>(heap.make<T>(std::forward<Arguments>(arguments)...));
+  UniquePtr<T> made(heap.make<T>(std::forward<Arguments>(arguments)...));
+  detail::note_new_claim(made.id());
+  return made;
 }
 
-/// 16 bytes. It moves and ends as a `std::unique_ptr` does. A field that is not yet stored owns its
-/// object together with its copies, until one of them is stored. A copy of a stored field can read
-/// the object while that lasts, and owns nothing.
+/// 16 bytes. It moves and ends as a `std::unique_ptr` does. It can also be copied, and the object
+/// lives while any copy does. Only one of them can be stored at a time.
 template <class T>
 class UniqueField : public detail::OwningField<UniqueField<T>, T, detail::Sharing::kUnique> {
  public:
@@ -129,16 +142,17 @@ class UniqueField : public detail::OwningField<UniqueField<T>, T, detail::Sharin
   /// end, unless an `update` that made this call throws.
   void reset(UniquePtr<T>&& owner = nullptr) { this->replace_with(std::move(owner)); }
   /// Takes the new object, and hands over the old one, which may go straight into another field.
-  /// Throws `UsageError` if this field is a copy. If it throws, `owner` keeps its object.
+  /// Throws `UsageError` if another field owns it. If it throws, `owner` keeps its object.
   [[nodiscard]] UniquePtr<T> exchange(UniquePtr<T>&& owner) {
     owner.prepare_to_release();
     detail::prepare_to_store(owner.id());
     const detail::Claim taken = this->take();
     UniquePtr<T> old(Ptr<T>(taken.id), taken.opening);
+    old.count(1);
     this->hold(owner.release_claim());
     return old;
   }
-  /// Throws `UsageError` if either is a copy.
+  /// Throws `UsageError` if either is a copy of a field that is still stored.
   // NOLINTNEXTLINE(*-noexcept-swap): it may wait for the pool.
   friend void swap(UniqueField& a, UniqueField& b) { a.swap_fields(b); }
 };

@@ -231,8 +231,10 @@ class Vector : public detail::Indexed<T> {
           detail::change_and_adopt(claims, run, change_run);
         };
         const std::uint64_t most = detail::first_chunk_part<T>(range);
-        range.begin += this->sequence().update_some(range.begin, buffer.bytes(0, most),
-                                                    originals.bytes(0, most), change_first, access);
+        range.begin += detail::run_update(claims, [&] {
+          return this->sequence().update_some(range.begin, buffer.bytes(0, most),
+                                              originals.bytes(0, most), change_first, access);
+        });
         claims.commit();
         stepped();
       }

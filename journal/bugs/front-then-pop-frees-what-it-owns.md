@@ -7,11 +7,10 @@
 **Cause.** `front()` gives a copy, which owns nothing, and the pop's result was dropped.
 
 **Fix.** `front()`, `back()` and `[]` no longer convert to an element with owning fields, and the error says to pop it or call `load()`. A real move could not help, since a proxy cannot tell `std::move(q.front())` from `q.front()`.
-`at`, `get` and iterators give constant copies, which a field cannot tell from any other. But `std::move` can: an overload refuses every constant with owning fields, and so a loop's `auto& job` too. So do the algorithm `std::move` and `std::make_move_iterator`, on a container's iterators.
-A copy that the program has named, as in `Job copy = *map.get(k)`, stays a copy however it is moved, since it has the type of a value that does own (`RefusedUpdateTest.KnownBugAMoveFromANamedCopyTakesNothing`). Storing it elsewhere throws.
+`at`, `get` and iterators give copies too. Until 0.7, an overload of `std::move` refused the constant ones, but could not refuse a named one. Now [every copy keeps its objects](../fields-keep-their-objects.md), and the overload has gone.
 
-**Test.** `Refused.MOVED_*` and `Refused.MOVING_ITERATOR`.
+**Test.** `Refused.MOVED_FRONT_*` and `InheritedClaimsTest.*`.
 
-**Cost.** `Job job = jobs[i]` needs `.load()`. A needless `std::move` of such a constant must go.
+**Cost.** `Job job = jobs[i]` needs `.load()`.
 
 **Tried and failed.** `[[nodiscard]]` on the pop, which a cast silences.

@@ -8,9 +8,9 @@
 
 **Fix.** `std::swap` has an overload for fields, which notes both as swapped. Unlike the unqualified `swap`, it takes copies and never throws, as before.
 
-A vector, and a struct that is swapped whole, are not given back. The library never learns where the vector was, and the struct's other members stay swapped too. Copy them in: an unstored field shares its claim with its copies.
+A vector, and a struct that is swapped whole, are not given back, but [their objects are spared](../fields-keep-their-objects.md). The library never learns where the vector was, and the struct's other members stay swapped too. Copy them in: an unstored field shares its claim with its copies.
 
-**Test.** `RefusedUpdateTest.SoDoesOneThatWentInByAQualifiedSwap`, and `KnownBugAVectorThatWasMovedInIsNotGivenBack`.
+**Test.** `RefusedUpdateTest.SoDoesOneThatWentInByAQualifiedSwap`, and `AVectorThatWasMovedInIsSpared`.
 
 **Cost.** None.
 

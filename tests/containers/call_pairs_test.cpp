@@ -129,6 +129,8 @@ class CallPairsTest : public SmallHeapTest {
 
  private:
   void expect_nothing_leaked() {
+    ends_.reset();
+    last_position_ = {};
     far_->clear();
     heap().for_each_object([](ObjectId, std::string_view) { ADD_FAILURE() << "a payload leaked"; });
   }

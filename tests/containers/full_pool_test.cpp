@@ -204,10 +204,11 @@ TEST_F(ContainersInFullPoolTest, OwnersAreSharedMovedAndFreed) {
     holder->unique.reset(before->unique.exchange(holder->unique.exchange(nullptr)));
   }
   for (const Ptr<Holder>& holder : holders) {
-    const Holder old = holder.load();
+    const auto unique = holder.load().unique.get();
+    const auto second = holder.load().second.get();
     holder.update(
         [](Holder& value) { value.first.reset(), value.second.reset(), value.unique.reset(); });
-    ASSERT_FALSE(old.unique.exists() || (old.second && old.second.exists()));
+    ASSERT_FALSE(unique.exists() || (second && second.exists()));
   }
 }
 

@@ -236,11 +236,13 @@ TEST_F(SharedFromUniqueTest, GuardedCopiesOfBothKindsEachKeepTheObject) {
 }
 
 TEST_F(LentClaimsTest, AGuardedCopyOfAnObjectThatIsBeingFreedBecomesNull) {
-  const Job copy{jobs().get(1)->payload, {}};
+  const Ptr<int> object = jobs().get(1)->payload.get();
   jobs().put(2, Job{});
   PauseGate gate("owners.freeing");
   std::jthread eraser([&] { jobs().update(1, [](Job& job) { job.payload.reset(); }); });
   gate.wait_until_reached();
+  // As a loop may make it, from bytes that it fetched earlier.
+  const Job copy{detail::from_bytes<UniqueField<int>>(object), {}};
   copy_in_place(jobs().find_for_write(2), copy);
   gate.release();
   eraser.join();

@@ -245,7 +245,7 @@ TEST_F(MovedFieldsTest, EachAssignmentInAWriteFreesWhatItReplaces) {
 }
 
 TEST_F(MovedFieldsTest, AWriteGuardRefusesACopy) {
-  const Desk copy = *desks().get(1);
+  Desk copy = *desks().get(1);
   desks().put(2, Desk{fresh(2), {}});
   if (auto desk = desks().find_for_write(2)) {
     EXPECT_THROW(desk->waiting = copy.waiting, UsageError);
@@ -253,6 +253,7 @@ TEST_F(MovedFieldsTest, AWriteGuardRefusesACopy) {
   }
   EXPECT_EQ(desks().get(2)->waiting.load(), 2);
   desks().clear();
+  copy = {};
   EXPECT_EQ(objects(), 0U);
 }
 

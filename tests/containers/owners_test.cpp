@@ -112,10 +112,11 @@ TEST_F(OwnersTest, AnUpdateThatThrowsLeavesItsFieldsOwning) {
       throw std::runtime_error("undone");
     };
     EXPECT_THROW(holder().update(drop_and_throw), std::runtime_error);
-    const Branch kept = holder().load();
-    EXPECT_TRUE(kept.next.exists() && kept.label.exists());
+    const Ptr<Branch> next = holder().load().next.get();
+    const Ptr<std::string> label = holder().load().label.get();
+    EXPECT_TRUE(next.exists() && label.exists());
     holder().update([](Branch& branch) { branch.next.reset(), branch.label.reset(); });
-    EXPECT_FALSE(kept.next.exists() || kept.label.exists());
+    EXPECT_FALSE(next.exists() || label.exists());
   };
   check([pointer = heap().make<Branch>(make_branch())] { return pointer; });
   auto vector = heap().root<Vector<Branch>>("vector");
@@ -202,13 +203,14 @@ TEST_F(OwnersTest, CountsAndMarksOfTheFirstVersionStillHold) {
   };
   for (const std::uint64_t count : {1, 2}) {
     EXPECT_EQ(old_field(count, true).share().owners(), UINT64_MAX);
-    const SharedField<int> field = old_field(count, false);
+    SharedField<int> field = old_field(count, false);
     EXPECT_EQ(field.share().owners(), count + 1);
+    const Ptr<int> object = std::exchange(field, {}).get();
     for (std::uint64_t i = 0; i < count; ++i) {
-      EXPECT_TRUE(field.exists());
-      as_named(Ptr<SharedField<int>>(heap().make<Ptr<int>>(field.get()).id()).write())->reset();
+      EXPECT_TRUE(object.exists());
+      as_named(Ptr<SharedField<int>>(heap().make<Ptr<int>>(object).id()).write())->reset();
     }
-    EXPECT_FALSE(field.exists());
+    EXPECT_FALSE(object.exists());
   }
 }
 

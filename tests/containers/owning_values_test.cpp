@@ -1,4 +1,5 @@
-// A copy of a stored value owns nothing, and a container frees what the values that it drops own.
+// A copy of a stored value frees nothing that is stored, and a container frees what the values that
+// it drops own.
 #include <algorithm>
 #include <array>
 #include <chrono>
@@ -129,14 +130,13 @@ class OwningValuesTest : public SmallHeapTest {
 
 TEST_F(OwningValuesTest, ACopyOwnsNothing) {
   auto map = heap().root<Notes>("map");
-  const Note stored = note(1);
+  Note stored = note(1);
   map.put(1, stored);
   for (Note copy : {*map.get(1), *map.find(1), as_named(map.begin())->second, stored}) {
     EXPECT_THROW((void)copy.text.exchange(nullptr), UsageError);
     Note fresh = note(2);
     EXPECT_THROW(swap(fresh.text, copy.text), UsageError);
     EXPECT_TRUE(is_whole(fresh));
-    Owned<Note>(fresh).reset();
     EXPECT_THROW(map.put(2, copy), UsageError);
     EXPECT_THROW(heap().make<Note>(copy), UsageError);
     copy.text.reset(), copy.style.reset();
@@ -145,8 +145,10 @@ TEST_F(OwningValuesTest, ACopyOwnsNothing) {
   EXPECT_FALSE(map.contains(2));
   EXPECT_EQ(objects(), 2U);
 
-  const Note stale = *map.get(1);
+  const Note stale = std::exchange(stored, {});
   map.erase(1);
+  close_heap();
+  map = heap().root<Notes>("map");
   EXPECT_THROW(stale.style.share(), NotFound);
   EXPECT_THROW(map.put(1, stale), UsageError);
   EXPECT_EQ(heap().objects().count(), 0U);
@@ -187,6 +189,8 @@ TEST_F(OwningValuesTest, ACopyThatAGuardStoresNeverDangles) {
   map.put(3, note(3));
   const Note stale = *map.get(3);
   map.erase(3);
+  close_heap();
+  map = heap().root<Notes>("map");
   copy_in_place(map.find_for_write(3), stale);
   EXPECT_FALSE(map.get(3)->text || map.get(3)->style);
 }
@@ -260,7 +264,7 @@ TEST_F(OwningValuesTest, APutThatDropsItsOwnEntryKeepsWhatItStoresAgain) {
   ASSERT_TRUE(cache.get(1) && cache.get(2));
   Titled longer = *cache.get(0);
   longer.title.append(200, 'y');
-  cache.put(0, longer);
+  cache.put(0, std::move(longer));
   heap().flush();
   EXPECT_EQ(cache.get(0)->text.load(), "0");
   EXPECT_LT(cache.size(), 3U);
@@ -377,14 +381,14 @@ TEST_F(OwningValuesTest, FreeingAPtrFreesNestedOwners) {
 TEST_F(OwningValuesTest, AnUpdateThatThrowsFreesWhatItMade) {
   auto map = heap().root<Notes>("map");
   map.put(1, note(1));
-  const Note waiting = note(2);
+  Note waiting = note(2);
   const auto abandon = [&](Note& value) {
     (void)value.text.exchange(text(7));
     value.style = waiting.style;
     throw std::runtime_error("undone");
   };
   EXPECT_THROW(map.update(1, abandon), std::runtime_error);
-  map.put(2, waiting);
+  map.put(2, std::move(waiting));
   EXPECT_TRUE(is_whole(*map.get(1)) && is_whole(*map.get(2)));
   EXPECT_EQ(objects(), 4U);
   map.clear();

@@ -1,4 +1,5 @@
-// An update that throws gives back the objects that were moved into its value.
+// An update that throws gives back the objects that were moved into its value, or spares them.
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include <atomic>
@@ -46,17 +47,26 @@ class RefusedUpdateTest : public SmallHeapTest {
   static auto then_throwing(auto change) {
     return [change](auto&& value) {
       change(value);
-      throw std::runtime_error("undone");
+      throw std::range_error("undone");
     };
   }
   void fail_and_repeat(const auto& change) {
-    EXPECT_THROW(jobs().update(1, then_throwing(change)), std::runtime_error);
+    EXPECT_THROW(jobs().update(1, then_throwing(change)), std::range_error);
     jobs().update(1, change);
+  }
+  /// The update must name the object that it could not give back, and leave it allocated.
+  void expect_spared(Ptr<int> object, FunctionRef<void()> update) {
+    using ::testing::HasSubstr;
+    EXPECT_THAT(update, ::testing::ThrowsMessage<UsageError>(::testing::AllOf(
+                            HasSubstr(", " + std::to_string(object.id().number) + "}"),
+                            HasSubstr("The update failed with"))));
+    heap().flush();
+    EXPECT_TRUE(object.exists());
   }
   void expect_stored_once() {
     heap().flush();
-    const Job stored = *jobs().get(1);
-    EXPECT_TRUE(stored.payload && stored.payload.exists());
+    const Ptr<int> stored = jobs().get(1)->payload.get();
+    EXPECT_TRUE(stored && stored.exists());
     jobs().erase(1);
     EXPECT_EQ(objects(), 0U);
   }
@@ -69,7 +79,7 @@ TEST_F(RefusedUpdateTest, OneThatTheLibraryRefusesCanBeRepeated) {
     slot.notes = job.notes;
     slot.payload = std::move(job.payload);
   };
-  EXPECT_THROW(noted.update(1, change), Error);
+  EXPECT_THROW(noted.update(1, change), InvalidArgument);
   job.notes.clear();
   noted.update(1, change);
   EXPECT_FALSE(job.payload);
@@ -108,7 +118,7 @@ TEST_F(RefusedUpdateTest, APointerGetsItsObjectBackFromASharedField) {
       [&](Job& slot) { slot.style.reset(std::move(copied)); }};
   for (int key = 1; const auto& change : changes) {
     for (int attempt = 0; attempt < 2; ++attempt)
-      EXPECT_THROW(jobs().update(key, then_throwing(change)), std::runtime_error);
+      EXPECT_THROW(jobs().update(key, then_throwing(change)), std::range_error);
     jobs().update(key++, change);
   }
   EXPECT_FALSE(unique || shared || copied);
@@ -126,7 +136,7 @@ TEST_F(RefusedUpdateTest, APointerGetsItsObjectBackFromASharedField) {
 
 TEST_F(RefusedUpdateTest, ARefusedValueGivesBackItsSharedPointer) {
   jobs().put(1, fresh());
-  const UniqueField<int> unstorable = jobs().get(1)->payload;
+  UniqueField<int> unstorable = jobs().get(1)->payload;
   SharedPtr<int> style = make_shared<int>(heap(), 7);
   auto row = heap().root<Vector<Job>>("row");
   EXPECT_THROW(row.emplace_back(UniqueField<int>(), unstorable, std::move(style)), UsageError);
@@ -134,6 +144,7 @@ TEST_F(RefusedUpdateTest, ARefusedValueGivesBackItsSharedPointer) {
   EXPECT_EQ(style.load(), 7);
   EXPECT_EQ(style.owners(), 1U);
   style.reset();
+  unstorable = {};
   expect_stored_once();
 }
 
@@ -143,10 +154,10 @@ TEST_F(RefusedUpdateTest, ASharedPointerThatHasEndedOrBeenAssignedGetsNothing) {
   const SharedPtr<int> null;
   const auto end = [&](Job& slot) { slot.style = std::move(*ended), ended.reset(); };
   const auto assign = [&](Job& slot) { slot.style = std::move(assigned), assigned = null; };
-  EXPECT_THROW(jobs().update(1, then_throwing(end)), std::runtime_error);
-  EXPECT_THROW(jobs().update(1, then_throwing(assign)), std::runtime_error);
+  EXPECT_THROW(jobs().update(1, then_throwing(end)), UsageError);
+  EXPECT_THROW(jobs().update(1, then_throwing(assign)), UsageError);
   EXPECT_FALSE(assigned);
-  EXPECT_EQ(objects(), 0U);
+  EXPECT_EQ(objects(), 2U);
 }
 
 TEST_F(RefusedUpdateTest, AUniquePointerThatComesBackRespectsOwnersThatItsObjectHasGained) {
@@ -156,7 +167,7 @@ TEST_F(RefusedUpdateTest, AUniquePointerThatComesBackRespectsOwnersThatItsObject
     slot.style.reset(std::move(owner));
     other = slot.style.share();
   };
-  EXPECT_THROW(jobs().update(1, then_throwing(share)), std::runtime_error);
+  EXPECT_THROW(jobs().update(1, then_throwing(share)), std::range_error);
   EXPECT_THROW(UniqueField<int>{std::move(owner)}, UsageError);
   ASSERT_TRUE(owner);
   owner.reset();
@@ -165,7 +176,7 @@ TEST_F(RefusedUpdateTest, AUniquePointerThatComesBackRespectsOwnersThatItsObject
   EXPECT_EQ(objects(), 0U);
 
   owner = make_unique<int>(heap(), 1);
-  EXPECT_THROW(jobs().update(1, then_throwing(share)), std::runtime_error);
+  EXPECT_THROW(jobs().update(1, then_throwing(share)), std::range_error);
   other.reset();
   fail_and_repeat([&](Job& slot) { slot.payload = std::move(owner); });
   expect_stored_once();
@@ -185,10 +196,10 @@ TEST_F(RefusedUpdateTest, OwnersOfOneObjectEachGetAClaimBack) {
       book.styles.push_back(std::move(second));
       book.styles.emplace_back(std::move(pointer));
       swap(book.styles.emplace_back(), swapped);
-      if (!is_refused_by_library) throw Unavailable("planted");
+      if (!is_refused_by_library) throw InvalidArgument("planted");
       book.notes.assign(kMaxObjectBytes + 1, 'n');
     };
-    EXPECT_THROW(books.update(1, change), Error);
+    EXPECT_THROW(books.update(1, change), InvalidArgument);
     books.erase(1);
     ASSERT_TRUE(first && second && pointer && swapped);
     kept.reset(), aside.reset();
@@ -237,9 +248,9 @@ TEST_F(RefusedUpdateTest, AFieldThatHasEndedOrBeenAssignedGetsNothing) {
     slot.spare = std::move(assigned.payload);
     assigned = {};
   };
-  EXPECT_THROW(jobs().update(1, then_throwing(change)), std::runtime_error);
+  EXPECT_THROW(jobs().update(1, then_throwing(change)), UsageError);
   EXPECT_FALSE(assigned.payload);
-  EXPECT_EQ(objects(), 0U);
+  EXPECT_EQ(objects(), 3U);
 }
 
 TEST_F(RefusedUpdateTest, AChunkGivesBackWhatCameFromOutside) {
@@ -251,7 +262,7 @@ TEST_F(RefusedUpdateTest, AChunkGivesBackWhatCameFromOutside) {
     chunk[1].payload = make_unique<int>(heap(), 2);
     chunk[1].spare = std::move(chunk[1].payload);
   };
-  EXPECT_THROW(row.update_chunks(then_throwing(change)), std::runtime_error);
+  EXPECT_THROW(row.update_chunks(then_throwing(change)), std::range_error);
   EXPECT_EQ(objects(), 1U);
   job = {};
   EXPECT_EQ(objects(), 0U);
@@ -259,7 +270,7 @@ TEST_F(RefusedUpdateTest, AChunkGivesBackWhatCameFromOutside) {
 
 TEST_F(RefusedUpdateTest, AValueThatTheLibraryBuiltGivesBackItsParts) {
   jobs().put(1, fresh());
-  const UniqueField<int> unstorable = jobs().get(1)->payload;
+  UniqueField<int> unstorable = jobs().get(1)->payload;
   UniquePtr<int> owner = make_unique<int>(heap(), 7);
   EXPECT_THROW(heap().make<Job>(std::move(owner), unstorable), UsageError);
   EXPECT_THROW(jobs().try_emplace(2, std::move(owner), unstorable), UsageError);
@@ -273,6 +284,7 @@ TEST_F(RefusedUpdateTest, AValueThatTheLibraryBuiltGivesBackItsParts) {
   EXPECT_FALSE(field);
   EXPECT_EQ(made.load().payload.load(), 7);
   made.free();
+  unstorable = {};
   expect_stored_once();
 }
 
@@ -280,7 +292,7 @@ TEST_F(RefusedUpdateTest, AFieldThatWasSwappedInGetsItsObjectBack) {
   for (const int number : {1, 2}) {  // The stored field is null only the first time.
     UniqueField<int> field = make_unique<int>(heap(), number);
     const auto change = [&](Job& slot) { swap(slot.payload, field); };
-    EXPECT_THROW(jobs().update(1, then_throwing(change)), std::runtime_error);
+    EXPECT_THROW(jobs().update(1, then_throwing(change)), std::range_error);
     ASSERT_TRUE(field);
     EXPECT_EQ(field.load(), number);
     jobs().update(1, change);
@@ -312,9 +324,9 @@ TEST_F(RefusedUpdateTest, SoDoesOneThatWentInByAQualifiedSwap) {
       slot.notes.assign(bytes, 'n');
       std::swap(slot.payload, field);
     };
-    EXPECT_THROW(noted.update(1, change), Error);
+    EXPECT_THROW(noted.update(1, change), InvalidArgument);
     bytes = 0;
-    EXPECT_THROW(noted.update(1, then_throwing(change)), std::runtime_error);
+    EXPECT_THROW(noted.update(1, then_throwing(change)), std::range_error);
     ASSERT_TRUE(field);
     EXPECT_EQ(field.load(), number);
     noted.update(1, change);
@@ -337,6 +349,7 @@ TEST_F(RefusedUpdateTest, AQualifiedSwapWorksUnderAGuardAndOnCopies) {
   job.free();
   EXPECT_EQ(field.load(), 1);
   field.reset();
+  copy = {};
   EXPECT_EQ(objects(), 0U);
 }
 
@@ -380,20 +393,108 @@ TEST_F(RefusedUpdateTest, KnownBugATemporaryThatIsRefusedFreesItsParts) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(job.payload), "payload");
 }
 
-TEST_F(RefusedUpdateTest, KnownBugAVectorThatWasMovedInIsNotGivenBack) {
+TEST_F(RefusedUpdateTest, AVectorThatWasMovedInIsSpared) {
   auto books = heap().root<HashMap<int, Book>>("books");
-  std::vector<SharedField<int>> styles{make_shared<int>(heap(), 1)};
-  const auto change = [&](Book& book) { book.styles = std::move(styles); };
-  EXPECT_THROW(books.update(1, then_throwing(change)), std::runtime_error);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(styles.size(), 1U), "size");
+  for (const bool is_refused_by_library : {false, true}) {
+    std::vector<SharedField<int>> styles{make_shared<int>(heap(), 1)};
+    expect_spared(styles[0].get(), [&] {
+      books.update(1, [&](Book& book) {
+        book.styles = std::move(styles);
+        if (!is_refused_by_library) throw Unavailable("planted");
+        book.notes.assign(kMaxObjectBytes + 1, 'n');
+      });
+    });
+  }
+  close_heap();
+  EXPECT_EQ(Heap::collect("test", {}, kNoPointersElsewhere), 2U);
 }
 
-TEST_F(RefusedUpdateTest, KnownBugAMoveFromANamedCopyTakesNothing) {
+TEST_F(RefusedUpdateTest, AVectorThatWasCopiedInCanBeCopiedAgain) {
+  auto books = heap().root<HashMap<int, Book>>("books");
+  const std::vector<SharedField<int>> styles{make_shared<int>(heap(), 1)};
+  const auto change = [&](Book& book) { book.styles = styles; };
+  EXPECT_THROW(books.update(1, [&](Book& book) { change(book), throw Unavailable("planted"); }),
+               Unavailable);
+  books.update(1, change);
+  EXPECT_EQ(books.get(1)->styles.at(0).load(), 1);
+}
+
+TEST_F(RefusedUpdateTest, AStructThatWasSwappedInIsSparedByEveryKindOfUpdate) {
   jobs().put(1, fresh());
-  auto found = jobs().get(1);
-  const Job job = std::move(*found);
-  jobs().erase(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(job.payload.exists()), "exists");
+  auto row = heap().root<Vector<Job>>("row");
+  row.push_back(fresh());
+  Job job;
+  const auto change = then_throwing([&](Job& slot) { std::swap(slot, job); });
+  const std::vector<std::function<void()>> updates = {
+      [&] { jobs().update(1, change); }, [&] { row.update(0, change); },
+      [&] { row.update_chunks([&](std::span<Job> chunk) { change(chunk[0]); }); }};
+  for (const auto& update : updates) {
+    job = Job{make_unique<int>(heap(), 7), {}, {}};
+    const Ptr<int> object = job.payload.get();
+    expect_spared(object, update);
+    jobs().put(2, Job{UniquePtr<int>(object), {}, {}});
+    jobs().erase(2);
+    EXPECT_FALSE(object.exists());
+  }
+  job = {};
+  row.clear();
+  expect_stored_once();
+}
+
+TEST_F(RefusedUpdateTest, WhatWasPoppedOrExchangedIntoTheValueIsSpared) {
+  auto row = heap().root<Vector<Job>>("row");
+  row.push_back(fresh());
+  const Ptr<int> popped = row.at(0).payload.get();
+  expect_spared(
+      popped, [&] { jobs().update(1, then_throwing([&](Job& slot) { slot = *row.pop_back(); })); });
+  UniquePtr<int> owner = make_unique<int>(heap(), 1);
+  expect_spared(owner.get(), [&] {
+    jobs().update(1, then_throwing([&](Job& slot) { slot.spare = std::exchange(owner, {}); }));
+  });
+}
+
+TEST_F(RefusedUpdateTest, AVectorOfCopiesThatAloneKeptItsObjectsIsSpared) {
+  auto books = heap().root<HashMap<int, Book>>("books");
+  for (const bool is_refused_by_library : {false, true}) {
+    books.put(2, Book{"", {make_shared<int>(heap(), 1)}});
+    Book copy = *books.get(2);
+    books.erase(2);
+    heap().flush();
+    expect_spared(copy.styles[0].get(), [&] {
+      books.update(1, [&](Book& book) {
+        book = std::move(copy);
+        if (!is_refused_by_library) throw Unavailable("planted");
+        book.notes.assign(kMaxObjectBytes + 1, 'n');
+      });
+    });
+  }
+}
+
+TEST_F(RefusedUpdateTest, WhatTheWriteAroundItLentIsSpared) {
+  const auto outer = heap().make<Book>("", std::vector<SharedField<int>>{make_shared<int>(heap())});
+  auto books = heap().root<HashMap<int, Book>>("books");
+  const Ptr<int> object = outer.load().styles[0].get();
+  outer.update([&](Book& lender) {
+    const auto change = [&](Book& book) { book = std::move(lender); };
+    EXPECT_THROW(books.update(1, then_throwing(change)), UsageError);
+  });
+  EXPECT_TRUE(object.exists());
+}
+
+TEST_F(RefusedUpdateTest, AnOlderObjectInsideANewOneIsSpared) {
+  auto holders = heap().root<HashMap<int, UniqueField<Job>>>("holders");
+  const auto wrap_new = [&](UniqueField<Job>& slot) { slot = make_unique<Job>(heap(), fresh()); };
+  EXPECT_THROW(holders.update(1, [&](auto& slot) { wrap_new(slot), throw Unavailable("planted"); }),
+               Unavailable);
+  EXPECT_EQ(objects(), 0U);
+
+  Job job = fresh();
+  const Ptr<int> object = job.payload.get();
+  const auto wrap = [&](UniqueField<Job>& slot) {
+    slot = make_unique<Job>(heap(), std::move(job));
+  };
+  EXPECT_THROW(holders.update(1, then_throwing(wrap)), UsageError);
+  EXPECT_TRUE(object.exists());
 }
 // NOLINTEND(bugprone-use-after-move)
 

@@ -36,7 +36,7 @@ TEST_F(ReopenedOwnersTest, ThoseOfAFencedOpeningFreeNothing) {
   UniquePtr<int> unique = make_unique<int>(heap(), 0);
   SharedPtr<int> shared = make_shared<int>(heap(), 1);
   Owned<Field> owned(make_unique<int>(heap(), 2));
-  const Field loose = make_unique<int>(heap(), 3);
+  Field loose = make_unique<int>(heap(), 3);
   const std::array objects{unique.get(), shared.get(), owned->get(), loose.get()};
   heap().flush();
 
@@ -47,6 +47,7 @@ TEST_F(ReopenedOwnersTest, ThoseOfAFencedOpeningFreeNothing) {
   shared.reset();
   owned.reset();
   EXPECT_THROW(fields.put(9, Field(loose)), UsageError);
+  loose = {};
   for (const Ptr<int> object : objects) EXPECT_TRUE(object.exists());
   fields.clear();
   for (const Ptr<int> object : objects) EXPECT_FALSE(object.exists());
@@ -56,6 +57,7 @@ TEST_F(ReopenedOwnersTest, AnEarlierOwnerIsNotStored) {
   UniquePtr<int> unique = make_unique<int>(heap(), 0);
   const SharedPtr<int> shared = make_shared<int>(heap(), 1);
   const Ptr<int> object = unique.get();
+  EXPECT_THROW(close_heap(), Error);
   close_heap();
   auto fields = heap().root<Fields>("fields");
   EXPECT_THROW(fields.put(0, std::move(unique)), UsageError);
@@ -67,7 +69,7 @@ TEST_F(ReopenedOwnersTest, OneOfALaterOpeningThatHasClosedSaysSo) {
   heap().flush();
   Heap later = take_over();
   UniquePtr<int> unique = make_unique<int>(later, 0);
-  later.close();
+  EXPECT_THROW(later.close(), Error);
   EXPECT_THAT([&] { const Field field(std::move(unique)); },
               ::testing::ThrowsMessage<UsageError>(::testing::HasSubstr("closed")));
 }

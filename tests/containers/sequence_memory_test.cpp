@@ -128,7 +128,7 @@ TEST_F(SequenceMemoryTest, AResizeThatThrowsLeavesASharedObjectItsOldOwners) {
   }
   EXPECT_TRUE(cells.empty());
   EXPECT_EQ(style.owners(), 3U);
-  Owned<Cell>(cell).reset();
+  cell = {};
   EXPECT_EQ(style.owners(), 1U);
   const Ptr<int> object = style.get();
   style.reset();

@@ -1,4 +1,5 @@
 // A field that has been stored leaves copies behind, which must never pass for later owners.
+#include <utility>
 #include <vector>
 
 #include "containers/common/bytes_of.hpp"
@@ -94,8 +95,10 @@ TEST_F(SpentCopiesTest, ResettingACopyFreesNothingAfterManyMoves) {
   spent.reset(make_unique<int>(heap(), 2));
   EXPECT_TRUE(live.exists());
   queue.push_back(*owner.get());
+  const Ptr<int> object = std::exchange(live, {}).get();
+  owner.reset();
   queue.pop_front()->reset();
-  EXPECT_FALSE(live.exists());
+  EXPECT_FALSE(object.exists());
 }
 
 TEST_F(SpentCopiesTest, AValueThatIsGivenToAnOwnedAndStoredFreesNothingAfterManyMoves) {

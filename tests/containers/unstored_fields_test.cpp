@@ -197,6 +197,7 @@ TEST_F(UnstoredFieldsTest, ManyThatAreHeldAtOnceAreEachStoredOrFreedOnce) {
   }
   EXPECT_EQ(objects(), kPairs / 3 + common.size());
   map.clear();
+  held.clear();
   common.clear();
   EXPECT_EQ(objects(), 0U);
 }

@@ -106,12 +106,13 @@ TEST_F(WholeCallsTest, APushAndAPopWaitForGrowth) {
 
 TEST_F(WholeCallsTest, GrowthThatFailsLeavesItsValueWithItsObjects) {
   auto letters = heap().root<Vector<Letter>>("letters");
-  const Letter letter{make_unique<int>(heap(), 1), "text"};
+  Letter letter{make_unique<int>(heap(), 1), "text"};
   EXPECT_THROW(letters.resize(2, letter), UsageError);
   EXPECT_EQ(letters.size(), 0U);
   letters.resize(1, letter);
   EXPECT_EQ(letters.at(0).load().stamp.load(), 1);
   letters.clear();
+  letter = {};
   EXPECT_EQ(objects(), 0U);
 }
 

@@ -9,7 +9,6 @@
 #include "runtime/formats/object_keys.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "support/as_named.hpp"
-#include "support/copy_in_place.hpp"
 #include "support/victim.hpp"
 
 namespace farheap::faults::paused_owners {
@@ -155,14 +154,11 @@ TEST_F(PausedOwners, AFieldThatAGuardAssignsIsKeptAndCounted) {
   }
   open({.timeout = kShortDeadline});
   auto holders = heap().root<Holders>("holders");
-  const Holder other = *holders.get(2);
+  Holder other = *holders.get(2);
   ASSERT_TRUE(holders.contains(1));
 
   pause_the_pool();
-  if (auto guard = holders.find_for_write(1)) {
-    EXPECT_THROW(guard->common = other.common, UsageError);
-    testing::construct_over(guard->common, other.common);
-  }
+  if (auto guard = holders.find_for_write(1)) guard->common = other.common;
   resume_the_pool();
   insist([&] { heap().close(); });
   open();
@@ -170,6 +166,7 @@ TEST_F(PausedOwners, AFieldThatAGuardAssignsIsKeptAndCounted) {
   holders.erase(2);
   ASSERT_EQ(holders.get(1)->common, other.common);
   EXPECT_EQ(other.common.share().owners(), 2U);
+  other = {};
   holders.erase(1);
   EXPECT_EQ(objects(), 0U);
 }

@@ -37,7 +37,7 @@ class FieldSubject final : public Subject {
   struct Abandoned {};
 
   void step(Key key, Dice& dice) override {
-    // An element is read as a copy, so no guard keeps its object from being freed.
+    // A look-up follows a bare pointer, which keeps no object from being freed.
     const std::scoped_lock lock(locks_.at(key.index % locks_.size()));
     const std::uint32_t roll = dice.below(100);
     if (roll < 35) {
@@ -45,8 +45,10 @@ class FieldSubject final : public Subject {
     } else if (roll < 55) {
       recorder().call(Call::kPut, key,
                       [&](Token token) { return reset(key, make(key, token), dice.one_in(4)); });
-    } else if (roll < 70) {
+    } else if (roll < 63) {
       move_to_spare(key);
+    } else if (roll < 70) {
+      copy_to_spare(key);
     } else if (roll < 85) {
       recorder().act(Call::kPut, key, [&](Token token) { swap_in(key, make(key, token)); });
     } else if (roll < 92) {
@@ -95,6 +97,17 @@ class FieldSubject final : public Subject {
       return;
     }
     recorder().act(Call::kOther, key, [&](Token) { reset_spare(key, std::move(old)); });
+  }
+
+  // For a while only the copy keeps the old object.
+  void copy_to_spare(Key key) {
+    Field copy;
+    const Outcome outcome = recorder().act(Call::kPut, key, [&](Token token) {
+      copy = slots_.at(key.index);
+      reset(key, make(key, token), /*abandons=*/false);
+    });
+    if (outcome == Outcome::kOk)
+      recorder().act(Call::kOther, key, [&](Token) { spares_.put(key.index, copy); });
   }
 
   void swap_in(Key key, Object object) {

@@ -3,7 +3,9 @@
 // A claim is in exactly one of these places:
 // - a `UniquePtr`, or a family of `SharedPtr`s;
 // - a stored value. Each write compares the old value's fields with the new one's (`ValueChange`);
-// - a local field that is yet to be stored, with its copies (local_claims.hpp).
+// - a local field that is yet to be stored, with its copies (local_claims.hpp);
+// - with all the local fields that name its object, if its end would have freed that. They have
+//   *inherited* it.
 // Any other field is a mere copy, and owns nothing.
 //
 // A claim that is not stored belongs to one opening of its object's heap. A later opening may find
@@ -57,6 +59,11 @@ struct Claim {
 };
 /// Throws `UsageError` if the heap has been opened again since the claim was made.
 void check_not_void(const Claim& claim);
+/// Counts the claims of pointers and local fields, which a close would leave unended.
+void count_unstored_claims(ObjectId id, Opening opening, int change) noexcept;
+/// The caller has made this object, or a new claim on it. If an update that it has open then fails,
+/// that may end the claim.
+void note_new_claim(ObjectId id) noexcept;
 
 /// An owning field, whatever its type.
 struct AnyOwningField {
@@ -132,11 +139,14 @@ class ValueChange {
   void begin_update();
   /// For a field of such a copy that will not be adopted. It goes on as a mere copy.
   void give_back(const AnyOwningField& field) noexcept;
+  /// Call it while handling the exception that ends an update. If the value got an older object
+  /// that cannot go back, that stays allocated, and this throws `UsageError`.
+  void fail_update();
   /// For a field of the copy that the program is about to change. Wherever it is moved, it gets its
   /// claim at the commit, unless a stored value has that.
   void lend(const AnyOwningField& field);
   /// Finds the claim for a field of the new value, and leaves it as it is stored. Throws
-  /// `UsageError` if the field is a copy of one that is stored elsewhere.
+  /// `UsageError` if the field is a copy of a unique one that is stored elsewhere.
   void adopt(const AnyOwningField& field);
   /// Throws as `adopt` would, unless two of the new value's fields want one claim.
   void check(const AnyOwningField& field) const;

@@ -12,7 +12,7 @@ enum class CodecStep : std::uint8_t {
   kNone,
   /// Of a value that shows no field with a local claim.
   kEncodeUnlisted,
-  /// The result is a copy, so a field that is made meanwhile owns nothing.
+  /// The result is a copy, so a field that is made meanwhile owns nothing and names nothing.
   kDecode,
 };
 

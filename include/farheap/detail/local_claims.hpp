@@ -1,8 +1,10 @@
-// The claims of owning fields that are not stored.
+// Owning fields that are not stored. The process knows each by its address, so a copy of a field's
+// bytes is not one. A field is passed here as its content. Thread-safe.
 //
-// A field and its copies share one such claim. The first store of any of them takes it, and the
-// last to end gives it up. The process knows each of them by its address, so a copy of a field's
-// bytes never has a claim. A field is named here by its content. Thread-safe.
+// - While the heap is open, no owner frees an object that such a field names. The claim that would
+//   have done so is inherited, and ends with the last of those fields, unless a store takes it.
+// - A new or popped field and its copies share one claim. The first store of any of them takes it,
+//   and the last to end gives it up.
 #pragma once
 
 #include <array>
@@ -21,7 +23,7 @@ class OpenBuild;
 
 namespace farheap::detail {
 
-/// A field without this bit in its object's number has no local claim, and needs no look-up.
+/// A field without this bit in its object's number is stored, and needs no look-up.
 inline constexpr std::uint64_t kLocalBit = std::uint64_t{1} << 63;
 
 constexpr bool may_have_claim(ObjectId field) { return (field.number & kLocalBit) != 0; }
@@ -45,14 +47,14 @@ void copy_claim(const ObjectId& from, ObjectId& to) noexcept;
 /// Leaves `from` null. If it is in a value that is being written, `to` gets its claim when
 /// that write ends, unless a stored value has it then.
 void move_claim(ObjectId& from, ObjectId& to, Sharing sharing) noexcept;
+/// For a field that has been made from bytes. It becomes a copy that names its object.
+void name_object(ObjectId& field) noexcept;
 /// A move from each field to the other.
 void swap_claims(ObjectId& a, ObjectId& b, Sharing sharing) noexcept;
 /// Throws `UsageError` if `to` is under a write guard, and could not be stored.
 void check_assignment(const ObjectId& from, const ObjectId& to, Sharing sharing);
-/// The field goes on as a mere copy.
+/// The field goes on as a stored one does, with no entry in the table.
 void leave_claim(ObjectId& field) noexcept;
-/// So do its copies.
-void end_local_claim(ObjectId& field) noexcept;
 
 enum class MoveSource : std::uint8_t { kUniqueField, kSharedField, kUniquePtr, kSharedPtr };
 /// Makes a null owning pointer hold a claim, or become a copy of an `owner` that does. It runs

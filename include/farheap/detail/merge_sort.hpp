@@ -17,6 +17,7 @@
 
 #include "farheap/detail/chunk_scan.hpp"
 #include "farheap/detail/held_bytes.hpp"
+#include "farheap/detail/owning_writes.hpp"
 #include "farheap/detail/sort_share.hpp"
 #include "farheap/detail/undo_copy.hpp"
 
@@ -62,15 +63,18 @@ class MergeSort {
   static std::size_t decode(std::string_view part, std::vector<Item>& items) {
     if constexpr (Packed<T>) {
       for (std::size_t at = 0; at < part.size(); at += sizeof(T)) {
-        items.push_back({Stored<T>::load({&part[at], sizeof(T)})});
+        items.push_back({load_unnamed<T>({&part[at], sizeof(T)})});
       }
       return part.size();
     } else {
-      items.push_back({Stored<T>::load(part)});
+      items.push_back({load_unnamed<T>(part)});
       return decoded_bytes(items.back().value, part.size()) + 2 * sizeof(Item);
     }
   }
   std::string_view encode(std::span<const Item> part) {
+    if constexpr (HoldsClaims<T>) {
+      for (const Item& item : part) leave_claims(item.value);  // It may move by copying.
+    }
     if constexpr (Packed<T>) {
       return as_chars(part);
     } else {

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "farheap/detail/codec_calls.hpp"
-#include "farheap/detail/constant_moves.hpp"
 #include "farheap/detail/local_claims.hpp"
 #include "farheap/detail/owning_fields.hpp"
 #include "farheap/ptr.hpp"
@@ -78,6 +77,7 @@ class OwningField : public OwnerMark, public Owner<Self, T> {
   AnyOwningField as_any_field() const {
     return {&this->content(), claim_on<T>(this->id(), kSharing, opening_of(this->id().heap))};
   }
+  void name_own_object() const { name_object(this->content()); }
   void for_each_owned(auto visit) const { visit(static_cast<const Self&>(*this)); }
 
  protected:
@@ -105,7 +105,7 @@ class OwningField : public OwnerMark, public Owner<Self, T> {
  private:
   constexpr void copy_from(const ObjectId& other) {
     this->content() = other;
-    if (may_have_claim(other)) copy_claim(other, this->content());
+    if (other.number != 0) copy_claim(other, this->content());
   }
   constexpr void move_from(ObjectId& other) {
     this->content() = other;

@@ -95,6 +95,7 @@ class OwningChange<T, true> {
     for_each_owning_field(value, [&](const AnyOwningField& field) { change_.adopt(field); });
     refuse_omitted_fields(value);
   }
+  void fail_update() { change_.fail_update(); }
   bool may_wait_to_commit() const { return change_.may_wait_to_commit(); }
   void commit() { change_.commit(); }
 
@@ -131,6 +132,21 @@ auto change_and_adopt(OwningChange<T>& claims, T& value, Change&& change) {
       }
     } catch (...) {
       claims.give_back(value);
+      throw;
+    }
+  }
+}
+
+/// Calls `update()`, which changes a value and stores it. If that fails, no older object is freed.
+template <class T, class Update>
+[[gnu::always_inline]] inline auto run_update(OwningChange<T>& claims, const Update& update) {
+  if constexpr (!HoldsClaims<T>) {
+    return update();
+  } else {
+    try {
+      return update();
+    } catch (...) {
+      claims.fail_update();
       throw;
     }
   }
@@ -239,7 +255,7 @@ void start_moves(std::optional<T>& value, Lend lend,
     try {
       return lend([&](std::string_view bytes) {
         for_each_claiming_field(
-            value.emplace(Stored<T>::load(bytes)), [&](const AnyOwningField& field) {
+            value.emplace(load_unnamed<T>(bytes)), [&](const AnyOwningField& field) {
               if (restarts < kMostRestarts && !can_start_move_at_once(field.claim.id))
                 throw MustWait();
               announce(field.claim.id);

@@ -25,6 +25,7 @@ void change_rearranged(T& value, const auto& change) {
     require_mere_copies(value);
   } catch (...) {
     moves.give_back(value);
+    moves.fail_update();
     throw;
   }
   leave_claims(value);

@@ -94,7 +94,14 @@ struct SequencePlace {
     if constexpr (HoldsClaims<T>) {
       if (!is_rearranging()) return update([&](T& stored) { stored = copy_of<T>(value); });
       require_mere_copies(value);
+      const T stored = copy_of<T>(value);
+      leave_claims(stored);
+      write(stored);
+    } else {
+      write(value);
     }
+  }
+  void write(const T& value) const {
     std::string scratch;
     sequence().write(position, Stored<T>::bytes(value, scratch));
   }

@@ -81,11 +81,13 @@ void rewrite(const ObjectSpace& holder, FunctionRef<void(T&)> change, Update upd
   OwningChange<T> claims(holder);
   WorkingCopy<T> copy;
   std::string scratch;
-  update([&](std::string_view bytes) {
-    T& changed = copy.load(bytes);
-    claims.replaces(bytes);
-    change_and_adopt(claims, changed, change);
-    return Stored<T>::bytes(changed, scratch);
+  run_update(claims, [&] {
+    update([&](std::string_view bytes) {
+      T& changed = copy.load(bytes);
+      claims.replaces(bytes);
+      change_and_adopt(claims, changed, change);
+      return Stored<T>::bytes(changed, scratch);
+    });
   });
   claims.commit();
 }

@@ -6,11 +6,19 @@
 #include <cstddef>
 #include <mutex>
 #include <utility>
+#include <vector>
 
+#include "base/check.hpp"
 #include "base/fork.hpp"
+#include "base/pause_point.hpp"
 #include "base/spin_lock.hpp"
+#include "containers/ownership/moved_from.hpp"
 #include "containers/ownership/open_build.hpp"
 #include "farheap/detail/codec_calls.hpp"
+#include "farheap/ptr.hpp"
+#include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -21,10 +29,32 @@ constexpr std::size_t kLocalClaimShards = 61;
 using FieldKey = std::pair<ObjectId, std::uintptr_t>;
 
 struct alignas(kCacheLineBytes) LocalClaimShard {
+  using Inherited = absl::btree_map<ObjectId, detail::Claim>;
+
+  /// It counts no further than two.
+  int few_fields_on(ObjectId object) const {
+    int count = 0;
+    for (auto at = fields.lower_bound({object, 0});
+         count < 2 && at != fields.end() && at->first.first == object; ++at)
+      ++count;
+    return count;
+  }
+  Inherited::iterator find_inherited(const detail::Claim& like) {
+    const auto found = inherited.find(like.id);
+    if (found == inherited.end()) return found;
+    FARHEAP_CHECK(few_fields_on(like.id) != 0);
+    const detail::Claim& claim = found->second;
+    return claim.sharing == like.sharing && claim.opening == like.opening ? found : inherited.end();
+  }
+
   /// No claim may end under it.
   SpinLock lock;
+  /// A mere copy has null.
   absl::btree_map<FieldKey, std::shared_ptr<LocalClaim>> fields;
+  /// Each of these objects has a field above.
+  Inherited inherited;
 };
+using LocalClaimShards = std::array<LocalClaimShard, kLocalClaimShards>;
 
 constinit std::atomic<bool> any_local_claim_made{false};
 
@@ -33,21 +63,76 @@ FieldKey key_of_field(const ObjectId& field) {
 }
 
 LocalClaimShard& local_claims_on(ObjectId object) {
-  using Shards = std::array<LocalClaimShard, kLocalClaimShards>;
-  return per_process<Shards>()[object.number % kLocalClaimShards];
+  return per_process<LocalClaimShards>()[object.number % kLocalClaimShards];
 }
 
-}  // namespace
-
-void attach_local_claim(std::shared_ptr<LocalClaim> local, ObjectId& field) {
-  if (!any_local_claim_made) any_local_claim_made = true;
-  if (OpenBuild* const build = OpenBuild::find()) build->keep(local);
-  field = local->claim().id;
-  LocalClaimShard& shard = local_claims_on(field);
+void enter_local_field(ObjectId object, std::shared_ptr<LocalClaim> local, ObjectId& field) {
+  field = object;
+  LocalClaimShard& shard = local_claims_on(object);
   const std::lock_guard lock(shard.lock);
   shard.fields[key_of_field(field)].swap(local);
   field.number |= detail::kLocalBit;
 }
+
+void end_inherited_claims(detail::Opening opening) {
+  std::vector<detail::Claim> claims;
+  for (LocalClaimShard& shard : per_process<LocalClaimShards>()) {
+    const std::lock_guard lock(shard.lock);
+    absl::erase_if(shard.inherited, [&](const auto& entry) {
+      if (entry.second.opening == opening) claims.push_back(entry.second);
+      return entry.second.opening == opening;
+    });
+  }
+  detail::give_up_quietly(claims);
+}
+
+bool try_take_inherited_among(const detail::Claim& like, int most_fields) {
+  LocalClaimShard& shard = local_claims_on(like.id);
+  const std::lock_guard lock(shard.lock);
+  const auto found = shard.find_inherited(like);
+  if (found == shard.inherited.end() || shard.few_fields_on(like.id) > most_fields) return false;
+  shard.inherited.erase(found);
+  return true;
+}
+
+}  // namespace
+
+LocalClaim::LocalClaim(const detail::Claim& claim, State state, bool was_inherited)
+    : claim_(claim), made_at_(per_process<MovedFrom>().now()), was_inherited_(was_inherited) {
+  set(state);
+}
+
+bool LocalClaim::has_other_heirs() const {
+  if (!was_inherited_) return false;
+  LocalClaimShard& shard = local_claims_on(claim_.id);
+  const std::lock_guard lock(shard.lock);
+  return shard.few_fields_on(claim_.id) != 0;
+}
+
+void LocalClaim::set(State state) {
+  const bool was_held = state_.exchange(state) == State::kHeld;
+  if (was_held != (state == State::kHeld))
+    detail::count_unstored_claims(claim_.id, claim_.opening, was_held ? -1 : 1);
+}
+
+bool LocalClaim::try_take(detail::Opening opening) {
+  State held = State::kHeld;
+  if (claim_.opening != opening || !state_.compare_exchange_strong(held, State::kSpent))
+    return false;
+  detail::count_unstored_claims(claim_.id, opening, -1);
+  return true;
+}
+
+KeptName::KeptName(ObjectId object) { attach_name(object, field_); }
+
+void attach_local_claim(std::shared_ptr<LocalClaim> local, ObjectId& field) {
+  if (!any_local_claim_made) any_local_claim_made = true;
+  if (OpenBuild* const build = OpenBuild::find()) build->keep(local);
+  const ObjectId object = local->claim().id;
+  enter_local_field(object, std::move(local), field);
+}
+
+void attach_name(ObjectId object, ObjectId& field) { enter_local_field(object, nullptr, field); }
 
 std::shared_ptr<LocalClaim> find_local_claim(const ObjectId& field) {
   if (!detail::may_have_claim(field)) return nullptr;
@@ -61,9 +146,61 @@ std::shared_ptr<LocalClaim> detach_local_claim(ObjectId& field) {
   if (!detail::may_have_claim(field)) return nullptr;
   field = detail::object_of(field);
   LocalClaimShard& shard = local_claims_on(field);
-  const std::lock_guard lock(shard.lock);
+  std::unique_lock lock(shard.lock);
   auto found = shard.fields.extract(key_of_field(field));
-  return found.empty() ? nullptr : std::move(found.mapped());
+  if (found.empty()) return nullptr;
+  if (shard.inherited.contains(field) && shard.few_fields_on(field) == 0) {
+    const detail::Claim claim = shard.inherited.extract(field).mapped();
+    lock.unlock();
+    detail::give_up_quietly(claim);
+  }
+  return std::move(found.mapped());
+}
+
+// In one step, so that the object is never without the name.
+bool move_local_field(ObjectId& from, ObjectId& to) {
+  const bool may_be_listed = detail::may_have_claim(from);
+  const FieldKey old_key = key_of_field(from);
+  from = {};
+  to = old_key.first;
+  if (!may_be_listed) return false;
+  LocalClaimShard& shard = local_claims_on(to);
+  std::unique_lock lock(shard.lock);
+  auto found = shard.fields.extract(old_key);
+  if (found.empty()) return false;
+  const std::shared_ptr<LocalClaim> local = std::move(found.mapped());
+  found.mapped() = std::exchange(shard.fields[key_of_field(to)], local);
+  to.number |= detail::kLocalBit;
+  lock.unlock();
+  if (OpenBuild* const build = OpenBuild::find(); build != nullptr && local) build->keep(local);
+  return local != nullptr;
+}
+
+bool try_leave_to_heirs(const detail::Claim& claim) {
+  LocalClaimShard& shard = local_claims_on(claim.id);
+  std::unique_lock lock(shard.lock);
+  if (shard.few_fields_on(claim.id) == 0) return false;
+  lock.unlock();
+  pause_point("owners.inheriting");
+  runtime::PendingFrees& frees =
+      unwrap(detail::objects_of(claim.id.heap)).heap().catalog().pending_frees();
+  lock.lock();
+  if (!frees.may_inherit(&end_inherited_claims) || shard.few_fields_on(claim.id) == 0) return false;
+  any_local_claim_made = true;
+  shard.inherited.insert_or_assign(claim.id, claim);  // Another is void, or would free it again.
+  return true;
+}
+
+bool has_inherited(const detail::Claim& like) {
+  LocalClaimShard& shard = local_claims_on(like.id);
+  const std::lock_guard lock(shard.lock);
+  return shard.find_inherited(like) != shard.inherited.end();
+}
+
+bool try_take_inherited(const detail::Claim& like) { return try_take_inherited_among(like, 2); }
+
+bool try_take_from_sole_heir(const detail::Claim& like) {
+  return try_take_inherited_among(like, 1);
 }
 
 bool has_had_local_claims() { return any_local_claim_made; }
@@ -73,9 +210,9 @@ bool is_held_locally(ObjectId object) {
   const std::lock_guard lock(shard.lock);
   for (auto at = shard.fields.lower_bound({object, 0});
        at != shard.fields.end() && at->first.first == object; ++at) {
-    if (at->second->state() != LocalClaim::State::kSpent) return true;
+    if (at->second && at->second->state() != LocalClaim::State::kSpent) return true;
   }
-  return false;
+  return shard.inherited.contains(object);
 }
 
 }  // namespace farheap::containers
@@ -92,15 +229,16 @@ void hold_claim(const Claim& claim, ObjectId& to) {
 void copy_claim(const ObjectId& from, ObjectId& to) noexcept {
   to = object_of(from);
   if (auto local = containers::find_local_claim(from))
-    containers::attach_local_claim(std::move(local), to);
+    return containers::attach_local_claim(std::move(local), to);
+  if (CodecCall::step() != CodecStep::kDecode) containers::attach_name(to, to);
+}
+
+void name_object(ObjectId& field) noexcept {
+  if (CodecCall::step() != CodecStep::kDecode && !containers::find_local_claim(field))
+    containers::attach_name(object_of(field), field);
 }
 
 void leave_claim(ObjectId& field) noexcept { containers::detach_local_claim(field); }
-
-void end_local_claim(ObjectId& field) noexcept {
-  const auto local = containers::detach_local_claim(field);
-  if (local && local->try_take(local->claim().opening)) give_up_quietly(local->claim());
-}
 
 ClaimsInTransit::~ClaimsInTransit() {
   for (auto& [object, field] : fields_) leave_claim(field);

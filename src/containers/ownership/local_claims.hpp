@@ -20,32 +20,60 @@ class LocalClaim {
     kSpent,
   };
 
-  LocalClaim(const detail::Claim& claim, State state) : claim_(claim), state_(state) {}
+  LocalClaim(const detail::Claim& claim, State state, bool was_inherited = false);
   LocalClaim(const LocalClaim&) = delete;
   LocalClaim& operator=(const LocalClaim&) = delete;
   ~LocalClaim() {
-    if (state_ == State::kHeld) detail::give_up_quietly(claim_);
+    if (try_take(claim_.opening)) detail::give_up_quietly(claim_);
   }
 
   const detail::Claim& claim() const { return claim_; }
+  /// By the clock of `MovedFrom`.
+  std::uint64_t made_at() const { return made_at_; }
+  /// Whether its end would only return it to the other fields that inherited it.
+  bool has_other_heirs() const;
   State state() const { return state_; }
-  void set(State state) { state_ = state; }
+  void set(State state);
   /// False unless it holds a claim of this opening.
-  bool try_take(detail::Opening opening) {
-    State held = State::kHeld;
-    return claim_.opening == opening && state_.compare_exchange_strong(held, State::kSpent);
-  }
+  bool try_take(detail::Opening opening);
 
  private:
   const detail::Claim claim_;
-  std::atomic<State> state_;
+  const std::uint64_t made_at_;
+  const bool was_inherited_;
+  std::atomic<State> state_{State::kSpent};
+};
+
+/// Names a field's object while the field itself leaves the table.
+class KeptName {
+ public:
+  explicit KeptName(ObjectId object);
+  KeptName(const KeptName&) = delete;
+  KeptName& operator=(const KeptName&) = delete;
+  ~KeptName() { detail::leave_claim(field_); }
+
+ private:
+  ObjectId field_;
 };
 
 /// The field must have none yet.
 void attach_local_claim(std::shared_ptr<LocalClaim> local, ObjectId& field);
+/// Makes the field a mere copy, which names the object.
+void attach_name(ObjectId object, ObjectId& field);
 /// These give null for a mere copy, and for a stored field.
 std::shared_ptr<LocalClaim> find_local_claim(const ObjectId& field);
 std::shared_ptr<LocalClaim> detach_local_claim(ObjectId& field);
+/// Leaves `from` null. False if it had no `LocalClaim`.
+bool move_local_field(ObjectId& from, ObjectId& to);
+
+/// For a claim whose end would free its object. False unless local fields name that, and so inherit
+/// the claim.
+bool try_leave_to_heirs(const detail::Claim& claim);
+/// These are for a field that has the claim's object, kind and opening.
+bool has_inherited(const detail::Claim& like);
+bool try_take_inherited(const detail::Claim& like);
+/// The same only if one field alone names the object.
+bool try_take_from_sole_heir(const detail::Claim& like);
 
 bool has_had_local_claims();
 bool is_held_locally(ObjectId object);

@@ -13,12 +13,15 @@
 #include <utility>
 
 #include "base/spin_lock.hpp"
+#include "farheap/detail/claims.hpp"
 #include "farheap/object_id.hpp"
 
 namespace farheap::containers {
 
 class LocalOwners {
  public:
+  explicit LocalOwners(detail::Opening opening) : opening_(opening) {}
+
   std::uint64_t count(ObjectId object) {
     Shard& shard = shard_of(object);
     const std::lock_guard lock(shard.lock);
@@ -30,6 +33,7 @@ class LocalOwners {
     Shard& shard = shard_of(object);
     const std::lock_guard lock(shard.lock);
     ++shard.owners[key_of(object)];
+    detail::count_unstored_claims(object, opening_, -1);  // A close forgets it at no loss.
   }
   /// False if there is none.
   bool try_remove(ObjectId object) {
@@ -38,6 +42,7 @@ class LocalOwners {
     const auto found = shard.owners.find(key_of(object));
     if (found == shard.owners.end()) return false;
     if (--found->second == 0) shard.owners.erase(found);
+    detail::count_unstored_claims(object, opening_, 1);
     return true;
   }
 
@@ -51,6 +56,7 @@ class LocalOwners {
   static Key key_of(ObjectId object) { return {object.heap, object.number}; }
   Shard& shard_of(ObjectId object) { return shards_[object.number % shards_.size()]; }
 
+  const detail::Opening opening_;
   std::array<Shard, 31> shards_;
 };
 

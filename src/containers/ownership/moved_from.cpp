@@ -1,5 +1,6 @@
 #include "containers/ownership/moved_from.hpp"
 
+#include <algorithm>
 #include <functional>
 #include <mutex>
 
@@ -54,6 +55,19 @@ void MovedFrom::end(const Update& update) {
   const std::lock_guard lock(lock_);
   auto at = sources_.lower_bound({update.outermost, ObjectId(), 0});
   while (at != sources_.end() && std::get<0>(at->first) == update.outermost) at = erase(at);
+  new_claims_.erase(new_claims_.lower_bound({update.outermost, ObjectId()}),
+                    new_claims_.lower_bound({update.outermost + 1, ObjectId()}));
+}
+
+void MovedFrom::note_new_claim(const Update& update, ObjectId id) {
+  const std::lock_guard lock(lock_);
+  new_claims_[{update.outermost, id}] = time_;
+}
+
+bool MovedFrom::is_new_in(const Update& update, const LocalClaim& local) {
+  const std::lock_guard lock(lock_);
+  const auto found = new_claims_.find({update.outermost, local.claim().id});
+  return found != new_claims_.end() && std::min(found->second, local.made_at()) >= update.start;
 }
 
 void MovedFrom::note(const Update& update, const Source& source) {
@@ -130,13 +144,14 @@ void MovedFrom::give_back(const Update& update, const detail::Claim& claim,
     return;
   }
   if (source.content->number == 0) {
-    local ? attach_local_claim(local, *source.content) : void(*source.content = claim.id);
+    local ? attach_local_claim(local, *source.content) : attach_name(claim.id, *source.content);
     return;
   }
   lock.unlock();
   ObjectId& swapped = *source.content;
-  const std::shared_ptr<LocalClaim> displaced = detach_local_claim(swapped);
+  const std::shared_ptr<LocalClaim> displaced = find_local_claim(swapped);
   if (!displaced) return;  // It has been stored since.
+  detail::leave_claim(swapped);
   attach_local_claim(local, swapped);
   give_back(update, displaced->claim(), displaced);
 }

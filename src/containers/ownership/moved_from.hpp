@@ -10,6 +10,7 @@
 #include <memory>
 #include <span>
 #include <tuple>
+#include <utility>
 
 #include "base/spin_lock.hpp"
 #include "containers/ownership/local_claims.hpp"
@@ -40,6 +41,11 @@ class MovedFrom {
   Update begin(const Update* around);
   void end(const Update& update);
 
+  std::uint64_t now() const { return time_; }
+  /// The update has made this object, or a claim on it.
+  void note_new_claim(const Update& update, ObjectId id);
+  bool is_new_in(const Update& update, const LocalClaim& local);
+
   void note(const Update& update, const Source& source);
   void forget(const ObjectId& source);
   /// For fields whose destructors do not run.
@@ -68,6 +74,8 @@ class MovedFrom {
   SpinLock lock_;
   Sources sources_;
   absl::btree_map<const void*, Move> moves_;
+  /// By the outermost update and the object, the time of the latest.
+  absl::btree_map<std::pair<std::uint64_t, ObjectId>, std::uint64_t> new_claims_;
 };
 
 }  // namespace farheap::containers

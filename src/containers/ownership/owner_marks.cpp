@@ -11,6 +11,7 @@
 #include "base/random_id.hpp"
 #include "containers/common/at_hand.hpp"
 #include "containers/common/bytes_of.hpp"
+#include "containers/ownership/local_claims.hpp"
 #include "farheap/ptr.hpp"
 #include "runtime/api/open_heaps.hpp"
 #include "runtime/catalog/catalog.hpp"
@@ -74,6 +75,7 @@ OwnerMarks::OwnerMarks(const ObjectSpace& objects)
       in_doubt_(
           std::min(objects.local_budget_bytes() / kBudgetBytesPerFilterByte, kLargestFilterBytes)),
       first_period_(random_id() % (kPeriodsApart / 2)),
+      local_owners_(unwrap(objects).heap().opening()),
       background_flush_(std::make_shared<BackgroundFlush>(unwrap(objects).heap())) {}
 
 void OwnerMarks::close() {
@@ -228,7 +230,9 @@ void OwnerMarks::close_change(std::uint64_t object, bool in_doubt) {
 // The second step may wait for the pool, so an extra owner can come between the first and the last.
 void OwnerMarks::end_last_claim(const detail::Claim& claim, FunctionRef<void()> free) {
   if (unsettled_.try_absorb(claim)) return;
-  if (is_in_doubt(claim.id.number) || carried_.try_take(claim.id)) return;
+  const bool is_doubted = is_in_doubt(claim.id.number);
+  if (!is_doubted && carried_.try_take(claim.id)) return;
+  if (try_leave_to_heirs(claim) || is_doubted) return;
   unsettled_.absorb_or_free(claim, [&] {
     // A barrier may also have turned that owner into a doubt.
     if (is_in_doubt(claim.id.number)) return;

@@ -48,7 +48,8 @@ class OwnerMarks final : public detail::SharedState {
   /// Call it after closing changes, with no write pin. It sees that a barrier will erase the marks.
   void hasten_barrier();
 
-  /// For a claim that no count outlasts. Calls `free` unless the object may have another owner.
+  /// For a claim that no count outlasts. Calls `free` unless the object may have another owner, or
+  /// a local field names it.
   void end_last_claim(const detail::Claim& claim, FunctionRef<void()> free);
   /// Marks the object for good.
   void put_in_doubt(std::uint64_t object);

@@ -1,4 +1,5 @@
-// An object is never freed while a saved value, or one that an open write may go back to, owns it.
+// An object is never freed while a saved value, or one that an open write may go back to, owns it,
+// or while a local field names it.
 #include "containers/ownership/ownership.hpp"
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include "base/pause_point.hpp"
 #include "containers/common/at_hand.hpp"
 #include "containers/ownership/carried_claims.hpp"
+#include "containers/ownership/local_claims.hpp"
 #include "containers/ownership/open_claims.hpp"
 #include "containers/ownership/owner_marks.hpp"
 #include "containers/ownership/shared_counts.hpp"
@@ -125,8 +127,13 @@ void end_claims_patiently(std::vector<Claim>& waiting, const runtime::Catalog& c
 // False if the caller must end the claim itself, and wait. A migration's claims must end while it
 // lasts.
 bool try_hand_over(const Claim& claim) {
-  if (OwnerMarks::of_heap(claim.id.heap).carried().is_migrating()) return false;
+  OwnerMarks& marks = OwnerMarks::of_heap(claim.id.heap);
+  if (marks.carried().is_migrating()) return false;
   if (try_end_after_writes(claim)) return true;
+  // The caller may store its copy next, which must not depend on the background's speed.
+  if (claim.sharing == Sharing::kUnique && !marks.unsettled().has(claim.id.number) &&
+      containers::try_leave_to_heirs(claim))
+    return true;
   runtime::OpenHeap& heap = heap_of(claim);
   return heap.catalog().pending_frees().try_add(claim, heap.budget(), &end_claims_patiently);
 }

@@ -179,12 +179,14 @@ void add_owner(ObjectId id) {
   Count count(id);
   if (count.is_of_freed_object()) throw_no_object();
   count.set(count.owners() + 1);
+  note_new_claim(id);
 }
 
 void add_local_owner(ObjectId id) {
   const Count count(id);
   if (count.is_of_freed_object()) throw_no_object();
   local_owners(id).add(id);
+  note_new_claim(id);
 }
 
 // Even if the count already covers the caller, the field that it was counted for may still be

@@ -1,349 +1,34 @@
 // How claims pass into and out of stored values.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <exception>
-#include <map>
 #include <memory>
 #include <optional>
 #include <ranges>
 #include <span>
+#include <string>
 #include <utility>
 #include <vector>
 
 #include "base/fork.hpp"
-#include "base/pause_point.hpp"
-#include "containers/ownership/guarded_values.hpp"
 #include "containers/ownership/local_claims.hpp"
 #include "containers/ownership/moved_from.hpp"
 #include "containers/ownership/open_build.hpp"
 #include "containers/ownership/open_claims.hpp"
+#include "containers/ownership/open_value.hpp"
 #include "containers/ownership/owner_marks.hpp"
-#include "containers/ownership/shared_counts.hpp"
 #include "farheap/detail/claims.hpp"
-#include "farheap/detail/whole_call.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/ptr.hpp"
-#include "runtime/api/open_heaps.hpp"
-#include "runtime/catalog/catalog.hpp"
 #include "runtime/interface/errors_unheard.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/interface/unseen_failures.hpp"
 
-namespace farheap::containers {
-
-using detail::Claim;
-using detail::Sharing;
-
-namespace {
-
-constexpr std::size_t kMostListedCopies = 1024;
-
-// For a field whose claim has been found a place. False unless it had only borrowed that.
-bool try_end_loan(LocalClaim* local) {
-  if (local == nullptr || local->state() != LocalClaim::State::kBorrowed) return false;
-  local->set(LocalClaim::State::kSpent);
-  return true;
-}
-
-}  // namespace
-
-/// One stored value that is being changed.
-class OpenValue {
- public:
-  enum class Fate : std::uint8_t {
-    kDropped,
-    kKept,
-    /// By a local owner, or by another value.
-    kTaken,
-  };
-  /// Where a new field's claim came from. A copy has none.
-  enum class Source : std::uint8_t { kOwn, kOtherWrite, kNone };
-
-  explicit OpenValue(OpenClaims& open) : open_(open) {
-    if (!open_.values().empty()) holder_ = open_.values().back()->holder_;
-    open_.values().push_back(this);
-  }
-  OpenValue(const OpenValue&) = delete;
-  OpenValue& operator=(const OpenValue&) = delete;
-  ~OpenValue() {
-    const auto locked = lock();
-    set_bytes({});
-    undo();
-    if (update_) per_process<MovedFrom>().end(*update_);
-    std::erase(open_.values(), this);
-    open_.finish_unless_open();
-  }
-
-  /// Hold it around any other call.
-  OpenClaims::Locked lock() const { return OpenClaims::Locked(open_); }
-
-  void replaces(std::string_view old_value, detail::ListClaims list) {
-    old_.clear();
-    list(old_value, old_);
-    std::ranges::sort(old_, {}, claim_key);
-    fates_.assign(old_.size(), Fate::kDropped);
-    if (holder_ != nullptr) open_.make_room_to_release(old_.size(), *holder_);
-  }
-  void note_holder(runtime::OpenHeap& heap) {
-    holder_ = &heap;
-    heap_id_ = heap.id();
-    opening_ = heap.opening();
-    open_.note_holder(heap);
-  }
-  /// Whether its heap has been opened again, so that the change will never be saved.
-  bool is_in_earlier_opening() const { return detail::opening_of(heap_id_) != opening_; }
-  bool is_home_of(ObjectId id) const {
-    return heap_id_ != 0 && runtime::is_same_heap(heap_id_, id.heap);
-  }
-  void set_space(const runtime::Space& space) { space_ = &space; }
-  /// Its frees then follow the pin, which may end on another thread.
-  void note_pinned() { with_its_frees_.reset(); }
-  void set_bytes(std::span<const char> bytes) {
-    if (bytes.data() == bytes_.data() && bytes.size() == bytes_.size()) return;
-    detail::forget_moves_from(std::as_bytes(bytes_));
-    per_process<GuardedValues>().remove(std::exchange(bytes_, bytes));
-    per_process<GuardedValues>().add(bytes, *this);
-  }
-  static OpenValue* guarded_around(const ObjectId& field) {
-    return per_process<GuardedValues>().around(&field);
-  }
-  /// One of the caller's open updates or builds, which all have the same outermost. Otherwise null.
-  static const MovedFrom::Update* open_update() {
-    if (const OpenBuild* const build = OpenBuild::find()) return &build->moves();
-    const auto open = OpenClaims::find();
-    if (!open) return nullptr;
-    for (const OpenValue* value : open->values() | std::views::reverse) {
-      if (value->update_) return &*value->update_;
-    }
-    return nullptr;
-  }
-  void begin_update() {
-    if (!update_) update_ = per_process<MovedFrom>().begin(open_update());
-  }
-  /// It needs no lock.
-  void give_back(const Claim& claim, const std::shared_ptr<LocalClaim>& local) const {
-    if (update_) per_process<MovedFrom>().give_back(*update_, claim, local);
-  }
-  /// For a field of the old value, which may leave it.
-  void lend(const Claim& like, ObjectId& field) {
-    const auto same = std::ranges::equal_range(old_, claim_key(like), {}, claim_key);
-    if (same.empty()) return;
-    auto local = std::make_shared<LocalClaim>(same.front(), LocalClaim::State::kBorrowed);
-    if (loans_.size() == loans_.capacity()) {
-      std::erase_if(loans_, [](const auto& loan) { return loan.expired(); });
-      loans_.reserve(2 * loans_.size());
-    }
-    loans_.push_back(local);
-    attach_local_claim(std::move(local), field);
-  }
-
-  /// `local` is what the field had, if anything.
-  Source adopt(const Claim& claim, const std::shared_ptr<LocalClaim>& local) {
-    if (update_) adopted_.emplace_back(claim, local);
-    if (local && local->try_take(claim.opening)) {
-      // A unique object has one claim, even if the program has wrapped it in a new field.
-      if (claim.sharing == Sharing::kShared || !decide(claim, Fate::kKept)) {
-        gained_.push_back({claim, local});
-      }
-      return Source::kOwn;
-    }
-    if (decide(claim, Fate::kKept)) {
-      if (try_end_loan(local.get()) && local.use_count() > 1) kept_through_.push_back(local);
-      return Source::kOwn;
-    }
-    // A field that is moved or copied between open writes leaves its claim behind.
-    OpenValue* const holder = holder_of(claim);
-    if (holder != nullptr ? !holder->decide(claim, Fate::kTaken) : !open_.cancel_release(claim)) {
-      if (update_) copies_.push_back(local);
-      return Source::kNone;
-    }
-    const bool is_from_home =
-        holder != nullptr ? holder->is_home_of(claim.id) : open_.take_dropped_at_home(claim);
-    gained_.push_back({claim, nullptr, is_from_home});
-    return Source::kOtherWrite;
-  }
-  /// For a gain from another write.
-  void mark_last_gain(OpenClaims::Change change) const {
-    OpenClaims::mark(gained_.back().claim.id, change, gained_.back().is_from_home);
-  }
-  /// The last gain came through this field, which gets it if the change is undone.
-  void note_gained_through(const std::shared_ptr<LocalClaim>& local) {
-    if (try_end_loan(local.get())) gained_.back().local = local;
-  }
-  bool has_gained(ObjectId id) const { return !gained_.empty() && gained_.back().claim.id == id; }
-  /// Call it before the value is stored with a claim that it had not.
-  void prepare_to_hold(ObjectId id) {
-    OwnerMarks::of_heap(id.heap).carried().note_holder(id, space_);
-    record_holder_of(id);
-    open_.save_for_other_heaps(id);
-  }
-  /// The same for a value that has the field already. It waits out an outage. If another heap will
-  /// never save the object, it throws `NotFound`, and the next flush tells of the loss.
-  void prepare_to_hold_surely(ObjectId id) {
-    if (holder_ == nullptr || runtime::is_same_heap(holder_->id(), id.heap))
-      return prepare_to_hold(id);
-    for (;; yield()) {
-      try {
-        return prepare_to_hold(id);
-      } catch (const Unavailable&) {
-        pause_point("owners.guard_timed_out");
-      } catch (const Fenced&) {
-        runtime::report_unseen_failure("a write guard that stored another heap's object",
-                                       std::current_exception());
-        detail::throw_no_object();
-      }
-    }
-  }
-  void record_holder_of(ObjectId id) const {
-    if (holder_ == nullptr || runtime::is_same_heap(holder_->id(), id.heap)) return;
-    unwrap(detail::objects_of(id.heap)).heap().catalog().collector().record_owning_heap(*holder_);
-  }
-  /// For a copy. One value may be stored any number of times, so past a few they are only counted.
-  void note_gain(const Claim& claim) {
-    if (claim.sharing == Sharing::kShared && gained_.size() >= kMostListedCopies) {
-      ++repeats_.try_emplace(claim.id, Repeats{claim}).first->second.count;
-    } else {
-      gained_.push_back({claim, nullptr});
-    }
-  }
-  bool has_open_loans() const {
-    return std::ranges::any_of(loans_, [](const auto& loan) {
-      const std::shared_ptr<LocalClaim> local = loan.lock();
-      return local && local->state() == LocalClaim::State::kBorrowed;
-    });
-  }
-  void commit() {
-    settle_loans();
-    for (std::size_t i = 0; i < old_.size(); ++i) {
-      if (fates_[i] != Fate::kDropped) continue;
-      open_.release_later(old_[i]);
-      open_.note_dropped_by(heap_id_, old_[i]);
-    }
-    old_.clear();
-    gained_.clear();
-    adopted_.clear();
-    copies_.clear();
-    kept_through_.clear();
-    repeats_.clear();
-  }
-
-  /// The value that the caller is changing and that has such a claim to spare, or null.
-  static OpenValue* holder_of(const Claim& claim) {
-    const auto open = OpenClaims::find();
-    if (!open) return nullptr;
-    const auto values = open->values() | std::views::reverse;
-    const auto holder =
-        std::ranges::find_if(values, [&](OpenValue* value) { return value->undecided(claim); });
-    return holder == values.end() ? nullptr : *holder;
-  }
-  /// False if the old value has no such claim to spare.
-  bool decide(const Claim& claim, Fate fate) {
-    Fate* const place = undecided(claim);
-    if (place != nullptr) *place = fate;
-    return place != nullptr;
-  }
-
- private:
-  /// A claim that the new value has and the old one had not.
-  struct Gain {
-    Claim claim;
-    /// Null unless it came from a local field.
-    std::shared_ptr<LocalClaim> local;
-    /// It left a value in its object's own heap.
-    bool is_from_home = false;
-  };
-
-  struct Repeats {
-    Claim claim;
-    std::uint64_t count = 0;
-  };
-
-  Fate* undecided(const Claim& claim) {
-    const auto same = std::ranges::equal_range(old_, claim_key(claim), {}, claim_key);
-    const auto first = fates_.begin() + (same.begin() - old_.begin());
-    const auto last = first + std::ssize(same);
-    const auto found =
-        std::partition_point(first, last, [](Fate fate) { return fate != Fate::kDropped; });
-    return found == last ? nullptr : &*found;
-  }
-
-  bool try_claim_for_borrower(const Claim& claim) {
-    const bool is_own = decide(claim, Fate::kTaken);
-    // A store that failed may have taken it and let it go.
-    if (is_own || open_.cancel_release(claim)) {
-      OpenClaims::mark(claim.id, OpenClaims::Change::kMoveInPlace, is_own && is_home_of(claim.id));
-      return true;
-    }
-    if (claim.sharing != Sharing::kShared) return false;
-    try {  // A copy of another field has taken its place.
-      detail::add_owner(claim.id);
-      return true;
-    } catch (const Error&) {
-      return open_.try_add_extra_owner(claim);
-    }
-  }
-  void settle_loans() {
-    for (const auto& loan : std::exchange(loans_, {})) {
-      const std::shared_ptr<LocalClaim> local = loan.lock();
-      if (!local || local->state() != LocalClaim::State::kBorrowed) continue;
-      const runtime::ErrorsUnheard by_the_caller;
-      try {
-        if (!is_in_earlier_opening() && try_claim_for_borrower(local->claim()))
-          local->set(LocalClaim::State::kHeld);
-      } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
-        // The object's heap is not open, so the object stays.
-      }
-    }
-  }
-
-  void undo() {
-    for (const auto& local : kept_through_) local->set(LocalClaim::State::kBorrowed);
-    for (const auto& [id, repeats] : repeats_) drop_owners_later(repeats.claim, repeats.count);
-    for (const Gain& gain : gained_) {
-      if (gain.local) gain.local->set(LocalClaim::State::kHeld);
-    }
-    for (const auto& [claim, local] : adopted_) give_back(claim, local.lock());
-    copies_.clear();
-    for (const Gain& gain : gained_) {
-      const auto& local = gain.local;
-      if (!local || (local.use_count() == 1 && local->try_take(local->claim().opening)))
-        open_.release_later(gain.claim);
-    }
-    for (std::size_t i = 0; i < old_.size(); ++i) {
-      if (fates_[i] == Fate::kTaken) open_.note_doubled(old_[i]);
-    }
-  }
-
-  std::optional<detail::WholeCall> with_its_frees_{std::in_place};
-  OpenClaims& open_;
-  /// If none is given, it is that of the change around this one.
-  const runtime::OpenHeap* holder_ = nullptr;
-  std::uint64_t heap_id_ = 0;
-  detail::Opening opening_ = detail::kNotOpen;
-  /// Null if it is not known.
-  const runtime::Space* space_ = nullptr;
-  /// Empty unless a write guard has shown them.
-  std::span<const char> bytes_;
-  /// The old value's claims in order of key, and what has become of each.
-  std::vector<Claim> old_;
-  std::vector<Fate> fates_;
-  std::vector<Gain> gained_;
-  /// Empty unless the program changes a copy of the value.
-  std::optional<MovedFrom::Update> update_;
-  /// The fields of that copy.
-  std::vector<std::pair<Claim, std::weak_ptr<LocalClaim>>> adopted_;
-  /// Those that brought no claim. They go back as they came, so that they can be stored again.
-  std::vector<std::shared_ptr<LocalClaim>> copies_;
-  std::map<ObjectId, Repeats> repeats_;
-  std::vector<std::weak_ptr<LocalClaim>> loans_;
-  /// Borrowers that have stood in for one of the old fields.
-  std::vector<std::shared_ptr<LocalClaim>> kept_through_;
-};
-
-}  // namespace farheap::containers
-
 namespace farheap::detail {
 namespace {
 
+using containers::leave_to_collect;
 using containers::LocalClaim;
 using containers::OpenClaims;
 using containers::OpenValue;
@@ -351,9 +36,21 @@ using containers::OwnerMarks;
 
 UsageError copy_error() {
   return UsageError(
-      "this value has a copy of an owning field, and a copy owns nothing; move the object with "
-      "exchange(), swap(), take() or a pop, add an owner with share(), store a Ptr from get(), or "
-      "reorder a sequence with sort() or inside rearrange()");
+      "this value has a copy of an owning field, whose unique object has another owner; move that "
+      "with exchange(), swap(), take() or a pop, store a Ptr from get(), or reorder a sequence "
+      "with sort() or inside rearrange()");
+}
+
+UsageError spared_error(std::span<const ObjectId> spared) {
+  constexpr std::size_t kMostNamed = 16;
+  std::vector<std::string> names;
+  for (const ObjectId id : spared.first(std::min(spared.size(), kMostNamed)))
+    names.push_back(fmt::format("ObjectId{{{}, {}}}", id.heap, id.number));
+  return UsageError(fmt::format(
+      "an update failed and could not give back {} of the objects that were moved into its value, "
+      "so do not repeat it; they stay allocated until Heap::collect, and a Ptr can reach them: {}. "
+      "Copy a whole vector or struct into the value instead. The update failed with {}",
+      spared.size(), fmt::join(names, ", "), runtime::what_is_thrown()));
 }
 
 // The old root may have several fields on an object that has an extra owner, or is in doubt.
@@ -364,35 +61,40 @@ bool try_carry_over(OwnerMarks& marks, ObjectId id) {
   return true;
 }
 
-// Such a shared field may be stored in several places.
-bool was_new(const LocalClaim* local) {
-  return local != nullptr && local->state() != LocalClaim::State::kBorrowed;
+// Gives the field the claim that it has inherited, unless it can have another. That claim has left
+// a value whose erasure may not be saved yet, so this is a move.
+void take_inheritance(const AnyOwningField& field, OpenClaims::Change change) {
+  const Claim& claim = field.claim;
+  if (!may_have_claim(*field.content) || !containers::has_inherited(claim)) return;
+  const auto own = containers::find_local_claim(*field.content);
+  if ((own && own->state() == LocalClaim::State::kHeld) || OpenValue::holder_of(claim)) return;
+  OpenClaims::mark(claim.id, change, /*is_from_home=*/true);
+  if (!containers::try_take_inherited(claim)) return;
+  containers::attach_local_claim(
+      std::make_shared<LocalClaim>(claim, LocalClaim::State::kHeld, /*was_inherited=*/true),
+      *field.content);
 }
 
 // Finds a claim for a copy, if it is one that may be stored.
-bool try_claim_for_copy(const AnyOwningField& field, const LocalClaim* local) {
+bool try_claim_for_copy(const AnyOwningField& field) {
   const ObjectId id = field.claim.id;
   if (is_of_another_copy(id)) return true;  // It dangles, and so owns nothing.
   OpenClaims::find_or_add()->extend_migrations_to(id);
+  if (field.claim.sharing == Sharing::kShared) return add_owner(id), true;
   OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
-  const bool is_migrating = marks.carried().is_migrating();
-  if (field.claim.sharing == Sharing::kUnique) return is_migrating && try_carry_over(marks, id);
-  if (!was_new(local) && !is_migrating) return false;
-  add_owner(id);
-  return true;
+  return marks.carried().is_migrating() && try_carry_over(marks, id);
 }
 
-void report_copy_in_place() {
-  runtime::report_unseen_failure("a write guard", std::make_exception_ptr(copy_error()));
+void report_of_guard(const auto& error) {
+  runtime::report_unseen_failure("a write guard", std::make_exception_ptr(error));
 }
 
 // A copy has been written in place, beside the field that owns its object. A unique one gets its
 // owner before the object is looked for, so that no free can come in between.
-void keep_for_copy(const AnyOwningField& field, const LocalClaim* local) {
+void keep_for_copy(const AnyOwningField& field) {
   const ObjectId id = field.claim.id;
-  if (try_claim_for_copy(field, local)) return;
-  if (field.claim.sharing == Sharing::kShared) return add_owner(id);
-  report_copy_in_place();
+  if (try_claim_for_copy(field)) return;
+  report_of_guard(copy_error());
   if (!OpenClaims::find_or_add()->try_add_extra_owner(field.claim)) throw_no_object();
   try {
     if (read_object(id, Access::kOnce)) return;
@@ -404,11 +106,11 @@ void keep_for_copy(const AnyOwningField& field, const LocalClaim* local) {
 }
 
 void check_can_adopt(const ObjectId& field, Sharing sharing, OpenClaims& open) {
-  const Claim claim{object_of(field), sharing};
+  if (sharing == Sharing::kShared) return;
+  const Claim claim{object_of(field), sharing, opening_of(field.heap)};
   const auto local = containers::find_local_claim(field);
-  if (local && local->state() == LocalClaim::State::kHeld && sharing == Sharing::kUnique)
-    return check_not_void(local->claim());
-  if (sharing == Sharing::kShared && was_new(local.get())) return;
+  if (local && local->state() == LocalClaim::State::kHeld) return check_not_void(local->claim());
+  if (containers::has_inherited(claim)) return;
   if (OpenValue::holder_of(claim) != nullptr || open.will_release(claim)) return;
   if (is_of_another_copy(claim.id)) return;
   open.extend_migrations_to(claim.id);
@@ -428,31 +130,25 @@ void note_move_from_field(ObjectId& field, Sharing sharing, bool is_swapped) {
 }
 
 void transfer_claim(ObjectId& from, ObjectId& to, Sharing sharing) {
-  std::shared_ptr<LocalClaim> local = containers::detach_local_claim(from);
-  to = std::exchange(from, {});
-  if (local) return containers::attach_local_claim(std::move(local), to);
+  if (containers::move_local_field(from, to)) return;
   if (OpenValue* const guarded = OpenValue::guarded_around(from)) {
     const auto locked = guarded->lock();
-    guarded->lend({to, sharing}, to);
+    guarded->lend({object_of(to), sharing}, to);
   }
 }
 
 const OpenValue* innermost_value() { return OpenClaims::find()->values().back(); }
-
-void leave_to_collect(LocalClaim* local) {
-  if (local == nullptr) return;
-  if (local->state() != LocalClaim::State::kBorrowed) return local->set(LocalClaim::State::kSpent);
-  const ObjectId id = local->claim().id;  // The lender may yet drop it.
-  OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
-  marks.open_change_surely(id.number);
-  marks.close_change(id.number, /*in_doubt=*/true);
-}
 
 }  // namespace
 
 void note_move_from(ObjectId& source, MoveSource kind, TakeBack take_back) noexcept {
   if (const auto* const update = OpenValue::open_update())
     per_process<containers::MovedFrom>().note(*update, {&source, kind, take_back});
+}
+
+void note_new_claim(ObjectId id) noexcept {
+  if (const auto* const update = OpenValue::open_update())
+    per_process<containers::MovedFrom>().note_new_claim(*update, id);
 }
 
 void move_claim(ObjectId& from, ObjectId& to, Sharing sharing) noexcept {
@@ -478,6 +174,7 @@ ValueBuild::~ValueBuild() = default;
 void ValueBuild::note_built() noexcept { build_->note_built(); }
 
 void ValueBuild::give_back(const AnyOwningField& field) noexcept {
+  const containers::KeptName name(field.claim.id);
   per_process<containers::MovedFrom>().give_back(build_->moves(), field.claim,
                                                  containers::detach_local_claim(*field.content));
 }
@@ -512,6 +209,7 @@ void prepare_to_store(ObjectId id) {
 void take_claim(const AnyOwningField& field) {
   const ObjectId id = field.claim.id;
   if (id.number == 0) return;
+  take_inheritance(field, OpenClaims::Change::kMove);
   if (const auto local = containers::find_local_claim(*field.content);
       local && local->try_take(field.claim.opening))
     return leave_claim(*field.content);
@@ -573,7 +271,27 @@ void ValueChange::begin_update() {
 }
 
 void ValueChange::give_back(const AnyOwningField& field) noexcept {
-  value_->give_back(field.claim, containers::detach_local_claim(*field.content));
+  const containers::KeptName name(field.claim.id);
+  const std::shared_ptr<LocalClaim> local = containers::detach_local_claim(*field.content);
+  value_->give_back(field.claim, local);
+  const auto locked = value_->lock();
+  try {
+    value_->spare_if_older(field.claim, local);
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+    // The object's heap is not open, so the object stays.
+  }
+}
+
+void ValueChange::fail_update() {
+  const auto locked = value_->lock();
+  const std::vector<ObjectId> spared = value_->fail();
+  if (spared.empty() || !std::current_exception()) return;  // A cancellation must go on.
+  try {
+    throw;
+  } catch (const Fenced&) {  // NOLINT(bugprone-empty-catch): no owner frees anything now.
+  } catch (...) {
+    std::throw_with_nested(spared_error(spared));
+  }
 }
 
 void ValueChange::lend(const AnyOwningField& field) {
@@ -583,16 +301,19 @@ void ValueChange::lend(const AnyOwningField& field) {
 }
 
 void ValueChange::adopt(const AnyOwningField& field) {
-  const std::shared_ptr<LocalClaim> local = containers::detach_local_claim(*field.content);
-  if (field.is_left_to_collect) return leave_to_collect(local.get());
+  std::shared_ptr<LocalClaim> local;
   const auto locked = value_->lock();
+  take_inheritance(field, OpenClaims::Change::kMove);
+  value_->keep_name(field);
+  local = containers::detach_local_claim(*field.content);
+  if (field.is_left_to_collect) return leave_to_collect(local.get());
   const OpenValue::Source source = value_->adopt(field.claim, local);
   if (source == OpenValue::Source::kOtherWrite) {
     value_->mark_last_gain(OpenClaims::Change::kMove);
     value_->note_gained_through(local);
   }
   if (source == OpenValue::Source::kNone) {
-    if (!try_claim_for_copy(field, local.get())) throw copy_error();
+    if (!try_claim_for_copy(field)) throw copy_error();
     value_->note_gain(field.claim);
   }
   if (source == OpenValue::Source::kNone || value_->has_gained(field.claim.id)) {
@@ -612,10 +333,20 @@ void ValueChange::is_changed_in(std::span<const char> bytes) {
 // It writes to the field only if the guard's holder has, since the object may otherwise be clean.
 void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
   const runtime::ErrorsUnheard by_the_caller;
-  const std::shared_ptr<LocalClaim> local = containers::detach_local_claim(*field.content);
+  std::optional<containers::KeptName> name;
+  std::shared_ptr<LocalClaim> local;
   const auto locked = value_->lock();
+  if (may_have_claim(*field.content)) {
+    name.emplace(field.claim.id);
+    try {
+      take_inheritance(field, OpenClaims::Change::kMoveInPlace);
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): it is then a mere copy.
+    }
+    local = containers::detach_local_claim(*field.content);
+  }
   const auto clear = [&] {  // It would dangle.
-    if (field.claim.sharing == Sharing::kShared && !local) report_copy_in_place();
+    if (field.claim.sharing == Sharing::kShared && !local)
+      report_of_guard(NotFound("a copy of an owning field became null, since its object is freed"));
     *field.content = {};
   };
   bool is_accounted = false;
@@ -626,7 +357,7 @@ void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
       containers::try_end_loan(local.get());
       value_->mark_last_gain(OpenClaims::Change::kMoveInPlace);
     }
-    if (source == OpenValue::Source::kNone) keep_for_copy(field, local.get());
+    if (source == OpenValue::Source::kNone) keep_for_copy(field);
     is_accounted = true;
     if (source == OpenValue::Source::kNone || value_->has_gained(field.claim.id)) {
       value_->prepare_to_hold_surely(field.claim.id);

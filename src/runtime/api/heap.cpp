@@ -19,6 +19,7 @@
 #include "runtime/api/heap_leases.hpp"
 #include "runtime/api/hot_keys.hpp"
 #include "runtime/api/open_heaps.hpp"
+#include "runtime/api/openings.hpp"
 #include "runtime/api/process_heaps.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/heap/core_heap.hpp"
@@ -63,9 +64,9 @@ void save_writes_and_frees(OpenHeap& heap) {
 }
 
 // A flush and a close end with this.
-void throw_stored_errors(OpenHeap& heap, std::uint64_t seen_at_start) {
+void throw_stored_errors(OpenHeap& heap, std::uint64_t seen_at_start, std::int64_t owners = 0) {
   runtime::throw_unseen_failures(seen_at_start);
-  heap.catalog().pending_frees().report_failures(heap.name());
+  heap.catalog().pending_frees().report_failures(heap.name(), owners);
 }
 
 // A loss is reported once, so it counts as told only when the program takes this one's error.
@@ -321,9 +322,10 @@ void Heap::close() {
   }
   const bool was_handed_over = is_handed_over();
   if (!was_handed_over) closed->catalog().end_live_temporaries();
+  const std::int64_t owners = was_handed_over ? 0 : runtime::unstored_claims(closed->opening());
   end(take(), CoreHeap::Ending::kKeep);
   if (was_handed_over) core_of(*closed).report_losses();
-  throw_stored_errors(*closed, runtime::failures_seen());
+  throw_stored_errors(*closed, runtime::failures_seen(), owners);
 }
 
 void Heap::destroy() {

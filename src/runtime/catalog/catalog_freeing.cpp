@@ -192,25 +192,32 @@ void Catalog::finish() {
   if (!live_owning_temporaries().empty()) reach_pool(heap_, objects_);
 }
 
-// The next owner frees the temporaries themselves, but does not know their types.
+// The next owner frees the temporaries themselves, but does not know their types. What only copies
+// of fields have kept goes too.
 void Catalog::end_live_temporaries() noexcept {
   const ErrorsUnheard by_the_caller;
   const std::vector<std::shared_ptr<Space>> owning = live_owning_temporaries();
-  if (owning.empty()) return;
+  if (owning.empty() && !pending_frees_.may_have_inherited()) return;
   objects_.begin_ending();
   for (const std::shared_ptr<Space>& space : owning) space->begin_ending();
+  const auto await_frees = [this] {
+    unfinished_clears_.await_all();
+    await_pending_frees();
+    // A handover is itself a chore.
+    if (!Caller::is_on_background_thread()) heap_.wait_for_pool([this] { return is_idle(); });
+  };
   try {
+    pending_frees_.end_inherited(heap_.opening());
     for (const std::shared_ptr<Space>& space : owning) {
       pause_point("temporary.freeing");
       free_owned_or_leak(space->id(), *space);
-      unfinished_clears_.await_all();
-      await_pending_frees();
-      // A handover is itself a chore.
-      if (!Caller::is_on_background_thread()) heap_.wait_for_pool([this] { return is_idle(); });
+      await_frees();
     }
+    if (owning.empty()) await_frees();
     heap_.save_all();
   } catch (...) {
-    leak_owned(owning.back()->id(), what_is_thrown());
+    owning.empty() ? pending_frees_.note_failure({}, what_is_thrown())
+                   : leak_owned(owning.back()->id(), what_is_thrown());
   }
 }
 

@@ -129,19 +129,38 @@ bool PendingFrees::has_removed_temporaries(std::uint64_t first_added) const {
   return temporaries_.empty() || temporaries_.front().second >= first_added;
 }
 
+bool PendingFrees::may_inherit(EndInherited end) {
+  end_inherited_ = end;
+  return !has_ended_inherited_;
+}
+
+void PendingFrees::end_inherited(detail::Opening opening) {
+  has_ended_inherited_ = true;
+  if (const EndInherited end = end_inherited_) end(opening);
+}
+
 void PendingFrees::note_failure(ObjectId id, std::string_view cause) {
   const std::lock_guard lock(mutex_);
   if (failures_++ != 0) return;
   first_failure_ = fmt::format("object {}: {}", id.number, cause);
 }
 
-void PendingFrees::report_failures(std::string_view heap_name) {
+void PendingFrees::report_failures(std::string_view heap_name, std::int64_t owners_left) {
   std::unique_lock lock(mutex_);
-  if (failures_ == 0) return;
-  const std::string message = fmt::format(
-      "heap \"{}\" has saved every write, but could not free {} of the objects whose owners have "
-      "gone; they and what they own stay until Heap::collect frees them. The first was {}",
-      heap_name, std::exchange(failures_, 0), first_failure_);
+  if (failures_ == 0 && owners_left <= 0) return;
+  std::string message = fmt::format("heap \"{}\" has saved every write", heap_name);
+  if (owners_left > 0) {
+    message += fmt::format(
+        " and is closed, but {} of its owning pointers or unstored fields were still alive, so "
+        "their objects stay until Heap::collect frees them; end, reset or release those first",
+        owners_left);
+  }
+  if (failures_ != 0) {
+    message += fmt::format(
+        ", but could not free {} of the objects whose owners have gone; they and what they own "
+        "stay until Heap::collect frees them. The first was {}",
+        std::exchange(failures_, 0), first_failure_);
+  }
   lock.unlock();
   if (!ErrorsUnheard::on_this_thread()) throw Error(message);
   const Uncancellable uncancellable;

@@ -1,5 +1,7 @@
 // Values with owning fields, which move within a map, and between it and a queue. The model follows
 // the map's values. No field may dangle, or lead to another object than the one that it was given.
+#include <absl/strings/match.h>
+
 #include "farheap/hash_map.hpp"
 #include "farheap/queue.hpp"
 #include "farheap/shared_ptr.hpp"
@@ -31,6 +33,9 @@ class OwnersMix final : public KeyedMix {
     add_step(3, [this] { move_from_queue(any_key()); });
     add_step(3, [this] { hand_over_in_update(any_key()); });
     add_step(2, [this] { hand_over_in_failing_update(any_key()); });
+    add_step(5, [this] { follow_copy(any_key()); });
+    add_step(4, [this] { move_through_copy(any_key()); });
+    add_step(2, [this] { swap_into_failing_update(any_key(), new_tag()); });
     add_step(3, [this] { attempt("pop", [&] { (void)queue_.pop_back(); }); });
     add_step(1, [this] { attempt("clear the queue", [&] { queue_.clear(); }); });
     add_lone_step(1, [this] { call("clear", clears, [&] { return map_.clear(), kDone; }); });
@@ -130,6 +135,60 @@ class OwnersMix final : public KeyedMix {
       require(!local || tag_in(local.load()) == tag, "a shared owner has the wrong object");
     });
     attempt("drop a shared owner", [&] { local.reset(); });
+  }
+  std::optional<Holder> copy_of(Key key) {
+    std::optional<Holder> copy;
+    call(fmt::format("copy {}", key), reads(key), [&] {
+      copy = map_.get(key);
+      return copy ? copy->tag : kAbsent;
+    });
+    return copy;
+  }
+  // Whatever becomes of the element meanwhile.
+  void follow_copy(Key key) {
+    std::optional<Holder> copy = copy_of(key);
+    if (!copy) return;
+    one_in(3) ? erase(key) : linger();
+    attempt("follow a copy", [&] { follow(Holder(std::move(*copy))); });
+  }
+  // Another thread may have taken the unique object first, or stored its own copy.
+  void move_through_copy(Key from) {
+    std::optional<Holder> copy = copy_of(from);
+    if (!copy) return;
+    if (!one_in(4)) erase(from);
+    const Key to = any_key();
+    const bool moves = one_in(2);
+    copy->tag = new_tag();
+    call(fmt::format("store a copy {} {}", to, copy->tag), writes(to, copy->tag), [&] {
+      try {
+        moves ? map_.update(to, [&](Holder& holder) { holder = std::move(*copy); })
+              : map_.put(to, *copy);
+        return kDone;
+      } catch (const UsageError& error) {
+        if (!absl::StrContains(error.what(), "has another owner")) throw;
+        return kNotMade;
+      }
+    });
+    attempt("drop a copy", [&] { copy.reset(); });
+  }
+  void swap_into_failing_update(Key key, Tag tag) {
+    abandon(fmt::format("swap a value into {}, and throw", key), [&] {
+      Holder local{tag, tag, kAbsent, farheap::make_unique<std::string>(heap(), text_of(tag)), {}};
+      const Ptr<std::string> object = local.unique.get();
+      try {
+        map_.update(key, [&](Holder& holder) {
+          std::swap(holder, local);
+          throw GivenUp{};
+        });
+      } catch (const UsageError& error) {
+        if (!absl::StrContains(error.what(), "could not give back")) throw;
+        const UniquePtr<std::string> spared(object);
+        require(tag_in(spared.load()) == tag, "a spared object has changed");
+        std::rethrow_if_nested(error);
+      } catch (const GivenUp&) {
+        require(false, "an update said nothing of an object that it could not give back");
+      }
+    });
   }
   void move_to_queue(Key key) {
     Owned<Holder> taken;

@@ -116,24 +116,6 @@ void use(farheap::Heap& heap) {
   heap.temporary<MapOf<Job>>();
 #elif defined(MOVED_FRONT_OF_QUEUE)
   Parcel parcel = std::move(heap.temporary<farheap::Queue<Parcel>>().front());
-#elif defined(MOVED_AT)
-  Parcel parcel = std::move(heap.temporary<farheap::Queue<Parcel>>().at(0));
-#elif defined(MOVED_AT_WITH_TEXT)
-  using Labelled = std::pair<std::string, Parcel>;
-  Labelled parcel = std::move(heap.temporary<MapOf<Labelled>>().at(0));
-#elif defined(MOVED_FROM_ITERATOR)
-  Parcel parcel = std::move(*heap.temporary<farheap::List<Parcel>>().begin());
-#elif defined(MOVED_FROM_GET)
-  Parcel parcel = std::move(*heap.temporary<MapOf<Parcel>>().get(0));
-#elif defined(MOVED_FIELD_IN_LOOP)
-  for (auto& [key, parcel] : heap.temporary<MapOf<Parcel>>())
-    auto field = std::move(parcel.content);
-#elif defined(MOVED_RANGE)
-  auto parcels = heap.temporary<farheap::Queue<Parcel>>();
-  std::vector<Parcel> taken;
-  std::move(parcels.begin(), parcels.end(), std::back_inserter(taken));
-#elif defined(MOVING_ITERATOR)
-  Parcel parcel = *std::make_move_iterator(heap.temporary<farheap::List<Parcel>>().begin());
 #elif defined(MOVED_FRONT_OF_LIST)
   Parcel parcel = std::move(heap.temporary<farheap::List<Parcel>>().front());
 #endif
