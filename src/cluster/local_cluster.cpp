@@ -397,7 +397,7 @@ void LocalCluster::recover_if_all_are_heard() const {
   try {
     call("pool.recover", "{}", 2s);
   } catch (const InvalidArgument&) {
-    // It needs some other server, which only a person may give up.
+    return;  // It needs some other server, which only a person may give up.
   }
 }
 

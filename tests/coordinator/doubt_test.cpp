@@ -144,6 +144,19 @@ TEST_F(Doubts, ARefusedCommandLeavesNoOrderBehind) {
   expect_one_recovery("etcd has gone back");
 }
 
+TEST_F(Doubts, ItTakesForceToGiveUpAHeapThatHasDiedWithItsServers) {
+  for (const ServerId id : {1, 2, 3}) restart(id);
+  store = {};
+  restart_coordinator(0);
+  run_for(5s);
+  EXPECT_THAT(recover().body, ::testing::HasSubstr("--force"));
+  // The claim is then all that shows etcd to be behind.
+  noted_servers.clear();
+  restart_coordinator(0);
+  EXPECT_THAT(recover().body, ::testing::HasSubstr("--force"));
+  EXPECT_THAT(recover(/*force=*/true).body, ::testing::HasSubstr(R"("lost_records":true)"));
+}
+
 TEST_F(Doubts, AHeapOnServersThatWereGivenUpReturnsAsAnOrphan) {
   lose_etcd_and_both_holders();
   EXPECT_THAT(recover(/*force=*/true).body, ::testing::HasSubstr(R"("lost_records":true)"));

@@ -23,6 +23,7 @@ void Simulation::restore_etcd(const testing::MemoryStore& backup) {
     if (server) consider(server->record(heap));
   }
   for (const auto& [key, value] : etcd.entries) consider(protocol::decode<HeapRecord>(value));
+  has_lost_the_heap_ = record_.heap == 0 && !model.keys().empty();
 }
 
 std::uint64_t Simulation::newest_roll() const {
@@ -71,6 +72,7 @@ bool Simulation::hears_every_server_left(std::size_t coordinator) const {
 bool Simulation::allows_init(std::size_t coordinator) {
   if (record_.heap != 0 && !restored_ && !has_lost_a_server() && forgotten_.empty())
     world.violate("the pool needed `pool init`, though etcd and every server had kept their data");
+  if (has_lost_the_heap_) return false;
   if (restored_ && !hears_every_server_left(coordinator)) return false;
   ++inits;
   return true;
@@ -96,7 +98,7 @@ void Simulation::answer_doubt(std::size_t coordinator, coordinator::Doubt doubt)
   if (!has_cause_for(doubt) && world.violations().empty())
     world.violate(fmt::format("the pool waited without cause: {}", describe_doubt(doubt)));
   has_doubted = true;
-  if (has_hasty_operator || hears_every_server_left(coordinator))
+  if (has_hasty_operator || (!has_lost_the_heap_ && hears_every_server_left(coordinator)))
     coordinators[coordinator]->call("pool.recover", "{}");
 }
 

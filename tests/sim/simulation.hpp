@@ -193,6 +193,8 @@ class Simulation {
   ShardSet weakened_;
   bool has_accepted_loss_ = false;
   bool restored_ = false;
+  /// No node knows of it, so an operator's word would have its name open as a new heap.
+  bool has_lost_the_heap_ = false;
   bool has_restarted_etcd_unnoted_ = false;  // While some coordinator had no note.
   bool journal_is_on_loan_ = false;
   std::uint64_t last_used_bytes_ = 0;

@@ -106,7 +106,7 @@ std::jthread Stage::attend_to_doubts() const {
         if (pool.call("status", "{}", std::chrono::seconds(1)).find(cause) != std::string::npos)
           pool.recover_if_all_are_heard();
       } catch (const Unavailable&) {
-        // No coordinator leads yet.
+        continue;  // No coordinator leads yet.
       }
     }
   });

@@ -73,9 +73,11 @@ ServerList unheard_since_noted(const CatalogCheck& check) {
   keep_watching(check.pool, unheard);
   std::erase_if(unheard, [&](const auto& named) {
     const Server& server = check.pool.roster.at(named.server);
-    return server.reported || server.given_up();
+    return (server.reported && !server.dead()) || server.forgotten;
   });
-  return unheard;
+  // Two that have died may have taken a heap with them, which only an operator may give up.
+  const bool is_harmless = unheard.size() == 1 && check.pool.roster.at(unheard[0].server).dead();
+  return is_harmless ? ServerList{} : unheard;
 }
 
 std::string name_servers(const ServerList& servers) {

@@ -224,6 +224,12 @@ bool RollCall::clears_doubts(Pool& pool, bool thorough) {
       if (is_ordered && thorough) go_on_without(check, *wait);
       return false;
     }
+    if (doubt_ != Doubt::kNone && check.looks_new() && !recovery.gives_up_missing) {
+      pool.standstill = recovery.obstacle =
+          "no server that is heard has a record of this pool; bring its earlier servers back, or "
+          "give up every heap with `farheap pool recover --force`";
+      return false;
+    }
     if (is_ordered || !check.may_have_missed_a_rollback()) return true;
     recovery.doubt = Doubt::kWitnessesGone;
   }
@@ -245,7 +251,7 @@ bool RollCall::clears_init(Pool& pool) const {
 void RollCall::end_check(Pool& pool) {
   FARHEAP_CHECK(pool.now < pool.recovery.ordered_until ||
                 (doubt_ == Doubt::kNone && !catalog_check(pool).may_have_missed_a_rollback()));
-  pool.recovery = {};
+  pool.recovery = {.has_lost_records = doubt_ == Doubt::kBehind};  // Until they are all found.
   if (catalog_check(pool).last_roll_is_unpublished()) take_back_takeovers(pool, stored_);
   step_ = Step::kFirstRollDue;
   pool.sizes.learn_from(heard_);
