@@ -38,7 +38,10 @@ Counting only the growth for *every* server with an ousted copy was built and ta
 ## A forgotten member
 
 Where one member alone may pull from old copies, emptying it was the way to pass that task on. Passing it on and keeping the copy was ruled out on reading: if the member returns, each of the two may have pulled unsaved writes that the other never gets.
-So it is emptied only if the shard can spare it. Otherwise the log names it, and a second `forget` writes it off, as it already did for two other waits.
+So it is emptied only if the shard can spare it, and otherwise the repair waits for it or for a spare server.
+
+At first a second `forget` wrote it off, as it does for two other waits. One of 1,600 seeds with `--forgets` then lost a shard: the operator repeated the command on a paused server, and another died 25 ms later.
+That way out is now kept only for a member whose address another server has taken, as when its disk was replaced.
 
 ## A stop
 

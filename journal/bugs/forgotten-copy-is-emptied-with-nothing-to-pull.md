@@ -12,7 +12,7 @@
 
 **Cost.** None known. By reading, no repair could go on in that time.
 
-**Later.** Beside a sound returned copy the member was still emptied, with the same stall. It now [goes only if the shard can spare it](../no-copy-goes-unless-spared.md), or after a second `forget`:
+**Later.** Beside a sound returned copy the member was still emptied, with the same stall. It now [goes only if the shard can spare it](../no-copy-goes-unless-spared.md):
 `ForgottenFirstMember.KeepsItsCopyBesideSoundOnes*`.
 
 **Ruled out on reading.** The leader could end the epoch first, wait for the other member to report that, and start the emptied span there, as it does for a copy in doubt. But a forgotten server may still take the owner's writes, so that span could claim writes that it had erased.

@@ -367,18 +367,18 @@ class Review {
     return false;
   }
 
-  /// The other member pulls nothing while that is this one's task, which emptying it ends. It may
-  /// return, so unless the shard can spare its copy, that takes an operator who has been told.
+  /// The other member pulls nothing while that is this one's task, which emptying it ends. Unless
+  /// the shard can spare its copy, that waits until its disk has been replaced and written off.
   void relieve_forgotten_member(Shard& shard, ServerId id) {
     Server& member = server(id);
-    if (member.may_return() ? cover(shard).can_spare(id) : others_suffice(shard, id)) {
+    if (cover(shard).can_spare(id) ||
+        (member.outlived && member.written_off && others_suffice(shard, id))) {
       empty_copy(shard, id, heap_.next_epoch());
-    } else if (member.may_return() && !std::exchange(member.holds_up_others, true)) {
-      pool_.actions.events.push_back(
-          fmt::format("the repair of shard {} of heap {} cannot spare the copy on server {}: bring "
-                      "it back, add "
-                      "a server, or forget it again to give that up for good",
-                      index_, hex_id(heap_.id()), hex_id(id)));
+    } else if (member.outlived && !std::exchange(member.holds_up_others, true)) {
+      pool_.actions.events.push_back(fmt::format(
+          "the repair of shard {} of heap {} cannot spare the replaced disk of server {}: bring it "
+          "back, add a server, or forget it again to give that up for good",
+          index_, hex_id(heap_.id()), hex_id(id)));
     }
   }
 

@@ -435,13 +435,15 @@ TEST_F(ForgottenFirstMember, KeepsItsCopyBesideSoundOnesSinceTheHeirMayNeedItsWo
   expect_everything_back();
 }
 
-TEST_F(ForgottenFirstMember, HoldsUpTheRepairUntilItIsForgottenAgain) {
+TEST_F(ForgottenFirstMember, HoldsUpTheRepairUntilAServerJoins) {
   for (const std::size_t server : old) sim.start_server(server);
   world.run_for(5s);
-  sim.forget(first_id);
-  world.run_for(10s);
+  for (int times = 0; times < 2; ++times) {
+    sim.forget(first_id);
+    world.run_for(10s);
+  }
   EXPECT_NE(only_shard().find_member(first_id), nullptr);
-  sim.forget(first_id);
+  add_server();
   expect_everything_back();
 }
 

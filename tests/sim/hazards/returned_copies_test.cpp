@@ -105,7 +105,7 @@ TEST_P(ReturnedCopiesWithNoSpare, MakeWayForAForgottenMember) {
     for (const std::size_t server : {ahead, behind}) sim.servers[server]->resume();
     world.run_for(5s);
     ASSERT_EQ(only_shard().members[0].server, silent.id());
-    sim.forget(silent.id());
+    sim.add_server(Shape{}.capacity_bytes);
   }
   expect_saves_on({ahead, behind});
   silent.resume();
