@@ -197,7 +197,8 @@ class Heap {
   /// throws `Error`, once. After `Unavailable` the saving goes on, and the call may be repeated.
   void flush();
   /// Waits for the writes in progress, flushes, and gives up ownership. After `Unavailable`, the
-  /// heap stays open.
+  /// heap stays open. If an owning pointer or an unstored field still owns one of its objects, it
+  /// closes and then throws `Error`, since that object stays allocated.
   void close();
   /// Closes the heap, and frees it and everything in it. After `OutcomeUnknown` it is closed, and
   /// may still exist.

@@ -1,5 +1,7 @@
 #include "program_sim/run/program.hpp"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <thread>
@@ -53,8 +55,16 @@ void Program::close() {
 }
 
 void Program::close_heap() {
-  while (model_.save("close", [&] { heap_->close(); }) == ProgramModel::Result::kFailed)
-    ProgramModel::rest(50ms);
+  const auto close = [&] {
+    try {
+      heap_->close();
+    } catch (const Error& error) {
+      // Only the threads that work beside a close can have owners then.
+      if (!model_.run.is_closing || !absl::StrContains(error.what(), "were still alive")) throw;
+      model_.may_have_leaked = true;
+    }
+  };
+  while (model_.save("close", close) == ProgramModel::Result::kFailed) ProgramModel::rest(50ms);
 }
 
 void Program::work(std::uint64_t steps, std::optional<std::uint64_t> crash_at_step) {

@@ -101,7 +101,7 @@ void time_shared(Sheet& sheet, const Text& value) {
   sheet.once(
       "share a field", [&](std::size_t i) { sheet.expect(static_cast<bool>(fields[i].share())); },
       copy_near);
-  for (const SharedField<Text>& field : fields) Owned<SharedField<Text>>(field).reset();
+  fields.clear();
   sheet.heap().flush();
   time_owners(sheet, far, near);
 }
