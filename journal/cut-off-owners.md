@@ -23,6 +23,6 @@ A program that must know that it is still the owner before it acts writes someth
 An independent, model-run review agreed. The order holds for calls on the heap alone: a program that hears of the new owner's write by
 another route can still read its own older value.
 
-**Test.** `Fencing.AnOwnerThatIsCutOffSeesOnlyItsOwnWritesAndSavesNone`.
+**Test.** `Fencing.LimitAnOwnerThatIsCutOffSeesOnlyItsOwnWritesAndSavesNone`.
 
 Since [silence takes no heap](silent-owners.md), this happens only where an opener or an operator has asked for it.

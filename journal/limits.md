@@ -43,7 +43,7 @@ tell them from the remains of a `clear`. Storing where the last `clear` ended wo
 | `Timestamp` | A derived class that saturates | Its name is in every root's type, and differs (ran). Each such root would need a migration, and a plain `sys_time` would still overflow. |
 | | Overloads for coarser times | So "farheap is never called" is not quite true of `push_back(day)`. But every write of every container would need one, and a struct's field would still overflow. |
 | A header of words | Demand an option for any file of only text | It refuses the commonest file of that kind, and `Ann,unknown` above numbers would still pass. |
-| A refused temporary | Leave its object allocated | The caller's field is null either way, so this only turns a free into a leak. |
+| A refused temporary | Leave its object allocated | The caller's field is null either way, and every refused `put(k, Job{make_unique(...)})` would leak. |
 | A cut-off owner | A lease | [It stops every program in an outage](cut-off-owners.md), and a pause can follow the check. |
 | A disk's last second | Tell etcd before confirming | Every save would wait for etcd, and none could be made without it. |
 | A lost name | Names in `state_dir` | One more record needs one more fault, and can go back too. It would narrow the case, and was not built. |

@@ -44,6 +44,6 @@ The options below were weighed on paper. Only the chosen ones were built.
 ## What is left
 
 A heartbeat comes every 250 ms and a renewal every 400 ms, so etcd lags by about 0.7 s, and for as long as no leader runs. A disk that lacks only such writes equals one that lost power a moment earlier.
-`Disks.KnownBugTwoDisksThatLackOnlyTheLastSecondPass` and `DiskWithNoTwin.KnownBug*` show it. An etcd that goes back takes its counts back too.
+`Disks.LimitTwoDisksThatLackOnlyTheLastSecondPass` and `DiskWithNoTwin.Limit*` show it. An etcd that goes back takes its counts back too.
 
 The old test of two images no longer showed the bug, though it cut the power straight after its last write: its 40 saves took long enough for a count to be stored.

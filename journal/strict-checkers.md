@@ -69,7 +69,7 @@ Both simulators had been eased after seeds failed. A model that had made none of
 |---|---|---|
 | 2 | [A server did not stop](bugs/server-with-part-of-a-lost-shard-does-not-stop.md). | Fixed. The simulated operator forgets the destroyed disk that the server names. |
 | 2 | [No node knew the heap](bugs/heap-that-every-node-has-lost-opens-empty.md). | A known issue, with a forced test |
-| 1 | [An old disk](operators-word.md#old-disks), after `accept-loss` | The same: `DiskWithNoTwin.KnownBug*` |
+| 1 | [An old disk](operators-word.md#old-disks), after `accept-loss` | The same: `DiskWithNoTwin.Limit*` |
 
 At that rate a change of schedule would have failed about one run of CI in five, and invited a change of seed. So the simulator recognises those two histories, but only once the pool has waited 25 s for an operator, and
 [expects no more than each explains](../docs/internals/simulator.md#with-losses). That is weaker than the mode as first written, in those seeds alone. Of 12,000 more seeds, 27 met one, and `650005731 --losses --disks` failed: its log's

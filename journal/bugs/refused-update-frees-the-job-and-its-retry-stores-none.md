@@ -15,7 +15,7 @@ If the update is undone, each field of its value goes back to the first source t
 
 **Cost.** Not timed. Each move of a field or `UniquePtr` takes its caller's own lock. Inside an update it also takes a lock of the process, as its source does when it ends. Every destructor and assignment makes a call and a load.
 
-**What it leaves.** This ends as it would with standard pointers: a temporary argument such as `Job{std::move(field)}` of a call that throws (`RefusedUpdateTest.KnownBugATemporaryThatIsRefusedFreesItsParts`).
+**What it leaves.** This ends as it would with standard pointers: a temporary argument such as `Job{std::move(field)}` of a call that throws (`RefusedUpdateTest.LimitATemporaryThatIsRefusedFreesItsParts`).
 The last move is made before the call begins. To undo it, every move would have to be noted, and `{ lock; job = std::move(ring[i]); } put(k, std::move(job))` would write to `ring[i]` without the lock.
 
 Taking the value as a parameter does not tell the two apart either. `put(k, Job{std::move(field)})` and `put(k, take_under_lock(ring, i))` make the same calls on the library's types, in one expression.

@@ -107,7 +107,7 @@ TEST_F(Fencing, ReachesAnOldOwnerThatHearsOnlyTheServers) {
   EXPECT_THROW(table().map().get(0), Fenced);
 }
 
-TEST_F(Fencing, AnOwnerThatIsCutOffSeesOnlyItsOwnWritesAndSavesNone) {
+TEST_F(Fencing, LimitAnOwnerThatIsCutOffSeesOnlyItsOwnWritesAndSavesNone) {
   start(2);
   open({.timeout = 1s});
   table().write(kKeys, 1);

@@ -1,5 +1,5 @@
 // Servers that restart with their disks, which may be old, empty or damaged.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 #include "server/disk/log.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
@@ -413,10 +413,11 @@ TEST_F(Disks, SyncCountsAreStoredAFewTimesASecondAndNeverByAnIdlePool) {
   EXPECT_EQ(sim.etcd.sync_count_writes, idle);
 }
 
-// Expected to fail, as are the next two: journal/old-disks.md. etcd has yet to hear of the saves.
-TEST_F(Disks, KnownBugTwoDisksThatLackOnlyTheLastSecondPass) {
+// For this and the next two, see journal/old-disks.md. etcd has yet to hear of the saves.
+TEST_F(Disks, LimitTwoDisksThatLackOnlyTheLastSecondPass) {
   start_with(2);
   const std::array images{sim.disk(0)->image(), sim.disk(1)->image()};
+  const Value earlier = stored(0, 0);
   put(0);
   const Value saved = stored(0, 0);
   black_out();
@@ -424,7 +425,8 @@ TEST_F(Disks, KnownBugTwoDisksThatLackOnlyTheLastSecondPass) {
   power_up();
   ASSERT_TRUE(becomes_whole());
   const Value served = stored(0, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served, saved), "served");
+  EXPECT_EQ(served, earlier);
+  EXPECT_NE(served, saved);
 }
 
 class DiskWithNoTwin : public Disks {
@@ -451,15 +453,15 @@ class DiskWithNoTwin : public Disks {
     ASSERT_TRUE(becomes_whole());
     const Value served = stored(old, 0);
     EXPECT_EQ(served, earlier);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served, saved), "served");
+    EXPECT_NE(served, saved);
   }
 };
 
-TEST_F(DiskWithNoTwin, KnownBugPassesOnAnOperatorsWordThoughItLacksTheLastSecond) {
+TEST_F(DiskWithNoTwin, LimitPassesOnAnOperatorsWordThoughItLacksTheLastSecond) {
   expect_an_old_value([](Image before, const Image& /*after*/) { return before; });
 }
 
-TEST_F(DiskWithNoTwin, KnownBugPassesOnAnOperatorsWordThoughItsLastSaveIsDamaged) {
+TEST_F(DiskWithNoTwin, LimitPassesOnAnOperatorsWordThoughItsLastSaveIsDamaged) {
   expect_an_old_value([](const Image& before, Image after) {
     for (auto& [name, bytes] : after) {
       const std::size_t old_bytes = before.contains(name) ? before.at(name).size() : 0;

@@ -15,7 +15,7 @@ bool has_lost_every_trace(Simulation& simulation, const Nemesis& nemesis);
 bool waits_on_old_disk(Simulation& simulation, const Nemesis& nemesis);
 
 /// Lets those shards lose the saves that the disk may lack, unless etcd has counted one that it
-/// does lack. Returns whether it did. `DiskWithNoTwin.KnownBug*` show it.
+/// does lack. Returns whether it did. `DiskWithNoTwin.Limit*` show it.
 bool expect_unnoted_saves_lost(Simulation& simulation, const Nemesis& nemesis);
 
 }  // namespace farheap::sim
