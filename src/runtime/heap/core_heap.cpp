@@ -74,6 +74,7 @@ std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options
   if (options.wait_for_owner)
     wait = client::checked_duration("wait_for_owner", *options.wait_for_owner);
   std::optional<Duration> silence;
+  if (options.take_over) silence = Duration::zero();
   if (const auto& given = options.replace_silent_owner_after)
     silence = client::checked_duration("replace_silent_owner_after", *given);
   const Pending<std::shared_ptr<client::HeapSession>> opened;
