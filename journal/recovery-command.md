@@ -33,6 +33,7 @@ The list of stray copies in each roll, the mark of a catalog that may lack heaps
 - After `--force` with no heap left, the pool counted as one that had never had a heap. Its rolls stayed below the note, so every later leader would have been in doubt.
 - The command first went on with no `--force` if the servers that it lacked were proved dead, or if nothing but the claim remembered them. `farheap-sim --seed 77000746 --losses` then opened a lost heap's name as a new heap.
   It now takes `--force` and says that records are lost. The simulator's operator gives no word once no node knows the heap, since that is the third case below.
+- Records with no witnesses were thought to come only from a rebuild. Seed 813 had them in a new pool, whose first heap was made between its servers' joins and their first answers, before any `pool init`. No heap is now made without witnesses.
 - A restarted server leaves unchecked a copy that its briefing omits. An adopted orphan would have waited for ever, so the record that adopts it now begins the check.
 
 ## What is left

@@ -144,6 +144,25 @@ TEST_F(Doubts, ARefusedCommandLeavesNoOrderBehind) {
   expect_one_recovery("etcd has gone back");
 }
 
+TEST_F(Doubts, ServersThatHaveJustJoinedAnEmptyEtcdGetNoHeapBeforeAnInit) {
+  for (ModelServer& model : servers) model.state = ModelServer::State::kPaused;
+  store = {};
+  noted_servers.clear();
+  restart_coordinator(0);
+  run_for(2s);
+  // They are heard and reached, and have yet to answer the leader.
+  for (const ServerId id : {add_server(), add_server()}) {
+    server(id).state = ModelServer::State::kPaused;
+    Coordinator& machine = *nodes[0].machine;
+    machine.link_opened(id, "");
+    machine.receive(id, server(id).about, now);
+    machine.receive(id, server(id).heartbeat(sizes, nodes[0].told[id]), now);
+  }
+  call("ping", {});
+  EXPECT_EQ(ask(protocol::OpenHeap{.name = "a", .token = 9}).verdict, Verdict::kRetry);
+  EXPECT_TRUE(store.entries.empty());
+}
+
 TEST_F(Doubts, ItTakesForceToGiveUpAHeapThatHasDiedWithItsServers) {
   for (const ServerId id : {1, 2, 3}) restart(id);
   store = {};

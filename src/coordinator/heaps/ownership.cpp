@@ -58,6 +58,7 @@ HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::
     return refusal(Verdict::kRetry,
                    fmt::format("a new heap needs two servers, and the pool has {}", takers));
   }
+  if (!pool.has_witnesses) return refusal(Verdict::kRetry, "the pool's first servers are joining");
   if (is_overrun_by_overhead(pool.roster)) {
     return refusal(Verdict::kPoolFull,
                    "the pool is past its limit, and has no room for another heap; free some "

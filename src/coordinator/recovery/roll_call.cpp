@@ -339,6 +339,7 @@ void RollCall::draw_up(Pool& pool) {
   // Any server can then tell a leader with an empty etcd whom to ask.
   for_every_server_ = !pool.catalog_checked || !stored_.has_had_heaps() ||
                       witnesses_.present != Witnesses::of(stored_).present;
+  pool.has_witnesses = !witnesses_.present.empty();
   stored_ = witnesses_.roll();
   stored_.move_to_term(term_, generation);
   stored_.number = number;

@@ -69,6 +69,8 @@ struct Pool {
   /// Whether only an operator can say that the pool is new, and whether one has.
   bool awaits_init = false;
   bool has_init = false;
+  /// Until it has, nothing could vouch for a record, so no heap is made.
+  bool has_witnesses = false;
   Recovery recovery;
   DisputedHeaps disputed;
   /// Heaps whose record has been replaced as a whole, and whose servers have yet to be reviewed.
