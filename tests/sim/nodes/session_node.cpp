@@ -32,7 +32,9 @@ Outcome outcome_of(const std::exception_ptr& error) {
 
 SessionNode::SessionNode(Network& network, std::string address,
                          std::vector<std::string> coordinators, const OpenOptions& options)
-    : Process(network, std::move(address)), coordinators_(std::move(coordinators)) {
+    : Process(network, std::move(address)),
+      coordinators_(std::move(coordinators)),
+      servers_take_lifelines_(options.servers_take_lifelines) {
   client::CoreOptions settings{.coordinators = coordinators_,
                                .open = {.name = options.heap,
                                         .take_over = options.take_over,
@@ -111,9 +113,19 @@ void SessionNode::dial(client::LinkId link, const std::string& address) {
   if (std::ranges::count(coordinators_, address) > 0) control_socket_ = sockets_[link];
 }
 
+void SessionNode::dial_lifeline(client::LinkId link, const std::string& address) {
+  dial(link, address);
+  last_lifeline_ = link;
+}
+
 void SessionNode::send(client::LinkId link, std::span<const transport::SharedBytes> parts) {
   std::string frame;
   for (const transport::SharedBytes& part : parts) frame += part.bytes;
+  if (link == last_lifeline_ && !servers_take_lifelines_) {
+    auto greeting = protocol::decode<protocol::DataRequest>(frame).value();
+    std::get<protocol::Hello>(greeting.body).owner_token = 0;  // A server of 0.6 ignores it.
+    frame = protocol::encode(greeting);
+  }
   const auto report = control_message<protocol::ReportFull>(sockets_.at(link), frame);
   if (report && report->server == 0) heartbeat_ = report->request;
   network().send(sockets_.at(link), std::move(frame));

@@ -37,7 +37,8 @@ struct OpenOptions {
   /// Whether it runs where the owners before it did, and so can see which of them have ended.
   bool is_beside_last_owner = true;
 
-  // The simulation sets these two.
+  // The simulation sets the rest.
+  bool servers_take_lifelines = true;
   std::function<bool(std::uint64_t token)> has_ended;
   std::function<void(const protocol::HeapRecord&)> on_open;
 };
@@ -67,6 +68,7 @@ class SessionNode : public Process, private client::SessionIo {
 
  private:
   void dial(client::LinkId link, const std::string& address) override;
+  void dial_lifeline(client::LinkId link, const std::string& address) override;
   void send(client::LinkId link, std::span<const transport::SharedBytes> parts) override;
   std::uint64_t received_bytes(client::LinkId /*link*/) const override { return 0; }
   void hang_up(client::LinkId link) override;
@@ -87,6 +89,8 @@ class SessionNode : public Process, private client::SessionIo {
   std::map<client::LinkId, Socket> sockets_;
   std::map<Socket, client::LinkId> links_;
   std::uint64_t frames_received_ = 0;
+  const bool servers_take_lifelines_;
+  client::LinkId last_lifeline_ = 0;
   Socket control_socket_ = 0;
   std::uint64_t heartbeat_ = 0;  // The last one's request.
   Instant heartbeat_answered_at_;
