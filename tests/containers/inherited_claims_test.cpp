@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <string>
@@ -256,6 +257,17 @@ TEST_F(InheritedClaimsTest, ACopyThatOutlastsAMigrationFreesOnlyWhatThatDropped)
   copies.clear();
   EXPECT_EQ(objects(), 2U);
   EXPECT_EQ(jobs().get(1)->payload.load(), 1);
+}
+
+// A crash could otherwise keep the new element and undo the erasure, and either would free it.
+TEST_F(InheritedClaimsTest, StoringACopyMarksTheObjectAsMoving) {
+  jobs().put(1, Job{make_unique<int>(heap(), 1), {}});
+  const Job copy = *jobs().get(1);
+  jobs().erase(1);
+  std::atomic<int> marks = 0;
+  const PauseAction count("marks.saving", [&] { ++marks; });
+  jobs().put(2, copy);
+  EXPECT_EQ(marks, 1);
 }
 
 const VictimRole kStorer("heir-storer", [](Progress& progress, std::uint64_t) {
