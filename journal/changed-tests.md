@@ -527,3 +527,12 @@ A model that wrote none of these changes read them, from 8ff85b12 to e0157b85. I
 | `.ci/run upgrade` | It is now part of a whole run. | Stricter, but skipped where no network namespace can be made. |
 
 `PingedOwner.HasNoPingsPiledUpOnItsConnections` stops waiting for answers after 60 s and does not count them, so on a very slow build it checks less.
+
+## The changes for `pool recover`
+
+| Test | Change | Why |
+|---|---|---|
+| Those that empty or restore etcd | An operator runs `pool recover` at once, and never with `--force`. Their other checks stand. | The pool now waits for it. |
+| `MissedRemoval.*`, `OldRemoval.*` | The heap must stay closed and listed until `heap remove`, where it had to be removed unasked. | No leader guesses that any more. |
+| The simulator | Coordinators keep notes and may lose them, etcd restarts, and it goes back whatever the witnesses have lost. A doubt with no cause is a violation. | Stricter |
+| Its watch on copies | `accept-loss` may give up a lost shard's whole copy once no owner is left who knew it to be whole. | Nobody could show that, and its `DataLost` was allowed already. Seed 48 of `--losses --disks` has it. |

@@ -43,5 +43,6 @@ The list of stray copies in each roll, the mark of a catalog that may lack heaps
 | etcd's files and the leader's note go back together, among returned witnesses that had been forgotten | Every input is that of a pool which never went on. The heap is disputed once a later server is heard. | `ForgottenWitnessesAndOldFiles.*` |
 | The same with no note, if etcd comes from an image of its running machine, or its claim is of 0.6 | That is also how the loss of a coordinator's disk, and an upgrade, look. | `Doubts.NoneFollows*` require it |
 | A name that no node knows opens as a new heap after `--force` | The command says so. Names in the note would narrow it, and were not built. | `Rollback.LimitAHeapThatEveryNodeHasLostOpensEmpty` |
+| After the command, a living owner whose own opening died with every server that knew of it is neither served nor fenced | Its calls wait until they time out. Moving every heap past the lost epochs would reach it, but a later history would then pass for an ancestor. | `farheap-sim --seed 84000371 --losses` fails |
 | A pool that is started from copies of another's etcd and disks | Every byte is the same until they fork. | |
 | The command revives a removed heap, whole, if all of its servers missed the removal while listed as up, and a second record differs too | The digest can single out only one. It reports lost records. | |

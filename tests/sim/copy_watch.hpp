@@ -26,6 +26,8 @@ class CopyWatch {
   void check(const protocol::HeapRecord& before, const protocol::HeapRecord& after);
   /// For a run in which an operator may give up any copy.
   void stop() { stopped_ = true; }
+  /// An operator gives up the lost shards, and no owner is left to show any of them to be whole.
+  void give_up_lost_shards() { gives_up_lost_shards_ = true; }
   /// Whether this record calls the shard lost while its whole copy is displaced, and the owner who
   /// knew that copy to be whole has gone.
   bool is_beyond_telling(const protocol::HeapRecord& record, protocol::ShardIndex shard) const;
@@ -46,6 +48,7 @@ class CopyWatch {
   Keeps keeps_;
   std::map<protocol::ShardIndex, Doubt> doubts_;
   bool stopped_ = false;
+  bool gives_up_lost_shards_ = false;
 };
 
 }  // namespace farheap::sim

@@ -77,6 +77,10 @@ bool Simulation::keeps_copy(protocol::ShardIndex shard, protocol::ServerId id) c
 
 void Simulation::accept_loss() {
   has_accepted_loss_ = true;
+  const auto is_attached = [](const auto& one) {
+    return one->opened() == Outcome::kOk && !one->ended();
+  };
+  if (std::ranges::none_of(owners, is_attached)) copies.give_up_lost_shards();
   call("heap.accept_loss", fmt::format(R"({{"id": "{:016x}"}})", record_.heap));
 }
 
