@@ -32,19 +32,28 @@ TEST_P(StoppedReader, OthersGetItsObjectsAndTheirOwn) {
   static constinit thread_local bool may_stop = false;
   std::promise<void> stopped;
   std::promise<void> resumed;
+  std::atomic<bool> has_ended = false;
   const PauseAction stop(std::get<0>(GetParam()), [&] {
     if (next < kObjects / 2 || !std::exchange(may_stop, false)) return;
     stopped.set_value();
     resumed.get_future().wait();
   });
   [[maybe_unused]] const auto first = std::async(std::launch::async, [&] {
-    may_stop = true;
-    TaskGroup tasks;
-    for (int i = 0; i < std::get<1>(GetParam()); ++i) tasks.spawn(read_on);
-    read_on();
+    // Another thread or a stream may bring all of a pass's answers, so it goes on until it stops.
+    for (may_stop = true; may_stop && !has_ended;) {
+      next = 0;
+      TaskGroup tasks;
+      for (int i = 0; i < std::get<1>(GetParam()); ++i) tasks.spawn(read_on);
+      read_on();
+      tasks.wait();
+      for (std::uint64_t key = 0; key < kObjects && may_stop; ++key) map.ref(key).evict();
+    }
   });
   std::future<void> second;
-  const absl::Cleanup resume = [&] { resumed.set_value(); };
+  const absl::Cleanup resume = [&] {
+    has_ended = true;
+    resumed.set_value();
+  };
   ASSERT_EQ(stopped.get_future().wait_for(std::chrono::minutes(1)), std::future_status::ready);
   next = 0;
   second = std::async(std::launch::async, read_on);
