@@ -49,9 +49,23 @@ busy machine, where the worst runs were up to 80% slower.
 **What went wrong.** The search for a free hazard slot used a relaxed load, which was sound while only the slot's own thread emptied it.
 ThreadSanitizer found that in a random mix of guards that ended on other threads.
 
+## Reading under a write guard
+
+Two coroutines on one thread look the same as one function with two guards. Up to 0.6 the holder's read got a copy of what had been written so far, which for
+another coroutine is half of a change. The library cannot tell the two, so both must get the same answer.
+
+| Answer | Verdict |
+|---|---|
+| The bytes so far | A torn read, in silence. |
+| The value from before the guard, which is kept for the exit anyway | Right for the other coroutine, but the function itself would miss its own write, in silence. |
+| Wait, as other threads do | The function would wait for itself. |
+| Always throw | It breaks `guard->x = p.load().y` for nothing: the right side is read first, and the value is still whole. |
+| **Throw once the guard has given out its value** | Chosen. A function that meant it reads through its guard instead. |
+
+The test is in the slow path that already made the copy, so no other read pays. Of 3,585 tests, three read under their own used guard, all on purpose. No example and no part of the library did.
+
 ## What no design can do
 
-Two coroutines on one thread look the same as one function with two guards, which 0.4 allowed. So a read under the thread's own
-write guard sees a half-made change, as it would in a standard container. And a coroutine that has moved, and writes the object that it
+A coroutine that has moved, and writes the object that it
 guards, looks the same as a second thread, which must wait. So [that wait has a timeout](bugs/write-waits-for-ever-for-its-own-guard.md).
 [What stays open](bugs/guards-away-from-their-holder.md) has the same cause.

@@ -8,15 +8,15 @@
 
 | How it showed | Why it stays open |
 |---|---|
-| The holder reads half of a change that another thread is making. | It looks the same as a read under one's own write guard, which 0.4 allowed. Only the first `*guard` calls the library, and two coroutines on one thread never differ at all. |
 | While a holder's write guards keep overlapping, what its writes drop is not freed, and [its list grows](frees-under-one-guard-outgrow-budget.md). | It looks the same as a walk, hand over hand, that carries a field to a later value. [Frees among overlapping guards](../frees-among-guards.md) has a fix that lost data and was reverted. |
 
-**Test.** `KnownBugOfStrayGuards.*`, which pass while the bugs show.
+**Test.** `KnownBugOfStrayGuards.*`, which passes while the bug shows.
 
 ## Fixed
 
 | How it showed | Fix | Test in `StrayGuardTest` |
 |---|---|---|
+| The holder read half of a change that another thread or coroutine was making. | Once a guard has given out its value, [only the guard reads it](../travelling-guards.md#reading-under-a-write-guard). | `ItsHolderNeverReadsHalfOfItsChange` |
 | `exit(0)` under a write guard that another thread took waited out the timeout, lost the key's unflushed write, and gave status 74. | The exit goes through a list of all pin tables, and saves the value from before each guard. The guard stays held. | `AnExitUnderItSavesTheEarlierWrite`, `AnExitBesideABusyHolderSavesAWholeValue` |
 | In the child of a `fork()`, such a guard showed zeros. | The fork keeps the pages of every pin in that list, and of every hazard slot. It holds the tables' locks, so the child can end the guard. | `ShowsItsValueInTheChildOfAFork` |
 | With no room for a new entry, the exit undid a guard in place. What its user wrote afterwards was saved. | Such a guard is not undone, and is saved past in the same way. | `WithNoRoomToUndoItTheExitSavesNoneOfItsWrites` |

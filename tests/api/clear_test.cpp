@@ -158,8 +158,9 @@ TEST_F(ClearTest, AGuardKeepsItsObjectForItsHolderAlone) {
     EXPECT_FALSE(map.contains(3));
   }).get();
   EXPECT_FALSE(map.contains(4));
+  EXPECT_TRUE(map.contains(3));
   guard.assign(pattern(1, 5000));
-  EXPECT_EQ(map.get(3), pattern(1, 5000));
+  EXPECT_TRUE(std::ranges::equal(*guard, pattern(1, 5000)));
   EXPECT_EQ(map.space().count(), 0U);
   guard.reset();
   EXPECT_FALSE(map.contains(3));

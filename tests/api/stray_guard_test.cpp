@@ -268,15 +268,19 @@ TEST_F(StrayGuardTest, WithNoRoomToUndoItTheExitSavesNoneOfItsWrites) {
   EXPECT_TRUE(Heap::open("exit").root<Texts>("texts").get(1) == std::string(kSqueezedBytes, 'a'));
 }
 
-using KnownBugOfStrayGuards = SmallHeapTest;
-
-TEST_F(KnownBugOfStrayGuards, TheHolderReadsHalfOfAnotherThreadsChange) {
+// The reader may be another of the thread's coroutines.
+TEST_F(StrayGuardTest, ItsHolderNeverReadsHalfOfItsChange) {
   const auto pair = heap().make<std::array<int, 2>>();
   auto guard = pair.write();
+  EXPECT_EQ(pair.load(), (std::array{0, 0}));
   on_a_new_thread([&] { (*guard)[0] = 1; });
-  EXPECT_EQ(pair.load(), (std::array{1, 0}));
+  EXPECT_THROW(pair.load(), UsageError);
   on_a_new_thread([&] { (*guard)[1] = 1; });
+  guard.reset();
+  EXPECT_EQ(pair.load(), (std::array{1, 1}));
 }
+
+using KnownBugOfStrayGuards = SmallHeapTest;
 
 TEST_F(KnownBugOfStrayGuards, FreesWaitForAsLongAsTheHoldersWriteGuardsOverlap) {
   struct Box {

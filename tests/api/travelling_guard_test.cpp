@@ -118,16 +118,17 @@ TEST_P(ReadGuardTest, KeepsItsValueAndKeepsOtherWritersOutThroughEviction) {
   }
 }
 
-TEST_P(ReadGuardTest, UnderItsOwnWriteGuardShowsWhatWasWrittenUntilThen) {
+TEST_P(ReadGuardTest, UnderItsOwnWriteGuardKeepsTheValueFromBeforeTheChange) {
   Texts texts = texts_with("old");
   auto writing = texts.find_for_write(0);
-  (*writing)[1] = 'd';
   auto reading = texts.find(0);
+  (*writing)[1] = 'd';
+  EXPECT_THROW(texts.find(0), UsageError);
   (*writing)[0] = 'a';
   writing.append("ed");
   writing.reset();
   push_all_else_out(texts);
-  EXPECT_EQ(*reading, "odd");
+  EXPECT_EQ(*reading, "old");
   EXPECT_EQ(texts.get(0), "added");
   expect_writer_waits_for(reading, texts);
 }

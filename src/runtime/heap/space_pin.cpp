@@ -407,6 +407,7 @@ CoreSpace::Pinned CoreSpace::pin_snapshot(PinTable& pins, const Lookup& lookup, 
   if (!value_bytes) return pinned;
   Entry& copy = *allocate({Queue::kOnce, Urgency::kReadMiss, index(), lookup.key, *value_bytes});
   store_.log.note_waste(copy, copy.bytes());
+  absl::Cleanup discard = [&] { Store::discard(copy); };
   bool is_copied = false;
   pins.look_at_own_write(written, [&] {
     if (!is_entry_of(written, lookup.key) || written.has(State::kAbsent) ||
@@ -419,9 +420,9 @@ CoreSpace::Pinned CoreSpace::pin_snapshot(PinTable& pins, const Lookup& lookup, 
     Snapshots::add(copy, written);
     is_copied = true;
   });
-  if (is_copied) return {&copy, pins.adopt_read(copy)};
-  Store::discard(copy);
-  return pinned;
+  if (!is_copied) return pinned;
+  std::move(discard).Cancel();
+  return {&copy, pins.adopt_read(copy)};
 }
 
 ReadPin CoreSpace::pin_copy(std::string_view key, std::string_view value) {

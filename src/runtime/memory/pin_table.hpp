@@ -106,7 +106,8 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   /// program's.
   void set_in_callback(Pin pin, bool is_in) { place(pin).in_callback = is_in; }
   bool is_in_callback(Pin pin) { return place(pin).in_callback; }
-  /// Calls `look`, if the caller is still writing this entry, with visitors held off.
+  /// Calls `look`, if the caller is still writing this entry, with visitors held off. Throws
+  /// `UsageError` if a guard has begun to change it: the reader may be another coroutine.
   void look_at_own_write(const Entry& entry, FunctionRef<void()> look) const;
   /// For `revoke`. The caller fills it in, and clears it before the pin ends.
   OldValue& make_old_value(Pin pin) { return old_values_[pin]; }

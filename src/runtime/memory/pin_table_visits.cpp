@@ -4,6 +4,7 @@
 #include <thread>
 #include <utility>
 
+#include "farheap/errors.hpp"
 #include "runtime/memory/pin_table.hpp"
 
 namespace farheap::runtime {
@@ -98,7 +99,15 @@ void PinTable::leave(std::shared_ptr<PinTable> table) {
 
 void PinTable::look_at_own_write(const Entry& entry, FunctionRef<void()> look) const {
   const std::lock_guard lock(lock_);
-  if (is_writing(entry)) look();
+  for (const Held& each : held()) {
+    if (each.get() != &entry || !each.write) continue;
+    if (each.changed && each.is_at_rest() && !each.in_callback) {
+      throw UsageError(
+          "this object is being changed under a write guard that this thread or task took; read it "
+          "through that guard, or once the guard has ended");
+    }
+    return look();
+  }
 }
 
 void PinTable::defer(ActionList Actions::* list, std::function<void()> action) {
