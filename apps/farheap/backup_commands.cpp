@@ -19,13 +19,11 @@ struct Original {
       : tenant(about["tenant"]),
         heap{.name = get_name(about, "name"),
              .heap = std::stoull(about["id"].get<std::string>(), nullptr, 16)},
-        footprint_bytes(about["used_bytes"].get<std::uint64_t>() / 2),
-        is_in_use(has_connected_owner(about)) {}
+        footprint_bytes(about["used_bytes"].get<std::uint64_t>() / 2) {}
 
   std::string tenant;
   protocol::FindHeap heap;
   std::uint64_t footprint_bytes;
-  bool is_in_use;
 };
 
 void print_totals(const Access& access, std::FILE* stream, std::string_view verb,
@@ -70,7 +68,7 @@ int export_heap(const Access& access, const HeapName& name, const std::string& p
   const auto write_file = [&] {
     NewFile file(path);
     CopyProgress progress(original.footprint_bytes, most_bytes_per_s);
-    HeapImage image(original.heap, tenant.options(), /*may_own=*/!original.is_in_use, accepts_loss);
+    HeapImage image(original.heap, tenant.options(), accepts_loss);
     ExportWriter writer(file.get(), path,
                         {original.heap.name, image.pointer_id(), original.footprint_bytes});
     image.for_each_page([&](protocol::ContainerId container, HeapImage::Objects objects) {

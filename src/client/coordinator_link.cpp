@@ -76,9 +76,21 @@ void CoordinatorLink::on_frame(std::string_view frame) {
     on_record_(update->record);
   } else if (std::holds_alternative<protocol::OwnerPing>(*message)) {
     context_.send(link_, protocol::encode_control(*message));
+  } else if (std::holds_alternative<protocol::RecallCredit>(*message)) {
+    leader_heard_at_ = context_.now;
+    context_.credit_recalled = true;
+  } else if (std::holds_alternative<protocol::HandoverNotice>(*message)) {
+    leader_heard_at_ = context_.now;
+    heed_handover_notice();
   } else if (std::holds_alternative<protocol::PeerIsTooOld>(*message)) {
     leave_old_leader();
   }
+}
+
+void CoordinatorLink::heed_handover_notice() {
+  if (!context_.hands_over) return;
+  context_.handover_requested = true;
+  context_.send(link_, protocol::encode_control(protocol::HandingOver{.owner = ownership()}));
 }
 
 void CoordinatorLink::leave_old_leader() {
@@ -88,11 +100,6 @@ void CoordinatorLink::leave_old_leader() {
 }
 
 void CoordinatorLink::on_reply(const protocol::HeapReply& reply) {
-  if (reply.recalls_credit()) context_.credit_recalled = true;
-  if (reply.is_handover_notice() && context_.hands_over) {
-    context_.handover_requested = true;
-    context_.send(link_, protocol::encode_control(protocol::HandingOver{.owner = ownership()}));
-  }
   const auto found = pending_.find(reply.request);
   if (found == pending_.end()) return;
   if (reply.verdict == Verdict::kNotLeader) {
@@ -158,7 +165,7 @@ void CoordinatorLink::beat_if_idle() {
       !context_.due(leader_heard_at_ + kBeatAfter)) {
     return;
   }
-  ask(protocol::ReportFull::heartbeat(ownership()), [this, first = link_](const auto& /*reply*/) {
+  ask(protocol::OwnerHeartbeat{.owner = ownership()}, [this, first = link_](const auto& /*reply*/) {
     if (link_ != first) context_.record_is_stale = true;
   });
   heartbeat_ = last_request_;
@@ -198,7 +205,7 @@ void CoordinatorLink::advance() {
   if (overdue) {
     ++timeouts_;
     if (context_.record.heap != 0)
-      context_.send(link_, protocol::encode_control(protocol::ReportFull::farewell(ownership())));
+      context_.send(link_, protocol::encode_control(protocol::Farewell{.owner = ownership()}));
     move_on("the coordinator at " + addresses_[address_] + " does not answer");
   }
   if (link_ == 0) {

@@ -67,6 +67,7 @@ class CoordinatorLink {
 
   void on_reply(const protocol::HeapReply& reply);
   void note_refusal(const LinkEnd& end);
+  void heed_handover_notice();
   void leave_old_leader();
   void watch_if_needed();
   void beat_if_idle();

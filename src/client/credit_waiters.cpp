@@ -225,8 +225,7 @@ void CreditBook::report_full(ServerId server, ShardIndex shard, std::uint64_t by
       report, [this, report, bytes, asked = context_.now](const protocol::HeapReply& reply) {
         budgets_[report.shard].reporting = false;
         if (reply.verdict != protocol::Verdict::kPoolFull) still_full_ = false;
-        const bool uncounted = reply.message == protocol::ReportFull::kUncounted;
-        counted_at_ = uncounted ? Instant::min() : context_.now;
+        counted_at_ = reply.is_room_uncounted ? Instant::min() : context_.now;
         for (Waiter& waiter : waiters_) {
           if (waiter.shard != report.shard || waiter.since > asked || waiter.bytes < bytes) {
             continue;
@@ -246,7 +245,7 @@ void CreditBook::report_full(ServerId server, ShardIndex shard, std::uint64_t by
                                            : "a server is full, and the pool did not make room in "
                                              "time; free some objects, or add a server";
           waiter.fresh_from = context_.now;
-          if (!uncounted) waiter.counted_at = context_.now;
+          if (!reply.is_room_uncounted) waiter.counted_at = context_.now;
         }
       });
 }

@@ -177,11 +177,10 @@ class PostingSession final : public HeapSession {
   std::exception_ptr loss_;
 };
 
-std::string owner_label(const Site& site) {
+std::string owner_label() {
   std::array<char, 256> host{};
   ::gethostname(host.data(), host.size() - 1);
-  return protocol::process_at(std::string(host.data()) + ":" + std::to_string(::getpid()),
-                              site.text());
+  return std::string(host.data()) + ":" + std::to_string(::getpid());
 }
 
 bool has_ended_here(std::string_view site, std::uint64_t token) {
@@ -195,8 +194,9 @@ CoreOptions to_core_options(const SessionOptions& options, std::uint64_t token, 
                    .create = options.create,
                    .take_over = options.take_over,
                    .token = token,
-                   .label = options.is_keeper ? protocol::keepers_label(owner_label(site))
-                                              : protocol::bare_sessions_label(owner_label(site))},
+                   .label = owner_label(),
+                   .site = site.text(),
+                   .is_keeper = options.is_keeper},
           .timeout = options.timeout,
           .manner = {options.wait_for_owner, options.ask_for_handover,
                      options.replace_silent_owner_after, has_ended_here},

@@ -18,7 +18,8 @@ constexpr Duration kTimeToHeed = std::chrono::seconds(1);
 /// The time alone can run out while nobody leads.
 constexpr int kAnswersToHeed = 10;
 /// An owner that has heard the last request may yet let go, and the heap would then have none.
-constexpr Duration kTimeToLetGo = protocol::OpenHeap::kSilenceToLetGo + std::chrono::seconds(1);
+constexpr Duration kTimeToLetGo =
+    protocol::RequestHandover::kSilenceToLetGo + std::chrono::seconds(1);
 
 }  // namespace
 
@@ -59,7 +60,7 @@ void Opening::advance() {
 }
 
 void Opening::ask_for_handover() {
-  coordinator_.ask(protocol::OpenHeap::handover_request(request_.name), [this](const auto& reply) {
+  coordinator_.ask(protocol::RequestHandover{.name = request_.name}, [this](const auto& reply) {
     if (reply.verdict != Verdict::kOk) return;
     was_heeded_ = true;
     heed_by_.reset();
@@ -93,7 +94,7 @@ void Opening::on_reply(const protocol::HeapReply& reply) {
   } else if (reply.verdict != Verdict::kRetry) {
     return decided_(reply);
   }
-  if (reply.verdict == Verdict::kInUse || reply.message == protocol::OpenHeap::kOwnerIsAsked) {
+  if (reply.verdict == Verdict::kInUse || reply.is_asking_owner) {
     has_met_owner_ = true;
     if (manner_.wait_for_owner != Duration::zero() || manner_.replace_silent_owner_after)
       deadline_ = context_.deadline();

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "farheap/errors.hpp"
-#include "protocol/owner_label.hpp"
 #include "protocol/safety_rules.hpp"
 
 namespace farheap::client {

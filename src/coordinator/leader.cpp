@@ -202,7 +202,6 @@ Heap* Leader::owned(LinkId link, const std::string& tenant, const Request& reque
 }
 
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::OpenHeap& request) {
-  if (request.is_handover_request()) return pass_on_handover_request(pool_, link, tenant, request);
   if (!would_depose(pool_, tenant, request)) return open(link, tenant, request);
   takeovers_.when_store_works(link, [this, link, tenant, request] { open(link, tenant, request); });
 }
@@ -223,17 +222,13 @@ void Leader::open(LinkId link, const std::string& tenant, const protocol::OpenHe
 }
 
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::Watch& request) {
-  // A reader asks whether this leader knows `FindHeap`.
-  if (request.owner.heap == 0)
-    return pool_.actions.send(link, HeapReply{.request = request.request});
   Heap* heap = owned(link, tenant, request);
   if (heap == nullptr) return;
   if (request.has_lifeline && heap->record.owner_token != 0 &&
       !(protocol::has_lifeline(*heap->published) && protocol::has_lifeline(heap->record))) {
     return store_lifeline(link, tenant, *heap, request);
   }
-  pool_.actions.send(link, HeapReply{request.request, Verdict::kOk, protocol::SavedNothing::kOffer,
-                                     heap->published});
+  pool_.actions.send(link, HeapReply{.request = request.request, .record = heap->published});
 }
 
 void Leader::store_lifeline(LinkId link, const std::string& tenant, Heap& heap,
@@ -267,12 +262,28 @@ void Leader::serve(LinkId link, const std::string& tenant,
   pool_.actions.send(link, std::move(reply));
 }
 
+void Leader::serve(LinkId link, const std::string& tenant,
+                   const protocol::RequestHandover& request) {
+  pass_on_handover_request(pool_, link, tenant, request);
+}
+
+void Leader::serve(LinkId link, const std::string& tenant,
+                   const protocol::OwnerHeartbeat& request) {
+  if (owned(link, tenant, request) != nullptr)
+    pool_.actions.send(link, HeapReply{.request = request.request});
+}
+
+void Leader::serve(LinkId link, const std::string& /*tenant*/,
+                   const protocol::Farewell& /*request*/) {
+  link_closed(link);
+}
+
 void Leader::serve(LinkId link, const std::string& tenant, const protocol::ReportFull& request) {
-  if (request.is_farewell()) return link_closed(link);
   if (!pool_.catalog_checked &&
       check_owner(pool_, tenant, request.owner).verdict == Verdict::kRetry) {
-    return pool_.actions.send(
-        link, HeapReply{request.request, Verdict::kRetry, protocol::ReportFull::kUncounted});
+    HeapReply uncounted = HeapReply::room_uncounted();
+    uncounted.request = request.request;
+    return pool_.actions.send(link, std::move(uncounted));
   }
   Heap* heap = owned(link, tenant, request);
   if (heap == nullptr) return;

@@ -67,6 +67,9 @@ class Leader {
   void serve(LinkId link, const std::string& tenant, const protocol::CloseHeap& request);
   void serve(LinkId link, const std::string& tenant, const protocol::OwnerPing& request);
   void serve(LinkId link, const std::string& tenant, const protocol::HandingOver& request);
+  void serve(LinkId link, const std::string& tenant, const protocol::RequestHandover& request);
+  void serve(LinkId link, const std::string& tenant, const protocol::OwnerHeartbeat& request);
+  void serve(LinkId link, const std::string& tenant, const protocol::Farewell& request);
   void open(LinkId link, const std::string& tenant, const protocol::OpenHeap& request);
 
   Pool pool_;

@@ -11,6 +11,7 @@
 #include <optional>
 #include <string>
 
+#include "base/release.hpp"
 #include "protocol/heap_record.hpp"
 #include "protocol/numbered_fields.hpp"
 
@@ -39,9 +40,6 @@ struct Ownership {
 /// Takes ownership of the link's tenant's heap, and starts a `Watch`. The answer is `kRetry` while
 /// the last owner is being given time to answer, or while the pool has too few servers.
 struct OpenHeap {
-  static constexpr const char* kOwnerIsAsked =
-      "the heap's last owner is being given time to answer";
-
   std::uint64_t request = 0;
   std::string name;
   bool create = true;
@@ -52,19 +50,50 @@ struct OpenHeap {
   std::uint64_t ended_owner = 0;
   /// Replaces an owner that stays silent for so long while it is asked for.
   std::optional<std::uint64_t> replace_after_ms;
-
-  /// Opens nothing, but asks the owner to hand the heap over. Repeat it for as long as that is
-  /// wanted. `kInUse` says that the owner ignores it. With no token, it is invalid to a leader of
-  /// 0.4.
-  static OpenHeap handover_request(const std::string& name) {
-    return {.name = name, .create = false, .take_over = true};
-  }
-  /// An owner that has sealed its heap lets go once it has had no such request for so long.
-  static constexpr std::chrono::seconds kSilenceToLetGo{2};
-  bool is_handover_request() const { return token == 0 && take_over && !create; }
+  std::string site;        // Where the process runs, as in client/site.hpp.
+  bool is_keeper = false;  // See owner_label.hpp.
+  Release release = kThisRelease;
   FARHEAP_MESSAGE(23, field<1>(request), field<2>(name), field<3>(create), field<4>(take_over),
                   field<5>(token), field<6>(label), field<7>(ended_owner),
-                  field<8>(replace_after_ms))
+                  field<8>(replace_after_ms), field<9>(site), field<10>(is_keeper),
+                  field<11>(release))
+};
+
+/// Opens nothing, but asks the owner to hand the heap over. Repeat it for as long as that is
+/// wanted. `kInUse` says that the owner ignores it.
+struct RequestHandover {
+  /// An owner that has sealed its heap lets go once it has had no such request for so long.
+  static constexpr std::chrono::seconds kSilenceToLetGo{2};
+
+  std::uint64_t request = 0;
+  std::string name;
+  FARHEAP_MESSAGE(49, field<1>(request), field<2>(name))
+};
+
+/// To the owner, for each `RequestHandover`.
+struct HandoverNotice {
+  FARHEAP_MESSAGE(50)
+};
+
+/// To an owner: the pool is short of space, so return all credit that is not in use.
+struct RecallCredit {
+  FARHEAP_MESSAGE(51)
+};
+
+/// From an owner with nothing else to ask: does this coordinator still lead? Also a `Watch`, but
+/// the answer has no record.
+struct OwnerHeartbeat {
+  std::uint64_t request = 0;
+  Ownership owner;
+  FARHEAP_MESSAGE(52, field<1>(request), field<2>(owner))
+};
+
+/// From an owner that hangs up and lives on. Without it, a link that its host closes in good order
+/// shows that the process has ended. A leader does not answer it.
+struct Farewell {
+  std::uint64_t request = 0;
+  Ownership owner;
+  FARHEAP_MESSAGE(53, field<1>(request), field<2>(owner))
 };
 
 /// Fetches the record. From then on this link gets a `RecordUpdate` for each change, and any
@@ -137,9 +166,6 @@ struct IdleEpochs {
 
 /// The leader extends the spans of ousted copies over these epochs. Repeat it until it is `kOk`.
 struct SavedNothing {
-  /// The message in the answer to a `Watch`, without which an owner of 0.4 does not send this.
-  static constexpr const char* kOffer = "SavedNothing";
-
   std::uint64_t request = 0;
   Ownership owner;
   std::vector<IdleEpochs> shards;
@@ -150,23 +176,11 @@ struct SavedNothing {
 /// room is being made, by a larger allowance or a move, so ask the shard's members again and report
 /// again if refused. `kPoolFull`: throw, with the reply's message. Also a `Watch`.
 struct ReportFull {
-  /// The message of a `kRetry` from a leader that cannot tell whether there is room.
-  static constexpr const char* kUncounted =
-      "the pool's room cannot be counted until more servers report";
-
   std::uint64_t request = 0;
   Ownership owner;
   ServerId server = 0;
   ShardIndex shard = 0;
   std::uint64_t bytes = 0;
-
-  /// Asks whether the coordinator still leads. It names no server, so a leader changes nothing,
-  /// and answers `kRetry` without the record.
-  static ReportFull heartbeat(const Ownership& owner) { return {.owner = owner}; }
-  /// A last heartbeat, from an owner that hangs up and lives on. Without it, a link that its host
-  /// closes in good order shows that the process has ended.
-  static ReportFull farewell(const Ownership& owner) { return {.owner = owner, .bytes = 1}; }
-  bool is_farewell() const { return server == 0 && bytes == 1; }
   FARHEAP_MESSAGE(26, field<1>(request), field<2>(owner), field<3>(server), field<4>(shard),
                   field<5>(bytes))
 };
@@ -181,12 +195,7 @@ struct CloseHeap {
 
 /// Fetches the record of one of the tenant's heaps, for a reader (protocol/snapshot.hpp). No later
 /// one had been published when the request was sent.
-///
-/// A leader of 0.4 hangs up on this and the next two. So a reader first sends a `Watch` of heap 0,
-/// which later ones answer with `kOk`, and that one with `kUnknownTo04`.
 struct FindHeap {
-  static constexpr const char* kUnknownTo04 = "the coordinator has no record of this heap yet";
-
   std::uint64_t request = 0;
   std::string name;
   HeapId heap = 0;  // Unless zero, it overrides the name.
@@ -223,19 +232,27 @@ struct HeapReply {
   /// For an open, of the owner that is in its way. The site is as in client/site.hpp.
   std::uint64_t owner_token = 0;
   std::string owner_site;
+  /// With `kRetry` for an open: the heap has an owner, which is being given time to answer.
+  bool is_asking_owner = false;
+  /// With `kRetry` for a `ReportFull`: the leader cannot tell whether there is room.
+  bool is_room_uncounted = false;
 
-  /// Sent unasked: the pool is short of space, so return all credit that is not in use. It answers
-  /// no request, and so a client that does not know of recalls ignores it.
-  static HeapReply credit_recall() { return {.verdict = Verdict::kPoolFull}; }
-  bool recalls_credit() const { return request == 0 && verdict == Verdict::kPoolFull; }
-  /// Sent to the owner for each handover request. One of 0.4 ignores it in the same way.
-  static HeapReply handover_notice() { return {.verdict = Verdict::kInUse}; }
-  bool is_handover_notice() const { return request == 0 && verdict == Verdict::kInUse; }
+  static HeapReply asking_owner() {
+    return {.verdict = Verdict::kRetry,
+            .message = "the heap's last owner is being given time to answer",
+            .is_asking_owner = true};
+  }
+  static HeapReply room_uncounted() {
+    return {.verdict = Verdict::kRetry,
+            .message = "the pool's room cannot be counted until more servers report",
+            .is_room_uncounted = true};
+  }
   FARHEAP_MESSAGE(28, field<1>(request), field<2>(verdict), field<3>(message), field<4>(record),
-                  field<5>(owner_token), field<6>(owner_site))
+                  field<5>(owner_token), field<6>(owner_site), field<7>(is_asking_owner),
+                  field<8>(is_room_uncounted))
 };
 
-/// An owner's answer to each handover notice that it heeds. It gets no reply.
+/// An owner's answer to each `HandoverNotice` that it heeds. It gets no reply.
 struct HandingOver {
   std::uint64_t request = 0;
   Ownership owner;

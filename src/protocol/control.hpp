@@ -30,7 +30,8 @@ using ControlMessage =
                  Watch, ReportUnreachable, ReportFull, CloseHeap, HeapReply, OwnerPing,
                  OperatorCall, OperatorReply, Roll, ReportSlow, LoadReport, ReportBadPath, SetAside,
                  SavedNothing, Briefing, WaiveCheck, FindHeap, StillReading, NameHeap,
-                 TrafficReport, HandingOver, RefuseServer, KeyUpdate, Nudge, PeerIsTooOld,
+                 TrafficReport, HandingOver, RefuseServer, RequestHandover, HandoverNotice,
+                 RecallCredit, OwnerHeartbeat, Farewell, KeyUpdate, Nudge, PeerIsTooOld,
                  UnknownMessage>;
 
 /// Whether a server takes it only from the leader that it follows. A deposed leader's orders can

@@ -38,16 +38,10 @@ std::string keepers_label(std::string_view process) {
   return std::string(process).append(kKeepersSign);
 }
 
-std::string bare_sessions_label(std::string_view process) {
-  return std::string(process).append(kBareSessionsSign);
-}
-
-bool is_of_old_program(std::string_view label) {
-  return !digits_in(label) && !label.ends_with(kBareSessionsSign);
-}
-
-std::string process_at(std::string_view name, std::string_view site) {
-  return std::string(name).append(kSiteSign).append(site);
+std::string label_for(const OpenHeap& request) {
+  std::string label = request.label;
+  if (!request.site.empty()) label.append(kSiteSign).append(request.site);
+  return label.append(request.is_keeper ? kKeepersSign : kBareSessionsSign);
 }
 
 std::string_view owner_name(const HeapRecord& record) {

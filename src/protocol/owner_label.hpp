@@ -6,21 +6,21 @@
 //
 // A *keeper* is an owner that keeps the heap's mirrors and the copies of its journal true, as every
 // program does. Its label ends in " +", and the leader adds the epoch from which every owner has
-// been one. A bare session, which knows nothing of such records, ends its label in " -". Programs
-// of 0.3 and earlier add no sign, and their leaders no epoch. Both are refused.
+// been one. A bare session, which knows nothing of such records, ends its label in " -". Up to
+// release 0.3, a stored label may lack the sign or the epoch.
 #pragma once
 
 #include <string>
 #include <string_view>
 
+#include "protocol/client_control.hpp"
 #include "protocol/heap_record.hpp"
 
 namespace farheap::protocol {
 
 std::string keepers_label(std::string_view process);
-std::string bare_sessions_label(std::string_view process);
-bool is_of_old_program(std::string_view label);
-std::string process_at(std::string_view name, std::string_view site);
+/// The label of the owner that this makes, still without the leader's additions.
+std::string label_for(const OpenHeap& request);
 /// The label without its suffixes.
 std::string_view owner_name(const HeapRecord& record);
 /// Empty if the owner gave none.

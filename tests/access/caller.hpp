@@ -74,7 +74,7 @@ class Caller {
 struct HandOwner {
   HandOwner(const std::string& pool, const std::string& key_file) : control(pool, key_file) {
     // A coordinator that has only just started says to ask again.
-    const protocol::OpenHeap open{.name = "by-hand", .token = 99, .label = "test -"};
+    const protocol::OpenHeap open{.name = "by-hand", .token = 99, .label = "test"};
     protocol::HeapReply reply;
     while ((reply = control.ask_coordinator(open)).verdict == protocol::Verdict::kRetry) {
       control.run_for(std::chrono::milliseconds(50));

@@ -3,7 +3,6 @@
 
 #include "client/session_core.hpp"
 #include "farheap/errors.hpp"
-#include "protocol/owner_label.hpp"
 
 namespace farheap::client {
 namespace {
@@ -23,10 +22,9 @@ class OldLeader : public ::testing::Test, protected SessionIo {
 };
 
 TEST_F(OldLeader, IsRefusedBeforeAnyServerIsGreeted) {
-  const std::string label = protocol::keepers_label("host:1");
   std::exception_ptr error;
-  SessionCore core(*this, {{"leader"}, {.name = "a", .token = 1, .label = label}, 30s},
-                   Instant() + 1h, [&](const std::exception_ptr& failure) { error = failure; });
+  SessionCore core(*this, {{"leader"}, {.name = "a", .token = 1}, 30s}, Instant() + 1h,
+                   [&](const std::exception_ptr& failure) { error = failure; });
   core.advance();
   core.on_frame(links.at(0), protocol::encode_control(protocol::PeerIsTooOld{}));
   core.advance();

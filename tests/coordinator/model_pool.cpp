@@ -4,8 +4,6 @@
 
 #include "coordinator/state/spans.hpp"
 
-#include "protocol/owner_label.hpp"
-
 namespace farheap::coordinator {
 
 using namespace protocol;
@@ -160,7 +158,10 @@ void ModelPool::send(const ControlMessage& request, LinkId link) {
   machine.link_opened(link, link == kOperator ? "" : link == kStranger ? "stranger" : "default");
   ControlMessage labelled = request;
   auto* open = std::get_if<OpenHeap>(&labelled);
-  if (open != nullptr && open->label.empty()) open->label = keepers_label("program");
+  if (open != nullptr && open->label.empty()) {
+    open->label = "program";
+    open->is_keeper = true;
+  }
   machine.receive(link, std::move(labelled), now);
 }
 

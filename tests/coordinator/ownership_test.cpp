@@ -45,28 +45,31 @@ TEST_F(Ownerships, AnOwnerThatAnswersKeepsTheHeap) {
 
 TEST_F(Ownerships, TheRecordSaysSinceWhenEveryOwnerHasBeenAKeeper) {
   std::uint64_t token = 1000;
-  const auto open_as = [&](const std::string& label) {
-    const HeapRecord record =
-        insist(OpenHeap{.name = "a", .take_over = true, .token = ++token, .label = label})
-            .record.value();
+  const auto open_as = [&](bool is_keeper) {
+    const HeapRecord record = insist(OpenHeap{.name = "a",
+                                              .take_over = true,
+                                              .token = ++token,
+                                              .label = "host:12",
+                                              .is_keeper = is_keeper})
+                                  .record.value();
     EXPECT_EQ(owner_name(record), "host:12");
     ask(CloseHeap{.owner = {heap, record.owner_epoch}});
     return kept_since(record);
   };
-  const std::string keeper = keepers_label("host:12");
-  EXPECT_EQ(open_as(keeper), 1);
-  EXPECT_EQ(open_as(keeper), 1);
-  EXPECT_EQ(open_as(bare_sessions_label("host:12")), 5);
-  EXPECT_EQ(open_as(keeper), 5);
+  EXPECT_EQ(open_as(true), 1);
+  EXPECT_EQ(open_as(true), 1);
+  EXPECT_EQ(open_as(false), 5);
+  EXPECT_EQ(open_as(true), 5);
   // As a leader of release 0.3 leaves it.
-  EXPECT_EQ(kept_since({.owner_epoch = 9, .owner_label = keeper}), 9);
+  EXPECT_EQ(kept_since({.owner_epoch = 9, .owner_label = keepers_label("host:12")}), 9);
 }
 
 TEST_F(Ownerships, AProgramOfAnOldReleaseIsRefusedAndChangesNothing) {
   const HeapRecord before = record(heap);
   for (const char* name : {"a", "new"}) {
     const HeapReply reply =
-        ask(OpenHeap{.name = name, .take_over = true, .token = 7, .label = "host:12"}, kRival);
+        ask(OpenHeap{.name = name, .take_over = true, .token = 7, .release = make_release(0, 3, 0)},
+            kRival);
     EXPECT_EQ(reply.verdict, Verdict::kInvalid);
     EXPECT_NE(reply.message.find("rebuild"), std::string::npos);
   }
@@ -104,7 +107,7 @@ TEST_F(Ownerships, ASilentOwnerKeepsItsHeapAndTheRefusalSaysWhatToDo) {
 
 TEST_F(Ownerships, ASilentOwnerKeepsItsHeapFromOneWhoAsksForAHandover) {
   for (const Instant end = now + 10s; now < end; run_for(100ms)) {
-    ask(OpenHeap::handover_request("a"), kRival);
+    ask(RequestHandover{.name = "a"}, kRival);
     ASSERT_NE(ask(rival, kRival).verdict, Verdict::kOk);
   }
   EXPECT_EQ(ask(rival, kRival).verdict, Verdict::kInUse);
@@ -231,23 +234,21 @@ TEST_F(Ownerships, TakeoversThatGiveUpShareThatSecond) {
 
 TEST_F(Ownerships, AnOwnerIsNotAskedForOneWhoHasGoneBeforeTheStoreAnswers) {
   inboxes[kClient].clear();
-  send(OpenHeap::handover_request("a"), kRival);
+  send(RequestHandover{.name = "a"}, kRival);
   nodes[0].machine->link_closed(kRival, now);
   run_for(100ms);
   for (const ControlMessage& message : inboxes[kClient]) {
-    const auto* reply = std::get_if<HeapReply>(&message);
-    EXPECT_FALSE(reply != nullptr && reply->is_handover_notice());
+    EXPECT_FALSE(std::holds_alternative<HandoverNotice>(message));
   }
 }
 
 TEST_F(Ownerships, AnOwnerIsAskedToHandOverOnlyWhileTheStoreAnswers) {
   const auto is_passed_on = [&] {
     inboxes[kClient].clear();
-    ask(OpenHeap::handover_request("a"), kRival);
+    ask(RequestHandover{.name = "a"}, kRival);
     run_for(100ms);
     return std::ranges::any_of(inboxes[kClient], [](const ControlMessage& message) {
-      const auto* reply = std::get_if<HeapReply>(&message);
-      return reply != nullptr && reply->is_handover_notice();
+      return std::holds_alternative<HandoverNotice>(message);
     });
   };
   EXPECT_TRUE(is_passed_on());
@@ -258,12 +259,12 @@ TEST_F(Ownerships, AnOwnerIsAskedToHandOverOnlyWhileTheStoreAnswers) {
 TEST_F(Ownerships, AnOwnerIgnoresAHandoverOnlyOnceItHasBeenTold) {
   const auto verdict_after_asking = [&] {
     for (int i = 0; i < 5; ++i) {
-      ask(OpenHeap::handover_request("a"), kRival);
+      ask(RequestHandover{.name = "a"}, kRival);
       run_for(100ms);
     }
-    return ask(OpenHeap::handover_request("a"), kRival).verdict;
+    return ask(RequestHandover{.name = "a"}, kRival).verdict;
   };
-  EXPECT_EQ(ask(OpenHeap::handover_request("a"), kRival).verdict, Verdict::kOk);
+  EXPECT_EQ(ask(RequestHandover{.name = "a"}, kRival).verdict, Verdict::kOk);
   EXPECT_EQ(verdict_after_asking(), Verdict::kInUse);
   run_for(2s);
   nodes[0].reaches_store = false;

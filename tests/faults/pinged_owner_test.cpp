@@ -8,7 +8,6 @@
 #include "faults/fault_test.hpp"
 #include "faults/other_owner.hpp"
 #include "protocol/control.hpp"
-#include "protocol/owner_label.hpp"
 #include "transport/connection.hpp"
 
 namespace farheap::faults {
@@ -44,7 +43,7 @@ TEST_F(PingedOwner, HasNoPingsPiledUpOnItsConnections) {
       transport::Credentials::load(pool().key_file()),
       {.on_frame = [&](std::string_view) { ++answers; }});
   const std::string open = protocol::encode_control(protocol::OpenHeap{
-      .name = "test", .create = false, .token = 7, .label = protocol::keepers_label("rival")});
+      .name = "test", .create = false, .token = 7, .label = "rival", .is_keeper = true});
   const Instant deadline = Clock::now() + 60s;
   for (int asked = 1; asked <= 10'000; ++asked) {
     rival->send(open);
@@ -79,7 +78,7 @@ TEST_F(PingedOwner, IsSeenToEndByItsServersThoughItReadNothingAndNoCoordinatorRa
       }});
   ASSERT_TRUE(eventually([&] {
     rival->send(protocol::encode_control(protocol::OpenHeap{
-        .name = "test", .create = false, .token = 7, .label = protocol::keepers_label("rival")}));
+        .name = "test", .create = false, .token = 7, .label = "rival", .is_keeper = true}));
     loop.run_once(10ms);
     return verdict == protocol::Verdict::kOk || verdict == protocol::Verdict::kInUse;
   }));

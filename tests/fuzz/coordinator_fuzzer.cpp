@@ -2,7 +2,6 @@
 #include "arbitrary.hpp"
 #include "base/units.hpp"
 #include "coordinator/coordinator.hpp"
-#include "protocol/owner_label.hpp"
 #include "support/memory_store.hpp"
 
 namespace farheap {
@@ -53,7 +52,7 @@ class Pool {
         },
         message);
     auto* open = std::get_if<protocol::OpenHeap>(&message);
-    if (open != nullptr && open->token % 8 != 0) open->label = protocol::keepers_label(open->label);
+    if (open != nullptr && open->token % 8 != 0) open->release = kThisRelease;
     machine_.receive(links_.at(caller), std::move(message), now_);
     act();
   }

@@ -90,10 +90,9 @@ TEST(NumberedFields, EveryTypeComesBackEvenIfZeroOrEmpty) {
 
 // Later releases must go on reading these very bytes.
 TEST(NumberedFields, AreInTheProtocolBuffersEncoding) {
-  EXPECT_EQ(absl::BytesToHexString(encode_control(Watch{300, {2, 3}})),
-            "c20109"
-            "08ac02"
-            "120408021003");
+  const LaterMessage message = LaterCloseHeap{300, {2, 3, "a"}, true};
+  EXPECT_EQ(absl::BytesToHexString(encode_numbered(message)),
+            "da011208ac02120808021003a2380161a038321801");
 }
 
 TEST(NumberedFields, AMalformedFrameIsRefused) {

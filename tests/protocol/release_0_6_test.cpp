@@ -122,6 +122,36 @@ TEST_F(Release06Frames, AProgramsRequestsGoBothWays) {
   expect_both_ways(old::kHeapReply, HeapReply{1, Verdict::kOk, "", record});
 }
 
+TEST_F(Release06Frames, ALabelsSignIsAField) {
+  OpenHeap open{.request = 1, .name = "a", .token = 3, .label = "host:1", .release = kRelease06};
+  expect_both_ways(old::kBareOpen, open);
+  open.release = make_release(0, 3, 0);
+  expect_read(old::kOpenOf03, open);
+  open.release = kRelease06;
+  open.create = false;
+  open.take_over = open.is_keeper = true;
+  expect_both_ways(old::kKeepersOpen, open);
+}
+
+TEST_F(Release06Frames, AProgramsDisguisedMessagesAreMessagesOfTheirOwn) {
+  expect_both_ways(old::kHandoverRequest, RequestHandover{1, "a"});
+  expect_both_ways(old::kHandoverNotice, HandoverNotice{});
+  expect_both_ways(old::kCreditRecall, RecallCredit{});
+  expect_both_ways(old::kOwnersHeartbeat, OwnerHeartbeat{1, owner});
+  expect_both_ways(old::kFarewell, Farewell{0, owner});
+  expect_read(old::kReadersWatch, StillReading{.request = 1});
+}
+
+TEST_F(Release06Frames, AReplysSignalsAreFields) {
+  for (auto [frame, reply] : {std::pair(old::kOwnerIsAsked, HeapReply::asking_owner()),
+                              std::pair(old::kUncounted, HeapReply::room_uncounted())}) {
+    reply.request = 1;
+    expect_read(frame, reply);
+    reply.message = "in other words";
+    EXPECT_THAT(written(reply), ElementsAre(frame));
+  }
+}
+
 TEST_F(Release06Frames, AKindOfMessageThatItLacksIsNotSent) {
   EXPECT_THAT(written(UnknownMessage{}), ElementsAre());
 }

@@ -20,12 +20,6 @@ constexpr Duration kLongestSnapshotStage = 2s;
 constexpr Duration kFirstSnapshotPause = 100ms;
 constexpr Duration kLongestSnapshotPause = 1s;
 
-std::exception_ptr refusal_by_old(const std::string& who_is) {
-  return make_error<NoSnapshots>(who_is +
-                                 " of release 0.4, so no heap can be cloned, or exported while it "
-                                 "is in use; upgrade the pool");
-}
-
 }  // namespace
 
 SnapshotCore::SnapshotCore(SessionIo& io, SnapshotOptions options, Instant now, Done taken)
@@ -37,7 +31,7 @@ SnapshotCore::SnapshotCore(SessionIo& io, SnapshotOptions options, Instant now, 
   context_.now = now;
   context_.record.name = wanted_.name;
   deadline_ = context_.deadline();
-  coordinator_.ask(protocol::Watch{}, [this](const auto& reply) { on_found(reply); });
+  find_heap();
 }
 
 void SnapshotCore::find_heap() {
@@ -45,10 +39,6 @@ void SnapshotCore::find_heap() {
 }
 
 void SnapshotCore::on_found(const protocol::HeapReply& reply) {
-  if (reply.message == protocol::FindHeap::kUnknownTo04) {
-    return context_.fail(refusal_by_old("the pool's leader is"));
-  }
-  if (reply.verdict == protocol::Verdict::kRetry) return pause();
   if (reply.verdict == protocol::Verdict::kInUse)
     return context_.fail(make_error<InvalidArgument>(reply.message));
   if (reply.verdict != protocol::Verdict::kOk) return context_.fail(error_in(reply));
@@ -126,12 +116,6 @@ void SnapshotCore::on_stage_answer(ServerId server, const protocol::DataReply::B
     peer.passed = std::min(stage_, Stage::kThawing);
     return;
   }
-  // A server of 0.4 takes a reader for a server with the wrong key.
-  const auto* refusal = std::get_if<protocol::Refusal>(&answer);
-  if (refusal != nullptr && (refusal->status == protocol::DataStatus::kDenied ||
-                             refusal->status == protocol::DataStatus::kBadVersion)) {
-    too_old_.insert(server);
-  }
   forget(server);
 }
 
@@ -195,7 +179,7 @@ void SnapshotCore::advance_stage() {
     const Duration rest = std::min(kFirstSnapshotPause * (1 + attempts_), kLongestSnapshotPause);
     if (!context_.due(stage_began_ + rest)) return;
     enter(Stage::kFinding);
-    return coordinator_.ask(protocol::Watch{}, [this](const auto& reply) { on_found(reply); });
+    return find_heap();
   }
   if (stage_ == Stage::kThawing && !is_confirmed_) return;
   const bool have_all_answered =
@@ -220,12 +204,6 @@ void SnapshotCore::advance_stage() {
 }
 
 void SnapshotCore::try_again(ShardIndex uncovered) {
-  const auto is_too_old = [this](const protocol::Member& one) {
-    return too_old_.contains(one.server);
-  };
-  if (std::ranges::all_of(record_.shards[uncovered].members, is_too_old)) {
-    context_.fail(refusal_by_old(fmt::format("servers of heap '{}' are", record_.name)));
-  }
   trouble_ = fmt::format(
       "no server with a whole copy of shard {} answers in time, or {} clones and exports of the "
       "heap are under way already",

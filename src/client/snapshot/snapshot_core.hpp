@@ -25,12 +25,6 @@ class SnapshotLost : public Unavailable {
   using Unavailable::Unavailable;
 };
 
-/// The leader, or both servers of a shard, are of release 0.4.
-class NoSnapshots : public InvalidArgument {
- public:
-  using InvalidArgument::InvalidArgument;
-};
-
 struct SnapshotOptions {
   std::vector<std::string> coordinators;
   protocol::FindHeap heap;
@@ -133,7 +127,6 @@ class SnapshotCore {
   protocol::Epoch closed_by_ = 0;
   /// Why the snapshot has had to be taken again.
   std::exception_ptr loss_;
-  std::set<protocol::ServerId> too_old_;
   std::string trouble_;
   /// Of the taking, and later of the naming.
   Done waiter_;

@@ -258,8 +258,8 @@ protocol::HeapReply Allowances::refused(Heap& heap, Server& server, std::uint64_
   if (reason.empty()) {
     // Room for a small allocation says nothing of a larger one, which it may be queued behind.
     if (bytes >= heap.refused_bytes) heap.refusals = {};
-    return {.verdict = Verdict::kRetry,
-            .message = uncounted ? protocol::ReportFull::kUncounted : "the pool is making room"};
+    if (uncounted) return protocol::HeapReply::room_uncounted();
+    return {.verdict = Verdict::kRetry, .message = "the pool is making room"};
   }
   heap.refused_bytes =
       heap.refusals.active(pool_.now) ? std::min(heap.refused_bytes, bytes) : bytes;

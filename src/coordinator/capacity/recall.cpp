@@ -22,7 +22,7 @@ void Recall::tick() {
   for (const auto& [name, id] : pool_.catalog.names()) {
     const Heap& heap = *pool_.catalog.find(id);
     if (concerns(heap) && pool_.heap_credit(heap) > 0) {
-      pool_.actions.send(heap.owner_link, protocol::HeapReply::credit_recall());
+      pool_.actions.send(heap.owner_link, protocol::RecallCredit{});
     }
   }
   every_heap_ = false;

@@ -68,21 +68,22 @@ HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::
 }
 
 // It names the owner, so that an opener on the same machine can look for it.
-HeapReply refusal_for_owner(const Heap& heap, Verdict verdict, std::string message) {
-  return {.verdict = verdict,
-          .message = std::move(message),
-          .owner_token = heap.record.owner_token,
-          .owner_site = std::string(protocol::owner_site(heap.record))};
+HeapReply naming_owner(const Heap& heap, HeapReply reply) {
+  reply.owner_token = heap.record.owner_token;
+  reply.owner_site = protocol::owner_site(heap.record);
+  return reply;
 }
 
 HeapReply refusal_for_silent_owner(const Heap& heap) {
-  return refusal_for_owner(
-      heap, Verdict::kInUse,
-      fmt::format("heap '{0}' is open in {1}, which is silent, and may be paused or cut off with "
+  return naming_owner(
+      heap,
+      refusal(Verdict::kInUse,
+              fmt::format(
+                  "heap '{0}' is open in {1}, which is silent, and may be paused or cut off with "
                   "writes that it has not saved; resume or end that process, or if its machine is "
                   "dead, run `farheap heap release {0} --tenant {2}`; a service can set "
                   "HeapOptions::replace_silent_owner_after instead",
-                  heap.record.name, protocol::owner_name(heap.record), heap.record.tenant));
+                  heap.record.name, protocol::owner_name(heap.record), heap.record.tenant)));
 }
 
 bool has_outwaited_owner(const Pool& pool, const Heap& heap, const protocol::OpenHeap& request) {
@@ -125,7 +126,7 @@ HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& reque
       break;
   }
   if (has_outwaited_owner(pool, heap, request)) return {};
-  return refusal_for_owner(heap, Verdict::kRetry, protocol::OpenHeap::kOwnerIsAsked);
+  return naming_owner(heap, HeapReply::asking_owner());
 }
 
 HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::OpenHeap& request) {
@@ -135,7 +136,7 @@ HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::Open
                    fmt::format("a heap's name must have 1 to {} bytes and no control characters",
                                protocol::kMaxNameBytes));
   }
-  if (protocol::is_of_old_program(request.label)) {
+  if (request.release < kRelease06) {
     return refusal(
         Verdict::kInvalid,
         "this program was built with farheap 0.3 or earlier, which the pool no longer "
@@ -163,8 +164,8 @@ void make_owner(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   if (deposed.size() == kDeposedOwnersKept) deposed.erase(deposed.begin());
   deposed.push_back(record.owner_token);
   record.owner_token = request.token;
-  record.owner_label =
-      valid_name(request.label) ? request.label : protocol::keepers_label("an unnamed process");
+  const std::string label = protocol::label_for(request);
+  record.owner_label = valid_name(label) ? label : protocol::keepers_label("an unnamed process");
   protocol::set_kept_since(record, kept_since);
   protocol::set_has_lifeline(record, false);
   heap.contest = heap.answers = heap.silence = heap.handover_notices = heap.handing_over =
@@ -187,7 +188,7 @@ void send_handover_notice(Pool& pool, const Heap& heap, LinkId asker) {
     Heap* const asked = pool.catalog.find(id);
     if (pool.waiting_handovers.erase({asker, id}) == 0 || asked == nullptr) return;
     if (!asked->handover_requests.active(pool.now) || asked->owner_link == 0) return;
-    pool.actions.send(asked->owner_link, HeapReply::handover_notice());
+    pool.actions.send(asked->owner_link, protocol::HandoverNotice{});
     asked->handover_notices.extend(pool.now);
   });
 }
@@ -271,7 +272,7 @@ Heap* open_heap(Pool& pool, Takeovers& takeovers, LinkId link, const std::string
 }
 
 void pass_on_handover_request(Pool& pool, LinkId link, const std::string& tenant,
-                              const protocol::OpenHeap& request) {
+                              const protocol::RequestHandover& request) {
   const std::vector<Heap*> heaps = pool.catalog.named(tenant, request.name);
   for (Heap* heap : heaps) heap->handover_requests.extend(pool.now);
   // An owner must not let go of a heap that the other could not then open.
@@ -306,8 +307,7 @@ HeapReply check_owner(Pool& pool, const std::string& tenant, const protocol::Own
 
 // The next owner is one that never connects, so the heap is as if that had crashed while it opened.
 void release_heap(Pool& pool, Heap& heap) {
-  make_owner(pool, heap,
-             {.token = pool.random() | 1, .label = protocol::keepers_label("released")});
+  make_owner(pool, heap, {.token = pool.random() | 1, .label = "released", .is_keeper = true});
   pool.catalog.when_stored([&pool, last = std::exchange(heap.owner_link, 0), id = heap.id()] {
     const Heap* released = pool.catalog.find(id);
     if (released != nullptr && released->published)

@@ -20,7 +20,7 @@ Heap* open_heap(Pool& pool, Takeovers& takeovers, LinkId link, const std::string
 
 /// It changes no record, so a new leader needs to know nothing of it.
 void pass_on_handover_request(Pool& pool, LinkId link, const std::string& tenant,
-                              const protocol::OpenHeap& request);
+                              const protocol::RequestHandover& request);
 
 /// Why the heap is not the caller's, or `kOk`.
 protocol::HeapReply check_owner(Pool& pool, const std::string& tenant,

@@ -224,7 +224,7 @@ class OperatorDesk::Call {
   /// Returns `kAbsent` or `kSilent`.
   OwnerState require_no_answer(Heap& heap) {
     const OwnerState owner = contest_owner(pool_, heap);
-    if (owner == OwnerState::kNotYetKnown) wait_for(protocol::OpenHeap::kOwnerIsAsked);
+    if (owner == OwnerState::kNotYetKnown) wait_for(protocol::HeapReply::asking_owner().message);
     if (owner == OwnerState::kAnswering) {
       throw Refusal(Verdict::kInUse,
                     fmt::format("heap '{}' is open in {}; stop that process first",

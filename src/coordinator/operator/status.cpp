@@ -11,7 +11,6 @@
 #include "coordinator/state/cover.hpp"
 #include "coordinator/state/pool.hpp"
 #include "coordinator/state/spans.hpp"
-#include "protocol/owner_label.hpp"
 
 namespace farheap::coordinator {
 namespace {

@@ -9,6 +9,7 @@
 #include <utility>
 #include <variant>
 
+#include "protocol/owner_label.hpp"
 #include "protocol/wire.hpp"
 
 /// The fields that a struct had in 0.6, in their order on the wire. These lists never change.
@@ -203,13 +204,30 @@ Allowance with_invented_tenants(Allowance allowance) {
 // Key news travel as an operator's call of this name.
 constexpr std::string_view kKeysCall = "keys";
 
+// These messages of a reply were also signals.
+constexpr std::string_view kOwnerIsAsked = "the heap's last owner is being given time to answer";
+constexpr std::string_view kUncounted =
+    "the pool's room cannot be counted until more servers report";
+
+// A program ends its label with a sign, unless it is of 0.3 or earlier.
+OpenHeap without_sign(OpenHeap open) {
+  open.is_keeper = open.label.ends_with(" +");
+  const bool has_sign = open.is_keeper || open.label.ends_with(" -");
+  if (has_sign) open.label.resize(open.label.size() - 2);
+  open.release = has_sign ? kRelease06 : make_release(0, 3, 0);
+  return open;
+}
+
+// A report that names no server is an owner's heartbeat, or with these bytes its farewell.
+constexpr std::uint64_t kFarewellBytes = 1;
+
 // A program's first frame is a farewell from no heap. A leader of 0.6 ignores that, and every
 // earlier one answers it in one of two ways.
-constexpr ReportFull kQuestionOfAge{.bytes = 1};
+constexpr ReportFull kQuestionOfAge{.bytes = kFarewellBytes};
 
 bool shows_age(const HeapReply& reply) {
   return reply.request == 0 && (reply.message == "the coordinator has no record of this heap yet" ||
-                                reply.message == ReportFull::kUncounted);
+                                reply.message == kUncounted);
 }
 
 struct FromOld {
@@ -246,7 +264,26 @@ struct FromOld {
   }
   Result operator()(HeapReply reply) const {
     if (shows_age(reply)) return PeerIsTooOld{};
+    if (reply.request == 0 && reply.verdict == Verdict::kPoolFull) return RecallCredit{};
+    if (reply.request == 0 && reply.verdict == Verdict::kInUse) return HandoverNotice{};
+    reply.is_asking_owner = reply.message == kOwnerIsAsked;
+    reply.is_room_uncounted = reply.message == kUncounted;
     return reply;
+  }
+  Result operator()(OpenHeap open) const {
+    if (open.token == 0 && open.take_over && !open.create)
+      return RequestHandover{open.request, std::move(open.name)};
+    return without_sign(std::move(open));
+  }
+  Result operator()(Watch watch) const {
+    // A reader starts with this, and needs only a `kOk` with no record.
+    if (watch.owner.heap == 0) return StillReading{.request = watch.request};
+    return watch;
+  }
+  Result operator()(ReportFull report) const {
+    if (report.server != 0) return report;
+    if (report.bytes == kFarewellBytes) return Farewell{report.request, report.owner};
+    return OwnerHeartbeat{report.request, report.owner};
   }
   Result operator()(Allowance allowance) const { return with_true_tenants(std::move(allowance)); }
   template <class Message>
@@ -265,6 +302,31 @@ struct ToOld {
     return {join};
   }
   Result operator()(const Heartbeat& beat) const { return {with_notes(beat, link.sender)}; }
+  Result operator()(OpenHeap open) const {
+    open.label = label_for(open);
+    return {open};
+  }
+  Result operator()(const RequestHandover& ask) const {
+    return {OpenHeap{.request = ask.request, .name = ask.name, .create = false, .take_over = true}};
+  }
+  Result operator()(const OwnerHeartbeat& beat) const {
+    return {ReportFull{beat.request, beat.owner}};
+  }
+  Result operator()(const Farewell& farewell) const {
+    return {
+        ReportFull{.request = farewell.request, .owner = farewell.owner, .bytes = kFarewellBytes}};
+  }
+  Result operator()(HeapReply reply) const {
+    if (reply.is_asking_owner) reply.message = kOwnerIsAsked;
+    if (reply.is_room_uncounted) reply.message = kUncounted;
+    return {reply};
+  }
+  Result operator()(const RecallCredit& /*recall*/) const {
+    return {HeapReply{.verdict = Verdict::kPoolFull}};
+  }
+  Result operator()(const HandoverNotice& /*notice*/) const {
+    return {HeapReply{.verdict = Verdict::kInUse}};
+  }
   Result operator()(const Nudge& /*nudge*/) const { return {WantRecord{}}; }
   Result operator()(const KeyUpdate& update) const {
     const OperatorCall call{std::string(kKeysCall), update.news};

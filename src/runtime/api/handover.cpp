@@ -111,7 +111,7 @@ class Handover : public std::enable_shared_from_this<Handover> {
   }
 
   bool is_still_asked() const {
-    return Clock::now() - asked_at_.load() < protocol::OpenHeap::kSilenceToLetGo;
+    return Clock::now() - asked_at_.load() < protocol::RequestHandover::kSilenceToLetGo;
   }
 
   bool is_asked_again(Duration within) {

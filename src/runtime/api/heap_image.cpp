@@ -30,62 +30,29 @@ HeapImage::HeapImage(const HeapOptions& options)
           engine_->background().loop(), client::load_credentials(options.key_file))) {}
 
 // It delegates, so that the destructor runs if this throws.
-HeapImage::HeapImage(const protocol::FindHeap& heap, const HeapOptions& options, bool may_own,
+HeapImage::HeapImage(const protocol::FindHeap& heap, const HeapOptions& options,
                      bool accepts_lost_shards)
     : HeapImage(options) {
   const Pending<protocol::HeapRecord> taken;
   snapshot_->start({client::coordinators_in(client::pool_or_default(options.pool)), heap,
                     client::checked_timeout(options.timeout), accepts_lost_shards},
                    taken.callback());
-  try {
-    const protocol::HeapRecord record = taken.take();
-    heap_ = record.heap;
-    shard_count_ = static_cast<std::uint32_t>(record.shards.size());
-    succession_ = client::Succession::in(record);
-    for (protocol::ShardIndex shard = 0; shard < shard_count_; ++shard) {
-      if (!record.shards[shard].lost) continue;
-      lost_shards_.push_back(shard);
-      if (record.shards[shard].has_earliest_writes()) returnable_shards_.push_back(shard);
-    }
-  } catch (const client::NoSnapshots& refusal) {
-    if (heap.clone_name) throw;
-    if (!may_own) throw HeapInUse(refusal.what());
-    own(heap, options, refusal.what());
+  const protocol::HeapRecord record = taken.take();
+  heap_ = record.heap;
+  shard_count_ = static_cast<std::uint32_t>(record.shards.size());
+  succession_ = client::Succession::in(record);
+  for (protocol::ShardIndex shard = 0; shard < shard_count_; ++shard) {
+    if (!record.shards[shard].lost) continue;
+    lost_shards_.push_back(shard);
+    if (record.shards[shard].has_earliest_writes()) returnable_shards_.push_back(shard);
   }
   read_records();
 }
 
-// An owner that writes nothing leaves mirrors and journals true, and so counts as a keeper.
-void HeapImage::own(const protocol::FindHeap& heap, const HeapOptions& options, const char* why) {
-  const Pending<std::shared_ptr<client::HeapSession>> opened;
-  client::HeapSession::open(engine_->background().loop(),
-                            {.pool = client::pool_or_default(options.pool),
-                             .key_file = options.key_file,
-                             .heap_name = heap.name,
-                             .create = false,
-                             .is_keeper = true,
-                             .timeout = client::checked_timeout(options.timeout)},
-                            opened.callback());
-  try {
-    owned_ = opened.take();
-  } catch (const HeapInUse&) {
-    throw HeapInUse(why);
-  }
-  heap_ = owned_->heap_id();
-  shard_count_ = owned_->shard_count();
-  succession_ = owned_->succession();
-  if (heap.heap != 0 && heap.heap != heap_)
-    throw NotFound("the heap was removed as the export began");
-}
-
 HeapImage::~HeapImage() {
   const Pending<> closed;
-  if (owned_) {
-    owned_->close(closed.callback());
-  } else {
-    if (heap_ != 0) snapshot_->post([](client::SnapshotCore& core) { core.close(); });
-    engine_->background().loop().post([done = closed.callback()] { done(nullptr); });
-  }
+  if (heap_ != 0) snapshot_->post([](client::SnapshotCore& core) { core.close(); });
+  engine_->background().loop().post([done = closed.callback()] { done(nullptr); });
   wait_until([&] { return closed.ready(); });
 }
 
@@ -171,11 +138,7 @@ void HeapImage::for_each_page(VisitPage visit) {
 
 void HeapImage::send(const client::ScanRequest& request,
                      const client::Reply<client::ScanPage>& reply) {
-  if (owned_) {
-    owned_->scan(request, reply);
-  } else {
-    snapshot_->post([=](client::SnapshotCore& core) { core.scan(request, reply); });
-  }
+  snapshot_->post([=](client::SnapshotCore& core) { core.scan(request, reply); });
 }
 
 void HeapImage::scan(const std::vector<protocol::ContainerId>& containers, bool is_last,
@@ -222,7 +185,7 @@ void HeapImage::scan(const std::vector<protocol::ContainerId>& containers, bool 
       ask(shard, at.container, *page.next_hash);
     } else if (at.container + 1 < containers.size()) {
       ask(shard, at.container + 1, 0);
-    } else if (is_last && !owned_) {
+    } else if (is_last) {
       snapshot_->post([shard](client::SnapshotCore& core) { core.release(shard); });
     }
     if (!page.objects.empty()) visit(containers[at.container], page.objects);

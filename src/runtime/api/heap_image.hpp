@@ -28,9 +28,9 @@ class HeapImage {
   using Objects = std::span<const client::ScannedObject>;
   using VisitPage = FunctionRef<void(protocol::ContainerId, Objects)>;
 
-  /// A pool of release 0.4 has no snapshots. There, it owns the heap instead if it may. Lost shards
-  /// throw `DataLost` unless they are accepted. It then has a record of them among its objects.
-  HeapImage(const protocol::FindHeap& heap, const HeapOptions& options, bool may_own = false,
+  /// Lost shards throw `DataLost` unless they are accepted. It then has a record of them among its
+  /// objects.
+  HeapImage(const protocol::FindHeap& heap, const HeapOptions& options,
             bool accepts_lost_shards = false);
   HeapImage(const HeapImage&) = delete;
   HeapImage& operator=(const HeapImage&) = delete;
@@ -47,7 +47,6 @@ class HeapImage {
 
  private:
   explicit HeapImage(const HeapOptions& options);
-  void own(const protocol::FindHeap& heap, const HeapOptions& options, const char* why);
   void send(const client::ScanRequest& request, const client::Reply<client::ScanPage>& reply);
   /// With `is_last`, each shard is given up once it has been read.
   void scan(const std::vector<protocol::ContainerId>& containers, bool is_last, VisitPage visit);
@@ -56,7 +55,6 @@ class HeapImage {
 
   std::shared_ptr<Engine> engine_;  // For its event loop.
   std::shared_ptr<client::SnapshotDriver> snapshot_;
-  std::shared_ptr<client::HeapSession> owned_;
   protocol::HeapId heap_ = 0;
   std::uint32_t shard_count_ = 0;
   std::vector<protocol::ShardIndex> lost_shards_;

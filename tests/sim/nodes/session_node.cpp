@@ -1,7 +1,6 @@
 #include "sim/nodes/session_node.hpp"
 
 #include "farheap/errors.hpp"
-#include "protocol/owner_label.hpp"
 
 namespace farheap::sim {
 
@@ -39,7 +38,8 @@ SessionNode::SessionNode(Network& network, std::string address,
                                .open = {.name = options.heap,
                                         .take_over = options.take_over,
                                         .token = token_,
-                                        .label = protocol::keepers_label(this->address())},
+                                        .label = this->address(),
+                                        .is_keeper = true},
                                .timeout = options.timeout,
                                .on_low_credit = [this] { advance_soon(); }};
   settings.manner.replace_silent_owner_after = options.replace_silent_owner_after;
@@ -126,8 +126,8 @@ void SessionNode::send(client::LinkId link, std::span<const transport::SharedByt
     std::get<protocol::Hello>(greeting.body).owner_token = 0;  // A server of 0.6 ignores it.
     frame = protocol::encode(greeting);
   }
-  const auto report = control_message<protocol::ReportFull>(sockets_.at(link), frame);
-  if (report && report->server == 0) heartbeat_ = report->request;
+  const auto report = control_message<protocol::OwnerHeartbeat>(sockets_.at(link), frame);
+  if (report) heartbeat_ = report->request;
   network().send(sockets_.at(link), std::move(frame));
 }
 
