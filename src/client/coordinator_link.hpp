@@ -48,6 +48,8 @@ class CoordinatorLink {
   /// Whether no leader has been heard lately. Asking wakes the session when that could change.
   bool out_of_touch();
 
+  /// Zero while there is none.
+  LinkId link() const { return link_; }
   bool owns(LinkId link) const { return link == link_; }
   void on_frame(std::string_view frame);
   void on_end(const LinkEnd& end);

@@ -236,6 +236,7 @@ struct HeapReply {
   bool is_asking_owner = false;
   /// With `kRetry` for a `ReportFull`: the leader cannot tell whether there is room.
   bool is_room_uncounted = false;
+  Release release = kThisRelease;  // The coordinator's.
 
   static HeapReply asking_owner() {
     return {.verdict = Verdict::kRetry,
@@ -249,7 +250,7 @@ struct HeapReply {
   }
   FARHEAP_MESSAGE(28, field<1>(request), field<2>(verdict), field<3>(message), field<4>(record),
                   field<5>(owner_token), field<6>(owner_site), field<7>(is_asking_owner),
-                  field<8>(is_room_uncounted))
+                  field<8>(is_room_uncounted), field<9>(release))
 };
 
 /// An owner's answer to each `HandoverNotice` that it heeds. It gets no reply.

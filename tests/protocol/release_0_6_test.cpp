@@ -119,7 +119,8 @@ TEST_F(Release06Frames, AProgramsRequestsGoBothWays) {
   expect_both_ways(old::kNameHeap, NameHeap{1, owner, "a"});
   expect_both_ways(old::kHandingOver, HandingOver{0, owner});
   expect_both_ways(old::kOwnerPing, OwnerPing{owner});
-  expect_both_ways(old::kHeapReply, HeapReply{1, Verdict::kOk, "", record});
+  expect_both_ways(old::kHeapReply,
+                   HeapReply{.request = 1, .record = record, .release = kRelease06});
 }
 
 TEST_F(Release06Frames, ALabelsSignIsAField) {
@@ -146,6 +147,7 @@ TEST_F(Release06Frames, AReplysSignalsAreFields) {
   for (auto [frame, reply] : {std::pair(old::kOwnerIsAsked, HeapReply::asking_owner()),
                               std::pair(old::kUncounted, HeapReply::room_uncounted())}) {
     reply.request = 1;
+    reply.release = kRelease06;
     expect_read(frame, reply);
     reply.message = "in other words";
     EXPECT_THAT(written(reply), ElementsAre(frame));

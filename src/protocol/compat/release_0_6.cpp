@@ -266,6 +266,7 @@ struct FromOld {
     if (shows_age(reply)) return PeerIsTooOld{};
     if (reply.request == 0 && reply.verdict == Verdict::kPoolFull) return RecallCredit{};
     if (reply.request == 0 && reply.verdict == Verdict::kInUse) return HandoverNotice{};
+    reply.release = kRelease06;
     reply.is_asking_owner = reply.message == kOwnerIsAsked;
     reply.is_room_uncounted = reply.message == kUncounted;
     return reply;
