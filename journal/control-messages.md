@@ -69,6 +69,9 @@ Neither states a release, and their frames have the same layouts. The translator
 - That control messages were never stored. A server's disk holds its last allowance, invented tenants and all. The translator writes that record too, so it
   must outlive the rest of that file, or the disk's format must change.
 - That translation needs no state. A rollback's source is its sender, whom only the link's `Join` names, and a server's refusal has the bytes of an operator's reply.
+- That any simulated link could go through the translator. A leader with today's logic then heard no server's word that an owner had ended, and no new
+  owner attached, in 7 of 120 seeds. No real node is like that, so in that mode servers take no lifelines. The mode had first found a real fault: an idle
+  owner told a leader of 0.6 of its lifeline for ever.
 
 ## What remains
 
