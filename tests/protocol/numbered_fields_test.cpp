@@ -51,6 +51,14 @@ struct OfEveryType {
 
 using LaterMessage = std::variant<LaterCloseHeap, OfEveryType, UnknownMessage>;
 
+LaterCloseHeap later_close(std::uint64_t request) {
+  LaterCloseHeap close;
+  close.request = request;
+  close.owner = {2, 3, "a"};
+  close.destroy = true;
+  return close;
+}
+
 std::string frame_of_kind(std::uint32_t kind, const std::string& fields) {
   std::string frame;
   protozero::pbf_writer(frame).add_bytes(kind, fields);
@@ -58,8 +66,10 @@ std::string frame_of_kind(std::uint32_t kind, const std::string& fields) {
 }
 
 TEST(NumberedFields, AnOlderReaderSkipsAnAddedField) {
-  const LaterMessage later = LaterCloseHeap{1, {2, 3, "site"}, true, {{4, {5, 6, "other"}}}, 7};
-  const auto read = std::get<CloseHeap>(decode_control(encode_numbered(later)).value());
+  LaterCloseHeap later = later_close(1);
+  later.others[4] = later.owner;
+  const auto read =
+      std::get<CloseHeap>(decode_control(encode_numbered(LaterMessage(later))).value());
   EXPECT_EQ(read.request, 1U);
   EXPECT_EQ(read.owner.heap, 2U);
   EXPECT_EQ(read.owner.owner_epoch, 3U);
@@ -90,7 +100,7 @@ TEST(NumberedFields, EveryTypeComesBackEvenIfZeroOrEmpty) {
 
 // Later releases must go on reading these very bytes.
 TEST(NumberedFields, AreInTheProtocolBuffersEncoding) {
-  const LaterMessage message = LaterCloseHeap{300, {2, 3, "a"}, true};
+  const LaterMessage message = later_close(300);
   EXPECT_EQ(absl::BytesToHexString(encode_numbered(message)),
             "da011208ac02120808021003a2380161a038321801");
 }
