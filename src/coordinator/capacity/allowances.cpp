@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 using protocol::Verdict;
 
 constexpr Duration kInterval = 250ms;
-/// Long enough for every server's report to be newer than the first refusal.
+/// Long enough for credit and frees that are on their way to show in the servers' reports.
 constexpr Duration kFullAfter = 300ms;
 /// Owners that are paused, or whose credit is spent on unsaved writes, give nothing back.
 constexpr Duration kRecallPatience = 3s;
@@ -43,6 +43,16 @@ bool is_unheard(const std::pair<const ServerId, Server>& entry) {
 std::uint64_t room_on(const Server& server) {
   return excess(server.about.capacity_bytes,
                 server.committed_bytes() + server.assigned.incoming_bytes);
+}
+
+/// Of the servers that may yet send a newer one.
+Instant oldest_report(const Pool& pool) {
+  Instant oldest = pool.now;
+  for (const auto& [id, server] : pool.roster.servers()) {
+    if (server.up() && pool.now - server.heard_at < pool.policy.server_timeout)
+      oldest = std::min(oldest, server.heard_at);
+  }
+  return oldest;
 }
 
 }  // namespace
@@ -139,6 +149,7 @@ void Allowances::divide_pool() {
   revise_pair_limit(pool_);
   revise_domain_limit(pool_, leavers_);
   space_ = measure_space(pool_);
+  counted_as_of_ = oldest_report(pool_);
   std::vector<Ration::Demand> demands;
   for (const Server* server : counted_servers(pool_.roster)) {
     demands.push_back({server->id(), server->committed_bytes(), room_on(*server)});
@@ -265,9 +276,13 @@ protocol::HeapReply Allowances::refused(Heap& heap, Server& server, std::uint64_
       heap.refusals.active(pool_.now) ? std::min(heap.refused_bytes, bytes) : bytes;
   // Others' credit is waited for once. What they hold after that, they are using.
   if (heap.found_full.within(kRecallTriedFor, pool_.now)) recalling = false;
-  const bool certain =
-      heap.refusals.extend(pool_.now) >= (recalling ? kRecallPatience : kFullAfter) &&
-      !removal_.within(2 * kFullAfter, pool_.now);
+  const Duration refused_for = heap.refusals.extend(pool_.now);
+  // A report from before the first refusal may count what has been freed since.
+  const Instant first_refusal = pool_.now - refused_for;
+  const bool is_fresh = counted_as_of_ >= first_refusal;
+  if (!is_fresh && oldest_report(pool_) >= first_refusal) hurry();
+  const bool certain = is_fresh && refused_for >= (recalling ? kRecallPatience : kFullAfter) &&
+                       !removal_.within(2 * kFullAfter, pool_.now);
   if (certain) heap.found_full.extend(pool_.now);
   // An owner that is told to try again will, however slow the pool has become.
   heap.refusals.expect_next_within(certain ? 1s : 10s);

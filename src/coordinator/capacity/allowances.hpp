@@ -99,7 +99,8 @@ class Allowances {
   std::optional<std::set<ServerId>> leavers_;
   std::map<HeapId, Epoch> ended_owners_;  // Until their credit has lapsed.
   Recall recall_{pool_};
-  Space space_;  // As of the last round.
+  Space space_;            // As of the last round.
+  Instant counted_as_of_;  // The oldest report in that count.
   /// What would be spare if the shards of unknown size were empty.
   std::uint64_t most_spare_bytes_ = 0;
   /// Copies that still count as used, because the order to drop them is waiting for etcd.
