@@ -20,9 +20,13 @@ bool fits(const Cell& cell, ColumnType type) {
 
 }  // namespace
 
-double agents::exact_double(std::int64_t number) {
+bool agents::fits_double(std::int64_t number) {
   const auto real = static_cast<double>(number);
-  if (real < 0x1p63 && static_cast<std::int64_t>(real) == number) return real;
+  return real < 0x1p63 && static_cast<std::int64_t>(real) == number;
+}
+
+double agents::exact_double(std::int64_t number) {
+  if (fits_double(number)) return static_cast<double>(number);
   throw InvalidArgument(fmt::format(
       "{} would lose digits as a float64; keep it among int64 values, or convert it yourself",
       number));

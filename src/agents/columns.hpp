@@ -27,6 +27,7 @@ Columns empty_columns(const Types& types);
 /// Throws `InvalidArgument`, listing the names that there are.
 std::size_t find_field(const Schema& schema, std::string_view name);
 
+bool fits_double(std::int64_t number);
 /// Throws `InvalidArgument` if a double would round it.
 double exact_double(std::int64_t number);
 

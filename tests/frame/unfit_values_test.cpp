@@ -1,5 +1,8 @@
 // Values that a column cannot hold, and rows that come out of order.
 #include <chrono>
+#include <cmath>
+#include <limits>
+#include <vector>
 
 #include "frame/model.hpp"
 #include "support/small_heap.hpp"
@@ -20,7 +23,7 @@ TEST_F(UnfitValuesTest, ANumberTooLargeForAnIntegerThrows) {
             Cell(5));
 }
 
-TEST_F(UnfitValuesTest, AnIntegerIsNeverRoundedToBeStoredOrMatched) {
+TEST_F(UnfitValuesTest, AnIntegerIsNeverRoundedToBeStoredOrChosen) {
   constexpr std::int64_t kId = (std::int64_t{1} << 53) + 1;
   const Schema schema = {{"id", ColumnType::kInt64}, {"real", ColumnType::kFloat64}};
   Batch batch(schema);
@@ -37,12 +40,53 @@ TEST_F(UnfitValuesTest, AnIntegerIsNeverRoundedToBeStoredOrMatched) {
   const Expr id = col("id");
   const Expr real = col("real");
   for (const Expr& rounds :
-       {id == real, id != real, real == kId, id.is_in({0x1p53}), id.fill_null(0.0) > 0,
-        real.fill_null(kId) > 0, if_else(real > 0, id, real) > 0}) {
-    EXPECT_THROW(frame.filter(rounds).size(), InvalidArgument);
+       {id.fill_null(0.0), (real * 0 / 0).fill_null(kId), (real * 0 / 0).fill_null(id),
+        if_else(real > 0, id, real), if_else(real < 0, real, id)}) {
+    EXPECT_THROW(frame.filter(rounds > 0).size(), InvalidArgument);
   }
-  EXPECT_THROW(frame.filter(real.is_in({kId})), InvalidArgument);
+  for (const Expr& passes_over : {real.fill_null(kId), real.fill_null(id),
+                                  if_else(real < 0, id, real), if_else(real > 0, real, id)}) {
+    EXPECT_EQ(frame.filter(passes_over == kId - 1).size(), 1);
+  }
   EXPECT_EQ(frame.filter(id.to_float() == real && id - 1 == real && id / 2 > 0.5).size(), 1);
+}
+
+TEST_F(UnfitValuesTest, IntegersAndFloatingPointCompareExactly) {
+  static_assert(std::numeric_limits<long double>::digits >= 64);
+  constexpr double kInfinity = std::numeric_limits<double>::infinity();
+  std::vector<std::int64_t> wholes = {INT64_MIN, INT64_MIN + 1, INT64_MAX};
+  std::vector<double> reals = {-kInfinity, -0x1p63, 0x1p63, kInfinity};
+  for (const std::int64_t middle : {0L, 1L << 53, -(1L << 53), 1L << 62}) {
+    for (const int step : {-1, 0, 1}) wholes.push_back(middle + step);
+    const auto real = static_cast<double>(middle);
+    for (const double to : {-kInfinity, real, kInfinity}) reals.push_back(std::nextafter(real, to));
+  }
+  auto frame = heap().temporary<DataFrame>(Schema{{"whole", ColumnType::kInt64},
+                                                  {"real", ColumnType::kFloat64},
+                                                  {"order", ColumnType::kInt64}});
+  for (const std::int64_t whole : wholes) {
+    for (const double real : reals) {
+      const long double gap = static_cast<long double>(whole) - real;
+      frame.append_row({whole, real, int{gap > 0} - int{gap < 0}});
+    }
+  }
+  const Expr order = col("order");
+  const auto expect_exact = [&](const FrameView& rows, const Expr& whole, const Expr& real,
+                                const Expr& is_equal) {
+    const Expr agrees = (whole < real) == (order < 0) && (whole > real) == (order > 0) &&
+                        (whole <= real) == (order <= 0) && (whole >= real) == (order >= 0) &&
+                        (whole != real) == (order != 0) && is_equal == (order == 0);
+    EXPECT_GT(rows.size(), 0);
+    EXPECT_EQ(rows.filter(agrees).size(), rows.size());
+  };
+  expect_exact(frame, col("whole"), col("real"), col("whole") == col("real"));
+  for (const std::int64_t whole : wholes) {
+    expect_exact(frame.filter(col("whole") == whole), whole, col("real"),
+                 col("real").is_in({whole}));
+  }
+  for (const double real : reals) {
+    expect_exact(frame.filter(col("real") == real), col("whole"), real, col("whole").is_in({real}));
+  }
 }
 
 TEST(CellTest, ADistantTimeBecomesTheMostDistantTimestamp) {

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <map>
+#include <optional>
 
 #include "agents/columns.hpp"
 #include "agents/value_set.hpp"
@@ -31,6 +33,33 @@ bool may_throw(const agents::Plan& plan, Register reg) {
     // A record's unsigned field may not fit.
     return plan.layout.shape != agents::Shape::kRowGroups && instruction.type == ColumnType::kInt64;
   });
+}
+
+bool is_comparison(Op op) {
+  return op == Op::kEqual || op == Op::kNotEqual || op == Op::kLess || op == Op::kLessEqual;
+}
+
+/// Whether it is a constant near which a double holds every integer.
+bool is_small_constant(const Instruction& number) {
+  if (number.op != Op::kConstant) return false;
+  return std::abs(number.type == ColumnType::kInt64
+                      ? static_cast<double>(number.number)
+                      : std::bit_cast<double>(number.number)) < 0x1p53;
+}
+
+/// A number as one of the other kind, if that is `type`. Empty if none of those equals it.
+std::optional<Cell> equal_of_type(const Cell& value, ColumnType type) {
+  if (const auto* real = std::get_if<double>(&value);
+      real != nullptr && type == ColumnType::kInt64) {
+    if (*real != std::floor(*real) || *real < -0x1p63 || *real >= 0x1p63) return std::nullopt;
+    return static_cast<std::int64_t>(*real);
+  }
+  if (const auto* whole = std::get_if<std::int64_t>(&value);
+      whole != nullptr && type == ColumnType::kFloat64) {
+    if (!agents::fits_double(*whole)) return std::nullopt;
+    return static_cast<double>(*whole);
+  }
+  return value;
 }
 
 Timestamp timestamp_in(std::string_view text) {
@@ -112,11 +141,11 @@ Register Binder::emit_operation(Op op, std::vector<Register> operands, bool wrap
 
   std::optional<ColumnType> type = agents::result_type(op, given);
   if (!type) {
-    // These match or pass on an integer, which may be an ID, so they must not round it.
-    const bool exact =
-        op == Op::kEqual || op == Op::kNotEqual || op == Op::kFillNull || op == Op::kIfElse;
-    for (Register& operand : operands)
-      operand = has_time ? as_timestamp(operand) : as_float(operand, exact);
+    if (has_time) {
+      for (Register& operand : operands) operand = as_timestamp(operand);
+    } else {
+      operands = as_floats(op, std::move(operands));
+    }
     type = agents::result_type(op, types_of(operands));
   }
   if (!type) {
@@ -153,9 +182,10 @@ Register Binder::emit_is_in(Register cell, const std::vector<Cell>& list) {
         text != nullptr && type == ColumnType::kTimestamp) {
       value = timestamp_in(*text);
     }
-    auto own = static_cast<ColumnType>(value.index() - 1);
-    if (own == ColumnType::kInt64 && type == ColumnType::kFloat64) own = type;
-    by_type.try_emplace(own, Column{.type = own}).first->second.push_back(value);
+    const std::optional<Cell> equal = equal_of_type(value, type);
+    if (!equal) continue;
+    const auto own = static_cast<ColumnType>(equal->index() - 1);
+    by_type.try_emplace(own, Column{.type = own}).first->second.push_back(*equal);
   }
   std::optional<Register> any;
   for (const auto& [own, values] : by_type) {
@@ -166,7 +196,6 @@ Register Binder::emit_is_in(Register cell, const std::vector<Cell>& list) {
 }
 
 Register Binder::emit_is_in(Register cell, const Column& values) {
-  if (values.type == ColumnType::kFloat64) cell = as_float(cell, /*exact=*/true);
   const bool are_few =
       values.size() <= kMostComparedValues && values.chars.size() <= agents::kMaxConstantBytes;
   if (!are_few && values.type == type_of(cell)) {
@@ -182,6 +211,44 @@ Register Binder::emit_is_in(Register cell, const Column& values) {
   Register any = equals(0);
   for (std::size_t i = 1; i < values.size(); ++i) any = emit_operation(Op::kOr, {any, equals(i)});
   return any;
+}
+
+std::vector<Register> Binder::as_floats(Op op, std::vector<Register> operands) {
+  const auto is_integer = [&](Register reg) { return type_of(reg) == ColumnType::kInt64; };
+  const auto is_small = [&](Register reg) { return is_small_constant(plan_.program[reg]); };
+  const agents::Types types = types_of(operands);
+  const bool mixes = std::ranges::any_of(operands, is_integer) &&
+                     std::ranges::count(types, ColumnType::kFloat64) > 0;
+  if (mixes && is_comparison(op) && std::ranges::none_of(operands, is_small)) {
+    // Both sides less the rounded integer are in the same order, and neither is rounded past the
+    // other.
+    const std::size_t side = is_integer(operands[0]) ? 0 : 1;
+    const Register rounded = as_float(operands[side], /*exact=*/false);
+    operands[side] = rounding_error(operands[side], rounded);
+    operands[1 - side] = emit_operation(Op::kSubtract, {operands[1 - side], rounded});
+    return operands;
+  }
+  // These pass on an integer, which may be an ID, so they must not round one that they choose.
+  const bool chooses = op == Op::kFillNull || op == Op::kIfElse;
+  for (std::size_t i = 1; mixes && chooses && i < operands.size(); ++i) {
+    if (!is_integer(operands[i]) || is_small(operands[i])) continue;
+    const Register test =
+        op == Op::kFillNull ? emit_operation(Op::kIsNull, {operands[0]}) : operands[0];
+    if (type_of(test) != ColumnType::kBool) break;
+    const Register zero = emit_constant(std::int64_t{0});
+    operands[i] = emit_operation(Op::kIfElse,
+                                 {test, i == 1 ? operands[i] : zero, i == 1 ? zero : operands[i]});
+  }
+  for (Register& operand : operands) operand = as_float(operand, chooses);
+  return operands;
+}
+
+Register Binder::rounding_error(Register integer, Register rounded) {
+  // Without its lowest 11 bits, an int64 fits a double.
+  const Register low = emit_operation(Op::kModulo, {integer, emit_constant(std::int64_t{1} << 11)},
+                                      /*wraps=*/true);
+  const Register high = emit_operation(Op::kSubtract, {integer, low}, /*wraps=*/true);
+  return emit_operation(Op::kAdd, {emit_operation(Op::kSubtract, {high, rounded}), low});
 }
 
 Register Binder::as_float(Register reg, bool exact) {

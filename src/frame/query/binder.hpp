@@ -30,6 +30,10 @@ class Binder {
   /// The same, for values of one type.
   agents::Register emit_is_in(agents::Register cell, const Column& values);
   agents::Register refuse_new_nulls(agents::Register number, agents::Register integer);
+  /// Operands with no integer among them, which compare exactly as these do.
+  std::vector<agents::Register> as_floats(agents::Op op, std::vector<agents::Register> operands);
+  /// `integer - rounded`, exactly, as a float64.
+  agents::Register rounding_error(agents::Register integer, agents::Register rounded);
   agents::Register as_float(agents::Register reg, bool exact);
   agents::Register as_timestamp(agents::Register reg);
   agents::Types types_of(const std::vector<agents::Register>& registers) const;
