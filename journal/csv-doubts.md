@@ -29,11 +29,14 @@ formulas, and a dash is a common placeholder, so they need no option.
 Then I gave such files to Polars and DuckDB. Both read `<NA>` as text, and `""` made Polars read numbers as strings. Both write and
 read a row of nulls as bare delimiters, as pandas writes it. To refuse that would refuse any single column with a null. So only an empty
 *last* row is an error, and a sheet's empty separating row is still a row of nulls, with a note.
+I had missed that pandas skips a blank line, so it lost the null rows of a frame of one column. No spelling suits all three. Such a null is `""`
+again, as pandas writes it: Polars then reads text, but no reader loses a row. Among strings `""` is a value, so their null stays a blank line.
 
 **The header.** It is judged by the first 100 rows, and no longer after the whole load. Each column of values votes by whether its name is
 like its cells, and a tie is refused. To refuse on any one like name would refuse `name,age,score,2020`. A pivot's labels are numbers above
 numbers, so they pass only in order and above cells of another sort: years above mostly other numbers, `1,2,3` above only fractions, and
 quantiles above nothing from 0 to 1. pandas's `shop,0` and its cross-table `shop,1,2,3` above counts are the twins of rows, and need `trust_header`.
+The vote also refused `,town,1950,1975`, which 0.6.0 loaded. An unnamed first column that counts from 0, for three rows or more, now settles it.
 
 ## A library
 
@@ -59,4 +62,4 @@ round it. That saved 45 lines, too few to give up a library, so I dropped it bef
 
 Of 74 ways to save one small table, 37 load as the original does, against 38. Three more are refused with their option: padding, and two whose integers were all like `1,200` or `1.200`.
 Of 38 files that pandas, Polars and DuckDB wrote with their defaults, most chosen to be awkward, the only ones refused were headers of two levels, headers that are twins of rows, and JSON.
-One whose last row is all nulls is refused too. No spreadsheet program was at hand.
+One whose last row is all nulls is refused too. A table of dates, times, numbers and text that Gnumeric and LibreOffice saved with their defaults loads with no options.

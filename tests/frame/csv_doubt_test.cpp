@@ -124,6 +124,15 @@ TEST_F(CsvDoubtTest, AHeaderMayHaveNumbersForNames) {
   EXPECT_EQ(rows("country,2019\nPeru,1\n", {.trust_header = true}).size(), 1);
 }
 
+TEST_F(CsvDoubtTest, AnyNamesMayStandAboveTheRowNumbersOfPandas) {
+  for (const char* header : {",town,1950,1975\n", ",town,NA,NA\n", ",1,2,3\n"}) {
+    EXPECT_EQ(rows(header + std::string("0,a,5,7\n1,b,6,8\n2,c,7,9\n")).size(), 3) << header;
+  }
+  for (const char* text : {",5\n0,7\n1,9\n", ",5\n0,7\n1,9\n1,4\n", "-1,5\n0,7\n1,9\n2,4\n"}) {
+    EXPECT_THAT(fault(text), names(1, "trust_header")) << text;
+  }
+}
+
 TEST_F(CsvDoubtTest, JsonIsRefused) {
   for (const char* text :
        {"{\"a\":1,\"b\":\"x\"}\n{\"a\":2,\"b\":\"y\"}\n", "{ \"a\": 1 }\n", "[1,2]\n[3,4]\n",

@@ -219,6 +219,14 @@ TEST_F(CsvRoundTripTest, ARowOfNullsIsWrittenAsOtherProgramsWriteIt) {
   EXPECT_EQ(rows("a,b\n<NA>,x\n")[0], (Row{"<NA>", "x"}));
 }
 
+TEST_F(CsvRoundTripTest, ALoneColumnOfValuesHasNoBlankLinesForPandasToSkip) {
+  const Table table = {{Cell{}}, {1}, {Cell{}}};
+  const std::string text = written({{"a", kInt64}}, table);
+  EXPECT_EQ(text, "a\n\"\"\n1\n\"\"\n");
+  EXPECT_TRUE(same_rows(rows(text), table));
+  EXPECT_EQ(written({{"a", kInt64}}, {{Cell{}}}), "a\n\n");
+}
+
 TEST_F(CsvRoundTripTest, TextThatLooksLikeANullStaysText) {
   for (const char* text : {"NA ", " null", "\vNaN", "<NA>", " "}) {
     for (const Table& table : {Table{{"NA"}, {text}}, Table{{text}}}) {

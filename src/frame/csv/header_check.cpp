@@ -79,6 +79,15 @@ bool is_index_and_count(const std::vector<std::string>& names) {
   return names[0].empty();
 }
 
+/// Whether the first column is pandas's default index, which has no name and counts from 0.
+bool starts_with_row_numbers(const FirstLine& header, std::span<const Record> rows) {
+  constexpr std::size_t kLeastRows = 3;
+  for (std::size_t i = 0; i < rows.size(); ++i) {
+    if (rows[i].cells[0] != std::to_string(i)) return false;
+  }
+  return rows.size() >= kLeastRows && header.cells[0].empty();
+}
+
 void check_is_whole_header(const FirstLine& header, std::span<const CsvColumn> columns,
                            std::span<const Record> rows, const CellParser& cells) {
   const std::vector<std::string>& names = header.cells;
@@ -123,6 +132,7 @@ void find_captions(std::span<const Record> rows, const CellParser& cells,
 
 void check_header(const FirstLine& header, std::span<const CsvColumn> columns,
                   std::span<const Record> rows, const CellParser& cells) {
+  if (starts_with_row_numbers(header, rows)) return;
   check_is_whole_header(header, columns, rows, cells);
   if (is_index_and_count(header.cells)) return;
   // Each column of values votes, by whether its name is like its cells.

@@ -63,7 +63,10 @@ void format_string(std::string_view text, TextStyle style, const CsvWriteOptions
 
 void format_cell(const Column& column, std::size_t row, TextStyle style,
                  const CsvWriteOptions& options, std::string& out) {
-  if (column.is_null(row)) return;
+  if (column.is_null(row)) {
+    if (style.quotes_nulls) out += "\"\"";
+    return;
+  }
   std::array<char, 32> digits;  // NOLINT(*-member-init)
   const auto put = [&](auto number) {
     const std::string_view text(digits.data(),

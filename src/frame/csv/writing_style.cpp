@@ -21,6 +21,15 @@ std::optional<TextStyle::Sign> sign_of_text(const Column& column, NameQuotes nam
   return std::nullopt;
 }
 
+bool has_any_value(const Job& job) {
+  bool found = false;
+  visit_rows(job, [&](const agents::Columns& rows) {
+    for (std::size_t row = 0; row < rows[0].size() && !found; ++row) found = !rows[0].is_null(row);
+    if (found) throw StopScan();
+  });
+  return found;
+}
+
 }  // namespace
 
 std::vector<TextStyle> choose_text_styles(const Job& job, const CsvWriteOptions& options) {
@@ -31,7 +40,10 @@ std::vector<TextStyle> choose_text_styles(const Job& job, const CsvWriteOptions&
     const NameQuotes name = name_needs_quotes(field.name) ? NameQuotes::kNeeded : NameQuotes::kNone;
     styles.push_back({TextStyle::Sign::kGuards, options.header ? name : NameQuotes::kNoHeader});
   }
-  if (open.empty()) return styles;
+  if (open.empty()) {
+    if (styles.size() == 1) styles[0].quotes_nulls = has_any_value(job);
+    return styles;
+  }
   visit_rows(job, [&](const agents::Columns& rows) {
     std::erase_if(open, [&](std::size_t i) {
       const auto sign = sign_of_text(rows[i], styles[i].name);

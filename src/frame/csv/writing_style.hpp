@@ -16,6 +16,9 @@ struct TextStyle {
 
   Sign sign = Sign::kOwnText;
   NameQuotes name = NameQuotes::kNoHeader;
+  /// pandas skips a blank line, so a lone column has `""` for null, if its values show that it is
+  /// not text.
+  bool quotes_nulls = false;
 };
 
 /// Reads the job's rows until it knows, which the first few nearly always show.
