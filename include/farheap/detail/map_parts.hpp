@@ -207,12 +207,12 @@ class EntryIterator {
     std::shared_ptr<const value_type> allocated;
   };
 
-  const Entry& entry() const { return entries_[steps_ % 2]; }
+  const Entry& entry() const { return steps_ % 2 == 0 ? even_ : odd_; }
   bool is_at_end() const { return entry().get() == nullptr; }
   void step() {
     const bool has_entry = pass_->cursor.next();
     steps_ = ++pass_->steps;
-    Entry& next = entries_[steps_ % 2];
+    Entry& next = steps_ % 2 == 0 ? even_ : odd_;
     if (!has_entry) {
       next.in_place.reset();
       next.allocated.reset();
@@ -238,7 +238,9 @@ class EntryIterator {
 
   std::shared_ptr<Pass> pass_;
   std::uint64_t steps_ = 0;
-  std::array<Entry, 2> entries_;
+  // As an array, `it++` would copy both even if its result is not used.
+  Entry even_;
+  Entry odd_;
 };
 
 }  // namespace farheap::detail
