@@ -92,6 +92,9 @@ TEST_F(KeptReferencesTest, ATransformIsRefusedIfItsResultCouldHideAView) {
   EXPECT_TRUE(kRefused<std::vector<Private<std::string>>>);
   EXPECT_TRUE((kRefused<Coordinate, Point>));
   EXPECT_TRUE(kRefused<std::smatch>);
+  EXPECT_TRUE(kRefused<std::sregex_iterator>);
+  EXPECT_TRUE(kRefused<std::ranges::subrange<std::sregex_token_iterator>>);
+  EXPECT_TRUE(kRefused<const void*>);
   EXPECT_TRUE(kRefused<std::function<char()>>);
   EXPECT_TRUE(kRefused<std::any>);
   EXPECT_TRUE(kRefused<std::unique_ptr<std::string_view>>);

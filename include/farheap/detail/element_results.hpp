@@ -70,6 +70,13 @@ struct HeldBy<Wrapper<First, Rest...>> {
   using AfterFirst = TypeList<Rest...>;
 };
 
+/// The iterator that this one reads through, as a `std::sregex_iterator` does. Otherwise `void`.
+template <class T>
+struct InnerIterator : std::type_identity<void> {};
+template <template <class...> class Adaptor, class First, class... Rest>
+  requires std::input_iterator<First>
+struct InnerIterator<Adaptor<First, Rest...>> : std::type_identity<First> {};
+
 /// For a class that cannot be taken apart. One with a `Codec` outlasts what it was decoded from.
 template <class T>
 consteval bool may_hide_view() {
@@ -106,7 +113,8 @@ consteval bool may_refer_into() {
                        (std::is_same_v<Plain, Outer> || ...) || SaysItHoldsNoView<Plain>) {
     return false;
   } else if constexpr (std::is_pointer_v<Plain>) {
-    return may_refer_into<std::add_lvalue_reference_t<std::remove_pointer_t<Plain>>, T>();
+    return std::is_same_v<Plain, const void*> ||
+           may_refer_into<std::add_lvalue_reference_t<std::remove_pointer_t<Plain>>, T>();
   } else if constexpr (!std::is_same_v<std::unwrap_reference_t<Plain>, Plain>) {
     return may_refer_into<std::unwrap_reference_t<Plain>, T>();
   } else if constexpr (std::is_scalar_v<T>) {
@@ -122,9 +130,10 @@ consteval bool may_refer_into() {
     return (!std::is_rvalue_reference_v<Base> && may_refer_into<Base, T>()) ||  // Or it owns that.
            any_may_refer_into<T, Plain, Outer...>(typename HeldBy<Plain>::AfterFirst{});
   } else if constexpr (std::ranges::borrowed_range<Plain>) {
-    return may_refer_into<std::ranges::range_reference_t<Plain>, T>();
+    return may_refer_into<std::ranges::iterator_t<Plain>, T>();
   } else if constexpr (std::input_iterator<Plain>) {
-    return may_refer_into<std::iter_reference_t<Plain>, T>();
+    return may_refer_into<std::iter_reference_t<Plain>, T>() ||
+           may_refer_into<typename InnerIterator<Plain>::type, T>();
   } else if constexpr (kFormOf<Plain> != Form::kWhole) {
     return any_may_refer_into<T, Plain, Outer...>(PartsOf<Plain>{});
   } else if constexpr (spelling<Plain>().find("T = std::") != std::string_view::npos) {
