@@ -39,7 +39,18 @@ The options below were weighed on paper. Only the chosen ones were built.
 
 - A heap is sealed even if the old disk had missed none of its writes, since the count is the whole disk's.
 - A pool whose drives all confirm syncs too early used to come back from a power cut with its last writes silently gone. Now it may need `accept-loss` and a clone of each heap.
-- A copy that an owner or another holder proves to be behind still makes its shard lost, as before. Nothing is sealed then, and that copy cannot be cloned.
+- Sealing fences a living owner, even if only one shard is behind. Calling that shard lost would spare the owner, and destroy the only data that is left.
+- If an image is mounted by mistake and any of its copies passes or is refilled, the right disk is old from then on.
+
+## What testing found
+
+Each showed on real processes, with a control. `OldDisks.*` has a test for each.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| Two old disks served 2,000 old values of 2,000. One had failed a sync before its briefing, and been stopped and started. | Once asked to stop it talks round the sync gate. It reported its own low count, though its note of being old never reached the disk. | A server never reports less than its briefing gave. |
+| `accept-loss` said that it would seal the heap, and then erased all 64 shards. The program was still running. | Its watermark proved every copy to be behind. So could a substitute's. The promise of a clone held only if nobody knew better. | Only a complete member's proof counts against a disk that is known to be old. |
+| Snapshots were mounted by mistake and nothing was saved. The right disks were then called old, and the heap would have been sealed. | Each server's briefing starts new epochs, which the others logged and counted. | Unchecked copies do not raise the count. |
 
 ## What is left
 

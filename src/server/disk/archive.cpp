@@ -92,6 +92,7 @@ void Archive::check_age(std::uint64_t sync_count, const std::set<protocol::HeapI
     log_old_heaps();
   }
   log_.count_syncs_from(sync_count);
+  briefed_count_ = sync_count;
 }
 
 void Archive::keep_only_as_old(const std::set<protocol::HeapId>& unchecked) {

@@ -2,6 +2,7 @@
 // restarts from it is a server that was paused.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <functional>
 #include <mutex>
@@ -43,6 +44,8 @@ class Archive {
 
   /// At the briefing. If the disk has not reached the leader's count, these heaps' copies are old.
   void check_age(std::uint64_t sync_count, const std::set<protocol::HeapId>& unchecked);
+  /// For heartbeats. It stays at the leader's even if the disk fails before it has noted its age.
+  std::uint64_t sync_count() const { return std::max(log_.sync_count(), briefed_count_.load()); }
   /// The others have no copy left that is unchecked or missing.
   void keep_only_as_old(const std::set<protocol::HeapId>& unchecked);
   /// This outlasts restarts.
@@ -74,6 +77,7 @@ class Archive {
   mutable std::mutex mutex_;
   std::set<protocol::HeapId> old_heaps_;  // Under `mutex_`.
   bool is_restart_ = false;
+  std::atomic<std::uint64_t> briefed_count_{0};
   std::atomic<bool> may_lack_records_{false};
   std::atomic<bool> is_given_up_{false};
 };

@@ -25,7 +25,7 @@ void CopyLog::ended() {
 }
 
 void CopyLog::merged(const disk_format::Merged& merged, std::span<const ContainerWrite> writes) {
-  log_.add(name_, *copy_, Log::Kind::kMerged, [&](Batch& batch) {
+  add(Log::Kind::kMerged, [&](Batch& batch) {
     batch.put(merged);
     batch.put(take_extent_change().bytes());
     for (const ContainerWrite& change : writes) batch.put(change.container, change.write);
@@ -43,7 +43,7 @@ disk_format::ExtentChange CopyLog::take_extent_change() {
 }
 
 void CopyLog::held(std::span<const ContainerWrite> writes) {
-  log_.add(name_, *copy_, Log::Kind::kHeld, [&](Batch& batch) {
+  add(Log::Kind::kHeld, [&](Batch& batch) {
     for (const ContainerWrite& change : writes) {
       batch.put(change.container, {.key = change.write.key, .version = change.write.version});
     }
@@ -51,12 +51,11 @@ void CopyLog::held(std::span<const ContainerWrite> writes) {
 }
 
 void CopyLog::kept(const ContainerWrite& older) {
-  log_.add(name_, *copy_, Log::Kind::kKept,
-           [&](Batch& batch) { batch.put(older.container, older.write); });
+  add(Log::Kind::kKept, [&](Batch& batch) { batch.put(older.container, older.write); });
 }
 
 void CopyLog::stray(const ContainerWrite& stray) {
-  log_.add(name_, *copy_, Log::Kind::kStray, [&](Batch& batch) {
+  add(Log::Kind::kStray, [&](Batch& batch) {
     batch.put(protocol::encode(stray.write.hash));
     batch.put(stray.container, stray.write);
   });
@@ -73,8 +72,11 @@ CopyLog::Cut CopyLog::begin_checkpoint(const disk_format::Marks& marks) {
 }
 
 void CopyLog::add(Log::Kind kind, std::string_view body) {
-  if (copy_ == nullptr) return;
-  log_.add(name_, *copy_, kind, [&](Batch& batch) { batch.put(body); });
+  if (copy_ != nullptr) add(kind, [&](Batch& batch) { batch.put(body); });
+}
+
+void CopyLog::add(Log::Kind kind, absl::FunctionRef<void(Batch&)> put_body) {
+  log_.add(name_, *copy_, kind, /*counts=*/standing_ == Standing::kCurrent, put_body);
 }
 
 }  // namespace farheap::server

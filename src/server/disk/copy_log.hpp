@@ -2,9 +2,11 @@
 // order of the changes.
 #pragma once
 
+#include <atomic>
 #include <span>
 
 #include "server/disk/log.hpp"
+#include "server/replica/standing.hpp"
 
 namespace farheap::server {
 
@@ -20,9 +22,10 @@ class CopyLog {
     Log::Position next = 0;  // None of its later ones is before this.
   };
 
-  /// `extent` is the copy's own.
-  CopyLog(Log& log, Log::CopyName name, const protocol::Extent& extent)
-      : log_(log), name_(name), extent_(extent) {}
+  /// `extent` and `standing` are the copy's own.
+  CopyLog(Log& log, Log::CopyName name, const protocol::Extent& extent,
+          const std::atomic<Standing>& standing)
+      : log_(log), name_(name), extent_(extent), standing_(standing) {}
   /// For a copy that has been loaded.
   void resume(disk_format::Adopted adopted);
 
@@ -55,10 +58,12 @@ class CopyLog {
  private:
   disk_format::ExtentChange take_extent_change();
   void add(Log::Kind kind, std::string_view body);
+  void add(Log::Kind kind, absl::FunctionRef<void(Batch&)> put_body);
 
   Log& log_;
   const Log::CopyName name_;
   const protocol::Extent& extent_;
+  const std::atomic<Standing>& standing_;
   protocol::Extent logged_extent_;
   Log::Copy* copy_ = nullptr;  // Null while none is held.
   disk_format::Adopted adopted_;

@@ -93,11 +93,12 @@ Log::Copy& Log::start(CopyName name) {
   return contents_.copies.try_emplace(name, Copy{.born = contents_.last}).first->second;
 }
 
-void Log::add(CopyName name, Copy& copy, Kind kind, absl::FunctionRef<void(Batch&)> put_body) {
+void Log::add(CopyName name, Copy& copy, Kind kind, bool counts,
+              absl::FunctionRef<void(Batch&)> put_body) {
   Hold hold(lock_);
   append(name, copy.last, kind, put_body);
   copy.last = contents_.last;
-  gathers_change_ = counts_syncs_;
+  if (counts) gathers_change_ = counts_syncs_;
   if (copy.needs_from == 0) set_needs_from(name, copy, copy.last);
   if (gathering_.bytes() >= kFullBatchBytes) proceed(std::move(hold));
 }

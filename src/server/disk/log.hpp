@@ -100,7 +100,9 @@ class Log {
   void forget(protocol::HeapId heap);
   /// The copy as it was loaded, or else an empty one. It lasts until `end`.
   Copy& start(CopyName name);
-  void add(CopyName name, Copy& copy, Kind kind, absl::FunctionRef<void(Batch&)> put_body);
+  /// With `counts`, the entry's batch raises the sync count.
+  void add(CopyName name, Copy& copy, Kind kind, bool counts,
+           absl::FunctionRef<void(Batch&)> put_body);
   void end(CopyName name);
   /// A record has ended a missing copy. If it is an unloaded one, its checkpoint is set aside.
   void give_up(CopyName name);
@@ -118,7 +120,7 @@ class Log {
   void sync_through(Position position);
   /// Calls it on the disk's thread, or at once, when all that has been added is synced.
   void after_sync(std::function<void()> action);
-  /// From now on, each batch that changes a copy also raises the count, which is at least this.
+  /// From now on, batches can raise the sync count, which is at least this.
   void count_syncs_from(std::uint64_t least);
   /// For protocol/restart.hpp. The disk has it.
   std::uint64_t sync_count() const { return synced_count_; }

@@ -136,8 +136,11 @@ void Comparer::judge(Copy& copy, const Name& name) {
   ShardCopy& shard = copy.heap->shard(name.second);
   const protocol::Shard& copies = copy.record->shards[name.second];
   copy.check->hear_owner(shard.owners_word());
-  copy.check->set_old(holdings_.archive()->is_from_old_disk(name.first) &&
-                      !protocol::is_sealed(*copy.record));
+  if (protocol::is_sealed(*copy.record)) {
+    copy.check->set_trust(CopyCheck::Trust::kSealed);
+  } else if (holdings_.archive()->is_from_old_disk(name.first)) {
+    copy.check->set_trust(CopyCheck::Trust::kOld);
+  }
   switch (copy.check->verdict()) {
     case CopyCheck::Verdict::kSound:
       shard.mark_compared(copies, holdings_.self(), copy.check->extent());

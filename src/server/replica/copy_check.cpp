@@ -171,7 +171,7 @@ bool CopyCheck::is_settled(const Doubt& doubt) const {
   Epoch until = std::min(doubt.until, superseded_since());
   for (Epoch before = 0; std::exchange(before, until) != until;) {
     for (const auto& [holder, answer] : answers_) {
-      if (is_old_ && !answer.state.is_checked) continue;
+      if (trust_ == Trust::kOld && !answer.state.is_checked) continue;
       const protocol::Extent& other = answer.state.extent;
       if (other.first_word_in >= until && std::max(doubt.reach, kNothingSaved) >= other.first_word)
         return true;
@@ -194,7 +194,7 @@ bool CopyCheck::seems_behind() const {
 }
 
 bool CopyCheck::is_behind_owner() const {
-  if (!is_complete() || owners_word_.number == 0) return false;
+  if (!is_complete(self_) || owners_word_.number == 0) return false;
   // Until an owner has sent it a watermark, it does not know how much of a pulled tail was saved.
   const bool knows_its_reach = own_.extent.first_word_in != 0;
   return std::ranges::any_of(doubts_, [&](const Doubt& doubt) {
@@ -260,12 +260,14 @@ CopyCheck::Verdict CopyCheck::weigh_undated(const Doubt& doubt,
 
 CopyCheck::Verdict CopyCheck::verdict_when_waived() const {
   if (!has_heard_every_twin()) return Verdict::kOpen;
-  Verdict worst = is_behind_owner() ? Verdict::kOld : Verdict::kSound;
-  if (is_old_ ||
+  const bool takes_any_proof = trust_ == Trust::kRecent;
+  Verdict worst = takes_any_proof && is_behind_owner() ? Verdict::kOld : Verdict::kSound;
+  if (trust_ == Trust::kOld ||
       !std::ranges::all_of(awaited_, [this](ServerId id) { return answers_.contains(id); }))
     worst = std::max(worst, Verdict::kOpen);
   for (const Doubt& doubt : doubts_) {
     for (const auto& [holder, answer] : answers_) {
+      if (!takes_any_proof && !is_complete(holder)) continue;
       const protocol::Extent& other = answer.state.extent;
       worst = std::max({worst, weigh_watermark(doubt, other), weigh_first_word(doubt, other)});
     }
@@ -273,9 +275,9 @@ CopyCheck::Verdict CopyCheck::verdict_when_waived() const {
   return worst;
 }
 
-bool CopyCheck::is_complete() const {
-  const protocol::Member* own = shard_.find_member(self_);
-  return own != nullptr && own->complete();
+bool CopyCheck::is_complete(ServerId holder) const {
+  const protocol::Member* member = shard_.find_member(holder);
+  return member != nullptr && member->complete();
 }
 
 bool CopyCheck::is_replaceable() const {

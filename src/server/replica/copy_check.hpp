@@ -5,6 +5,9 @@
 // saw end, and each later one needs the word of another copy of that epoch, which had every write
 // that was saved in it. A disk that is known to be old takes that word only from a copy that has
 // passed, and no waiver passes it. Any other lacks a second's writes at most, and takes any word.
+//
+// Proof that a copy is behind has it emptied. If the heap is sealed, or is about to be, the copy
+// may be all that is left to clone. So only a complete member's proof counts then.
 #pragma once
 
 #include <map>
@@ -21,6 +24,11 @@ class CopyCheck {
  public:
   /// From the best to the worst.
   enum class Verdict : std::uint8_t { kSound, kOpen, kOld };
+  enum class Trust : std::uint8_t {
+    kRecent,
+    kOld,     // Its disk is known to be old.
+    kSealed,  // Its heap is, and so may lack saved writes.
+  };
 
   /// The copy has taken nothing in the epoch `briefed_in`, or since.
   CopyCheck(protocol::Shard shard, protocol::ServerId self, const protocol::CopyState& own,
@@ -37,8 +45,7 @@ class CopyCheck {
   void note_pulled(protocol::ServerId holder) { answers_.at(holder).is_pulled = true; }
   /// The owner's watermark, at this shard epoch.
   void hear_owner(protocol::Version saved) { owners_word_ = saved; }
-  /// Whether its disk is known to be old.
-  void set_old(bool is_old) { is_old_ = is_old; }
+  void set_trust(Trust trust) { trust_ = trust; }
   /// For `protocol::WaiveCheck`.
   void waive() { is_waived_ = true; }
   /// Any holder may have proof against the copy, so a waiver waits for the word of all that are
@@ -91,7 +98,7 @@ class CopyCheck {
   /// spans unless another holder accounts for it.
   Verdict weigh_undated(const Doubt& doubt, const protocol::Extent& other) const;
   Verdict verdict_when_waived() const;
-  bool is_complete() const;
+  bool is_complete(protocol::ServerId holder) const;
   /// Whether copies that have passed can refill it, and no answer that is still to come could save
   /// it.
   bool is_replaceable() const;
@@ -106,7 +113,7 @@ class CopyCheck {
   std::set<protocol::ServerId> awaited_;
   std::set<protocol::ServerId> out_of_reach_;
   protocol::Version owners_word_;
-  bool is_old_ = false;
+  Trust trust_ = Trust::kRecent;
   bool is_waived_ = false;
 };
 

@@ -86,7 +86,7 @@ void Reporter::add_standing(protocol::Heartbeat& beat) const {
   beat.is_short_of_tombstone_room = !holdings_.ledger().has_ample_room_for_tombstones();
   beat.drop_count = drop_count_;
   if (Archive* archive = holdings_.archive()) {
-    beat.sync_count = archive->log().sync_count();
+    beat.sync_count = archive->sync_count();
     beat.heaps_from_old_disk = archive->heaps_from_old_disk();
   }
   beat.run = holdings_.run();

@@ -7,7 +7,7 @@
 namespace farheap::server {
 
 void ShardCopy::log_to(Log& log) {
-  log_ = std::make_unique<CopyLog>(log, Log::CopyName{heap_, index_}, extent_);
+  log_ = std::make_unique<CopyLog>(log, Log::CopyName{heap_, index_}, extent_, standing_);
 }
 
 void ShardCopy::resume_logging(const disk_format::Adopted& adopted,

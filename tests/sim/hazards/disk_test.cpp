@@ -336,6 +336,10 @@ class OldDisks : public Disks {
   void expect_only_a_clone_after_accept_loss() {
     EXPECT_EQ(try_to_open(), Outcome::kUnavailable);
     ASSERT_TRUE(sim.give_up_lost_disks());
+    expect_only_a_clone();
+  }
+
+  void expect_only_a_clone() {
     ASSERT_TRUE(becomes_whole());
     EXPECT_EQ(try_to_open(), Outcome::kOther);
     sim.model.take_back_saves(0, {});
@@ -375,6 +379,76 @@ TEST_F(OldDisks, StayOldThroughAnyNumberOfStarts) {
     world.run_for(5s);
   }
   expect_only_a_clone_after_accept_loss();
+}
+
+TEST_F(OldDisks, StayOldThoughTheyFailBeforeTheyCanNoteIt) {
+  go_back_a_second(2, {0, 1});
+  for (const std::size_t server : holders) sim.start_server(server);
+  world.run_for(1s);
+  sim.disk(holders[0])->fail_next_sync();
+  sim.start_coordinator(0);
+  world.run_for(3s);
+  sim.stop_server(holders[0]);
+  world.run_for(5s);
+  black_out();
+  power_up();
+  expect_only_a_clone_after_accept_loss();
+}
+
+TEST_F(OldDisks, GiveACloneThoughTheOwnerKnowsWhatTheyLack) {
+  start_with(2);
+  const std::array images{sim.disk(0)->image(), sim.disk(1)->image()};
+  earlier = stored(0, 0);
+  put(0);
+  world.run_for(1s);
+  for (const std::size_t server : {0, 1}) go_back(server, images.at(server));
+  for (const std::size_t server : {0, 1}) sim.start_server(server);
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kUnavailable);
+  ASSERT_TRUE(sim.give_up_lost_disks());
+  ASSERT_FALSE(has_lost_shard());
+  EXPECT_EQ(await(owner->write({{0, 100}})), Outcome::kFenced);
+  expect_only_a_clone();
+}
+
+TEST_F(OldDisks, GiveACloneThoughASubstituteKnowsWhatTheyLack) {
+  start_with(3);
+  holders = {holder(0, 0), holder(0, 1)};
+  const SimulatedDisk::Image image = sim.disk(holders[0])->image();
+  earlier = stored(holders[0], 0);
+  put(0);
+  world.run_for(1s);
+  hold_repairs();
+  sim.cut_power(holders[0]);
+  for (Key key = 1; key < kKeys; ++key) put(key);
+  world.run_for(1s);
+  black_out();
+  heal();
+  go_back(holders[0], image);
+  sim.give_disk(holders[1]);
+  power_up();
+  expect_only_a_clone_after_accept_loss();
+}
+
+TEST_F(OldDisks, ThatWereMountedByMistakeLeaveTheRightOnesSound) {
+  start_with(2);
+  const std::array old{sim.disk(0)->image(), sim.disk(1)->image()};
+  put(0);
+  world.run_for(1s);
+  black_out();
+  const std::array right{sim.disk(0)->image(), sim.disk(1)->image()};
+  for (const std::size_t server : {0, 1}) go_back(server, old.at(server));
+  power_up();
+  world.run_for(5s);
+  for (const std::size_t server : {0, 1}) {
+    sim.start_server(server);
+    world.run_for(2s);
+  }
+  black_out();
+  for (const std::size_t server : {0, 1}) go_back(server, right.at(server));
+  power_up();
+  ASSERT_TRUE(becomes_whole());
+  reopen();
+  read_each_copy();
 }
 
 TEST_F(OldDisks, SealTheHeapForGood) {

@@ -1,5 +1,6 @@
 // Disks that come back to a shard with no complete member: a sound one must pass with no operator,
 // and one that is known to be old must not pass with one.
+#include "protocol/sealed_heap.hpp"
 #include "sim/hazards/last_copy_test.hpp"
 
 namespace farheap::sim {
@@ -17,6 +18,35 @@ class ReturnedDisk : public LastCopy {
     const protocol::ServerId id = sim.servers[server]->id();
     sim.give_disk(server);
     return id;
+  }
+
+  void accept_one_behind_its_substitute(bool is_known_to_be_old) {
+    start({.servers = 3, .shards = 1, .disks = 3});
+    const auto [stopped, twin] = members();
+    const SimulatedDisk::Image image = sim.disk(stopped)->image();
+    put(0);
+    stop(stopped);
+    put(1);
+    put(1);
+    close_heap();
+    if (!is_known_to_be_old) {
+      sim.coordinators[0] = nullptr;
+      world.run_for(1s);
+      sim.etcd.sync_counts.clear();
+      sim.start_coordinator(0);
+      world.run_for(1s);
+    }
+    const protocol::ServerId dead = destroy_disk(twin);
+    sim.spoil_disk(stopped, [&](SimulatedDisk& disk) { disk.restore(image); });
+    sim.start_server(stopped);
+    world.run_for(5s);
+    sim.forget(dead);
+    hold_repairs();  // The operator's word comes before the substitute's.
+    for (int call = 0; call < 4; ++call) {
+      sim.accept_loss();
+      world.run_for(500ms);
+      heal();
+    }
   }
 };
 
@@ -38,28 +68,18 @@ TEST_F(ReturnedDisk, PassesAfterAStopThoughTheHeapWasOpenedMeanwhile) {
 }
 
 TEST_F(ReturnedDisk, IsOldIfItLacksItsSubstitutesFirstWatermark) {
-  start({.servers = 3, .shards = 1, .disks = 3});
-  const auto [stopped, twin] = members();
-  const SimulatedDisk::Image image = sim.disk(stopped)->image();
-  put(0);
-  stop(stopped);
-  put(1);
-  put(1);
-  close_heap();
-  const protocol::ServerId dead = destroy_disk(twin);
-  sim.spoil_disk(stopped, [&](SimulatedDisk& disk) { disk.restore(image); });
-  sim.start_server(stopped);
-  world.run_for(5s);
-  sim.forget(dead);
-  hold_repairs();  // The operator's word comes before the substitute's.
-  for (int call = 0; call < 4; ++call) {
-    sim.accept_loss();
-    world.run_for(500ms);
-    heal();
-  }
+  accept_one_behind_its_substitute(/*is_known_to_be_old=*/false);
   sim.model.excuse_loss(0);
   reopen();
   EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
+}
+
+TEST_F(ReturnedDisk, ThatIsKnownToBeOldSealsItsHeapInstead) {
+  accept_one_behind_its_substitute(/*is_known_to_be_old=*/true);
+  EXPECT_FALSE(sim.record().shards[0].lost);
+  ASSERT_TRUE(sim.give_up_lost_disks());
+  EXPECT_TRUE(protocol::is_sealed(sim.record()));
+  EXPECT_FALSE(sim.record().shards[0].lost);
 }
 
 TEST_F(ReturnedDisk, ThatCannotPassDoesNotHoldUpALostShardsReturn) {
