@@ -56,10 +56,21 @@ void await_restarts(Simulation& simulation, const ShardSet& destroyed, const Sha
                            reasons_not_to_stop(simulation));
 }
 
-void check_stays_closed(Simulation& simulation) {
+/// It never opens, and a clone lacks only saves that the old disk may have missed.
+void audit_sealed_heap(Simulation& simulation, const Nemesis& nemesis) {
   const Owner& owner = simulation.start_owner({.take_over = true});
   simulation.world.run_until([&] { return owner.opened() != Outcome::kPending; }, 25s);
   if (owner.opened() != Outcome::kOther) simulation.world.violate("a sealed heap was not refused");
+  for (const Key key : simulation.model.keys()) {
+    if (nemesis.destroyed_shards().contains(simulation.shard_of(key)))
+      simulation.model.take_back_saves(key, nemesis.old_disk().since);
+  }
+  const auto reader = simulation.start_reader();
+  reader->read_all();
+  simulation.world.run_until([&] { return reader->outcome() != Outcome::kPending; }, 60s);
+  // The model judges a loss.
+  if (reader->outcome() != Outcome::kOk && reader->outcome() != Outcome::kDataLost)
+    simulation.world.violate("a sealed heap gave no clone: " + reader->message());
 }
 
 // With no read, a member must come to have each value sound that its twin has.
@@ -156,7 +167,7 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
       mode.disks ? simulation.give_up_lost_disks() : simulation.forget_the_dead();
   if (protocol::is_sealed(simulation.record())) {
     if (!has_old_disk) world.violate("the heap was sealed, though no shard rested on an old disk");
-    check_stays_closed(simulation);
+    audit_sealed_heap(simulation, nemesis);
     if (!mode.trusts_copies) contents.report();
     return {.violations = world.violations(), .faults = nemesis.faults(), .needed_operator = true};
   }
