@@ -8,6 +8,8 @@
 
 **Fix.** On a request to stop, it starts its links to the coordinators again, and its messages to other nodes go round the gate. Its heartbeats say that the disk has failed, and list no fill. The leader replaces it in every shard, uses it as a source, and lets it go as it would a server with no disk.
 
+The first version let one of two failed servers go on the strength of the other's memory, as if that had a disk. One crash would then have lost the shard, so the twin's disk must work.
+
 **Test.** `FailedDisk.*` in the simulator, and `ServerWithDisk.HandsOnTheLastCopiesThoughItsDiskHasFailed`. Half of the simulator's failed syncs are now followed by a stop.
 
 **Cost.** If storage fails under every server at once, none obeys SIGTERM, since none can take over. SIGKILL then loses nothing, provided that the storage is back.

@@ -62,6 +62,23 @@ TEST_F(FailedDisk, StaysUntilTheRepairThatReplacesItHasEnded) {
   read_all();
 }
 
+TEST_F(FailedDisk, LeavesNoShardToAnotherFailedOneAlone) {
+  start_with(2);
+  for (const std::size_t server : {failed, twin}) sim.servers[server]->fail_a_sync();
+  for (const std::size_t server : {failed, twin}) stop(server);
+  world.run_for(60s);
+  EXPECT_NE(sim.servers[failed], nullptr);
+  EXPECT_NE(sim.servers[twin], nullptr);
+}
+
+TEST_F(FailedDisk, GoesIfNoServerIsSpareButItsTwinHasADisk) {
+  start_with(2);
+  sim.servers[failed]->fail_a_sync();
+  stop(failed);
+  ASSERT_TRUE(leaves(failed));
+  read_all();
+}
+
 TEST_F(FailedDisk, StaysWhileNoLeaderAnswers) {
   start_with(3);
   sim.coordinators[0] = nullptr;
