@@ -41,7 +41,14 @@ A migration is atomic only if the old root stays whole.
 A write already tests whether its space is open, so frozen is one more value of that byte, and a write to a local object has no new test. Sequences, lists and caches change local state first, so they ask
 as they begin, and a flush closes their fast paths. Reads that recover a container or take write pins pass, through `OwnChanges`.
 
-Nothing lists the objects that the old root points to, so if its type has plain pointers, every plain free in the heap throws meanwhile. The freeze does not wait for a write that another thread has begun, and not yet made, at the instant of the freeze.
+Nothing lists the objects that the old root points to, so if its type has plain pointers, every plain free in the heap throws meanwhile.
+
+At first a write was tested as it began, so one that was waiting for a fetch or a guard could land after the conversion had read its key. Now it is tested once it holds its pin or its `OpenChange`,
+and the freeze waits for those that it finds held. A call that changes local state first is admitted as a whole, by `OpenWrite`. Draining the heap's gate would have been simpler, but it waits for every long call on any root, such as another migration.
+
+## Keys at every opening
+
+Keys with a program's own codec are now read at each opening. For two million that took 0.5 to 0.9 s on a busy machine, where the same build of 0.6 took 1 or 2 ms. `kIsStableKey` skips it.
 
 ## A collect in a full pool
 

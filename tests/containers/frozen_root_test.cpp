@@ -6,6 +6,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/pause_point.hpp"
 #include "farheap/farheap.hpp"
 #include "support/small_heap.hpp"
 
@@ -210,6 +211,41 @@ TEST_F(FrozenRootTest, NorIsWhatItPointsToFreed) {
   EXPECT_EQ(heap().root<int>("root").load(), 7);
   target.free();
   EXPECT_FALSE(target.exists());
+}
+
+using Numbers = HashMap<int, int>;
+
+TEST_F(FrozenRootTest, AWriteThatWasWaitingAtTheFreezeThrows) {
+  Numbers root = heap().root<Numbers>("root");
+  root.put(1, 1);
+  auto reading = root.find(1);
+  TaskGroup writers;
+  bool has_begun = false;
+  writers.spawn([&] {
+    has_begun = true;
+    EXPECT_FROZEN(*root.find_for_write(1) = 2);
+  });
+  wait_until([&] { return has_begun; });
+  migrate_root<Numbers, Numbers>(heap(), "root", 1, [&](Numbers& old, Numbers& /*fresh*/) {
+    reading.reset();
+    writers.wait();
+    EXPECT_EQ(old.get(1), 1);
+  });
+}
+
+TEST_F(FrozenRootTest, AWriteThatWasUnderWayAtTheFreezeIsConverted) {
+  heap().root<Numbers>("root").put(0, 0);
+  PauseGate inserting("write.inserting");
+  const std::jthread writer([root = heap().root<Numbers>("root")]() mutable { root.put(1, 1); });
+  inserting.wait_until_reached();
+  TaskGroup once_it_waits;
+  const PauseAction awaiting("freeze.awaiting",
+                             [&] { once_it_waits.spawn([&] { inserting.release(); }); });
+  migrate_root<Numbers, Numbers>(heap(), "root", 1, [&](Numbers& old, Numbers& fresh) {
+    for (const auto& [key, value] : old) fresh.put(key, value);
+  });
+  inserting.release();
+  EXPECT_EQ(heap().root<Numbers>("root").get(1), 1);
 }
 
 #undef EXPECT_FROZEN

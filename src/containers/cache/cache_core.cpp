@@ -223,7 +223,7 @@ class OpenCache final : public CacheCore,
     require_outside_group();
     unwrap(space()).check_writable();
     recovered();
-    const runtime::OpenChange change(unwrap(space()).gate());
+    const runtime::OpenWrite change(unwrap(space()));
     // None of these waits, so what is stored while the rest runs is kept.
     ++clears_begun_;
     pending_.clear_all([this] { flights_.supersede_all([this] { entries_.cut_off(); }); });

@@ -41,7 +41,7 @@ bool PendingPuts::try_add(std::string_view key, std::string_view value, std::int
                           FunctionRef<void()> added) {
   if (key.size() > kMaxKeyBytes || value.size() > kMaxChunkBytes) return false;
   const std::size_t bytes = key.size() + value.size();
-  const runtime::OpenChange change(space_.gate());
+  const runtime::OpenWrite change(space_);
   std::unique_lock lock(add_mutex_);
   while (!try_take_room(bytes)) {
     if (applied_ == added_) return false;
@@ -119,6 +119,7 @@ void PendingPuts::settle_if_listed(std::string_view key) {
 void PendingPuts::apply_before(std::uint64_t number) {
   if (applied_ >= number) return;
   const runtime::OpenChange change(space_.gate());
+  const runtime::OwnChanges already_admitted;
   std::unique_lock applying(apply_mutex_, std::defer_lock);
   const auto ready = [&] {
     return applied_ >= number || runtime::AbandonedCalls::try_lock(applying);

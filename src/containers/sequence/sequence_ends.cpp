@@ -263,8 +263,7 @@ bool ChunkedSequence::try_stage(std::string_view elements) {
 
 void ChunkedSequence::append(std::string_view elements) {
   require_outside_group();
-  unwrap(space()).check_writable();
-  const runtime::OpenChange change(unwrap(space()).gate());
+  const runtime::OpenWrite change(unwrap(space()));
   const auto take_lock = [this] { return lock_to_move_ends(); };
   const auto last_chunk = [&]() -> std::optional<std::uint64_t> {
     if (!packing_.packed() || elements.empty() ||
@@ -303,8 +302,7 @@ void ChunkedSequence::append_covered(containers::Deposit& deposit, std::string_v
 
 void ChunkedSequence::push_front(std::string_view element) {
   require_outside_group();
-  unwrap(space()).check_writable();
-  const runtime::OpenChange change(unwrap(space()).gate());
+  const runtime::OpenWrite change(unwrap(space()));
   const auto take_lock = [this] { return lock_to_move_ends(); };
   const auto first_chunk = [this]() -> std::optional<std::uint64_t> {
     const std::uint64_t chunk = packing_.chunk_of(begin() - 1);
@@ -338,7 +336,7 @@ bool ChunkedSequence::pop(End side, Take take) {
   require_outside_group();
   unwrap(space()).check_writable();
   if (size() == 0) return false;  // A consumer that polls would keep the lock from the producer.
-  const runtime::OpenChange change(unwrap(space()).gate());
+  const runtime::OpenWrite change(unwrap(space()));
   const auto take_lock = [this] { return lock_to_move_ends(); };
   const auto outermost = [&] { return side == End::kFront ? begin() : end() - 1; };
   const auto its_chunk = [&]() -> std::optional<std::uint64_t> {

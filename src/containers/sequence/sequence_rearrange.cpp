@@ -203,8 +203,7 @@ void ChunkedSequence::give_up_undo() {
 bool ChunkedSequence::try_clear_past_lost_undo() {
   if (!undo_pending_ || is_rearranged_by_caller()) return false;
   require_outside_group();
-  unwrap(space()).check_writable();
-  const runtime::OpenChange change(unwrap(space()).gate());
+  const runtime::OpenWrite change(unwrap(space()));
   const std::unique_lock alone = lock_if_undo_pending();
   if (!alone) return false;
   try {

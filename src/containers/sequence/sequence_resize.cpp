@@ -104,12 +104,11 @@ std::unique_lock<Mutex> ChunkedSequence::lock_after_resizing() {
 bool ChunkedSequence::try_grow(std::uint64_t size,
                                FunctionRef<std::string_view(std::uint64_t)> next) {
   require_outside_group();
-  unwrap(space()).check_writable();
   pause_point("sequence.about_to_grow");
   const WholeCall whole;
   ItemRange added;
   {
-    const runtime::OpenChange change(unwrap(space()).gate());
+    const runtime::OpenWrite change(unwrap(space()));
     const auto lock = lock_to_move_ends();
     if (size <= end() - begin()) return size == end() - begin();
     drain();
@@ -128,7 +127,7 @@ bool ChunkedSequence::try_grow(std::uint64_t size,
       added.begin += place_beyond_end(
           added.begin, next(std::min(packing_.rest_of_chunk(added.begin), added.size())));
     }
-    const runtime::OpenChange change(unwrap(space()).gate());
+    const runtime::OpenWrite change(unwrap(space()));
     const auto lock = lock_for_undo();
     const auto stage = lock_stage();
     end_.store(added.end, std::memory_order_release);
@@ -153,9 +152,8 @@ std::uint64_t ChunkedSequence::place_beyond_end(std::uint64_t position, std::str
 // A write that holds one of the elements meanwhile counts as having come first.
 bool ChunkedSequence::try_cut(std::uint64_t size, FunctionRef<void(std::uint64_t)> before) {
   require_outside_group();
-  unwrap(space()).check_writable();
   for (containers::RangeLeases::Removal removal(*leases_);; removal.wait(space())) {
-    const runtime::OpenChange change(unwrap(space()).gate());
+    const runtime::OpenWrite change(unwrap(space()));
     const auto lock = lock_to_move_ends();
     if (size >= end() - begin()) return false;
     const auto stage = lock_stage();

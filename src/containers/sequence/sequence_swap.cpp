@@ -36,12 +36,12 @@ void check_undo_loses_nothing(const ChunkedSequence& one, const ChunkedSequence&
 
 void ChunkedSequence::swap_elements(Element a, Element b, Take moving) {
   require_outside_group();
-  unwrap(a.sequence->space()).check_writable();
-  unwrap(b.sequence->space()).check_writable();
   if (std::less()(b.sequence, a.sequence)) std::swap(a, b);  // So that swaps seldom start over.
   const std::array pair{a, b};
   const runtime::OpenChange change_of_a(unwrap(a.sequence->space()).gate());
   const runtime::OpenChange change_of_b(unwrap(b.sequence->space()).gate());
+  unwrap(a.sequence->space()).check_writable();
+  unwrap(b.sequence->space()).check_writable();
   runtime::JointSave none;
   if (a.sequence->is_rearranged_by_caller() || b.sequence->is_rearranged_by_caller()) {
     check_undo_loses_nothing(*a.sequence, *b.sequence);

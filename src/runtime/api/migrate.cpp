@@ -45,10 +45,11 @@ bool migrate_container(const ObjectSpace& objects, const Migration& migration, F
   runtime::Space& original = heap.space(*old, step.name);
   runtime::Space& successor = heap.catalog().make_successor(step);
   bool is_frozen = false;
-  // The flush ends the writes under way, and closes the fast paths that check nothing.
+  // The flush closes the fast paths that check nothing.
   const auto freeze = [&] {
     original.freeze({});
     is_frozen = true;
+    original.await_changes({});
     heap.save_all();
   };
   run_or_undo(
@@ -76,6 +77,7 @@ bool migrate_object(const ObjectSpace& objects, const Migration& migration,
   const ObjectId original = heap.catalog().pointer_ids().name(*old);
   unwrap(objects).freeze(original.key());
   const absl::Cleanup thaw = [&] { unwrap(objects).thaw(original.key()); };
+  unwrap(objects).await_changes(original.key());
   ObjectId successor;
   heap.catalog().convert(step, [&] { successor = make_successor(original); });
   run_or_undo(

@@ -50,7 +50,7 @@ void CoreSpace::check_no_reader(const WritePin& pin) const {
 
 WritePin CoreSpace::overwrite(std::string_view key, std::optional<std::string_view> value,
                               Access access) {
-  check_writable(key);
+  check_open();
   check_sizes(key, value ? value->size() : 0);
   PinTable& pins = Scheduler::pins();
   pins.check_outside_group();
@@ -63,6 +63,7 @@ WritePin CoreSpace::overwrite(std::string_view key, std::optional<std::string_vi
     WritePin pin;
     if (pinned.pin != kMissing) {
       pin = make_write_pin(pins, pinned);
+      check_writable(key);
       const bool moves =
           value ? must_move(pins, *pinned.entry) : pins.has_readers_of(*pinned.entry);
       if (moves && !move_or_let_go(pin)) continue;
@@ -100,12 +101,13 @@ WritePin CoreSpace::overwrite(std::string_view key, std::optional<std::string_vi
 }
 
 WritePin CoreSpace::put(Headroom& headroom, std::string_view value) {
-  check_writable(headroom.key());
+  check_open();
   PinTable& pins = Scheduler::pins();
   const Lookup lookup{headroom.key(), hash(headroom.key()), true, true};
   count_access(pins);
   if (const Pinned pinned = pin_resident(pins, lookup, false); pinned.pin != kMissing) {
     WritePin pin = make_write_pin(pins, pinned);
+    check_writable(lookup.key);
     if (!must_move(pins, *pinned.entry) && try_resize(pin, headroom, value)) return pin;
   } else if (WritePin pin = insert_blind(pins, lookup, value, Queue::kProbation, &headroom);
              pin.is_held()) {
@@ -158,9 +160,11 @@ void CoreSpace::leave_unread(WritePin& pin) noexcept {
 WritePin CoreSpace::insert_blind(PinTable& pins, const Lookup& lookup,
                                  std::optional<std::string_view> value, Queue queue,
                                  Headroom* gathered) {
-  check_writable(lookup.key);
+  check_open();
   if (value && engine_.paces_writes()) pace(Entry::bytes_for(lookup.key.size(), value->size()));
   const OpenChange change(gate());
+  check_writable(lookup.key);
+  pause_point("write.inserting");
   Entry& entry = gathered != nullptr ? take_entry(*gathered)
                                      : *allocate({queue, value ? Urgency::kNormal : Urgency::kErase,
                                                   index(), lookup.key, value ? value->size() : 0});
@@ -256,14 +260,14 @@ void CoreSpace::copy_to(WritePin& pin, Entry& fresh) {
 std::optional<WritePin> CoreSpace::write_if_local(std::string_view key, Access access) {
   check_open();
   PinTable& pins = Scheduler::pins();
-  if (pins.group() != nullptr || (has_frozen_keys() && is_frozen_for_caller(key)))
-    return std::nullopt;
+  if (pins.group() != nullptr) return std::nullopt;
   const Pinned pinned =
       pin_unless_shut(pins, {key, hash(key), access == Access::kNormal, true}, true);
   if (pinned.pin >= kMissing) return std::nullopt;
   count_access(pins);
   counters(pins).count_write();
   WritePin pin = make_write_pin(pins, pinned);
+  if (has_frozen_keys() && is_frozen_for_caller(key)) return std::nullopt;
   if (must_move(pins, *pinned.entry) && !try_move(pin)) return std::nullopt;
   return pin;
 }

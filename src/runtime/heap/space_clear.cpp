@@ -34,10 +34,10 @@ constexpr std::int64_t kFewEntries = 4096;
 
 // It waits neither for the pool nor for a guard.
 void CoreSpace::clear() {
-  check_writable();
+  check_open();
   Scheduler::pins().check_outside_group();
   count_access(Scheduler::pins());
-  const OpenChange change(gate());
+  const OpenWrite change(*this);
   if (!try_erase_few()) drop();
 }
 
@@ -119,8 +119,8 @@ void CoreSpace::erase_unsaved() {
 // The space is wholly resident afterwards, so no read goes to the pool until an object has left.
 // That takes a saved copy, and the outbox sends none until the drop is saved.
 void CoreSpace::drop(FunctionRef<void()> first) {
-  if (has_frozen_keys()) check_writable();
   const OpenChange change(gate());
+  if (has_frozen_keys()) check_writable();
   const ChangeGate::Closed closed(change_gate_);
   first();
   const SpaceIndex fresh = store_.add_space(*this, &heap_, seed_);

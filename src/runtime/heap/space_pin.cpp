@@ -177,7 +177,7 @@ template <class Key>
 }
 
 [[gnu::flatten]] WritePin CoreSpace::write(std::string_view key, Access access) {
-  check_writable(key);
+  check_open();
   PinTable& pins = Scheduler::pins();
   pins.check_outside_group();
   count_access(pins);
@@ -205,7 +205,7 @@ template <class Key>
       pin = make_write_pin(pins, fetch());
     }
   }
-  if (!pin.exists()) check_open();
+  check_writable(key);
   if (watch_.is_on()) [[unlikely]]
     ObjectWatch::follow(*this, key, pin.view().size(), access);
   return pin;
@@ -221,7 +221,7 @@ std::optional<ReadPin> CoreSpace::read_if_resident(std::string_view key) {
 }
 
 [[gnu::flatten]] WritePin CoreSpace::try_write(std::string_view key) {
-  check_writable(key);
+  check_open();
   PinTable& pins = Scheduler::pins();
   Pinned pinned{};
   pinned.pin = try_write_likely(*this, store_.index, pins, key, Access::kNormal, pinned.entry);
@@ -231,6 +231,7 @@ std::optional<ReadPin> CoreSpace::read_if_resident(std::string_view key) {
   count_access(pins);
   counters(pins).count_write();
   WritePin pin = make_write_pin(pins, pinned);
+  check_writable(key);
   if (must_move(pins, *pinned.entry) && !try_move(pin)) pin.reset();
   return pin;
 }

@@ -21,6 +21,7 @@
 #include "farheap/object_space.hpp"
 #include "protocol/object.hpp"
 #include "runtime/formats/mirrored_keys.hpp"
+#include "runtime/interface/caller.hpp"
 #include "runtime/interface/drop_gate.hpp"
 #include "runtime/interface/heap_gate.hpp"
 #include "runtime/interface/own_writes.hpp"
@@ -59,11 +60,12 @@ class Space {
       throw_closed();
   }
   /// The same before a change to the key, or with none, to the whole. It refuses what is frozen.
+  /// Ask once the write pin or the `OpenChange` is held, since a freeze waits only for those.
   void check_writable(std::string_view key = {}) const {
-    if (life_.load(std::memory_order_relaxed) != Life::kOpen) [[unlikely]]
+    if (life_ != Life::kOpen) [[unlikely]]
       check_writable_slowly(key);
   }
-  bool has_frozen_keys() const { return life_.load(std::memory_order_relaxed) == Life::kFrozen; }
+  bool has_frozen_keys() const { return life_ == Life::kFrozen; }
   /// For state that the space itself owns, where an ordinary handle would make a cycle.
   ObjectSpace unowned_handle() { return ObjectSpace({std::shared_ptr<void>(), this}); }
 
@@ -222,6 +224,8 @@ class Space {
   /// background tasks, and those in an `OwnChanges`, go on.
   void freeze(std::string_view key);
   void thaw(std::string_view key);
+  /// After a freeze: waits for the changes that it was too late to refuse.
+  virtual void await_changes(std::string_view key) = 0;
   /// Once the gate is sealed, or the root has lost its name: makes the program's calls throw, so
   /// that it sees no tidying up.
   virtual void begin_ending() = 0;
@@ -254,6 +258,19 @@ class Space {
   std::atomic<const Caller*> remover_{nullptr};
   mutable SpinLock frozen_keys_lock_;
   std::vector<std::string> frozen_keys_;
+};
+
+/// An `OpenChange` by the program, which a freeze either refuses at its start or lets finish.
+class OpenWrite {
+ public:
+  explicit OpenWrite(Space& space) : change_(space.gate()) {
+    space.check_writable();
+    admitted_.emplace();
+  }
+
+ private:
+  const OpenChange change_;
+  std::optional<OwnChanges> admitted_;
 };
 
 /// Throws `InvalidArgument` if either is over its limit.

@@ -278,8 +278,10 @@ std::size_t Errands::sort_out() {
   if (entry != nullptr) [[likely]] {
     if (!errand.writes) {
       pin = pins_->try_read(*entry, true);
-    } else if (!space_.has_frozen_keys() && space_.gate().try_enter_to_pin(*pins_)) {
+    } else if (space_.gate().try_enter_to_pin(*pins_)) {
       pin = pins_->try_write(*entry, true, false);
+      if (space_.has_frozen_keys() && PinTable::is_pin(pin)) [[unlikely]]
+        space_.end_write_in_place(*pins_, std::exchange(pin, PinTable::kBusy), false);
     }
   }
   hazard.store(nullptr, std::memory_order_release);
