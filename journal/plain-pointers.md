@@ -7,34 +7,62 @@ A crash could leave a root with a dangling `Ptr` in two ways. A program freed 50
 
 ## A free before the erasure
 
-This cannot be ended. Take a program that frees an object, and then needs its room in a full pool or flushes. The object must leave the pool. If the program is killed
+This cannot be ended, and a second reader has checked why. A flush must save a free, and so must a full pool that needs the room. If the program is killed
 just before it erases the pointer, the restart sees the state that the program itself had. Only a trace of the heap could tell, and that cannot run beside a program that has pointers in hand.
+What is left to choose is when the background saves a free unasked.
 
 | Option | Verdict |
 |---|---|
-| Hold frees until a flush | A program need never flush. |
-| Turn them into notes | A note gives no room back, and the object must stay locally erased, so it saves no memory either. |
+| Never: only a flush or a need for room | The simplest rule, but a program need never flush, and its room must return within a minute. |
+| Turn frees into notes | A note gives no room back, and the object must stay locally erased, so it saves no memory either. |
 | A list of their own, which other barriers pass by | What a freed object owns, its counts and its marks must not be erased before it. They would all have to follow. |
-| Change only when the background starts a barrier | Chosen |
+| After 10 s with no free, or a minute in all (32c6fd5b) | It passed the test, but was no rule. See below. |
+| Only once the free is 10 s old | Chosen |
 
-After `Ptr::free` the background waits for 10 s with no free, until 64 MiB have been saved, or for a minute in all, where it waited 200 ms. A full pool, a recall of credit, a long list, and a call that saves everything still start one at once.
-The bound in bytes keeps a program that replaces its objects from filling the pool with garbage. Owners free in the safe order, so theirs go as before. The price is that other heaps wait longer for the room.
-The first version waited for a whole minute with no free, with no limit. `SpaceReturns.AfterFreesThoughAHotObjectNeverCoolsAndNobodyFlushes` failed, and rightly: room must return within a minute.
+A pause in the frees helps only a program that frees in bursts. One that never stops got a barrier each minute, at an arbitrary instant, and a crash dangled if the *last* barrier had fallen
+between a free and its erasure. That chance is the share of time spent between the two, however seldom barriers run. So it was just as likely as with a barrier every 200 ms.
 
-## Between heaps
+Now a barrier that nobody asked for, and that finds a plain free younger than 10 s, sets all held erasures aside. It releases only those that were set aside 10 s or more before, after it has saved every write.
+All that was held moves together, so nothing overtakes a free. That gives a rule: a pointer that is removed within 10 s never dangles, unless a flush or a need for room came between.
+A full pool, a recall of credit, a long list and 64 MiB of other saving count as such a need. The last keeps a program that replaces its objects from filling the pool with garbage, and so a busy writer gains nothing.
+
+The price is that the room of an unflushed free returns after 10 to 20 s, where 0.6 took 200 ms. That seems fair, since whoever needs the room can recall it. A heap whose objects are freed only by their owners is as before.
+
+## A new object in another heap
 
 | Option | Verdict |
 |---|---|
 | Refuse a pointer into another heap | The manual offers it, and a write guard cannot refuse. |
-| Each heap's batches wait for the others' new objects | One pool's outage stops every heap. And a first copy may carry an ordinary write, so two heaps can wait for each other. |
-| Search each batch for other heaps' IDs | It has the same cycle, and a codec may hide them. |
-| `make` waits until its object is saved | Chosen. It waits only for its own pool. |
+| `make` waits until its object is saved, while another heap has a root with pointers (32c6fd5b) | Safe, but it went by type. Heaps that shared no pointer paid a round trip for each `make`, and could make nothing in an outage. |
+| Each heap's batches wait for all the others' new objects | One pool's outage stops every heap. And groups that make objects in two heaps wait for each other, unless each ends its batch. |
+| Search each copy for other heaps' IDs, and close the maker's batch at each find | No cycle, but a heap that evicts pointers would cut the other's batches to a few objects. |
+| The same search, but a batch is closed only if it is awaited and must itself wait | Chosen |
 
-A free has no such way out: it must wait for the heap that had the pointer. That heap runs a barrier that releases no frees, and a barrier that waits runs those meanwhile, so two heaps cannot wait for each other.
+A heap's ID is 63 random bits, and every pointer holds it. The search runs only while another heap has unsaved new objects. A find makes the open batch wait for the maker's newest.
+The first guess was that this must form cycles. But if an awaited batch takes on no new wait, then along any chain each wait is older than the one before it, so no chain closes.
 
-Both apply only while *another* open heap has a root whose type may hold a plain pointer. That goes by type, so two heaps with pointers of their own pay although they share none. Their `make` then takes a round trip.
-Three runs of 3,000 makes of an `int`, on loopback and an overloaded machine, took 0.6 to 1.1 µs each with no holder, and 110 to 250 µs beside one. Tasks overlap those waits.
-That is a steep price, and the place to look first if a program with several heaps is slow to make objects.
+Microseconds for each `make<long>`, with the final flush. Three alternate runs, on loopback and three cores of an overloaded machine. Release 0.6 was built with `-O3`, and the others with `-O1`.
 
-Three cases are left. A pointer in an object of a heap that has no such root, and that only a third heap reaches, is not seen. A group's free under a write guard leaves its note without waiting.
-And if the holder is taken over with the removal unsaved, the free goes ahead.
+| | 0.6, which dangles | `make` waits | Batches wait |
+|---|---|---|---|
+| One heap | 0.9 to 2.0 | 1.8 to 3.1, in a short run | 1.2 to 1.3 |
+| Beside a heap with pointers of its own | 1.3 to 1.6 | 97 to 181 | 1.0 to 1.6 |
+| With each pointer put in the other heap's map | 3.2 to 3.8 | 92 to 191 | 3.2 to 5.0 |
+| Each object points to the last, and the heaps alternate | 2.2 to 2.4 | 87 to 131 | 77 to 103 |
+
+The last row is the worst case: each object needs a batch, though `make` itself returns at once until the outbox is full. In 48 kills of a program whose two heaps pointed into each other, no pointer dangled. With 0.6 some had after three.
+
+A codec may hide a pointer's bytes, so a heap with such a root waits for every other. The first version asked whether the *program* had any such codec, and so tied unrelated heaps together.
+
+## A free in another heap
+
+A removal leaves no bytes to search for, so this goes by type. A free waits for each heap that has a root with pointers. That heap runs a barrier that releases no frees, and a barrier that waits runs those meanwhile,
+so two heaps cannot wait for each other. The cost is that a flush of frees waits for such a heap's pool even if they share no pointer. To know better, every fetched value would have to be searched.
+
+If a root leads to objects that hold pointers, those objects may lie in any heap, so a free then waits for the unsaved objects of all. A group that frees under a write guard cannot wait. It leaves no note
+while another heap may hold the pointer, so a crash leaks the object and does not dangle.
+
+## What is left
+
+If one of two heaps is taken over, the other goes on. It may then save a pointer to an object that was lost, or a free whose removal was. The design in which `make` waits did not have the first of these.
+Stopping the other heap too would lose all of its unsaved writes, for a pointer that it may not have.

@@ -6,10 +6,10 @@
 
 **Cause,** from reading. A free is saved in the background after earlier writes, and does not wait for the program's next flush (include/farheap/ptr.hpp:54, src/runtime/write_back/barrier.cpp:481-500).
 
-**Fix.** It is narrowed, and cannot be ended: [the order of plain pointers](../plain-pointers.md). A free now waits for a flush, a pause of 10 s in frees, a minute or a need for room.
+**Fix.** It is narrowed, and cannot be ended: [the order of plain pointers](../plain-pointers.md). A free now waits for a flush, a need for room, or until it is 10 s old.
 
 **Test.** `PlainPointersTest.AFreeWaitsForThePointersErasure`, and `LimitAFreeThatIsSavedBeforeThePointersErasureDangles` for what is left.
 
 **Cost.** The room of a free that is not flushed returns 10 s later, or up to a minute.
 
-**Tried and failed.** Nothing else was built.
+**Tried and failed.** Waiting for a pause in the frees did nothing for a program that never pauses.

@@ -6,10 +6,10 @@
 
 **Cause,** from reading. Ptr::free holds the erasure for a barrier of the object's heap alone (Barrier::hold_erasure, barrier.cpp), and Barrier::tick starts that by itself after 200 ms. The other heap's erasures stay local. By reading, `make` has the same gap: a flush of the map's heap does not wait for the object's first copy.
 
-**Fix.** While another heap may hold plain pointers, `make` waits until its object is saved, and a free waits for that heap's writes: [the order of plain pointers](../plain-pointers.md).
+**Fix.** A batch with a pointer into another heap waits for that heap's new objects, and a free waits for the other heaps' writes: [the order of plain pointers](../plain-pointers.md).
 
 **Test.** `PlainPointersTest.AFreeFollowsTheErasureOfAnotherHeapsPointer` and the tests after it.
 
-**Cost.** A round trip for each such `make`. Nothing in a process with one heap.
+**Cost.** A search of each copy, while another heap has unsaved new objects.
 
-**Tried and failed.** Nothing else was built.
+**Tried and failed.** `make` first waited for its round trip, which made it a hundred times slower.

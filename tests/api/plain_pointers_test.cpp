@@ -1,8 +1,11 @@
 // The order in which plain pointers and their objects are saved.
 #include <gtest/gtest-spi.h>
 
+#include <atomic>
 #include <chrono>
 #include <optional>
+#include <sstream>
+#include <string>
 #include <thread>
 
 #include "base/pause_point.hpp"
@@ -10,6 +13,28 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "support/small_heap.hpp"
+
+namespace farheap::testing::plain_pointers {
+
+struct Hidden {
+  Ptr<int> pointer;
+};
+
+}  // namespace farheap::testing::plain_pointers
+
+template <>
+struct farheap::Codec<farheap::testing::plain_pointers::Hidden> {
+  using Hidden = testing::plain_pointers::Hidden;
+  static void encode(const Hidden& hidden, std::string& out) {
+    out +=
+        std::to_string(hidden.pointer.id().heap) + ' ' + std::to_string(hidden.pointer.id().number);
+  }
+  static Hidden decode(std::string_view bytes) {
+    ObjectId id;
+    std::istringstream(std::string(bytes)) >> id.heap >> id.number;
+    return {Ptr<int>(id)};
+  }
+};
 
 namespace farheap::testing::plain_pointers {
 namespace {
@@ -36,13 +61,15 @@ class PlainPointersTest : public SmallHeapTest {
     heap().flush();
     return pointer;
   }
-  /// Lets the background think that this long has passed, and do what it then would.
-  void skip(Duration time) {
+  /// Lets the background think that this long has passed, and do what it then would. With `from`,
+  /// it thinks that the last free came so late.
+  void skip(Duration time, Duration from = {}) {
     runtime::CoreHeap& own = core(heap());
     wait_until([&] { return !own.barrier().is_running(); });
     own.engine().background().call([&] {
       const Instant now = Clock::now();
-      own.barrier().tick(now);
+      if (from != Duration{}) own.note_plain_free();
+      own.barrier().tick(now + from);
       own.barrier().tick(now + time);
     });
     wait_until([&] { return !own.barrier().is_running(); });
@@ -69,6 +96,19 @@ TEST_F(PlainPointersTest, AFreeIsSavedThoughTheProgramNeverFlushes) {
   skip(11s);
   const Heap successor = take_over("test");
   EXPECT_FALSE(pointer.exists());
+}
+
+TEST_F(PlainPointersTest, AProgramThatNeverStopsFreeingGetsItsRoomAndEachFreeItsTime) {
+  const Ptr<int> early = heap().make<int>(1);
+  const Ptr<int> late = store_new_object(heap());
+  early.free();
+  skip(1s);
+  late.free();
+  skip(61s, /*from=*/60s);
+  index().erase(1);
+  const Heap successor = take_over("test");
+  EXPECT_FALSE(early.exists());
+  EXPECT_TRUE(late.exists());
 }
 
 TEST_F(PlainPointersTest, LimitAFreeThatIsSavedBeforeThePointersErasureDangles) {
@@ -114,7 +154,7 @@ TEST_F(PlainPointersTest, TwoHeapsThatFreeAtOnceDoNotWaitForEachOtherForEver) {
   EXPECT_EQ(heap().objects().count() + other.objects().count(), 0U);
 }
 
-TEST_F(PlainPointersTest, KnownBugAPointerInAHeapWithNoRootOfPointersDangles) {
+TEST_F(PlainPointersTest, AFreeFollowsARemovalFromAnObjectOfAHeapWithNoRoot) {
   Heap middle = open_small_heap("middle");
   Heap last = open_small_heap("last");
   auto root = heap().root<Ptr<Ptr<int>>>("root");
@@ -126,50 +166,134 @@ TEST_F(PlainPointersTest, KnownBugAPointerInAHeapWithNoRootOfPointersDangles) {
   pointer.free();
   last.flush();
   const Heap successor = take_over("middle");
-  const bool dangles = link.load() && !link.load().exists();
+  EXPECT_FALSE(link.load());
+}
+
+TEST_F(PlainPointersTest, KnownBugATakeoverOfOnlyOneOfTwoHeapsDangles) {
+  Heap objects = open_small_heap("objects");
+  const Ptr<int> pointer = store_new_object(objects);
+  index().erase(1);
+  Heap holder = take_over("test");
+  pointer.free();
+  objects.flush();
+  const bool dangles = holder.root<Index>("index").contains(1) && !pointer.exists();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(dangles), "dangles");
 }
 
+/// Its heap of objects saves nothing while it is stalled, as in an outage of its pool.
 class NewObjectInAnotherHeapTest : public PlainPointersTest {
  protected:
+  void SetUp() override {
+    PlainPointersTest::SetUp();
+    objects_ = open_small_heap("objects");
+    index().put(0, heap().make<int>(0));
+    heap().atomically([](Group& group) { group.make<int>(0); });
+    objects_->atomically([](Group& group) { group.make<int>(0); });
+    objects_->flush();
+    heap().flush();
+  }
+  void TearDown() override {
+    objects_.reset();
+    PlainPointersTest::TearDown();
+  }
+  /// Holds up all that is queued after it.
+  void stall_objects() {
+    core(*objects_).outbox().send_between_groups([this](client::Done done) {
+      resume_ = std::move(done);
+      is_stalled_ = true;
+    });
+    wait_until([&] { return is_stalled_.load(); });
+  }
+  void resume_objects() {
+    core(*objects_).engine().background().call([&] { resume_(nullptr); });
+  }
   static bool has_saved_all(const Heap& heap) {
     runtime::Outbox& outbox = core(heap).outbox();
     return outbox.is_saved(outbox.seal());
   }
+  /// Resumes the objects once the holder's batch is seen to wait, and flushes the holder.
+  void expect_flush_waits_for_objects() {
+    std::atomic<bool> has_waited = false;
+    const PauseAction waiting("outbox.awaits_other_heap", [&] { has_waited = true; });
+    std::atomic<bool> is_flushed = false;
+    const std::jthread flusher([&] {
+      heap().flush();
+      is_flushed = true;
+      EXPECT_TRUE(has_saved_all(*objects_));
+    });
+    wait_until([&] { return has_waited || is_flushed; });
+    EXPECT_FALSE(is_flushed);
+    resume_objects();
+  }
+
+  std::optional<Heap> objects_;
+
+ private:
+  client::Done resume_;
+  std::atomic<bool> is_stalled_ = false;
 };
 
-TEST_F(NewObjectInAnotherHeapTest, IsSavedBeforeTheProgramHasItsPointer) {
-  Heap objects = open_small_heap("objects");
-  index();
-  for (int i = 0; i < 20; ++i) {
-    objects.make<int>(i);
-    ASSERT_TRUE(has_saved_all(objects));
-    objects.atomically([&](Group& group) { group.make<int>(i); });
-    ASSERT_TRUE(has_saved_all(objects));
-  }
+TEST_F(NewObjectInAnotherHeapTest, IsSavedBeforeItsPointer) {
+  stall_objects();
+  index().put(1, objects_->make<int>(1));
+  expect_flush_waits_for_objects();
 }
 
-TEST_F(NewObjectInAnotherHeapTest, IsSavedBeforeARootThatMayHoldItOpens) {
-  // With the root's records local, nothing else in its opening waits.
-  const std::uint64_t root = unwrap(index().space()).id();
-  close_heap();
-  heap().root_space("index", runtime::RootType::from_tag(Index::type_tag(), false).name);
-  core(heap()).catalog().layouts().read(root);
-  Heap objects = open_small_heap("objects");
-  objects.make<int>(1);
-  objects.flush();
-  PauseGate sending("outbox.send");
-  objects.make<int>(2);  // With no holder, it does not wait.
-  sending.wait_until_reached();
-  // The wait yields, and only then does the other task run.
-  const auto ticket = core(objects).outbox().seal();
-  TaskGroup tasks;
-  tasks.spawn([&] {
-    index();
-    EXPECT_TRUE(core(objects).outbox().is_saved(ticket));
+TEST_F(NewObjectInAnotherHeapTest, IsSavedBeforeAGroupThatStoresItsPointer) {
+  stall_objects();
+  Ptr<int> pointer;
+  objects_->atomically([&](Group& group) { pointer = group.make<int>(1); });
+  Index pointers = index();
+  heap().atomically([&](Group& group) { group.put(pointers, 1, pointer); });
+  expect_flush_waits_for_objects();
+}
+
+TEST_F(NewObjectInAnotherHeapTest, IsSavedBeforeANewObjectThatPointsToIt) {
+  stall_objects();
+  heap().make<Ptr<int>>(objects_->make<int>(1));
+  expect_flush_waits_for_objects();
+}
+
+TEST_F(NewObjectInAnotherHeapTest, IsSavedBeforeAPointerThatACodecHides) {
+  const auto root = heap().root<Hidden>("hidden");
+  stall_objects();
+  root.store({objects_->make<int>(1)});
+  expect_flush_waits_for_objects();
+}
+
+TEST_F(NewObjectInAnotherHeapTest, KnownBugItsPointerDanglesIfOnlyItsHeapIsTakenOver) {
+  stall_objects();
+  const Ptr<int> pointer = objects_->make<int>(1);
+  index().put(1, pointer);
+  const Heap successor = take_over("objects");
+  EXPECT_THROW(objects_->flush(), Fenced);
+  heap().flush();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pointer.exists()), "exists");
+}
+
+TEST_F(NewObjectInAnotherHeapTest, HoldsUpNeitherItsMakerNorAHeapWithNoPointerToIt) {
+  stall_objects();
+  objects_->make<int>(1);
+  index().put(1, heap().make<int>(1));
+  heap().flush();
+  EXPECT_FALSE(has_saved_all(*objects_));
+  resume_objects();
+}
+
+TEST_F(NewObjectInAnotherHeapTest, TwoHeapsThatPointIntoEachOtherNeverWaitInACircle) {
+  on_threads(2, [&](unsigned thread) {
+    ObjectId last;
+    for (int i = 0; i < 200; ++i) {
+      Heap& next = i % 2 == 0 ? heap() : *objects_;
+      const ObjectId before = last;
+      if (thread == 0) last = next.make<ObjectId>(before).id();
+      if (thread == 1)
+        next.atomically([&](Group& group) { last = group.make<ObjectId>(before).id(); });
+    }
   });
-  tasks.spawn([&] { sending.release(); });
-  tasks.wait();
+  heap().flush();
+  objects_->flush();
+  EXPECT_TRUE(has_saved_all(heap()) && has_saved_all(*objects_));
 }
 
 }  // namespace

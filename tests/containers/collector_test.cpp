@@ -294,6 +294,24 @@ TEST_F(CollectorTest, NeedsToBeToldWhatAnotherHeapOwnsHoweverItCameToOwnIt) {
   }
 }
 
+TEST_F(CollectorTest, NoOpeningFinishesAFreeWhosePointerWasUnderAGuardInAnotherHeap) {
+  Heap holder = open_small_heap("holder");
+  const Ptr<int> pointer = heap().make<int>(7);
+  const auto root = holder.root<Ptr<int>>("root");
+  root.store(pointer);
+  holder.flush();
+  auto guard = root.write();
+  *guard = nullptr;
+  heap().atomically([&](Group& group) { group.free(pointer); });
+  unwrap(heap().objects()).heap().save_queued();
+  Heap successor = Heap::open("test", {.take_over = true, .wait_for_owner = Milliseconds(0)});
+  int objects = 0;
+  successor.for_each_object([&](ObjectId, std::string_view) { ++objects; });
+  EXPECT_EQ(objects, 1);
+  guard.reset();
+  EXPECT_THROW(heap().flush(), Fenced);
+}
+
 TEST_F(CollectorTest, RefusesAHeapThatIsInUseOrAbsent) {
   const UniquePtr<Node> local = make_chain(heap(), 1);
   heap().flush();

@@ -248,7 +248,9 @@ class OutboxGroupsTest : public ::testing::Test {
       room,
       {.write = [this](client::WriteBatch batch,
                        const client::Done& done) { pool.receive(std::move(batch), done); },
-       .wake = [](bool) {}}};
+       .wake = [](bool) {},
+       .before_copying = [](auto) {},
+       .may_send = [](Ticket) { return true; }}};
   Outbox::Source source{kContainer};
   std::vector<Resident> objects;
   std::vector<Write> writes{Write{}};

@@ -132,7 +132,9 @@ class OutboxTest : public ::testing::Test {
                 room,
                 {.write = [this](client::WriteBatch batch,
                                  const client::Done&) { receive(std::move(batch)); },
-                 .wake = [](bool) {}}};
+                 .wake = [](bool) {},
+                 .before_copying = [](auto) {},
+                 .may_send = [](Ticket) { return true; }}};
   Outbox::Source source{1};
   std::vector<Object> objects;
   std::array<std::deque<SentRun>, kModelShards> in_flight;

@@ -19,23 +19,13 @@ void detail::require_no_write_guard() {
 
 void detail::run_group(runtime::OpenHeap& heap, FunctionRef<void(Group&)> body) {
   if (!any_group_has_run.load(std::memory_order_relaxed)) any_group_has_run = true;
-  bool has_made_objects = false;
-  bool has_held_frees = false;
   {
     runtime::OpenGroup open(heap);
     Group group(open);
     open.run([&] { body(group); });
-    has_made_objects = open.has_made_objects();
-    has_held_frees = open.has_held_frees();
+    if (!open.has_held_frees()) return;
   }
-  if (has_held_frees) heap.catalog().objects().wait_to_erase_last();
-  try {
-    if (has_made_objects) heap.save_new_object_for_others();
-  } catch (const Unavailable& cause) {
-    throw OutcomeUnknown(std::string(cause.what()) +
-                         "; the group has made its changes, but no other heap may point to its new "
-                         "objects until they are flushed");
-  }
+  heap.catalog().objects().wait_to_erase_last();
 }
 
 std::optional<std::string_view> Group::read_bytes(const ObjectSpace& space, std::string_view key) {

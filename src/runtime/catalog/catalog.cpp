@@ -222,20 +222,15 @@ ObjectId Catalog::make_object(std::string_view bytes) {
   objects_.wait_for_outbox();
   WritePin pin = objects_.create(id.key(), bytes);
   objects_.save_first(pin);
-  pin.reset();
-  std::exception_ptr error;  // A task must not yield while an exception is in flight.
-  try {
-    heap_.save_new_object_for_others();
-    return id;
-  } catch (const Unavailable&) {
-    error = std::current_exception();
-  }
-  borrowed(objects_).erase(id.key());
-  std::rethrow_exception(error);
+  heap_.note_new_object();
+  return id;
 }
 
 void Catalog::note_pointers_of(const RootType& type) {
-  if (!heap_.holds_plain_pointers() && type.has_plain_pointers()) heap_.hold_plain_pointers();
+  const std::optional<PlainPointers> pointers = type.plain_pointers();
+  if (!pointers) return;
+  heap_.hold_plain_pointers(pointers->are_in_objects);
+  if (pointers->may_be_hidden) heap_.note_hidden_pointers();
 }
 
 std::string Catalog::encode_root(std::uint64_t id, const RootType& type) {

@@ -63,7 +63,7 @@ std::uint64_t Catalog::first_version(std::string_view name, const RootType& type
 }
 
 void Catalog::convert(const Migration& migration, FunctionRef<void()> conversion) {
-  if (!migration.from.has_plain_pointers()) return conversion();
+  if (!migration.from.plain_pointers()) return conversion();
   ++conversions_of_pointers_;
   const absl::Cleanup ended = [this] { --conversions_of_pointers_; };
   conversion();

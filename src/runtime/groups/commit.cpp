@@ -37,9 +37,6 @@ bool OpenGroup::try_admit() {
 void OpenGroup::commit() {
   for (Member& member : members_) {
     if (member.pin.is_held()) member.space->end_guard(member.pin);
-    if (member.change != Member::Change::kNone && member.space->has_frozen_keys()) {
-      member.space->check_writable(member.key);
-    }
   }
   if (lacks_pins_) pin_all();
   if (!heap_.catalog().groups().is_started()) [[unlikely]]
@@ -137,7 +134,9 @@ bool OpenGroup::must_hold_frees() {
 void OpenGroup::list_held_frees() {
   for (Member& member : members_) {
     if (!is_free(member)) continue;
-    held_frees_.push_back({&member, heap_.catalog().collector().pin_freed_note(member.key)});
+    Collector& collector = heap_.catalog().collector();
+    held_frees_.push_back(
+        {&member, may_note_frees_ ? collector.pin_freed_note(member.key) : std::nullopt});
     member.change = Member::Change::kNone;
   }
 }
@@ -157,7 +156,8 @@ void OpenGroup::gather_headroom(Headrooms& headrooms) {
   const auto lacking = [&]() -> Headroom* {
     auto previous = headrooms.before_begin();
     for (Member& member : members_) {
-      member.space->check_open();
+      member.change == Member::Change::kNone ? member.space->check_open()
+                                             : member.space->check_writable(member.key);
       if (member.change == Member::Change::kErase && member.pin.is_held()) {
         member.space->check_no_reader(member.pin);
       }
@@ -232,6 +232,7 @@ void OpenGroup::apply(Headrooms& headrooms) {
     }
   }
   if (protocol::needs_journal(changed.size())) heap_.save_together(changed);
+  if (has_made_objects_) heap_.note_new_object();
   if (has_held_frees()) hold_frees();
 }
 

@@ -330,11 +330,15 @@ ObjectId OpenGroup::make_object(std::string_view bytes) {
 }
 
 // Under a write guard that wait might never end, so the free is held, and its barrier waits.
+// It leaves no note then, since the opening that reads one sees no other heap's pointers.
 void OpenGroup::prepare_to_erase(Space& space) {
   if (&space != &heap_.catalog().objects()) return;
   heap_.catalog().check_may_free();
   if (has_saved_unlinks_) return;
-  if (is_under_write_guard_) return heap_.note_plain_free();
+  if (is_under_write_guard_) {
+    may_note_frees_ = !heap_.has_other_holders();
+    return heap_.note_plain_free();
+  }
   const std::function<bool()> are_saved = heap_.save_other_holders();
   const auto await = [&] {
     heap_.wait_for_pool(are_saved);

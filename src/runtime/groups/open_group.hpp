@@ -89,7 +89,6 @@ class OpenGroup final : public GroupHooks {
   /// Before the program erases a key there. If that is a free, it may throw, or wait for other
   /// heaps.
   void prepare_to_erase(Space& space);
-  bool has_made_objects() const { return has_made_objects_; }
 
   std::uint64_t new_id();
   /// If true, the commit will not wait for earlier groups to be saved.
@@ -216,6 +215,7 @@ class OpenGroup final : public GroupHooks {
   bool has_made_objects_ = false;
   /// The body writes to no other heap, so once is enough.
   bool has_saved_unlinks_ = false;
+  bool may_note_frees_ = true;
   /// The body must start again, even if it has swallowed the exception that says so.
   bool is_overtaken_ = false;
   bool lacks_pins_ = false;

@@ -56,7 +56,12 @@ CoreHeap::CoreHeap(std::shared_ptr<Engine> engine, std::string_view name,
                    [this](bool at_once) {
                      Background& background = engine_->background();
                      at_once ? background.wake(pumping_) : background.keep_awake(pumping_);
-                   }}),
+                   },
+               .before_copying =
+                   [this](std::span<const Outbox::Copy> copies) {
+                     foreign_objects_.look_through(copies);
+                   },
+               .may_send = [this](Ticket batch) { return foreign_objects_.may_send(batch); }}),
       catalog_(make_catalog(*this)) {
   gate().set_refusal(HeapGate::Keeper::kClose, closed_error(name_));
   session_->on_fenced([this](std::exception_ptr error) { fence(std::move(error)); });
@@ -66,6 +71,7 @@ CoreHeap::CoreHeap(std::shared_ptr<Engine> engine, std::string_view name,
     journal_credit_.note_recall();
   });
   engine_->background().call([this] { engine_->note_heap_opened(); });
+  foreign_pointers_.enter();
 }
 
 std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options) {
@@ -112,6 +118,7 @@ void CoreHeap::close(Ending ending) {
   background.call([&] {
     standing_ = Standing::kClosed;
     outbox_.fail(closed_error(name_));
+    foreign_objects_.leave();
     fetcher_.stop();
     ending == Ending::kDestroy ? session_->destroy(ended.callback())
                                : session_->drop_and_close(temporaries, ended.callback());
@@ -381,6 +388,14 @@ std::function<bool()> CoreHeap::save_unlinks_elsewhere() {
     return space->id() == kObjectsContainer && space->has_held_erasures();
   });
   return has_frees ? save_other_holders() : [] { return true; };
+}
+
+// In this order, since an object gets its ticket before it looks clean.
+bool CoreHeap::has_unsaved_objects() {
+  return std::ranges::any_of(spaces_.all(), [this](const auto& space) {
+    return space->id() == kObjectsContainer &&
+           (space->dirty_bytes() != 0 || !outbox_.is_saved(static_cast<Ticket>(space->version())));
+  });
 }
 
 std::uint64_t CoreHeap::flushable_bytes() {

@@ -17,6 +17,7 @@
 #include "runtime/engine.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/heap/fetcher.hpp"
+#include "runtime/heap/foreign_objects.hpp"
 #include "runtime/heap/foreign_pointers.hpp"
 #include "runtime/heap/heap_credit.hpp"
 #include "runtime/heap/journal_credit.hpp"
@@ -82,11 +83,12 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   void note_deposit(protocol::ShardIndex shard, std::uint64_t bytes) override {
     credit_.note_deposit(shard, bytes);
   }
-  bool holds_plain_pointers() const override { return foreign_pointers_.is_holder(); }
-  void hold_plain_pointers() override { foreign_pointers_.become_holder(); }
-  void save_new_object_for_others() override {
-    if (foreign_pointers_.must_save_new_object()) save_queued();
-  }
+  void hold_plain_pointers(bool are_in_objects) override { foreign_pointers_.hold(are_in_objects); }
+  void note_hidden_pointers() override { foreign_objects_.note_hidden_pointers(); }
+  bool has_other_holders() const override { return foreign_pointers_.has_other_holders(); }
+  /// Whether a write to an object that a pointer names has ended, and is not saved.
+  bool has_unsaved_objects();
+  void note_new_object() override { foreign_objects_.note_new_object(); }
   void note_plain_free() override { barrier_.note_plain_free(); }
   std::function<bool()> save_other_holders() override {
     return foreign_pointers_.save_other_holders();
@@ -236,7 +238,11 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   const protocol::HeapId id_;
   const std::uint32_t shard_count_;
   WrittenShards written_shards_{shard_count_};
-  LoopJob pumping_{[this](Instant now) { return outbox_.pump(now); }};
+  LoopJob pumping_{[this](Instant now) {
+    const Progress progress = outbox_.pump(now);
+    foreign_objects_.note_progress();
+    return progress;
+  }};
 
   HeapCredit credit_{*session_, engine_->background(), needs_of_credit()};
   JournalCredit journal_credit_{*session_, needs_of_journal_credit()};
@@ -248,6 +254,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
                    engine_->background(),
                    *this,
                    engine_->roster().partitions()};
+  ForeignObjects foreign_objects_{id_, outbox_};
   ForeignPointers foreign_pointers_{*this};
   alignas(kCacheLineBytes) Instant next_read_poll_;
 

@@ -102,15 +102,17 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap>, private HeapGate
 
   // Pointers that own nothing, and so may be stored anywhere.
 
-  /// Whether the next has returned.
-  virtual bool holds_plain_pointers() const = 0;
-  /// Before the program gets a root that may have some. It waits for other heaps' new objects.
-  virtual void hold_plain_pointers() = 0;
-  /// Once a new object is queued: waits until it is saved, if another heap may come to point to it.
-  virtual void save_new_object_for_others() = 0;
+  /// Before the program gets a root that may have some.
+  virtual void hold_plain_pointers(bool are_in_objects) = 0;
+  /// The same, if a codec may store them as other bytes.
+  virtual void note_hidden_pointers() = 0;
+  /// Once a new object is queued, and before anyone else can have its pointer.
+  virtual void note_new_object() = 0;
   /// Before a free that the program makes through such a pointer.
   virtual void note_plain_free() = 0;
-  /// Has the other heaps that may hold such pointers save their writes, and says when they have.
+  /// Whether another heap may hold such pointers.
+  virtual bool has_other_holders() const = 0;
+  /// Has those heaps save their writes, and says when they have.
   virtual std::function<bool()> save_other_holders() = 0;
 
   // Save together.

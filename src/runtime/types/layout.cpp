@@ -109,6 +109,12 @@ Layout::Type parse_layout_line(const std::string& line) {
   return type;
 }
 
+bool may_be_plain_pointer(const Layout::Type& type) {
+  return (type.kind == Layout::Kind::kFarPointer && type.name == "Ptr") ||
+         (type.kind == Layout::Kind::kOpaque && !is_wholly_standard(type.name)) ||
+         type.name == typeid(ObjectId).name();
+}
+
 }  // namespace
 
 Layout::Layout(Shape::Maker root) {
@@ -176,10 +182,15 @@ bool Layout::has_programs_types() const {
 }
 
 bool Layout::has_plain_pointers() const {
-  return std::ranges::any_of(types_, [](const Type& type) {
-    return (type.kind == Kind::kFarPointer && type.name == "Ptr") ||
-           (type.kind == Kind::kOpaque && !is_wholly_standard(type.name)) ||
-           type.name == typeid(ObjectId).name();
+  return std::ranges::any_of(types_, may_be_plain_pointer);
+}
+
+bool Layout::has_plain_pointers_in_objects() const {
+  return std::ranges::any_of(types_, [this](const Type& type) {
+    return type.kind == Kind::kFarPointer &&
+           std::ranges::any_of(type.parts, [this](const Part& to) {
+             return holds(to.type, &may_be_plain_pointer);
+           });
   });
 }
 

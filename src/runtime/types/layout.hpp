@@ -47,6 +47,7 @@ class Layout {
   /// As those of `RootType`.
   bool has_programs_types() const;
   bool has_plain_pointers() const;
+  bool has_plain_pointers_in_objects() const;
   /// The types with a codec of their program's own that may hide a far pointer. Where the layout
   /// does not say, it goes by the type's fields.
   std::vector<std::string> codecs_that_hide_pointers() const;

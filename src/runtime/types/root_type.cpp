@@ -84,10 +84,17 @@ bool RootType::has_programs_types() const {
   });
 }
 
-bool RootType::has_plain_pointers() const {
-  return std::ranges::any_of(split_layouts(layouts), [](const std::string& text) {
-    return Layout(text).has_plain_pointers();
-  });
+std::optional<PlainPointers> RootType::plain_pointers() const {
+  PlainPointers pointers;
+  bool has_any = false;
+  for (const std::string& text : split_layouts(layouts)) {
+    const Layout layout(text);
+    if (!layout.has_plain_pointers()) continue;
+    has_any = true;
+    pointers.are_in_objects |= layout.has_plain_pointers_in_objects();
+    pointers.may_be_hidden |= !layout.codecs_that_hide_pointers().empty();
+  }
+  return has_any ? std::optional(pointers) : std::nullopt;
 }
 
 bool is_same_root_name(const std::string& a, const std::string& b) {

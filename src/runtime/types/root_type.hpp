@@ -11,6 +11,14 @@
 
 namespace farheap::runtime {
 
+/// What a root's type says of the pointers in it that own nothing.
+struct PlainPointers {
+  /// The objects that it leads to may have some.
+  bool are_in_objects = false;
+  /// A codec may store them as other bytes.
+  bool may_be_hidden = false;
+};
+
 struct RootType {
   /// Takes apart what a container's `type_tag()` gave.
   static RootType from_tag(std::string_view tag, bool is_object);
@@ -22,7 +30,7 @@ struct RootType {
   /// Whether it reaches a type that could change and keep its name.
   bool has_programs_types() const;
   /// Whether it may reach a pointer that owns nothing, and so may lead into any heap unannounced.
-  bool has_plain_pointers() const;
+  std::optional<PlainPointers> plain_pointers() const;
 
   bool is_object = false;
   std::string name;

@@ -6,6 +6,7 @@
 #include <array>
 #include <chrono>
 #include <mutex>
+#include <ranges>
 #include <utility>
 
 #include "base/pause_point.hpp"
@@ -26,9 +27,9 @@ constexpr std::uint64_t kWriteBacksPerBarrierByte = 6;
 constexpr Duration kHoldPerDirtyMiB = 1s;
 constexpr Duration kShortestHold = 200ms;
 constexpr Duration kLongestHold = 60s;
-// A program may remove a pointer after it has freed the object. So within the longest hold, plain
-// frees wait for a flush, for a pause in them, or until this much has been written in their place.
-constexpr Duration kPauseInPlainFrees = 10s;
+// A program may remove a pointer after it has freed the object. So a barrier that nobody asked for
+// releases no plain free sooner than this, unless so much has been written that its room is needed.
+constexpr Duration kTimeToUnlink = 10s;
 constexpr std::uint64_t kMostBytesBehindPlainFree = 64 * kMiB;
 // It also starts when their list takes this share of the budget. At twice that, callers wait.
 constexpr std::size_t kBudgetBytesPerHeldByte = 32;
@@ -73,7 +74,10 @@ bool Barrier::Round::sleep_for(Duration longest) {
 std::shared_ptr<Barrier::Round> Barrier::request() {
   const std::lock_guard lock(lock_);
   for (const auto& round : rounds_) {
-    if (round->only == nullptr && !round->skips_guarded && !round->writes_saved) return round;
+    if (round->only == nullptr && !round->skips_guarded && !round->writes_saved) {
+      round->unasked_at.reset();
+      return round;
+    }
   }
   enqueue_locked(std::make_shared<Round>(listed_));
   return rounds_.back();
@@ -205,7 +209,7 @@ void Barrier::run(Round& round) {
     } else if (round.writes_saved) {
       save_writes(round.unsaved);
     } else {
-      round.skips_guarded ? save_unguarded(round.unsaved) : save_heap(round.unsaved);
+      round.skips_guarded ? save_unguarded(round.unsaved) : save_heap(round);
     }
   } catch (...) {
     round.error = std::current_exception();
@@ -235,18 +239,29 @@ void Barrier::admit_those_behind_ended_clears() {
 // This barrier covers the erasures that came before, and those that its attachments make. One that
 // another thread makes meanwhile may follow a change, such as a pop, that its container will not
 // write until the next barrier.
-void Barrier::save_heap(ObjectList& unsaved) {
+void Barrier::save_heap(Round& round) {
+  ObjectList& unsaved = round.unsaved;
   plain_writes_.begin_barrier();
   admit_those_behind_ended_clears();
+  const bool had_new_plain_free = has_new_plain_free_.exchange(false);
   std::deque<ObjectList> erasures = held_.take();
   held_since_ = Instant::max();
-  plain_free_at_.reset();
   // If it fails, a later barrier must take them up.
   const absl::Cleanup give_back = [&] {
     for (ObjectList& list : erasures) {
       while (!list.empty()) held_.add(list.pop(), 0);
     }
   };
+  if (round.unasked_at) {
+    const Instant now = std::max(*round.unasked_at, Clock::now());
+    if (had_new_plain_free || has_new_plain_free_) plain_free_at_ = now;
+    if (has_young_plain_free(now)) return set_aside(erasures, now, unsaved);
+  }
+  plain_free_at_.reset();
+  for (ObjectList& list : set_aside_ | std::views::reverse) {
+    if (!list.empty()) erasures.emplace_front(held_.account()).swap(list);
+  }
+  set_aside_.clear();
   {
     own_erasures_ = &erasures.back();
     own_pins_ = &Scheduler::pins();
@@ -265,6 +280,18 @@ void Barrier::save_heap(ObjectList& unsaved) {
     release(erasures);
   });
   plain_writes_.finish_barrier();
+  copied_at_last_barrier_ = outbox_.copied_bytes();
+}
+
+// They take the place of those that were set aside before, which go now. What follows a free is
+// never released ahead of it, since all that was held moves together.
+void Barrier::set_aside(std::deque<ObjectList>& erasures, Instant now, ObjectList& unsaved) {
+  erasures.swap(set_aside_);
+  set_aside_until_ = now + kTimeToUnlink;
+  if (std::ranges::all_of(erasures, &ObjectList::empty)) return;
+  save_writes(unsaved);
+  await_unlinks_elsewhere();
+  release(erasures);
   copied_at_last_barrier_ = outbox_.copied_bytes();
 }
 
@@ -597,17 +624,18 @@ bool Barrier::is_worth_its_cost(Duration held_for) const {
          held_for >= std::min<Duration>(kHoldPerDirtyMiB * (cost_bytes / kMiB), kLongestHold);
 }
 
-bool Barrier::awaits_unlinks(Instant now) const {
-  return plain_free_at_ && now - *plain_free_at_ < kPauseInPlainFrees &&
-         now - held_since_ < kLongestHold &&
-         outbox_.copied_bytes() - copied_at_last_barrier_ < kMostBytesBehindPlainFree;
+bool Barrier::has_young_plain_free(Instant now) const {
+  return plain_free_at_ && now - *plain_free_at_ < kTimeToUnlink;
 }
 
 bool Barrier::tick(Instant now) {
   if (running_) return true;
   if (has_new_plain_free_ && has_new_plain_free_.exchange(false)) plain_free_at_ = now;
   if (behind_clears_.bytes() != 0) admit_those_behind_ended_clears();
-  if (held_.bytes() != 0 && outbox_.has_failed()) held_.take();
+  if (held_.bytes() != 0 && outbox_.has_failed()) {
+    held_.take();
+    set_aside_.clear();
+  }
   if (held_.bytes() == 0) return behind_clears_.bytes() != 0;
   if (held_since_ == Instant::max()) {
     held_since_ = now;
@@ -615,9 +643,18 @@ bool Barrier::tick(Instant now) {
   }
   const bool looks = now >= next_look_;
   if (looks) next_look_ = now + kShortestHold;
+  const bool awaits_unlinks = has_young_plain_free(now);
+  const int barriers_to_release = awaits_unlinks || !set_aside_.empty() ? 2 : 1;
+  const bool is_due = looks && is_worth_its_cost(barriers_to_release * (now - held_since_));
   if (held_.bytes() >= most_held_bytes() ||
-      (looks && !awaits_unlinks(now) && is_worth_its_cost(now - held_since_))) {
+      (is_due && awaits_unlinks &&
+       outbox_.copied_bytes() - copied_at_last_barrier_ >= kMostBytesBehindPlainFree)) {
     request();
+  } else if (is_due && (!awaits_unlinks || now >= set_aside_until_)) {
+    const auto round = std::make_shared<Round>(listed_);
+    round->unasked_at = now;
+    const std::lock_guard lock(lock_);
+    enqueue_locked(round);
   }
   return true;
 }

@@ -127,6 +127,8 @@ class Barrier {
     ObjectList unsaved;
     /// It saves only what no guard holds, so it too may go ahead of a round that waits for one.
     bool skips_guarded = false;
+    /// Only while nobody has asked for it. It then leaves the erasures that are too young.
+    std::optional<Instant> unasked_at;
     /// Only for `start_saving_writes`, whose caller may outlast the heap.
     std::shared_ptr<std::atomic<bool>> writes_saved;
     std::atomic<bool> done{false};
@@ -141,13 +143,14 @@ class Barrier {
   void sleep_while_others_save(Round& round);
   std::int64_t most_held_bytes() const;
   bool is_worth_its_cost(Duration held_for) const;
-  bool awaits_unlinks(Instant now) const;
+  bool has_young_plain_free(Instant now) const;
 
   void run_rounds();
   void run(Round& round);
   void note_first_plain_write();
   void admit_those_behind_ended_clears();
-  void save_heap(ObjectList& unsaved);
+  void save_heap(Round& round);
+  void set_aside(std::deque<ObjectList>& erasures, Instant now, ObjectList& unsaved);
   void save_writes(ObjectList& unsaved);
   void await_unlinks_elsewhere();
   void release(std::deque<ObjectList>& erasures);
@@ -203,6 +206,9 @@ class Barrier {
   Instant next_look_;
   /// The latest that no barrier has taken up.
   std::optional<Instant> plain_free_at_;
+  /// Held erasures among which a plain free was young. They count as `held_`'s bytes.
+  std::deque<ObjectList> set_aside_;
+  Instant set_aside_until_;
   std::uint64_t copied_at_last_barrier_ = 0;
 
   alignas(kCacheLineBytes) ListedBytes listed_;

@@ -41,6 +41,7 @@ class HeldErasures {
     }
     return taken;
   }
+  ListedBytes& account() { return account_; }
   /// Those that were taken count for as long as they are in their lists.
   std::int64_t bytes() const { return account_.total(); }
 

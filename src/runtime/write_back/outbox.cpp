@@ -145,7 +145,9 @@ Job::Progress Outbox::pump(Instant now) {
     return Job::Progress::kIdle;
   }
   watch_for_stalls(now);
-  if (fully_sent_ < collected_ - saved_ticket() && send(batches_[fully_sent_])) {
+  if (fully_sent_ < collected_ - saved_ticket() &&
+      ports_.may_send(saved_ticket() + static_cast<Ticket>(fully_sent_) + 1) &&
+      send(batches_[fully_sent_])) {
     ++fully_sent_;
     retire_saved();
     last_busy_ = now;

@@ -49,12 +49,18 @@ inline std::uint64_t charged_bytes(const Entry& entry) {
 
 class Outbox {
  public:
+  struct Copy;
+
   /// All that the outbox needs of the world.
   struct Ports {
     /// As `HeapSession::write`. The answers must come on the thread that calls `pump`, later.
     std::function<void(client::WriteBatch, client::Done)> write;
     /// Asks for a `pump`: at once, or else within a millisecond.
     std::function<void(bool at_once)> wake;
+    /// No lane is locked meanwhile.
+    std::function<void(std::span<const Copy>)> before_copying;
+    /// It is asked again until it agrees, and later batches wait too.
+    std::function<bool(Ticket)> may_send;
   };
 
   /// A container that copies come from.
@@ -158,6 +164,8 @@ class Outbox {
   bool is_stalled(std::uint64_t hash) const { return !is_saved(overdue_, hash) && !has_failed(); }
   Ticket saved_ticket() const { return saved_.load(std::memory_order_acquire); }
   Ticket open_ticket() const { return open_.load(); }
+  /// The newest that has a copy.
+  Ticket used_ticket() const { return used_.load(); }
   /// Why nothing more can ever be saved, or null.
   std::exception_ptr failure() const { return failed_.load() ? failure_ : nullptr; }
   bool has_failed() const { return failed_.load(); }

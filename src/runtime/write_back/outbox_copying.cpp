@@ -147,6 +147,7 @@ bool Outbox::save(std::span<Copy> copies, Saver saver, bool only_if_dirty, IfStu
     if (only_if_dirty) dirty_.prefetch(*copy.entry);
     if (is_long(copy)) copy.checksum = checksum_of(copy);
   }
+  ports_.before_copying(copies);
   WriteBackRoom::Bytes counted{};
   bool has_all = true;
   while (!copies.empty()) {
@@ -204,6 +205,7 @@ void Outbox::save_first(Copy& copy) {
   lane.prefetch(Order::kFirst);
   if (is_long(copy)) copy.checksum = checksum_of(copy);
   lane.prefetch_room(Order::kFirst, entry.bytes());
+  ports_.before_copying({&copy, 1});
 
   // A dirty entry holds an ordinary write, which may refer to what earlier first copies carry.
   const bool is_dirty = entry.has(State::kDirty);

@@ -40,6 +40,7 @@ void Outbox::save_together(std::span<Copy> copies, std::uint32_t thread) {
   Groups& groups = *groups_.load(std::memory_order_acquire);
   for (const Copy& copy : copies) lanes_[shard_of(copy.hash)].prefetch_grouped();
   for (const Copy& copy : copies) lanes_[shard_of(copy.hash)].grouped_hint().prefetch(copy.hash);
+  ports_.before_copying(copies);
   const Ticket open = open_ticket();
   std::size_t new_bytes = 0;
   for (const Copy& copy : copies) new_bytes += copy.entry->ticket != open ? copy.entry->bytes() : 0;
