@@ -1,6 +1,7 @@
 #include "client/site.hpp"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <sys/socket.h>
@@ -33,12 +34,7 @@ std::uint64_t site_hash(std::string_view text) {
   return text.empty() ? 0 : protocol::key_hash(0, text);
 }
 
-// Copies of one disk image may have the same ID and host name, but not the same network cards.
-std::string describe_machine(const fs::path& root) {
-  std::string text = text_of_file(root / "etc/machine-id");
-  if (text.empty() || target_of_link(root / "proc/thread-self/ns/uts") != kMachinesOwnHostNames)
-    return {};
-  text += text_of_file(root / "proc/sys/kernel/hostname");
+std::string addresses_of_cards(const fs::path& root) {
   std::set<std::string> cards;
   std::error_code error;
   for (fs::directory_iterator link(root / "sys/class/net", error); link != fs::directory_iterator();
@@ -46,8 +42,7 @@ std::string describe_machine(const fs::path& root) {
     if (fs::exists(link->path() / "device", error))
       cards.insert(text_of_file(link->path() / "address"));
   }
-  for (const std::string& address : cards) text += address;
-  return text;
+  return absl::StrJoin(cards, "");
 }
 
 /// Empty if another socket has the name, or none can be made.
@@ -66,8 +61,17 @@ FileDescriptor bind_name_of(std::uint64_t token) {
 Site Site::here(const fs::path& root) {
   const std::uint64_t boot = site_hash(text_of_file(root / "proc/sys/kernel/random/boot_id"));
   if (boot == 0) return {};
-  return {site_hash(describe_machine(root)), boot,
-          site_hash(target_of_link(root / "proc/thread-self/ns/net"))};
+  const std::string id = text_of_file(root / "etc/machine-id");
+  const std::string cards = addresses_of_cards(root);
+  const std::string host = text_of_file(root / "proc/sys/kernel/hostname") + cards;
+  const std::string network = target_of_link(root / "proc/thread-self/ns/net");
+  // Copies of a disk image may share the ID and the host name, so only cards tell them apart.
+  const bool names_machine =
+      !id.empty() && !cards.empty() &&
+      target_of_link(root / "proc/thread-self/ns/uts") == kMachinesOwnHostNames;
+  // Copies of a running machine share its boot, and its namespaces' numbers.
+  return {names_machine ? site_hash(id + host) : 0, boot,
+          network.empty() ? 0 : site_hash(network + host)};
 }
 
 Site Site::parse(std::string_view text) {

@@ -4,7 +4,7 @@
 // there that is named after its token, and which the kernel frees with the process. Containers
 // share a boot, so only one in the same namespace can look for that. Containers on different
 // machines may share a host name and a machine ID, so one with a host name of its own names no
-// machine.
+// machine. Nor does a site from which no network card can be seen.
 #pragma once
 
 #include <cstdint>

@@ -31,7 +31,7 @@ struct MadeUpMachine {
     std::ofstream(place("proc/sys/kernel/hostname")) << host;
     std::ofstream(place("etc/machine-id")) << id;
     std::ofstream(place("sys/class/net/eth0/address")) << card;
-    std::ofstream(place("sys/class/net/eth0/device")) << "";
+    if (!card.empty()) std::ofstream(place("sys/class/net/eth0/device")) << "";
     std::ofstream(place("sys/class/net/veth0/address")) << random_id();
     std::filesystem::create_symlink(host_names, place("proc/thread-self/ns/uts"));
     std::filesystem::create_symlink(network, place("proc/thread-self/ns/net"));
@@ -60,6 +60,12 @@ TEST(Site, ShowsNothingOfAnotherMachineThoughItIsFromTheSameImage) {
   EXPECT_FALSE((MadeUpMachine{.boot = "second", .host = "other"}.sees_end_on({})));
   EXPECT_FALSE((MadeUpMachine{.boot = "second", .card = "other"}.sees_end_on({})));
   EXPECT_FALSE((MadeUpMachine{.boot = "second", .id = ""}.sees_end_on({.id = ""})));
+  EXPECT_FALSE((MadeUpMachine{.boot = "second", .card = ""}.sees_end_on({.card = ""})));
+}
+
+TEST(Site, ShowsNothingOfAnotherCopyOfARunningMachine) {
+  EXPECT_FALSE(MadeUpMachine{.host = "other"}.sees_end_on({}));
+  EXPECT_FALSE(MadeUpMachine{.card = "other"}.sees_end_on({}));
 }
 
 TEST(Site, ShowsNothingOfAnotherContainer) {
