@@ -24,6 +24,23 @@ The danger is a cascade, in which the repair's load makes the next server slow. 
 server in 30 s can be slow, and it is replaced only by a sound one. A server that is stopped for half of every 0.1, 0.4 or
 1 s is out within 2 s. Without avoidance the balancer would refill it seconds later, since it is then the emptiest.
 
+## A server that is seldom asked
+
+A wait counted only from the request. A server with few of the writes is first asked well into each stop, so its stops seemed short, and the 2 s held by luck.
+A wait now counts from the server's last answer, up to 50 ms before the request. Under steady load the two are the same, so nothing changes there.
+
+In the simulator, with five servers, a write each 10 ms, and one server stopped for half of each 100 ms:
+
+| Rule | Seeds in which it, or the next, stayed too long | Out after, in the median and at the 90th percentile of the rest |
+|---|---|---|
+| From the request | 13 of 40 | 1.46 s, 1.86 s |
+| From up to 20 ms earlier | 7 of 100 | 1.26 s, 1.36 s |
+| From up to 50 ms earlier (chosen) | 10 of 300 | 1.26 s, 1.36 s |
+| From up to 100 ms earlier | 7 of 200 | 1.26 s, 1.36 s |
+| From up to 20 ms earlier, and forgiving a sixth of the time instead of a quarter | 0 of 100 | 1.26 s, 1.26 s |
+
+The last would also oust busy servers that are spared today, and was not tried on a real pool under load. The seeds that still miss were not traced.
+
 ## Ousting the last copy that serves reads
 
 Two chaos runs with 2 GiB of data stopped every miss at once, for 6 s and for 10 s, during a repair. Reads came back in waves, so the

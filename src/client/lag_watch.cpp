@@ -1,6 +1,7 @@
 #include "client/lag_watch.hpp"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 namespace farheap::client {
@@ -12,6 +13,9 @@ using namespace std::chrono_literals;
 constexpr Duration kLateAfter = 20ms;
 constexpr int kLateRatio = 8;
 constexpr Duration kMostFromOneWait = 300ms;
+/// A stall may have begun at any time since the last answer. If it counted only from the request, a
+/// server that is seldom asked would seem sound.
+constexpr Duration kMostBeforeARequest = 50ms;
 /// A server is slow when its excess has reached this, has lasted so long, and is this many times
 /// the others'. One that is stopped half of the time gets there in about 1.3 s.
 constexpr Duration kSlowExcess = 320ms;
@@ -36,7 +40,7 @@ bool LagWatch::answered(protocol::ServerId server, Instant asked_at, Instant now
   const Duration took = now - asked_at;
   lag.latency += (took - lag.latency) / 8;
   lag.excess = lag.excess_at(now);
-  lag.answered_at = now;
+  const Instant last_answer = std::exchange(lag.answered_at, now);
   if (lag.excess == Duration{}) lag.excess_since = now;
   if (took < kLateAfter) return false;
 
@@ -48,7 +52,8 @@ bool LagWatch::answered(protocol::ServerId server, Instant asked_at, Instant now
     excesses.push_back(other.excess_at(now));
   }
   if (latencies.empty() || took < kLateRatio * median_of(latencies)) return false;
-  const Duration waited = std::min(now - std::max(asked_at, lag.late_until), kMostFromOneWait);
+  const Instant stalled_at = std::clamp(last_answer, asked_at - kMostBeforeARequest, asked_at);
+  const Duration waited = std::min(now - std::max(stalled_at, lag.late_until), kMostFromOneWait);
   lag.late_until = now;
   if (lag.excess == Duration{}) lag.excess_since = now - waited;
   lag.excess = std::min(lag.excess + waited, 2 * kSlowExcess);
