@@ -26,6 +26,15 @@ Only the last two were built. The others were ruled out on reading, so they have
 
 A machine is its ID, host name and network cards' addresses, and only in the kernel's first UTS namespace. A wrong match also needs the real owner to be silent.
 
+Two wrong matches showed later. Where no card was in sight, a copy of a disk image passed for its twin after a reboot, and took a paused owner's heap. Such a site now names no machine.
+And copies of a running machine share the boot ID and the namespaces' numbers, so the host name and the cards are now part of the namespace's name. Copies that keep those too cannot be told apart.
+
+## Lifelines that a server has forgotten
+
+After a power cut of both servers, an owner took its idle lifelines for sound until a keepalive failed, 30 s later. A crash in that time left no proof.
+It now repeats the greeting whenever its other link to that server is new, and the server's host resets a lifeline that it does not know.
+The server gives no answer, which a paused owner would leave unread. Dialling a new lifeline instead was no option: closing the old one would be a false proof.
+
 ## The gap in an open
 
 An opener that crashes after it is made the owner, and before it has a lifeline, leaves no proof. My first plan kept "still opening" in the leader's memory. A change of leader then locked the heap.
@@ -37,8 +46,9 @@ It lives in the owner's label, since nodes of 0.6 store that as it is.
 ## What it costs
 
 - A dead machine's heap needs an operator or the option. So does one whose container moves, or restarts with a new network, after a power cut.
-- An open takes one more handshake and one more write to etcd, in a row: 4.2 ms became 6.5 ms in one run of the simulator. It was not timed on real machines.
-- Each open heap holds three more descriptors, and two more connections on servers. Hits and misses are untouched.
+- An open takes one more handshake and one more write to etcd, in a row: 4.2 ms became 6.5 ms in one run of the simulator.
+  With real processes on a crowded machine, the medians of three runs went from 26 to 28 ms to 31 to 34 ms. That is rough, since the new build was less optimized.
+- Each open heap holds three more descriptors, and two more connections on servers. With four servers, 1,024 descriptors hold 102 heaps instead of 145. Hits and misses are untouched.
 - A program of 0.6 that is cut off still loses its heap, once its connections have timed out.
 
 ## A wrong guess

@@ -54,9 +54,20 @@ void Lifelines::drop(Lifeline& lifeline, Lifeline::State state) {
 void Lifelines::dial(const protocol::ServerAddress& server) {
   const LinkId link = ++context_.last_link;
   context_.io.dial_lifeline(link, server.address);
-  context_.send(link, protocol::encode(protocol::DataRequest{
-                          1, protocol::lifeline_greeting(server.server, context_.record)}));
-  by_server_[server.server] = {.link = link};
+  greet(server.server, by_server_[server.server] = {.link = link});
+}
+
+void Lifelines::greet(protocol::ServerId server, Lifeline& lifeline) {
+  lifeline.checked_beside = links_.ready_link(server);
+  const protocol::DataRequest request{1, protocol::lifeline_greeting(server, context_.record)};
+  context_.send(lifeline.link, protocol::encode(request));
+}
+
+// Whatever broke the other link, such as a power cut, may have ended this one unheard. The server's
+// host then resets it.
+void Lifelines::check(protocol::ServerId server, Lifeline& lifeline) {
+  const LinkId beside = links_.ready_link(server);
+  if (beside != 0 && beside != lifeline.checked_beside) greet(server, lifeline);
 }
 
 void Lifelines::advance() {
@@ -72,6 +83,7 @@ void Lifelines::advance() {
     if (address == nullptr || lifeline.state == State::kUnsupported) continue;
     if (lifeline.state == State::kBroken && context_.due(lifeline.redial_at))
       dial({server, *address});
+    if (lifeline.state == State::kHeld) check(server, lifeline);
     has_one = has_one || lifeline.state == State::kHeld;
     if (lifeline.state == State::kHeld || links_.ready(server)) ++count;
   }

@@ -30,12 +30,15 @@ class Lifelines {
     enum class State : std::uint8_t { kGreeting, kHeld, kBroken, kUnsupported };
     State state = State::kGreeting;
     LinkId link = 0;
+    LinkId checked_beside = 0;  // The session's link to that server, at the last greeting.
     Instant redial_at;
   };
 
   Lifeline* find(LinkId link);
   void drop(Lifeline& lifeline, Lifeline::State state);
   void dial(const protocol::ServerAddress& server);
+  void greet(protocol::ServerId server, Lifeline& lifeline);
+  void check(protocol::ServerId server, Lifeline& lifeline);
   void tell_leader();
 
   SessionContext& context_;

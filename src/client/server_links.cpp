@@ -58,6 +58,10 @@ bool ServerLinks::ready(ServerId server) const {
   return peer != nullptr && peer->welcomed;
 }
 
+LinkId ServerLinks::ready_link(ServerId server) const {
+  return ready(server) ? find(server)->link : 0;
+}
+
 bool ServerLinks::responsive(ServerId server) const {
   const Peer* peer = find(server);
   return peer != nullptr && peer->welcomed &&

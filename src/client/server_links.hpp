@@ -30,6 +30,8 @@ class ServerLinks {
 
   /// Requests may go only to a server that is ready: it has welcomed this owner.
   bool ready(protocol::ServerId server) const;
+  /// The link over which it has, or zero.
+  LinkId ready_link(protocol::ServerId server) const;
   /// Ready, and not overdue with an answer. Asking wakes the session when that could change.
   bool responsive(protocol::ServerId server) const;
   /// Out of reach for long enough to be reported.

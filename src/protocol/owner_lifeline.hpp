@@ -1,4 +1,4 @@
-// An owner's *lifeline* is a connection to a server on which nothing follows the greeting. So the
+// An owner's *lifeline* is a connection on which a server answers only the first greeting. So the
 // owner's kernel closes it in good order when the process ends, whatever that was doing, while a
 // firewall can only reset it. A session never hangs one up before it ends.
 //

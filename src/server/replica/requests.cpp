@@ -108,6 +108,7 @@ void Replica::take_frame(ConnectionId connection, std::string_view frame,
     if (read_through_.on_frame(connection, frame)) resume_reads();
     return;
   }
+  if (peer->second.lifeline) return;  // An unread answer would turn its close into a reset.
   const auto request =
       has_overlong_list(frame) ? std::nullopt : protocol::decode<protocol::DataRequest>(frame);
   // While the disk is stuck, every answer is kept.
@@ -189,7 +190,7 @@ void Replica::serve(const Call& call, const protocol::Hello& hello) {
                        protocol::kDataProtocolVersion, hello.version));
   } else if (hello.server != holdings_.self()) {
     refuse(call, DataStatus::kWrongServer);
-  } else if (call.peer.owner.heap || call.peer.is_server || call.peer.lifeline) {
+  } else if (call.peer.owner.heap || call.peer.is_server) {
     refuse(call, DataStatus::kBadRequest, "the connection has been greeted already");
   } else if (hello.owner_epoch == 0 && hello.owner_token == protocol::kReadersToken) {
     const DataStatus status = readers_.greet(call.connection, call.peer.identity, hello.heap);

@@ -59,6 +59,14 @@ TEST_F(SilentOwner, IsSeenToCrashAfterItsLifelinesHaveBeenReset) {
   EXPECT_EQ(try_open(500ms), Outcome::kOk);
 }
 
+TEST_F(SilentOwner, IsSeenToCrashAfterItsServersHaveForgottenItsLifelines) {
+  for (const auto& server : sim.servers) sim.network.forget_streams(server->address());
+  for (Key key = 0; key < kKeys; ++key) put(key);
+  world.run_for(2s);
+  crash_owner();
+  EXPECT_EQ(try_open(500ms), Outcome::kOk);
+}
+
 TEST_F(SilentOwner, IsSeenToCrashAtAnyMomentOfItsOpen) {
   crash_owner();
   for (Duration lifetime = 0us;; lifetime += 200us) {

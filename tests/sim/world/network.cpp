@@ -59,6 +59,7 @@ Socket Network::dial(const Process& from, const std::string& to) {
 
 void Network::send(Socket socket, std::string frame) {
   const auto end = ends_.find(socket);
+  if (forgotten_.erase(peer_of(socket)) > 0) return push(socket, Segment::Kind::kReset);
   if (end != ends_.end()) push(peer_of(socket), Segment::Kind::kFrame, std::move(frame));
 }
 
@@ -71,6 +72,19 @@ void Network::reset_streams(const std::string& address) {
     if (end.address != address || end.process == nullptr) continue;
     end.incoming.clear();
     push(socket, Segment::Kind::kReset);
+  }
+}
+
+void Network::forget_streams(const std::string& address) {
+  std::vector<Socket> sockets;
+  for (const auto& [socket, end] : ends_) {
+    if (end.address == address && end.process != nullptr) sockets.push_back(socket);
+  }
+  for (const Socket socket : sockets) {
+    const auto end = ends_.extract(socket);
+    if (end.empty()) continue;
+    forgotten_.insert(socket);
+    end.mapped().process->on_reset(socket);
   }
 }
 

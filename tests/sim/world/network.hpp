@@ -49,6 +49,8 @@ class Network {
   void unblock_all();
   /// Breaks every stream of a host, as a middlebox might. Its peers still get what it had sent.
   void reset_streams(const std::string& address);
+  /// The same, as by a power cut: a peer hears of it only once it sends something.
+  void forget_streams(const std::string& address);
 
   /// Runs after each frame is delivered, so a fault can fall between two that arrive together.
   void after_each_frame(std::function<void()> task) { after_frame_ = std::move(task); }
@@ -97,6 +99,7 @@ class Network {
   std::function<void()> after_frame_;
   std::map<std::string, Process*> hosts_;
   std::map<Socket, End> ends_;
+  std::set<Socket> forgotten_;
   Socket last_socket_ = 1;
   std::multiset<std::pair<std::string, std::string>> blocks_;
   std::multiset<std::string> rejected_;
