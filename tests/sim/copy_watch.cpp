@@ -27,7 +27,10 @@ void CopyWatch::check(const protocol::HeapRecord& before, const protocol::HeapRe
     // A test has killed every copy.
     if (!is_new && !is_kept(index, before.shards[index], in_doubt ? idle_since : before.epoch + 1))
       continue;
-    if (in_doubt && gives_up_lost_shards_ && !is_new && before.shards[index].lost) continue;
+    if (in_doubt && doubt->second.is_given_up && !is_new && before.shards[index].lost &&
+        after.shards[index].lost && after.shards[index].ousted.empty()) {
+      continue;
+    }
     if (!is_kept(index, after.shards[index], idle_since)) {
       world_.violate(
           fmt::format("record {} gives up the last whole copy of shard {}", after.epoch, index));

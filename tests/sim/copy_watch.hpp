@@ -27,7 +27,10 @@ class CopyWatch {
   /// For a run in which an operator may give up any copy.
   void stop() { stopped_ = true; }
   /// An operator gives up the lost shards, and no owner is left to show any of them to be whole.
-  void give_up_lost_shards() { gives_up_lost_shards_ = true; }
+  /// That excuses only the doubts of the moment.
+  void give_up_lost_shards() {
+    for (auto& [shard, doubt] : doubts_) doubt.is_given_up = true;
+  }
   /// Whether this record calls the shard lost while its whole copy is displaced, and the owner who
   /// knew that copy to be whole has gone.
   bool is_beyond_telling(const protocol::HeapRecord& record, protocol::ShardIndex shard) const;
@@ -39,6 +42,7 @@ class CopyWatch {
   struct Doubt {
     protocol::Epoch since = 0;
     protocol::Epoch owner_epoch = 0;
+    bool is_given_up = false;
   };
 
   /// Whether running servers hold the whole shard, if nothing was saved from that epoch on.
@@ -48,7 +52,6 @@ class CopyWatch {
   Keeps keeps_;
   std::map<protocol::ShardIndex, Doubt> doubts_;
   bool stopped_ = false;
-  bool gives_up_lost_shards_ = false;
 };
 
 }  // namespace farheap::sim
