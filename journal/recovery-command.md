@@ -36,6 +36,17 @@ The list of stray copies in each roll, the mark of a catalog that may lack heaps
 - Records with no witnesses were thought to come only from a rebuild. Seed 813 had them in a new pool, whose first heap was made between its servers' joins and their first answers, before any `pool init`. No heap is now made without witnesses.
 - A restarted server leaves unchecked a copy that its briefing omits. An adopted orphan would have waited for ever, so the record that adopts it now begins the check.
 
+## What a second model found
+
+Each showed on real processes.
+
+| Bug | Options | Chosen |
+|---|---|---|
+| With an empty etcd, no note and no server heard, a heap was `NotFound`, and `heap list` was empty. The check ended early, since no heap could be made. | A standstill until `pool init` would also stop quotas from being set before the first server. | No name is called absent while an init is awaited. |
+| An owner whose latest record had died with etcd and its servers was neither served nor fenced, and its epoch could go to another. It need not have lost its open: in seed 84000371 of `--losses` it was the record's own owner, and took the leader's records for a fork. | Moving every heap past the lost epochs makes a later history pass for an ancestor. Fencing every owner after a doubt ends the sound ones too. | Requests name the owner's token and record. A leader that lacks that record fences the owner, after a write that shows it still leads. A program of 0.6 sends neither, so only its lost open is seen. |
+| Two removed heaps returned whole, if their servers had missed both removals while listed as up. The digest singles out only one, so two standing orphans would have returned too. | Adopting nothing after a mismatch costs a command for each heap. The removals of the last seconds make a large roll under churn. | Each roll lists the heaps that the catalog lacks and a server that is up may hold. So a small list of stray copies is back, but it only ever keeps a heap closed. |
+| With disks, `pool init` answered before it was stored, since such servers become witnesses only after their briefing. | | It waits for witnesses. |
+
 ## What is left
 
 | Case | Why | Test |
@@ -43,6 +54,5 @@ The list of stray copies in each roll, the mark of a catalog that may lack heaps
 | etcd's files and the leader's note go back together, among returned witnesses that had been forgotten | Every input is that of a pool which never went on. The heap is disputed once a later server is heard. | `ForgottenWitnessesAndOldFiles.*` |
 | The same with no note, if etcd comes from an image of its running machine, or its claim is of 0.6 | That is also how the loss of a coordinator's disk, and an upgrade, look. | `Doubts.NoneFollows*` require it |
 | A name that no node knows opens as a new heap after `--force` | The command says so. Names in the note would narrow it, and were not built. | `Rollback.LimitAHeapThatEveryNodeHasLostOpensEmpty` |
-| After the command, a living owner whose own opening died with every server that knew of it is neither served nor fenced | Its calls wait until they time out. Moving every heap past the lost epochs would reach it, but a later history would then pass for an ancestor. | `farheap-sim --seed 84000371 --losses` fails |
 | A pool that is started from copies of another's etcd and disks | Every byte is the same until they fork. | |
-| The command revives a removed heap, whole, if all of its servers missed the removal while listed as up, and a second record differs too | The digest can single out only one. It reports lost records. | |
+| A power cut within 400 ms of `pool init`, after which a standby leads first, asks for `pool recover` | That standby has no note yet. One made any earlier could vouch for an old etcd. | |

@@ -52,7 +52,8 @@ CoordinatorLink::CoordinatorLink(SessionContext& context, std::vector<std::strin
       trouble_("the coordinator at " + addresses_.front() + " does not answer") {}
 
 protocol::Ownership CoordinatorLink::ownership() const {
-  return {context_.record.heap, context_.record.owner_epoch};
+  const protocol::HeapRecord& record = context_.record;
+  return {record.heap, record.owner_epoch, record.owner_token, record.epoch, record.id};
 }
 
 std::exception_ptr CoordinatorLink::unavailable(const std::string& what) const {

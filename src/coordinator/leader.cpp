@@ -185,6 +185,10 @@ Server* Leader::holder_of(const Heap& heap, ServerId id) {
 
 template <class Request>
 Heap* Leader::owned(LinkId link, const std::string& tenant, const Request& request) {
+  if (follows_lost_record(pool_, tenant, request.owner)) {
+    fence_lost_owner(pool_, link, tenant, request.owner, request.request);
+    return nullptr;
+  }
   HeapReply reply = check_owner(pool_, tenant, request.owner);
   if (reply.verdict != Verdict::kOk) {
     reply.request = request.request;

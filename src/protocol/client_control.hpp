@@ -34,7 +34,12 @@ enum class Verdict : std::uint8_t {
 struct Ownership {
   HeapId heap = 0;
   Epoch owner_epoch = 0;
-  FARHEAP_NUMBERED_FIELDS(field<1>(heap), field<2>(owner_epoch))
+  // By these a leader knows an owner whose records etcd has lost. They are zero from 0.6.
+  std::uint64_t token = 0;
+  Epoch record_epoch = 0;
+  RecordId record = 0;
+  FARHEAP_NUMBERED_FIELDS(field<1>(heap), field<2>(owner_epoch), field<3>(token),
+                          field<4>(record_epoch), field<5>(record))
 };
 
 /// Takes ownership of the link's tenant's heap, and starts a `Watch`. The answer is `kRetry` while

@@ -44,6 +44,7 @@ struct Roll {
   static constexpr Attachment kOutdatedHeaps{30, std::uint64_t{1} << 58};
   static constexpr Attachment kTakeovers{34, std::uint64_t{1} << 60};
   static constexpr Attachment kBriefedRuns{44, std::uint64_t{1} << 62};
+  static constexpr Attachment kLeftovers{46, std::uint64_t{1} << 63};
 
   /// Once a pool has had a heap, a term's numbers start at its generation shifted by this, above
   /// any that an earlier term has used.

@@ -161,6 +161,8 @@ TEST_F(Doubts, ServersThatHaveJustJoinedAnEmptyEtcdGetNoHeapBeforeAnInit) {
   call("ping", {});
   EXPECT_EQ(ask(protocol::OpenHeap{.name = "a", .token = 9}).verdict, Verdict::kRetry);
   EXPECT_TRUE(store.entries.empty());
+  // With no witnesses an init would not outlast the leader, so it is not yet confirmed.
+  EXPECT_EQ(call("pool.init", {}).verdict, Verdict::kRetry);
 }
 
 TEST_F(Doubts, ItTakesForceToGiveUpAHeapThatHasDiedWithItsServers) {
@@ -189,6 +191,114 @@ TEST_F(Doubts, AHeapOnServersThatWereGivenUpReturnsAsAnOrphan) {
   EXPECT_EQ(insist_on("heap.adopt", {{"heap", "a"}, {"name", "b"}}).verdict, Verdict::kOk);
   EXPECT_EQ(open("b"), heap);
   EXPECT_EQ(status().disputed_heaps, 0U);
+}
+
+TEST_F(Doubts, AnEmptyEtcdThatNoServerHasReachedCallsNoHeapAbsent) {
+  for (ModelServer& model : servers) model.state = ModelServer::State::kPaused;
+  store = {};
+  noted_servers.clear();
+  restart_coordinator(0);
+  run_for(5s);
+  const protocol::HeapReply reply =
+      insist(protocol::OpenHeap{.name = "a", .create = false, .token = 9});
+  EXPECT_EQ(reply.verdict, Verdict::kRetry);
+  EXPECT_THAT(reply.message, ::testing::HasSubstr("farheap pool init"));
+  EXPECT_EQ(insist_on("heap.list", nlohmann::json::object()).verdict, Verdict::kRetry);
+  EXPECT_EQ(insist_on("heap.show", {{"heap", "a"}}).verdict, Verdict::kRetry);
+}
+
+class LostOwner : public Doubts {
+ protected:
+  protocol::Ownership present_owner() const {
+    const HeapRecord now = record(heap);
+    return {heap, now.owner_epoch, now.owner_token, now.epoch, now.id};
+  }
+
+  /// Only the owner outlives the records that have followed the backup.
+  void go_back_to(const testing::MemoryStore& backup) {
+    for (const ServerId id : {1, 2, 3}) restart(id);
+    store = backup;
+    store.restart_log();
+    noted_servers.clear();
+    restart_coordinator(0);
+    run_for(5s);
+    ASSERT_EQ(recover(/*force=*/true).verdict, Verdict::kOk);
+    run_for(1s);
+  }
+
+  protocol::Ownership lose_an_open() {
+    const testing::MemoryStore backup = store;
+    EXPECT_TRUE(opens());
+    const protocol::Ownership lost = present_owner();
+    go_back_to(backup);
+    return lost;
+  }
+};
+
+TEST_F(LostOwner, IsFencedIfItsOpenIsLost) {
+  const protocol::Ownership lost = lose_an_open();
+  EXPECT_EQ(insist(protocol::Watch{.owner = {heap, lost.owner_epoch}}).verdict, Verdict::kFenced);
+  EXPECT_EQ(insist(protocol::Watch{.owner = lost}).verdict, Verdict::kFenced);
+}
+
+TEST_F(LostOwner, IsFencedIfALaterRecordIsLostAndLeavesTheHeapFree) {
+  const testing::MemoryStore backup = store;
+  call("server.drain", {{"server", "server-1"}});
+  run_for(5s);
+  const protocol::Ownership lost = present_owner();
+  go_back_to(backup);
+  EXPECT_EQ(insist(protocol::Watch{.owner = lost}).verdict, Verdict::kFenced);
+  run_for(1s);
+  EXPECT_GT(record(heap).owner_epoch, lost.owner_epoch);
+}
+
+TEST_F(LostOwner, NeitherClosesNorDestroysTheHeapOfOneWhoHasGotItsEpoch) {
+  protocol::Ownership lost = lose_an_open();
+  lost.record_epoch = 0;  // As once the fork is too long ago to be seen.
+  ASSERT_TRUE(opens());
+  const protocol::Ownership next = present_owner();
+  ASSERT_EQ(next.owner_epoch, lost.owner_epoch);
+  EXPECT_EQ(insist(protocol::CloseHeap{.owner = lost}, kRival).verdict, Verdict::kFenced);
+  EXPECT_EQ(record(heap).owner_token, next.token);
+  ASSERT_EQ(insist(protocol::CloseHeap{.owner = next}).verdict, Verdict::kOk);
+  EXPECT_EQ(insist(protocol::CloseHeap{.owner = lost, .destroy = true}, kRival).verdict,
+            Verdict::kFenced);
+  EXPECT_FALSE(record(heap).removed);
+}
+
+class TwoRemovals : public ModelPool {
+ protected:
+  /// Both servers of both heaps miss the removals, and are still listed as up.
+  void SetUp() override {
+    policy.rebalance = false;
+    start(2);
+    for (const char* name : {"a", "b"}) heaps.push_back(open(name, kMiB));
+    for (int count = 0; count < 3; ++count) add_server();
+    run_for(2s);
+    for (const ServerId id : {1, 2}) server(id).state = ModelServer::State::kPaused;
+    for (const HeapId heap : heaps) {
+      ASSERT_EQ(ask(protocol::CloseHeap{.owner = owner(heap), .destroy = true}).verdict,
+                Verdict::kOk);
+    }
+  }
+
+  void expect_both_to_outlast_etcd() {
+    store = {};
+    restart_coordinator(0);
+    for (const ServerId id : {1, 2}) server(id).state = ModelServer::State::kRunning;
+    run_for(2s);
+    EXPECT_THAT(recover().body, ::testing::HasSubstr(R"("lost_records":false)"));
+    run_for(2s);
+    EXPECT_EQ(status().heaps, 0U);
+    EXPECT_EQ(status().disputed_heaps, 2U);
+  }
+
+  std::vector<HeapId> heaps;
+};
+
+TEST_F(TwoRemovals, AreNotUndoneByOneRecoveryOrTheNext) {
+  expect_both_to_outlast_etcd();
+  expect_both_to_outlast_etcd();
 }
 
 }  // namespace

@@ -208,19 +208,22 @@ std::string reason_to_doubt(Pool& pool, const Heap& heap) {
   return pool.confirmed(heap) ? "" : "the heap's record is being checked against its servers";
 }
 
-bool knows_every_name(Pool& pool) {
+std::string reason_to_doubt_names(Pool& pool) {
+  if (pool.awaits_init) return kAwaitsInit;
   std::erase_if(pool.unrecovered, [&](const auto& entry) {
     const Server* holder = pool.roster.find(entry.second);
     return pool.catalog.find(entry.first) != nullptr || pool.disputed.contains(entry.first) ||
            holder == nullptr || !holder->up() || holder->report_on(entry.first) == nullptr;
   });
   // The newest heaps appear only in the servers' next heartbeats.
-  return pool.has_heard_every_server() && pool.unrecovered.empty();
+  return pool.has_heard_every_server() && pool.unrecovered.empty()
+             ? ""
+             : "etcd's list of heaps is being checked against the servers";
 }
 
 std::string reason_to_doubt_absence(Pool& pool, const std::string& tenant,
                                     const std::string& name) {
-  if (!knows_every_name(pool)) return "etcd's list of heaps is being checked against the servers";
+  if (std::string doubt = reason_to_doubt_names(pool); !doubt.empty()) return doubt;
   for (const HeapId heap : pool.disputed.named(tenant, name)) {
     if (pool.catalog.named(tenant, name).empty()) return DisputedHeaps::reason_for_orphan(heap);
   }
@@ -305,6 +308,32 @@ HeapReply check_owner(Pool& pool, const std::string& tenant, const protocol::Own
   return {};
 }
 
+bool follows_lost_record(Pool& pool, const std::string& tenant, const protocol::Ownership& owner) {
+  const Heap* heap = pool.catalog.find(owner.heap);
+  if (heap == nullptr || heap->record.tenant != tenant || heap->record.removed) return false;
+  const HeapRecord& record = heap->record;
+  const bool shares_epoch = owner.owner_epoch == record.owner_epoch && owner.token != 0 &&
+                            record.owner_token != 0 && owner.token != record.owner_token;
+  const bool has_forked =
+      owner.record_epoch != 0 &&
+      protocol::lineage_of(owner.record_epoch, owner.record, record) == protocol::Lineage::kFork;
+  return (owner.owner_epoch > record.owner_epoch || shares_epoch || has_forked) &&
+         reason_to_doubt(pool, *heap).empty();
+}
+
+void fence_lost_owner(Pool& pool, LinkId link, const std::string& tenant,
+                      const protocol::Ownership& owner, std::uint64_t request) {
+  pool.catalog.when_still_leading([&pool, link, tenant, owner, request] {
+    if (!follows_lost_record(pool, tenant, owner))
+      return pool.actions.send(link, HeapReply{request, Verdict::kRetry, "the heap is changing"});
+    Heap& heap = *pool.catalog.find(owner.heap);
+    if (owner.token != 0 && heap.record.owner_token == owner.token) release_heap(pool, heap);
+    std::string message = fmt::format(
+        "the pool has lost the record that this process has of heap '{}'", heap.record.name);
+    pool.actions.send(link, HeapReply{request, Verdict::kFenced, std::move(message)});
+  });
+}
+
 // The next owner is one that never connects, so the heap is as if that had crashed while it opened.
 void release_heap(Pool& pool, Heap& heap) {
   make_owner(pool, heap, {.token = pool.random() | 1, .label = "released", .is_keeper = true});
@@ -322,6 +351,13 @@ void close_heap(Pool& pool, LinkId link, Heap& heap, const protocol::CloseHeap& 
                           : pool.standstill;
   if (!doubt.empty()) {
     pool.actions.send(link, HeapReply{request.request, Verdict::kRetry, std::move(doubt)});
+    return;
+  }
+  // An etcd that has lost this caller's open can have given its epoch to one that has now closed.
+  if (request.destroy && request.owner.token != 0 &&
+      request.owner.token != heap.record.owner_token) {
+    pool.actions.send(link, HeapReply{request.request, Verdict::kFenced,
+                                      fmt::format("heap '{}' was taken over", heap.record.name)});
     return;
   }
   if (request.destroy) {

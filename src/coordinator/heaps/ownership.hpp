@@ -26,6 +26,13 @@ void pass_on_handover_request(Pool& pool, LinkId link, const std::string& tenant
 protocol::HeapReply check_owner(Pool& pool, const std::string& tenant,
                                 const protocol::Ownership& owner);
 
+/// Whether the caller has a record that the catalog has gone on without. It would ignore this
+/// leader's records, and its epoch may be another's. So it is fenced, once the leader has shown
+/// that it still leads.
+bool follows_lost_record(Pool& pool, const std::string& tenant, const protocol::Ownership& owner);
+void fence_lost_owner(Pool& pool, LinkId link, const std::string& tenant,
+                      const protocol::Ownership& owner, std::uint64_t request);
+
 void close_heap(Pool& pool, LinkId link, Heap& heap, const protocol::CloseHeap& request);
 
 /// Fences the owner, on an operator's word that it has ended. Servers then take its credit back.
@@ -34,8 +41,8 @@ void release_heap(Pool& pool, Heap& heap);
 /// Why nothing may be decided from the heap's record yet, or empty. The store might be an old one.
 std::string reason_to_doubt(Pool& pool, const Heap& heap);
 
-/// False while a server may hold a heap that the catalog lacks.
-bool knows_every_name(Pool& pool);
+/// Why a server may hold a heap that the catalog lacks, or empty.
+std::string reason_to_doubt_names(Pool& pool);
 /// Why a name that the catalog lacks may not be called absent, or given to a heap, or empty.
 std::string reason_to_doubt_absence(Pool& pool, const std::string& tenant, const std::string& name);
 

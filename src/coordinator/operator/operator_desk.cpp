@@ -115,9 +115,7 @@ class OperatorDesk::Call {
   /// The same for a call that changes nothing, and so needs no witnesses.
   void wait_for_every_heap() {
     wait_for_settings();
-    if (!knows_every_name(pool_)) {
-      throw Refusal(Verdict::kRetry, "etcd's list of heaps is being checked against the servers");
-    }
+    wait_for(reason_to_doubt_names(pool_));
   }
 
   /// Finds removed heaps too.
@@ -167,7 +165,10 @@ class OperatorDesk::Call {
       throw Refusal(Verdict::kInvalid, "this pool is not new: " + pool_.standstill);
     pool_.init();
     wait_for(pool_.standstill);
-    answer({{"heaps", pool_.catalog.names().size()}});
+    // Only witnesses make it last, and a server with a disk becomes one after its briefing.
+    if (!pool_.has_witnesses && pool_.roster.audible_count() > 0)
+      wait_for("the pool's first servers are joining");
+    answer_as_leader({{"heaps", pool_.catalog.names().size()}});
   }
 
   void survey() {

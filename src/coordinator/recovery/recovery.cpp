@@ -104,6 +104,7 @@ void make_orphan(Pool& pool, Heap& heap) {
   pool.actions.events.push_back(fmt::format("heap {} does not open: {}", hex_id(heap.id()),
                                             DisputedHeaps::reason_for_orphan(heap.id())));
   pool.disputed.add(heap.record);
+  pool.leftovers.add(heap.id(), pool.now);
   pool.outdated.erase(heap.id());
   pool.catalog.discard(heap);
 }
@@ -119,6 +120,8 @@ void remove_again(Pool& pool, Heap& heap) {
 void reconcile(Pool& pool, const Server& server, HeapId heap) {
   const protocol::HeapReport* report = server.report_on(heap);
   const Heap* known = pool.catalog.find(heap);
+  if (report != nullptr && (known == nullptr || known->record.removed))
+    pool.leftovers.add(heap, pool.now);
   if (report != nullptr && (known == nullptr || contradicts(server, known->record))) {
     if (pool.disputed.held_by(server, heap) != nullptr) return;
     if (known == nullptr) pool.unrecovered.emplace(heap, server.id());
@@ -202,9 +205,13 @@ bool weed_catalog(const CatalogCheck& check) {
   };
   // The roll's digest can prove that it had the held heaps alone, or all but some of them.
   const std::uint64_t surplus = digest_of(held) ^ newest.note(protocol::Roll::Note::kDigest);
+  const std::vector<HeapId> leftovers = Leftovers::listed_in(newest);
+  const auto is_leftover = [&](const Heap* heap) {
+    return std::ranges::binary_search(leftovers, heap->id());
+  };
   std::vector<Heap*> suspects;
   std::ranges::copy_if(held, std::back_inserter(suspects), [&](const Heap* heap) {
-    return surplus != 0 && may_have_been_removed(check, heap->record);
+    return surplus != 0 && (is_leftover(heap) || may_have_been_removed(check, heap->record));
   });
   if (const auto only = std::ranges::find(held, surplus, &Heap::in_digest); only != held.end())
     suspects = {*only};
@@ -212,7 +219,7 @@ bool weed_catalog(const CatalogCheck& check) {
   // One that may only be outdated waits for the missed servers instead.
   const bool has_missed_servers = check.missed().size() >= 2;
   for (Heap* heap : suspects) {
-    if (matches || !has_missed_servers || !rests_on_sleepers(check, *heap))
+    if (matches || is_leftover(heap) || !has_missed_servers || !rests_on_sleepers(check, *heap))
       make_orphan(pool, *heap);
   }
   // The roll lists every holder, so a heap that had still existed would be on a listed server.

@@ -242,9 +242,7 @@ bool RollCall::clears_init(Pool& pool) const {
   pool.awaits_init = catalog_check(pool).looks_new() && !pool.has_init;
   // Once it has witnesses a pool no longer looks new. Until a server joins, it can have no heap.
   if (!pool.awaits_init || pool.roster.audible_count() == 0) return true;
-  pool.standstill =
-      "etcd is empty, and no server that is heard has been in a pool; if this pool is new, run "
-      "`farheap pool init`, and otherwise let its earlier servers reach the coordinators";
+  pool.standstill = kAwaitsInit;
   return false;
 }
 
@@ -376,6 +374,8 @@ void RollCall::stored(Pool& pool) {
     for_every_server_ = for_every_server_ || has_new_address(offered_.servers, listed_before);
     pool.catalog.settings().attach_to(offered_);
     pool.sizes.attach_to(offered_);
+    pool.leftovers.update(pool.catalog, pool.roster, pool.now);
+    pool.leftovers.attach_to(offered_);
     pool.briefed_runs.update(pool.roster);
     pool.briefed_runs.attach_to(offered_);
     step_ = Step::kWitnessing;

@@ -206,6 +206,7 @@ void Catalog::remove(Heap& heap) {
   record.owner_token = 0;
   record.shards.clear();
   record.ancestors.clear();
+  removals_.push_back(heap.id());
   remember_removed(heap.id());
 }
 

@@ -158,6 +158,8 @@ class Catalog {
   /// From then on, no acknowledgement of an unsaved write counts.
   void end_epoch(Heap& heap, ShardIndex index);
   void remove(Heap& heap);
+  /// The heaps that have been removed since the last call.
+  std::vector<HeapId> take_removals() { return std::exchange(removals_, {}); }
   /// Stores a record as it is, in place of any other for its heap.
   Heap& adopt(HeapRecord record, Instant now);
   /// Takes the heap out of the store, and tells no server. It must have no change on its way.
@@ -205,6 +207,7 @@ class Catalog {
   std::unordered_map<HeapId, Heap> heaps_;
   std::multimap<std::pair<std::string, std::string>, HeapId> names_;
   std::deque<HeapId> removed_;
+  std::vector<HeapId> removals_;
   std::map<std::string, std::uint64_t> quotas_;
   std::vector<ServerId> drains_;
 

@@ -41,6 +41,10 @@ inline const char* describe_doubt(Doubt doubt) {
   return "etcd has gone back or is empty";
 }
 
+inline constexpr const char* kAwaitsInit =
+    "etcd is empty, and no server that is heard has been in a pool; if this pool is new, run "
+    "`farheap pool init`, and otherwise let its earlier servers reach the coordinators";
+
 /// What a leader's check and `farheap pool recover` tell each other.
 struct Recovery {
   /// The command repeats its call, so its order lapses soon after it has ended.

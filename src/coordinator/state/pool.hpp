@@ -14,6 +14,7 @@
 #include "coordinator/state/catalog.hpp"
 #include "coordinator/state/disputed_heaps.hpp"
 #include "coordinator/state/doubt.hpp"
+#include "coordinator/state/leftovers.hpp"
 #include "coordinator/state/outdated_heaps.hpp"
 #include "coordinator/state/policy.hpp"
 #include "coordinator/state/refused_servers.hpp"
@@ -73,6 +74,7 @@ struct Pool {
   bool has_witnesses = false;
   Recovery recovery;
   DisputedHeaps disputed;
+  Leftovers leftovers;
   /// Heaps whose record has been replaced as a whole, and whose servers have yet to be reviewed.
   std::vector<HeapId> adopted;
   BriefedRuns briefed_runs;
