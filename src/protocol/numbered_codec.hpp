@@ -15,7 +15,7 @@
 #include <map>
 #include <optional>
 #include <protozero/pbf_reader.hpp>
-#include <protozero/pbf_writer.hpp>
+#include <protozero/varint.hpp>
 #include <set>
 #include <string>
 #include <string_view>
@@ -44,15 +44,24 @@ struct MapEntry {
   FARHEAP_NUMBERED_FIELDS(field<1>(key), field<2>(value))
 };
 
+/// Not protozero's writer, which appends a byte at a time and leaves out a struct with no bytes.
 class NumberedWriter {
  public:
-  explicit NumberedWriter(std::string& out) : out_(out) {}
+  std::string finish() && {
+    out_.resize(size_);
+    return std::move(out_);
+  }
 
   template <Scalar T>
   void put(std::uint32_t number, T value) {
-    out_.add_uint64(number, static_cast<std::uint64_t>(value));
+    put_key(number, protozero::pbf_wire_type::varint);
+    put_varint(static_cast<std::uint64_t>(value));
   }
-  void put(std::uint32_t number, const std::string& text) { out_.add_bytes(number, text); }
+  void put(std::uint32_t number, const std::string& text) {
+    put_key(number, protozero::pbf_wire_type::length_delimited);
+    put_varint(text.size());
+    size_ += text.copy(room_for(text.size()), text.size());
+  }
   template <class T>
   void put(std::uint32_t number, const std::optional<T>& value) {
     if (value) put(number, *value);
@@ -73,22 +82,41 @@ class NumberedWriter {
   void put(std::uint32_t number, const T& stored) {
     put(number, encode(stored));
   }
-  // Not through protozero's nested writer, which leaves out a struct that comes to no bytes.
   template <HasNumberedFields T>
   void put(std::uint32_t number, const T& value) {
-    std::string bytes;
-    NumberedWriter(bytes).put_fields(value.numbered_fields());
-    put(number, bytes);
+    put_key(number, protozero::pbf_wire_type::length_delimited);
+    put_varint(0);  // Most lengths take one byte.
+    const std::size_t start = size_;
+    put_fields(value.numbered_fields());
+    const std::size_t length = size_ - start;
+    if (const auto more = static_cast<std::size_t>(protozero::length_of_varint(length) - 1)) {
+      char* const end = room_for(more);
+      std::copy_backward(end - length, end, end + more);
+      size_ += more;
+    }
+    protozero::add_varint_to_buffer(&out_[start - 1], length);
   }
 
  private:
+  char* room_for(std::size_t bytes) {
+    if (out_.size() - size_ < bytes) out_.resize(2 * (size_ + bytes));
+    return out_.data() + size_;
+  }
+  void put_varint(std::uint64_t value) {
+    size_ += static_cast<std::size_t>(
+        protozero::add_varint_to_buffer(room_for(protozero::max_varint_length), value));
+  }
+  void put_key(std::uint32_t number, protozero::pbf_wire_type type) {
+    put_varint((std::uint64_t{number} << 3) | static_cast<std::uint64_t>(type));
+  }
   template <class... Field>
   void put_fields(const std::tuple<Field...>& fields) {
     static_assert(are_distinct<Field::kNumber...>(), "two fields have the same number");
     (put(Field::kNumber, std::get<Field>(fields).value), ...);
   }
 
-  protozero::pbf_writer out_;
+  std::string out_;
+  std::size_t size_ = 0;  // The rest of `out_` is room.
 };
 
 /// Each `get` reads the field that `in` stands at. Malformed input makes it return false, or throw
@@ -192,10 +220,9 @@ template <class... Message>
 std::string encode_numbered(const std::variant<Message...>& message) {
   static_assert(are_distinct<Message::kKind...>(), "two messages have the same kind");
   static_assert(((Message::kKind >= kFirstKind) && ...));
-  std::string frame;
-  std::visit([&]<class One>(const One& one) { NumberedWriter(frame).put(One::kKind, one); },
-             message);
-  return frame;
+  NumberedWriter writer;
+  std::visit([&]<class One>(const One& one) { writer.put(One::kKind, one); }, message);
+  return std::move(writer).finish();
 }
 
 /// Empty unless the frame is exactly one well-formed message.

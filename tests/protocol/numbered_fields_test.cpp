@@ -2,6 +2,8 @@
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
+#include <protozero/pbf_writer.hpp>
+
 #include "protocol/control.hpp"
 #include "protocol/numbered_codec.hpp"
 
@@ -103,6 +105,15 @@ TEST(NumberedFields, AreInTheProtocolBuffersEncoding) {
   const LaterMessage message = later_close(300);
   EXPECT_EQ(absl::BytesToHexString(encode_numbered(message)),
             "da011208ac02120808021003a2380161a038321801");
+}
+
+TEST(NumberedFields, AStructsLengthTakesAsManyBytesAsItNeeds) {
+  for (const std::size_t bytes : {0, 125, 126, 16'380, 16'381, 3'000'000}) {
+    const KeyUpdate update{std::string(bytes, 'a')};
+    std::string fields;
+    protozero::pbf_writer(fields).add_bytes(1, update.news);
+    EXPECT_TRUE(encode_control(update) == frame_of_kind(KeyUpdate::kKind, fields)) << bytes;
+  }
 }
 
 TEST(NumberedFields, AMalformedFrameIsRefused) {
