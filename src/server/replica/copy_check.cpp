@@ -5,7 +5,6 @@
 #include <set>
 #include <utility>
 
-#include "protocol/disk_id.hpp"
 #include "protocol/returned_copy.hpp"
 
 namespace farheap::server {
@@ -66,11 +65,7 @@ void CopyCheck::await(ServerId holder) {
   if (earliest_held(shard_, holder) < shard_.epoch) awaited_.insert(holder);
 }
 
-// A server of 0.4 hangs up instead of answering.
-void CopyCheck::note_broken_link(ServerId holder) {
-  out_of_reach_.insert(holder);
-  if (!protocol::has_disk(holder)) awaited_.erase(holder);
-}
+void CopyCheck::note_broken_link(ServerId holder) { out_of_reach_.insert(holder); }
 
 bool CopyCheck::has_all_under_watermark(const Doubt& doubt, const protocol::Extent& other) {
   return doubt.reach >= other.last_saved || other.saved_in < doubt.from;
@@ -221,7 +216,7 @@ CopyCheck::Verdict CopyCheck::weigh_watermark(const Doubt& doubt,
     // A fill brings saved writes above its source's watermark too, which the reach leaves out.
     const bool was_pulled =
         own_.extent.since == 0 && own_.extent.earlier_newest >= other.last_saved;
-    return was_pulled || is_settled(doubt) ? Verdict::kSound : weigh_undated(doubt, other);
+    return was_pulled || is_settled(doubt) ? Verdict::kSound : weigh_undated(other);
   }
   return other.saved_in < doubt.until ? Verdict::kOld : Verdict::kSound;
 }
@@ -234,17 +229,12 @@ CopyCheck::Verdict CopyCheck::weigh_first_word(const Doubt& doubt,
       {.last_saved = other.first_word, .saved_in = other.since - 1, .undated_before = other.since});
 }
 
-CopyCheck::Verdict CopyCheck::weigh_undated(const Doubt& doubt,
-                                            const protocol::Extent& other) const {
+CopyCheck::Verdict CopyCheck::weigh_undated(const protocol::Extent& other) const {
   const auto word_of = [&](ServerId holder) {
     const Epoch end = end_of_other_span(holder, other.undated_before);
     if (end == 0) return Verdict::kOld;
     const auto answer = answers_.find(holder);
-    // A server of 0.4 never answers, so it is awaited only if this copy is the likelier place.
-    if (answer == answers_.end()) {
-      return protocol::has_disk(holder) || other.saved_in < doubt.until ? Verdict::kOpen
-                                                                        : Verdict::kSound;
-    }
+    if (answer == answers_.end()) return Verdict::kOpen;
     const protocol::CopyState& state = answer->second.state;
     const Version newest = end > state.extent.since ? std::max(state.newest, state.extent.through)
                                                     : state.extent.earlier_newest;

@@ -96,7 +96,7 @@ class CopyCheck {
   Verdict weigh_first_word(const Doubt& doubt, const protocol::Extent& other) const;
   /// Every saved write is in the span of its epoch. So one with no date belongs to this copy's
   /// spans unless another holder accounts for it.
-  Verdict weigh_undated(const Doubt& doubt, const protocol::Extent& other) const;
+  Verdict weigh_undated(const protocol::Extent& other) const;
   Verdict verdict_when_waived() const;
   bool is_complete(protocol::ServerId holder) const;
   /// Whether copies that have passed can refill it, and no answer that is still to come could save

@@ -113,6 +113,32 @@ TEST(SubstitutesCheck, AnUndatedWatermarkShowsAnOldDiskThoughAnotherSpanCameAfte
   }
 }
 
+TEST(SubstitutesCheck, AnUndatedWatermarkWaitsForAHolderWithNoDiskToo) {
+  protocol::Extent member{.since = 13};
+  member.note_page({1, 5}, 13, kNoDate);
+  CopyCheck check(
+      {.epoch = 20, .members = {{1, 13}, {3, 15}}, .ousted = {{1, 0, 7}, {2, 7, 10}, {4, 10, 13}}},
+      2, {.extent = {.since = 7, .sure_in = 7}}, 19);
+  check.hear(1, {member, member.last_saved, member.through, true});
+  check.waive();
+  EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kOpen);
+  check.hear(4, {.extent = {.since = 10}, .newest = {1, 4}});
+  EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kOld);
+}
+
+TEST(SubstitutesCheck, AWaiverWaitsForAHolderWithNoDiskWhoseLinkBreaks) {
+  CopyCheck check({.epoch = 20, .members = {{1, 10}, {3, 12}}, .ousted = {{1, 0, 7}, {2, 7, 10}}},
+                  2, {.extent = {.since = 7, .sure_in = 7}}, 19);
+  check.await(1);
+  check.waive();
+  check.note_broken_link(1);
+  EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kOpen);
+  protocol::Extent member;
+  member.note_page({1, 5}, 10, {7, protocol::Version{1, 5}});
+  check.hear(1, {member, member.last_saved, member.last_saved, true});
+  EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kOld);
+}
+
 TEST(SubstitutesCheck, AnUndatedPageLeavesAKnownDateAlone) {
   protocol::Extent member{.since = 13};
   member.note_page({1, 5}, 13, {.epoch = 8, .is_exact = true});
