@@ -198,8 +198,7 @@ Owner& Simulation::start_owner(OpenOptions options) {
           owners, [&](const auto& owner) { return owner->token() == token && !owner->ended(); });
     };
   }
-  // Servers are upgraded after the last coordinator.
-  options.servers_take_lifelines = !shape_.has_coordinator_of_0_6;
+  options.servers_take_lifelines = !shape_.has_coordinator_of_0_6 || shape_.has_early_servers;
   if (options.servers_take_lifelines && !options.take_over && !options.replace_silent_owner_after)
     options.on_open = [this](const auto& record) { check_nobody_is_deposed(record); };
   return *owners.emplace_back(std::make_unique<Owner>(

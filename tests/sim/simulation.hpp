@@ -30,6 +30,7 @@ struct Shape {
   Duration restart_wait = coordinator::Policy{}.restart_wait;
   server::ScrubPace scrub_pace;
   bool has_coordinator_of_0_6 = false;  // The first is one, as far as its messages go.
+  bool has_early_servers = false;       // They have been upgraded before that coordinator.
 };
 
 class Simulation {
