@@ -65,7 +65,8 @@ start_pool() {
   run etcd etcd --data-dir "$folder/etcd"
   for port in 7400 7401; do coordinator "$1" $port; done
   for port in {7500..7503}; do server "$1" "$port"; done
-  "$1/farheap" pool init --timeout 60s
+  # Releases before 0.5 have no such command.
+  [[ $("$1/farheap" --help) != *"  pool  "* ]] || "$1/farheap" pool init --timeout 60s
   for port in {7500..7503}; do await_status "$1" "^127.0.0.1:$port .* up  "; done
 }
 
