@@ -33,11 +33,13 @@ A heartbeat with 32 shards in each heap, with GCC 12 at `-O3`, the best of seven
 | 20,000 | Fixed | 8.4 million | 8 ms | 10 ms |
 | 20,000 | Numbered | 6.4 million | 32 ms | 34 ms |
 
-So frames are a quarter smaller and take three to four times as long. A heartbeat lists only the heaps that have changed, so the large case is a
+So frames are a quarter smaller, and with the library's writer took three to four times as long. Half of the encoding went on appending a byte at a time,
+and on a string for each struct. Writing in place, and moving a struct only if its length needs a second byte, gives the same frames: 11.5 to 15.5 ms
+against 24 to 32 in three alternate runs of the large case. Decoding is as it was. A heartbeat lists only the heaps that have changed, so the large case is a
 server's first on a link. No hit or miss sends a control message. Data messages keep their fixed layouts for that reason.
 
-Two traps came with the library. Its nested writer leaves out a struct that comes to no bytes, which would lose an empty message, so each struct
-is written to a string first. And two bytes can stand for an empty item of 64, so the reader has a budget of 16 times the frame.
+Two traps came with the library. Its nested writer leaves out a struct that comes to no bytes, which would lose an empty message, so only its
+varints are used for writing. And two bytes can stand for an empty item of 64, so the reader has a budget of 16 times the frame.
 
 ## Stating the release
 
@@ -72,6 +74,13 @@ Neither states a release, and their frames have the same layouts. The translator
 - That any simulated link could go through the translator. A leader with today's logic then heard no server's word that an owner had ended, and no new
   owner attached, in 7 of 120 seeds. No real node is like that, so in that mode servers take no lifelines. The mode had first found a real fault: an idle
   owner told a leader of 0.6 of its lifeline for ever.
+- That every release has `pool init`. It came in 0.5, so the test pools of earlier ones could not start until it was left out for them.
+
+## Mixed pools on real processes
+
+A script in place of `farheap` started each node as 0.6.0 or as this release, and upgraded it by chance at a restart. Under `farheap-chaos` of either release,
+such pools kept every promise through handovers, a full pool, stops, power cuts, and copied and spoilt disks. So they did through rotations of keys, with
+either release leading, and an upgrade by racks with one server dead, a heap removed meanwhile and an owner paused.
 
 ## What remains
 
