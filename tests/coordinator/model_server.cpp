@@ -74,6 +74,7 @@ Heartbeat ModelServer::heartbeat(const ShardSizes& sizes,
   for (const auto& [heap, holding] : holdings_) {
     const HeapRecord& record = records.at(heap);
     HeapReport report{heap, record.epoch, record.id, 0, {}, sees_owners, hears_owners, ended_owner};
+    report.credit_bytes = heap_credit_bytes;
     const std::uint64_t bytes = sizes.contains(heap) ? sizes.at(heap) : 0;
     for (const ShardIndex shard : holding.shards) report.shards.push_back({shard, bytes});
     for (FillReport fill : holding.fills) {

@@ -33,6 +33,7 @@ struct ModelServer {
   bool hears_owners = false;
   std::uint64_t ended_owner = 0;
   std::uint64_t credit_bytes = 0;
+  std::uint64_t heap_credit_bytes = 0;  // The part of that which it reports for each heap.
   std::uint64_t overhead_bytes = 0;
   std::uint32_t busy_percent = 0;
   std::map<protocol::HeapId, protocol::HeapRecord> records;

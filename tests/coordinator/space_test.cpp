@@ -32,6 +32,19 @@ TEST_F(Spaces, CreditStopsShortOfWhatRepairWouldNeed) {
   EXPECT_GT(status().credit_bytes, kUsableBytes * 99 / 100);
 }
 
+TEST_F(Spaces, CreditThatIsNotYetSpentCountsTowardsThePackingLimit) {
+  policy.shard_count = 2;
+  start(4);
+  const HeapId heap = open("a");
+  for (ModelServer& model : servers) model.credit_bytes = model.heap_credit_bytes = kGiB / 4;
+  run_for(1s);
+  // A survivor must hold two of the four copies.
+  for (ModelServer& model : servers) {
+    ASSERT_TRUE(model.allowance.heap_limit_bytes.contains(heap));
+    EXPECT_LT(model.allowance.heap_limit_bytes.at(heap), kGiB / 2);
+  }
+}
+
 TEST_F(Spaces, APoolThatOverheadHasTakenPastItsLimitOpensOnlyTheHeapsThatItHas) {
   start(4);
   open("a", 22 * kMiB);

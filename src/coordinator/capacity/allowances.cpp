@@ -166,8 +166,11 @@ void Allowances::divide_pool() {
 }
 
 void Allowances::revise_caps() {
-  if (pool_.now >= packing_due_at_) {
+  // Each round sells half of what is left, and a fast writer brings the next one forward.
+  const std::uint64_t committed = space_.used_bytes + space_.credit_bytes;
+  if (pool_.now >= packing_due_at_ || committed > packed_bytes_ + (space_.limit_bytes() / 64)) {
     packing_limits_ = packing_limits(pool_);
+    packed_bytes_ = committed;
     packing_due_at_ = pool_.now + (kInterval / 2);
   }
   std::map<Scope, Cap> earlier = std::exchange(caps_, {});

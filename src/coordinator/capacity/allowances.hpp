@@ -109,6 +109,7 @@ class Allowances {
   Ration pool_ration_;
   std::map<Scope, Cap> caps_;
   std::map<HeapId, std::uint64_t> packing_limits_;
+  std::uint64_t packed_bytes_ = 0;  // What was stored or sold when those were set.
   Instant packing_due_at_;
   Instant sizes_due_at_;
   Streak removal_;

@@ -104,12 +104,13 @@ class Packing {
 };
 
 std::set<HeapId> heaps_with_a_shard_over(double bytes, const std::vector<const Server*>& servers) {
-  const auto is_over = [&](const protocol::ShardUsage& shard) {
-    return static_cast<double>(shard.bytes) > bytes;
-  };
   std::set<HeapId> heaps;
   for (const Server* server : servers) {
     for (const auto& [heap, report] : server->heaps) {
+      const std::uint64_t credit = server->credit_per_shard(heap);
+      const auto is_over = [&](const protocol::ShardUsage& shard) {
+        return static_cast<double>(shard.bytes + credit) > bytes;
+      };
       if (std::ranges::any_of(report.shards, is_over)) heaps.insert(heap);
     }
   }
@@ -153,8 +154,8 @@ void pack_group(Pool& pool, const Group& group, std::map<HeapId, std::uint64_t>&
     const Heap* heap = pool.catalog.find(id);
     std::vector<double> shard_bytes;
     for (ShardIndex index = 0; heap != nullptr && index < heap->record.shards.size(); ++index) {
-      sizes[id] +=
-          2 * shard_bytes.emplace_back(static_cast<double>(pool.shard_bytes(*heap, index)));
+      shard_bytes.push_back(static_cast<double>(pool.shard_bytes_with_credit(*heap, index)));
+      sizes[id] += 2 * shard_bytes.back();
     }
     if (sizes[id] > 0) packing.add(id, std::move(shard_bytes));
   }

@@ -91,10 +91,6 @@ TEST_P(StopInAFullPool, BothServersGoInTheEnd) {
   for (Key key = kKeys; sim.heap_bytes() < sim.limit_bytes() * percent / 100 &&
                         await(owner->write({{key, 8000}})) == Outcome::kOk;)
     ++key;
-  // Each of these servers is over half full with its one shard, so the leader puts no other beside
-  // it, once it has heard so from all.
-  const bool has_no_room = servers == 4 && shards == 2 && percent >= 70;
-  if (has_no_room) world.run_for(1s);
   int restarts = 0;
   for (std::size_t index = 0; index < 2; ++index) {
     sim.stop_server(index, [&, index] {
@@ -104,11 +100,6 @@ TEST_P(StopInAFullPool, BothServersGoInTheEnd) {
       });
     });
     world.run_for(std::chrono::seconds(gap_s));
-  }
-  if (has_no_room) {
-    world.run_for(120s);
-    ASSERT_EQ(restarts, 0);
-    sim.add_server(1 << 20);
   }
   ASSERT_TRUE(world.run_until([&] { return restarts == 2; }, 120s));
   read_all();
