@@ -50,12 +50,22 @@ A server with no disk now waits for a place for each shard. Of the 192 shapes of
 | Shapes | Why the drain stuck | Now |
 |---|---|---|
 | 2, with 64 shards on 6 full servers | The last shard was larger than any one gap. | Room is cleared for it, as for a repair. |
-| 4, with 2 shards on 4 servers | Each server was over half full with its one shard. | It waits for a fifth server. |
+| 4, with 2 shards on 4 servers | Each server was over half full with its one shard. | The heap [cannot grow so far](bugs/fast-writer-passes-the-packing-limit.md). |
 
-A first guess was that credit took the room, but letting the drain ignore credit moved none of the six. Those four shapes also show that a fast writer can pass a packing limit before the leader has set it.
+A first guess was that credit took the room, but letting the drain ignore credit moved none of the six.
+
+A server whose disk has failed, with no spare server:
+
+| Option | Verdict |
+|---|---|
+| It goes beside any sound twin | On real processes, the crash of a twin with no disk then took the heap. |
+| It never goes | Built: it then outlived even the twin's disk. But a pool of two saves nothing until that server restarts, so one fault would need SIGKILL. |
+| **It goes if the twin's disk works** | Chosen. Every saved write is on that disk, so only the loss of both disks loses one. |
 
 ## What it costs
 
 - A pool of two with no disks needs a third server to restart one. SIGKILL still ends a server at once.
 - After a pause, an owner's change and a second failure, with no spare server, saving can wait where it used to go on.
-- A copy that cannot roll back to an owner's cutoff still goes, on its own server's word. It can be no source, so only a mend could have used it.
+- A copy that cannot roll back to an owner's cutoff still goes, on its own server's word. It holds writes that an owner has read past, so it can be no source, and keeping it would end no `DataLost` of a shard.
+  It could still have mended an object that proves corrupt on the last complete member. No copy failed to roll back in 600 seeds with `--absences`, half of them with disks.
+- A replaced disk that is forgotten twice goes while other copies at hand hold every saved write, though perhaps only once. That is the operator's order, and the log asks for it by name.

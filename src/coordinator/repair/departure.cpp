@@ -229,9 +229,10 @@ std::string advance_departure(Pool& pool, Repairer& repairer, TwinChecks& checks
                        awaited->about.address);
   }
   return fmt::format(
-      "{} shards cannot spare its copies, and no other server can take them; add a server, or "
-      "remove the heaps",
-      needed);
+      "{} shards cannot spare its copies, and no other server can take them; add a server, or {}",
+      needed,
+      leaver.latest.disk_failed ? "if its disk works again, end it with SIGKILL"
+                                : "remove the heaps");
 }
 
 }  // namespace farheap::coordinator

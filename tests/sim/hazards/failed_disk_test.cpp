@@ -79,6 +79,22 @@ TEST_F(FailedDisk, GoesIfNoServerIsSpareButItsTwinHasADisk) {
   read_all();
 }
 
+TEST_F(FailedDisk, StaysBesideATwinWithNoDiskAndSoOutlivesIt) {
+  start({.servers = 2, .shards = 1, .disks = 1});
+  world.run_for(1s);
+  twin = 1;
+  sim.servers[failed]->fail_a_sync();
+  stop(failed);
+  ASSERT_FALSE(leaves(failed));
+  EXPECT_THAT(sim.servers[failed]->waiting_for(), ::testing::HasSubstr("SIGKILL"));
+  crash_owner();
+  sim.servers[twin] = nullptr;
+  for (int added = 0; added < 2; ++added) sim.add_server(Shape{}.capacity_bytes);
+  ASSERT_TRUE(leaves(failed));
+  reopen();
+  read_all();
+}
+
 TEST_F(FailedDisk, StaysWhileNoLeaderAnswers) {
   start_with(3);
   sim.coordinators[0] = nullptr;
