@@ -71,6 +71,18 @@ TEST_F(OneReview, NoMemberOfAnUnevenShardOvertakesTheOneThatPullsFromOldCopies) 
   EXPECT_EQ(shard.members[1].source, 0U);
 }
 
+// A merge makes the other member incomplete, which takes back the leave that asked for it.
+TEST_F(OneReview, OrdersNoMergeForAMemberThatWaitsToStop) {
+  protocol::Shard shard{.epoch = 20, .members = {{ids[0]}, {ids[1], 20, ids[0]}}};
+  shard.ousted = {{ids[1], 0, 9}};
+  mark_returned_copies(shard);
+  shard.ousted.push_back({ids[2], 4, 20});
+  roster.declare_gone(roster.at(ids[3]), "it is no spare");
+  roster.at(ids[1]).assigned.steps_out = true;
+  const auto is_heard = [&](const Server& server, auto&) { return server.id() != ids[3]; };
+  EXPECT_EQ(review(shard, is_heard).members, shard.members);
+}
+
 TEST_F(OneReview, AWrittenOffMemberWhoseDiskWasReplacedDoesNotKeepTheTaskOfFillingFirst) {
   protocol::Shard shard{.epoch = 35, .members = {{ids[0], 31, ids[2]}, {ids[1], 32}}};
   shard.ousted = {{ids[2], 0, 35}, {ids[3], 0, 35}};

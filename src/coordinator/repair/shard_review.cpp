@@ -361,6 +361,8 @@ class Review {
     for (const ServerId holder : holders) {
       if (cover(shard).can_spare(holder)) return admit(holder, admit_empty);
     }
+    // It may stop only while the heir is complete, so a merge would undo its own cause.
+    if (server(leaver).up() && server(leaver).assigned.steps_out) return false;
     for (const ServerId holder : holders) {
       if (!shard.is_set_aside(holder) && order_merge(shard, heir, holder)) return true;
     }
