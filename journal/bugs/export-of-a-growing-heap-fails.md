@@ -26,6 +26,6 @@ A copy that started again inherited that note, though its servers had all gone, 
 A reader whose only answer for a shard comes from a move's leaver tries once more. For a reader of 0.6 the leader still guesses.
 
 **Test.** `Widening.LeavesTheOneCopyThatAnsweredTheFreezeInTime` and `ANewLeaderLeavesEachShardACopyWithTheSnapshot`. In the second, the shards that lost their snapshot fell from 34 of 64 to 3 with the names alone, and to none with the new leader's wait.
-The reader's second try has no test of its own.
+The reader's second try is `SnapshotInAMove.*`.
 
 **Cost.** About 1 KB a second from each reader, and evening out starts 3 s later under a new leader.

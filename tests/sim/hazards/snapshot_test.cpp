@@ -119,6 +119,36 @@ TEST_F(Snapshot, GoesToTheOtherCopyWhenAServerHangs) {
   expect_as_taken();
 }
 
+/// One copy is being moved, and the reader cannot reach the other.
+class SnapshotInAMove : public Snapshot {
+ protected:
+  void SetUp() override {
+    start({.servers = 3, .shards = 1});
+    note_saved();
+    const std::size_t stayer = holder(0, 0);
+    hold_repairs();
+    sim.drain(holder(0, 1), true);
+    ASSERT_TRUE(eventually([&] { return shard(0).members.size() == 3; }));
+    world.run_for(500ms);
+    sim.network.block(server_address(stayer), "client-reader1");
+  }
+};
+
+TEST_F(SnapshotInAMove, IsTakenAgainIfOnlyTheLeaverAnswers) {
+  reader = sim.start_reader();
+  world.run_for(2050ms);  // Into the pause after its first attempt.
+  heal();
+  ASSERT_TRUE(eventually([&] { return reader->taken() == Outcome::kOk; }));
+  ASSERT_TRUE(eventually([&] { return shard(0).members.size() == 2 && shard(0).ousted.empty(); }));
+  world.run_for(1s);
+  expect_as_taken();
+}
+
+TEST_F(SnapshotInAMove, MakesDoWithTheLeaverTheSecondTime) {
+  start_reader();
+  expect_as_taken();
+}
+
 TEST_F(Snapshot, IsTakenOfAHeapWhoseOwnerHasCrashedBesideASilentServer) {
   start({});
   sim.servers[holder(0, 0)]->pause();
