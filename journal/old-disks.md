@@ -52,7 +52,12 @@ Each showed on real processes, with a control. `OldDisks.*` has a test for each.
 | `accept-loss` said that it would seal the heap, and then erased all 64 shards. The program was still running. | Its watermark proved every copy to be behind. So could a substitute's. The promise of a clone held only if nobody knew better. | Only a complete member's proof counts against a disk that is known to be old. |
 | Snapshots were mounted by mistake and nothing was saved. The right disks were then called old, and the heap would have been sealed. | Each server's briefing starts new epochs, which the others logged and counted. | Unchecked copies do not raise the count. |
 
+The simulator's random seeds all but never seal a heap, since they spoil one disk at a time: none of 2,700 with `--losses` did. So a patched one ended 666 seeds by taking any number of disks back to images from amid the faults.
+It sealed 336 heaps, and no other gave an old value. Eleven had a lost shard. In the two that were traced, both members came back with no copy of it.
+
 ## What is left
+
+A leader of 0.6 knows nothing of seals. One that takes over opens a sealed heap on its old values, and its owner's label replaces the seal.
 
 A heartbeat comes every 250 ms and a renewal every 400 ms, so etcd lags by about 0.7 s, and for as long as no leader runs. A disk that lacks only such writes equals one that lost power a moment earlier.
 `Disks.LimitTwoDisksThatLackOnlyTheLastSecondPass` and `DiskWithNoTwin.Limit*` show it. An etcd that goes back takes its counts back too.
