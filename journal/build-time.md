@@ -80,3 +80,23 @@ For daily work, `make quick` builds in 21 CPU minutes from nothing. Its 2,290 te
 
 From a fresh clone, the schedule took 21.5 minutes, with other work on four of the 32 cores: 521 s to compile, then 458, 188 and 123 s for the passes.
 That misses the goal of 20. The prediction of 17.6 was made before about 220 new tests, and the whole-program simulator.
+
+## Joining files by default
+
+By 0.6.0 the library and programs had about 600 source files, and a newcomer's `make build` paid for the same headers in each. The unity build became the default.
+One build each with GCC 12 at `-O3`, on an idle 32-core virtual machine (AMD EPYC):
+
+| `make build` | CPU minutes | Elapsed |
+|---|---|---|
+| 0.6.0, file by file | 57.8 | 148 s |
+| Each folder as one unit, with the folders split by job | 17.5 | 187 s |
+
+On two cores that should be about 9 minutes in place of 29. On 32 it is slower, since Make starts a target only when those below it are linked, and each ends with its longest unit.
+Tests are not in these figures. With them, Clang at `-O1` took 51 CPU minutes on a slower machine (Xeon), half of it for the tests.
+
+| Weighed | Verdict |
+|---|---|
+| Tests at `-O0` in daily builds | One unit of container tests took 14 s in place of 31. Not chosen: the linker would give the library those slow copies of its inline functions. |
+| A pass with `-fsyntax-only` to check includes | By the time of a few units, about 25 CPU minutes. The newest GCC already builds the library file by file, so that is the check. Nothing now checks the includes of the nodes, programs and tests. |
+| ThreadSanitizer for the simulators | Dropped. One has a single thread, and the other runs its threads one at a time, so neither can race. Both still run with GCC and under ASan. |
+| Dataframes as an archive of their own | Every program would have to name a second library. They are a target of their own, whose objects go into the one archive. |
