@@ -14,6 +14,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How did the secondary figures change in 0.3, and the main job's during 0.5? | [remeasuring](remeasuring.md) |
 | What did the fixes of 0.4 cost? | [cost-of-the-fixes](cost-of-the-fixes.md) |
 | What did those of 0.6 cost? | [cost-of-the-fixes-0.6](cost-of-the-fixes-0.6.md) |
+| What did the rules of 0.7 cost? | [cost-of-the-fixes-0.7](cost-of-the-fixes-0.7.md) |
 | Where were newcomers' programs slow? | [ordinary-programs](ordinary-programs.md) |
 | What breaks at billions of objects? | [real-size](real-size.md) |
 | What breaks at 4,000 heaps? | [fleet](fleet.md) |
@@ -82,11 +83,15 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | What happens at a fork, a takeover or an exit? | [life-cycle](life-cycle.md) |
 | How does a new process take a heap from a running one? | [handover](handover.md) |
 | What may an owner that is cut off read? | [cut-off-owners](cut-off-owners.md) |
+| When may a silent owner be replaced? | [silent-owners](silent-owners.md) |
 | How does a root notice a changed type? | [stored-types](stored-types.md) |
 | What about types whose insides cannot be seen? | [seen-or-vouched-for](seen-or-vouched-for.md) |
 | What if a key's `==` disagrees with its bytes? | [equality-of-keys](equality-of-keys.md) |
 | Which copy of a field owns the object? | [owning-fields](owning-fields.md) |
+| What keeps a copied field's object alive? | [fields-keep-their-objects](fields-keep-their-objects.md) |
 | How is what a crash leaks freed? | [collecting](collecting.md) |
+| What do `collect`, old roots and migrations refuse? | [maintenance-never-guesses](maintenance-never-guesses.md) |
+| In what order are plain pointers and their objects saved? | [plain-pointers](plain-pointers.md) |
 | How does a container stay valid at any instant? | [container-crashes](container-crashes.md) |
 | How does a B+tree, without a group for each write? | [ordered-map](ordered-map.md) |
 | How does a cache choose with no local state? | [cache-policy](cache-policy.md) |
@@ -97,6 +102,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How does an owning field move? | [fields-that-move](fields-that-move.md) |
 | How is a swap saved whole? | [whole-swaps](whole-swaps.md) |
 | Which caveats can the library not remove? | [what-the-library-cannot-know](what-the-library-cannot-know.md) |
+| Which limits stand against an attempt to fix them? | [limits](limits.md) |
 | What does a plain read mean in a group's body? | [reads-in-groups](reads-in-groups.md) |
 
 ## Dataframes
@@ -111,6 +117,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How does a CSV cell get its type? | [csv-readings](csv-readings.md) |
 | How near to RAM can a query on the servers come? | [agents](agents.md) |
 | What may decide a CSV cell's value? | [csv-one-column-at-a-time](csv-one-column-at-a-time.md) |
+| What does CSV do in doubt, and who parses it? | [csv-doubts](csv-doubts.md) |
 | How does a query see whole groups? | [queries-beside-groups](queries-beside-groups.md) |
 
 ## Transport and keys
@@ -133,6 +140,8 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How does one serve a thousand clients? | [hot-server](hot-server.md) |
 | Why do those wait longer than ten? | [many-light-clients](many-light-clients.md) |
 | What goes to disk, and when? | [server-disks](server-disks.md) |
+| How is an old disk known? | [old-disks](old-disks.md) |
+| Who checks objects that nobody reads? | [scrubbing](scrubbing.md) |
 | What is a copy that a disk cannot show? | [unknown-is-never-empty](unknown-is-never-empty.md) |
 
 ## Failures and the coordinator
@@ -145,13 +154,16 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How does it stay on few in a full pool? | [width](width.md) |
 | What is done about a slow server, or a hot one? | [slow-and-hot-servers](slow-and-hot-servers.md) |
 | What is a replaced copy still good for? | [ousted-copies](ousted-copies.md) |
+| When may a copy go? | [no-copy-goes-unless-spared](no-copy-goes-unless-spared.md) |
 | When may a server stop? | [stopping](stopping.md) |
 | What does a returning server copy? | [catching-up](catching-up.md) |
 | How is a disk that may be old trusted? | [restarts-from-disk](restarts-from-disk.md) |
 | Does that hold on real machines? | [real-power-loss](real-power-loss.md) |
 | How is a restored etcd noticed? | [witnesses](witnesses.md) |
+| What does a leader do when it doubts etcd? | [recovery-command](recovery-command.md) |
 | How is a new pool told from a lost etcd? | [first-starts](first-starts.md) |
 | How does a node tell its pool from another? | [pool-identity](pool-identity.md) |
+| How do control messages grow, and how is a peer's release known? | [control-messages](control-messages.md) |
 | When may a copy be dropped? | [one-judge-of-copies](one-judge-of-copies.md) |
 | Which writes may a new owner save again? | [writes-in-view](writes-in-view.md) |
 | What can an operator's word make safe? | [operators-word](operators-word.md) |
