@@ -61,10 +61,13 @@ The machine was overloaded and runs differed up to fourfold, so only the row of 
 | `make_unique`, and drop it | 1,024, 1,055 | 943, 1,439 |
 | `take` and `put` | 3,010, 3,149 | 2,981, 3,528 |
 
-So a copied field costs about 120 ns, and an entry of 40 B in a B-tree. Threads that copy fields of one object share a spin lock, which was not measured.
+So a copied field costs about 120 ns, and an entry of 40 B in a B-tree.
 
 ## What it leaves
 
 - A temporary that a `put` refuses still frees its field, as it would a `std::unique_ptr`: no field names the object then. Sparing it would leak at every refused `put(k, Job{make_unique(...)})`, which makes the same calls.
 - A write guard still cannot refuse a copy of a `UniqueField` that comes as an rvalue, since a move must not throw. The next flush does.
-- A loop decodes bytes that it fetched earlier, so its copy can come after the free.
+- A failed update does not spare a whole vector of copies whose element's free is still in the background. Only that learns whether the element was the last owner.
+  The update cannot wait for it under its write pin, and an erasure that waited itself would pay a round trip in every loop that erases.
+
+Reads that took no pin, and threads that share an object, are in [copies-are-named-in-time](copies-are-named-in-time.md).

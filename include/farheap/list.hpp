@@ -162,7 +162,13 @@ class List {
   /// with all that can still be found, and then throws `DataLost` if it has passed any.
   template <class Visit>
   void for_each_sound(Visit visit) const {
-    nodes_->walk_past_losses([&](std::string_view bytes) { visit(Stored<T>::load(bytes)); });
+    nodes_->walk_past_losses([&]([[maybe_unused]] Nodes::Id id, std::string_view bytes) {
+      if constexpr (detail::HoldsClaims<T>) {
+        visit(Place(*nodes_, id, Access::kOnce).load());
+      } else {
+        visit(Stored<T>::load(bytes));
+      }
+    });
   }
 
   /// Each returns the new element's position.
@@ -237,7 +243,11 @@ class List {
     size_type erased = 0;
     detail::run_in_steps([&](auto stepped) {
       nodes_->walk([&](Nodes::Id id, std::string_view seen) {
-        if (!doomed(Stored<T>::load(seen))) return true;
+        {
+          T element = Stored<T>::load(seen);
+          if (detail::HoldsClaims<T> && !nodes_->has_value(id, seen)) return false;
+          if (!doomed(std::move(element))) return true;
+        }
         const auto unlink = [&](Nodes::Take take) {
           return nodes_->erase_if_equal(id, seen, take);
         };

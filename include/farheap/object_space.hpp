@@ -54,6 +54,8 @@ class ObjectScan {
   std::string_view value() const;
   /// A scan of keys only may give one that has been erased since its page was read. This tells.
   bool still_exists() const;
+  /// Whether the object has this value now. If it has another, `next` gives it again.
+  bool confirm(std::string_view value);
 
  private:
   runtime::Scan& scan() const;

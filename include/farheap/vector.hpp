@@ -94,8 +94,10 @@ class Vector : public detail::Indexed<T> {
     requires detail::Packed<T>
   {
     detail::clear_fields(values);
+    detail::KeptNames names(detail::claims_lister<T>());
     this->sequence().read_run(first, {reinterpret_cast<char*>(values.data()), values.size_bytes()},
-                              access);
+                              access, &names);
+    detail::name_objects(values);
   }
   void write(std::uint64_t first, std::span<const T> values, Access access = Access::kNormal)
     requires detail::Packed<T>
@@ -103,9 +105,12 @@ class Vector : public detail::Indexed<T> {
     if constexpr (detail::HoldsClaims<T>) {
       if (!this->sequence().is_rearranged_by_caller()) return write_owners(first, values, access);
       detail::require_mere_copies(values);
+      const std::vector<T> stored(values.begin(), values.end());
+      detail::leave_claims(stored);
+      write_bytes(first, detail::as_chars<T>(stored), access);
+    } else {
+      write_bytes(first, detail::as_chars(values), access);
     }
-    this->sequence().write_run(
-        first, detail::as_chars(values), access, [](std::string_view) {}, [] {});
   }
 
   /// For tight loops: calls `visit(std::span<const T>)` on each chunk's part of a range, in order.
@@ -117,8 +122,9 @@ class Vector : public detail::Indexed<T> {
     detail::ElementBuffer<T> buffer = detail::chunk_buffer<T>(range);
     const std::uint64_t order = this->sequence().begin_pass();
     while (!range.empty()) {
+      detail::KeptNames names(detail::claims_lister<T>());
       const std::uint64_t count = this->sequence().read_some(
-          range.begin, buffer.bytes(0, detail::first_chunk_part<T>(range)), access);
+          range.begin, buffer.bytes(0, detail::first_chunk_part<T>(range)), access, &names);
       this->sequence().check_pass(order);
       std::span<const T> run = buffer.first(count);
       visit(run);
@@ -195,6 +201,9 @@ class Vector : public detail::Indexed<T> {
     if (!this->sequence().try_grow(size, next)) return false;
     claims.commit();
     return true;
+  }
+  void write_bytes(std::uint64_t first, std::string_view elements, Access access) {
+    this->sequence().write_run(first, elements, access, [](std::string_view) {}, [] {});
   }
   // Each chunk is a value of its own, so that a claim which moves between two is marked.
   void write_owners(std::uint64_t first, std::span<const T> values, Access access) {

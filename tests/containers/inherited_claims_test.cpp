@@ -240,6 +240,7 @@ TEST_F(InheritedClaimsTest, ReorderingStoresFieldsAsTheyWere) {
   for (const int number : {3, 1, 2}) row.push_back(Job{make_unique<int>(heap(), number), {}});
   row.sort([](const Job& a, const Job& b) { return a.payload.load() < b.payload.load(); });
   row.rearrange([](auto& all) { std::rotate(all.begin(), all.begin() + 1, all.end()); });
+  row.rearrange([&] { row.write(0, std::vector<Job>{row.at(1), row.at(0)}); });
   row.for_each_chunk([](std::span<const Job> chunk) {
     for (const Job& job : chunk) EXPECT_EQ(*job.payload.as_any_field().content, job.payload.id());
   });

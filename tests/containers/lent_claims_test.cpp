@@ -241,7 +241,7 @@ TEST_F(LentClaimsTest, AGuardedCopyOfAnObjectThatIsBeingFreedBecomesNull) {
   PauseGate gate("owners.freeing");
   std::jthread eraser([&] { jobs().update(1, [](Job& job) { job.payload.reset(); }); });
   gate.wait_until_reached();
-  // As a loop may make it, from bytes that it fetched earlier.
+  // Only a program that keeps a field's bytes can make it so late.
   const Job copy{detail::from_bytes<UniqueField<int>>(object), {}};
   copy_in_place(jobs().find_for_write(2), copy);
   gate.release();

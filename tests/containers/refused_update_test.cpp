@@ -471,6 +471,71 @@ TEST_F(RefusedUpdateTest, AVectorOfCopiesThatAloneKeptItsObjectsIsSpared) {
   }
 }
 
+TEST_F(RefusedUpdateTest, SoIsOneWithTwoCopiesOfAField) {
+  auto books = heap().root<HashMap<int, Book>>("books");
+  for (const bool is_refused_by_library : {false, true}) {
+    {
+      const SharedPtr<int> style = make_shared<int>(heap(), 1);
+      books.put(2, Book{"", {style, style}});
+    }
+    Book copy = *books.get(2);
+    books.erase(2);
+    heap().flush();
+    expect_spared(copy.styles[0].get(), [&] {
+      books.update(1, [&](Book& book) {
+        book = std::move(copy);
+        if (!is_refused_by_library) throw Unavailable("planted");
+        book.notes.assign(kMaxObjectBytes + 1, 'n');
+      });
+    });
+  }
+}
+
+TEST_F(RefusedUpdateTest, SoIsACopyWhoseElementItErased) {
+  auto noted = heap().root<HashMap<int, NotedJob>>("noted");
+  for (const bool is_refused_by_library : {false, true}) {
+    jobs().put(2, fresh());
+    const Ptr<int> object = jobs().get(2)->payload.get();
+    expect_spared(object, [&] {
+      noted.update(1, [&](NotedJob& slot) {
+        slot.payload = jobs().get(2)->payload;
+        jobs().erase(2);
+        if (!is_refused_by_library) throw Unavailable("planted");
+        slot.notes.assign(kMaxObjectBytes + 1, 'n');
+      });
+    });
+  }
+}
+
+// Only the background learns whether the erased element was the last owner.
+TEST_F(RefusedUpdateTest, KnownBugAVectorOfCopiesIsNotSparedWhileItsErasureIsInTheBackground) {
+  const auto books = [&] { return heap().root<HashMap<int, Book>>("books"); };
+  books().put(2, Book{"", {make_shared<int>(heap(), 1)}});
+  close_heap();
+  Book copy = *books().get(2);
+  const Ptr<int> object = copy.styles[0].get();
+  books().put(1, Book{});
+  PauseGate gate("owners.inheriting");
+  books().erase(2);
+  gate.wait_until_reached();
+  const auto change = [&](Book& book) { book = std::move(copy); };
+  EXPECT_THROW(books().update(1, then_throwing(change)), std::range_error);
+  gate.release();
+  heap().flush();
+  EXPECT_FALSE(object.exists());
+}
+
+TEST_F(RefusedUpdateTest, AUniquePointerThatComesBackRespectsACopyOfItsSharedField) {
+  UniquePtr<int> owner = make_unique<int>(heap(), 1);
+  SharedField<int> copy;
+  const auto share = [&](Job& slot) { slot.style.reset(std::move(owner)), copy = slot.style; };
+  EXPECT_THROW(jobs().update(1, then_throwing(share)), std::range_error);
+  EXPECT_THROW(UniqueField<int>{std::move(owner)}, UsageError);
+  copy = {};
+  fail_and_repeat([&](Job& slot) { slot.payload = std::move(owner); });
+  expect_stored_once();
+}
+
 TEST_F(RefusedUpdateTest, WhatTheWriteAroundItLentIsSpared) {
   const auto outer = heap().make<Book>("", std::vector<SharedField<int>>{make_shared<int>(heap())});
   auto books = heap().root<HashMap<int, Book>>("books");

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "farheap/detail/handle.hpp"
+#include "farheap/detail/local_claims.hpp"
 #include "farheap/detail/sanitizer_check.hpp"
 #include "farheap/detail/sequence_iterator.hpp"
 
@@ -129,7 +130,7 @@ class ChunkScan {
     }
     const std::span<char> bytes =
         buffer_.bytes(positions.begin - buffered_.begin, positions.size());
-    const std::uint64_t count = sequence_->read_some(positions.begin, bytes, access_);
+    const std::uint64_t count = sequence_->read_some(positions.begin, bytes, access_, &names_);
     sequence_->check_pass(order_);
     copied_at_ = stamps;
     return positions.begin + count;
@@ -144,6 +145,7 @@ class ChunkScan {
   }
   // These two return references, so that the iterator's own copy can stay in registers.
   [[gnu::noinline]] const Line& go_to(std::uint64_t position) {
+    if (position >= buffered_.end) names_.clear();
     if (position >= positions_.end) return line_ = {};
     if (position >= buffered_.end) {
       // It then reports a reference into an earlier chunk.
@@ -171,6 +173,7 @@ class ChunkScan {
   std::uint64_t order_ = 0;
   Access access_;
   ElementBuffer<T> buffer_;
+  KeptNames names_{claims_lister<T>()};
   std::array<std::uint64_t, kChunkLines> copied_at_{};
   Line line_;
 };

@@ -57,6 +57,7 @@ class JointSave;
 
 namespace farheap::detail {
 
+class KeptNames;
 class UndoCopy;
 
 inline constexpr std::size_t kMaxPackedBytes = 4096;
@@ -251,14 +252,16 @@ class ChunkedSequence final : public SharedState {
   static void swap_elements(Element a, Element b, Take moving);
   /// No other caller removes these elements while `write` runs.
   void keep_during(ItemRange positions, FunctionRef<void()> write);
-  /// For packed elements only. Each is atomic for a chunk at a time.
-  void read_run(std::uint64_t first, std::span<char> elements, Access access);
+  /// For packed elements only. Each is atomic for a chunk at a time. `names` gets what is read.
+  void read_run(std::uint64_t first, std::span<char> elements, Access access,
+                KeptNames* names = nullptr);
   /// It writes all or none. `replaced` gets each chunk's part of the old elements, and
   /// `before_writing` may then change the new ones. A rearranging caller cannot count on them.
   void write_run(std::uint64_t first, std::string_view elements, Access access, Take replaced,
                  FunctionRef<void()> before_writing);
   /// Reads at least one element and at most the rest of its chunk, and returns how many.
-  std::uint64_t read_some(std::uint64_t first, std::span<char> elements, Access access);
+  std::uint64_t read_some(std::uint64_t first, std::span<char> elements, Access access,
+                          KeptNames* names);
   /// The same, and then writes back those that `change(count)` has changed. `originals` is scratch
   /// space of the same size. Throws `UsageError` if one of them has been written or removed
   /// meanwhile.

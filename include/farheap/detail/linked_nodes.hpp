@@ -39,7 +39,9 @@ class LinkedNodes {
   /// be erased meanwhile.
   virtual void walk(FunctionRef<bool(Id, std::string_view)> visit) = 0;
   /// As `List::for_each_sound`.
-  virtual void walk_past_losses(Take visit) = 0;
+  virtual void walk_past_losses(FunctionRef<void(Id, std::string_view)> visit) = 0;
+  /// False too if the element has been erased.
+  virtual bool has_value(Id id, std::string_view value) const = 0;
   /// It holds no pin while it waits for the pool.
   virtual void write(Id id, std::string_view value) = 0;
   /// `change` runs under the node's write pin, and returns the new bytes.

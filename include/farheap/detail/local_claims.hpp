@@ -5,6 +5,8 @@
 //   have done so is inherited, and ends with the last of those fields, unless a store takes it.
 // - A new or popped field and its copies share one claim. The first store of any of them takes it,
 //   and the last to end gives it up.
+// - A copy names its objects while its element still owns them. So a reader either names them under
+//   a pin that every removal waits for, or finds the element unchanged afterwards.
 #pragma once
 
 #include <array>
@@ -13,13 +15,15 @@
 #include <map>
 #include <memory>
 #include <span>
+#include <string_view>
 
 #include "farheap/detail/claims.hpp"
 #include "farheap/object_id.hpp"
 
 namespace farheap::containers {
+class NamedValues;
 class OpenBuild;
-}
+}  // namespace farheap::containers
 
 namespace farheap::detail {
 
@@ -85,6 +89,23 @@ class ValueBuild {
 
  private:
   std::unique_ptr<containers::OpenBuild> build_;
+};
+
+/// Names the objects of values that the library holds as bytes. Its copies share the names.
+class KeptNames {
+ public:
+  KeptNames() = default;
+  /// With null, it does nothing.
+  explicit KeptNames(ListClaims list) : list_(list) {}
+
+  void add(std::string_view value);
+  /// For packed values. They are only copied, until any object is about to be freed.
+  void add_run(std::string_view values, std::size_t value_bytes);
+  void clear() { names_.reset(); }
+
+ private:
+  ListClaims list_ = nullptr;
+  std::shared_ptr<containers::NamedValues> names_;
 };
 
 /// Shares the claims of a value's fields while that value is copied or moved as bytes.

@@ -212,6 +212,13 @@ class EntryIterator {
   void step() {
     const bool has_entry = pass_->cursor.next();
     steps_ = ++pass_->steps;
+    load_entry(has_entry);
+    if constexpr (HoldsClaims<value_type>) {
+      while (!is_at_end() && !pass_->cursor.confirm(pass_->cursor.value()))
+        load_entry(pass_->cursor.next());
+    }
+  }
+  void load_entry(bool has_entry) {
     Entry& next = steps_ % 2 == 0 ? even_ : odd_;
     if (!has_entry) {
       next.in_place.reset();

@@ -65,22 +65,40 @@ struct SequencePlace {
   }
   [[gnu::always_inline]] T load() const {
     lifeline.require();
+    if constexpr (HoldsClaims<T>) {
+      return load_and_confirm<T>([this](ChunkedSequence::Take take) { read(take); });
+    } else {
+      if constexpr (kCachedBytes != 0) {
+        std::array<char, sizeof(T)> bytes;
+        if (try_copy_cached(bytes)) return from_bytes<T>(bytes);
+      }
+      return load_slowly(unchecked, position, access);
+    }
+  }
+  void read(ChunkedSequence::Take take) const {
     if constexpr (kCachedBytes != 0) {
       std::array<char, sizeof(T)> bytes;
-      if (try_copy_cached(bytes)) return from_bytes<T>(bytes);
+      if (try_copy_cached(bytes) && position >= unchecked->begin())
+        return take({bytes.data(), bytes.size()});
     }
-    return load_slowly(unchecked, position, access);
+    unchecked->read(position, access, take);
   }
   /// The element that is there at one instant, however other threads move the ends.
   static T find(ChunkedSequence& in, FromEnd asked) {
-    if constexpr (Packed<T>) {
-      std::array<char, sizeof(T)> bytes;
-      if (in.try_read_nth<kPackingOf<T>>(asked.side, asked.index, bytes.data())) {
-        return from_bytes<T>(bytes);
+    const auto lend = [&](ChunkedSequence::Take take) {
+      in.read_nth(asked.side, asked.index, take);
+    };
+    if constexpr (HoldsClaims<T>) {
+      return load_and_confirm<T>(lend);
+    } else {
+      if constexpr (Packed<T>) {
+        std::array<char, sizeof(T)> bytes;
+        if (in.try_read_nth<kPackingOf<T>>(asked.side, asked.index, bytes.data())) {
+          return from_bytes<T>(bytes);
+        }
       }
+      return detail::load<T>(lend);
     }
-    return detail::load<T>(
-        [&](ChunkedSequence::Take take) { in.read_nth(asked.side, asked.index, take); });
   }
   /// Another thread may have removed the element since it was picked by its distance from an end.
   T load_or_find(FromEnd asked) const {

@@ -132,7 +132,7 @@ class StandardMapCalls {
     size_type erased = 0;
     run_in_steps([&](auto stepped) {
       for (auto cursor = map().cursor(); cursor.next();) {
-        if (!try_erase(cursor.key(), cursor.value(), test)) continue;
+        if (!try_erase(cursor, test)) continue;
         ++erased;
         stepped();
       }
@@ -147,9 +147,14 @@ class StandardMapCalls {
   Map& map() { return static_cast<Map&>(*this); }
   const Map& map() const { return static_cast<const Map&>(*this); }
 
-  bool try_erase(std::string_view key, std::string_view value, auto& test) {
+  bool try_erase(auto& cursor, auto& test) {
+    const std::string_view key = cursor.key();
+    std::string_view value = cursor.value();
     for (std::string judged;; value = judged) {
       const std::pair<K, V> entry(Stored<K>::load(key), Stored<V>::load(value));
+      if constexpr (HoldsClaims<V>) {
+        if (!cursor.confirm(value)) return false;
+      }
       if (!test(entry)) return false;
       std::string found;
       const auto is_unchanged = [&](std::string_view stored) {

@@ -74,6 +74,22 @@ T load(Lend lend) {
   return *try_load<T>(lend);
 }
 
+/// The same for a value with owning fields that may be removed even while its bytes are lent.
+template <class T, class Lend>
+T load_and_confirm(Lend lend) {
+  std::string seen;
+  bool is_unchanged = false;
+  const auto look = [&](std::string_view bytes) {
+    is_unchanged = bytes == seen;
+    if (!is_unchanged) seen = bytes;
+  };
+  for (lend(look);;) {
+    T value = Stored<T>::load(seen);
+    lend(look);
+    if (is_unchanged) return value;
+  }
+}
+
 /// Turns a change of a value into a change of its bytes. `update(rewrite)` stores what
 /// `rewrite(old_bytes)` returns, or throws.
 template <class T, class Update>

@@ -78,11 +78,13 @@ class OpenCache final : public CacheCore,
     if (look_up(key, take)) return;
     require_outside_group();
     unwrap(space()).check_writable();
-    take(*flights_.share(key, [&](const std::atomic<bool>& superseded) {
-      std::string value;
+    const auto shared = flights_.share(key, [&](const std::atomic<bool>& superseded) {
+      containers::Flights::Result result{{}, KeptNames(entries_.claims_lister())};
+      std::string& value = result.bytes;
       // Another flight may have landed since the miss.
-      if (look_up(key, [&](std::string_view bytes) { value = bytes; })) return value;
-      value = compute();
+      if (look_up(key, [&](std::string_view bytes) { result.names.add(value = bytes); }))
+        return result;
+      result.names.add(value = compute());
       admit(user_key, key, value);
       const std::int64_t expires_ms = EntryHeader::expiry_after(lifetime);
       // A clear takes no pin, so it may come between these two.
@@ -91,8 +93,9 @@ class OpenCache final : public CacheCore,
         return Value{value, superseded ? EntryHeader::kCleared : expires_ms};
       };
       store(key, value.size(), {proceed, take_value, replacement});
-      return value;
-    }));
+      return result;
+    });
+    take(shared->bytes);
   }
   void prefetch(FunctionRef<std::optional<std::string_view>()> next) const override {
     constexpr std::size_t kBatch = 32;

@@ -11,6 +11,7 @@
 #include <string>
 #include <string_view>
 
+#include "farheap/detail/local_claims.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/function_ref.hpp"
 #include "farheap/task.hpp"
@@ -21,12 +22,17 @@ namespace farheap::containers {
 /// Thread-safe.
 class Flights {
  public:
+  struct Result {
+    std::string bytes;
+    /// The entry may be gone before the last caller has its copy.
+    detail::KeptNames names;
+  };
   /// The argument becomes true if the key is superseded.
-  using Compute = FunctionRef<std::string(const std::atomic<bool>& superseded)>;
+  using Compute = FunctionRef<Result(const std::atomic<bool>& superseded)>;
 
   /// Runs `compute`, or waits for the caller that is running it, and shares its result or
   /// exception.
-  std::shared_ptr<const std::string> share(std::string_view key, Compute compute) {
+  std::shared_ptr<const Result> share(std::string_view key, Compute compute) {
     std::unique_lock lock(mutex_);
     const auto [at, leader] = flights_.try_emplace(std::string(key), std::make_shared<Flight>());
     const std::shared_ptr<Flight> flight = at->second;
@@ -59,7 +65,7 @@ class Flights {
   struct Flight {
     std::atomic<bool> done{false};
     std::atomic<bool> superseded{false};
-    std::string value;
+    Result value;
     std::exception_ptr error;
   };
 

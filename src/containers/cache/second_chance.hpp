@@ -47,6 +47,8 @@ class SecondChance {
 
   SecondChance(const ObjectSpace& space, detail::ListClaims list_claims);
 
+  detail::ListClaims claims_lister() const { return list_claims_; }
+
   /// Reads the checkpoint, unless an earlier call has.
   void recover();
   void before_flush();

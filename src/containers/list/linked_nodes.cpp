@@ -24,6 +24,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/spin_lock.hpp"
@@ -208,7 +209,11 @@ class Ring final : public LinkedNodes, public SharedState {
       if (visit(id, value)) step(cursor, id);
     }
   }
-  void walk_past_losses(Take visit) override {
+  bool has_value(Id id, std::string_view value) const override {
+    const ReadPin node = try_pin(id);
+    return node && node.bytes().substr(sizeof(Links)) == value;
+  }
+  void walk_past_losses(FunctionRef<void(Id, std::string_view)> visit) override {
     bool has_met_loss = false;
     Id last_end_id = kEnd;
     for (Id id = neighbour(kEnd, Side::kNext, Access::kOnce); id != kEnd;) {
@@ -220,9 +225,9 @@ class Ring final : public LinkedNodes, public SharedState {
         continue;
       }
       if (node->empty()) throw_erased();
-      id = links_of(*node).next;
+      const Id visited = std::exchange(id, links_of(*node).next);
       look_ahead(id, node->size(), Access::kOnce);
-      visit(std::string_view(*node).substr(sizeof(Links)));
+      visit(visited, std::string_view(*node).substr(sizeof(Links)));
     }
     if (has_met_loss)
       throw DataLost("a list has lost elements, and all that could be found have been visited");

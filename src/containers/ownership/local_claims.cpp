@@ -1,9 +1,12 @@
 #include "containers/ownership/local_claims.hpp"
 
 #include <absl/container/btree_map.h>
+#include <absl/hash/hash.h>
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
+#include <memory>
 #include <mutex>
 #include <utility>
 #include <vector>
@@ -12,6 +15,7 @@
 #include "base/fork.hpp"
 #include "base/pause_point.hpp"
 #include "base/spin_lock.hpp"
+#include "containers/ownership/kept_names.hpp"
 #include "containers/ownership/moved_from.hpp"
 #include "containers/ownership/open_build.hpp"
 #include "farheap/detail/codec_calls.hpp"
@@ -24,34 +28,52 @@ namespace farheap::containers {
 namespace {
 
 constexpr std::size_t kLocalClaimShards = 61;
+constexpr std::size_t kLanesOfShard = 16;
 
 /// Its object, and its address.
 using FieldKey = std::pair<ObjectId, std::uintptr_t>;
 
-struct alignas(kCacheLineBytes) LocalClaimShard {
+struct alignas(kCacheLineBytes) FieldLane {
+  /// No claim may end under it.
+  SpinLock lock;
+  /// A mere copy has null.
+  absl::btree_map<FieldKey, std::shared_ptr<LocalClaim>> fields;
+};
+
+/// Threads that copy fields of one object use different lanes. Locking the shard locks them all.
+struct LocalClaimShard {
   using Inherited = absl::btree_map<ObjectId, detail::Claim>;
 
+  void lock() {
+    for (FieldLane& lane : lanes) lane.lock.lock();
+  }
+  void unlock() {
+    for (FieldLane& lane : lanes) lane.lock.unlock();
+  }
+  /// Threads' stacks lie megabytes apart, as do their arenas.
+  FieldLane& lane_of(const ObjectId& field) {
+    return lanes[absl::HashOf(reinterpret_cast<std::uintptr_t>(&field) >> 21) % kLanesOfShard];
+  }
   /// It counts no further than two.
   int few_fields_on(ObjectId object) const {
     int count = 0;
-    for (auto at = fields.lower_bound({object, 0});
-         count < 2 && at != fields.end() && at->first.first == object; ++at)
-      ++count;
+    for (const FieldLane& lane : lanes) {
+      if (lane.fields.empty()) continue;
+      for (auto at = lane.fields.lower_bound({object, 0});
+           count < 2 && at != lane.fields.end() && at->first.first == object; ++at)
+        ++count;
+    }
     return count;
   }
   Inherited::iterator find_inherited(const detail::Claim& like) {
     const auto found = inherited.find(like.id);
     if (found == inherited.end()) return found;
-    FARHEAP_CHECK(few_fields_on(like.id) != 0);
     const detail::Claim& claim = found->second;
     return claim.sharing == like.sharing && claim.opening == like.opening ? found : inherited.end();
   }
 
-  /// No claim may end under it.
-  SpinLock lock;
-  /// A mere copy has null.
-  absl::btree_map<FieldKey, std::shared_ptr<LocalClaim>> fields;
-  /// Each of these objects has a field above.
+  std::array<FieldLane, kLanesOfShard> lanes;
+  /// Each of these objects has a field above. Any lane's lock is enough to read it.
   Inherited inherited;
 };
 using LocalClaimShards = std::array<LocalClaimShard, kLocalClaimShards>;
@@ -68,16 +90,16 @@ LocalClaimShard& local_claims_on(ObjectId object) {
 
 void enter_local_field(ObjectId object, std::shared_ptr<LocalClaim> local, ObjectId& field) {
   field = object;
-  LocalClaimShard& shard = local_claims_on(object);
-  const std::lock_guard lock(shard.lock);
-  shard.fields[key_of_field(field)].swap(local);
+  FieldLane& lane = local_claims_on(object).lane_of(field);
+  const std::lock_guard lock(lane.lock);
+  lane.fields[key_of_field(field)].swap(local);
   field.number |= detail::kLocalBit;
 }
 
 void end_inherited_claims(detail::Opening opening) {
   std::vector<detail::Claim> claims;
   for (LocalClaimShard& shard : per_process<LocalClaimShards>()) {
-    const std::lock_guard lock(shard.lock);
+    const std::lock_guard lock(shard);
     absl::erase_if(shard.inherited, [&](const auto& entry) {
       if (entry.second.opening == opening) claims.push_back(entry.second);
       return entry.second.opening == opening;
@@ -88,9 +110,12 @@ void end_inherited_claims(detail::Opening opening) {
 
 bool try_take_inherited_among(const detail::Claim& like, int most_fields) {
   LocalClaimShard& shard = local_claims_on(like.id);
-  const std::lock_guard lock(shard.lock);
+  const std::lock_guard lock(shard);
   const auto found = shard.find_inherited(like);
-  if (found == shard.inherited.end() || shard.few_fields_on(like.id) > most_fields) return false;
+  if (found == shard.inherited.end()) return false;
+  const int fields = shard.few_fields_on(like.id);
+  FARHEAP_CHECK(fields != 0);
+  if (fields > most_fields) return false;
   shard.inherited.erase(found);
   return true;
 }
@@ -100,13 +125,6 @@ bool try_take_inherited_among(const detail::Claim& like, int most_fields) {
 LocalClaim::LocalClaim(const detail::Claim& claim, State state, bool was_inherited)
     : claim_(claim), made_at_(per_process<MovedFrom>().now()), was_inherited_(was_inherited) {
   set(state);
-}
-
-bool LocalClaim::has_other_heirs() const {
-  if (!was_inherited_) return false;
-  LocalClaimShard& shard = local_claims_on(claim_.id);
-  const std::lock_guard lock(shard.lock);
-  return shard.few_fields_on(claim_.id) != 0;
 }
 
 void LocalClaim::set(State state) {
@@ -136,18 +154,23 @@ void attach_name(ObjectId object, ObjectId& field) { enter_local_field(object, n
 
 std::shared_ptr<LocalClaim> find_local_claim(const ObjectId& field) {
   if (!detail::may_have_claim(field)) return nullptr;
-  LocalClaimShard& shard = local_claims_on(detail::object_of(field));
-  const std::lock_guard lock(shard.lock);
-  const auto found = shard.fields.find(key_of_field(field));
-  return found == shard.fields.end() ? nullptr : found->second;
+  FieldLane& lane = local_claims_on(detail::object_of(field)).lane_of(field);
+  const std::lock_guard lock(lane.lock);
+  const auto found = lane.fields.find(key_of_field(field));
+  return found == lane.fields.end() ? nullptr : found->second;
 }
 
 std::shared_ptr<LocalClaim> detach_local_claim(ObjectId& field) {
   if (!detail::may_have_claim(field)) return nullptr;
   field = detail::object_of(field);
   LocalClaimShard& shard = local_claims_on(field);
-  std::unique_lock lock(shard.lock);
-  auto found = shard.fields.extract(key_of_field(field));
+  FieldLane& lane = shard.lane_of(field);
+  if (const std::lock_guard lock(lane.lock); !shard.inherited.contains(field)) {
+    auto found = lane.fields.extract(key_of_field(field));
+    return found.empty() ? nullptr : std::move(found.mapped());
+  }
+  std::unique_lock lock(shard);
+  auto found = lane.fields.extract(key_of_field(field));
   if (found.empty()) return nullptr;
   if (shard.inherited.contains(field) && shard.few_fields_on(field) == 0) {
     const detail::Claim claim = shard.inherited.extract(field).mapped();
@@ -165,20 +188,26 @@ bool move_local_field(ObjectId& from, ObjectId& to) {
   to = old_key.first;
   if (!may_be_listed) return false;
   LocalClaimShard& shard = local_claims_on(to);
-  std::unique_lock lock(shard.lock);
-  auto found = shard.fields.extract(old_key);
+  FieldLane* const source = &shard.lane_of(from);
+  FieldLane* const target = &shard.lane_of(to);
+  std::unique_lock first(std::min(source, target)->lock);
+  std::unique_lock second(std::max(source, target)->lock, std::defer_lock);
+  if (source != target) second.lock();
+  auto found = source->fields.extract(old_key);
   if (found.empty()) return false;
   const std::shared_ptr<LocalClaim> local = std::move(found.mapped());
-  found.mapped() = std::exchange(shard.fields[key_of_field(to)], local);
+  found.mapped() = std::exchange(target->fields[key_of_field(to)], local);
   to.number |= detail::kLocalBit;
-  lock.unlock();
+  first.unlock();
+  if (second) second.unlock();
   if (OpenBuild* const build = OpenBuild::find(); build != nullptr && local) build->keep(local);
   return local != nullptr;
 }
 
 bool try_leave_to_heirs(const detail::Claim& claim) {
+  name_in_waiting_runs(claim.id);
   LocalClaimShard& shard = local_claims_on(claim.id);
-  std::unique_lock lock(shard.lock);
+  std::unique_lock lock(shard);
   if (shard.few_fields_on(claim.id) == 0) return false;
   lock.unlock();
   pause_point("owners.inheriting");
@@ -193,7 +222,7 @@ bool try_leave_to_heirs(const detail::Claim& claim) {
 
 bool has_inherited(const detail::Claim& like) {
   LocalClaimShard& shard = local_claims_on(like.id);
-  const std::lock_guard lock(shard.lock);
+  const std::lock_guard lock(shard.lane_of(like.id).lock);
   return shard.find_inherited(like) != shard.inherited.end();
 }
 
@@ -203,14 +232,22 @@ bool try_take_from_sole_heir(const detail::Claim& like) {
   return try_take_inherited_among(like, 1);
 }
 
+int count_few_names(ObjectId object) {
+  LocalClaimShard& shard = local_claims_on(object);
+  const std::lock_guard lock(shard);
+  return shard.few_fields_on(object);
+}
+
 bool has_had_local_claims() { return any_local_claim_made; }
 
 bool is_held_locally(ObjectId object) {
   LocalClaimShard& shard = local_claims_on(object);
-  const std::lock_guard lock(shard.lock);
-  for (auto at = shard.fields.lower_bound({object, 0});
-       at != shard.fields.end() && at->first.first == object; ++at) {
-    if (at->second && at->second->state() != LocalClaim::State::kSpent) return true;
+  const std::lock_guard lock(shard);
+  for (const FieldLane& lane : shard.lanes) {
+    for (auto at = lane.fields.lower_bound({object, 0});
+         at != lane.fields.end() && at->first.first == object; ++at) {
+      if (at->second && at->second->state() != LocalClaim::State::kSpent) return true;
+    }
   }
   return shard.inherited.contains(object);
 }
@@ -230,7 +267,9 @@ void copy_claim(const ObjectId& from, ObjectId& to) noexcept {
   to = object_of(from);
   if (auto local = containers::find_local_claim(from))
     return containers::attach_local_claim(std::move(local), to);
-  if (CodecCall::step() != CodecStep::kDecode) containers::attach_name(to, to);
+  if (CodecCall::step() == CodecStep::kDecode) return;
+  pause_point("owners.naming");
+  containers::attach_name(to, to);
 }
 
 void name_object(ObjectId& field) noexcept {

@@ -30,8 +30,7 @@ class LocalClaim {
   const detail::Claim& claim() const { return claim_; }
   /// By the clock of `MovedFrom`.
   std::uint64_t made_at() const { return made_at_; }
-  /// Whether its end would only return it to the other fields that inherited it.
-  bool has_other_heirs() const;
+  bool was_inherited() const { return was_inherited_; }
   State state() const { return state_; }
   void set(State state);
   /// False unless it holds a claim of this opening.
@@ -75,6 +74,8 @@ bool try_take_inherited(const detail::Claim& like);
 /// The same only if one field alone names the object.
 bool try_take_from_sole_heir(const detail::Claim& like);
 
+/// How many local fields name the object. It counts no further than two.
+int count_few_names(ObjectId object);
 bool has_had_local_claims();
 bool is_held_locally(ObjectId object);
 

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <exception>
-#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -138,7 +137,7 @@ class OpenValue {
     if (!update_) return;
     if (local.use_count() == 1 && has_claim_from_outside(*local)) {
       leave_to_collect(local.get());
-    } else if (!try_take_from_sole_heir(claim)) {
+    } else if (!try_take_from_sole_heir(claim) && !try_cancel_last_release(claim, local.get())) {
       return;
     }
     spared_.push_back(claim.id);
@@ -153,7 +152,8 @@ class OpenValue {
   void keep_name(const detail::AnyOwningField& field) {
     if (!update_ || holder_of(field.claim) != nullptr) return;
     const std::shared_ptr<LocalClaim> local = find_local_claim(*field.content);
-    if (!local || local->state() != LocalClaim::State::kHeld) names_.emplace_back(field.claim.id);
+    if (!local || local->state() != LocalClaim::State::kHeld)
+      names_.try_emplace(field.claim.id, field.claim.id);
   }
   /// For a field of the old value, which may leave it.
   void lend(const Claim& like, ObjectId& field) {
@@ -190,7 +190,7 @@ class OpenValue {
     }
     const bool is_from_home =
         holder != nullptr ? holder->is_home_of(claim.id) : open_.take_dropped_at_home(claim);
-    gained_.push_back({claim, nullptr, is_from_home});
+    gained_.push_back({claim, nullptr, is_from_home, /*was_dropped=*/holder == nullptr});
     return Source::kOtherWrite;
   }
   /// For a gain from another write.
@@ -280,6 +280,8 @@ class OpenValue {
     std::shared_ptr<LocalClaim> local;
     /// It left a value in its object's own heap.
     bool is_from_home = false;
+    /// The write that it left has ended, and had given it up.
+    bool was_dropped = false;
   };
 
   struct Repeats {
@@ -305,13 +307,33 @@ class OpenValue {
   bool has_claim_from_outside(const LocalClaim& local) {
     const Claim& claim = local.claim();
     if (local.state() == LocalClaim::State::kBorrowed)
-      return !std::ranges::binary_search(old_, claim.id, {}, &Claim::id) && holder_of(claim);
+      return !has_old_field_on(claim.id) && holder_of(claim);
     return local.state() == LocalClaim::State::kHeld && is_from_outside(local);
   }
   bool is_from_outside(const LocalClaim& local) const {
     if (!update_ || was_taken_from_here(local.claim().id)) return false;
-    return !per_process<MovedFrom>().is_new_in(*update_, local) ||
+    return local.was_inherited() || !per_process<MovedFrom>().is_new_in(*update_, local) ||
            (wraps_older_ && local.claim().list_held != nullptr);
+  }
+  /// For the last copy of a field that another write has dropped during this one.
+  bool try_cancel_last_release(const Claim& claim, const LocalClaim* local) {
+    const bool is_copy = local == nullptr || local->state() == LocalClaim::State::kSpent;
+    return is_copy && !has_old_field_on(claim.id) && count_few_names(claim.id) == 1 &&
+           open_.cancel_release(claim);
+  }
+  bool has_old_field_on(ObjectId id) const {
+    return std::ranges::binary_search(old_, id, {}, &Claim::id);
+  }
+  bool is_named_elsewhere(ObjectId id) const {
+    return count_few_names(id) > (names_.contains(id) ? 1 : 0);
+  }
+  /// For a gain of a failed change, once all has been given back that can be.
+  bool must_spare(const Gain& gain) {
+    const ObjectId id = gain.claim.id;
+    if (!gain.local)
+      return update_ && gain.was_dropped && !has_old_field_on(id) && !is_named_elsewhere(id);
+    return gain.local.use_count() == 1 && has_claim_from_outside(*gain.local) &&
+           !(gain.local->was_inherited() && is_named_elsewhere(id));
   }
   // This value is a new object, and what it has gained would go with it.
   void note_wrapped_gains() {
@@ -362,8 +384,8 @@ class OpenValue {
     copies_.clear();
     for (const Gain& gain : gained_) {
       const auto& local = gain.local;
-      if (local.use_count() == 1 && has_claim_from_outside(*local) && !local->has_other_heirs()) {
-        local->set(LocalClaim::State::kSpent);
+      if (must_spare(gain)) {
+        if (local) local->set(LocalClaim::State::kSpent);
         spared_.push_back(gain.claim.id);
       } else if (!local || (local.use_count() == 1 && local->try_take(local->claim().opening))) {
         open_.release_later(gain.claim);
@@ -403,7 +425,7 @@ class OpenValue {
   std::vector<std::pair<Claim, std::weak_ptr<LocalClaim>>> adopted_;
   /// Those that brought no claim. They go back as they came, so that they can be stored again.
   std::vector<std::shared_ptr<LocalClaim>> copies_;
-  std::list<KeptName> names_;
+  std::map<ObjectId, KeptName> names_;
   /// The update has put an older object in one that it made.
   bool wraps_older_ = false;
   /// The older objects that it could not give back.

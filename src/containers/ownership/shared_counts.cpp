@@ -2,6 +2,7 @@
 
 #include "containers/common/at_hand.hpp"
 #include "containers/common/bytes_of.hpp"
+#include "containers/ownership/local_claims.hpp"
 #include "containers/ownership/local_owners.hpp"
 #include "containers/ownership/open_claims.hpp"
 #include "containers/ownership/owner_marks.hpp"
@@ -166,10 +167,11 @@ void start_count(ObjectId id) {
 void end_count(ObjectId id) {
   const std::uint64_t owners = count_owners(id);
   if (owners == containers::kUnknown) return;
-  if (owners != 1) {
+  // A copy of the `SharedField` could be stored, and a unique owner does not look at the count.
+  if (owners != 1 || containers::count_few_names(id) != 0) {
     throw UsageError(
-        "this UniquePtr's object gained other owners in an update that threw, so a UniqueField "
-        "cannot take it; end those, or move it into a SharedPtr");
+        "this UniquePtr's object gained other owners or fields in an update that threw, so a "
+        "UniqueField cannot take it; end those, or move it into a SharedPtr");
   }
   objects_of(id).erase(containers::count_key(id));
 }

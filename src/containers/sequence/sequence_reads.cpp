@@ -5,6 +5,7 @@
 // before it pins them, so a copy that looks current is current.
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <optional>
 #include <stdexcept>
 
@@ -12,6 +13,7 @@
 #include "containers/common/bytes_of.hpp"
 #include "containers/common/chunk_turns.hpp"
 #include "farheap/detail/chunked_sequence.hpp"
+#include "farheap/detail/local_claims.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/guards.hpp"
 #include "farheap/key_batch.hpp"
@@ -211,11 +213,13 @@ void ChunkedSequence::lend(const ReadPin& chunk, std::uint64_t position, Visit v
 }
 
 std::uint64_t ChunkedSequence::read_some(std::uint64_t first, std::span<char> elements,
-                                         Access access) {
+                                         Access access, KeptNames* names) {
   const auto copy = [&](const char* from, std::uint64_t end) {
     const std::uint64_t count =
         std::min({packing_.count(elements.size()), packing_.rest_of_chunk(first), end - first});
     std::memcpy(elements.data(), from, count * packing_.element_bytes);
+    if (names != nullptr)
+      names->add_run({from, count * packing_.element_bytes}, packing_.element_bytes);
     return count;
   };
   while (true) {
@@ -226,19 +230,24 @@ std::uint64_t ChunkedSequence::read_some(std::uint64_t first, std::span<char> el
     }
     const ReadPin chunk = read_chunk(first, look_ahead(own_prefetcher(), first, access));
     if (const std::uint64_t stored = stored_end(); chunk && first < stored) {
-      return copy(chunk.bytes().data() + packing_.chunk_offset(first), stored);
+      const std::uint64_t count = copy(chunk.bytes().data() + packing_.chunk_offset(first), stored);
+      // A removal does not wait for the pin, and may have freed an object before it was named.
+      if (const std::uint64_t still = stored_end(); first >= begin() && first < still)
+        return std::min(count, still - first);
     }
   }
 }
 
-void ChunkedSequence::read_run(std::uint64_t first, std::span<char> elements, Access access) {
+void ChunkedSequence::read_run(std::uint64_t first, std::span<char> elements, Access access,
+                               KeptNames* names) {
   if (elements.empty()) return;
   require_elements({first, first + packing_.count(elements.size())});
   std::uint64_t order = 0;
   do {
     order = begin_pass();
     for (std::uint64_t done = 0; done < packing_.count(elements.size());) {
-      done += read_some(first + done, elements.subspan(done * packing_.element_bytes), access);
+      done +=
+          read_some(first + done, elements.subspan(done * packing_.element_bytes), access, names);
     }
   } while (order_ != order);
 }

@@ -144,5 +144,6 @@ bool ObjectScan::next() { return scan().next(); }
 std::string_view ObjectScan::key() const { return scan().key(); }
 std::string_view ObjectScan::value() const { return scan().value(); }
 bool ObjectScan::still_exists() const { return scan().still_exists(); }
+bool ObjectScan::confirm(std::string_view value) { return scan().confirm(value); }
 
 }  // namespace farheap

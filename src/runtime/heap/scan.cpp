@@ -50,6 +50,7 @@ bool Scan::next_resident() {
 
 bool Scan::next() {
   space_.check_open();
+  if (std::exchange(repeats_, false)) return true;
   if (!uses_pool_) {
     if (next_resident()) return true;
     space_.check_open();  // The rest may have gone only because the container is ending.
@@ -177,6 +178,15 @@ bool Scan::take(const client::ScannedObject& object) {
 bool Scan::still_exists() const {
   if (const std::optional<ReadPin> pin = space_.read_if_resident(key_)) return bool{*pin};
   return is_current(key_) || space_.read(key_, Access::kOnce);
+}
+
+bool Scan::confirm(std::string_view value) {
+  std::optional<ReadPin> pin = space_.read_if_resident(key_);
+  if (!pin && !(uses_pool_ && is_current(key_))) pin = space_.read(key_, Access::kOnce);
+  if (pin && !*pin) return false;
+  repeats_ = value != (pin ? pin->bytes() : value_);
+  if (repeats_ && pin) value_ = newer_value_.assign(pin->bytes());
+  return !repeats_;
 }
 
 bool Scan::is_current(std::string_view remote_key) const {

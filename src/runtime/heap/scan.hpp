@@ -34,6 +34,7 @@ class Scan {
   std::string_view key() const { return key_; }
   std::string_view value() const { return value_; }
   bool still_exists() const;
+  bool confirm(std::string_view value);
 
  private:
   /// How things stood when a page was asked for.
@@ -65,6 +66,7 @@ class Scan {
 
   CoreSpace& space_;
   const bool keys_only_;
+  bool repeats_ = false;
   std::shared_ptr<void> keep_alive_;
   ResidentKeys resident_keys_;
   PageSizes sizes_;
