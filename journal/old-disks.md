@@ -33,10 +33,20 @@ The options below were weighed on paper. Only the chosen ones were built.
 | Calls the shard lost | It is safe, and destroys the only data that is left. |
 | Renames the heap | The old name would then open as a new, empty heap. |
 | Lists the heap in the rolls | The list could be lost apart from the record. |
-| Seals the record, in place of the owner's label | Chosen. A server passes an old copy only under a sealed record, so the order of messages cannot matter. |
+| Seals the record | Chosen. A server passes an old copy only under a sealed record, so the order of messages cannot matter. |
+
+The seal first took the place of the owner's label. A leader of 0.6 knows nothing of that: one that took over opened a sealed heap on 2,000 old values of 2,000, and its owner's label replaced the seal.
+
+| Where the seal is kept | Verdict |
+|---|---|
+| In the label, and servers carry it into each later record | Two records with one ID would differ. A server that joins later never sees the seal, so moves would wear it off. |
+| In the label, and servers refuse a later record without it | etcd and the servers would then disagree for good, so the heap could not be repaired. |
+| As the last owner epoch, 2³² − 1 | Chosen. A leader of any release only raises that number, so the seal is in every later record, with no new state. Servers of 0.6 already refuse a record beyond it. |
 
 ## What it costs
 
+- A leader of 0.6 still grants the open, so the program gets `Fenced` from the servers, with no word of the seal. A server of 0.6 then follows no record of that heap until it is upgraded.
+- A sealed history that loses a dispute seals the winner, whose owner epoch must pass the loser's.
 - A heap is sealed even if the old disk had missed none of its writes, since the count is the whole disk's.
 - A pool whose drives all confirm syncs too early used to come back from a power cut with its last writes silently gone. Now it may need `accept-loss` and a clone of each heap.
 - Sealing fences a living owner, even if only one shard is behind. Calling that shard lost would spare the owner, and destroy the only data that is left.
@@ -54,10 +64,9 @@ Each showed on real processes, with a control. `OldDisks.*` has a test for each.
 
 The simulator's random seeds all but never seal a heap, since they spoil one disk at a time: none of 2,700 with `--losses` did. So a patched one ended 666 seeds by taking any number of disks back to images from amid the faults.
 It sealed 336 heaps, and no other gave an old value. Eleven had a lost shard. In the two that were traced, both members came back with no copy of it.
+With the seal as an owner epoch, 151 such seeds sealed 70 heaps: 68 gave a clone. The other two, which were not traced, threw `DataLost` for a lost shard and a corrupt object.
 
 ## What is left
-
-A leader of 0.6 knows nothing of seals. One that takes over opens a sealed heap on its old values, and its owner's label replaces the seal.
 
 A heartbeat comes every 250 ms and a renewal every 400 ms, so etcd lags by about 0.7 s, and for as long as no leader runs. A disk that lacks only such writes equals one that lost power a moment earlier.
 `Disks.LimitTwoDisksThatLackOnlyTheLastSecondPass` and `DiskWithNoTwin.Limit*` show it. An etcd that goes back takes its counts back too.

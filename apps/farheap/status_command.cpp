@@ -55,6 +55,8 @@ std::string health_of(const Json& status) {
                          text_of(server["address"]), text_of(server[field]));
     }
   }
+  if (!status.value("sealed_heaps", Json::array()).empty())
+    return "SEALED HEAPS: all is on two copies, but the heaps named below do not open";
   return "healthy: everything is on two copies";
 }
 
@@ -131,6 +133,11 @@ std::string describe(const Json& status) {
         {"Disputed", fmt::format("{} heaps do not open until `farheap heap adopt` or `farheap heap "
                                  "remove`; `farheap heap list` names them",
                                  disputed)});
+  }
+  for (const Json& heap : status.value("sealed_heaps", Json::array())) {
+    summary.push_back({"Sealed", fmt::format("heap {} of tenant {} never opens again; `farheap "
+                                             "heap clone` gives what is left of it",
+                                             text_of(heap["name"]), text_of(heap["tenant"]))});
   }
   for (const Json& line : status.value("refused", Json::array())) {
     summary.push_back({"Refused", text_of(line)});

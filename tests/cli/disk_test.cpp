@@ -124,12 +124,16 @@ TEST_F(PoolWithDisks, OldImagesOfEveryDiskGiveOnlyAClone) {
   EXPECT_THAT(farheap({"heap", "list"}).output, HasSubstr("SEALED"));
   EXPECT_THAT([&] { heap(); }, ::testing::ThrowsMessage<InvalidArgument>(HasSubstr("heap clone")));
   pool().wait_until_healthy();
+  const std::string status = farheap({"status"}).output;
+  EXPECT_THAT(status, ::testing::ContainsRegex("Sealed +heap test of tenant"));
+  EXPECT_THAT(status, ::testing::Not(HasSubstr("healthy")));
   ASSERT_EQ(farheap({"heap", "clone", "test", "rescued"}).status, 0);
   Heap rescued = open_small_heap("rescued");
   const Map map = rescued.root<Map>("map");
   EXPECT_EQ(map.size(), 100U);
   EXPECT_EQ(map.get(7), pattern(7, kValueBytes));
   EXPECT_EQ(farheap({"heap", "remove", "test"}).status, 0);
+  EXPECT_THAT(farheap({"status", "--json"}).json().at("sealed_heaps"), ::testing::IsEmpty());
 }
 
 TEST_F(PoolWithDisks, AServerOnACopyOfAnothersDiskIsRefused) {

@@ -5,6 +5,7 @@
 
 #include "protocol/checksum.hpp"
 #include "protocol/owner_lifeline.hpp"
+#include "protocol/sealed_heap.hpp"
 #include "server/replica_fixture.hpp"
 
 namespace farheap::server {
@@ -55,6 +56,23 @@ TEST_F(ReplicaTest, RefusesEverythingFromAnEarlierOwner) {
   EXPECT_EQ(old.read_datagram("k"), ReadStatus::kFenced);
   EXPECT_EQ(slow.greet(), DataStatus::kFenced);
   EXPECT_EQ(owner_at(1).read("k"), "old");
+}
+
+TEST_F(ReplicaTest, ServesNoOwnerOfASealedHeapButFollowsItsRecords) {
+  owner_at(1).write(1, {{"k", "old"}});
+  protocol::seal(record);
+  publish({1});
+  // As a leader of 0.6 opens it. The second server has missed the seal.
+  ++record.owner_epoch;
+  record.owner_token = 7;
+  record.owner_label = "host:7 +1";
+  publish();
+  for (const protocol::ServerId id : {1, 2}) {
+    EXPECT_EQ(server(id).holdings.find(kHeap)->record()->epoch, record.epoch);
+    TestOwner owner(*this, id);
+    EXPECT_EQ(owner.greet(), DataStatus::kFenced);
+    EXPECT_NE(owner.status_of(protocol::Read{0, kContainer, "k"}), DataStatus::kOk);
+  }
 }
 
 TEST_F(ReplicaTest, ChecksEveryPartOfAGreeting) {

@@ -53,12 +53,16 @@ Json seconds_left(const PoolStatus& status) {
 Json status_json(const PoolStatus& status, const std::string& leader) {
   Json servers = Json::array();
   for (const ServerStatus& server : status.servers) servers.push_back(server_json(server));
+  Json sealed = Json::array();
+  for (const auto& [tenant, name] : status.sealed_heaps)
+    set_name(sealed.emplace_back(Json{{"tenant", tenant}}), "name", name);
   return {{"healthy", status.healthy()},
           {"leader", leader},
           {"standstill", status.standstill.empty() ? Json() : Json(status.standstill)},
           {"awaits_init", status.awaits_init},
           {"awaits_recovery", status.awaits_recovery},
           {"disputed_heaps", status.disputed_heaps},
+          {"sealed_heaps", std::move(sealed)},
           {"heaps", status.heaps},
           {"heaps_on_disk", status.heaps_on_disk},
           {"servers_up", status.servers_up},

@@ -11,6 +11,7 @@
 #include "coordinator/state/cover.hpp"
 #include "coordinator/state/pool.hpp"
 #include "coordinator/state/spans.hpp"
+#include "protocol/sealed_heap.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -126,7 +127,10 @@ PoolStatus survey_pool(Pool& pool) {
   std::set<HeapId> troubled = pool.unsettled;
   const bool is_down_to_one_domain = !pool.spans_domains && has_several_domains(pool.roster);
   for (const auto& [name, id] : pool.catalog.names()) {
-    if (is_on_disk(*pool.catalog.find(id))) ++status.heaps_on_disk;
+    const Heap& heap = *pool.catalog.find(id);
+    if (is_on_disk(heap)) ++status.heaps_on_disk;
+    if (protocol::is_sealed(heap.record))
+      status.sealed_heaps.push_back({heap.record.tenant, heap.record.name});
     if (is_down_to_one_domain) troubled.insert(id);
   }
   for (const auto& [id, server] : pool.roster.servers()) {

@@ -56,6 +56,11 @@ struct HeapTraffic {
   protocol::Traffic traffic;
 };
 
+struct SealedHeap {
+  std::string tenant;
+  std::string name;
+};
+
 struct ShardCounts {
   std::uint64_t degraded = 0;  // Fewer than two complete copies that the owner can use.
   /// Of those, the ones that wait for a disk to come back, and for their copies to be compared.
@@ -85,6 +90,7 @@ struct PoolStatus {
   bool awaits_init = false;
   bool awaits_recovery = false;
   std::uint64_t disputed_heaps = 0;
+  std::vector<SealedHeap> sealed_heaps;
   /// False if it has three failure domains or more, and its data would not fit without the largest.
   bool can_lose_a_domain = true;
   std::vector<ServerStatus> servers;

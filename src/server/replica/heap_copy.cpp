@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "base/crc32c.hpp"
 #include "protocol/journal_footprint.hpp"
+#include "protocol/sealed_heap.hpp"
 
 namespace farheap::server {
 
@@ -153,8 +154,9 @@ bool HeapCopy::answers_for_any() const {
 }
 
 DataStatus HeapCopy::connect_owner(const protocol::Hello& hello) {
+  static_assert(protocol::kSealedOwnerEpoch <= Object::kMaxOwnerEpoch);
   const std::lock_guard hold(lock_);
-  if (record_->removed) return DataStatus::kFenced;
+  if (record_->removed || protocol::is_sealed(*record_)) return DataStatus::kFenced;
   if (hello.owner_epoch > record_->owner_epoch) return DataStatus::kBehind;
   if (hello.owner_epoch < record_->owner_epoch || hello.owner_token != record_->owner_token ||
       hello.owner_token == 0) {

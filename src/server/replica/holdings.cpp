@@ -13,7 +13,7 @@ constexpr std::size_t kRememberedHeaps = 1000;
 constexpr std::size_t kMaxShards = 65536;
 
 bool is_usable(const protocol::HeapRecord& record, const HeapCopy* held) {
-  if (record.epoch == 0 || record.owner_epoch > Object::kMaxOwnerEpoch) return false;
+  if (record.epoch == 0) return false;
   if (record.removed) return true;
   if (held != nullptr) return record.shards.size() == held->shard_count();
   return !record.shards.empty() && record.shards.size() <= kMaxShards;

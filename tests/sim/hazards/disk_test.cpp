@@ -461,6 +461,28 @@ TEST_F(OldDisks, SealTheHeapForGood) {
   EXPECT_EQ(try_to_open(), Outcome::kOther);
 }
 
+TEST_F(OldDisks, StaySealedThoughALeaderOf06NamesAnOwner) {
+  go_back_a_second(2, {0, 1});
+  power_up();
+  ASSERT_TRUE(sim.give_up_lost_disks());
+  ASSERT_TRUE(becomes_whole());
+  sim.coordinators[0] = nullptr;
+  world.run_for(1s);
+  // It keeps its ID, so that the rolls still vouch for it.
+  protocol::HeapRecord opened = sim.record();
+  ++opened.epoch;
+  opened.ancestors.insert(opened.ancestors.begin(), opened.id);
+  ++opened.owner_epoch;
+  opened.owner_token = 7;
+  opened.owner_label = "host:7 +1";
+  sim.etcd.entries.at("heap1/" + coordinator::hex_id(opened.heap)) = protocol::encode(opened);
+  sim.start_coordinator(0);
+  world.run_for(3s);
+  black_out();
+  power_up();
+  expect_only_a_clone();
+}
+
 TEST_F(OldDisks, AreSoundAgainOnceRefilled) {
   go_back_a_second(6, {0});
   power_up();
