@@ -536,9 +536,3 @@ A model that wrote none of these changes read them, from 8ff85b12 to e0157b85. I
 | `MissedRemoval.*`, `OldRemoval.*` | The heap must stay closed and listed until `heap remove`, where it had to be removed unasked. | No leader guesses that any more. |
 | The simulator | Coordinators keep notes and may lose them, etcd restarts, and it goes back whatever the witnesses have lost. A doubt with no cause is a violation. | Stricter |
 | Its watch on copies | `accept-loss` may give up a lost shard's whole copy once no owner is left who knew it to be whole. | Nobody could show that, and its `DataLost` was allowed already. Seed 48 of `--losses --disks` has it. |
-
-## The changes for a list's seal
-
-| Test | Change | Why |
-|---|---|---|
-| `LostListNodes.KnownBugALaterOpeningFindsNoElementOfTheFrontBetweenTwoLosses`, now `LostLists.EverySoundElementOfTheFrontIsFound` | 40 lists of 60, for one of 300. Each that has kept its summary must give every sound element. | The bug is fixed. The old test also passed whenever the summary was lost, which `LostLists.KnownBug*` now shows by itself. |

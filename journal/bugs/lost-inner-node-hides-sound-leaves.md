@@ -42,5 +42,5 @@ More links in each node would only raise the number of losses that it takes.
 That rules out a fix for every list, but not for the usual one. Nodes that were pushed at the back lie in the order of their IDs, so `List::for_each_sound` goes on at the next sound one,
 and first follows its back links (`LostListNodes.*`). It is a call of its own, since a loop or `++` that passed a gap would count wrongly.
 
-It needs an exact summary, as only then are the back links and the range of IDs right. Unless its opening could count the nodes or [finds a seal](sound-list-walk-skips-pushed-elements.md), it searches only above one that was pushed at the back. Elsewhere an unfinished `clear`
+It needs an exact summary, as only then are the back links and the range of IDs right. Unless its opening could count the nodes, it searches only above one that was pushed at the back. Elsewhere an unfinished `clear`
 may have left nodes that no sound link tells from elements.

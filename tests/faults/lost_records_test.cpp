@@ -640,7 +640,7 @@ class LostListNodes : public LostShardsTest {
   static constexpr std::uint64_t kFirstNode = std::uint64_t{1} << 61;
 
   List<int> list() { return own_heap().root<List<int>>("list"); }
-  std::vector<int> sound_elements_after_loss() {
+  std::vector<int> sound_elements_after_loss(bool reopens = false) {
     own_heap().flush();
     const ObjectSpace nodes = list().space();
     for (const int element : list()) model_.push_back(element);
@@ -648,6 +648,7 @@ class LostListNodes : public LostShardsTest {
       if (scan.key().size() == sizeof kFirstNode) nodes.evict(scan.key());
     }
     lose_shards();
+    if (reopens) reopen();
     std::vector<int> found;
     EXPECT_THROW(list().for_each_sound([&](int element) { found.push_back(element); }), DataLost);
     EXPECT_TRUE(std::ranges::is_sorted(found) && std::ranges::includes(model_, found));
@@ -705,6 +706,12 @@ TEST_F(LostListNodes, LimitElementsThatWereInsertedBetweenTwoLossesAreNotFound) 
     return !is_lost(list().space(), number_key(kFirstInsertedNode + i));
   });
   EXPECT_LT(found, static_cast<std::size_t>(sound));
+}
+
+// It passes while the bug shows: their IDs give their order, but a `clear` may have left them.
+TEST_F(LostListNodes, KnownBugALaterOpeningFindsNoElementOfTheFrontBetweenTwoLosses) {
+  for (int i = kElements; i > 0; --i) list().push_front(i);
+  EXPECT_LT(sound_elements_after_loss(/*reopens=*/true).size(), kElements / 3);
 }
 
 }  // namespace

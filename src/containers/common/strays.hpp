@@ -11,16 +11,13 @@ namespace farheap::containers {
 
 /// Costs one round trip if the container has just the `expected` objects, and else a scan of keys.
 /// With a shard lost it cannot tell, and leaves the strays, which only take up room.
-/// Returns whether none is left.
-inline bool free_strays(const ObjectSpace& space, std::uint64_t expected,
+inline void free_strays(const ObjectSpace& space, std::uint64_t expected,
                         FunctionRef<bool(std::string_view key)> wanted) try {
-  if (space.count() == expected) return true;
+  if (space.count() == expected) return;
   for (ObjectScan scan = space.scan(/*keys_only=*/true); scan.next();) {
     if (!wanted(scan.key())) space.erase(scan.key());
   }
-  return true;
-} catch (const DataLost&) {
-  return false;
+} catch (const DataLost&) {  // NOLINT(bugprone-empty-catch)
 }
 
 }  // namespace farheap::containers

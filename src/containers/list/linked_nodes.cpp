@@ -8,8 +8,7 @@
 // that a walk is mostly a strided stream. The lock is taken before any pin.
 //
 // `clear` cuts all the nodes out of the ring, and erases them afterwards. IDs are not used again,
-// so meanwhile such a node is known by its ID. For later openings, the end node holds the range of
-// those IDs, and the summary's seal says whether that range still covers all remains.
+// so meanwhile such a node is known by its ID.
 //
 // If a rebuild meets a lost node, what lies beyond is unknown. The elements before it can still be
 // read and overwritten. The rebuild is made again once a lost shard has returned.
@@ -39,7 +38,6 @@
 #include "containers/common/remains.hpp"
 #include "containers/common/strays.hpp"
 #include "containers/common/thread_state.hpp"
-#include "containers/list/list_summary.hpp"
 #include "farheap/codec.hpp"
 #include "farheap/detail/outside_group.hpp"
 #include "farheap/detail/shared_state.hpp"
@@ -55,12 +53,11 @@ namespace {
 
 using containers::bytes_of;
 using containers::Checkpoint;
-using containers::ListSummary;
 using Id = LinkedNodes::Id;
 using Side = LinkedNodes::Side;
 
-constexpr Id kFirstEndId = ListSummary::kFirstEndId;
-constexpr Id kFirstMiddleId = ListSummary::kFirstMiddleId;
+constexpr Id kFirstEndId = Id{1} << 61;
+constexpr Id kFirstMiddleId = Id{1} << 62;
 // Large nodes may keep pushing each other out. Waiting under the lock is then better than starving.
 constexpr int kMostFetchesWithoutLock = 16;
 
@@ -69,6 +66,24 @@ struct Links {
   Id previous = LinkedNodes::kEnd;
 
   Id& on(Side side) { return side == Side::kNext ? next : previous; }
+};
+
+struct ListSummary {
+  std::uint64_t size = 0;
+  ItemRange end_ids{kFirstEndId, kFirstEndId};
+  Id next_middle_id = kFirstMiddleId;
+
+  bool has_used(Id id) const {
+    return id >= kFirstMiddleId ? id < next_middle_id : end_ids.contains(id);
+  }
+  void add(Id id) {
+    ++size;
+    if (id >= kFirstMiddleId) {
+      next_middle_id = std::max(next_middle_id, id + 1);
+    } else {
+      end_ids = {std::min(end_ids.begin, id), std::max(end_ids.end, id + 1)};
+    }
+  }
 };
 
 Side opposite(Side side) { return side == Side::kNext ? Side::kPrevious : Side::kNext; }
@@ -133,18 +148,16 @@ class Ring final : public LinkedNodes, public SharedState {
       if (state == Checkpoint::State::kExact) summary_ = Stored<ListSummary>::load(summary);
       if (state == Checkpoint::State::kNew) {
         space().put(bytes_of(kEnd), bytes_of(Links{}));
-        remains_ = ItemRange{};
-      } else if (state == Checkpoint::State::kStale || has_strays(summary_)) {
+        may_have_old_remains_ = false;
+      } else if (state == Checkpoint::State::kStale || has_strays()) {
         return rebuild_.run();
       }
-      if (remains_ && summary_.is_sealed_with(*remains_)) summary_ = summary_.unsealed();
       size_ = summary_.size;
       linked_ = summary_;
     });
   }
   void before_flush() override {
-    checkpoint_.save(
-        [&] { return std::string(bytes_of(remains_ ? summary_.sealed(*remains_) : summary_)); });
+    checkpoint_.save([&] { return std::string(bytes_of(summary_)); });
   }
 
   const ObjectSpace& node_space() const override { return space(); }
@@ -356,20 +369,17 @@ class Ring final : public LinkedNodes, public SharedState {
       return !other || (!other->empty() && links_of(*other).on(opposite(side)) == id);
     });
   }
-  // Pushed nodes lie in the order of their IDs.
+  // Pushed nodes lie in the order of their IDs. Only above an element that was pushed at the back
+  // is it sure that no `clear` has left any.
   Id first_after_loss(Id lost, Id last_end_id) {
     require_whole();
-    std::unique_lock lock = containers::lock_with_deadline(space(), mutex_);
-    const ItemRange used = summary_.end_ids;
-    // Above an element that was pushed at the back, no `clear` has left any.
-    const ItemRange doubtful = remains_.value_or(last_end_id >= kFirstEndId ? ItemRange{} : used);
-    lock.unlock();
     Id found = kEnd;
-    for (Id id = std::max(last_end_id + 1, used.begin); id < used.end && found == kEnd; ++id) {
-      if (doubtful.contains(id)) {
-        id = doubtful.end - 1;
-      } else if (is_sound_element(id)) {
-        found = id;
+    if (last_end_id >= kFirstEndId || !may_have_old_remains_) {
+      std::unique_lock lock = containers::lock_with_deadline(space(), mutex_);
+      const ItemRange used = summary_.end_ids;
+      lock.unlock();
+      for (Id id = std::max(last_end_id + 1, used.begin); id < used.end && found == kEnd; ++id) {
+        if (is_sound_element(id)) found = id;
       }
     }
     while (true) {
@@ -396,27 +406,11 @@ class Ring final : public LinkedNodes, public SharedState {
     if (rebuild_.is_complete()) return;
     throw DataLost("a list has lost an element, and with it the links to all that follow");
   }
-  // Also learns where remains may lie. The two are the end and the summary.
-  bool has_strays(const ListSummary& stored) try {
-    if (space().count() != stored.size + 2) return true;
-    remains_ = ItemRange{};
-    return false;
+  // The two are the end and the summary.
+  bool has_strays() try {
+    return may_have_old_remains_ = space().count() != summary_.size + 2;
   } catch (const DataLost&) {
-    remains_ = sealed_remains(stored);
     return false;  // A lost shard cannot be counted, and strays only take up room.
-  }
-  std::optional<ItemRange> sealed_remains(const ListSummary& stored) const {
-    const std::optional<std::string> end = copy_unless_lost(kEnd);
-    if (!end || end->empty()) return std::nullopt;
-    // The summary may be from a shard that was away while the list changed.
-    const Links links = links_of(*end);
-    for (const Id id : {links.next, links.previous}) {
-      if (id != kEnd && !stored.has_used(id)) return std::nullopt;
-    }
-    if (stored.is_sealed_with({})) return ItemRange{};
-    if (end->size() != sizeof(Links) + sizeof(ItemRange)) return std::nullopt;
-    const auto cleared = Stored<ItemRange>::load(std::string_view(*end).substr(sizeof(Links)));
-    return stored.is_sealed_with(cleared) ? std::optional(cleared) : std::nullopt;
   }
   Id unused_id(Links links) const {
     const bool is_front = links.next != kEnd && links.previous == kEnd;
@@ -477,13 +471,6 @@ class Ring final : public LinkedNodes, public SharedState {
     const Checkpoint::Change change(checkpoint_);
     const auto lock = lock_with_nodes(kEnd, {});
     WritePin end = pin_for_write(kEnd);
-    if (remains_) {
-      const std::size_t bytes = sizeof(Links) + sizeof(ItemRange);
-      if (end.view().size() != bytes)
-        unwrap(space()).resize(end, bytes, end.view().substr(0, sizeof(Links)), /*unpaid=*/true);
-      remains_ = summary_.end_ids;
-      std::ranges::copy(bytes_of(*remains_), end.bytes().begin() + sizeof(Links));
-    }
     const Id first = std::exchange(change_links(end), {}).next;
     cleared_ends_begin_ = summary_.end_ids.begin;
     cleared_ends_end_ = summary_.end_ids.end;
@@ -550,12 +537,11 @@ class Ring final : public LinkedNodes, public SharedState {
       if (id != kEnd) summary_.add(id);
     } while (id != kEnd);
     // Besides the elements, there are the end, the summary and the mark.
-    const auto is_wanted = [&](std::string_view key) {
+    containers::free_strays(space(), summary_.size + 3, [&](std::string_view key) {
       if (Checkpoint::owns(key)) return true;
       const Id stored = Stored<Id>::load(key);
       return (reached[stored / 64] >> (stored % 64) & 1) != 0;
-    };
-    if (containers::free_strays(space(), summary_.size + 3, is_wanted)) remains_ = ItemRange{};
+    });
     size_ = summary_.size;
   }
 
@@ -565,14 +551,14 @@ class Ring final : public LinkedNodes, public SharedState {
   Checkpoint checkpoint_;
   Mutex mutex_;
   ListSummary summary_;
-  /// If it is known: the IDs of the ends that a cleared node may still have. No element has one.
-  std::optional<ItemRange> remains_;
   mutable containers::Rebuild rebuild_;
   std::atomic<std::uint64_t> size_{0};
   /// The IDs that had been used at the last `clear`.
   std::atomic<Id> cleared_ends_begin_{kFirstEndId};
   std::atomic<Id> cleared_ends_end_{kFirstEndId};
   std::atomic<Id> cleared_middle_end_{kFirstMiddleId};
+  /// Of a `clear` in an earlier opening.
+  std::atomic<bool> may_have_old_remains_{true};
   /// The nodes whose links are known to be saved.
   ListSummary linked_;
   std::atomic<Id> being_linked_{kEnd};
