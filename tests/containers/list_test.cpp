@@ -2,7 +2,9 @@
 #include "farheap/list.hpp"
 
 #include <list>
+#include <thread>
 
+#include "base/pause_point.hpp"
 #include "farheap/task.hpp"
 #include "support/small_heap.hpp"
 
@@ -88,6 +90,18 @@ TEST_F(ListTest, ThreadsPushAndPopAtOnce) {
   for (const std::uint64_t value : list) sum += value;
   EXPECT_EQ(list.size(), kThreads * kEach / 2);
   EXPECT_EQ(sum, kThreads * kEach * (kEach + 1) / 2);
+}
+
+TEST_F(ListTest, AClearTakesTheElementsAndTheSizeAtOneInstant) {
+  auto list = heap().root<List<int>>("list");
+  list.push_back(1);
+  const auto first = list.begin();
+  PauseGate clearing("list.clearing");
+  const std::jthread clearer([&] { list.clear(); });
+  clearing.wait_until_reached();
+  EXPECT_THROW(list.update(first, [](int&) {}), NotFound);
+  EXPECT_EQ(list.size(), 0U);
+  clearing.release();
 }
 
 }  // namespace

@@ -27,6 +27,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/pause_point.hpp"
 #include "base/spin_lock.hpp"
 #include "containers/common/at_hand.hpp"
 #include "containers/common/bytes_of.hpp"
@@ -165,7 +166,7 @@ class Ring final : public LinkedNodes, public SharedState {
   std::uint64_t size() const override {
     require_open();
     require_whole();
-    const std::uint64_t nodes = size_.load(std::memory_order_acquire);
+    const std::uint64_t nodes = is_clearing_ ? 0 : size_.load(std::memory_order_acquire);
     require_open();  // A list that is ending is emptied.
     return nodes;
   }
@@ -472,14 +473,18 @@ class Ring final : public LinkedNodes, public SharedState {
     const auto lock = lock_with_nodes(kEnd, {});
     WritePin end = pin_for_write(kEnd);
     const Id first = std::exchange(change_links(end), {}).next;
+    is_clearing_ = true;
     cleared_ends_begin_ = summary_.end_ids.begin;
     cleared_ends_end_ = summary_.end_ids.end;
     cleared_middle_end_ = summary_.next_middle_id;
+    pause_point("list.clearing");
     size_.store(summary_.size = 0, std::memory_order_release);
+    is_clearing_ = false;
     return first;
   }
   // Ask it with the node pinned. A write that finds it false then comes before the node's end.
   bool is_cleared(Id id) const {
+    if (is_clearing_) return id != kEnd;
     if (id >= kFirstMiddleId) return id < cleared_middle_end_;
     return id >= cleared_ends_begin_ && id < cleared_ends_end_;
   }
@@ -553,6 +558,9 @@ class Ring final : public LinkedNodes, public SharedState {
   ListSummary summary_;
   mutable containers::Rebuild rebuild_;
   std::atomic<std::uint64_t> size_{0};
+  /// To readers with no lock, a `clear` happens as this is set. It stands in for the size and the
+  /// next three while those change.
+  std::atomic<bool> is_clearing_{false};
   /// The IDs that had been used at the last `clear`.
   std::atomic<Id> cleared_ends_begin_{kFirstEndId};
   std::atomic<Id> cleared_ends_end_{kFirstEndId};
