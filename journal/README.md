@@ -89,6 +89,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | What if a key's `==` disagrees with its bytes? | [equality-of-keys](equality-of-keys.md) |
 | Which copy of a field owns the object? | [owning-fields](owning-fields.md) |
 | What keeps a copied field's object alive? | [fields-keep-their-objects](fields-keep-their-objects.md) |
+| How does a read that takes no pin name its objects in time? | [copies-are-named-in-time](copies-are-named-in-time.md) |
 | How is what a crash leaks freed? | [collecting](collecting.md) |
 | What do `collect`, old roots and migrations refuse? | [maintenance-never-guesses](maintenance-never-guesses.md) |
 | In what order are plain pointers and their objects saved? | [plain-pointers](plain-pointers.md) |
@@ -188,6 +189,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How does CI stay short? | [build-time](build-time.md) |
 | Which tests were eased before 0.3, and were they right to be? | [eased-tests](eased-tests.md) |
 | Which have changed since? | [changed-tests](changed-tests.md) |
+| Are the tests that the rules of 0.7 changed as strict? | [changed-tests-0.7](changed-tests-0.7.md) |
 | How were the checkers made stricter? | [strict-checkers](strict-checkers.md) |
 | How were the releases checked? | [0.5](release-check-0.5.md), [0.6](release-check-0.6.md) |
 | What became of each weakness that 0.5.0 admitted? | [verdicts](verdicts.md) |

@@ -1,0 +1,34 @@
+# Tests that the rules of 0.7 changed
+
+Each rule changed what the pool promises, so some fault tests had to change. A model that wrote neither the rule nor the change read each, mostly without running it.
+Those that are not listed were judged as strict or stricter.
+
+## Weaker, and restored
+
+| Test | What was wrong | Now |
+|---|---|---|
+| `StopInAFullPool`, four shapes | It had been made to wait for a new server, which hid [a fast writer's passing the packing limit](bugs/fast-writer-passes-the-packing-limit.md). | The bug is fixed, and the test is that of 0.6.0 again. |
+| `Disks.AServerWhoseDiskIsFull*` | Its new set-up hid a failure that the old one met in 22 of 40 seeds. | It has one fault at a time, and [the failure](bugs/two-failed-disks-stop-reads.md) is an expected one in a test of its own. |
+| A seed that ends with a sealed heap | It skipped the audit. | It audits a clone. No ordinary seed of 2,700 reaches that. With old disks forced, 70 of 200 did, and two clones threw `DataLost`, which was not traced. |
+| The simulator's watch on copies | After a fixed seed failed, it excused every lost shard from an `accept-loss` on. | It excuses only the copies that the command was asked to give up. That is still an excuse that 0.6.0 did not have. |
+| `farheap-sim --translates` | It had lost its check of an idle owner under a leader of 0.6. | `IdleOwnerInAnUpgrade.*` has it. |
+
+## Weaker, because the promise changed
+
+| Test | Change |
+|---|---|
+| Those that empty or restore etcd, or lose half of the witnesses with the leader | They run `pool recover`. |
+| `MissedRemoval.*`, `OldRemoval.*` | The room is freed only by `heap remove`. |
+| `MakeWayForAForgottenMember/0`, `Stop.TwoThatShare*`, `CorruptTail.HoldsUpNoStop*` | They need a spare server. The simulated operator adds one in a pool of two or a full one. |
+| `OneReview.AWrittenOff*` | It needs a second `forget`. |
+| Those that replace a silent owner | They state a silence. The program simulator no longer checks that a crashed owner's heap opens unaided, which `SilentOwner.IsSeen*` does. |
+| `LostSettings.AGroupThatFollowsARepair*` | It leaves three servers, not two. On two, a journal is now shares alone, which no owner of 0.3 can follow. |
+| `tests/upgrade/in-steps` | Under a leader of 0.4 or earlier an export may time out, where it had to advise an upgrade. |
+
+## Tests that failed now and then
+
+| Test | Outcome |
+|---|---|
+| `BorrowedRoom.IsNotNeededByAPlainWrite*` | [A cause with the same symptom](bugs/large-put-gets-pool-full-with-room-left.md) is forced and fixed. |
+| `StoppedReader.*` | It passed 160 of 160 runs on two busy cores, so the cause is still a guess: another thread or a stream brought every answer. Its first thread now reads on until it stops. |
+| `StoppedHalfOfTheTime.IsReplacedWithinFourSeconds*` | With other seeds it failed 13 times in 40, and after a fix 10 times in 300. Its own seed passes. |
