@@ -263,14 +263,17 @@ class Space {
 /// An `OpenChange` by the program, which a freeze either refuses at its start or lets finish.
 class OpenWrite {
  public:
-  explicit OpenWrite(Space& space) : change_(space.gate()) {
-    space.check_writable();
-    admitted_.emplace();
-  }
+  explicit OpenWrite(Space& space) : change_(space.gate()), check_(space) {}
 
  private:
+  struct Check {
+    explicit Check(Space& space) { space.check_writable(); }
+  };
+
+  // In this order, since an `OwnChanges` passes the check.
   const OpenChange change_;
-  std::optional<OwnChanges> admitted_;
+  const Check check_;
+  const OwnChanges admitted_;
 };
 
 /// Throws `InvalidArgument` if either is over its limit.
