@@ -12,6 +12,7 @@
 #include "farheap/detail/chunked_sequence.hpp"
 #include "farheap/detail/undo_copy.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::detail {
 namespace {
