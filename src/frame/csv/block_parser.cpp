@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <string>
@@ -24,7 +23,9 @@ bool is_marked_null_row(const Record& record) {
 
 /// Whether each of its lines that is not blank would be a whole row, were its quotes text.
 bool may_be_several_rows(const Record& record, char delimiter) {
-  const std::string text = fmt::to_string(fmt::join(record.cells, std::string_view(&delimiter, 1)));
+  std::string text;
+  for (const std::string_view cell : record.cells) text.append(cell).push_back(delimiter);
+  if (!text.empty()) text.pop_back();
   const std::vector<absl::string_view> lines =
       absl::StrSplit(text, absl::ByAnyChar("\r\n"), absl::SkipEmpty());
   return record.size() > 1 && lines.size() > 1 && std::ranges::all_of(lines, [&](auto line) {
