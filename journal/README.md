@@ -189,6 +189,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How does CI stay short? | [build-time](build-time.md) |
 | Which tests were eased before 0.3, and were they right to be? | [eased-tests](eased-tests.md) |
 | Which have changed since? | [changed-tests](changed-tests.md) |
+| What do fresh seeds show after those rules? | [seeds-after-the-rules](seeds-after-the-rules.md) |
 | Are the tests that the rules of 0.7 changed as strict? | [changed-tests-0.7](changed-tests-0.7.md) |
 | How were the checkers made stricter? | [strict-checkers](strict-checkers.md) |
 | How were the releases checked? | [0.5](release-check-0.5.md), [0.6](release-check-0.6.md) |
