@@ -1,6 +1,6 @@
 # Agents: how near to the speed of RAM
 
-The target is an analysis of far data at 80% of its speed with everything resident. [The manual](../docs/reference/speed.md#dataframe)
+The target is an analysis of far data at 80% of its speed with everything resident. [The manual](figures/calls.md#dataframe)
 has where it stands.
 Figures are from `farheap-bench dataframe`, on 16 of 32 vCPUs of AMD EPYC, a shared virtual machine.
 They are single runs unless stated, and repeats differ by tens of percent.

@@ -80,7 +80,7 @@ hundreds of torn values and over a hundred dangling pointers. With the journal i
 
 ## Speed
 
-The goal was half the rate of the same transfers under two guards. [The guide](../docs/reference/speed.md#groups) has the figures: it is met
+The goal was half the rate of the same transfers under two guards. [The guide](figures/calls.md#groups) has the figures: it is met
 on one thread over a million accounts, nearly met on four, and missed by half where everything is in the CPU's cache.
 Groups win where accounts are remote. The likely reason is that a guard holds a hot account through the other's miss.
 

@@ -102,7 +102,7 @@ damaged receive buffers and never the store. Its twin, which corrupts both copie
 | The same, for 5.4 s, with every coordinator down | `slow_miss`, twice in release 0.1.0 | A write held its key while it waited for a leader. A `put` no longer does. An `update` still can, if its heap has not been refused lately. |
 | `HashMap::clear()` erased a key twice, and so a value written after the key had been seen absent | `stale_read`, 86 times with seed 14026 on 99825aa, and 20 times on cd028a6 | No workload had called it. 1e2797b fixed it, and that seed then had none. |
 
-Apart from that, no run has seen a lost, stale or torn value without a planted bug. The [simulator](../docs/internals/simulator.md)
+Apart from that, no run has seen a lost, stale or torn value without a planted bug. The [simulator](methods/simulator.md)
 ran first and had already found the protocol's faults, which it reaches thousands of times faster.
 What real processes added was the runtime: memory, guards and threads under stalls.
 
@@ -409,9 +409,9 @@ All runs used virtual machines. "Shared" is one of 32 vCPUs (AMD EPYC) with othe
 | `--capacity 28MiB` | Shared | 22003 | 900 | 235 | 13 M | 0.04 s | 5.6 s | One `over_limit` |
 | `--servers 3 --lose-two` | Shared | 22004 | 840 | 303 | 29 M | 0.76 s | 2.1 s | Only after the double loss |
 | `--clients 1 --bulk 2GiB --bulk-rate 3000000 --bulk-threads 6`, some with one `--scenario` | Alone | Eight | 180 or 240 each | 456 | 1,267 M | 1.3 s | 9.0 s | None |
-| `work --rate 3000`, twice at once | [Nine](../docs/internals/chaos.md#on-a-pool-of-your-own) | 22121, 22122 | 490 | 16 of the pool, 53 of clients | 11 M | 0.28 s | 2.6 s | None |
+| `work --rate 3000`, twice at once | [Nine](methods/chaos.md#on-a-pool-of-your-own) | 22121, 22122 | 490 | 16 of the pool, 53 of clients | 11 M | 0.28 s | 2.6 s | None |
 
-- **The full pool** once held 100.03% of its limit. That is within the [64th of a server](../docs/internals/simulator.md) that the simulator allows, and this check allows nothing.
+- **The full pool** once held 100.03% of its limit. That is within the [64th of a server](methods/simulator.md) that the simulator allows, and this check allows nothing.
 - **After two servers were lost at once**, caches answered 137 reads with a miss, and two imported heaps could not follow their stored pointers.
   That run was of version 0.3.0. `LostCache.*` and `LostSettings.*` check that both give `DataLost` for the lost keys alone.
 - **The bulk runs fell short of the rate offered.** The pool shared their 8 vCPUs, and each run's best second had 1.7 to 2.6

@@ -1,7 +1,7 @@
 # A thousand clients on one server
 
 The target was 1 M single-object requests a second from 1,000 clients on 8 workers, with a p99 of 100
-µs. [The manual](../docs/internals/measurements.md#one-hot-server) has the figures. This is what was in the way, in the order found.
+µs. [The manual](figures/pool.md#one-hot-server) has the figures. This is what was in the way, in the order found.
 All runs are `farheap-bench hot-server` on shared virtual machines with 32 vCPUs of AMD EPYC.
 
 The machine matters more than any change below. On Zen 3, the server saturated at 0.72 to 0.98 M, and so did

@@ -1,6 +1,6 @@
 # Calls that moved far more than they needed
 
-A service's author found four. `farheap-bench service-calls` measures each, and [performance.md](../docs/performance.md#calls-that-move-little) has the figures. Each change was measured by itself, in its own part of that.
+A service's author found four. `farheap-bench service-calls` measures each, and [performance.md](figures/main-job.md#calls-that-move-little) has the figures. Each change was measured by itself, in its own part of that.
 
 ## A list under a key
 

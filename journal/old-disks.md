@@ -7,7 +7,7 @@ Expected-failure tests showed both. [No rule can close the gap wholly](operators
 
 ## The rule
 
-A disk counts the batches that change its copies, etcd remembers the count, and a disk that returns below it is known to be old. [Restarts](../docs/internals/restarts.md#old-disks) has the details.
+A disk counts the batches that change its copies, etcd remembers the count, and a disk that returns below it is known to be old. [Restarts](mechanisms/restarts.md#old-disks) has the details.
 The options below were weighed on paper. Only the chosen ones were built.
 
 | What is counted | Verdict |

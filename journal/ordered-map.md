@@ -30,7 +30,7 @@ Keys and values lie in two columns, so a search touches only keys, and entries o
 
 ## Speed
 
-[The guide](../docs/reference/speed.md#orderedmap) has the figures. With two million resident entries, lookups and random changes take about
+[The guide](figures/calls.md#orderedmap) has the figures. With two million resident entries, lookups and random changes take about
 one and a half times what `absl::btree_map` takes, since both mostly wait for DRAM. Inserts in order take five times as long: each pins three
 nodes, where the other finds everything in cache. Remembering the last leaf would close some of that, and was not tried.
 

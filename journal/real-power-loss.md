@@ -16,7 +16,7 @@ With fewer machines, servers would share a disk and a power supply again. The po
 |---|---|
 | 24 heaps of 1.3 M values, of 128 to 512 B. Each server then holds about 1 GiB. | Every value, after the last fault |
 | Four heaps take up to 25 rounds a second. A round is 256 puts and erasures, 256 pipelined updates, 8 groups, 16 reads and a flush. | Each write follows from its number, and a synced record says which rounds were sent and flushed. Every read must give the latest write. A restart or a clone must have all flushed rounds, at most one round in part, and exactly the first so many groups. |
-| `farheap-chaos work`, on two heaps | [Its histories](../docs/internals/chaos.md#the-result), through faults 1 to 4. Delays are excused only while several servers have failed. |
+| `farheap-chaos work`, on two heaps | [Its histories](methods/chaos.md#the-result), through faults 1 to 4. Delays are excused only while several servers have failed. |
 
 The faults come in this order, under that load:
 

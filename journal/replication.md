@@ -63,7 +63,7 @@ fixed that, and made a pause and a death `DataLost` again. The second option [tu
 
 ## Is each rule needed, and would a test say so?
 
-Before the owner's statement was added, each was removed in turn, and run against 4,000 seeds of [the simulator](../docs/internals/simulator.md) and its
+Before the owner's statement was added, each was removed in turn, and run against 4,000 seeds of [the simulator](methods/simulator.md) and its
 forced sequences.
 
 | Rule removed | Seeds that fail | Forced tests that fail |

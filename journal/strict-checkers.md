@@ -72,7 +72,7 @@ Both simulators had been eased after seeds failed. A model that had made none of
 | 1 | [An old disk](operators-word.md#old-disks), after `accept-loss` | The same: `DiskWithNoTwin.Limit*` |
 
 At that rate a change of schedule would have failed about one run of CI in five, and invited a change of seed. So the simulator recognises those two histories, but only once the pool has waited 25 s for an operator, and
-[expects no more than each explains](../docs/internals/simulator.md#with-losses). That is weaker than the mode as first written, in those seeds alone. Of 12,000 more seeds, 27 met one, and `650005731 --losses --disks` failed: its log's
+[expects no more than each explains](methods/simulator.md#with-losses). That is weaker than the mode as first written, in those seeds alone. Of 12,000 more seeds, 27 met one, and `650005731 --losses --disks` failed: its log's
 last batch was damaged, which passes for a torn write and makes an old disk. The disk format said so, but the known issues did not. It now has a forced test, and is recognised for one second of saves.
 
 **The program simulator** failed one of 11,000 ordinary seeds with its three excuses undone. Its rare failures needed patched builds.

@@ -190,13 +190,13 @@ The verdicts are as of 0.6.0, unless a row says more. [A later review](limits.md
 | J14 | It cannot see a leaked object | not yet examined | The same. | [test](../apps/farheap-chaos/faults/inspection.cpp) |
 | J15 | The program simulator ties no error to a fault | open | Each error now needs a cause in force. Local calls are still not held to P5. | [journal](strict-checkers.md) |
 | J16 | One crash there excuses every leak | not yet examined | The same. | [test](../tests/program_sim/run/seed.cpp) |
-| J17 | It accepts a size that never held | not yet examined | The same. | [manual](../docs/internals/program-simulator.md) |
-| J18 | Chaos records none of 0.5's calls | open | Pipelines, loops, handovers and clones are recorded. The other calls are not. | [manual](../docs/internals/chaos.md) |
+| J17 | It accepts a size that never held | not yet examined | The same. | [manual](methods/program-simulator.md) |
+| J18 | Chaos records none of 0.5's calls | open | Pipelines, loops, handovers and clones are recorded. The other calls are not. | [manual](methods/chaos.md) |
 | J19 | Their one checker is not in the repository | not yet examined | It was not added. | [journal](release-check-0.5.md) |
-| J20 | Chaos omits corruption, quotas and budgets | not yet examined | None was added. | [manual](../docs/internals/chaos.md#what-it-does-not-check) |
+| J20 | Chaos omits corruption, quotas and budgets | not yet examined | None was added. | [manual](methods/chaos.md#what-it-does-not-check) |
 | J21 | No random checker has racks | fixed | The pool simulator has `--racks`, in `Simulator.Racks`, and so has chaos. | [test](../tests/sim/random/rack_faults.cpp) |
-| J22 | The pool simulator avoids hard cases | open | It gained a hasty operator, other pools' servers and `--losses`. The rest stays out. | [manual](../docs/internals/simulator.md#what-it-leaves-out) |
-| J23 | The program simulator omits exits, forks and takeovers | open | It gained exits, closes beside threads, and dropped calls. The rest stays out. | [manual](../docs/internals/program-simulator.md#what-it-leaves-out) |
+| J22 | The pool simulator avoids hard cases | open | It gained a hasty operator, other pools' servers and `--losses`. The rest stays out. | [manual](methods/simulator.md#what-it-leaves-out) |
+| J23 | The program simulator omits exits, forks and takeovers | open | It gained exits, closes beside threads, and dropped calls. The rest stays out. | [manual](methods/program-simulator.md#what-it-leaves-out) |
 | J24 | Power cuts trust the server's account of its syncs | open | No test of real files drops writes below the server. The simulated disk does. | [journal](real-power-loss.md) |
 | J25 | No random fault outlasts the long timers | not yet examined | No seed shortens them. | [test](../tests/sim/random/nemesis.hpp) |
 

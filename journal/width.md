@@ -50,7 +50,7 @@ reads for those heaps, and was not built.
 
 ## On real pools
 
-[Sizing](../docs/internals/measurements.md#width-in-a-full-pool) has the same steps on 32 real servers. Widths came out as in the model, and nothing had to change.
+[Sizing](figures/pool.md#width-in-a-full-pool) has the same steps on 32 real servers. Widths came out as in the model, and nothing had to change.
 A drain's busiest target took 8 to 12%, and the leaver's one worker was 73 to 95% busy. So cores bind before the link that the estimate above assumed,
 and the fleet's upgrade is nearer 36 hours than 22.
 

@@ -1,4 +1,6 @@
-# The program simulator
+# How the program simulator tests
+
+This is what it does and what it leaves out, as of release 0.7. [The manual](../../docs/internals/testing.md) says how to run it.
 
 `farheap-program-sim` runs a program with several threads on the released library, over the [simulated pool](simulator.md). It crashes
 the program, makes its calls fail, and checks every answer and every restart. One seed always gives one history.
@@ -62,7 +64,7 @@ elements. A seed takes about 0.1 s. Some races show once in 3,000 seeds, so run 
 | `PoolFull` | The program has filled the pool, and had not emptied it a second before the call. |
 | A handover, close or exit | Other threads go on calling. Every call that returned survives, none that was refused has an effect, and none returns once the heap has gone. Status 74 needs a fault or a dropped call. |
 | A dropped write | The next flush or close throws `UnseenFailure` if it was not made, and only then. After an exit with status 0, it is there. |
-| A restart | Each container's [rule](../reference/containers.md#after-a-crash) holds, counted from the last flush, `evict` or `sort`. Groups come back as they were at one moment. |
+| A restart | Each container's [rule](../../docs/reference/containers.md#after-a-crash) holds, counted from the last flush, `evict` or `sort`. Groups come back as they were at one moment. |
 | Values | None is torn. No pointer or field dangles, and no ID comes twice. With no crash and no failed call, `Heap::collect` finds nothing to free. |
 | The pool | It keeps its limit, as in its own simulator. |
 | Progress | A run ends within 180 simulated seconds. |
@@ -95,7 +97,7 @@ Use `add_lone_step` for a call that is not atomic, and wait only through `linger
 ## Planted bugs
 
 `planted/` has a patch for each of ten bugs that the library once had. The script plants each in a copy of the tree, and prints the first
-seed that fails. The [journal](../../journal/program-simulator.md) has the results.
+seed that fails. The [journal](../program-simulator.md) has the results.
 
 ```sh
 tests/program_sim/planted/run /tmp/planted

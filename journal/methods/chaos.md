@@ -1,7 +1,9 @@
-# farheap-chaos
+# How farheap-chaos tests
+
+This is what it does and what it leaves out, as of release 0.7. [The manual](../../docs/internals/testing.md) says how to run it.
 
 `farheap-chaos` starts a pool and client processes, breaks them at random, records every call that
-the clients make, and checks the record against the [promises](../promises.md).
+the clients make, and checks the record against the [promises](../../docs/promises.md).
 
 ```sh
 build/bin/farheap-chaos --seed 7 --seconds 120
@@ -9,7 +11,7 @@ build/bin/farheap-chaos --seed 7 --seconds 120
 
 It prints each fault as it starts, then the first few violations of each kind, and last one JSON
 object. It exits with 0 if there was no violation, 1 if there was, and 2 if it could not run. It
-needs no root. A seed repeats the choice of faults, but not their timing against the clients. [The journal](../../journal/chaos.md) has the results of long runs.
+needs no root. A seed repeats the choice of faults, but not their timing against the clients. [The journal](../chaos.md) has the results of long runs.
 
 | Option | Default | Meaning |
 |---|---|---|
@@ -18,7 +20,7 @@ needs no root. A seed repeats the choice of faults, but not their timing against
 | `--clients` | 2 | Heaps, each with one owner at a time. |
 | `--servers` | 4 | Beside 2 coordinators and 3 etcd members. |
 | `--capacity` | 192 MiB a client | Of each server. With `32MiB` the pool stays full. Setting it makes `PoolFull` an expected error. |
-| `--server-memory` | its bound | Each server's memory limit. The default is exactly the [bound](server.md#memory) for its capacity. |
+| `--server-memory` | its bound | Each server's memory limit. The default is exactly the [bound](../../docs/internals/server.md#memory) for its capacity. |
 | `--rate` | 10000 | Steps a second for each client. A step takes about 100 B of disk. |
 | `--bulk`, `--bulk-rate`, `--bulk-threads` | none, 1000000, 4 | Gives each client [a large, busy map](#at-full-speed) as well. |
 | `--scenario` | random | Play only this one. |
@@ -30,7 +32,7 @@ needs no root. A seed repeats the choice of faults, but not their timing against
 | `--folder` | temporary | Where histories and logs go. A temporary one is kept after a violation. |
 
 Each server runs in a memory cgroup of its own, so one that passes its limit is killed and counts as a
-`crash`. Where no cgroup [may be made](benchmarks.md#what-all-scenarios-share), and in sanitizer builds, the
+`crash`. Where no cgroup [may be made](../../docs/internals/benchmarks.md#what-all-scenarios-share), and in sanitizer builds, the
 run says so and goes on with no limit.
 
 ## The clients
@@ -236,7 +238,7 @@ tests/upgrade/run build
 ```
 
 For each release, this builds it, and compiles and runs its examples with the present library. Only those with a form that the changelog has retired may fail to compile, and only with that form's errors. It then starts a pool of that
-release, which stores each of its containers in one heap and has another exported, and [upgrades](../operating/upgrading.md) it node by node.
+release, which stores each of its containers in one heap and has another exported, and [upgrades](../../docs/operating/upgrading.md) it node by node.
 
 | Script | Release | Also |
 |---|---|---|

@@ -1,6 +1,8 @@
-# Hazards
+# Hazards and their tests
 
-Each of these is a way to break a [promise](../promises.md), and has a test that forces it on a real pool. Most are in `tests/faults/`.
+This list is of release 0.7.
+
+Each of these is a way to break a [promise](../../docs/promises.md), and has a test that forces it on a real pool. Most are in `tests/faults/`.
 
 | | Hazard | Test |
 |---|---|---|

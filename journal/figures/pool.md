@@ -1,10 +1,12 @@
-# Measurements of the pool
+# Figures up to 0.6: the pool
 
-These are the runs behind [Sizing](../operating/sizing.md), and the figures of the pool's parts. [Performance](../performance.md) has those that a program sees.
+The manual held these figures until release 0.7. Each section names its release and machine.
+
+These are the runs behind [Sizing](../../docs/operating/sizing.md), and the figures of the pool's parts. [Performance](../../docs/performance.md) has those that a program sees.
 
 ## One heap at full count
 
-This is one run of [`big-heap`](benchmarks.md#big-heap) on virtual machines of AMD EPYC, each with 8 vCPUs and 32 GiB. There were 24
+This is one run of [`big-heap`](../methods/benchmarks.md#big-heap) on virtual machines of AMD EPYC, each with 8 vCPUs and 32 GiB. There were 24
 servers with `--capacity 29GiB --workers 4`, and the coordinator had `--read-width 12 --scatter-width 12`.
 
 ```sh
@@ -47,7 +49,7 @@ across tunnels, loaded in 132 and 166 s. Its slowest ten seconds ran at 0.5 and 
 ## Many heaps
 
 The coordinator's work follows the numbers of servers and heaps, and not bytes or accesses, so its figures apply as they
-are. Each column is one run of [`fleet`](benchmarks.md#fleet) on an idle machine with 32 vCPUs (Zen 5). Both pools had 300 client
+are. Each column is one run of [`fleet`](../methods/benchmarks.md#fleet) on an idle machine with 32 vCPUs (Zen 5). Both pools had 300 client
 processes, and heaps whose sizes differ up to 16-fold.
 
 ```sh
@@ -84,7 +86,7 @@ With a machine of one vCPU for each of 80 servers, and 300 clients of `farheap-b
 | Longest query meanwhile | The same | 0.09 to 0.34 s |
 | Throughput of 20, 40 and 80 servers, as a share of linear from 8 | `--rate 0 --heap-data 2MiB --spread 1 --batch 256` | 95%, 90% and 89%, against a target of 85% |
 
-[The journal](../../journal/fleet.md#the-runs-on-separate-machines) has those runs in full.
+[The journal](../fleet.md#the-runs-on-separate-machines) has those runs in full.
 
 ## Width in a full pool
 
@@ -125,7 +127,7 @@ These are three runs each of the first release, on a busy shared virtual machine
 
 ## Catching up
 
-These are single runs of [`farheap-bench catch-up`](benchmarks.md#catch-up) with `--data 2400MiB --cap 192MiB --cores 6 --rate 5e5`: eight servers in four racks, over loopback and on one disk, on 16 vCPUs of
+These are single runs of [`farheap-bench catch-up`](../methods/benchmarks.md#catch-up) with `--data 2400MiB --cap 192MiB --cores 6 --rate 5e5`: eight servers in four racks, over loopback and on one disk, on 16 vCPUs of
 a virtual machine whose other 16 were busy. No answer was wrong.
 
 | Options | Held | Missed | Copied | Target | Longest flush |
@@ -150,7 +152,7 @@ Over half of that is the kernel, and about a tenth the cipher.
 
 All are over loopback, on virtual machines with 32 vCPUs of AMD EPYC. No run had a wrong answer. The hosts' speed
 drifts, and tails with it. The journal has the profiles, for
-[a read's time](../../journal/server-tail.md) and for [many clients](../../journal/hot-server.md).
+[a read's time](../server-tail.md) and for [many clients](../hot-server.md).
 
 ### The store
 
@@ -165,11 +167,11 @@ These are the medians of six runs on a Zen 5, while the other cores were busy. A
 | Read, in requests of 1; 5; 32 | 831; 250; 118 ns |
 | p99 of the gap between looks for reads, during overwrites; during inserts (two runs) | 4.6 and 15; 12 and 39 µs |
 
-In `main-job --rate 12e6`, a write costs a server 300 to 340 ns in all. The target of 250 is **missed**. The [journal](../../journal/server-writes.md) has the profile.
+In `main-job --rate 12e6`, a write costs a server 300 to 340 ns in all. The target of 250 is **missed**. The [journal](../server-writes.md) has the profile.
 
 ### A server's cores
 
-`farheap-bench server-cores` offers one server of four workers [its share of a large pool](../operating/sizing.md#packets-and-bandwidth): 1.5 M reads and 2.7 M writes a second, from 15 clients.
+`farheap-bench server-cores` offers one server of four workers [its share of a large pool](../../docs/operating/sizing.md#packets-and-bandwidth): 1.5 M reads and 2.7 M writes a second, from 15 clients.
 It takes `hot-server`'s options, and reports `busy_cores`, and what the server took as `share_of_reads` and `share_of_writes`. It has been run only at half size, on 16 vCPUs of a busy Zen 5, with
 `--rate 7.5e5 --workers 2 --second-workers 1 --cores 4 --background-cores 8 --data 1GiB`, once with 4 clients and nine times for 2 or 3 s with 8. The target there is two cores.
 
@@ -183,7 +185,7 @@ Clients that send fewer objects in a datagram need more cores. With 8 the target
 ### With a disk
 
 `farheap-bench server-disk` has one worker store 1,600 MiB of the main job's values in `$TMPDIR`, overwrite them `--passes` times, and load them with `--threads` threads. Bytes are those of keys and values.
-Each figure is one run, on ext4 on one virtual disk, while other work kept the machine busy. The [journal](../../journal/server-disks.md) has more.
+Each figure is one run, on ext4 on one virtual disk, while other work kept the machine busy. The [journal](../server-disks.md) has more.
 
 | | Result | Target |
 |---|---|---|
@@ -199,7 +201,7 @@ Each sync writes at least 4 KiB, so a program that flushes a few bytes at a time
 
 ### A server that is hot or slow, or has a bad path
 
-The commands are among the [speed targets](benchmarks.md#speed-targets). The machine is a Zen 3 with 32 vCPUs and nothing else on it, unless a row says otherwise.
+The commands are among the [speed targets](../methods/benchmarks.md#speed-targets). The machine is a Zen 3 with 32 vCPUs and nothing else on it, unless a row says otherwise.
 Its host kept the senders from their cores for up to 2% of the time in the first row, which lengthens a p99. `hot-server --moves N` opens
 twice `--clients`, on two like servers, and half of them send at a time. For `--seconds` those prefer either server. Then, N times, all prefer one and the other in turn.
 
@@ -210,10 +212,10 @@ twice `--clients`, on two like servers, and half of them send at a time. For `--
 | A server stopped half of the time; one run | From 2 s on, 91% of the rate, and 82% to 95% in single seconds. The longest flush took 0.9 s. | 90%: met on average. 5 s: met. |
 | A server's link delayed by 5 ms; one run | From 2 s on, 92% of the rate, and 89% to 94% in single seconds. The longest flush took 0.8 s. | 90%: met on average. 5 s: met. |
 | UDP blocked; large datagrams lost; three runs | A miss takes 1.71, 1.84 and 2.01; 1.81, 1.88 and 1.99 times a bare TCP round trip | 2: met in five runs of six |
-| [Both servers stop for 100 ms](../../journal/overload.md#on-a-real-pool) at up to 70,000 reads a second, which is near their capacity, with 800 clients 3 ms away, on 8 vCPUs of Zen 5 | From the next second, the p99 is 9 to 34 ms | |
-| [Both copies are hot](../../journal/slow-and-hot-servers.md#on-a-running-pool), and two idle servers join, on a busy Zen 5 | Within 14 s, each of the four has a quarter of the reads | |
+| [Both servers stop for 100 ms](../overload.md#on-a-real-pool) at up to 70,000 reads a second, which is near their capacity, with 800 clients 3 ms away, on 8 vCPUs of Zen 5 | From the next second, the p99 is 9 to 34 ms | |
+| [Both copies are hot](../slow-and-hot-servers.md#on-a-running-pool), and two idle servers join, on a busy Zen 5 | Within 14 s, each of the four has a quarter of the reads | |
 
-[Many light clients](../../journal/many-light-clients.md) cost more because each one's state has left the CPU's caches, in the server and in the threads that send for them.
+[Many light clients](../many-light-clients.md) cost more because each one's state has left the CPU's caches, in the server and in the threads that send for them.
 
 ### One hot server
 
@@ -237,8 +239,8 @@ share datagrams. For a short tail, plan on 60,000 datagrams a second for each wo
 | Option | |
 |---|---|
 | `--store sockets` | The floor: the same datagrams, echoed with no sealing, store or runtime |
-| `--light` | Times one more client, on a core of its own, and runs the same load on bare sockets. `light_p99_to_echo` and `read_p99_to_echo` compare that client, and the time inside the server, [with those](../../journal/server-writes.md#a-thousand-heaps). |
-| `--faults RULES`, `--stall TIME` | [Network faults](fault-injection.md) while the load runs, and one stop of both servers |
+| `--light` | Times one more client, on a core of its own, and runs the same load on bare sockets. `light_p99_to_echo` and `read_p99_to_echo` compare that client, and the time inside the server, [with those](../server-writes.md#a-thousand-heaps). |
+| `--faults RULES`, `--stall TIME` | [Network faults](../../docs/internals/fault-injection.md) while the load runs, and one stop of both servers |
 | `--rebalance`, `--spare-servers N` | The coordinator may move reads, and N idle servers join. `swaps` and `moves` count its steps. |
 
 The output has `second_p99_us`, `clients`, `requests_per_s`, `p50_us`, `p99_us` and `wrong`, and each server's own rates.

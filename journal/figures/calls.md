@@ -1,7 +1,9 @@
-# The speed of each call
+# Figures up to 0.6: single calls
 
-[Performance](../performance.md) has the main benchmark, and `Ptr` and `HashMap`. This page has the other calls.
-[Benchmarks](../internals/benchmarks.md) defines each command.
+The manual held these figures until release 0.7. Each section names its release and machine.
+
+[Performance](../../docs/performance.md) has the main benchmark, and `Ptr` and `HashMap`. This page has the other calls.
+[Benchmarks](../../docs/internals/benchmarks.md) defines each command.
 The first table is of release 0.6.0. **All other figures on this page are of 0.5.0 or earlier.**
 
 ## Containers
@@ -11,7 +13,7 @@ AVX-512. Times move by up to two times between runs.
 
 `farheap-bench containers --elements 8388608 --threads 1`, in nanoseconds for each operation, as the median of three runs of commit `e0157b85`, shortly before the release, on an idle machine.
 "Remote" starts with nothing resident. `std::sort` gets only the first part of the vector, and runs inside `rearrange`.
-[The journal](../../journal/cost-of-the-fixes-0.6.md#single-calls) has each run, beside 0.5.0's.
+[The journal](../cost-of-the-fixes-0.6.md#single-calls) has each run, beside 0.5.0's.
 
 | Container | Operation | `std` | Resident | Remote |
 |---|---|---|---|---|
@@ -80,7 +82,7 @@ The standard container has a mutex where the threads change its structure.
 
 `farheap-bench scan --vector 1GiB --cap 128MiB --sort own`, on one thread, as the median of three passes.
 In the same run a datagram channel made 1.56 GB/s, and a TLS stream 1.08; both depend on
-[the processor's cipher](../operating/security.md#cost). The share is of the faster, and counts only the bytes that were fetched.
+[the processor's cipher](../../docs/operating/security.md#cost). The share is of the faster, and counts only the bytes that were fetched.
 
 | Remote pass | GB/s | Worst pass | Share of the transport (goal: 80%) |
 |---|---|---|---|

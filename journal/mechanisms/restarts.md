@@ -1,13 +1,15 @@
-# Restarts from disk
+# How a server restarts from its disk
+
+These are the rules in detail and their reasons, as of release 0.7. [The manual](../../docs/internals/catching-up.md) has the outline.
 
 A server that restarts with its disk is a server that was paused, but for one thing: the disk may be old or damaged. This page says how the pool takes
-it back. [Operations](../operating/operations.md#disks) says what an operator does. The messages are in `src/protocol/restart.hpp`, the leader's side is
+it back. [Operations](../../docs/operating/operations.md#disks) says what an operator does. The messages are in `src/protocol/restart.hpp`, the leader's side is
 `src/coordinator/repair/restarts.cpp`, and the verdict is `src/server/replica/copy_check.cpp`.
 
 ## No proof of death
 
 The ID of a server with a disk ends in `0d15c`, and lasts as long as the disk. Records name servers by ID, so even a leader that has never heard the server
-knows. Neither the end of its process nor another server at its address is [proof](coordinator.md#detecting-failure) that its copies are gone. Only `farheap server forget` is.
+knows. Neither the end of its process nor another server at its address is [proof](../../docs/internals/coordinator.md#detecting-failure) that its copies are gone. Only `farheap server forget` is.
 
 It is replaced as promptly as any other, unless the pool is coming back from a power cut. That is when half or more of the servers that are heard have restarted since it was
 last heard, were not stopped on purpose, and fell silent no more than 10 s before it. It then keeps its shards until 15 s after the last of them returned, or half as long as that one was away, up to ten minutes.
@@ -19,7 +21,7 @@ last heard, were not stopped on purpose, and fell silent no more than 10 s befor
 3. Every copy that those records give the server is *unchecked*, even in a heap that the disk has never heard of. Such a copy takes no write, and gives no read, tail or repair page.
    No other copy is ousted or dropped on its account.
 4. The server compares each copy with the shard's other holders, which takes a round trip or two.
-5. Where it was replaced meanwhile, a copy that has passed [catches up](catching-up.md).
+5. Where it was replaced meanwhile, a copy that has passed [catches up](../../docs/internals/catching-up.md).
 
 ## The comparison
 

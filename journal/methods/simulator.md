@@ -1,15 +1,12 @@
-# The simulators
+# How the pool's simulator tests
+
+This is what it does and what it leaves out, as of release 0.7. [The manual](../../docs/internals/testing.md) says how to run it.
 
 There are two. `farheap-sim`, on this page, checks the protocol. [`farheap-program-sim`](program-simulator.md) runs the runtime and
 the containers over the same simulated pool.
 
 `farheap-sim` runs the production session, replica, store and coordinator in one thread, with a
 simulated network, clock and etcd. One seed always gives one history.
-
-```sh
-build/bin/farheap-sim --seed 1 --seeds 1000             # about 10 s; `make test` runs these
-FARHEAP_SIM_TRACE=1 build/bin/farheap-sim --seed 1740   # every fault, record, write and read
-```
 
 It prints each failing seed, then a JSON object, and exits non-zero if any failed. A seed replays only
 on the same commit, under GCC and Clang alike.
@@ -39,7 +36,7 @@ even if the servers that the order counted on have died while it was on its way.
 `DataLost` is allowed for a key that is corrupt on two servers at once, or whose only sound copy a fault or an operator has taken. That ends when a later write to it is saved. Every other corrupted key must be mended by the end.
 
 The pool's limit is checked after every event: two copies of the heap, less a journal that a server has lent room for, must fit in the capacity less the
-repair headroom, give or take a 64th of a server for [claimed credit](coordinator.md#space).
+repair headroom, give or take a 64th of a server for [claimed credit](../../docs/internals/coordinator.md#space).
 With `--full-pool` the servers have 1 MiB, and owners keep writing new keys through all the faults, some
 of them seconds after they were paid for. With `--clones --absences` too, 2 of 3,800 seeds pass the tolerance.
 
@@ -55,20 +52,20 @@ It combines with `--full-pool`, and adds these faults to the rest.
 
 One disk at a time is old, empty or damaged, and only while the others hold every saved write, though their servers may be off. If the pool then waits for an operator, the simulator runs `forget` and `accept-loss`, and
 audits as usual. That is one seed in eight, and a violation for a shard that has lost no copy since it last had two. etcd goes back only while every disk is sound and running. `DataLost` is allowed for a key
-that is [corrupt in a version which a restarted copy lacks](../reference/failures.md#with-disks), once the owner who wrote it has gone, unless a complete member has it sound.
+that is [corrupt in a version which a restarted copy lacks](../../docs/reference/failures.md#with-disks), once the owner who wrote it has gone, unless a complete member has it sound.
 
 `StrangersAtRandom.*` has random runs of its own: beside the servers of a second pool while nodes restart and etcd goes back, and with two servers that take turns on copies of one disk.
 
 ## With absences
 
 With `--absences`, about half of the faults take a server away for long enough to be replaced: by a pause, and with `--disks` by a stop or a power cut too. Another fault often falls within its
-[catching up](catching-up.md), and each read is made of every copy. `catch_ups` counts the shards that a server has rejoined with its old copy. It combines with the other options.
+[catching up](../../docs/internals/catching-up.md), and each read is made of every copy. `catch_ups` counts the shards that a server has rejoined with its old copy. It combines with the other options.
 
 ## With an operator
 
 With `--forgets`, an operator keeps running `server forget` on servers that are only away. `DataLost` is then allowed while the owner's record calls the shard lost.
 Every other read must be right, and every shard must be whole at the end. With `--accepts-losses` as well, it runs `accept-loss` at random moments. Any copy may then be given up, the pool may need the command again,
-and a shard that stays lost is only read. Neither command runs while etcd is behind, nor `accept-loss` while a disk is spoiled: [that can give old values](../../journal/operators-word.md).
+and a shard that stays lost is only read. Neither command runs while etcd is behind, nor `accept-loss` while a disk is spoiled: [that can give old values](../operators-word.md).
 About one such seed in 1,000 fails on a known issue.
 
 ## With losses
@@ -92,7 +89,7 @@ some shard lacks two usable copies in different racks, or if it never does once 
 
 ## With clones
 
-With `--clones`, up to three readers at a time take and read [snapshots](protocol.md#snapshots), and are sometimes killed, paused or cut off from a server. While one is being taken, the owner makes a chain of
+With `--clones`, up to three readers at a time take and read [snapshots](../../docs/internals/protocol.md#snapshots), and are sometimes killed, paused or cut off from a server. While one is being taken, the owner makes a chain of
 writes, each after the last is saved. The model requires one instant of the call at which every key's value had been written, and no later one saved. When the faults stop, a snapshot must succeed,
 and no server may keep any. It combines with the other two options. The writing of the new heap is left to `tests/cli/`.
 
@@ -102,7 +99,7 @@ and no server may keep any. It combines with the other two options. The writing 
   An order that was already on its way can still leave a shard with dead members and a whole ousted copy. The pool must go back to
   the copy unless the owner has gone too, who alone knew it to be whole. Later owners may then get `DataLost`, in that shard alone and only while it lasts. Such a seed, one in about 4,000, is counted
   in `seeds_that_lost_two`, and that shard is only read. About one seed in 20,000 still fails, on a known issue or by a stall.
-- A copy that [cannot roll back](protocol.md#taking-back-unsaved-writes) is not excused.
+- A copy that [cannot roll back](../../docs/internals/protocol.md#taking-back-unsaved-writes) is not excused.
 - A released copy does not count as one, since it may be erased at any moment. No server dies while etcd lacks the newest record.
 - Servers are not asked to stop while etcd is behind or before the heap exists.
 - Drains are cancelled before the final checks, so no seed shows that one ends. Forced sequences do.
