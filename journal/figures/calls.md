@@ -82,7 +82,7 @@ The standard container has a mutex where the threads change its structure.
 
 `farheap-bench scan --vector 1GiB --cap 128MiB --sort own`, on one thread, as the median of three passes.
 In the same run a datagram channel made 1.56 GB/s, and a TLS stream 1.08; both depend on
-[the processor's cipher](../../docs/operating/security.md#cost). The share is of the faster, and counts only the bytes that were fetched.
+[the processor's cipher](../../docs/operating/security.md). The share is of the faster, and counts only the bytes that were fetched.
 
 | Remote pass | GB/s | Worst pass | Share of the transport (goal: 80%) |
 |---|---|---|---|

@@ -171,7 +171,7 @@ In `main-job --rate 12e6`, a write costs a server 300 to 340 ns in all. The targ
 
 ### A server's cores
 
-`farheap-bench server-cores` offers one server of four workers [its share of a large pool](../../docs/operating/sizing.md#packets-and-bandwidth): 1.5 M reads and 2.7 M writes a second, from 15 clients.
+`farheap-bench server-cores` offers one server of four workers [its share of a large pool](sizing.md#packets-and-bandwidth): 1.5 M reads and 2.7 M writes a second, from 15 clients.
 It takes `hot-server`'s options, and reports `busy_cores`, and what the server took as `share_of_reads` and `share_of_writes`. It has been run only at half size, on 16 vCPUs of a busy Zen 5, with
 `--rate 7.5e5 --workers 2 --second-workers 1 --cores 4 --background-cores 8 --data 1GiB`, once with 4 clients and nine times for 2 or 3 s with 8. The target there is two cores.
 

@@ -4,7 +4,7 @@ These are the rules in detail and their reasons, as of release 0.7. [The manual]
 
 A server holds copies of shards in RAM, and answers reads, writes, scans and agent calls. A program's thread is waiting behind every read, so all other work
 goes in short steps between reads. [The data protocol](../../docs/internals/protocol.md) has the rules of replication. See also the server's [settings](../../docs/operating/cli.md#nodes),
-[metrics](../../docs/operating/metrics.md#servers) and [measurements](../figures/pool.md#servers).
+[metrics](../../docs/operating/metrics.md) and [measurements](../figures/pool.md#servers).
 
 | Folder in `src/server/` | Job |
 |---|---|
