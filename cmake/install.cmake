@@ -23,6 +23,10 @@ configure_file(cmake/farheap.pc.in farheap.pc @ONLY)
 install(FILES ${PROJECT_BINARY_DIR}/farheap.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 install(FILES packaging/tsan-suppressions DESTINATION ${CMAKE_INSTALL_DATADIR}/farheap)
 install(FILES LICENSE CHANGELOG.md TYPE DOC)
+install(DIRECTORY docs/ examples TYPE DOC REGEX "/examples/CMakeLists.txt$" EXCLUDE)
+install(SCRIPT cmake/relink_manual.cmake)
+install(CODE "relink_manual([[${PROJECT_SOURCE_DIR}]] [[${CMAKE_INSTALL_DOCDIR}]]
+                            [[${CMAKE_INSTALL_INCLUDEDIR}]])")
 
 if(NOT FARHEAP_BUILD_APPS)
   return()
@@ -43,7 +47,6 @@ install(FILES packaging/farheap-coordinator.service packaging/farheap-server.ser
 install(FILES packaging/farheap.sysusers DESTINATION lib/sysusers.d RENAME farheap.conf)
 install(FILES packaging/alerts.yml packaging/needrestart.conf
         DESTINATION ${CMAKE_INSTALL_DATADIR}/farheap)
-install(DIRECTORY docs/ TYPE DOC)
 
 if(PROJECT_IS_TOP_LEVEL)
   set(CPACK_GENERATOR DEB)

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Checks that each link in the tracked Markdown leads to a tracked file, and to a heading in it.
 
-Links to other sites are not followed. Usage: scripts/check_links.py [SOURCE_TREE]
+Links to other sites are not followed. In an installation, every file counts as tracked.
+Usage: scripts/check_links.py [SOURCE_TREE | PREFIX]
 """
 
 import posixpath
@@ -40,8 +41,14 @@ def find_links(page: str) -> Iterator[tuple[int, str]]:
                 yield number, link
 
 
+def list_files(tree: Path) -> list[str]:
+    if not (tree / ".git").exists():
+        return [str(file.relative_to(tree)) for file in tree.rglob("*") if file.is_file()]
+    return subprocess.check_output(["git", "ls-files", "-z"], cwd=tree).decode().split("\0")[:-1]
+
+
 def find_problems(tree: Path) -> Iterator[str]:
-    files = subprocess.check_output(["git", "ls-files", "-z"], cwd=tree).decode().split("\0")[:-1]
+    files = list_files(tree)
     paths = {*files, *(str(folder) for file in files for folder in PurePosixPath(file).parents)}
     pages = {file: without_code_blocks((tree / file).read_text(encoding="utf-8"))
              for file in files if file.endswith(".md")}
@@ -53,7 +60,7 @@ def find_problems(tree: Path) -> Iterator[str]:
             path, _, anchor = unquote(link).partition("#")
             target = posixpath.normpath(posixpath.join(folder, path or name))
             if target not in paths:
-                yield f"{file}:{number}: {target} is not in the repository"
+                yield f"{file}:{number}: {target} is missing"
             elif anchor and target in pages and anchor not in anchors[target]:
                 yield f"{file}:{number}: {target} has no heading #{anchor}"
 
