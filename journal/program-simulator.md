@@ -1,7 +1,7 @@
 # Simulating whole programs
 
 **Problem.** Half of all bugs were in the runtime and the containers, which the simulator did not run. Their core is about to be rebuilt
-with several background threads, so the answer could not depend on its insides. [docs/internals/program-simulator.md](methods/program-simulator.md) describes the result.
+with several background threads, so the answer could not depend on its insides. [Another entry](methods/program-simulator.md) describes the result.
 
 ## Choices
 
