@@ -19,6 +19,7 @@ using protocol::ShardIndex;
 constexpr Duration kLongestSnapshotStage = 2s;
 constexpr Duration kFirstSnapshotPause = 100ms;
 constexpr Duration kLongestSnapshotPause = 1s;
+constexpr int kAttemptsForEveryCopy = 3;
 
 }  // namespace
 
@@ -148,6 +149,11 @@ bool SnapshotCore::has_lasting_copy(ShardIndex shard) const {
   });
 }
 
+bool SnapshotCore::has_time_for_every_copy() const {
+  return attempts_ + 1 < kAttemptsForEveryCopy &&
+         deadline_ - context_.now > 2 * kLongestSnapshotStage;
+}
+
 Instant SnapshotCore::advance() {
   if (ended()) return Instant::max();
   context_.wake = Instant::max();
@@ -193,7 +199,15 @@ void SnapshotCore::advance_stage() {
   const Duration patience =
       stage_ == Stage::kFreezing ? protocol::kLongestFreeze / 2 : kLongestSnapshotStage / 2;
   if (!have_all_answered && !context_.due(stage_began_ + patience)) return;
-  if (stage_ == Stage::kGreeting) return ask_all(Stage::kFreezing, protocol::Freeze{});
+  if (stage_ == Stage::kGreeting) {
+    ask_all(Stage::kFreezing, protocol::Freeze{});
+    greeted_ = peers_.size();
+    return;
+  }
+  if ((!have_all_answered || peers_.size() < greeted_) && has_time_for_every_copy()) {
+    ++attempts_;
+    return pause();
+  }
   if (stage_ == Stage::kFreezing) {
     ask_all(Stage::kThawing, protocol::Thaw{});
     return find_heap();

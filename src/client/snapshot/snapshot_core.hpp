@@ -98,6 +98,9 @@ class SnapshotCore {
   std::vector<protocol::ServerId> copies_of(protocol::ShardIndex shard, Stage stage) const;
   /// Whether one of those is not being moved off its server. After one attempt, any will do.
   bool has_lasting_copy(protocol::ShardIndex shard) const;
+  /// A server that answers the greeting and is then late leaves its shards with one copy, which one
+  /// corrupt object or one crash would cost the snapshot. That is worth another attempt.
+  bool has_time_for_every_copy() const;
   void forget(protocol::ServerId server);
   void end();
 
@@ -122,6 +125,7 @@ class SnapshotCore {
   Stage stage_ = Stage::kFinding;
   Instant stage_began_;
   int attempts_ = 0;
+  std::size_t greeted_ = 0;  // The servers that answered the last greeting.
   bool is_confirmed_ = false;
   /// The last owner's epoch, if it had closed the heap before the freeze.
   protocol::Epoch closed_by_ = 0;

@@ -112,9 +112,13 @@ std::exception_ptr SnapshotCore::reason_for_no_copy(const PageRead& read) const 
 bool SnapshotCore::on_no_copy(const PageRead& read) {
   const std::exception_ptr reason = reason_for_no_copy(read);
   const std::exception_ptr loss = make_error<SnapshotLost>(
-      fmt::format("every server that had the snapshot of shard {} of heap '{}' has failed, or has "
-                  "handed that shard on; try again",
-                  read.request.shard, record_.name));
+      read.corrupt.empty()
+          ? fmt::format("every server that had the snapshot of shard {} of heap '{}' has failed, "
+                        "or has handed that shard on; try again",
+                        read.request.shard, record_.name)
+          : fmt::format("an object is corrupt on the only server that has the snapshot of shard {} "
+                        "of heap '{}'; try again",
+                        read.request.shard, record_.name));
   const bool gives_up = reason || closed_by_ == 0;
   gives_up ? read.reply(reason ? reason : loss, {}) : take_again(loss, read.deadline);
   return gives_up;

@@ -59,6 +59,14 @@ class Snapshot : public Hazard {
     sim.network.block("*", reader->address());
     world.run_for(550ms);
   }
+  /// Starts a reader whose greeting reaches that server, and nothing after.
+  void freeze_without_server_0() {
+    sim.network.block("server1", "client-reader1");
+    reader = sim.start_reader();
+    world.run_for(500ms);
+    sim.network.block(reader->address(), "server0");
+    sim.network.unblock("server1", reader->address());
+  }
 
   std::map<Key, std::string> saved;
   std::unique_ptr<Reader> reader;
@@ -164,6 +172,24 @@ TEST_F(Snapshot, TakesEachObjectFromACopyThatHasItSound) {
   for (Key key = 0; key < kKeys; ++key) sim.corrupt(key / 2 % 2, key);
   for (Key key = 0; key < kKeys / 2; ++key) put(key);
   expect_as_taken();
+}
+
+TEST_F(Snapshot, IsTakenAgainIfACopyIsLateForTheFreeze) {
+  start({.servers = 2, .shards = 1});
+  note_saved();
+  ASSERT_TRUE(sim.corrupt(1, 0));
+  freeze_without_server_0();
+  world.run_for(protocol::kLongestFreeze);
+  heal();
+  expect_as_taken();
+}
+
+TEST_F(Snapshot, WithOneCopySaysThatItIsCorrupt) {
+  start({.servers = 2, .shards = 1});
+  ASSERT_TRUE(sim.corrupt(1, 0));
+  freeze_without_server_0();
+  EXPECT_EQ(read_to_the_end(), Outcome::kUnavailable);
+  EXPECT_THAT(reader->message(), ::testing::HasSubstr("is corrupt"));
 }
 
 TEST_F(Snapshot, OfAnObjectThatIsCorruptOnBothCopiesIsDataLost) {
