@@ -193,6 +193,17 @@ TEST_F(Doubts, AHeapOnServersThatWereGivenUpReturnsAsAnOrphan) {
   EXPECT_EQ(status().disputed_heaps, 0U);
 }
 
+TEST_F(Doubts, NoDrainCallsAServerEmptyWhileItHoldsAnOrphan) {
+  lose_etcd_and_both_holders();
+  recover(/*force=*/true);
+  for (ModelServer& model : servers) model.state = ModelServer::State::kRunning;
+  run_for(2s);
+  ASSERT_EQ(status().disputed_heaps, 1U);
+  const protocol::OperatorReply reply = call("server.drain", {{"server", "server-1"}});
+  EXPECT_EQ(reply.verdict, Verdict::kRetry);
+  EXPECT_THAT(reply.body, ::testing::HasSubstr("farheap heap adopt " + hex_id(heap)));
+}
+
 TEST_F(Doubts, AnEmptyEtcdThatNoServerHasReachedCallsNoHeapAbsent) {
   for (ModelServer& model : servers) model.state = ModelServer::State::kPaused;
   store = {};

@@ -26,6 +26,16 @@ void Simulation::restore_etcd(const testing::MemoryStore& backup) {
   has_lost_the_heap_ = record_.heap == 0 && !model.keys().empty();
 }
 
+HeapRecord Simulation::latest_record() const {
+  HeapRecord latest = record_;
+  for (const auto& server : servers) {
+    const auto held = server && restored_ ? server->record(record_.heap) : std::nullopt;
+    if (held && protocol::lineage_of(*held, latest) == protocol::Lineage::kDescendant)
+      latest = *held;
+  }
+  return latest;
+}
+
 std::uint64_t Simulation::newest_roll() const {
   std::uint64_t number = 0;
   for (const auto& server : servers) number = std::max(number, server ? server->roll().number : 0);

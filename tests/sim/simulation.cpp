@@ -160,7 +160,7 @@ void Simulation::stop_server(std::size_t index, std::function<void()> then) {
     const auto takes_copy = [&](const protocol::Shard& shard) {
       return !shard.lost && shard.holds(id);
     };
-    if (!protocol::has_disk(id) && std::ranges::any_of(record_.shards, takes_copy))
+    if (!protocol::has_disk(id) && std::ranges::any_of(latest_record().shards, takes_copy))
       world.violate(server_address(index) + " has no disk, and stopped with a copy");
     servers[index] = nullptr;
     then();

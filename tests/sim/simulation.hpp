@@ -180,6 +180,8 @@ class Simulation {
   /// That, or its copy of this shard has passed since its disk was spoiled.
   bool keeps_copy(protocol::ShardIndex shard, protocol::ServerId id) const;
   std::uint64_t newest_roll() const;
+  /// `record()`, or a successor that a leader has published since etcd lost it.
+  protocol::HeapRecord latest_record() const;
   coordinator::StoreReply apply(const coordinator::StoreRequest& request);
   protocol::HeapRecord without_erased_copies(protocol::HeapRecord record) const;
 

@@ -401,6 +401,7 @@ class OperatorDesk::Call {
     const Server& server = find_server();
     if (!arguments_.value("confirmed", false)) return answer(describe(server));
     wait_for_every_name();
+    if (server.assigned.draining) wait_for(dispute_over_copies(pool_, server));
     answer_when_stored(describe(server));
   }
 
@@ -413,7 +414,10 @@ class OperatorDesk::Call {
     Server& server = find_server();
     const bool draining = !arguments_.value("cancel", false);
     wait_for_settings();
-    if (draining) wait_for_every_name();
+    if (draining) {
+      wait_for_every_name();
+      wait_for(dispute_over_copies(pool_, server));
+    }
     if (draining && !server.assigned.draining && !pool_can_spare(pool_, server)) {
       throw Refusal(Verdict::kPoolFull,
                     "the other servers cannot hold two copies of everything; add a server first");
@@ -442,6 +446,8 @@ class OperatorDesk::Call {
 
   void stop_server() {
     Server& server = find_server();
+    // One that has its permission asks no more, and it cannot get any on an earlier link.
+    if (link_ == server.link && link_ != server.assigned.told_on) server.assigned.told_on = 0;
     wait_for(advance_departure(pool_, desk_.repairer_, desk_.twin_checks_, server));
     pool_.catalog.when_stored(
         [&desk = desk_, link = link_, id = server.id()] { desk.answer_stop(link, id); });
@@ -535,6 +541,7 @@ void OperatorDesk::answer_stop(LinkId link, ServerId id) {
   Server* server = pool_.roster.find(id);
   if (server == nullptr) return;
   const std::string reason = advance_departure(pool_, repairer_, twin_checks_, *server);
+  if (reason.empty()) server->assigned.told_on = link;
   pool_.actions.send(link, reason.empty() ? OperatorReply{.body = to_text(Json::object())}
                                           : OperatorReply{Verdict::kRetry, reason});
 }

@@ -177,6 +177,40 @@ std::string step_out(Pool& pool, Repairer& repairer, TwinChecks& checks, Server&
   return {};
 }
 
+std::string hand_over_and_go(Pool& pool, Repairer& repairer, TwinChecks& checks, Server& leaver) {
+  leaver.assigned.steps_out = false;
+
+  const Server* awaited = expected_back(pool, leaver, /*even_if_stuck=*/!leaver.assigned.draining);
+  const bool hands_over = pool_can_spare(pool, leaver) && !drain_is_stuck(pool, leaver);
+  const bool twin_suffices = leaver.has_disk() && !hands_over && awaited == nullptr;
+  const std::size_t needed = count_needed_copies(pool, leaver, twin_suffices);
+  const bool its_turn = awaited == nullptr ? hands_over : pool_can_easily_spare(pool, leaver);
+  if (!leaver.assigned.draining && (needed == 0 || its_turn)) {
+    pool.catalog.set_draining(leaver, true);
+    leaver.assigned.transferring_at = pool.now;
+    repairer.review_heaps_on(leaver);
+  }
+  if (needed == 0) {
+    if (const std::size_t unchecked = count_unchecked_twins(pool, checks, leaver); unchecked > 0)
+      return describe_unchecked(unchecked);
+    if (std::string dispute = dispute_over_copies(pool, leaver); !dispute.empty()) return dispute;
+    leaver.assigned.let_go = true;
+    return {};
+  }
+  if (leaver.assigned.draining && hands_over)
+    return fmt::format("{} shards have yet to move", needed);
+  if (std::string advice = name_forgotten_holders(pool, leaver); !advice.empty()) return advice;
+  if (awaited != nullptr) {
+    return fmt::format("its shards can move once server {} is back, or another joins",
+                       awaited->about.address);
+  }
+  return fmt::format(
+      "{} shards cannot spare its copies, and no other server can take them; add a server, or {}",
+      needed,
+      leaver.latest.disk_failed ? "if its disk works again, end it with SIGKILL"
+                                : "remove the heaps");
+}
+
 }  // namespace
 
 bool pool_can_easily_spare(Pool& pool, const Server& leaver) {
@@ -195,44 +229,40 @@ bool drain_lacks_room(const Pool& pool, const Server& server) {
          pool.now - server.assigned.found_no_room_at < std::chrono::seconds(1);
 }
 
+std::string dispute_over_copies(Pool& pool, const Server& server) {
+  if (server.given_up()) return {};
+  for (const auto& [id, versions] : pool.disputed.heaps()) {
+    const auto names_it = [&](const auto& version) {
+      return version.second.address_of(server.id()) != nullptr;
+    };
+    if (std::ranges::none_of(versions, names_it)) continue;
+    return fmt::format("it has copies of heap {}: {}", hex_id(id),
+                       pool.catalog.find(id) != nullptr ? DisputedHeaps::reason_for_fork(id)
+                                                        : DisputedHeaps::reason_for_orphan(id));
+  }
+  for (const auto& [id, report] : server.heaps) {
+    const Heap* heap = pool.catalog.find(id);
+    if (server.up() && (heap == nullptr || contradicts(server, heap->record)) &&
+        pool.disputed.held_by(server, id) == nullptr) {
+      return fmt::format("its record of heap {} is being checked against etcd", hex_id(id));
+    }
+  }
+  return {};
+}
+
 std::string advance_departure(Pool& pool, Repairer& repairer, TwinChecks& checks, Server& leaver) {
   if (!leaver.stop_asked_at) leaver.stop_asked_at = leaver.assigned.transferring_at = pool.now;
   if (!pool.standstill.empty()) return pool.standstill;
   if (!leaver.reported || leaver.restarting || !pool.has_heard_every_server())
     return "the leader is hearing the servers";
-  if (leaver.has_working_disk() && !leaver.assigned.draining &&
-      pool.policy.restart_wait > Duration{})
-    return step_out(pool, repairer, checks, leaver);
-  leaver.assigned.steps_out = false;
-
-  const Server* awaited = expected_back(pool, leaver, /*even_if_stuck=*/!leaver.assigned.draining);
-  const bool hands_over = pool_can_spare(pool, leaver) && !drain_is_stuck(pool, leaver);
-  const bool twin_suffices = leaver.has_disk() && !hands_over && awaited == nullptr;
-  const std::size_t needed = count_needed_copies(pool, leaver, twin_suffices);
-  const bool its_turn = awaited == nullptr ? hands_over : pool_can_easily_spare(pool, leaver);
-  if (!leaver.assigned.draining && (needed == 0 || its_turn)) {
-    pool.catalog.set_draining(leaver, true);
-    leaver.assigned.transferring_at = pool.now;
-    repairer.review_heaps_on(leaver);
-  }
-  if (needed == 0) {
-    if (const std::size_t unchecked = count_unchecked_twins(pool, checks, leaver); unchecked > 0)
-      return describe_unchecked(unchecked);
-    leaver.assigned.let_go = true;
-    return {};
-  }
-  if (leaver.assigned.draining && hands_over)
-    return fmt::format("{} shards have yet to move", needed);
-  if (std::string advice = name_forgotten_holders(pool, leaver); !advice.empty()) return advice;
-  if (awaited != nullptr) {
-    return fmt::format("its shards can move once server {} is back, or another joins",
-                       awaited->about.address);
-  }
-  return fmt::format(
-      "{} shards cannot spare its copies, and no other server can take them; add a server, or {}",
-      needed,
-      leaver.latest.disk_failed ? "if its disk works again, end it with SIGKILL"
-                                : "remove the heaps");
+  Assignment& assigned = leaver.assigned;
+  const bool keeps_copies =
+      leaver.has_working_disk() && !assigned.draining && pool.policy.restart_wait > Duration{};
+  std::string obstacle = keeps_copies ? step_out(pool, repairer, checks, leaver)
+                                      : hand_over_and_go(pool, repairer, checks, leaver);
+  // Two servers that each counted as leaving would wait for each other for good.
+  if (!obstacle.empty() && assigned.told_on == 0) assigned.let_go = false;
+  return obstacle;
 }
 
 }  // namespace farheap::coordinator

@@ -23,6 +23,10 @@ bool pool_can_easily_spare(Pool& pool, const Server& leaver);
 /// Whether its drain has long had none but shards left that no server will take.
 bool drain_lacks_room(const Pool& pool, const Server& server);
 
+/// Why the server may have copies that the catalog does not count, or nothing. No drain moves
+/// those.
+std::string dispute_over_copies(Pool& pool, const Server& server);
+
 /// Takes the departure a step further. Returns what it waits for, or nothing if the server may go
 /// once all changes so far are stored.
 std::string advance_departure(Pool& pool, Repairer& repairer, TwinChecks& checks, Server& leaver);

@@ -66,7 +66,8 @@ struct Assignment {
   Instant found_no_room_at;  // When its drain last had a shard that no server would take.
   bool steps_out = false;    // It is giving its places to substitutes, to stop with its copies.
   Instant stepped_out_at;
-  bool let_go = false;  // It has been told that it may stop.
+  bool let_go = false;  // It has been told that it may stop, or is about to be.
+  LinkId told_on = 0;   // Zero unless that word may have reached it, or yet may.
   PartingWalks walks;
 };
 

@@ -1,4 +1,7 @@
 // Servers that are asked to stop, as an update of the operating system would ask them.
+#include <array>
+#include <vector>
+
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -156,6 +159,128 @@ TEST_F(Stop, APermissionThatWaitedForEtcdIsJudgedAgain) {
   sim.network.unblock_all();
   world.run_for(1min);
   ASSERT_EQ(running(), 1);
+  read_all();
+}
+
+/// Two servers with disks are each let go, and neither hears of it before its twin has died. They
+/// then become each other's twins.
+class StopWithAnUnusedPermission : public Stop {
+ protected:
+  void SetUp() override {
+    start({.servers = 4, .shards = 1, .disks = 4});
+    leavers[0] = holder(0, 0);
+    twin = holder(0, 1);
+    std::vector<std::size_t> empty{0, 1, 2, 3};
+    std::erase_if(empty, [&](std::size_t one) { return one == leavers[0] || one == twin; });
+    leavers[1] = empty[0];
+    bystander = empty[1];
+    world.run_for(2s);
+  }
+
+  void ask_both() {
+    for (const std::size_t index : leavers) {
+      sim.stop_server(index, [this, index] {
+        world.after(5s, [this, index] {
+          sim.start_server(index);
+          ++restarts;
+        });
+      });
+    }
+  }
+
+  bool are_both_let_go() {
+    return std::ranges::count_if(sim.coordinators[0]->status().servers,
+                                 &coordinator::ServerStatus::let_go) == 2;
+  }
+
+  void lose_the_others() {
+    for (const std::size_t index : {twin, bystander}) {
+      dead.push_back(sim.servers[index]->id());
+      sim.kill(index);
+      world.run_for(100ms);
+      sim.forget(dead.back());
+    }
+  }
+
+  void expect_both_to_go_in_turn() {
+    heal();
+    world.run_for(3s);
+    // A leader that had long been without etcd has refused that.
+    for (const protocol::ServerId id : dead) sim.forget(id);
+    EXPECT_TRUE(world.run_until([&] { return restarts == 2; }, 120s));
+    read_all();
+  }
+
+  std::array<std::size_t, 2> leavers{};
+  std::size_t twin = 0;
+  std::size_t bystander = 0;
+  std::vector<protocol::ServerId> dead;
+  int restarts = 0;
+};
+
+TEST_F(StopWithAnUnusedPermission, ThatWasNeverSentHoldsUpNobody) {
+  sim.network.block(coordinator_address(0), kEtcdAddress);
+  ask_both();
+  ASSERT_TRUE(eventually([&] { return are_both_let_go(); }));
+  lose_the_others();
+  expect_both_to_go_in_turn();
+}
+
+TEST_F(StopWithAnUnusedPermission, ThatWasLostWithItsLinkHoldsUpNobody) {
+  for (const std::size_t index : leavers)
+    sim.network.block(coordinator_address(0), server_address(index));
+  ask_both();
+  ASSERT_TRUE(eventually([&] { return are_both_let_go(); }));
+  world.run_for(500ms);
+  lose_the_others();
+  for (const std::size_t index : leavers) sim.network.reset_streams(server_address(index));
+  expect_both_to_go_in_turn();
+}
+
+TEST_F(Stop, ServersWithNoDisksKeepAHeapThatEtcdLacksUntilItIsAdopted) {
+  sim.start({.servers = 5, .shards = 1});
+  world.run_for(2s);
+  const testing::MemoryStore backup = sim.etcd;
+  reopen();
+  for (Key key = 0; key < kKeys; ++key) put(key);
+  const std::array holders{holder(0, 0), holder(0, 1)};
+  crash_owner();
+  for (const std::size_t index : holders) sim.network.block(server_address(index), "*");
+  sim.restore_etcd(backup);
+  sim.start_coordinator(0);
+  world.run_for(3s);
+  sim.call("pool.recover", R"({"force": true})");
+  world.run_for(3s);
+  heal();
+  ASSERT_TRUE(eventually([&] { return sim.coordinators[0]->status().disputed_heaps == 1; }));
+
+  for (const std::size_t index : holders) sim.stop_server(index);
+  world.run_for(1min);
+  ASSERT_EQ(running(), 5);
+  EXPECT_THAT(sim.servers[holders[0]]->waiting_for(), ::testing::HasSubstr("heap adopt"));
+  sim.call("heap.adopt", fmt::format(R"({{"id": "{:016x}"}})", sim.record().heap));
+  EXPECT_TRUE(eventually([&] { return running() == 3; }));
+  reopen({.take_over = true});
+  read_all();
+}
+
+TEST_F(Stop, ByARecordThatEtcdLosesBeforeItIsPublishedLosesNothing) {
+  start({.servers = 4, .shards = 1});
+  const testing::MemoryStore backup = sim.etcd;
+  const std::size_t leaver = holder(0, 0);
+  const protocol::ServerId id = sim.servers[leaver]->id();
+  sim.stop_server(leaver);
+  ASSERT_TRUE(eventually([&] { return !shard(0).holds(id); }));
+  // The record waits for the witnesses, and the permission for the record.
+  for (std::size_t index = 0; index < 4; ++index)
+    sim.network.block(coordinator_address(0), server_address(index));
+  world.run_for(300ms);
+  sim.restore_etcd(backup);
+  heal();
+  ASSERT_TRUE(world.run_until([&] { return running() == 3; }, 10ms));
+  ASSERT_TRUE(shard(0).holds(id));
+  ASSERT_TRUE(eventually([&] { return sim.healthy() && !shard(0).holds(id); }));
+  put(0);
   read_all();
 }
 
