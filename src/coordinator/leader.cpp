@@ -70,10 +70,7 @@ void Leader::heard(Server& server, const std::vector<HeapId>& heaps) {
 
 void Leader::from_server(Server& server, protocol::ControlMessage message) {
   if (const auto* want = std::get_if<protocol::WantRecord>(&message)) {
-    const Heap* heap = pool_.catalog.find(want->heap);
-    if (heap != nullptr && heap->published) {
-      pool_.actions.send(server.link, protocol::RecordUpdate{*heap->published});
-    }
+    if (Heap* heap = pool_.catalog.find(want->heap)) pool_.catalog.send_record(*heap, server);
   } else if (auto* update = std::get_if<protocol::RecordUpdate>(&message)) {
     recover_record(pool_, server, std::move(update->record));
     review_adopted_heaps();

@@ -119,7 +119,7 @@ void remove_again(Pool& pool, Heap& heap) {
 
 void reconcile(Pool& pool, const Server& server, HeapId heap) {
   const protocol::HeapReport* report = server.report_on(heap);
-  const Heap* known = pool.catalog.find(heap);
+  Heap* known = pool.catalog.find(heap);
   if (report != nullptr && (known == nullptr || known->record.removed))
     pool.leftovers.add(heap, pool.now);
   if (report != nullptr && (known == nullptr || contradicts(server, known->record))) {
@@ -143,7 +143,7 @@ void reconcile(Pool& pool, const Server& server, HeapId heap) {
   const HeapRecord& record = *known->published;
   if (report != nullptr ? report->epoch < record.epoch
                         : record.address_of(server.id()) != nullptr) {
-    pool.actions.send(server.link, protocol::RecordUpdate{record});
+    pool.catalog.send_record(*known, server);
   }
 }
 

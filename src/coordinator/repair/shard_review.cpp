@@ -189,7 +189,7 @@ class Review {
     note_unheard_orders(index);
     merging_member_ = 0;
     Shard shard = heap_.record.shards[index];
-    const Epoch idle = idle_since(shard);
+    const Epoch idle = idle_since(index);
     never_written_ = idle <= 1 || owner_never_wrote(shard, index);
     const bool bridged = bridge_idle_epochs(shard, idle, heap_.next_epoch());
     const Shard before = shard;
@@ -230,23 +230,10 @@ class Review {
     store();
   }
 
-  /// The first epoch from which nothing can have been saved: no owner has seen it, or a member has
-  /// died without seeing the shard's epoch. Under a record that leaves that alone, it took writes.
-  Epoch idle_since(const Shard& shard) {
-    Epoch since = heap_.ownerless_since();
-    for (const Member& member : shard.members) {
-      if (!gone(member.server)) continue;
-      const Server& holder = server(member.server);
-      auto& [unseen, heard_at] = heap_.unseen_since[member.server];
-      if (unseen == 0 || heard_at != holder.heard_at) {
-        unseen = heap_.seen_through + 1;
-        heard_at = holder.heard_at;
-      }
-      if (!holder.dead() || unseen > shard.epoch) continue;
-      const bool saw_no_record = unseen == 1;
-      since = std::min(since, saw_no_record ? std::max(unseen, member.since) : shard.epoch);
-    }
-    return since;
+  /// The first epoch from which nothing can have been saved.
+  Epoch idle_since(ShardIndex index) const {
+    const Epoch ownerless = heap_.ownerless_since();
+    return std::min(ownerless, pool_.catalog.stalled_since(heap_, index).value_or(ownerless));
   }
 
   /// The owner's word holds for as long as a member that died before the question keeps it true.
@@ -255,7 +242,7 @@ class Review {
     if (asked == heap_.questions.end() || !asked->second.never_written) return false;
     return std::ranges::any_of(shard.members, [&](const Member& member) {
       return server(member.server).dead() && member.since <= asked->second.epoch &&
-             heap_.unseen_since.at(member.server).first <= asked->second.epoch;
+             heap_.first_unseen_by(server(member.server)) <= asked->second.epoch;
     });
   }
 

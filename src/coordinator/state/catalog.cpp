@@ -63,6 +63,23 @@ void follow_merges(Heap& heap, ShardIndex index, const Shard& after) {
   }
 }
 
+/// For a record that is being published, and that the server is not sent.
+void note_absence(Heap& heap, const Server& server, const HeapRecord& record) {
+  if (heap.absence_of(server) == nullptr) {
+    heap.absences[server.id()] = {.audible_since = server.audible_since,
+                                  .first_unseen = heap.seen_through + 1};
+  }
+  Absence& absence = heap.absences.at(server.id());
+  for (ShardIndex index = 0; index < record.shards.size(); ++index) {
+    const Shard& shard = record.shards[index];
+    if (shard.epoch >= absence.first_unseen && shard.find_member(server.id()) != nullptr) {
+      absence.stalled_since.try_emplace(index, shard.epoch);
+    } else {
+      absence.stalled_since.erase(index);
+    }
+  }
+}
+
 }  // namespace
 
 bool well_formed(const HeapRecord& record) {
@@ -92,6 +109,17 @@ Epoch Heap::ownerless_since() const {
   const bool was_closed = draft ? closed_before_draft : record.owner_token == 0;
   const Epoch since = next_epoch() - (was_closed ? 1 : 0);
   return owner_link == 0 ? std::min(since, owner_seen_through + 1) : since;
+}
+
+Epoch Heap::first_unseen_by(const Server& server) const {
+  const Absence* absence = absence_of(server);
+  return absence != nullptr ? absence->first_unseen : seen_through + 1;
+}
+
+const Absence* Heap::absence_of(const Server& server) const {
+  const auto found = absences.find(server.id());
+  const bool lasts = found != absences.end() && found->second.audible_since == server.audible_since;
+  return lasts ? &found->second : nullptr;
 }
 
 Catalog::Catalog(Roster& roster, Actions& actions, std::mt19937_64& random)
@@ -130,6 +158,29 @@ std::vector<Heap*> Catalog::named(const std::string& tenant, const std::string& 
     heaps.push_back(&heaps_.at(at->second));
   }
   return heaps;
+}
+
+std::optional<Epoch> Catalog::stalled_since(const Heap& heap, ShardIndex index) const {
+  const Shard& shard = heap.record.shards[index];
+  std::optional<Epoch> since;
+  const auto include = [&](Epoch epoch) { since = std::min(since.value_or(epoch), epoch); };
+  for (const Member& member : shard.members) {
+    const Server& holder = roster_.at(member.server);
+    const Epoch unseen = heap.first_unseen_by(holder);
+    if (!holder.dead() || unseen > shard.epoch) continue;
+    const bool saw_no_record = unseen == 1;
+    include(saw_no_record ? std::max(unseen, member.since) : shard.epoch);
+    const Absence* absence = heap.absence_of(holder);
+    if (absence != nullptr && absence->stalled_since.contains(index))
+      include(absence->stalled_since.at(index));
+  }
+  return since;
+}
+
+void Catalog::send_record(Heap& heap, const Server& server) {
+  if (!heap.published) return;
+  heap.absences.erase(server.id());
+  actions_.send(server.link, protocol::RecordUpdate{*heap.published});
 }
 
 Heap& Catalog::create(std::string tenant, std::string name, std::uint32_t shard_count) {
@@ -235,7 +286,7 @@ Heap& Catalog::install(HeapRecord record, Instant now) {
   heap.record = std::move(record);
   heap.seen_through = heap.owner_seen_through = heap.record.epoch;
   heap.owner_resumes_at = 0;
-  heap.unseen_since.clear();
+  heap.absences.clear();
   heap.merges.clear();
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     if (may_be_mended(heap.record.shards[index])) heap.maybe_unmended.insert(index);
@@ -387,8 +438,7 @@ StoreEntry Catalog::seal(Heap& heap) {
         shard.epoch = record.epoch;
       for_each_holder(shard, [&](ServerId id) { named.insert(id); });
     }
-    std::erase_if(heap.unseen_since,
-                  [&](const auto& entry) { return !named.contains(entry.first); });
+    std::erase_if(heap.absences, [&](const auto& entry) { return !named.contains(entry.first); });
     std::vector<protocol::ServerAddress> addresses;
     for (const ServerId id : named) {
       // The roster may know a silent server from before it moved.
@@ -448,18 +498,18 @@ void Catalog::publish(HeapRecord record) {
   if (heap->published) {
     for (const auto& named : heap->published->servers) concerned.insert(named.server);
   }
+  const HeapRecord& published = heap->published.emplace(std::move(record));
   for (const ServerId id : concerned) {
-    // One that is down catches up when it is back.
     const Server* server = roster_.find(id);
-    if (server != nullptr && server->up())
-      actions_.send(server->link, protocol::RecordUpdate{record});
+    if (server == nullptr) continue;
+    // One that is down catches up when it is back.
+    server->up() ? send_record(*heap, *server) : note_absence(*heap, *server, published);
   }
-  if (heap->owner_link != 0 && record.epoch >= heap->owner_resumes_at) {
-    actions_.send(heap->owner_link, protocol::RecordUpdate{record});
-    heap->owner_seen_through = std::max(heap->owner_seen_through, record.epoch);
+  if (heap->owner_link != 0 && published.epoch >= heap->owner_resumes_at) {
+    actions_.send(heap->owner_link, protocol::RecordUpdate{published});
+    heap->owner_seen_through = std::max(heap->owner_seen_through, published.epoch);
   }
-  heap->seen_through = std::max(heap->seen_through, record.epoch);
-  heap->published = std::move(record);
+  heap->seen_through = std::max(heap->seen_through, published.epoch);
 }
 
 }  // namespace farheap::coordinator

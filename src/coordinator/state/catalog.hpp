@@ -67,6 +67,15 @@ struct Merge {
   auto operator<=>(const Merge&) const = default;
 };
 
+/// What a server has missed, since a record was published while it was not up. Sending it one ends
+/// this. So does hearing it again, since it may have had them from another leader.
+struct Absence {
+  Instant audible_since;  // The server's.
+  Epoch first_unseen = 0;
+  /// For shards of which it is a member: the first shard epoch that it has missed as one.
+  std::map<ShardIndex, Epoch> stalled_since;
+};
+
 struct Heap {
   HeapRecord record;
   std::optional<HeapRecord> published;
@@ -117,14 +126,17 @@ struct Heap {
   std::set<std::pair<ShardIndex, ServerId>> vouched_copies;
   std::set<Merge> merges;  // Running or done. Each ends when either copy changes its part.
   Instant released_at;     // When a copy last was.
-  /// For servers that are gone: the first epoch that they were not sent, and their last word.
-  std::map<ServerId, std::pair<Epoch, Instant>> unseen_since;
+  std::map<ServerId, Absence> absences;
 
   HeapId id() const { return record.heap; }
   /// Whether the owner has failed to reach the server, or a fill there has stalled, so lately.
   bool had_trouble_with(ServerId server, Duration within, Instant now) const;
   /// The first epoch from which no owner has been there to save anything. At most `next_epoch()`.
   Epoch ownerless_since() const;
+  /// The server has been sent no record of this epoch, nor a later one.
+  Epoch first_unseen_by(const Server& server) const;
+  /// Null unless it lasts.
+  const Absence* absence_of(const Server& server) const;
   Epoch next_epoch() const { return draft ? record.epoch : record.epoch + 1; }
 };
 
@@ -144,6 +156,13 @@ class Catalog {
 
   /// Whether the owner has a link to this leader, or to a server that is heard.
   bool owner_is_in_sight(const Heap& heap) const;
+
+  /// The first epoch from which a dead member has kept the shard from saving, if one has. It must
+  /// have died without seeing the shard's epoch: under a record that leaves that alone, it took
+  /// writes.
+  std::optional<Epoch> stalled_since(const Heap& heap, ShardIndex index) const;
+  /// Sends the published record. It is the only way by which a server gets one.
+  void send_record(Heap& heap, const Server& server);
 
   Heap& create(std::string tenant, std::string name, std::uint32_t shard_count);
   /// For changes to anything but the name and the shards.
