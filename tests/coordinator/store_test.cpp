@@ -137,6 +137,27 @@ TEST_F(Store, AForkedHistoryWaitsForAnOperatorWhoseChoiceFencesBothOwners) {
   for (const ModelServer& model : servers) EXPECT_EQ(model.records.at(heap), joined);
 }
 
+TEST_F(Store, ARecoveryLeavesTheChoiceToAnOperatorIfAServerHoldsTheStoresFork) {
+  has_hasty_operator = true;
+  start(3);
+  const HeapId heap = open("a");
+  HeapRecord fork = record(heap);
+  const testing::MemoryStore backup = store;
+  ASSERT_EQ(ask(OpenHeap{.name = "a", .take_over = true, .token = 77}).verdict, Verdict::kOk);
+  server(1).records.at(heap) = fork;
+  fork.ancestors = {fork.id};
+  fork.epoch = fork.owner_epoch = 2;
+  fork.id = fork.owner_token = 12345;
+  server(1).obey(RecordUpdate{fork});
+  store = backup;
+  store.entries["heap1/" + hex_id(heap)] = encode(fork);
+  restart_coordinator(0);
+  run_for(5s);
+  EXPECT_EQ(status().standstill, "");
+  EXPECT_EQ(status().disputed_heaps, 1U);
+  EXPECT_EQ(record(heap), fork);
+}
+
 TEST_F(Store, AServerThatSleptThroughARemovalDoesNotUndoIt) {
   start(3);
   const HeapId heap = open("a");

@@ -115,6 +115,32 @@ void remove_again(Pool& pool, Heap& heap) {
   pool.catalog.remove(heap);
 }
 
+void rebuild(Pool& pool, HeapRecord record) {
+  Heap& heap = pool.catalog.adopt(std::move(record), pool.now);
+  pool.adopted.push_back(heap.id());
+  if (heap.record.removed) pool.disputed.erase(heap.id());
+  if (heap.published) return;
+  pool.rebuilt.insert(heap.id());
+  for (const protocol::ServerAddress& named : heap.record.servers) {
+    const Server& holder = pool.roster.at(named.server);
+    if (holder.reported && holder.report_on(heap.id()) == nullptr)
+      reconcile(pool, holder, heap.id());
+  }
+}
+
+bool descends_from(const HeapRecord& record, protocol::RecordId id) {
+  return std::ranges::count(record.ancestors, id) > 0;
+}
+
+/// Whether every server that the record names has been heard, and none holds it.
+bool is_unseen(const CatalogCheck& check, const HeapRecord& record) {
+  return check.unaccounted(record.servers).empty() &&
+         std::ranges::none_of(record.servers, [&](const protocol::ServerAddress& named) {
+           const auto* report = check.pool.roster.at(named.server).report_on(record.heap);
+           return report != nullptr && report->record == record.id;
+         });
+}
+
 }  // namespace
 
 void reconcile(Pool& pool, const Server& server, HeapId heap) {
@@ -165,15 +191,31 @@ void recover_record(Pool& pool, const Server& server, HeapRecord offered) {
   pool.actions.events.push_back(
       fmt::format("etcd is behind server {}: rebuilt the record of heap {} at epoch {}",
                   server.about.address, hex_id(offered.heap), offered.epoch));
-  Heap& heap = pool.catalog.adopt(std::move(offered), pool.now);
-  pool.adopted.push_back(heap.id());
-  if (heap.record.removed) pool.disputed.erase(heap.id());
-  if (heap.published) return;
-  pool.rebuilt.insert(heap.id());
-  for (const protocol::ServerAddress& named : heap.record.servers) {
-    const Server& holder = pool.roster.at(named.server);
-    if (holder.reported && holder.report_on(heap.id()) == nullptr)
-      reconcile(pool, holder, heap.id());
+  rebuild(pool, std::move(offered));
+}
+
+void replace_unseen_records(const CatalogCheck& check) {
+  Pool& pool = check.pool;
+  std::vector<HeapRecord> held;
+  for (const auto& [id, versions] : pool.disputed.heaps()) {
+    const Heap* known = pool.catalog.find(id);
+    if (known == nullptr) continue;
+    const HeapRecord& newest = pool.disputed.newest(id);
+    const auto leads_to_newest = [&](const auto& version) {
+      return version.first == newest.id || descends_from(newest, version.first);
+    };
+    const auto& ancestors = known->record.ancestors;
+    if (!ancestors.empty() && descends_from(newest, ancestors.front()) &&
+        std::ranges::all_of(versions, leads_to_newest) && is_unseen(check, known->record)) {
+      held.push_back(newest);
+    }
+  }
+  for (HeapRecord& record : held) {
+    pool.actions.events.push_back(
+        fmt::format("no server has seen etcd's record of heap {}: rebuilt it at epoch {}",
+                    hex_id(record.heap), record.epoch));
+    pool.disputed.erase(record.heap);
+    rebuild(pool, std::move(record));
   }
 }
 

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //  - Outside that command, the catalog takes a server's record only if it descends from its own.
-//  - Only an operator chooses between two histories of a heap.
+//  - Only an operator chooses between two histories of a heap that servers have followed.
 //  - No heap that a server holds is removed because of what etcd or a roll lacks.
 #pragma once
 
@@ -17,6 +17,10 @@ void reconcile(Pool& pool, const Server& server, HeapId heap);
 
 /// Weighs a record that a server holds.
 void recover_record(Pool& pool, const Server& server, HeapRecord offered);
+
+/// A deposed leader can store one more record if etcd goes back to its claim. The witnesses refuse
+/// it, so no server gets it. Such a record makes way for the history that they have followed.
+void replace_unseen_records(const CatalogCheck& check);
 
 /// For when every server on the newest roll has been heard or given up, and the catalog differs
 /// from that roll's. Takes out the heaps that an old etcd or server may have brought back, and

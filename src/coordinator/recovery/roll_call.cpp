@@ -218,6 +218,7 @@ bool RollCall::clears_doubts(Pool& pool, bool thorough) {
     pool.disputed.clear();
     review_due_ = true;
   }
+  if (rebuilds && thorough) replace_unseen_records(check);
   if (doubt_ == Doubt::kNone || is_ordered) {
     if (const std::optional<Wait> wait = check.reason_to_wait(thorough)) {
       pool.standstill = wait->reason;
