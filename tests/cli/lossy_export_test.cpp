@@ -5,6 +5,7 @@
 
 #include "cli/shell.hpp"
 #include "farheap/farheap.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::testing::lossy_export {
 namespace {
@@ -143,6 +144,26 @@ TEST_F(LossyExport, ItsImportGivesTheSameAnswersAndTheSameLosses) {
 
   Heap::clone("copy", "clone");
   expect_same(answers_of("clone"), expected);
+}
+
+// Release 0.6 would leave a list's end node stale, so it must keep out of every copy too.
+TEST_F(LossyExport, CopiesKeepTheFormatThatAListNeeds) {
+  const auto format_of = [](const std::string& name, bool pushes_at_front = false) {
+    Heap open = open_small_heap(name);
+    if (pushes_at_front) open.root<List<int>>("front").push_front(1);
+    return std::string(unwrap(open.objects()).heap().open_space(0, "").read("format").bytes());
+  };
+  ASSERT_EQ(format_of("whole", /*pushes_at_front=*/true), "7");
+  Heap::clone("whole", "clone");
+  EXPECT_EQ(format_of("clone"), "7");
+
+  store_and_lose_shards();
+  copy("test", "copy");
+  EXPECT_EQ(format_of("copy"), "6");
+  EXPECT_EQ(format_of("copy", /*pushes_at_front=*/true), "8");
+  EXPECT_THROW(open_small_heap("copy").root<Numbers>("map").size(), DataLost);
+  copy("clone", "lossy");
+  EXPECT_EQ(format_of("lossy"), "8");
 }
 
 TEST_F(LossyExport, ASecondLossAddsToTheFirst) {

@@ -1,4 +1,5 @@
 // A heap's format is saved, and covers every record in the heap.
+#include "farheap/list.hpp"
 #include "farheap/vector.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/interface/open_heap.hpp"
@@ -39,6 +40,16 @@ TEST_F(HeapFormatTest, OnlyASortThatStreamsItsCopyRaisesIt) {
   EXPECT_EQ(format(), "2");
   texts.sort();
   EXPECT_EQ(format(), "3");
+}
+
+TEST_F(HeapFormatTest, AListRaisesItOnlyWhenItsLinksNoLongerSayEnough) {
+  auto list = heap().root<List<int>>("list");
+  for (int i = 0; i < 3; ++i) list.push_back(i);
+  list.pop_front();
+  heap().temporary<List<int>>().push_front(1);
+  EXPECT_EQ(format(), "2");
+  list.push_front(0);
+  EXPECT_EQ(format(), "7");
 }
 
 }  // namespace

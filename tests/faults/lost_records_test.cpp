@@ -708,10 +708,14 @@ TEST_F(LostListNodes, LimitElementsThatWereInsertedBetweenTwoLossesAreNotFound) 
   EXPECT_LT(found, static_cast<std::size_t>(sound));
 }
 
-// It passes while the bug shows: their IDs give their order, but a `clear` may have left them.
-TEST_F(LostListNodes, KnownBugALaterOpeningFindsNoElementOfTheFrontBetweenTwoLosses) {
+TEST_F(LostListNodes, ALaterOpeningFindsEverySoundElementOfTheFront) {
   for (int i = kElements; i > 0; --i) list().push_front(i);
-  EXPECT_LT(sound_elements_after_loss(/*reopens=*/true).size(), kElements / 3);
+  const std::vector<int> found = sound_elements_after_loss(/*reopens=*/true);
+  std::vector<int> sound;
+  for (int i = 1; i <= kElements; ++i) {
+    if (!is_lost(list().space(), number_key(kFirstNode - (kElements - i)))) sound.push_back(i);
+  }
+  EXPECT_EQ(found, sound);
 }
 
 }  // namespace

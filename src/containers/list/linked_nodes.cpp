@@ -4,18 +4,17 @@
 // Nodes never change places, so any mix of saved forward links runs in list order and reaches every
 // element that has been in the list since the last flush.
 //
-// IDs count up at the back, down at the front, and up in a range of their own for the middle, so
-// that a walk is mostly a strided stream. The lock is taken before any pin.
+// The IDs make a walk mostly a strided stream. The lock is taken before any pin.
 //
 // `clear` cuts all the nodes out of the ring, and erases them afterwards. IDs are not used again,
-// so meanwhile such a node is known by its ID.
+// so meanwhile such a node is known by its ID. For later openings, the end node keeps those IDs
+// from the first `clear`, or insertion that is not at the back. Until then its links say enough.
 //
 // If a rebuild meets a lost node, what lies beyond is unknown. The elements before it can still be
 // read and overwritten. The rebuild is made again once a lost shard has returned.
 #include "farheap/detail/linked_nodes.hpp"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <array>
@@ -39,6 +38,8 @@
 #include "containers/common/remains.hpp"
 #include "containers/common/strays.hpp"
 #include "containers/common/thread_state.hpp"
+#include "containers/list/list_nodes.hpp"
+#include "containers/list/sound_walk.hpp"
 #include "farheap/codec.hpp"
 #include "farheap/detail/outside_group.hpp"
 #include "farheap/detail/shared_state.hpp"
@@ -54,20 +55,19 @@ namespace {
 
 using containers::bytes_of;
 using containers::Checkpoint;
-using Id = LinkedNodes::Id;
-using Side = LinkedNodes::Side;
+using containers::list::Id;
+using containers::list::kFirstEndId;
+using containers::list::kFirstMiddleId;
+using containers::list::kLongEndBytes;
+using containers::list::Links;
+using containers::list::links_of;
+using containers::list::opposite;
+using containers::list::pushed_ids_of;
+using containers::list::PushedIds;
+using containers::list::WalkEnd;
 
-constexpr Id kFirstEndId = Id{1} << 61;
-constexpr Id kFirstMiddleId = Id{1} << 62;
 // Large nodes may keep pushing each other out. Waiting under the lock is then better than starving.
 constexpr int kMostFetchesWithoutLock = 16;
-
-struct Links {
-  Id next = LinkedNodes::kEnd;
-  Id previous = LinkedNodes::kEnd;
-
-  Id& on(Side side) { return side == Side::kNext ? next : previous; }
-};
 
 struct ListSummary {
   std::uint64_t size = 0;
@@ -87,8 +87,6 @@ struct ListSummary {
   }
 };
 
-Side opposite(Side side) { return side == Side::kNext ? Side::kPrevious : Side::kNext; }
-Links links_of(std::string_view node) { return Stored<Links>::view(node); }
 Links& change_links(WritePin& node) { return *reinterpret_cast<Links*>(node.bytes().data()); }
 
 void require_element(Id id) {
@@ -150,8 +148,12 @@ class Ring final : public LinkedNodes, public SharedState {
       if (state == Checkpoint::State::kNew) {
         space().put(bytes_of(kEnd), bytes_of(Links{}));
         may_have_old_remains_ = false;
-      } else if (state == Checkpoint::State::kStale || has_strays()) {
+      } else if (state == Checkpoint::State::kStale) {
         return rebuild_.run();
+      } else if (const std::optional<std::uint64_t> count = count_unless_lost()) {
+        // The two are the end and the summary.
+        if (*count != summary_.size + 2) return rebuild_.run();
+        may_have_old_remains_ = false;
       }
       size_ = summary_.size;
       linked_ = summary_;
@@ -215,22 +217,19 @@ class Ring final : public LinkedNodes, public SharedState {
     return node && node.bytes().substr(sizeof(Links)) == value;
   }
   void walk_past_losses(FunctionRef<void(Id, std::string_view)> visit) override {
-    bool has_met_loss = false;
-    Id last_end_id = kEnd;
-    for (Id id = neighbour(kEnd, Side::kNext, Access::kOnce); id != kEnd;) {
-      if (id < kFirstMiddleId) last_end_id = id;
-      const std::optional<std::string> node = copy_unless_lost(id);
-      if (!node) {
-        has_met_loss = true;
-        id = first_after_loss(id, last_end_id);
-        continue;
-      }
-      if (node->empty()) throw_erased();
-      const Id visited = std::exchange(id, links_of(*node).next);
-      look_ahead(id, node->size(), Access::kOnce);
-      visit(visited, std::string_view(*node).substr(sizeof(Links)));
-    }
-    if (has_met_loss)
+    const auto read = [this](Id id) { return copy_unless_lost(id); };
+    const auto known_ids = [this](std::string_view end) -> std::optional<PushedIds> {
+      if (!rebuild_.is_complete()) return pushed_ids_of(end);
+      const auto lock = containers::lock_with_deadline(space(), mutex_);
+      return pushed_ids(end);
+    };
+    const WalkEnd end =
+        containers::list::walk_sound_nodes({read, known_ids}, [&](Id id, std::string_view node) {
+          look_ahead(links_of(node).next, node.size(), Access::kOnce);
+          visit(id, node.substr(sizeof(Links)));
+        });
+    if (end == WalkEnd::kMetErased) throw_erased();
+    if (end == WalkEnd::kMetLoss)
       throw DataLost("a list has lost elements, and all that could be found have been visited");
   }
   void swap_values(Id id, LinkedNodes& other_list, Id other, Take moving) override {
@@ -279,6 +278,7 @@ class Ring final : public LinkedNodes, public SharedState {
   Id insert(Id id, Side side, std::string_view value) override {
     require_whole();
     const Checkpoint::Change change(checkpoint_);
+    if (id != kEnd || side == Side::kNext) lengthen_end();
     for (containers::Deposit deposit(space());; deposit.wait()) {
       unwrap(space()).wait_for_outbox();
       const auto lock = lock_with_nodes(id, {side});
@@ -298,6 +298,7 @@ class Ring final : public LinkedNodes, public SharedState {
       change_links(near).on(side) = added;
       change_links(far.exists() ? far : near).on(opposite(side)) = added;
       summary_.add(added);
+      if (containers::list::is_pushed(added)) store_pushed_ids(id == kEnd ? near : far);
       size_.store(summary_.size, std::memory_order_release);
       return added;
     }
@@ -361,33 +362,32 @@ class Ring final : public LinkedNodes, public SharedState {
   } catch (const DataLost&) {
     return std::nullopt;
   }
-  // Whether the node is sound, and no neighbour shows that a crash has left it out of the list.
-  bool is_sound_element(Id id) const {
-    const std::optional<std::string> node = copy_unless_lost(id);
-    if (!node || node->empty()) return false;
-    return std::ranges::all_of(std::array{Side::kNext, Side::kPrevious}, [&](Side side) {
-      const std::optional<std::string> other = copy_unless_lost(links_of(*node).on(side));
-      return !other || (!other->empty() && links_of(*other).on(opposite(side)) == id);
-    });
+
+  // These two need the lock.
+  PushedIds pushed_ids(std::string_view end) const {
+    const ItemRange used = summary_.end_ids;
+    if (!may_have_old_remains_) return {used, {cleared_ends_begin_, cleared_ends_end_}};
+    if (const std::optional<PushedIds> stored = pushed_ids_of(end)) return {used, stored->doubtful};
+    PushedIds ids{used, used};
+    ids.learn_of_element(links_of(end).next);
+    ids.learn_of_element(links_of(end).previous);
+    return ids;
   }
-  // Pushed nodes lie in the order of their IDs. Only above an element that was pushed at the back
-  // is it sure that no `clear` has left any.
-  Id first_after_loss(Id lost, Id last_end_id) {
-    require_whole();
-    Id found = kEnd;
-    if (last_end_id >= kFirstEndId || !may_have_old_remains_) {
-      std::unique_lock lock = containers::lock_with_deadline(space(), mutex_);
-      const ItemRange used = summary_.end_ids;
-      lock.unlock();
-      for (Id id = std::max(last_end_id + 1, used.begin); id < used.end && found == kEnd; ++id) {
-        if (is_sound_element(id)) found = id;
-      }
-    }
-    while (true) {
-      const Id before = neighbour(found, Side::kPrevious, Access::kOnce);
-      if (before == lost || before <= last_end_id || !is_sound_element(before)) return found;
-      found = before;
-    }
+  void store_pushed_ids(WritePin& end) const {
+    if (end.view().size() != kLongEndBytes) return;
+    std::ranges::copy(bytes_of(pushed_ids(end.view())), end.bytes().begin() + sizeof(Links));
+  }
+  // Makes the end node keep the IDs. Release 0.6 would leave them stale, so it must keep out.
+  void lengthen_end() {
+    runtime::Space& nodes = unwrap(space());
+    if (has_long_end_ || !nodes.is_flushed() || nodes.is_ending()) return;
+    nodes.heap().catalog().allow_format_7_records();
+    const auto lock = lock_with_nodes(kEnd, {});
+    WritePin end = pin_for_write(kEnd);
+    const std::string longer =
+        std::string(end.view().substr(0, sizeof(Links))).append(bytes_of(pushed_ids(end.view())));
+    nodes.resize(end, longer.size(), longer, /*unpaid=*/true);
+    has_long_end_ = true;
   }
 
   // Or else a restart would not find a value that has moved to a new node.
@@ -407,11 +407,10 @@ class Ring final : public LinkedNodes, public SharedState {
     if (rebuild_.is_complete()) return;
     throw DataLost("a list has lost an element, and with it the links to all that follow");
   }
-  // The two are the end and the summary.
-  bool has_strays() try {
-    return may_have_old_remains_ = space().count() != summary_.size + 2;
+  std::optional<std::uint64_t> count_unless_lost() const try {
+    return space().count();
   } catch (const DataLost&) {
-    return false;  // A lost shard cannot be counted, and strays only take up room.
+    return std::nullopt;
   }
   Id unused_id(Links links) const {
     const bool is_front = links.next != kEnd && links.previous == kEnd;
@@ -470,6 +469,7 @@ class Ring final : public LinkedNodes, public SharedState {
   // Returns the first of the nodes.
   Id cut_out_all() {
     const Checkpoint::Change change(checkpoint_);
+    lengthen_end();
     const auto lock = lock_with_nodes(kEnd, {});
     WritePin end = pin_for_write(kEnd);
     const Id first = std::exchange(change_links(end), {}).next;
@@ -477,6 +477,8 @@ class Ring final : public LinkedNodes, public SharedState {
     cleared_ends_begin_ = summary_.end_ids.begin;
     cleared_ends_end_ = summary_.end_ids.end;
     cleared_middle_end_ = summary_.next_middle_id;
+    may_have_old_remains_ = false;  // Those IDs include theirs.
+    store_pushed_ids(end);
     pause_point("list.clearing");
     size_.store(summary_.size = 0, std::memory_order_release);
     is_clearing_ = false;
@@ -532,21 +534,33 @@ class Ring final : public LinkedNodes, public SharedState {
     const Checkpoint::Change change(checkpoint_);
     if (!space().read(bytes_of(kEnd))) space().put(bytes_of(kEnd), bytes_of(Links{}));
     summary_ = {};
-    absl::flat_hash_map<Id, std::uint64_t> reached;  // A bit for each ID.
+    if (const std::optional<PushedIds> ids = pushed_ids_of(pin(kEnd, Access::kNormal).bytes()))
+      summary_.end_ids = ids->used;
+    containers::list::IdSet reached;
     Id id = kEnd;
     do {
       const Id previous = std::exchange(id, neighbour(id, Side::kNext, Access::kOnce));
       WritePin node = pin_for_write(id);
       if (links_of(node.view()).previous != previous) change_links(node).previous = previous;
-      reached[id / 64] |= std::uint64_t{1} << (id % 64);
+      reached.add(id);
       if (id != kEnd) summary_.add(id);
     } while (id != kEnd);
+    {
+      // The links may have led to a push that the end node had not saved.
+      WritePin end = pin_for_write(kEnd);
+      const std::optional<PushedIds> ids = pushed_ids_of(end.view());
+      if (ids && ids->used != summary_.end_ids) store_pushed_ids(end);
+    }
     // Besides the elements, there are the end, the summary and the mark.
-    containers::free_strays(space(), summary_.size + 3, [&](std::string_view key) {
-      if (Checkpoint::owns(key)) return true;
-      const Id stored = Stored<Id>::load(key);
-      return (reached[stored / 64] >> (stored % 64) & 1) != 0;
-    });
+    const auto has_no_strays = [&] { return count_unless_lost() == summary_.size + 3; };
+    if (has_no_strays()) {
+      may_have_old_remains_ = false;
+    } else {
+      containers::erase_unwanted(space(), [&](std::string_view key) {
+        return Checkpoint::owns(key) || reached.contains(Stored<Id>::load(key));
+      });
+      may_have_old_remains_ = !has_no_strays();  // Counting saves the erasures.
+    }
     size_ = summary_.size;
   }
 
@@ -567,6 +581,7 @@ class Ring final : public LinkedNodes, public SharedState {
   std::atomic<Id> cleared_middle_end_{kFirstMiddleId};
   /// Of a `clear` in an earlier opening.
   std::atomic<bool> may_have_old_remains_{true};
+  std::atomic<bool> has_long_end_{false};
   /// The nodes whose links are known to be saved.
   ListSummary linked_;
   std::atomic<Id> being_linked_{kEnd};

@@ -27,8 +27,8 @@ constexpr int kUsualFormat = 2;
 /// It may have been imported, or hold a journal of groups, which an open must finish.
 constexpr int kGroupFormat = 3;
 /// A heap that has inherited no loss goes no further.
-constexpr int kLatestWholeFormat = 5;
-constexpr int kLatestFormat = InheritedLosses::kHeapFormat;
+constexpr int kLatestWholeFormat = 7;
+constexpr int kLatestFormat = InheritedLosses::kLaterHeapFormat;
 
 using Number = Stored<std::uint64_t>;
 
@@ -77,7 +77,8 @@ void Catalog::start() {
     read_pointer_ids();  // What is in the other shards can still be read.
     return groups_.recover();
   }
-  if (format_ == InheritedLosses::kHeapFormat) read_inherited_losses();
+  if (format_ == InheritedLosses::kHeapFormat || format_ == InheritedLosses::kLaterHeapFormat)
+    read_inherited_losses();
   if (format_ >= kGroupFormat) {
     groups_.recover();
     if (!are_pointer_ids_lost()) collector_.start_pass();
@@ -94,6 +95,7 @@ void Catalog::raise_format(int format) {
   const auto lock = heap_.lock_in_line(format_mutex_);
   if (format_ >= format) return;
   if (format_is_lost_) format = kLatestWholeFormat;
+  if (format_ == InheritedLosses::kHeapFormat) format = InheritedLosses::kLaterHeapFormat;
   if (format_ < kGroupFormat && format >= kGroupFormat) copy_pointer_ids();
   put_first_unpaid(unwrap(settings_), kFormatKey, std::to_string(format));
   format_ = format;
@@ -104,6 +106,8 @@ void Catalog::allow_format_3_records() { raise_format(kGroupFormat); }
 void Catalog::allow_format_4_records() { raise_format(4); }
 
 void Catalog::allow_format_5_records() { raise_format(5); }
+
+void Catalog::allow_format_7_records() { raise_format(7); }
 
 // A crash of the first owner may have saved its block of IDs, and not the format.
 int Catalog::read_format() const {

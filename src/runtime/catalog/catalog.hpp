@@ -57,6 +57,8 @@ class Catalog final : public CatalogHooks {
   void allow_format_4_records();
   /// The same for release 0.4.
   void allow_format_5_records();
+  /// The same for release 0.6.
+  void allow_format_7_records();
   HeapGroups& groups() { return groups_; }
   const Mirrors& mirrors() const { return mirrors_; }
   const RootLayouts& layouts() const { return layouts_; }

@@ -32,7 +32,7 @@ void Catalog::read_inherited_losses() {
   if (copies.empty())
     throw DataLost(fmt::format("heap \"{}\" lacks its record of what it has lost", heap_.name()));
   inherited_losses_ = InheritedLosses::decode(copies.front());
-  format_ = InheritedLosses::kHeapFormat;
+  if (format_is_lost_) format_ = InheritedLosses::kHeapFormat;
   heap_.session().expect_gaps(
       [losses = inherited_losses_](protocol::ContainerId container,
                                    std::span<const std::string> keys) {

@@ -94,7 +94,8 @@ void Catalog::save_pointer_ids() {
 void Catalog::adopt_pointers(std::uint64_t original) {
   const IdBlocks blocks(settings_);
   blocks.adopt_copies();
-  if (read_format() == 0) return;  // It has no pointers.
+  const int exported_format = read_format();
+  if (exported_format == 0) return;  // It has no pointers.
   std::string record = PointerIds(original).encode();
   if (const ReadPin inherited = settings_.read(kPointerIdKey)) record = inherited.bytes();
   for (const std::string& copy : copies_of_pointer_ids(heap_).read_imported()) {
@@ -105,6 +106,7 @@ void Catalog::adopt_pointers(std::uint64_t original) {
   settings_.put(kPointerIdKey, record);
   heap_.space(SpareCopies::kContainer, "").unowned_handle().clear();
   adopt_losses(losses);
+  if (exported_format > InheritedLosses::kHeapFormat) allow_format_7_records();
   blocks.renew_copies();
   copies_of_pointer_ids(heap_).write(record);
   mirror_everything();

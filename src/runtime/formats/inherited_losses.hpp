@@ -37,6 +37,8 @@ class InheritedLosses {
   static constexpr std::string_view kName = "losses";
   /// Earlier libraries would take the keys for absent.
   static constexpr int kHeapFormat = 6;
+  /// The same, for a heap that would otherwise have format 7.
+  static constexpr int kLaterHeapFormat = 8;
 
   /// These two throw `InvalidArgument` for a record that is malformed.
   static InheritedLosses decode(std::string_view record);

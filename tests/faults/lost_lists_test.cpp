@@ -1,0 +1,116 @@
+// An opening after a loss finds a list's sound elements, whichever of its other records are lost.
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "base/pause_point.hpp"
+#include "faults/lost_shards_test.hpp"
+#include "support/list_history.hpp"
+
+namespace farheap::faults::lost_lists {
+namespace {
+
+using testing::ListHistory;
+
+class LostLists : public LostShardsTest {
+ protected:
+  static constexpr std::size_t kLists = 64;
+
+  LostLists() {
+    for (std::size_t seed = 0; seed < kLists; ++seed) histories_.emplace_back(seed);
+  }
+  List<int> list(std::size_t index) { return own_heap().root<List<int>>(std::to_string(index)); }
+  void change_all(int steps) {
+    for (std::size_t i = 0; i < kLists; ++i) {
+      List<int> numbers = list(i);
+      for (int step = 0; step < steps; ++step) histories_[i].step(numbers);
+    }
+  }
+  void flush() {
+    for (std::size_t i = 0; i < kLists; ++i) histories_[i].confirm(list(i));
+    own_heap().flush();
+  }
+  /// Saves what the lists have changed, but not their erasures or summaries.
+  void crash() {
+    for (std::size_t i = 0; i < kLists; ++i) unwrap(list(i).space()).save_all();
+    reopen();
+  }
+  void lose_shards_and_check() {
+    lose_shards();
+    reopen();
+    int without_summary = 0;
+    for (std::size_t i = 0; i < kLists; ++i) {
+      SCOPED_TRACE(i);
+      const List<int> numbers = list(i);
+      std::vector<int> found;
+      meets_loss([&] { numbers.for_each_sound([&](int element) { found.push_back(element); }); });
+      ListHistory::Records sound;
+      meets_loss([&] {
+        for (ObjectScan scan = numbers.space().scan(); scan.next();) {
+          if (scan.key().size() != 1) sound[Stored<std::uint64_t>::load(scan.key())] = scan.value();
+        }
+      });
+      ASSERT_NO_FATAL_FAILURE(histories_[i].check(found, sound));
+      without_summary += is_lost(numbers.space(), "s") || is_lost(numbers.space(), "m") ? 1 : 0;
+    }
+    EXPECT_GT(without_summary, 0);
+  }
+
+ private:
+  std::vector<ListHistory> histories_;
+  const PauseAction no_clear_frees_{"remains.freeing", [] { throw std::runtime_error("cut"); }};
+};
+
+TEST_F(LostLists, AfterAFlush) {
+  change_all(100);
+  flush();
+  lose_shards_and_check();
+}
+
+TEST_F(LostLists, AfterACrash) {
+  change_all(80);
+  flush();
+  change_all(20);
+  crash();
+  lose_shards_and_check();
+}
+
+TEST_F(LostLists, AfterARebuildAndMoreChanges) {
+  change_all(60);
+  crash();
+  change_all(60);
+  flush();
+  lose_shards_and_check();
+}
+
+// Those openings cannot count the nodes, and so must trust the end node.
+TEST_F(LostLists, AClearIsRememberedByAnOpeningBesideALostShard) {
+  constexpr int kEach = 40;
+  for (std::size_t i = 0; i < kLists; ++i) {
+    for (int element = 0; element < kEach; ++element) list(i).push_back(1000);
+    list(i).clear();
+  }
+  own_heap().flush();
+  forget_two_servers();
+  reopen();
+  learn_of_loss(own_heap());
+  for (std::size_t i = 0; i < kLists; ++i) {
+    for (int element = 1; element <= kEach; ++element)
+      list(i).push_back(element), list(i).push_front(-element);
+  }
+  own_heap().flush();
+  stage().heal();
+  wait_until_whole();
+  for (std::size_t i = 0; i < kLists; ++i) {
+    const ListHistory::Records nodes = ListHistory::nodes_of(list(i));
+    const std::string& end = nodes.at(0);
+    const ItemRange doubtful = Stored<ItemRange>::load(end.substr(end.size() - sizeof(ItemRange)));
+    for (const auto& [id, node] : nodes) {
+      if (id == 0) continue;
+      ASSERT_EQ(doubtful.contains(id), ListHistory::element_of(node) == 1000);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace farheap::faults::lost_lists
