@@ -23,10 +23,10 @@ My first version probed closures with `bit_cast`, which is a hard error in GCC 1
 **Labels.** Letting pandas's pivots load had made `gold,1950,1955` above `oil,80,82` lose its first row, which 0.6.0 refused. So did `run1,0.12,0.35,0.81` above longer times. Both throw again.
 To refuse all labels would leave no such loss, but would refuse what pandas writes by default. So `gold,1950,1951` and `a,1,2,3` above fractions are silent, and were not in 0.6.0.
 
-## What fell, and is still open
+## What fell, and needed a new format
 
-The order of a `List`'s elements was said to die with the links. That holds for inserted ones. Those from `push_front` are in the order of their IDs, and a later opening skips them only because it cannot
-tell them from the remains of a `clear`. Storing where the last `clear` ended would fix that, in a new heap format. So it is [an open bug](bugs/sound-list-walk-skips-pushed-elements.md), and no limit.
+The order of a `List`'s elements was said to die with the links. That holds for inserted ones. Those from `push_front` are in the order of their IDs, and a later opening skipped them only because it could not
+tell them from the remains of a `clear`. Storing where the last `clear` ended would fix that, in a new heap format. So it was [a bug](bugs/sound-list-walk-skips-pushed-elements.md), and no limit. Format 7 has since fixed it.
 
 ## What stood
 

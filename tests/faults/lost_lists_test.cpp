@@ -35,6 +35,17 @@ class LostLists : public LostShardsTest {
     for (std::size_t i = 0; i < kLists; ++i) unwrap(list(i).space()).save_all();
     reopen();
   }
+  /// All but the end.
+  static ListHistory::Records sound_nodes_of(const List<int>& numbers) {
+    ListHistory::Records sound;
+    meets_loss([&] {
+      for (ObjectScan scan = numbers.space().scan(); scan.next();) {
+        if (scan.key().size() != 1) sound[Stored<std::uint64_t>::load(scan.key())] = scan.value();
+      }
+    });
+    sound.erase(0);
+    return sound;
+  }
   void lose_shards_and_check() {
     lose_shards();
     reopen();
@@ -44,13 +55,7 @@ class LostLists : public LostShardsTest {
       const List<int> numbers = list(i);
       std::vector<int> found;
       meets_loss([&] { numbers.for_each_sound([&](int element) { found.push_back(element); }); });
-      ListHistory::Records sound;
-      meets_loss([&] {
-        for (ObjectScan scan = numbers.space().scan(); scan.next();) {
-          if (scan.key().size() != 1) sound[Stored<std::uint64_t>::load(scan.key())] = scan.value();
-        }
-      });
-      ASSERT_NO_FATAL_FAILURE(histories_[i].check(found, sound));
+      ASSERT_NO_FATAL_FAILURE(histories_[i].check(found, sound_nodes_of(numbers)));
       without_summary += is_lost(numbers.space(), "s") || is_lost(numbers.space(), "m") ? 1 : 0;
     }
     EXPECT_GT(without_summary, 0);
@@ -81,6 +86,38 @@ TEST_F(LostLists, AfterARebuildAndMoreChanges) {
   change_all(60);
   flush();
   lose_shards_and_check();
+}
+
+// Release 0.6 stores only the end's links.
+TEST_F(LostLists, AnEarlierReleasesListIsSearchedIfItsSummaryRulesOutAClear) {
+  constexpr int kEach = 30;
+  for (std::size_t i = 0; i < kLists; ++i) {
+    List<int> numbers = list(i);
+    for (int element = 0; element < kEach && i % 2 == 1; ++element) numbers.push_back(1000);
+    numbers.clear();
+    for (int element = 1; element <= kEach; ++element)
+      numbers.push_back(element), numbers.push_front(-element);
+    const std::string end = ListHistory::nodes_of(numbers).at(0);
+    numbers.space().put(number_key(0), end.substr(0, ListHistory::kLinkBytes));
+  }
+  own_heap().flush();
+  lose_shards();
+  reopen();
+  int searched = 0;
+  for (std::size_t i = 0; i < kLists; ++i) {
+    const List<int> numbers = list(i);
+    std::size_t found = 0;
+    meets_loss([&] {
+      numbers.for_each_sound([&](int element) {
+        EXPECT_NE(element, 1000);
+        ++found;
+      });
+    });
+    if (i % 2 == 1 || is_lost(numbers.space(), "s") || is_lost(numbers.space(), "m")) continue;
+    EXPECT_EQ(found, sound_nodes_of(numbers).size());
+    ++searched;
+  }
+  EXPECT_GT(searched, 0);
 }
 
 // Those openings cannot count the nodes, and so must trust the end node.

@@ -368,6 +368,9 @@ class Ring final : public LinkedNodes, public SharedState {
     const ItemRange used = summary_.end_ids;
     if (!may_have_old_remains_) return {used, {cleared_ends_begin_, cleared_ends_end_}};
     if (const std::optional<PushedIds> stored = pushed_ids_of(end)) return {used, stored->doubtful};
+    // Nothing has ever been erased.
+    if (summary_.size == used.size() + (summary_.next_middle_id - kFirstMiddleId))
+      return {used, {}};
     PushedIds ids{used, used};
     ids.learn_of_element(links_of(end).next);
     ids.learn_of_element(links_of(end).previous);
