@@ -31,7 +31,8 @@ class LostRecords {
       settings[std::string(kPointerIdKey)] = longest_copy_of(kPointerIdKey);
     std::optional<std::string>& format = settings[std::string(Catalog::kFormatKey)];
     if (format) Catalog::Outline(loss_.heap).add(kSettingsContainer, Catalog::kFormatKey, *format);
-    const bool is_earlier = format && std::stoi(*format) <= InheritedLosses::kHeapFormat;
+    // It is one digit.
+    const bool is_earlier = format && *format <= std::to_string(InheritedLosses::kHeapFormat);
     format = std::to_string(is_earlier ? InheritedLosses::kHeapFormat
                                        : InheritedLosses::kLaterHeapFormat);
     std::ranges::sort(loss_.lacking_records);
