@@ -38,10 +38,22 @@ A server now counts its drops, each allowance says which it has counted, and the
 A server that restarts from its disk sells nothing until a leader sends it an allowance. `Credit.AnOldDiskDoesNotSellTheRoomOfWhatItLacks` was the expected failure.
 Starting with a limit of zero was tried first, and failed the disk's tests.
 
+## Transfers that were counted too long ago
+
+The leader summed its repairs and moves four times a second, but divided the pool whenever that was due, from the newest reports. A copy that was dropped in between counted twice: as room that had come back, and as room that would, or that a repair need not fill.
+Seed 9100373 sold 385 KB so, and in seed 940011441 the leader saw 260 KB to spare where there were 28.
+
+It now sums them again before any division that follows a drop. `CreditAfterAReturn.*` ended up to 6.7% over without that. Summing at each such heartbeat was not tried: it would cost far more in a large drain.
+
 ## Still open
 
 A paused server takes the writes that were in flight, and the owner then claims their credit again. `Credit.KnownBugWritesThatAPausedServerTookAreClaimedAgain`.
 One of the traced seeds, which ended 1% over, showed such claims.
 
-Seeds 9100370 and 9100373 end 1% and 4% over. In the second, a server dies during moves, and its replacements drop old copies that the leader had counted as theirs already.
-The pool is divided before `Repairer::recount_transfers` has run again, so 385 KB of the repair goes uncounted. A fix to try: recount first whenever a server's count of drops has changed.
+Six of 14,900 [fresh seeds](../seeds-after-the-rules.md) ended about 1% over. Each was traced with every sale, claim and division of the pool printed.
+
+| Seeds | Cause |
+|---|---|
+| 940002293, 940012180, 940014969, 940015543 | Claims. Nothing was sold in the last 4 to 16 s, while members changed and claimed 104 to 418 KB. In the first three, servers also took 19 to 70 KB of writes with no credit. |
+| 940003625 | A server returned to a pool that was all but sold, and its 17 KB were claimed. Another sold 7 KB more before its limit was lowered. |
+| 940011441 | The stale count above, which is fixed. |

@@ -151,6 +151,8 @@ void Leader::tick() {
   for (const Heap* heap : owner_ends_.store())
     allowances_.note_owners_end(*heap, heap->record.owner_epoch);
   if (remove_abandoned_imports(pool_)) allowances_.note_removal();
+  // Copies that have gone may still be counted as about to go, or as a repair's head start.
+  if (allowances_.is_about_to_count_drops()) repairer_.recount_transfers();
   allowances_.tick();
 }
 

@@ -145,6 +145,14 @@ void Allowances::tick() {
   }
 }
 
+bool Allowances::is_about_to_count_drops() const {
+  return pool_.now >= due_at_ && std::ranges::any_of(accounts_, [&](const auto& entry) {
+           const Server* server = pool_.roster.find(entry.first);
+           const std::optional<std::uint64_t>& counted = entry.second.counted_drops;
+           return server != nullptr && counted && counted != server->latest.drop_count;
+         });
+}
+
 void Allowances::divide_pool() {
   revise_pair_limit(pool_);
   revise_domain_limit(pool_, leavers_);

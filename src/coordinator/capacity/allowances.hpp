@@ -40,6 +40,8 @@ class Allowances {
   /// Divides the pool at once if a server has joined.
   void run();
   void tick();
+  /// Whether `tick` will divide the pool, and some server has dropped a copy since the last time.
+  bool is_about_to_count_drops() const;
 
   /// Makes room for an allocation that a server has refused, or says why there is none.
   protocol::HeapReply refused(Heap& heap, Server& server, std::uint64_t bytes);

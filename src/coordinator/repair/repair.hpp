@@ -51,12 +51,13 @@ class Repairer {
   void run();
   /// The same, and this one however many are due.
   void review_now(HeapId id);
+  /// Sums up what repairs and moves will add to each server and take from it. Each sweep does.
+  void recount_transfers();
 
  private:
   bool believes_slow(const Server& server, bool is_being_filled);
   std::set<HeapId> take_due();
   void run_reviews(const std::set<HeapId>& heaps);
-  void recount_transfers();
   void check_domains();
 
   Pool& pool_;

@@ -171,6 +171,39 @@ TEST_F(Credit, KnownBugWritesThatAPausedServerTookAreClaimedAgain) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(promised, sim.limit_bytes()), "promised");
 }
 
+class CreditAfterAReturn : public Credit, public ::testing::WithParamInterface<int> {};
+
+// The parameter is when the server drops them, in ms, between two of the leader's sweeps.
+TEST_P(CreditAfterAReturn, IsNotSoldFromTheRoomOfOldCopiesThatARepairWasToUse) {
+  start({.servers = 3, .shards = 64, .capacity_bytes = kMiB, .page_bytes = 64 * kKiB});
+  ASSERT_EQ(fill(), Outcome::kPoolFull);
+  const protocol::ServerId sleeper = sim.servers[2]->id();
+  sim.network.block("*", server_address(2));
+  sim.servers[2]->pause();
+  world.run_for(5s);
+  sim.forget(sleeper);
+  const auto is_replaced = [&] {
+    return sim.healthy() && sim.record().address_of(sleeper) == nullptr;
+  };
+  ASSERT_TRUE(world.run_until(is_replaced, 60s));
+  hold_repairs();
+  sim.kill(1);
+  world.run_for(1s);
+  sim.servers[2]->resume();
+  // It reports its old copies, and only then hears that they have been replaced.
+  world.run_for(std::chrono::milliseconds(10 + GetParam()));
+  sim.network.unblock("*", server_address(2));
+  std::uint64_t most_bytes = 0;
+  for (const Instant end = world.now() + 2s; world.now() < end; world.run_for(5ms)) {
+    owner->write({{next++, kValueBytes}});
+    const protocol::Balance whole = sim.servers[0]->balance();
+    most_bytes = std::max(most_bytes, 2 * (whole.used_bytes + whole.credit_bytes));
+  }
+  EXPECT_LE(most_bytes, sim.limit_bytes());
+}
+
+INSTANTIATE_TEST_SUITE_P(Moments, CreditAfterAReturn, ::testing::Range(25, 250, 50));
+
 TEST_F(Credit, AnOldDiskDoesNotSellTheRoomOfWhatItLacks) {
   start({.servers = 2, .shards = 1, .capacity_bytes = kMiB, .disks = 2});
   ASSERT_EQ(fill(700 * kKiB), Outcome::kOk);
