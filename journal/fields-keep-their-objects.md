@@ -67,7 +67,6 @@ So a copied field costs about 120 ns, and an entry of 40 B in a B-tree.
 
 - A temporary that a `put` refuses still frees its field, as it would a `std::unique_ptr`: no field names the object then. Sparing it would leak at every refused `put(k, Job{make_unique(...)})`, which makes the same calls.
 - A write guard still cannot refuse a copy of a `UniqueField` that comes as an rvalue, since a move must not throw. The next flush does.
-- A failed update does not spare a whole vector of copies whose element's free is still in the background. Only that learns whether the element was the last owner.
-  The update cannot wait for it under its write pin, and an erasure that waited itself would pay a round trip in every loop that erases.
+- A failed update did not spare copies whose element's free was still in the background. [It does now](failed-updates-spare-copies.md).
 
 Reads that took no pin, and threads that share an object, are in [copies-are-named-in-time](copies-are-named-in-time.md).

@@ -95,8 +95,13 @@ class Vector : public detail::Indexed<T> {
   {
     detail::clear_fields(values);
     detail::KeptNames names(detail::claims_lister<T>());
-    this->sequence().read_run(first, {reinterpret_cast<char*>(values.data()), values.size_bytes()},
-                              access, &names);
+    try {
+      this->sequence().read_run(
+          first, {reinterpret_cast<char*>(values.data()), values.size_bytes()}, access, &names);
+    } catch (...) {
+      detail::clear_fields(values);  // Those that have been read name nothing.
+      throw;
+    }
     detail::name_objects(values);
   }
   void write(std::uint64_t first, std::span<const T> values, Access access = Access::kNormal)

@@ -9,4 +9,4 @@ or it had moved in a vector with two copies of one `SharedField`.
 
 **Fix.** Both are spared, and named in the `UsageError`.
 
-**Test.** `RefusedUpdateTest.SoIsACopyWhoseElementItErased` and `SoIsOneWithTwoCopiesOfAField`. The case that is left has `KnownBugAVectorOfCopiesIsNotSparedWhileItsErasureIsInTheBackground`.
+**Test.** `RefusedUpdateTest.SoIsACopyWhoseElementItErased` and `SoIsOneWithTwoCopiesOfAField`. [A later rule](../failed-updates-spare-copies.md) replaced this fix, and ended the cases that it left.

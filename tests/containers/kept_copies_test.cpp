@@ -79,6 +79,37 @@ TEST_F(KeptCopiesTest, ARunOfElementsKeepsItsObjects) {
   }
 }
 
+TEST_F(KeptCopiesTest, ARunThatFailsLeavesNoFieldThatKeepsNothing) {
+  auto row = heap().root<Vector<Job, 64>>("row");
+  std::vector<Job> copies(2 * row.kChunkElements);
+  while (row.size() < copies.size()) row.push_back(job(7));
+  row.settled_size();
+  int chunks = 0;
+  const PauseAction at_naming("owners.naming", [&] {
+    if (++chunks == 2) throw Unavailable("planted");
+  });
+  EXPECT_THROW(row.read(0, copies), Unavailable);
+  row.clear();
+  for (const Job& copy : copies) EXPECT_TRUE(!copy.payload || copy.payload.exists());
+}
+
+TEST_F(KeptCopiesTest, AnObjectCannotBecomeUniqueBesideAScanOfItsSharedField) {
+  auto row = heap().root<Vector<SharedField<int>>>("row");
+  auto styles = heap().root<HashMap<int, SharedField<int>>>("styles");
+  UniquePtr<int> owner = make_unique<int>(heap(), 1);
+  const auto share = [&](SharedField<int>& slot) {
+    SharedField<int> stored = (slot.reset(std::move(owner)), slot).share();
+    row.push_back(std::move(stored));
+    throw std::range_error("undone");
+  };
+  EXPECT_THROW(styles.update(1, share), std::range_error);
+  ASSERT_TRUE(owner);
+  row.for_each_chunk([&](std::span<const SharedField<int>>) {
+    row.clear();
+    EXPECT_THROW(UniqueField<int>{std::move(owner)}, UsageError);
+  });
+}
+
 TEST_F(KeptCopiesTest, AScanKeepsNothingOnceItHasEnded) {
   auto row = heap().root<Vector<Job>>("row");
   row.push_back(job(1));

@@ -1,4 +1,5 @@
 // An update that throws gives back the objects that were moved into its value, or spares them.
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
 #include <atomic>
@@ -37,6 +38,7 @@ namespace {
 class RefusedUpdateTest : public SmallHeapTest {
  protected:
   HashMap<int, Job> jobs() { return heap().root<HashMap<int, Job>>("jobs"); }
+  HashMap<int, Book> books() { return heap().root<HashMap<int, Book>>("books"); }
   Job fresh() { return {make_unique<int>(heap(), 1), {}, make_shared<int>(heap(), 2)}; }
   std::uint64_t objects() {
     std::uint64_t count = 0;
@@ -48,6 +50,11 @@ class RefusedUpdateTest : public SmallHeapTest {
       change(value);
       throw std::range_error("undone");
     };
+  }
+  /// Either way, the update throws `InvalidArgument`.
+  static void fail(Book& book, bool is_refused_by_library) {
+    if (!is_refused_by_library) throw InvalidArgument("planted");
+    book.notes.assign(kMaxObjectBytes + 1, 'n');
   }
   void fail_and_repeat(const auto& change) {
     EXPECT_THROW(jobs().update(1, then_throwing(change)), std::range_error);
@@ -182,10 +189,9 @@ TEST_F(RefusedUpdateTest, AUniquePointerThatComesBackRespectsOwnersThatItsObject
 }
 
 TEST_F(RefusedUpdateTest, OwnersOfOneObjectEachGetAClaimBack) {
-  auto books = heap().root<HashMap<int, Book>>("books");
   for (const bool is_refused_by_library : {false, true}) {
     SharedPtr<int> pointer = make_shared<int>(heap(), 1);
-    books.put(1, Book{"", {pointer}});
+    books().put(1, Book{"", {pointer}});
     SharedField<int> first = pointer, between, second = pointer, swapped = pointer;
     SharedPtr<int> aside = pointer, kept;
     const auto change = [&](Book& book) {
@@ -198,14 +204,14 @@ TEST_F(RefusedUpdateTest, OwnersOfOneObjectEachGetAClaimBack) {
       if (!is_refused_by_library) throw InvalidArgument("planted");
       book.notes.assign(kMaxObjectBytes + 1, 'n');
     };
-    EXPECT_THROW(books.update(1, change), InvalidArgument);
-    books.erase(1);
+    EXPECT_THROW(books().update(1, change), InvalidArgument);
+    books().erase(1);
     ASSERT_TRUE(first && second && pointer && swapped);
     kept.reset(), aside.reset();
-    books.put(2, Book{"", {first, second, pointer, swapped}});
+    books().put(2, Book{"", {first, second, pointer, swapped}});
     first.reset(), second.reset(), pointer.reset(), swapped.reset();
-    EXPECT_EQ(books.get(2)->styles[0].share().owners(), 5U);
-    books.erase(2);
+    EXPECT_EQ(books().get(2)->styles[0].share().owners(), 5U);
+    books().erase(2);
     EXPECT_EQ(objects(), 0U);
   }
 }
@@ -395,11 +401,10 @@ TEST_F(RefusedUpdateTest, LimitATemporaryThatIsRefusedFreesItsParts) {
 }
 
 TEST_F(RefusedUpdateTest, AVectorThatWasMovedInIsSpared) {
-  auto books = heap().root<HashMap<int, Book>>("books");
   for (const bool is_refused_by_library : {false, true}) {
     std::vector<SharedField<int>> styles{make_shared<int>(heap(), 1)};
     expect_spared(styles[0].get(), [&] {
-      books.update(1, [&](Book& book) {
+      books().update(1, [&](Book& book) {
         book.styles = std::move(styles);
         if (!is_refused_by_library) throw Unavailable("planted");
         book.notes.assign(kMaxObjectBytes + 1, 'n');
@@ -411,13 +416,12 @@ TEST_F(RefusedUpdateTest, AVectorThatWasMovedInIsSpared) {
 }
 
 TEST_F(RefusedUpdateTest, AVectorThatWasCopiedInCanBeCopiedAgain) {
-  auto books = heap().root<HashMap<int, Book>>("books");
   const std::vector<SharedField<int>> styles{make_shared<int>(heap(), 1)};
   const auto change = [&](Book& book) { book.styles = styles; };
-  EXPECT_THROW(books.update(1, [&](Book& book) { change(book), throw Unavailable("planted"); }),
+  EXPECT_THROW(books().update(1, [&](Book& book) { change(book), throw Unavailable("planted"); }),
                Unavailable);
-  books.update(1, change);
-  EXPECT_EQ(books.get(1)->styles.at(0).load(), 1);
+  books().update(1, change);
+  EXPECT_EQ(books().get(1)->styles.at(0).load(), 1);
 }
 
 TEST_F(RefusedUpdateTest, AStructThatWasSwappedInIsSparedByEveryKindOfUpdate) {
@@ -455,14 +459,13 @@ TEST_F(RefusedUpdateTest, WhatWasPoppedOrExchangedIntoTheValueIsSpared) {
 }
 
 TEST_F(RefusedUpdateTest, AVectorOfCopiesThatAloneKeptItsObjectsIsSpared) {
-  auto books = heap().root<HashMap<int, Book>>("books");
   for (const bool is_refused_by_library : {false, true}) {
-    books.put(2, Book{"", {make_shared<int>(heap(), 1)}});
-    Book copy = *books.get(2);
-    books.erase(2);
+    books().put(2, Book{"", {make_shared<int>(heap(), 1)}});
+    Book copy = *books().get(2);
+    books().erase(2);
     heap().flush();
     expect_spared(copy.styles[0].get(), [&] {
-      books.update(1, [&](Book& book) {
+      books().update(1, [&](Book& book) {
         book = std::move(copy);
         if (!is_refused_by_library) throw Unavailable("planted");
         book.notes.assign(kMaxObjectBytes + 1, 'n');
@@ -472,17 +475,16 @@ TEST_F(RefusedUpdateTest, AVectorOfCopiesThatAloneKeptItsObjectsIsSpared) {
 }
 
 TEST_F(RefusedUpdateTest, SoIsOneWithTwoCopiesOfAField) {
-  auto books = heap().root<HashMap<int, Book>>("books");
   for (const bool is_refused_by_library : {false, true}) {
     {
       const SharedPtr<int> style = make_shared<int>(heap(), 1);
-      books.put(2, Book{"", {style, style}});
+      books().put(2, Book{"", {style, style}});
     }
-    Book copy = *books.get(2);
-    books.erase(2);
+    Book copy = *books().get(2);
+    books().erase(2);
     heap().flush();
     expect_spared(copy.styles[0].get(), [&] {
-      books.update(1, [&](Book& book) {
+      books().update(1, [&](Book& book) {
         book = std::move(copy);
         if (!is_refused_by_library) throw Unavailable("planted");
         book.notes.assign(kMaxObjectBytes + 1, 'n');
@@ -508,21 +510,135 @@ TEST_F(RefusedUpdateTest, SoIsACopyWhoseElementItErased) {
 }
 
 // Only the background learns whether the erased element was the last owner.
-TEST_F(RefusedUpdateTest, KnownBugAVectorOfCopiesIsNotSparedWhileItsErasureIsInTheBackground) {
-  const auto books = [&] { return heap().root<HashMap<int, Book>>("books"); };
-  books().put(2, Book{"", {make_shared<int>(heap(), 1)}});
+TEST_F(RefusedUpdateTest, AVectorOfCopiesIsSparedWhileItsErasureIsInTheBackground) {
+  const std::vector<std::function<void(Book&, Book&)>> ways_in = {
+      [](Book& book, Book& copy) { book = std::move(copy); },
+      [](Book& book, Book& copy) { std::swap(book, copy); },
+      [](Book& book, Book& copy) { book = copy, copy = {}; }};
+  for (const auto& bring_in : ways_in) {
+    books().put(2, Book{"", {make_shared<int>(heap(), 1)}});
+    close_heap();
+    Book copy = *books().get(2);
+    const Ptr<int> object = copy.styles[0].get();
+    books().put(1, Book{});
+    PauseGate gate("owners.inheriting");
+    books().erase(2);
+    gate.wait_until_reached();
+    expect_spared(object, [&] {
+      const absl::Cleanup release = [&] { gate.release(); };
+      books().update(1, then_throwing([&](Book& book) { bring_in(book, copy); }));
+    });
+  }
   close_heap();
-  Book copy = *books().get(2);
-  const Ptr<int> object = copy.styles[0].get();
-  books().put(1, Book{});
-  PauseGate gate("owners.inheriting");
+  EXPECT_EQ(Heap::collect("test", {}, kNoPointersElsewhere), ways_in.size());
+}
+
+TEST_F(RefusedUpdateTest, SoIsOneWhoseElementGoesLater) {
+  for (const bool is_refused_by_library : {false, true}) {
+    for (const int key : {1, 2}) {
+      books().put(2, Book{"", {make_shared<int>(heap(), 1)}});
+      Book copy = *books().get(2);
+      const Ptr<int> object = copy.styles[0].get();
+      expect_spared(object, [&] {
+        books().update(key, [&](Book& book) {
+          book = std::move(copy);
+          fail(book, is_refused_by_library);
+        });
+      });
+      books().erase(2);
+      EXPECT_TRUE(object.exists());
+    }
+  }
+}
+
+TEST_F(RefusedUpdateTest, SoIsOneThatAnotherReaderHasCopiedToo) {
+  for (const bool is_refused_by_library : {false, true}) {
+    books().put(2, Book{"", {make_shared<int>(heap(), 1)}});
+    Book copy = *books().get(2);
+    Book other = *books().get(2);
+    const Ptr<int> object = copy.styles[0].get();
+    books().erase(2);
+    heap().flush();
+    expect_spared(object, [&] {
+      books().update(1, [&](Book& book) {
+        book = std::move(copy);
+        fail(book, is_refused_by_library);
+      });
+    });
+    other = {};
+    EXPECT_TRUE(object.exists());
+  }
+}
+
+TEST_F(RefusedUpdateTest, SoIsACopyWhoseElementsOwnerItErased) {
+  auto holders = heap().root<HashMap<int, UniqueField<Job>>>("holders");
+  for (const bool is_refused_by_library : {false, true}) {
+    holders.put(2, make_unique<Job>(heap(), fresh()));
+    const Ptr<int> object = holders.at(2).load().style.get();
+    expect_spared(object, [&] {
+      books().update(1, [&](Book& book) {
+        book.styles.push_back(holders.at(2).load().style);
+        holders.erase(2);
+        fail(book, is_refused_by_library);
+      });
+    });
+  }
+}
+
+TEST_F(RefusedUpdateTest, SoIsACopyWhoseTemporaryItEnded) {
+  auto temporary = heap().temporary<HashMap<int, Job>>();
+  temporary.put(2, fresh());
+  const Ptr<int> object = temporary.at(2).style.get();
+  expect_spared(object, [&] {
+    jobs().update(1, then_throwing([&](Job& slot) {
+                    slot.style = temporary.at(2).style;
+                    temporary = {};
+                  }));
+  });
+}
+
+TEST_F(RefusedUpdateTest, ACopyOfWhatIsStillThereIsNotSpared) {
+  books().put(2, Book{"", {make_shared<int>(heap(), 1)}});
+  for (const bool is_refused_by_library : {false, true}) {
+    Book copy = *books().get(2);
+    const std::vector<std::function<void(Book&)>> changes = {
+        [&](Book& book) { book = copy; },
+        [&](Book& book) { book.styles.push_back(std::move(copy.styles[0])); },
+        [&](Book& book) { copy = {}, book = *books().get(2); }};
+    for (const auto& change : changes) {
+      for (const int key : {1, 2}) {
+        const auto failing = [&](Book& book) { change(book), fail(book, is_refused_by_library); };
+        EXPECT_THROW(books().update(key, failing), InvalidArgument);
+      }
+    }
+  }
   books().erase(2);
-  gate.wait_until_reached();
-  const auto change = [&](Book& book) { book = std::move(copy); };
-  EXPECT_THROW(books().update(1, then_throwing(change)), std::range_error);
-  gate.release();
-  heap().flush();
-  EXPECT_FALSE(object.exists());
+  EXPECT_EQ(objects(), 0U);
+}
+
+TEST_F(RefusedUpdateTest, NothingGoesBackToAFieldOfTheValueItself) {
+  Job job{make_unique<int>(heap(), 7), {}, {}};
+  expect_spared(job.payload.get(), [&] {
+    jobs().update(1, then_throwing([&](Job& slot) {
+                    std::swap(slot, job);
+                    slot.spare = std::move(slot.payload);
+                  }));
+  });
+}
+
+TEST_F(RefusedUpdateTest, AFieldGoesBackWhenALaterOneIsRefused) {
+  jobs().put(2, fresh());
+  UniqueField<int> field = make_unique<int>(heap(), 7);
+  const auto change = [&](Job& slot) {
+    slot.payload = std::move(field);
+    slot.spare = jobs().get(2)->payload;
+  };
+  EXPECT_THAT([&] { jobs().update(1, change); },
+              ::testing::ThrowsMessage<UsageError>(
+                  ::testing::Not(::testing::HasSubstr("could not give back"))));
+  jobs().put(1, Job{std::move(field), {}, {}});
+  jobs().erase(2);
+  expect_stored_once();
 }
 
 TEST_F(RefusedUpdateTest, AUniquePointerThatComesBackRespectsACopyOfItsSharedField) {
@@ -538,11 +654,10 @@ TEST_F(RefusedUpdateTest, AUniquePointerThatComesBackRespectsACopyOfItsSharedFie
 
 TEST_F(RefusedUpdateTest, WhatTheWriteAroundItLentIsSpared) {
   const auto outer = heap().make<Book>("", std::vector<SharedField<int>>{make_shared<int>(heap())});
-  auto books = heap().root<HashMap<int, Book>>("books");
   const Ptr<int> object = outer.load().styles[0].get();
   outer.update([&](Book& lender) {
     const auto change = [&](Book& book) { book = std::move(lender); };
-    EXPECT_THROW(books.update(1, then_throwing(change)), UsageError);
+    EXPECT_THROW(books().update(1, then_throwing(change)), UsageError);
   });
   EXPECT_TRUE(object.exists());
 }
@@ -560,6 +675,36 @@ TEST_F(RefusedUpdateTest, AnOlderObjectInsideANewOneIsSpared) {
     slot = make_unique<Job>(heap(), std::move(job));
   };
   EXPECT_THROW(holders.update(1, then_throwing(wrap)), UsageError);
+  EXPECT_TRUE(object.exists());
+}
+
+TEST_F(RefusedUpdateTest, SoIsOneThatWasWrittenIntoANewOne) {
+  auto holders = heap().root<HashMap<int, UniqueField<Job>>>("holders");
+  Job job = fresh();
+  const Ptr<int> object = job.payload.get();
+  const auto wrap = [&](UniqueField<Job>& slot) {
+    slot = make_unique<Job>(heap());
+    slot.update([&](Job& inner) { inner = std::move(job); });
+  };
+  EXPECT_THROW(holders.update(1, then_throwing(wrap)), UsageError);
+  EXPECT_TRUE(object.exists());
+}
+
+TEST_F(RefusedUpdateTest, SoIsTheLastCopyOfAFieldInsideANewOne) {
+  const auto holders = [&] { return heap().root<HashMap<int, UniqueField<Job>>>("holders"); };
+  jobs().put(2, Job{{}, {}, make_shared<int>(heap(), 1)});
+  close_heap();
+  Job copy = *jobs().get(2);
+  const Ptr<int> object = copy.style.get();
+  const auto wrap_copy = [&](UniqueField<Job>& slot) { slot = make_unique<Job>(heap(), copy); };
+  EXPECT_THROW(holders().update(1, then_throwing(wrap_copy)), std::range_error);
+
+  const auto wrap = [&](UniqueField<Job>& slot) {
+    slot = make_unique<Job>(heap(), std::move(copy));
+    jobs().erase(2);
+  };
+  EXPECT_THROW(holders().update(1, then_throwing(wrap)), UsageError);
+  heap().flush();
   EXPECT_TRUE(object.exists());
 }
 // NOLINTEND(bugprone-use-after-move)

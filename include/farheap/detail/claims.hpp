@@ -137,6 +137,9 @@ class ValueChange {
   /// The program is about to change a copy of the value. Unless that is committed, what it moves
   /// into the copy goes back to where it was.
   void begin_update();
+  /// For each field of that copy, even a null one, once the program is done with it and before any
+  /// is adopted or given back. Nothing goes back to it, since it ends with the copy.
+  void note_left_in_value(const AnyOwningField& field) noexcept;
   /// For a field of such a copy that will not be adopted. It goes on as a mere copy.
   void give_back(const AnyOwningField& field) noexcept;
   /// Call it while handling the exception that ends an update. If the value got an older object

@@ -21,16 +21,16 @@ concept IsOwningField = sizeof(T) < 2 * sizeof(ObjectId) && requires(const T& fi
   { field.as_any_field() } -> std::same_as<AnyOwningField>;
 };
 
-/// Calls `visit(field, is_left_to_collect)` for each that is not null.
+/// Calls `visit(field, is_left_to_collect)` for each, even if it is null.
 template <bool kIsLeftToCollect = false, class T, class Visit>
-void walk_owning_fields(const T& value, const Visit& visit) {
+void walk_all_owning_fields(const T& value, const Visit& visit) {
   [[maybe_unused]] const auto enter = [&](const auto& part) {
-    walk_owning_fields<(kIsLeftToCollect || LeavesOwnedToCollect<T>)>(part, visit);
+    walk_all_owning_fields<(kIsLeftToCollect || LeavesOwnedToCollect<T>)>(part, visit);
   };
   if constexpr (!HoldsClaims<T>) {
     return;
   } else if constexpr (IsOwningField<T>) {
-    if (value) visit(value, kIsLeftToCollect);
+    visit(value, kIsLeftToCollect);
   } else if constexpr (ListsOwned<T>) {
     value.for_each_owned(enter);
   } else if constexpr (kFormOf<T> == Form::kTuple) {
@@ -44,6 +44,14 @@ void walk_owning_fields(const T& value, const Visit& visit) {
   } else {
     for (const auto& element : value) enter(element);
   }
+}
+
+/// The same for each that is not null.
+template <class T, class Visit>
+void walk_owning_fields(const T& value, const Visit& visit) {
+  walk_all_owning_fields(value, [&](const auto& field, bool is_left_to_collect) {
+    if (field) visit(field, is_left_to_collect);
+  });
 }
 
 /// For a value that has been decoded, which may have run no field's constructor.

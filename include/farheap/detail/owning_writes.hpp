@@ -83,14 +83,15 @@ class OwningChange<T, true> {
   void replaces(std::string_view old_value) { change_.replaces(old_value, &list_claims<T>); }
   void lend(T& value) {
     change_.begin_update();
+    is_lent_ = true;
     for_each_claiming_field(value, [&](const AnyOwningField& field) { change_.lend(field); });
   }
   void give_back(T& value) noexcept {
-    forget_moves_within(value);
+    end_loan(value);
     for_each_owning_field(value, [&](const AnyOwningField& field) { change_.give_back(field); });
   }
   void adopt(T& value) {
-    forget_moves_within(value);
+    end_loan(value);
     store_.begin();
     for_each_owning_field(value, [&](const AnyOwningField& field) { change_.adopt(field); });
     refuse_omitted_fields(value);
@@ -100,13 +101,20 @@ class OwningChange<T, true> {
   void commit() { change_.commit(); }
 
  private:
-  // No destructor runs in a span of packed elements.
-  static void forget_moves_within([[maybe_unused]] const T& value) {
+  void end_loan(const T& value) noexcept {
+    // No destructor runs in a span of packed elements.
     if constexpr (requires { std::as_bytes(value); }) forget_moves_from(std::as_bytes(value));
+    if (!std::exchange(is_lent_, false)) return;
+    walk_all_owning_fields(value, [&](const auto& typed, bool is_left_to_collect) {
+      AnyOwningField field = typed.as_any_field();
+      field.is_left_to_collect = is_left_to_collect;
+      change_.note_left_in_value(field);
+    });
   }
 
   ValueChange change_;
   OwningStore store_;
+  bool is_lent_ = false;
 };
 
 template <class T>

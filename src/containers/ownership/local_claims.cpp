@@ -8,6 +8,7 @@
 #include <cstddef>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -36,8 +37,7 @@ using FieldKey = std::pair<ObjectId, std::uintptr_t>;
 struct alignas(kCacheLineBytes) FieldLane {
   /// No claim may end under it.
   SpinLock lock;
-  /// A mere copy has null.
-  absl::btree_map<FieldKey, std::shared_ptr<LocalClaim>> fields;
+  absl::btree_map<FieldKey, LocalField> fields;
 };
 
 /// Threads that copy fields of one object use different lanes. Locking the shard locks them all.
@@ -88,11 +88,11 @@ LocalClaimShard& local_claims_on(ObjectId object) {
   return per_process<LocalClaimShards>()[object.number % kLocalClaimShards];
 }
 
-void enter_local_field(ObjectId object, std::shared_ptr<LocalClaim> local, ObjectId& field) {
+void enter_local_field(ObjectId object, LocalField entry, ObjectId& field) {
   field = object;
   FieldLane& lane = local_claims_on(object).lane_of(field);
   const std::lock_guard lock(lane.lock);
-  lane.fields[key_of_field(field)].swap(local);
+  std::swap(lane.fields[key_of_field(field)], entry);
   field.number |= detail::kLocalBit;
 }
 
@@ -106,18 +106,6 @@ void end_inherited_claims(detail::Opening opening) {
     });
   }
   detail::give_up_quietly(claims);
-}
-
-bool try_take_inherited_among(const detail::Claim& like, int most_fields) {
-  LocalClaimShard& shard = local_claims_on(like.id);
-  const std::lock_guard lock(shard);
-  const auto found = shard.find_inherited(like);
-  if (found == shard.inherited.end()) return false;
-  const int fields = shard.few_fields_on(like.id);
-  FARHEAP_CHECK(fields != 0);
-  if (fields > most_fields) return false;
-  shard.inherited.erase(found);
-  return true;
 }
 
 }  // namespace
@@ -141,23 +129,36 @@ bool LocalClaim::try_take(detail::Opening opening) {
   return true;
 }
 
+FieldAge FieldAge::now() {
+  const std::uint64_t time = per_process<MovedFrom>().now();
+  return {time, time};
+}
+
 KeptName::KeptName(ObjectId object) { attach_name(object, field_); }
 
-void attach_local_claim(std::shared_ptr<LocalClaim> local, ObjectId& field) {
+void attach_local_claim(std::shared_ptr<LocalClaim> local, ObjectId& field, FieldAge age) {
   if (!any_local_claim_made) any_local_claim_made = true;
   if (OpenBuild* const build = OpenBuild::find()) build->keep(local);
   const ObjectId object = local->claim().id;
-  enter_local_field(object, std::move(local), field);
+  enter_local_field(object, {std::move(local), age}, field);
 }
 
-void attach_name(ObjectId object, ObjectId& field) { enter_local_field(object, nullptr, field); }
+void attach_name(ObjectId object, ObjectId& field, FieldAge age) {
+  enter_local_field(object, {nullptr, age}, field);
+}
 
-std::shared_ptr<LocalClaim> find_local_claim(const ObjectId& field) {
-  if (!detail::may_have_claim(field)) return nullptr;
+std::optional<LocalField> find_local_field(const ObjectId& field) {
+  if (!detail::may_have_claim(field)) return std::nullopt;
   FieldLane& lane = local_claims_on(detail::object_of(field)).lane_of(field);
   const std::lock_guard lock(lane.lock);
   const auto found = lane.fields.find(key_of_field(field));
-  return found == lane.fields.end() ? nullptr : found->second;
+  if (found == lane.fields.end()) return std::nullopt;
+  return found->second;
+}
+
+std::shared_ptr<LocalClaim> find_local_claim(const ObjectId& field) {
+  std::optional<LocalField> found = find_local_field(field);
+  return found ? std::move(found->claim) : nullptr;
 }
 
 std::shared_ptr<LocalClaim> detach_local_claim(ObjectId& field) {
@@ -167,7 +168,7 @@ std::shared_ptr<LocalClaim> detach_local_claim(ObjectId& field) {
   FieldLane& lane = shard.lane_of(field);
   if (const std::lock_guard lock(lane.lock); !shard.inherited.contains(field)) {
     auto found = lane.fields.extract(key_of_field(field));
-    return found.empty() ? nullptr : std::move(found.mapped());
+    return found.empty() ? nullptr : std::move(found.mapped().claim);
   }
   std::unique_lock lock(shard);
   auto found = lane.fields.extract(key_of_field(field));
@@ -177,7 +178,7 @@ std::shared_ptr<LocalClaim> detach_local_claim(ObjectId& field) {
     lock.unlock();
     detail::give_up_quietly(claim);
   }
-  return std::move(found.mapped());
+  return std::move(found.mapped().claim);
 }
 
 // In one step, so that the object is never without the name.
@@ -195,8 +196,8 @@ bool move_local_field(ObjectId& from, ObjectId& to) {
   if (source != target) second.lock();
   auto found = source->fields.extract(old_key);
   if (found.empty()) return false;
-  const std::shared_ptr<LocalClaim> local = std::move(found.mapped());
-  found.mapped() = std::exchange(target->fields[key_of_field(to)], local);
+  const std::shared_ptr<LocalClaim> local = found.mapped().claim;
+  std::swap(found.mapped(), target->fields[key_of_field(to)]);
   to.number |= detail::kLocalBit;
   first.unlock();
   if (second) second.unlock();
@@ -226,10 +227,14 @@ bool has_inherited(const detail::Claim& like) {
   return shard.find_inherited(like) != shard.inherited.end();
 }
 
-bool try_take_inherited(const detail::Claim& like) { return try_take_inherited_among(like, 2); }
-
-bool try_take_from_sole_heir(const detail::Claim& like) {
-  return try_take_inherited_among(like, 1);
+bool try_take_inherited(const detail::Claim& like) {
+  LocalClaimShard& shard = local_claims_on(like.id);
+  const std::lock_guard lock(shard);
+  const auto found = shard.find_inherited(like);
+  if (found == shard.inherited.end()) return false;
+  FARHEAP_CHECK(shard.few_fields_on(like.id) != 0);
+  shard.inherited.erase(found);
+  return true;
 }
 
 int count_few_names(ObjectId object) {
@@ -246,7 +251,8 @@ bool is_held_locally(ObjectId object) {
   for (const FieldLane& lane : shard.lanes) {
     for (auto at = lane.fields.lower_bound({object, 0});
          at != lane.fields.end() && at->first.first == object; ++at) {
-      if (at->second && at->second->state() != LocalClaim::State::kSpent) return true;
+      const LocalClaim* const local = at->second.claim.get();
+      if (local != nullptr && local->state() != LocalClaim::State::kSpent) return true;
     }
   }
   return shard.inherited.contains(object);
@@ -265,11 +271,14 @@ void hold_claim(const Claim& claim, ObjectId& to) {
 
 void copy_claim(const ObjectId& from, ObjectId& to) noexcept {
   to = object_of(from);
-  if (auto local = containers::find_local_claim(from))
-    return containers::attach_local_claim(std::move(local), to);
+  containers::FieldAge age = containers::FieldAge::now();
+  if (auto source = containers::find_local_field(from)) {
+    age.read_at = source->age.read_at;
+    if (source->claim) return containers::attach_local_claim(std::move(source->claim), to, age);
+  }
   if (CodecCall::step() == CodecStep::kDecode) return;
   pause_point("owners.naming");
-  containers::attach_name(to, to);
+  containers::attach_name(to, to, age);
 }
 
 void name_object(ObjectId& field) noexcept {

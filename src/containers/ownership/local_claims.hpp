@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "farheap/detail/local_claims.hpp"
 
@@ -43,6 +44,24 @@ class LocalClaim {
   std::atomic<State> state_{State::kSpent};
 };
 
+/// By the clock of `MovedFrom`. A move keeps both times, and a copy the second.
+struct FieldAge {
+  static FieldAge now();
+
+  std::uint64_t made_at = 0;
+  /// When the first field of which this is a copy was read or made.
+  std::uint64_t read_at = 0;
+};
+
+/// An entry of the table.
+struct LocalField {
+  bool holds_claim() const { return claim && claim->state() == LocalClaim::State::kHeld; }
+
+  /// A mere copy has null.
+  std::shared_ptr<LocalClaim> claim;
+  FieldAge age;
+};
+
 /// Names a field's object while the field itself leaves the table.
 class KeptName {
  public:
@@ -56,9 +75,12 @@ class KeptName {
 };
 
 /// The field must have none yet.
-void attach_local_claim(std::shared_ptr<LocalClaim> local, ObjectId& field);
+void attach_local_claim(std::shared_ptr<LocalClaim> local, ObjectId& field,
+                        FieldAge age = FieldAge::now());
 /// Makes the field a mere copy, which names the object.
-void attach_name(ObjectId object, ObjectId& field);
+void attach_name(ObjectId object, ObjectId& field, FieldAge age = FieldAge::now());
+/// Nothing for a stored field.
+std::optional<LocalField> find_local_field(const ObjectId& field);
 /// These give null for a mere copy, and for a stored field.
 std::shared_ptr<LocalClaim> find_local_claim(const ObjectId& field);
 std::shared_ptr<LocalClaim> detach_local_claim(ObjectId& field);
@@ -71,8 +93,6 @@ bool try_leave_to_heirs(const detail::Claim& claim);
 /// These are for a field that has the claim's object, kind and opening.
 bool has_inherited(const detail::Claim& like);
 bool try_take_inherited(const detail::Claim& like);
-/// The same only if one field alone names the object.
-bool try_take_from_sole_heir(const detail::Claim& like);
 
 /// How many local fields name the object. It counts no further than two.
 int count_few_names(ObjectId object);

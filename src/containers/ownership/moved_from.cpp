@@ -37,12 +37,13 @@ Fit fit_of(const MovedFrom::Source& source, detail::Sharing sharing, const Local
 MovedFrom::Source MovedFrom::Source::of_field(ObjectId& field, detail::Sharing sharing,
                                               bool is_swapped) {
   using enum detail::MoveSource;
-  const std::shared_ptr<LocalClaim> local = find_local_claim(field);
+  const LocalField local = find_local_field(field).value_or(LocalField{nullptr, FieldAge::now()});
   return {.content = &field,
           .kind = sharing == detail::Sharing::kShared ? kSharedField : kUniqueField,
           .is_swapped = is_swapped,
-          .origin = local.get(),
-          .held_claim = local && local->state() == LocalClaim::State::kHeld};
+          .origin = local.claim.get(),
+          .held_claim = local.holds_claim(),
+          .age = local.age};
 }
 
 MovedFrom::Update MovedFrom::begin(const Update* around) {
@@ -129,31 +130,33 @@ void MovedFrom::copy_to_shared_pointers(const Update& update, const detail::Clai
   }
 }
 
-void MovedFrom::give_back(const Update& update, const detail::Claim& claim,
+bool MovedFrom::give_back(const Update& update, const detail::Claim& claim,
                           const std::shared_ptr<LocalClaim>& local) {
   std::unique_lock lock(lock_);
   const auto found = find_source(update, claim, local.get());
-  if (found == sources_.end()) return;
+  if (found == sources_.end()) return false;
   const Source source = found->second;
   erase(found);
   if (const auto [pointer, take_back] = source.take_back; take_back != nullptr) {
-    if (!local->try_take(local->claim().opening)) return;
+    if (!local->try_take(local->claim().opening)) return false;
     take_back(pointer, local->claim(), nullptr);
     if (source.kind == detail::MoveSource::kSharedPtr)
       copy_to_shared_pointers(update, claim, pointer);
-    return;
+    return true;
   }
   if (source.content->number == 0) {
-    local ? attach_local_claim(local, *source.content) : attach_name(claim.id, *source.content);
-    return;
+    local ? attach_local_claim(local, *source.content, source.age)
+          : attach_name(claim.id, *source.content, source.age);
+    return true;
   }
   lock.unlock();
   ObjectId& swapped = *source.content;
   const std::shared_ptr<LocalClaim> displaced = find_local_claim(swapped);
-  if (!displaced) return;  // It has been stored since.
+  if (!displaced) return false;  // It has been stored since.
   detail::leave_claim(swapped);
-  attach_local_claim(local, swapped);
+  attach_local_claim(local, swapped, source.age);
   give_back(update, displaced->claim(), displaced);
+  return true;
 }
 
 std::atomic<std::uint32_t>& MovedFrom::count_near(const ObjectId* source) {

@@ -33,6 +33,7 @@ class MovedFrom {
     /// The local claim that left a field. It is only compared.
     const LocalClaim* origin = nullptr;
     bool held_claim = true;
+    FieldAge age{};
 
     static Source of_field(ObjectId& field, detail::Sharing sharing, bool is_swapped);
   };
@@ -52,8 +53,8 @@ class MovedFrom {
   void forget_all_in(std::span<const std::byte> bytes);
   /// Gives it to the first source from which the update moved it, of those that are left null. With
   /// none, it is swapped back. `local` is null for a mere copy. Copies of a `SharedPtr` cannot be
-  /// told apart, so all those that were moved from get the object.
-  void give_back(const Update& update, const detail::Claim& claim,
+  /// told apart, so all those that were moved from get the object. False if none does.
+  bool give_back(const Update& update, const detail::Claim& claim,
                  const std::shared_ptr<LocalClaim>& local);
 
  private:

@@ -231,6 +231,12 @@ bool OpenClaims::will_release(const detail::Claim& claim) const {
   return std::ranges::find(releases_, claim_key(claim), claim_key) != releases_.end();
 }
 
+bool OpenClaims::may_free(ObjectId id) const {
+  return std::ranges::any_of(releases_, [&](const detail::Claim& claim) {
+    return claim.id == id || claim.list_held != nullptr;
+  });
+}
+
 bool OpenClaims::cancel_release(const detail::Claim& claim) {
   const auto found =
       std::ranges::find(releases_.rbegin(), releases_.rend(), claim_key(claim), claim_key);

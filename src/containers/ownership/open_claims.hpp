@@ -112,6 +112,8 @@ class OpenClaims {
   void put_off(const detail::Claim& claim);
   std::size_t releases() const { return releases_.size(); }
   bool will_release(const detail::Claim& claim) const;
+  /// Whether one of those is on this object, or on one that may own it.
+  bool may_free(ObjectId id) const;
   /// Takes such a claim back. False if there is none like it.
   bool cancel_release(const detail::Claim& claim);
 

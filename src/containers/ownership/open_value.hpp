@@ -2,7 +2,8 @@
 //
 // - Unless the change is committed, every claim goes back to where it was.
 // - An update that fails ends only the claims that it made. Any other that cannot go back is
-//   *spared*: it never ends, and so its object stays until `Heap::collect`.
+//   *spared*: it never ends, and so its object stays until `Heap::collect`. So does the object of a
+//   copy that may have been all that kept it (update_copies.hpp).
 #pragma once
 
 #include <algorithm>
@@ -24,12 +25,14 @@
 #include "containers/ownership/open_claims.hpp"
 #include "containers/ownership/owner_marks.hpp"
 #include "containers/ownership/shared_counts.hpp"
+#include "containers/ownership/update_copies.hpp"
 #include "farheap/detail/claims.hpp"
 #include "farheap/detail/whole_call.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/ptr.hpp"
 #include "runtime/api/open_heaps.hpp"
 #include "runtime/catalog/catalog.hpp"
+#include "runtime/formats/object_keys.hpp"
 #include "runtime/interface/errors_unheard.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/interface/unseen_failures.hpp"
@@ -47,9 +50,7 @@ inline void leave_to_collect(LocalClaim* local) {
   if (local == nullptr) return;
   if (local->state() != LocalClaim::State::kBorrowed) return local->set(LocalClaim::State::kSpent);
   const ObjectId id = local->claim().id;  // The lender may yet drop it.
-  OwnerMarks& marks = OwnerMarks::of_heap(id.heap);
-  marks.open_change_surely(id.number);
-  marks.close_change(id.number, /*in_doubt=*/true);
+  OwnerMarks::of_heap(id.heap).put_in_doubt_surely(id.number);
 }
 
 /// One stored value that is being changed.
@@ -126,34 +127,45 @@ class OpenValue {
     return nullptr;
   }
   void begin_update() {
-    if (!update_) update_ = per_process<MovedFrom>().begin(open_update());
+    if (update_) return;
+    update_ = per_process<MovedFrom>().begin(open_update());
+    update_copies_.emplace(open_, update_->start);
   }
-  void give_back(const Claim& claim, const std::shared_ptr<LocalClaim>& local) const {
-    if (update_) per_process<MovedFrom>().give_back(*update_, claim, local);
-  }
-  /// For what a field of a failed update had, once that has been given back if it can be. The
-  /// caller has a `KeptName` in the field's place.
-  void spare_if_older(const Claim& claim, const std::shared_ptr<LocalClaim>& local) {
-    if (!update_) return;
-    if (local.use_count() == 1 && has_claim_from_outside(*local)) {
-      leave_to_collect(local.get());
-    } else if (!try_take_from_sole_heir(claim) && !try_cancel_last_release(claim, local.get())) {
-      return;
+  /// For a field that the update's callback has left in the value.
+  void note_left_in_value(const detail::AnyOwningField& field) {
+    const std::optional<LocalField> local = find_local_field(*field.content);
+    if (!update_copies_ || !local || field.is_left_to_collect) return;
+    if (!local->holds_claim()) {
+      update_copies_->add(field.claim, local->age, has_old_field_on(field.claim.id));
+    } else if (field.claim.list_held != nullptr && !wraps_older_) {
+      wraps_older_ = update_copies_->has_wrapped_last_copy();
     }
-    spared_.push_back(claim.id);
+  }
+  /// For a field that this value is about to adopt.
+  void note_if_wrapped(const detail::AnyOwningField& field) const {
+    if (open_.values().size() == 1 || !may_be_new_object()) return;
+    const std::optional<LocalField> local = find_local_field(*field.content);
+    if (!local || local->holds_claim() || has_old_field_on(field.claim.id)) return;
+    for (OpenValue* const outer : open_.values()) {
+      if (outer != this && outer->update_copies_ && !outer->has_old_field_on(field.claim.id))
+        outer->update_copies_->note_wrapped(field.claim.id, local->age);
+    }
+  }
+  void give_back(const Claim& claim, const std::shared_ptr<LocalClaim>& local) {
+    if (update_ && per_process<MovedFrom>().give_back(*update_, claim, local) && update_copies_)
+      update_copies_->note_given_back(claim.id);
+  }
+  /// For what a field of a failed update had, once that has been given back if it can be.
+  void spare_if_older(const std::shared_ptr<LocalClaim>& local) {
+    if (!update_ || local.use_count() != 1 || !has_claim_from_outside(*local)) return;
+    leave_to_collect(local.get());
+    spared_.push_back(local->claim().id);
   }
   /// Undoes the change now, and returns the objects that it leaves with no owner.
   std::vector<ObjectId> fail() {
     undo();
+    if (update_copies_) update_copies_->spare_lost(spared_);
     return std::move(spared_);
-  }
-  /// For a field of an update's value, which may go back. If no claim comes with it, nothing else
-  /// may keep its object meanwhile.
-  void keep_name(const detail::AnyOwningField& field) {
-    if (!update_ || holder_of(field.claim) != nullptr) return;
-    const std::shared_ptr<LocalClaim> local = find_local_claim(*field.content);
-    if (!local || local->state() != LocalClaim::State::kHeld)
-      names_.try_emplace(field.claim.id, field.claim.id);
   }
   /// For a field of the old value, which may leave it.
   void lend(const Claim& like, ObjectId& field) {
@@ -244,7 +256,7 @@ class OpenValue {
     });
   }
   void commit() {
-    if (space_ == nullptr) note_wrapped_gains();
+    if (may_be_new_object()) note_wrapped_gains();
     settle_loans();
     for (std::size_t i = 0; i < old_.size(); ++i) {
       if (fates_[i] != Fate::kDropped) continue;
@@ -315,32 +327,24 @@ class OpenValue {
     return local.was_inherited() || !per_process<MovedFrom>().is_new_in(*update_, local) ||
            (wraps_older_ && local.claim().list_held != nullptr);
   }
-  /// For the last copy of a field that another write has dropped during this one.
-  bool try_cancel_last_release(const Claim& claim, const LocalClaim* local) {
-    const bool is_copy = local == nullptr || local->state() == LocalClaim::State::kSpent;
-    return is_copy && !has_old_field_on(claim.id) && count_few_names(claim.id) == 1 &&
-           open_.cancel_release(claim);
-  }
   bool has_old_field_on(ObjectId id) const {
     return std::ranges::binary_search(old_, id, {}, &Claim::id);
   }
-  bool is_named_elsewhere(ObjectId id) const {
-    return count_few_names(id) > (names_.contains(id) ? 1 : 0);
-  }
   /// For a gain of a failed change, once all has been given back that can be.
   bool must_spare(const Gain& gain) {
-    const ObjectId id = gain.claim.id;
-    if (!gain.local)
-      return update_ && gain.was_dropped && !has_old_field_on(id) && !is_named_elsewhere(id);
-    return gain.local.use_count() == 1 && has_claim_from_outside(*gain.local) &&
-           !(gain.local->was_inherited() && is_named_elsewhere(id));
+    if (!update_copies_ || gain.local.use_count() != 1) return false;
+    return has_claim_from_outside(*gain.local) &&
+           !(gain.local->was_inherited() && update_copies_->is_named_elsewhere(gain.claim.id));
   }
-  // This value is a new object, and what it has gained would go with it.
+  bool may_be_new_object() const {
+    return space_ == nullptr || space_->id() == runtime::kObjectsContainer;
+  }
+  // If an update has made this object, what it has gained would go with it.
   void note_wrapped_gains() {
     for (OpenValue* const outer : open_.values()) {
-      if (!outer->update_) continue;
+      if (outer == this || !outer->update_) continue;
       outer->wraps_older_ |= std::ranges::any_of(gained_, [&](const Gain& gain) {
-        return gain.local && outer->is_from_outside(*gain.local);
+        return gain.was_dropped || (gain.local && outer->is_from_outside(*gain.local));
       });
     }
   }
@@ -385,7 +389,7 @@ class OpenValue {
     for (const Gain& gain : gained_) {
       const auto& local = gain.local;
       if (must_spare(gain)) {
-        if (local) local->set(LocalClaim::State::kSpent);
+        local->set(LocalClaim::State::kSpent);
         spared_.push_back(gain.claim.id);
       } else if (!local || (local.use_count() == 1 && local->try_take(local->claim().opening))) {
         open_.release_later(gain.claim);
@@ -425,7 +429,7 @@ class OpenValue {
   std::vector<std::pair<Claim, std::weak_ptr<LocalClaim>>> adopted_;
   /// Those that brought no claim. They go back as they came, so that they can be stored again.
   std::vector<std::shared_ptr<LocalClaim>> copies_;
-  std::map<ObjectId, KeptName> names_;
+  std::optional<UpdateCopies> update_copies_;
   /// The update has put an older object in one that it made.
   bool wraps_older_ = false;
   /// The older objects that it could not give back.

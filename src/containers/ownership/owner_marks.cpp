@@ -246,6 +246,11 @@ void OwnerMarks::put_in_doubt(std::uint64_t object) {
   close_change(object, /*in_doubt=*/true);
 }
 
+void OwnerMarks::put_in_doubt_surely(std::uint64_t object) {
+  open_change_surely(object);
+  close_change(object, /*in_doubt=*/true);
+}
+
 std::uint64_t OwnerMarks::new_lone_number() {
   read_old_marks_once();  // Its marks would later pass for those.
   return 1 + (random_id() / 2);

@@ -53,6 +53,8 @@ class OwnerMarks final : public detail::SharedState {
   void end_last_claim(const detail::Claim& claim, FunctionRef<void()> free);
   /// Marks the object for good.
   void put_in_doubt(std::uint64_t object);
+  /// The same, and it needs nothing of the pool.
+  void put_in_doubt_surely(std::uint64_t object);
   /// A mark that only a restart heeds. It takes no local memory, so the caller keeps its number.
   std::uint64_t add_lone_mark(std::uint64_t object);
   /// It is saved after every write that has ended.

@@ -226,6 +226,7 @@ void leave_to_background(std::vector<Claim> waiting, const std::exception& error
   if (dynamic_cast<const UsageError*>(&error) == nullptr) {
     return containers::end_claims_after(heap, [waiting = std::move(waiting)] { return waiting; });
   }
+  runtime::Caller::count_background_free();
   heap.catalog().spawn_chore([&catalog = heap.catalog(), waiting = std::move(waiting)]() mutable {
     end_claims_patiently(waiting, catalog);
   });

@@ -2,6 +2,7 @@
 
 #include "containers/common/at_hand.hpp"
 #include "containers/common/bytes_of.hpp"
+#include "containers/ownership/kept_names.hpp"
 #include "containers/ownership/local_claims.hpp"
 #include "containers/ownership/local_owners.hpp"
 #include "containers/ownership/open_claims.hpp"
@@ -168,6 +169,7 @@ void end_count(ObjectId id) {
   const std::uint64_t owners = count_owners(id);
   if (owners == containers::kUnknown) return;
   // A copy of the `SharedField` could be stored, and a unique owner does not look at the count.
+  containers::name_in_waiting_runs(id);
   if (owners != 1 || containers::count_few_names(id) != 0) {
     throw UsageError(
         "this UniquePtr's object gained other owners or fields in an update that threw, so a "

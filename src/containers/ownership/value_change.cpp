@@ -270,13 +270,22 @@ void ValueChange::begin_update() {
   value_->begin_update();
 }
 
+void ValueChange::note_left_in_value(const AnyOwningField& field) noexcept {
+  forget_move_from(*field.content);
+  if (!may_have_claim(*field.content)) return;
+  const auto locked = value_->lock();
+  value_->note_left_in_value(field);
+}
+
 void ValueChange::give_back(const AnyOwningField& field) noexcept {
+  // One that has been adopted goes back as the change is undone.
+  if (!may_have_claim(*field.content) && !field.is_left_to_collect) return;
   const containers::KeptName name(field.claim.id);
   const std::shared_ptr<LocalClaim> local = containers::detach_local_claim(*field.content);
   value_->give_back(field.claim, local);
   const auto locked = value_->lock();
   try {
-    value_->spare_if_older(field.claim, local);
+    value_->spare_if_older(local);
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
     // The object's heap is not open, so the object stays.
   }
@@ -303,8 +312,8 @@ void ValueChange::lend(const AnyOwningField& field) {
 void ValueChange::adopt(const AnyOwningField& field) {
   std::shared_ptr<LocalClaim> local;
   const auto locked = value_->lock();
+  value_->note_if_wrapped(field);
   take_inheritance(field, OpenClaims::Change::kMove);
-  value_->keep_name(field);
   local = containers::detach_local_claim(*field.content);
   if (field.is_left_to_collect) return leave_to_collect(local.get());
   const OpenValue::Source source = value_->adopt(field.claim, local);
@@ -338,6 +347,7 @@ void ValueChange::adopt_in_place(const AnyOwningField& field) noexcept {
   const auto locked = value_->lock();
   if (may_have_claim(*field.content)) {
     name.emplace(field.claim.id);
+    value_->note_if_wrapped(field);
     try {
       take_inheritance(field, OpenClaims::Change::kMoveInPlace);
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): it is then a mere copy.

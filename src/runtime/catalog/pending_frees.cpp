@@ -46,6 +46,7 @@ void PendingFrees::postpone(std::function<bool()> is_due, AwaitClaims await, Ope
                             EndClaims end) {
   std::unique_lock lock(mutex_);
   if (catalog_.is_stopped()) return;
+  Caller::count_background_free();
   postponed_.push_back({std::move(is_due), std::move(await), Clock::now() + heap.timeout() / 4});
   heap.budget().charge(kBytesPerAwait);
   if (has_postponed_.exchange(true)) return;
@@ -85,6 +86,7 @@ void PendingFrees::await_postponed(OpenHeap& heap) const {
 
 void PendingFrees::add(std::unique_lock<std::mutex>& lock, const detail::Claim& claim,
                        Budget& budget, EndClaims end) {
+  Caller::count_background_free();
   claims_.push_back(claim);
   ++added_;
   budget.charge(kBytesPerClaim);
@@ -107,6 +109,7 @@ bool PendingFrees::may_free(ObjectId id) const {
 
 void PendingFrees::add_temporary(const Space& temporary) {
   const std::lock_guard lock(mutex_);
+  Caller::count_background_free();
   temporaries_.emplace_back(&temporary, temporaries_added_++);
   has_temporaries_ = true;
 }

@@ -161,6 +161,11 @@ class Caller {
   std::shared_ptr<void>& open_claims() { return open_claims_; }
   /// The same for the innermost value that it is building.
   void*& open_build() { return open_build_; }
+  /// How often it has left the end of owners' claims to the background.
+  std::uint64_t background_frees() const { return background_frees_; }
+  static void count_background_free() {
+    if (running_caller != nullptr) ++running_caller->background_frees_;
+  }
   detail::CodecStep& codec_step() { return codec_step_; }
 
  protected:
@@ -214,6 +219,7 @@ class Caller {
   std::uint64_t place_among_writes_ = UINT64_MAX;
   std::shared_ptr<void> open_claims_;
   void* open_build_ = nullptr;
+  std::uint64_t background_frees_ = 0;
   RevocableCalls revocable_calls_;
 };
 

@@ -36,6 +36,7 @@ class OwnersMix final : public KeyedMix {
     add_step(5, [this] { follow_copy(any_key()); });
     add_step(4, [this] { move_through_copy(any_key()); });
     add_step(2, [this] { swap_into_failing_update(any_key(), new_tag()); });
+    add_step(2, [this] { swap_copy_into_failing_update(any_key(), any_key()); });
     add_step(3, [this] { attempt("pop", [&] { (void)queue_.pop_back(); }); });
     add_step(1, [this] { attempt("clear the queue", [&] { queue_.clear(); }); });
     add_lone_step(1, [this] { call("clear", clears, [&] { return map_.clear(), kDone; }); });
@@ -188,6 +189,34 @@ class OwnersMix final : public KeyedMix {
       } catch (const GivenUp&) {
         require(false, "an update said nothing of an object that it could not give back");
       }
+    });
+  }
+  // The copy's object must outlast the update, however far its element's erasure has got.
+  void swap_copy_into_failing_update(Key from, Key to) {
+    std::optional<Holder> copy = copy_of(from);
+    if (!copy || !copy->shared) return;
+    const Ptr<std::string> object = copy->shared.get();
+    const Tag tag = copy->shared_tag;
+    if (!one_in(4)) erase(from);
+    model().may_have_leaked = true;
+    bool was_swapped = false;
+    abandon(fmt::format("swap a copy into {}, and throw", to), [&] {
+      try {
+        map_.update(to, [&](Holder& holder) {
+          std::swap(holder, *copy);
+          was_swapped = true;
+          throw GivenUp{};
+        });
+      } catch (const UsageError& error) {
+        if (!absl::StrContains(error.what(), "could not give back")) throw;
+        std::rethrow_if_nested(error);
+      }
+    });
+    attempt("drop a copy", [&] { copy.reset(); });
+    if (!was_swapped) return;
+    linger();
+    attempt("follow a spared object", [&] {
+      require(object.exists() && tag_in(object.load()) == tag, "a failed update freed an object");
     });
   }
   void move_to_queue(Key key) {
