@@ -46,3 +46,4 @@ It replaced both searches for the claim.
 | When a later field was refused, an earlier one went back without its claim, which was spared. | An adopted field goes back only as the change is undone. |
 | A `Vector::read` that threw left fields that named nothing, and so could dangle. | It makes them null. |
 | An object could become unique while a scan held a copy of its `SharedField`. | That check searches the scans too, as a free does. |
+| `load` of a class with a `Codec` that cannot be moved gave a copy that named nothing. This was only read, and seen to compile. | It does not compile. |

@@ -4,6 +4,7 @@
 #include <concepts>
 #include <string>
 #include <string_view>
+#include <type_traits>
 #include <utility>
 
 #include "farheap/detail/plain_reads.hpp"
@@ -32,6 +33,9 @@ class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
   }
 
   detail::ConstCopy<T> load(Access access = Access::kNormal) const {
+    static_assert(!detail::HoldsClaims<T> || std::is_move_constructible_v<T>,
+                  "a copy of this type could not keep the objects of its owning fields; give it a "
+                  "move constructor, or read it inside update()");
     const ReadPin pin = self().pin(access);
     if (!pin) detail::throw_no_object();
     return Stored<T>::load(pin.bytes());

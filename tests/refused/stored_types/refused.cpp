@@ -84,6 +84,19 @@ struct Parcel {
   farheap::UniqueField<int> content;
 };
 
+struct Immovable {
+  Immovable() = default;
+  Immovable(Immovable&&) = delete;
+  void for_each_owned(auto visit) const { visit(content); }
+
+  farheap::UniqueField<int> content;
+};
+template <>
+struct farheap::Codec<Immovable> {
+  static void encode(const Immovable& value, std::string& out);
+  static Immovable decode(std::string_view bytes);
+};
+
 template <class V>
 using MapOf = farheap::HashMap<int, V>;
 
@@ -118,5 +131,7 @@ void use(farheap::Heap& heap) {
   Parcel parcel = std::move(heap.temporary<farheap::Queue<Parcel>>().front());
 #elif defined(MOVED_FRONT_OF_LIST)
   Parcel parcel = std::move(heap.temporary<farheap::List<Parcel>>().front());
+#elif defined(LOAD_OF_IMMOVABLE_OWNER)
+  const Immovable copy = farheap::Ptr<Immovable>().load();
 #endif
 }
