@@ -62,7 +62,30 @@ so two heaps cannot wait for each other. The cost is that a flush of frees waits
 If a root leads to objects that hold pointers, those objects may lie in any heap, so a free then waits for the unsaved objects of all. A group that frees under a write guard cannot wait. It leaves no note
 while another heap may hold the pointer, so a crash leaks the object and does not dangle.
 
-## What is left
+## When only one heap is taken over
 
-If one of two heaps is taken over, the other goes on. It may then save a pointer to an object that was lost, or a free whose removal was. The design in which `make` waits did not have the first of these.
-Stopping the other heap too would lose all of its unsaved writes, for a pointer that it may not have.
+At first a wait simply ended when the other heap failed. The survivor then saved a pointer to an object that was lost, or a free whose removal was. Now what must follow a lost change is never saved.
+A close that could not save is such a failure too. A handover, a clean close and a destruction are not.
+
+| Option | Verdict |
+|---|---|
+| Fence every other heap of the process | It loses their unsaved writes, for a pointer that they may not have. |
+| Fence a heap that saves the failed heap's ID | That also refuses pointers to old objects, and to those of a successor in the same process. |
+| List each unsaved new object | Exact, but every `make` would take a lock. |
+| Keep the lowest new number of each batch, and fence a heap that saves a number from there up | Chosen. A `make` pays one comparison. Threads take numbers in runs, so the range may include some saved objects. |
+| Drop the frees that are waiting, or drop frees until the fenced heap is closed | The program may have taken a pointer out, and free it much later. |
+| Drop every later free | The leak has no bound. |
+| Drop the plain frees of the objects that there were, until the heap closes | Chosen. No older state can point to a newer object, and owners go on freeing. |
+
+A free is dropped in its barrier, which forgets the local erasure, so the object is seen again. That is unsound for an object with owning fields: their objects, counts and marks go by other erasures, some in later barriers.
+So such a free does nothing once the loss is known. One that was already waiting fences its heap after the writes are saved, which is a state that a crash could leave.
+
+The rule binds the heaps that open before the program has been thrown `Fenced`. If it bound later ones too, a program that reopened its heaps one by one could fence each with the other's last loss, for ever.
+A pointer that the program carries past that error into a new opening is its own affair, like one in a file.
+
+## What a second reader found
+
+- A holder's barrier that failed counted as saved, whatever the cause. It is now asked again.
+- A free did not wait for a holder's `clear` that the background had yet to finish.
+- Once the heap whose root led to other heaps' objects had closed, a free no longer followed removals from those objects.
+- No cycle of waits was found, within either order or between the two: a batch waits only for batches, and the barrier that a free waits for releases none.

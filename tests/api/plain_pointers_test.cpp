@@ -1,8 +1,8 @@
 // The order in which plain pointers and their objects are saved.
-#include <gtest/gtest-spi.h>
-
 #include <atomic>
 #include <chrono>
+#include <exception>
+#include <memory>
 #include <optional>
 #include <sstream>
 #include <string>
@@ -18,6 +18,10 @@ namespace farheap::testing::plain_pointers {
 
 struct Hidden {
   Ptr<int> pointer;
+};
+
+struct Owner {
+  UniqueField<int> owned;
 };
 
 }  // namespace farheap::testing::plain_pointers
@@ -63,12 +67,12 @@ class PlainPointersTest : public SmallHeapTest {
   }
   /// Lets the background think that this long has passed, and do what it then would. With `from`,
   /// it thinks that the last free came so late.
-  void skip(Duration time, Duration from = {}) {
-    runtime::CoreHeap& own = core(heap());
+  void skip(Duration time, Duration from = {}) { skip(core(heap()), time, from); }
+  static void skip(runtime::CoreHeap& own, Duration time, Duration from = {}) {
     wait_until([&] { return !own.barrier().is_running(); });
     own.engine().background().call([&] {
       const Instant now = Clock::now();
-      if (from != Duration{}) own.note_plain_free();
+      if (from != Duration{}) own.barrier().note_plain_free();
       own.barrier().tick(now + from);
       own.barrier().tick(now + time);
     });
@@ -169,15 +173,242 @@ TEST_F(PlainPointersTest, AFreeFollowsARemovalFromAnObjectOfAHeapWithNoRoot) {
   EXPECT_FALSE(link.load());
 }
 
-TEST_F(PlainPointersTest, KnownBugATakeoverOfOnlyOneOfTwoHeapsDangles) {
-  Heap objects = open_small_heap("objects");
-  const Ptr<int> pointer = store_new_object(objects);
-  index().erase(1);
-  Heap holder = take_over("test");
+TEST_F(PlainPointersTest, SoItDoesOnceTheHeapWithTheRootHasClosed) {
+  Heap middle = open_small_heap("middle");
+  Heap last = open_small_heap("last");
+  const auto link = middle.make<Ptr<int>>(last.make<int>(7));
+  heap().root<Ptr<Ptr<int>>>("root").store(link);
+  close_heap();
+  const Ptr<int> pointer = link.load();
+  link.store(nullptr);
   pointer.free();
-  objects.flush();
-  const bool dangles = holder.root<Index>("index").contains(1) && !pointer.exists();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(dangles), "dangles");
+  last.flush();
+  const Heap successor = take_over("middle");
+  EXPECT_FALSE(link.load());
+}
+
+class OneTakeoverTest : public PlainPointersTest,
+                        public ::testing::WithParamInterface<const char*> {};
+
+TEST_P(OneTakeoverTest, LeavesNoPointerOfBusyThreadsDangling) {
+  constexpr int kThreads = 3;
+  constexpr int kKeysEach = 64;
+  std::optional<Heap> objects = open_small_heap("objects");
+  std::optional<Heap> successor;
+  const auto expect_no_other_error = [](auto work) {
+    try {
+      work();
+    } catch (const Fenced&) {  // NOLINT(bugprone-empty-catch)
+    }
+  };
+  std::atomic<int> steps = 0;
+  std::atomic<bool> is_over = false;
+  on_threads(kThreads + 1, [&, pointers = index()](unsigned thread) mutable {
+    if (thread == kThreads) {
+      wait_until([&] { return steps >= 3000; });
+      successor = take_over(GetParam());
+      is_over = true;
+      return;
+    }
+    expect_no_other_error([&] {
+      for (int step = 0; !is_over; ++step, ++steps) {
+        const int key = (static_cast<int>(thread) * kKeysEach) + (step % kKeysEach);
+        const std::optional<Ptr<int>> old = pointers.get(key);
+        pointers.put(key, objects->make<int>(key));
+        if (old) old->free();
+        if (step % 100 == 99) (thread == 0 ? heap() : *objects).flush();
+      }
+    });
+  });
+  expect_no_other_error([&] { objects->close(); });
+  expect_no_other_error([&] { heap().close(); });
+  close_heap();
+  successor.reset();
+  objects = open_small_heap("objects");
+  int found = 0;
+  for (int key = 0; key < kThreads * kKeysEach; ++key) {
+    const std::optional<Ptr<int>> pointer = index().get(key);
+    if (!pointer) continue;
+    ++found;
+    EXPECT_EQ(pointer->load(), key);
+  }
+  EXPECT_GE(found, kKeysEach);
+}
+
+INSTANTIATE_TEST_SUITE_P(EitherHeap, OneTakeoverTest, ::testing::Values("test", "objects"),
+                         [](const auto& heap) { return std::string(heap.param); });
+
+/// The holder has removed its pointer to an object of another heap, and has not saved that.
+class UnsavedRemovalTest : public PlainPointersTest {
+ protected:
+  void SetUp() override {
+    PlainPointersTest::SetUp();
+    objects_ = open_small_heap("objects");
+    pointer_ = store_new_object(*objects_);
+    index().erase(1);
+    holder_ = core(heap()).shared();
+  }
+  void TearDown() override {
+    holder_.reset();
+    successor_.reset();
+    objects_.reset();
+    PlainPointersTest::TearDown();
+  }
+  void lose_removal() {
+    successor_ = take_over("test");
+    wait_until([&] { return holder_->outbox().has_failed(); });
+  }
+  void expect_object_is_kept() {
+    objects_->flush();
+    ASSERT_TRUE(pointer_.exists());
+    objects_->close();
+    objects_ = open_small_heap("objects");
+    EXPECT_EQ(successor_->root<Index>("index").get(1).value().load(), 7);
+  }
+  void expect_free_is_saved() {
+    pointer_.free();
+    objects_->flush();
+    EXPECT_EQ(objects_->objects().count(), 0U);
+  }
+
+  std::optional<Heap> objects_;
+  std::shared_ptr<runtime::CoreHeap> holder_;
+  std::optional<Heap> successor_;
+  Ptr<int> pointer_;
+};
+
+TEST_F(UnsavedRemovalTest, ATakeoverOfTheHolderDropsALaterFree) {
+  lose_removal();
+  pointer_.free();
+  expect_object_is_kept();
+}
+
+TEST_F(UnsavedRemovalTest, ATakeoverOfTheHolderDropsAFreeThatWasWaiting) {
+  pointer_.free();
+  lose_removal();
+  expect_object_is_kept();
+}
+
+TEST_F(UnsavedRemovalTest, AFreeIsDroppedIfTheHolderFailsWhileSavingForIt) {
+  std::atomic<bool> is_stalled = false;
+  holder_->outbox().send_between_groups([&](const client::Done&) { is_stalled = true; });
+  wait_until([&] { return is_stalled.load(); });
+  pointer_.free();
+  std::jthread flusher([&] { objects_->flush(); });
+  wait_until([&] { return holder_->barrier().is_running(); });
+  lose_removal();
+  flusher.join();
+  expect_object_is_kept();
+}
+
+TEST_F(UnsavedRemovalTest, TheBackgroundDropsTheFreeToo) {
+  pointer_.free();
+  lose_removal();
+  skip(core(*objects_), 1s);
+  skip(core(*objects_), 61s, /*from=*/60s);
+  EXPECT_TRUE(pointer_.exists());
+  expect_object_is_kept();
+}
+
+TEST_F(UnsavedRemovalTest, AFreeIsDroppedThoughTheFencedHolderHasClosed) {
+  lose_removal();
+  EXPECT_THROW(heap().close(), Fenced);
+  pointer_.free();
+  expect_object_is_kept();
+}
+
+TEST_F(UnsavedRemovalTest, AFreeIsDroppedInAHeapThatOpensBeforeTheProgramIsTold) {
+  objects_->close();
+  holder_->engine().background().call(
+      [&] { holder_->outbox().fail(std::make_exception_ptr(Fenced("a server has refused"))); });
+  objects_ = open_small_heap("objects");
+  pointer_.free();
+  objects_->flush();
+  lose_removal();
+  expect_object_is_kept();
+}
+
+TEST_F(UnsavedRemovalTest, AGroupsFreeIsDropped) {
+  lose_removal();
+  objects_->atomically([&](Group& group) { group.free(pointer_); });
+  expect_object_is_kept();
+}
+
+TEST_F(UnsavedRemovalTest, SoIsOneThatAGroupMadeUnderAWriteGuard) {
+  {
+    const auto guard = objects_->make<int>(0).write();
+    objects_->atomically([&](Group& group) { group.free(pointer_); });
+  }
+  lose_removal();
+  expect_object_is_kept();
+}
+
+TEST_F(UnsavedRemovalTest, ALaterFreeOfAnOwnerLeavesWhatItOwns) {
+  const Ptr<Owner> owner = objects_->make<Owner>(Owner{make_unique<int>(*objects_, 8)});
+  lose_removal();
+  owner.free();
+  objects_->flush();
+  EXPECT_EQ(objects_->objects().count(), 3U);
+}
+
+TEST_F(UnsavedRemovalTest, AWaitingFreeOfAnOwnerFencesItsHeapOnceTheWritesAreSaved) {
+  const Ptr<Owner> owner = objects_->make<Owner>(Owner{make_unique<int>(*objects_, 8)});
+  owner.free();
+  pointer_.store(9);
+  lose_removal();
+  EXPECT_THROW(objects_->close(), Fenced);
+  objects_ = open_small_heap("objects");
+  EXPECT_EQ(objects_->objects().count(), 3U);
+  EXPECT_EQ(pointer_.load(), 9);
+}
+
+TEST_F(UnsavedRemovalTest, OwnersStillFreeTheirObjects) {
+  UniquePtr<int> owner = make_unique<int>(*objects_, 8);
+  pointer_.free();
+  lose_removal();
+  owner.reset();
+  objects_->flush();
+  EXPECT_EQ(objects_->objects().count(), 1U);
+}
+
+TEST_F(UnsavedRemovalTest, ObjectsThatAreMadeAfterTheLossAreFreed) {
+  objects_->close();
+  objects_ = open_small_heap("objects");
+  lose_removal();
+  objects_->make<int>(8).free();
+  pointer_.free();
+  objects_->flush();
+  EXPECT_EQ(objects_->objects().count(), 1U);
+}
+
+TEST_F(UnsavedRemovalTest, ATakeoverOfAFlushedHolderDropsNoFree) {
+  heap().flush();
+  lose_removal();
+  expect_free_is_saved();
+}
+
+TEST_F(UnsavedRemovalTest, NorDoesOneOfAHeapWithNoPointers) {
+  Heap numbers = open_small_heap("numbers");
+  numbers.root<HashMap<int, int>>("numbers").put(1, 1);
+  successor_ = take_over("numbers");
+  EXPECT_THROW(numbers.close(), Fenced);
+  expect_free_is_saved();
+}
+
+TEST_F(UnsavedRemovalTest, NorDoesAHandover) {
+  successor_ = Heap::open("test", {.ask_for_handover = true});
+  expect_free_is_saved();
+  EXPECT_FALSE(successor_->root<Index>("index").contains(1));
+}
+
+TEST_F(UnsavedRemovalTest, NorDoesAClose) {
+  close_heap();
+  expect_free_is_saved();
+}
+
+TEST_F(UnsavedRemovalTest, NorDoesADestruction) {
+  heap().destroy();
+  expect_free_is_saved();
 }
 
 /// Its heap of objects saves nothing while it is stalled, as in an outage of its pool.
@@ -225,6 +456,19 @@ class NewObjectInAnotherHeapTest : public PlainPointersTest {
     EXPECT_FALSE(is_flushed);
     resume_objects();
   }
+  /// Returns once the holder's batch waits for the objects.
+  void start_saving_holder() {
+    std::atomic<bool> has_waited = false;
+    const PauseAction waiting("outbox.awaits_other_heap", [&] { has_waited = true; });
+    core(heap()).start_flush();
+    wait_until([&] { return has_waited.load(); });
+  }
+  void expect_holder_is_fenced() {
+    EXPECT_THROW(heap().close(), Fenced);
+    close_heap();
+    EXPECT_TRUE(index().contains(0));
+    EXPECT_FALSE(index().contains(1));
+  }
 
   std::optional<Heap> objects_;
 
@@ -261,14 +505,75 @@ TEST_F(NewObjectInAnotherHeapTest, IsSavedBeforeAPointerThatACodecHides) {
   expect_flush_waits_for_objects();
 }
 
-TEST_F(NewObjectInAnotherHeapTest, KnownBugItsPointerDanglesIfOnlyItsHeapIsTakenOver) {
+TEST_F(NewObjectInAnotherHeapTest, ItsPointerIsNeverSavedIfOnlyItsHeapIsTakenOver) {
   stall_objects();
-  const Ptr<int> pointer = objects_->make<int>(1);
-  index().put(1, pointer);
+  index().put(1, objects_->make<int>(1));
   const Heap successor = take_over("objects");
   EXPECT_THROW(objects_->flush(), Fenced);
+  expect_holder_is_fenced();
+}
+
+TEST_F(NewObjectInAnotherHeapTest, NorIsAPointerThatWasWaiting) {
+  stall_objects();
+  index().put(1, objects_->make<int>(1));
+  start_saving_holder();
+  const Heap successor = take_over("objects");
+  expect_holder_is_fenced();
+}
+
+TEST_F(NewObjectInAnotherHeapTest, NorIsOneThatIsStoredOnceTheFencedHeapHasClosed) {
+  stall_objects();
+  Ptr<int> pointer;
+  objects_->atomically([&](Group& group) { pointer = group.make<int>(1); });
+  const Heap successor = take_over("objects");
+  EXPECT_THROW(objects_->close(), Fenced);
+  index().put(1, pointer);
+  expect_holder_is_fenced();
+}
+
+TEST_F(NewObjectInAnotherHeapTest, NorIsOneThatACodecHides) {
+  const auto root = heap().root<Hidden>("hidden");
   heap().flush();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pointer.exists()), "exists");
+  stall_objects();
+  root.store({objects_->make<int>(1)});
+  const Heap successor = take_over("objects");
+  expect_holder_is_fenced();
+  EXPECT_FALSE(heap().root<Hidden>("hidden").load().pointer);
+}
+
+TEST_F(NewObjectInAnotherHeapTest, ItsLossRefusesNoPointerToAnEarlierOrALaterObject) {
+  const Ptr<int> earlier = objects_->make<int>(1);
+  objects_->close();
+  objects_ = open_small_heap("objects");
+  objects_->make<int>(0);
+  stall_objects();
+  objects_->make<int>(2);
+  index().put(1, earlier);
+  start_saving_holder();
+  Heap successor = take_over("objects");
+  EXPECT_THROW(objects_->close(), Fenced);
+  index().put(2, successor.make<int>(3));
+  index().put(3, earlier);
+  index().put(4, heap().make<int>(4));
+  close_heap();
+  EXPECT_EQ(index().get(1).value().load(), 1);
+  EXPECT_EQ(index().get(2).value().load(), 3);
+}
+
+TEST_F(NewObjectInAnotherHeapTest, AHandoverOfItsHeapRefusesNoPointer) {
+  index().put(1, objects_->make<int>(1));
+  const Heap successor = Heap::open("objects", {.ask_for_handover = true});
+  close_heap();
+  EXPECT_EQ(index().get(1).value().load(), 1);
+}
+
+TEST_F(NewObjectInAnotherHeapTest, NorDoesADestruction) {
+  stall_objects();
+  index().put(1, objects_->make<int>(1));
+  start_saving_holder();
+  objects_->destroy();
+  close_heap();
+  EXPECT_TRUE(index().contains(1));
 }
 
 TEST_F(NewObjectInAnotherHeapTest, HoldsUpNeitherItsMakerNorAHeapWithNoPointerToIt) {

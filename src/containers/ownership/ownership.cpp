@@ -272,8 +272,12 @@ void give_up_quietly(std::span<const Claim> claims) noexcept {
 
 void free_with_owned(ObjectId id, ListClaims list_held) {
   const WholeCall whole;
+  const ObjectSpace objects = objects_of(id);
+  runtime::OpenHeap& heap = unwrap(objects).heap();
+  if (heap.must_keep(id.number)) return heap.check_owned();
+  heap.note_plain_free(id.number, runtime::PlainFree::kWithOwned);
   std::vector<Claim> held;
-  free_object(objects_of(id), id, list_held, held);
+  free_object(objects, id, list_held, held);
   end_claims_now_or_later(std::move(held));
 }
 

@@ -45,8 +45,7 @@ void Group::create_bytes(const ObjectSpace& space, std::string_view key, std::st
 }
 
 bool Group::erase_bytes(const ObjectSpace& space, std::string_view key) {
-  open_.prepare_to_erase(unwrap(space));
-  return open_.erase(unwrap(space), key);
+  return open_.prepare_to_erase(unwrap(space), key) && open_.erase(unwrap(space), key);
 }
 
 bool Group::peek_bytes(const ObjectSpace& space, std::string_view key,

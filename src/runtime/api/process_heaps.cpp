@@ -208,7 +208,8 @@ bool flush_or_report(CoreHeap& heap) noexcept {
     if (heap.has_untold_losses()) report_loss(heap, kWentToLostShard);
   } catch (const Fenced&) {
     if (!heard && heap.was_fenced_with_unsaved_writes()) {
-      report_loss(heap, "it was taken over or removed");
+      report_loss(heap,
+                  "it was taken over or removed, or a heap that it may share pointers with was");
     }
   } catch (const Unavailable&) {
     const bool is_pool_at_fault = !heap.barrier().try_save_objects_alone();

@@ -193,7 +193,7 @@ bool detail::object_exists(ObjectId id) {
 void detail::note_plain_free(ObjectId id) {
   runtime::OpenHeap& heap = unwrap(objects_of(id)).heap();
   heap.catalog().check_may_free();
-  heap.note_plain_free();
+  heap.note_plain_free(id.number, runtime::PlainFree::kAlone);
 }
 
 void detail::prefetch_objects(FunctionRef<bool(ObjectId&)> next, Access access) {

@@ -226,7 +226,7 @@ ObjectId Catalog::make_object(std::string_view bytes) {
   objects_.wait_for_outbox();
   WritePin pin = objects_.create(id.key(), bytes);
   objects_.save_first(pin);
-  heap_.note_new_object();
+  heap_.note_new_objects(id.number);
   return id;
 }
 

@@ -128,8 +128,8 @@ class Catalog final : public CatalogHooks {
 
   Space& objects() const { return objects_; }
   std::uint64_t new_id() { return new_ids(1); }
-  /// Any ID below this one is an earlier owner's.
-  std::uint64_t first_own_id() const { return first_own_id_; }
+  std::uint64_t first_own_id() const override { return first_own_id_; }
+  std::uint64_t next_id() const override { return next_id_; }
 
   /// Whether the next ID needs no round trip.
   bool has_ids() const { return next_id_ < ids_end_; }

@@ -6,6 +6,7 @@
 
 #include "base/check.hpp"
 #include "base/pause_point.hpp"
+#include "farheap/codec.hpp"
 #include "protocol/safety_rules.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/groups/open_group.hpp"
@@ -145,6 +146,8 @@ void OpenGroup::list_held_frees() {
 void OpenGroup::hold_frees() {
   caller_.set_group(this);
   for (HeldFree& free : held_frees_) {
+    if (is_under_write_guard_)
+      heap_.note_plain_free(Stored<std::uint64_t>::load(free.object->key), PlainFree::kAlone);
     free.object->space->erase_last(free.object->pin);
     if (free.note) unwrap(*free.note).erase_last(*free.note);
   }
@@ -232,7 +235,7 @@ void OpenGroup::apply(Headrooms& headrooms) {
     }
   }
   if (protocol::needs_journal(changed.size())) heap_.save_together(changed);
-  if (has_made_objects_) heap_.note_new_object();
+  if (lowest_new_number_) heap_.note_new_objects(*lowest_new_number_);
   if (has_held_frees()) hold_frees();
 }
 

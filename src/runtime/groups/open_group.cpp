@@ -9,6 +9,7 @@
 
 #include "base/pause_point.hpp"
 #include "base/units.hpp"
+#include "farheap/codec.hpp"
 #include "protocol/write_record.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
@@ -325,26 +326,26 @@ ObjectId OpenGroup::make_object(std::string_view bytes) {
   Catalog& catalog = catalog_with_ids();
   const ObjectId id = catalog.new_object_id(bytes.size());
   create(catalog.objects(), id.key(), bytes);
-  has_made_objects_ = true;
+  lowest_new_number_ = std::min(lowest_new_number_.value_or(id.number), id.number);
   return id;
 }
 
 // Under a write guard that wait might never end, so the free is held, and its barrier waits.
 // It leaves no note then, since the opening that reads one sees no other heap's pointers.
-void OpenGroup::prepare_to_erase(Space& space) {
-  if (&space != &heap_.catalog().objects()) return;
+bool OpenGroup::prepare_to_erase(Space& space, std::string_view key) {
+  if (&space != &heap_.catalog().objects()) return true;
   heap_.catalog().check_may_free();
-  if (has_saved_unlinks_) return;
-  if (is_under_write_guard_) {
-    may_note_frees_ = !heap_.has_other_holders();
-    return heap_.note_plain_free();
+  if (is_under_write_guard_) may_note_frees_ = !heap_.has_other_holders();
+  while (!is_under_write_guard_ && !has_saved_unlinks_) {
+    const std::function<Unlinks()> unlinks = heap_.save_other_holders();
+    const auto has_answer = [&] { return unlinks() != Unlinks::kUnsaved; };
+    const auto await = [&] {
+      heap_.wait_for_pool(has_answer);
+      has_saved_unlinks_ = unlinks() == Unlinks::kSaved;
+    };
+    has_answer() ? await() : step_out(await);
   }
-  const std::function<bool()> are_saved = heap_.save_other_holders();
-  const auto await = [&] {
-    heap_.wait_for_pool(are_saved);
-    has_saved_unlinks_ = true;
-  };
-  are_saved() ? await() : step_out(await);
+  return !heap_.must_keep(Stored<std::uint64_t>::load(key));
 }
 
 void OpenGroup::count_change(Member& member, std::size_t value_bytes) {

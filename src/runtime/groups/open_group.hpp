@@ -87,8 +87,8 @@ class OpenGroup final : public GroupHooks {
   bool peek(Space& space, std::string_view key, FunctionRef<void(std::string_view)> visit);
   ObjectId make_object(std::string_view bytes);
   /// Before the program erases a key there. If that is a free, it may throw, or wait for other
-  /// heaps.
-  void prepare_to_erase(Space& space);
+  /// heaps. False if the free must be dropped.
+  bool prepare_to_erase(Space& space, std::string_view key);
 
   std::uint64_t new_id();
   /// If true, the commit will not wait for earlier groups to be saved.
@@ -212,7 +212,7 @@ class OpenGroup final : public GroupHooks {
   std::vector<HeldFree> held_frees_;
   std::size_t changed_bytes_ = 0;
   bool has_changes_ = false;
-  bool has_made_objects_ = false;
+  std::optional<std::uint64_t> lowest_new_number_;
   /// The body writes to no other heap, so once is enough.
   bool has_saved_unlinks_ = false;
   bool may_note_frees_ = true;

@@ -106,6 +106,10 @@ std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options
 }
 
 void CoreHeap::close(Ending ending) {
+  if (ending == Ending::kDestroy ||
+      gate().stage(HeapGate::Keeper::kClose) == HeapGate::Stage::kSealed) {
+    foreign_pointers_.note_nothing_to_lose();
+  }
   gate().seal_for_good();
   foreign_pointers_.leave();
   revoke_abandoned(AbandonedPins::Kind::kAll);
@@ -118,7 +122,7 @@ void CoreHeap::close(Ending ending) {
   background.call([&] {
     standing_ = Standing::kClosed;
     outbox_.fail(closed_error(name_));
-    foreign_objects_.leave();
+    foreign_objects_.leave(ending == Ending::kDestroy);
     fetcher_.stop();
     ending == Ending::kDestroy ? session_->destroy(ended.callback())
                                : session_->drop_and_close(temporaries, ended.callback());
@@ -150,6 +154,7 @@ void CoreHeap::fence(std::exception_ptr error) {
   pause_point("heap.fenced");
   outbox_.fail(std::move(error));
   standing_ = Standing::kFenced;
+  foreign_pointers_.note_failure();
   catalog_->stop();
   spaces_.refuse_calls();
 }
@@ -383,11 +388,25 @@ void CoreHeap::around_saving(FunctionRef<void()> save) {
   for (const auto& space : spaces_.all()) space->note_barrier_ended();
 }
 
-std::function<bool()> CoreHeap::save_unlinks_elsewhere() {
+void CoreHeap::note_plain_free(std::uint64_t number, PlainFree kind) {
+  barrier_.note_plain_free();
+  Scheduler::pins().announced_free() = {{id_, number}, kind};
+}
+
+void CoreHeap::refuse_free() {
+  fence(std::make_exception_ptr(Fenced(fmt::format(
+      "heap \"{}\" saves nothing more, since it has freed an object with owning fields, and "
+      "another heap that may point to it was taken over or closed with unsaved writes; close both, "
+      "open them again, and repeat what was not flushed",
+      name_))));
+  std::rethrow_exception(outbox_.failure());
+}
+
+std::function<Unlinks()> CoreHeap::save_unlinks_elsewhere() {
   const bool has_frees = std::ranges::any_of(spaces_.all(), [](const auto& space) {
     return space->id() == kObjectsContainer && space->has_held_erasures();
   });
-  return has_frees ? save_other_holders() : [] { return true; };
+  return has_frees ? save_other_holders() : [] { return Unlinks::kSaved; };
 }
 
 // In this order, since an object gets its ticket before it looks clean.

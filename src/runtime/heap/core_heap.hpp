@@ -88,9 +88,14 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   bool has_other_holders() const override { return foreign_pointers_.has_other_holders(); }
   /// Whether a write to an object that a pointer names has ended, and is not saved.
   bool has_unsaved_objects();
-  void note_new_object() override { foreign_objects_.note_new_object(); }
-  void note_plain_free() override { barrier_.note_plain_free(); }
-  std::function<bool()> save_other_holders() override {
+  void note_new_objects(std::uint64_t lowest_number) override {
+    foreign_objects_.note_new_objects(lowest_number);
+  }
+  void note_plain_free(std::uint64_t number, PlainFree kind) override;
+  bool must_keep(std::uint64_t number) const override {
+    return foreign_pointers_.must_keep(number);
+  }
+  std::function<Unlinks()> save_other_holders() override {
     return foreign_pointers_.save_other_holders();
   }
   void allow_groups(const GroupJournal& journal) override {
@@ -128,6 +133,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   bool is_unusable() const { return is_unusable_; }
   /// Whether the program has been thrown `Fenced`, or has not used the heap since a failed close.
   bool has_told_of_loss();
+  bool has_told_fenced() const { return told_fenced_; }
   /// These two are for errors that were thrown under `ErrorsUnheard`, and are heard after all.
   void note_told_fenced() { told_fenced_ = true; }
   void note_told_losses(std::uint64_t losses) {
@@ -208,7 +214,9 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   bool is_behind_clear(const GuardWaits* waits) const override {
     return catalog_->is_behind_clear(waits);
   }
-  std::function<bool()> save_unlinks_elsewhere() override;
+  std::function<Unlinks()> save_unlinks_elsewhere() override;
+  bool must_keep_any() const override { return foreign_pointers_.must_keep_any(); }
+  [[noreturn]] void refuse_free() override;
   std::shared_ptr<void> keep_alive() override { return shared_from_this(); }
   std::shared_ptr<client::HeapSession> attach(const HeapOptions& options);
   /// Returns how long the pool had saved nothing by then.
@@ -254,7 +262,13 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
                    engine_->background(),
                    *this,
                    engine_->roster().partitions()};
-  ForeignObjects foreign_objects_{id_, outbox_};
+  ForeignObjects foreign_objects_{
+      id_,
+      name_,
+      outbox_,
+      {.next_id = [this] { return catalog_->next_id(); },
+       .has_told = [this] { return has_told_fenced(); },
+       .fence = [this](std::exception_ptr error) { fence(std::move(error)); }}};
   ForeignPointers foreign_pointers_{*this};
   alignas(kCacheLineBytes) Instant next_read_poll_;
 

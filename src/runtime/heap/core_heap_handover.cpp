@@ -9,6 +9,7 @@ namespace farheap::runtime {
 
 void CoreHeap::let_go(const std::exception_ptr& refusal) {
   told_fenced_ = true;  // It has no write to lose.
+  foreign_pointers_.note_nothing_to_lose();
   const Pending<> ended;
   engine_->background().call([&] {
     fence(refusal);

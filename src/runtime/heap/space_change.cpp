@@ -8,6 +8,7 @@
 
 #include "base/pause_point.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/formats/object_keys.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/heap/guarded_wait.hpp"
@@ -399,7 +400,11 @@ void CoreSpace::erase_last(WritePin& pin) {
   forget_old_value(pin);
   count_references(1);
   ++counters(*pin.table_).erasures_held;
-  entry.ticket = heap_.barrier().hold_erasure(*this, entry.key(), *pin.table_);
+  PinTable::AnnouncedFree& announced = Scheduler::pins().announced_free();
+  const bool is_plain_free = id() == kObjectsContainer && announced.object.heap == heap_.id() &&
+                             announced.object.key() == entry.key();
+  const PlainFree free = is_plain_free ? std::exchange(announced, {}).kind : PlainFree::kNone;
+  entry.ticket = heap_.barrier().hold_erasure(*this, entry.key(), free, *pin.table_);
   entry.change_locked(State::kHeld, 0);
 }
 

@@ -46,6 +46,10 @@ class CatalogHooks {
   /// The first position near this one in the order of making that is known to have no object yet,
   /// and so is not worth a fetch.
   virtual std::uint64_t first_unused_near(std::uint64_t position) const = 0;
+  /// Any ID below this one is an earlier owner's.
+  virtual std::uint64_t first_own_id() const = 0;
+  /// This owner has given out none from here up.
+  virtual std::uint64_t next_id() const = 0;
   /// The seed of the objects' container in the heap that made this one, before any import.
   virtual std::uint64_t seed_at_making(std::uint64_t id) const = 0;
 };

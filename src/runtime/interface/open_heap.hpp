@@ -31,6 +31,7 @@
 #include "runtime/interface/journal_room.hpp"
 #include "runtime/interface/lost_shards.hpp"
 #include "runtime/interface/patience.hpp"
+#include "runtime/interface/plain_free.hpp"
 #include "runtime/interface/space.hpp"
 
 namespace farheap::runtime {
@@ -106,14 +107,16 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap>, private HeapGate
   virtual void hold_plain_pointers(bool are_in_objects) = 0;
   /// The same, if a codec may store them as other bytes.
   virtual void note_hidden_pointers() = 0;
-  /// Once a new object is queued, and before anyone else can have its pointer.
-  virtual void note_new_object() = 0;
-  /// Before a free that the program makes through such a pointer.
-  virtual void note_plain_free() = 0;
+  /// Once new objects are queued, and before anyone else can have a pointer to one.
+  virtual void note_new_objects(std::uint64_t lowest_number) = 0;
+  /// Just before the caller's `erase_last` of an object that it frees through such a pointer.
+  virtual void note_plain_free(std::uint64_t number, PlainFree kind) = 0;
+  /// Whether such a free must be dropped, since another heap has lost writes that it had to follow.
+  virtual bool must_keep(std::uint64_t number) const = 0;
   /// Whether another heap may hold such pointers.
   virtual bool has_other_holders() const = 0;
-  /// Has those heaps save their writes, and says when they have.
-  virtual std::function<bool()> save_other_holders() = 0;
+  /// Has those heaps save their writes, and says how far they are.
+  virtual std::function<Unlinks()> save_other_holders() = 0;
 
   // Save together.
 

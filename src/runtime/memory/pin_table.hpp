@@ -21,8 +21,10 @@
 
 #include "base/spin_lock.hpp"
 #include "farheap/function_ref.hpp"
+#include "farheap/object_id.hpp"
 #include "runtime/interface/caller.hpp"
 #include "runtime/interface/patience.hpp"
+#include "runtime/interface/plain_free.hpp"
 #include "runtime/memory/block.hpp"
 #include "runtime/memory/entry.hpp"
 #include "runtime/memory/hazards.hpp"
@@ -50,6 +52,12 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   std::uint32_t thread_number() const override { return thread_.thread_number(); }
   Lookahead& lookahead() { return lookahead_; }
   TimeInLine& time_in_line() { return time_in_line_; }
+  /// The holder's latest plain free, until its erasure is held.
+  struct AnnouncedFree {
+    ObjectId object;
+    PlainFree kind = PlainFree::kNone;
+  };
+  AnnouncedFree& announced_free() { return announced_free_; }
   HazardSlot& lookup_slot() const { return thread_.slots[ThreadHazards::kLookupSlot]; }
   /// An empty hazard slot that can become a pin, or null. Another thread may have emptied it.
   HazardSlot* free_slot() const {
@@ -256,6 +264,7 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   std::vector<OldValue> old_values_;
   Lookahead lookahead_;
   TimeInLine time_in_line_;
+  AnnouncedFree announced_free_;
   const std::uint64_t serial_;
   bool is_holder_in_parent_ = false;
 

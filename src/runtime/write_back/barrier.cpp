@@ -12,6 +12,7 @@
 #include "base/pause_point.hpp"
 #include "base/uncancellable.hpp"
 #include "base/units.hpp"
+#include "farheap/codec.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/tasks/scheduler.hpp"
 #include "runtime/write_back/dirty_keys.hpp"
@@ -61,7 +62,7 @@ void Barrier::Round::end() {
     const std::lock_guard lock(sleepers_mutex);
     done = true;
   }
-  if (writes_saved) *writes_saved = true;
+  if (writes_saved) *writes_saved = error ? Unlinks::kAskAgain : Unlinks::kSaved;
   ended.notify_all();
 }
 
@@ -94,13 +95,13 @@ void Barrier::flush() {
   await(*request());
 }
 
-std::shared_ptr<const std::atomic<bool>> Barrier::start_saving_writes() {
+std::shared_ptr<const std::atomic<Unlinks>> Barrier::start_saving_writes() {
   const std::lock_guard lock(lock_);
   for (const auto& round : rounds_) {
     if (round->writes_saved) return round->writes_saved;
   }
   const auto round = std::make_shared<Round>(listed_);
-  round->writes_saved = std::make_shared<std::atomic<bool>>(false);
+  round->writes_saved = std::make_shared<std::atomic<Unlinks>>(Unlinks::kUnsaved);
   enqueue_locked(round);
   return round->writes_saved;
 }
@@ -276,7 +277,7 @@ void Barrier::save_heap(Round& round) {
     wait_until_saved();
     pause_point("flush.saved");
     if (erasures.front().empty()) return;
-    if (has_had_plain_free_) await_unlinks_elsewhere();
+    if (has_had_plain_free_) follow_other_heaps(erasures);
     release(erasures);
   });
   plain_writes_.finish_barrier();
@@ -290,7 +291,7 @@ void Barrier::set_aside(std::deque<ObjectList>& erasures, Instant now, ObjectLis
   set_aside_until_ = now + kTimeToUnlink;
   if (std::ranges::all_of(erasures, &ObjectList::empty)) return;
   save_writes(unsaved);
-  await_unlinks_elsewhere();
+  follow_other_heaps(erasures);
   release(erasures);
   copied_at_last_barrier_ = outbox_.copied_bytes();
 }
@@ -302,17 +303,60 @@ void Barrier::save_writes(ObjectList& unsaved) {
   wait_until_saved();
 }
 
+// What an object owned is freed, counted and marked by other erasures, which cannot all be found.
+// So such a free is dropped as a crash would drop it: with all that follows.
+void Barrier::follow_other_heaps(const std::deque<ObjectList>& erasures) {
+  await_unlinks_elsewhere();
+  if (!host_.must_keep_any()) return;
+  std::size_t dropped = 0;
+  for (const ObjectList& list : erasures) {
+    for (const ListedObject& erasure : list.objects()) {
+      if (erasure.free == PlainFree::kNone ||
+          !host_.must_keep(Stored<std::uint64_t>::load(erasure.key))) {
+        continue;
+      }
+      if (erasure.free == PlainFree::kWithOwned) host_.refuse_free();
+      const auto try_drop = [&] { return try_drop_erasure(erasure); };
+      if (!try_drop()) wait_for_guard(try_drop);
+      if (++dropped % kEntriesPerTurn == 0) yield();
+    }
+  }
+}
+
 // Those heaps may be waiting here too, for this one.
 void Barrier::await_unlinks_elsewhere() {
-  const std::function<bool()> are_saved = host_.save_unlinks_elsewhere();
+  std::function<Unlinks()> unlinks = host_.save_unlinks_elsewhere();
   while (true) {
     std::shared_ptr<Round> other;
+    Unlinks seen = Unlinks::kUnsaved;
     wait_for([&] {
-      return other || are_saved() || (other = take_round_that_may_pass(/*waits_for_guard=*/false));
+      if (seen == Unlinks::kUnsaved) seen = unlinks();
+      return other || seen != Unlinks::kUnsaved ||
+             (other = take_round_that_may_pass(/*waits_for_guard=*/false));
     });
-    if (!other) return;
-    run(*other);
+    if (other) run(*other);
+    if (seen == Unlinks::kSaved) return;
+    if (seen == Unlinks::kAskAgain) unlinks = host_.save_unlinks_elsewhere();
   }
+}
+
+// The pool has the object as it was when it was freed, so the next read finds it there. False if
+// the entry is pinned.
+bool Barrier::try_drop_erasure(const ListedObject& erasure) {
+  const SavedContainer& container = *erasure.container;
+  const std::uint64_t hash = container.hash(erasure.key);
+  const HazardScope hazard(Scheduler::pins().lookup_slot());
+  Entry* entry = store_.protect_surely(hash, container.index(), erasure.key, hazard.slot());
+  if (entry == nullptr) return true;
+  if (!try_lock_unused(*entry)) return false;
+  if (!entry->has(State::kHeld) || entry->ticket != erasure.serial) {
+    entry->change_locked(0, State::kWriter);
+    return true;
+  }
+  store_.evicted.note_leaving(store_.record_of(entry->space()), hash);
+  store_.log.note_waste(*entry, entry->bytes());
+  store_.drop(*entry, hash);
+  return true;
 }
 
 void Barrier::save_unguarded(ObjectList& unsaved) {
@@ -584,19 +628,19 @@ void Barrier::save_by_key(SavedContainer& container, std::string_view key) {
   if (pass_.is_on()) moved_.push({&container, std::string(key)});
 }
 
-std::uint32_t Barrier::hold_erasure(SavedContainer& container, std::string_view key,
+std::uint32_t Barrier::hold_erasure(SavedContainer& container, std::string_view key, PlainFree free,
                                     PinTable& pins) {
   const std::uint32_t thread = pins.thread().thread_number();
   const std::uint32_t serial = held_.next_serial(thread);
   if (&pins == own_pins_) {
-    own_erasures_->push({&container, std::string(key), serial});
+    own_erasures_->push({&container, std::string(key), serial, free});
     container.mark_unsaved();
     return serial;
   }
   // An open write may be the one that unlinks this object.
   pins.after_writes([this, thread, waits = pins.guard_waits(), is_plain = pins.group() == nullptr,
                      alive = pins.write_pins() > 1 ? host_.keep_alive() : nullptr,
-                     erasure = ListedObject{&container, std::string(key), serial}]() mutable {
+                     erasure = ListedObject{&container, std::string(key), serial, free}]() mutable {
     if (process_.is_inherited()) return;
     SavedContainer& erased_from = *erasure.container;
     (host_.is_behind_clear(waits) ? behind_clears_ : held_).add(std::move(erasure), thread);

@@ -24,6 +24,7 @@
 #include "base/fork.hpp"
 #include "runtime/background.hpp"
 #include "runtime/interface/guard_waits.hpp"
+#include "runtime/interface/plain_free.hpp"
 #include "runtime/memory/pin_table.hpp"
 #include "runtime/write_back/dirty_pass.hpp"
 #include "runtime/write_back/held_erasures.hpp"
@@ -51,8 +52,13 @@ class Barrier {
     /// As `CatalogHooks::is_behind_clear`.
     virtual bool is_behind_clear(const GuardWaits* waits) const = 0;
     /// Has other heaps save the writes that may have removed pointers to objects whose erasures are
-    /// held here. The result says when they have.
-    virtual std::function<bool()> save_unlinks_elsewhere() = 0;
+    /// held here.
+    virtual std::function<Unlinks()> save_unlinks_elsewhere() = 0;
+    /// As `ForeignPointers`.
+    virtual bool must_keep_any() const = 0;
+    virtual bool must_keep(std::uint64_t number) const = 0;
+    /// Fences the heap, because a free that must be dropped cannot be.
+    [[noreturn]] virtual void refuse_free() = 0;
     virtual std::shared_ptr<void> keep_alive() = 0;
   };
 
@@ -70,8 +76,8 @@ class Barrier {
   void flush_aside(SavedContainer& container,
                    FunctionRef<bool(std::string_view key)> try_save_held);
   /// Starts to save every write that has ended. It releases no erasure, so it waits for no other
-  /// heap. The result is set when it has ended or failed.
-  std::shared_ptr<const std::atomic<bool>> start_saving_writes();
+  /// heap.
+  std::shared_ptr<const std::atomic<Unlinks>> start_saving_writes();
   /// Puts in the outbox whatever a barrier can without waiting for a write pin, such as the
   /// caller's. `wait_for` does each wait, and returns false to give up.
   void queue_unguarded(FunctionRef<bool(FunctionRef<bool()> is_done)> wait_for);
@@ -86,7 +92,8 @@ class Barrier {
   [[noreturn]] static void throw_held_up_by_guard();
 
   /// Lists an erasure, once the caller's write pins have ended. Returns its serial number.
-  std::uint32_t hold_erasure(SavedContainer& container, std::string_view key, PinTable& pins);
+  std::uint32_t hold_erasure(SavedContainer& container, std::string_view key, PlainFree free,
+                             PinTable& pins);
   /// Before a free whose pointers the program may yet remove, or may have had in other heaps.
   void note_plain_free() {
     if (!has_had_plain_free_) has_had_plain_free_ = true;
@@ -130,7 +137,7 @@ class Barrier {
     /// Only while nobody has asked for it. It then leaves the erasures that are too young.
     std::optional<Instant> unasked_at;
     /// Only for `start_saving_writes`, whose caller may outlast the heap.
-    std::shared_ptr<std::atomic<bool>> writes_saved;
+    std::shared_ptr<std::atomic<Unlinks>> writes_saved;
     std::atomic<bool> done{false};
     std::exception_ptr error;
     std::mutex sleepers_mutex;
@@ -152,7 +159,9 @@ class Barrier {
   void save_heap(Round& round);
   void set_aside(std::deque<ObjectList>& erasures, Instant now, ObjectList& unsaved);
   void save_writes(ObjectList& unsaved);
+  void follow_other_heaps(const std::deque<ObjectList>& erasures);
   void await_unlinks_elsewhere();
+  bool try_drop_erasure(const ListedObject& erasure);
   void release(std::deque<ObjectList>& erasures);
   /// It lists in `unsaved` those that have moved, or are being written.
   void pass_over_dirty(const SavedContainer* only, ObjectList& unsaved,

@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "runtime/interface/plain_free.hpp"
 #include "runtime/memory/arena.hpp"
 #include "runtime/write_back/saved_container.hpp"
 
@@ -17,6 +18,7 @@ struct ListedObject {
   std::string key;
   /// For an erasure, what tells it from others of the same key.
   std::uint32_t serial = 0;
+  PlainFree free = PlainFree::kNone;
 };
 
 /// What some lists take from the budget together. Thread-safe.
