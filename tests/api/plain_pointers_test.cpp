@@ -203,7 +203,8 @@ TEST_P(OneTakeoverTest, LeavesNoPointerOfBusyThreadsDangling) {
   };
   std::atomic<int> steps = 0;
   std::atomic<bool> is_over = false;
-  on_threads(kThreads + 1, [&, pointers = index()](unsigned thread) mutable {
+  Index pointers = index();
+  on_threads(kThreads + 1, [&](unsigned thread) {
     if (thread == kThreads) {
       wait_until([&] { return steps >= 3000; });
       successor = take_over(GetParam());
