@@ -88,4 +88,5 @@ A pointer that the program carries past that error into a new opening is its own
 - A holder's barrier that failed counted as saved, whatever the cause. It is now asked again.
 - A free did not wait for a holder's `clear` that the background had yet to finish.
 - Once the heap whose root led to other heaps' objects had closed, a free no longer followed removals from those objects.
+- A heap with a waiting free that ended, or a process that exited, under a write guard on a holder waited out its timeout for that guard. Such a heap now closes after the guard, and an exit leaves its frees.
 - No cycle of waits was found, within either order or between the two: a batch waits only for batches, and the barrier that a free waits for releases none.

@@ -1,6 +1,9 @@
 // The order in which plain pointers and their objects are saved.
+#include <sysexits.h>
+
 #include <atomic>
 #include <chrono>
+#include <cstdlib>
 #include <exception>
 #include <memory>
 #include <optional>
@@ -13,6 +16,7 @@
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "support/small_heap.hpp"
+#include "support/victim.hpp"
 
 namespace farheap::testing::plain_pointers {
 
@@ -185,6 +189,47 @@ TEST_F(PlainPointersTest, SoItDoesOnceTheHeapWithTheRootHasClosed) {
   last.flush();
   const Heap successor = take_over("middle");
   EXPECT_FALSE(link.load());
+}
+
+// With no end to the timeout, a flush that waits for the guard hangs these tests.
+Heap open_patiently(std::string_view name) { return Heap::open(name, {.timeout = 1h}); }
+
+TEST_F(PlainPointersTest, AHeapWithAFreeEndsUnderAWriteGuardOnTheHolder) {
+  std::optional<Heap> objects = open_patiently("objects");
+  const Ptr<int> pointer = store_new_object(*objects);
+  Index pointers = index();
+  pointers.put(1, nullptr);
+  pointer.free();
+  {
+    auto guard = pointers.find_for_write(1);
+    *guard = nullptr;
+    objects.reset();
+  }
+  objects = open_small_heap("objects");
+  EXPECT_FALSE(pointer.exists());
+  EXPECT_FALSE(dangles_after_a_crash("objects"));
+}
+
+const VictimRole kFreeingUnderGuard("freeing-under-guard", [](Progress&, std::uint64_t) {
+  Heap objects = open_patiently("objects");
+  Heap holder = open_patiently("test");
+  Index pointers = holder.root<Index>("index");
+  pointers.get(1).value().free();
+  auto guard = pointers.find_for_write(1);
+  *guard = nullptr;
+  objects.root<HashMap<int, int>>("numbers").put(1, 2);
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+});
+
+TEST_F(PlainPointersTest, AnExitUnderAWriteGuardOnTheHolderSavesWritesAndNoFree) {
+  Heap objects = open_small_heap("objects");
+  store_new_object(objects);
+  close_heap();
+  objects.close();
+  EXPECT_EQ(Victim(kFreeingUnderGuard, 0).wait(), EX_IOERR);
+  objects = take_over("objects");
+  EXPECT_EQ((objects.root<HashMap<int, int>>("numbers").get(1)), 2);
+  EXPECT_FALSE(dangles_after_a_crash("objects"));
 }
 
 class OneTakeoverTest : public PlainPointersTest,

@@ -269,8 +269,9 @@ void Heap::close_quietly() noexcept {
   if (!heap_) return;
   await_dropped_writes_quietly(*heap_);
   runtime::PinTable& pins = runtime::Scheduler::pins();
-  const bool guarded = heap_->is_guarded_by_caller();
   const bool writing = pins.write_pins() != 0;
+  const bool guarded =
+      heap_->is_guarded_by_caller() || (writing && core_of(*heap_).has_frees_behind_other_heaps());
   // During `exit`. The guard may be a static one that ends later, so the last flush decides.
   const bool was_guarded = runtime::AbandonedPins::has_own([&](const runtime::Entry& entry) {
                              return core_of(*heap_).contains(entry);

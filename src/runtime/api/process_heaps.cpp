@@ -141,6 +141,13 @@ bool has_unfinished_write(CoreHeap& heap) {
   });
 }
 
+bool waits_for_unfinished_write(CoreHeap& heap) {
+  return has_unfinished_write(heap) ||
+         (heap.has_frees_behind_other_heaps() &&
+          std::ranges::any_of(copy_of_open_heaps(),
+                              [](const auto& other) { return has_unfinished_write(*other); }));
+}
+
 void report_loss(const CoreHeap& heap, const char* cause) {
   const Uncancellable uncancellable;
   std::fprintf(stderr,
@@ -196,7 +203,7 @@ bool flush_or_report(CoreHeap& heap) noexcept {
   std::shared_ptr<void> revoked_calls;
   try {
     if (AbandonedPins::is_exiting()) revoked_calls = revoke_stuck_calls(heap);
-    if (has_unfinished_write(heap)) {
+    if (waits_for_unfinished_write(heap)) {
       flush_unguarded(heap);
       report_loss(heap, "the program exited while it was changing an object under a write guard");
       return false;

@@ -402,11 +402,18 @@ void CoreHeap::refuse_free() {
   std::rethrow_exception(outbox_.failure());
 }
 
-std::function<Unlinks()> CoreHeap::save_unlinks_elsewhere() {
-  const bool has_frees = std::ranges::any_of(spaces_.all(), [](const auto& space) {
+bool CoreHeap::has_held_frees() const {
+  return std::ranges::any_of(spaces_.all(), [](const auto& space) {
     return space->id() == kObjectsContainer && space->has_held_erasures();
   });
-  return has_frees ? save_other_holders() : [] { return Unlinks::kSaved; };
+}
+
+bool CoreHeap::has_frees_behind_other_heaps() const {
+  return barrier_.has_had_plain_free() && has_other_holders() && has_held_frees();
+}
+
+std::function<Unlinks()> CoreHeap::save_unlinks_elsewhere() {
+  return has_held_frees() ? save_other_holders() : [] { return Unlinks::kSaved; };
 }
 
 // In this order, since an object gets its ticket before it looks clean.

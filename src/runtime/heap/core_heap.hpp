@@ -86,6 +86,8 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   void hold_plain_pointers(bool are_in_objects) override { foreign_pointers_.hold(are_in_objects); }
   void note_hidden_pointers() override { foreign_objects_.note_hidden_pointers(); }
   bool has_other_holders() const override { return foreign_pointers_.has_other_holders(); }
+  /// Whether a flush may wait for other heaps, and so for write guards on their objects.
+  bool has_frees_behind_other_heaps() const;
   /// Whether a write to an object that a pointer names has ended, and is not saved.
   bool has_unsaved_objects();
   void note_new_objects(std::uint64_t lowest_number) override {
@@ -203,6 +205,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   void for_each_resident(FunctionRef<void(const Entry&)> visit);
   Progress step(Instant now) override;
   bool holds_guard(const Space* only) const;
+  bool has_held_frees() const;
   bool is_in_a_writers_way(const Caller& caller) const override;
   void wait_watching(FunctionRef<bool()> is_done,
                      std::initializer_list<const GuardWaits*> guard_waits);

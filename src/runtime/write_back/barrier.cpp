@@ -159,7 +159,10 @@ void Barrier::flush_unguarded(Duration patience) {
 
 void Barrier::queue_unguarded(FunctionRef<bool(FunctionRef<bool()>)> wait_for) {
   const std::shared_ptr<Round> round = request();
-  if (wait_for([&] { return round->done || waiting_for_guard_; }) && !round->done) {
+  const auto is_done_or_stuck = [&] {
+    return round->done || waiting_for_guard_ || waiting_for_other_heaps_;
+  };
+  if (wait_for(is_done_or_stuck) && !round->done) {
     // The round that waits may be an earlier one, which has not seen the latest writes.
     const auto unguarded = std::make_shared<Round>(listed_);
     unguarded->skips_guarded = true;
@@ -326,6 +329,9 @@ void Barrier::follow_other_heaps(const std::deque<ObjectList>& erasures) {
 // Those heaps may be waiting here too, for this one.
 void Barrier::await_unlinks_elsewhere() {
   std::function<Unlinks()> unlinks = host_.save_unlinks_elsewhere();
+  if (unlinks() == Unlinks::kSaved) return;
+  waiting_for_other_heaps_ = true;
+  const absl::Cleanup done_waiting = [this] { waiting_for_other_heaps_ = false; };
   while (true) {
     std::shared_ptr<Round> other;
     Unlinks seen = Unlinks::kUnsaved;

@@ -99,6 +99,7 @@ class Barrier {
     if (!has_had_plain_free_) has_had_plain_free_ = true;
     if (!has_new_plain_free_) has_new_plain_free_ = true;
   }
+  bool has_had_plain_free() const { return has_had_plain_free_; }
   /// This container's held erasures go only when the others of their barrier are saved.
   void release_after_others(const SavedContainer& container) { released_last_ = &container; }
   /// Call it after a change outside any group, once a barrier that starts would save it.
@@ -199,6 +200,8 @@ class Barrier {
   std::atomic<const PinTable*> own_pins_{nullptr};
   ObjectList* own_erasures_ = nullptr;
   std::atomic<bool> waiting_for_guard_{false};
+  /// They may be waiting for a guard too.
+  std::atomic<bool> waiting_for_other_heaps_{false};
   GuardWaits guard_waits_;
   HeldErasures held_;
   /// They came after a clear that has yet to remove its entries, which may point to their objects.
