@@ -10,6 +10,7 @@
 #include <sstream>
 #include <string>
 #include <thread>
+#include <utility>
 
 #include "base/pause_point.hpp"
 #include "farheap/farheap.hpp"
@@ -87,7 +88,7 @@ class PlainPointersTest : public SmallHeapTest {
     std::optional<Heap> objects;
     if (objects_heap != "test") objects = take_over(objects_heap);
     const std::optional<Ptr<int>> pointer = holder.root<Index>("index").get(1);
-    return pointer && !pointer->exists();
+    return pointer && *pointer && !pointer->exists();
   }
 };
 
@@ -210,26 +211,36 @@ TEST_F(PlainPointersTest, AHeapWithAFreeEndsUnderAWriteGuardOnTheHolder) {
   EXPECT_FALSE(dangles_after_a_crash("objects"));
 }
 
-const VictimRole kFreeingUnderGuard("freeing-under-guard", [](Progress&, std::uint64_t) {
+const VictimRole kFreeingAtExit("freeing-at-exit", [](Progress&, std::uint64_t can_be_undone) {
   Heap objects = open_patiently("objects");
   Heap holder = open_patiently("test");
   Index pointers = holder.root<Index>("index");
-  pointers.get(1).value().free();
-  auto guard = pointers.find_for_write(1);
-  *guard = nullptr;
   objects.root<HashMap<int, int>>("numbers").put(1, 2);
-  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  if (can_be_undone != 0) {
+    auto guard = pointers.find_for_write(1);
+    std::exchange(*guard, nullptr).free();
+    std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  }
+  pointers.take(1).value().free();
+  auto texts = holder.root<HashMap<std::string, std::string>>("texts");
+  texts.put("key", "aaaa");
+  WritePin pin = texts.space().write("key");
+  pin.bytes()[0] = 'b';  // With no `keep_old_value`.
+  std::exit(0);          // NOLINT(concurrency-mt-unsafe)
 });
 
-TEST_F(PlainPointersTest, AnExitUnderAWriteGuardOnTheHolderSavesWritesAndNoFree) {
-  Heap objects = open_small_heap("objects");
-  store_new_object(objects);
-  close_heap();
-  objects.close();
-  EXPECT_EQ(Victim(kFreeingUnderGuard, 0).wait(), EX_IOERR);
-  objects = take_over("objects");
-  EXPECT_EQ((objects.root<HashMap<int, int>>("numbers").get(1)), 2);
-  EXPECT_FALSE(dangles_after_a_crash("objects"));
+TEST_F(PlainPointersTest, AnExitUnderAWriteGuardOnTheHolderSavesWritesAndDanglesNothing) {
+  for (const bool can_be_undone : {true, false}) {
+    Heap objects = take_over("objects");
+    store_new_object(objects);
+    objects.root<HashMap<int, int>>("numbers").clear();
+    close_heap();
+    objects.close();
+    EXPECT_EQ(Victim(kFreeingAtExit, can_be_undone).wait(), can_be_undone ? 0 : EX_IOERR);
+    EXPECT_FALSE(dangles_after_a_crash("objects"));
+    objects = take_over("objects");
+    EXPECT_EQ((objects.root<HashMap<int, int>>("numbers").get(1)), 2);
+  }
 }
 
 class OneTakeoverTest : public PlainPointersTest,
