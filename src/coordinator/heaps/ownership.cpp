@@ -336,7 +336,12 @@ void fence_lost_owner(Pool& pool, LinkId link, const std::string& tenant,
 
 // The next owner is one that never connects, so the heap is as if that had crashed while it opened.
 void release_heap(Pool& pool, Heap& heap) {
-  make_owner(pool, heap, {.token = pool.random() | 1, .label = "released", .is_keeper = true});
+  // A leader of 0.6 can have named an owner of a sealed heap.
+  if (protocol::is_sealed(heap.record)) {
+    protocol::seal(pool.catalog.edit(heap));
+  } else {
+    make_owner(pool, heap, {.token = pool.random() | 1, .label = "released", .is_keeper = true});
+  }
   pool.catalog.when_stored([&pool, last = std::exchange(heap.owner_link, 0), id = heap.id()] {
     const Heap* released = pool.catalog.find(id);
     if (released != nullptr && released->published)

@@ -257,7 +257,7 @@ CopyCheck::Verdict CopyCheck::verdict_when_waived() const {
     worst = std::max(worst, Verdict::kOpen);
   for (const Doubt& doubt : doubts_) {
     for (const auto& [holder, answer] : answers_) {
-      if (!takes_any_proof && !is_complete(holder)) continue;
+      if (!takes_any_proof && !has_no_less_to_clone(holder)) continue;
       const protocol::Extent& other = answer.state.extent;
       worst = std::max({worst, weigh_watermark(doubt, other), weigh_first_word(doubt, other)});
     }
@@ -268,6 +268,13 @@ CopyCheck::Verdict CopyCheck::verdict_when_waived() const {
 bool CopyCheck::is_complete(ServerId holder) const {
   const protocol::Member* member = shard_.find_member(holder);
   return member != nullptr && member->complete();
+}
+
+// The record's word is not enough, since an old disk may be from before its fill had ended.
+bool CopyCheck::has_no_less_to_clone(ServerId holder) const {
+  const protocol::CopyState& other = answers_.at(holder).state;
+  return is_complete(holder) &&
+         (other.is_checked || other.extent.since == 0 || own_.extent.since != 0);
 }
 
 bool CopyCheck::is_replaceable() const {

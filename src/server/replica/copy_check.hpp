@@ -7,7 +7,8 @@
 // passed, and no waiver passes it. Any other lacks a second's writes at most, and takes any word.
 //
 // Proof that a copy is behind has it emptied. If the heap is sealed, or is about to be, the copy
-// may be all that is left to clone. So only a complete member's proof counts then.
+// may be all that is left to clone. So only a complete member's proof counts then, and a whole copy
+// does not make way for a part of one.
 #pragma once
 
 #include <map>
@@ -99,6 +100,7 @@ class CopyCheck {
   Verdict weigh_undated(const protocol::Extent& other) const;
   Verdict verdict_when_waived() const;
   bool is_complete(protocol::ServerId holder) const;
+  bool has_no_less_to_clone(protocol::ServerId holder) const;
   /// Whether copies that have passed can refill it, and no answer that is still to come could save
   /// it.
   bool is_replaceable() const;

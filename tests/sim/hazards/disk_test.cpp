@@ -429,6 +429,30 @@ TEST_F(OldDisks, GiveACloneThoughASubstituteKnowsWhatTheyLack) {
   expect_only_a_clone_after_accept_loss();
 }
 
+TEST_F(OldDisks, GiveACloneThoughOneIsFromTheMiddleOfItsFill) {
+  start({.servers = 3, .shards = 1, .disks = 3});
+  world.run_for(1s);
+  const std::size_t whole = holder(0, 0);
+  const std::size_t leaver = holder(0, 1);
+  const SimulatedDisk::Image whole_image = sim.disk(whole)->image();
+  earlier = stored(whole, 0);
+  hold_repairs();
+  sim.cut_power(leaver);
+  put(0);
+  world.run_for(1s);
+  const std::size_t filler = holder(0, 1);
+  const SimulatedDisk::Image partial_image = sim.disk(filler)->image();
+  heal();
+  ASSERT_TRUE(eventually([&] { return sim.healthy(); }));
+  put(0);
+  world.run_for(1s);
+  black_out();
+  go_back(whole, whole_image);
+  go_back(filler, partial_image);
+  power_up();
+  expect_only_a_clone_after_accept_loss();
+}
+
 TEST_F(OldDisks, ThatWereMountedByMistakeLeaveTheRightOnesSound) {
   start_with(2);
   const std::array old{sim.disk(0)->image(), sim.disk(1)->image()};
@@ -480,6 +504,15 @@ TEST_F(OldDisks, StaySealedThoughALeaderOf06NamesAnOwner) {
   world.run_for(3s);
   black_out();
   power_up();
+  expect_only_a_clone();
+
+  const std::string release = fmt::format(R"({{"id": "{:016x}", "owner_epoch": {}}})", opened.heap,
+                                          sim.record().owner_epoch);
+  for (int call = 0; call < 10; ++call) {
+    sim.call("heap.release", release);
+    world.run_for(500ms);
+  }
+  EXPECT_EQ(sim.record().owner_token, 0U);
   expect_only_a_clone();
 }
 
