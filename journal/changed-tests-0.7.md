@@ -9,7 +9,7 @@ Those that are not listed were judged as strict or stricter.
 |---|---|---|
 | `StopInAFullPool`, four shapes | It had been made to wait for a new server, which hid [a fast writer's passing the packing limit](bugs/fast-writer-passes-the-packing-limit.md). | The bug is fixed, and the test is that of 0.6.0 again. |
 | `Disks.AServerWhoseDiskIsFull*` | Its new set-up hid a failure that the old one met in 22 of 40 seeds. | It has one fault at a time, and [the failure](bugs/two-failed-disks-stop-reads.md) is an expected one in a test of its own. |
-| A seed that ends with a sealed heap | It skipped the audit. | It audits a clone. No ordinary seed of 2,700 reaches that. With old disks forced, 70 of 200 did, and two clones threw `DataLost`, which was not traced. |
+| A seed that ends with a sealed heap | It skipped the audit. | It audits a clone. No ordinary seed of 2,700 reaches that. With old disks forced, 70 of 200 did, and two clones threw `DataLost`. [One cause](bugs/two-old-disks-condemn-each-other.md) has been fixed. |
 | The simulator's watch on copies | After a fixed seed failed, it excused every lost shard from an `accept-loss` on. | It excuses only the copies that the command was asked to give up. That is still an excuse that 0.6.0 did not have. |
 | `farheap-sim --translates` | It had lost its check of an idle owner under a leader of 0.6. | `IdleOwnerInAnUpgrade.*` has it. |
 

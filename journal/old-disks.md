@@ -64,7 +64,7 @@ Each showed on real processes, with a control. `OldDisks.*` has a test for each.
 
 The simulator's random seeds all but never seal a heap, since they spoil one disk at a time: none of 2,700 with `--losses` did. So a patched one ended 666 seeds by taking any number of disks back to images from amid the faults.
 It sealed 336 heaps, and no other gave an old value. Eleven had a lost shard. In the two that were traced, both members came back with no copy of it.
-With the seal as an owner epoch, 151 such seeds sealed 70 heaps: 68 gave a clone. The other two, which were not traced, threw `DataLost` for a lost shard and a corrupt object.
+With the seal as an owner epoch, 151 such seeds sealed 70 heaps: 68 gave a clone. The other two threw `DataLost` for a lost shard and a corrupt object. [One cause of such a lost shard](bugs/two-old-disks-condemn-each-other.md) was later found and fixed.
 
 ## What is left
 

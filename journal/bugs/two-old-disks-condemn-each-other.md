@@ -3,7 +3,7 @@
 **Found by** a patched simulator, which [had shown](../old-disks.md) `DataLost` in the clone of a sealed heap. That patch and its seeds were not kept, so it was written again.
 It takes an image of every disk amid the faults, lets the pool heal, takes all or two thirds of the disks back, runs `accept-loss`, and clones the heap if that is sealed.
 
-**How it showed.** Of 1,800 seeds, 625 sealed the heap. In 15 the clone threw `DataLost`: `accept-loss` had called a shard lost and emptied both members, though in 13 an old disk had it whole.
+**How it showed.** Of 1,800 seeds, 623 sealed the heap. In 15 the clone threw `DataLost`: `accept-loss` had called a shard lost and emptied both members, though in 13 an old disk had it whole.
 
 **Cause.** Only a complete member's proof counts against an old disk, since only that could replace it. But "complete" was the record's word, and one image was from before its fill had ended.
 Its watermark showed the whole copy to be behind, and the whole copy showed that it lacked the fill.
