@@ -40,6 +40,10 @@ math(EXPR full_disk_seeds "${seeds} / 20")
 add_test(NAME Simulator.FullPoolWithDisks COMMAND farheap-sim --disks --full-pool --seeds
                                                   ${full_disk_seeds})
 
+math(EXPR slow_disk_seeds "${seeds} / 2")
+add_test(NAME Simulator.SlowDisks COMMAND farheap-sim --disks --slow-disks --seeds
+                                          ${slow_disk_seeds})
+
 math(EXPR clone_seeds "${seeds} / 2")
 add_test(NAME Simulator.Clones COMMAND farheap-sim --clones --seeds ${clone_seeds})
 add_test(NAME Simulator.ClonesWithDisks COMMAND farheap-sim --clones --disks --seeds ${clone_seeds})

@@ -21,6 +21,8 @@ int main(int argc, char** argv) {
   app.add_option("--most-failures", most_failures, "Stop after this many")->capture_default_str();
   app.add_flag("--full-pool", mode.full_pool, "Keep a pool of tiny servers full");
   app.add_flag("--disks", mode.disks, "Give servers disks, cut their power and spoil them");
+  app.add_flag("--slow-disks", mode.slow_disks, "Keep slowing down one disk, some or all")
+      ->needs("--disks");
   app.add_flag("--clones", mode.clones, "Keep taking and reading snapshots of the heap");
   app.add_flag("--absences", mode.absences, "Keep taking servers away, so that they must catch up");
   app.add_flag("--forgets", mode.forgets, "Keep forgetting servers that are not heard");

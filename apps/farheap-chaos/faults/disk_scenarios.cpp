@@ -184,4 +184,16 @@ void break_disk(const Scene& scene) {
   scene.stage.disk_of(server).set(fault, false);
 }
 
+// That is no failure, so it excuses no slow miss.
+void slow_down_disks(const Scene& scene) {
+  std::vector<Node> servers = scene.stage.shuffled(NodeKind::kServer, scene.dice);
+  if (scene.dice.one_in(2)) servers.resize(scene.dice.between(1, servers.size()));
+  scene.chronicle.mention(fmt::format("slow down the disks of {} servers", servers.size()));
+  for (const Node server : servers)
+    scene.stage.disk_of(server).set(server::DiskFaults::kSlow, true);
+  linger(scene.dice, 8000, 14'000);
+  for (const Node server : servers)
+    scene.stage.disk_of(server).set(server::DiskFaults::kSlow, false);
+}
+
 }  // namespace farheap::chaos

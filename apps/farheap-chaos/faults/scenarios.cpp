@@ -400,6 +400,7 @@ constexpr std::array kScenarios{
     Scenario{"failing-reads", fail_reads, 3, Need::kDisks, true},
     Scenario{"copied-disk", copy_disk, 3, Need::kDisks, true},
     Scenario{"foreign-disk", mount_foreign_disk, 3, Need::kDisks, true},
+    Scenario{"slow-disks", slow_down_disks, 3, Need::kDisks, true},
     Scenario{"lose-rack", lose_rack, 8, Need::kRacks},
 };
 

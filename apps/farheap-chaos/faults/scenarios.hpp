@@ -58,6 +58,7 @@ void black_out(const Scene& scene);
 void restore_old_disk(const Scene& scene);
 void spoil_disk(const Scene& scene);
 void break_disk(const Scene& scene);
+void slow_down_disks(const Scene& scene);
 void garble_log(const Scene& scene);
 void fail_reads(const Scene& scene);
 

@@ -64,6 +64,7 @@ bool DiskFaults::has(std::string_view fault) const {
 
 int DiskFaults::before_sync() const {
   while (has(kStuck)) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  if (has(kSlow)) std::this_thread::sleep_for(std::chrono::milliseconds(300));
   return has(kFailingSync) ? EIO : 0;
 }
 

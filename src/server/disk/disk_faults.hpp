@@ -19,6 +19,7 @@ class DiskFaults {
   static constexpr std::string_view kFailingSync = "failing-sync";
   static constexpr std::string_view kFailingReads = "failing-reads";  // But of the identity.
   static constexpr std::string_view kStuck = "stuck";                 // Syncs wait.
+  static constexpr std::string_view kSlow = "slow";                   // Each takes 300 ms more.
 
   explicit DiskFaults(const std::filesystem::path& data_dir)
       : data_dir_(data_dir), folder_(data_dir / "faults") {}

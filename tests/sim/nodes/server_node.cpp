@@ -43,7 +43,7 @@ ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capa
   if (disk != nullptr) {
     const auto delay = [this](const auto& below) {
       const Duration most = below(200) == 0 ? 300ms : 2ms;
-      const Duration drawn(below(most.count() + 1));
+      const Duration drawn = Duration(below(most.count() + 1)) + disk_->extra_delay();
       if (drawn > 2ms) world().note_slow_disk(drawn);
       return drawn;
     };

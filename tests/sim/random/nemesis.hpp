@@ -23,6 +23,8 @@ class Nemesis {
   void favour_absences();
   /// From now on some faults pause one of so many racks, or restart a server out of reach.
   void favour_racks(std::size_t racks);
+  /// From now on about a third of the faults slow down one disk, some or all.
+  void favour_slow_disks();
   /// From now on a server may lose its memory or its disk though no other has its writes.
   void destroy_last_copies() { destroys_last_copies_ = true; }
   /// Those that this has left with no whole copy.
@@ -86,6 +88,7 @@ class Nemesis {
   void spoil(std::size_t index, std::uint64_t kind);
   void fail_reads_for_one_start();
   void break_disk();
+  void slow_down_disks();
   // In absences.cpp.
   void silence_server();
   void cut_power_of_one();

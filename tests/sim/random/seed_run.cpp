@@ -136,6 +136,7 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
     nemesis.favour_absences();
     workload.read_every_copy();
   }
+  if (mode.slow_disks) nemesis.favour_slow_disks();
   std::optional<HealthWatch> health;
   if (mode.racks) {
     nemesis.favour_racks(shape.racks);

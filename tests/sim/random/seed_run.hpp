@@ -28,6 +28,7 @@ struct Mode {
   /// The servers are tiny, and the owners take all the space that they are allowed.
   bool full_pool = false;
   bool disks = false;
+  bool slow_disks = false;
   bool clones = false;
   bool absences = false;
   bool forgets = false;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <random>
 
+#include "base/clock.hpp"
 #include "server/disk/disk.hpp"
 
 namespace farheap::sim {
@@ -47,6 +48,10 @@ class SimulatedDisk final : public server::Disk {
   /// The next sync fails and loses its bytes. Later ones succeed, as on Linux.
   void fail_next_sync() { fails_next_sync_ = true; }
 
+  /// The driver makes each later change take so much longer. A batch of the log is two changes.
+  void slow_down_by(Duration delay) { extra_delay_ = delay; }
+  Duration extra_delay() const { return extra_delay_; }
+
   std::uint64_t used_bytes() const;
   std::uint64_t written_bytes() const { return written_bytes_; }
 
@@ -83,6 +88,7 @@ class SimulatedDisk final : public server::Disk {
   std::deque<Change> waiting_marks_;
   std::uint64_t capacity_bytes_ = UINT64_MAX;
   std::uint64_t written_bytes_ = 0;
+  Duration extra_delay_{};
   bool fails_next_sync_ = false;
   std::error_code next_append_error_;
   std::optional<std::string> unreadable_prefix_;

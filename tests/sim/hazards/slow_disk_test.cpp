@@ -1,0 +1,188 @@
+// Disks that sync slowly, or not at all, under servers that run on.
+#include "sim/hazards/hazard_test.hpp"
+
+namespace farheap::sim {
+namespace {
+
+class SlowDisks : public Hazard {
+ protected:
+  void start_with(std::size_t servers, std::uint32_t shards = 8) {
+    start({.servers = servers, .shards = shards, .disks = servers}, {.timeout = 30s});
+    world.run_for(2s);
+    members_at_start_ = members();
+  }
+
+  void slow_down(std::size_t server, Duration sync_time) {
+    sim.disk(server)->slow_down_by(sync_time / 2);
+  }
+  void slow_down_all(Duration sync_time) {
+    for (std::size_t server = 0; server < sim.servers.size(); ++server)
+      slow_down(server, sync_time);
+  }
+
+  /// Writes the upper half of the keys in turn, until the condition holds or the time is up.
+  bool write_until(const std::function<bool()>& condition, Duration limit) {
+    for (const Instant end = world.now() + limit; world.now() < end;) {
+      last_write_ = owner->write({{(kKeys / 2) + (writes_++ % (kKeys / 2)), 100, false}});
+      if (world.run_until(condition, 20ms)) return true;
+    }
+    return false;
+  }
+  void write_for(Duration length) {
+    write_until([] { return false; }, length);
+  }
+
+  /// The same, while each kind of read must keep ending at once.
+  void write_and_read_for(Duration length) {
+    for (const Instant end = world.now() + length; world.now() < end; write_for(400ms)) {
+      const Key key = reads_++ % (kKeys / 2);
+      ASSERT_EQ(await(owner->read(key), 100ms), Outcome::kOk);
+      ASSERT_EQ(await(owner->read_by_stream(key), 100ms), Outcome::kOk);
+      write_for(100ms);
+      ASSERT_EQ(await(owner->call_agent_around(key), 100ms), Outcome::kOk);
+    }
+  }
+
+  std::vector<std::set<protocol::ServerId>> members() const {
+    std::vector<std::set<protocol::ServerId>> all;
+    for (const protocol::Shard& each : sim.record().shards) {
+      all.emplace_back();
+      for (const protocol::Member& member : each.members) all.back().insert(member.server);
+    }
+    return all;
+  }
+  bool has_changed() const { return members() != members_at_start_; }
+  bool is_member(protocol::ServerId server) const {
+    return std::ranges::any_of(members(), [&](const auto& each) { return each.contains(server); });
+  }
+  bool has_shard_with_no_complete_member() const {
+    return std::ranges::any_of(sim.record().shards, [](const protocol::Shard& each) {
+      return std::ranges::none_of(each.members, &protocol::Member::complete);
+    });
+  }
+
+  void recover() {
+    slow_down_all({});
+    EXPECT_EQ(await(last_write_), Outcome::kOk);
+    heal();
+    audit(sim);
+  }
+
+  Ticket last_write_;
+
+ private:
+  std::vector<std::set<protocol::ServerId>> members_at_start_;
+  Key writes_ = 0;
+  Key reads_ = 0;
+};
+
+class SlowSyncs : public SlowDisks, public ::testing::WithParamInterface<int> {
+ protected:
+  static Duration sync_time() { return std::chrono::milliseconds(GetParam()); }
+};
+
+INSTANTIATE_TEST_SUITE_P(InMs, SlowSyncs, ::testing::Values(300, 700, 1500, 8000));
+
+TEST_P(SlowSyncs, OnEveryServerReplaceNone) {
+  start_with(5);
+  slow_down_all(sync_time());
+  EXPECT_FALSE(write_until([&] { return has_changed(); }, 20s));
+  slow_down_all({});
+  EXPECT_FALSE(write_until([&] { return has_changed(); }, 15s));
+  recover();
+}
+
+TEST_P(SlowSyncs, OnEveryServerHoldUpNoRead) {
+  start_with(5);
+  slow_down_all(sync_time());
+  write_and_read_for(15s);
+  recover();
+}
+
+// Only a probe can show that the idle servers are no better.
+TEST_P(SlowSyncs, MoveNoShardToAnIdleServerThatIsAsSlow) {
+  start_with(5, 1);
+  slow_down_all(sync_time());
+  EXPECT_FALSE(write_until([&] { return has_changed(); }, 20s));
+  recover();
+}
+
+TEST_P(SlowSyncs, OnOneServerHaveItReplaced) {
+  start_with(5);
+  const std::size_t slow = holder(0, 0);
+  slow_down(slow, sync_time());
+  EXPECT_TRUE(write_until([&] { return !is_member(sim.servers[slow]->id()); }, 3s));
+  recover();
+}
+
+TEST_P(SlowSyncs, OnBothServersOfAShardLeaveItAMemberToReadFrom) {
+  start_with(6);
+  slow_down(holder(0, 0), sync_time());
+  slow_down(holder(0, 1), sync_time());
+  EXPECT_FALSE(write_until([&] { return has_shard_with_no_complete_member(); }, 20s));
+  EXPECT_TRUE(has_changed());
+  write_and_read_for(5s);
+  recover();
+}
+
+TEST_P(SlowSyncs, SendAShardOnlyToAFasterServer) {
+  start_with(7, 1);
+  const std::size_t slow = holder(0, 0);
+  std::set<protocol::ServerId> as_slow;
+  for (std::size_t server = 0; as_slow.size() < 2; ++server) {
+    if (is_member(sim.servers[server]->id())) continue;
+    as_slow.insert(sim.servers[server]->id());
+    slow_down(server, sync_time());
+  }
+  slow_down(slow, sync_time());
+  const auto has_slow_newcomer = [&] {
+    return std::ranges::any_of(as_slow, [&](protocol::ServerId id) { return is_member(id); });
+  };
+  EXPECT_FALSE(write_until(has_slow_newcomer, 10s));
+  EXPECT_FALSE(is_member(sim.servers[slow]->id()));
+  recover();
+}
+
+TEST_F(SlowDisks, OneThatHasStalledIsReplacedAsSoonAsAPausedServer) {
+  start_with(5);
+  const std::size_t stalled = holder(0, 0);
+  slow_down(stalled, 10s);
+  EXPECT_TRUE(write_until([&] { return !is_member(sim.servers[stalled]->id()); }, 1200ms));
+  recover();
+}
+
+TEST_F(SlowDisks, HideNoPausedServer) {
+  start_with(5);
+  slow_down_all(300ms);
+  write_for(5s);
+  ServerNode& paused = *sim.servers[holder(0, 0)];
+  paused.pause();
+  // The new record waits for the witnesses' disks.
+  EXPECT_TRUE(write_until([&] { return !is_member(paused.id()); }, 2s));
+  paused.resume();
+  recover();
+}
+
+TEST_F(SlowDisks, HideNoServerThatTheOwnerCannotReach) {
+  start_with(5);
+  slow_down_all(300ms);
+  write_for(5s);
+  const std::size_t hidden = holder(0, 0);
+  sim.network.block(owner->address(), server_address(hidden));
+  EXPECT_TRUE(write_until([&] { return !is_member(sim.servers[hidden]->id()); }, 3500ms));
+  recover();
+}
+
+TEST_F(SlowDisks, LeaveANewLeaderNobodyToReplace) {
+  start({.servers = 5, .coordinators = 2, .shards = 8, .disks = 5}, {.timeout = 30s});
+  world.run_for(2s);
+  const auto before = members();
+  slow_down_all(4s);
+  write_for(5s);
+  sim.coordinators[sim.coordinators[0]->status().leading ? 0 : 1] = nullptr;
+  EXPECT_FALSE(write_until([&] { return members() != before; }, 30s));
+  recover();
+}
+
+}  // namespace
+}  // namespace farheap::sim
