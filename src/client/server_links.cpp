@@ -7,6 +7,7 @@
 #include "base/units.hpp"
 #include "client/heap_session.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/disk_id.hpp"
 
 namespace farheap::client {
 namespace {
@@ -53,6 +54,11 @@ Instant ServerLinks::overdue_at(const Peer& peer, Duration limit) {
   return peer.owing_since + limit + kTimePerByte * bytes;
 }
 
+Instant ServerLinks::silent_at(const Peer& peer, Duration limit) {
+  const Duration heard_later = peer.welcomed ? peer.heard_at - peer.owing_since : Duration{};
+  return overdue_at(peer, limit) + std::max(heard_later, Duration{});
+}
+
 bool ServerLinks::ready(ServerId server) const {
   const Peer* peer = find(server);
   return peer != nullptr && peer->welcomed;
@@ -65,12 +71,17 @@ LinkId ServerLinks::ready_link(ServerId server) const {
 bool ServerLinks::responsive(ServerId server) const {
   const Peer* peer = find(server);
   return peer != nullptr && peer->welcomed &&
-         !(owes(*peer) && context_.due(overdue_at(*peer, kSuspectAfter)));
+         !(owes(*peer) && context_.due(silent_at(*peer, kSuspectAfter)));
 }
 
 bool ServerLinks::unreachable(ServerId server) const {
   const Peer* peer = find(server);
   return peer != nullptr && owes(*peer) && overdue_at(*peer, kReportAfter) <= context_.now;
+}
+
+bool ServerLinks::silent(ServerId server) const {
+  const Peer* peer = find(server);
+  return peer != nullptr && owes(*peer) && silent_at(*peer, kReportAfter) <= context_.now;
 }
 
 bool ServerLinks::leader_knows_of(ServerId server) const {
@@ -149,9 +160,15 @@ void ServerLinks::probe(ServerId server) {
   if (found != peers_.end() && !owes(found->second)) ping(server, found->second);
 }
 
+bool ServerLinks::takes_urgent_pings(const Peer& peer) const {
+  return protocol::has_disk(peer.server) && context_.io.peer_release(peer.link) >= kRelease07;
+}
+
 void ServerLinks::ping(ServerId server, Peer& peer) {
   if (std::exchange(peer.pinged, true)) return;
-  request(server, protocol::Ping{}, [&peer](const auto*) { peer.pinged = false; });
+  protocol::DataRequest::Body body = protocol::Ping{};
+  if (takes_urgent_pings(peer)) body = protocol::UrgentPing{};
+  request(server, std::move(body), [&peer](const auto*) { peer.pinged = false; });
 }
 
 // A stopped server's host acknowledges bytes too, so only those of the next request to be answered
@@ -172,7 +189,7 @@ bool ServerLinks::is_taking_a_request(Peer& peer) const {
 // a long frame over a slow link cannot, but the bytes keep moving. Neither should be taken for
 // dead.
 void ServerLinks::seek_life(ServerId server, Peer& peer) {
-  if (!peer.welcomed || !owes(peer) || !context_.due(overdue_at(peer, kPingAfter))) return;
+  if (!peer.welcomed || !owes(peer) || !context_.due(silent_at(peer, kPingAfter))) return;
   const std::uint64_t received = context_.io.received_bytes(peer.link);
   if (received != peer.received_bytes) peer.download.note(received, waking_time());
   if (std::exchange(peer.received_bytes, received) != received || is_taking_a_request(peer)) {
@@ -182,6 +199,10 @@ void ServerLinks::seek_life(ServerId server, Peer& peer) {
                                   [](const auto& one) { return one.second.in_turn; })) {
     // Behind any other request, a ping would only add to the work of a server that is late.
     ping(server, peer);
+  } else if (!peer.pinged && takes_urgent_pings(peer)) {
+    // But this one may be idle, with its answers held until a sync ends.
+    ping(server, peer);
+    peer.pending.at(last_request_).only_shows_life = true;
   }
 }
 
@@ -233,6 +254,7 @@ std::exception_ptr ServerLinks::unavailable(const std::string& what) const {
     cause =
         "the server at " + peer.address +
         (peer.refusal.empty() ? " does not answer" : " is set up wrongly (" + peer.refusal + ")");
+    if (!silent(server)) cause += " writes, for which it needs its disk";
   }
   for (const auto& [server, peer] : peers_) {
     if (!peer.local_trouble.empty()) cause = peer.local_trouble;
@@ -271,7 +293,9 @@ void ServerLinks::on_frame(LinkId link, std::string_view frame) {
                   "the server at " + peer->address + " speaks another version of the protocol"});
     return;
   }
-  if (peer->welcomed) peer->owing_since = context_.now;
+  auto pending = peer->pending.extract(reply->id);
+  const bool only_shows_life = !pending.empty() && pending.mapped().only_shows_life;
+  if (peer->welcomed && !only_shows_life) peer->owing_since = context_.now;
   peer->heard_at = context_.now;
   peer->uploading = false;
   peer->may_be_forgotten = false;
@@ -284,13 +308,12 @@ void ServerLinks::on_frame(LinkId link, std::string_view frame) {
       context_.handed_record = protocol::decode<protocol::HeapRecord>(refusal->reason);
     }
   }
-  auto pending = peer->pending.extract(reply->id);
   if (pending.empty()) return;
   peer->unanswered_bytes -= pending.mapped().bytes;
   peer->newest_answered = std::max(peer->newest_answered, reply->id);
   if (std::holds_alternative<protocol::Written>(reply->body))
     peer->answered_write_at = context_.now;
-  time_answer(*peer, pending.mapped(), frame.size());
+  if (!only_shows_life) time_answer(*peer, pending.mapped(), frame.size());
   pending.mapped().on_reply(&reply->body);
 }
 
@@ -386,7 +409,7 @@ bool ServerLinks::needs_new_link(const Peer& peer) {
   if (peer.may_be_forgotten) {
     return context_.due(overdue_at(peer, std::max(kRedialIdleAfter, 2 * peer.greeting_time)));
   }
-  return context_.due(std::max(overdue_at(peer, kRedialAfter), peer.dialled_at + kRedialAfter));
+  return context_.due(std::max(silent_at(peer, kRedialAfter), peer.dialled_at + kRedialAfter));
 }
 
 void ServerLinks::connect() {
@@ -401,7 +424,7 @@ void ServerLinks::watch() {
   for (auto& [server, peer] : peers_) {
     if (!peer.local_trouble.empty()) continue;  // The server is not to blame.
     if (is_outpaced(peer)) report_slow(peer);
-    if (owes(peer)) context_.due(overdue_at(peer, kPingAfter));
+    if (owes(peer)) context_.due(silent_at(peer, kPingAfter));
     if (owes(peer) && context_.due(overdue_at(peer, kReportAfter)) &&
         context_.due(peer.report_at)) {
       report(server, peer);
@@ -413,15 +436,18 @@ void ServerLinks::report(ServerId server, Peer& peer) {
   peer.report_at = context_.now + kReportAfter;
   context_.due(peer.report_at);
   if (std::exchange(peer.report_pending, true)) return;
-  coordinator_.ask(protocol::ReportUnreachable{.owner = coordinator_.ownership(), .server = server},
-                   [this, server, asked = context_.now](const protocol::HeapReply& reply) {
-                     const auto found = peers_.find(server);
-                     if (found == peers_.end()) return;
-                     found->second.report_pending = false;
-                     found->second.known_until = context_.now + kReportAfter + kReportAfterWhenBusy;
-                     if (reply.verdict != protocol::Verdict::kRetry) return;
-                     found->second.report_at = asked + kReportAfterWhenBusy;
-                   });
+  const bool answers_pings = unreachable(server) && !silent(server);
+  coordinator_.ask(
+      protocol::ReportUnreachable{
+          .owner = coordinator_.ownership(), .server = server, .answers_pings = answers_pings},
+      [this, server, asked = context_.now](const protocol::HeapReply& reply) {
+        const auto found = peers_.find(server);
+        if (found == peers_.end()) return;
+        found->second.report_pending = false;
+        found->second.known_until = context_.now + kReportAfter + kReportAfterWhenBusy;
+        if (reply.verdict != protocol::Verdict::kRetry) return;
+        found->second.report_at = asked + kReportAfterWhenBusy;
+      });
 }
 
 void ServerLinks::hang_up() {

@@ -32,10 +32,12 @@ class ServerLinks {
   bool ready(protocol::ServerId server) const;
   /// The link over which it has, or zero.
   LinkId ready_link(protocol::ServerId server) const;
-  /// Ready, and not overdue with an answer. Asking wakes the session when that could change.
+  /// Ready, and not overdue with a sign of life. Asking wakes the session when that could change.
   bool responsive(protocol::ServerId server) const;
-  /// Out of reach for long enough to be reported.
+  /// Overdue with an answer for long enough to be reported. It may only be waiting for its disk.
   bool unreachable(protocol::ServerId server) const;
+  /// That, and it answers no ping either, so it is of no use for reads.
+  bool silent(protocol::ServerId server) const;
   /// Whether a leader has just answered a report of that.
   bool leader_knows_of(protocol::ServerId server) const;
   /// Whether it has passed over a request, and lately answered no write. Only reads go round a disk
@@ -84,7 +86,8 @@ class ServerLinks {
     OnReply on_reply;
     std::size_t bytes = 0;
     Instant asked_at;
-    bool in_turn = true;  // The server answers it before it reads the next.
+    bool in_turn = true;           // The server answers it before it reads the next.
+    bool only_shows_life = false;  // A ping behind requests that may be waiting for a disk.
   };
 
   struct Peer {
@@ -97,7 +100,7 @@ class ServerLinks {
     std::size_t unanswered_bytes = 0;
     std::uint64_t newest_answered = 0;
     Instant answered_write_at;
-    /// Since when it has owed us a sign of life: a welcome, or else any answer.
+    /// Since when it has owed us a welcome, or else any answer that shows more than life.
     Instant owing_since;
     std::uint64_t received_bytes = 0;  // As of then.
     DownloadRate download;
@@ -133,6 +136,8 @@ class ServerLinks {
   Peer* find_link(LinkId link);
   static bool owes(const Peer& peer) { return !peer.welcomed || !peer.pending.empty(); }
   static Instant overdue_at(const Peer& peer, Duration limit);
+  /// The same, for any sign of life.
+  static Instant silent_at(const Peer& peer, Duration limit);
 
   /// It stands still while this process is stopped, which no server is blamed for.
   Instant waking_time() const { return context_.now - context_.overslept; }
@@ -141,6 +146,7 @@ class ServerLinks {
   void on_greeted(Peer& peer, const protocol::DataReply::Body& reply);
   void back_off(Peer& peer) const;
   void disconnect(Peer& peer);
+  bool takes_urgent_pings(const Peer& peer) const;
   void ping(protocol::ServerId server, Peer& peer);
   bool is_taking_a_request(Peer& peer) const;
   void seek_life(protocol::ServerId server, Peer& peer);

@@ -147,6 +147,10 @@ std::uint64_t SessionDriver::received_bytes(LinkId link) const {
   return links_.at(link).connection->received_bytes();
 }
 
+Release SessionDriver::peer_release(LinkId link) const {
+  return links_.at(link).connection->peer_release();
+}
+
 void SessionDriver::hang_up(LinkId link) { links_.erase(link); }
 
 void SessionDriver::publish(const RouteTable& table) {

@@ -113,7 +113,7 @@ void ShardRequests::pursue(const std::shared_ptr<Progress>& progress) {
   if (!replicator_.stream(request.shard).levelled()) return;
 
   if (!progress->refused.empty() && context_.due(progress->retry_at)) progress->refused.clear();
-  if (std::ranges::all_of(copies, [this](ServerId copy) { return links_.unreachable(copy); })) {
+  if (std::ranges::all_of(copies, [this](ServerId copy) { return links_.silent(copy); })) {
     ask_filling_members(progress);
     if (is_call) return;
   }
@@ -166,7 +166,7 @@ bool ShardRequests::may_send_call(Progress& progress) {
   const auto is_replaced = [&](ServerId server) {
     return std::ranges::count(members, server, &protocol::Member::server) == 0;
   };
-  const auto is_silent = [this](ServerId server) { return links_.unreachable(server); };
+  const auto is_silent = [this](ServerId server) { return links_.silent(server); };
   // A server that starts again has a new ID, so one that is back has not died.
   ServerSet& cut_off = progress.cut_off;
   const auto back =

@@ -158,6 +158,8 @@ bool Coordinator::from_server(LinkId id, Link& link) {
   }
   if (auto* beat = std::get_if<protocol::Heartbeat>(&message)) {
     heartbeat(*server, std::move(*beat));
+  } else if (const auto* answer = std::get_if<protocol::DiskProbeAnswer>(&message)) {
+    Roster::note_probe_answer(*server, *answer, now_);
   } else if (auto* roll = std::get_if<protocol::Roll>(&message)) {
     // It may have joined with none, and have been given this one by another pool.
     Admission admission = membership_.admit(*roll);

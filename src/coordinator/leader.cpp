@@ -253,7 +253,8 @@ void Leader::serve(LinkId link, const std::string& tenant,
                    const protocol::ReportUnreachable& request) {
   Heap* heap = owned(link, tenant, request);
   if (heap == nullptr) return;
-  if (Server* server = holder_of(*heap, request.server)) repairer_.complain(*heap, *server);
+  if (Server* server = holder_of(*heap, request.server))
+    repairer_.complain(*heap, *server, request.answers_pings.value_or(server->disk.is_slow));
   // The owner is sent each change anyway, and a flood of complaints must stay cheap.
   HeapReply reply{.request = request.request};
   if (pool_.roster.overloaded()) {

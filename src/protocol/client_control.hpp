@@ -119,7 +119,9 @@ struct ReportUnreachable {
   std::uint64_t request = 0;
   Ownership owner;
   ServerId server = 0;
-  FARHEAP_MESSAGE(25, field<1>(request), field<2>(owner), field<3>(server))
+  /// Whether it answers pings meanwhile, as one does that waits for its disk. 0.6 does not say.
+  std::optional<bool> answers_pings;
+  FARHEAP_MESSAGE(25, field<1>(request), field<2>(owner), field<3>(server), field<4>(answers_pings))
 };
 
 /// A member answers, but for over a second has kept the owner waiting far longer than the others.

@@ -31,8 +31,8 @@ using ControlMessage =
                  OperatorCall, OperatorReply, Roll, ReportSlow, LoadReport, ReportBadPath, SetAside,
                  SavedNothing, Briefing, WaiveCheck, FindHeap, StillReading, NameHeap,
                  TrafficReport, HandingOver, RefuseServer, RequestHandover, HandoverNotice,
-                 RecallCredit, OwnerHeartbeat, Farewell, KeyUpdate, Nudge, PeerIsTooOld,
-                 UnknownMessage>;
+                 RecallCredit, OwnerHeartbeat, Farewell, KeyUpdate, Nudge, DiskProbe,
+                 DiskProbeAnswer, PeerIsTooOld, UnknownMessage>;
 
 /// Whether a server takes it only from the leader that it follows. A deposed leader's orders can
 /// arrive late, and the new one would not know that it must repeat its own.

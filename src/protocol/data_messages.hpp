@@ -108,6 +108,11 @@ struct Ping {
   FARHEAP_FIELDS()
 };
 
+/// The same, but its answer does not wait for the server's disk. Since 0.7.
+struct UrgentPing {
+  FARHEAP_FIELDS()
+};
+
 // ---- Writes and credit ----
 
 /// A run of one shard's stream. A member, complete or filling, takes it only at exactly its own
@@ -401,9 +406,10 @@ struct PullUnchecked {
 };
 
 struct DataRequest {
-  using Body = std::variant<Hello, Ping, Write, AskCredit, Read, Mend, Scan, Count, CallAgent,
-                            ReadTail, Pull, SaveNotice, ClaimCredit, PullStretch, AskState,
-                            PullTail, PullUnchecked, Freeze, Thaw, ReleaseShard, PullNewer>;
+  using Body =
+      std::variant<Hello, Ping, Write, AskCredit, Read, Mend, Scan, Count, CallAgent, ReadTail,
+                   Pull, SaveNotice, ClaimCredit, PullStretch, AskState, PullTail, PullUnchecked,
+                   Freeze, Thaw, ReleaseShard, PullNewer, UrgentPing>;
   std::uint64_t id = 0;
   Body body;
   FARHEAP_FIELDS(id, body)

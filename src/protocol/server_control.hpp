@@ -56,6 +56,19 @@ struct Nudge {
   FARHEAP_MESSAGE(48)
 };
 
+/// From any coordinator, to a server with a disk. It answers at once, without waiting for its disk.
+struct DiskProbe {
+  bool wants_sync = false;  // It then writes to its log, and answers again once that is synced.
+  FARHEAP_MESSAGE(58, field<1>(wants_sync))
+};
+
+struct DiskProbeAnswer {
+  enum class Kind : std::uint8_t { kAlive, kSyncing, kSynced, kLast = kSynced };
+
+  Kind kind = Kind::kAlive;
+  FARHEAP_MESSAGE(59, field<1>(kind))
+};
+
 struct ShardUsage {
   ShardIndex shard = 0;
   std::uint64_t bytes = 0;
@@ -148,6 +161,8 @@ struct Heartbeat {
   bool is_forwarded = false;
   /// It is stopping, and confirms no write and no fill. Its copies can be pulled from its memory.
   bool disk_failed = false;
+  /// It has lately had no descriptor to spare, so a dial of it that fails proves nothing.
+  bool lacks_descriptors = false;
   /// See restart.hpp for these two.
   std::uint64_t sync_count = 0;
   std::set<HeapId> heaps_from_old_disk;
@@ -156,7 +171,8 @@ struct Heartbeat {
                   field<7>(heaps), field<8>(fills), field<9>(copies), field<10>(unreached),
                   field<11>(run), field<12>(is_restarting), field<13>(drop_count),
                   field<14>(is_short_of_tombstone_room), field<15>(is_forwarded),
-                  field<20>(disk_failed), field<21>(sync_count), field<22>(heaps_from_old_disk))
+                  field<20>(disk_failed), field<21>(sync_count), field<22>(heaps_from_old_disk),
+                  field<26>(lacks_descriptors))
 };
 
 struct HeapLoad {

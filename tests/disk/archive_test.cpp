@@ -138,6 +138,16 @@ TEST_F(ArchiveTest, AnswersOnlyReadsBeforeTheSync) {
   EXPECT_EQ(server->replies.size(), 8U);
 }
 
+TEST_F(ArchiveTest, RefusesAReadAndAnswersAnUrgentPingBeforeTheSync) {
+  server->take(script.write(0, {{1, script.key(0, 1), "value"}}));
+  server->ask(protocol::UrgentPing{});
+  server->ask(protocol::Read{1, 1, script.key(0, 1)});  // It names the wrong shard.
+  server->work();
+  EXPECT_EQ(server->replies.size(), 2U);
+  server->settle();
+  EXPECT_EQ(server->replies.size(), 3U);
+}
+
 TEST_F(ArchiveTest, ManyWritesShareASync) {
   for (std::uint64_t key = 0; key < 100; ++key) put(key % 2, key, "value");
   int changes = 0;

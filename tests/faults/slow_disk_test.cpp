@@ -50,13 +50,11 @@ class SlowDisks : public FaultTest {
       EXPECT_EQ(table().tally(kSecondHalf), all(kSecondHalf, 1));
       set_on_all(fault, false);
     }
-    const std::string log = pool().log_tails(NodeKind::kCoordinator);
-    EXPECT_THAT(log, HasSubstr("waits for its disk"));
-    for (std::size_t index = 0; index < kServers; ++index) {
-      const nlohmann::json asked{{"server", pool().address(NodeKind::kServer, index)}};
-      const std::string shown = pool().call("server.show", asked.dump());
-      EXPECT_EQ(nlohmann::json::parse(shown).at("repaired_bytes"), 0) << shown << log;
-    }
+    std::this_thread::sleep_for(1s);  // For the heartbeats that would tell of a repair.
+    const nlohmann::json status = nlohmann::json::parse(pool().status().json);
+    for (const nlohmann::json& each : status.at("servers"))
+      EXPECT_EQ(each.at("repaired_bytes"), 0) << each;
+    EXPECT_THAT(pool().log_tails(NodeKind::kCoordinator), Not(HasSubstr(" is silent")));
   }
 };
 

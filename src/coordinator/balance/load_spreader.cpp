@@ -167,7 +167,7 @@ bool LoadSpreader::try_shift(const Server& server, const Shift& shift) {
   const auto can_take = [&](const auto& entry) {
     const Server& other = pool_.roster.at(entry.first);
     const double share = other.rates.busy_share + (entry.second / workers_of(other));
-    return entry.second <= 0 || (other.takes_shards() && pool_.now >= other.avoided_until &&
+    return entry.second <= 0 || (other.takes_shards() && !other.is_avoided(pool_.now) &&
                                  share <= server.rates.busy_share - least_gap_share(pool_.policy));
   };
   if (!std::ranges::all_of(shift, can_take)) return false;

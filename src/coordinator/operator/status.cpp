@@ -39,7 +39,7 @@ ServerStatus describe(const Server& server, const Pool& pool) {
       .draining = server.assigned.draining,
       .let_go = server.assigned.let_go,
       .reached = server.reached,
-      .avoided = pool.now < server.avoided_until,
+      .avoided = server.is_avoided(pool.now),
       .awaited = !server.up() && server.assigned.copies > 0 && is_expected_back(server, pool.now),
       .workers = server.about.workers,
       .capacity_bytes = server.about.capacity_bytes,

@@ -89,7 +89,7 @@ class Dealer {
     for (auto& [id, server] : pool.roster.servers()) {
       if (server.takes_shards()) ranked_.push_back(&server);
     }
-    const auto avoided = [&](const Server* server) { return pool.now < server->avoided_until; };
+    const auto avoided = [&](const Server* server) { return server->is_avoided(pool.now); };
     const auto sound = std::ranges::find_if_not(ranked_, avoided);
     const auto pairs_with_it = [&](const Server* other) {
       return !avoided(other) && !pool.too_close(**sound, *other);
@@ -229,7 +229,7 @@ Placer::Placer(Pool& pool, const Heap& heap, bool urgent)
 }
 
 Server* Placer::choose(ShardIndex index, const Shard& shard, ServerId leaver, std::uint64_t bytes,
-                       Need need, ServerId only) const {
+                       Need need, ServerId only, bool needs_faster) const {
   const Role role = role_of(shard, leaver);
   const auto group_bytes =
       static_cast<double>(bytes * pool_.roster.at(leaver).assigned.copies_by_heap.at(heap_.id()));
@@ -242,6 +242,7 @@ Server* Placer::choose(ShardIndex index, const Shard& shard, ServerId leaver, st
   std::optional<std::tuple<bool, bool, bool, bool, bool, Meeting, int, bool, double>> best_rank;
   for (auto& [id, server] : pool_.roster.servers()) {
     if (only != 0 && id != only) continue;
+    if (needs_faster && !server.disk.outpaces(pool_.roster.at(leaver).disk)) continue;
     if (!server.audible || !server.reached || server.latest.disk_failed ||
         may_have_been_let_go(pool_, server) || shard.find_member(id) != nullptr ||
         shard.is_set_aside(id) || !has_room(server, bytes, false) ||
@@ -313,13 +314,13 @@ bool Placer::can_take(const Server& server, const Shard& shard, ServerId leaver,
   const Duration memory = pressed_ ? kComplaintsFreshFor : kComplaintsRememberedFor;
   const bool moves_apart = shares_domain(pool_.roster.at(leaver), shard, leaver);
   const bool shunned = heap_.had_trouble_with(server.id(), memory, pool_.now) ||
-                       (!pressed_ && !moves_apart && pool_.now < server.avoided_until);
+                       (!pressed_ && !moves_apart && server.is_avoided(pool_.now));
   return server.takes_shards() && !shard.holds(server.id()) && has_room(server, bytes, true) &&
          !shunned && !shares_domain(server, shard, leaver);
 }
 
 bool Placer::is_doubted(const Server& server) const {
-  return pool_.now < server.avoided_until ||
+  return server.is_avoided(pool_.now) ||
          heap_.had_trouble_with(server.id(), kComplaintsRememberedFor, pool_.now);
 }
 

@@ -40,9 +40,11 @@ class Placer {
 
   /// The best server to take over from `leaver`, or null. While saving waits, one that has drawn
   /// complaints or has an ousted copy is better than none, and so, last, is one in the same domain.
-  /// `only`, unless zero, is the one candidate.
+  /// `only`, unless zero, is the one candidate. With `needs_faster`, its disk must outpace the
+  /// leaver's.
   Server* choose(ShardIndex index, const protocol::Shard& shard, ServerId leaver,
-                 std::uint64_t bytes, Need need, ServerId only = 0) const;
+                 std::uint64_t bytes, Need need, ServerId only = 0,
+                 bool needs_faster = false) const;
   /// Whether `server` could take over from `leaver` with no such compromise, and without putting
   /// the shard on its partner's pair.
   bool suits(const Server& server, ShardIndex index, ServerId leaver, std::uint64_t bytes) const;

@@ -46,12 +46,13 @@ std::uint64_t uncovered_bytes(Pool& pool, const std::vector<const Server*>& coun
   std::uint64_t bytes = 0;
   std::size_t examined = 0;
   for (const Server* server : counted) {
-    if (server->audible && pool.now >= server->suspected_until) continue;
+    if (server->audible && pool.now >= server->complained_of_until) continue;
     // So many at once mean a stall or an overload, which this must not add to.
     if (++examined > kMostServersOutOfReach) break;
     for (const auto& [id, copies] : server->assigned.copies_by_heap) {
       const Heap& heap = *pool.catalog.find(id);
-      if (!server->audible || heap.had_trouble_with(server->id(), kComplaintsFreshFor, pool.now)) {
+      if (!server->audible || server->disk.is_slow ||
+          heap.had_trouble_with(server->id(), kComplaintsFreshFor, pool.now)) {
         bytes += uncovered_bytes(pool, heap, *server);
       }
     }

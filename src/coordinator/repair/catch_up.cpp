@@ -39,7 +39,7 @@ Server* find_returned_server(Pool& pool, const Heap& heap, ShardIndex index,
     Server& server = pool.roster.at(id);
     const Duration back_for = pool.now - server.audible_since;
     const bool is_back = server.takes_shards() && back_for < kReturnIsRecentFor &&
-                         pool.now >= server.avoided_until &&
+                         !server.is_avoided(pool.now) &&
                          !heap.had_trouble_with(id, back_for, pool.now);
     if (!is_back || copy.since != 0 || shard.find_member(id) != nullptr || !cover.is_at_hand(id) ||
         has_too_many_spans(shard, id) || pool.too_close(server, survivor)) {

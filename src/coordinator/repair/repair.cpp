@@ -25,6 +25,13 @@ constexpr Duration kSlownessRememberedFor = 30s;
 constexpr Duration kDoubtfulSlownessLasts = 1s;
 /// An owner reports only when a late answer comes.
 constexpr Duration kLongestGapInSlowReports = 2s;
+constexpr Duration kDiskWaitsBelievedAfter = 1500ms;
+/// A pull waits for up to two syncs, and counts as stalled after two seconds.
+constexpr Duration kSyncThatStallsAFill = 1s;
+
+bool stalls_fills(const Server& server) {
+  return server.disk.is_slow && server.disk.sync_time >= kSyncThatStallsAFill;
+}
 
 void count_transfers(Pool& pool, const Heap& heap, ShardIndex index) {
   const Shard& shard = heap.record.shards[index];
@@ -153,16 +160,19 @@ void Repairer::note_fills(const Server& server) {
       if (is_merge) heap->merges.insert(merge);
       review(fill.heap);
     } else if (const Server* source = pool_.roster.find(fill.source);
-               fill.state == FillState::kStalled && source != nullptr && source->audible) {
+               fill.state == FillState::kStalled && source != nullptr && source->audible &&
+               !stalls_fills(*source) && !stalls_fills(server)) {
       heap->stalls[server.id()].extend(pool_.now);
       review(fill.heap);
     }
   }
 }
 
-void Repairer::complain(Heap& heap, Server& server) {
-  pool_.roster.suspect(server);
-  if (server.audible) {
+void Repairer::complain(Heap& heap, Server& server, bool answers_pings) {
+  pool_.roster.suspect(server, answers_pings);
+  if (answers_pings && server.disk.is_slow) {
+    note_disk_wait(heap, server);
+  } else if (server.audible || server.disk.is_slow) {
     // A new owner takes a refusal to show a tail for silence.
     if (is_member_in_doubt(server, heap)) return;
     heap.complaints[server.id()].extend(pool_.now);
@@ -173,6 +183,13 @@ void Repairer::complain(Heap& heap, Server& server) {
     // The fault is not this heap's alone, and the roster will deal with it.
     heap.complaints.erase(server.id());
   }
+}
+
+// The server is within reach, so only the rules for a slow one may replace it.
+void Repairer::note_disk_wait(Heap& heap, Server& server) {
+  const Duration lasted = disk_waits_[server.id()].extend(pool_.now);
+  std::erase_if(disk_waits_, [this](const auto& entry) { return !entry.second.active(pool_.now); });
+  if (lasted >= kDiskWaitsBelievedAfter && server.up()) note_slow(heap, server);
 }
 
 // If several are slow, or one that is being filled, the cause may be load, which repairs would add
@@ -195,6 +212,7 @@ bool Repairer::believes_slow(const Server& server, bool is_being_filled) {
 }
 
 void Repairer::note_slow(Heap& heap, Server& server) {
+  if (server.disk.is_slow && !server.disk.is_outpaced) return;
   bool is_source = false;
   bool is_target = false;
   for (const Shard& shard : heap.record.shards) {
@@ -208,6 +226,7 @@ void Repairer::note_slow(Heap& heap, Server& server) {
   // A repair makes its source slow, and writes could not be freed of that server anyway.
   if (is_source || pool_.roster.overloaded() || !believes_slow(server, is_target)) return;
   pool_.roster.avoid(server, "is slow");
+  if (server.disk.is_outpaced) server.disk_pace.condemn();
   heap.slow_reports[server.id()].extend(pool_.now);
   review(heap.id());
 }

@@ -39,8 +39,8 @@ class Repairer {
   void review_heaps_on(const Server& server);
   /// Acts on the fills in the server's last heartbeat.
   void note_fills(const Server& server);
-  /// The heap's owner cannot reach the server.
-  void complain(Heap& heap, Server& server);
+  /// The heap's owner gets no answer from the server, or none but to pings.
+  void complain(Heap& heap, Server& server, bool answers_pings);
   /// The server answers the heap's owner, but slowly.
   void note_slow(Heap& heap, Server& server);
   /// Has the copies on former members take back what the new owner did not level.
@@ -55,6 +55,7 @@ class Repairer {
   void recount_transfers();
 
  private:
+  void note_disk_wait(Heap& heap, Server& server);
   bool believes_slow(const Server& server, bool is_being_filled);
   std::set<HeapId> take_due();
   void run_reviews(const std::set<HeapId>& heaps);
@@ -64,6 +65,7 @@ class Repairer {
   std::set<HeapId> due_;
   HeapId last_in_slice_ = 0;
   Instant slice_at_;
+  std::map<ServerId, Streak> disk_waits_;  // Complaints that a slow disk explains.
   std::map<ServerId, Streak> slow_reports_;
   std::map<ServerId, Instant> slow_at_;  // When a report was last believed.
   bool recount_due_ = false;

@@ -103,8 +103,16 @@ class Review {
            });
   }
 
+  /// Whether nothing is wrong with a member that has failed, but the time that its syncs take.
+  bool only_waits_for_disk(ServerId id) const {
+    const Server& member = server(id);
+    return member.disk.is_slow && (!member.up() || slow(id)) && !member.assigned.steps_out &&
+           !member.latest.disk_failed && !lasting(heap_.complaints, id);
+  }
+
   Need need_to_leave(ServerId id) const {
-    if (is_absent(id)) return Need::kDown;
+    // Writes wait for an unchecked copy as they do for an absent one.
+    if (is_absent(id) || has_stuck_check(id)) return Need::kDown;
     return lasting(heap_.complaints, id) ? Need::kCutOff : Need::kPlanned;
   }
 
@@ -275,11 +283,13 @@ class Review {
     }
     const std::uint64_t bytes = pool_.shard_bytes(heap_, index);
     const Need need = need_to_leave(leaver);
-    Server* target = placer().choose(index, shard, leaver, bytes, need);
+    const bool needs_faster = only_waits_for_disk(leaver);
+    Server* target = placer().choose(index, shard, leaver, bytes, need, 0, needs_faster);
     if (target == nullptr) {
       if (readmit(shard, index, leaver)) return;
       KeptCopies(pool_, heap_, index, shard).make_way(leaver, [&](ServerId holder) {
-        target = placer().choose(index, shard, leaver, growth_on(holder), need, holder);
+        target =
+            placer().choose(index, shard, leaver, growth_on(holder), need, holder, needs_faster);
         return target != nullptr;
       });
     }
@@ -409,7 +419,8 @@ class Review {
   /// Whether `holder` could take the leaver's place, but for its ousted copy.
   bool could_join(Shard shard, ServerId leaver, ServerId holder, Need need) {
     std::erase_if(shard.ousted, [&](const auto& span) { return span.server == holder; });
-    return placer().choose(index_, shard, leaver, growth_on(holder), need, holder) != nullptr;
+    return placer().choose(index_, shard, leaver, growth_on(holder), need, holder,
+                           only_waits_for_disk(leaver)) != nullptr;
   }
 
   /// A lost shard has no whole copy to move, but what its members hold may yet complete one that

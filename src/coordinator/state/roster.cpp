@@ -109,6 +109,7 @@ Server& Roster::join(LinkId link, const protocol::Join& join, Instant now) {
     server.about.failure_domain = join.address.substr(0, join.address.rfind(':'));
   }
   server.link = link;
+  server.disk_pace = {};
   server.reported = false;
   server.was_away_for = now - std::max(server.last_heartbeat_at(), started_at_);
   server.joined_at = server.heard_at = now;
@@ -152,8 +153,14 @@ void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant no
   server.forgotten = server.holds_up_others = server.written_off = server.outlived = false;
   if (server.ended_at && now - *server.ended_at >= kSteadyFor) server.ended_at.reset();
   server.heard_at = now;
-  server.silence = {};
+  server.silence = server.lateness = {};
   set_liveness(server, Liveness::kUp, "is back");
+}
+
+void Roster::note_probe_answer(Server& server, const protocol::DiskProbeAnswer& answer,
+                               Instant now) {
+  server.disk_pace.note(answer, now);
+  server.silence = {};
 }
 
 void Roster::note_restart(Server& server, Instant now) {
@@ -180,6 +187,8 @@ void Roster::note_restart(Server& server, Instant now) {
 void Roster::disconnect(Server& server, Instant now) {
   server.link = 0;
   server.audible = false;
+  server.disk_pace = {};
+  server.disk = {};
   server.probe_at = now;
   if (server.ended_at) changes_.push_back(server.id());
   judge(server, now);
@@ -203,13 +212,24 @@ void Roster::keep_watching(const protocol::ServerAddress& named, Instant now) {
   if (server.link == 0 && !server.superseded) server.superseded = hears_at(named.address);
 }
 
-void Roster::suspect(Server& server) {
-  const bool fresh =
-      std::exchange(server.suspected_until, ticked_at_ + kSuspectedFor) <= ticked_at_;
+void Roster::suspect(Server& server, bool answers_pings) {
+  server.complained_of_until = ticked_at_ + kSuspectedFor;
+  const bool fresh = !answers_pings && std::exchange(server.suspected_until,
+                                                     server.complained_of_until) <= ticked_at_;
   // Not left to the next tick, which a flood of complaints can hold up for seconds.
   if (fresh) count_suspects(ticked_at_);
-  if (server.up() && !overloaded() && server.silence >= policy_.server_timeout / 4) {
-    set_liveness(server, Liveness::kDown, "is silent, and a client cannot reach it");
+  if (!overloaded())
+    judge_silence(server, policy_.server_timeout / 4, "is silent, and a client cannot reach it");
+}
+
+void Roster::judge_silence(Server& server, Duration limit, const std::string& reason) {
+  if (!server.up()) return;
+  if (server.silence >= limit) {
+    set_liveness(server, Liveness::kDown, reason);
+  } else if (server.lateness >= limit && server.disk.is_outpaced) {
+    server.disk_pace.condemn();
+    set_liveness(server, Liveness::kDown,
+                 "is down: its disk has stalled, and most others have not");
   }
 }
 
@@ -237,7 +257,8 @@ void Roster::note_dial(Server& server, bool answered, Instant now) {
   // next.
   const bool was_heard = last && server.audible && server.audible_since <= *last &&
                          server.heard_at > *last + (2 * kHeartbeatInterval);
-  server.keeps_failing_dials = !answered && (server.unreachable || was_heard);
+  server.keeps_failing_dials =
+      !answered && (server.unreachable || (was_heard && !server.latest.lacks_descriptors));
   judge_address(server, now);
 }
 
@@ -264,7 +285,8 @@ void Roster::count_peers_dials(Instant now) {
         !(is_unreached_by_all(server, failed->second) ||
           is_unreached_by_most(server, blamers_by_target[id], unproven))) {
       server.unproven_since.reset();
-    } else if (!server.unproven_since || (!server.audible && !server.unreachable)) {
+    } else if (!server.unproven_since ||
+               ((!server.audible || server.latest.lacks_descriptors) && !server.unreachable)) {
       server.unproven_since = now;
     }
     if (server.unproven_since) unproven.insert(id);
@@ -342,6 +364,7 @@ void Roster::note_ended(Server& server, Instant now) {
 
 void Roster::tick(Instant now) {
   count_silence(std::min(now - std::exchange(ticked_at_, now), kLongestTick), now);
+  disks_.tick(servers_, now);
   count_suspects(now);
   count_peers_dials(now);
   judge_dials();
@@ -363,18 +386,17 @@ void Roster::drop_departed(Instant now) {
 
 void Roster::count_silence(Duration elapsed, Instant now) {
   std::size_t up = 0;
+  std::size_t heard = 0;
   for (auto& [id, server] : servers_) {
     server.audible = server.audible && now - server.heard_at <= kAudibleFor;
     if (server.up()) ++up;
+    if (server.audible || server.disk_pace.answers(now)) ++heard;
   }
-  const std::size_t audible = audible_count();
+  // When most fall silent together, the fault is likelier to be here, so be slow to judge.
+  const Duration counted = 2 * heard >= up ? elapsed : elapsed / 4;
   for (auto& [id, server] : servers_) {
-    if (audible == 0) {
-      server.silence = {};
-    } else {
-      // When most fall silent together, the fault is likelier to be here, so be slow to judge.
-      server.silence += 2 * audible >= up ? elapsed : elapsed / 4;
-    }
+    server.silence = heard == 0 ? Duration{} : server.silence + counted;
+    server.lateness = heard == 0 ? Duration{} : server.lateness + counted;
   }
 }
 
@@ -432,9 +454,7 @@ void Roster::judge(Server& server, Instant now) {
     }
   }
   if (server.liveness == Liveness::kGone) return;
-  if (server.up() && server.silence >= policy_.server_timeout) {
-    set_liveness(server, Liveness::kDown, "is silent");
-  }
+  judge_silence(server, policy_.server_timeout, "is silent");
   const bool matters = server.up() || server.assigned.copies > 0 || now < server.watched_until;
   if (matters && (server.link == 0 || !server.up()) && now >= server.probe_at) {
     actions_.probes.push_back({server.id(), server.about.address});

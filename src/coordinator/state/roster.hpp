@@ -17,6 +17,7 @@
 
 #include "base/clock.hpp"
 #include "coordinator/state/actions.hpp"
+#include "coordinator/state/disk_watch.hpp"
 #include "coordinator/state/policy.hpp"
 #include "protocol/disk_id.hpp"
 
@@ -30,7 +31,7 @@ inline constexpr Duration kExpectedBackFor = std::chrono::minutes(10);
 
 enum class Liveness : std::uint8_t {
   kUp,
-  kDown,  // Silent. It may come back with its data.
+  kDown,  // Silent, or its disk alone has stalled. It may come back with its data.
   kGone,  // Its port refuses connections, or another server has it. It may yet be alive.
 };
 
@@ -128,15 +129,19 @@ struct Server {
   Instant audible_since;
   Instant adopted_at;  // When it last reported a record that was new to it.
   Instant probe_at;
-  Instant suspected_until;  // A client has lately failed to reach it.
-  Instant watched_until;    // The leader is waiting for it, whether or not it holds copies.
+  Instant suspected_until;      // A client has lately failed to reach it.
+  Instant complained_of_until;  // That, or has had answers only to its pings.
+  Instant watched_until;        // The leader is waiting for it, whether or not it holds copies.
   std::optional<Instant> stop_asked_at;  // It wants to leave.
   bool wants_to_stop = false;            // The same, which a standby knows too.
   Instant awaited_until;                 // Its shards' repairs may wait for its return.
   Instant went_down_at;
   Instant avoided_until;   // It has been slow or flapping, and gets shards only in need.
   Duration avoided_for{};  // The last time.
-  Duration silence{};
+  Duration silence{};      // Since its last heartbeat or answer to a probe.
+  Duration lateness{};     // Since its last heartbeat.
+  DiskPace disk_pace;
+  DiskVerdict disk;
   Duration was_away_for{};  // Before its last join.
   ShownRoll shown_roll;
   protocol::Heartbeat latest;                        // Less its heaps.
@@ -163,6 +168,7 @@ struct Server {
     return audible && reached && !assigned.draining && !assigned.steps_out && !restarting &&
            !latest.disk_failed;
   }
+  bool is_avoided(Instant now) const { return now < avoided_until || disk_pace.is_condemned(); }
   Instant last_heartbeat_at() const { return joined_at != Instant{} ? heard_at : Instant{}; }
   std::uint64_t committed_bytes() const { return latest.used_bytes + latest.credit_bytes; }
   /// What it will store once the transfers under way have ended.
@@ -193,8 +199,10 @@ class Roster {
   void mention(const protocol::ServerAddress& named, Instant now);
   /// The same, and goes on watching for its death for a while.
   void keep_watching(const protocol::ServerAddress& named, Instant now);
-  /// A client cannot reach it.
-  void suspect(Server& server);
+  static void note_probe_answer(Server& server, const protocol::DiskProbeAnswer& answer,
+                                Instant now);
+  /// A client gets no answer from it, or none but to pings.
+  void suspect(Server& server, bool answers_pings = false);
   /// Keeps shards away from it for a minute, and for twice as long each time that it relapses.
   void avoid(Server& server, const std::string& reason);
   /// So many servers are suspected at once that overload is likelier than failure. Replacing them
@@ -232,9 +240,11 @@ class Roster {
   static void note_restart(Server& server, Instant now);
   bool is_steadily_displaced(const Server& server) const;
   void judge(Server& server, Instant now);
+  void judge_silence(Server& server, Duration limit, const std::string& reason);
 
   const Policy& policy_;
   Actions& actions_;
+  DiskWatch disks_{actions_};
   std::map<ServerId, Server> servers_;
   std::vector<ServerId> changes_;
   const Instant started_at_;

@@ -172,6 +172,13 @@ void Log::sync_through(Position position) {
   proceed(std::move(hold));
 }
 
+void Log::add_padding() {
+  const Hold hold(lock_);
+  const auto count = contents_.state.find(kSyncCount);
+  if (count == contents_.state.end()) return append_census();
+  append({kSyncCount.second}, 0, kSyncCount.first, [&](Batch& batch) { batch.put(count->second); });
+}
+
 void Log::after_sync(std::function<void()> action) {
   Hold hold(lock_);
   wanted_ = contents_.last;

@@ -118,6 +118,8 @@ class Log {
   Position last() const { return last_; }
   Position synced() const { return synced_; }
   void sync_through(Position position);
+  /// Adds an entry that changes nothing, so that there is something to sync.
+  void add_padding();
   /// Calls it on the disk's thread, or at once, when all that has been added is synced.
   void after_sync(std::function<void()> action);
   /// From now on, batches can raise the sync count, which is at least this.

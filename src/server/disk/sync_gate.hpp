@@ -2,7 +2,7 @@
 //
 // Every change is logged before its lock is let go of. So a message that waits for all that was
 // logged before it was composed says nothing that a power cut could take back. Only the answers to
-// reads go round the gate. Messages keep their order. For one thread.
+// reads, and signs of life, go round the gate. Messages keep their order. For one thread.
 //
 // A server that has given up its failed disk talks to other nodes again, so that they can pull what
 // it holds. It confirms no write and no fill, so that disk still has every saved write that any
@@ -36,6 +36,12 @@ class SyncGate {
     if (is_open()) return send();
     if (log_->health() == Log::Health::kFailed) return;
     log_->sync_through(held_.emplace_back(log_->last(), std::move(send)).first);
+  }
+
+  /// The same, but it waits for a whole sync even if nothing is unsynced.
+  void pass_after_new_sync(absl::AnyInvocable<void()> send) {
+    if (log_ != nullptr && log_->health() != Log::Health::kFailed) log_->add_padding();
+    pass(std::move(send));
   }
 
   /// Call it after the archive's `on_progress`. Returns whether it sent anything.

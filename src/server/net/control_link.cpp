@@ -10,6 +10,7 @@
 
 #include "farheap/errors.hpp"
 #include "protocol/control_codec.hpp"
+#include "server/disk/disk_probe.hpp"
 #include "server/net/time_slicer.hpp"
 
 namespace farheap::server {
@@ -162,6 +163,10 @@ void ControlLink::receive(Link& link, protocol::ControlMessage message) {
     follow_stop_request();
   } else if (const auto* update = std::get_if<protocol::KeyUpdate>(&message)) {
     hear_key_news(link, update->news);
+  } else if (const auto* probe = std::get_if<protocol::DiskProbe>(&message)) {
+    awaits_disk_ = true;
+    answer_probe(*probe, link.gate,
+                 [&link](std::string frame) { link.connection->send(std::move(frame)); });
   } else if (rolls_.obeys(link.term) || !protocol::is_leaders_order(message)) {
     on_message_(std::move(message));
   }
@@ -256,6 +261,7 @@ void ControlLink::ping(Link& link) {
 
 std::string ControlLink::encode_heartbeat(protocol::Heartbeat beat) const {
   beat.unreached = peers_.unreached();
+  beat.lacks_descriptors = peers_.lacks_descriptors();
   return protocol::encode_control(std::move(beat));
 }
 

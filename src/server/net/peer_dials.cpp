@@ -1,9 +1,12 @@
 #include "server/net/peer_dials.hpp"
 
+#include <sys/eventfd.h>
+
 #include <algorithm>
 #include <set>
 #include <utility>
 
+#include "base/file_descriptor.hpp"
 #include "farheap/errors.hpp"
 #include "protocol/data_messages.hpp"
 
@@ -14,6 +17,8 @@ namespace {
 constexpr std::size_t kMostPeerDialsInATick = 16;
 constexpr Duration kAnswerCountsFor = std::chrono::seconds(2);
 constexpr transport::StreamOptions kPeerDialOptions{.handshake_timeout = std::chrono::seconds(3)};
+/// Until the dials that met the shortage have ended, and others have followed.
+constexpr Duration kShortageCountsFor = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -29,6 +34,8 @@ void PeerDials::follow(const std::vector<protocol::ServerAddress>& roll) {
 
 void PeerDials::tick(Instant now) {
   ticked_at_ = now;
+  if (!FileDescriptor(::eventfd(0, EFD_CLOEXEC)))
+    lacks_descriptors_until_ = now + kShortageCountsFor;
   if (std::ranges::all_of(peers_, [](const auto& entry) { return entry.second.has_answered; }))
     return;
   std::vector<std::pair<Instant, protocol::ServerId>> due;
@@ -69,6 +76,7 @@ void PeerDials::dial(protocol::ServerId id, Peer& peer) {
 
 std::vector<protocol::UnreachedPeer> PeerDials::unreached() const {
   std::vector<protocol::UnreachedPeer> unreached;
+  if (lacks_descriptors()) return unreached;
   const bool gets_through = ticked_at_ - got_through_at_ <= kAnswerCountsFor;
   for (const auto& [id, peer] : peers_) {
     if (peer.has_answered || peer.first_dialled_at > ticked_at_) continue;

@@ -23,7 +23,10 @@ class PeerDials {
   void follow(const std::vector<protocol::ServerAddress>& roll);
   /// Dials a few of those that have not answered. Call it with each heartbeat.
   void tick(Instant now);
+  /// Empty while this server lacks descriptors.
   std::vector<protocol::UnreachedPeer> unreached() const;
+  /// Whether it has lately had none to spare. It can then neither dial nor be dialled.
+  bool lacks_descriptors() const { return ticked_at_ < lacks_descriptors_until_; }
 
  private:
   struct Peer {
@@ -41,6 +44,7 @@ class PeerDials {
   const protocol::ServerId self_;
   std::map<protocol::ServerId, Peer> peers_;
   Instant ticked_at_;
+  Instant lacks_descriptors_until_;
   Instant got_through_at_;  // When the latest dial that was answered began.
 };
 

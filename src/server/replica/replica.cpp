@@ -168,8 +168,8 @@ void Replica::want_record(protocol::HeapId heap) {
   }
 }
 
-void Replica::send(ConnectionId connection, ReplyFrame frame) {
-  if (gate_.is_open() || answers_read(frame.bytes()) ||
+void Replica::send(ConnectionId connection, ReplyFrame frame, bool skips_gate) {
+  if (skips_gate || gate_.is_open() || answers_read(frame.bytes()) ||
       (gate_.spares_nodes() && peers_.at(connection).is_server)) {
     return outputs_.send_objects(connection, std::move(frame));
   }
@@ -181,13 +181,13 @@ void Replica::send(ConnectionId connection, ReplyFrame frame) {
 }
 
 void Replica::reply(const Call& call, protocol::DataReply::Body body) {
-  send(call.connection, encode_reply(call.id, std::move(body)));
+  send(call.connection, encode_reply(call.id, std::move(body)), call.skips_gate);
 }
 
 void Replica::refuse(const Call& call, protocol::DataStatus status, std::string_view reason) {
   counts_.refused_requests.add(1);
   hand_over_record(call, status);
-  send(call.connection, encode_refusal(call.id, status, reason));
+  send(call.connection, encode_refusal(call.id, status, reason), call.skips_gate);
 }
 
 void Replica::hand_over_record(const Call& call, protocol::DataStatus status) {
@@ -243,7 +243,9 @@ bool Replica::run_job(JobQueue& jobs, bool other_work) {
   const bool worked = jobs.step(outputs_, other_work, finished);
   if (!finished) return worked;
   if (finished->connection != kCoordinators) {
-    send(finished->connection, std::move(finished->frame));
+    // Every job of an owner is a read.
+    const bool is_owners = peers_.at(finished->connection).owner.heap != nullptr;
+    send(finished->connection, std::move(finished->frame), is_owners);
   } else if (const auto digest = protocol::decode_control(finished->frame.bytes())) {
     outputs_.tell_coordinators(*digest);
   }

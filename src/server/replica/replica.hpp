@@ -73,6 +73,7 @@ class Replica {
     std::uint64_t id;
     std::string_view frame;
     std::optional<Pulled> pulled;  // Set when a read has waited for its pulls.
+    bool skips_gate = false;       // An owner's read or urgent ping, even if it is refused.
   };
 
   /// A new owner's greeting, which waits until the owner that it deposed has hung up.
@@ -88,6 +89,7 @@ class Replica {
   void dispatch(const Call& call, const Request& request);
   void serve(const Call& call, const protocol::Hello& hello);
   void serve(const Call& call, const protocol::Ping& ping);
+  void serve(const Call& call, const protocol::UrgentPing& ping);
   void serve(const Call& call, const protocol::Write& write);
   void serve(const Call& call, const protocol::AskCredit& request);
   void serve(const Call& call, const protocol::ClaimCredit& claim);
@@ -121,7 +123,7 @@ class Replica {
   protocol::DataStatus greet_lifeline(Peer& peer, const protocol::Hello& hello);
 
   /// Every frame to a peer that has dialled this server goes this way.
-  void send(ConnectionId connection, ReplyFrame frame);
+  void send(ConnectionId connection, ReplyFrame frame, bool skips_gate = false);
   void reply(const Call& call, protocol::DataReply::Body body);
   void refuse(const Call& call, protocol::DataStatus status, std::string_view reason = {});
   void enqueue(const Call& call, std::unique_ptr<Job> job, std::size_t more_bytes = 0,

@@ -81,6 +81,15 @@ Stretches stretches_of(protocol::HeapId heap, const protocol::CallAgent& call) {
   return stretches;
 }
 
+template <class Request>
+constexpr bool kSkipsGate = kIsOneOf<Request, protocol::Read, protocol::Scan, protocol::Count,
+                                     protocol::CallAgent, protocol::UrgentPing>;
+
+bool skips_gate(const protocol::DataRequest& request) {
+  return std::visit([]<class Request>(const Request& /*body*/) { return kSkipsGate<Request>; },
+                    request.body);
+}
+
 /// Whether every member lacks saved writes that an ousted copy may yet bring.
 bool awaits_saved_writes(const protocol::HeapRecord& record, protocol::ShardIndex index) {
   return !record.removed && readable_members(record.shards[index]).empty() &&
@@ -116,7 +125,8 @@ void Replica::take_frame(ConnectionId connection, std::string_view frame,
     expel(connection);
     return;
   }
-  const Call call{connection, peer->second, request->id, frame, pulled};
+  const Call call{connection, peer->second, request->id,
+                  frame,      pulled,       peer->second.owner.heap && skips_gate(*request)};
   if (readers_.has(connection)) return serve_reader(call, *request);
   std::visit([&](const auto& body) { dispatch(call, body); }, request->body);
 }
@@ -177,7 +187,9 @@ void Replica::resume_reads() {
     if (read.pulled) {
       take_frame(read.connection, read.frame, read.pulled);
     } else {
-      refuse({read.connection, peer->second, read.id}, DataStatus::kNotServed);
+      refuse(
+          {.connection = read.connection, .peer = peer->second, .id = read.id, .skips_gate = true},
+          DataStatus::kNotServed);
     }
   }
 }
@@ -241,6 +253,10 @@ DataStatus Replica::greet_lifeline(Peer& peer, const protocol::Hello& hello) {
 }
 
 void Replica::serve(const Call& call, const protocol::Ping& /*ping*/) {
+  reply(call, protocol::Acknowledged{});
+}
+
+void Replica::serve(const Call& call, const protocol::UrgentPing& /*ping*/) {
   reply(call, protocol::Acknowledged{});
 }
 

@@ -56,6 +56,8 @@ void Connection::translate_with(Translator /*translator*/) {}
 std::size_t Connection::queued_bytes() const { return 0; }
 std::size_t Connection::unacknowledged_bytes() const { return 0; }
 std::uint64_t Connection::sent_bytes() const { return this_host().stream(*this).sent_bytes; }
+Release Connection::peer_release() const { return kThisRelease; }
+
 std::uint64_t Connection::received_bytes() const {
   return this_host().stream(*this).received_bytes;
 }

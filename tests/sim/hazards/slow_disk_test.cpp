@@ -6,8 +6,10 @@ namespace {
 
 class SlowDisks : public Hazard {
  protected:
-  void start_with(std::size_t servers, std::uint32_t shards = 8) {
-    start({.servers = servers, .shards = shards, .disks = servers}, {.timeout = 30s});
+  void start_with(std::size_t servers, std::uint32_t shards = 8, bool rebalance = false) {
+    start({.servers = servers, .shards = shards, .rebalance = rebalance, .disks = servers},
+          {.timeout = 30s});
+    slow_down_all({});
     world.run_for(2s);
     members_at_start_ = members();
   }
@@ -107,11 +109,17 @@ TEST_P(SlowSyncs, MoveNoShardToAnIdleServerThatIsAsSlow) {
   recover();
 }
 
-TEST_P(SlowSyncs, OnOneServerHaveItReplaced) {
-  start_with(5);
+TEST_P(SlowSyncs, OnOneServerHaveItReplacedUntilTheyEnd) {
+  start_with(5, 8, true);
   const std::size_t slow = holder(0, 0);
   slow_down(slow, sync_time());
   EXPECT_TRUE(write_until([&] { return !is_member(sim.servers[slow]->id()); }, 3s));
+  const auto is_back = [&] { return is_member(sim.servers[slow]->id()); };
+  EXPECT_FALSE(write_until(is_back, 150s));
+  slow_down(slow, {});
+  world.run_for(10s);
+  const auto servers = sim.coordinators[0]->status().servers;
+  EXPECT_TRUE(std::ranges::none_of(servers, &coordinator::ServerStatus::avoided));
   recover();
 }
 

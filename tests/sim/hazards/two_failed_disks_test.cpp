@@ -1,13 +1,10 @@
 // Both disks of a shard fail before its repair, while their servers run on.
-#include <gtest/gtest-spi.h>
-
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
 namespace {
 
-// Expected to fail: journal/bugs/two-failed-disks-stop-reads.md.
-TEST_F(Hazard, KnownBugTwoFailedDisksStopReadsUntilOneHasRoom) {
+TEST_F(Hazard, TwoFailedDisksStopNoRead) {
   start({.servers = 5, .shards = 8, .disks = 5}, {.timeout = 5s});
   world.run_for(2s);
   const std::size_t first = holder(0, 0);
@@ -19,8 +16,7 @@ TEST_F(Hazard, KnownBugTwoFailedDisksStopReadsUntilOneHasRoom) {
   sim.servers[second]->fail_a_sync();
   owner->write({{neighbour, 100}});
   world.run_for(30s);
-  const Outcome read = await(owner->read(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(read, Outcome::kUnavailable), "read");
+  EXPECT_EQ(await(owner->read(0)), Outcome::kOk);
   sim.disk(first)->set_capacity(1 << 30);
   world.run_for(30s);
   read_all();

@@ -2,6 +2,7 @@
 
 #include "protocol/journal_footprint.hpp"
 #include "protocol/owner_lifeline.hpp"
+#include "server/disk/disk_probe.hpp"
 #include "sim/nodes/names.hpp"
 
 namespace farheap::sim {
@@ -42,8 +43,9 @@ ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capa
   world().trace("{} starts as {:x}", this->address(), id());
   if (disk != nullptr) {
     const auto delay = [this](const auto& below) {
-      const Duration most = below(200) == 0 ? 300ms : 2ms;
-      const Duration drawn = Duration(below(most.count() + 1)) + disk_->extra_delay();
+      const std::optional<Duration> extra = disk_->extra_delay();
+      const Duration most = below(200) == 0 && !extra ? 300ms : 2ms;
+      const Duration drawn = Duration(below(most.count() + 1)) + extra.value_or(0ms);
       if (drawn > 2ms) world().note_slow_disk(drawn);
       return drawn;
     };
@@ -146,6 +148,10 @@ void ServerNode::on_frame(Socket socket, std::string_view frame) {
     } else if (const auto* reply = std::get_if<protocol::OperatorReply>(&message)) {
       if (rolls_.obeys(terms_[socket])) stop_->answered(*reply);
       leave_if_allowed();
+    } else if (const auto* probe = std::get_if<protocol::DiskProbe>(&message)) {
+      server::answer_probe(*probe, gate_, [this, socket](std::string answer) {
+        if (coordinator_links_.contains(socket)) network().send(socket, std::move(answer));
+      });
     } else if (rolls_.obeys(terms_[socket]) || !protocol::is_leaders_order(message)) {
       replica_.on_control(message);
     }

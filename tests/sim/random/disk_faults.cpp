@@ -149,7 +149,7 @@ void Nemesis::slow_down_disks() {
   const std::size_t first = world_.below(servers);
   const std::size_t count = world_.one_in(2) ? servers : 1 + world_.below(servers);
   const Duration delay = world_.pick<Duration>({50ms, 150ms, 400ms, 1s});
-  const auto set_delay = [this, first, count, servers](Duration each) {
+  const auto set_delay = [this, first, count, servers](std::optional<Duration> each) {
     for (std::size_t step = 0; step < count; ++step) {
       if (SimulatedDisk* disk = simulation_.disk((first + step) % servers))
         disk->slow_down_by(each);
@@ -158,7 +158,7 @@ void Nemesis::slow_down_disks() {
   world_.trace("FAULT: {} disks from that of {} on slow down by {} ms", count,
                server_address(first), delay / 1ms);
   set_delay(delay);
-  undo_later([set_delay] { set_delay({}); });
+  undo_later([set_delay] { set_delay(std::nullopt); });
 }
 
 }  // namespace farheap::sim

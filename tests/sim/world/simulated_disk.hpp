@@ -49,8 +49,9 @@ class SimulatedDisk final : public server::Disk {
   void fail_next_sync() { fails_next_sync_ = true; }
 
   /// The driver makes each later change take so much longer. A batch of the log is two changes.
-  void slow_down_by(Duration delay) { extra_delay_ = delay; }
-  Duration extra_delay() const { return extra_delay_; }
+  /// Until it is called with nothing, that replaces the driver's random stalls.
+  void slow_down_by(std::optional<Duration> delay) { extra_delay_ = delay; }
+  std::optional<Duration> extra_delay() const { return extra_delay_; }
 
   std::uint64_t used_bytes() const;
   std::uint64_t written_bytes() const { return written_bytes_; }
@@ -88,7 +89,7 @@ class SimulatedDisk final : public server::Disk {
   std::deque<Change> waiting_marks_;
   std::uint64_t capacity_bytes_ = UINT64_MAX;
   std::uint64_t written_bytes_ = 0;
-  Duration extra_delay_{};
+  std::optional<Duration> extra_delay_;
   bool fails_next_sync_ = false;
   std::error_code next_append_error_;
   std::optional<std::string> unreadable_prefix_;
