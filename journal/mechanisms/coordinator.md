@@ -36,6 +36,8 @@ A server that is *down* is replaced, but may return with its data. One that is *
 | It is down, and another server at its address is heard steadily | Gone | 1 s |
 | It is silent, and an owner cannot reach it either | Down | 0.75 s |
 | It is silent | Down | 3 s |
+| It answers probes, but its heartbeats wait for its disk, and [half of the others sync far faster](../slow-disks.md) | Down, and avoided until a sync is fast | As if it were silent |
+| The same, but only an owner's writes wait | Slow: replaced in that heap alone, and avoided likewise | 1.75 s |
 | It is heard, but two connections in a row to its address fail | Unreachable: replaced everywhere | 1 s, or 21 s if they time out |
 | It answers the leader, but no other server has ever reached it at its address, or most servers of other failure domains have not, counted both by heads and by data, or two or more with over three quarters of the pool's data have not | The same. Until they have, no copy makes way for its own. Of two groups that cannot reach each other, the one with less data gives way. | 4 s |
 | It is heard, but one heap's owner cannot reach it | Replaced in that heap alone | 2 s |
@@ -45,6 +47,7 @@ A server that is *down* is replaced, but may return with its data. One that is *
 
 A server gets no shard, and adds no capacity, until it has answered the leader at its address. A leader that reaches fewer than two servers, or fewer than half,
 suspects its own firewall: it replaces nobody for that, and those that hold copies keep their capacity.
+Failed dials prove nothing while either end is out of descriptors.
 A draining server gets a shard if no other can take it, but never once a leader may have told it that it can stop.
 
 A slow server is replaced only where a sound one can take its place. Only a few count as slow at a time, and the second takes more evidence.

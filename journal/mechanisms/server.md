@@ -93,7 +93,7 @@ whole page of a value over 62 KiB stays, so a store of such values may not shrin
 With a `data_dir`, a server logs all that a pause would keep, and loads it when it starts. Nothing else reads the disk. [Restarts](restarts.md) says how the pool takes it back,
 [Operations](../../docs/operating/operations.md#disks) how to set it up, and [the disk format](../../docs/internals/disk-format.md) what the files hold.
 
-**Nothing reports state that is not synced.** Every message to a coordinator, and every reply but the result of a read, a scan, a count, an agent call or a freeze, waits for all that was logged
+**Nothing reports state that is not synced.** Every message to a coordinator, and every reply but the result of a read, a scan, a count, an agent call or a freeze, an owner's refused read, and [a sign of life](../slow-disks.md), waits for all that was logged
 before it. All workers share one log. One batch is written and synced while the next gathers, so a reply waits for one or two syncs. Files bypass the page cache.
 
 A *checkpoint* of a copy lets the log be cut. Workers write it a few dozen objects at a time, while the copy serves.
@@ -113,4 +113,4 @@ Old segments are deleted gradually. A restart loads with a thread for each worke
 
 Reads wait while their worker copies a value into the log, unless another worker is idle. That matters only for values of megabytes.
 
-For tests, a folder `faults` in the `data_dir` makes a starting server note there how much of each file is synced. A file in it named `full`, `failing-sync` or `stuck` then causes that fault.
+For tests, a folder `faults` in the `data_dir` makes a starting server note there how much of each file is synced. A file in it named `full`, `failing-sync`, `slow` or `stuck` then causes that fault.

@@ -128,6 +128,7 @@ spoilt. etcd's files are left alone. These scenarios join the others.
 | `blackout` | So do every node and client, sometimes in a drain, and sometimes twice. |
 | `old-disk` | A server comes back on an image of its disk from up to 3 s before. Others may lose power with it. |
 | `spoilt-disk` | A server comes back with a flipped bit, or with a new disk. |
+| `slow-disks` | Each sync takes 300 ms more on one disk, some or all. That excuses no slow miss. |
 | `broken-disk` | A disk is full, fails its syncs, or hangs. After a failed sync its server may be asked to stop. |
 
 ### More scenarios

@@ -142,6 +142,7 @@ These hold for a heap that `farheap heap list` shows as `on disk`. Tests are `Di
 | Both servers of a shard, for good | `BothServers*`, `AnotherServerAtItsAddress*` |
 | One disk of a shard comes back old, empty or damaged | `AnOldDisk*`, `ADiskFromBefore*`, `ASaveThatNoWatermark*` |
 | Both do, or one does and the other is lost | `OldDisks.*` |
+| Disks are slow | `SlowSyncs.*`, `SlowDisks.*`, and `slow-disks` in chaos |
 | A disk is full, fails or hangs | `AServerWhoseDisk*`, `FailedDisk.*`, and `broken-disk` in chaos |
 | A server restarts, and the shard's other disk is absent or damaged | `AnOwnerThatSurvives*`, `ACopyWithNoTwin*`, `AnOperatorCannot*` |
 | A write is in flight to a server that restarts, its owner crashes, and the other copy of it is corrupt | `CorruptTailOnDisks.Is*` |

@@ -70,6 +70,8 @@ About one such seed in 1,000 fails on a known issue.
 
 ## With losses
 
+With `--slow-disks`, a third of the faults make the syncs of one disk, some or all take 0.1 to 2 s.
+
 With `--losses`, a server may lose its memory or its disk though it has a shard's last copy. That shard may then throw `DataLost` while its record calls it lost, but never give an old value. The other shards are audited as usual.
 A server that names a destroyed disk as its reason not to stop gets that disk forgotten again.
 

@@ -25,6 +25,7 @@ farheap_chaos_test(LargeObjects ${brief} --scenario large-objects --capacity 128
 farheap_chaos_test(Blackout --seed 3 --seconds 1 --rate 2000 --clients 1 --only groups --disk
                    --scenario blackout)
 farheap_chaos_test(OldDisk ${brief} --disk --scenario old-disk)
+farheap_chaos_test(SlowDisks ${brief} --disk --scenario slow-disks)
 farheap_chaos_test(LoseTwo --seed 2 --seconds 1 --rate 2000 --servers 3 --only map --lose-two)
 farheap_chaos_test(LoseTwoOfACache --seed 2 --seconds 1 --rate 2000 --servers 3 --only cache --lose-two)
 farheap_chaos_test(Bulk ${brief} --scenario lose-leading-copy --bulk 16MiB --bulk-rate 20000

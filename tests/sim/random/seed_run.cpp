@@ -56,6 +56,18 @@ void await_restarts(Simulation& simulation, const ShardSet& destroyed, const Sha
                            reasons_not_to_stop(simulation));
 }
 
+/// An old disk may be given a shard before anybody has noticed that the other member's disk is
+/// lost. Nothing was saved to the two, but no node can tell, so the heap may be sealed.
+bool pairs_old_disk_with_lost_one(const Simulation& simulation, const Nemesis& nemesis) {
+  const protocol::ServerId old = nemesis.old_disk().server;
+  return std::ranges::any_of(simulation.record().shards, [&](const protocol::Shard& shard) {
+    return shard.find_member(old) != nullptr &&
+           std::ranges::all_of(shard.members, [&](const protocol::Member& member) {
+             return (member.server == old) == (simulation.find_server(member.server) != nullptr);
+           });
+  });
+}
+
 /// It never opens, and a clone lacks only saves that the old disk may have missed.
 void audit_sealed_heap(Simulation& simulation, const Nemesis& nemesis) {
   const Owner& owner = simulation.start_owner({.take_over = true});
@@ -164,10 +176,12 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   }
   const bool has_old_disk = waits_on_old_disk(simulation, nemesis);
   const bool met_known_bug = has_old_disk && expect_unnoted_saves_lost(simulation, nemesis);
+  const bool may_be_sealed =
+      has_old_disk || (mode.slow_disks && pairs_old_disk_with_lost_one(simulation, nemesis));
   const bool needed_operator =
       mode.disks ? simulation.give_up_lost_disks() : simulation.forget_the_dead();
   if (protocol::is_sealed(simulation.record())) {
-    if (!has_old_disk) world.violate("the heap was sealed, though no shard rested on an old disk");
+    if (!may_be_sealed) world.violate("the heap was sealed, though no shard rested on an old disk");
     audit_sealed_heap(simulation, nemesis);
     if (!mode.trusts_copies) contents.report();
     return {.violations = world.violations(), .faults = nemesis.faults(), .needed_operator = true};
