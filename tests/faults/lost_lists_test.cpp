@@ -1,9 +1,12 @@
 // An opening after a loss finds a list's sound elements, whichever of its other records are lost.
+#include <algorithm>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <vector>
 
 #include "base/pause_point.hpp"
+#include "containers/list/sound_walk.hpp"
 #include "faults/lost_shards_test.hpp"
 #include "support/list_history.hpp"
 
@@ -146,6 +149,92 @@ TEST_F(LostLists, AClearIsRememberedByAnOpeningBesideALostShard) {
       if (id == 0) continue;
       ASSERT_EQ(doubtful.contains(id), ListHistory::element_of(node) == 1000);
     }
+  }
+}
+
+// Release 0.6 stores only the end's links. If the format's record is lost, it may also open a later
+// heap, and leaves the rest of that node as it was.
+class ListsThatAnEarlierReleaseCleared : public LostLists {
+ protected:
+  static constexpr int kEach = 30;
+  static constexpr int kCleared = 1000;
+
+  void fill(std::size_t index) {
+    for (int element = 1; element <= kEach; ++element)
+      list(index).push_back(element), list(index).push_front(-element);
+  }
+  void clear_all(bool keeps_ranges, bool refills) {
+    for (std::size_t i = 0; i < kLists; ++i) {
+      List<int> numbers = list(i);
+      for (int element = 0; element < kEach; ++element)
+        numbers.push_back(kCleared), numbers.push_front(kCleared);
+      const std::string ranges =
+          ListHistory::nodes_of(numbers).at(0).substr(ListHistory::kLinkBytes);
+      numbers.clear();
+      if (refills) fill(i);
+      const std::string links =
+          ListHistory::nodes_of(numbers).at(0).substr(0, ListHistory::kLinkBytes);
+      numbers.space().put(number_key(0), keeps_ranges ? links + ranges : links);
+    }
+    own_heap().flush();
+  }
+  /// Fills them beside lost shards, which then return. Later every other element is lost.
+  void refill_and_check() {
+    forget_two_servers();
+    reopen();
+    learn_of_loss(own_heap());
+    for (std::size_t i = 0; i < kLists; ++i) fill(i);
+    own_heap().flush();
+    stage().heal();
+    wait_until_whole();
+    for (std::size_t i = 0; i < kLists; ++i) ASSERT_NO_FATAL_FAILURE(expect_even_ones(i));
+    // An opening that can count frees what the `clear` left. A search must still be short.
+    reopen();
+    for (std::size_t i = 0; i < kLists; ++i) {
+      list(i).push_back(0), list(i).pop_back();
+      ASSERT_NO_FATAL_FAILURE(expect_even_ones(i));
+    }
+  }
+
+ private:
+  void expect_even_ones(std::size_t index) {
+    const ListHistory::Records nodes = ListHistory::nodes_of(list(index));
+    const auto read = [&](std::uint64_t id) -> std::optional<std::string> {
+      if (!nodes.contains(id)) return std::nullopt;
+      if (id != 0 && ListHistory::element_of(nodes.at(id)) % 2 != 0) return std::nullopt;
+      return nodes.at(id);
+    };
+    const auto ids = [](std::string_view end) { return containers::list::pushed_ids_of(end); };
+    std::vector<int> found;
+    containers::list::walk_sound_nodes({read, ids}, [&](std::uint64_t, std::string_view node) {
+      found.push_back(ListHistory::element_of(node));
+    });
+    std::vector<int> even;
+    for (int element = -kEach; element <= kEach; element += 2) {
+      if (element != 0) even.push_back(element);
+    }
+    ASSERT_EQ(found, even);
+  }
+};
+
+TEST_F(ListsThatAnEarlierReleaseCleared, UseNoIdAgainBesideALostShard) {
+  clear_all(/*keeps_ranges=*/false, /*refills=*/false);
+  refill_and_check();
+}
+
+TEST_F(ListsThatAnEarlierReleaseCleared, PassNoStaleRangesOn) {
+  clear_all(/*keeps_ranges=*/true, /*refills=*/false);
+  refill_and_check();
+}
+
+TEST_F(ListsThatAnEarlierReleaseCleared, AreNotSearchedByStaleRanges) {
+  clear_all(/*keeps_ranges=*/true, /*refills=*/true);
+  lose_shards();
+  reopen();
+  for (std::size_t i = 0; i < kLists; ++i) {
+    std::vector<int> found;
+    meets_loss([&] { list(i).for_each_sound([&](int element) { found.push_back(element); }); });
+    ASSERT_EQ(std::ranges::count(found, kCleared), 0);
   }
 }
 

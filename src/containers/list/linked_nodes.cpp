@@ -9,6 +9,7 @@
 // `clear` cuts all the nodes out of the ring, and erases them afterwards. IDs are not used again,
 // so meanwhile such a node is known by its ID. For later openings, the end node keeps those IDs
 // from the first `clear`, or insertion that is not at the back. Until then its links say enough.
+// If an opening cannot rule out such nodes and does not know their IDs, it goes on beyond a gap.
 //
 // If a rebuild meets a lost node, what lies beyond is unknown. The elements before it can still be
 // read and overwritten. The rebuild is made again once a lost shard has returned.
@@ -58,12 +59,14 @@ using containers::Checkpoint;
 using containers::list::Id;
 using containers::list::kFirstEndId;
 using containers::list::kFirstMiddleId;
+using containers::list::kIdGap;
 using containers::list::kLongEndBytes;
 using containers::list::Links;
 using containers::list::links_of;
 using containers::list::opposite;
 using containers::list::pushed_ids_of;
 using containers::list::PushedIds;
+using containers::list::stored_ids_of;
 using containers::list::WalkEnd;
 
 // Large nodes may keep pushing each other out. Waiting under the lock is then better than starving.
@@ -88,6 +91,11 @@ struct ListSummary {
 };
 
 Links& change_links(WritePin& node) { return *reinterpret_cast<Links*>(node.bytes().data()); }
+
+void store_ids(WritePin& end, const PushedIds& ids) {
+  if (end.view().size() != kLongEndBytes) return;
+  std::ranges::copy(bytes_of(ids), end.bytes().begin() + sizeof(Links));
+}
 
 void require_element(Id id) {
   if (id == LinkedNodes::kEnd) throw std::out_of_range("the end of a list holds no element");
@@ -157,6 +165,7 @@ class Ring final : public LinkedNodes, public SharedState {
       }
       size_ = summary_.size;
       linked_ = summary_;
+      note_if_back_needs_gap();
     });
   }
   void before_flush() override {
@@ -278,7 +287,7 @@ class Ring final : public LinkedNodes, public SharedState {
   Id insert(Id id, Side side, std::string_view value) override {
     require_whole();
     const Checkpoint::Change change(checkpoint_);
-    if (id != kEnd || side == Side::kNext) lengthen_end();
+    if (id != kEnd || side == Side::kNext || back_needs_gap_) lengthen_end();
     for (containers::Deposit deposit(space());; deposit.wait()) {
       unwrap(space()).wait_for_outbox();
       const auto lock = lock_with_nodes(id, {side});
@@ -295,10 +304,10 @@ class Ring final : public LinkedNodes, public SharedState {
       being_linked_ = added;
       const runtime::CallCleanup end_linking([this] { being_linked_ = kEnd; });
       auto [near, far] = pin_together(std::array{id, links.on(side)});
+      if (containers::list::is_pushed(added)) note_push(id == kEnd ? near : far, added);
       change_links(near).on(side) = added;
       change_links(far.exists() ? far : near).on(opposite(side)) = added;
       summary_.add(added);
-      if (containers::list::is_pushed(added)) store_pushed_ids(id == kEnd ? near : far);
       size_.store(summary_.size, std::memory_order_release);
       return added;
     }
@@ -363,10 +372,13 @@ class Ring final : public LinkedNodes, public SharedState {
     return std::nullopt;
   }
 
-  // These two need the lock.
+  // These three need the lock.
   PushedIds pushed_ids(std::string_view end) const {
     const ItemRange used = summary_.end_ids;
-    if (!may_have_old_remains_) return {used, {cleared_ends_begin_, cleared_ends_end_}};
+    const ItemRange cleared{cleared_ends_begin_, cleared_ends_end_};
+    // A gap stays doubtful, since no search could get through it.
+    const bool has_open_gap = used.size() >= kIdGap && cleared.empty();
+    if (!may_have_old_remains_ && !has_open_gap) return {used, cleared};
     if (const std::optional<PushedIds> stored = pushed_ids_of(end)) return {used, stored->doubtful};
     // Nothing has ever been erased.
     if (summary_.size == used.size() + (summary_.next_middle_id - kFirstMiddleId))
@@ -376,9 +388,15 @@ class Ring final : public LinkedNodes, public SharedState {
     ids.learn_of_element(links_of(end).previous);
     return ids;
   }
-  void store_pushed_ids(WritePin& end) const {
+  // It comes before the links change.
+  void note_push(WritePin& end, Id added) const {
     if (end.view().size() != kLongEndBytes) return;
-    std::ranges::copy(bytes_of(pushed_ids(end.view())), end.bytes().begin() + sizeof(Links));
+    PushedIds ids = pushed_ids(end.view());
+    ids.used = {std::min(ids.used.begin, added), std::max(ids.used.end, added + 1)};
+    store_ids(end, ids);
+  }
+  void note_if_back_needs_gap() {
+    back_needs_gap_ = may_have_old_remains_ && summary_.end_ids.end == kFirstEndId;
   }
   // Makes the end node keep the IDs. Release 0.6 would leave them stale, so it must keep out.
   void lengthen_end() {
@@ -387,9 +405,12 @@ class Ring final : public LinkedNodes, public SharedState {
     nodes.heap().catalog().allow_format_7_records();
     const auto lock = lock_with_nodes(kEnd, {});
     WritePin end = pin_for_write(kEnd);
+    PushedIds ids = pushed_ids(end.view());
+    if (may_have_old_remains_ && !stored_ids_of(end.view())) ids.leave_gaps_on_unused_sides();
     const std::string longer =
-        std::string(end.view().substr(0, sizeof(Links))).append(bytes_of(pushed_ids(end.view())));
+        std::string(end.view().substr(0, sizeof(Links))).append(bytes_of(ids));
     nodes.resize(end, longer.size(), longer, /*unpaid=*/true);
+    summary_.end_ids = ids.used;
     has_long_end_ = true;
   }
 
@@ -481,7 +502,7 @@ class Ring final : public LinkedNodes, public SharedState {
     cleared_ends_end_ = summary_.end_ids.end;
     cleared_middle_end_ = summary_.next_middle_id;
     may_have_old_remains_ = false;  // Those IDs include theirs.
-    store_pushed_ids(end);
+    store_ids(end, pushed_ids(end.view()));
     pause_point("list.clearing");
     size_.store(summary_.size = 0, std::memory_order_release);
     is_clearing_ = false;
@@ -535,10 +556,12 @@ class Ring final : public LinkedNodes, public SharedState {
   // Nothing is inserted or erased before this has succeeded.
   void follow_links() {
     const Checkpoint::Change change(checkpoint_);
-    if (!space().read(bytes_of(kEnd))) space().put(bytes_of(kEnd), bytes_of(Links{}));
+    const bool is_new = !space().read(bytes_of(kEnd));
+    if (is_new) space().put(bytes_of(kEnd), bytes_of(Links{}));
     summary_ = {};
-    if (const std::optional<PushedIds> ids = pushed_ids_of(pin(kEnd, Access::kNormal).bytes()))
-      summary_.end_ids = ids->used;
+    const std::string old_end(pin(kEnd, Access::kNormal).bytes());
+    const std::optional<PushedIds> stored = stored_ids_of(old_end);
+    if (stored) summary_.end_ids = stored->used;
     containers::list::IdSet reached;
     Id id = kEnd;
     do {
@@ -546,14 +569,13 @@ class Ring final : public LinkedNodes, public SharedState {
       WritePin node = pin_for_write(id);
       if (links_of(node.view()).previous != previous) change_links(node).previous = previous;
       reached.add(id);
-      if (id != kEnd) summary_.add(id);
+      if (id != kEnd) {
+        summary_.add(id);
+      } else if (stored && stored->used != summary_.end_ids) {
+        // The links have led to a push that the end node had not saved.
+        store_ids(node, pushed_ids(old_end));
+      }
     } while (id != kEnd);
-    {
-      // The links may have led to a push that the end node had not saved.
-      WritePin end = pin_for_write(kEnd);
-      const std::optional<PushedIds> ids = pushed_ids_of(end.view());
-      if (ids && ids->used != summary_.end_ids) store_pushed_ids(end);
-    }
     // Besides the elements, there are the end, the summary and the mark.
     const auto has_no_strays = [&] { return count_unless_lost() == summary_.size + 3; };
     if (has_no_strays()) {
@@ -562,8 +584,9 @@ class Ring final : public LinkedNodes, public SharedState {
       containers::erase_unwanted(space(), [&](std::string_view key) {
         return Checkpoint::owns(key) || reached.contains(Stored<Id>::load(key));
       });
-      may_have_old_remains_ = !has_no_strays();  // Counting saves the erasures.
+      may_have_old_remains_ = !has_no_strays() && !is_new;  // Counting saves the erasures.
     }
+    note_if_back_needs_gap();
     size_ = summary_.size;
   }
 
@@ -585,6 +608,7 @@ class Ring final : public LinkedNodes, public SharedState {
   /// Of a `clear` in an earlier opening.
   std::atomic<bool> may_have_old_remains_{true};
   std::atomic<bool> has_long_end_{false};
+  std::atomic<bool> back_needs_gap_{false};
   /// The nodes whose links are known to be saved.
   ListSummary linked_;
   std::atomic<Id> being_linked_{kEnd};

@@ -24,6 +24,8 @@ using Side = detail::LinkedNodes::Side;
 inline constexpr Id kEnd = detail::LinkedNodes::kEnd;
 inline constexpr Id kFirstEndId = Id{1} << 61;
 inline constexpr Id kFirstMiddleId = Id{1} << 62;
+/// More IDs than pushes can ever have used.
+inline constexpr Id kIdGap = Id{1} << 56;
 
 inline bool is_pushed(Id id) { return id != kEnd && id < kFirstMiddleId; }
 inline Side opposite(Side side) { return side == Side::kNext ? Side::kPrevious : Side::kNext; }
@@ -53,13 +55,30 @@ struct PushedIds {
       doubtful.begin = std::max(doubtful.begin, id + 1);
     }
   }
+  /// A rebuild without these ranges learns nothing of a side that has no element.
+  void leave_gaps_on_unused_sides() {
+    if (doubtful.empty()) doubtful = {kFirstEndId, kFirstEndId};
+    if (used.begin == kFirstEndId) doubtful.begin = used.begin = kFirstEndId - kIdGap;
+    if (used.end == kFirstEndId) doubtful.end = used.end = kFirstEndId + kIdGap;
+  }
 };
 
 inline constexpr std::size_t kLongEndBytes = sizeof(Links) + sizeof(PushedIds);
 
-inline std::optional<PushedIds> pushed_ids_of(std::string_view end) {
+inline std::optional<PushedIds> stored_ids_of(std::string_view end) {
   if (end.size() != kLongEndBytes) return std::nullopt;
   return Stored<PushedIds>::load(end.substr(sizeof(Links)));
+}
+
+/// Nothing if they may be stale. Release 0.6 opens a heap whose format's record is lost, and its
+/// `clear` leaves them as they were. The list is then empty, or has elements further out.
+inline std::optional<PushedIds> pushed_ids_of(std::string_view end) {
+  const std::optional<PushedIds> ids = stored_ids_of(end);
+  const Links links = links_of(end);
+  const auto is_unknown = [&](Id id) { return is_pushed(id) && !ids->used.contains(id); };
+  if (!ids || links.next == kEnd || is_unknown(links.next) || is_unknown(links.previous))
+    return std::nullopt;
+  return ids;
 }
 
 /// About a bit for each ID, where they are dense.
