@@ -25,6 +25,18 @@ Those that are not listed were judged as strict or stricter.
 | `LostSettings.AGroupThatFollowsARepair*` | It leaves three servers, not two. On two, a journal is now shares alone, which no owner of 0.3 can follow. |
 | `tests/upgrade/in-steps` | Under a leader of 0.4 or earlier an export may time out, where it had to advise an upgrade. |
 
+## Changed with the last fixes
+
+Another model, which wrote none of these changes, read each.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's check that a server with no disk stops with no copy | After etcd is restored, it judges by a later record that a running server holds. | The old check [was wrong](stops-that-seeds-found.md#the-checker-judged-by-an-old-record). The new one takes no fork, also fails a server that only the later record names, and is the same without a restore. |
+| Four `KnownBug*` tests of lists, failed updates and two heaps | They expect the right answer. | Stricter. |
+| `PlainPointersTest`'s check for a dangling pointer | A null pointer no longer counts. | As strict: only the new tests store one. |
+| The script `repair-puts-both-copies-in-one-rack-and-says-healthy` | It fills the pool until `PoolFull`, since 34 MiB no longer fit. | As strict. It is the fullest pool that can be had, and the run reaches the last check. |
+| The script `logout-revives-first-start-mark` | It empties all of shared memory, and ends with `pool recover` and a read. | Stricter. |
+
 ## Tests that failed now and then
 
 | Test | Outcome |

@@ -50,3 +50,7 @@ tell them from the remains of a `clear`. Storing where the last `clear` ended wo
 | Old files of etcd, a copied pool | Bind the pool to its machines or paths | A pool that is moved, or restored to new machines, has the same inputs, and an image of a machine has its identity. |
 | An abandoned takeover | Let the asker confirm | It can end just after that message too. |
 | A corrupt overwrite, a third copy, mirrors, one rack | None found | The first two have twin histories in their tests, with the same survivors and different right answers. The others have no server to use. |
+| A `List` that only 0.6 has changed | Compare the two histories' bytes | They are equal if the summary is lost. With it, counting could find a few more elements. The rest are skipped, with `DataLost`. Two [wrong answers beside it](bugs/sound-list-walk-skips-pushed-elements.md#two-ways-to-show-a-cleared-element) fell. |
+| A `List` shows an element whose erasure was never flushed | Save erasures before a flush removes the mark | It costs each flush a round trip, and closes only a crash inside one. After any other, the node is the same whether or not the lost links bypassed it. To skip it would skip flushed elements too. |
+| An order that was sent to members who had died, with the owner | Give the owner the record only after their receipt | Each failover would take a round trip more, and they can die just after the receipt. The survivors then cannot tell whether one write was saved. `LateOrder.Limit*` |
+| A heap that opens after `Fenced` takes a pointer from the lost state | Bind later openings too | It is a rule of use, and no impossibility. Lost new objects could be listed, for a lock in each `make`, but lost removals cannot. The program has been told, and one heap that is opened again does the same. `UnsavedRemovalTest.Limit*` |

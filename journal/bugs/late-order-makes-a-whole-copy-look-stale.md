@@ -21,5 +21,5 @@ That also covers two siblings: a member that is only silent then and is proved d
 | Also grow them whenever a shard's epoch ends | It failed where the proof of death came after that. |
 | Note the first missed epoch for each shard | Chosen. |
 
-**What is left.** The leader may send the record to members that have died unnoticed, or be replaced itself. If the owner then goes too, nobody can tell that the ousted copy is whole. Reads throw `DataLost`,
+**What is left.** The leader may send the record to members that have died unnoticed, or be replaced itself. If the owner then goes too, nobody can tell that the ousted copy is whole. [That has no fix](../limits.md#what-stood). Reads throw `DataLost`,
 and the copy stays until an operator gives it up. The simulator counts such seeds in `seeds_that_lost_two`, and still fails one if `accept-loss` runs beside a later owner.

@@ -29,7 +29,17 @@ They and `LostListNodes.ALaterOpening*` fail without the fix.
 | An element whose erasure no flush confirmed may be shown after a crash, if the nodes that bypass it are lost. | Its own node is the same whether or not those were saved. Any crash may undo such an erasure. |
 | Inserted elements between two losses are skipped. | Only their neighbours' links had their place. |
 
-The ranges are as safe as the format's record. If that is lost with all four mirrors, 0.6 opens the heap, and its `clear` leaves them stale.
+## Two ways to show a cleared element
+
+The fix's author suspected both, and a second model showed each with a test. All need a `clear` by release 0.6 that was cut short. `ListsThatAnEarlierReleaseCleared.*` failed before.
+
+| Way | Fix |
+|---|---|
+| A rebuild beside a lost shard began again at the first ID. Pushes passed over that shard's IDs, so when it returned, its cleared nodes lay among the new ones. | An opening that cannot count, and finds no ranges, leaves a gap of 2⁵⁶ IDs on each side that has none in use. The gap stays doubtful. So a `push_back` to such an empty list raises the format too. |
+| With the format's record and its four mirrors lost, 0.6 opens the heap, and its `clear` leaves the ranges stale. | They are not trusted if the list is empty, or if an end's ID lies outside them. |
+
+Erasing each ID that a push passes over was the first plan. But a lost shard keeps its tombstones, and gives up its old copies when they fill it.
+Stale ranges still pass if 0.6 has left only inserted elements at the ends, or has itself used the IDs again. Both need 0.6 to run on a heap that refuses it while whole.
 
 ## Other designs
 

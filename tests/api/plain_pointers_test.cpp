@@ -385,6 +385,16 @@ TEST_F(UnsavedRemovalTest, AFreeIsDroppedInAHeapThatOpensBeforeTheProgramIsTold)
   expect_object_is_kept();
 }
 
+// The program has been told that the removal is lost, and acts on it all the same.
+TEST_F(UnsavedRemovalTest, LimitAHeapThatOpensAfterTheErrorSavesTheFree) {
+  objects_->close();
+  lose_removal();
+  EXPECT_THROW(heap().close(), Fenced);
+  objects_ = open_small_heap("objects");
+  expect_free_is_saved();
+  EXPECT_FALSE(successor_->root<Index>("index").get(1).value().exists());
+}
+
 TEST_F(UnsavedRemovalTest, AGroupsFreeIsDropped) {
   lose_removal();
   objects_->atomically([&](Group& group) { group.free(pointer_); });

@@ -87,5 +87,30 @@ TEST_F(LateOrder, CostsNothingIfABriefingEndsItsEpoch) {
   expect_everything_back();
 }
 
+// The sleeper's copy is whole. But to every survivor this is the run of
+// `LastCopy.IsNotUsedAfterAWriteThatNoHeartbeatToldOf`, where it is stale.
+TEST_F(LateOrder, LimitIsTakenForReceivedIfItsMembersDieUnnoticed) {
+  start({.servers = 7, .shards = 1});
+  const std::size_t sleeper = member(0);
+  hold_repairs();
+  sim.servers[sleeper]->pause();
+  ASSERT_TRUE(world.run_until([&] { return member(0) != sleeper; }, 10s));
+  const protocol::HeapRecord order = sim.record();
+  for (const std::size_t server : members()) sim.servers[server]->pause();
+  ASSERT_TRUE(eventually([&] { return owner->record().epoch >= order.epoch; }));
+  for (const std::size_t server : members()) {
+    const auto held = sim.servers[server]->record(order.heap);
+    ASSERT_TRUE(!held || held->epoch < order.epoch);
+  }
+  crash_owner();
+  kill_members();
+  sim.servers[sleeper]->resume();
+  heal();
+  world.run_for(10s);
+  reopen();
+  sim.model.excuse_loss(0);
+  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
+}
+
 }  // namespace
 }  // namespace farheap::sim
