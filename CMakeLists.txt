@@ -64,7 +64,7 @@ include(cmake/shared-objects.cmake)
 include(cmake/ipsec-mb.cmake)
 
 if(FARHEAP_BUILD_APPS)
-  farheap_add_folders(src/server src/coordinator src/cluster apps/*)
+  farheap_add_folders(src/server src/coordinator src/cluster src/inspect apps/*)
 endif()
 if(FARHEAP_BUILD_TESTS)
   enable_testing()

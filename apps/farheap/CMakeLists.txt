@@ -9,5 +9,6 @@ farheap_internal(farheap_cli)
 # Plug-in agents call back into the program.
 set_target_properties(farheap_cli PROPERTIES OUTPUT_NAME farheap ENABLE_EXPORTS ON)
 target_link_libraries(
-  farheap_cli PRIVATE farheap_coordinator farheap_launcher farheap_server CLI11::CLI11
-                      nlohmann_json::nlohmann_json spdlog::spdlog tomlplusplus::tomlplusplus)
+  farheap_cli PRIVATE farheap_coordinator farheap_inspect farheap_launcher farheap_server
+                      CLI11::CLI11 nlohmann_json::nlohmann_json spdlog::spdlog
+                      tomlplusplus::tomlplusplus)

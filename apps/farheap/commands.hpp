@@ -14,8 +14,9 @@ namespace farheap::cli {
 
 inline constexpr int kExitOk = 0;
 inline constexpr int kExitDegraded = 1;  // Also a comparison that could not be completed.
-inline constexpr int kExitDamaged = 2;   // Data is lost, or copies differ.
-inline constexpr int kExitFailed = 3;    // The command could not do its job.
+inline constexpr int kExitAbsent = 1;
+inline constexpr int kExitDamaged = 2;  // Data is lost, or copies differ.
+inline constexpr int kExitFailed = 3;   // The command could not do its job.
 
 /// Where `cluster up` keeps a pool, unless told otherwise.
 inline constexpr const char* kClusterFolder = ".farheap-cluster";
@@ -33,6 +34,15 @@ struct Access {
 struct HeapName {
   std::string heap;  // A name, or an ID.
   std::string tenant = "default";
+};
+
+struct GetOptions {
+  std::string root;
+  /// A key, an index, or with `is_pointer` a pointer's ID.
+  std::optional<std::string> key;
+  bool is_hex = false;
+  bool is_pointer = false;
+  std::string pointer_type;
 };
 
 struct DrainOptions {
@@ -64,6 +74,8 @@ int show_status(const Access& access, bool watch);
 
 int list_heaps(const Access& access, const std::string& tenant);
 int show_heap(const Access& access, const HeapName& name);
+int list_roots(const Access& access, const HeapName& name);
+int get_value(const Access& access, const HeapName& name, const GetOptions& options);
 int release_heap(const Access& access, const HeapName& name);
 int remove_heap(const Access& access, const HeapName& name, bool force);
 int adopt_heap(const Access& access, const HeapName& name, const AdoptionOptions& options);

@@ -292,6 +292,9 @@ class Program {
     }).add_option("--tenant", tenant_, "Only this tenant's");
     add_heap_name(operator_command(parent, "show", "Show where a heap's shards are",
                                    [this] { return show_heap(access_, heap_); }));
+    add_heap_name(operator_command(parent, "roots", "List a heap's roots, while it serves",
+                                   [this] { return list_roots(access_, heap_); }));
+    add_heap_get(parent);
     CLI::App& remove = operator_command(parent, "remove", "Delete a heap that is not in use",
                                         [this] { return remove_heap(access_, heap_, force_); });
     add_heap_name(remove);
@@ -329,6 +332,26 @@ class Program {
     importer.add_option("--tenant", heap_.tenant, "Whose heap it is to be");
     importer.add_flag("--ignore-abi", force_, "Even if the file is from another kind of machine");
     add_heap_upgrade(parent);
+  }
+
+  void add_heap_get(CLI::App& parent) {
+    CLI::App& get = operator_command(parent, "get", "Print one value of a heap, while it serves",
+                                     [this] { return get_value(access_, heap_, get_); });
+    add_heap_name(get);
+    get.add_option("root", get_.root, "The root's name")->required();
+    // CLI11 would take an empty key for none.
+    CLI::Option* key =
+        get.add_option("key", "An index, or a key: a string as it is, others as JSON")
+            ->each([this](const std::string& text) { get_.key = text; });
+    CLI::Option* hex =
+        get.add_flag("--hex", get_.is_hex, "The key is its stored bytes, in hexadecimal")
+            ->needs(key);
+    CLI::Option* pointer =
+        get.add_flag("--pointer", get_.is_pointer, "The key is a $pointer that this root leads to")
+            ->needs(key)
+            ->excludes(hex);
+    get.add_option("--type", get_.pointer_type, "That pointer's $type, if the root has several")
+        ->needs(pointer);
   }
 
   void add_heap_upgrade(CLI::App& parent) {
@@ -413,6 +436,7 @@ class Program {
   Access access_;
   HeapName heap_;
   bool all_ = false;
+  GetOptions get_;
   DrainOptions drain_;
   RecoveryOptions recovery_;
   AdoptionOptions adoption_;

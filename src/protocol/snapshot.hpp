@@ -6,8 +6,8 @@
 // if it answered before any was thawed, and its shard still has that epoch after the thaw.
 //
 // A reader's `Hello` has no owner epoch and `kReadersToken`, and is answered by `Acknowledged`. It
-// then sends only these requests, `Ping`, and `Scan`, which is `kStale` if the copy no longer has
-// the snapshot.
+// then sends only these requests, `Ping`, `Scan` and the call in protocol/tally.hpp. The last two
+// are `kStale` if the copy no longer has the snapshot.
 #pragma once
 
 #include <chrono>

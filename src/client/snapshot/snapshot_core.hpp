@@ -16,6 +16,7 @@
 #include "client/coordinator_link.hpp"
 #include "client/heap_session.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/tally.hpp"
 
 namespace farheap::client {
 
@@ -33,6 +34,11 @@ struct SnapshotOptions {
   bool accepts_lost_shards = false;
 };
 
+struct TallyPage {
+  protocol::Tally tally;
+  std::optional<std::uint64_t> next_hash;  // Empty at the end of the shard.
+};
+
 class SnapshotCore {
  public:
   SnapshotCore(SessionIo& io, SnapshotOptions options, Instant now, Done taken);
@@ -48,6 +54,9 @@ class SnapshotCore {
   // The rest is for a snapshot that has been taken.
   const protocol::HeapRecord& record() const { return record_; }
   void scan(const ScanRequest& request, Reply<ScanPage> reply);
+  /// Counts the next stretch of a scan: on the server, or here if that is too old.
+  void tally(const ScanRequest& request, const protocol::TallyFilter& filter,
+             Reply<TallyPage> reply);
   void release(protocol::ShardIndex shard);
   void name_heap(protocol::NameHeap request, Done done);
 
@@ -70,6 +79,7 @@ class SnapshotCore {
     Instant heard_at;
     std::uint64_t received_bytes = 0;
     bool has_sent_frame = false;  // Since the last look at its bytes.
+    bool can_tally = true;        // Until it refuses to.
   };
 
   struct PageRead {
@@ -81,6 +91,10 @@ class SnapshotCore {
     std::uint64_t id = 0;
     std::set<protocol::ServerId> corrupt;
     bool may_be_sent_again = false;  // One of those does not know that the object is saved.
+    /// With these, a server may be asked for a tally instead of the page.
+    std::string tally_filter;
+    Reply<TallyPage> reply_with_tally;
+    bool has_asked_for_tally = false;
   };
 
   // Taking it.
@@ -108,9 +122,10 @@ class SnapshotCore {
   void keep_alive();
   /// Its pages come one after another, so those behind have not been waiting in vain.
   void note_page_arriving(protocol::ServerId server);
-  /// These three return whether the read has been called back.
+  /// These four return whether the read has been called back.
   bool advance_read(PageRead& read);
   bool on_page(PageRead& read, const protocol::DataReply::Body& answer, std::string_view frame);
+  bool on_tally(PageRead& read, protocol::ServerId server, const protocol::AgentResult& result);
   bool on_no_copy(const PageRead& read);
   /// Null if another snapshot may do better.
   std::exception_ptr reason_for_no_copy(const PageRead& read) const;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "base/units.hpp"
 #include "client/page_storage.hpp"
 #include "client/snapshot/snapshot_core.hpp"
@@ -22,6 +23,21 @@ constexpr Duration kSnapshotBusyPause = std::chrono::milliseconds(20);
 void SnapshotCore::scan(const ScanRequest& request, Reply<ScanPage> reply) {
   if (context_.failure) return reply(context_.failure, {});
   reads_.push_back({request, std::move(reply), context_.deadline()});
+}
+
+void SnapshotCore::tally(const ScanRequest& request, const protocol::TallyFilter& filter,
+                         Reply<TallyPage> reply) {
+  if (context_.failure) return reply(context_.failure, {});
+  const auto count_page = [filter, reply](std::exception_ptr error, const ScanPage& page) {
+    TallyPage counted{.next_hash = page.next_hash};
+    for (const auto& [key, value] : page.objects) counted.tally.add(filter, key, value.size());
+    reply(std::move(error), counted);
+  };
+  reads_.push_back({.request = request,
+                    .reply = count_page,
+                    .deadline = context_.deadline(),
+                    .tally_filter = protocol::encode(filter),
+                    .reply_with_tally = std::move(reply)});
 }
 
 void SnapshotCore::release(protocol::ShardIndex shard) {
@@ -78,8 +94,12 @@ bool SnapshotCore::advance_read(PageRead& read) {
   read.asked = copies.back();  // The owner's misses prefer the first.
   read.id = ++last_read_id_;
   const auto& [container, shard, from_hash, keys_only] = read.request;
-  const protocol::DataRequest request{read.id,
-                                      protocol::Scan{shard, container, from_hash, keys_only}};
+  protocol::DataRequest request{read.id, protocol::Scan{shard, container, from_hash, keys_only}};
+  read.has_asked_for_tally = read.reply_with_tally && peers_.at(read.asked).can_tally;
+  if (read.has_asked_for_tally) {
+    request.body = protocol::CallAgent{shard, container, protocol::kTallyAgent, read.tally_filter,
+                                       {},    from_hash};
+  }
   context_.send(peers_.at(read.asked).link, protocol::encode(request));
   return false;
 }
@@ -124,15 +144,31 @@ bool SnapshotCore::on_no_copy(const PageRead& read) {
   return gives_up;
 }
 
+bool SnapshotCore::on_tally(PageRead& read, protocol::ServerId server,
+                            const protocol::AgentResult& result) {
+  const std::optional<protocol::Tally> tally = protocol::decode<protocol::Tally>(result.result);
+  if (!tally) {
+    peers_.at(server).can_tally = false;
+    return false;
+  }
+  note_page_arriving(server);
+  read.reply_with_tally(nullptr, {*tally, result.next_hash});
+  return true;
+}
+
 bool SnapshotCore::on_page(PageRead& read, const protocol::DataReply::Body& answer,
                            std::string_view frame) {
   const protocol::ServerId server = std::exchange(read.asked, 0);
+  const auto* tally = std::get_if<protocol::AgentResult>(&answer);
+  if (tally != nullptr && read.has_asked_for_tally) return on_tally(read, server, *tally);
   const auto* result = std::get_if<protocol::ScanResult>(&answer);
   if (result == nullptr) {
     const auto* given = std::get_if<protocol::Refusal>(&answer);
     const protocol::Refusal refusal = given != nullptr ? *given : protocol::Refusal{};
     if (refusal.status == protocol::DataStatus::kNoSpace) {
       read.not_before = context_.now + kSnapshotBusyPause;
+    } else if (refusal.status == protocol::DataStatus::kBadRequest && read.has_asked_for_tally) {
+      peers_.at(server).can_tally = false;
     } else if (refusal.reason == protocol::kUnsavedAndCorrupt) {
       read.corrupt.insert(server);
       read.may_be_sent_again = true;
@@ -145,6 +181,7 @@ bool SnapshotCore::on_page(PageRead& read, const protocol::DataReply::Body& answ
     return false;
   }
   note_page_arriving(server);
+  pause_point("snapshot.page");
   const auto storage = make_page_storage();
   storage->assign(frame);
   ScanPage page{.storage = storage, .next_hash = result->next_hash};

@@ -136,6 +136,78 @@ void HeapImage::for_each_page(VisitPage visit) {
   }
 }
 
+const RecordsByKey& HeapImage::decided_in(protocol::ContainerId container) const {
+  static const RecordsByKey& none = *new RecordsByKey;
+  const auto found = decided_.find(container);
+  return found == decided_.end() ? none : found->second;
+}
+
+std::optional<std::string> HeapImage::find(protocol::ContainerId container, std::string_view key) {
+  const RecordsByKey& decided = decided_in(container);
+  if (const auto found = decided.find(key); found != decided.end()) return found->second;
+  if (std::ranges::count(Catalog::Outline::sources(), container) != 0) return std::nullopt;
+  return find_stored(container, key);
+}
+
+// No page ends between two keys with one hash.
+std::optional<std::string> HeapImage::find_stored(protocol::ContainerId container,
+                                                  std::string_view key) {
+  const std::uint64_t hash = protocol::key_hash(protocol::container_seed(heap_, container), key);
+  while (true) {
+    const Pending<client::ScanPage> asked;
+    send({container, protocol::shard_of(hash, shard_count_), hash}, asked.callback());
+    const client::ScanPage page = asked.take();
+    const auto found = std::ranges::find(page.objects, key, &client::ScannedObject::key);
+    if (found != page.objects.end()) return std::string(found->value);
+    if (page.next_hash != hash) return std::nullopt;
+  }
+}
+
+void HeapImage::for_each_object(protocol::ContainerId container,
+                                FunctionRef<void(const client::ScannedObject&)> visit) {
+  const RecordsByKey& decided = decided_in(container);
+  if (std::ranges::count(Catalog::Outline::sources(), container) == 0) {
+    scan({container}, false, [&](protocol::ContainerId /*container*/, Objects objects) {
+      for (const client::ScannedObject& object : objects) {
+        if (!decided.contains(object.key)) visit(object);
+      }
+    });
+  }
+  for (const auto& [key, value] : decided) {
+    if (value) visit({key, *value});
+  }
+}
+
+protocol::Tally HeapImage::tally(protocol::ContainerId container,
+                                 const protocol::TallyFilter& filter) {
+  protocol::Tally total = tally_stored(container, filter);
+  protocol::Tally hidden;
+  for (const auto& [key, value] : decided_in(container)) {
+    if (value) total.add(filter, key, value->size());
+    if (const auto stored = find_stored(container, key)) hidden.add(filter, key, stored->size());
+  }
+  return {total.keys - hidden.keys, total.bytes - hidden.bytes};
+}
+
+protocol::Tally HeapImage::tally_stored(protocol::ContainerId container,
+                                        const protocol::TallyFilter& filter) {
+  std::deque<std::pair<protocol::ShardIndex, Pending<client::TallyPage>>> asked;
+  const auto ask = [&](protocol::ShardIndex shard, std::uint64_t from_hash) {
+    asked.push_back({shard, {}});
+    snapshot_->post([=, done = asked.back().second.callback()](client::SnapshotCore& core) {
+      core.tally({container, shard, from_hash}, filter, done);
+    });
+  };
+  protocol::Tally total;
+  for (protocol::ShardIndex begun = 0;; asked.pop_front()) {
+    for (; begun < shard_count_ && asked.size() < kShardsReadAtOnce; ++begun) ask(begun, 0);
+    if (asked.empty()) return total;
+    const client::TallyPage page = asked.front().second.take();
+    total = {total.keys + page.tally.keys, total.bytes + page.tally.bytes};
+    if (page.next_hash) ask(asked.front().first, *page.next_hash);
+  }
+}
+
 void HeapImage::send(const client::ScanRequest& request,
                      const client::Reply<client::ScanPage>& reply) {
   snapshot_->post([=](client::SnapshotCore& core) { core.scan(request, reply); });

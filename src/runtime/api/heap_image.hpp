@@ -14,6 +14,7 @@
 #include "client/heap_session.hpp"
 #include "farheap/heap.hpp"
 #include "protocol/client_control.hpp"
+#include "protocol/tally.hpp"
 #include "runtime/api/lost_records.hpp"
 #include "runtime/interface/pending.hpp"
 
@@ -42,6 +43,16 @@ class HeapImage {
   /// Visits every object once, in no order. Call it only once. It throws `client::SnapshotLost` if
   /// a new image may do better.
   void for_each_page(VisitPage visit);
+
+  // These are for an image with no lost shards, before any `for_each_page`, and throw as it does.
+  protocol::HeapId heap() const { return heap_; }
+  std::uint32_t shard_count() const { return shard_count_; }
+  std::optional<std::string> find(protocol::ContainerId container, std::string_view key);
+  void for_each_object(protocol::ContainerId container,
+                       FunctionRef<void(const client::ScannedObject&)> visit);
+  /// The servers count, unless they are of 0.6.
+  protocol::Tally tally(protocol::ContainerId container, const protocol::TallyFilter& filter);
+
   /// Gives an unfinished heap its name. The image's link to the leader serves for that.
   void name_heap(protocol::NameHeap request);
 
@@ -50,6 +61,11 @@ class HeapImage {
   void send(const client::ScanRequest& request, const client::Reply<client::ScanPage>& reply);
   /// With `is_last`, each shard is given up once it has been read.
   void scan(const std::vector<protocol::ContainerId>& containers, bool is_last, VisitPage visit);
+  /// What the servers hold, whatever has been decided.
+  std::optional<std::string> find_stored(protocol::ContainerId container, std::string_view key);
+  protocol::Tally tally_stored(protocol::ContainerId container,
+                               const protocol::TallyFilter& filter);
+  const RecordsByKey& decided_in(protocol::ContainerId container) const;
   void read_records();
   void read_journal(const RecordsByKey& pieces);
 

@@ -42,6 +42,13 @@ std::string without_numbers(const std::string& layouts) {
 
 }  // namespace
 
+std::string RootLayouts::Record::key_of(std::uint64_t root) { return layout_key(root); }
+
+RootLayouts::Record RootLayouts::Record::decode(std::string_view bytes) {
+  const Record stored = StoredLayouts::decode(bytes);
+  return {stored.version, without_numbers(stored.first), without_numbers(stored.later)};
+}
+
 std::vector<std::string> RootLayouts::Record::views() const {
   if (first.empty()) return {};
   std::vector<std::string> views{first};
@@ -71,9 +78,7 @@ std::optional<std::string> RootLayouts::Record::find_difference(RootType stored,
 
 RootLayouts::Record RootLayouts::read(std::uint64_t root) const {
   const ReadPin pin = mirrors_.read(unwrap(settings_), layout_key(root));
-  if (!pin) return {};
-  const Record stored = StoredLayouts::decode(pin.bytes());
-  return {stored.version, without_numbers(stored.first), without_numbers(stored.later)};
+  return pin ? Record::decode(pin.bytes()) : Record{};
 }
 
 void RootLayouts::write(std::uint64_t root, const Record& record) const {

@@ -26,6 +26,10 @@ class RootLayouts {
     std::string first;
     std::string later;
 
+    /// Its key among the heap's settings.
+    static std::string key_of(std::uint64_t root);
+    static Record decode(std::string_view bytes);
+
     std::vector<std::string> views() const;
     /// Compares `wanted` with `stored` under each view.
     std::optional<std::string> find_difference(RootType stored, const RootType& wanted,

@@ -53,6 +53,7 @@ class Layout {
   std::vector<std::string> codecs_that_hide_pointers() const;
   /// The root is type 0.
   const Type& operator[](std::size_t type) const { return types_[type]; }
+  std::size_t size() const { return types_.size(); }
   /// The type, much as a program would write it.
   std::string spell(std::size_t type) const { return spell(type, 0); }
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "protocol/tally.hpp"
 #include "server/replica/replies.hpp"
 
 namespace farheap::server {
@@ -10,6 +11,18 @@ namespace {
 using protocol::DataStatus;
 
 constexpr Duration kTimeBetweenReaderLooks = std::chrono::milliseconds(2);
+
+/// A read that has come some way is answered, and the next one meets what stopped it.
+std::optional<std::string> refusal_of_snapshot_read(std::uint64_t id, SnapshotRead outcome,
+                                                    bool is_at_start) {
+  if (outcome == SnapshotRead::kGone) return encode_refusal(id, DataStatus::kStale);
+  if (outcome == SnapshotRead::kNoRoom)
+    return encode_refusal(id, DataStatus::kStale, protocol::kNoRoomForSnapshot);
+  if (outcome == SnapshotRead::kBlocked && is_at_start) return encode_corrupt_key_refusal(id);
+  if (outcome == SnapshotRead::kUnsavedAndCorrupt && is_at_start)
+    return encode_refusal(id, DataStatus::kNotServed, protocol::kUnsavedAndCorrupt);
+  return std::nullopt;
+}
 
 class SnapshotJob final : public Job {
  public:
@@ -37,13 +50,8 @@ class SnapshotJob final : public Job {
     const SnapshotRead outcome =
         heap_->shard(request_.shard)
             .read_snapshot(lane_, snapshot_, request_.container, cursor_, {ends_before, add});
-    if (outcome == SnapshotRead::kGone) return encode_refusal(id_, DataStatus::kStale);
-    if (outcome == SnapshotRead::kNoRoom)
-      return encode_refusal(id_, DataStatus::kStale, protocol::kNoRoomForSnapshot);
-    if (outcome == SnapshotRead::kBlocked && cursor_ == request_.from_hash)
-      return encode_corrupt_key_refusal(id_);
-    if (outcome == SnapshotRead::kUnsavedAndCorrupt && cursor_ == request_.from_hash)
-      return encode_refusal(id_, DataStatus::kNotServed, protocol::kUnsavedAndCorrupt);
+    if (auto refusal = refusal_of_snapshot_read(id_, outcome, cursor_ == request_.from_hash))
+      return *std::move(refusal);
     if (outcome == SnapshotRead::kOk && cursor_ && !is_cut_short && !page_.holds(page_bytes_))
       return std::nullopt;
     return page_.finish(cursor_);
@@ -59,6 +67,58 @@ class SnapshotJob final : public Job {
   std::optional<std::uint64_t> cursor_ = request_.from_hash;
   PageEncoder page_ = PageEncoder::scan_result(heap_->store().pages(), id_);
 };
+
+class TallyJob final : public Job {
+ public:
+  TallyJob(Lane& lane, std::uint64_t id, std::shared_ptr<HeapCopy> heap, SnapshotId snapshot,
+           const protocol::CallAgent& call, protocol::TallyFilter filter)
+      : Job(heap->store().budget()),
+        lane_(lane),
+        id_(id),
+        heap_(std::move(heap)),
+        snapshot_(snapshot),
+        stretch_{call.shard, call.container, call.from_hash},
+        filter_(std::move(filter)) {}
+
+  std::optional<ReplyFrame> step() override {
+    const auto ends_before = [](const HashedObject& /*found*/) { return false; };
+    const auto add = [this](const Object& object) {
+      tally_.add(filter_, object.key(), object.value_bytes());
+      return true;
+    };
+    const SnapshotRead outcome =
+        heap_->shard(stretch_.shard)
+            .read_snapshot(lane_, snapshot_, stretch_.container, cursor_, {ends_before, add});
+    if (auto refusal = refusal_of_snapshot_read(id_, outcome, cursor_ == stretch_.from_hash))
+      return *std::move(refusal);
+    if (outcome == SnapshotRead::kOk && cursor_ && ++steps_ < kMostSteps) return std::nullopt;
+    const std::string result = protocol::encode(tally_);
+    return encode_reply(id_, protocol::AgentResult{result, cursor_});
+  }
+
+ private:
+  /// So that a large shard still answers well within the reader's timeout.
+  static constexpr std::size_t kMostSteps = 256;
+
+  Lane& lane_;
+  std::uint64_t id_;
+  std::shared_ptr<HeapCopy> heap_;
+  SnapshotId snapshot_;
+  protocol::Scan stretch_;
+  protocol::TallyFilter filter_;
+  std::optional<std::uint64_t> cursor_ = stretch_.from_hash;
+  protocol::Tally tally_;
+  std::size_t steps_ = 0;
+};
+
+/// Empty unless the call is a sound request for a tally.
+std::optional<protocol::TallyFilter> tally_filter_of(const protocol::CallAgent& call) {
+  if (call.agent != protocol::kTallyAgent || !call.keys.empty() ||
+      call.arguments.size() > protocol::kMaxKeyBytes) {
+    return std::nullopt;
+  }
+  return protocol::decode<protocol::TallyFilter>(call.arguments);
+}
 
 }  // namespace
 
@@ -85,6 +145,14 @@ SnapshotReaders::Answer SnapshotReaders::serve(ConnectionId connection,
     reader.heap->count_page();
     return std::make_unique<SnapshotJob>(lane_, id, reader.heap, reader.snapshot, *scan,
                                          page_bytes_);
+  }
+  const auto* call = std::get_if<protocol::CallAgent>(&body);
+  if (auto filter =
+          call != nullptr && call->shard < shard_count ? tally_filter_of(*call) : std::nullopt) {
+    if (reader.lacked_room)
+      return encode_refusal(id, DataStatus::kStale, protocol::kNoRoomForSnapshot);
+    return std::make_unique<TallyJob>(lane_, id, reader.heap, reader.snapshot, *call,
+                                      *std::move(filter));
   }
   if (std::holds_alternative<protocol::Freeze>(body)) return encode_reply(id, freeze(reader));
   if (release != nullptr && release->shard < shard_count) {
