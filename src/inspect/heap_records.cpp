@@ -18,16 +18,17 @@ namespace {
 HeapRecords::HeapRecords(const protocol::FindHeap& heap, const HeapOptions& options)
     : image_(heap, options) {
   using runtime::InheritedLosses;
-  if (image_.find(runtime::kSettingsContainer, runtime::Catalog::kFormatKey) !=
-      std::to_string(InheritedLosses::kHeapFormat)) {
-    return;
-  }
   constexpr protocol::ContainerId kCopies = runtime::SpareCopies::kContainer;
   const std::optional<std::string> record =
       image_.find(kCopies, runtime::key_in_shard(protocol::container_seed(image_.heap(), kCopies),
                                                  InheritedLosses::kName, 0, image_.shard_count()));
-  if (!record) throw DataLost("the heap lacks its record of what it has lost");
-  losses_ = InheritedLosses::decode(*record);
+  const auto format = image_.find(runtime::kSettingsContainer, runtime::Catalog::kFormatKey);
+  if (record) {
+    losses_ = InheritedLosses::decode(*record);
+  } else if (format == std::to_string(InheritedLosses::kHeapFormat) ||
+             format == std::to_string(InheritedLosses::kLaterHeapFormat)) {
+    throw DataLost("the heap lacks its record of what it has lost");
+  }
 }
 
 std::optional<std::string> HeapRecords::find(protocol::ContainerId container, std::string_view key,

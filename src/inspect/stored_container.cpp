@@ -81,7 +81,8 @@ Size StoredContainer::size() {
       return {count_rows(), tally.bytes};
     case RootKind::kList: {
       const std::optional<std::uint64_t> count = summarised_count();
-      return {count ? *count : count_links(), tally.bytes};
+      // The two are the end and the summary.
+      return {count && *count + 2 == tally.keys ? *count : count_links(), tally.bytes};
     }
     case RootKind::kOrderedMap:
     case RootKind::kOrderedSet: {

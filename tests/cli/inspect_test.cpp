@@ -373,8 +373,13 @@ TEST_F(Inspect, ALostShardIsAnError) {
 
 TEST_F(Inspect, AKeyThatWasLostBeforeAnImportIsNotAbsent) {
   ASSERT_NO_FATAL_FAILURE(import("stopped-0.6/lossy.farheap"));
+  EXPECT_EQ(farheap({"heap", "roots", name_}).status, 2);
+  Heap old = open_small_heap(name_);
+  old.root<List<int>>("later").push_front(1);  // It raises the format.
+  old.close();
   const Outcome listed = farheap({"heap", "roots", name_});
   EXPECT_EQ(listed.status, 2);
+  EXPECT_THAT(listed.output, ::testing::ContainsRegex("later +1 "));
   EXPECT_THAT(listed.output, ::testing::ContainsRegex("names +- +- +HashMap"));
   std::istringstream answers(
       contents_of(FARHEAP_SOURCE_DIR "/tests/upgrade/fixtures/stopped-0.6/lossy.txt"));
