@@ -169,6 +169,7 @@ TEST_F(Inspect, ListsEveryKindOfRoot) {
 
 TEST_F(Inspect, DecodesValuesAndFollowsPointers) {
   const Quote quote{{'A', 'B'}, Side::kSell, true, 0.1F, -7, {1, 2}, 90s, {}};
+  const Person person{"P", 7};
   const Customer customer{.name = "Zoë \"42\"\x1b",
                           .largest = UINT64_MAX,
                           .least = INT64_MIN,
@@ -176,7 +177,7 @@ TEST_F(Inspect, DecodesValuesAndFollowsPointers) {
                           .scores = {{"a", std::nan("")}, {"b", 2.5}},
                           .note = "\xff",
                           .tag = "12",
-                          .person = {"P", 7},
+                          .person = person,
                           .referred = {Customer{.name = "inner"}},
                           .story = heap().make<std::string>("007"),
                           .quote = heap().make<Quote>(quote)};
