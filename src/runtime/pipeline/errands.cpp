@@ -1,7 +1,5 @@
 #include "runtime/pipeline/errands.hpp"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <exception>
 #include <span>
@@ -24,21 +22,12 @@ namespace {
 constexpr std::uint32_t kMostLinesCollected = 32;
 // Loads that are started together overlap their page walks too, which locked instructions prevent.
 constexpr std::size_t kObjectsLoadedTogether = 64;
-// After this many, the visit needs the ordinary call, which knows what to wait for or to throw.
-constexpr std::uint8_t kMostFetchesOfAVisit = 4;
 
 std::uint64_t note_for(std::exception_ptr error) {
   return reinterpret_cast<std::uintptr_t>(new std::exception_ptr(std::move(error)));
 }
 
 }  // namespace
-
-std::string_view Errands::Errand::key() const {
-  const char* const bytes = has_long_key()
-                                ? reinterpret_cast<const char*>(key_word)  // NOLINT(*-int-to-ptr)
-                                : reinterpret_cast<const char*>(&key_word);
-  return {bytes, key_bytes};
-}
 
 Errands::Errands(CoreSpace& space, const Circle::Membership& membership,
                  const detail::VisitorCalls& calls, ThreadHazards& thread)
@@ -48,14 +37,6 @@ Errands::Errands(CoreSpace& space, const Circle::Membership& membership,
       own_(membership.index()),
       calls_(calls),
       pins_(PinTable::make(thread)) {}
-
-Errands::~Errands() {
-  for (const std::vector<Parked>* list : {&parked_, &at_trays_}) {
-    for (const Parked& each : *list) {
-      if (each.passing != nullptr) passing_.give_back(*each.passing);
-    }
-  }
-}
 
 void Errands::collect(std::uint64_t senders) {
   for_each_bit(senders & circle_.senders_to(own_),
@@ -104,35 +85,6 @@ void Errands::find_other_hashes() {
 [[gnu::always_inline]] inline void Errands::hint(const Errand& errand) const {
   if (calls_.prefetch != nullptr)
     calls_.prefetch(circle_.visitor_of(own_), errand.note, errand.writes);
-}
-
-void Errands::collect_arrivals() {
-  // Those that were taken back would pile up during an outage. Trays are few in any case.
-  const bool forgets = ++turns_ == 0;
-  const auto waits = [&](std::size_t place) {
-    const auto& [errand, passing] = parked_[place];
-    return watches_[place].is_unchanged() &&
-           (!forgets || passing != nullptr || errand.receipt->is_queued(errand.number));
-  };
-  for (const Watch& watch : watches_) prefetch_for_read(watch.word);
-  std::size_t kept = 0;
-  while (kept < watches_.size() && waits(kept)) ++kept;
-  for (std::size_t place = kept; place < watches_.size(); ++place) {
-    const Parked& parked = parked_[place];
-    if (waits(place)) {
-      watches_[kept] = watches_[place];
-      parked_[kept++] = parked;
-    } else if (parked.passing != nullptr && PassingReads::try_load(*parked.passing)) {
-      index_.prefetch_change(parked.errand.hash);
-      at_trays_.push_back(parked);
-    } else {
-      index_.prefetch(parked.errand.hash);
-      ready_.push_back(parked.errand);
-      if (parked.passing != nullptr) passing_.give_back(*parked.passing);
-    }
-  }
-  watches_.resize(kept);
-  parked_.resize(kept);
 }
 
 void Errands::expect_more() const {
@@ -209,16 +161,16 @@ std::size_t Errands::sort_out() {
 }
 
 [[gnu::flatten]] bool Errands::serve(const Turn& turn) {
-  if (ready_.empty() && at_trays_.empty()) return false;
+  if (ready_.empty() && !parked_.has_readings()) return false;
   std::size_t next = 0;
-  Parked at_tray{};
   const auto abandon_running = [&] {
-    if (at_tray.passing != nullptr) passing_.end_reading(*at_tray.passing);
-    abandon(at_tray.passing != nullptr ? at_tray.errand : *hits_[next].errand);
+    ParkedVisits::Reading* const reading = parked_.reading();
+    if (reading != nullptr) parked_.end_reading();
+    abandon(reading != nullptr ? reading->errand : *hits_[next].errand);
   };
   const OnAbandon on_exit(abandon_running);
-  bool worked = !at_trays_.empty();
-  for (const Parked& each : at_trays_) hint(each.errand);
+  bool worked = parked_.has_readings();
+  parked_.for_each_reading([this](const Errand& errand) { hint(errand); });
   std::size_t hits = sort_out();
   const std::span misses = std::span(misses_).first(ready_.size() - hits);
   // It may have spilled into the next bucket.
@@ -246,10 +198,10 @@ std::size_t Errands::sort_out() {
       want(*errand);
     }
   }
-  if (!wanted_.empty()) start_fetches(turn);
+  parked_.start_fetches(turn);
   worked |= !misses.empty();
   load_more();
-  if (!at_trays_.empty()) read_trays(at_tray);
+  if (parked_.has_readings()) run_readings();
   for (; next < hits; ++next) {
     if (next == loaded) load_more();
     worked |= run(hits_[next], turn);
@@ -288,7 +240,7 @@ std::size_t Errands::sort_out() {
   if (entry == nullptr) [[unlikely]] {
     if (!errand.has_long_key()) errand.let_go();
     want(errand);
-    start_fetches(turn);
+    parked_.start_fetches(turn);
     return true;
   }
   if (!PinTable::is_pin(pin)) [[unlikely]] {
@@ -325,58 +277,27 @@ std::size_t Errands::sort_out() {
 }
 
 void Errands::want(Errand& errand) {
-  if (space_.heap().is_inherited()) return;  // An earlier visitor has forked.
-  if (errand.fetches++ == kMostFetchesOfAVisit) [[unlikely]] {
-    if (errand.has_long_key() || errand.try_claim()) end(errand, VisitStage::kReturned);
+  if (parked_.try_park(errand)) [[likely]]
     return;
-  }
-  Fetch* const passing = errand.fetches == 1 && !errand.writes ? passing_.try_take() : nullptr;
-  parked_.push_back({errand, passing});
-  wanted_.push_back({.key = errand.key(), .hash = errand.hash, .passing = passing});
+  if (errand.has_long_key() || errand.try_claim()) end(errand, VisitStage::kReturned);
 }
 
-[[gnu::noinline]] void Errands::start_fetches(const Turn& turn) {
-  if (wanted_.empty()) return;
-  watches_.resize(parked_.size());
-  const absl::Cleanup let_go = [this] {
-    for (const Parked& each : std::span(parked_).last(wanted_.size())) {
-      if (each.errand.has_long_key()) each.errand.let_go();
+[[gnu::noinline]] void Errands::run_readings() {
+  while (ParkedVisits::Reading* const reading = parked_.begin_reading(put_off_)) {
+    Errand& errand = reading->errand;
+    space_.count_access(*pins_);
+    VisitStage stage = VisitStage::kVisited;
+    try {
+      call_visitor(calls_, circle_.visitor_of(errand.from), reading->key,
+                   {reading->value, reading->value_bytes}, false, errand.note, old_value_);
+    } catch (...) {
+      errand.note = note_for(std::current_exception());
+      stage = VisitStage::kThrew;
     }
-    wanted_.clear();
-  };
-  space_.heap().fetcher().start_in_turn(space_, wanted_, turn,
-                                        std::span(watches_).last(wanted_.size()));
-}
-
-[[gnu::noinline]] void Errands::read_trays(Parked& running) {
-  for (Parked& each : at_trays_) {
-    running = {each.errand, std::exchange(each.passing, nullptr)};
-    const bool is_claimed = running.errand.try_claim();
-    if (is_claimed && try_read_tray(running.errand, *running.passing)) continue;
-    passing_.give_back(*running.passing);
-    if (!is_claimed) continue;
-    running.errand.let_go();
-    put_off_.push_back(running.errand);
+    if (space_.heap().is_inherited()) space_.heap().check_own_process();
+    parked_.end_reading();
+    end(errand, stage);
   }
-  running.passing = nullptr;
-  at_trays_.clear();
-}
-
-[[gnu::always_inline]] inline bool Errands::try_read_tray(Errand& errand, Fetch& fetch) {
-  if (!passing_.try_begin_reading(fetch)) return false;
-  space_.count_access(*pins_);
-  VisitStage stage = VisitStage::kVisited;
-  try {
-    call_visitor(calls_, circle_.visitor_of(errand.from), fetch.key, {fetch.tray, fetch.tray_bytes},
-                 false, errand.note, old_value_);
-  } catch (...) {
-    errand.note = note_for(std::current_exception());
-    stage = VisitStage::kThrew;
-  }
-  if (space_.heap().is_inherited()) space_.heap().check_own_process();
-  passing_.end_reading(fetch);
-  end(errand, stage);
-  return true;
 }
 
 }  // namespace farheap::runtime

@@ -12,13 +12,12 @@
 #include <vector>
 
 #include "farheap/detail/pipeline_core.hpp"
-#include "runtime/heap/fetcher.hpp"
-#include "runtime/heap/passing_reads.hpp"
 #include "runtime/memory/index.hpp"
 #include "runtime/partitions/turn.hpp"
 #include "runtime/pipeline/circle.hpp"
+#include "runtime/pipeline/errand.hpp"
+#include "runtime/pipeline/parked_visits.hpp"
 #include "runtime/pipeline/ring.hpp"
-#include "runtime/tasks/watch.hpp"
 
 namespace farheap::runtime {
 
@@ -31,35 +30,17 @@ class Errands {
           ThreadHazards& thread);
   Errands(const Errands&) = delete;
   Errands& operator=(const Errands&) = delete;
-  ~Errands();
 
   /// Takes in what these members have sent, and starts to load its buckets.
   void collect(std::uint64_t senders);
   /// Takes up those whose fetches have ended.
-  void collect_arrivals();
+  void collect_arrivals() { parked_.collect_arrivals(ready_); }
   /// Runs all that it can, and starts the fetches of the rest. True if it did either.
   bool serve(const Turn& turn);
   /// Starts to load what the next `collect` will read.
   void expect_more() const;
 
  private:
-  struct Errand {
-    bool has_long_key() const { return key_bytes > VisitLine::kShortKeyBytes; }
-    /// A long one's bytes may be read only while the visit is claimed.
-    std::string_view key() const;
-    bool try_claim() const { return receipt->try_claim(number); }
-    void let_go() const { receipt->release(number, VisitStage::kQueued); }
-
-    Receipt* receipt;
-    VisitNumber number;
-    std::uint64_t key_word;
-    std::uint64_t note;
-    std::uint64_t hash;
-    std::uint16_t key_bytes;
-    bool writes;
-    MemberIndex from;
-    std::uint8_t fetches;
-  };
   struct Outcome {
     std::uint64_t note;
     OutcomeLine::Label label;
@@ -68,10 +49,6 @@ class Errands {
     Errand* errand;
     const Index::Slot* slot;
     std::uint64_t content;
-  };
-  struct Parked {
-    Errand errand;
-    Fetch* passing;
   };
 
   void collect_from(MemberIndex from);
@@ -87,12 +64,9 @@ class Errands {
   void abandon(Errand& errand);
   void end(const Errand& errand, VisitStage stage);
   void send_outcomes();
-  /// One with a long key must be claimed, and stays so until `start_fetches`.
+  /// One with a long key must be claimed, and stays so until its fetch is started.
   void want(Errand& errand);
-  void start_fetches(const Turn& turn);
-  /// It keeps `running` at the one whose visitor it calls.
-  void read_trays(Parked& running);
-  bool try_read_tray(Errand& errand, Fetch& fetch);
+  void run_readings();
 
   CoreSpace& space_;
   const Index& index_;
@@ -103,13 +77,7 @@ class Errands {
   const std::shared_ptr<PinTable> pins_;
   std::vector<Errand> ready_;
   std::vector<Errand> put_off_;
-  PassingReads passing_{space_};
-  std::vector<Parked> parked_;
-  /// One of these two for each that is parked, in order.
-  std::vector<Watch> watches_;
-  std::vector<Fetcher::Wanted> wanted_;
-  /// Those whose values are in their trays.
-  std::vector<Parked> at_trays_;
+  ParkedVisits parked_{space_};
   std::vector<Found> hits_;
   std::vector<Errand*> misses_;
   /// The places in `ready_` of those whose keys are not of the usual length.
@@ -118,7 +86,6 @@ class Errands {
   /// A bit for each member that has some.
   std::uint64_t outcomes_for_ = 0;
   std::string old_value_;
-  std::uint8_t turns_ = 0;
 };
 
 }  // namespace farheap::runtime

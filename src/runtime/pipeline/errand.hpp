@@ -1,0 +1,35 @@
+// A visit, as the pipeline that is to run it knows it.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "runtime/pipeline/circle.hpp"
+#include "runtime/pipeline/ring.hpp"
+
+namespace farheap::runtime {
+
+struct Errand {
+  bool has_long_key() const { return key_bytes > VisitLine::kShortKeyBytes; }
+  /// A long one's bytes may be read only while the visit is claimed.
+  std::string_view key() const {
+    const char* const bytes = has_long_key()
+                                  ? reinterpret_cast<const char*>(key_word)  // NOLINT(*-int-to-ptr)
+                                  : reinterpret_cast<const char*>(&key_word);
+    return {bytes, key_bytes};
+  }
+  bool try_claim() const { return receipt->try_claim(number); }
+  void let_go() const { receipt->release(number, VisitStage::kQueued); }
+
+  Receipt* receipt;
+  VisitNumber number;
+  std::uint64_t key_word;
+  std::uint64_t note;
+  std::uint64_t hash;
+  std::uint16_t key_bytes;
+  bool writes;
+  MemberIndex from;
+  std::uint8_t fetches;
+};
+
+}  // namespace farheap::runtime
