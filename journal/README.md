@@ -101,6 +101,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | May a handle pass for a value? | [handles](handles.md) |
 | What may an owner free? | [owners-and-openings](owners-and-openings.md) |
 | How does an owning field move? | [fields-that-move](fields-that-move.md) |
+| Which objects may a failed update free? | [failed-updates-spare-copies](failed-updates-spare-copies.md) |
 | How is a swap saved whole? | [whole-swaps](whole-swaps.md) |
 | Which caveats can the library not remove? | [what-the-library-cannot-know](what-the-library-cannot-know.md) |
 | Which limits stand against an attempt to fix them? | [limits](limits.md) |
@@ -154,6 +155,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How many servers should a heap use? | [placement](placement.md) |
 | How does it stay on few in a full pool? | [width](width.md) |
 | What is done about a slow server, or a hot one? | [slow-and-hot-servers](slow-and-hot-servers.md) |
+| What if every disk is slow? | [slow-disks](slow-disks.md) |
 | What is a replaced copy still good for? | [ousted-copies](ousted-copies.md) |
 | When may a copy go? | [no-copy-goes-unless-spared](no-copy-goes-unless-spared.md) |
 | When may a server stop? | [stopping](stopping.md) |
@@ -177,6 +179,8 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How do two copies of a heap avoid each other's IDs? | [pointer-ids](pointer-ids.md) |
 | How is a heap copied while it serves? | [clones](clones.md) |
 | Why are releases up to 0.3 refused? | [old-releases](old-releases.md) |
+| What left the manual, and where did it go? | [halving-the-manual](halving-the-manual.md), with [mechanisms/](mechanisms/), [methods/](methods/) and [figures/](figures/) |
+| What does the comparison with other systems rest on? | [alternatives](alternatives.md) |
 | What do shared objects, host names and CPU quotas need? | [deployments](deployments.md) |
 
 ## Testing
@@ -190,6 +194,8 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Which tests were eased before 0.3, and were they right to be? | [eased-tests](eased-tests.md) |
 | Which have changed since? | [changed-tests](changed-tests.md) |
 | What do fresh seeds show after those rules? | [seeds-after-the-rules](seeds-after-the-rules.md) |
+| Why did fresh seeds break stops and snapshots? | [stops-that-seeds-found](stops-that-seeds-found.md) |
+| Do the bug scripts hold after those rules? | [scripts-after-the-rules](scripts-after-the-rules.md) |
 | Are the tests that the rules of 0.7 changed as strict? | [changed-tests-0.7](changed-tests-0.7.md) |
 | How were the checkers made stricter? | [strict-checkers](strict-checkers.md) |
 | How were the releases checked? | [0.5](release-check-0.5.md), [0.6](release-check-0.6.md) |
