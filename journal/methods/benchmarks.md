@@ -116,6 +116,8 @@ a heap whose owner has crashed opens only where it can have two copies. The othe
 |---|---|
 | `flat` | Zipf 0.8 |
 | `all-writes` | Zipf 0.8, and every access is a write |
+| `write-bursts` | The same keys with values of mean 64 B and sigma 0.5, and 90% writes. Arrivals come at three times the mean rate for 70 ms, and then at half of it for 280 ms. |
+| `mixed-sizes` | The same bytes in values of mean 1 KiB and sigma 1.6: half are under 290 B, one in a hundred is over 11 KiB, and the largest are about 1 MiB |
 | `dependent` | Four rounds of four plain dereferences, one after another, with no batch or prefetch call. Each round's keys depend on the values of the last. |
 | `dependent-tasks` | The same, with a task for each of a round's four dereferences |
 | `dependent-batches` | The same, with each round one batch call |

@@ -27,6 +27,8 @@ farheap_bench_test(MainJobInPipelines main-job ${small} ${short} --servers 3 --t
                    --rate pipelines@max,stalled-pipelines@2e4,stalls@2e4,event-loops@2e4)
 farheap_bench_test(MainJobOnLargeValues main-job ${small} ${short} --servers 3 --value 2KiB
                    --rate all-writes@2e4,dependent-batches@2e4,sleeping-threads@2e4,pause@2e4)
+farheap_bench_test(MainJobInBursts main-job ${small} ${short} --servers 3 --rate write-bursts@2e4)
+farheap_bench_test(MainJobOnMixedSizes main-job ${small} ${short} --servers 3 --rate mixed-sizes@2e4)
 farheap_bench_test(MainJobBesideASlowServer main-job ${small} ${short} --servers 3
                    --rate stutter@2e4,slow-link@2e4)
 farheap_bench_test(BulkLoad bulk-load ${small} --servers 3 --preallocate)

@@ -83,5 +83,20 @@ TEST(GeneratorTest, ArrivalsArePoisson) {
   EXPECT_NEAR((squares / kWindows) - std::pow(total / kWindows, 2), 30, 1.2);
 }
 
+TEST(GeneratorTest, BurstsKeepTheMeanRate) {
+  Arrivals arrivals(Instant(), 1e6, /*bursts=*/true);
+  Random random(1);
+  const auto count_until = [&](int ms) {
+    double count = 0;
+    while (arrivals.take(Instant(std::chrono::milliseconds(ms)), arrivals.draw_gap(random)))
+      ++count;
+    return count;
+  };
+  for (const int start_ms : {0, 350}) {
+    EXPECT_NEAR(count_until(start_ms + 70), 210'000, 2'000);
+    EXPECT_NEAR(count_until(start_ms + 350), 140'000, 2'000);
+  }
+}
+
 }  // namespace
 }  // namespace farheap::bench

@@ -15,7 +15,9 @@ namespace farheap::bench {
 
 class Arrivals {
  public:
-  Arrivals(Instant first, double per_s) : next_(first), mean_gap_s_(1 / per_s) {}
+  /// With `bursts`, the rate is three times the mean for 70 ms, and then half of it for 280 ms.
+  Arrivals(Instant first, double per_s, bool bursts = false)
+      : next_(first), mean_gap_s_(1 / per_s), first_(first), bursts_(bursts) {}
 
   /// Each thread keeps one gap drawn in advance, and draws again once `take` has used it.
   Duration draw_gap(Random& random) const {
@@ -26,14 +28,24 @@ class Arrivals {
   /// The intended start of the next arrival, if that is before `until`.
   std::optional<Instant> take(Instant until, Duration gap) {
     for (Instant due = next(); due < until;) {
-      if (next_.compare_exchange_weak(due, due + gap, std::memory_order_relaxed)) return due;
+      if (next_.compare_exchange_weak(due, due + gap_at(due, gap), std::memory_order_relaxed))
+        return due;
     }
     return std::nullopt;
   }
 
  private:
+  static constexpr Duration kBurst = std::chrono::milliseconds(70);
+
+  Duration gap_at(Instant due, Duration gap) const {
+    if (!bursts_) return gap;
+    return (due - first_) % (5 * kBurst) < kBurst ? gap / 3 : gap * 2;
+  }
+
   alignas(64) std::atomic<Instant> next_;
   alignas(64) double mean_gap_s_;
+  Instant first_;
+  bool bursts_;
 };
 
 }  // namespace farheap::bench

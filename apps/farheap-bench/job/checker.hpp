@@ -24,10 +24,14 @@ class Checker {
  public:
   using Version = std::uint16_t;
   static constexpr std::uint64_t kMeanValueBytes = 256;
+  static constexpr double kSizeSigma = 0.7;
 
   /// `versions` has one element for each key, and is zero before the load.
-  explicit Checker(std::span<Version> versions, std::uint64_t mean_value_bytes = kMeanValueBytes)
-      : versions_(versions), mean_value_bytes_(mean_value_bytes) {}
+  explicit Checker(std::span<Version> versions, std::uint64_t mean_value_bytes = kMeanValueBytes,
+                   double size_sigma = kSizeSigma)
+      : versions_(versions),
+        mean_value_bytes_(mean_value_bytes),
+        sizes_(static_cast<double>(mean_value_bytes), size_sigma) {}
 
   std::uint64_t keys() const { return versions_.size(); }
   std::uint64_t mean_value_bytes() const { return mean_value_bytes_; }
@@ -91,7 +95,7 @@ class Checker {
 
   std::span<Version> versions_;
   std::uint64_t mean_value_bytes_;
-  ValueSizes sizes_{static_cast<double>(mean_value_bytes_), 0.7};
+  ValueSizes sizes_;
   std::atomic<std::uint64_t> wrong_{0};
 };
 

@@ -33,8 +33,10 @@ Bookkeeping::Bookkeeping(std::uint64_t data_bytes, std::uint64_t mean_value_byte
 }
 
 Job::Job(Store& store, std::span<Checker::Version> versions, const CrewOptions& options,
-         std::uint64_t mean_value_bytes)
-    : store_(store), checker_(versions, mean_value_bytes), crew_(Crew::form(store, options)) {}
+         std::uint64_t mean_value_bytes, double size_sigma)
+    : store_(store),
+      checker_(versions, mean_value_bytes, size_sigma),
+      crew_(Crew::form(store, options)) {}
 
 void Job::for_each_batch(const Progress& progress, bool overlap,
                          const std::function<void(Batch&)>& visit) {
@@ -99,6 +101,7 @@ RunResult Job::run(const Mix& mix, RunPlan plan) {
   plan.workers = mix.workers;
   plan.flush = mix.flush;
   plan.stalls = mix.stalls;
+  plan.bursts = mix.bursts;
   plan.seed = ++runs_;
   return timed_run(store_, crew_, plan);
 }

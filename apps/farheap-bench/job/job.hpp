@@ -35,7 +35,8 @@ class Bookkeeping {
 class Job {
  public:
   Job(Store& store, std::span<Checker::Version> versions, const CrewOptions& options = {},
-      std::uint64_t mean_value_bytes = Checker::kMeanValueBytes);
+      std::uint64_t mean_value_bytes = Checker::kMeanValueBytes,
+      double size_sigma = Checker::kSizeSigma);
 
   /// Hears what fraction of a load or a check is done, from one of its threads.
   using Progress = std::function<void(double fraction)>;

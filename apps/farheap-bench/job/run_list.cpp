@@ -18,6 +18,10 @@ constexpr std::array kCompanions{
     Companion{.name = "event-loops", .mix = {.workers = Workers::kEventLoops}},
     Companion{.name = "flat", .mix = {.zipf = 0.8}},
     Companion{.name = "all-writes", .mix = {.zipf = 0.8, .write_share = 1}},
+    Companion{.name = "write-bursts",
+              .mix = {.write_share = 0.9, .bursts = true},
+              .values = {{.mean_bytes = 64, .sigma = 0.5}}},
+    Companion{.name = "mixed-sizes", .values = {{.mean_bytes = 1024, .sigma = 1.6}}},
     Companion{.name = "dependent", .mix = {.shape = Mix::Shape::kDependent}},
     Companion{.name = "dependent-tasks", .mix = {.shape = Mix::Shape::kDependentTasks}},
     Companion{.name = "dependent-batches", .mix = {.shape = Mix::Shape::kDependentBatches}},
@@ -67,6 +71,10 @@ std::vector<RunRequest> parse_runs(const std::string& text, const Companion& usu
   std::vector<RunRequest> runs;
   for (const auto item : absl::StrSplit(text, ',')) {
     runs.push_back(parse_run(std::string(item), usual));
+    if (runs.back().companion.values != runs.front().companion.values) {
+      throw InvalidArgument(fmt::format("{} and {} load different values, so run them apart",
+                                        runs.front().companion.name, runs.back().companion.name));
+    }
   }
   return runs;
 }

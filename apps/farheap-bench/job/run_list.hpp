@@ -22,6 +22,13 @@ struct Companion {
     kRollingRestart
   };
 
+  /// What is loaded in place of the usual values.
+  struct Values {
+    std::uint64_t mean_bytes;
+    double sigma;
+    bool operator==(const Values&) const = default;
+  };
+
   /// Throws `InvalidArgument`, listing the names.
   static Companion named(std::string_view name);
 
@@ -30,6 +37,7 @@ struct Companion {
   /// In place of the usual injected delay.
   std::optional<Duration> delay;
   Event event = Event::kNone;
+  std::optional<Values> values;
 };
 
 struct RunRequest {

@@ -27,7 +27,7 @@ constexpr Duration kStallLength = std::chrono::milliseconds(2);
 // What the threads of one run share.
 struct Stage {
   Stage(const Crew& crew, const RunPlan& plan, Workers workers)
-      : arrivals(Clock::now(), plan.accesses_per_s / kKeysPerQuery),
+      : arrivals(Clock::now(), plan.accesses_per_s / kKeysPerQuery, plan.bursts),
         crew(crew),
         plan(plan),
         start(arrivals.next() + plan.lead_in),

@@ -34,6 +34,8 @@ struct RunPlan {
   bool flush = true;
   /// Whether the query threads, in turn, are stopped for 2 ms four times a second.
   bool stalls = false;
+  /// As for `Arrivals`.
+  bool bursts = false;
   std::uint64_t seed = 0;
   /// Runs on a thread of its own, from the start. The run goes on until it has returned.
   std::function<void()> event;

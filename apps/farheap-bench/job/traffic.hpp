@@ -32,6 +32,7 @@ struct Mix {
   Workers workers = Workers::kTasks;
   bool flush = true;
   bool stalls = false;
+  bool bursts = false;
 };
 
 /// Thread-safe.

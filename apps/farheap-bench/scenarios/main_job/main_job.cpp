@@ -33,7 +33,8 @@ class MainJob : public Scenario {
               "runs each after one load");
     flags.add("--search", search_, "Find the highest rate within the budget (the default)");
     flags.add("--companion", companion_,
-              "main, flat, all-writes, dependent, dependent-tasks, dependent-batches, "
+              "main, flat, all-writes, write-bursts, mixed-sizes, dependent, dependent-tasks, "
+              "dependent-batches, "
               "plain-threads, sleeping-threads, far, no-flush, failure, pause, stutter, "
               "slow-link or rolling-restart");
     declare_load(flags, options_);
@@ -54,8 +55,21 @@ class MainJob : public Scenario {
     }
     check_load(options_);
     options_.runs = parse_runs(rate_.empty() ? "search" : rate_, Companion::named(companion_));
-    Report report = Report().set("store", store_).merge(run_on_store());
-    return report.set("full_size", full_size());
+    const bool is_full_size = full_size();
+    if (const auto values = options_.runs.front().companion.values) load(*values);
+    return Report().set("store", store_).merge(run_on_store()).set("full_size", is_full_size);
+  }
+
+  // Smaller values keep the usual number of keys, and larger ones the usual bytes.
+  void load(const Companion::Values& values) {
+    constexpr std::uint64_t kUsual = Checker::kMeanValueBytes;
+    if (options_.value_bytes != kUsual) {
+      throw InvalidArgument("this companion has its own values, so leave out --value");
+    }
+    options_.value_bytes = values.mean_bytes;
+    options_.size_sigma = values.sigma;
+    options_.rig.data_bytes =
+        options_.rig.data_bytes / kUsual * std::min(values.mean_bytes, kUsual);
   }
 
   Report run_on_store() const {

@@ -15,7 +15,8 @@ class Measurement {
       : options_(options),
         store_(store),
         pool_(pool),
-        job_(store, bookkeeping.versions(), options.crew, options.value_bytes) {}
+        job_(store, bookkeeping.versions(), options.crew, options.value_bytes, options.size_sigma) {
+  }
 
   Report run() {
     const Instant began = Clock::now();

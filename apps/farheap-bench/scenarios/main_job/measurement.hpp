@@ -20,6 +20,7 @@ struct MainJobOptions {
 
   Rig rig;
   std::uint64_t value_bytes = Checker::kMeanValueBytes;
+  double size_sigma = Checker::kSizeSigma;
   CrewOptions crew;
   std::vector<RunRequest> runs;
   double seconds = 60;

@@ -127,7 +127,7 @@ Report check_after_crash(const MainJobOptions& options, const Handover& handover
   const Instant began = Clock::now();
   FarheapStore store;
   const double reattach_ms = to_ms(Clock::now() - began);
-  Job job(store, bookkeeping.versions(), options.crew, options.value_bytes);
+  Job job(store, bookkeeping.versions(), options.crew, options.value_bytes, options.size_sigma);
   return check_main_job(job).set("reattach_ms", reattach_ms);
 }
 
