@@ -37,6 +37,16 @@ Another model, which wrote none of these changes, read each.
 | The script `repair-puts-both-copies-in-one-rack-and-says-healthy` | It fills the pool until `PoolFull`, since 34 MiB no longer fit. | As strict. It is the fullest pool that can be had, and the run reaches the last check. |
 | The script `logout-revives-first-start-mark` | It empties all of shared memory, and ends with `pool recover` and a read. | Stricter. |
 
+## Changed with slow disks
+
+A model that wrote none of [that work](slow-disks.md) read and ran each.
+
+| Change | Verdict |
+|---|---|
+| With `--slow-disks`, the checker allowed a seal if an old disk shared a shard with a lost one. | Weaker, and deleted. It was added for a seed that failed, it went by the mode and not by the cause, and no count showed its use. Later changes have shifted the draws, so seed 68 no longer meets the case. Without the excuse, 1,500 seeds pass. |
+| A member whose check is stuck leaves as one that is down, which made `OldTail.IsNotSavedAgainBesideADamagedDisk` pass again. | A real fix, and the test is unchanged. Writes wait for such a member. The rule only widens the choice of its replacement: it is still ousted only if the others hold every saved write. |
+| The needless seal had no test. | It stays, and `OldDiskBesideALostOne.*` forces it. Two runs differ in one save, which only the two spoiled disks and a crashed owner knew of. The run with the save must seal the heap, so the other does too. |
+
 ## Tests that failed now and then
 
 | Test | Outcome |

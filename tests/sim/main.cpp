@@ -13,6 +13,7 @@ int main(int argc, char** argv) {
   std::uint64_t first = 1;
   std::uint64_t count = 1;
   std::uint64_t most_failures = 10;
+  bool prints_fingerprints = false;
   farheap::sim::Mode mode;
   CLI::App app("Runs farheap's protocol code under simulated faults.");
   app.footer("With FARHEAP_SIM_TRACE=1 it prints each fault, record, write and read.");
@@ -32,6 +33,8 @@ int main(int argc, char** argv) {
   app.add_flag("--translates", mode.translates, "Translate one coordinator's messages for 0.6");
   app.add_flag("--losses", mode.losses, "Destroy last copies too");
   app.add_flag("--trust-copies", mode.trusts_copies, "Do not look into the servers during faults");
+  app.add_flag("--fingerprints", prints_fingerprints,
+               "Print a digest of each seed's records, messages and log, to compare two builds");
   CLI11_PARSE(app, argc, argv);
   std::string flags;
   for (const CLI::Option* option : app.parse_order()) {
@@ -59,6 +62,7 @@ int main(int argc, char** argv) {
     met_known_bug += result.met_known_bug ? 1 : 0;
     faults += result.faults;
     reads += result.reads_checked;
+    if (prints_fingerprints) fmt::print("{} {:016x}\n", seed, result.fingerprint);
     if (result.violations.empty()) continue;
     ++failures;
     fmt::print("seed {}: {}\n  replay: FARHEAP_SIM_TRACE=1 farheap-sim --seed {}{}\n", seed,

@@ -237,6 +237,7 @@ void Simulation::call(const std::string& command, const std::string& arguments) 
 coordinator::StoreReply Simulation::apply(const coordinator::StoreRequest& request) {
   coordinator::StoreReply reply = etcd.apply(request);
   for (const coordinator::StoreEntry& entry : request.writes) {
+    world.witness(entry.value);
     auto stored = protocol::decode<protocol::HeapRecord>(entry.value);
     if (!reply.applied || !stored) continue;
     if (world.tracing()) world.trace("{}", describe(*stored));

@@ -73,6 +73,7 @@ void CoordinatorNode::act() {
   coordinator::Actions actions = machine_.take_actions();
   for (const std::string& event : actions.events) {
     world().trace("{}: {}", address(), event);
+    world().witness(event);
     if (event.starts_with(coordinator::kRefusedChange)) world().violate(event);
   }
   for (const auto& [link, message] : actions.sends) {

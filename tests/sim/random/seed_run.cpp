@@ -56,18 +56,6 @@ void await_restarts(Simulation& simulation, const ShardSet& destroyed, const Sha
                            reasons_not_to_stop(simulation));
 }
 
-/// An old disk may be given a shard before anybody has noticed that the other member's disk is
-/// lost. Nothing was saved to the two, but no node can tell, so the heap may be sealed.
-bool pairs_old_disk_with_lost_one(const Simulation& simulation, const Nemesis& nemesis) {
-  const protocol::ServerId old = nemesis.old_disk().server;
-  return std::ranges::any_of(simulation.record().shards, [&](const protocol::Shard& shard) {
-    return shard.find_member(old) != nullptr &&
-           std::ranges::all_of(shard.members, [&](const protocol::Member& member) {
-             return (member.server == old) == (simulation.find_server(member.server) != nullptr);
-           });
-  });
-}
-
 /// It never opens, and a clone lacks only saves that the old disk may have missed.
 void audit_sealed_heap(Simulation& simulation, const Nemesis& nemesis) {
   const Owner& owner = simulation.start_owner({.take_over = true});
@@ -122,10 +110,7 @@ Shape pick_shape(World& world, const Mode& mode) {
   return shape;
 }
 
-}  // namespace
-
-SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
-  Simulation simulation(seed);
+SeedResult run_faults(Simulation& simulation, std::uint64_t seed, const Mode& mode) {
   World& world = simulation.world;
   simulation.network.set_weather({.latency = world.pick<Duration>({50us, 1ms, 10ms}),
                                   .spike = world.pick<Duration>({0ms, 20ms, 300ms}),
@@ -176,12 +161,10 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   }
   const bool has_old_disk = waits_on_old_disk(simulation, nemesis);
   const bool met_known_bug = has_old_disk && expect_unnoted_saves_lost(simulation, nemesis);
-  const bool may_be_sealed =
-      has_old_disk || (mode.slow_disks && pairs_old_disk_with_lost_one(simulation, nemesis));
   const bool needed_operator =
       mode.disks ? simulation.give_up_lost_disks() : simulation.forget_the_dead();
   if (protocol::is_sealed(simulation.record())) {
-    if (!may_be_sealed) world.violate("the heap was sealed, though no shard rested on an old disk");
+    if (!has_old_disk) world.violate("the heap was sealed, though no shard rested on an old disk");
     audit_sealed_heap(simulation, nemesis);
     if (!mode.trusts_copies) contents.report();
     return {.violations = world.violations(), .faults = nemesis.faults(), .needed_operator = true};
@@ -206,16 +189,24 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   if (scrubs_often) await_scrubbing(simulation);
   audit(simulation, doomed);
   if (!mode.trusts_copies) contents.report();
-  return {world.violations(),
-          nemesis.faults(),
-          simulation.model.reads_checked(),
-          simulation.catch_ups,
-          simulation.copies.awaits_word(),
-          needed_operator,
-          world.fingerprint(),
-          cloners ? cloners->checked() : 0,
-          cloners ? cloners->failed() : 0,
-          met_known_bug};
+  return {.violations = world.violations(),
+          .faults = nemesis.faults(),
+          .reads_checked = simulation.model.reads_checked(),
+          .catch_ups = simulation.catch_ups,
+          .lost_two = simulation.copies.awaits_word(),
+          .needed_operator = needed_operator,
+          .snapshots_checked = cloners ? cloners->checked() : 0,
+          .snapshots_failed = cloners ? cloners->failed() : 0,
+          .met_known_bug = met_known_bug};
+}
+
+}  // namespace
+
+SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
+  Simulation simulation(seed);
+  SeedResult result = run_faults(simulation, seed, mode);
+  result.fingerprint = simulation.world.fingerprint();
+  return result;
 }
 
 }  // namespace farheap::sim

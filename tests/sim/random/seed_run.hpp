@@ -16,7 +16,7 @@ struct SeedResult {
   bool lost_two = false;
   /// etcd went back or a disk was lost, and the pool waited until its dead servers were forgotten.
   bool needed_operator = false;
-  /// Of every frame and its time of arrival.
+  /// Of every frame, every write to etcd and each line of a coordinator's log, with their times.
   std::uint64_t fingerprint = 0;
   std::uint64_t snapshots_checked = 0;
   std::uint64_t snapshots_failed = 0;
